@@ -1,0 +1,34 @@
+//! What can go wrong with a model, and with what is asked of it.
+
+use std::{io, path::PathBuf};
+
+/// A model could not be opened, loaded or exported.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages explain each variant and field")]
+pub enum ModelError {
+    #[error("unknown model `{name}`; use `seeded:N` or `hashed:N`, with N from 1 to 65535")]
+    Unknown { name: String },
+    #[error("there is no block {index}; the model has blocks 0..{blocks}")]
+    NoSuchBlock { index: u16, blocks: u16 },
+    #[error("`{name}` has no weights to export; use `seeded:N`")]
+    NoWeights { name: String },
+    #[error("cannot write {}", path.display())]
+    Write { path: PathBuf, source: io::Error },
+}
+
+/// A request that the model cannot run.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages explain each variant and field")]
+pub enum InputError {
+    #[error("the prompt is empty; give at least one token")]
+    EmptyPrompt,
+    #[error("max_tokens is 0; ask for at least one token")]
+    NoTokensAsked,
+    #[error(
+        "a prompt of {prompt} tokens and {max_tokens} more exceed the model's context of {context}; \
+         shorten the prompt or ask for fewer tokens"
+    )]
+    TooLong { prompt: usize, max_tokens: u32, context: u32 },
+    #[error("token id {token} is outside the vocabulary; use ids below {vocabulary}")]
+    UnknownToken { token: u32, vocabulary: u32 },
+}

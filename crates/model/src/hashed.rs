@@ -1,0 +1,66 @@
+//! `hashed:N`: a running hash in place of attention. It costs nanoseconds, yet like a real model it
+//! betrays any position that was skipped, repeated, reordered or altered, and any block left out.
+
+use crate::{Sampling, random};
+
+pub const WIDTH: usize = 4;
+pub const VOCABULARY: u32 = 256;
+/// Caches do not grow, so this only keeps positions far from overflow.
+pub const CONTEXT: u32 = 1 << 20;
+
+/// The hash of every row that one block has seen of one session.
+#[derive(Clone, Debug)]
+pub struct RunningHash(u64);
+
+impl RunningHash {
+    pub fn new(block: u16) -> Self {
+        Self(random::bits(1, block.into()))
+    }
+
+    /// Absorbs each row, and replaces it with the hash so far.
+    #[inline]
+    pub fn forward(&mut self, rows: &mut [f32]) {
+        for row in rows.as_chunks_mut().0 {
+            self.0 = absorb(self.0, *row);
+            *row = spread(self.0);
+        }
+    }
+}
+
+pub fn embed(token: u32) -> [f32; WIDTH] {
+    spread(random::bits(2, token.into()))
+}
+
+/// Logits whose only peak is the greedy token.
+pub fn logits(activation: &[f32]) -> Vec<f32> {
+    let peak = sample(activation, &Sampling::default(), 0);
+    (0..VOCABULARY).map(|token| f32::from(token == peak)).collect()
+}
+
+/// Hashes what a real sampler would depend on, without paying for logits.
+pub fn sample(activation: &[f32], sampling: &Sampling, position: u32) -> u32 {
+    let row = activation.try_into().expect("an activation is one row");
+    let draw = if sampling.is_greedy() {
+        0
+    } else {
+        random::bits(sampling.seed, u64::from(sampling.temperature.to_bits()) << 32 | u64::from(position))
+    };
+    (absorb(draw, row) % u64::from(VOCABULARY)) as u32
+}
+
+/// One-to-one in `hash`, so two caches that differ stay different while fed the same rows.
+#[inline]
+fn absorb(hash: u64, row: [f32; WIDTH]) -> u64 {
+    bytemuck::cast::<_, [u64; 2]>(row).into_iter().fold(hash, |hash, word| {
+        let product = (hash ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        product ^ (product >> 29)
+    })
+}
+
+/// Four floats in `[1, 2)` whose mantissas hold all of `hash`.
+#[inline]
+fn spread(hash: u64) -> [f32; WIDTH] {
+    const MANTISSAS: u64 = 0x007f_ffff_007f_ffff;
+    const ONES: u64 = 0x3f80_0000_3f80_0000;
+    bytemuck::cast([hash, hash >> 9].map(|word| word & MANTISSAS | ONES))
+}

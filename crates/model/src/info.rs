@@ -1,0 +1,42 @@
+//! What everyone in a swarm must know of its model.
+
+use crate::InputError;
+use serde::{Deserialize, Serialize};
+
+/// A model's identity and outer shape.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ModelInfo {
+    /// As given to `--model`, such as `seeded:96`.
+    pub name: String,
+    /// Models with the same id compute the same bits.
+    pub id: u64,
+    /// The model's depth.
+    pub blocks: u16,
+    /// How many `f32`s one position's activation has.
+    pub width: usize,
+    /// Token ids lie below this.
+    pub vocabulary: u32,
+    /// The most tokens that a session may have, prompt and output together.
+    pub context: u32,
+    /// A session ends once it has delivered one of these.
+    pub end_tokens: Vec<u32>,
+}
+
+impl ModelInfo {
+    /// Checks that the model can follow `prompt` with `max_tokens` more.
+    pub fn check_prompt(&self, prompt: &[u32], max_tokens: u32) -> Result<(), InputError> {
+        if prompt.is_empty() {
+            return Err(InputError::EmptyPrompt);
+        }
+        if max_tokens == 0 {
+            return Err(InputError::NoTokensAsked);
+        }
+        if prompt.len() as u64 + u64::from(max_tokens) > u64::from(self.context) {
+            return Err(InputError::TooLong { prompt: prompt.len(), max_tokens, context: self.context });
+        }
+        match prompt.iter().find(|&&token| token >= self.vocabulary) {
+            Some(&token) => Err(InputError::UnknownToken { token, vocabulary: self.vocabulary }),
+            None => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,45 @@
+//! The model: weights, blocks, attention caches, the sampler and the single-machine reference run.
+//!
+//! A block is a pure function of its inputs, to the bit, whatever the batch, chunking, threads or CPU.
+//! So blocks driven by hand, anywhere, give what [`Reference`] gives:
+//!
+//! ```
+//! use relay_model::{Lane, Model, Reference, Sampling};
+//! use std::sync::Arc;
+//!
+//! let model = Arc::new(Model::open(&"hashed:4".parse()?)?);
+//! let sampling = Sampling::new(7, 0.8);
+//!
+//! let mut activation = vec![0.0; model.info().width];
+//! model.embed(42, &mut activation);
+//! for index in 0..model.info().blocks {
+//!     let block = model.load_block(index)?;
+//!     block.forward(&mut [Lane { cache: &mut block.new_cache(), rows: &mut activation }]);
+//! }
+//! let token = model.sample(&activation, &sampling, 0);
+//!
+//! assert_eq!(Reference::new(model)?.run(&[42], &sampling, 1).tokens, [token]);
+//! # Ok::<(), relay_model::ModelError>(())
+//! ```
+
+mod block;
+mod digest;
+mod error;
+mod export;
+mod hashed;
+mod info;
+mod model;
+mod random;
+mod reference;
+mod sampling;
+mod spec;
+
+pub use block::{Block, Cache, Lane};
+pub use digest::Digest;
+pub use error::{InputError, ModelError};
+pub use export::export;
+pub use info::ModelInfo;
+pub use model::Model;
+pub use reference::{Generated, Reference};
+pub use sampling::Sampling;
+pub use spec::ModelSpec;
