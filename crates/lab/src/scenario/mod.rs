@@ -1,0 +1,276 @@
+//! A scenario: volunteers, network, load and faults, as `docs/SCENARIOS.md` defines them.
+
+mod event;
+mod settings;
+mod validate;
+
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+
+pub use event::{Action, Event, Fault, Group, Who};
+pub use settings::with_settings;
+
+/// A whole scenario. Those from [`Scenario::parse`] have been validated.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Scenario {
+    /// Fixes every draw of the world.
+    pub seed: u64,
+    /// Sessions asked before this are not scored.
+    pub warmup_s: f64,
+    /// How long sessions are scored for.
+    pub measure_s: f64,
+    /// How long load and churn go on after that.
+    pub tail_s: f64,
+    /// What is being served.
+    pub model: ModelShape,
+    /// What lies between the nodes.
+    pub network: Network,
+    /// The kinds of volunteer.
+    pub peers: Vec<PeerClass>,
+    /// How peers come and go unprompted.
+    pub churn: Option<Churn>,
+    /// The kinds of user.
+    pub clients: Vec<ClientClass>,
+    /// What the users ask.
+    pub load: Load,
+    /// Faults and arrivals at set times.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub events: Vec<Event>,
+    /// What the checker allows.
+    #[serde(default)]
+    pub expect: Expect,
+}
+
+/// Why a scenario was not accepted.
+#[derive(Debug, thiserror::Error)]
+pub enum ScenarioError {
+    /// The file could not be read.
+    #[error("cannot read {path}")]
+    Read {
+        /// The file.
+        path: String,
+        /// The system's reason.
+        source: std::io::Error,
+    },
+    /// The text is not TOML.
+    #[error(transparent)]
+    Syntax(#[from] toml::de::Error),
+    /// A field is unknown, missing or impossible.
+    #[error("`{field}`: {problem}")]
+    Field {
+        /// Its dotted name, as `--set` takes it.
+        field: String,
+        /// What is wrong with it.
+        problem: String,
+    },
+}
+
+impl ScenarioError {
+    fn field(field: impl Into<String>, problem: impl Into<String>) -> Self {
+        Self::Field { field: field.into(), problem: problem.into() }
+    }
+}
+
+impl Scenario {
+    /// Reads a scenario file; see [`Scenario::parse`].
+    pub fn read(path: &Path, settings: &[String]) -> Result<Self, ScenarioError> {
+        let text = std::fs::read_to_string(path)
+            .map_err(|source| ScenarioError::Read { path: path.display().to_string(), source })?;
+        Self::parse(&text, settings)
+    }
+
+    /// Parses `text`, applies `settings` such as `peers.0.count=20`, and validates the result.
+    pub fn parse(text: &str, settings: &[String]) -> Result<Self, ScenarioError> {
+        let scenario: Self = settings::apply(toml::Value::Table(text.parse()?), settings)?;
+        scenario.validate()?;
+        Ok(scenario)
+    }
+
+    /// The scenario as a file that parses back to it.
+    pub fn to_toml(&self) -> String {
+        toml::to_string(self).expect("a valid scenario is valid TOML")
+    }
+
+    /// When open sessions are cancelled, in seconds from time 0.
+    pub fn end_s(&self) -> f64 {
+        self.warmup_s + self.measure_s + self.tail_s
+    }
+}
+
+/// The `[model]` table.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ModelShape {
+    /// Depth of the fixed-seed model.
+    pub blocks: u16,
+    /// What one position's activation is charged on a link.
+    pub position_bytes: u32,
+}
+
+/// The `[network]` table.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Network {
+    /// Names of the regions. Elsewhere a region is an index into these.
+    pub regions: Vec<String>,
+    /// The round trip between two nodes, by region.
+    pub rtt_ms: Vec<Vec<f64>>,
+    /// Each message's delay is stretched by up to this share.
+    pub jitter: f64,
+    /// How much later a write to the DHT shows to readers.
+    #[serde(default)]
+    pub dht_lag_s: f64,
+}
+
+/// A kind of volunteer.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PeerClass {
+    /// Its name.
+    pub class: String,
+    /// How many there are at time 0.
+    pub count: u32,
+    /// A weight for each region.
+    pub regions: Vec<f64>,
+    /// How many contiguous blocks it has room for, ends included.
+    pub span: Option<[u16; 2]>,
+    /// In place of `span`: the half-open range that it insists on.
+    pub pin: Option<[u16; 2]>,
+    /// The fixed cost of a batch in one block.
+    pub step_ms: f64,
+    /// The cost of each position of a batch in one block.
+    pub position_ms: f64,
+    /// Positions of attention cache in each block.
+    pub cache_positions: u32,
+    /// Time to load one block.
+    pub load_s: f64,
+    /// Its uplink.
+    pub up_mbit: f64,
+    /// Its downlink.
+    pub down_mbit: f64,
+}
+
+/// The `[churn]` table.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Churn {
+    /// The median of the Weibull lifetimes.
+    pub median_uptime_s: f64,
+    /// Their shape; 1 if absent.
+    pub shape: Option<f64>,
+    /// How lifetimes end.
+    pub exits: Exits,
+    /// Random freezes.
+    pub freeze: Option<Freezes>,
+    /// Random slow spells.
+    pub slow: Option<SlowSpells>,
+}
+
+/// Weights of the ways to exit.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Exits {
+    /// Of [`Fault::Crash`].
+    pub crash: f64,
+    /// Of [`Fault::Vanish`].
+    pub vanish: f64,
+    /// Of [`Fault::Leave`].
+    pub leave: f64,
+}
+
+/// How often each peer freezes.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Freezes {
+    /// The mean gap.
+    pub every_s: f64,
+    /// The range of durations.
+    pub for_s: [f64; 2],
+}
+
+/// How often each peer turns slow.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SlowSpells {
+    /// The mean gap.
+    pub every_s: f64,
+    /// The range of durations.
+    pub for_s: [f64; 2],
+    /// How many times as long its compute takes.
+    pub factor: f64,
+}
+
+/// A kind of user.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ClientClass {
+    /// Its name.
+    pub class: String,
+    /// How many there are.
+    pub count: u32,
+    /// Its share of the sessions.
+    pub share: f64,
+    /// A weight for each region.
+    pub regions: Vec<f64>,
+    /// Its uplink.
+    pub up_mbit: f64,
+    /// Its downlink.
+    pub down_mbit: f64,
+}
+
+/// The `[load]` table.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Load {
+    /// Slots, each of which asks again when its session ends.
+    pub open_sessions: u32,
+    /// The length of prompts.
+    pub prompt_tokens: PromptLengths,
+    /// The length of outputs, ends included.
+    pub output_tokens: [u32; 2],
+    /// Of every session.
+    pub temperature: f64,
+    /// Shared beginnings of prompts.
+    pub prefixes: Option<Prefixes>,
+}
+
+/// A log-normal distribution, clipped to `[1, max]`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PromptLengths {
+    /// Its median.
+    pub median: f64,
+    /// The standard deviation of its logarithm.
+    pub sigma: f64,
+    /// The longest prompt, not counting a prefix.
+    pub max: u32,
+}
+
+/// Shared prefixes, one of which precedes each prompt.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Prefixes {
+    /// How many there are.
+    pub count: u32,
+    /// The length of each.
+    pub tokens: u32,
+    /// The exponent of Zipf's law.
+    pub zipf: f64,
+}
+
+/// The `[expect]` table.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Expect {
+    /// The largest share of scored sessions that may be refused.
+    pub refused_max: f64,
+    /// Whether the faults leave too little room for the admitted sessions.
+    pub capacity_stalls: bool,
+    /// Whether clients ask for every token to be confirmed by independent peers.
+    pub verified: bool,
+}
+
+/// How many nodes hold no blocks and are the bootstrap addresses.
+pub const BOOTSTRAP_NODES: u32 = 3;
