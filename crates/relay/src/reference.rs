@@ -59,7 +59,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             }
             let question = Question::parse(&line, model.info()).with_context(|| format!("line {number}"))?;
             let (reply, answer) = mpsc::channel();
-            queue.send(answer)?;
+            if queue.send(answer).is_err() {
+                break;
+            }
             let reference = reference.clone();
             rayon::spawn_fifo(move || drop(reply.send(question.answer(&reference))));
         }
