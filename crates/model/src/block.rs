@@ -1,18 +1,26 @@
 //! The unit that peers serve.
 
-use crate::hashed::{self, RunningHash};
+use crate::{hashed::RunningHash, llama::Layer};
+use relay_kernels::KvCache;
 
 /// One block's weights. It holds no session's state, so sessions and threads may share it.
 #[derive(Debug)]
-pub struct Block {
-    pub(crate) index: u16,
+pub struct Block(pub(crate) Weights);
+
+#[derive(Debug)]
+pub(crate) enum Weights {
+    Llama(Box<Layer>),
+    Hashed { index: u16 },
 }
 
 /// What one block remembers of one session.
 #[derive(Clone, Debug)]
-pub struct Cache {
-    positions: u32,
-    hash: RunningHash,
+pub struct Cache(Memory);
+
+#[derive(Clone, Debug)]
+enum Memory {
+    Llama(KvCache),
+    Hashed(RunningHash),
 }
 
 /// One session's share of a batch.
@@ -27,22 +35,46 @@ pub struct Lane<'a> {
 impl Block {
     /// The cache of a session that has not begun.
     pub fn new_cache(&self) -> Cache {
-        Cache { positions: 0, hash: RunningHash::new(self.index) }
+        Cache(match &self.0 {
+            Weights::Llama(layer) => Memory::Llama(layer.new_cache()),
+            Weights::Hashed { index } => Memory::Hashed(RunningHash::new(*index)),
+        })
     }
 
     /// Passes each lane's rows through the block in place, and appends them to the lane's cache.
+    /// A lane's outputs do not depend on the other lanes, nor on how its rows were split between calls.
+    ///
+    /// # Panics
+    /// If a lane holds part of a row, or another model's cache. No value of a float panics.
     #[inline]
     pub fn forward(&self, lanes: &mut [Lane<'_>]) {
-        for lane in lanes {
-            lane.cache.hash.forward(lane.rows);
-            lane.cache.positions += (lane.rows.len() / hashed::WIDTH) as u32;
+        match &self.0 {
+            Weights::Llama(layer) => layer.forward(lanes),
+            Weights::Hashed { .. } => {
+                lanes.iter_mut().for_each(|lane| lane.cache.running_hash().forward(lane.rows))
+            }
         }
     }
 }
 
 impl Cache {
     /// How many positions it holds, which is also the position of the next row.
+    #[inline]
     pub fn positions(&self) -> u32 {
-        self.positions
+        match &self.0 {
+            Memory::Llama(cache) => cache.positions() as u32,
+            Memory::Hashed(hash) => hash.positions,
+        }
+    }
+
+    pub(crate) fn keys_and_values(&mut self) -> &mut KvCache {
+        let Memory::Llama(cache) = &mut self.0 else { panic!("the cache is another model's") };
+        cache
+    }
+
+    #[inline]
+    fn running_hash(&mut self) -> &mut RunningHash {
+        let Memory::Hashed(hash) = &mut self.0 else { panic!("the cache is another model's") };
+        hash
     }
 }

@@ -10,19 +10,24 @@ pub const CONTEXT: u32 = 1 << 20;
 
 /// The hash of every row that one block has seen of one session.
 #[derive(Clone, Debug)]
-pub struct RunningHash(u64);
+pub struct RunningHash {
+    hash: u64,
+    pub positions: u32,
+}
 
 impl RunningHash {
     pub fn new(block: u16) -> Self {
-        Self(random::bits(1, block.into()))
+        Self { hash: random::bits(1, block.into()), positions: 0 }
     }
 
     /// Absorbs each row, and replaces it with the hash so far.
     #[inline]
     pub fn forward(&mut self, rows: &mut [f32]) {
-        for row in rows.as_chunks_mut().0 {
-            self.0 = absorb(self.0, *row);
-            *row = spread(self.0);
+        let (rows, []) = rows.as_chunks_mut() else { panic!("a lane holds whole rows") };
+        self.positions += rows.len() as u32;
+        for row in rows {
+            self.hash = absorb(self.hash, *row);
+            *row = spread(self.hash);
         }
     }
 }

@@ -7,7 +7,7 @@
 //! use relay_model::{Lane, Model, Reference, Sampling};
 //! use std::sync::Arc;
 //!
-//! let model = Arc::new(Model::open(&"hashed:4".parse()?)?);
+//! let model = Arc::new(Model::open(&"seeded:4".parse()?)?);
 //! let sampling = Sampling::new(7, 0.8);
 //!
 //! let mut activation = vec![0.0; model.info().width];
@@ -28,10 +28,12 @@ mod error;
 mod export;
 mod hashed;
 mod info;
+mod llama;
 mod model;
 mod random;
 mod reference;
 mod sampling;
+mod seeded;
 mod spec;
 
 pub use block::{Block, Cache, Lane};
@@ -41,5 +43,6 @@ pub use export::export;
 pub use info::ModelInfo;
 pub use model::Model;
 pub use reference::{Generated, Reference};
+pub use relay_kernels::Kernels;
 pub use sampling::Sampling;
 pub use spec::ModelSpec;

@@ -2,7 +2,7 @@
 
 use crate::{Block, Cache, Digest, Lane, Model, ModelError, Sampling};
 use serde::{Deserialize, Serialize};
-use std::sync::Arc;
+use std::{ops::ControlFlow, sync::Arc};
 
 /// A whole model on one machine. Threads may share it, each running its own sessions.
 #[derive(Debug)]
@@ -32,28 +32,79 @@ impl Reference {
     /// # Panics
     /// If the prompt is empty or has an unknown id: see [`check_prompt`](crate::ModelInfo::check_prompt).
     pub fn run(&self, prompt: &[u32], sampling: &Sampling, max_tokens: u32) -> Generated {
-        assert!(!prompt.is_empty(), "a prompt has at least one token");
-        let info = self.model.info();
         let mut caches: Vec<Cache> = self.blocks.iter().map(Block::new_cache).collect();
         let mut rows = Vec::new();
         let mut generated = Generated::default();
-        for position in (prompt.len() as u32 - 1..).take(max_tokens as usize) {
-            let unseen = generated.tokens.last().map_or(prompt, std::slice::from_ref);
-            rows.resize(unseen.len() * info.width, 0.0);
-            for (&token, row) in unseen.iter().zip(rows.chunks_exact_mut(info.width)) {
-                self.model.embed(token, row);
-            }
+        for position in (last_position(prompt)..).take(max_tokens as usize) {
+            self.embed(generated.tokens.last().map_or(prompt, std::slice::from_ref), &mut rows);
             for (block, cache) in self.blocks.iter().zip(&mut caches) {
                 block.forward(&mut [Lane { cache, rows: &mut rows }]);
             }
-            let activation = &rows[rows.len() - info.width..];
-            let token = self.model.sample(activation, sampling, position);
-            generated.digest.update(activation);
-            generated.tokens.push(token);
-            if info.end_tokens.contains(&token) {
+            let activation = &rows[rows.len() - self.model.info().width..];
+            if self.deliver(&mut generated, activation, sampling, position).is_break() {
                 break;
             }
         }
         generated
     }
+
+    /// Returns exactly what [`run`](Self::run) does for as many tokens as `claimed` has, and is several
+    /// times faster if they are the right ones: all positions then pass each block together.
+    pub fn rerun(&self, prompt: &[u32], sampling: &Sampling, claimed: &[u32]) -> Generated {
+        self.follow(prompt, sampling, claimed)
+            .filter(|generated| generated.tokens == claimed)
+            .unwrap_or_else(|| self.run(prompt, sampling, claimed.len() as u32))
+    }
+
+    /// Samples each token as if the claimed ones before it were right. If that gives the claimed
+    /// tokens back, then by induction they were.
+    fn follow(&self, prompt: &[u32], sampling: &Sampling, claimed: &[u32]) -> Option<Generated> {
+        let info = self.model.info();
+        let inputs = [prompt, claimed.split_last()?.1].concat();
+        info.check_prompt(&inputs, 1).ok()?;
+        let mut rows = Vec::new();
+        self.embed(&inputs, &mut rows);
+        for block in &self.blocks {
+            block.forward(&mut [Lane { cache: &mut block.new_cache(), rows: &mut rows }]);
+        }
+        let mut generated = Generated::default();
+        for (position, activation) in
+            (0..).zip(rows.chunks_exact(info.width)).skip(last_position(prompt) as usize)
+        {
+            if self.deliver(&mut generated, activation, sampling, position).is_break() {
+                break;
+            }
+        }
+        Some(generated)
+    }
+
+    fn embed(&self, tokens: &[u32], rows: &mut Vec<f32>) {
+        let width = self.model.info().width;
+        rows.resize(tokens.len() * width, 0.0);
+        for (&token, row) in tokens.iter().zip(rows.chunks_exact_mut(width)) {
+            self.model.embed(token, row);
+        }
+    }
+
+    /// Adds the token that follows `activation`, and breaks if it ends the session.
+    fn deliver(
+        &self,
+        generated: &mut Generated,
+        activation: &[f32],
+        sampling: &Sampling,
+        position: u32,
+    ) -> ControlFlow<()> {
+        let token = self.model.sample(activation, sampling, position);
+        generated.digest.update(activation);
+        generated.tokens.push(token);
+        if self.model.info().end_tokens.contains(&token) {
+            ControlFlow::Break(())
+        } else {
+            ControlFlow::Continue(())
+        }
+    }
+}
+
+fn last_position(prompt: &[u32]) -> u32 {
+    prompt.len().checked_sub(1).expect("a prompt has at least one token") as u32
 }

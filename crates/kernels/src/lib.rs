@@ -1,0 +1,62 @@
+//! SIMD arithmetic that gives the same bits on every CPU and in every batch.
+//!
+//! Float addition is not associative, so each kernel fixes its order of summation and says what it is.
+//! Vectors always have 16 lanes, however many registers that takes; multiply-adds always round once,
+//! in software if need be; and nothing calls the platform's maths library. Only a NaN's payload may
+//! differ between CPUs.
+//!
+//! ```
+//! use relay_kernels::{Kernels, Matrix};
+//!
+//! let weights: Vec<f32> = (1..=16 * 3).map(|i| 1.0 / i as f32).collect();
+//! let matrix = Matrix::new(&weights, 3);
+//! let product = |kernels: Kernels| {
+//!     let mut outputs = [0.0; 16];
+//!     kernels.matmul(&matrix, &[0.1, 0.2, 0.3], &mut outputs);
+//!     outputs
+//! };
+//! assert!(Kernels::available().into_iter().all(|kernels| product(kernels) == product(Kernels::best())));
+//! ```
+
+mod attention;
+mod exp;
+mod kv_cache;
+mod line;
+mod matmul;
+mod norm;
+
+pub use attention::AttentionScratch;
+pub use kv_cache::KvCache;
+pub use matmul::Matrix;
+
+use fearless_simd::Level;
+
+/// The kernels of one instruction set. Which one it is shows only in the speed.
+#[derive(Clone, Copy, Debug)]
+pub struct Kernels(Level);
+
+impl Kernels {
+    /// The fastest that this CPU has.
+    pub fn best() -> Self {
+        Self(Level::new())
+    }
+
+    /// All that this CPU has, from scalar up.
+    pub fn available() -> Vec<Self> {
+        let best = Level::new();
+        let levels = [
+            Some(Level::fallback()),
+            #[cfg(target_arch = "x86_64")]
+            best.as_sse2().map(Level::Sse2),
+            #[cfg(target_arch = "x86_64")]
+            best.as_sse4_2().map(Level::Sse4_2),
+            #[cfg(target_arch = "x86_64")]
+            best.as_avx2().map(Level::Avx2),
+            #[cfg(target_arch = "x86_64")]
+            best.as_avx512().map(Level::Avx512),
+            #[cfg(not(target_arch = "x86_64"))]
+            Some(best),
+        ];
+        levels.into_iter().flatten().map(Self).collect()
+    }
+}

@@ -1,0 +1,31 @@
+//! Root-mean-square normalisation.
+
+use crate::Kernels;
+use crate::line::LANES;
+use fearless_simd::{dispatch, f32x16, prelude::*};
+
+impl Kernels {
+    /// Scales each row to a root mean square of 1, then by `weights`.
+    ///
+    /// Lane `l` sums the squares of elements `l`, `l + 16`, … in order; the lanes are then added by halves.
+    pub fn rms_norm(self, weights: &[f32], epsilon: f32, inputs: &[f32], outputs: &mut [f32]) {
+        let width = weights.len();
+        assert!(width.is_multiple_of(LANES) && inputs.len() == outputs.len());
+        dispatch!(self.0, simd => {
+            for (input, output) in inputs.chunks_exact(width).zip(outputs.chunks_exact_mut(width)) {
+                let input = input.as_chunks().0;
+                let mut squares = f32x16::splat(simd, 0.0);
+                for vector in input {
+                    let vector = f32x16::load_array_ref(simd, vector);
+                    squares = vector.mul_add_precise(vector, squares);
+                }
+                let scale = 1.0 / (squares.reduce_sum() / width as f32 + epsilon).sqrt();
+                let pairs = input.iter().zip(weights.as_chunks().0);
+                for ((vector, weight), output) in pairs.zip(output.as_chunks_mut().0) {
+                    let scaled = f32x16::load_array_ref(simd, vector) * scale;
+                    (scaled * f32x16::load_array_ref(simd, weight)).store_array(output);
+                }
+            }
+        })
+    }
+}
