@@ -1,6 +1,8 @@
 //! The lab: a scenario describes a world, a run of it writes a history, and the history is checked and
 //! scored. `docs/SCENARIOS.md` defines all three.
 
+pub mod check;
 pub mod history;
 pub mod link;
 pub mod scenario;
+pub mod score;

@@ -3,15 +3,22 @@
 //! Both modes write this, and checks, scores and the report read nothing else but the scenario.
 
 mod file;
+mod periods;
 mod session;
+mod timeline;
+mod wait;
 
 use std::collections::BTreeMap;
+use std::fmt;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
 pub use file::HistoryError;
+pub(crate) use periods::Periods;
 pub use session::{End, Hop, Notice, NoticeKind, Reason, Route, Session, Spent, Token};
+pub(crate) use timeline::{Holes, Timeline};
+pub(crate) use wait::Wait;
 
 /// Milliseconds from time 0, negative before it.
 pub type Ms = i64;
@@ -132,6 +139,21 @@ pub struct PeerChange {
     /// Why it is down.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub cause: Option<Cause>,
+}
+
+impl fmt::Display for PeerChange {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let what = match (self.state, self.cause) {
+            (PeerState::Frozen, _) => "froze",
+            (PeerState::Down, Some(Cause::Crash | Cause::Restart)) => "crashed",
+            (PeerState::Down, Some(Cause::Vanish)) => "vanished",
+            (PeerState::Down, Some(Cause::Leave)) => "left",
+            (PeerState::Down, _) => "died",
+            _ if self.served().is_empty() => "served nothing",
+            _ => &format!("served {:?}", self.served()),
+        };
+        write!(f, "{} {what}", self.peer)
+    }
 }
 
 impl PeerChange {

@@ -93,6 +93,12 @@ impl Scenario {
         toml::to_string(self).expect("a valid scenario is valid TOML")
     }
 
+    /// Sessions asked in this period, in ms from time 0, are scored.
+    pub fn scored_ms(&self) -> std::ops::Range<i64> {
+        let ms = |seconds: f64| (seconds * 1e3).round() as i64;
+        ms(self.warmup_s)..ms(self.warmup_s + self.measure_s)
+    }
+
     /// When open sessions are cancelled, in seconds from time 0.
     pub fn end_s(&self) -> f64 {
         self.warmup_s + self.measure_s + self.tail_s

@@ -1,0 +1,68 @@
+//! Promise 4: nobody waits long without being told why, and what they are told is true.
+
+use super::violation::Seconds;
+use super::{Facts, Promise, Violation};
+use crate::history::{Ms, Reason, Session, Wait};
+
+/// How long a user may be kept in the dark. So it is also how stale the truth of a notice may be.
+const NOTICE_WITHIN: Ms = 5_000;
+
+const ANSWER_WITHIN: Ms = 30_000;
+
+type Problem = (Ms, String);
+
+pub(super) fn check(facts: &Facts, session: &Session) -> Vec<Violation> {
+    let of_long_waits = session.waits().filter(|wait| wait.length() > NOTICE_WITHIN).filter_map(|wait| {
+        silence(wait).or_else(|| hidden_hole(facts, wait)).or_else(|| false_repair(facts, wait))
+    });
+    (unanswered(session).into_iter().chain(false_hole(facts, session)).chain(of_long_waits))
+        .map(|(ms, problem)| facts.broken(Promise::Explicit, session, ms, problem))
+        .collect()
+}
+
+fn unanswered(session: &Session) -> Option<Problem> {
+    let waited = session.tokens.first().map_or(session.ended_ms, |first| first.ms) - session.asked_ms;
+    let problem = || format!("it had neither a first token nor a refusal for {}", Seconds(waited));
+    (waited > ANSWER_WITHIN).then(|| (session.asked_ms + ANSWER_WITHIN, problem()))
+}
+
+fn silence(wait: Wait) -> Option<Problem> {
+    let due = wait.start + NOTICE_WITHIN;
+    let told = wait.notices().any(|notice| notice.ms <= due && notice.reason().is_some());
+    let (length, index) = (Seconds(wait.length()), wait.index);
+    (!told).then(|| (due, format!("it waited {length} for token {index}, with no notice in the first 5 s")))
+}
+
+/// `no_holder` with no hole behind it, however short the wait.
+fn false_hole(facts: &Facts, session: &Session) -> Option<Problem> {
+    let mut claims = session.notices.iter().filter(|notice| notice.reason() == Some(Reason::NoHolder));
+    let claim = claims.find(|claim| {
+        let last_token = session.tokens.iter().rev().find(|token| token.ms < claim.ms);
+        let since = last_token.map_or(session.asked_ms, |token| token.ms).max(claim.ms - NOTICE_WITHIN);
+        facts.holes(session).any.within(since..claim.ms + 1).next().is_none()
+    })?;
+    Some((claim.ms, "it was told no_holder while every block had a serving holder in its reach".into()))
+}
+
+/// Once a session has waited 5 s in a hole, `no_holder` is the only true reason.
+fn hidden_hole(facts: &Facts, wait: Wait) -> Option<Problem> {
+    let (holes, told) = (facts.holes(wait.session), wait.under(Reason::NoHolder));
+    let mut untold =
+        holes.any.within(wait.period()).flat_map(|hole| told.gaps(hole.start + NOTICE_WITHIN..hole.end));
+    let ms = untold.next()?.start;
+    let blocks = holes.blocks_at(ms);
+    Some((ms, format!("after 5 s with no holder of {blocks:?} in reach, its notice was not no_holder")))
+}
+
+/// `repairing`, in a long wait in which nothing was wrong with the chain and nothing was done to it.
+fn false_repair(facts: &Facts, wait: Wait) -> Option<Problem> {
+    let claim = wait.notices().find(|notice| notice.reason() == Some(Reason::Repairing))?;
+    // Tokens that were already past a peer still arrive after it has failed.
+    let window = wait.start - NOTICE_WITHIN..wait.end + 1;
+    let rerouted = wait.session.routes.iter().skip(1).any(|route| window.contains(&route.ms));
+    let sound = !rerouted && facts.mishaps(wait.session, window).is_empty();
+    let length = Seconds(wait.length());
+    sound.then(|| {
+        (claim.ms, format!("it was told repairing, but its chain stayed sound and the same for {length}"))
+    })
+}

@@ -1,0 +1,88 @@
+//! Holds a history to the six promises of `docs/SCENARIOS.md`, one module each.
+//!
+//! Where the page leaves a choice, the stricter reading is taken; `journal/checker.md` lists them.
+
+mod covered;
+mod exact;
+mod existing_first;
+mod explicit;
+mod in_order;
+mod survives;
+mod violation;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use rayon::prelude::*;
+use relay_model::{Model, ModelError, ModelSpec, Reference};
+
+use crate::history::{History, Holes, Session, Timeline};
+use crate::scenario::Scenario;
+pub use violation::{Promise, Violation};
+
+/// Why a history could not be judged.
+#[derive(Debug, thiserror::Error)]
+pub enum CheckError {
+    /// There is no reference to compare with.
+    #[error(transparent)]
+    Model(#[from] ModelError),
+    /// It belongs to another scenario.
+    #[error("the history is of {model}, but the scenario's model has {blocks} blocks")]
+    OtherModel {
+        /// The history's.
+        model: String,
+        /// The scenario's.
+        blocks: u16,
+    },
+}
+
+/// Every broken promise, in order of time. Runs the reference for each session, on all cores.
+pub fn check(scenario: &Scenario, history: &History) -> Result<Vec<Violation>, CheckError> {
+    let model = Arc::new(Model::open(&history.run.model.parse::<ModelSpec>()?)?);
+    if model.info().blocks != scenario.model.blocks {
+        return Err(CheckError::OtherModel {
+            model: history.run.model.clone(),
+            blocks: scenario.model.blocks,
+        });
+    }
+    let reference = Reference::new(model.clone())?;
+    let facts = Facts::new(scenario, history);
+
+    let of_session = |session| {
+        let exact = exact::check(&facts, session, model.info(), &reference);
+        let in_order = in_order::check(&facts, session);
+        let timely = survives::check(&facts, session).into_iter().chain(explicit::check(&facts, session));
+        exact.into_iter().chain(in_order).chain(timely)
+    };
+    let mut violations: Vec<_> =
+        history.sessions.par_iter().with_max_len(1).flat_map_iter(of_session).collect();
+    violations.extend(existing_first::check(&facts));
+    violations.extend(covered::check(&facts));
+    violations.sort_by_key(|violation| (violation.ms, violation.promise));
+    Ok(violations)
+}
+
+/// What sessions are judged against.
+struct Facts<'a> {
+    scenario: &'a Scenario,
+    history: &'a History,
+    timeline: Timeline<'a>,
+    /// By the region of the client that meets them.
+    holes: BTreeMap<&'a str, Holes>,
+}
+
+impl<'a> Facts<'a> {
+    fn new(scenario: &'a Scenario, history: &'a History) -> Facts<'a> {
+        let timeline = Timeline::new(history, scenario.model.blocks);
+        let mut holes = BTreeMap::new();
+        for region in history.sessions.iter().map(|session| session.region.as_str()) {
+            holes.entry(region).or_insert_with(|| timeline.holes(Some(region)));
+        }
+        Facts { scenario, history, timeline, holes }
+    }
+
+    /// When blocks had no serving holder that this session's client could reach.
+    fn holes(&self, session: &Session) -> &Holes {
+        &self.holes[session.region.as_str()]
+    }
+}

@@ -1,0 +1,151 @@
+//! A run's scores, as `docs/SCENARIOS.md` defines them, and a few that help to explain those.
+
+mod figure;
+mod idle_chain;
+mod session;
+
+use std::collections::BTreeMap;
+
+use serde::Serialize;
+
+use crate::check::{Promise, Violation};
+use crate::history::{End, History, Session, Timeline};
+use crate::scenario::Scenario;
+pub use figure::Figure;
+pub(crate) use figure::Ranked;
+pub use idle_chain::idle_chain_ms;
+pub use session::Parts;
+pub(crate) use session::{Scored, slowest};
+
+/// With emulated delays later than this, the machine was too busy for scores to count.
+pub const LATE_P99_MAX_MS: f64 = 5.0;
+
+/// A run's last line of output. Times are in ms; percentiles are of the scored sessions not refused.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Scores {
+    /// How often a promise was broken.
+    pub violations: usize,
+    /// How many were asked in the scored window.
+    pub sessions: usize,
+    /// The share of those that was refused.
+    pub refused_share: f64,
+    /// Of all sessions, in the scored window.
+    pub tokens_per_s: Figure,
+    /// The yardstick for pace.
+    pub idle_chain_ms: Figure,
+    /// The median time a token, all waits included.
+    pub pace_p50: Figure,
+    /// The number that matters most.
+    pub pace_p99: Figure,
+    /// The median of each session's longest wait between tokens.
+    pub pause_p50: Figure,
+    /// Its 99th percentile.
+    pub pause_p99: Figure,
+    /// Its worst.
+    pub pause_max: Figure,
+    /// The median time from asking to the first token.
+    pub first_token_p50: Figure,
+    /// Its 99th percentile.
+    pub first_token_p99: Figure,
+    /// The longest time on end in which some block had no serving holder.
+    pub hole_max: Figure,
+    /// The same count as `violations`, for each promise.
+    pub violations_by_promise: BTreeMap<Promise, usize>,
+    /// The mean length of a session's last chain.
+    pub hops_mean: Option<Figure>,
+    /// Where a token's time went.
+    pub token_ms: Option<Parts>,
+    /// The same for the slowest 1% of sessions.
+    pub slowest_token_ms: Option<Parts>,
+    /// How many sessions had a peer of their chain go down, freeze or be cut off.
+    pub harmed_sessions: usize,
+    /// The median pace of the others.
+    pub unharmed_pace_p50: Figure,
+    /// Its 99th percentile.
+    pub unharmed_pace_p99: Figure,
+    /// How often a peer gave up blocks, from time 0 on.
+    pub peer_moves: usize,
+    /// How late the emulated delays fired.
+    pub late_p99_ms: Figure,
+    /// False if they were so late that the scores do not count.
+    pub scores_count: bool,
+    /// CPU time of all nodes, over all tokens.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub cpu_ms_per_token: Option<Figure>,
+    /// The most memory that all nodes together had in use.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub peak_memory_mb: Option<Figure>,
+    /// Messages of all nodes, over all tokens.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub messages_per_token: Option<Figure>,
+    /// What those were charged.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub bytes_per_token: Option<Figure>,
+}
+
+impl Scores {
+    /// Scores a history in which the checker found `violations`.
+    pub fn of(scenario: &Scenario, history: &History, violations: &[Violation]) -> Scores {
+        let (run, window) = (&history.run, scenario.scored_ms());
+        let timeline = Timeline::new(history, scenario.model.blocks);
+        let asked = history.sessions.iter().filter(|session| window.contains(&session.asked_ms));
+        let (sessions, refused) = (asked.clone().count(), asked.filter(|it| it.end == End::Refused).count());
+        let tokens = history.sessions.iter().flat_map(|session| &session.tokens);
+        let in_window = tokens.clone().filter(|token| window.contains(&token.ms)).count();
+        let all_tokens = tokens.count();
+        let per_token = |total: f64| Figure(total / all_tokens as f64);
+        let traffic = (!run.traffic.is_empty()).then(|| run.traffic.values());
+
+        let scored = Scored::all(scenario, history);
+        let pace: Ranked = scored.iter().map(|it| it.pace).collect();
+        let pause: Ranked = scored.iter().filter_map(|it| it.pause).collect();
+        let first_token: Ranked = scored.iter().map(|it| it.first_token).collect();
+        let lost_none =
+            |session: &Session| timeline.losses(session, session.asked_ms..session.ended_ms).is_empty();
+        let unharmed: Vec<_> = scored.iter().filter(|it| lost_none(it.session)).map(|it| it.pace).collect();
+        let harmed_sessions = scored.len() - unharmed.len();
+        let unharmed = Ranked::from_iter(unharmed);
+        let hops: Vec<_> =
+            scored.iter().filter_map(|it| Some(it.session.routes.last()?.chain.len())).collect();
+        let holes = timeline.holes(None).any;
+        let broken = |promise| violations.iter().filter(|violation| violation.promise == promise).count();
+
+        Scores {
+            violations: violations.len(),
+            sessions,
+            refused_share: refused as f64 / sessions.max(1) as f64,
+            tokens_per_s: Figure(in_window as f64 / scenario.measure_s),
+            idle_chain_ms: Figure(idle_chain_ms(scenario)),
+            pace_p50: pace.percentile(50),
+            pace_p99: pace.percentile(99),
+            pause_p50: pause.percentile(50),
+            pause_p99: pause.percentile(99),
+            pause_max: pause.percentile(100),
+            first_token_p50: first_token.percentile(50),
+            first_token_p99: first_token.percentile(99),
+            hole_max: Figure(
+                holes.within(0..run.end_ms).map(|hole| hole.end - hole.start).fold(0, i64::max) as f64
+            ),
+            violations_by_promise: Promise::ALL
+                .into_iter()
+                .map(|promise| (promise, broken(promise)))
+                .collect(),
+            hops_mean: (!hops.is_empty())
+                .then(|| Figure(hops.iter().sum::<usize>() as f64 / hops.len() as f64)),
+            token_ms: Parts::of(&scored),
+            slowest_token_ms: Parts::of(slowest(&scored)),
+            harmed_sessions,
+            unharmed_pace_p50: unharmed.percentile(50),
+            unharmed_pace_p99: unharmed.percentile(99),
+            peer_moves: timeline.moves().filter(|(_, moved)| moved.ms >= 0).count(),
+            late_p99_ms: Figure(run.late_p99_ms),
+            scores_count: run.late_p99_ms <= LATE_P99_MAX_MS,
+            cpu_ms_per_token: run.cpu_s.map(|seconds| per_token(seconds * 1e3)),
+            peak_memory_mb: run.peak_memory_bytes.map(|bytes| Figure(bytes as f64 / 1e6)),
+            messages_per_token: traffic
+                .clone()
+                .map(|kinds| per_token(kinds.map(|it| it.messages as f64).sum())),
+            bytes_per_token: traffic.map(|kinds| per_token(kinds.map(|it| it.bytes as f64).sum())),
+        }
+    }
+}

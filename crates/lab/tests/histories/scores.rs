@@ -1,0 +1,81 @@
+//! Scores against sums done by hand.
+
+use relay_lab::history::{End, Spent};
+use relay_lab::scenario::Scenario;
+use relay_lab::score::{Figure, idle_chain_ms};
+use serde_json::json;
+
+use crate::story::{END, Story};
+
+#[test]
+fn the_main_jobs_idle_chain_is_293_ms() {
+    let scenario = Scenario::parse(include_str!("../../../../scenarios/lanternfish.toml"), &[]).unwrap();
+    assert_eq!(idle_chain_ms(&scenario).round(), 293.0);
+}
+
+#[test]
+fn pace_holds_every_wait() {
+    let scores = Story::new().session(1_000, &[2_000, 2_100, 4_000, 4_200]).scores();
+    assert_eq!(
+        [scores.pace_p99, scores.pause_max, scores.first_token_p50],
+        [800.0, 1_900.0, 1_000.0].map(Figure)
+    );
+}
+
+#[test]
+fn a_cancelled_session_is_extended_at_the_rate_that_it_kept() {
+    // Two more tokens in the 12 s to the end: 6 s each, so the tenth would come 1 + 9 * 6 s after asking.
+    let scores = Story::new().session(47_000, &[48_000, 49_000, 50_000]).ends(END, End::Cancelled).scores();
+    assert_eq!([scores.pace_p50, scores.pause_max], [5_500.0, 10_000.0].map(Figure));
+}
+
+#[test]
+fn a_cancelled_session_with_one_token_has_an_infinite_pace() {
+    let scores = Story::new().session(49_000, &[59_000]).ends(END, End::Cancelled).scores();
+    let line = serde_json::to_value(scores).unwrap();
+    assert_eq!([&line["pace_p99"], &line["first_token_p99"]], [&json!("inf"), &json!(10_000.0)]);
+}
+
+#[test]
+fn percentiles_are_by_nearest_rank() {
+    let mut story = Story::new();
+    (1..=150).for_each(|ms| _ = story.session(0, &[ms]));
+    let scores = story.scores();
+    assert_eq!([scores.pace_p50, scores.pace_p99], [75.0, 149.0].map(Figure));
+}
+
+#[test]
+fn only_the_window_is_scored_but_all_its_tokens_are_throughput() {
+    let mut story = Story::new();
+    story.scenario.warmup_s = 10.0;
+    story.scenario.measure_s = 10.0;
+    story.session(9_999, &[9_999, 10_000, 11_000]).session(10_000, &[10_100]).session(20_000, &[20_000]);
+    let scores = story.session(19_999, &[]).ends(20_500, End::Refused).scores();
+    assert_eq!((scores.sessions, scores.refused_share, scores.violations), (2, 0.5, 1));
+    assert_eq!([scores.tokens_per_s, scores.pace_p99], [0.3, 100.0].map(Figure));
+}
+
+#[test]
+fn a_hole_lasts_while_some_block_has_no_holder_and_counts_from_time_0() {
+    let mut story = Story::new();
+    story.crashes(-4_000, "front").serves(3_000, "front", [0, 12]).cut(0, END, &["front"], &[]);
+    assert_eq!(story.scores().hole_max, Figure(3_000.0));
+    story.crashes(2_000, "back").crashes(2_500, "spare").serves(7_000, "heir", [12, 24]);
+    assert_eq!(story.scores().hole_max, Figure(7_000.0));
+}
+
+#[test]
+fn sessions_that_lost_a_peer_and_peers_that_moved_are_counted() {
+    let mut story = Story::new();
+    story.serves(-1_000, "front", [0, 14]).serves(500, "front", [0, 13]).crashes(1_000, "back");
+    let scores = story.session(0, &[400]).session(0, &[3_000]).scores();
+    assert_eq!((scores.peer_moves, scores.harmed_sessions, scores.unharmed_pace_p99), (1, 1, Figure(400.0)));
+}
+
+#[test]
+fn distance_is_what_the_other_parts_leave_over() {
+    let spent = Spent { compute_ms: 100.0, queue_ms: 20.0, link_ms: 10.0, repair_ms: 70.0 };
+    let scores = Story::new().session(0, &[300, 500]).with(|session| session.spent = Some(spent)).scores();
+    let parts = scores.slowest_token_ms.unwrap();
+    assert_eq!([parts.compute, parts.distance], [50.0, 150.0].map(Figure));
+}

@@ -1,0 +1,24 @@
+# How strictly the checker reads the promises
+
+`docs/SCENARIOS.md` is also read by checkers written elsewhere. A history that passes ours and fails theirs
+is worse than a false alarm, so wherever the page allows two readings we take the one that is harder on the
+swarm. Each is pinned, just kept and just broken, in `crates/lab/tests/histories/promises.rs`.
+
+| the page says | we read it as | the milder reading that we turned down |
+| --- | --- | --- |
+| no session is `failed` | nor `refused` after a token, nor `cancelled` before the run's end | trust the label |
+| the clock starts again when a peer of the route is lost | at the instant of the loss only. A new route through a peer that is already dead earns nothing, and a clock that has run out stays so | any loss during the wait excuses it |
+| … when every block regains a holder | it stands still in the hole. (It must: `return.toml` has a hole of over 13 s.) | |
+| that the client can reach | both ways, so a one-way cut separates too | |
+| time under a notice | until the next notice or the next token | until `resumed`, which a client could withhold |
+| its reason is true: `no_holder` | some block had no reachable serving holder in the 5 s before, and since the last token. Checked in short waits too. A holder that the client has not heard of, or that is leaving, still counts | any hole during the wait |
+| … the other reasons | after 5 s in a hole, only `no_holder` is true. In a long wait, `repairing` needs a new route, or a peer of the route down, frozen, cut off, moved, slow or lying | `repairing` is always true |
+| a session that can reach the same peers | on the same side of every cut when it asks, or when it gets its token | at both instants |
+| another of its holders went down or froze | one that was serving until then | a frozen holder's later death excuses a move too |
+| the longest time in which some block had no holder | overlapping holes of different blocks are one hole | the longest of any one block |
+
+What a history cannot show is whether `capacity` is true outside a hole: it records no peer's cache, compute
+or link. Promise 3 keeps that from being a free excuse (only with `capacity_stalls`), and promise 5 makes it
+costly (nobody else may then be admitted).
+
+A percentile of no sessions is `"inf"`, so that refusing everyone does not score well.
