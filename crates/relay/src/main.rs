@@ -2,6 +2,7 @@
 
 mod export;
 mod failure;
+mod lab;
 mod output;
 mod reference;
 
@@ -30,6 +31,8 @@ enum Command {
     Reference(reference::Args),
     /// Write the seeded model as a Hugging Face Llama folder
     Export(export::Args),
+    /// Run scenarios of load and faults, and hold the swarm to its promises
+    Lab(lab::Args),
 }
 
 fn main() -> ExitCode {
@@ -37,6 +40,9 @@ fn main() -> ExitCode {
     let result = match command {
         Command::Reference(args) => reference::run(args),
         Command::Export(args) => export::run(args),
+        Command::Lab(args) => {
+            return lab::run(args, output).unwrap_or_else(|error| failure::report(&error, output));
+        }
     };
     result.map_or_else(|error| failure::report(&error, output), |()| ExitCode::SUCCESS)
 }

@@ -22,12 +22,7 @@ pub(crate) struct Ranked(Vec<f64>);
 impl Ranked {
     /// By nearest rank. Of no values it is infinite: serving nobody must not score well.
     pub fn percentile(&self, percent: usize) -> Figure {
-        self.permille(percent * 10)
-    }
-
-    /// As [`Ranked::percentile`], in tenths of a percent.
-    pub fn permille(&self, permille: usize) -> Figure {
-        let rank = (permille * self.0.len()).div_ceil(1000).max(1);
+        let rank = (percent * self.0.len()).div_ceil(100).max(1);
         Figure(self.0.get(rank - 1).copied().unwrap_or(f64::INFINITY))
     }
 }

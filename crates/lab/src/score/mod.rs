@@ -12,13 +12,13 @@ use crate::check::{Promise, Violation};
 use crate::history::{End, History, Session, Timeline};
 use crate::scenario::Scenario;
 pub use figure::Figure;
-pub(crate) use figure::Ranked;
+use figure::Ranked;
 pub use idle_chain::idle_chain_ms;
 pub use session::Parts;
 pub(crate) use session::{Scored, slowest};
 
 /// With emulated delays later than this, the machine was too busy for scores to count.
-pub const LATE_P99_MAX_MS: f64 = 5.0;
+const LATE_P99_MAX_MS: f64 = 5.0;
 
 /// A run's last line of output. Times are in ms; percentiles are of the scored sessions not refused.
 #[derive(Clone, Debug, PartialEq, Serialize)]

@@ -1,5 +1,6 @@
 //! The checker, the scores and the report, on histories made by hand.
 
 mod promises;
+mod report;
 mod scores;
 mod story;
