@@ -1,0 +1,81 @@
+//! What a peer says of itself, in the DHT and to whoever asks.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Contact, Cost, Span};
+
+/// A peer's entry. It is a hint: only the peer's own grant reserves room.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Card {
+    /// Whose it is.
+    pub contact: Contact,
+    /// Of two cards of one peer the higher wins. It keeps rising across restarts.
+    pub version: u64,
+    /// The identity of the model that it runs.
+    pub model: u64,
+    /// The blocks that it holds or is loading. Empty for a bootstrap node.
+    pub span: Span,
+    /// What it does with them.
+    pub state: PeerState,
+    /// The span that it means to take next, unless somebody beats it there.
+    pub next: Option<Span>,
+    /// Whether it insists on these blocks.
+    pub pinned: bool,
+    /// Its compute cost.
+    pub cost: Cost,
+    /// Positions of cache that it has in each block.
+    pub cache_positions: u32,
+    /// Positions that a new session may reserve, in its fullest block.
+    pub free_positions: u32,
+    /// How many hops it serves.
+    pub hops: u16,
+}
+
+/// Where a peer is in its life.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PeerState {
+    /// It is choosing or loading its span.
+    Loading,
+    /// It takes sessions.
+    Serving,
+    /// It still serves the sessions that it has, but is about to move or go.
+    Draining,
+    /// It has withdrawn.
+    Gone,
+}
+
+impl Card {
+    /// How long a card is believed after it was last heard. Peers announce three times as often.
+    pub const LIFETIME: Duration = Duration::from_secs(120);
+
+    /// Whether its figures are fit to compute with, for a model of `blocks`.
+    pub(crate) fn is_sane(&self, blocks: u16) -> bool {
+        let fits = |span: Span| span.start <= span.end && span.end <= blocks;
+        let figures = [self.cost.step_ms, self.cost.position_ms];
+        fits(self.span)
+            && self.next.is_none_or(fits)
+            && figures.iter().all(|figure| (0.0..1e9).contains(figure))
+    }
+}
+
+/// One of the DHT keys that cards are filed under, by their first block. A key for each block would cost
+/// many times more to read and to write.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Shelf(pub u16);
+
+impl Shelf {
+    const MOST: u16 = 12;
+    const LEAST_BLOCKS: u16 = 8;
+
+    /// The shelf for spans that start at `block`, in a model of `blocks`.
+    pub fn of(block: u16, blocks: u16) -> Shelf {
+        Shelf(block / blocks.div_ceil(Self::MOST).max(Self::LEAST_BLOCKS))
+    }
+
+    /// Every shelf of a model of `blocks`.
+    pub fn all(blocks: u16) -> impl Iterator<Item = Shelf> {
+        (0..=Shelf::of(blocks.saturating_sub(1), blocks).0).map(Shelf)
+    }
+}

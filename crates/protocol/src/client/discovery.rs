@@ -1,0 +1,168 @@
+//! How a client learns who holds what.
+//!
+//! Any peer's view is fresher than the DHT and takes one round trip to read, so a client asks a peer first.
+//! It reads the DHT when peers do not answer, or know no holder of some block.
+
+use std::time::Duration;
+
+use rand::seq::IteratorRandom;
+
+use super::Shared;
+use crate::*;
+
+/// A view this recent is good enough to route a new session by.
+const FRESH: Duration = Duration::from_secs(5);
+/// After this, more peers and the DHT are asked.
+const FIRST_WAIT: Duration = Duration::from_millis(1000);
+/// After this, sessions make do with the view that there is.
+const LAST_WAIT: Duration = Duration::from_secs(6);
+/// How many peers are asked when the first does not answer.
+const SECOND_ASKED: usize = 4;
+/// How often a hole is asked about: of peers, and of the DHT, where it costs many dials.
+const ASK_HOLE_EVERY: Duration = Duration::from_millis(900);
+const LOOK_UP_EVERY: Duration = Duration::from_secs(20);
+
+#[derive(Default)]
+pub(crate) struct Discovery {
+    survey: Option<Survey>,
+    /// The last peer that answered, and its cursor.
+    source: Option<(NodeId, u64)>,
+    refreshed: Option<Time>,
+    heard: Option<Time>,
+    lookups: Vec<Shelf>,
+    next_hole_ask: Time,
+    next_lookup: Time,
+}
+
+/// A refresh under way.
+struct Survey {
+    due: Time,
+    /// The one peer asked so far; `None` once more have been.
+    only: Option<NodeId>,
+}
+
+impl Discovery {
+    /// Whether new sessions should wait for a fresher view.
+    pub fn is_refreshing(&self) -> bool {
+        self.survey.is_some()
+    }
+
+    pub fn is_busy(&self) -> bool {
+        self.is_refreshing() || !self.lookups.is_empty()
+    }
+
+    /// Whether any node has told it about the swarm since `time`.
+    pub fn has_heard_since(&self, time: Time) -> bool {
+        self.heard.is_some_and(|heard| heard >= time)
+    }
+
+    pub fn wake(&self) -> Option<Time> {
+        self.survey.as_ref().map(|survey| survey.due)
+    }
+
+    pub fn on_surveyed(&mut self, now: Time, from: NodeId, cursor: Option<u64>) {
+        self.heard = Some(now);
+        if let Some(cursor) = cursor {
+            (self.survey, self.source, self.refreshed) = (None, Some((from, cursor)), Some(now));
+        }
+    }
+
+    pub fn on_found(&mut self, now: Time, shelf: Shelf, answered: bool) {
+        self.lookups.retain(|&other| other != shelf);
+        if answered {
+            self.heard = Some(now);
+            if self.lookups.is_empty() && self.survey.as_ref().is_some_and(|survey| survey.only.is_none()) {
+                self.survey = None;
+            }
+        }
+    }
+
+    pub fn on_lost(&mut self, now: Time, id: NodeId) {
+        if let Some(survey) = self.survey.as_mut().filter(|survey| survey.only == Some(id)) {
+            survey.due = now;
+        }
+    }
+}
+
+impl Shared {
+    /// Starts to refresh the view, unless it is fresh.
+    pub(crate) fn refresh_view(&mut self, now: Time) {
+        if self.discovery.is_refreshing() || self.discovery.refreshed.is_some_and(|at| now - at < FRESH) {
+            return;
+        }
+        let source =
+            self.discovery.source.and_then(|(id, _)| self.view.get(id)).filter(|entry| entry.is_serving());
+        // Bootstrap nodes are for strangers: a client that knows peers spares them.
+        let contact = (source.filter(|entry| !entry.card.span.is_empty()).map(|entry| &entry.card.contact))
+            .or_else(|| self.view.live().map(|card| &card.contact).choose(&mut self.dice))
+            .or_else(|| self.config.bootstrap.iter().choose(&mut self.dice))
+            .cloned();
+        self.discovery.survey = Some(Survey { due: now + FIRST_WAIT, only: contact.as_ref().map(|c| c.id) });
+        contact.iter().for_each(|contact| self.ask_view(now, contact));
+    }
+
+    /// Asks several peers, the bootstrap nodes and the DHT.
+    pub(crate) fn survey_everything(&mut self, now: Time) {
+        self.discovery.survey = Some(Survey { due: now + LAST_WAIT, only: None });
+        let known =
+            self.view.entries().map(|entry| entry.card.contact.clone()).sample(&mut self.dice, SECOND_ASKED);
+        for contact in self.config.bootstrap.clone().iter().chain(&known) {
+            self.ask_view(now, contact);
+        }
+        self.look_up(now, self.config.model.blocks);
+    }
+
+    /// Asks who holds `hole`: of one of the `neighbours`, of any other node, and if it seems `unheld` of the DHT.
+    pub(crate) fn ask_about(
+        &mut self,
+        now: Time,
+        hole: Span,
+        neighbours: impl Iterator<Item = Contact>,
+        unheld: bool,
+    ) {
+        if unheld && now >= self.discovery.next_lookup {
+            self.look_up(now, hole.end);
+        }
+        if now < self.discovery.next_hole_ask {
+            return;
+        }
+        self.discovery.next_hole_ask = now + ASK_HOLE_EVERY;
+        let asked = [
+            neighbours.choose(&mut self.dice),
+            self.view.live().map(|card| &card.contact).choose(&mut self.dice).cloned(),
+            self.config.bootstrap.iter().choose(&mut self.dice).cloned(),
+        ];
+        for contact in asked.iter().flatten() {
+            self.outbox.send(now, contact, Message::Survey { since: 0, within: Some(hole) });
+        }
+    }
+
+    /// True if a refresh has just been given up.
+    pub(super) fn advance_discovery(&mut self, now: Time) -> bool {
+        match self.discovery.survey.take_if(|survey| survey.due <= now) {
+            Some(Survey { only: Some(silent), .. }) => {
+                self.view.silence(silent);
+                self.survey_everything(now);
+                false
+            }
+            ended => ended.is_some(),
+        }
+    }
+
+    fn ask_view(&mut self, now: Time, contact: &Contact) {
+        let since = self.discovery.source.filter(|&(id, _)| id == contact.id).map_or(0, |(_, cursor)| cursor);
+        self.outbox.send(now, contact, Message::Survey { since, within: None });
+    }
+
+    /// Reads the shelves of all spans that start before `end`.
+    fn look_up(&mut self, now: Time, end: u16) {
+        self.discovery.next_lookup = now + LOOK_UP_EVERY;
+        let blocks = self.config.model.blocks;
+        for shelf in Shelf::all(blocks).filter(|&shelf| shelf <= Shelf::of(end - 1, blocks)) {
+            if !self.discovery.lookups.contains(&shelf) {
+                self.discovery.lookups.push(shelf);
+                self.outbox.push(Output::Lookup(shelf));
+            }
+        }
+    }
+}

@@ -1,0 +1,177 @@
+//! A client: one identity, one view of the swarm, and any number of sessions.
+
+mod discovery;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::SeedableRng;
+
+pub(crate) use self::discovery::Discovery;
+use crate::outbox::Outbox;
+use crate::session::Session;
+use crate::view::View;
+use crate::*;
+
+/// Waking this late means that the client was held up, and that peers' silence meanwhile proves nothing.
+const OVERSLEPT: Duration = Duration::from_millis(50);
+
+/// A researcher's node. It says nothing until it is first asked something.
+pub struct Client {
+    shared: Shared,
+    sessions: BTreeMap<SessionId, Session>,
+    next_session: u64,
+    wake: Option<Time>,
+}
+
+/// What a client's sessions have in common.
+pub(crate) struct Shared {
+    pub config: NodeConfig,
+    pub view: View,
+    pub discovery: Discovery,
+    pub outbox: Outbox<(SessionId, SessionEvent)>,
+    pub dice: Dice,
+}
+
+impl Client {
+    /// A client that knows only its bootstrap nodes.
+    pub fn new(config: NodeConfig) -> Client {
+        let (view, outbox) = (View::new(config.id, &config.model), Outbox::new(&config));
+        let dice = Dice::seed_from_u64(config.seed);
+        let shared = Shared { config, view, discovery: Discovery::default(), outbox, dice };
+        Client { shared, sessions: BTreeMap::new(), next_session: 0, wake: None }
+    }
+
+    /// Starts a session. All that becomes of it, bad input too, is told in its events.
+    pub fn ask(&mut self, now: Time, request: Request) -> SessionId {
+        self.next_session += 1;
+        let id = SessionId(self.next_session);
+        match self.shared.config.model.check_prompt(&request.prompt, request.max_tokens) {
+            Ok(()) => {
+                self.shared.refresh_view(now);
+                self.sessions.insert(id, Session::new(now, &mut self.shared, id, request));
+            }
+            Err(error) => self.shared.outbox.push(Output::Event((id, SessionEvent::Failed(error.into())))),
+        }
+        self.advance(now);
+        id
+    }
+
+    /// Ends a session without further events, and frees its chain.
+    pub fn cancel(&mut self, now: Time, id: SessionId) {
+        if let Some(mut session) = self.sessions.remove(&id) {
+            session.close(now, &mut self.shared);
+        }
+        self.advance(now);
+    }
+
+    /// Holds a session back while its reader lags, or lets it go on. It keeps its chain.
+    pub fn hold(&mut self, now: Time, id: SessionId, held: bool) {
+        if let Some(session) = self.sessions.get_mut(&id) {
+            session.hold(now, held);
+        }
+        self.advance(now);
+    }
+
+    /// Asks the swarm and the DHT who holds what.
+    pub fn survey(&mut self, now: Time) {
+        self.shared.survey_everything(now);
+        self.advance(now);
+    }
+
+    /// Whether answers to [`Client::survey`] are still to come.
+    pub fn surveying(&self) -> bool {
+        self.shared.discovery.is_busy()
+    }
+
+    /// The peers that it believes to be there.
+    pub fn view(&self) -> impl Iterator<Item = &Arc<Card>> {
+        self.shared.view.live()
+    }
+
+    fn on_message(&mut self, now: Time, from: NodeId, message: Message) {
+        let shared = &mut self.shared;
+        let session = match &message {
+            Message::Outputs { key, .. } | Message::Refused { key, .. } => key.session,
+            Message::Status(status) => status.key.session,
+            Message::Offer { session, .. } => *session,
+            _ => return self.on_news(now, from, message),
+        };
+        if let Message::Refused { card, .. } | Message::Offer { card, .. } = &message {
+            shared.view.meet(now, from, card.clone());
+        }
+        if let Some(session) = self.sessions.get_mut(&session) {
+            session.on_message(now, shared, from, message);
+        }
+    }
+
+    fn on_news(&mut self, now: Time, from: NodeId, message: Message) {
+        let news = match message {
+            Message::Surveyed { cursor, news } => {
+                self.shared.discovery.on_surveyed(now, from, cursor);
+                news
+            }
+            Message::News(news) => news,
+            _ => return,
+        };
+        for news in news {
+            self.shared.view.hear(now, news);
+        }
+        self.shared.view.answered(now, from, None);
+        self.shared.view.expire(now);
+        self.sessions.values_mut().for_each(|session| session.on_view_changed(now));
+    }
+
+    fn advance(&mut self, now: Time) {
+        let shared = &mut self.shared;
+        if shared.advance_discovery(now) {
+            self.sessions.values_mut().for_each(|session| session.on_view_changed(now));
+        }
+        let mut wake = None;
+        self.sessions.retain(|_, session| {
+            let next = session.advance(now, shared);
+            wake = wake.into_iter().chain(next).min();
+            next.is_some()
+        });
+        self.wake = wake.into_iter().chain(shared.discovery.wake()).min();
+    }
+}
+
+impl Machine for Client {
+    type Event = (SessionId, SessionEvent);
+
+    fn handle(&mut self, now: Time, input: Input) {
+        let late = self.wake.map_or(Duration::ZERO, |wake| now - wake);
+        if late > OVERSLEPT {
+            self.sessions.values_mut().for_each(|session| session.excuse(now));
+        }
+        match input {
+            Input::Message { from, message } => self.on_message(now, from, message),
+            Input::Lost(id) => {
+                self.shared.discovery.on_lost(now, id);
+                self.sessions.values_mut().for_each(|session| session.on_lost(now, &mut self.shared, id));
+            }
+            Input::Found { shelf, cards } => {
+                self.shared.discovery.on_found(now, shelf, cards.is_some());
+                cards.into_iter().flatten().for_each(|card| self.shared.view.read(now, card));
+                self.sessions.values_mut().for_each(|session| session.on_view_changed(now));
+            }
+            Input::Computed(Computed::Sampled { session, position, token }) => {
+                if let Some(session) = self.sessions.get_mut(&session) {
+                    session.on_sampled(now, &mut self.shared, position, token);
+                }
+            }
+            Input::Computed(_) | Input::Timeout => {}
+        }
+        self.advance(now);
+    }
+
+    fn poll_output(&mut self) -> Option<Output<Self::Event>> {
+        self.shared.outbox.pop()
+    }
+
+    fn poll_timeout(&self) -> Option<Time> {
+        self.wake
+    }
+}

@@ -1,0 +1,210 @@
+//! What passes between a state machine and its driver.
+//!
+//! A driver loops: feed one [`Input`] to [`Machine::handle`], carry out everything from
+//! [`Machine::poll_output`] in order, and feed [`Input::Timeout`] once [`Machine::poll_timeout`] is due.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use relay_model::{Digest, InputError, Sampling};
+use serde::{Deserialize, Serialize};
+
+use crate::{Address, Card, Computed, Message, NodeId, Shelf, Span, Time, Work};
+
+/// A [`Peer`](crate::Peer) or a [`Client`](crate::Client).
+pub trait Machine {
+    /// What it tells its owner.
+    type Event;
+
+    /// Takes one input. `now` never runs backwards.
+    fn handle(&mut self, now: Time, input: Input);
+
+    /// The next thing for the driver to do.
+    fn poll_output(&mut self) -> Option<Output<Self::Event>>;
+
+    /// When it next wants [`Input::Timeout`]. Cheap enough to ask after every input.
+    fn poll_timeout(&self) -> Option<Time>;
+}
+
+/// Something that happened to a node.
+#[derive(Debug)]
+pub enum Input {
+    /// A message arrived. Those of one connection come in order, but any may be lost.
+    Message {
+        /// The sender, as the transport proved it.
+        from: NodeId,
+        /// What it said.
+        message: Message,
+    },
+    /// A dial to this node failed, or its connection broke. Closing an idle one is no loss.
+    Lost(NodeId),
+    /// An [`Output::Lookup`] ended, within a few seconds.
+    Found {
+        /// What was asked for.
+        shelf: Shelf,
+        /// The live cards there, signatures checked. `None` if no node of the DHT answered.
+        cards: Option<Vec<Arc<Card>>>,
+    },
+    /// An [`Output::Work`] ended.
+    Computed(Computed),
+    /// The time from [`Machine::poll_timeout`] has come. A spurious one is harmless.
+    Timeout,
+}
+
+/// Something for the driver to do.
+#[derive(Debug)]
+pub enum Output<E> {
+    /// Send at once, over the connection to `to`.
+    Send {
+        /// The receiver.
+        to: NodeId,
+        /// Where to dial if there is no connection. Without one the message is then dropped.
+        address: Option<Address>,
+        /// What to say.
+        message: Message,
+    },
+    /// Sign this peer's card, and file it in the DHT.
+    Announce {
+        /// Where.
+        shelf: Shelf,
+        /// It replaces the peer's older card on that shelf.
+        card: Arc<Card>,
+    },
+    /// Read a shelf of the DHT, and answer with [`Input::Found`].
+    Lookup(Shelf),
+    /// Give this to the node's [`Worker`](crate::Worker), in order, one piece at a time.
+    Work(Work),
+    /// Tell the node's owner.
+    Event(E),
+}
+
+/// What a peer tells its owner.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PeerEvent {
+    /// It has begun to load these blocks, and serves none until they are in.
+    Loading(Span),
+    /// It serves these blocks.
+    Serving(Span),
+    /// After [`Peer::leave`](crate::Peer::leave): it is done, and may exit once its messages are out.
+    Left,
+}
+
+/// A session's name, unique within its client.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct SessionId(pub u64);
+
+/// What a user asks for.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Request {
+    /// Token ids.
+    pub prompt: Vec<u32>,
+    /// How many tokens to generate, unless the model ends sooner.
+    pub max_tokens: u32,
+    /// How to pick each.
+    pub sampling: Sampling,
+    /// The driver answers [`Work::Sample`] with tokens of its caller's choice, so no peer may run ahead.
+    pub caller_chooses: bool,
+    /// How long to stay stalled before giving up.
+    pub stall_timeout: Duration,
+}
+
+impl Request {
+    /// A request that samples by itself, and sits out a stall of ten minutes.
+    pub fn new(prompt: Vec<u32>, max_tokens: u32, sampling: Sampling) -> Request {
+        Request {
+            prompt,
+            max_tokens,
+            sampling,
+            caller_chooses: false,
+            stall_timeout: Duration::from_secs(600),
+        }
+    }
+}
+
+/// What a client tells a session's user. `Done` or `Failed` comes last.
+#[derive(Clone, Debug, PartialEq)]
+pub enum SessionEvent {
+    /// The chain now in force.
+    Route(Vec<(NodeId, Span)>),
+    /// The next token.
+    Token {
+        /// Counts from 0.
+        index: u32,
+        /// The token.
+        id: u32,
+        /// The digest of all tokens up to this one.
+        digest: Digest,
+        /// Where the wait for it went.
+        spent: Spent,
+    },
+    /// The next token is held up, or is now held up for another reason.
+    Stalled(Stall),
+    /// The stall is over.
+    Resumed,
+    /// All tokens have been delivered.
+    Done(Digest),
+    /// The session is over.
+    Failed(GenerateError),
+}
+
+/// Why a session waits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Stall {
+    /// Its chain is being mended.
+    Repairing,
+    /// Nobody that it can reach holds these blocks.
+    NoHolder(Span),
+    /// The holders of these blocks have no room for it.
+    Capacity(Span),
+}
+
+/// Parts of the wait for a token, in ms. What they leave over is distance.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Spent {
+    /// In batches.
+    pub compute_ms: f32,
+    /// Waiting for a batch.
+    pub queue_ms: f32,
+    /// Waiting for uplinks, and on them.
+    pub link_ms: f32,
+    /// Finding or mending the chain.
+    pub repair_ms: f32,
+}
+
+/// Why a session ended early.
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub enum GenerateError {
+    /// The request is at fault.
+    #[error(transparent)]
+    Input(#[from] InputError),
+    /// There is no room.
+    #[error("every holder of blocks {full} is full; retry in {retry_after:.0?}")]
+    Busy {
+        /// Where room is lacking.
+        full: Span,
+        /// When some is likely to be free.
+        retry_after: Duration,
+    },
+    /// Some blocks are nowhere.
+    #[error("no peer holds blocks {missing}; host them with `relay serve --blocks {missing}`")]
+    NoHolder {
+        /// Which.
+        missing: Span,
+    },
+    /// Nobody answers.
+    #[error("no node of the swarm answers; check the address given to --join, and the network")]
+    Unreachable,
+    /// Two peers computed different outputs from the same inputs.
+    #[error("peers disagree on the input of block {boundary}, so delivered tokens may be wrong; ask again")]
+    Contradiction {
+        /// Where.
+        boundary: u16,
+    },
+}
+
+impl GenerateError {
+    /// Whether the swarm said no, rather than something breaking.
+    pub fn is_refusal(&self) -> bool {
+        matches!(self, Self::Busy { .. } | Self::NoHolder { .. } | Self::Unreachable)
+    }
+}

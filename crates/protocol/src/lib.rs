@@ -1,0 +1,64 @@
+//! Relay Chain's rules, as state machines with no I/O, clock or threads.
+//!
+//! A [`Peer`] serves blocks and a [`Client`] runs sessions. Both are a [`Machine`]: a driver feeds them
+//! [`Input`]s and carries out their [`Output`]s, over real sockets or in a simulation.
+//!
+//! ```
+//! use relay_model::{Model, ModelSpec, Sampling};
+//! use relay_protocol::*;
+//!
+//! let model = Model::open(&ModelSpec::Hashed(8)).unwrap();
+//! let mut client = Client::new(NodeConfig {
+//!     id: NodeId([1; 32]),
+//!     model: model.info().clone(),
+//!     bootstrap: vec![Contact { id: NodeId([2; 32]), address: Address("far away".into()) }],
+//!     link: Link::default(),
+//!     position_bytes: 16,
+//!     strategy: Strategy::default(),
+//!     seed: 7,
+//! });
+//! client.ask(Time::ZERO, Request::new(vec![1, 2, 3], 10, Sampling::new(7, 0.8)));
+//!
+//! // This driver sends nothing, so in time the client gives up, and says why.
+//! let error = loop {
+//!     match client.poll_output() {
+//!         Some(Output::Event((_, SessionEvent::Failed(error)))) => break error,
+//!         Some(_) => {}
+//!         None => client.handle(client.poll_timeout().unwrap(), Input::Timeout),
+//!     }
+//! };
+//! assert_eq!(error, GenerateError::Unreachable);
+//! ```
+
+mod card;
+mod client;
+mod config;
+mod feed;
+mod io;
+mod message;
+mod node;
+mod outbox;
+mod peer;
+mod placement;
+mod route;
+mod session;
+mod span;
+mod tape;
+mod time;
+mod view;
+mod work;
+
+pub use card::{Card, PeerState, Shelf};
+pub use client::Client;
+pub use config::*;
+pub use io::*;
+pub use message::*;
+pub use node::{Address, Contact, NodeId};
+pub use peer::Peer;
+pub use span::{BadSpan, Span};
+pub use tape::Rows;
+pub use time::Time;
+pub use work::*;
+
+/// Every random choice of a node comes from one of these, seeded by its driver.
+type Dice = rand::rngs::Xoshiro256PlusPlus;

@@ -1,0 +1,247 @@
+//! All that nodes say to each other.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Card, Rows, SessionId, Span, Spent};
+
+/// No honest message is longer than this, encoded.
+pub const MAX_FRAME_BYTES: usize = 1 << 20;
+
+/// One message. Any may be lost or repeated, so each says how things are, not what has changed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Message {
+    /// Are you there? Answered by [`Message::Welcome`].
+    Hello {
+        /// The asker's clock, to be echoed.
+        stamp: u64,
+        /// The asker's card, if it is a peer.
+        card: Option<Arc<Card>>,
+    },
+    /// I am.
+    Welcome {
+        /// From the greeting.
+        stamp: u64,
+        /// The answerer's card, as of now.
+        card: Arc<Card>,
+    },
+    /// Whom do you know? Answered by [`Message::Surveyed`].
+    Survey {
+        /// Leave out what was known at this cursor of an earlier answer.
+        since: u64,
+        /// Only peers of these blocks.
+        within: Option<Span>,
+    },
+    /// These.
+    Surveyed {
+        /// For the next survey; `None` if this one was of some blocks only.
+        cursor: Option<u64>,
+        /// The answerer's own card comes first.
+        news: Vec<News>,
+    },
+    /// News that cannot wait for a survey.
+    News(Vec<News>),
+    /// Client to peer: would you have room? Answered by [`Message::Offer`].
+    Seek {
+        /// Who asks.
+        session: SessionId,
+        /// For what.
+        need: Need,
+        /// It has found no room anywhere, and wants to be next.
+        waiting: bool,
+    },
+    /// Where there is room now. It reserves nothing.
+    Offer {
+        /// Who asked.
+        session: SessionId,
+        /// Empty if there is none.
+        room: Span,
+        /// The answerer's card, as of now.
+        card: Arc<Card>,
+    },
+    /// Client to peer: how a hop should be. Answered by [`Message::Status`] or [`Message::Refused`].
+    Order(Box<Order>),
+    /// How a hop is. The first one grants it.
+    Status(Box<Status>),
+    /// A hop was not opened, or is no more.
+    Refused {
+        /// Which.
+        key: HopKey,
+        /// Why.
+        reason: Refusal,
+        /// The answerer's card, as of now.
+        card: Arc<Card>,
+    },
+    /// Client to peer: free a hop.
+    Close(HopKey),
+    /// Inputs for a hop.
+    Inputs {
+        /// Which.
+        key: HopKey,
+        /// What.
+        rows: Rows,
+        /// Where the last row's time has gone so far.
+        spent: Spent,
+    },
+    /// Peer to client: a hop's outputs.
+    Outputs {
+        /// Whose.
+        key: HopKey,
+        /// What.
+        rows: Rows,
+        /// The running hash of the inputs that they came from.
+        input_hash: u64,
+        /// Where the last row's time has gone so far.
+        spent: Spent,
+    },
+}
+
+/// Names one hop of one session.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct HopKey {
+    /// The session, within its client.
+    pub session: SessionId,
+    /// The client raises this for each hop that it opens, so what is meant for an old one finds nothing.
+    pub epoch: u32,
+    /// Random, so that only those whom the client told can name the hop.
+    pub secret: u64,
+}
+
+/// A card, as one node passes it to another.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct News {
+    /// The card.
+    pub card: Arc<Card>,
+    /// How long ago it was issued. Ages need no common clock.
+    pub age_s: u8,
+    /// Somebody has since found its peer silent.
+    pub silent: bool,
+}
+
+/// The room that a hop takes, and its right to it.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Need {
+    /// In which blocks.
+    pub span: Span,
+    /// How many positions in each: the session's whole length.
+    pub positions: u32,
+    /// On what grounds.
+    pub claim: Claim,
+    /// Among sessions short of room, the higher goes first. Every peer sees the same order.
+    pub rank: u64,
+}
+
+/// The grounds on which a session asks for room.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Claim {
+    /// It has not delivered a token yet, and may be refused.
+    New,
+    /// It is under way, and may use the headroom.
+    Repair,
+}
+
+/// All that a client wants of a hop. Each order renews the lease.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Order {
+    /// Which hop.
+    pub key: HopKey,
+    /// Rises with each order, and is echoed.
+    pub serial: u32,
+    /// The client's model. Set only until the hop is granted, so that a lost hop is never silently remade.
+    pub open: Option<u64>,
+    /// Its room.
+    pub need: Need,
+    /// The first position whose output matters.
+    pub outputs_from: u32,
+    /// The client's copy of the outputs.
+    pub outlet: Outlet,
+    /// The session is stalled for want of these blocks.
+    pub lacking: Option<Span>,
+}
+
+/// A stream of a hop's outputs.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Outlet {
+    /// A new serial starts the stream again.
+    pub serial: u32,
+    /// Where it starts.
+    pub from: u32,
+}
+
+/// How far a hop has come.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Status {
+    /// Which hop.
+    pub key: HopKey,
+    /// The order that this answers.
+    pub serial: u32,
+    /// Inputs that it has, without a gap.
+    pub received: u32,
+    /// Positions in its caches.
+    pub computed: u32,
+    /// The next position that its outlet will send.
+    pub sent: u32,
+}
+
+/// Why a peer does not have a hop.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Refusal {
+    /// It has no room, or needed it for an older session.
+    Full,
+    /// It does not serve those blocks of that model.
+    NotHeld,
+    /// It restarted, or the lease ended.
+    Unknown,
+    /// It was given inputs that contradict earlier ones.
+    Mismatch,
+}
+
+/// What a message is for, to count traffic and to aim faults.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Kind {
+    /// Learning who is there.
+    Discovery,
+    /// Asking for room.
+    Admission,
+    /// One position on its way down the chain.
+    Step,
+    /// Many positions: a prompt or a replay.
+    Replay,
+    /// Many outputs for the client to save.
+    Copy,
+    /// Keeping a chain going.
+    Control,
+}
+
+impl Message {
+    /// What it is for.
+    pub fn kind(&self) -> Kind {
+        use Message::*;
+        match self {
+            Hello { .. } | Welcome { .. } | Survey { .. } | Surveyed { .. } | News(_) => Kind::Discovery,
+            Order(order) if order.open.is_some() => Kind::Admission,
+            Seek { .. } | Offer { .. } | Refused { .. } => Kind::Admission,
+            Order(_) | Status(_) | Close(_) => Kind::Control,
+            Inputs { rows, .. } | Outputs { rows, .. } if rows.count() == 1 => Kind::Step,
+            Inputs { .. } => Kind::Replay,
+            Outputs { .. } => Kind::Copy,
+        }
+    }
+
+    /// Its size on a link where each activation takes `position_bytes`. All else has its true size.
+    pub fn charged_bytes(&self, position_bytes: u32) -> u32 {
+        /// No less than the encoding of all that goes with the rows.
+        const HEADER_BYTES: u32 = 80;
+        const PREFIX_BYTES: u32 = 10;
+        match self {
+            Message::Inputs { rows, .. } | Message::Outputs { rows, .. } => {
+                let are_token_ids = rows.values.len() == rows.prefixes.len();
+                let row_bytes = PREFIX_BYTES + if are_token_ids { 4 } else { position_bytes };
+                rows.count().saturating_mul(row_bytes).saturating_add(HEADER_BYTES)
+            }
+            _ => postcard::serialize_with_flavor(self, postcard::ser_flavors::Size::default())
+                .map_or(0, |bytes: usize| bytes as u32),
+        }
+    }
+}

@@ -1,0 +1,75 @@
+//! A node's outputs, and its account of its own uplink.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use crate::{Contact, Link, MAX_FRAME_BYTES, Message, NodeConfig, NodeId, Output, Time};
+
+/// What a node has asked its driver to do.
+///
+/// A link sends in order, so whatever is handed to it holds up all that follows. Bulk rows are therefore
+/// handed over only a little at a time, by [`Outbox::room`].
+pub(crate) struct Outbox<E> {
+    outputs: VecDeque<Output<E>>,
+    link: Link,
+    position_bytes: u32,
+    rows_a_frame: u32,
+    /// When the uplink will have sent all that it has been given.
+    free_at: Time,
+}
+
+impl<E> Outbox<E> {
+    pub fn new(config: &NodeConfig) -> Outbox<E> {
+        Outbox {
+            outputs: VecDeque::new(),
+            link: config.link,
+            position_bytes: config.position_bytes,
+            rows_a_frame: (MAX_FRAME_BYTES / 2 / (4 * config.model.width + 10)).max(1) as u32,
+            free_at: Time::ZERO,
+        }
+    }
+
+    pub fn push(&mut self, output: Output<E>) {
+        self.outputs.push_back(output);
+    }
+
+    pub fn pop(&mut self) -> Option<Output<E>> {
+        self.outputs.pop_front()
+    }
+
+    /// Sends to a node that listens.
+    pub fn send(&mut self, now: Time, to: &Contact, message: Message) {
+        self.charge(now, &message);
+        self.push(Output::Send { to: to.id, address: Some(to.address.clone()), message });
+    }
+
+    /// Sends over the connection that `to` opened.
+    pub fn reply(&mut self, now: Time, to: NodeId, message: Message) {
+        self.charge(now, &message);
+        self.push(Output::Send { to, address: None, message });
+    }
+
+    /// The time that one row takes on the uplink.
+    pub fn row_time(&self) -> Duration {
+        self.link.up_time(self.position_bytes).max(Duration::from_nanos(1))
+    }
+
+    /// How long a row sent now would take to leave, in ms.
+    pub fn wait_ms(&self, now: Time) -> f32 {
+        crate::time::to_ms(self.free_at - now + self.row_time())
+    }
+
+    pub fn free_at(&self) -> Time {
+        self.free_at
+    }
+
+    /// How many rows can be out by `horizon`. An idle link always takes one.
+    pub fn room(&self, now: Time, horizon: Time) -> u32 {
+        let rows = (horizon - now.max(self.free_at)).as_nanos() / self.row_time().as_nanos();
+        (rows.min(self.rows_a_frame.into()) as u32).max(u32::from(self.free_at <= now))
+    }
+
+    fn charge(&mut self, now: Time, message: &Message) {
+        self.free_at = self.free_at.max(now) + self.link.up_time(message.charged_bytes(self.position_bytes));
+    }
+}

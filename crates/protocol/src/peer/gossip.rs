@@ -1,0 +1,224 @@
+//! How a peer keeps its view fresher than the DHT can.
+//!
+//! It surveys a few partners in turn, and pushes to them at once any news of who holds what. It watches the
+//! peers whose ids follow its own, so that a silent one is soon known to all. The DHT, read now and then,
+//! joins up parts of the swarm that have lost sight of each other.
+
+use std::time::Duration;
+
+use rand::RngExt;
+use rand::seq::IteratorRandom;
+
+use super::Own;
+use crate::*;
+
+const PARTNERS: usize = 3;
+const SURVEY_EVERY: Duration = Duration::from_millis(1500);
+/// How many peers each one watches, and so by how many it is watched.
+const WATCHED: usize = 2;
+const WATCH_EVERY: Duration = Duration::from_secs(2);
+/// A rumour of silence costs its subject traffic, so it is started less readily than a repair.
+const WATCH_SLACK: Duration = Duration::from_secs(1);
+/// How often it swaps a partner and tries a lost peer again. After a cut heals, this mends the gossip.
+const MINGLE_EVERY: Duration = Duration::from_secs(20);
+const READ_DHT_EVERY: Duration = Duration::from_secs(300);
+/// How many holders on each side a new holder greets. The rest hear of it from them.
+const GREETED: usize = 4;
+/// Further news waits for a survey.
+const MOST_PUSHED: usize = 256;
+
+pub(super) struct Gossip {
+    partners: Vec<Partner>,
+    turn: usize,
+    joined: bool,
+    /// The peers of which there is news to push.
+    pending: Vec<NodeId>,
+    /// Greetings not yet answered, and when each is overdue.
+    probes: Vec<(NodeId, Time)>,
+    next_survey: Time,
+    next_watch: Time,
+    next_mingle: Time,
+    next_read: Time,
+}
+
+struct Partner {
+    contact: Contact,
+    cursor: u64,
+    owes_answer: bool,
+}
+
+impl Gossip {
+    /// Asks the bootstrap nodes whom they know.
+    pub fn join(now: Time, own: &mut Own) -> Gossip {
+        let partners = own.config.node.bootstrap.iter().cloned().map(Partner::new).collect();
+        let mut gossip = Gossip {
+            partners,
+            turn: 0,
+            joined: own.config.node.bootstrap.is_empty(),
+            pending: vec![own.card.contact.id],
+            probes: Vec::new(),
+            next_survey: now + SURVEY_EVERY,
+            next_watch: now + WATCH_EVERY,
+            next_mingle: now + MINGLE_EVERY.mul_f32(own.dice.random()),
+            next_read: now + READ_DHT_EVERY.mul_f32(own.dice.random()),
+        };
+        gossip.partners.iter_mut().for_each(|partner| partner.survey(now, own));
+        gossip
+    }
+
+    /// Whether it has seen the swarm.
+    pub fn has_joined(&self) -> bool {
+        self.joined
+    }
+
+    /// Pushes what is known of this peer at the next tick.
+    pub fn spread(&mut self, id: NodeId) {
+        if self.pending.len() < MOST_PUSHED && !self.pending.contains(&id) {
+            self.pending.push(id);
+        }
+    }
+
+    /// True if this partner has answered before.
+    pub fn on_surveyed(&mut self, from: NodeId, cursor: Option<u64>) -> bool {
+        let Some(partner) = self.partners.iter_mut().find(|partner| partner.contact.id == from) else {
+            return false;
+        };
+        self.joined = true;
+        partner.owes_answer = false;
+        std::mem::replace(&mut partner.cursor, cursor.unwrap_or(0)) > 0
+    }
+
+    pub fn on_answer(&mut self, from: NodeId) {
+        self.probes.retain(|&(id, _)| id != from);
+    }
+
+    /// A broken connection may be only that, so the peer gets one more dial.
+    pub fn on_lost(&mut self, now: Time, own: &mut Own, id: NodeId) {
+        if let Some(entry) = own.view.get(id).filter(|entry| !entry.silent) {
+            self.probe(now, own, &entry.card.contact.clone());
+        }
+    }
+
+    /// Forgets who owes an answer, after this peer was not listening.
+    pub fn excuse(&mut self) {
+        self.probes.clear();
+        self.partners.iter_mut().for_each(|partner| partner.owes_answer = false);
+    }
+
+    /// Tells the holders of the blocks on either side, whose clients may be stalled for want of this peer.
+    pub fn greet_neighbours(&mut self, now: Time, own: &mut Own) {
+        let span = own.card.span;
+        for block in [span.start.wrapping_sub(1), span.end] {
+            let holders = own.view.live().filter(|card| card.span.contains(block));
+            for contact in holders.map(|card| card.contact.clone()).sample(&mut own.dice, GREETED) {
+                own.greet(now, &contact);
+            }
+        }
+    }
+
+    pub fn tick(&mut self, now: Time, own: &mut Own) {
+        for (id, _) in self.probes.extract_if(.., |&mut (_, due)| due <= now).collect::<Vec<_>>() {
+            if own.view.silence(id) {
+                self.spread(id);
+            }
+        }
+        if now >= self.next_watch {
+            self.next_watch = now + WATCH_EVERY;
+            self.watch(now, own);
+        }
+        if now >= self.next_mingle {
+            self.next_mingle = now + MINGLE_EVERY;
+            self.mingle(now, own);
+        }
+        if now >= self.next_survey {
+            self.next_survey = now + SURVEY_EVERY;
+            self.survey(now, own);
+        }
+        if now >= self.next_read {
+            self.next_read = now + READ_DHT_EVERY;
+            let shelf = Shelf::all(own.config.node.model.blocks).choose(&mut own.dice);
+            shelf.into_iter().for_each(|shelf| own.outbox.push(Output::Lookup(shelf)));
+        }
+        self.push(now, own);
+    }
+
+    fn probe(&mut self, now: Time, own: &mut Own, contact: &Contact) {
+        if self.probes.iter().all(|&(id, _)| id != contact.id) {
+            self.probes.push((contact.id, now + own.view.patience(contact.id) + WATCH_SLACK));
+            own.greet(now, contact);
+        }
+    }
+
+    /// Greets the peers that follow this one, and the silent ones among them, which may be back.
+    fn watch(&mut self, now: Time, own: &mut Own) {
+        let me = own.card.contact.id.short();
+        let distance = |card: &Card| card.contact.id.short().wrapping_sub(me);
+        let mut reach = [u64::MAX; WATCHED];
+        for card in own.view.live() {
+            reach[WATCHED - 1] = reach[WATCHED - 1].min(distance(card));
+            reach.sort_unstable();
+        }
+        let within = own.view.entries().filter(|entry| {
+            entry.card.state != PeerState::Gone && distance(&entry.card) <= reach[WATCHED - 1]
+        });
+        for contact in within.map(|entry| entry.card.contact.clone()).sample(&mut own.dice, 2 * WATCHED) {
+            self.probe(now, own, &contact);
+        }
+    }
+
+    fn mingle(&mut self, now: Time, own: &mut Own) {
+        if self.joined && self.partners.len() >= PARTNERS {
+            self.partners.remove(0);
+        }
+        // A bootstrap node that came back knows nobody until it is greeted.
+        let lost =
+            own.config.node.bootstrap.iter().filter(|node| own.view.get(node.id).is_none_or(|e| e.silent));
+        if let Some(contact) = lost.choose(&mut own.dice).cloned() {
+            own.greet(now, &contact);
+        }
+    }
+
+    fn survey(&mut self, now: Time, own: &mut Own) {
+        self.turn += 1;
+        let turn = self.turn % PARTNERS.max(self.partners.len());
+        if self.partners.get(turn).is_some_and(|partner| partner.owes_answer) {
+            self.partners.remove(turn);
+        }
+        if turn < self.partners.len() {
+            self.partners[turn].survey(now, own);
+        }
+        while self.partners.len() < PARTNERS {
+            let is_new =
+                |contact: &&Contact| self.partners.iter().all(|partner| partner.contact.id != contact.id);
+            let live = own.view.live().map(|card| &card.contact).filter(is_new).choose(&mut own.dice);
+            let bootstrap = || own.config.node.bootstrap.iter().find(is_new);
+            let Some(contact) = live.or_else(bootstrap) else { break };
+            let mut partner = Partner::new(contact.clone());
+            partner.survey(now, own);
+            self.partners.push(partner);
+        }
+    }
+
+    fn push(&mut self, now: Time, own: &mut Own) {
+        if self.pending.is_empty() || !self.joined {
+            return;
+        }
+        let news_of = |id| own.view.get(id).map_or_else(|| own.news(), |entry| entry.news(now));
+        let news: Vec<News> = self.pending.drain(..).map(news_of).collect();
+        for partner in &self.partners {
+            own.outbox.send(now, &partner.contact, Message::News(news.clone()));
+        }
+    }
+}
+
+impl Partner {
+    fn new(contact: Contact) -> Partner {
+        Partner { contact, cursor: 0, owes_answer: false }
+    }
+
+    fn survey(&mut self, now: Time, own: &mut Own) {
+        self.owes_answer = true;
+        own.outbox.send(now, &self.contact, Message::News(vec![own.news()]));
+        own.outbox.send(now, &self.contact, Message::Survey { since: self.cursor, within: None });
+    }
+}

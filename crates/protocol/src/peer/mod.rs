@@ -1,0 +1,248 @@
+//! A peer: it holds blocks, serves hops through them, and keeps track of the swarm.
+
+mod admission;
+mod gossip;
+mod hop;
+mod mover;
+mod server;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::{RngExt, SeedableRng};
+
+use self::gossip::Gossip;
+use self::mover::Mover;
+use self::server::Server;
+use crate::outbox::Outbox;
+use crate::view::View;
+use crate::*;
+
+/// How often a peer looks after everything that is not a step.
+const TICK: Duration = Duration::from_millis(250);
+/// How often it issues its card although nothing has changed.
+const HEARTBEAT: Duration = Duration::from_secs(Card::LIFETIME.as_secs() / 3);
+/// Waking this late means that it was frozen, and that others' silence meanwhile proves nothing.
+const OVERSLEPT: Duration = Duration::from_millis(500);
+
+/// One volunteer's node.
+pub struct Peer {
+    own: Own,
+    server: Server,
+    gossip: Gossip,
+    mover: Mover,
+    next_tick: Time,
+    next_heartbeat: Time,
+}
+
+/// What all parts of a peer share.
+struct Own {
+    config: PeerConfig,
+    card: Arc<Card>,
+    view: View,
+    outbox: Outbox<PeerEvent>,
+    dice: Dice,
+}
+
+impl Own {
+    fn news(&self) -> News {
+        News { card: self.card.clone(), age_s: 0, silent: false }
+    }
+
+    fn greet(&mut self, now: Time, to: &Contact) {
+        self.outbox.send(now, to, Message::Hello { stamp: now.as_nanos(), card: Some(self.card.clone()) });
+    }
+
+    /// Issues a new version of its card.
+    fn revise(&mut self, now: Time, change: impl FnOnce(&mut Card)) {
+        let card = Arc::make_mut(&mut self.card);
+        change(card);
+        card.version = (card.version + 1).max(self.config.started_ms + now.as_nanos() / 1_000_000);
+    }
+}
+
+impl Peer {
+    /// A peer that starts to join the swarm.
+    pub fn new(now: Time, config: PeerConfig) -> Peer {
+        let node = &config.node;
+        let card = Arc::new(Card {
+            contact: Contact { id: node.id, address: config.address.clone() },
+            version: config.started_ms + now.as_nanos() / 1_000_000,
+            model: node.model.id,
+            span: Span::EMPTY,
+            state: PeerState::Loading,
+            next: None,
+            pinned: matches!(config.holding, Holding::Pinned(_)),
+            cost: config.cost,
+            cache_positions: config.cache_positions,
+            free_positions: 0,
+            hops: 0,
+        });
+        let (view, outbox) = (View::new(node.id, &node.model), Outbox::new(node));
+        let mut own = Own { card, view, outbox, dice: Dice::seed_from_u64(node.seed), config };
+        let gossip = Gossip::join(now, &mut own);
+        let (server, mover) = (Server::new(&own.config), Mover::new(now));
+        Peer { own, server, gossip, mover, next_tick: now, next_heartbeat: now }
+    }
+
+    /// Withdraws from the swarm. It serves on until its clients have moved, then reports [`PeerEvent::Left`].
+    pub fn leave(&mut self, now: Time) {
+        let before = self.own.card.clone();
+        self.mover.leave(now, &mut self.own);
+        self.publish_if_changed(now, &before);
+        self.next_tick = now;
+    }
+
+    /// What it now says of itself.
+    pub fn card(&self) -> &Arc<Card> {
+        &self.own.card
+    }
+
+    fn on_message(&mut self, now: Time, from: NodeId, message: Message) {
+        let own = &mut self.own;
+        match message {
+            Message::Inputs { key, rows, spent } => self.server.on_inputs(now, own, key, rows, spent),
+            Message::Order(order) => self.server.on_order(now, own, from, &order),
+            Message::Close(key) => self.server.on_close(own, from, key),
+            Message::Seek { session, need, waiting } => {
+                self.server.on_seek(now, own, (from, session), need, waiting)
+            }
+            Message::Hello { stamp, card } => {
+                own.outbox.reply(now, from, Message::Welcome { stamp, card: own.card.clone() });
+                if let Some(card) = card {
+                    self.meet(now, from, card);
+                }
+            }
+            Message::Welcome { stamp, card } => {
+                let asked = Time::from_nanos(stamp);
+                self.mover.on_welcome(asked, from, &card);
+                self.meet(now, from, card);
+                self.own.view.answered(now, from, Some(now - asked));
+            }
+            Message::Survey { since, within } => {
+                let news = std::iter::once(own.news()).chain(own.view.changes(now, since, within)).collect();
+                let cursor = within.is_none().then(|| own.view.cursor());
+                own.outbox.reply(now, from, Message::Surveyed { cursor, news });
+            }
+            Message::Surveyed { cursor, news } => {
+                // A first survey is all news to this peer, and to nobody else.
+                let pass_on = self.gossip.on_surveyed(from, cursor);
+                news.into_iter().for_each(|news| self.hear(now, news, pass_on));
+            }
+            Message::News(news) => news.into_iter().for_each(|news| self.hear(now, news, true)),
+            Message::Offer { .. }
+            | Message::Status(_)
+            | Message::Refused { .. }
+            | Message::Outputs { .. } => {}
+        }
+    }
+
+    fn meet(&mut self, now: Time, from: NodeId, card: Arc<Card>) {
+        self.gossip.on_answer(from);
+        if self.own.view.meet(now, from, card) {
+            self.pass_on(now, from);
+        }
+    }
+
+    fn hear(&mut self, now: Time, news: News, pass_on: bool) {
+        let id = news.card.contact.id;
+        if id == self.own.card.contact.id {
+            // A rumour of its silence, or a card from before its clock was set back: outbid it.
+            if (news.card.version, news.silent) > (self.own.card.version, false) {
+                self.own.revise(now, |card| card.version = news.card.version.min(u64::MAX / 2));
+                self.gossip.spread(id);
+            }
+        } else if self.own.view.hear(now, news) && pass_on {
+            self.pass_on(now, id);
+        }
+    }
+
+    fn pass_on(&mut self, now: Time, id: NodeId) {
+        self.gossip.spread(id);
+        self.server.tell_stalled(now, &mut self.own, id);
+    }
+
+    fn tick(&mut self, now: Time) {
+        let before = self.own.card.clone();
+        self.next_tick = now + TICK;
+        self.server.tick(now, &mut self.own);
+        self.mover.tick(now, &mut self.own, &mut self.server, self.gossip.has_joined());
+        self.publish_if_changed(now, &before);
+        if now >= self.next_heartbeat {
+            self.own.view.expire(now);
+            self.own.revise(now, |_| {});
+            self.announce(now);
+        }
+        self.gossip.tick(now, &mut self.own);
+    }
+
+    /// Tells all who should know that its part in the swarm has changed.
+    fn publish_if_changed(&mut self, now: Time, before: &Card) {
+        let card = self.own.card.clone();
+        if (before.span, before.state, before.next) == (card.span, card.state, card.next) {
+            return;
+        }
+        self.gossip.spread(card.contact.id);
+        if (before.span, before.state) != (card.span, card.state) {
+            self.announce(now);
+            self.server.tell_clients(now, &mut self.own);
+        }
+        if before.span != card.span || (before.state, card.state) == (PeerState::Loading, PeerState::Serving)
+        {
+            self.gossip.greet_neighbours(now, &mut self.own);
+        }
+    }
+
+    fn announce(&mut self, now: Time) {
+        self.next_heartbeat = now + HEARTBEAT.mul_f32(self.own.dice.random_range(0.7..1.0));
+        let card = self.own.card.clone();
+        if !card.span.is_empty() {
+            let shelf = Shelf::of(card.span.start, self.own.config.node.model.blocks);
+            self.own.outbox.push(Output::Announce { shelf, card });
+        }
+    }
+}
+
+impl Machine for Peer {
+    type Event = PeerEvent;
+
+    fn handle(&mut self, now: Time, input: Input) {
+        let late = now - self.next_tick;
+        if late > OVERSLEPT {
+            self.gossip.excuse();
+            self.server.excuse(late);
+            self.own.revise(now, |_| {});
+            self.gossip.spread(self.own.card.contact.id);
+            self.next_tick = now;
+        }
+        match input {
+            Input::Message { from, message } => self.on_message(now, from, message),
+            Input::Lost(id) => {
+                self.server.on_lost(now, id);
+                self.gossip.on_lost(now, &mut self.own, id);
+            }
+            Input::Found { cards, .. } => {
+                cards.into_iter().flatten().for_each(|card| self.own.view.read(now, card));
+            }
+            Input::Computed(Computed::Batch(jobs)) => self.server.on_computed(now, &mut self.own, jobs),
+            Input::Computed(Computed::Loaded(span)) => {
+                let before = self.own.card.clone();
+                self.mover.on_loaded(now, &mut self.own, &mut self.server, span);
+                self.publish_if_changed(now, &before);
+            }
+            Input::Computed(Computed::Sampled { .. }) | Input::Timeout => {}
+        }
+        if now >= self.next_tick {
+            self.tick(now);
+        }
+        self.server.advance(now, &mut self.own);
+    }
+
+    fn poll_output(&mut self) -> Option<Output<PeerEvent>> {
+        self.own.outbox.pop()
+    }
+
+    fn poll_timeout(&self) -> Option<Time> {
+        Some(self.server.wake(&self.own).map_or(self.next_tick, |wake| wake.min(self.next_tick)))
+    }
+}

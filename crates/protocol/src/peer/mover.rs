@@ -1,0 +1,193 @@
+//! How a peer takes a span, gives it up for a better one, and leaves.
+//!
+//! It first makes its intent known and waits, so that of many peers who saw the same hole only the few with
+//! the lowest ids go. Then it drains, and just before it drops its blocks it makes sure, first hand, that
+//! each has a holder who stays.
+
+use std::time::Duration;
+
+use rand::RngExt;
+use rand::seq::SliceRandom;
+
+use super::Own;
+use super::server::Server;
+use crate::placement::Coverage;
+use crate::route::first_hole;
+use crate::*;
+
+/// Long enough for an intent to reach most of the swarm.
+const INTENT_WAIT: Duration = Duration::from_millis(1500);
+const REVIEW_EVERY: Duration = Duration::from_secs(3);
+const DRAIN_WAIT: Duration = Duration::from_secs(4);
+/// Answers older than this no longer show that a holder stays.
+const CONFIRM_WAIT: Duration = Duration::from_millis(1500);
+/// How many holders of each block are asked whether they stay.
+const WITNESSES: u16 = 4;
+/// Under the 10 s that service managers allow between SIGTERM and SIGKILL.
+const LEAVE_WAIT: Duration = Duration::from_secs(8);
+/// A joiner keeps its choice unless another has become this much better.
+const RECHOOSE_GAIN: f32 = 1.2;
+/// A move takes the peer out for a while, and if it has sessions it costs each a replay.
+const IDLE_MOVE_GAIN: f32 = 2.0;
+const BUSY_MOVE_GAIN: f32 = 6.0;
+
+pub(super) struct Mover {
+    phase: Phase,
+    /// When the phase is next looked at, or times out.
+    due: Time,
+}
+
+enum Phase {
+    Joining,
+    Intending(Span),
+    Draining(Span),
+    Confirming { target: Span, asked: Time, staying: Vec<Span> },
+    Loading,
+    Settled,
+    Leaving,
+    Left,
+}
+
+impl Mover {
+    pub fn new(now: Time) -> Mover {
+        Mover { phase: Phase::Joining, due: now }
+    }
+
+    pub fn leave(&mut self, now: Time, own: &mut Own) {
+        if !matches!(self.phase, Phase::Leaving | Phase::Left) {
+            own.revise(now, |card| (card.state, card.next) = (PeerState::Gone, None));
+            self.enter(Phase::Leaving, now + LEAVE_WAIT);
+        }
+    }
+
+    pub fn on_loaded(&mut self, now: Time, own: &mut Own, server: &mut Server, span: Span) {
+        if let Phase::Loading = self.phase {
+            self.settle(now, own);
+            server.report_load(now, own);
+            own.outbox.push(Output::Event(PeerEvent::Serving(span)));
+        }
+    }
+
+    pub fn on_welcome(&mut self, asked_at: Time, from: NodeId, card: &Card) {
+        if let Phase::Confirming { asked, staying, .. } = &mut self.phase
+            && asked_at == *asked
+            && card.contact.id == from
+            && card.state == PeerState::Serving
+            && staying.len() < 256
+        {
+            staying.push(card.span);
+        }
+    }
+
+    pub fn tick(&mut self, now: Time, own: &mut Own, server: &mut Server, joined: bool) {
+        let is_due = now >= self.due;
+        match self.phase {
+            Phase::Joining if joined => match own.config.holding {
+                Holding::Any(0) => self.settle(now, own),
+                Holding::Any(len) => {
+                    let span = coverage(own, |_| true).best(len, &mut own.dice);
+                    self.intend(now, own, span);
+                }
+                Holding::Pinned(span) => self.load(now, own, server, span),
+            },
+            Phase::Intending(target) if is_due => self.decide(now, own, server, target),
+            Phase::Draining(target) if is_due || server.is_idle() => self.confirm(now, own, target),
+            Phase::Confirming { .. } if is_due => self.settle(now, own),
+            Phase::Confirming { target, ref staying, .. } => {
+                if first_hole(own.card.span, staying.iter().copied()).is_none() {
+                    self.load(now, own, server, target);
+                }
+            }
+            Phase::Settled if is_due => self.review(now, own, server),
+            Phase::Leaving if is_due || server.is_idle() => {
+                server.close_all(now, own);
+                own.outbox.push(Output::Event(PeerEvent::Left));
+                self.phase = Phase::Left;
+            }
+            _ => {}
+        }
+    }
+
+    fn enter(&mut self, phase: Phase, due: Time) {
+        *self = Mover { phase, due };
+    }
+
+    fn settle(&mut self, now: Time, own: &mut Own) {
+        if (own.card.state, own.card.next) != (PeerState::Serving, None) {
+            own.revise(now, |card| (card.state, card.next) = (PeerState::Serving, None));
+        }
+        self.enter(Phase::Settled, now + REVIEW_EVERY.mul_f32(own.dice.random_range(0.5..1.5)));
+    }
+
+    fn review(&mut self, now: Time, own: &mut Own, server: &Server) {
+        self.settle(now, own);
+        if !own.card.pinned && !own.card.span.is_empty() {
+            let coverage = coverage(own, |_| true);
+            let best = coverage.best(own.card.span.len(), &mut own.dice);
+            if is_worth_moving(own, server, &coverage, best) {
+                self.intend(now, own, best);
+            }
+        }
+    }
+
+    fn intend(&mut self, now: Time, own: &mut Own, span: Span) {
+        own.revise(now, |card| card.next = Some(span));
+        self.enter(Phase::Intending(span), now + INTENT_WAIT.mul_f32(own.dice.random_range(1.0..1.5)));
+    }
+
+    fn decide(&mut self, now: Time, own: &mut Own, server: &mut Server, target: Span) {
+        let me = own.card.contact.id;
+        let ahead = coverage(own, |card| card.contact.id < me);
+        if own.card.span.is_empty() {
+            let best = coverage(own, |_| true).best(target.len(), &mut own.dice);
+            if ahead.worth(best) > RECHOOSE_GAIN * ahead.worth(target) {
+                self.intend(now, own, best);
+            } else {
+                self.load(now, own, server, target);
+            }
+        } else if is_worth_moving(own, server, &ahead, target) {
+            own.revise(now, |card| card.state = PeerState::Draining);
+            self.enter(Phase::Draining(target), now + DRAIN_WAIT);
+        } else {
+            self.settle(now, own);
+        }
+    }
+
+    /// Its own card already says that it is going, so of two peers that count on each other, one finds out.
+    fn confirm(&mut self, now: Time, own: &mut Own, target: Span) {
+        let span = own.card.span;
+        let others = own.view.entries().filter(|entry| entry.is_serving() && entry.card.span.overlaps(span));
+        let mut others: Vec<_> = others.map(|entry| entry.card.clone()).collect();
+        others.shuffle(&mut own.dice);
+        let mut asked = vec![0; span.end.into()];
+        for card in others {
+            let shared = &mut asked[card.span.intersect(span).indices()];
+            if shared.iter().any(|&count| count < WITNESSES) {
+                shared.iter_mut().for_each(|count| *count += 1);
+                own.greet(now, &card.contact);
+            }
+        }
+        self.enter(Phase::Confirming { target, asked: now, staying: Vec::new() }, now + CONFIRM_WAIT);
+    }
+
+    fn load(&mut self, now: Time, own: &mut Own, server: &mut Server, span: Span) {
+        own.revise(now, |card| (card.span, card.state, card.next) = (span, PeerState::Loading, None));
+        server.close_all(now, own);
+        own.outbox.push(Output::Event(PeerEvent::Loading(span)));
+        own.outbox.push(Output::Work(Work::Load(span)));
+        self.phase = Phase::Loading;
+    }
+}
+
+/// Where the other peers will be, if those intents come true that `believe` accepts.
+fn coverage(own: &Own, believe: impl Fn(&Card) -> bool) -> Coverage {
+    let span = |card: &Card| card.next.filter(|_| card.state == PeerState::Draining || believe(card));
+    Coverage::new(own.config.node.model.blocks, own.view.live().map(|card| span(card).unwrap_or(card.span)))
+}
+
+fn is_worth_moving(own: &Own, server: &Server, coverage: &Coverage, target: Span) -> bool {
+    let gain = if server.is_idle() { IDLE_MOVE_GAIN } else { BUSY_MOVE_GAIN };
+    let staying = own.view.entries().filter(|entry| entry.is_serving()).map(|entry| entry.card.span);
+    coverage.worth(target) > gain * coverage.worth(own.card.span)
+        && first_hole(own.card.span, staying).is_none()
+}

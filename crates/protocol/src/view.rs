@@ -1,0 +1,157 @@
+//! What one node believes of the others.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use relay_model::ModelInfo;
+use rustc_hash::FxHashMap;
+
+use crate::{Card, News, NodeId, PeerState, Span, Time};
+
+/// When full, a view learns no new peer until an old one expires. All of it fits one frame.
+const MOST_ENTRIES: usize = 2048;
+/// An answer this recent outweighs a rumour of silence.
+const FIRST_HAND: Duration = Duration::from_secs(3);
+/// For a first answer from a stranger: a dial and a round trip across the world.
+const STRANGER_PATIENCE: Duration = Duration::from_millis(1200);
+/// Beyond the round trip, for queues at either end.
+const ANSWER_SLACK: Duration = Duration::from_millis(400);
+
+/// The newest card of each peer that this node has heard of.
+pub(crate) struct View {
+    me: NodeId,
+    model: u64,
+    blocks: u16,
+    entries: FxHashMap<NodeId, Entry>,
+    /// Counts changes, so that a survey can leave out what its asker knows.
+    cursor: u64,
+}
+
+pub(crate) struct Entry {
+    pub card: Arc<Card>,
+    /// It did not answer, here or elsewhere, since it issued this card.
+    pub silent: bool,
+    issued: Time,
+    changed: u64,
+    answered: Option<Time>,
+    round_trip: Option<Duration>,
+}
+
+impl Entry {
+    /// Whether it is believed to take sessions.
+    pub fn is_serving(&self) -> bool {
+        !self.silent && self.card.state == PeerState::Serving
+    }
+
+    pub fn news(&self, now: Time) -> News {
+        let age_s = (now - self.issued).as_secs_f32().ceil() as u8;
+        News { card: self.card.clone(), age_s, silent: self.silent }
+    }
+}
+
+impl View {
+    pub fn new(me: NodeId, model: &ModelInfo) -> View {
+        View { me, model: model.id, blocks: model.blocks, entries: FxHashMap::default(), cursor: 0 }
+    }
+
+    pub fn get(&self, id: NodeId) -> Option<&Entry> {
+        self.entries.get(&id)
+    }
+
+    pub fn entries(&self) -> impl Iterator<Item = &Entry> {
+        self.entries.values()
+    }
+
+    /// The peers that are believed to be there.
+    pub fn live(&self) -> impl Iterator<Item = &Arc<Card>> {
+        self.entries()
+            .filter(|entry| !entry.silent && entry.card.state != PeerState::Gone)
+            .map(|entry| &entry.card)
+    }
+
+    pub fn cursor(&self) -> u64 {
+        self.cursor
+    }
+
+    /// Takes hearsay. True if it changes who holds what, which is worth passing on at once.
+    pub fn hear(&mut self, now: Time, news: News) -> bool {
+        let News { card, age_s, silent } = news;
+        let id = card.contact.id;
+        let known = self.entries.get(&id);
+        let is_new = known.is_none_or(|entry| match card.version.cmp(&entry.card.version) {
+            std::cmp::Ordering::Equal => {
+                silent && !entry.silent && entry.answered.is_none_or(|at| now - at > FIRST_HAND)
+            }
+            order => order.is_gt(),
+        });
+        let age = Duration::from_secs(age_s.into());
+        let has_room = known.is_some() || self.entries.len() < MOST_ENTRIES;
+        let is_fit = id != self.me && card.model == self.model && card.is_sane(self.blocks);
+        if !(is_new && has_room && is_fit && age < Card::LIFETIME) {
+            return false;
+        }
+        let role = |card: &Card| (card.span, card.state, card.next);
+        let matters = known.is_none_or(|entry| entry.silent != silent || role(&entry.card) != role(&card));
+        let (answered, round_trip) = known.map_or((None, None), |entry| (entry.answered, entry.round_trip));
+        let issued = Time::from_nanos(now.as_nanos().saturating_sub(age.as_nanos() as u64));
+        self.cursor += 1;
+        self.entries.insert(id, Entry { card, silent, issued, changed: self.cursor, answered, round_trip });
+        matters
+    }
+
+    /// Takes a card from the DHT, which does not say how old it is.
+    pub fn read(&mut self, now: Time, card: Arc<Card>) {
+        self.hear(now, News { card, age_s: (Card::LIFETIME / 2).as_secs() as u8, silent: false });
+    }
+
+    /// Takes a card from the hand of `from`. True as for [`View::hear`].
+    pub fn meet(&mut self, now: Time, from: NodeId, card: Arc<Card>) -> bool {
+        let matters = card.contact.id == from && self.hear(now, News { card, age_s: 0, silent: false });
+        self.answered(now, from, None);
+        matters
+    }
+
+    /// Notes a sign of life, and how long it took if it answers a question.
+    pub fn answered(&mut self, now: Time, id: NodeId, took: Option<Duration>) {
+        let Some(entry) = self.entries.get_mut(&id) else { return };
+        entry.silent = false;
+        entry.answered = Some(now);
+        if let Some(took) = took {
+            entry.round_trip = Some(entry.round_trip.map_or(took, |old| took.min((old * 3 + took) / 4)));
+        }
+    }
+
+    /// Notes that a peer did not answer. True if that is news.
+    pub fn silence(&mut self, id: NodeId) -> bool {
+        let Some(entry) = self.entries.get_mut(&id).filter(|entry| !entry.silent) else { return false };
+        self.cursor += 1;
+        entry.silent = true;
+        entry.changed = self.cursor;
+        true
+    }
+
+    /// How long to wait for this peer's answer.
+    pub fn patience(&self, id: NodeId) -> Duration {
+        let round_trip = self.get(id).and_then(|entry| entry.round_trip);
+        round_trip.map_or(STRANGER_PATIENCE, |round_trip| 2 * round_trip + ANSWER_SLACK)
+    }
+
+    /// What has changed since a cursor, among the peers of some blocks or of all.
+    pub fn changes(&self, now: Time, since: u64, within: Option<Span>) -> impl Iterator<Item = News> {
+        // A cursor from the future was given out before a restart.
+        let since = if since > self.cursor { 0 } else { since };
+        self.entries()
+            .filter(move |entry| {
+                entry.changed > since && within.is_none_or(|span| span.overlaps(entry.card.span))
+            })
+            .map(move |entry| entry.news(now))
+    }
+
+    /// Forgets cards that have outlived their time. One that is cut off from all keeps them, to find its way back.
+    pub fn expire(&mut self, now: Time) {
+        let is_fresh = |entry: &Entry| now - entry.issued < Card::LIFETIME;
+        if self.entries().any(is_fresh) {
+            self.entries.retain(|_, entry| is_fresh(entry));
+        }
+    }
+}

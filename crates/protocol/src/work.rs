@@ -1,0 +1,190 @@
+//! Computation, which state machines ask for and drivers carry out.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use relay_model::{Block, Cache, Lane, Model, ModelError, Sampling};
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+
+use crate::time::from_ms;
+use crate::{Cost, SessionId, Span};
+
+/// Activations, `[positions][width]`. A step of the hashed model fits without an allocation.
+pub type Floats = SmallVec<[f32; 4]>;
+
+/// Names one hop's attention caches on one peer. Never used twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Slot(pub u64);
+
+/// A piece of computation.
+#[derive(Debug)]
+pub enum Work {
+    /// Drop all blocks outside this span, and load those within that are missing.
+    Load(Span),
+    /// Pass one batch through the blocks. A peer has one under way at most.
+    Batch(Vec<Job>),
+    /// Drop a hop's caches. It has no answer.
+    Free(Slot),
+    /// Pick the token that follows a position. On a client only.
+    Sample {
+        /// Whose.
+        session: SessionId,
+        /// Of the activation.
+        position: u32,
+        /// The last block's output.
+        activation: Floats,
+        /// How to pick.
+        sampling: Sampling,
+    },
+}
+
+/// The answer to a [`Work`].
+#[derive(Debug)]
+pub enum Computed {
+    /// The span is loaded.
+    Loaded(Span),
+    /// The same jobs in the same order, each now holding its outputs.
+    Batch(Vec<Job>),
+    /// A token was picked.
+    Sampled {
+        /// Whose.
+        session: SessionId,
+        /// Of the activation.
+        position: u32,
+        /// The pick.
+        token: u32,
+    },
+}
+
+/// Consecutive positions of one hop, within a batch.
+#[derive(Debug)]
+pub struct Job {
+    /// Whose caches.
+    pub slot: Slot,
+    /// The blocks to pass.
+    pub span: Span,
+    /// The first position. The caches hold exactly those before it.
+    pub start: u32,
+    /// How many positions.
+    pub positions: u32,
+    /// The inputs, and then the outputs. The inputs of block 0 are token ids, one float each.
+    pub values: Floats,
+    /// If set, the head runs on the last output.
+    pub sampling: Option<Sampling>,
+    /// What the head picked.
+    pub token: Option<u32>,
+}
+
+impl Cost {
+    /// How long a batch takes at this cost. The head counts as one more block.
+    pub fn of_batch(self, jobs: &[Job]) -> Duration {
+        let first = jobs.iter().map(|job| job.span.start).min().unwrap_or(0);
+        let end = jobs.iter().map(|job| job.span.end).max().unwrap_or(0);
+        let blocks = (first..end).filter(|&block| jobs.iter().any(|job| job.span.contains(block))).count();
+        let heads = jobs.iter().filter(|job| job.sampling.is_some()).count();
+        let positions: u32 = jobs.iter().map(|job| job.positions * u32::from(job.span.len())).sum();
+        let steps = blocks + usize::from(heads > 0);
+        from_ms(steps as f32 * self.step_ms + (positions as usize + heads) as f32 * self.position_ms)
+    }
+}
+
+/// Holds a node's blocks and caches, and does its [`Work`].
+pub struct Worker {
+    model: Arc<Model>,
+    blocks: BTreeMap<u16, Block>,
+    caches: FxHashMap<Slot, Caches>,
+}
+
+/// One hop's caches, a block each.
+struct Caches {
+    span: Span,
+    blocks: Vec<Cache>,
+}
+
+impl Worker {
+    /// A worker that holds no blocks yet.
+    pub fn new(model: Arc<Model>) -> Worker {
+        Worker { model, blocks: BTreeMap::new(), caches: FxHashMap::default() }
+    }
+
+    /// Does one piece of work. Only loading can fail.
+    pub fn run(&mut self, work: Work) -> Result<Option<Computed>, ModelError> {
+        Ok(match work {
+            Work::Load(span) => {
+                self.load(span)?;
+                Some(Computed::Loaded(span))
+            }
+            Work::Batch(mut jobs) => {
+                self.compute(&mut jobs);
+                Some(Computed::Batch(jobs))
+            }
+            Work::Free(slot) => {
+                self.caches.remove(&slot);
+                None
+            }
+            Work::Sample { session, position, activation, sampling } => {
+                let token = self.model.sample(&activation, &sampling, position);
+                Some(Computed::Sampled { session, position, token })
+            }
+        })
+    }
+
+    /// How many blocks [`Work::Load`] of this span would have to load.
+    pub fn missing(&self, span: Span) -> usize {
+        span.blocks().filter(|block| !self.blocks.contains_key(block)).count()
+    }
+
+    /// The positions cached in the fullest block.
+    pub fn cached_positions(&self) -> u32 {
+        let in_block = |block: u16| {
+            let holding = self.caches.values().filter(|caches| caches.span.contains(block));
+            holding.map(|caches| caches.blocks[usize::from(block - caches.span.start)].positions()).sum()
+        };
+        self.blocks.keys().copied().map(in_block).max().unwrap_or(0)
+    }
+
+    fn load(&mut self, span: Span) -> Result<(), ModelError> {
+        self.blocks.retain(|&block, _| span.contains(block));
+        for index in span.blocks() {
+            if !self.blocks.contains_key(&index) {
+                self.blocks.insert(index, self.model.load_block(index)?);
+            }
+        }
+        Ok(())
+    }
+
+    fn compute(&mut self, jobs: &mut [Job]) {
+        let width = self.model.info().width;
+        let mut taken: SmallVec<[Caches; 8]> = jobs.iter().map(|job| self.take_caches(job)).collect();
+        for job in jobs.iter_mut().filter(|job| job.span.start == 0) {
+            let tokens =
+                std::mem::replace(&mut job.values, Floats::from_elem(0.0, job.positions as usize * width));
+            for (&token, row) in tokens.iter().zip(job.values.chunks_mut(width)) {
+                self.model.embed(token as u32, row);
+            }
+        }
+        for (&index, block) in &self.blocks {
+            let mut lanes: SmallVec<[Lane<'_>; 8]> = SmallVec::new();
+            for (job, caches) in jobs.iter_mut().zip(&mut taken).filter(|(job, _)| job.span.contains(index)) {
+                let cache = &mut caches.blocks[usize::from(index - job.span.start)];
+                assert_eq!(cache.positions(), job.start, "a job must continue its cache");
+                lanes.push(Lane { cache, rows: &mut job.values });
+            }
+            block.forward(&mut lanes);
+        }
+        for (job, caches) in jobs.iter_mut().zip(taken) {
+            let last = &job.values[job.values.len() - width..];
+            job.token = job.sampling.map(|how| self.model.sample(last, &how, job.start + job.positions - 1));
+            self.caches.insert(job.slot, caches);
+        }
+    }
+
+    fn take_caches(&mut self, job: &Job) -> Caches {
+        self.caches.remove(&job.slot).unwrap_or_else(|| Caches {
+            span: job.span,
+            blocks: job.span.blocks().map(|block| self.blocks[&block].new_cache()).collect(),
+        })
+    }
+}
