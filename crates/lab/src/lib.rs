@@ -2,8 +2,11 @@
 //! scored. `docs/SCENARIOS.md` defines all three.
 
 pub mod check;
+pub mod fuzz;
 pub mod history;
 pub mod link;
 pub mod report;
 pub mod scenario;
 pub mod score;
+pub mod sim;
+pub mod world;

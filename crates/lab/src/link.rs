@@ -56,6 +56,11 @@ impl Uplink {
     pub fn free_at(&self) -> Nanos {
         self.0.free_at
     }
+
+    /// Drops what is queued, as the end of a process does.
+    pub fn clear(&mut self) {
+        self.0.free_at = 0;
+    }
 }
 
 /// One direction of one connection.

@@ -1,0 +1,27 @@
+//! Counts what is sent, by kind.
+
+use std::collections::BTreeMap;
+
+use relay_protocol::Kind;
+
+use crate::history::Traffic;
+
+/// The kinds are few, so a short list beats a table. `None` is the DHT.
+#[derive(Default)]
+pub(super) struct Meter(Vec<(Option<Kind>, Traffic)>);
+
+impl Meter {
+    pub fn count(&mut self, kind: Option<Kind>, bytes: u32) {
+        let index = self.0.iter().position(|(counted, _)| *counted == kind).unwrap_or_else(|| {
+            self.0.push((kind, Traffic::default()));
+            self.0.len() - 1
+        });
+        self.0[index].1.messages += 1;
+        self.0[index].1.bytes += u64::from(bytes);
+    }
+
+    pub fn into_traffic(self) -> BTreeMap<String, Traffic> {
+        let name = |kind: Option<Kind>| kind.map_or("dht".into(), |kind| format!("{kind:?}").to_lowercase());
+        self.0.into_iter().map(|(kind, traffic)| (name(kind), traffic)).collect()
+    }
+}

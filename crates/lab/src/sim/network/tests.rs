@@ -1,0 +1,128 @@
+//! The network charges what `docs/SCENARIOS.md` says, and fails as it says.
+
+use super::*;
+
+const MS: Nanos = 1_000_000;
+/// Takes 10 ms at 100 Mbit/s.
+const BYTES: u32 = 125_000;
+const IDLE: Nanos = 60 * SECOND;
+const A: Node = Node(0);
+const B: Node = Node(1);
+const C: Node = Node(2);
+
+/// `A` and `B` are 10 ms apart, and `C` is 60 ms from both. Every link carries 100 Mbit/s.
+struct Bench {
+    network: Network<char>,
+    queue: Queue<Wake>,
+}
+
+impl Bench {
+    fn new(jitter: f64) -> Bench {
+        let rtt_ms = vec![vec![10.0, 60.0], vec![60.0, 10.0]];
+        let mut network =
+            Network::new(&scenario::Network { regions: vec![], rtt_ms, jitter, dht_lag_s: 0.0 }, 1);
+        for (node, region) in [(A, 0), (B, 0), (C, 1)] {
+            network.add_site(region, Link { up_mbit: 100.0, down_mbit: 100.0 });
+            network.start(node, false);
+        }
+        Bench { network, queue: Queue::new() }
+    }
+
+    fn connected(jitter: f64) -> Bench {
+        let mut bench = Bench::new(jitter);
+        [(A, B), (A, C), (B, C)].into_iter().for_each(|(from, to)| bench.send(from, to, 0, '.'));
+        bench.run();
+        bench
+    }
+
+    fn send(&mut self, from: Node, to: Node, bytes: u32, payload: char) {
+        let parcel = Parcel { payload, bytes, dial: true, linger: IDLE };
+        self.network.send(&mut self.queue, from, Identity { node: to, disk: 0 }, parcel);
+    }
+
+    /// Who gets what, how many ms from now. A loss is `!`.
+    fn run(&mut self) -> Vec<(Node, char, u64)> {
+        let (start, mut deliveries) = (self.queue.now(), Vec::new());
+        while let Some(wake) = self.queue.pop() {
+            if let Some(Delivery { to, payload, .. }) = self.network.wake(&mut self.queue, wake) {
+                deliveries.push((to, payload.unwrap_or('!'), (self.queue.now() - start) / MS));
+            }
+        }
+        deliveries
+    }
+}
+
+#[test]
+fn a_new_connection_pays_one_more_round_trip_and_so_does_an_idle_one() {
+    let mut bench = Bench::new(0.0);
+    bench.send(A, C, BYTES, 'a');
+    assert_eq!(bench.run(), [(C, 'a', 60 + 30 + 10)]);
+    bench.send(C, A, BYTES, 'b');
+    assert_eq!(bench.run(), [(A, 'b', 30 + 10)]);
+
+    bench.queue.push(bench.queue.now() + IDLE + 1, Wake::Dialed(A, bench.network.identity(B)));
+    assert_eq!(bench.run(), []);
+    bench.send(A, C, BYTES, 'c');
+    assert_eq!(bench.run(), [(C, 'c', 60 + 30 + 10)]);
+}
+
+#[test]
+fn all_connections_share_an_uplink_and_a_downlink() {
+    let mut bench = Bench::connected(0.0);
+    bench.send(A, C, BYTES, 'a');
+    bench.send(A, B, BYTES, 'b');
+    bench.send(B, C, BYTES, 'c');
+    assert_eq!(bench.run(), [(B, 'b', 10 + 5 + 10), (C, 'a', 30 + 10), (C, 'c', 30 + 10 + 10)]);
+}
+
+#[test]
+fn jitter_fills_its_range_and_keeps_order() {
+    let mut bench = Bench::connected(0.5);
+    let delay = |_| {
+        bench.send(A, C, 0, 'a');
+        bench.send(C, B, 0, '1');
+        bench.send(C, B, 0, '2');
+        let mut got = bench.run();
+        got.sort_by_key(|&(to, ..)| to);
+        assert_eq!((got[0].1, got[1].1), ('1', '2'));
+        got[2].2
+    };
+    let delays: Vec<u64> = (0..300).map(delay).collect();
+    assert_eq!((delays.iter().min(), delays.iter().max()), (Some(&30), Some(&44)));
+}
+
+#[test]
+fn a_killed_process_resets_and_refuses() {
+    let mut bench = Bench::connected(0.0);
+    bench.send(C, A, BYTES, 'a');
+    bench.network.stop(&mut bench.queue, C, Ending::Kill);
+    assert_eq!(bench.run(), [(A, '!', 30), (B, '!', 30)]);
+    bench.send(A, C, 0, 'b');
+    assert_eq!(bench.run(), [(A, '!', 60)]);
+
+    bench.network.start(C, true);
+    bench.send(A, C, 0, 'c');
+    assert_eq!(bench.run(), [(A, '!', 60)], "a wiped disk has lost the key");
+}
+
+#[test]
+fn a_vanished_machine_says_nothing() {
+    let mut bench = Bench::new(0.0);
+    bench.send(A, C, 0, 'a');
+    bench.run();
+    bench.network.stop(&mut bench.queue, C, Ending::Vanish);
+    bench.send(A, C, 0, 'b');
+    bench.send(B, C, 0, 'c');
+    assert_eq!(bench.run(), [(B, '!', DIAL_TIMEOUT / MS)]);
+}
+
+#[test]
+fn a_one_way_cut_holds_only_what_leaves_it() {
+    let mut bench = Bench::connected(0.0);
+    bench.network.set_cuts(&mut bench.queue, vec![Cut { inside: vec![C], one_way: true }]);
+    bench.send(C, A, 0, 'a');
+    bench.send(A, C, 0, 'b');
+    assert_eq!(bench.run(), [(C, 'b', 30)]);
+    bench.network.set_cuts(&mut bench.queue, Vec::new());
+    assert_eq!(bench.run(), [(A, 'a', 0)]);
+}

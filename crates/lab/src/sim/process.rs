@@ -1,0 +1,166 @@
+//! One running node: its state machine, its worker, and the rules of fair play that bind them.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use relay_model::Model;
+use relay_protocol::{
+    Client, Computed, Holding, Input, Job, Machine, Peer, SessionId, Span, Time, Work, Worker,
+};
+use rustc_hash::FxHashMap;
+
+use super::Stimulus;
+use crate::link::Nanos;
+use crate::world::{Offer, Session, nanos};
+
+pub(super) struct Process {
+    /// Its clock counts from here, so no two clocks agree.
+    pub started: Nanos,
+    /// When its timer is set for. Any other timer that fires is stale.
+    pub armed: Nanos,
+    /// When it last timed out, and how often it had already at that instant.
+    pub timed_out: Nanos,
+    pub spins: u32,
+    /// When the work under way ends.
+    pub busy_until: Nanos,
+    /// While it is frozen, all that has happened to it since.
+    pub frozen: Option<Vec<Stimulus>>,
+    pub software: Software,
+    pub processor: Processor,
+}
+
+#[allow(clippy::large_enum_variant, reason = "a process is boxed whole")]
+pub(super) enum Software {
+    Peer(Peer),
+    /// With the run's numbers for its open sessions.
+    Client(Client, FxHashMap<SessionId, Session>),
+}
+
+impl Process {
+    pub fn new(now: Nanos, software: Software, model: &Arc<Model>, offer: Option<Offer>) -> Process {
+        let processor = Processor {
+            worker: Worker::new(model.clone()),
+            waiting: VecDeque::new(),
+            running: None,
+            offer,
+            slow: 1.0,
+            lie: None,
+            cached_at_most: 0,
+        };
+        Process {
+            started: now,
+            armed: Nanos::MAX,
+            timed_out: 0,
+            spins: 0,
+            busy_until: Nanos::MAX,
+            frozen: None,
+            software,
+            processor,
+        }
+    }
+
+    pub fn clock(&self, now: Nanos) -> Time {
+        Time::from_nanos(now - self.started)
+    }
+
+    pub fn handle(&mut self, now: Nanos, input: Input) {
+        let now = self.clock(now);
+        match &mut self.software {
+            Software::Peer(peer) => peer.handle(now, input),
+            Software::Client(client, _) => client.handle(now, input),
+        }
+    }
+
+    /// When it next wants a timeout, on the simulation's clock.
+    pub fn deadline(&self) -> Nanos {
+        let time = match &self.software {
+            Software::Peer(peer) => peer.poll_timeout(),
+            Software::Client(client, _) => client.poll_timeout(),
+        };
+        time.map_or(Nanos::MAX, |time| time.as_nanos().saturating_add(self.started))
+    }
+}
+
+/// Does a node's work one piece at a time, and says how long each takes.
+pub(super) struct Processor {
+    worker: Worker,
+    pub waiting: VecDeque<Work>,
+    /// The answer to the piece under way, kept until its time is up.
+    pub running: Option<Computed>,
+    offer: Option<Offer>,
+    pub slow: f64,
+    pub lie: Option<u32>,
+    /// A bound on the fullest block's cache. Counting is slow, so it waits until this passes the limit.
+    cached_at_most: u32,
+}
+
+impl Processor {
+    /// Starts the next piece that has an answer, if it is idle, and returns how long that takes.
+    pub fn start_next(&mut self, model: &Model) -> Option<Nanos> {
+        while self.running.is_none() {
+            let work = self.waiting.pop_front()?;
+            let duration = self.price(&work);
+            self.running = self.worker.run(work).expect("the lab's models always load");
+            if let Some(Computed::Batch(jobs)) = &mut self.running {
+                self.cached_at_most += jobs.iter().map(|job| job.positions).sum::<u32>();
+                if let Some(salt) = self.lie {
+                    jobs.iter_mut().for_each(|job| skew(job, salt, model));
+                }
+                self.check_cache();
+            }
+            if self.running.is_some() {
+                return Some(duration);
+            }
+        }
+        None
+    }
+
+    fn offer(&self) -> &Offer {
+        self.offer.as_ref().expect("fair play: only peers hold blocks")
+    }
+
+    fn price(&self, work: &Work) -> Nanos {
+        match work {
+            Work::Batch(jobs) => (self.offer().cost.of_batch(jobs).as_nanos() as f64 * self.slow) as Nanos,
+            Work::Load(span) => {
+                self.check_span(*span);
+                nanos(self.worker.missing(*span) as f64 * self.offer().load_s)
+            }
+            Work::Sample { .. } => {
+                assert!(self.offer.is_none(), "fair play: the head is free only on a client");
+                0
+            }
+            Work::Free(_) => 0,
+        }
+    }
+
+    fn check_span(&self, span: Span) {
+        let holding = self.offer().holding;
+        let fits = match holding {
+            Holding::Any(room) => span.len() <= room,
+            Holding::Pinned(pin) => span == pin,
+        };
+        assert!(fits, "fair play: a peer that offers {holding:?} loaded {span}");
+    }
+
+    fn check_cache(&mut self) {
+        let room = self.offer().cache_positions;
+        if self.cached_at_most > room {
+            let cached = self.worker.cached_positions();
+            assert!(
+                cached <= room,
+                "fair play: {cached} positions are cached in a block with room for {room}"
+            );
+            self.cached_at_most = cached;
+        }
+    }
+}
+
+/// Changes the last bits of every output, and samples from the result as an honest peer would.
+fn skew(job: &mut Job, salt: u32, model: &Model) {
+    for value in &mut job.values {
+        *value = f32::from_bits(value.to_bits() ^ salt);
+    }
+    let last = &job.values[job.values.len() - model.info().width..];
+    job.token = job.sampling.map(|how| model.sample(last, &how, job.start + job.positions - 1));
+}

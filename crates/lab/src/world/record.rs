@@ -1,0 +1,195 @@
+//! Writing the history down.
+
+use relay_protocol::{NodeId, Request, Span, Stall};
+
+use super::faults::{ActiveCut, Removal};
+use super::{Director, Node, Progress, Session};
+use crate::history::{
+    self, Cause, End, FaultKind, History, Hop, Mode, Ms, Notice, NoticeKind, PeerChange, PeerState, Reason,
+    Route, Run, Token,
+};
+use crate::link::Nanos;
+use crate::scenario::Fault;
+
+/// The lines that are not sessions'.
+#[derive(Default)]
+pub(super) struct Record {
+    /// These begin before anyone knows when time 0 is, so they keep the driver's time until the end.
+    changes: Vec<(Nanos, PeerChange)>,
+    faults: Vec<history::Fault>,
+    pub healed: Vec<ActiveCut>,
+}
+
+impl Director {
+    /// The history so far, with open sessions cancelled. The driver adds to its run line what only it knows.
+    pub fn into_history(mut self, mode: Mode) -> History {
+        let end_ms = self.ms(self.ended.unwrap_or(self.now));
+        let mut history = History::new(Run {
+            model: self.model.name.clone(),
+            mode,
+            seed: self.scenario.seed,
+            end_ms,
+            strategy: Some(self.describe_strategy()),
+            ..Run::default()
+        });
+        let mut changes = std::mem::take(&mut self.record.changes);
+        changes.sort_by_key(|&(at, _)| at);
+        history.peers =
+            changes.into_iter().map(|(at, line)| PeerChange { ms: self.ms(at), ..line }).collect();
+        history.cuts = self.record.healed.iter().chain(&self.cuts).map(|cut| self.cut_line(cut)).collect();
+        history.faults = self.record.faults;
+        for mut asked in self.sessions {
+            asked.line.digest = asked.digest.to_string();
+            if asked.open {
+                (asked.line.end, asked.line.ended_ms) = (End::Cancelled, end_ms);
+            }
+            history.sessions.push(asked.line);
+        }
+        history
+    }
+
+    /// As `--strategy` takes it.
+    fn describe_strategy(&self) -> String {
+        let fields = toml::Table::try_from(&self.options.strategy).expect("a strategy is a table");
+        fields.iter().map(|(key, value)| format!("{key}={value}")).collect::<Vec<_>>().join(" ")
+    }
+
+    fn ms(&self, at: Nanos) -> Ms {
+        (at as i64 - self.zero.unwrap_or(self.now) as i64).div_euclid(1_000_000)
+    }
+
+    fn region_name(&self, node: Node) -> String {
+        self.scenario.network.regions[self.spec(node).region].clone()
+    }
+
+    pub(super) fn record_state(&mut self, at: Nanos, node: Node) {
+        let member = self.member(node);
+        let (state, blocks) = match (member.ailments.is_frozen(), member.blocks) {
+            (true, _) => (PeerState::Frozen, Span::EMPTY),
+            (false, blocks) if blocks.is_empty() => (PeerState::Loading, Span::EMPTY),
+            (false, blocks) => (PeerState::Serving, blocks),
+        };
+        self.record_change(at, node, state, blocks, None);
+    }
+
+    pub(super) fn record_down(&mut self, at: Nanos, node: Node, why: Removal) {
+        let cause = match why {
+            Removal::Crashed => Cause::Crash,
+            Removal::Vanished => Cause::Vanish,
+            Removal::Left => Cause::Leave,
+            Removal::Restarting => Cause::Restart,
+            Removal::Died => Cause::Unexpected,
+        };
+        self.record_change(at, node, PeerState::Down, Span::EMPTY, Some(cause));
+    }
+
+    fn record_change(&mut self, at: Nanos, node: Node, state: PeerState, span: Span, cause: Option<Cause>) {
+        if node.0 < self.first_peer {
+            return;
+        }
+        let spec = self.spec(node);
+        let (peer, class, region) = (spec.name.clone(), spec.class.clone(), self.region_name(node));
+        let line = PeerChange { ms: 0, peer, class, region, state, blocks: [span.start, span.end], cause };
+        // A starting peer is loading already, before it says so.
+        if self
+            .record
+            .changes
+            .iter()
+            .rfind(|(_, last)| last.peer == line.peer)
+            .is_none_or(|last| last.1 != line)
+        {
+            self.record.changes.push((at, line));
+        }
+    }
+
+    pub(super) fn record_spell(&mut self, node: Node, fault: Fault, until: Nanos) {
+        let kind = match fault {
+            Fault::Slow { factor, .. } => FaultKind::Slow { factor },
+            Fault::Lie { .. } => FaultKind::Lie,
+            _ => return,
+        };
+        let peer = self.spec(node).name.clone();
+        self.record.faults.push(history::Fault {
+            ms: self.ms(self.now),
+            until_ms: self.ms(until),
+            peer,
+            kind,
+        });
+    }
+
+    fn cut_line(&self, active: &ActiveCut) -> history::Cut {
+        let peers = active.cut.inside.iter().filter(|node| node.0 >= self.first_peer);
+        history::Cut {
+            ms: self.ms(active.from),
+            until_ms: self.ms(active.until),
+            peers: peers.map(|&node| self.spec(node).name.clone()).collect(),
+            regions: active
+                .region
+                .iter()
+                .map(|&region| self.scenario.network.regions[region].clone())
+                .collect(),
+            one_way: active.cut.one_way,
+        }
+    }
+
+    pub(super) fn session_line(&self, session: Session, client: Node, request: &Request) -> history::Session {
+        history::Session {
+            id: format!("s{}", session.0),
+            client: self.spec(client).name.clone(),
+            region: self.region_name(client),
+            prompt: request.prompt.clone(),
+            seed: request.sampling.seed,
+            temperature: request.sampling.temperature,
+            max_tokens: request.max_tokens,
+            asked_ms: self.ms(self.now),
+            ..history::Session::default()
+        }
+    }
+
+    /// Says how the session ended, if it just did.
+    pub(super) fn record_progress(&mut self, at: Nanos, session: Session, progress: Progress) -> Option<End> {
+        let ms = self.ms(at);
+        let asked = &mut self.sessions[session.0 as usize];
+        let line = &mut asked.line;
+        let mut end = None;
+        match progress {
+            Progress::Route(route) => {
+                let node = |id: &NodeId| *self.identities.get(id).expect("the driver identifies every peer");
+                let name = |id| self.members[node(id).index()].spec.name.clone();
+                let chain =
+                    route.iter().map(|(id, span)| Hop { peer: name(id), start: span.start, end: span.end });
+                line.routes.push(Route { ms, chain: chain.collect() });
+                asked.chain = route.iter().map(|(id, _)| node(id)).collect();
+                asked.chain.sort();
+                asked.chain.dedup();
+            }
+            Progress::Token { index, id, digest, spent } => {
+                line.tokens.push(Token { index, id, ms });
+                asked.digest = digest;
+                let sum = line.spent.get_or_insert_default();
+                sum.compute_ms += spent.compute_ms;
+                sum.queue_ms += spent.queue_ms;
+                sum.link_ms += spent.link_ms;
+                sum.repair_ms += spent.repair_ms;
+            }
+            Progress::Stalled(stall) => line.notices.push(Notice { ms, kind: stalled(stall) }),
+            Progress::Resumed => line.notices.push(Notice { ms, kind: NoticeKind::Resumed }),
+            Progress::Done(digest) => (asked.digest, end) = (digest, Some(End::Done)),
+            Progress::Failed { refusal, error } => {
+                line.error = Some(error);
+                end = Some(if refusal && line.tokens.is_empty() { End::Refused } else { End::Failed });
+            }
+        }
+        (line.end, line.ended_ms) = (end?, ms);
+        end
+    }
+}
+
+fn stalled(stall: Stall) -> NoticeKind {
+    let (reason, blocks) = match stall {
+        Stall::Repairing => (Reason::Repairing, None),
+        Stall::NoHolder(blocks) => (Reason::NoHolder, Some(blocks)),
+        Stall::Capacity(blocks) => (Reason::Capacity, Some(blocks)),
+    };
+    NoticeKind::Stalled { reason, blocks: blocks.map(|span| [span.start, span.end]) }
+}

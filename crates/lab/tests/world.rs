@@ -1,0 +1,128 @@
+//! The director, under a driver whose nodes do nothing but load and answer.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use relay_lab::history::{Cause, End, History, Mode, PeerState};
+use relay_lab::scenario::Scenario;
+use relay_lab::world::{Command, Director, Node, Observation, Progress, RunOptions, Session};
+use relay_model::{Model, ModelSpec};
+use relay_protocol::{NodeId, PeerEvent, Span};
+
+const LANTERNFISH: &str = include_str!("../../../scenarios/lanternfish.toml");
+const SECOND: u64 = 1_000_000_000;
+
+/// Each peer serves at once the block of its number, and every session goes through one of the first three.
+/// Sessions end `session_s` after asking, with `end`.
+fn run(settings: &[&str], session_s: u64, end: Progress) -> History {
+    let settings: Vec<_> =
+        ["load.open_sessions=60"].iter().chain(settings).map(ToString::to_string).collect();
+    let scenario = Scenario::parse(LANTERNFISH, &settings).unwrap();
+    let model = Model::open(&ModelSpec::Hashed(96)).unwrap();
+    let mut director = Director::new(&scenario, model.info(), &RunOptions::default());
+    let first: Vec<Node> = director.peers().take(3).collect();
+    (0..3).for_each(|nth| director.identify(first[nth], NodeId([nth as u8; 32])));
+    let mut endings = BTreeSet::<(u64, Session)>::new();
+    while let Some(due) = director.poll_timeout() {
+        if endings.first().is_some_and(|&(at, _)| at <= due) {
+            let (at, session) = endings.pop_first().unwrap();
+            director.observe(at, Observation::Session(session, end.clone()));
+            continue;
+        }
+        director.advance(due);
+        while let Some(command) = director.poll_command() {
+            match command {
+                Command::Start { node, .. } if node >= first[0] => {
+                    let block = (node.0 - first[0].0) as u16 % 96;
+                    director.observe(
+                        due,
+                        Observation::Peer(node, PeerEvent::Serving(Span::new(block, block + 1))),
+                    );
+                }
+                Command::Ask { session, .. } => {
+                    let route = vec![(NodeId([session.0 as u8 % 3; 32]), Span::new(0, 96))];
+                    director.observe(due, Observation::Session(session, Progress::Route(route)));
+                    endings.insert((due + session_s * SECOND, session));
+                }
+                _ => {}
+            }
+        }
+    }
+    director.into_history(Mode::Simulated)
+}
+
+fn run_well(settings: &[&str], session_s: u64) -> History {
+    run(settings, session_s, Progress::Done(Default::default()))
+}
+
+fn downs(history: &History, ms: i64) -> BTreeSet<&str> {
+    let lines = history.peers.iter().filter(|line| line.state == PeerState::Down && line.ms == ms);
+    lines.map(|line| line.peer.as_str()).collect()
+}
+
+#[test]
+fn faster_software_meets_the_same_world() {
+    let event = "events.0.who={ random = 50 }";
+    let (fast, slow) = (run_well(&[event], 7), run_well(&[event], 100));
+    assert!(fast.peers == slow.peers && fast.faults == slow.faults);
+    assert_eq!(downs(&fast, 180_000).len(), 50);
+    let asked = |history: &History| -> BTreeSet<_> {
+        history.sessions.iter().map(|s| (s.client.clone(), s.prompt.clone(), s.seed, s.max_tokens)).collect()
+    };
+    assert!(asked(&slow).len() > 200 && asked(&slow).is_subset(&asked(&fast)));
+}
+
+#[test]
+fn time_zero_waits_for_the_last_peer_and_the_dht() {
+    let history = run_well(&[], 100);
+    let joins = history.peers.iter().filter(|line| line.ms < 0).map(|line| line.ms);
+    assert_eq!((joins.clone().min(), joins.max()), (Some(-51_972), Some(-32_000)));
+}
+
+#[test]
+fn slots_open_evenly_and_ask_again() {
+    let times = |history: History| history.sessions.iter().map(|s| s.asked_ms).collect::<Vec<_>>();
+    assert_eq!(times(run_well(&["load.open_sessions=2"], 200)), [0, 30_000, 200_000, 230_000]);
+
+    let busy = Progress::Failed { refusal: true, error: "busy".into() };
+    let history = run(&["load.open_sessions=1"], 150, busy);
+    assert_eq!((history.sessions[0].end, history.sessions[2].end), (End::Refused, End::Cancelled));
+    assert_eq!(times(history), [0, 155_000, 310_000]);
+}
+
+#[test]
+fn events_find_their_victims() {
+    let calm = "churn={ median_uptime_s = 1e9, exits = { crash = 1 } }";
+    assert_eq!(downs(&run_well(&[calm], 100), 180_000), BTreeSet::from(["p0", "p1", "p2"]));
+    for (who, victims) in [("holders_of = 5", 8), ("holders_of = 5, spare = 3", 5), ("class = 'rig'", 105)] {
+        let history = run_well(&[calm, &format!("events.0.who={{ {who} }}")], 100);
+        assert_eq!(downs(&history, 180_000).len(), victims, "{who}");
+        assert!(history.peers.iter().all(|line| line.ms <= 180_000), "an event's victims are not replaced");
+    }
+}
+
+#[test]
+fn churn_replaces_each_exit_with_a_peer_of_its_class() {
+    let history = run_well(&["events=[]", "churn.median_uptime_s=360"], 100);
+    let first_exits = history
+        .peers
+        .iter()
+        .filter(|line| line.cause.is_some() && line.peer[1..].parse::<u32>().unwrap() < 700);
+    assert!((310..390).contains(&first_exits.count()), "half of the 700 should reach their median");
+
+    let (mut exits, mut arrivals) = (BTreeMap::<_, Vec<i64>>::new(), BTreeMap::<_, Vec<i64>>::new());
+    for line in history.peers.iter().filter(|line| line.ms > 0) {
+        // These leavers take all their 10 s.
+        let notice = if line.cause == Some(Cause::Leave) { 10_000 } else { 0 };
+        match line.state {
+            PeerState::Down => exits.entry(&line.class).or_default().push(line.ms - notice),
+            PeerState::Loading => arrivals.entry(&line.class).or_default().push(line.ms),
+            _ => {}
+        }
+    }
+    for (class, mut exits) in exits {
+        exits.sort();
+        let pairs: Vec<_> = exits.iter().zip(&arrivals[class]).filter(|(exit, _)| **exit < 320_000).collect();
+        assert_eq!(pairs.len(), exits.iter().filter(|&&exit| exit < 320_000).count());
+        assert!(pairs.iter().all(|&(exit, arrival)| (0..=30_000).contains(&(arrival - exit))));
+    }
+}
