@@ -1,0 +1,89 @@
+//! `relay lab run`.
+
+use std::fmt::Display;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use relay_lab::history::History;
+use relay_lab::scenario::{Scenario, with_settings};
+use relay_lab::sim::{self, Simulation};
+use relay_lab::world::RunOptions;
+use relay_protocol::Strategy;
+
+use super::check::{SHOWN_OF_EACH_PROMISE, judge};
+use super::folder::{Folder, read_scenario};
+use crate::failure::BadInput;
+use crate::output::Output;
+
+/// Often enough to show life, and seldom enough for a log.
+const PROGRESS_EVERY: Duration = Duration::from_secs(5);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// A TOML file, as docs/SCENARIOS.md describes
+    scenario: PathBuf,
+    /// Where to write scenario.toml, history.jsonl and report.html
+    #[arg(long, value_name = "DIR", env = "RELAY_OUT")]
+    out: PathBuf,
+    /// Run in virtual time, not as processes
+    #[arg(long, env = "RELAY_SIMULATE", value_parser = clap::builder::BoolishValueParser::new())]
+    simulate: bool,
+    /// Change a field of the scenario, as in load.open_sessions=500; may repeat
+    #[arg(long, value_name = "KEY=VALUE", env = "RELAY_SET")]
+    set: Vec<String>,
+    /// Choose another design than the default for every node; may repeat
+    #[arg(long, value_name = "KEY=VALUE", env = "RELAY_STRATEGY")]
+    strategy: Vec<String>,
+    /// Put time 0 this long after the start, up to 120 [default: once every peer has settled]
+    #[arg(long, value_name = "SECONDS", env = "RELAY_SETTLE_S", value_parser = clap::value_parser!(u8).range(..=120))]
+    settle_s: Option<u8>,
+    /// Simulate with the seeded model, not the far cheaper hashed one
+    #[arg(long, requires = "simulate")]
+    seeded: bool,
+    /// Print what these simulated nodes and sessions do, as in p17,s9, or `all`
+    #[arg(long, value_name = "NAMES", value_delimiter = ',', requires = "simulate")]
+    trace: Vec<String>,
+}
+
+pub fn run(args: Args, output: Output) -> anyhow::Result<bool> {
+    let scenario = read_scenario(&args.scenario, &args.set)?;
+    let strategy = with_settings(&Strategy::default(), &args.strategy)
+        .map_err(|error| BadInput(format!("--strategy: {error}")))?;
+    let options = RunOptions { strategy, settle_s: args.settle_s.map(f64::from) };
+    let folder = Folder::begin(&args.out, &scenario)?;
+
+    let mut shown = Instant::now();
+    let mut progress = |line: &dyn Display| {
+        if shown.elapsed() >= PROGRESS_EVERY {
+            shown = Instant::now();
+            output.note(line);
+        }
+    };
+    let history = if args.simulate {
+        simulate(&scenario, &sim::Options { run: options, seeded: args.seeded, trace: args.trace }, progress)?
+    } else {
+        anyhow::bail!("this build runs scenarios only with --simulate")
+    };
+    folder.write_history(&history)?;
+    judge(&scenario, &history, Some(&folder), SHOWN_OF_EACH_PROMISE, output)
+}
+
+fn simulate(
+    scenario: &Scenario,
+    options: &sim::Options,
+    mut progress: impl FnMut(&dyn Display),
+) -> anyhow::Result<History> {
+    let mut simulation = Simulation::new(scenario, options)?;
+    while simulation.run_for(1.0) {
+        let (peers, sessions) =
+            (simulation.director().serving_peers(), simulation.director().open_sessions());
+        let end_s = scenario.end_s();
+        match simulation.seconds() {
+            None => progress(&format_args!("settling: {peers} peers")),
+            Some(at_s) => {
+                progress(&format_args!("{at_s:.0} of {end_s:.0} s: {peers} peers, {sessions} sessions"))
+            }
+        }
+    }
+    Ok(simulation.finish())
+}
