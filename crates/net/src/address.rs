@@ -1,0 +1,104 @@
+//! The protocol's names for nodes and places, and libp2p's.
+
+use std::fmt;
+use std::net::{IpAddr, SocketAddr};
+use std::str::FromStr;
+
+use libp2p::multiaddr::Protocol;
+use libp2p::{Multiaddr, PeerId};
+use relay_protocol::{Address, Contact, NodeId};
+
+use crate::NetError;
+
+/// What a node prints so that others can join it: `/ip4/HOST/tcp/PORT/p2p/ID`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct JoinAddress(pub Contact);
+
+impl JoinAddress {
+    /// The address of the node `id` that listens on `socket`.
+    pub fn new(id: NodeId, socket: SocketAddr) -> JoinAddress {
+        JoinAddress(Contact { id, address: Address(socket.to_string().into()) })
+    }
+}
+
+impl FromStr for JoinAddress {
+    type Err = NetError;
+
+    fn from_str(text: &str) -> Result<JoinAddress, NetError> {
+        let parse = || {
+            let mut address: Multiaddr = text.parse().ok()?;
+            let Protocol::P2p(peer) = address.pop()? else { return None };
+            Some(JoinAddress::new(node_id(&peer)?, socket_of(&address)?))
+        };
+        parse().ok_or_else(|| NetError::BadAddress(text.into()))
+    }
+}
+
+impl fmt::Display for JoinAddress {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let place = dialable(&self.0.address).unwrap_or_else(Multiaddr::empty);
+        write!(f, "{place}/p2p/{}", peer_id(self.0.id))
+    }
+}
+
+/// A node's name for people, as at the end of its [`JoinAddress`].
+pub fn peer_name(id: NodeId) -> String {
+    peer_id(id).to_base58()
+}
+
+/// An Ed25519 peer id is this header and then the key. Going through libp2p's key type instead would
+/// decompress a curve point each time.
+const PEER_ID_HEADER: [u8; 6] = [0x00, 36, 0x08, 0x01, 0x12, 32];
+
+pub(crate) fn peer_id(id: NodeId) -> PeerId {
+    PeerId::from_bytes(&[&PEER_ID_HEADER[..], &id.0].concat()).expect("any 32 bytes fit the header")
+}
+
+/// `None` for other kinds of key.
+pub(crate) fn node_id(peer: &PeerId) -> Option<NodeId> {
+    peer.to_bytes().strip_prefix(&PEER_ID_HEADER)?.try_into().ok().map(NodeId)
+}
+
+pub(crate) fn multiaddr(socket: SocketAddr) -> Multiaddr {
+    Multiaddr::from(socket.ip()).with(Protocol::Tcp(socket.port()))
+}
+
+pub(crate) fn dialable(address: &Address) -> Option<Multiaddr> {
+    address.0.parse().ok().map(multiaddr)
+}
+
+pub(crate) fn socket_of(address: &Multiaddr) -> Option<SocketAddr> {
+    let mut parts = address.iter();
+    let ip = match parts.next()? {
+        Protocol::Ip4(ip) => IpAddr::V4(ip),
+        Protocol::Ip6(ip) => IpAddr::V6(ip),
+        _ => return None,
+    };
+    let Protocol::Tcp(port) = parts.next()? else { return None };
+    Some(SocketAddr::new(ip, port))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Identity;
+
+    #[test]
+    fn our_peer_ids_are_libp2p_s() {
+        let identity = Identity::random();
+        let theirs = libp2p::identity::PublicKey::from(identity.0.public()).to_peer_id();
+        assert_eq!(peer_id(identity.id()), theirs);
+        assert_eq!(node_id(&theirs), Some(identity.id()));
+    }
+
+    #[test]
+    fn a_printed_address_parses_and_a_partial_one_does_not() {
+        for socket in ["127.0.0.1:4001", "[::1]:4001"] {
+            let address = JoinAddress::new(Identity::random().id(), socket.parse().unwrap());
+            assert_eq!(address.to_string().parse::<JoinAddress>().unwrap(), address);
+        }
+        for text in ["", "127.0.0.1:4001", "/ip4/127.0.0.1/tcp/4001"] {
+            assert!(matches!(text.parse::<JoinAddress>(), Err(NetError::BadAddress(_))));
+        }
+    }
+}

@@ -1,0 +1,205 @@
+//! A running client.
+
+use std::future::poll_fn;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::task::{Context, Poll};
+
+use libp2p::kad::Mode;
+use relay_model::Model;
+use relay_protocol::{Card, Computed, Input, NodeId, Request, SessionEvent, SessionId};
+use rustc_hash::FxHashMap;
+use tokio::sync::{mpsc, oneshot};
+
+use crate::compute::Delays;
+use crate::introduction::check_swarm;
+use crate::node::{self, News, Node};
+use crate::session::{Choice, RECEIPT_EVERY, SteeredEvent};
+use crate::{NetError, NodeOptions, Session, Steered};
+
+/// A session whose reader is this far behind is held until it catches up, which bounds its queue.
+const MOST_UNREAD: u32 = 4 * RECEIPT_EVERY;
+
+/// Runs any number of sessions from a task of the current runtime, which ends when the last clone and
+/// the last session are dropped.
+#[derive(Clone)]
+pub struct Client {
+    id: NodeId,
+    model: Arc<Model>,
+    /// Each live session has a handful in here at most.
+    orders: mpsc::UnboundedSender<Order>,
+    tickets: Arc<AtomicU64>,
+}
+
+/// Names a session before the state machine has.
+pub(crate) type Ticket = u64;
+
+pub(crate) enum Order {
+    Ask(Ticket, Request, mpsc::UnboundedSender<SteeredEvent>),
+    /// The reader has taken another [`RECEIPT_EVERY`] events.
+    Receipt(Ticket),
+    Pick { session: SessionId, position: u32, token: u32 },
+    Cancel(Ticket),
+    Survey(oneshot::Sender<Vec<Arc<Card>>>),
+}
+
+impl Client {
+    /// Checks that the swarm answers and runs the same model, and starts.
+    pub async fn connect(options: NodeOptions) -> Result<Client, NetError> {
+        check_swarm(&options).await?;
+        Client::start(options)
+    }
+
+    /// Starts without a word to anyone. It first dials when it is first used.
+    pub fn start(options: NodeOptions) -> Result<Client, NetError> {
+        let (id, model) = (options.identity.id(), options.model.clone());
+        let machine = relay_protocol::Client::new(options.config());
+        let node = Node::new(machine, node::swarm(&options, Mode::Client), options, None, Delays::default())?;
+        let (orders, inbox) = mpsc::unbounded_channel();
+        let mut task = Task {
+            node,
+            model: model.clone(),
+            inbox,
+            orders: orders.downgrade(),
+            sessions: FxHashMap::default(),
+            readers: FxHashMap::default(),
+            surveys: Vec::new(),
+        };
+        tokio::spawn(poll_fn(move |cx| task.poll(cx)));
+        Ok(Client { id, model, orders, tickets: Arc::default() })
+    }
+
+    /// Who it is.
+    pub fn id(&self) -> NodeId {
+        self.id
+    }
+
+    /// The swarm's model, which turns text into tokens and back.
+    pub fn model(&self) -> &Arc<Model> {
+        &self.model
+    }
+
+    /// Starts a session that samples its own tokens.
+    pub fn generate(&self, request: Request) -> Session {
+        Session(self.ask(Request { caller_chooses: false, ..request }))
+    }
+
+    /// Starts a session in which the caller sees the logits and chooses each token.
+    pub fn steer(&self, request: Request) -> Steered {
+        self.ask(Request { caller_chooses: true, ..request })
+    }
+
+    /// Looks at the swarm afresh, and returns the cards of all the peers that it finds.
+    pub async fn survey(&self) -> Vec<Arc<Card>> {
+        let (answer, cards) = oneshot::channel();
+        let _ = self.orders.send(Order::Survey(answer));
+        cards.await.unwrap_or_default()
+    }
+
+    fn ask(&self, request: Request) -> Steered {
+        let ticket = self.tickets.fetch_add(1, Ordering::Relaxed);
+        let (sender, events) = mpsc::unbounded_channel();
+        let _ = self.orders.send(Order::Ask(ticket, request, sender));
+        Steered::new(ticket, events, self.orders.clone())
+    }
+}
+
+struct Task {
+    node: Node<relay_protocol::Client>,
+    model: Arc<Model>,
+    inbox: mpsc::UnboundedReceiver<Order>,
+    orders: mpsc::WeakUnboundedSender<Order>,
+    sessions: FxHashMap<Ticket, SessionId>,
+    readers: FxHashMap<SessionId, Reader>,
+    surveys: Vec<oneshot::Sender<Vec<Arc<Card>>>>,
+}
+
+struct Reader {
+    ticket: Ticket,
+    events: mpsc::UnboundedSender<SteeredEvent>,
+    unread: u32,
+}
+
+impl Task {
+    fn poll(&mut self, cx: &mut Context<'_>) -> Poll<()> {
+        let abandoned = loop {
+            match self.inbox.poll_recv(cx) {
+                Poll::Ready(Some(order)) => self.obey(order),
+                Poll::Ready(None) => break true,
+                Poll::Pending => break false,
+            }
+        };
+        self.node.drive(cx).expect("only loading blocks can fail, and a client loads none");
+        while let Some(news) = self.node.news.pop_front() {
+            self.deliver(news, cx);
+        }
+        if !self.surveys.is_empty() && !self.node.machine.surveying() {
+            for survey in self.surveys.drain(..) {
+                let _ = survey.send(self.node.machine.view().cloned().collect());
+            }
+        }
+        // Staying until the peers have heard of the cancelled sessions frees their caches at once.
+        if abandoned && self.node.wind_down() { Poll::Ready(()) } else { Poll::Pending }
+    }
+
+    fn obey(&mut self, order: Order) {
+        let now = self.node.now();
+        match order {
+            Order::Ask(ticket, request, events) => {
+                let steered = request.caller_chooses;
+                let session = self.node.machine.ask(now, request);
+                self.node.steered.extend(steered.then_some(session));
+                self.sessions.insert(ticket, session);
+                self.readers.insert(session, Reader { ticket, events, unread: 0 });
+            }
+            Order::Receipt(ticket) => {
+                let Some(&session) = self.sessions.get(&ticket) else { return };
+                let reader = self.readers.get_mut(&session).expect("every session has a reader");
+                let was_held = reader.unread >= MOST_UNREAD;
+                reader.unread -= RECEIPT_EVERY;
+                if was_held && reader.unread < MOST_UNREAD {
+                    self.node.machine.hold(now, session, false);
+                }
+            }
+            Order::Pick { session, position, token } => {
+                self.node.feed(Input::Computed(Computed::Sampled { session, position, token }));
+            }
+            Order::Cancel(ticket) => {
+                let Some(&session) = self.sessions.get(&ticket) else { return };
+                self.node.machine.cancel(now, session);
+                self.forget(session);
+            }
+            Order::Survey(answer) => {
+                self.node.machine.survey(now);
+                self.surveys.push(answer);
+            }
+        }
+    }
+
+    fn deliver(&mut self, news: News<(SessionId, SessionEvent)>, cx: &Context<'_>) {
+        let (session, event) = match news {
+            News::Event((session, event)) => (session, SteeredEvent::Session(event)),
+            News::Choose { session, position, activation } => {
+                let (model, orders) = (self.model.clone(), self.orders.clone());
+                (session, SteeredEvent::Choose(Choice { session, position, activation, model, orders }))
+            }
+        };
+        let Some(reader) = self.readers.get_mut(&session) else { return };
+        let is_last = matches!(event, SteeredEvent::Session(SessionEvent::Done(_) | SessionEvent::Failed(_)));
+        let _ = reader.events.send(event);
+        reader.unread += 1;
+        if is_last {
+            self.forget(session);
+        } else if reader.unread == MOST_UNREAD {
+            self.node.machine.hold(self.node.now(), session, true);
+            cx.waker().wake_by_ref();
+        }
+    }
+
+    fn forget(&mut self, session: SessionId) {
+        self.node.steered.remove(&session);
+        if let Some(reader) = self.readers.remove(&session) {
+            self.sessions.remove(&reader.ticket);
+        }
+    }
+}

@@ -1,0 +1,134 @@
+//! Does a node's work, one piece at a time, without holding up its network.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::time::{Duration, Instant};
+
+use futures::FutureExt;
+use relay_model::{Model, ModelError};
+use relay_protocol::{Computed, Cost, Work, Worker};
+use tokio::task::JoinHandle;
+
+use crate::{Alarm, Edge};
+
+/// Work expected to take less is done on the network's thread: a trip to another thread and back costs
+/// two wake-ups, which is more than a step of a small model.
+const INLINE: Duration = Duration::from_micros(500);
+
+/// The least time that work is to take.
+#[derive(Clone, Copy, Default)]
+pub struct Delays {
+    pub batch: Cost,
+    pub block_load: Duration,
+}
+
+pub struct Compute {
+    /// The state machines ask for little at a time: one batch, or a sample for each session.
+    queue: VecDeque<Work>,
+    /// `None` while another thread has it.
+    worker: Option<Box<Worker>>,
+    stage: Stage,
+    delays: Delays,
+    /// What one position last took in one block.
+    unit_time: Duration,
+    edge: Option<Arc<dyn Edge>>,
+    alarm: Alarm,
+}
+
+enum Stage {
+    Idle,
+    Running(JoinHandle<Outcome>),
+    /// Done, but not to be shown before `due`.
+    Held { computed: Computed, due: Instant },
+}
+
+struct Outcome {
+    worker: Box<Worker>,
+    result: Result<Option<Computed>, ModelError>,
+    began: Instant,
+    delay: Duration,
+    unit_time: Option<Duration>,
+}
+
+impl Compute {
+    pub fn new(model: Arc<Model>, delays: Delays, edge: Option<Arc<dyn Edge>>, alarm: Alarm) -> Compute {
+        let worker = Some(Box::new(Worker::new(model)));
+        Compute { queue: VecDeque::new(), worker, stage: Stage::Idle, delays, unit_time: INLINE, edge, alarm }
+    }
+
+    pub fn push(&mut self, work: Work) {
+        self.queue.push_back(work);
+    }
+
+    pub fn poll(&mut self, cx: &mut Context<'_>) -> Poll<Result<Computed, ModelError>> {
+        loop {
+            match &mut self.stage {
+                Stage::Idle => match self.queue.pop_front() {
+                    Some(work) => self.begin(work)?,
+                    None => return Poll::Pending,
+                },
+                Stage::Running(task) => match ready!(task.poll_unpin(cx)) {
+                    Ok(outcome) => self.hold(outcome)?,
+                    Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+                    // The runtime is shutting down, and takes this task with it.
+                    Err(_) => return Poll::Pending,
+                },
+                Stage::Held { due, .. } if Instant::now() < *due => {
+                    self.alarm.set(Some(*due), cx.waker());
+                    return Poll::Pending;
+                }
+                Stage::Held { .. } => return Poll::Ready(Ok(self.release())),
+            }
+        }
+    }
+
+    fn begin(&mut self, work: Work) -> Result<(), ModelError> {
+        let mut worker = self.worker.take().expect("an idle stage has the worker");
+        let (units, delay) = match &work {
+            Work::Load(span) => (0, self.delays.block_load * worker.missing(*span) as u32),
+            Work::Batch(jobs) => {
+                let units = jobs.iter().map(|job| job.positions * u32::from(job.span.len())).sum();
+                (units, self.delays.batch.of_batch(jobs))
+            }
+            Work::Sample { .. } => (1, Duration::ZERO),
+            Work::Free(_) => (0, Duration::ZERO),
+        };
+        let inline = !matches!(work, Work::Load(_)) && self.unit_time * units < INLINE;
+        let began = Instant::now();
+        let run = move || {
+            let running = Instant::now();
+            let result = worker.run(work);
+            Outcome { worker, result, began, delay, unit_time: running.elapsed().checked_div(units) }
+        };
+        if inline {
+            return self.hold(run());
+        }
+        self.stage = Stage::Running(tokio::task::spawn_blocking(run));
+        Ok(())
+    }
+
+    fn hold(&mut self, outcome: Outcome) -> Result<(), ModelError> {
+        self.worker = Some(outcome.worker);
+        self.unit_time = outcome.unit_time.unwrap_or(self.unit_time);
+        self.stage = Stage::Idle;
+        if let Some(mut computed) = outcome.result? {
+            let delay = match (&mut computed, &self.edge) {
+                (Computed::Batch(jobs), Some(edge)) => edge.batch(jobs, outcome.delay),
+                _ => outcome.delay,
+            };
+            self.stage = Stage::Held { computed, due: outcome.began + delay };
+        }
+        Ok(())
+    }
+
+    fn release(&mut self) -> Computed {
+        let Stage::Held { computed, due } = std::mem::replace(&mut self.stage, Stage::Idle) else {
+            unreachable!("only held work is released");
+        };
+        if let (Computed::Batch(_), Some(edge)) = (&computed, &self.edge) {
+            edge.batch_ended(due);
+        }
+        computed
+    }
+}

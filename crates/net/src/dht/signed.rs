@@ -1,0 +1,58 @@
+//! Cards with their owners' signatures.
+
+use std::collections::HashMap;
+use std::sync::{Arc, LazyLock, Mutex};
+
+use libp2p::identity::ed25519::PublicKey;
+use relay_protocol::Card;
+
+use crate::Identity;
+
+/// Keeps a card's signature from meaning anything elsewhere.
+const DOMAIN: &[u8] = b"relay-chain card\0";
+const SIGNATURE_BYTES: usize = 64;
+
+/// Several times a real card, so that nobody can fill a reply with one.
+const MOST_BYTES: usize = 768;
+
+/// The memo is emptied when it has this many.
+const MOST_REMEMBERED: usize = 16_384;
+
+/// Signatures found good. A check takes as long as handling a message, and each card is read many times.
+static CHECKED: LazyLock<Mutex<HashMap<Arc<[u8]>, Arc<Card>>>> = LazyLock::new(Mutex::default);
+
+/// A card whose signature is good.
+#[derive(Clone)]
+pub struct Signed {
+    pub card: Arc<Card>,
+    /// The card in postcard, and then the signature.
+    pub bytes: Arc<[u8]>,
+}
+
+impl Signed {
+    pub fn new(identity: &Identity, card: Arc<Card>) -> Signed {
+        let mut bytes = postcard::to_stdvec(&*card).expect("cards always encode");
+        bytes.extend(identity.0.sign(&[DOMAIN, &bytes].concat()));
+        Signed { card, bytes: bytes.into() }
+    }
+
+    /// `None` unless the bytes are a card, signed by the node that it names.
+    pub fn check(bytes: &[u8]) -> Option<Signed> {
+        let memo = || CHECKED.lock().expect("nothing panics with the memo");
+        if let Some((bytes, card)) = memo().get_key_value(bytes) {
+            return Some(Signed { card: card.clone(), bytes: bytes.clone() });
+        }
+        let (body, signature) = bytes.split_last_chunk::<SIGNATURE_BYTES>().filter(|_| bytes.len() <= MOST_BYTES)?;
+        let card: Card = postcard::from_bytes(body).ok()?;
+        if !PublicKey::try_from_bytes(&card.contact.id.0).ok()?.verify(&[DOMAIN, body].concat(), signature) {
+            return None;
+        }
+        let signed = Signed { card: Arc::new(card), bytes: bytes.into() };
+        let mut memo = memo();
+        if memo.len() >= MOST_REMEMBERED {
+            memo.clear();
+        }
+        memo.insert(signed.bytes.clone(), signed.card.clone());
+        Some(signed)
+    }
+}

@@ -1,0 +1,135 @@
+//! The cards that this node keeps for the DHT. A shelf is one Kademlia record, merged from many writers.
+
+use std::borrow::Cow;
+use std::iter::{Empty, empty};
+use std::time::{Duration, Instant};
+
+use libp2p::PeerId;
+use libp2p::kad::store::{Error, RecordStore, Result};
+use libp2p::kad::{ProviderRecord, Record, RecordKey};
+use rand::seq::IteratorRandom;
+use relay_model::ModelInfo;
+use relay_protocol::{Card, NodeId, Shelf};
+use rustc_hash::FxHashMap;
+
+use super::signed::Signed;
+
+/// A full shelf takes no new peers until some expire.
+const MOST_KEPT: usize = 4096;
+
+/// A larger shelf answers with a random sample, which is plenty to pick a chain from.
+pub const MOST_SENT: usize = 256;
+
+/// The newest card of each peer, and when it expires by this node's clock.
+#[derive(Default)]
+pub struct Cards(FxHashMap<NodeId, (Signed, Instant)>);
+
+impl Cards {
+    pub fn insert(&mut self, signed: Signed, expires: Instant) {
+        let full = self.0.len() >= MOST_KEPT;
+        match self.0.get_mut(&signed.card.contact.id) {
+            Some(kept) if (kept.0.card.version, kept.1) < (signed.card.version, expires) => *kept = (signed, expires),
+            None if !full => drop(self.0.insert(signed.card.contact.id, (signed, expires))),
+            _ => {}
+        }
+    }
+
+    pub fn live(&self, now: Instant) -> impl Iterator<Item = &(Signed, Instant)> {
+        self.0.values().filter(move |(_, expires)| *expires > now)
+    }
+
+    /// Each card goes with the seconds that it has left, so that copying never prolongs its life.
+    pub fn encode(&self, now: Instant) -> Option<Vec<u8>> {
+        let entries = self.live(now).map(|(signed, expires)| ((*expires - now).as_secs(), &signed.bytes[..]));
+        let sample = entries.sample(&mut rand::rng(), MOST_SENT);
+        (!sample.is_empty()).then(|| postcard::to_stdvec(&sample).expect("bytes always encode"))
+    }
+
+    /// Takes in the genuine cards of another node's answer.
+    pub fn merge(&mut self, now: Instant, answer: &[u8], model: u64) {
+        let entries: Vec<(u64, &[u8])> = postcard::from_bytes(answer).unwrap_or_default();
+        for (seconds, bytes) in entries.into_iter().take(MOST_SENT) {
+            if let Some(signed) = Signed::check(bytes).filter(|signed| signed.card.model == model) {
+                self.insert(signed, now + Duration::from_secs(seconds).min(Card::LIFETIME));
+            }
+        }
+    }
+}
+
+/// This node's part in one shelf.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Duty {
+    /// Others are nearer the key, and get the writes. What is kept here would be an old, partial answer.
+    None,
+    /// It is near the key, but has yet to read what was written before it came.
+    CatchingUp,
+    Answering,
+}
+
+pub struct Replica {
+    pub key: RecordKey,
+    pub cards: Cards,
+    pub duty: Duty,
+}
+
+pub struct Store(Vec<Replica>);
+
+impl Store {
+    pub fn new(model: &ModelInfo) -> Store {
+        let replica = |Shelf(number)| Replica {
+            key: RecordKey::new(&format!("{:016x}/{number}", model.id)),
+            cards: Cards::default(),
+            duty: Duty::None,
+        };
+        Store(Shelf::all(model.blocks).map(replica).collect())
+    }
+
+    pub fn replica(&mut self, shelf: Shelf) -> &mut Replica {
+        &mut self.0[usize::from(shelf.0)]
+    }
+
+    pub fn shelf_of(&self, key: &RecordKey) -> Option<Shelf> {
+        self.0.iter().position(|replica| replica.key == *key).map(|number| Shelf(number as u16))
+    }
+
+    pub fn expire(&mut self, now: Instant) {
+        for replica in &mut self.0 {
+            replica.cards.0.retain(|_, (_, expires)| *expires > now);
+        }
+    }
+}
+
+/// Kademlia only reads. Writes are filtered out to [`Dht`](super::Dht), which knows who made them.
+impl RecordStore for Store {
+    type RecordsIter<'a> = Empty<Cow<'a, Record>>;
+    type ProvidedIter<'a> = Empty<Cow<'a, ProviderRecord>>;
+
+    fn get(&self, key: &RecordKey) -> Option<Cow<'_, Record>> {
+        let replica = self.0.iter().find(|replica| replica.key == *key && replica.duty == Duty::Answering)?;
+        Some(Cow::Owned(Record::new(key.clone(), replica.cards.encode(Instant::now())?)))
+    }
+
+    fn put(&mut self, _: Record) -> Result<()> {
+        Err(Error::MaxRecords)
+    }
+
+    fn remove(&mut self, _: &RecordKey) {}
+
+    fn records(&self) -> Self::RecordsIter<'_> {
+        empty()
+    }
+
+    fn add_provider(&mut self, _: ProviderRecord) -> Result<()> {
+        Err(Error::MaxProvidedKeys)
+    }
+
+    fn providers(&self, _: &RecordKey) -> Vec<ProviderRecord> {
+        Vec::new()
+    }
+
+    fn provided(&self) -> Self::ProvidedIter<'_> {
+        empty()
+    }
+
+    fn remove_provider(&mut self, _: &RecordKey, _: &PeerId) {}
+}

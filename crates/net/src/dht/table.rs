@@ -1,0 +1,118 @@
+//! Kademlia's settings, and who is in its routing table.
+
+use std::collections::HashMap;
+use std::num::NonZeroUsize;
+use std::time::{Duration, Instant};
+
+use libp2p::kad::{self, BucketInserts, Caching, KBucketKey, Mode, RecordKey, StoreInserts};
+use libp2p::{Multiaddr, PeerId, StreamProtocol};
+use relay_protocol::Contact;
+
+use super::store::Store;
+use crate::address::{dialable, peer_id};
+
+pub type Kademlia = kad::Behaviour<Store>;
+
+/// How many nodes keep each shelf.
+const REPLICAS: NonZeroUsize = NonZeroUsize::new(8).unwrap();
+
+/// Each node asked costs a dial. One more than the answers that a lookup needs lets it pass a dead node.
+const PARALLELISM: NonZeroUsize = NonZeroUsize::new(4).unwrap();
+
+/// Large buckets let a bootstrap node name a key's replicas at once, which saves a round of dials.
+const BUCKET: NonZeroUsize = NonZeroUsize::new(64).unwrap();
+
+/// A node not heard from for so long is dialed, to see if it still lives.
+const DOUBT_AFTER: Duration = Duration::from_secs(600);
+
+pub fn kademlia(own: PeerId, store: Store, mode: Mode) -> Kademlia {
+    let mut config = kad::Config::new(StreamProtocol::new("/relay-chain/kad/1"));
+    config
+        .set_replication_factor(REPLICAS)
+        .set_parallelism(PARALLELISM)
+        .set_kbucket_size(BUCKET)
+        .set_max_packet_size(256 << 10)
+        .set_kbucket_inserts(BucketInserts::Manual)
+        .set_record_filtering(StoreInserts::FilterBoth)
+        .set_caching(Caching::Disabled)
+        .set_record_ttl(None)
+        .set_replication_interval(None)
+        .set_publication_interval(None)
+        .set_provider_publication_interval(None)
+        .set_periodic_bootstrap_interval(None);
+    let mut kademlia = Kademlia::with_config(own, store, config);
+    kademlia.set_mode(Some(mode));
+    kademlia
+}
+
+/// Lets into the routing table only peers that have said hello with our model, and keeps it free of the dead.
+pub struct Table {
+    own: PeerId,
+    /// Never forgotten, so that a node which was cut off from everyone finds its way back.
+    seeds: Vec<PeerId>,
+    heard: HashMap<PeerId, Instant>,
+}
+
+impl Table {
+    pub fn new(kademlia: &mut Kademlia, own: PeerId, seeds: &[Contact]) -> Table {
+        let mut table = Table { own, seeds: Vec::new(), heard: HashMap::new() };
+        for seed in seeds {
+            if let Some(address) = dialable(&seed.address) {
+                table.add(kademlia, peer_id(seed.id), address);
+                table.seeds.push(peer_id(seed.id));
+            }
+        }
+        table
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.heard.is_empty()
+    }
+
+    pub fn add(&mut self, kademlia: &mut Kademlia, peer: PeerId, address: Multiaddr) {
+        // Offering a peer to a full bucket would make Kademlia dial one of its members.
+        let has_room = kademlia.kbucket(peer).is_some_and(|bucket| bucket.num_entries() < BUCKET.get());
+        if !has_room && !self.heard.contains_key(&peer) {
+            return;
+        }
+        kademlia.add_address(&peer, address);
+        // Each addition to a small table schedules a bootstrap of some 200 dials, and no setting stops
+        // that. Starting one unschedules it, and finishing that at once sends nothing.
+        if self.heard.insert(peer, Instant::now()).is_none()
+            && self.heard.len() <= kad::K_VALUE.get()
+            && let Ok(bootstrap) = kademlia.bootstrap()
+        {
+            finish(kademlia, bootstrap);
+        }
+    }
+
+    pub fn remove(&mut self, kademlia: &mut Kademlia, peer: &PeerId) {
+        if !self.seeds.contains(peer) && self.heard.remove(peer).is_some() {
+            kademlia.remove_peer(peer);
+        }
+    }
+
+    /// The peer that most needs checking, if any does.
+    pub fn next_doubted(&mut self, now: Instant) -> Option<PeerId> {
+        let (peer, heard) = self.heard.iter_mut().min_by_key(|(_, heard)| **heard)?;
+        (now - *heard >= DOUBT_AFTER).then(|| {
+            *heard = now;
+            *peer
+        })
+    }
+
+    /// Whether writers of `key` are likely to reach this node. Some nearer nodes may be dead, hence the margin.
+    pub fn is_near(&self, kademlia: &mut Kademlia, key: &RecordKey) -> bool {
+        let key = KBucketKey::new(key.clone());
+        let own = key.distance(&KBucketKey::from(self.own));
+        let rival = kademlia.get_closest_local_peers(&key).nth(REPLICAS.get() * 3 / 2);
+        rival.is_none_or(|rival| own < key.distance(&rival))
+    }
+}
+
+/// Ends a query with what it has.
+pub fn finish(kademlia: &mut Kademlia, query: kad::QueryId) {
+    if let Some(mut query) = kademlia.query_mut(&query) {
+        query.finish();
+    }
+}

@@ -1,0 +1,32 @@
+//! Why a node could not start, or had to stop.
+
+use std::io;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use relay_model::ModelError;
+
+/// Why a node could not start, or had to stop.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages explain each variant and field")]
+pub enum NetError {
+    #[error("`{0}` is not a node's address; copy one that a node printed, like /ip4/HOST/tcp/PORT/p2p/ID")]
+    BadAddress(String),
+    #[error("no node answers at {0}; check that it is running, and that this is the address it printed")]
+    Unreachable(String),
+    #[error(
+        "the swarm runs `{theirs}` and this node another model, `{ours}`; \
+         leave out --model, or give the swarm's"
+    )]
+    OtherModel { ours: String, theirs: String },
+    #[error("cannot listen on {address}; choose another with --listen")]
+    Listen { address: SocketAddr, source: io::Error },
+    #[error("cannot keep an identity in {}; fix or delete it, or choose another --data", path.display())]
+    Identity { path: PathBuf, source: io::Error },
+    #[error("cannot create a timer; raise the limit on open files")]
+    Timer(#[source] io::Error),
+    #[error(transparent)]
+    Model(#[from] ModelError),
+    #[error("the node has stopped")]
+    Stopped,
+}

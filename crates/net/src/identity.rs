@@ -1,0 +1,65 @@
+//! A node's key pair.
+
+use std::fs::{self, OpenOptions};
+use std::io::{self, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
+
+use libp2p::identity::ed25519::{Keypair, SecretKey};
+use relay_protocol::NodeId;
+
+use crate::NetError;
+
+/// The key that a node proves itself and signs its cards with.
+#[derive(Clone)]
+pub struct Identity(pub(crate) Keypair);
+
+impl Identity {
+    /// A new identity that is kept nowhere.
+    pub fn random() -> Identity {
+        Identity(Keypair::generate())
+    }
+
+    /// The identity kept in `dir`, made on first use.
+    pub fn load_or_create(dir: &Path) -> Result<Identity, NetError> {
+        let path = dir.join("identity.key");
+        let identity = match fs::read(&path) {
+            Ok(secret) => SecretKey::try_from_bytes(secret).map(|key| Identity(key.into())).map_err(io::Error::other),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Identity::create(dir, &path),
+            Err(error) => Err(error),
+        };
+        identity.map_err(|source| NetError::Identity { path, source })
+    }
+
+    /// Its public key.
+    pub fn id(&self) -> NodeId {
+        NodeId(self.0.public().to_bytes())
+    }
+
+    /// Writes beside `path` and renames, so that a crash never leaves half a key.
+    fn create(dir: &Path, path: &Path) -> io::Result<Identity> {
+        let identity = Identity::random();
+        let draft = path.with_extension("draft");
+        fs::create_dir_all(dir)?;
+        let mut file = OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
+        file.write_all(identity.0.secret().as_ref())?;
+        file.sync_all()?;
+        fs::rename(draft, path)?;
+        Ok(identity)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_identity_survives_a_restart_and_a_damaged_one_is_an_error() {
+        let dir = tempfile::tempdir().unwrap();
+        let load = || Identity::load_or_create(dir.path()).map(|identity| identity.id());
+        assert_eq!(load().unwrap(), load().unwrap());
+
+        fs::write(dir.path().join("identity.key"), "torn").unwrap();
+        assert!(matches!(load(), Err(NetError::Identity { .. })));
+    }
+}

@@ -1,0 +1,68 @@
+//! Runs peers and clients over real sockets: libp2p's TCP, Noise, yamux and Kademlia, on tokio.
+//!
+//! A swarm of two peers, and a client that streams eight tokens through them:
+//!
+//! ```
+//! use std::sync::Arc;
+//!
+//! use futures::StreamExt;
+//! use relay_model::{Model, ModelSpec, Sampling};
+//! use relay_net::{Client, NodeOptions, Peer, PeerOptions};
+//! use relay_protocol::{Holding, PeerEvent, Request, SessionEvent, Span};
+//!
+//! # #[tokio::main(flavor = "current_thread")]
+//! # async fn main() -> Result<(), Box<dyn std::error::Error>> {
+//! let model = Arc::new(Model::open(&ModelSpec::Seeded(8))?);
+//! let (mut peers, mut join) = (Vec::new(), Vec::new());
+//! for span in [Span::new(0, 4), Span::new(4, 8)] {
+//!     let node = NodeOptions::new(model.clone(), join.clone());
+//!     let mut peer = Peer::join(PeerOptions::new(node, Holding::Pinned(span))).await?;
+//!     while peer.next_event().await? != PeerEvent::Serving(span) {}
+//!     join.push(peer.address().clone());
+//!     peers.push(peer);
+//! }
+//!
+//! let client = Client::connect(NodeOptions::new(model.clone(), join)).await?;
+//! let mut session = client.generate(Request::new(model.encode("lanternfish"), 8, Sampling::new(7, 0.8)));
+//! while let Some(event) = session.next().await {
+//!     match event {
+//!         SessionEvent::Token { id, .. } => println!("{id}"),
+//!         SessionEvent::Failed(error) => return Err(error.into()),
+//!         _ => {}
+//!     }
+//! }
+//! # Ok(())
+//! # }
+//! ```
+//!
+//! All decisions are made by the state machines of [`relay_protocol`]. This crate only carries their
+//! messages, files their cards, does their computing and wakes them on time. It is cheapest on a
+//! single-threaded runtime, which any number of nodes can share.
+
+mod address;
+mod client;
+mod compute;
+mod dht;
+mod edge;
+mod error;
+mod identity;
+mod introduction;
+mod node;
+mod options;
+mod peer;
+mod session;
+mod timer;
+mod transport;
+mod wakeups;
+mod wire;
+
+pub use address::{JoinAddress, peer_name};
+pub use client::Client;
+pub use edge::{Edge, Substream};
+pub use error::NetError;
+pub use identity::Identity;
+pub use introduction::swarm_model;
+pub use options::{NodeOptions, PeerOptions};
+pub use peer::Peer;
+pub use session::{Choice, Session, Steered, SteeredEvent};
+pub use timer::{Alarm, Timer};

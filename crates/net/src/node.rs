@@ -1,0 +1,224 @@
+//! The loop that drives one state machine: its sockets, its DHT, its computing and its timeouts.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::task::{Context, Poll};
+use std::time::{Duration, Instant};
+
+use futures::StreamExt;
+use libp2p::Swarm;
+use libp2p::kad::Mode;
+use libp2p::swarm::{NetworkBehaviour, SwarmEvent};
+use relay_protocol::{Floats, Input, Machine, Output, SessionId, Time, Work};
+use rustc_hash::FxHashSet;
+
+use crate::address::node_id;
+use crate::compute::{Compute, Delays};
+use crate::dht::{self, Dht, Kademlia};
+use crate::wakeups::{Source, Wakeups};
+use crate::wire::{Heard, Hello, Opener, Wire};
+use crate::{Alarm, NetError, NodeOptions, Timer, transport};
+
+/// How often idle connections and old cards are looked for.
+const SWEEP_EVERY: Duration = Duration::from_secs(5);
+
+/// After so many inputs of one kind it lets the runtime's other tasks have a turn.
+const INPUTS_A_TURN: usize = 64;
+
+#[derive(NetworkBehaviour)]
+#[behaviour(prelude = "libp2p::swarm::derive_prelude")]
+pub struct Behaviour {
+    opener: Opener,
+    kademlia: Kademlia,
+}
+
+/// The swarm for a node, not yet listening.
+pub fn swarm(options: &NodeOptions, mode: Mode) -> Swarm<Behaviour> {
+    let behaviour = Behaviour { opener: Opener::default(), kademlia: dht::kademlia(options, mode) };
+    transport::swarm(&options.identity, options.edge.clone(), behaviour)
+}
+
+/// What a node has for its owner.
+pub enum News<E> {
+    Event(E),
+    /// A session in [`Node::steered`] needs its next token chosen.
+    Choose { session: SessionId, position: u32, activation: Floats },
+}
+
+pub struct Node<M: Machine> {
+    pub machine: M,
+    pub news: VecDeque<News<M::Event>>,
+    /// Sessions whose tokens the owner chooses.
+    pub steered: FxHashSet<SessionId>,
+    swarm: Swarm<Behaviour>,
+    /// Polling the swarm costs more than a message does, so it is done only when there is cause.
+    swarm_source: Source<()>,
+    swarm_wakeups: Wakeups<()>,
+    wire: Wire,
+    dht: Dht,
+    compute: Compute,
+    /// When the machine's clock read zero.
+    started: Instant,
+    next_sweep: Instant,
+    alarm: Alarm,
+}
+
+impl<M: Machine> Node<M> {
+    pub fn new(
+        machine: M,
+        mut swarm: Swarm<Behaviour>,
+        options: NodeOptions,
+        listens: Option<SocketAddr>,
+        delays: Delays,
+    ) -> Result<Node<M>, NetError> {
+        let timer = options.timer.clone().map_or_else(Timer::start, Ok).map_err(NetError::Timer)?;
+        let (swarm_wakeups, started) = (Wakeups::new(), Instant::now());
+        Ok(Node {
+            machine,
+            news: VecDeque::new(),
+            steered: FxHashSet::default(),
+            dht: Dht::new(&mut swarm.behaviour_mut().kademlia, &options),
+            swarm,
+            swarm_source: swarm_wakeups.source(()),
+            swarm_wakeups,
+            wire: Wire::new(Hello { model: Some(options.model.info().clone()), listens }, options.edge.clone()),
+            compute: Compute::new(options.model, delays, options.edge, timer.alarm()),
+            started,
+            next_sweep: started + SWEEP_EVERY,
+            alarm: timer.alarm(),
+        })
+    }
+
+    pub fn now(&self) -> Time {
+        Time::ZERO + self.started.elapsed()
+    }
+
+    pub fn feed(&mut self, input: Input) {
+        self.machine.handle(self.now(), input);
+        self.carry_out();
+    }
+
+    /// Does all that can be done now, and has the task woken when there is more.
+    pub fn drive(&mut self, cx: &mut Context<'_>) -> Result<(), NetError> {
+        self.carry_out();
+        self.poll_swarm(cx);
+        self.wire.poll(cx);
+        self.hear();
+        // After the messages, so that a node which was held up does not blame those who answered in time.
+        self.keep_time();
+        for turn in 1..=INPUTS_A_TURN {
+            let Poll::Ready(computed) = self.compute.poll(cx)? else { break };
+            self.feed(Input::Computed(computed));
+            self.hear();
+            if turn == INPUTS_A_TURN {
+                cx.waker().wake_by_ref();
+            }
+        }
+        let deadline = self.machine_deadline().into_iter().chain(self.dht.deadline()).fold(self.next_sweep, Ord::min);
+        self.alarm.set(Some(deadline), cx.waker());
+        Ok(())
+    }
+
+    /// Says goodbye on every connection, and whether its last messages and cards have all arrived.
+    pub fn wind_down(&mut self) -> bool {
+        self.wire.close_all() && !self.dht.is_announcing()
+    }
+
+    fn carry_out(&mut self) {
+        while let Some(output) = self.machine.poll_output() {
+            match output {
+                Output::Send { to, address, message } => {
+                    if self.wire.send(&mut self.swarm, to, address.as_ref(), message) {
+                        self.swarm_source.wake();
+                    }
+                }
+                Output::Announce { shelf, card } => self.with_dht(|dht, kad| dht.announce(kad, shelf, card)),
+                Output::Lookup(shelf) => self.with_dht(|dht, kad| dht.lookup(kad, shelf)),
+                Output::Work(Work::Sample { session, position, activation, .. })
+                    if self.steered.contains(&session) =>
+                {
+                    self.news.push_back(News::Choose { session, position, activation });
+                }
+                Output::Work(work) => self.compute.push(work),
+                Output::Event(event) => self.news.push_back(News::Event(event)),
+            }
+        }
+    }
+
+    fn hear(&mut self) {
+        while let Some(heard) = self.wire.next_heard() {
+            match heard {
+                Heard::Message(from, message) => self.feed(Input::Message { from, message }),
+                Heard::Lost(node) => self.feed(Input::Lost(node)),
+                Heard::Listens(node, socket) => self.with_dht(|dht, kad| dht.on_hello(kad, node, socket)),
+                Heard::Broken(connection) => drop(self.swarm.close_connection(connection)),
+            }
+        }
+    }
+
+    fn keep_time(&mut self) {
+        let now = Instant::now();
+        if self.machine_deadline().is_some_and(|deadline| deadline <= now) {
+            self.feed(Input::Timeout);
+        }
+        if self.dht.deadline().is_some_and(|deadline| deadline <= now) {
+            self.with_dht(|dht, kad| dht.on_time(kad, now));
+        }
+        if self.next_sweep <= now {
+            self.next_sweep = now + SWEEP_EVERY;
+            self.wire.sweep(now);
+            if let Some(doubted) = self.with_dht(|dht, kad| dht.sweep(kad, now)) {
+                // It is refused only if the two are connected already, which settles the doubt.
+                let _ = self.swarm.dial(doubted);
+            }
+        }
+        self.hear();
+    }
+
+    fn machine_deadline(&self) -> Option<Instant> {
+        self.started.checked_add(self.machine.poll_timeout()? - Time::ZERO)
+    }
+
+    fn with_dht<T>(&mut self, act: impl FnOnce(&mut Dht, &mut Kademlia) -> T) -> T {
+        self.swarm_source.wake();
+        act(&mut self.dht, &mut self.swarm.behaviour_mut().kademlia)
+    }
+
+    fn poll_swarm(&mut self, cx: &Context<'_>) {
+        let mut woken = Vec::new();
+        self.swarm_wakeups.take(cx, &mut woken);
+        if woken.is_empty() {
+            return;
+        }
+        for _ in 0..INPUTS_A_TURN {
+            let Poll::Ready(Some(event)) = self.swarm.poll_next_unpin(&mut self.swarm_source.context()) else {
+                return;
+            };
+            self.on_swarm_event(event);
+        }
+        self.swarm_source.wake();
+    }
+
+    fn on_swarm_event(&mut self, event: SwarmEvent<BehaviourEvent>) {
+        let kademlia = &mut self.swarm.behaviour_mut().kademlia;
+        match event {
+            SwarmEvent::Behaviour(BehaviourEvent::Opener(opened)) => self.wire.on_opened(opened),
+            SwarmEvent::Behaviour(BehaviourEvent::Kademlia(event)) => {
+                if let Some(input) = self.dht.on_event(kademlia, event) {
+                    self.feed(input);
+                }
+            }
+            SwarmEvent::ConnectionEstablished { peer_id, connection_id, endpoint, .. } => match node_id(&peer_id) {
+                Some(node) => self.wire.on_connected(node, connection_id, endpoint.is_dialer()),
+                None => drop(self.swarm.close_connection(connection_id)),
+            },
+            SwarmEvent::ConnectionClosed { connection_id, .. } => self.wire.on_disconnected(connection_id),
+            SwarmEvent::OutgoingConnectionError { peer_id: Some(peer), error, .. } => {
+                tracing::debug!(%peer, %error, "a dial failed");
+                self.dht.on_dial_failed(kademlia, &peer);
+                node_id(&peer).into_iter().for_each(|node| self.wire.on_dial_failed(node));
+            }
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,93 @@
+//! How a node is started.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::Arc;
+use std::time::Duration;
+
+use relay_model::Model;
+use relay_protocol::{Cost, Holding, Link, NodeConfig, Strategy};
+
+use crate::{Edge, Identity, JoinAddress, Timer};
+
+/// What peers and clients both need.
+#[derive(Clone)]
+pub struct NodeOptions {
+    /// Who it is.
+    pub identity: Identity,
+    /// The swarm's model.
+    pub model: Arc<Model>,
+    /// Any nodes of the swarm. A peer without them founds one.
+    pub join: Vec<JoinAddress>,
+    /// Its nominal link speeds.
+    pub link: Link,
+    /// What one position's activation costs on a link.
+    pub position_bytes: u32,
+    /// Which of the rival designs to follow.
+    pub strategy: Strategy,
+    /// A timer shared with the other nodes of its runtime. Without one it makes its own.
+    pub timer: Option<Timer>,
+    /// For emulating a worse world.
+    pub edge: Option<Arc<dyn Edge>>,
+}
+
+impl NodeOptions {
+    /// A node with a fresh identity, in the real world.
+    pub fn new(model: Arc<Model>, join: Vec<JoinAddress>) -> NodeOptions {
+        NodeOptions {
+            identity: Identity::random(),
+            position_bytes: (model.info().width * size_of::<f32>()) as u32,
+            model,
+            join,
+            link: Link::default(),
+            strategy: Strategy::default(),
+            timer: None,
+            edge: None,
+        }
+    }
+
+    pub(crate) fn config(&self) -> NodeConfig {
+        NodeConfig {
+            id: self.identity.id(),
+            model: self.model.info().clone(),
+            bootstrap: self.join.iter().map(|address| address.0.clone()).collect(),
+            link: self.link,
+            position_bytes: self.position_bytes,
+            strategy: self.strategy.clone(),
+            seed: rand::random(),
+        }
+    }
+}
+
+/// A volunteer's offer.
+#[derive(Clone)]
+pub struct PeerOptions {
+    /// What any node needs.
+    pub node: NodeOptions,
+    /// Where to listen. Port 0 picks a free one.
+    pub listen: SocketAddr,
+    /// Where others are told to dial, if not where it listens: a router's forwarded port, say.
+    pub announce: Option<SocketAddr>,
+    /// Which blocks it may hold.
+    pub holding: Holding,
+    /// Positions of attention cache that it has room for, in each block.
+    pub cache_positions: u32,
+    /// Emulated: a batch takes at least this long.
+    pub cost: Cost,
+    /// Emulated: loading one block takes at least this long.
+    pub load_time: Duration,
+}
+
+impl PeerOptions {
+    /// A peer on a free port of loopback, as fast as its machine.
+    pub fn new(node: NodeOptions, holding: Holding) -> PeerOptions {
+        PeerOptions {
+            node,
+            listen: (Ipv4Addr::LOCALHOST, 0).into(),
+            announce: None,
+            holding,
+            cache_positions: 65_536,
+            cost: Cost::default(),
+            load_time: Duration::ZERO,
+        }
+    }
+}

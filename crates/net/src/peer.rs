@@ -1,0 +1,135 @@
+//! A running peer.
+
+use std::future::poll_fn;
+use std::io;
+use std::net::{SocketAddr, TcpListener};
+use std::task::Poll;
+use std::time::{Duration, SystemTime};
+
+use futures::StreamExt;
+use libp2p::Swarm;
+use libp2p::kad::Mode;
+use libp2p::swarm::SwarmEvent;
+use relay_protocol::{PeerConfig, PeerEvent, Time};
+use tokio::sync::mpsc;
+use tokio::time::timeout;
+
+use crate::address::{multiaddr, socket_of};
+use crate::compute::Delays;
+use crate::introduction::check_swarm;
+use crate::node::{self, Behaviour, News, Node};
+use crate::{JoinAddress, NetError, PeerOptions};
+
+/// How long a peer that has left waits for its last words to arrive.
+const FAREWELL: Duration = Duration::from_secs(1);
+
+/// An owner who lets so many events pile up misses the later ones.
+const MOST_EVENTS: usize = 256;
+
+type Events = mpsc::Sender<Result<PeerEvent, NetError>>;
+
+/// Serves blocks from a task of the current runtime. Dropping it stops the peer at once, like a crash.
+pub struct Peer {
+    address: JoinAddress,
+    leave: mpsc::Sender<()>,
+    events: mpsc::Receiver<Result<PeerEvent, NetError>>,
+}
+
+impl Peer {
+    /// Checks that the swarm answers and runs the same model, and starts.
+    pub async fn join(options: PeerOptions) -> Result<Peer, NetError> {
+        if !options.node.join.is_empty() {
+            check_swarm(&options.node).await?;
+        }
+        Peer::start(options).await
+    }
+
+    /// Starts whether or not the swarm can be reached just now.
+    pub async fn start(options: PeerOptions) -> Result<Peer, NetError> {
+        let mut swarm = node::swarm(&options.node, Mode::Server);
+        let bound = listen(&mut swarm, options.listen).await;
+        let bound = bound.map_err(|source| NetError::Listen { address: options.listen, source })?;
+        let socket = options.announce.unwrap_or(bound);
+        let address = JoinAddress::new(options.node.identity.id(), socket);
+        let config = PeerConfig {
+            node: options.node.config(),
+            address: address.0.address.clone(),
+            holding: options.holding,
+            cache_positions: options.cache_positions,
+            cost: options.cost,
+            started_ms: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
+        };
+        let delays = Delays { batch: options.cost, block_load: options.load_time };
+        let machine = relay_protocol::Peer::new(Time::ZERO, config);
+        let node = Node::new(machine, swarm, options.node, Some(socket), delays)?;
+
+        let (leave, orders) = mpsc::channel(1);
+        let (sender, events) = mpsc::channel(MOST_EVENTS);
+        tokio::spawn(async move {
+            let end = run(node, orders, &sender).await;
+            let _ = sender.send(end.map(|()| PeerEvent::Left)).await;
+        });
+        Ok(Peer { address, leave, events })
+    }
+
+    /// What others can join it by.
+    pub fn address(&self) -> &JoinAddress {
+        &self.address
+    }
+
+    /// Withdraws from the swarm and hands over its sessions. [`PeerEvent::Left`] follows.
+    pub fn leave(&self) {
+        let _ = self.leave.try_send(());
+    }
+
+    /// What it does next. [`PeerEvent::Left`] or an error comes last. Safe to cancel.
+    pub async fn next_event(&mut self) -> Result<PeerEvent, NetError> {
+        self.events.recv().await.unwrap_or(Err(NetError::Stopped))
+    }
+}
+
+async fn run(
+    mut node: Node<relay_protocol::Peer>,
+    mut orders: mpsc::Receiver<()>,
+    events: &Events,
+) -> Result<(), NetError> {
+    poll_fn(|cx| {
+        while let Poll::Ready(order) = orders.poll_recv(cx) {
+            order.ok_or(NetError::Stopped)?;
+            node.machine.leave(node.now());
+        }
+        node.drive(cx)?;
+        while let Some(News::Event(event)) = node.news.pop_front() {
+            if event == PeerEvent::Left {
+                return Poll::Ready(Ok::<(), NetError>(()));
+            }
+            let _ = events.try_send(Ok(event));
+        }
+        Poll::Pending
+    })
+    .await?;
+
+    let farewell = poll_fn(|cx| {
+        node.drive(cx)?;
+        if node.wind_down() { Poll::Ready(Ok(())) } else { Poll::Pending }
+    });
+    timeout(FAREWELL, farewell).await.unwrap_or(Ok(()))
+}
+
+/// Says where it can be dialed. Of all interfaces, that is the first one that is not loopback.
+async fn listen(swarm: &mut Swarm<Behaviour>, socket: SocketAddr) -> io::Result<SocketAddr> {
+    // libp2p shares ports, so it would silently split this one with another node.
+    drop(TcpListener::bind(socket)?);
+    swarm.listen_on(multiaddr(socket)).map_err(io::Error::other)?;
+    let mut best = None;
+    let search = async {
+        while best.is_none_or(|best: SocketAddr| socket.ip().is_unspecified() && best.ip().is_loopback()) {
+            if let SwarmEvent::NewListenAddr { address, .. } = swarm.select_next_some().await {
+                best = socket_of(&address);
+            }
+        }
+    };
+    // A machine with nothing but loopback never reports another.
+    let _ = timeout(Duration::from_secs(1), search).await;
+    best.ok_or(io::ErrorKind::AddrNotAvailable.into())
+}

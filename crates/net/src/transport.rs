@@ -1,0 +1,111 @@
+//! TCP, Noise and yamux, with the node's [`Edge`] around every dial and stream.
+
+use std::io;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use futures::FutureExt;
+use libp2p::core::muxing::{StreamMuxer, StreamMuxerBox, StreamMuxerEvent, StreamMuxerExt};
+use libp2p::core::transport::timeout::TransportTimeout;
+use libp2p::core::transport::{Boxed, DialOpts, ListenerId, TransportError, TransportEvent};
+use libp2p::core::upgrade::Version;
+use libp2p::swarm::{self, NetworkBehaviour};
+use libp2p::{Multiaddr, PeerId, Swarm, Transport, identity, noise, tcp, yamux};
+
+use crate::address::{peer_id, socket_of};
+use crate::{Edge, Identity, Substream};
+
+/// A frozen or vanished node answers nothing, so only this ends a dial to it. It allows for a slow
+/// handshake between continents.
+pub const DIAL_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// How long a connection outlives its last stream: enough for a DHT write to reuse its lookup's.
+const LINGER: Duration = Duration::from_secs(5);
+
+type Connections = Boxed<(PeerId, StreamMuxerBox)>;
+
+/// A swarm on the current runtime.
+pub fn swarm<B: NetworkBehaviour>(identity: &Identity, edge: Option<Arc<dyn Edge>>, behaviour: B) -> Swarm<B> {
+    let keys = identity::Keypair::from(identity.0.clone());
+    // Lazy negotiation sends data along with the protocol's name, which saves a round trip each time.
+    let mut connections = tcp::tokio::Transport::new(tcp::Config::new().nodelay(true))
+        .upgrade(Version::V1Lazy)
+        .authenticate(noise::Config::new(&keys).expect("Ed25519 signing cannot fail"))
+        .multiplex(yamux::Config::default())
+        .boxed();
+    if let Some(edge) = edge {
+        connections = with_edge(connections, edge);
+    }
+    let config = swarm::Config::with_tokio_executor()
+        .with_substream_upgrade_protocol_override(Version::V1Lazy)
+        .with_idle_connection_timeout(LINGER);
+    let connections = TransportTimeout::new(connections, DIAL_TIMEOUT).boxed();
+    Swarm::new(connections, behaviour, peer_id(identity.id()), config)
+}
+
+fn with_edge(connections: Connections, edge: Arc<dyn Edge>) -> Connections {
+    EdgeTransport { connections, edge: edge.clone() }
+        .map(move |(peer, muxer), _| (peer, StreamMuxerBox::new(EdgeMuxer { muxer, edge })))
+        .boxed()
+}
+
+struct EdgeTransport {
+    connections: Connections,
+    edge: Arc<dyn Edge>,
+}
+
+impl Transport for EdgeTransport {
+    type Output = (PeerId, StreamMuxerBox);
+    type Error = io::Error;
+    type ListenerUpgrade = <Connections as Transport>::ListenerUpgrade;
+    type Dial = <Connections as Transport>::Dial;
+
+    fn listen_on(&mut self, id: ListenerId, address: Multiaddr) -> Result<(), TransportError<io::Error>> {
+        self.connections.listen_on(id, address)
+    }
+
+    fn remove_listener(&mut self, id: ListenerId) -> bool {
+        self.connections.remove_listener(id)
+    }
+
+    fn dial(&mut self, address: Multiaddr, options: DialOpts) -> Result<Self::Dial, TransportError<io::Error>> {
+        let Some(socket) = socket_of(&address) else {
+            return Err(TransportError::MultiaddrNotSupported(address));
+        };
+        // The real handshake runs during the wait, so that its cost is not added to it.
+        let both = futures::future::join(self.connections.dial(address, options)?, self.edge.dial(socket));
+        Ok(both.map(|(connection, ())| connection).boxed())
+    }
+
+    fn poll(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<TransportEvent<Self::ListenerUpgrade, io::Error>> {
+        Pin::new(&mut self.connections).poll(cx)
+    }
+}
+
+struct EdgeMuxer {
+    muxer: StreamMuxerBox,
+    edge: Arc<dyn Edge>,
+}
+
+impl StreamMuxer for EdgeMuxer {
+    type Substream = Substream;
+    type Error = io::Error;
+
+    fn poll_inbound(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<Substream>> {
+        self.muxer.poll_inbound_unpin(cx).map_ok(|stream| self.edge.wrap(stream))
+    }
+
+    fn poll_outbound(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<Substream>> {
+        self.muxer.poll_outbound_unpin(cx).map_ok(|stream| self.edge.wrap(stream))
+    }
+
+    fn poll_close(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.muxer.poll_close_unpin(cx)
+    }
+
+    fn poll(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<StreamMuxerEvent>> {
+        self.muxer.poll_unpin(cx)
+    }
+}

@@ -1,0 +1,131 @@
+//! One connection's stream, from its hello to its bye.
+
+use std::io;
+use std::pin::Pin;
+use std::task::{Poll, ready};
+use std::time::{Duration, Instant};
+
+use futures::AsyncWrite;
+use libp2p::Stream;
+use libp2p::swarm::ConnectionId;
+use relay_protocol::NodeId;
+
+use super::{Frame, Hello, Inbox, Outbox};
+use crate::Edge;
+use crate::wakeups::Source;
+
+/// Long enough to outlast any pause within a session.
+const IDLE: Duration = Duration::from_secs(60);
+
+/// For a connection that only Kademlia has used. The nodes nearest a key would else hold one for
+/// every reader.
+const IDLE_UNUSED: Duration = Duration::from_secs(4);
+
+/// How much longer a side waits for the bye that is due from the other.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+pub struct Channel {
+    pub node: NodeId,
+    /// Only the dialer closes an idle channel, since it alone is sure to be able to dial again.
+    dialed: bool,
+    stream: Option<Stream>,
+    inbox: Inbox,
+    outbox: Outbox,
+    source: Source<ConnectionId>,
+    /// Their hello named our model.
+    trusted: bool,
+    said_bye: bool,
+    heard_bye: bool,
+    /// Whether it ever carried a message.
+    used: bool,
+    /// Since the first sweep after its last message.
+    quiet_since: Option<Instant>,
+}
+
+impl Channel {
+    pub fn new(node: NodeId, dialed: bool, waiting: Option<Outbox>, source: Source<ConnectionId>) -> Channel {
+        Channel {
+            node,
+            dialed,
+            stream: None,
+            inbox: Inbox::default(),
+            used: waiting.is_some(),
+            outbox: waiting.unwrap_or_default(),
+            source,
+            trusted: false,
+            said_bye: false,
+            heard_bye: false,
+            quiet_since: None,
+        }
+    }
+
+    pub fn open(&mut self, stream: Stream, hello: &Hello) -> io::Result<()> {
+        self.stream = Some(stream);
+        self.wake();
+        self.outbox.greet(hello)
+    }
+
+    pub fn has_stream(&self) -> bool {
+        self.stream.is_some()
+    }
+
+    pub fn trust(&mut self) {
+        self.trusted = true;
+    }
+
+    /// Whether its breaking would be news to the state machine.
+    pub fn is_missed(&self) -> bool {
+        self.used && !self.heard_bye
+    }
+
+    pub fn wake(&self) {
+        self.source.wake();
+    }
+
+    pub fn send(&mut self, frame: &Frame, weight: Option<u32>, edge: Option<&dyn Edge>) -> io::Result<()> {
+        (self.used, self.quiet_since) = (true, None);
+        self.outbox.push(frame, weight)?;
+        if let Some(stream) = &mut self.stream {
+            // A stream that cannot be written ends for its reader too, after its last frames.
+            let _ = self.outbox.poll_write(&mut self.source.context(), stream, edge);
+        }
+        Ok(())
+    }
+
+    pub fn close(&mut self) -> io::Result<()> {
+        if std::mem::replace(&mut self.said_bye, true) {
+            return Ok(());
+        }
+        self.wake();
+        self.outbox.push(&Frame::Bye, None)
+    }
+
+    /// Writes what it can, and reads one frame. Ends once both byes are through.
+    pub fn poll(&mut self, scratch: &mut [u8], edge: Option<&dyn Edge>) -> Poll<io::Result<Option<Frame>>> {
+        let cx = &mut self.source.context();
+        let Some(stream) = &mut self.stream else { return Poll::Pending };
+        let written = self.outbox.poll_write(cx, stream, edge);
+        if self.heard_bye {
+            ready!(written)?;
+            return Pin::new(stream).poll_close(cx).map_ok(|()| None);
+        }
+        let frame = ready!(self.inbox.poll_frame(cx, stream, scratch))?;
+        match (&frame, self.trusted) {
+            (Frame::Message(_), true) => (self.used, self.quiet_since) = (true, None),
+            (Frame::Bye, _) => self.heard_bye = true,
+            (Frame::Hello(_), false) => {}
+            _ => return Poll::Ready(Err(io::Error::other("a frame out of turn, or from another model's swarm"))),
+        }
+        Poll::Ready(Ok(Some(frame)))
+    }
+
+    /// Whether it is time to close it. An error if the other side should long since have.
+    pub fn is_idle(&mut self, now: Instant) -> io::Result<bool> {
+        let quiet = now - *self.quiet_since.get_or_insert(now);
+        let limit = if self.used { IDLE } else { IDLE_UNUSED };
+        if quiet >= limit + PATIENCE {
+            return Err(io::ErrorKind::TimedOut.into());
+        }
+        Ok(self.dialed && quiet >= limit)
+    }
+}

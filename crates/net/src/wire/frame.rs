@@ -1,0 +1,186 @@
+//! What a stream carries: frames in postcard, each after its length as four bytes.
+
+use std::collections::VecDeque;
+use std::io;
+use std::net::SocketAddr;
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+
+use futures::{AsyncRead, AsyncWrite};
+use relay_model::ModelInfo;
+use relay_protocol::{MAX_FRAME_BYTES, Message};
+use serde::{Deserialize, Serialize};
+
+use crate::Edge;
+
+const PREFIX_BYTES: usize = 4;
+
+/// A reader that lets this much pile up is as good as lost, and its connection is dropped.
+const MOST_QUEUED_BYTES: usize = 16 * MAX_FRAME_BYTES as usize;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Frame {
+    /// Each side's first.
+    Hello(Box<Hello>),
+    Message(Message),
+    /// Each side's last. A stream that ends without it is broken.
+    Bye,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Hello {
+    /// `None` from someone who only asks which model the swarm runs.
+    pub model: Option<ModelInfo>,
+    /// Where a peer listens. Clients do not.
+    pub listens: Option<SocketAddr>,
+}
+
+/// Frames on their way out.
+#[derive(Default)]
+pub struct Outbox {
+    /// Each with its weight on the [`Edge`], if it has one.
+    frames: VecDeque<(Vec<u8>, Option<u32>)>,
+    /// How much of the first has gone.
+    written: usize,
+    bytes: usize,
+}
+
+impl Outbox {
+    pub fn push(&mut self, frame: &Frame, weight: Option<u32>) -> io::Result<()> {
+        let mut bytes = Vec::with_capacity(256);
+        bytes.extend([0; PREFIX_BYTES]);
+        let mut bytes = postcard::to_extend(frame, bytes).map_err(io::Error::other)?;
+        let length = checked(bytes.len() - PREFIX_BYTES)?;
+        bytes[..PREFIX_BYTES].copy_from_slice(&(length as u32).to_le_bytes());
+        if self.bytes + bytes.len() > MOST_QUEUED_BYTES {
+            return Err(io::Error::other("the other side does not read"));
+        }
+        self.bytes += bytes.len();
+        self.frames.push_back((bytes, weight));
+        Ok(())
+    }
+
+    /// Puts a hello before all else. Nothing may have been written yet.
+    pub fn greet(&mut self, hello: &Hello) -> io::Result<()> {
+        self.push(&Frame::Hello(Box::new(hello.clone())), None)?;
+        self.frames.rotate_right(1);
+        Ok(())
+    }
+
+    pub fn poll_write(
+        &mut self,
+        cx: &mut Context<'_>,
+        stream: &mut (impl AsyncWrite + Unpin),
+        edge: Option<&dyn Edge>,
+    ) -> Poll<io::Result<()>> {
+        while let Some((frame, weight)) = self.frames.front() {
+            if let (Some(edge), Some(weight)) = (edge, weight) {
+                edge.charge(*weight);
+            }
+            match ready!(Pin::new(&mut *stream).poll_write(cx, &frame[self.written..]))? {
+                0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
+                written => self.written += written,
+            }
+            if self.written == frame.len() {
+                self.bytes -= std::mem::take(&mut self.written);
+                self.frames.pop_front();
+            }
+        }
+        Pin::new(stream).poll_flush(cx)
+    }
+}
+
+/// Bytes read that do not yet make a frame. It grows only as bytes arrive, whatever a length claims.
+#[derive(Default)]
+pub struct Inbox {
+    bytes: Vec<u8>,
+    /// How many have been decoded.
+    taken: usize,
+}
+
+impl Inbox {
+    pub fn poll_frame(
+        &mut self,
+        cx: &mut Context<'_>,
+        stream: &mut (impl AsyncRead + Unpin),
+        scratch: &mut [u8],
+    ) -> Poll<io::Result<Frame>> {
+        loop {
+            if let Some(frame) = self.decode()? {
+                return Poll::Ready(Ok(frame));
+            }
+            self.bytes.drain(..std::mem::take(&mut self.taken));
+            if self.bytes.is_empty() {
+                // Most connections are idle, and one large frame must not cost them memory for good.
+                self.bytes.shrink_to(1024);
+            }
+            match ready!(Pin::new(&mut *stream).poll_read(cx, scratch))? {
+                0 => return Poll::Ready(Err(io::ErrorKind::UnexpectedEof.into())),
+                read => self.bytes.extend_from_slice(&scratch[..read]),
+            }
+        }
+    }
+
+    fn decode(&mut self) -> io::Result<Option<Frame>> {
+        let Some((prefix, rest)) = self.bytes[self.taken..].split_first_chunk() else { return Ok(None) };
+        let Some(body) = rest.get(..checked(u32::from_le_bytes(*prefix) as usize)?) else { return Ok(None) };
+        self.taken += PREFIX_BYTES + body.len();
+        postcard::from_bytes(body).map(Some).map_err(io::Error::other)
+    }
+}
+
+fn checked(length: usize) -> io::Result<usize> {
+    // The one byte more is the frame's tag.
+    if length > MAX_FRAME_BYTES as usize + 1 {
+        return Err(io::Error::other(format!("a frame of {length} bytes exceeds the limit of {MAX_FRAME_BYTES}")));
+    }
+    Ok(length)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::task::Waker;
+
+    use super::*;
+
+    /// Reads three bytes at a time, until the first error.
+    fn read_all(mut bytes: &[u8]) -> (Vec<Frame>, io::Error) {
+        let (mut inbox, mut frames) = (Inbox::default(), Vec::new());
+        loop {
+            match inbox.poll_frame(&mut Context::from_waker(Waker::noop()), &mut bytes, &mut [0; 3]) {
+                Poll::Ready(Ok(frame)) => frames.push(frame),
+                Poll::Ready(Err(error)) => return (frames, error),
+                Poll::Pending => unreachable!("a slice is always ready"),
+            }
+        }
+    }
+
+    #[test]
+    fn frames_survive_any_splitting_and_the_hello_goes_first() {
+        let (mut outbox, mut bytes) = (Outbox::default(), Vec::new());
+        outbox.push(&Frame::Bye, None).unwrap();
+        outbox.greet(&Hello { model: None, listens: "127.0.0.1:9".parse().ok() }).unwrap();
+        assert!(outbox.poll_write(&mut Context::from_waker(Waker::noop()), &mut bytes, None).is_ready());
+
+        let (frames, end) = read_all(&bytes);
+        assert!(matches!(frames[..], [Frame::Hello(_), Frame::Bye]));
+        assert_eq!(end.kind(), io::ErrorKind::UnexpectedEof);
+    }
+
+    #[test]
+    fn an_oversized_frame_is_refused_by_its_length_alone() {
+        assert!(read_all(&u32::MAX.to_le_bytes()).1.to_string().contains("exceeds the limit"));
+    }
+
+    #[test]
+    fn noise_never_panics() {
+        use rand::{RngExt, SeedableRng};
+        let mut rng = rand::rngs::StdRng::seed_from_u64(1);
+        for _ in 0..20_000 {
+            let length = rng.random_range(0..80);
+            let mut bytes = vec![length + 1, 0, 0, 0, 1];
+            bytes.extend((0..length).map(|_| rng.random::<u8>() >> rng.random_range(0..8)));
+            read_all(&bytes);
+        }
+    }
+}

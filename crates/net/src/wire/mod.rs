@@ -1,0 +1,224 @@
+//! Messages between nodes: one ordered stream on each connection, dialed on demand.
+
+mod channel;
+mod frame;
+mod opener;
+
+use std::collections::VecDeque;
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::Instant;
+
+use channel::Channel;
+pub use frame::{Frame, Hello, Inbox, Outbox};
+use libp2p::Swarm;
+use libp2p::swarm::dial_opts::{DialOpts, PeerCondition};
+use libp2p::swarm::{ConnectionId, DialError, NetworkBehaviour};
+pub use opener::{Opened, Opener};
+use relay_protocol::{Address, Message, NodeId};
+use rustc_hash::FxHashMap;
+
+use crate::Edge;
+use crate::address::{dialable, peer_id};
+use crate::wakeups::Wakeups;
+
+/// So many frames are read from one connection before the others have a turn.
+const FRAMES_A_TURN: usize = 64;
+
+/// What the wire tells its node.
+pub enum Heard {
+    /// A peer of this swarm said where it listens.
+    Listens(NodeId, SocketAddr),
+    Message(NodeId, Message),
+    Lost(NodeId),
+    /// A connection is of no more use.
+    Broken(ConnectionId),
+}
+
+/// All of a node's connections.
+pub struct Wire {
+    hello: Hello,
+    edge: Option<Arc<dyn Edge>>,
+    channels: FxHashMap<ConnectionId, Channel>,
+    /// The channels that may be sent on. Two nodes that dial each other at once have two, and each
+    /// keeps to its first, so that its messages stay in order.
+    open: FxHashMap<NodeId, Vec<ConnectionId>>,
+    /// Messages that wait for a dial, until it times out.
+    dialing: FxHashMap<NodeId, Outbox>,
+    wakeups: Wakeups<ConnectionId>,
+    woken: Vec<ConnectionId>,
+    scratch: Box<[u8]>,
+    heard: VecDeque<Heard>,
+}
+
+impl Wire {
+    pub fn new(hello: Hello, edge: Option<Arc<dyn Edge>>) -> Wire {
+        Wire {
+            hello,
+            edge,
+            channels: FxHashMap::default(),
+            open: FxHashMap::default(),
+            dialing: FxHashMap::default(),
+            wakeups: Wakeups::new(),
+            woken: Vec::new(),
+            scratch: vec![0; 16 << 10].into(),
+            heard: VecDeque::new(),
+        }
+    }
+
+    /// Says whether it began a dial, after which the swarm needs polling.
+    pub fn send<B: NetworkBehaviour>(
+        &mut self,
+        swarm: &mut Swarm<B>,
+        to: NodeId,
+        address: Option<&Address>,
+        message: Message,
+    ) -> bool {
+        let weight = self.edge.as_ref().map(|edge| edge.weigh(&message));
+        let frame = Frame::Message(message);
+        if let Some(&connection) = self.open.get(&to).and_then(|open| open.first()) {
+            let channel = self.channels.get_mut(&connection).expect("open channels exist");
+            if let Err(error) = channel.send(&frame, weight, self.edge.as_deref()) {
+                self.fail(connection, &error);
+            }
+            return false;
+        }
+        let dials = !self.dialing.contains_key(&to);
+        if dials {
+            let Some(address) = address else { return false };
+            let dial = DialOpts::peer_id(peer_id(to)).addresses(dialable(address).into_iter().collect());
+            // If Kademlia is dialing already, its connection will do.
+            match swarm.dial(dial.condition(PeerCondition::NotDialing).build()) {
+                Ok(()) | Err(DialError::DialPeerConditionFalse(_)) => {}
+                Err(_) => {
+                    self.heard.push_back(Heard::Lost(to));
+                    return false;
+                }
+            }
+        }
+        if self.dialing.entry(to).or_default().push(&frame, weight).is_err() {
+            self.on_dial_failed(to);
+        }
+        dials
+    }
+
+    pub fn on_connected(&mut self, node: NodeId, connection: ConnectionId, dialed: bool) {
+        let channel = Channel::new(node, dialed, self.dialing.remove(&node), self.wakeups.source(connection));
+        self.channels.insert(connection, channel);
+        self.open.entry(node).or_default().push(connection);
+    }
+
+    pub fn on_opened(&mut self, Opened { connection, stream }: Opened) {
+        if let Some(channel) = self.channels.get_mut(&connection)
+            && let Err(error) = channel.open(stream, &self.hello)
+        {
+            self.fail(connection, &error);
+        }
+    }
+
+    pub fn on_dial_failed(&mut self, node: NodeId) {
+        if self.dialing.remove(&node).is_some() {
+            self.heard.push_back(Heard::Lost(node));
+        }
+    }
+
+    /// A channel with a stream reads what is left in it, and learns of the end from there.
+    pub fn on_disconnected(&mut self, connection: ConnectionId) {
+        if self.channels.get(&connection).is_some_and(|channel| !channel.has_stream()) {
+            self.fail(connection, &io::ErrorKind::ConnectionAborted.into());
+        }
+    }
+
+    /// Reads and writes the channels that are ready.
+    pub fn poll(&mut self, cx: &Context<'_>) {
+        let mut woken = std::mem::take(&mut self.woken);
+        self.wakeups.take(cx, &mut woken);
+        for connection in woken.drain(..) {
+            if let Err(error) = self.poll_channel(connection) {
+                self.fail(connection, &error);
+            }
+        }
+        self.woken = woken;
+    }
+
+    pub fn next_heard(&mut self) -> Option<Heard> {
+        self.heard.pop_front()
+    }
+
+    /// Closes idle channels, and drops those whose other end has fallen silent.
+    pub fn sweep(&mut self, now: Instant) {
+        let connections: Vec<ConnectionId> = self.channels.keys().copied().collect();
+        for connection in connections {
+            match self.channels.get_mut(&connection).expect("just listed").is_idle(now) {
+                Ok(false) => {}
+                Ok(true) => self.close(connection),
+                Err(error) => self.fail(connection, &error),
+            }
+        }
+    }
+
+    /// Begins to close every channel, and says whether all that was sent has been received.
+    pub fn close_all(&mut self) -> bool {
+        let open: Vec<ConnectionId> = self.open.values().flatten().copied().collect();
+        open.into_iter().for_each(|connection| self.close(connection));
+        self.channels.is_empty() && self.dialing.is_empty()
+    }
+
+    fn poll_channel(&mut self, connection: ConnectionId) -> io::Result<()> {
+        for _ in 0..FRAMES_A_TURN {
+            let Some(channel) = self.channels.get_mut(&connection) else { return Ok(()) };
+            let node = channel.node;
+            match channel.poll(&mut self.scratch, self.edge.as_deref())? {
+                Poll::Pending => return Ok(()),
+                Poll::Ready(None) => drop(self.channels.remove(&connection)),
+                Poll::Ready(Some(Frame::Message(message))) => self.heard.push_back(Heard::Message(node, message)),
+                Poll::Ready(Some(Frame::Bye)) => self.close(connection),
+                Poll::Ready(Some(Frame::Hello(hello))) => {
+                    let model = |hello: &Hello| hello.model.as_ref().map(|model| model.id);
+                    if model(&hello) == model(&self.hello) {
+                        channel.trust();
+                        self.heard.extend(hello.listens.map(|socket| Heard::Listens(node, socket)));
+                    } else {
+                        // Our own hello is on its way, and tells them what is wrong.
+                        self.close(connection);
+                    }
+                }
+            }
+        }
+        if let Some(channel) = self.channels.get(&connection) {
+            channel.wake();
+        }
+        Ok(())
+    }
+
+    /// Stops sending on a channel. It reads on until the other side stops too, so nothing is lost.
+    fn close(&mut self, connection: ConnectionId) {
+        let channel = self.channels.get_mut(&connection).expect("only known channels are closed");
+        let (node, closed) = (channel.node, channel.close());
+        self.forget(node, connection);
+        if let Err(error) = closed {
+            self.fail(connection, &error);
+        }
+    }
+
+    fn fail(&mut self, connection: ConnectionId, error: &io::Error) {
+        let Some(channel) = self.channels.remove(&connection) else { return };
+        tracing::debug!(node = ?channel.node, %error, "dropping a connection");
+        self.forget(channel.node, connection);
+        self.heard.push_back(Heard::Broken(connection));
+        if channel.is_missed() {
+            self.heard.push_back(Heard::Lost(channel.node));
+        }
+    }
+
+    fn forget(&mut self, node: NodeId, connection: ConnectionId) {
+        if let Some(open) = self.open.get_mut(&node) {
+            open.retain(|&other| other != connection);
+            if open.is_empty() {
+                self.open.remove(&node);
+            }
+        }
+    }
+}

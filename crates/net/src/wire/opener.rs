@@ -1,0 +1,115 @@
+//! The libp2p behaviour that opens one stream on each connection, and hands it to the node.
+//!
+//! Messages then bypass libp2p's two channels and its polling of every behaviour.
+
+use std::collections::VecDeque;
+use std::convert::Infallible;
+use std::task::{Context, Poll};
+
+use libp2p::core::transport::PortUse;
+use libp2p::core::upgrade::ReadyUpgrade;
+use libp2p::core::{Endpoint, Multiaddr};
+use libp2p::swarm::handler::{ConnectionEvent, FullyNegotiatedInbound, FullyNegotiatedOutbound};
+use libp2p::swarm::{
+    ConnectionDenied, ConnectionHandler, ConnectionHandlerEvent, ConnectionId, FromSwarm, NetworkBehaviour,
+    SubstreamProtocol, ToSwarm,
+};
+use libp2p::{PeerId, Stream, StreamProtocol};
+
+const PROTOCOL: StreamProtocol = StreamProtocol::new("/relay-chain/1");
+
+/// A connection's stream is ready.
+#[derive(Debug)]
+pub struct Opened {
+    pub connection: ConnectionId,
+    pub stream: Stream,
+}
+
+#[derive(Default)]
+pub struct Opener {
+    opened: VecDeque<Opened>,
+}
+
+impl NetworkBehaviour for Opener {
+    type ConnectionHandler = Handler;
+    type ToSwarm = Opened;
+
+    fn handle_established_inbound_connection(
+        &mut self,
+        _: ConnectionId,
+        _: PeerId,
+        _: &Multiaddr,
+        _: &Multiaddr,
+    ) -> Result<Handler, ConnectionDenied> {
+        Ok(Handler::Waiting)
+    }
+
+    fn handle_established_outbound_connection(
+        &mut self,
+        _: ConnectionId,
+        _: PeerId,
+        _: &Multiaddr,
+        _: Endpoint,
+        _: PortUse,
+    ) -> Result<Handler, ConnectionDenied> {
+        Ok(Handler::Dialed)
+    }
+
+    fn on_swarm_event(&mut self, _: FromSwarm) {}
+
+    fn on_connection_handler_event(&mut self, _: PeerId, connection: ConnectionId, stream: Stream) {
+        self.opened.push_back(Opened { connection, stream });
+    }
+
+    fn poll(&mut self, _: &mut Context<'_>) -> Poll<ToSwarm<Opened, Infallible>> {
+        self.opened.pop_front().map_or(Poll::Pending, |opened| Poll::Ready(ToSwarm::GenerateEvent(opened)))
+    }
+}
+
+/// The dialer opens the stream. If none comes of it, the connection is idle and libp2p closes it.
+pub enum Handler {
+    Dialed,
+    Waiting,
+    Open(Box<Stream>),
+    Done,
+}
+
+impl ConnectionHandler for Handler {
+    type FromBehaviour = Infallible;
+    type ToBehaviour = Stream;
+    type InboundProtocol = ReadyUpgrade<StreamProtocol>;
+    type OutboundProtocol = ReadyUpgrade<StreamProtocol>;
+    type InboundOpenInfo = ();
+    type OutboundOpenInfo = ();
+
+    fn listen_protocol(&self) -> SubstreamProtocol<Self::InboundProtocol> {
+        SubstreamProtocol::new(ReadyUpgrade::new(PROTOCOL), ())
+    }
+
+    fn poll(&mut self, _: &mut Context<'_>) -> Poll<ConnectionHandlerEvent<Self::OutboundProtocol, (), Stream>> {
+        match std::mem::replace(self, Handler::Done) {
+            Handler::Dialed => {
+                *self = Handler::Waiting;
+                Poll::Ready(ConnectionHandlerEvent::OutboundSubstreamRequest { protocol: self.listen_protocol() })
+            }
+            Handler::Open(stream) => Poll::Ready(ConnectionHandlerEvent::NotifyBehaviour(*stream)),
+            unchanged => {
+                *self = unchanged;
+                Poll::Pending
+            }
+        }
+    }
+
+    fn on_behaviour_event(&mut self, event: Infallible) {
+        match event {}
+    }
+
+    fn on_connection_event(&mut self, event: ConnectionEvent<Self::InboundProtocol, Self::OutboundProtocol>) {
+        if let ConnectionEvent::FullyNegotiatedInbound(FullyNegotiatedInbound { protocol: stream, .. })
+        | ConnectionEvent::FullyNegotiatedOutbound(FullyNegotiatedOutbound { protocol: stream, .. }) = event
+            && matches!(self, Handler::Waiting)
+        {
+            *self = Handler::Open(Box::new(stream));
+        }
+    }
+}
