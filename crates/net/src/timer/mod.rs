@@ -32,10 +32,12 @@ impl Timer {
     pub fn start() -> io::Result<Timer> {
         let timer = Timer(Arc::default());
         let schedule = Arc::downgrade(&timer.0);
-        let mut bell = Bell::new()?;
+        let (mut bell, mut due) = (Bell::new()?, Vec::new());
         tokio::spawn(poll_fn(move |cx| {
             let Some(timer) = schedule.upgrade().map(Timer) else { return Poll::Ready(()) };
-            timer.schedule().ring(cx, &mut bell);
+            timer.schedule().advance(cx, &mut bell, &mut due);
+            // With the schedule unlocked, since a waker may set an alarm.
+            due.drain(..).for_each(Waker::wake);
             Poll::Pending
         }));
         Ok(timer)
@@ -70,15 +72,13 @@ impl Schedule {
         self.alarms.first_key_value().map(|(key, _)| key.0)
     }
 
-    fn ring(&mut self, cx: &mut Context<'_>, bell: &mut Bell) {
+    fn advance(&mut self, cx: &mut Context<'_>, bell: &mut Bell, due: &mut Vec<Waker>) {
         let now = Instant::now();
-        let mut rang = false;
         while let Some(alarm) = self.alarms.first_entry().filter(|alarm| alarm.key().0 <= now) {
-            alarm.remove().wake();
-            rang = true;
+            due.push(alarm.remove());
         }
-        // Those just woken will set new alarms. Coming back after them saves a system call.
-        if rang || self.earliest().is_some_and(|at| bell.poll_until(cx, at).is_ready()) {
+        // Those about to wake will set new alarms. Coming back after them saves a system call.
+        if !due.is_empty() || self.earliest().is_some_and(|at| bell.poll_until(cx, at).is_ready()) {
             cx.waker().wake_by_ref();
         } else {
             self.task = Some(cx.waker().clone());

@@ -1,0 +1,141 @@
+//! Everything on its way to one node: behind a cut, in flight, or queued on its downlink.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::{Arc, Mutex, Weak};
+use std::task::{Wake, Waker};
+
+use relay_net::Alarm;
+
+use super::packet::Packet;
+use super::{Place, Stage, instant, is_cut, lock, now};
+use crate::link::{Downlink, Nanos, Passage, Path};
+
+/// The receiving end of one stream.
+#[derive(Default)]
+pub struct Inlet {
+    /// Bodies that have arrived. An empty one is the stream's end.
+    pub arrived: VecDeque<Vec<u8>>,
+    pub reader: Option<Waker>,
+    /// When the sender died. What had not left its uplink by then never arrives.
+    broken_at: Option<Nanos>,
+    path: Option<Path>,
+}
+
+type Parcel = (Packet, Arc<Mutex<Inlet>>);
+
+pub struct Arrivals {
+    stage: Stage,
+    place: Place,
+    queues: Mutex<Queues>,
+    /// Delivers what is due, straight from the timer.
+    courier: Waker,
+}
+
+/// Each is bounded by what its streams will read ahead.
+struct Queues {
+    barred: Vec<Parcel>,
+    /// By when the first byte lands. The downlink must be offered them in that order.
+    flying: BTreeMap<(Nanos, u64), (Passage, Parcel)>,
+    downlink: Downlink,
+    /// By when the last byte is through the downlink.
+    landed: BTreeMap<(Nanos, u64), Parcel>,
+    admitted: u64,
+    alarm: Alarm,
+}
+
+struct Courier(Weak<Arrivals>);
+
+impl Wake for Courier {
+    fn wake(self: Arc<Self>) {
+        if let Some(arrivals) = self.0.upgrade() {
+            arrivals.deliver();
+        }
+    }
+}
+
+impl Arrivals {
+    pub fn new(stage: Stage, place: Place, down_mbit: f64) -> Arc<Arrivals> {
+        let queues = Mutex::new(Queues {
+            barred: Vec::new(),
+            flying: BTreeMap::new(),
+            downlink: Downlink::new(down_mbit),
+            landed: BTreeMap::new(),
+            admitted: 0,
+            alarm: stage.0.timer.alarm(),
+        });
+        Arc::new_cyclic(|this| Arrivals { stage, place, queues, courier: Arc::new(Courier(this.clone())).into() })
+    }
+
+    /// Takes a packet that the real socket has brought early, to put it into `inlet` when it is due.
+    pub fn admit(&self, packet: Packet, inlet: Arc<Mutex<Inlet>>) {
+        let (from, queues) = (packet.header.from, &mut *lock(&self.queues));
+        if is_cut(&self.stage.0.cuts.borrow(), from, self.place) {
+            return queues.barred.push((packet, inlet));
+        }
+        // An end is as slow as can be, so that even a reset overtakes nothing.
+        let stretch = self.stage.0.network.jitter * if packet.body.is_empty() { 1.0 } else { rand::random() };
+        let path = || Path::new(self.stage.rtt_ms(from, self.place));
+        let arrival = lock(&inlet).path.get_or_insert_with(path).fly(packet.header.sent, stretch);
+        queues.admitted += 1;
+        queues.flying.insert((arrival.first, queues.admitted), (arrival, (packet, inlet)));
+        queues.set_alarm(&self.courier);
+    }
+
+    /// Sends again what cuts held back.
+    pub fn readmit(&self) {
+        let (barred, now) = (std::mem::take(&mut lock(&self.queues).barred), now());
+        for (mut packet, inlet) in barred {
+            let Passage { first, last } = packet.header.sent;
+            packet.header.sent = Passage { first: first.max(now), last: last.max(now) };
+            self.admit(packet, inlet);
+        }
+    }
+
+    fn deliver(&self) {
+        let (queues, now) = (&mut *lock(&self.queues), now());
+        while let Some(next) = queues.flying.first_entry().filter(|next| next.key().0 <= now) {
+            let ((_, order), (arrival, parcel)) = next.remove_entry();
+            let due = queues.downlink.receive(arrival, parcel.0.header.charged.into());
+            queues.landed.insert((due, order), parcel);
+        }
+        while let Some(next) = queues.landed.first_entry().filter(|next| next.key().0 <= now) {
+            let ((due, _), (packet, inlet)) = next.remove_entry();
+            self.stage.0.stopwatch.record(instant(due));
+            lock(&inlet).receive(packet);
+        }
+        queues.set_alarm(&self.courier);
+    }
+}
+
+impl Queues {
+    /// Looks ahead through the downlink, so that a packet's landing needs no wake-up of its own.
+    fn set_alarm(&mut self, courier: &Waker) {
+        let mut next = self.landed.first_key_value().map(|(key, _)| key.0);
+        let mut downlink = self.downlink.clone();
+        for (arrival, (packet, _)) in self.flying.values() {
+            if next.is_some_and(|next| next <= arrival.first) {
+                break;
+            }
+            let due = downlink.receive(*arrival, packet.header.charged.into());
+            next = Some(next.map_or(due, |next| next.min(due)));
+        }
+        self.alarm.set(next.map(instant), courier);
+    }
+}
+
+impl Inlet {
+    /// The sender has died. Its reset takes a path of its own, so as not to wait behind what never left.
+    pub fn break_off(&mut self, now: Nanos) {
+        (self.broken_at, self.path) = (Some(now), None);
+    }
+
+    fn receive(&mut self, packet: Packet) {
+        let never_left = self.broken_at.is_some_and(|broken| broken < packet.header.sent.last);
+        if packet.body.is_empty() || !never_left {
+            self.arrived.push_back(packet.body);
+        }
+        if let Some(reader) = &self.reader {
+            reader.wake_by_ref();
+        }
+    }
+}
