@@ -9,11 +9,11 @@ use libp2p::kad::Mode;
 use relay_model::Model;
 use relay_protocol::{Card, Computed, Input, NodeId, Request, SessionEvent, SessionId};
 use rustc_hash::FxHashMap;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::compute::Delays;
 use crate::introduction::check_swarm;
-use crate::node::{self, News, Node};
+use crate::node::{self, FAREWELL, News, Node};
 use crate::session::{Choice, RECEIPT_EVERY, SteeredEvent};
 use crate::{NetError, NodeOptions, Session, Steered};
 
@@ -29,6 +29,8 @@ pub struct Client {
     /// Each live session has a handful in here at most.
     orders: mpsc::UnboundedSender<Order>,
     tickets: Arc<AtomicU64>,
+    /// Closed when the task ends.
+    running: watch::Receiver<()>,
 }
 
 /// Names a session before the state machine has.
@@ -56,6 +58,7 @@ impl Client {
         let machine = relay_protocol::Client::new(options.config());
         let node = Node::new(machine, node::swarm(&options, Mode::Client), options, None, Delays::default())?;
         let (orders, inbox) = mpsc::unbounded_channel();
+        let (runs, running) = watch::channel(());
         let mut task = Task {
             node,
             model: model.clone(),
@@ -65,8 +68,11 @@ impl Client {
             readers: FxHashMap::default(),
             surveys: Vec::new(),
         };
-        tokio::spawn(poll_fn(move |cx| task.poll(cx)));
-        Ok(Client { id, model, orders, tickets: Arc::default() })
+        tokio::spawn(async move {
+            poll_fn(|cx| task.poll(cx)).await;
+            drop(runs);
+        });
+        Ok(Client { id, model, orders, tickets: Arc::default(), running })
     }
 
     /// Who it is.
@@ -94,6 +100,14 @@ impl Client {
         let (answer, cards) = oneshot::channel();
         let _ = self.orders.send(Order::Survey(answer));
         cards.await.unwrap_or_default()
+    }
+
+    /// Gives up this handle, and waits a moment for the peers to hear of the sessions that have ended, so that
+    /// they free their caches at once. Call it last before the process exits.
+    pub async fn close(self) {
+        let mut running = self.running.clone();
+        drop(self);
+        let _ = tokio::time::timeout(FAREWELL, running.changed()).await;
     }
 
     fn ask(&self, request: Request) -> Steered {
@@ -138,7 +152,6 @@ impl Task {
                 let _ = survey.send(self.node.machine.view().cloned().collect());
             }
         }
-        // Staying until the peers have heard of the cancelled sessions frees their caches at once.
         if abandoned && self.node.wind_down() { Poll::Ready(()) } else { Poll::Pending }
     }
 

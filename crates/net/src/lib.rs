@@ -66,3 +66,4 @@ pub use options::{NodeOptions, PeerOptions};
 pub use peer::Peer;
 pub use session::{Choice, Session, Steered, SteeredEvent};
 pub use timer::{Alarm, Timer};
+pub use wire::PROTOCOL;

@@ -19,6 +19,9 @@ use crate::wakeups::{Source, Wakeups};
 use crate::wire::{Heard, Hello, Opener, Wire};
 use crate::{Alarm, NetError, NodeOptions, Timer, transport};
 
+/// How long a node that is done waits for its last words to arrive.
+pub const FAREWELL: Duration = Duration::from_secs(1);
+
 /// How often idle connections and old cards are looked for.
 const SWEEP_EVERY: Duration = Duration::from_secs(5);
 

@@ -17,11 +17,8 @@ use tokio::time::timeout;
 use crate::address::{multiaddr, socket_of};
 use crate::compute::Delays;
 use crate::introduction::check_swarm;
-use crate::node::{self, Behaviour, News, Node};
+use crate::node::{self, Behaviour, FAREWELL, News, Node};
 use crate::{JoinAddress, NetError, PeerOptions};
-
-/// How long a peer that has left waits for its last words to arrive.
-const FAREWELL: Duration = Duration::from_secs(1);
 
 /// An owner who lets so many events pile up misses the later ones.
 const MOST_EVENTS: usize = 256;

@@ -56,14 +56,14 @@ pub struct Place {
 impl Place {
     /// The loopback address that the node must listen on. It tells a dialer's edge where the dial goes.
     pub fn ip(self) -> Ipv4Addr {
-        let [.., high, low] = self.node.to_be_bytes();
+        let [.., high, low] = self.node.0.to_be_bytes();
         Ipv4Addr::new(127, 1 + self.region, high, low)
     }
 
     fn at(ip: IpAddr) -> Option<Place> {
         let IpAddr::V4(ip) = ip else { return None };
         let [_, region, high, low] = ip.octets();
-        Some(Place { node: Node::from_be_bytes([0, 0, high, low]), region: region.checked_sub(1)? })
+        Some(Place { node: Node(u32::from_be_bytes([0, 0, high, low])), region: region.checked_sub(1)? })
     }
 }
 

@@ -2,6 +2,7 @@
 
 use super::Place;
 use crate::link::Passage;
+use crate::world::Node;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Header {
@@ -18,7 +19,7 @@ impl Header {
     pub const BYTES: usize = 29;
 
     pub fn write(&self, out: &mut Vec<u8>) {
-        out.extend(self.from.node.to_le_bytes());
+        out.extend(self.from.node.0.to_le_bytes());
         out.push(self.from.region);
         out.extend(self.sent.first.to_le_bytes());
         out.extend(self.sent.last.to_le_bytes());
@@ -30,7 +31,7 @@ impl Header {
         let u32_at = |at: usize| u32::from_le_bytes(std::array::from_fn(|i| bytes[at + i]));
         let u64_at = |at: usize| u64::from_le_bytes(std::array::from_fn(|i| bytes[at + i]));
         Header {
-            from: Place { node: u32_at(0), region: bytes[4] },
+            from: Place { node: Node(u32_at(0)), region: bytes[4] },
             sent: Passage { first: u64_at(5), last: u64_at(13) },
             charged: u32_at(21),
             length: u32_at(25),

@@ -17,7 +17,7 @@ const BYTES: u32 = 125_000;
 struct World {
     stage: Stage,
     model: Arc<Model>,
-    nodes: Node,
+    nodes: u32,
 }
 
 impl World {
@@ -30,7 +30,7 @@ impl World {
 
     fn attach(&mut self, region: u8, up_mbit: f32, down_mbit: f32) -> (Arc<NodeEdge>, NodeOptions, Place) {
         self.nodes += 1;
-        let place = Place { node: self.nodes, region };
+        let place = Place { node: Node(self.nodes), region };
         let mut options = NodeOptions::new(self.model.clone(), Vec::new());
         options.link = Link { up_mbit, down_mbit };
         (self.stage.attach(place, &mut options), options, place)

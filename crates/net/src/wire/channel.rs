@@ -10,6 +10,7 @@ use libp2p::Stream;
 use libp2p::swarm::ConnectionId;
 use relay_protocol::NodeId;
 
+use super::frame::invalid;
 use super::{Frame, Hello, Inbox, Outbox};
 use crate::Edge;
 use crate::wakeups::Source;
@@ -114,7 +115,7 @@ impl Channel {
             (Frame::Message(_), true) => (self.used, self.quiet_since) = (true, None),
             (Frame::Bye, _) => self.heard_bye = true,
             (Frame::Hello(_), false) => {}
-            _ => return Poll::Ready(Err(io::Error::other("a frame out of turn, or from another model's swarm"))),
+            _ => return Poll::Ready(Err(invalid("a message without a hello that names our model"))),
         }
         Poll::Ready(Ok(Some(frame)))
     }

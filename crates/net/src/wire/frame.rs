@@ -125,14 +125,19 @@ impl Inbox {
         let Some((prefix, rest)) = self.bytes[self.taken..].split_first_chunk() else { return Ok(None) };
         let Some(body) = rest.get(..checked(u32::from_le_bytes(*prefix) as usize)?) else { return Ok(None) };
         self.taken += PREFIX_BYTES + body.len();
-        postcard::from_bytes(body).map(Some).map_err(io::Error::other)
+        postcard::from_bytes(body).map(Some).map_err(|error| invalid(format!("a malformed frame ({error})")))
     }
+}
+
+/// The other side is at fault.
+pub fn invalid(what: impl Into<String>) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, what.into())
 }
 
 fn checked(length: usize) -> io::Result<usize> {
     // The one byte more is the frame's tag.
     if length > MAX_FRAME_BYTES as usize + 1 {
-        return Err(io::Error::other(format!("a frame of {length} bytes exceeds the limit of {MAX_FRAME_BYTES}")));
+        return Err(invalid(format!("a frame of {length} bytes exceeds the limit of {MAX_FRAME_BYTES}")));
     }
     Ok(length)
 }

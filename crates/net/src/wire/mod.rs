@@ -16,11 +16,11 @@ pub use frame::{Frame, Hello, Inbox, Outbox};
 use libp2p::Swarm;
 use libp2p::swarm::dial_opts::{DialOpts, PeerCondition};
 use libp2p::swarm::{ConnectionId, DialError, NetworkBehaviour};
-pub use opener::{Opened, Opener};
+pub use opener::{Opened, Opener, PROTOCOL};
 use relay_protocol::{Address, Message, NodeId};
 use rustc_hash::FxHashMap;
 
-use crate::Edge;
+use crate::{Edge, peer_name};
 use crate::address::{dialable, peer_id};
 use crate::wakeups::Wakeups;
 
@@ -181,6 +181,9 @@ impl Wire {
                         channel.trust();
                         self.heard.extend(hello.listens.map(|socket| Heard::Listens(node, socket)));
                     } else {
+                        if let Some(model) = &hello.model {
+                            tracing::warn!("refusing {}, which runs another model, `{}`", peer_name(node), model.name.escape_debug());
+                        }
                         // Our own hello is on its way, and tells them what is wrong.
                         self.close(connection);
                     }
@@ -205,7 +208,11 @@ impl Wire {
 
     fn fail(&mut self, connection: ConnectionId, error: &io::Error) {
         let Some(channel) = self.channels.remove(&connection) else { return };
-        tracing::debug!(node = ?channel.node, %error, "dropping a connection");
+        if error.kind() == io::ErrorKind::InvalidData {
+            tracing::warn!("dropping the connection to {}: {error}", peer_name(channel.node));
+        } else {
+            tracing::debug!(node = ?channel.node, %error, "a connection broke");
+        }
         self.forget(channel.node, connection);
         self.heard.push_back(Heard::Broken(connection));
         if channel.is_missed() {

@@ -16,7 +16,8 @@ use libp2p::swarm::{
 };
 use libp2p::{PeerId, Stream, StreamProtocol};
 
-const PROTOCOL: StreamProtocol = StreamProtocol::new("/relay-chain/1");
+/// The name that our stream is negotiated by.
+pub const PROTOCOL: StreamProtocol = StreamProtocol::new("/relay-chain/1");
 
 /// A connection's stream is ready.
 #[derive(Debug)]
