@@ -16,7 +16,7 @@ use crate::Edge;
 const PREFIX_BYTES: usize = 4;
 
 /// A reader that lets this much pile up is as good as lost, and its connection is dropped.
-const MOST_QUEUED_BYTES: usize = 16 * MAX_FRAME_BYTES as usize;
+const MOST_QUEUED_BYTES: usize = 16 * MAX_FRAME_BYTES;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Frame {
@@ -136,7 +136,7 @@ pub fn invalid(what: impl Into<String>) -> io::Error {
 
 fn checked(length: usize) -> io::Result<usize> {
     // The one byte more is the frame's tag.
-    if length > MAX_FRAME_BYTES as usize + 1 {
+    if length > MAX_FRAME_BYTES + 1 {
         return Err(invalid(format!("a frame of {length} bytes exceeds the limit of {MAX_FRAME_BYTES}")));
     }
     Ok(length)
