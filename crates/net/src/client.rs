@@ -40,7 +40,11 @@ pub(crate) enum Order {
     Ask(Ticket, Request, mpsc::UnboundedSender<SteeredEvent>),
     /// The reader has taken another [`RECEIPT_EVERY`] events.
     Receipt(Ticket),
-    Pick { session: SessionId, position: u32, token: u32 },
+    Pick {
+        session: SessionId,
+        position: u32,
+        token: u32,
+    },
     Cancel(Ticket),
     Survey(oneshot::Sender<Vec<Arc<Card>>>),
 }

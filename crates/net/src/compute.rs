@@ -40,7 +40,10 @@ enum Stage {
     Idle,
     Running(JoinHandle<Outcome>),
     /// Done, but not to be shown before `due`.
-    Held { computed: Computed, due: Instant },
+    Held {
+        computed: Computed,
+        due: Instant,
+    },
 }
 
 struct Outcome {

@@ -24,7 +24,9 @@ impl Identity {
     pub fn load_or_create(dir: &Path) -> Result<Identity, NetError> {
         let path = dir.join("identity.key");
         let identity = match fs::read(&path) {
-            Ok(secret) => SecretKey::try_from_bytes(secret).map(|key| Identity(key.into())).map_err(io::Error::other),
+            Ok(secret) => {
+                SecretKey::try_from_bytes(secret).map(|key| Identity(key.into())).map_err(io::Error::other)
+            }
             Err(error) if error.kind() == io::ErrorKind::NotFound => Identity::create(dir, &path),
             Err(error) => Err(error),
         };

@@ -22,7 +22,9 @@ pub async fn swarm_model(join: &[JoinAddress]) -> Result<ModelInfo, NetError> {
     let first = select_ok(join.iter().map(|address| Box::pin(ask(address))));
     match tokio::time::timeout(DIAL_TIMEOUT, first).await {
         Ok(Ok((model, _))) => Ok(model),
-        _ => Err(NetError::Unreachable(join.iter().map(JoinAddress::to_string).collect::<Vec<_>>().join(" or "))),
+        _ => Err(NetError::Unreachable(
+            join.iter().map(JoinAddress::to_string).collect::<Vec<_>>().join(" or "),
+        )),
     }
 }
 
@@ -37,7 +39,8 @@ pub(crate) async fn check_swarm(options: &NodeOptions) -> Result<(), NetError> {
 
 async fn ask(JoinAddress(contact): &JoinAddress) -> io::Result<ModelInfo> {
     let mut swarm = transport::swarm(&Identity::random(), None, Opener::default());
-    let dial = DialOpts::peer_id(peer_id(contact.id)).addresses(dialable(&contact.address).into_iter().collect());
+    let dial =
+        DialOpts::peer_id(peer_id(contact.id)).addresses(dialable(&contact.address).into_iter().collect());
     swarm.dial(dial.build()).map_err(io::Error::other)?;
     let mut stream = loop {
         match swarm.select_next_some().await {

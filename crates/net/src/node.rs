@@ -45,7 +45,11 @@ pub fn swarm(options: &NodeOptions, mode: Mode) -> Swarm<Behaviour> {
 pub enum News<E> {
     Event(E),
     /// A session in [`Node::steered`] needs its next token chosen.
-    Choose { session: SessionId, position: u32, activation: Floats },
+    Choose {
+        session: SessionId,
+        position: u32,
+        activation: Floats,
+    },
 }
 
 pub struct Node<M: Machine> {
@@ -84,7 +88,10 @@ impl<M: Machine> Node<M> {
             swarm,
             swarm_source: swarm_wakeups.source(()),
             swarm_wakeups,
-            wire: Wire::new(Hello { model: Some(options.model.info().clone()), listens }, options.edge.clone()),
+            wire: Wire::new(
+                Hello { model: Some(options.model.info().clone()), listens },
+                options.edge.clone(),
+            ),
             compute: Compute::new(options.model, delays, options.edge, timer.alarm()),
             started,
             next_sweep: started + SWEEP_EVERY,
@@ -117,7 +124,8 @@ impl<M: Machine> Node<M> {
                 cx.waker().wake_by_ref();
             }
         }
-        let deadline = self.machine_deadline().into_iter().chain(self.dht.deadline()).fold(self.next_sweep, Ord::min);
+        let deadline =
+            self.machine_deadline().into_iter().chain(self.dht.deadline()).fold(self.next_sweep, Ord::min);
         self.alarm.set(Some(deadline), cx.waker());
         Ok(())
     }
@@ -194,7 +202,8 @@ impl<M: Machine> Node<M> {
             return;
         }
         for _ in 0..INPUTS_A_TURN {
-            let Poll::Ready(Some(event)) = self.swarm.poll_next_unpin(&mut self.swarm_source.context()) else {
+            let Poll::Ready(Some(event)) = self.swarm.poll_next_unpin(&mut self.swarm_source.context())
+            else {
                 return;
             };
             self.on_swarm_event(event);
@@ -211,10 +220,12 @@ impl<M: Machine> Node<M> {
                     self.feed(input);
                 }
             }
-            SwarmEvent::ConnectionEstablished { peer_id, connection_id, endpoint, .. } => match node_id(&peer_id) {
-                Some(node) => self.wire.on_connected(node, connection_id, endpoint.is_dialer()),
-                None => drop(self.swarm.close_connection(connection_id)),
-            },
+            SwarmEvent::ConnectionEstablished { peer_id, connection_id, endpoint, .. } => {
+                match node_id(&peer_id) {
+                    Some(node) => self.wire.on_connected(node, connection_id, endpoint.is_dialer()),
+                    None => drop(self.swarm.close_connection(connection_id)),
+                }
+            }
             SwarmEvent::ConnectionClosed { connection_id, .. } => self.wire.on_disconnected(connection_id),
             SwarmEvent::OutgoingConnectionError { peer_id: Some(peer), error, .. } => {
                 tracing::debug!(%peer, %error, "a dial failed");

@@ -27,7 +27,11 @@ const LINGER: Duration = Duration::from_secs(5);
 type Connections = Boxed<(PeerId, StreamMuxerBox)>;
 
 /// A swarm on the current runtime.
-pub fn swarm<B: NetworkBehaviour>(identity: &Identity, edge: Option<Arc<dyn Edge>>, behaviour: B) -> Swarm<B> {
+pub fn swarm<B: NetworkBehaviour>(
+    identity: &Identity,
+    edge: Option<Arc<dyn Edge>>,
+    behaviour: B,
+) -> Swarm<B> {
     let keys = identity::Keypair::from(identity.0.clone());
     // Lazy negotiation sends data along with the protocol's name, which saves a round trip each time.
     let mut connections = tcp::tokio::Transport::new(tcp::Config::new().nodelay(true))
@@ -70,7 +74,11 @@ impl Transport for EdgeTransport {
         self.connections.remove_listener(id)
     }
 
-    fn dial(&mut self, address: Multiaddr, options: DialOpts) -> Result<Self::Dial, TransportError<io::Error>> {
+    fn dial(
+        &mut self,
+        address: Multiaddr,
+        options: DialOpts,
+    ) -> Result<Self::Dial, TransportError<io::Error>> {
         let Some(socket) = socket_of(&address) else {
             return Err(TransportError::MultiaddrNotSupported(address));
         };
@@ -79,7 +87,10 @@ impl Transport for EdgeTransport {
         Ok(both.map(|(connection, ())| connection).boxed())
     }
 
-    fn poll(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<TransportEvent<Self::ListenerUpgrade, io::Error>> {
+    fn poll(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+    ) -> Poll<TransportEvent<Self::ListenerUpgrade, io::Error>> {
         Pin::new(&mut self.connections).poll(cx)
     }
 }

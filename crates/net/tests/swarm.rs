@@ -23,7 +23,8 @@ impl Swarm {
         let mut swarm = Swarm { model, founder: Peer::join(founder).await.unwrap(), peers: Vec::new() };
         for (start, end) in spans {
             let span = Span::new(start, end);
-            let mut peer = Peer::join(PeerOptions::new(swarm.options(), Holding::Pinned(span))).await.unwrap();
+            let mut peer =
+                Peer::join(PeerOptions::new(swarm.options(), Holding::Pinned(span))).await.unwrap();
             while peer.next_event().await.unwrap() != PeerEvent::Serving(span) {}
             swarm.peers.push(peer);
         }
@@ -38,7 +39,8 @@ impl Swarm {
     async fn client(&self) -> Client {
         let client = Client::connect(self.options()).await.unwrap();
         let sees_all = async {
-            while client.survey().await.iter().filter(|card| !card.span.is_empty()).count() < self.peers.len() {
+            while client.survey().await.iter().filter(|card| !card.span.is_empty()).count() < self.peers.len()
+            {
                 tokio::time::sleep(Duration::from_millis(20)).await;
             }
         };
@@ -47,7 +49,11 @@ impl Swarm {
     }
 
     fn reference(&self, request: &Request) -> Generated {
-        Reference::new(self.model.clone()).unwrap().run(&request.prompt, &request.sampling, request.max_tokens)
+        Reference::new(self.model.clone()).unwrap().run(
+            &request.prompt,
+            &request.sampling,
+            request.max_tokens,
+        )
     }
 }
 
@@ -71,7 +77,8 @@ fn generated(events: impl IntoIterator<Item = SessionEvent>) -> Generated {
 #[tokio::test]
 async fn many_clients_on_one_thread_find_many_peers_and_get_exact_tokens() {
     let swarm = Swarm::new(96, (0..36).map(|i| (i % 12 * 8, i % 12 * 8 + 8))).await;
-    let sessions = (0..10).map(|_| async { swarm.client().await.generate(request(8)).collect::<Vec<_>>().await });
+    let sessions =
+        (0..10).map(|_| async { swarm.client().await.generate(request(8)).collect::<Vec<_>>().await });
     for events in futures::future::join_all(sessions).await {
         assert_eq!(generated(events), swarm.reference(&request(8)));
     }

@@ -63,7 +63,12 @@ impl Arrivals {
             admitted: 0,
             alarm: stage.0.timer.alarm(),
         });
-        Arc::new_cyclic(|this| Arrivals { stage, place, queues, courier: Arc::new(Courier(this.clone())).into() })
+        Arc::new_cyclic(|this| Arrivals {
+            stage,
+            place,
+            queues,
+            courier: Arc::new(Courier(this.clone())).into(),
+        })
     }
 
     /// Takes a packet that the real socket has brought early, to put it into `inlet` when it is due.

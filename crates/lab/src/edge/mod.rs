@@ -83,7 +83,13 @@ impl Stage {
     /// A stage on the current runtime.
     pub fn new(network: Network) -> io::Result<Stage> {
         let (timer, stopwatch) = (Timer::start()?, Stopwatch::new()?);
-        Ok(Stage(Arc::new(Shared { network, timer, cuts: Default::default(), nodes: Mutex::default(), stopwatch })))
+        Ok(Stage(Arc::new(Shared {
+            network,
+            timer,
+            cuts: Default::default(),
+            nodes: Mutex::default(),
+            stopwatch,
+        })))
     }
 
     /// Puts the node that `options` will start at `place`, behind the link that they name.

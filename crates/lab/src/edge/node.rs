@@ -29,9 +29,27 @@ pub struct NodeEdge {
 }
 
 impl NodeEdge {
-    pub(super) fn new(stage: Stage, place: Place, model: Arc<Model>, up_mbit: f64, arrivals: Arc<Arrivals>) -> NodeEdge {
-        let departures = Arc::new(Departures { place, uplink: Mutex::new(Uplink::new(up_mbit)), charge: Mutex::default() });
-        NodeEdge { stage, place, model, departures, arrivals, slowness: Mutex::new(1.0), lie: Mutex::default() }
+    pub(super) fn new(
+        stage: Stage,
+        place: Place,
+        model: Arc<Model>,
+        up_mbit: f64,
+        arrivals: Arc<Arrivals>,
+    ) -> NodeEdge {
+        let departures = Arc::new(Departures {
+            place,
+            uplink: Mutex::new(Uplink::new(up_mbit)),
+            charge: Mutex::default(),
+        });
+        NodeEdge {
+            stage,
+            place,
+            model,
+            departures,
+            arrivals,
+            slowness: Mutex::new(1.0),
+            lie: Mutex::default(),
+        }
     }
 
     /// Its batches now take `factor` times their nominal cost.
@@ -53,7 +71,11 @@ impl Edge for NodeEdge {
         async move {
             let is_open = |cuts: &Vec<Cut>| !is_cut(cuts, from, to) && !is_cut(cuts, to, from);
             stage.0.cuts.subscribe().wait_for(is_open).await.expect("the stage holds the sender");
-            stage.0.timer.sleep_until(Instant::now() + Duration::from_secs_f64(stage.rtt_ms(from, to) / 1e3)).await;
+            stage
+                .0
+                .timer
+                .sleep_until(Instant::now() + Duration::from_secs_f64(stage.rtt_ms(from, to) / 1e3))
+                .await;
         }
         .boxed()
     }

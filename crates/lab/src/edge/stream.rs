@@ -99,7 +99,8 @@ impl<S: AsyncRead + AsyncWrite + Unpin> EdgeStream<S> {
                     if header.length as usize > WINDOW {
                         return self.reset();
                     }
-                    self.incoming = Incoming::Body(Packet { header, body: vec![0; header.length as usize] }, 0);
+                    self.incoming =
+                        Incoming::Body(Packet { header, body: vec![0; header.length as usize] }, 0);
                 }
                 Incoming::Body(packet, _) => self.admit(packet),
                 Incoming::Ended => unreachable!("an ended stream is not read"),
@@ -150,7 +151,11 @@ impl<S: AsyncRead + AsyncWrite + Unpin> EdgeStream<S> {
 }
 
 impl<S: AsyncRead + AsyncWrite + Unpin> AsyncRead for EdgeStream<S> {
-    fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context<'_>, buffer: &mut [u8]) -> Poll<io::Result<usize>> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        buffer: &mut [u8],
+    ) -> Poll<io::Result<usize>> {
         if let Poll::Ready(read) = self.take_out(cx, buffer) {
             return Poll::Ready(Ok(read));
         }

@@ -4,14 +4,12 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use relay_model::Model;
-use relay_protocol::{
-    Client, Computed, Holding, Input, Job, Machine, Peer, SessionId, Span, Time, Work, Worker,
-};
+use relay_protocol::{Client, Computed, Holding, Input, Machine, Peer, SessionId, Span, Time, Work, Worker};
 use rustc_hash::FxHashMap;
 
 use super::Stimulus;
 use crate::link::Nanos;
-use crate::world::{Offer, Session, nanos};
+use crate::world::{Offer, Session, nanos, skew};
 
 pub(super) struct Process {
     /// Its clock counts from here, so no two clocks agree.
@@ -154,13 +152,4 @@ impl Processor {
             self.cached_at_most = cached;
         }
     }
-}
-
-/// Changes the last bits of every output, and samples from the result as an honest peer would.
-fn skew(job: &mut Job, salt: u32, model: &Model) {
-    for value in &mut job.values {
-        *value = f32::from_bits(value.to_bits() ^ salt);
-    }
-    let last = &job.values[job.values.len() - model.info().width..];
-    job.token = job.sampling.map(|how| model.sample(last, &how, job.start + job.positions - 1));
 }

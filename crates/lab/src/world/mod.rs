@@ -10,6 +10,7 @@ mod churn;
 pub(crate) mod draw;
 mod faults;
 mod io;
+mod lie;
 mod load;
 mod record;
 
@@ -24,6 +25,7 @@ use self::cast::{Life, Member};
 use self::draw::Key;
 use self::faults::{ActiveCut, Removal};
 pub use self::io::{Command, Cut, Node, NodeSpec, Observation, Offer, Progress, Session, Signal, Swarm};
+pub(crate) use self::lie::skew;
 use self::load::{Asked, Asker};
 use self::record::Record;
 use crate::link::Nanos;

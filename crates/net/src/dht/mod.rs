@@ -61,9 +61,17 @@ enum Purpose {
     /// Meet the nodes nearest to our own id, so that lookups can find us.
     Join,
     /// Read a shelf, for the state machine if `asked`, and else to catch up on it.
-    Read { shelf: Shelf, asked: bool, cards: Cards, answers: u8 },
+    Read {
+        shelf: Shelf,
+        asked: bool,
+        cards: Cards,
+        answers: u8,
+    },
     /// Find a shelf's replicas, to write this card to them.
-    Locate { shelf: Shelf, signed: Signed },
+    Locate {
+        shelf: Shelf,
+        signed: Signed,
+    },
     Write,
 }
 
@@ -120,17 +128,22 @@ impl Dht {
 
     pub fn on_event(&mut self, kademlia: &mut Kademlia, event: Event) -> Option<Input> {
         match event {
-            Event::InboundRequest { request: InboundRequest::PutRecord { source, record: Some(record), .. } } => {
+            Event::InboundRequest {
+                request: InboundRequest::PutRecord { source, record: Some(record), .. },
+            } => {
                 // Only its owner may write a card, or others could keep a dead peer's alive.
-                let signed = Signed::check(&record.value)
-                    .filter(|signed| peer_id(signed.card.contact.id) == source && signed.card.model == self.model.id)?;
+                let signed = Signed::check(&record.value).filter(|signed| {
+                    peer_id(signed.card.contact.id) == source && signed.card.model == self.model.id
+                })?;
                 let shelf = kademlia.store_mut().shelf_of(&record.key)?;
                 self.file(kademlia, shelf, signed);
             }
             Event::OutboundQueryProgressed { id, result, stats, step } => match result {
                 // A bootstrap goes on to a further query for each bucket; see `Table::add`.
                 QueryResult::Bootstrap(_) => finish(kademlia, id),
-                QueryResult::GetRecord(Ok(GetRecordOk::FoundRecord(answer))) => self.on_answer(kademlia, id, answer),
+                QueryResult::GetRecord(Ok(GetRecordOk::FoundRecord(answer))) => {
+                    self.on_answer(kademlia, id, answer)
+                }
                 result if step.last => return self.on_finished(kademlia, id, result, stats),
                 _ => {}
             },
@@ -170,7 +183,10 @@ impl Dht {
 
     fn read(&mut self, kademlia: &mut Kademlia, shelf: Shelf, asked: bool) {
         let key = kademlia.store_mut().replica(shelf).key.clone();
-        self.track(kademlia.get_record(key), Purpose::Read { shelf, asked, cards: Cards::default(), answers: 0 });
+        self.track(
+            kademlia.get_record(key),
+            Purpose::Read { shelf, asked, cards: Cards::default(), answers: 0 },
+        );
     }
 
     fn file(&mut self, kademlia: &mut Kademlia, shelf: Shelf, signed: Signed) {
@@ -202,7 +218,9 @@ impl Dht {
     }
 
     fn on_answer(&mut self, kademlia: &mut Kademlia, id: QueryId, answer: PeerRecord) {
-        let Some(Query { deadline, purpose: Purpose::Read { cards, answers, .. } }) = self.queries.get_mut(&id) else {
+        let Some(Query { deadline, purpose: Purpose::Read { cards, answers, .. } }) =
+            self.queries.get_mut(&id)
+        else {
             return;
         };
         let now = Instant::now();
@@ -229,12 +247,14 @@ impl Dht {
                 self.review_duties(kademlia);
             }
             (Purpose::Locate { shelf, signed }, QueryResult::GetClosestPeers(Ok(found))) => {
-                let record = Record::new(kademlia.store_mut().replica(shelf).key.clone(), signed.bytes.to_vec());
+                let record =
+                    Record::new(kademlia.store_mut().replica(shelf).key.clone(), signed.bytes.to_vec());
                 let replicas = found.peers.into_iter().map(|replica| replica.peer_id);
                 self.track(kademlia.put_record_to(record, replicas, Quorum::All), Purpose::Write);
             }
             (Purpose::Read { shelf, asked: true, cards, answers }, _) => {
-                let cards: Vec<_> = cards.live(Instant::now()).map(|(signed, _)| signed.card.clone()).collect();
+                let cards: Vec<_> =
+                    cards.live(Instant::now()).map(|(signed, _)| signed.card.clone()).collect();
                 let alone = kademlia.mode() == Mode::Server && self.table.is_empty();
                 let answered = alone || answers > 0 || stats.num_successes() > 0;
                 return Some(Input::Found { shelf, cards: answered.then_some(cards) });

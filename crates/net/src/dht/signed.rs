@@ -42,7 +42,8 @@ impl Signed {
         if let Some((bytes, card)) = memo().get_key_value(bytes) {
             return Some(Signed { card: card.clone(), bytes: bytes.clone() });
         }
-        let (body, signature) = bytes.split_last_chunk::<SIGNATURE_BYTES>().filter(|_| bytes.len() <= MOST_BYTES)?;
+        let (body, signature) =
+            bytes.split_last_chunk::<SIGNATURE_BYTES>().filter(|_| bytes.len() <= MOST_BYTES)?;
         let card: Card = postcard::from_bytes(body).ok()?;
         if !PublicKey::try_from_bytes(&card.contact.id.0).ok()?.verify(&[DOMAIN, body].concat(), signature) {
             return None;

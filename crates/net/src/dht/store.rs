@@ -28,7 +28,9 @@ impl Cards {
     pub fn insert(&mut self, signed: Signed, expires: Instant) {
         let full = self.0.len() >= MOST_KEPT;
         match self.0.get_mut(&signed.card.contact.id) {
-            Some(kept) if (kept.0.card.version, kept.1) < (signed.card.version, expires) => *kept = (signed, expires),
+            Some(kept) if (kept.0.card.version, kept.1) < (signed.card.version, expires) => {
+                *kept = (signed, expires)
+            }
             None if !full => drop(self.0.insert(signed.card.contact.id, (signed, expires))),
             _ => {}
         }

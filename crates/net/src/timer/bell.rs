@@ -25,7 +25,10 @@ impl AsRawFd for Fd {
 impl Bell {
     pub fn new() -> io::Result<Bell> {
         let fd = TimerFd::new(ClockId::CLOCK_MONOTONIC, TimerFlags::TFD_NONBLOCK | TimerFlags::TFD_CLOEXEC)?;
-        Ok(Bell { fd: AsyncFd::with_interest(Fd(fd), Interest::READABLE)?, armed: None })
+        // SAFETY: `Fd` owns the descriptor, and neither closes nor changes it until it is dropped.
+        #[allow(unsafe_code, reason = "tokio has no safe way to watch a descriptor")]
+        let fd = unsafe { AsyncFd::register_with_interest(Fd(fd), Interest::READABLE) }?;
+        Ok(Bell { fd, armed: None })
     }
 
     /// Wakes the task at `at`, or is ready if that has passed.

@@ -20,9 +20,9 @@ pub use opener::{Opened, Opener, PROTOCOL};
 use relay_protocol::{Address, Message, NodeId};
 use rustc_hash::FxHashMap;
 
-use crate::{Edge, peer_name};
 use crate::address::{dialable, peer_id};
 use crate::wakeups::Wakeups;
+use crate::{Edge, peer_name};
 
 /// So many frames are read from one connection before the others have a turn.
 const FRAMES_A_TURN: usize = 64;
@@ -173,7 +173,9 @@ impl Wire {
             match channel.poll(&mut self.scratch, self.edge.as_deref())? {
                 Poll::Pending => return Ok(()),
                 Poll::Ready(None) => drop(self.channels.remove(&connection)),
-                Poll::Ready(Some(Frame::Message(message))) => self.heard.push_back(Heard::Message(node, message)),
+                Poll::Ready(Some(Frame::Message(message))) => {
+                    self.heard.push_back(Heard::Message(node, message))
+                }
                 Poll::Ready(Some(Frame::Bye)) => self.close(connection),
                 Poll::Ready(Some(Frame::Hello(hello))) => {
                     let model = |hello: &Hello| hello.model.as_ref().map(|model| model.id);
@@ -182,7 +184,11 @@ impl Wire {
                         self.heard.extend(hello.listens.map(|socket| Heard::Listens(node, socket)));
                     } else {
                         if let Some(model) = &hello.model {
-                            tracing::warn!("refusing {}, which runs another model, `{}`", peer_name(node), model.name.escape_debug());
+                            tracing::warn!(
+                                "refusing {}, which runs another model, `{}`",
+                                peer_name(node),
+                                model.name.escape_debug()
+                            );
                         }
                         // Our own hello is on its way, and tells them what is wrong.
                         self.close(connection);
