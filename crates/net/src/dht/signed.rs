@@ -19,7 +19,9 @@ const MOST_BYTES: usize = 768;
 const MOST_REMEMBERED: usize = 16_384;
 
 /// Signatures found good. A check takes as long as handling a message, and each card is read many times.
-static CHECKED: LazyLock<Mutex<HashMap<Arc<[u8]>, Arc<Card>>>> = LazyLock::new(Mutex::default);
+static CHECKED: LazyLock<Mutex<Memo>> = LazyLock::new(Mutex::default);
+
+type Memo = HashMap<Arc<[u8]>, Arc<Card>>;
 
 /// A card whose signature is good.
 #[derive(Clone)]
