@@ -16,8 +16,6 @@ pub struct Inlet {
     /// Bodies that have arrived. An empty one is the stream's end.
     pub arrived: VecDeque<Vec<u8>>,
     pub reader: Option<Waker>,
-    /// When the sender died. What had not left its uplink by then never arrives.
-    broken_at: Option<Nanos>,
     path: Option<Path>,
 }
 
@@ -86,6 +84,17 @@ impl Arrivals {
         queues.set_alarm(&self.courier);
     }
 
+    /// The sender of `inlet` has died, and with it all that had not left its uplink or was yet to be resent.
+    pub fn break_off(&self, inlet: &Arc<Mutex<Inlet>>, now: Nanos) {
+        let queues = &mut *lock(&self.queues);
+        let survives = |(packet, to): &Parcel| !Arc::ptr_eq(to, inlet) || packet.header.sent.last <= now;
+        queues.barred.retain(|(_, to)| !Arc::ptr_eq(to, inlet));
+        queues.flying.retain(|_, (_, parcel)| survives(parcel));
+        queues.landed.retain(|_, parcel| survives(parcel));
+        // The reset must not wait behind them.
+        lock(inlet).path = None;
+    }
+
     /// Sends again what cuts held back.
     pub fn readmit(&self) {
         let (barred, now) = (std::mem::take(&mut lock(&self.queues).barred), now());
@@ -106,7 +115,9 @@ impl Arrivals {
         while let Some(next) = queues.landed.first_entry().filter(|next| next.key().0 <= now) {
             let ((due, _), (packet, inlet)) = next.remove_entry();
             self.stage.0.stopwatch.record(instant(due));
-            lock(&inlet).receive(packet);
+            let inlet = &mut *lock(&inlet);
+            inlet.arrived.push_back(packet.body);
+            inlet.reader.iter().for_each(Waker::wake_by_ref);
         }
         queues.set_alarm(&self.courier);
     }
@@ -125,22 +136,5 @@ impl Queues {
             next = Some(next.map_or(due, |next| next.min(due)));
         }
         self.alarm.set(next.map(instant), courier);
-    }
-}
-
-impl Inlet {
-    /// The sender has died. Its reset takes a path of its own, so as not to wait behind what never left.
-    pub fn break_off(&mut self, now: Nanos) {
-        (self.broken_at, self.path) = (Some(now), None);
-    }
-
-    fn receive(&mut self, packet: Packet) {
-        let never_left = self.broken_at.is_some_and(|broken| broken < packet.header.sent.last);
-        if packet.body.is_empty() || !never_left {
-            self.arrived.push_back(packet.body);
-        }
-        if let Some(reader) = &self.reader {
-            reader.wake_by_ref();
-        }
     }
 }

@@ -120,7 +120,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> EdgeStream<S> {
     /// The real stream has ended without a close. News of that travels like anything else.
     fn reset(&mut self) {
         let now = now();
-        lock(&self.inlet).break_off(now);
+        self.arrivals.break_off(&self.inlet, now);
         let Some(from) = self.remote else {
             self.incoming = Incoming::Ended;
             return lock(&self.inlet).arrived.push_back(Vec::new());
