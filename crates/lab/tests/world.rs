@@ -35,6 +35,10 @@ fn run(settings: &[&str], session_s: u64, end: Progress) -> History {
                     let block = (node.0 - first[0].0) as u16 % 96;
                     director.observe(
                         due,
+                        Observation::Peer(node, PeerEvent::Loading(Span::new(block, block + 1))),
+                    );
+                    director.observe(
+                        due,
                         Observation::Peer(node, PeerEvent::Serving(Span::new(block, block + 1))),
                     );
                 }

@@ -275,7 +275,6 @@ impl Director {
         if member.life == Life::Off {
             (member.life, member.started) = (Life::Up, now);
             self.commands.push_back(Command::Start { node, wipe });
-            self.record_state(now, node);
             self.recover(node);
         }
     }

@@ -90,16 +90,7 @@ impl Director {
         let spec = self.spec(node);
         let (peer, class, region) = (spec.name.clone(), spec.class.clone(), self.region_name(node));
         let line = PeerChange { ms: 0, peer, class, region, state, blocks: [span.start, span.end], cause };
-        // A starting peer is loading already, before it says so.
-        if self
-            .record
-            .changes
-            .iter()
-            .rfind(|(_, last)| last.peer == line.peer)
-            .is_none_or(|last| last.1 != line)
-        {
-            self.record.changes.push((at, line));
-        }
+        self.record.changes.push((at, line));
     }
 
     pub(super) fn record_spell(&mut self, node: Node, fault: Fault, until: Nanos) {

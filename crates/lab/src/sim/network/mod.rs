@@ -86,6 +86,7 @@ struct Site {
     /// When the last of them stopped sending.
     silenced: Nanos,
     disk: u32,
+    running: bool,
     answer: Answer,
 }
 
@@ -145,7 +146,16 @@ impl<P> Network<P> {
     /// Adds the machine with the next number. Nothing runs on it yet.
     pub fn add_site(&mut self, region: usize, link: Link) {
         let (up, down) = (Uplink::new(link.up_mbit.into()), Downlink::new(link.down_mbit.into()));
-        self.sites.push(Site { region, up, down, life: 0, silenced: 0, disk: 0, answer: Answer::Refuse });
+        self.sites.push(Site {
+            region,
+            up,
+            down,
+            life: 0,
+            silenced: 0,
+            disk: 0,
+            running: false,
+            answer: Answer::Refuse,
+        });
     }
 
     /// Who answers at `node`, or did last.
@@ -155,7 +165,7 @@ impl<P> Network<P> {
 
     pub fn start(&mut self, node: Node, wipe: bool) {
         let site = &mut self.sites[node.index()];
-        site.answer = Answer::Accept;
+        (site.running, site.answer) = (true, Answer::Accept);
         site.disk += u32::from(wipe);
     }
 
@@ -166,7 +176,7 @@ impl<P> Network<P> {
 
     pub fn stop<E: From<Wake>>(&mut self, queue: &mut Queue<E>, node: Node, ending: Ending) {
         let (now, site) = (queue.now(), &mut self.sites[node.index()]);
-        site.life += 1;
+        (site.life, site.running) = (site.life + 1, false);
         site.silenced = if ending == Ending::Exit { site.up.free_at().max(now) } else { now };
         site.answer = if ending == Ending::Vanish { Answer::Silence } else { Answer::Refuse };
         site.up.clear();
@@ -274,7 +284,8 @@ impl<P> Network<P> {
     fn survives(&self, flight: &Flight<P>) -> bool {
         let sender = &self.sites[flight.delivery.from.node.index()];
         let left = sender.life == flight.lives[0] || flight.left <= sender.silenced;
-        left && !flight.lost && self.sites[flight.delivery.to.index()].life == flight.lives[1]
+        let receiver = &self.sites[flight.delivery.to.index()];
+        left && !flight.lost && receiver.running && receiver.life == flight.lives[1]
     }
 
     fn arrive<E: From<Wake>>(&mut self, queue: &mut Queue<E>, id: usize) {

@@ -1,0 +1,91 @@
+//! The lab can fail. Each bug is planted between the machines and their driver, into a story that passes
+//! without it.
+
+use relay_lab::check::Promise;
+use relay_lab::scenario::Fault;
+use relay_lab::sim::Tap;
+use relay_protocol::{Floats, Job, SessionEvent, Work};
+
+use crate::story::Story;
+
+/// The last hop freezes for long enough to owe a notice, then crashes and is replayed on its return.
+fn broken_promises(bug: impl Tap + 'static) -> Vec<Promise> {
+    let mut story = Story::with(&[[0, 4], [4, 8]], &["events.0.sessions=2"]).tapped(bug);
+    story.run_until_delivered(20);
+    let victim = story.server_of(7);
+    story.simulation.strike(victim, Fault::Freeze { for_s: 7.0 });
+    story.simulation.run_for(10.0);
+    story.simulation.strike(victim, Fault::Restart { for_s: 0.1, wipe: false });
+    story.judge().1.iter().map(|violation| violation.promise).collect()
+}
+
+/// The last hop's jobs that hold several positions, and each one's floats a position.
+fn bulk_jobs(work: &mut Work) -> impl Iterator<Item = (usize, &mut Job)> {
+    let jobs = match work {
+        Work::Batch(jobs) => jobs.as_mut_slice(),
+        _ => &mut [],
+    };
+    let bulk = jobs.iter_mut().filter(|job| job.span.end == 8 && job.positions > 2);
+    bulk.map(|job| (job.values.len() / job.positions as usize, job))
+}
+
+#[test]
+fn without_a_bug_every_promise_is_kept() {
+    struct Honest;
+    impl Tap for Honest {}
+    assert_eq!(broken_promises(Honest), []);
+}
+
+#[test]
+fn a_replay_that_skips_a_position_is_caught() {
+    struct Skipping;
+    impl Tap for Skipping {
+        fn work(&mut self, work: &mut Work) {
+            // Only a replay passes many positions beyond the prompt's 32 at once.
+            for (width, job) in bulk_jobs(work).filter(|(_, job)| job.start + job.positions > 40) {
+                job.values.copy_within(width..2 * width, 0);
+            }
+        }
+    }
+    // The protocol audits replays itself, and would rather fail the session than go on.
+    let broken = broken_promises(Skipping);
+    assert!(broken.contains(&Promise::Exact) || broken.contains(&Promise::Survives), "{broken:?}");
+}
+
+#[test]
+fn a_stale_cache_that_is_accepted_is_caught() {
+    /// Every cache begins with the position that the peer's first ever began with.
+    struct Stale(Option<Floats>);
+    impl Tap for Stale {
+        fn work(&mut self, work: &mut Work) {
+            for (width, job) in bulk_jobs(work).filter(|(_, job)| job.start == 0) {
+                let stale = self.0.get_or_insert_with(|| job.values[..width].into());
+                job.values[..width].copy_from_slice(stale);
+            }
+        }
+    }
+    assert!(broken_promises(Stale(None)).contains(&Promise::Exact));
+}
+
+#[test]
+fn a_token_delivered_twice_is_caught() {
+    struct Stutter;
+    impl Tap for Stutter {
+        fn event(&mut self, event: SessionEvent) -> Vec<SessionEvent> {
+            let times = if matches!(event, SessionEvent::Token { index: 20, .. }) { 2 } else { 1 };
+            vec![event; times]
+        }
+    }
+    assert!(broken_promises(Stutter).contains(&Promise::InOrder));
+}
+
+#[test]
+fn a_missing_stall_notice_is_caught() {
+    struct Mute;
+    impl Tap for Mute {
+        fn event(&mut self, event: SessionEvent) -> Vec<SessionEvent> {
+            if matches!(event, SessionEvent::Stalled(_)) { vec![] } else { vec![event] }
+        }
+    }
+    assert!(broken_promises(Mute).contains(&Promise::Explicit));
+}
