@@ -6,7 +6,7 @@ use std::ops::Range;
 use serde::Serialize;
 
 use super::Facts;
-use crate::history::{FaultKind, Ms, NoticeKind, Reason, Session};
+use crate::history::{FaultKind, Hop, Ms, NoticeKind, Reason, Session};
 
 /// A violation tells of what happened this long before it: the longest that any promise waits.
 const LOOK_BACK: Ms = 30_000;
@@ -132,11 +132,15 @@ impl Facts<'_> {
     }
 }
 
+/// Notices and routes. Of each route after the first, only the hops that are new.
 fn seen_by_user(session: &Session, window: Range<Ms>) -> impl Iterator<Item = (Ms, String)> {
-    let routes = session.routes_in(window.clone()).map(|(route, _)| {
-        let hops: Vec<_> =
-            route.chain.iter().map(|hop| format!("{}:{}..{}", hop.peer, hop.start, hop.end)).collect();
-        (route.ms, format!("route {}", hops.join(" ")))
+    let mut before: &[Hop] = &[];
+    let routes = session.routes_in(window.clone()).map(move |(route, _)| {
+        let new = route.chain.iter().filter(|hop| !before.contains(hop));
+        let hops: String = new.map(|hop| format!(" {}:{}..{}", hop.peer, hop.start, hop.end)).collect();
+        let verb = if before.is_empty() { "route" } else { "rerouted" };
+        before = &route.chain;
+        (route.ms, format!("{verb}{hops}"))
     });
     let notices = session.notices.iter().filter(move |notice| window.contains(&notice.ms)).map(|notice| {
         let what = match notice.kind {

@@ -12,8 +12,8 @@ use crate::history::{History, Timeline};
 use crate::scenario::Scenario;
 use crate::score::{Figure, Parts, Scored, Scores, slowest};
 
-/// More than these nobody reads; `relay lab check` lists all.
-const MOST_VIOLATIONS: usize = 50;
+/// More than these nobody reads; `relay lab check --all` lists all.
+const MOST_OF_EACH_PROMISE: usize = 10;
 const MOST_SLOW_SESSIONS: usize = 20;
 
 /// The page for a run.
@@ -24,12 +24,14 @@ pub fn html(scenario: &Scenario, history: &History, violations: &[Violation], sc
         |of: fn(&Scored) -> Option<f64>| scored.iter().filter_map(of).map(Figure).collect::<Vec<_>>();
     let promises =
         Promise::ALL.map(|it| json!({ "name": it.to_string(), "broken": scores.violations_by_promise[&it] }));
+    let first_few =
+        |promise| violations.iter().filter(move |it| it.promise == promise).take(MOST_OF_EACH_PROMISE);
     let data = json!({
         "run": history.run,
         "scenario": scenario,
         "scores": scores,
         "promises": promises,
-        "violations": violations.iter().take(MOST_VIOLATIONS).map(Violation::to_string).collect::<Vec<_>>(),
+        "violations": Promise::ALL.into_iter().flat_map(first_few).map(Violation::to_string).collect::<Vec<_>>(),
         "series": series::Series::of(&timeline, scenario.model.blocks),
         "marks": marks::all(&timeline),
         "peers": peers::loads(&timeline, scenario.scored_ms()),

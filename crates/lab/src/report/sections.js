@@ -5,7 +5,7 @@ const LEFT = 58; // Room for an axis's numbers. Charts over time share it, so th
 
 function headline() {
   const broken = DATA.promises.filter((promise) => promise.broken).length;
-  byId("verdict").textContent = broken ? `${broken} of six promises broken` : "All six promises kept";
+  byId("verdict").textContent = broken ? `${broken} of the 6 promises broken` : "All six promises kept";
   byId("setting").textContent = [
     plural(sum(scenario.peers.map((kind) => kind.count)), "peer"),
     plural(scenario.load.open_sessions, "open session"),
@@ -27,7 +27,9 @@ function headline() {
   }
   for (const violation of DATA.violations) {
     const [problem, ...circumstances] = violation.split(" | ");
-    element(element(byId("violations"), "li", `${problem} `), "span", circumstances.join(" · "));
+    const details = element(byId("violations"), "details");
+    element(details, "summary", problem);
+    for (const circumstance of circumstances) element(details, "p", circumstance);
   }
 }
 
@@ -44,7 +46,8 @@ function tiles() {
   ]) {
     const tile = element(byId("tiles"), "div");
     element(tile, "dt", name);
-    element(element(tile, "dd", value), "small", note);
+    const unknown = value === "∞" && !DATA.pace.length;
+    element(element(tile, "dd", unknown ? "–" : value), "small", unknown ? "" : note);
   }
 }
 
@@ -348,7 +351,7 @@ function costs() {
     [scores.bytes_per_token, (bytes) => `${count(bytes / 1000)} kB a token`],
     [scores.cpu_ms_per_token, (ms) => `${count(ms)} ms of CPU a token`],
     [scores.peak_memory_mb, (mb) => `${count(mb)} MB at the peak`],
-    [run.strategy, (strategy) => `strategy: ${strategy}`],
+    [run.strategy || null, (strategy) => `strategy: ${strategy}`],
   ]
     .filter(([value]) => value != null && value !== "inf")
     .map(([value, phrase]) => phrase(value))
@@ -361,9 +364,14 @@ throughput();
 faults();
 sessions();
 holders();
-distribution("pace", [["idle", scores.idle_chain_ms]]);
-distribution("pause");
-distribution("first_token");
-parts();
+if (DATA.pace.length) {
+  distribution("pace", [["idle", scores.idle_chain_ms]]);
+  distribution("pause");
+  distribution("first_token");
+  parts();
+} else {
+  for (const id of ["pace", "parts"]) byId(id).closest("section").remove();
+  element(byId("setting"), "span", " · no session was both scored and admitted");
+}
 load();
 costs();

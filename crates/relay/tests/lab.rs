@@ -1,0 +1,61 @@
+//! `relay lab`, as outside scripts use it: its files, its last line and its exit code.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use serde_json::Value;
+
+const SMOKE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios/smoke.toml");
+
+struct Outcome {
+    code: i32,
+    last_line: Value,
+    stderr: String,
+}
+
+fn lab(dir: &Path, args: &[&str]) -> Outcome {
+    let output =
+        Command::new(env!("CARGO_BIN_EXE_relay")).env_clear().current_dir(dir).arg("lab").args(args).output();
+    let output = output.unwrap();
+    let [stdout, stderr] = [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
+    let last_line = stdout.lines().last().map_or(Value::Null, |line| serde_json::from_str(line).unwrap());
+    Outcome { code: output.status.code().unwrap(), last_line, stderr }
+}
+
+#[test]
+fn a_run_scores_the_same_when_checked_again_unless_its_history_was_changed() {
+    let dir = tempfile::tempdir().unwrap();
+    let dir = dir.path();
+    let run = lab(dir, &["run", SMOKE, "--out", "run", "--simulate", "--set", "load.open_sessions=7"]);
+    assert_eq!((run.code, &run.last_line["violations"]), (0, &0.into()), "{}", run.stderr);
+    let read = |name| fs::read_to_string(dir.join("run").join(name)).unwrap();
+    assert!(read("scenario.toml").contains("open_sessions = 7"));
+    assert!(read("report.html").starts_with("<!doctype html>"));
+
+    let again = lab(dir, &["check", "run"]);
+    assert_eq!((again.code, again.last_line), (0, run.last_line));
+
+    fs::write(dir.join("run/history.jsonl"), read("history.jsonl").replacen("],[1,", "],[0,", 1)).unwrap();
+    let changed = lab(dir, &["check", "run", "--json"]);
+    assert_eq!((changed.code, &changed.last_line["violations"]), (1, &1.into()));
+    assert!(changed.stderr.contains("promise 2 (in order) broken"), "{}", changed.stderr);
+}
+
+#[test]
+fn an_unknown_field_is_named_before_anything_runs() {
+    let dir = tempfile::tempdir().unwrap();
+    for flag in ["--set", "--strategy"] {
+        let run = lab(dir.path(), &["run", SMOKE, "--out", "run", flag, "haste=1"]);
+        assert_eq!((run.code, run.stderr.contains("haste")), (2, true), "{}", run.stderr);
+    }
+    assert!(!dir.path().join("run").exists());
+}
+
+#[test]
+fn a_fuzzed_seed_can_be_kept_and_checked() {
+    let dir = tempfile::tempdir().unwrap();
+    let fuzz = lab(dir.path(), &["fuzz", "--seeds", "3", "--out", "seed"]);
+    assert_eq!((fuzz.code, &fuzz.last_line["seeds"]), (0, &1.into()), "{}", fuzz.stderr);
+    assert_eq!(lab(dir.path(), &["check", "seed"]).last_line["violations_by_promise"]["exact"], 0);
+}
