@@ -2,20 +2,32 @@
 
 use crate::Kernels;
 use crate::exp::exp2;
-use crate::kv_cache::{KvCache, PAGE_LINES, PAGE_POSITIONS, Strip};
-use crate::line::{LANES, Line, max};
+use crate::kv_cache::{HEAD_STRIDE, KvCache, PAGE_LINES, PAGE_POSITIONS, Strip};
+use crate::line::{LANES, Line, prefetch};
 use fearless_simd::{dispatch, f32x16, prelude::*};
 use std::f32::consts::LOG2_E;
+
+/// How far ahead of the arithmetic pages are fetched.
+const PAGES_AHEAD: usize = 2;
 
 /// Memory that [`Kernels::attend`] reuses, so as not to allocate. It carries nothing between calls.
 #[derive(Debug, Default)]
 pub struct AttentionScratch {
     softmaxes: Vec<Softmax>,
-    /// `[query heads][head_width]`
+    /// `[query heads][head_width]`: each head's weighted values so far, lane by lane.
     sums: Vec<Line>,
 }
 
 impl Kernels {
+    /// Starts to fetch the first pages of a cache that will soon be attended to.
+    pub fn prefetch(self, cache: &KvCache) {
+        dispatch!(self.0, simd => {
+            for page in cache.pages.iter().take(PAGES_AHEAD) {
+                Lookahead { strips: page.iter(), share: page.len() }.advance(simd);
+            }
+        })
+    }
+
     /// Attends with `queries[query heads][head_width]` to every position in `cache`.
     ///
     /// The cache is read once, page by page. Lane `l` runs its own softmax over positions `l`, `l + 16`, …
@@ -28,15 +40,14 @@ impl Kernels {
         scratch: &mut AttentionScratch,
         outputs: &mut [f32],
     ) {
-        let kv_width = cache.heads * cache.head_width;
+        assert!(cache.positions > 0, "there is nothing to attend to");
         assert!(
-            cache.positions > 0 && queries.len().is_multiple_of(kv_width) && queries.len() == outputs.len()
+            queries.len().is_multiple_of(cache.heads * cache.head_width) && queries.len() == outputs.len()
         );
-        scratch.softmaxes.clear();
-        scratch.softmaxes.resize(queries.len() / cache.head_width, Softmax::EMPTY);
-        scratch.sums.clear();
-        scratch.sums.resize(queries.len(), Line::default());
-        dispatch!(self.0, simd => attend(simd, cache, queries, &mut scratch.softmaxes, &mut scratch.sums, outputs))
+        let AttentionScratch { softmaxes, sums } = scratch;
+        softmaxes.resize_with(queries.len() / cache.head_width, Softmax::default);
+        sums.resize_with(queries.len(), Line::default);
+        dispatch!(self.0, simd => attend(simd, cache, queries, softmaxes, sums, outputs))
     }
 }
 
@@ -52,24 +63,60 @@ fn attend<S: Simd>(
     let width = cache.head_width;
     let group = softmaxes.len() / cache.heads;
     let scale = LOG2_E / (width as f32).sqrt();
+    // Each head advances the lookahead twice a page.
+    let share = width.div_ceil(group);
+    for softmax in softmaxes.iter_mut() {
+        softmax.reset(simd);
+    }
+    for sum in sums.iter_mut() {
+        sum.store(f32x16::splat(simd, 0.0));
+    }
+
     for (index, page) in cache.pages.iter().enumerate() {
-        if let Some(next) = cache.pages.get(index + 1) {
-            for line in next.as_flattened() {
-                line.prefetch(simd);
-            }
-        }
         let filled = cache.positions - index * PAGE_POSITIONS;
+        let upcoming = cache.pages.get(index + PAGES_AHEAD).map_or(&[][..], |page| page);
+        let mut lookahead = Lookahead { strips: upcoming.iter(), share };
         for kv_head in 0..cache.heads {
-            let keys = &page[kv_head * width..][..width];
-            let values = &page[(cache.heads + kv_head) * width..][..width];
-            for head in kv_head * group..(kv_head + 1) * group {
-                let scores = scores(simd, &queries[head * width..][..width], keys, scale, filled);
-                softmaxes[head].absorb(simd, scores, values, &mut sums[head * width..][..width]);
+            let (keys, values) = (kv_head * width, (cache.heads + kv_head) * width);
+            let heads = kv_head * group..(kv_head + 1) * group;
+            // Each stage is a long chain of dependent operations. Taking all heads through one stage
+            // before the next lets the CPU overlap them.
+            for head in heads.clone() {
+                lookahead.advance(simd);
+                let scores =
+                    scores(simd, &queries[head * width..][..width], &page[keys..][..width], scale, filled);
+                softmaxes[head].raise_peak(simd, scores);
+            }
+            for softmax in &mut softmaxes[heads.clone()] {
+                softmax.exponentiate(simd);
+            }
+            for head in heads {
+                lookahead.advance(simd);
+                softmaxes[head].weigh(simd, &page[values..][..width], &mut sums[head * width..][..width]);
             }
         }
     }
+
     for (head, softmax) in softmaxes.iter().enumerate() {
         softmax.finish(simd, &sums[head * width..][..width], &mut outputs[head * width..][..width]);
+    }
+}
+
+/// Pages lie anywhere in memory, so the CPU cannot guess them. This fetches them ahead of their use,
+/// a little at a time: a burst would stall the arithmetic that it is meant to hide behind.
+struct Lookahead<'a> {
+    strips: std::slice::Iter<'a, Strip>,
+    share: usize,
+}
+
+impl Lookahead<'_> {
+    #[inline(always)]
+    fn advance<S: Simd>(&mut self, simd: S) {
+        for strip in self.strips.by_ref().take(self.share) {
+            for line in strip {
+                prefetch(simd, line);
+            }
+        }
     }
 }
 
@@ -83,9 +130,11 @@ fn scores<S: Simd>(
     filled: usize,
 ) -> [f32x16<S>; PAGE_LINES] {
     let mut scores = [f32x16::splat(simd, 0.0); PAGE_LINES];
-    for (&query, keys) in query.iter().zip(keys) {
-        for (score, keys) in scores.iter_mut().zip(keys) {
-            *score = keys.load(simd).mul_add_precise(query, *score);
+    for (query, keys) in query.as_chunks::<HEAD_STRIDE>().0.iter().zip(keys.as_chunks::<HEAD_STRIDE>().0) {
+        for (&query, keys) in query.iter().zip(keys) {
+            for (score, keys) in scores.iter_mut().zip(keys) {
+                *score = keys.load(simd).mul_add_precise(query, *score);
+            }
         }
     }
     for (line, score) in scores.iter_mut().enumerate() {
@@ -98,44 +147,66 @@ fn scores<S: Simd>(
     scores
 }
 
-/// One head's running softmax, lane by lane. Its total and its sums are in units of `2^peak`.
-#[derive(Clone, Copy, Debug)]
+/// One head's running softmax, lane by lane. Its weights, total and sums are in units of `2^peak`.
+#[derive(Debug, Default)]
 struct Softmax {
     peak: Line,
     total: Line,
+    /// The weights of this page's positions, and of all earlier ones together.
+    /// Until `exponentiate`, their base-2 logarithms.
+    weights: Strip,
+    decay: Line,
 }
 
 impl Softmax {
-    /// The peak is finite so that, in a lane with no position yet, subtracting it gives no NaN.
-    const EMPTY: Self = Self { peak: Line([f32::MIN; LANES]), total: Line([0.0; LANES]) };
-
-    /// Adds one page's values to `sums`, weighted by its scores.
     #[inline(always)]
-    fn absorb<S: Simd>(
-        &mut self,
-        simd: S,
-        mut scores: [f32x16<S>; PAGE_LINES],
-        values: &[Strip],
-        sums: &mut [Line],
-    ) {
-        let mut peak = self.peak.load(simd);
+    fn reset<S: Simd>(&mut self, simd: S) {
+        // Finite, so that subtracting it gives no NaN in a lane that has no position yet.
+        self.peak.store(f32x16::splat(simd, f32::MIN));
+        self.total.store(f32x16::splat(simd, 0.0));
+    }
+
+    #[inline(always)]
+    fn raise_peak<S: Simd>(&mut self, simd: S, scores: [f32x16<S>; PAGE_LINES]) {
+        let old_peak = self.peak.load(simd);
+        let mut peak = old_peak;
         for score in scores {
-            peak = max(peak, score);
-        }
-        let decay = exp2(self.peak.load(simd) - peak);
-        let mut total = self.total.load(simd) * decay;
-        for score in &mut scores {
-            *score = exp2(*score - peak);
-            total += *score;
+            peak = peak.max(score);
         }
         self.peak.store(peak);
+        self.decay.store(old_peak - peak);
+        for (weight, score) in self.weights.iter_mut().zip(scores) {
+            weight.store(score - peak);
+        }
+    }
+
+    #[inline(always)]
+    fn exponentiate<S: Simd>(&mut self, simd: S) {
+        self.decay.store(exp2(self.decay.load(simd)));
+        for weight in &mut self.weights {
+            weight.store(exp2(weight.load(simd)));
+        }
+    }
+
+    /// Adds the page's weights to the total, and its weighted values to `sums`.
+    #[inline(always)]
+    fn weigh<S: Simd>(&mut self, simd: S, values: &[Strip], sums: &mut [Line]) {
+        let decay = self.decay.load(simd);
+        let mut total = self.total.load(simd) * decay;
+        for weight in &self.weights {
+            total += weight.load(simd);
+        }
         self.total.store(total);
-        for (stored, values) in sums.iter_mut().zip(values) {
-            let mut sum = stored.load(simd) * decay;
-            for (weight, values) in scores.iter().zip(values) {
-                sum = weight.mul_add_precise(values.load(simd), sum);
+        for (sums, values) in
+            sums.as_chunks_mut::<HEAD_STRIDE>().0.iter_mut().zip(values.as_chunks::<HEAD_STRIDE>().0)
+        {
+            for (stored, values) in sums.iter_mut().zip(values) {
+                let mut sum = stored.load(simd) * decay;
+                for (weight, values) in self.weights.iter().zip(values) {
+                    sum = weight.load(simd).mul_add_precise(values.load(simd), sum);
+                }
+                stored.store(sum);
             }
-            stored.store(sum);
         }
     }
 

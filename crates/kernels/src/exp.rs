@@ -1,7 +1,7 @@
 //! The exponential, and what is built directly on it.
 
 use crate::Kernels;
-use crate::line::{LANES, max};
+use crate::line::LANES;
 use fearless_simd::{dispatch, f32x16, prelude::*};
 use std::f32::consts::LOG2_E;
 
@@ -33,7 +33,7 @@ impl Kernels {
                 let pairs = gate.as_chunks().0.iter().zip(up.as_chunks().0);
                 for ((gate, up), output) in pairs.zip(output.as_chunks_mut().0) {
                     let gate = f32x16::load_array_ref(simd, gate);
-                    let exponent = -max(gate * LOG2_E, f32x16::splat(simd, -GREATEST_EXPONENT));
+                    let exponent = (gate * -LOG2_E).min(GREATEST_EXPONENT);
                     (gate / (exp2(exponent) + 1.0) * f32x16::load_array_ref(simd, up)).store_array(output);
                 }
             }
@@ -47,9 +47,10 @@ pub fn exp2<S: Simd>(x: f32x16<S>) -> f32x16<S> {
     /// Adding this rounds to an integer, and leaves it, biased as an exponent, in the lowest bits.
     const ROUNDER: f32 = (3 << 22) as f32 + 127.0;
     /// A minimax fit of 2ˣ on [-½, ½], highest power first.
+    #[expect(clippy::approx_constant, reason = "the fit is best a little off ln 2")]
     const POLYNOMIAL: [f32; 6] = [1.326_472_7e-3, 9.671_513e-3, 5.550_733_6e-2, 0.240_222_42, 0.693_147, 1.0];
 
-    let x = max(x, f32x16::splat(x.simd, LEAST_EXPONENT));
+    let x = x.max(LEAST_EXPONENT);
     let whole = x + ROUNDER;
     let fraction = x - (whole - ROUNDER);
     let mut power = f32x16::splat(x.simd, POLYNOMIAL[0]);

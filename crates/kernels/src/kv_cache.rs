@@ -5,6 +5,8 @@ use crate::line::{LANES, Line};
 /// Lines of positions to a page: enough independent sums to keep a core busy.
 pub const PAGE_LINES: usize = 4;
 pub const PAGE_POSITIONS: usize = PAGE_LINES * LANES;
+/// Loops over a head are unrolled this far.
+pub const HEAD_STRIDE: usize = 8;
 
 /// One dimension of the keys or values of one page: a float for each position.
 pub type Strip = [Line; PAGE_LINES];
@@ -22,6 +24,7 @@ pub struct KvCache {
 impl KvCache {
     /// An empty cache for `heads` key-value heads. It allocates nothing yet.
     pub fn new(heads: usize, head_width: usize) -> Self {
+        assert!(head_width.is_multiple_of(HEAD_STRIDE), "heads are a multiple of {HEAD_STRIDE} wide");
         Self { heads, head_width, positions: 0, pages: Vec::new() }
     }
 

@@ -2,8 +2,8 @@
 //!
 //! Float addition is not associative, so each kernel fixes its order of summation and says what it is.
 //! Vectors always have 16 lanes, however many registers that takes; multiply-adds always round once,
-//! in software if need be; and nothing calls the platform's maths library. Only a NaN's payload may
-//! differ between CPUs.
+//! in software if need be; and nothing calls the platform's maths library. CPUs may differ only in what
+//! becomes of a NaN.
 //!
 //! ```
 //! use relay_kernels::{Kernels, Matrix};

@@ -19,28 +19,26 @@ impl Line {
     pub fn store<S: Simd>(&mut self, vector: f32x16<S>) {
         vector.store_array(&mut self.0);
     }
+}
 
-    /// Asks for the line to be brought from memory, without waiting for it.
-    #[inline(always)]
-    pub fn prefetch<S: Simd>(&self, _simd: S) {
-        #[cfg(target_arch = "x86_64")]
-        if let Some(sse2) = _simd.level().as_sse2() {
-            prefetch_x86(sse2, self);
-        }
+/// Asks for a line to be brought from memory, without waiting for it. Any address is harmless.
+#[inline(always)]
+#[cfg_attr(
+    not(target_arch = "x86_64"),
+    expect(unused_variables, reason = "stable Rust has no portable prefetch")
+)]
+pub fn prefetch<S: Simd>(simd: S, line: *const Line) {
+    #[cfg(target_arch = "x86_64")]
+    if let Some(sse2) = simd.level().as_sse2() {
+        prefetch_x86(sse2, line);
     }
 }
 
 #[cfg(target_arch = "x86_64")]
 fearless_simd::kernel!(
     #[inline(always)]
-    fn prefetch_x86(_sse2: Sse2, line: &Line) {
+    fn prefetch_x86(_sse2: Sse2, line: *const Line) {
         use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-        _mm_prefetch::<_MM_HINT_T0>(line.0.as_ptr().cast());
+        _mm_prefetch::<_MM_HINT_T0>(line.cast());
     }
 );
-
-/// The greater of each pair, or `a` if either is NaN. (The plain `max` leaves that case to the CPU.)
-#[inline(always)]
-pub fn max<S: Simd>(a: f32x16<S>, b: f32x16<S>) -> f32x16<S> {
-    a.simd_lt(b).select(b, a)
-}

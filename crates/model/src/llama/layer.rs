@@ -74,7 +74,9 @@ impl Layer {
                     scratch.origins.push((lane, start));
                 }
             }
-            self.pass(lanes, scratch);
+            if !scratch.origins.is_empty() {
+                self.pass(lanes, scratch);
+            }
         });
     }
 
@@ -99,6 +101,7 @@ impl Layer {
         let Scratch { origins, residual, input, product, attention } = scratch;
         let (rows, query_width) = (origins.len(), self.config.query_width());
 
+        self.kernels.prefetch(lanes[origins[0].0].cache.keys_and_values());
         let normed = self.norm(&self.attention_norm, residual, input);
         // [rows][queries, keys, values]
         let projected = self.multiply(&self.query_key_value, rows, normed, product);
