@@ -1,0 +1,77 @@
+#!/usr/bin/env python3
+"""Checks the seeded model against Hugging Face transformers, which shares no code with it.
+
+    pip install torch transformers
+    cargo build --release
+    scripts/check-transformers.py [--write]
+
+transformers loads the folder that `relay export` writes. Its greedy tokens must be those of
+`relay reference`, and its logits those of the fixture, which `cargo test` holds our own logits to.
+torch is too heavy for the ordinary tests, hence the fixture. `--write` records it anew.
+"""
+
+import argparse
+import json
+import subprocess
+import tempfile
+from pathlib import Path
+
+import torch
+from transformers import AutoModelForCausalLM
+
+ROOT = Path(__file__).resolve().parent.parent
+FIXTURE = ROOT / "crates/model/tests/fixtures/transformers.jsonl"
+MODEL = "seeded:96"
+TOKENS = [(i * i + 7 * i) % 251 for i in range(1000)]
+# The start, both sides of a vector's and of a cache page's edge, and a long context.
+POSITIONS = [0, 1, 15, 16, 63, 64, 999]
+TOLERANCE = 2e-4
+
+
+def logits(model, tokens):
+    with torch.no_grad():
+        return model(torch.tensor([tokens])).logits[0]
+
+
+def check_greedy_tokens(model, relay):
+    prompt = TOKENS[:20]
+    request = json.dumps({"prompt": prompt, "seed": 0, "temperature": 0, "max_tokens": 200})
+    answer = subprocess.check_output([relay, "reference", "--model", MODEL], input=request + "\n", text=True)
+    ours = json.loads(answer)["tokens"]
+    theirs = logits(model, prompt + ours[:-1])[len(prompt) - 1 :].argmax(dim=1).tolist()
+    assert ours == theirs, f"greedy tokens differ:\n{ours}\n{theirs}"
+    print(f"{len(ours)} greedy tokens agree")
+
+
+def write_fixture(rows):
+    lines = [{"model": MODEL, "tokens": TOKENS}]
+    lines += [{"position": p, "logits": [round(x, 5) for x in rows[p].tolist()]} for p in POSITIONS]
+    FIXTURE.write_text("".join(json.dumps(line, separators=(",", ":")) + "\n" for line in lines))
+
+
+def check_fixture(rows):
+    _, *lines = map(json.loads, FIXTURE.read_text().splitlines())
+    error = max((rows[line["position"]] - torch.tensor(line["logits"])).abs().max() for line in lines)
+    assert error < TOLERANCE, f"logits are up to {error} from the fixture"
+    print(f"logits are within {error:.1e} of the fixture")
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("--relay", default=ROOT / "target/release/relay", help="the binary to check")
+    parser.add_argument("--write", action="store_true", help="record the fixture anew")
+    args = parser.parse_args()
+
+    with tempfile.TemporaryDirectory() as folder:
+        subprocess.check_call([args.relay, "export", "--model", MODEL, folder])
+        model, loading = AutoModelForCausalLM.from_pretrained(folder, output_loading_info=True)
+        assert not any(loading.values()), f"the folder did not load cleanly: {loading}"
+        check_greedy_tokens(model, args.relay)
+        rows = logits(model, TOKENS)
+    if args.write:
+        write_fixture(rows)
+    check_fixture(rows)
+
+
+if __name__ == "__main__":
+    main()
