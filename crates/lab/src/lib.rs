@@ -6,6 +6,7 @@ pub mod edge;
 pub mod fuzz;
 pub mod history;
 pub mod link;
+pub mod processes;
 pub mod report;
 pub mod scenario;
 pub mod score;

@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use libp2p::core::muxing::{StreamMuxer, StreamMuxerBox, StreamMuxerEvent, StreamMuxerExt};
 use libp2p::core::transport::timeout::TransportTimeout;
-use libp2p::core::transport::{Boxed, DialOpts, ListenerId, TransportError, TransportEvent};
+use libp2p::core::transport::{Boxed, DialOpts, ListenerId, PortUse, TransportError, TransportEvent};
 use libp2p::core::upgrade::Version;
 use libp2p::swarm::{self, NetworkBehaviour};
 use libp2p::{Multiaddr, PeerId, Swarm, Transport, identity, noise, tcp, yamux};
@@ -82,6 +82,8 @@ impl Transport for EdgeTransport {
         let Some(socket) = socket_of(&address) else {
             return Err(TransportError::MultiaddrNotSupported(address));
         };
+        // Emulated nodes differ in address and not in port, and libp2p would dial from the port alone.
+        let options = DialOpts { port_use: PortUse::New, ..options };
         // The real handshake runs during the wait, so that its cost is not added to it.
         let both = futures::future::join(self.connections.dial(address, options)?, self.edge.dial(socket));
         Ok(both.map(|(connection, ())| connection).boxed())

@@ -9,6 +9,7 @@ mod reference;
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
+use relay_lab::processes;
 
 use crate::output::Output;
 
@@ -33,6 +34,9 @@ enum Command {
     Export(export::Args),
     /// Run scenarios of load and faults, and hold the swarm to its promises
     Lab(lab::Args),
+    /// One of the processes that `relay lab run` starts
+    #[command(name = processes::SUBCOMMAND, hide = true)]
+    LabNode,
 }
 
 fn main() -> ExitCode {
@@ -40,6 +44,7 @@ fn main() -> ExitCode {
     let result = match command {
         Command::Reference(args) => reference::run(args),
         Command::Export(args) => export::run(args),
+        Command::LabNode => processes::node_main().map_err(Into::into),
         Command::Lab(args) => {
             return lab::run(args, output).unwrap_or_else(|error| failure::report(&error, output));
         }

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use relay_lab::history::History;
+use relay_lab::processes;
 use relay_lab::scenario::{Scenario, with_settings};
 use relay_lab::sim::{self, Simulation};
 use relay_lab::world::RunOptions;
@@ -62,7 +63,7 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<bool> {
     let history = if args.simulate {
         simulate(&scenario, &sim::Options { run: options, seeded: args.seeded, trace: args.trace }, progress)?
     } else {
-        anyhow::bail!("this build runs scenarios only with --simulate")
+        processes::run(&scenario, &options, &args.out, |status| progress(status))?
     };
     folder.write_history(&history)?;
     judge(&scenario, &history, Some(&folder), SHOWN_OF_EACH_PROMISE, output)
