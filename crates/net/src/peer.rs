@@ -114,7 +114,7 @@ async fn run(
 }
 
 /// Says where it can be dialed. Of all interfaces, that is the first one that is not loopback.
-async fn listen(swarm: &mut Swarm<Behaviour>, socket: SocketAddr) -> io::Result<SocketAddr> {
+pub(crate) async fn listen(swarm: &mut Swarm<Behaviour>, socket: SocketAddr) -> io::Result<SocketAddr> {
     // libp2p shares ports, so it would silently split this one with another node.
     drop(TcpListener::bind(socket)?);
     swarm.listen_on(multiaddr(socket)).map_err(io::Error::other)?;

@@ -118,6 +118,11 @@ impl Dht {
         self.queries.values().any(|query| matches!(query.purpose, Purpose::Locate { .. } | Purpose::Write))
     }
 
+    #[cfg(test)]
+    pub fn is_settled(&self) -> bool {
+        self.queries.is_empty()
+    }
+
     pub fn on_hello(&mut self, kademlia: &mut Kademlia, node: NodeId, listens: SocketAddr) {
         self.table.add(kademlia, peer_id(node), multiaddr(listens));
     }

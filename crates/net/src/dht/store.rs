@@ -135,3 +135,48 @@ impl RecordStore for Store {
 
     fn remove_provider(&mut self, _: &RecordKey, _: &PeerId) {}
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use relay_model::{Model, ModelSpec};
+    use relay_protocol::{Address, Holding, Peer, PeerConfig, Time};
+
+    use super::*;
+    use crate::NodeOptions;
+
+    fn signed() -> Signed {
+        let options = NodeOptions::new(Arc::new(Model::open(&ModelSpec::Hashed(8)).unwrap()), Vec::new());
+        let config = PeerConfig {
+            node: options.config(),
+            address: Address("127.0.0.1:1".into()),
+            holding: Holding::Any(0),
+            cache_positions: 1,
+            cost: Default::default(),
+            started_ms: 0,
+        };
+        Signed::new(&options.identity, Peer::new(Time::ZERO, config).card().clone())
+    }
+
+    #[test]
+    fn a_copied_card_expires_with_the_original() {
+        let (start, signed, second) = (Instant::now(), signed(), Duration::from_secs(1));
+        let (mut original, mut copy) = (Cards::default(), Cards::default());
+        original.insert(signed.clone(), start + 100 * second);
+        let later = start + 60 * second;
+        copy.merge(later, &original.encode(later).unwrap(), signed.card.model);
+        assert_eq!([99, 100].map(|at| copy.live(start + at * second).count()), [1, 0]);
+    }
+
+    #[test]
+    fn no_byte_of_a_card_can_be_changed_even_once_it_is_known() {
+        let bytes = signed().bytes;
+        assert!(Signed::check(&bytes).is_some());
+        for at in 0..bytes.len() {
+            let mut forged = bytes.to_vec();
+            forged[at] ^= 1;
+            assert!(Signed::check(&forged).is_none());
+        }
+    }
+}

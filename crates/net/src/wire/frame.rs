@@ -16,7 +16,7 @@ use crate::Edge;
 const PREFIX_BYTES: usize = 4;
 
 /// A reader that lets this much pile up is as good as lost, and its connection is dropped.
-const MOST_QUEUED_BYTES: usize = 16 * MAX_FRAME_BYTES;
+const MOST_QUEUED_BYTES: usize = 64 * MAX_FRAME_BYTES;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Frame {

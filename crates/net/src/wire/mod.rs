@@ -159,10 +159,13 @@ impl Wire {
         }
     }
 
-    /// Begins to close every channel, and says whether all that was sent has been received.
-    pub fn close_all(&mut self) -> bool {
+    pub fn close_all(&mut self) {
         let open: Vec<ConnectionId> = self.open.values().flatten().copied().collect();
         open.into_iter().for_each(|connection| self.close(connection));
+    }
+
+    /// No channel is left, so all that was sent has arrived or is lost.
+    pub fn is_closed(&self) -> bool {
         self.channels.is_empty() && self.dialing.is_empty()
     }
 

@@ -1,5 +1,8 @@
 //! The loop that drives one state machine: its sockets, its DHT, its computing and its timeouts.
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::task::{Context, Poll};
@@ -7,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use futures::StreamExt;
 use libp2p::Swarm;
+use libp2p::connection_limits::{self, ConnectionLimits};
 use libp2p::kad::Mode;
 use libp2p::swarm::{NetworkBehaviour, SwarmEvent};
 use relay_protocol::{Floats, Input, Machine, Output, SessionId, Time, Work};
@@ -31,13 +35,23 @@ const INPUTS_A_TURN: usize = 64;
 #[derive(NetworkBehaviour)]
 #[behaviour(prelude = "libp2p::swarm::derive_prelude")]
 pub struct Behaviour {
+    limits: connection_limits::Behaviour,
     opener: Opener,
     kademlia: Kademlia,
 }
 
 /// The swarm for a node, not yet listening.
 pub fn swarm(options: &NodeOptions, mode: Mode) -> Swarm<Behaviour> {
-    let behaviour = Behaviour { opener: Opener::default(), kademlia: dht::kademlia(options, mode) };
+    // Callers beyond these are turned away, and see a failed dial. They fit a bootstrap node's crowd.
+    let limits = ConnectionLimits::default()
+        .with_max_pending_incoming(Some(2048))
+        .with_max_established_incoming(Some(16_384))
+        .with_max_established_per_peer(Some(8));
+    let behaviour = Behaviour {
+        limits: connection_limits::Behaviour::new(limits),
+        opener: Opener::default(),
+        kademlia: dht::kademlia(options, mode),
+    };
     transport::swarm(&options.identity, options.edge.clone(), behaviour)
 }
 
@@ -132,7 +146,8 @@ impl<M: Machine> Node<M> {
 
     /// Says goodbye on every connection, and whether its last messages and cards have all arrived.
     pub fn wind_down(&mut self) -> bool {
-        self.wire.close_all() && !self.dht.is_announcing()
+        self.wire.close_all();
+        self.wire.is_closed() && !self.dht.is_announcing()
     }
 
     fn carry_out(&mut self) {

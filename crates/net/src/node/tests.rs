@@ -1,0 +1,260 @@
+//! What the driver owes any state machine, shown with one that only does as it is told.
+
+use std::future::poll_fn;
+use std::sync::Arc;
+
+use futures::future::BoxFuture;
+use futures::{AsyncReadExt, AsyncWriteExt, FutureExt};
+use libp2p::swarm::dial_opts::DialOpts;
+use relay_model::{Model, ModelSpec};
+use relay_protocol::{Card, Holding, Job, Message, NodeId, PeerConfig, Shelf, Span};
+
+use super::*;
+use crate::address::{dialable, peer_id};
+use crate::peer::listen;
+use crate::wire::Outbox;
+use crate::{Edge, Identity, JoinAddress, Substream};
+
+#[derive(Default)]
+struct Puppet {
+    inputs: VecDeque<Input>,
+    outputs: VecDeque<Output<()>>,
+}
+
+impl Machine for Puppet {
+    type Event = ();
+
+    fn handle(&mut self, _: Time, input: Input) {
+        self.inputs.push_back(input);
+    }
+
+    fn poll_output(&mut self) -> Option<Output<()>> {
+        self.outputs.pop_front()
+    }
+
+    fn poll_timeout(&self) -> Option<Time> {
+        None
+    }
+}
+
+/// An edge that changes nothing but the DHT's lag.
+struct Lag(Duration);
+
+impl Edge for Lag {
+    fn dial(&self, _: SocketAddr) -> BoxFuture<'static, ()> {
+        async {}.boxed()
+    }
+    fn wrap(&self, stream: Substream) -> Substream {
+        stream
+    }
+    fn weigh(&self, _: &Message) -> u32 {
+        0
+    }
+    fn charge(&self, _: u32) {}
+    fn dht_lag(&self) -> Duration {
+        self.0
+    }
+    fn batch(&self, _: &mut [Job], nominal: Duration) -> Duration {
+        nominal
+    }
+    fn batch_ended(&self, _: Instant) {}
+}
+
+/// Nodes that all join through the first one still alive. The test's task drives them.
+#[derive(Default)]
+struct Theatre {
+    nodes: Vec<Option<Node<Puppet>>>,
+    cards: Vec<Card>,
+    lag: Duration,
+}
+
+impl Theatre {
+    async fn add(&mut self) -> usize {
+        let first = self.nodes.iter().position(Option::is_some);
+        let join = first.map(|first| JoinAddress(self.cards[first].contact.clone()));
+        let model = Arc::new(Model::open(&ModelSpec::Hashed(8)).unwrap());
+        let mut options = NodeOptions::new(model, join.into_iter().collect());
+        options.edge = Some(Arc::new(Lag(self.lag)));
+        let mut swarm = swarm(&options, Mode::Server);
+        let socket = listen(&mut swarm, "127.0.0.1:0".parse().unwrap()).await.unwrap();
+        let config = PeerConfig {
+            node: options.config(),
+            address: JoinAddress::new(options.identity.id(), socket).0.address,
+            holding: Holding::Pinned(Span::new(0, 8)),
+            cache_positions: 1,
+            cost: Default::default(),
+            started_ms: 0,
+        };
+        self.cards.push(Card::clone(relay_protocol::Peer::new(Time::ZERO, config).card()));
+        self.nodes.push(Some(
+            Node::new(Puppet::default(), swarm, options, Some(socket), Delays::default()).unwrap(),
+        ));
+        self.nodes.len() - 1
+    }
+
+    async fn of(nodes: usize, lag: Duration) -> Theatre {
+        let mut theatre = Theatre { lag, ..Theatre::default() };
+        for _ in 0..nodes {
+            let node = theatre.add().await;
+            theatre.lookup(node).await;
+        }
+        theatre
+    }
+
+    fn node(&mut self, node: usize) -> &mut Node<Puppet> {
+        self.nodes[node].as_mut().unwrap()
+    }
+
+    fn id(&self, node: usize) -> NodeId {
+        self.cards[node].contact.id
+    }
+
+    async fn until<T>(&mut self, mut done: impl FnMut(&mut Theatre, &mut Context<'_>) -> Option<T>) -> T {
+        let run = poll_fn(|cx| {
+            self.nodes.iter_mut().flatten().for_each(|node| node.drive(cx).unwrap());
+            done(self, cx).map_or(Poll::Pending, Poll::Ready)
+        });
+        tokio::time::timeout(Duration::from_secs(30), run).await.expect("it never happened")
+    }
+
+    async fn input(&mut self, node: usize) -> Input {
+        self.until(|theatre, _| theatre.node(node).machine.inputs.pop_front()).await
+    }
+
+    fn send(&mut self, from: usize, to: usize, stamp: u64) {
+        let (to, address) = (self.id(to), Some(self.cards[to].contact.address.clone()));
+        let message = Message::Hello { stamp, card: None };
+        self.node(from).machine.outputs.push_back(Output::Send { to, address, message });
+    }
+
+    async fn receive(&mut self, node: usize) -> u64 {
+        match self.input(node).await {
+            Input::Message { message: Message::Hello { stamp, .. }, .. } => stamp,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    /// `node` signs and files the card of `owner`.
+    async fn announce(&mut self, node: usize, owner: usize, version: u64) {
+        let card = Arc::new(Card { version, ..self.cards[owner].clone() });
+        self.node(node).machine.outputs.push_back(Output::Announce { shelf: Shelf(0), card });
+        self.until(|theatre, _| (!theatre.node(node).dht.is_announcing()).then_some(())).await;
+    }
+
+    /// The versions of the cards that `node` finds, in order.
+    async fn lookup(&mut self, node: usize) -> Vec<u64> {
+        self.node(node).machine.outputs.push_back(Output::Lookup(Shelf(0)));
+        let Input::Found { cards: Some(cards), .. } = self.input(node).await else { panic!("no answer") };
+        let mut versions: Vec<u64> = cards.iter().map(|card| card.version).collect();
+        versions.sort();
+        versions
+    }
+
+    async fn until_found(&mut self, node: usize, versions: &[u64]) {
+        let deadline = Instant::now() + Duration::from_secs(30);
+        while self.lookup(node).await != versions {
+            assert!(Instant::now() < deadline, "{versions:?} never showed");
+        }
+    }
+}
+
+#[tokio::test]
+async fn messages_keep_their_order_though_both_sides_dial_at_once() {
+    let mut theatre = Theatre::of(1, Duration::ZERO).await;
+    let (a, b) = (theatre.add().await, theatre.add().await);
+    for stamp in 0..2000 {
+        theatre.send(a, b, stamp);
+        theatre.send(b, a, stamp);
+    }
+    for stamp in 0..2000 {
+        assert_eq!([theatre.receive(a).await, theatre.receive(b).await], [stamp; 2]);
+    }
+}
+
+#[tokio::test]
+async fn an_idle_close_is_no_loss_but_a_reset_and_a_failed_dial_are() {
+    let mut theatre = Theatre::of(2, Duration::ZERO).await;
+    theatre.send(1, 0, 1);
+    assert_eq!(theatre.receive(0).await, 1);
+
+    // This message crosses the bye.
+    theatre.send(0, 1, 2);
+    for seconds in [0, 90] {
+        theatre.node(1).wire.sweep(Instant::now() + Duration::from_secs(seconds));
+    }
+    assert_eq!(theatre.receive(1).await, 2);
+    theatre.until(|theatre, _| theatre.node(1).wire.is_closed().then_some(())).await;
+    theatre.send(1, 0, 3);
+    assert_eq!(theatre.receive(0).await, 3);
+    assert!(theatre.node(1).machine.inputs.is_empty());
+
+    theatre.nodes[0] = None;
+    assert!(matches!(theatre.input(1).await, Input::Lost(node) if node == theatre.id(0)));
+    theatre.send(1, 0, 4);
+    assert!(matches!(theatre.input(1).await, Input::Lost(node) if node == theatre.id(0)));
+}
+
+#[tokio::test]
+async fn a_bad_frame_costs_only_its_own_connection() {
+    let mut theatre = Theatre::of(2, Duration::ZERO).await;
+    let mut unintroduced = Vec::new();
+    let mut outbox = Outbox::default();
+    outbox.push(&crate::wire::Frame::Message(Message::Hello { stamp: 9, card: None }), None).unwrap();
+    poll_fn(|cx| outbox.poll_write(cx, &mut unintroduced, None)).await.unwrap();
+
+    for bytes in [vec![3, 0, 0, 0, 0xff, 0xff, 0xff], vec![0xff; 4], unintroduced] {
+        let contact = theatre.cards[0].contact.clone();
+        let mut vandal = Box::pin(async move {
+            let mut swarm = transport::swarm(&Identity::random(), None, Opener::default());
+            let addresses = dialable(&contact.address).into_iter().collect();
+            swarm.dial(DialOpts::peer_id(peer_id(contact.id)).addresses(addresses).build()).unwrap();
+            let mut stream = loop {
+                if let SwarmEvent::Behaviour(opened) = swarm.select_next_some().await {
+                    break opened.stream;
+                }
+            };
+            stream.write_all(&bytes).await.unwrap();
+            let _ = stream.read_to_end(&mut Vec::new()).await;
+        });
+        theatre.until(|_, cx| vandal.poll_unpin(cx).is_ready().then_some(())).await;
+        theatre.send(1, 0, 1);
+        assert_eq!(theatre.receive(0).await, 1);
+    }
+}
+
+#[tokio::test]
+async fn a_shelf_merges_the_newest_card_of_each_writer_and_no_forgery() {
+    let mut theatre = Theatre::of(30, Duration::ZERO).await;
+    for (node, owner, version) in [(1, 1, 10), (2, 2, 21), (2, 2, 20), (1, 1, 11), (3, 4, 99)] {
+        theatre.announce(node, owner, version).await;
+    }
+    for node in 5..30 {
+        assert_eq!(theatre.lookup(node).await, [11, 21]);
+    }
+}
+
+#[tokio::test]
+async fn a_new_replica_catches_up_so_that_cards_outlive_the_old_ones() {
+    let mut theatre = Theatre::of(2, Duration::ZERO).await;
+    theatre.announce(1, 1, 5).await;
+    let heir = theatre.add().await;
+    theatre.until(|theatre, _| theatre.node(heir).dht.is_settled().then_some(())).await;
+    (theatre.nodes[0], theatre.nodes[1]) = (None, None);
+
+    let reader = theatre.add().await;
+    assert_eq!(theatre.lookup(reader).await, [5]);
+}
+
+#[tokio::test]
+async fn a_lagging_write_shows_late_and_the_old_card_until_then() {
+    let lag = Duration::from_millis(500);
+    let mut theatre = Theatre::of(3, lag).await;
+    theatre.announce(1, 1, 1).await;
+    theatre.until_found(2, &[1]).await;
+
+    let written = Instant::now();
+    theatre.announce(1, 1, 2).await;
+    while theatre.lookup(2).await == [1] {}
+    assert!(written.elapsed() >= lag);
+    assert_eq!(theatre.lookup(2).await, [2]);
+}
