@@ -4,17 +4,20 @@ use std::path::PathBuf;
 
 use relay_model::{Model, ModelSpec};
 
+use crate::flags::DEFAULT_MODEL;
+use crate::output::Output;
+
 #[derive(clap::Args)]
 pub struct Args {
     /// The folder to write
     dir: PathBuf,
     /// The model to write
-    #[arg(long, env = "RELAY_MODEL", default_value = "seeded:96")]
+    #[arg(long, env = "RELAY_MODEL", default_value = DEFAULT_MODEL)]
     model: ModelSpec,
 }
 
-pub fn run(args: Args) -> anyhow::Result<()> {
+pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
     relay_model::export(&Model::open(&args.model)?, &args.dir)?;
-    eprintln!("wrote {} to {}", args.model, args.dir.display());
+    output.note(format_args!("wrote {} to {}", args.model, args.dir.display()));
     Ok(())
 }

@@ -1,9 +1,12 @@
 //! From an error to a message, an `error` event and an exit code.
 
 use std::error::Error;
+use std::io::{self, Write};
 use std::process::ExitCode;
 
 use relay_model::{InputError, ModelError};
+use relay_net::NetError;
+use relay_protocol::GenerateError;
 use serde::Serialize;
 
 use crate::output::{Event, Output};
@@ -13,20 +16,48 @@ use crate::output::{Event, Output};
 #[error("{0}")]
 pub struct BadInput(pub String);
 
-/// The kinds of failure that scripts tell apart, with their exit codes.
+/// The kinds of failure that scripts tell apart.
 #[derive(Clone, Copy, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Code {
-    Failed = 1,
-    BadInput = 2,
+    BadInput,
+    Busy,
+    NoHolder,
+    Unreachable,
+    Failed,
 }
 
 impl Code {
     fn of(cause: &(dyn Error + 'static)) -> Option<Code> {
-        if let Some(error) = cause.downcast_ref::<ModelError>() {
-            return (!matches!(error, ModelError::Write { .. })).then_some(Code::BadInput);
+        if let Some(error) = cause.downcast_ref() {
+            return Some(match error {
+                GenerateError::Input(_) => Code::BadInput,
+                GenerateError::Busy { .. } => Code::Busy,
+                GenerateError::NoHolder { .. } => Code::NoHolder,
+                GenerateError::Unreachable => Code::Unreachable,
+                _ => Code::Failed,
+            });
+        }
+        if let Some(error) = cause.downcast_ref() {
+            return Some(match error {
+                NetError::OtherModel { .. } => Code::BadInput,
+                NetError::Unreachable(_) => Code::Unreachable,
+                _ => Code::Failed,
+            });
+        }
+        if let Some(error) = cause.downcast_ref() {
+            return (!matches!(error, &ModelError::Write { .. })).then_some(Code::BadInput);
         }
         (cause.is::<BadInput>() || cause.is::<InputError>()).then_some(Code::BadInput)
+    }
+
+    fn exit_code(self) -> u8 {
+        match self {
+            Code::Failed | Code::Unreachable => 1,
+            Code::BadInput => 2,
+            Code::Busy => 3,
+            Code::NoHolder => 4,
+        }
     }
 }
 
@@ -34,8 +65,8 @@ impl Code {
 pub fn report(error: &anyhow::Error, output: Output) -> ExitCode {
     let code = error.chain().find_map(Code::of).unwrap_or(Code::Failed);
     let message = format!("{error:#}");
-    output.note(format_args!("error: {message}"));
-    // A closed stdout may be the very error.
+    // A closed pipe may be the very error.
+    let _ = writeln!(io::stderr(), "error: {message}");
     let _ = output.event(&Event::Error { code, message });
-    ExitCode::from(code as u8)
+    ExitCode::from(code.exit_code())
 }

@@ -2,16 +2,30 @@
 
 mod export;
 mod failure;
+mod flags;
+mod generate;
 mod lab;
 mod output;
 mod reference;
+mod runtime;
+mod serve;
+mod status;
+mod text;
+mod transcript;
+mod up;
 
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
 use relay_lab::processes;
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::prelude::*;
 
 use crate::output::Output;
+use crate::runtime::block_on;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Run one huge model on many volunteers' computers.
 #[derive(Parser)]
@@ -24,10 +38,22 @@ struct Cli {
     command: Command,
     #[command(flatten)]
     output: Output,
+    /// What to log to stderr, such as `debug` or `relay_net=debug`
+    #[arg(long, global = true, env = "RELAY_LOG", value_name = "FILTER", default_value = "relay=warn")]
+    #[arg(help_heading = "Output")]
+    log: Targets,
 }
 
 #[derive(Subcommand)]
 enum Command {
+    /// Start a whole swarm on this machine
+    Up(up::Args),
+    /// Volunteer this machine; without --join it founds a swarm
+    Serve(serve::Args),
+    /// Stream one session through a swarm
+    Generate(generate::Args),
+    /// Show the holders and the free room of each block
+    Status(status::Args),
     /// Run sessions on this machine alone: what every swarm must equal
     Reference(reference::Args),
     /// Write the seeded model as a Hugging Face Llama folder
@@ -40,14 +66,22 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let Cli { command, output } = Cli::parse();
+    let Cli { command, output, log } = Cli::parse();
+    tracing_subscriber::registry()
+        .with(tracing_subscriber::fmt::layer().with_writer(std::io::stderr))
+        .with(log)
+        .init();
     let result = match command {
+        Command::Up(args) => block_on(up::run(args, output)),
+        Command::Serve(args) => block_on(serve::run(args, output)),
+        Command::Generate(args) => block_on(generate::run(args, output)),
+        Command::Status(args) => block_on(status::run(args, output)),
         Command::Reference(args) => reference::run(args),
-        Command::Export(args) => export::run(args),
         Command::LabNode => processes::node_main().map_err(Into::into),
         Command::Lab(args) => {
             return lab::run(args, output).unwrap_or_else(|error| failure::report(&error, output));
         }
+        Command::Export(args) => export::run(args, output),
     };
     result.map_or_else(|error| failure::report(&error, output), |()| ExitCode::SUCCESS)
 }

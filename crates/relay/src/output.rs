@@ -4,23 +4,71 @@ use std::fmt::Display;
 use std::io::{self, Write};
 
 use clap::builder::BoolishValueParser;
+use relay_net::{JoinAddress, peer_name};
+use relay_protocol::{NodeId, Span};
 use serde::Serialize;
 
 use crate::failure::Code;
 
 /// Where a command reports.
 #[derive(Clone, Copy, clap::Args)]
+#[command(next_help_heading = "Output")]
 pub struct Output {
     /// Write one JSON object a line to stdout
     #[arg(long, global = true, env = "RELAY_JSON", value_parser = BoolishValueParser::new())]
-    json: bool,
+    pub json: bool,
+    /// Write no progress to stderr, only errors
+    #[arg(long, short, global = true, env = "RELAY_QUIET", value_parser = BoolishValueParser::new())]
+    quiet: bool,
 }
 
 /// A line of `--json` output. Scripts rely on these: see docs/INTERFACE.md.
 #[derive(Serialize)]
 #[serde(tag = "event", rename_all = "snake_case")]
 pub enum Event {
-    Error { code: Code, message: String },
+    Listening {
+        peer: String,
+        address: String,
+    },
+    Loading {
+        blocks: [u16; 2],
+    },
+    Serving {
+        blocks: [u16; 2],
+    },
+    /// `up` has started a peer's process.
+    Started {
+        peer: String,
+        pid: u32,
+    },
+    Ready,
+    Route {
+        chain: Vec<(String, u16, u16)>,
+    },
+    Token {
+        index: u32,
+        id: u32,
+        text: String,
+    },
+    Stalled {
+        reason: &'static str,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        blocks: Option<[u16; 2]>,
+    },
+    Resumed,
+    Done {
+        digest: String,
+    },
+    Error {
+        code: Code,
+        message: String,
+    },
+}
+
+impl Event {
+    pub fn listening(address: &JoinAddress) -> Event {
+        Event::Listening { peer: peer_name(address.0.id), address: address.to_string() }
+    }
 }
 
 impl Output {
@@ -29,15 +77,37 @@ impl Output {
         if self.json { json_line(event) } else { Ok(()) }
     }
 
+    /// Writes a result for people, unless the user asked for JSON.
+    pub fn text(self, text: impl Display) -> io::Result<()> {
+        if self.json { Ok(()) } else { write_at_once(text) }
+    }
+
     /// Tells of progress. That nobody listens is no reason to stop.
     pub fn note(self, text: impl Display) {
-        let _ = writeln!(io::stderr(), "{text}");
+        if !self.quiet {
+            let _ = writeln!(io::stderr(), "{text}");
+        }
     }
 }
 
 /// Writes `value` to stdout at once.
 pub fn json_line(value: &impl Serialize) -> io::Result<()> {
+    write_at_once(format_args!("{}\n", serde_json::to_string(value)?))
+}
+
+fn write_at_once(text: impl Display) -> io::Result<()> {
     let mut stdout = io::stdout().lock();
-    writeln!(stdout, "{}", serde_json::to_string(value)?)?;
+    write!(stdout, "{text}")?;
     stdout.flush()
+}
+
+/// A span as JSON writes it.
+pub fn ends(span: Span) -> [u16; 2] {
+    [span.start, span.end]
+}
+
+/// The end of a peer's name, for people: all names begin alike.
+pub fn short_name(id: NodeId) -> String {
+    let name = peer_name(id);
+    name[name.len() - 6..].to_owned()
 }

@@ -9,6 +9,7 @@ use relay_model::{Model, ModelInfo, ModelSpec, Reference, Sampling};
 use serde::{Deserialize, Serialize};
 
 use crate::failure::BadInput;
+use crate::flags::DEFAULT_MODEL;
 use crate::output::json_line;
 
 const EXAMPLE: &str = r#"{"prompt":[1,2,3],"seed":7,"temperature":0.8,"max_tokens":16}"#;
@@ -23,7 +24,7 @@ const READ_AHEAD: usize = 4096;
 ))]
 pub struct Args {
     /// The model to run
-    #[arg(long, env = "RELAY_MODEL", default_value = "seeded:96")]
+    #[arg(long, env = "RELAY_MODEL", default_value = DEFAULT_MODEL)]
     model: ModelSpec,
 }
 

@@ -1,0 +1,56 @@
+//! `relay generate`: streams one session.
+
+use std::time::Duration;
+
+use clap::ArgGroup;
+use relay_model::Sampling;
+use relay_protocol::Request;
+
+use crate::flags;
+use crate::output::Output;
+use crate::transcript::{Show, Transcript};
+
+#[derive(clap::Args)]
+#[command(mut_arg("join", |join| join.required(true)))]
+#[command(group(ArgGroup::new("prompt").args(["text", "ids"]).required(true)))]
+pub struct Args {
+    #[command(flatten)]
+    swarm: flags::Swarm,
+    /// The prompt
+    text: Option<String>,
+    /// The prompt as token ids; the answer is then written as ids too
+    #[arg(long, env = "RELAY_IDS", value_name = "1,2,3", value_delimiter = ',')]
+    ids: Vec<u32>,
+    /// How many tokens to generate
+    #[arg(long, env = "RELAY_MAX_TOKENS", value_name = "N", default_value_t = 128)]
+    max_tokens: u32,
+    /// The same seed gives the same tokens
+    #[arg(long, env = "RELAY_SEED", value_name = "N", default_value_t = 0)]
+    seed: u64,
+    /// 0 always picks the likeliest token
+    #[arg(long, env = "RELAY_TEMPERATURE", value_name = "X", default_value_t = 0.0)]
+    #[arg(value_parser = flags::temperature)]
+    temperature: f32,
+    /// Sample from only this many of the likeliest tokens; 0 keeps all
+    #[arg(long, env = "RELAY_TOP_K", value_name = "N", default_value_t = 0)]
+    top_k: u32,
+    /// Sample from only the likeliest tokens that hold this share of the probability
+    #[arg(long, env = "RELAY_TOP_P", value_name = "X", default_value_t = 1.0, value_parser = flags::share)]
+    top_p: f32,
+    /// Give up after waiting this long for a holder or for room
+    #[arg(long, env = "RELAY_STALL_TIMEOUT", value_name = "TIME", default_value = "10m")]
+    #[arg(value_parser = flags::duration)]
+    stall_timeout: Duration,
+}
+
+pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
+    let Args { swarm, text, ids, max_tokens, seed, temperature, top_k, top_p, stall_timeout } = args;
+    let client = swarm.client().await?;
+    let (prompt, show) = text.map_or((ids, Show::Ids), |text| (client.model().encode(&text), Show::Text));
+    let sampling = Sampling { seed, temperature, top_k, top_p };
+    let request = Request { stall_timeout, ..Request::new(prompt, max_tokens, sampling) };
+
+    let result = Transcript::start(&client, request, show, output).finish().await;
+    client.close().await;
+    result.map(drop)
+}

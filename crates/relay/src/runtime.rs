@@ -1,0 +1,33 @@
+//! What the commands that use the network run on.
+
+use std::io;
+
+use tokio::signal::unix::{Signal, SignalKind, signal};
+
+/// Runs `command` on this thread and all networking on one other, so that a full pipe on stdout never
+/// makes a node miss its deadlines.
+pub fn block_on(command: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
+    let result = runtime.block_on(command);
+    // A read of stdin, or a long batch, must not hold up the exit.
+    runtime.shutdown_background();
+    result
+}
+
+/// Ctrl-C and SIGTERM.
+pub struct StopSignals([Signal; 2]);
+
+impl StopSignals {
+    /// From here on they no longer end the process.
+    pub fn catch() -> io::Result<StopSignals> {
+        Ok(StopSignals([signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?]))
+    }
+
+    pub async fn next(&mut self) {
+        let [interrupt, terminate] = &mut self.0;
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+    }
+}

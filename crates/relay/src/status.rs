@@ -1,0 +1,100 @@
+//! `relay status`: the holders and the free room of each block.
+
+use std::fmt;
+use std::sync::Arc;
+
+use relay_model::ModelInfo;
+use relay_net::peer_name;
+use relay_protocol::{Card, PeerState, Span};
+use serde::Serialize;
+
+use crate::flags;
+use crate::output::{Output, ends, json_line};
+
+#[derive(clap::Args)]
+#[command(mut_arg("join", |join| join.required(true)))]
+pub struct Args {
+    #[command(flatten)]
+    swarm: flags::Swarm,
+}
+
+pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
+    let client = args.swarm.client().await?;
+    let status = Status::of(client.model().info(), client.survey().await);
+    if output.json { json_line(&status) } else { output.text(&status) }?;
+    client.close().await;
+    Ok(())
+}
+
+/// What the peers' cards say of a swarm.
+#[derive(Serialize)]
+#[serde(tag = "event", rename = "status")]
+pub struct Status {
+    model: String,
+    blocks: Vec<Block>,
+    peers: Vec<Peer>,
+}
+
+#[derive(Serialize)]
+struct Block {
+    block: u16,
+    holders: usize,
+    free_positions: u64,
+}
+
+#[derive(Serialize)]
+struct Peer {
+    peer: String,
+    state: &'static str,
+    blocks: [u16; 2],
+    free_positions: u32,
+}
+
+impl Status {
+    pub fn of(model: &ModelInfo, mut cards: Vec<Arc<Card>>) -> Status {
+        cards.retain(|card| card.state != PeerState::Gone && !card.span.is_empty());
+        cards.sort_by_key(|card| (card.span, card.contact.id));
+        let blocks = (0..model.blocks).map(|block| {
+            let holders =
+                cards.iter().filter(|card| card.state == PeerState::Serving && card.span.contains(block));
+            let free_positions = holders.clone().map(|card| u64::from(card.free_positions)).sum();
+            Block { block, holders: holders.count(), free_positions }
+        });
+        let peers = cards.iter().map(|card| Peer {
+            peer: peer_name(card.contact.id),
+            state: match card.state {
+                PeerState::Loading => "loading",
+                PeerState::Serving => "serving",
+                PeerState::Draining | PeerState::Gone => "draining",
+            },
+            blocks: ends(card.span),
+            free_positions: card.free_positions,
+        });
+        Status { model: model.name.clone(), blocks: blocks.collect(), peers: peers.collect() }
+    }
+
+    /// Whether at least `peers` peers serve, and every block has a holder.
+    pub fn is_ready(&self, peers: usize) -> bool {
+        self.peers.iter().filter(|peer| peer.state == "serving").count() >= peers
+            && self.blocks.iter().all(|block| block.holders > 0)
+    }
+}
+
+/// A table, with one row for each run of blocks that are alike.
+impl fmt::Display for Status {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "{} on {} peers", self.model, self.peers.len())?;
+        writeln!(f, "  blocks    holders  free positions")?;
+        for run in self.blocks.chunk_by(|a, b| (a.holders, a.free_positions) == (b.holders, b.free_positions))
+        {
+            let Block { block, holders, free_positions } = run[0];
+            let span = Span::new(block, block + run.len() as u16).to_string();
+            write!(f, "  {span:<9} {holders:>7} {free_positions:>15}")?;
+            if holders == 0 {
+                write!(f, "  host them with `relay serve --blocks {span}`")?;
+            }
+            writeln!(f)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,141 @@
+//! Shows a session as it runs: tokens on stdout, routes and stalls on stderr, or all as JSON events.
+
+use std::fmt::Display;
+use std::io::{self, IsTerminal};
+use std::sync::Arc;
+
+use futures::StreamExt;
+use relay_model::{Generated, Model};
+use relay_net::{Client, NetError, Session, peer_name};
+use relay_protocol::{NodeId, Request, SessionEvent, Span, Stall};
+
+use crate::output::{Event, Output, ends, short_name};
+use crate::text::Utf8Stream;
+
+/// How tokens are written for people.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Show {
+    Text,
+    Ids,
+}
+
+pub struct Transcript {
+    session: Session,
+    model: Arc<Model>,
+    show: Show,
+    output: Output,
+    text: Utf8Stream,
+    on_terminal: bool,
+    /// Whether tokens have been written since the last line break of ours.
+    mid_line: bool,
+    chain: Vec<(NodeId, Span)>,
+    generated: Generated,
+}
+
+impl Transcript {
+    pub fn start(client: &Client, request: Request, show: Show, output: Output) -> Transcript {
+        Transcript {
+            session: client.generate(request),
+            model: client.model().clone(),
+            show,
+            output,
+            text: Utf8Stream::default(),
+            on_terminal: io::stdout().is_terminal(),
+            mid_line: false,
+            chain: Vec::new(),
+            generated: Generated::default(),
+        }
+    }
+
+    /// Shows the session up to its token number `count`, and returns the chain that is then in force.
+    pub async fn until_token(&mut self, count: usize) -> anyhow::Result<&[(NodeId, Span)]> {
+        while self.generated.tokens.len() < count && self.show_next().await? {}
+        Ok(&self.chain)
+    }
+
+    /// Shows the rest, and returns all that was delivered.
+    pub async fn finish(mut self) -> anyhow::Result<Generated> {
+        while self.show_next().await? {}
+        Ok(self.generated)
+    }
+
+    /// Tells of progress, on a line of its own where that shares a screen with the tokens.
+    pub fn note(&mut self, text: impl Display) -> io::Result<()> {
+        if self.on_terminal || self.show == Show::Ids {
+            self.end_line()?;
+        }
+        self.output.note(text);
+        Ok(())
+    }
+
+    /// Says whether more is to come.
+    async fn show_next(&mut self) -> anyhow::Result<bool> {
+        match self.session.next().await.ok_or(NetError::Stopped)? {
+            SessionEvent::Route(chain) => self.on_route(chain)?,
+            SessionEvent::Token { index, id, .. } => self.on_token(index, id)?,
+            SessionEvent::Stalled(stall) => self.on_stall(stall)?,
+            SessionEvent::Resumed => {
+                self.output.event(&Event::Resumed)?;
+                self.note("resumed")?;
+            }
+            SessionEvent::Done(digest) => {
+                self.generated.digest = digest;
+                self.end_tokens()?;
+                self.output.event(&Event::Done { digest: digest.to_string() })?;
+                self.note(format_args!("done: {} tokens, digest {digest}", self.generated.tokens.len()))?;
+                return Ok(false);
+            }
+            SessionEvent::Failed(error) => {
+                self.end_tokens()?;
+                return Err(error.into());
+            }
+        }
+        Ok(true)
+    }
+
+    fn on_route(&mut self, chain: Vec<(NodeId, Span)>) -> io::Result<()> {
+        let hops = chain.iter().map(|&(peer, span)| (peer_name(peer), span.start, span.end));
+        self.output.event(&Event::Route { chain: hops.collect() })?;
+        let hops: Vec<_> = chain.iter().map(|&(peer, span)| format!("{} {span}", short_name(peer))).collect();
+        self.chain = chain;
+        self.note(format_args!("route: {}", hops.join(" > ")))
+    }
+
+    fn on_token(&mut self, index: u32, id: u32) -> io::Result<()> {
+        self.generated.tokens.push(id);
+        let text = self.text.push(&self.model.token_bytes(id));
+        match self.show {
+            Show::Ids => self.output.text(format_args!("{}{id}", if self.mid_line { " " } else { "" }))?,
+            // Strangers' peers computed this: it must not get to steer the terminal.
+            Show::Text if self.on_terminal => self
+                .output
+                .text(text.replace(|c: char| c.is_control() && c != '\n' && c != '\t', "\u{fffd}"))?,
+            Show::Text => self.output.text(&text)?,
+        }
+        self.mid_line = true;
+        self.output.event(&Event::Token { index, id, text })
+    }
+
+    fn on_stall(&mut self, stall: Stall) -> io::Result<()> {
+        let (reason, blocks, advice) = match stall {
+            Stall::Repairing => ("repairing", None, "mending the chain".to_owned()),
+            Stall::NoHolder(span) => {
+                ("no_holder", Some(span), format!("waiting for someone to run `relay serve --blocks {span}`"))
+            }
+            Stall::Capacity(span) => ("capacity", Some(span), format!("waiting for room in blocks {span}")),
+        };
+        self.output.event(&Event::Stalled { reason, blocks: blocks.map(ends) })?;
+        self.note(format_args!("stalled: {advice}"))
+    }
+
+    fn end_tokens(&mut self) -> io::Result<()> {
+        if self.show == Show::Text {
+            self.output.text(self.text.finish())?;
+        }
+        self.end_line()
+    }
+
+    fn end_line(&mut self) -> io::Result<()> {
+        if std::mem::take(&mut self.mid_line) { self.output.text('\n') } else { Ok(()) }
+    }
+}

@@ -1,0 +1,34 @@
+//! `relay up --demo`: the promise, shown once. A session loses a peer, and not one bit changes.
+
+use anyhow::ensure;
+use relay_model::{Reference, Sampling};
+use relay_net::Client;
+use relay_protocol::Request;
+
+use super::Peers;
+use crate::output::{Output, short_name};
+use crate::transcript::{Show, Transcript};
+
+const PROMPT: &str = "Lanternfish";
+const TOKENS: u32 = 48;
+
+pub async fn run(client: &Client, peers: &mut Peers, output: Output) -> anyhow::Result<()> {
+    let (prompt, sampling) = (client.model().encode(PROMPT), Sampling::new(7, 0.8));
+    output
+        .note(format_args!("\n{TOKENS} tokens after \"{PROMPT}\", as ids (random weights write no prose):"));
+    let request = Request::new(prompt.clone(), TOKENS, sampling);
+    let mut transcript = Transcript::start(client, request, Show::Ids, output);
+
+    let chain = transcript.until_token(TOKENS as usize / 2).await?;
+    let (victim, span) = chain[chain.len() / 2];
+    peers.kill(victim).await?;
+    transcript.note(format_args!("killed {}, which ran blocks {span}", short_name(victim)))?;
+    // The swarm is left as large as it was asked to be.
+    let (started, generated) = tokio::join!(peers.start_one(), transcript.finish());
+    started?;
+
+    let expected = Reference::new(client.model().clone())?.run(&prompt, &sampling, TOKENS);
+    ensure!(generated? == expected, "the swarm differs from the single-machine run; please report this");
+    output.note("tokens and digest equal the single-machine run");
+    Ok(())
+}

@@ -1,0 +1,110 @@
+//! `relay up`: a whole swarm on this machine. This process is its bootstrap node.
+
+mod demo;
+mod peers;
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::ensure;
+use relay_model::{Model, ModelSpec};
+use relay_net::{Client, JoinAddress, NodeOptions, Peer, PeerOptions};
+use relay_protocol::Holding;
+
+use self::peers::Peers;
+use crate::failure::BadInput;
+use crate::flags::{self, Capacity};
+use crate::output::{Event, Output};
+use crate::runtime::StopSignals;
+use crate::status::Status;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// How many peers to start, each a process
+    #[arg(long, env = "RELAY_PEERS", value_name = "N", default_value_t = 12)]
+    #[arg(value_parser = clap::value_parser!(u16).range(1..))]
+    peers: u16,
+    /// How many blocks each holds [default: enough for two holders of every block]
+    #[arg(long, env = "RELAY_SPAN", value_name = "N")]
+    span: Option<u16>,
+    /// seeded:N or hashed:N
+    #[arg(long, env = "RELAY_MODEL", default_value = flags::DEFAULT_MODEL)]
+    model: ModelSpec,
+    /// Where to listen; 0.0.0.0:PORT lets other machines join
+    #[arg(long, env = "RELAY_LISTEN", value_name = "HOST:PORT", default_value = "127.0.0.1:0")]
+    #[arg(value_parser = flags::socket)]
+    listen: SocketAddr,
+    #[command(flatten)]
+    capacity: Capacity,
+    /// Once ready, stream a session, kill one of its peers, and check the result
+    #[arg(long, env = "RELAY_DEMO", value_parser = clap::builder::BoolishValueParser::new())]
+    demo: bool,
+}
+
+/// How often the swarm is surveyed while its peers settle.
+const SURVEY_EVERY: Duration = Duration::from_millis(100);
+
+pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
+    let model = Arc::new(Model::open(&args.model)?);
+    let span = args.span_for(model.info().blocks)?;
+    let mut signals = StopSignals::catch()?;
+
+    let options = PeerOptions::new(NodeOptions::new(model.clone(), Vec::new()), Holding::Any(0));
+    let bootstrap = Peer::start(PeerOptions { listen: args.listen, ..options }).await?;
+    let address = bootstrap.address();
+    output.event(&Event::listening(address))?;
+    output.note(format_args!("starting {} peers of {span} blocks", args.peers));
+
+    let client = Client::start(NodeOptions::new(model, vec![address.clone()]))?;
+    let mut peers = Peers::new(address, &args, span, output);
+    let result = tokio::select! {
+        result = host(&args, address, &client, &mut peers, output) => result,
+        () = signals.next() => Ok(()),
+    };
+    peers.kill_all().await;
+    result
+}
+
+/// Returns only if something fails.
+async fn host(
+    args: &Args,
+    address: &JoinAddress,
+    client: &Client,
+    peers: &mut Peers,
+    output: Output,
+) -> anyhow::Result<()> {
+    for _ in 0..args.peers {
+        peers.start_one().await?;
+    }
+    let status = loop {
+        let status = Status::of(client.model().info(), client.survey().await);
+        if status.is_ready(args.peers.into()) {
+            break status;
+        }
+        peers.check_alive()?;
+        tokio::time::sleep(SURVEY_EVERY).await;
+    };
+    output.text(status)?;
+    output.event(&Event::Ready)?;
+    if args.demo {
+        demo::run(client, peers, output).await?;
+    }
+    output.text(format_args!(
+        "\nThe swarm runs until Ctrl-C. In another terminal:\n  export RELAY_JOIN={address}\n\
+         \x20 relay generate \"Once upon a time\"   # use it\n\
+         \x20 relay serve                         # add a peer\n\
+         \x20 relay status                        # see who holds what\n"
+    ))?;
+    std::future::pending().await
+}
+
+impl Args {
+    fn span_for(&self, blocks: u16) -> anyhow::Result<u16> {
+        let peers = self.peers;
+        let span = self.span.unwrap_or(blocks.div_ceil((peers / 2).max(1)));
+        let advice = format!("{peers} peers of {span} cannot hold {blocks} blocks; raise --peers or --span");
+        ensure!(span >= blocks.div_ceil(peers), BadInput(advice));
+        Ok(span.min(blocks))
+    }
+}

@@ -1,0 +1,87 @@
+//! The processes of a local swarm. None outlives `relay up`.
+
+use std::env;
+use std::net::SocketAddr;
+use std::process::Stdio;
+
+use anyhow::{Context, bail};
+use relay_net::{JoinAddress, peer_name};
+use relay_protocol::NodeId;
+use tokio::io::{self, AsyncBufReadExt, BufReader};
+use tokio::process::{Child, Command};
+
+use super::Args;
+use crate::flags::Capacity;
+use crate::output::{Event, Output};
+
+pub struct Peers {
+    serve_args: Vec<String>,
+    output: Output,
+    /// Each with its name, once it has said it.
+    running: Vec<(Child, Option<NodeId>)>,
+}
+
+#[derive(serde::Deserialize)]
+struct Listening {
+    address: String,
+}
+
+impl Peers {
+    pub fn new(join: &JoinAddress, args: &Args, span: u16, output: Output) -> Peers {
+        let Capacity { cache_positions, step_ms, position_ms } = args.capacity;
+        let serve_args = vec![
+            format!("--join={join}"),
+            format!("--model={}", args.model),
+            format!("--listen={}", SocketAddr::new(args.listen.ip(), 0)),
+            format!("--span={span}"),
+            format!("--cache-positions={cache_positions}"),
+            format!("--step-ms={step_ms}"),
+            format!("--position-ms={position_ms}"),
+        ];
+        Peers { serve_args, output, running: Vec::new() }
+    }
+
+    /// Starts a peer, and waits until it listens.
+    pub async fn start_one(&mut self) -> anyhow::Result<()> {
+        let mut command = Command::new(env::current_exe()?);
+        command.args(["serve", "--json", "--quiet", "--die-with-parent"]).args(&self.serve_args);
+        // These would give all peers one identity, or one span.
+        for name in ["RELAY_DATA", "RELAY_BLOCKS", "RELAY_ANNOUNCE"] {
+            command.env_remove(name);
+        }
+        // In a group of its own, a peer does not hear the terminal's Ctrl-C and begin to hand over.
+        command.process_group(0).stdin(Stdio::piped()).stdout(Stdio::piped());
+        let mut child = command.spawn().context("cannot start a peer")?;
+        let pid = child.id().expect("it has not been reaped");
+        let mut stdout = BufReader::new(child.stdout.take().expect("it was piped"));
+        let (_, id) = self.running.push_mut((child, None));
+
+        let mut line = String::new();
+        stdout.read_line(&mut line).await?;
+        let Ok(Listening { address }) = serde_json::from_str(&line) else { bail!("a peer failed to start") };
+        let peer = peer_name(*id.insert(address.parse::<JoinAddress>()?.0.id));
+        tokio::spawn(async move { io::copy(&mut stdout, &mut io::sink()).await });
+        Ok(self.output.event(&Event::Started { peer, pid })?)
+    }
+
+    pub fn check_alive(&mut self) -> anyhow::Result<()> {
+        for (child, _) in &mut self.running {
+            if let Some(status) = child.try_wait()? {
+                bail!("a peer ended before the swarm was ready ({status})");
+            }
+        }
+        Ok(())
+    }
+
+    pub async fn kill(&mut self, peer: NodeId) -> anyhow::Result<()> {
+        let found = self.running.iter_mut().find(|(_, id)| *id == Some(peer));
+        Ok(found.context("that peer was not started here")?.0.kill().await?)
+    }
+
+    /// A peer keeps nothing worth saving, and has nobody to hand over to when all go.
+    pub async fn kill_all(self) {
+        for (mut child, _) in self.running {
+            let _ = child.kill().await;
+        }
+    }
+}

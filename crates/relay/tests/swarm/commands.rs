@@ -1,0 +1,127 @@
+//! Each command does what docs/INTERFACE.md says.
+
+use std::time::{Duration, Instant};
+use std::{fs, thread};
+
+use nix::sys::signal::Signal;
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+use crate::harness::{Node, PATIENCE, Process, Session, Swarm, relay, status};
+
+#[test]
+fn reference_answers_in_the_order_asked() {
+    let questions = [300, 1, 40, 0].map(|n| json!({"prompt": [7], "max_tokens": n}).to_string());
+    let mut reference = Process::start(&mut relay("reference --model seeded:4")).fed(&questions.join("\n"));
+    let answers = reference.expect_exit(0);
+    let lengths: Vec<_> = answers.iter().map(|line| line.json["tokens"].as_array().unwrap().len()).collect();
+    assert_eq!(lengths, [300, 1, 40, 0]);
+}
+
+#[test]
+fn export_writes_a_llama_folder_of_the_model_named_in_the_environment() {
+    let dir = TempDir::new().unwrap();
+    Process::start(relay("export").arg(dir.path()).env("RELAY_MODEL", "seeded:3")).expect_exit(0);
+    let config: Value = serde_json::from_slice(&fs::read(dir.path().join("config.json")).unwrap()).unwrap();
+    assert_eq!(config["num_hidden_layers"], 3);
+    assert!(dir.path().join("model.safetensors").exists());
+}
+
+#[test]
+fn generate_reads_text_as_bytes_and_writes_only_text_to_stdout() {
+    let swarm = Swarm::of("seeded:4", "");
+    let _peers = swarm.pinned(&["0..4"]);
+    let question = json!({"prompt": b"lantern", "max_tokens": 40}).to_string();
+    let mut reference = Process::start(&mut relay("reference --model seeded:4")).fed(&question);
+    let bytes: Vec<u8> = serde_json::from_value(reference.expect_exit(0)[0].json["tokens"].clone()).unwrap();
+    let expected = String::from_utf8_lossy(&bytes);
+
+    let mut generate = std::process::Command::new(env!("CARGO_BIN_EXE_relay"));
+    generate.args(["generate", "lantern"]).env("RELAY_JOIN", &swarm.join).env("RELAY_MAX_TOKENS", "40");
+    assert_eq!(String::from_utf8(generate.output().unwrap().stdout).unwrap(), format!("{expected}\n"));
+}
+
+#[test]
+fn status_shows_holders_free_room_and_holes() {
+    let swarm = Swarm::of("seeded:4", "--cache-positions 1000");
+    let _peers = swarm.pinned(&["0..2", "1..3"]);
+    let status = status(&swarm.join);
+    assert_eq!(status["model"], "seeded:4");
+    let column =
+        |name| status["blocks"].as_array().unwrap().iter().map(|b| b[name].clone()).collect::<Value>();
+    assert_eq!(column("holders"), json!([1, 2, 1, 0]));
+    assert_eq!(column("free_positions"), json!([1000, 2000, 1000, 0]));
+}
+
+#[test]
+fn peers_that_join_together_cover_every_block_evenly() {
+    let mut swarm = Swarm::of("seeded:24", "");
+    let _peers: Vec<Node> = (0..8).map(|_| Node::start(&format!("--join {} --span 6", swarm.join))).collect();
+    swarm.until_status(|status| {
+        status["blocks"].as_array().unwrap().iter().all(|block| block["holders"] == 2)
+    });
+    swarm.generate(20, 50).finish();
+}
+
+#[test]
+fn a_stall_ends_with_no_holder_once_it_outlasts_its_timeout() {
+    let swarm = Swarm::new();
+    let mut peers = swarm.pinned(&["0..4", "4..8"]);
+    let args = format!("generate --join {} --stall-timeout 2s --max-tokens 400 hello", swarm.join);
+    let mut generate = Process::start(&mut relay(&args));
+    generate.until_event("token");
+
+    peers[1].process.kill();
+    generate.until_event("stalled");
+    assert_eq!(generate.until_event("error").json["code"], "no_holder");
+    generate.expect_error(4, &["relay serve --blocks 4..8"]);
+}
+
+#[test]
+fn up_starts_a_swarm_that_others_can_use_and_an_interrupt_stops_all_of_it() {
+    let (mut up, address, pids) = up("");
+    Session::start(&address, "seeded:12", &[1, 2, 3], 7, 50).finish();
+
+    up.signal(Signal::SIGINT);
+    up.expect_exit(0);
+    assert!(!pids.iter().any(is_running));
+}
+
+#[test]
+fn up_leaves_no_process_behind_even_when_it_is_killed() {
+    let (mut up, _, pids) = up("");
+    up.kill();
+    let start = Instant::now();
+    while pids.iter().any(is_running) {
+        assert!(start.elapsed() < PATIENCE, "some of {pids:?} still run");
+        thread::sleep(Duration::from_millis(10));
+    }
+}
+
+#[test]
+fn the_demo_kills_a_peer_and_still_equals_the_reference() {
+    let (mut up, _, pids) = up("--demo --step-ms 5");
+    up.until_event("done");
+    assert!(!pids.iter().all(is_running));
+    assert!(up.lines.iter().filter(|line| line.is("route")).count() > 1);
+
+    up.signal(Signal::SIGTERM);
+    up.expect_exit(0);
+    assert!(up.stderr().contains("equal the single-machine run"));
+}
+
+/// A ready `relay up`, its address, and its peers' process ids.
+fn up(args: &str) -> (Process, String, Vec<u64>) {
+    let mut up = Process::start(&mut relay(&format!("up --model seeded:12 --peers 4 {args}")));
+    let address = up.until_event("listening").text("address").to_owned();
+    up.until_event("ready");
+    let pids: Vec<u64> = up.lines.iter().filter_map(|line| line.json["pid"].as_u64()).collect();
+    assert_eq!(pids.len(), 4);
+    (up, address, pids)
+}
+
+/// A zombie has ended: only its reaping is left, which some containers never do.
+fn is_running(pid: &u64) -> bool {
+    let zombie = fs::read_to_string(format!("/proc/{pid}/stat")).is_ok_and(|stat| stat.contains(") Z "));
+    !zombie && nix::sys::signal::kill(nix::unistd::Pid::from_raw(*pid as i32), None).is_ok()
+}

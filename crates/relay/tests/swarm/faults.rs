@@ -1,0 +1,209 @@
+//! Whatever fails, tokens and digest equal the single-machine run's.
+
+use std::time::Instant;
+
+use nix::sys::signal::Signal;
+use serde_json::json;
+use tempfile::TempDir;
+
+use crate::harness::{LONGEST_PAUSE, Session, Swarm};
+
+#[test]
+fn every_hop_of_the_chain_is_killed_in_turn() {
+    let mut swarm = Swarm::new();
+    let mut holders = ["0..3", "3..5", "5..8"].map(|span| swarm.pinned(&[span, span]));
+    let mut session = swarm.generate(20, 400);
+
+    for holders in &mut holders {
+        session.take_tokens(20);
+        let mut victim = session.take_hop(holders);
+        victim.process.kill();
+        session.until_rid_of(&victim);
+    }
+    session.finish();
+}
+
+#[test]
+fn a_frozen_peer_is_replaced_and_serves_again_after_waking_with_old_state() {
+    let mut swarm = Swarm::new();
+    let _front = swarm.pinned(&["0..4"]);
+    let mut back = swarm.pinned(&["4..8", "4..8"]);
+    let mut session = swarm.generate(20, 400);
+    session.take_tokens(20);
+
+    let sleeper = session.take_hop(&mut back);
+    sleeper.process.signal(Signal::SIGSTOP);
+    session.until_rid_of(&sleeper);
+    session.take_tokens(20);
+
+    sleeper.process.signal(Signal::SIGCONT);
+    session.take_tokens(20);
+    back[0].process.kill();
+    let killed = Instant::now();
+    session.until_through(&sleeper);
+    assert!(session.take_tokens(1).at.duration_since(killed) <= LONGEST_PAUSE);
+    session.finish();
+}
+
+#[test]
+fn the_only_holder_restarts_at_its_address_on_an_empty_disk() {
+    let (old, new) = restart_the_only_holder(|disk| *disk = TempDir::new().unwrap());
+    assert_ne!(old, new, "an empty disk holds no identity");
+}
+
+#[test]
+fn the_only_holder_restarts_with_its_identity_and_no_cache() {
+    let (old, new) = restart_the_only_holder(|_| {});
+    assert_eq!(old, new);
+}
+
+/// Returns the holder's names before and after.
+fn restart_the_only_holder(while_down: impl FnOnce(&mut TempDir)) -> (String, String) {
+    let mut swarm = Swarm::new();
+    let _front = swarm.pinned(&["0..4"]);
+    let mut disk = TempDir::new().unwrap();
+    let mut old = swarm.serve(&format!("--blocks 4..8 --data {}", disk.path().display()));
+    swarm.until_listed(&old);
+    let mut session = swarm.generate(20, 400);
+    session.take_tokens(20);
+
+    old.process.kill();
+    while_down(&mut disk);
+    let new =
+        swarm.serve(&format!("--blocks 4..8 --data {} --listen {}", disk.path().display(), old.socket()));
+    let covered = Instant::now();
+    session.until_through(&new);
+    assert!(session.take_tokens(1).at.duration_since(covered) <= LONGEST_PAUSE);
+    session.finish();
+    (old.peer, new.peer)
+}
+
+#[test]
+fn one_peer_is_replaced_by_two_with_other_boundaries() {
+    let mut swarm = Swarm::new();
+    let _ends = swarm.pinned(&["0..2", "6..8"]);
+    let mut middle = swarm.pinned(&["2..6"]).remove(0);
+    let mut session = swarm.generate(20, 600);
+    session.take_tokens(20);
+
+    let halves = swarm.pinned(&["1..3", "3..7"]);
+    middle.process.kill();
+    session.until_rid_of(&middle);
+    assert!(halves.iter().all(|half| session.uses(half)));
+    session.finish();
+}
+
+#[test]
+fn a_replacement_dies_in_mid_replay() {
+    // Replaying 500 positions through 4 blocks takes 2 s.
+    let mut swarm = Swarm::of("seeded:8", "--step-ms 2 --position-ms 1");
+    let _front = swarm.pinned(&["0..4"]);
+    let mut back = swarm.pinned(&["4..8", "4..8", "4..8"]);
+    let mut session = swarm.generate(500, 200);
+    session.take_tokens(5);
+
+    for _ in 0..2 {
+        let mut victim = session.take_hop(&mut back);
+        victim.process.kill();
+        session.until_rid_of(&victim);
+    }
+    session.finish();
+}
+
+#[test]
+fn a_session_stalls_without_a_holder_and_resumes_within_ten_seconds_of_a_new_one() {
+    let mut swarm = Swarm::new();
+    let mut peers = swarm.pinned(&["0..3", "3..5", "5..8"]);
+    let mut session = swarm.generate(20, 400);
+    session.take_tokens(20);
+
+    peers[1].process.kill();
+    assert_eq!(session.until_no_holder(), json!([3, 5]));
+    swarm.generate(20, 400).process.expect_error(4, &["relay serve --blocks 3..5"]);
+
+    let _newcomer = swarm.serve("--blocks 3..5");
+    let covered = Instant::now();
+    session.process.until_event("resumed");
+    assert!(session.take_tokens(1).at.duration_since(covered) <= LONGEST_PAUSE);
+    session.finish();
+}
+
+#[test]
+fn the_swarm_outlives_its_bootstrap_node() {
+    let mut swarm = Swarm::new();
+    let mut peers = swarm.pinned(&["0..4", "4..8"]);
+    let mut session = swarm.generate(20, 400);
+    session.take_tokens(20);
+
+    swarm.bootstrap.process.kill();
+    peers[1].process.kill();
+    assert_eq!(session.until_no_holder(), json!([4, 8]));
+
+    swarm.join = peers[0].address.clone();
+    let newcomer = swarm.serve("--blocks 4..8");
+    let covered = Instant::now();
+    session.until_through(&newcomer);
+    assert!(session.take_tokens(1).at.duration_since(covered) <= LONGEST_PAUSE);
+    swarm.generate(20, 20).finish();
+    session.finish();
+}
+
+#[test]
+fn a_peer_that_is_told_to_stop_hands_over_its_session_and_withdraws() {
+    let mut swarm = Swarm::new();
+    let _front = swarm.pinned(&["0..4"]);
+    let mut back = swarm.pinned(&["4..8", "4..8"]);
+    let mut session = swarm.generate(20, 400);
+    session.take_tokens(20);
+
+    let mut leaver = session.take_hop(&mut back);
+    leaver.process.signal(Signal::SIGTERM);
+    session.until_rid_of(&leaver);
+    leaver.process.expect_exit(0);
+    swarm.until_status(|status| status["blocks"][4]["holders"] == 1);
+    session.finish();
+}
+
+#[test]
+fn a_full_swarm_answers_busy_while_its_sessions_go_on() {
+    // Each session reserves 420 positions: two fit beside the headroom for repairs, and a third cannot.
+    let mut swarm = Swarm::of("seeded:8", "--step-ms 2 --cache-positions 1200");
+    let _peers = swarm.pinned(&["0..4", "4..8"]);
+    let mut admitted = [(); 2].map(|()| swarm.generate(20, 400));
+    for session in &mut admitted {
+        session.take_tokens(1);
+    }
+
+    let mut refused = swarm.generate(20, 400).process;
+    let busy = refused.until_event("error");
+    assert_eq!(busy.json["code"], "busy");
+    refused.expect_error(3, &["full", "retry"]);
+
+    for session in &mut admitted {
+        assert!(session.finish().iter().any(|token| token.at > busy.at));
+    }
+    swarm.generate(20, 400).take_tokens(1);
+}
+
+#[test]
+fn many_sessions_survive_a_kill_a_freeze_and_a_leave_at_once() {
+    let mut swarm = Swarm::of("seeded:6", "--step-ms 1");
+    let mut holders = ["0..2", "2..4", "4..6"].map(|span| swarm.pinned(&[span, span]));
+    let mut sessions: Vec<Session> = (1..=12).map(|n| swarm.generate(10 * n, 500)).collect();
+    for session in &mut sessions {
+        session.take_tokens(5);
+    }
+
+    let last = sessions.last_mut().unwrap();
+    let victims = holders.each_mut().map(|holders| last.take_hop(holders));
+    for (victim, signal) in victims.iter().zip([Signal::SIGKILL, Signal::SIGSTOP, Signal::SIGTERM]) {
+        victim.process.signal(signal);
+    }
+    while victims.iter().any(|victim| last.uses(victim)) {
+        last.process.until_event("route");
+    }
+    victims[1].process.signal(Signal::SIGCONT);
+    for session in &mut sessions {
+        session.finish();
+    }
+}

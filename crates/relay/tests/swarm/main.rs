@@ -1,0 +1,7 @@
+//! The built binary, as real processes on loopback, driven only as docs/INTERFACE.md allows.
+
+mod bad_input;
+mod commands;
+mod faults;
+mod harness;
+mod hostile;
