@@ -135,8 +135,7 @@ pub fn invalid(what: impl Into<String>) -> io::Error {
 }
 
 fn checked(length: usize) -> io::Result<usize> {
-    // The one byte more is the frame's tag.
-    if length > MAX_FRAME_BYTES + 1 {
+    if length > MAX_FRAME_BYTES {
         return Err(invalid(format!("a frame of {length} bytes exceeds the limit of {MAX_FRAME_BYTES}")));
     }
     Ok(length)
