@@ -4,6 +4,7 @@ use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
 use std::process::{self, Command, ExitStatus, Stdio};
 
 use futures::Stream;
@@ -13,6 +14,9 @@ use nix::unistd::Pid;
 use super::SUBCOMMAND;
 use super::channel::{self, Sender};
 use super::messages::{Order, Report};
+
+/// What `ps` and `top` call a child.
+const NAME: &str = "relay";
 
 /// A process that runs this same binary. Dropping it kills it.
 pub(super) struct Child {
@@ -26,7 +30,8 @@ impl Child {
     pub fn spawn() -> io::Result<(Child, impl Stream<Item = Report> + Unpin + use<>)> {
         let (ours, theirs) = UnixStream::pair()?;
         let (orders, reports) = channel::open(ours)?;
-        let process = Command::new(std::env::current_exe()?)
+        let process = Command::new(own_binary()?)
+            .arg0(NAME)
             .arg(SUBCOMMAND)
             .stdin(OwnedFd::from(theirs))
             .stdout(Stdio::null())
@@ -61,11 +66,19 @@ impl Drop for Child {
     }
 }
 
+/// Linux's name for it holds even if the file is rebuilt during a run.
+fn own_binary() -> io::Result<PathBuf> {
+    if cfg!(target_os = "linux") { Ok("/proc/self/exe".into()) } else { std::env::current_exe() }
+}
+
 /// In a child: ties its life to the lab's, and opens its end of the channel.
 ///
 /// A running child exits when its orders end. A frozen one cannot, so the kernel is asked to kill it.
 pub(super) fn attach() -> io::Result<(Sender<Report>, impl Stream<Item = Order> + Unpin)> {
     #[cfg(target_os = "linux")]
-    nix::sys::prctl::set_pdeathsig(Signal::SIGKILL)?;
+    {
+        nix::sys::prctl::set_pdeathsig(Signal::SIGKILL)?;
+        nix::sys::prctl::set_name(&std::ffi::CString::new(NAME)?)?;
+    }
     channel::open(io::stdin().as_fd().try_clone_to_owned()?.into())
 }

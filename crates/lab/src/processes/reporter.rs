@@ -8,6 +8,9 @@ use crate::edge::{self, Lateness};
 use crate::link::Nanos;
 use crate::world::{Node, Observation, Progress};
 
+/// Short enough for the lab's count of tokens a second to be steady.
+const GATHER: Nanos = 50_000_000;
+
 pub(super) struct Reporter {
     lab: Sender<Report>,
     seen: Vec<(Nanos, Observation)>,
@@ -25,8 +28,9 @@ impl Reporter {
     /// Notes the time. The director acts on everything but tokens, so only those may wait.
     pub fn see(&mut self, observation: Observation) {
         let may_wait = matches!(observation, Observation::Session(_, Progress::Token { .. }));
-        self.seen.push((edge::now(), observation));
-        if !may_wait {
+        let now = edge::now();
+        self.seen.push((now, observation));
+        if !may_wait || now - self.seen[0].0 >= GATHER {
             self.send_seen();
         }
     }
