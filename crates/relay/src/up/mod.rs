@@ -54,7 +54,10 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     let bootstrap = Peer::start(PeerOptions { listen: args.listen, ..options }).await?;
     let address = bootstrap.address();
     output.event(&Event::listening(address))?;
-    output.note(format_args!("starting {} peers of {span} blocks", args.peers));
+    output.note(format_args!(
+        "starting {} peers, which take some seconds to agree on {span} blocks each",
+        args.peers
+    ));
 
     let client = Client::start(NodeOptions::new(model, vec![address.clone()]))?;
     let mut peers = Peers::new(address, &args, span, output);
