@@ -184,6 +184,7 @@ async fn an_idle_close_is_no_loss_but_a_reset_and_a_failed_dial_are() {
     }
     assert_eq!(theatre.receive(1).await, 2);
     theatre.until(|theatre, _| theatre.node(1).wire.is_closed().then_some(())).await;
+    theatre.until(|theatre, _| (theatre.node(1).swarm.connected_peers().count() == 0).then_some(())).await;
     theatre.send(1, 0, 3);
     assert_eq!(theatre.receive(0).await, 3);
     assert!(theatre.node(1).machine.inputs.is_empty());

@@ -11,6 +11,7 @@ use libp2p::swarm::ConnectionId;
 use relay_protocol::NodeId;
 
 use super::frame::invalid;
+use super::opener::Lease;
 use super::{Frame, Hello, Inbox, Outbox};
 use crate::Edge;
 use crate::wakeups::Source;
@@ -29,7 +30,7 @@ pub struct Channel {
     pub node: NodeId,
     /// Only the dialer closes an idle channel, since it alone is sure to be able to dial again.
     dialed: bool,
-    stream: Option<Stream>,
+    stream: Option<(Stream, Lease)>,
     inbox: Inbox,
     outbox: Outbox,
     source: Source<ConnectionId>,
@@ -60,8 +61,8 @@ impl Channel {
         }
     }
 
-    pub fn open(&mut self, stream: Stream, hello: &Hello) -> io::Result<()> {
-        self.stream = Some(stream);
+    pub fn open(&mut self, stream: Stream, lease: Lease, hello: &Hello) -> io::Result<()> {
+        self.stream = Some((stream, lease));
         self.wake();
         self.outbox.greet(hello)
     }
@@ -86,7 +87,7 @@ impl Channel {
     pub fn send(&mut self, frame: &Frame, weight: Option<u32>, edge: Option<&dyn Edge>) -> io::Result<()> {
         (self.used, self.quiet_since) = (true, None);
         self.outbox.push(frame, weight)?;
-        if let Some(stream) = &mut self.stream {
+        if let Some((stream, _)) = &mut self.stream {
             // A stream that cannot be written ends for its reader too, after its last frames.
             let _ = self.outbox.poll_write(&mut self.source.context(), stream, edge);
         }
@@ -104,7 +105,7 @@ impl Channel {
     /// Writes what it can, and reads one frame. Ends once both byes are through.
     pub fn poll(&mut self, scratch: &mut [u8], edge: Option<&dyn Edge>) -> Poll<io::Result<Option<Frame>>> {
         let cx = &mut self.source.context();
-        let Some(stream) = &mut self.stream else { return Poll::Pending };
+        let Some((stream, _)) = &mut self.stream else { return Poll::Pending };
         let written = self.outbox.poll_write(cx, stream, edge);
         if self.heard_bye {
             ready!(written)?;

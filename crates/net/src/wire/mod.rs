@@ -110,9 +110,9 @@ impl Wire {
         self.open.entry(node).or_default().push(connection);
     }
 
-    pub fn on_opened(&mut self, Opened { connection, stream }: Opened) {
+    pub fn on_opened(&mut self, Opened { connection, stream, lease }: Opened) {
         if let Some(channel) = self.channels.get_mut(&connection)
-            && let Err(error) = channel.open(stream, &self.hello)
+            && let Err(error) = channel.open(stream, lease, &self.hello)
         {
             self.fail(connection, &error);
         }

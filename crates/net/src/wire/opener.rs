@@ -4,8 +4,10 @@
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 
+use futures::FutureExt;
+use futures::channel::oneshot;
 use libp2p::core::transport::PortUse;
 use libp2p::core::upgrade::ReadyUpgrade;
 use libp2p::core::{Endpoint, Multiaddr};
@@ -24,7 +26,11 @@ pub const PROTOCOL: StreamProtocol = StreamProtocol::new("/relay-chain/1");
 pub struct Opened {
     pub connection: ConnectionId,
     pub stream: Stream,
+    /// Drop it with the stream. That wakes the connection's task, which else would never see that it is idle.
+    pub lease: Lease,
 }
+
+pub type Lease = oneshot::Sender<Infallible>;
 
 #[derive(Default)]
 pub struct Opener {
@@ -58,8 +64,13 @@ impl NetworkBehaviour for Opener {
 
     fn on_swarm_event(&mut self, _: FromSwarm) {}
 
-    fn on_connection_handler_event(&mut self, _: PeerId, connection: ConnectionId, stream: Stream) {
-        self.opened.push_back(Opened { connection, stream });
+    fn on_connection_handler_event(
+        &mut self,
+        _: PeerId,
+        connection: ConnectionId,
+        (stream, lease): (Stream, Lease),
+    ) {
+        self.opened.push_back(Opened { connection, stream, lease });
     }
 
     fn poll(&mut self, _: &mut Context<'_>) -> Poll<ToSwarm<Opened, Infallible>> {
@@ -72,12 +83,13 @@ pub enum Handler {
     Dialed,
     Waiting,
     Open(Box<Stream>),
+    Lent(oneshot::Receiver<Infallible>),
     Done,
 }
 
 impl ConnectionHandler for Handler {
     type FromBehaviour = Infallible;
-    type ToBehaviour = Stream;
+    type ToBehaviour = (Stream, Lease);
     type InboundProtocol = ReadyUpgrade<StreamProtocol>;
     type OutboundProtocol = ReadyUpgrade<StreamProtocol>;
     type InboundOpenInfo = ();
@@ -89,8 +101,11 @@ impl ConnectionHandler for Handler {
 
     fn poll(
         &mut self,
-        _: &mut Context<'_>,
-    ) -> Poll<ConnectionHandlerEvent<Self::OutboundProtocol, (), Stream>> {
+        cx: &mut Context<'_>,
+    ) -> Poll<ConnectionHandlerEvent<Self::OutboundProtocol, (), Self::ToBehaviour>> {
+        if let Handler::Lent(returned) = self {
+            let _ = ready!(returned.poll_unpin(cx));
+        }
         match std::mem::replace(self, Handler::Done) {
             Handler::Dialed => {
                 *self = Handler::Waiting;
@@ -98,11 +113,16 @@ impl ConnectionHandler for Handler {
                     protocol: self.listen_protocol(),
                 })
             }
-            Handler::Open(stream) => Poll::Ready(ConnectionHandlerEvent::NotifyBehaviour(*stream)),
-            unchanged => {
-                *self = unchanged;
+            Handler::Open(stream) => {
+                let (lease, returned) = oneshot::channel();
+                *self = Handler::Lent(returned);
+                Poll::Ready(ConnectionHandlerEvent::NotifyBehaviour((*stream, lease)))
+            }
+            Handler::Waiting => {
+                *self = Handler::Waiting;
                 Poll::Pending
             }
+            Handler::Lent(_) | Handler::Done => Poll::Pending,
         }
     }
 

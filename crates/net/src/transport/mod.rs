@@ -1,5 +1,8 @@
 //! TCP, Noise and yamux, with the node's [`Edge`] around every dial and stream.
 
+mod cork;
+mod muxer;
+
 use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
@@ -7,15 +10,15 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use futures::FutureExt;
-use libp2p::core::muxing::{StreamMuxer, StreamMuxerBox, StreamMuxerEvent, StreamMuxerExt};
+use libp2p::core::muxing::StreamMuxerBox;
 use libp2p::core::transport::timeout::TransportTimeout;
 use libp2p::core::transport::{Boxed, DialOpts, ListenerId, PortUse, TransportError, TransportEvent};
 use libp2p::core::upgrade::Version;
 use libp2p::swarm::{self, NetworkBehaviour};
-use libp2p::{Multiaddr, PeerId, Swarm, Transport, identity, noise, tcp, yamux};
+use libp2p::{Multiaddr, PeerId, Swarm, Transport, identity, noise, tcp};
 
 use crate::address::{peer_id, socket_of};
-use crate::{Edge, Identity, Substream};
+use crate::{Edge, Identity};
 
 /// A frozen or vanished node answers nothing, so only this ends a dial to it. It allows for a slow
 /// handshake between continents.
@@ -37,22 +40,16 @@ pub fn swarm<B: NetworkBehaviour>(
     let mut connections = tcp::tokio::Transport::new(tcp::Config::new().nodelay(true))
         .upgrade(Version::V1Lazy)
         .authenticate(noise::Config::new(&keys).expect("Ed25519 signing cannot fail"))
-        .multiplex(yamux::Config::default())
+        .multiplex(muxer::Yamux(edge.clone()))
         .boxed();
     if let Some(edge) = edge {
-        connections = with_edge(connections, edge);
+        connections = EdgeTransport { connections, edge }.boxed();
     }
     let config = swarm::Config::with_tokio_executor()
         .with_substream_upgrade_protocol_override(Version::V1Lazy)
         .with_idle_connection_timeout(LINGER);
     let connections = TransportTimeout::new(connections, DIAL_TIMEOUT).boxed();
     Swarm::new(connections, behaviour, peer_id(identity.id()), config)
-}
-
-fn with_edge(connections: Connections, edge: Arc<dyn Edge>) -> Connections {
-    EdgeTransport { connections, edge: edge.clone() }
-        .map(move |(peer, muxer), _| (peer, StreamMuxerBox::new(EdgeMuxer { muxer, edge })))
-        .boxed()
 }
 
 struct EdgeTransport {
@@ -94,31 +91,5 @@ impl Transport for EdgeTransport {
         cx: &mut Context<'_>,
     ) -> Poll<TransportEvent<Self::ListenerUpgrade, io::Error>> {
         Pin::new(&mut self.connections).poll(cx)
-    }
-}
-
-struct EdgeMuxer {
-    muxer: StreamMuxerBox,
-    edge: Arc<dyn Edge>,
-}
-
-impl StreamMuxer for EdgeMuxer {
-    type Substream = Substream;
-    type Error = io::Error;
-
-    fn poll_inbound(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<Substream>> {
-        self.muxer.poll_inbound_unpin(cx).map_ok(|stream| self.edge.wrap(stream))
-    }
-
-    fn poll_outbound(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<Substream>> {
-        self.muxer.poll_outbound_unpin(cx).map_ok(|stream| self.edge.wrap(stream))
-    }
-
-    fn poll_close(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        self.muxer.poll_close_unpin(cx)
-    }
-
-    fn poll(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<StreamMuxerEvent>> {
-        self.muxer.poll_unpin(cx)
     }
 }
