@@ -1,108 +1,177 @@
-//! Carrying out the director's commands.
+//! What happens between windows: the shards' reports are taken up, and the director's commands carried out.
 
-use relay_protocol::{Client, NodeConfig, Peer, Request};
+use relay_protocol::{Client, Peer, PeerEvent, Shelf, Time};
 
-use super::network::Ending;
-use super::process::{Process, Software};
-use super::{Event, Simulation, Stimulus};
-use crate::scenario::BOOTSTRAP_NODES;
-use crate::world::{Command, Node, Observation, Session, Signal};
+use super::driver::Driver;
+use super::network::{Arrival, Presence};
+use super::process::{Process, Software, Stimulus};
+use super::shard::{Report, Shard};
+use super::{Mischief, Simulation};
+use crate::link::Nanos;
+use crate::world::{Command, Node, Observation, Signal};
 
 impl Simulation {
-    pub(super) fn obey(&mut self) {
-        for (_, spec) in self.director.nodes().skip(self.processes.len()) {
-            self.network.add_site(spec.region, spec.link);
-            self.processes.push(None);
-        }
-        while let Some(command) = self.director.poll_command() {
-            if let Some(trace) = &mut self.trace {
-                trace.command(&self.director, self.queue.now(), &command);
-            }
-            match command {
-                Command::Start { node, wipe } => self.start(node, wipe),
-                Command::Signal(node, signal) => self.signal(node, signal),
-                Command::Cuts(cuts) => self.network.set_cuts(&mut self.queue, cuts),
-                Command::Ask { client, session, request } => self.ask(client, session, request),
+    /// Goes on until neither the director nor any node has more to say at this instant.
+    pub(super) fn settle(&mut self) {
+        loop {
+            self.take_reports();
+            self.ground.director.advance(self.now);
+            if let Some(mischief) = self.tapping.as_mut().and_then(|tapping| tapping.due(self.now)) {
+                self.make(mischief);
+            } else if let Some(command) = self.ground.director.poll_command() {
+                self.obey(command);
+            } else {
+                return;
             }
         }
-        self.arm_director();
     }
 
-    pub(super) fn observe(&mut self, observation: Observation) {
-        if let Some(trace) = &mut self.trace {
+    fn take_reports(&mut self) {
+        for index in 0..self.shards.len() {
+            for report in std::mem::take(&mut self.shards[index].reports) {
+                match report {
+                    Report::Joined(node) => {
+                        let promoted = self.ground.directory.add(self.ground.terrain.identity(node));
+                        self.catch_up(promoted);
+                    }
+                    Report::Observed(at, observation) => self.observe(at, observation),
+                }
+            }
+        }
+    }
+
+    fn observe(&mut self, at: Nanos, observation: Observation) {
+        if let Observation::Peer(node, PeerEvent::Left) = observation {
+            let drained_at = self.shard(node).network.drained_at(node);
+            self.stop(node, Presence::Empty, drained_at);
+        }
+        if let Some(trace) = &mut self.ground.trace {
             trace.observation(&observation);
         }
-        self.director.observe(self.queue.now(), observation);
-        self.arm_director();
+        self.ground.director.observe(at, observation);
     }
 
-    fn arm_director(&mut self) {
-        if let Some(at) = self.director.poll_timeout().filter(|&at| at < self.director_armed) {
-            self.director_armed = at.max(self.queue.now());
-            self.queue.push(at, Event::Direct);
+    fn obey(&mut self, command: Command) {
+        for (node, spec) in self.ground.director.nodes().skip(self.ground.terrain.site_count()) {
+            self.ground.terrain.add_site(spec.region);
+            let shard = &mut self.shards[self.layout.shard(node)];
+            shard.network.add_port(spec.link);
+            shard.processes.push(None);
+        }
+        if let Some(trace) = &mut self.ground.trace {
+            trace.command(&self.ground.director, self.now, &command);
+        }
+        match command {
+            Command::Start { node, wipe } => self.start(node, wipe),
+            Command::Signal(node, signal) => self.signal(node, signal),
+            Command::Cuts(cuts) => {
+                self.ground.terrain.cuts = cuts;
+                self.shards.iter_mut().for_each(|shard| shard.network.release_held(&self.ground.terrain));
+            }
+            Command::Ask { client, session, request } => {
+                if self.process(client).is_none() {
+                    self.start(client, false);
+                }
+                self.driver(client).expect("clients never stop").ask(session, request);
+            }
+        }
+    }
+
+    fn make(&mut self, mischief: Mischief) {
+        match mischief {
+            Mischief::Strike(node, fault) => self.ground.director.strike(self.now, node, fault),
+            Mischief::Reset(a, b) => {
+                self.ground.terrain.break_between(a, b, self.now);
+                for (node, other) in
+                    [(a, self.ground.terrain.identity(b)), (b, self.ground.terrain.identity(a))]
+                {
+                    if self.shard(node).network.disconnect(node, other)
+                        && let Some(driver) = self.driver(node)
+                    {
+                        driver.stimulate(Stimulus::Arrival(Arrival::Lost(other)));
+                    }
+                }
+            }
         }
     }
 
     fn start(&mut self, node: Node, wipe: bool) {
-        let now = self.queue.now();
-        self.network.start(node, wipe);
-        let identity = self.network.identity(node);
-        let contact = identity.contact(self.key.0);
-        self.director.identify(node, contact.id);
-        let spec = self.director.spec(node);
-        let seed = self.key.child("node", node.0.into()).child("start", now).0;
-        let config: NodeConfig = self.swarm.node_config(spec, contact.id, seed);
+        let (now, ground) = (self.now, &mut self.ground);
+        ground.terrain.start(node, wipe);
+        let contact = ground.terrain.identity(node).contact(ground.key.0);
+        ground.director.identify(node, contact.id);
+        let spec = ground.director.spec(node);
+        let seed = ground.key.child("node", node.0.into()).child("start", now).0;
+        let config = ground.swarm.node_config(spec, contact.id, seed);
         let software = match spec.offer {
             Some(offer) => {
-                let config = offer.peer_config(config, contact, now / 1_000_000);
-                Software::Peer(Peer::new(relay_protocol::Time::ZERO, config))
+                Software::Peer(Peer::new(Time::ZERO, offer.peer_config(config, contact, now / 1_000_000)))
             }
             None => Software::Client(Client::new(config), Default::default()),
         };
-        if node.0 < BOOTSTRAP_NODES {
-            self.dht.join(identity, true);
-        }
-        let process = Process::new(now, software, &self.model, spec.offer);
-        self.drive(node, Box::new(process));
-    }
-
-    fn ask(&mut self, node: Node, session: Session, request: Request) {
-        if self.processes[node.index()].is_none() {
-            self.start(node, false);
-        }
-        let mut process = self.processes[node.index()].take().expect("clients never stop");
-        let now = process.clock(self.queue.now());
-        let Software::Client(client, sessions) = &mut process.software else {
-            unreachable!("only clients ask")
-        };
-        sessions.insert(client.ask(now, request), session);
-        self.drive(node, process);
+        let process = Process::new(now, node, software, &ground.model, spec.offer);
+        *self.process(node) = Some(Box::new(process));
+        self.driver(node).expect("it has just started").drive();
     }
 
     fn signal(&mut self, node: Node, signal: Signal) {
         // It may have left of its own accord since the director gave the order.
-        let Some(process) = &mut self.processes[node.index()] else { return };
+        let Some(driver) = self.driver(node) else { return };
         match signal {
-            Signal::Kill => self.stop(node, Ending::Kill),
-            Signal::Vanish => self.stop(node, Ending::Vanish),
-            Signal::Terminate => self.stimulate(node, Stimulus::Terminate),
-            Signal::Slow(factor) => process.processor.slow = factor,
-            Signal::Lie(salt) => process.processor.lie = salt,
+            Signal::Kill => self.stop(node, Presence::Empty, self.now),
+            Signal::Vanish => self.stop(node, Presence::Vanished, self.now),
+            Signal::Terminate => driver.stimulate(Stimulus::Terminate),
+            Signal::Slow(factor) => driver.process.processor.slow = factor,
+            Signal::Lie(salt) => driver.process.processor.lie = salt,
             Signal::Stop => {
-                process.frozen = Some(Vec::new());
-                self.network.set_frozen(node, true);
+                driver.process.frozen = Some(Vec::new());
+                self.ground.terrain.set_presence(node, Presence::Frozen);
             }
             Signal::Continue => {
-                let missed = process.frozen.take().unwrap_or_default();
-                self.network.set_frozen(node, false);
-                missed.into_iter().for_each(|stimulus| self.stimulate(node, stimulus));
+                driver.thaw();
+                self.ground.terrain.set_presence(node, Presence::Running);
             }
         }
     }
 
-    pub(super) fn stop(&mut self, node: Node, ending: Ending) {
-        self.processes[node.index()] = None;
-        self.network.stop(&mut self.queue, node, ending);
-        self.dht.forget(node);
+    fn stop(&mut self, node: Node, leaving: Presence, silenced: Nanos) {
+        *self.process(node) = None;
+        let reset_at = (leaving == Presence::Empty).then_some(silenced);
+        self.shards[self.layout.shard(node)].network.close(&self.ground.terrain, node, reset_at);
+        self.ground.terrain.stop(node, leaving, silenced);
+        let promoted = self.ground.directory.remove(node);
+        self.catch_up(promoted);
+    }
+
+    /// A node that becomes a replica first copies the shelf from the nearest one that it can reach.
+    fn catch_up(&mut self, promoted: Vec<(Shelf, Node)>) {
+        for (shelf, node) in promoted {
+            let store_of = |other: Node| {
+                let process =
+                    self.shards[self.layout.shard(other)].processes[self.layout.seat(other)].as_ref()?;
+                process
+                    .dht
+                    .stores
+                    .get(&shelf)
+                    .filter(|_| other != node && self.ground.terrain.connects(node, other))
+            };
+            let copy =
+                self.ground.directory.known(node, shelf, 0).find_map(|other| store_of(other.node)).cloned();
+            if let (Some(copy), Some(process)) = (copy, self.process(node)) {
+                process.dht.stores.insert(shelf, copy);
+            }
+        }
+    }
+
+    fn shard(&mut self, node: Node) -> &mut Shard {
+        &mut self.shards[self.layout.shard(node)]
+    }
+
+    fn process(&mut self, node: Node) -> &mut Option<Box<Process>> {
+        &mut self.shards[self.layout.shard(node)].processes[self.layout.seat(node)]
+    }
+
+    fn driver(&mut self, node: Node) -> Option<Driver<'_>> {
+        self.shards[self.layout.shard(node)].driver(&self.ground, self.tapping.as_mut(), node)
     }
 }

@@ -1,12 +1,17 @@
 //! The driver's loop, as `relay_protocol` asks for it: one input, then all outputs, then the timer.
 
-use relay_protocol::{Input, Machine, Message, NodeId, Output, PeerEvent, SessionEvent};
+use std::fmt::Debug;
 
+use relay_protocol::{Input, Machine, Message, NodeId, Output, PeerEvent, Request, SessionEvent};
+
+use super::Ground;
 use super::dht::{Errand, Packet};
 use super::identity::Identity;
-use super::network::{Delivery, Ending, Parcel};
-use super::process::{Process, Processor, Software};
-use super::{Event, Payload, Simulation, Stimulus};
+use super::meter::Meter;
+use super::network::{Arrival, Network, Parcel, Wake};
+use super::process::{Alarm, Payload, Process, Software, Stimulus};
+use super::shard::Report;
+use super::tap::Tapping;
 use crate::link::Nanos;
 use crate::world::{Node, Observation, Session};
 
@@ -18,49 +23,82 @@ const DHT_LINGER: Nanos = 4_000_000_000;
 /// A machine that asks for this many timeouts with no time passing would spin for ever.
 const MOST_SPINS: u32 = 1000;
 
-impl Simulation {
-    pub(super) fn stimulate(&mut self, node: Node, stimulus: Stimulus) {
-        let now = self.queue.now();
-        let Some(mut process) = self.processes[node.index()].take() else { return };
-        if let Some(missed) = &mut process.frozen {
-            missed.push(stimulus);
-            self.processes[node.index()] = Some(process);
+/// One process at one instant, with all that it may touch.
+pub(super) struct Driver<'a> {
+    pub now: Nanos,
+    pub node: Node,
+    pub process: &'a mut Process,
+    pub ground: &'a Ground,
+    pub network: &'a mut Network<Payload, Alarm>,
+    pub reports: &'a mut Vec<Report>,
+    pub meter: &'a mut Meter,
+    pub tapping: Option<&'a mut Tapping>,
+}
+
+impl Driver<'_> {
+    pub fn stimulate(mut self, stimulus: Stimulus) {
+        self.take_in(stimulus);
+    }
+
+    pub fn ask(mut self, session: Session, request: Request) {
+        let now = self.process.clock(self.now);
+        let Software::Client(client, sessions) = &mut self.process.software else {
+            panic!("only clients ask")
+        };
+        sessions.insert(client.ask(now, request), session);
+        self.drive();
+    }
+
+    pub fn thaw(mut self) {
+        for stimulus in self.process.frozen.take().unwrap_or_default() {
+            self.take_in(stimulus);
+        }
+    }
+
+    /// Carries out all that the process wants.
+    pub fn drive(&mut self) {
+        loop {
+            self.drain();
+            if let Some(found) = self.run_errands() {
+                self.feed(found);
+                continue;
+            }
+            match self.process.processor.start_next(&self.ground.model) {
+                None => break,
+                Some(0) => self.finish_work(),
+                Some(duration) => self.set_alarm(self.now + duration, Alarm::Computed(self.process.started)),
+            }
+        }
+        // A deadline that moves later keeps its early timer, which saves an event for nearly every input.
+        let deadline = self.process.deadline().max(self.now);
+        if deadline < self.process.armed {
+            self.process.armed = deadline;
+            self.set_alarm(deadline, Alarm::Timer(deadline));
+        }
+    }
+
+    fn take_in(&mut self, stimulus: Stimulus) {
+        let (now, process) = (self.now, &mut *self.process);
+        if process.has_left {
             return;
         }
-        let connects = &|a, b| self.network.connects(a, b);
+        if let Some(missed) = &mut process.frozen {
+            return missed.push(stimulus);
+        }
         match stimulus {
-            Stimulus::Delivery(Delivery { from, payload: Some(Payload::Dht(packet)), .. }) => {
-                if matches!(packet, Packet::Answer(..)) {
-                    self.dht.join(self.network.identity(node), matches!(process.software, Software::Peer(_)));
-                }
-                self.dht.receive(now, from, node, packet, connects);
+            Stimulus::Arrival(Arrival::Payload(from, Payload::Protocol(message))) => {
+                self.feed(Input::Message { from: from.id(self.ground.key.0), message });
             }
-            Stimulus::Delivery(Delivery { from, payload: Some(Payload::Protocol(message)), .. }) => {
-                self.feed(node, &mut process, Input::Message { from: from.id(self.key.0), message });
+            Stimulus::Arrival(Arrival::Payload(from, Payload::Dht(packet))) => {
+                process.dht.receive(self.ground, now, from, packet);
             }
-            Stimulus::Delivery(Delivery { from, payload: None, .. }) => {
-                self.feed(node, &mut process, Input::Lost(from.id(self.key.0)));
-            }
-            Stimulus::Remind(wave) => self.dht.remind(now, wave, connects),
-            Stimulus::Timer => {
-                process.armed = Nanos::MAX;
-                if process.deadline() <= now {
-                    process.spins = if process.timed_out == now { process.spins + 1 } else { 0 };
-                    process.timed_out = now;
-                    assert!(
-                        process.spins < MOST_SPINS,
-                        "{} spins on its timer",
-                        self.director.spec(node).name
-                    );
-                    self.feed(node, &mut process, Input::Timeout);
-                }
-            }
-            Stimulus::Computed => {
-                process.busy_until = Nanos::MAX;
-                if let Some(computed) = process.processor.running.take() {
-                    self.feed(node, &mut process, Input::Computed(computed));
-                }
-            }
+            Stimulus::Arrival(Arrival::Lost(other)) => self.feed(Input::Lost(other.id(self.ground.key.0))),
+            Stimulus::Arrival(Arrival::Owner(alarm)) => match alarm {
+                Alarm::Timer(deadline) if deadline == process.armed => self.time_out(),
+                Alarm::Computed(started) if started == process.started => self.finish_work(),
+                Alarm::Remind(wave) => process.dht.remind(self.ground, now, wave),
+                Alarm::Timer(_) | Alarm::Computed(_) => return,
+            },
             Stimulus::Terminate => {
                 let now = process.clock(now);
                 if let Software::Peer(peer) = &mut process.software {
@@ -68,138 +106,118 @@ impl Simulation {
                 }
             }
         }
-        self.drive(node, process);
+        self.drive();
     }
 
-    /// Carries out all that `process` wants, and puts it back.
-    pub(super) fn drive(&mut self, node: Node, mut process: Box<Process>) {
-        let (now, mut left) = (self.queue.now(), false);
-        loop {
-            left |= self.drain(node, &mut process);
-            if let Some(found) = self.run_errands() {
-                self.feed(node, &mut process, found);
-                continue;
-            }
-            if left {
-                return self.stop(node, Ending::Exit);
-            }
-            match process.processor.start_next(&self.model) {
-                None => break,
-                Some(0) => {
-                    let computed = process.processor.running.take().expect("it has just started");
-                    self.feed(node, &mut process, Input::Computed(computed));
-                }
-                Some(duration) => {
-                    process.busy_until = now + duration;
-                    self.queue.push(process.busy_until, Event::Computed(node));
-                    break;
-                }
-            }
+    fn time_out(&mut self) {
+        let (now, process) = (self.now, &mut *self.process);
+        process.armed = Nanos::MAX;
+        if process.deadline() <= now {
+            process.spins = if process.timed_out == now { process.spins + 1 } else { 0 };
+            process.timed_out = now;
+            assert!(
+                process.spins < MOST_SPINS,
+                "{} spins on its timer",
+                self.ground.director.spec(self.node).name
+            );
+            self.feed(Input::Timeout);
         }
-        // A deadline that moves later keeps its early timer, which saves an event for nearly every input.
-        let deadline = process.deadline().max(now);
-        if deadline < process.armed {
-            process.armed = deadline;
-            self.queue.push(deadline, Event::Timer(node));
-        }
-        self.processes[node.index()] = Some(process);
     }
 
-    fn feed(&mut self, node: Node, process: &mut Process, input: Input) {
-        if let Some(trace) = &self.trace {
-            trace.input(&self.director, self.queue.now(), node, &input);
-        }
-        process.handle(self.queue.now(), input);
+    fn finish_work(&mut self) {
+        let computed = self.process.processor.running.take().expect("work is under way");
+        self.feed(Input::Computed(computed));
     }
 
-    /// Says whether the process has left.
-    fn drain(&mut self, node: Node, process: &mut Process) -> bool {
-        let mut left = false;
-        match &mut process.software {
-            Software::Peer(peer) => {
-                while let Some(output) = peer.poll_output() {
-                    if let Some(event) = self.carry_out(node, &mut process.processor, output) {
-                        left |= event == PeerEvent::Left;
-                        self.observe(Observation::Peer(node, event));
-                    }
-                }
-            }
-            Software::Client(client, sessions) => {
-                while let Some(output) = client.poll_output() {
-                    if let Some((id, event)) = self.carry_out(node, &mut process.processor, output) {
-                        let session = *sessions.get(&id).expect("nothing follows the end of a session");
-                        if matches!(event, SessionEvent::Done(_) | SessionEvent::Failed(_)) {
-                            sessions.remove(&id);
-                        }
-                        self.report(session, event);
-                    }
-                }
+    fn feed(&mut self, input: Input) {
+        if let Some(trace) = &self.ground.trace {
+            trace.input(&self.ground.director, self.now, self.node, &input);
+        }
+        self.process.handle(self.now, input);
+    }
+
+    fn set_alarm(&mut self, at: Nanos, alarm: Alarm) {
+        self.network.queue.push(at, Wake::Owner(self.node, alarm));
+    }
+
+    fn drain(&mut self) {
+        while let Software::Peer(peer) = &mut self.process.software
+            && let Some(output) = peer.poll_output()
+        {
+            if let Some(event) = self.carry_out(output) {
+                self.process.has_left |= event == PeerEvent::Left;
+                self.reports.push(Report::Observed(self.now, Observation::Peer(self.node, event)));
             }
         }
-        left
+        while let Software::Client(client, _) = &mut self.process.software
+            && let Some(output) = client.poll_output()
+        {
+            if let Some((id, event)) = self.carry_out(output) {
+                let ends = matches!(event, SessionEvent::Done(_) | SessionEvent::Failed(_));
+                let session = self.process.software.session(id, ends);
+                self.report(session, event);
+            }
+        }
     }
 
     /// Hands back what is for the node's owner.
-    fn carry_out<E: std::fmt::Debug>(
-        &mut self,
-        node: Node,
-        processor: &mut Processor,
-        output: Output<E>,
-    ) -> Option<E> {
-        let now = self.queue.now();
-        if let Some(trace) = &self.trace {
-            trace.output(&self.director, now, node, &output);
+    fn carry_out<E: Debug>(&mut self, output: Output<E>) -> Option<E> {
+        if let Some(trace) = &self.ground.trace {
+            trace.output(&self.ground.director, self.now, self.node, &output);
         }
         match output {
-            Output::Send { to, address, message } => self.send(node, &to, address.is_some(), message),
+            Output::Send { to, address, message } => self.send(&to, address.is_some(), message),
             Output::Announce { shelf, card } => {
-                self.dht.query(now, self.network.identity(node), shelf, Some(card))
+                self.process.dht.query(self.ground, self.now, shelf, Some(card))
             }
-            Output::Lookup(shelf) => self.dht.query(now, self.network.identity(node), shelf, None),
+            Output::Lookup(shelf) => self.process.dht.query(self.ground, self.now, shelf, None),
             Output::Work(mut work) => {
-                if let Some(tap) = &mut self.tap {
-                    tap.work(&mut work);
+                if let Some(tapping) = &mut self.tapping {
+                    tapping.tap.work(&mut work);
                 }
-                processor.waiting.push_back(work);
+                self.process.processor.waiting.push_back(work);
             }
             Output::Event(event) => return Some(event),
         }
         None
     }
 
-    fn send(&mut self, from: Node, to: &NodeId, dial: bool, message: Message) {
+    fn send(&mut self, to: &NodeId, dial: bool, message: Message) {
         let to = Identity::of(to);
-        let bytes = message.charged_bytes(self.swarm.position_bytes);
+        let bytes = message.charged_bytes(self.ground.swarm.position_bytes);
         self.meter.count(Some(message.kind()), bytes);
-        if let Some((delay, mischief)) = self.tap.as_mut().and_then(|tap| tap.send(from, to.node, &message)) {
-            self.queue.push(self.queue.now() + delay, Event::Mischief(self.mischief.len() as u32));
-            self.mischief.push(mischief);
+        if let Some(tapping) = &mut self.tapping {
+            tapping.send(self.now, self.node, to.node, &message);
         }
         let parcel = Parcel { payload: Payload::Protocol(message), bytes, dial, linger: LINGER };
-        self.network.send(&mut self.queue, from, to, parcel);
+        self.network.send(&self.ground.terrain, self.node, to, parcel);
     }
 
     fn report(&mut self, session: Session, event: SessionEvent) {
-        let Some(tap) = &mut self.tap else {
-            return self.observe(Observation::Session(session, event.into()));
-        };
-        for event in tap.event(event) {
-            self.observe(Observation::Session(session, event.into()));
+        let report =
+            |event: SessionEvent| Report::Observed(self.now, Observation::Session(session, event.into()));
+        match &mut self.tapping {
+            Some(tapping) => self.reports.extend(tapping.tap.event(event).into_iter().map(report)),
+            None => self.reports.push(report(event)),
         }
     }
 
-    /// The DHT's errands are all for the node being driven. Stops at one that is an input for it.
+    /// Stops at an errand that is an input for the machine.
     fn run_errands(&mut self) -> Option<Input> {
-        while let Some(errand) = self.dht.errands.pop_front() {
+        while let Some(errand) = self.process.dht.errands.pop_front() {
             match errand {
-                Errand::Send { from, to, bytes, packet } => {
+                Errand::Send { to, bytes, packet } => {
                     self.meter.count(None, bytes);
                     let dial = !matches!(packet, Packet::Answer(..));
                     let parcel = Parcel { payload: Payload::Dht(packet), bytes, dial, linger: DHT_LINGER };
-                    self.network.send(&mut self.queue, from, to, parcel);
+                    self.network.send(&self.ground.terrain, self.node, to, parcel);
                 }
-                Errand::Remind { at, node, wave } => self.queue.push(at, Event::Remind(node, wave)),
+                Errand::Remind { at, wave } => self.set_alarm(at, Alarm::Remind(wave)),
                 Errand::Found { shelf, cards } => return Some(Input::Found { shelf, cards }),
+                Errand::Joined if matches!(self.process.software, Software::Peer(_)) => {
+                    self.reports.push(Report::Joined(self.node));
+                }
+                Errand::Joined => {}
             }
         }
         None

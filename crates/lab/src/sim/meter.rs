@@ -20,8 +20,12 @@ impl Meter {
         self.0[index].1.bytes += u64::from(bytes);
     }
 
-    pub fn into_traffic(self) -> BTreeMap<String, Traffic> {
-        let name = |kind: Option<Kind>| kind.map_or("dht".into(), |kind| format!("{kind:?}").to_lowercase());
-        self.0.into_iter().map(|(kind, traffic)| (name(kind), traffic)).collect()
+    pub fn add_to(&self, totals: &mut BTreeMap<String, Traffic>) {
+        for (kind, traffic) in &self.0 {
+            let name = kind.map_or("dht".into(), |kind| format!("{kind:?}").to_lowercase());
+            let total = totals.entry(name).or_default();
+            total.messages += traffic.messages;
+            total.bytes += traffic.bytes;
+        }
     }
 }

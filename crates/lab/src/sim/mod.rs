@@ -17,21 +17,21 @@ mod meter;
 mod network;
 mod process;
 mod queue;
-mod store;
+mod shard;
 mod tap;
 mod trace;
 
 use std::sync::Arc;
 
+use rayon::prelude::*;
 use relay_model::{Model, ModelError, ModelSpec};
-use relay_protocol::{Message, Span};
+use relay_protocol::Span;
 
-use self::dht::{Dht, Packet, Wave};
+use self::dht::Directory;
 use self::identity::Identity;
-use self::meter::Meter;
-use self::network::{Delivery, Network, Wake};
-use self::process::Process;
-use self::queue::Queue;
+use self::network::Terrain;
+use self::shard::{Layout, Shard};
+use self::tap::Tapping;
 pub use self::tap::{Mischief, Tap};
 use self::trace::Trace;
 use crate::history::{History, Mode};
@@ -39,6 +39,11 @@ use crate::link::Nanos;
 use crate::scenario::{BOOTSTRAP_NODES, Fault, Scenario};
 use crate::world::draw::Key;
 use crate::world::{Director, Node, RunOptions, Swarm, nanos};
+
+/// The director hears of a session's end when the window ends, so a slot asks again up to this much later.
+const LONGEST_WINDOW: Nanos = 10_000_000;
+/// Mischief too waits for the window's end, and must be able to catch a message before it has left.
+const TAPPED_WINDOW: Nanos = 500_000;
 
 /// How to simulate.
 #[derive(Clone, Debug, Default)]
@@ -53,58 +58,28 @@ pub struct Options {
 
 /// A run under way.
 pub struct Simulation {
-    queue: Queue<Event>,
+    /// All that happens before this has been done.
+    now: Nanos,
+    ground: Ground,
+    layout: Layout,
+    shards: Vec<Shard>,
+    tapping: Option<Tapping>,
+}
+
+/// What every shard reads during a window, and none changes.
+struct Ground {
     director: Director,
-    /// When the director's wake-up is set for.
-    director_armed: Nanos,
-    network: Network<Payload>,
-    dht: Dht,
-    /// By node.
-    processes: Vec<Option<Box<Process>>>,
+    terrain: Terrain,
+    directory: Directory,
     model: Arc<Model>,
     swarm: Swarm,
-    /// Of all that the software draws. The world's draws are the director's.
+    /// Of all that the software and the network draw. The world's draws are the director's.
     key: Key,
-    meter: Meter,
-    tap: Option<Box<dyn Tap>>,
-    mischief: Vec<Mischief>,
     trace: Option<Trace>,
 }
 
-enum Event {
-    Network(Wake),
-    /// For the process that is on a node now. It ignores what was meant for an earlier one.
-    Timer(Node),
-    Computed(Node),
-    Remind(Node, Wave),
-    Direct,
-    Mischief(u32),
-    /// Only moves the clock.
-    Tick,
-}
-
-impl From<Wake> for Event {
-    fn from(wake: Wake) -> Event {
-        Event::Network(wake)
-    }
-}
-
-enum Payload {
-    Protocol(Message),
-    Dht(Packet),
-}
-
-/// Something that a process must take in, which waits while it is frozen.
-enum Stimulus {
-    Delivery(Delivery<Payload>),
-    Timer,
-    Computed,
-    Remind(Wave),
-    Terminate,
-}
-
 impl Simulation {
-    /// A world in which no node has started yet.
+    /// A world in which only the bootstrap nodes have started.
     pub fn new(scenario: &Scenario, options: &Options) -> Result<Simulation, ModelError> {
         let family = if options.seeded { ModelSpec::Seeded } else { ModelSpec::Hashed };
         let model = Arc::new(Model::open(&family(scenario.model.blocks))?);
@@ -116,112 +91,113 @@ impl Simulation {
             position_bytes: scenario.model.position_bytes,
             strategy: options.run.strategy.clone(),
         };
-        let mut simulation = Simulation {
-            queue: Queue::new(),
+        let ground = Ground {
             director: Director::new(scenario, model.info(), &options.run),
-            director_armed: Nanos::MAX,
-            network: Network::new(&scenario.network, key.child("jitter", 0).0),
-            dht: Dht::new(key.child("dht", 0), nanos(scenario.network.dht_lag_s)),
-            processes: Vec::new(),
+            terrain: Terrain::new(&scenario.network),
+            directory: Directory::new(
+                key.child("dht", 0),
+                nanos(scenario.network.dht_lag_s),
+                scenario.model.blocks,
+            ),
             model,
             swarm,
             key,
-            meter: Meter::default(),
-            tap: None,
-            mischief: Vec::new(),
             trace: Trace::of(&options.trace, key.0),
         };
-        simulation.obey();
+        let layout = Layout::for_peers(scenario.peers.iter().map(|class| class.count).sum());
+        let shards = (0..layout.shards()).map(|nth| Shard::new(layout, key.child("jitter", nth as u64).0));
+        let mut simulation = Simulation { now: 0, ground, layout, shards: shards.collect(), tapping: None };
+        simulation.settle();
         Ok(simulation)
     }
 
     /// The world as it stands.
     pub fn director(&self) -> &Director {
-        &self.director
+        &self.ground.director
     }
 
     /// Seconds since time 0, once it has come.
     pub fn seconds(&self) -> Option<f64> {
-        self.director.time_zero().map(|zero| (self.queue.now() - zero) as f64 / 1e9)
+        self.director().time_zero().map(|zero| (self.now - zero) as f64 / 1e9)
     }
 
-    /// Runs until `condition` holds, which is asked after every event. False if the run ends first.
+    /// Runs until `condition` holds, which is asked every few ms. False if the run ends first.
     pub fn run_until(&mut self, mut condition: impl FnMut(&Simulation) -> bool) -> bool {
         while !condition(self) {
-            if self.director.is_over() {
+            if self.director().is_over() {
                 return false;
             }
-            self.step();
+            self.run_window();
         }
         true
     }
 
-    /// Lets virtual time pass. False if the run ends first.
+    /// Lets at least this much virtual time pass. False if the run ends first.
     pub fn run_for(&mut self, seconds: f64) -> bool {
-        let until = self.queue.now() + nanos(seconds);
-        self.queue.push(until, Event::Tick);
-        self.run_until(|simulation| simulation.queue.now() >= until)
+        let until = self.now + nanos(seconds);
+        self.run_until(|simulation| simulation.now >= until)
     }
 
     /// Runs to the end.
     pub fn finish(mut self) -> History {
         self.run_until(|_| false);
-        let mut history = self.director.into_history(Mode::Simulated);
-        history.run.traffic = self.meter.into_traffic();
+        let mut history = self.ground.director.into_history(Mode::Simulated);
+        self.shards.iter().for_each(|shard| shard.meter.add_to(&mut history.run.traffic));
         history
     }
 
     /// Puts `tap` between the machines and their driver, in place of any other.
     pub fn set_tap(&mut self, tap: Option<Box<dyn Tap>>) {
-        self.tap = tap;
+        self.tapping = tap.map(Tapping::new);
     }
 
     /// Strikes a node now.
     pub fn strike(&mut self, node: Node, fault: Fault) {
-        self.director.strike(self.queue.now(), node, fault);
-        self.obey();
+        self.ground.director.strike(self.now, node, fault);
+        self.settle();
     }
 
     /// See [`Director::add_peer`].
     pub fn add_peer(&mut self, blocks: Span) {
-        self.director.add_peer(self.queue.now(), blocks);
-        self.obey();
+        self.ground.director.add_peer(self.now, blocks);
+        self.settle();
     }
 
     /// See [`Director::calm`].
     pub fn calm(&mut self) {
-        self.director.calm(self.queue.now());
+        self.ground.director.calm(self.now);
     }
 
-    fn step(&mut self) {
-        let event = self.queue.pop().expect("the director always has an end planned");
-        let now = self.queue.now();
-        let is_due = |node: Node, due: fn(&Process) -> Nanos| {
-            self.processes[node.index()].as_ref().is_some_and(|process| due(process) == now)
-        };
-        match event {
-            Event::Network(wake) => {
-                if let Some(delivery) = self.network.wake(&mut self.queue, wake) {
-                    self.stimulate(delivery.to, Stimulus::Delivery(delivery));
-                }
+    fn run_window(&mut self) {
+        let limit = self.window_end();
+        self.exchange_mail();
+        let ground = &self.ground;
+        if self.tapping.is_some() || ground.trace.is_some() || self.shards.len() == 1 {
+            self.shards.iter_mut().for_each(|shard| shard.run(ground, self.tapping.as_mut(), limit));
+        } else {
+            self.shards.par_iter_mut().with_max_len(1).for_each(|shard| shard.run(ground, None, limit));
+        }
+        self.now = limit;
+        self.settle();
+    }
+
+    /// A window begins with the next event, so that quiet times cost nothing.
+    fn window_end(&self) -> Nanos {
+        let longest = if self.tapping.is_some() { TAPPED_WINDOW } else { LONGEST_WINDOW };
+        let next_events =
+            self.shards.iter().map(|shard| shard.network.queue.earliest().min(shard.network.first_mail));
+        let start = next_events.fold(Nanos::MAX, Nanos::min).max(self.now);
+        let planned =
+            self.director().poll_timeout().into_iter().chain(self.tapping.as_ref().and_then(Tapping::next));
+        planned.fold(start.saturating_add(self.ground.terrain.least_delay().clamp(1, longest)), Nanos::min)
+    }
+
+    fn exchange_mail(&mut self) {
+        for high in 1..self.shards.len() {
+            let (lower, higher) = self.shards.split_at_mut(high);
+            for (low, shard) in lower.iter_mut().enumerate() {
+                std::mem::swap(&mut shard.network.mail[high], &mut higher[0].network.mail[low]);
             }
-            Event::Timer(node) if is_due(node, |process| process.armed) => {
-                self.stimulate(node, Stimulus::Timer)
-            }
-            Event::Computed(node) if is_due(node, |process| process.busy_until) => {
-                self.stimulate(node, Stimulus::Computed);
-            }
-            Event::Remind(node, wave) => self.stimulate(node, Stimulus::Remind(wave)),
-            Event::Direct if self.director_armed == now => {
-                self.director_armed = Nanos::MAX;
-                self.director.advance(now);
-                self.obey();
-            }
-            Event::Mischief(index) => match self.mischief[index as usize] {
-                Mischief::Strike(node, fault) => self.strike(node, fault),
-                Mischief::Reset(a, b) => self.network.reset(&mut self.queue, a, b),
-            },
-            Event::Timer(_) | Event::Computed(_) | Event::Direct | Event::Tick => {}
         }
     }
 }

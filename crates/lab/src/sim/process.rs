@@ -4,12 +4,15 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use relay_model::Model;
-use relay_protocol::{Client, Computed, Holding, Input, Machine, Peer, SessionId, Span, Time, Work, Worker};
+use relay_protocol::{
+    Client, Computed, Holding, Input, Machine, Message, Peer, SessionId, Span, Time, Work, Worker,
+};
 use rustc_hash::FxHashMap;
 
-use super::Stimulus;
+use super::dht::{Dht, Packet, Wave};
+use super::network::Arrival;
 use crate::link::Nanos;
-use crate::world::{Offer, Session, nanos, skew};
+use crate::world::{Node, Offer, Session, nanos, skew};
 
 pub(super) struct Process {
     /// Its clock counts from here, so no two clocks agree.
@@ -19,12 +22,13 @@ pub(super) struct Process {
     /// When it last timed out, and how often it had already at that instant.
     pub timed_out: Nanos,
     pub spins: u32,
-    /// When the work under way ends.
-    pub busy_until: Nanos,
+    /// It has said its last, and is taken away when the window ends.
+    pub has_left: bool,
     /// While it is frozen, all that has happened to it since.
     pub frozen: Option<Vec<Stimulus>>,
     pub software: Software,
     pub processor: Processor,
+    pub dht: Dht,
 }
 
 #[allow(clippy::large_enum_variant, reason = "a process is boxed whole")]
@@ -34,8 +38,43 @@ pub(super) enum Software {
     Client(Client, FxHashMap<SessionId, Session>),
 }
 
+/// Something that a process must take in, which waits while it is frozen.
+pub(super) enum Stimulus {
+    Arrival(Arrival<Payload, Alarm>),
+    Terminate,
+}
+
+pub(super) enum Payload {
+    Protocol(Message),
+    Dht(Packet),
+}
+
+/// What a process asks to be woken for. It may have gone by then, and another taken its place.
+pub(super) enum Alarm {
+    /// With the time that it was set for.
+    Timer(Nanos),
+    /// With the time at which the process started.
+    Computed(Nanos),
+    Remind(Wave),
+}
+
+impl Software {
+    /// The run's number for a client's session, which is forgotten if it `ends`.
+    pub fn session(&mut self, id: SessionId, ends: bool) -> Session {
+        let Software::Client(_, sessions) = self else { panic!("only clients have sessions") };
+        let session = if ends { sessions.remove(&id) } else { sessions.get(&id).copied() };
+        session.expect("nothing follows the end of a session")
+    }
+}
+
 impl Process {
-    pub fn new(now: Nanos, software: Software, model: &Arc<Model>, offer: Option<Offer>) -> Process {
+    pub fn new(
+        now: Nanos,
+        node: Node,
+        software: Software,
+        model: &Arc<Model>,
+        offer: Option<Offer>,
+    ) -> Process {
         let processor = Processor {
             worker: Worker::new(model.clone()),
             waiting: VecDeque::new(),
@@ -50,10 +89,11 @@ impl Process {
             armed: Nanos::MAX,
             timed_out: 0,
             spins: 0,
-            busy_until: Nanos::MAX,
+            has_left: false,
             frozen: None,
             software,
             processor,
+            dht: Dht::new(node),
         }
     }
 

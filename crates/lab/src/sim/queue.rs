@@ -41,14 +41,14 @@ impl<E> Queue<E> {
         }
     }
 
-    /// The time of the event popped last.
+    /// How far time has come.
     pub fn now(&self) -> Nanos {
         self.now
     }
 
     /// A time in the past means now.
-    pub fn push(&mut self, at: Nanos, event: impl Into<E>) {
-        let entry = (at.max(self.now), event.into());
+    pub fn push(&mut self, at: Nanos, event: E) {
+        let entry = (at.max(self.now), event);
         let bucket = entry.0 >> BUCKET_BITS;
         if bucket == self.bucket {
             let place = self.current.partition_point(|later| later.0 > entry.0);
@@ -65,19 +65,34 @@ impl<E> Queue<E> {
         }
     }
 
-    /// Moves time on to the next event.
-    pub fn pop(&mut self) -> Option<E> {
+    /// Moves time on to the next event if that comes before `limit`, and otherwise to `limit`.
+    pub fn pop_before(&mut self, limit: Nanos) -> Option<E> {
         if self.current.is_empty() {
-            self.turn()?;
+            self.turn(limit);
         }
-        let (at, event) = self.current.pop()?;
-        self.now = at;
-        Some(event)
+        let next = self.current.pop_if(|(at, _)| *at < limit);
+        self.now = next.as_ref().map_or(limit, |(at, _)| *at);
+        next.map(|(_, event)| event)
     }
 
-    fn turn(&mut self) -> Option<()> {
-        let (near, far) = (self.next_occupied(), self.far.first_key_value().map(|(&bucket, _)| bucket));
-        self.bucket = near.into_iter().chain(far).min()?;
+    /// No event comes before this.
+    pub fn earliest(&self) -> Nanos {
+        let later = || self.next_buckets().into_iter().flatten().min().map(|bucket| bucket << BUCKET_BITS);
+        self.current.last().map(|(at, _)| *at).or_else(later).unwrap_or(Nanos::MAX)
+    }
+
+    /// The next in the wheel, and the next in the tree.
+    fn next_buckets(&self) -> [Option<u64>; 2] {
+        [self.next_occupied(), self.far.first_key_value().map(|(&bucket, _)| bucket)]
+    }
+
+    /// Never turns past `limit`, since events may yet be pushed for any time from there on.
+    fn turn(&mut self, limit: Nanos) {
+        let [near, far] = self.next_buckets();
+        let Some(next) = near.into_iter().chain(far).min().filter(|next| next << BUCKET_BITS < limit) else {
+            return;
+        };
+        self.bucket = next;
         if near == Some(self.bucket) {
             let index = (self.bucket % BUCKETS) as usize;
             self.occupied[index / 64] &= !(1 << (index % 64));
@@ -85,11 +100,10 @@ impl<E> Queue<E> {
             self.spare.push(std::mem::replace(&mut self.current, events));
         }
         if far == Some(self.bucket) {
-            self.current.splice(..0, self.far.pop_first()?.1);
+            self.current.splice(..0, self.far.remove(&next).unwrap_or_default());
         }
         self.current.sort_by_key(|entry| entry.0);
         self.current.reverse();
-        Some(())
     }
 
     fn next_occupied(&self) -> Option<u64> {
@@ -123,7 +137,10 @@ mod tests {
             queue.push(at, serial);
             expected.insert((at, serial));
             for _ in 0..draws.whole([0, 2]) {
-                assert_eq!(queue.pop().map(|serial| (queue.now(), serial)), expected.pop_first());
+                let limit = queue.now() + (1 << draws.whole([0, 33]));
+                assert!(queue.earliest() <= expected.first().map_or(Nanos::MAX, |next| next.0));
+                let due = expected.first().copied().filter(|next| next.0 < limit && expected.remove(next));
+                assert_eq!(queue.pop_before(limit).map(|serial| (queue.now(), serial)), due);
             }
         }
     }

@@ -1,5 +1,7 @@
 //! A place between the machines and their driver, for timing faults and for planting bugs.
 
+use std::collections::BTreeMap;
+
 use relay_protocol::{Message, SessionEvent, Work};
 
 use crate::link::Nanos;
@@ -29,4 +31,34 @@ pub enum Mischief {
     Strike(Node, Fault),
     /// Breaks the connection between two nodes, which both live on.
     Reset(Node, Node),
+}
+
+/// A tap, and the mischief that it has planned.
+pub(super) struct Tapping {
+    pub tap: Box<dyn Tap>,
+    /// By time, then by order.
+    planned: BTreeMap<(Nanos, u32), Mischief>,
+    count: u32,
+}
+
+impl Tapping {
+    pub fn new(tap: Box<dyn Tap>) -> Tapping {
+        Tapping { tap, planned: BTreeMap::new(), count: 0 }
+    }
+
+    pub fn send(&mut self, now: Nanos, from: Node, to: Node, message: &Message) {
+        if let Some((delay, mischief)) = self.tap.send(from, to, message) {
+            self.count += 1;
+            self.planned.insert((now + delay, self.count), mischief);
+        }
+    }
+
+    /// When the next mischief is due.
+    pub fn next(&self) -> Option<Nanos> {
+        self.planned.keys().next().map(|&(at, _)| at)
+    }
+
+    pub fn due(&mut self, now: Nanos) -> Option<Mischief> {
+        self.planned.first_entry().filter(|entry| entry.key().0 <= now).map(|entry| entry.remove())
+    }
 }

@@ -1,4 +1,5 @@
 //! Prints what some nodes and sessions send, get and do. It changes nothing in the run.
+//! In a large world, lines within 10 ms of each other may be out of order.
 
 use std::fmt::Debug;
 

@@ -11,19 +11,23 @@ use relay_lab::sim::{Options, Simulation};
 
 const SMOKE: &str = include_str!("../../../../scenarios/smoke.toml");
 
-fn history_bytes(settings: &[String]) -> Vec<u8> {
-    let scenario = Scenario::parse(SMOKE, settings).unwrap();
+/// With churn, and peers enough for several shards.
+fn history_bytes(seed: u64, threads: usize) -> Vec<u8> {
+    let churn = "churn={ median_uptime_s = 60, exits = { crash = 1, vanish = 1, leave = 1 } }";
+    let settings = [format!("seed={seed}"), "peers.0.count=128".into(), churn.into()];
+    let scenario = Scenario::parse(SMOKE, &settings).unwrap();
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build().unwrap();
+    let history = pool.install(|| Simulation::new(&scenario, &Options::default()).unwrap().finish());
     let mut bytes = Vec::new();
-    Simulation::new(&scenario, &Options::default()).unwrap().finish().write_to(&mut bytes).unwrap();
+    history.write_to(&mut bytes).unwrap();
     bytes
 }
 
 #[test]
-fn one_seed_gives_one_history() {
-    let churn = "churn={ median_uptime_s = 60, exits = { crash = 1, vanish = 1, leave = 1 } }".to_string();
-    let first = history_bytes(std::slice::from_ref(&churn));
-    assert!(first == history_bytes(std::slice::from_ref(&churn)));
-    assert!(first != history_bytes(&[churn, "seed=2".into()]));
+fn one_seed_gives_one_history_on_any_number_of_cores() {
+    let first = history_bytes(1, 1);
+    assert!(first == history_bytes(1, 3));
+    assert!(first != history_bytes(2, 1));
 }
 
 #[test]

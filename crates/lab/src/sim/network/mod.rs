@@ -1,17 +1,22 @@
 //! Connections between simulated machines. They behave as TCP does: a dial takes a round trip, a dead
 //! process resets, a dead machine says nothing, and what a cut stops is sent again when it heals.
 
+mod terrain;
+#[cfg(test)]
+mod tests;
+
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use relay_protocol::Link;
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
+pub(super) use self::terrain::{Presence, Terrain};
 use super::identity::Identity;
 use super::queue::Queue;
+use super::shard::Layout;
 use crate::link::{Downlink, Nanos, Passage, Path, Uplink};
-use crate::scenario;
-use crate::world::{Cut, Node, nanos};
+use crate::world::{Node, nanos};
 
 const SECOND: Nanos = 1_000_000_000;
 /// The real transport gives up a dial after this long.
@@ -19,33 +24,39 @@ const DIAL_TIMEOUT: Nanos = 5 * SECOND;
 /// TCP repeats an unanswered SYN after this long.
 const DIAL_RETRY: Nanos = SECOND;
 
-/// Carries payloads of type `P`.
-pub(super) struct Network<P> {
-    rtt_ms: Vec<Vec<f64>>,
-    jitter: f64,
+/// One shard's machines, as the network sees them. It carries payloads `P`, and keeps the shard's clock, on
+/// which its owner may put events `E` of its own.
+pub(super) struct Network<P, E> {
+    pub queue: Queue<Wake<E>>,
+    layout: Layout,
     rng: Pcg64Mcg,
-    sites: Vec<Site>,
-    /// By their two ends, the lower first.
-    connections: FxHashMap<(Node, Node), Connection>,
-    /// Idle connections are swept out when the table has grown to this size.
-    sweep_at: usize,
-    /// By caller and callee.
-    dials: FxHashMap<(Node, Identity), Dial<P>>,
+    ports: Vec<Port<P>>,
+    /// Those on their way here.
     flights: Slab<Flight<P>>,
-    cuts: Vec<Cut>,
-    /// Flights that a cut stopped, in order.
+    /// Those of them that a cut stopped, in order.
     held: Vec<usize>,
+    /// Flights for each shard. Between windows they change hands, and are then flights from each.
+    pub mail: Vec<Vec<Flight<P>>>,
+    /// When the first flight that was mailed in this window arrives.
+    pub first_mail: Nanos,
 }
 
-/// What the network asks to be woken for.
-#[derive(Clone, Copy)]
-pub(super) enum Wake {
+pub(super) enum Wake<E> {
     /// A flight's first byte reaches the downlink.
     Arrive(u32),
     /// Its last byte has passed it.
     Deliver(u32),
     /// A dial would now be answered.
     Dialed(Node, Identity),
+    Owner(Node, E),
+}
+
+/// What the network has for a node.
+pub(super) enum Arrival<P, E> {
+    Payload(Identity, P),
+    /// A connection broke, or a dial failed.
+    Lost(Identity),
+    Owner(E),
 }
 
 /// What is sent.
@@ -59,50 +70,20 @@ pub(super) struct Parcel<P> {
     pub linger: Nanos,
 }
 
-/// What reaches a node.
-pub(super) struct Delivery<P> {
-    pub from: Identity,
-    pub to: Node,
-    /// `None` if the connection broke, or the dial failed.
-    pub payload: Option<P>,
-}
-
-/// How a process ends.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Ending {
-    /// It exits once its messages are out.
-    Exit,
-    Kill,
-    Vanish,
-}
-
-/// One machine's place on the network.
-struct Site {
-    region: usize,
+struct Port<P> {
     up: Uplink,
     down: Downlink,
-    /// Counts the processes that have ended here. A flight is for one process only.
-    life: u32,
-    /// When the last of them stopped sending.
-    silenced: Nanos,
-    disk: u32,
-    running: bool,
-    answer: Answer,
+    connections: FxHashMap<Identity, Connection>,
+    dials: FxHashMap<Identity, Dial<P>>,
 }
 
-/// What a dial meets.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Answer {
-    Accept,
-    Refuse,
-    Silence,
-}
-
+/// One end's view of it.
 struct Connection {
-    /// From the lower end, and from the higher.
-    paths: [Path; 2],
+    path: Path,
     /// When it will have closed for idleness.
     closes: Nanos,
+    /// Of the process at the other end.
+    life: u32,
 }
 
 struct Dial<P> {
@@ -112,229 +93,213 @@ struct Dial<P> {
     waiting: Vec<Parcel<P>>,
 }
 
-struct Flight<P> {
-    delivery: Delivery<P>,
-    /// Of sender and receiver, when it was sent.
+pub(super) struct Flight<P> {
+    from: Identity,
+    to: Identity,
+    /// Of sender and receiver.
     lives: [u32; 2],
-    bytes: u32,
+    /// When it was handed to the uplink, and when it had left it.
+    sent: Nanos,
     left: Nanos,
     arrival: Passage,
-    /// Its connection was reset under it.
-    lost: bool,
+    /// Without one, it is a reset.
+    parcel: Option<Parcel<P>>,
 }
 
-fn ends(a: Node, b: Node) -> (Node, Node) {
-    (a.min(b), a.max(b))
+impl<P> Flight<P> {
+    /// Its sender died before it had left, or its connection was broken under it.
+    fn is_lost(&self, terrain: &Terrain) -> bool {
+        let (sender, ends) = (terrain.site(self.from.node), [self.from.node, self.to.node]);
+        let broken = terrain.breaks.iter().any(|&(between, at)| between == ends && self.sent < at);
+        broken || (sender.life != self.lives[0] && self.left > sender.silenced)
+    }
 }
 
-impl<P> Network<P> {
-    pub fn new(network: &scenario::Network, seed: u64) -> Self {
+impl<P, E> Network<P, E> {
+    pub fn new(layout: Layout, seed: u64) -> Self {
         Network {
-            rtt_ms: network.rtt_ms.clone(),
-            jitter: network.jitter,
+            queue: Queue::new(),
+            layout,
             rng: Pcg64Mcg::seed_from_u64(seed),
-            sites: Vec::new(),
-            connections: FxHashMap::default(),
-            sweep_at: 0,
-            dials: FxHashMap::default(),
+            ports: Vec::new(),
             flights: Slab::new(),
-            cuts: Vec::new(),
             held: Vec::new(),
+            mail: (0..layout.shards()).map(|_| Vec::new()).collect(),
+            first_mail: Nanos::MAX,
         }
     }
 
-    /// Adds the machine with the next number. Nothing runs on it yet.
-    pub fn add_site(&mut self, region: usize, link: Link) {
+    /// Adds this shard's next machine.
+    pub fn add_port(&mut self, link: Link) {
         let (up, down) = (Uplink::new(link.up_mbit.into()), Downlink::new(link.down_mbit.into()));
-        self.sites.push(Site {
-            region,
-            up,
-            down,
-            life: 0,
-            silenced: 0,
-            disk: 0,
-            running: false,
-            answer: Answer::Refuse,
-        });
+        self.ports.push(Port { up, down, connections: FxHashMap::default(), dials: FxHashMap::default() });
     }
 
-    /// Who answers at `node`, or did last.
-    pub fn identity(&self, node: Node) -> Identity {
-        Identity { node, disk: self.sites[node.index()].disk }
-    }
-
-    pub fn start(&mut self, node: Node, wipe: bool) {
-        let site = &mut self.sites[node.index()];
-        (site.running, site.answer) = (true, Answer::Accept);
-        site.disk += u32::from(wipe);
-    }
-
-    /// A frozen process finishes no handshake. What comes over its open connections is still delivered.
-    pub fn set_frozen(&mut self, node: Node, frozen: bool) {
-        self.sites[node.index()].answer = if frozen { Answer::Silence } else { Answer::Accept };
-    }
-
-    pub fn stop<E: From<Wake>>(&mut self, queue: &mut Queue<E>, node: Node, ending: Ending) {
-        let (now, site) = (queue.now(), &mut self.sites[node.index()]);
-        (site.life, site.running) = (site.life + 1, false);
-        site.silenced = if ending == Ending::Exit { site.up.free_at().max(now) } else { now };
-        site.answer = if ending == Ending::Vanish { Answer::Silence } else { Answer::Refuse };
-        site.up.clear();
-        let silenced = site.silenced;
-        self.dials.retain(|&(caller, _), _| caller != node);
-        if ending == Ending::Vanish {
-            return;
+    pub fn collect_mail(&mut self) {
+        for flight in self.mail.iter_mut().flat_map(|bag| bag.drain(..)) {
+            self.queue.push(flight.arrival.first, Wake::Arrive(self.flights.insert(flight) as u32));
         }
-        let closed = self.connections.extract_if(|&(a, b), _| a == node || b == node);
-        let live = closed.filter(|(_, connection)| now <= connection.closes);
-        let mut others: Vec<Node> = live.map(|((a, b), _)| if a == node { b } else { a }).collect();
-        others.sort();
-        others.into_iter().for_each(|other| self.send_reset(queue, silenced, node, other));
+        self.first_mail = Nanos::MAX;
     }
 
-    /// Breaks a connection between two live nodes, and loses what was on it.
-    pub fn reset<E: From<Wake>>(&mut self, queue: &mut Queue<E>, a: Node, b: Node) {
-        if self.connections.remove(&ends(a, b)).is_some() {
-            for (_, flight) in &mut self.flights {
-                let Delivery { from, to, payload } = &flight.delivery;
-                flight.lost |= payload.is_some() && ends(from.node, *to) == ends(a, b);
-            }
-            self.send_reset(queue, queue.now(), a, b);
-            self.send_reset(queue, queue.now(), b, a);
+    /// When all that `node` has sent will have left.
+    pub fn drained_at(&self, node: Node) -> Nanos {
+        self.ports[self.layout.seat(node)].up.free_at().max(self.queue.now())
+    }
+
+    /// Forgets a process's connections, and unless it goes in silence resets them at `reset_at`.
+    pub fn close(&mut self, terrain: &Terrain, node: Node, reset_at: Option<Nanos>) {
+        let (now, port) = (self.queue.now(), &mut self.ports[self.layout.seat(node)]);
+        port.up.clear();
+        port.dials.clear();
+        let mut open: Vec<_> = port.connections.drain().filter(|(_, open)| now <= open.closes).collect();
+        open.sort_by_key(|(other, _)| (other.node, other.disk));
+        let Some(at) = reset_at else { return };
+        for (other, connection) in open {
+            self.reset(
+                terrain,
+                at,
+                terrain.identity(node),
+                other,
+                [terrain.site(node).life, connection.life],
+            );
         }
     }
 
-    pub fn set_cuts<E: From<Wake>>(&mut self, queue: &mut Queue<E>, cuts: Vec<Cut>) {
-        self.cuts = cuts;
+    /// Drops `node`'s end of a connection, and says whether it was open.
+    pub fn disconnect(&mut self, node: Node, other: Identity) -> bool {
+        let connection = self.ports[self.layout.seat(node)].connections.remove(&other);
+        connection.is_some_and(|connection| self.queue.now() <= connection.closes)
+    }
+
+    /// After the cuts have changed.
+    pub fn release_held(&mut self, terrain: &Terrain) {
         for id in std::mem::take(&mut self.held) {
             let arrival = &mut self.flights[id].arrival;
-            *arrival = Passage { first: queue.now(), last: arrival.last.max(queue.now()) };
-            self.arrive(queue, id);
+            *arrival = Passage { first: self.queue.now(), last: arrival.last.max(self.queue.now()) };
+            self.arrive(terrain, id);
         }
     }
 
-    /// Whether no cut lies between two nodes, either way.
-    pub fn connects(&self, a: Node, b: Node) -> bool {
-        !self.is_cut(a, b) && !self.is_cut(b, a)
-    }
-
-    pub fn send<E: From<Wake>>(&mut self, queue: &mut Queue<E>, from: Node, to: Identity, parcel: Parcel<P>) {
-        let (now, bytes) = (queue.now(), parcel.bytes);
-        let open = self.connections.get_mut(&ends(from, to.node)).filter(|open| now <= open.closes);
-        if let Some(connection) = open.filter(|_| self.sites[to.node.index()].disk == to.disk) {
-            let sent = self.sites[from.index()].up.send(now, bytes.into());
-            let stretch = self.jitter * self.rng.random::<f64>();
-            let arrival = connection.paths[usize::from(from > to.node)].fly(sent, stretch);
+    pub fn send(&mut self, terrain: &Terrain, from: Node, to: Identity, parcel: Parcel<P>) {
+        let (now, port) = (self.queue.now(), &mut self.ports[self.layout.seat(from)]);
+        let stretch = terrain.jitter * self.rng.random::<f64>();
+        if let Some(connection) = port.connections.get_mut(&to).filter(|open| now <= open.closes) {
+            let leaving = port.up.send(now, parcel.bytes.into());
+            let arrival = connection.path.fly(leaving, stretch);
             connection.closes = connection.closes.max(arrival.last + parcel.linger);
-            let delivery = Delivery { from: self.identity(from), to: to.node, payload: Some(parcel.payload) };
-            self.launch(queue, delivery, bytes, sent.last, arrival);
-        } else if let Some(under_way) = self.dials.get_mut(&(from, to)) {
+            let (lives, from) = ([terrain.site(from).life, connection.life], terrain.identity(from));
+            self.launch(Flight {
+                from,
+                to,
+                lives,
+                sent: now,
+                left: leaving.last,
+                arrival,
+                parcel: Some(parcel),
+            });
+        } else if let Some(under_way) = port.dials.get_mut(&to) {
             under_way.waiting.push(parcel);
         } else if parcel.dial {
-            let stretch = self.jitter * self.rng.random::<f64>();
-            let due = now + nanos(self.rtt_ms(from, to.node) * (1.0 + stretch) / 1e3);
-            let waiting = vec![parcel];
-            self.dials.insert((from, to), Dial { due, deadline: now + DIAL_TIMEOUT, waiting });
-            queue.push(due, Wake::Dialed(from, to));
+            let due = now + nanos(terrain.rtt_ms(from, to.node) * (1.0 + stretch) / 1e3);
+            port.dials.insert(to, Dial { due, deadline: now + DIAL_TIMEOUT, waiting: vec![parcel] });
+            self.queue.push(due, Wake::Dialed(from, to));
         }
     }
 
-    pub fn wake<E: From<Wake>>(&mut self, queue: &mut Queue<E>, wake: Wake) -> Option<Delivery<P>> {
-        match wake {
-            Wake::Arrive(id) => {
-                self.arrive(queue, id as usize);
-                None
+    /// Moves time on to the next thing for a node, if that comes before `limit`.
+    pub fn next(&mut self, terrain: &Terrain, limit: Nanos) -> Option<(Node, Arrival<P, E>)> {
+        loop {
+            let found = match self.queue.pop_before(limit)? {
+                Wake::Arrive(id) => {
+                    self.arrive(terrain, id as usize);
+                    None
+                }
+                Wake::Deliver(id) => self.deliver(terrain, id as usize),
+                Wake::Dialed(from, to) => {
+                    self.dial_fails(terrain, from, to).then_some((from, Arrival::Lost(to)))
+                }
+                Wake::Owner(node, event) => Some((node, Arrival::Owner(event))),
+            };
+            if found.is_some() {
+                return found;
             }
-            Wake::Deliver(id) => {
-                let flight = self.flights.remove(id as usize);
-                self.survives(&flight).then_some(flight.delivery)
-            }
-            Wake::Dialed(from, to) => self.dialed(queue, from, to),
         }
-    }
-
-    fn rtt_ms(&self, a: Node, b: Node) -> f64 {
-        self.rtt_ms[self.sites[a.index()].region][self.sites[b.index()].region]
-    }
-
-    fn is_cut(&self, from: Node, to: Node) -> bool {
-        self.cuts.iter().any(|cut| cut.blocks(from, to))
     }
 
     /// The reset takes the longest way, so that it overtakes nothing that left before it.
-    fn send_reset<E: From<Wake>>(&mut self, queue: &mut Queue<E>, at: Nanos, from: Node, to: Node) {
-        let arrival = Path::new(self.rtt_ms(from, to)).fly(Passage { first: at, last: at }, self.jitter);
-        self.launch(queue, Delivery { from: self.identity(from), to, payload: None }, 0, 0, arrival);
+    fn reset(&mut self, terrain: &Terrain, at: Nanos, from: Identity, to: Identity, lives: [u32; 2]) {
+        let mut path = Path::new(terrain.rtt_ms(from.node, to.node));
+        let arrival = path.fly(Passage { first: at, last: at }, terrain.jitter);
+        self.launch(Flight { from, to, lives, sent: at, left: 0, arrival, parcel: None });
     }
 
-    fn launch<E: From<Wake>>(
-        &mut self,
-        queue: &mut Queue<E>,
-        delivery: Delivery<P>,
-        bytes: u32,
-        left: Nanos,
-        arrival: Passage,
-    ) {
-        let lives = [delivery.from.node, delivery.to].map(|node| self.sites[node.index()].life);
-        let id = self.flights.insert(Flight { delivery, lives, bytes, left, arrival, lost: false });
-        queue.push(arrival.first, Wake::Arrive(id as u32));
+    fn launch(&mut self, flight: Flight<P>) {
+        self.first_mail = self.first_mail.min(flight.arrival.first);
+        self.mail[self.layout.shard(flight.to.node)].push(flight);
     }
 
-    /// A flight dies with its receiver, and with its sender if it had not yet left.
-    fn survives(&self, flight: &Flight<P>) -> bool {
-        let sender = &self.sites[flight.delivery.from.node.index()];
-        let left = sender.life == flight.lives[0] || flight.left <= sender.silenced;
-        let receiver = &self.sites[flight.delivery.to.index()];
-        left && !flight.lost && receiver.running && receiver.life == flight.lives[1]
-    }
-
-    fn arrive<E: From<Wake>>(&mut self, queue: &mut Queue<E>, id: usize) {
+    fn arrive(&mut self, terrain: &Terrain, id: usize) {
         let flight = &self.flights[id];
-        if !self.survives(flight) {
-            self.flights.remove(id);
-        } else if self.is_cut(flight.delivery.from.node, flight.delivery.to) {
-            self.held.push(id);
-        } else {
-            let at = self.sites[flight.delivery.to.index()].down.receive(flight.arrival, flight.bytes.into());
-            queue.push(at, Wake::Deliver(id as u32));
+        if flight.is_lost(terrain) {
+            return drop(self.flights.remove(id));
         }
+        if terrain.is_cut(flight.from.node, flight.to.node) {
+            return self.held.push(id);
+        }
+        let bytes = flight.parcel.as_ref().map_or(0, |parcel| parcel.bytes);
+        let at = self.ports[self.layout.seat(flight.to.node)].down.receive(flight.arrival, bytes.into());
+        self.queue.push(at, Wake::Deliver(id as u32));
     }
 
-    fn dialed<E: From<Wake>>(
-        &mut self,
-        queue: &mut Queue<E>,
-        from: Node,
-        to: Identity,
-    ) -> Option<Delivery<P>> {
-        let now = queue.now();
-        let answer =
-            if self.connects(from, to.node) { self.sites[to.node.index()].answer } else { Answer::Silence };
-        let is_there = self.identity(to.node) == to;
-        let dial = self.dials.get_mut(&(from, to)).filter(|dial| dial.due == now)?;
-        if answer == Answer::Silence && now < dial.deadline {
-            dial.due = (now + DIAL_RETRY).min(dial.deadline);
-            queue.push(dial.due, Wake::Dialed(from, to));
+    fn deliver(&mut self, terrain: &Terrain, id: usize) -> Option<(Node, Arrival<P, E>)> {
+        let flight = Some(self.flights.remove(id)).filter(|flight| !flight.is_lost(terrain));
+        let Flight { from, to, lives, parcel, .. } = flight?;
+        let (now, receiver) = (self.queue.now(), terrain.site(to.node));
+        if receiver.life != lives[1] {
+            if parcel.is_some() && receiver.presence != Presence::Vanished {
+                self.reset(terrain, now, to, from, [lives[1], lives[0]]);
+            }
             return None;
         }
-        if answer != Answer::Accept || !is_there {
-            self.dials.remove(&(from, to));
-            return Some(Delivery { from: to, to: from, payload: None });
+        let connection = self.ports[self.layout.seat(to.node)].connections.get_mut(&from);
+        let Some(Parcel { payload, linger, .. }) = parcel else {
+            let is_meant = connection.is_some_and(|connection| connection.life == lives[0]);
+            return (is_meant && self.disconnect(to.node, from)).then_some((to.node, Arrival::Lost(from)));
+        };
+        match connection.filter(|open| now <= open.closes && open.life >= lives[0]) {
+            Some(connection) => connection.closes = connection.closes.max(now + linger),
+            None => self.connect(terrain, to.node, from, lives[0], now + linger),
         }
-        if self.connections.len() >= self.sweep_at {
-            self.connections.retain(|_, connection| now <= connection.closes);
-            self.sweep_at = self.connections.len() * 3 / 2;
-        }
-        let path = Path::new(self.rtt_ms(from, to.node));
-        self.connections.insert(ends(from, to.node), Connection { paths: [path.clone(), path], closes: now });
-        // Two nodes that dial each other share the connection that is ready first.
-        for (from, to) in [(from, to), (to.node, self.identity(from))] {
-            for parcel in self.dials.remove(&(from, to)).into_iter().flat_map(|dial| dial.waiting) {
-                self.send(queue, from, to, parcel);
+        Some((to.node, Arrival::Payload(from, payload)))
+    }
+
+    fn dial_fails(&mut self, terrain: &Terrain, from: Node, to: Identity) -> bool {
+        let (now, callee) = (self.queue.now(), terrain.site(to.node));
+        let dials = &mut self.ports[self.layout.seat(from)].dials;
+        let Some(dial) = dials.get_mut(&to).filter(|dial| dial.due == now) else { return false };
+        match if terrain.connects(from, to.node) { callee.presence } else { Presence::Vanished } {
+            Presence::Running if callee.disk == to.disk => self.connect(terrain, from, to, callee.life, now),
+            Presence::Frozen | Presence::Vanished if now < dial.deadline => {
+                dial.due = (now + DIAL_RETRY).min(dial.deadline);
+                self.queue.push(dial.due, Wake::Dialed(from, to));
             }
+            _ => return dials.remove(&to).is_some(),
         }
-        None
+        false
+    }
+
+    /// Two nodes that dial each other share the connection that is ready first.
+    fn connect(&mut self, terrain: &Terrain, node: Node, other: Identity, life: u32, closes: Nanos) {
+        let (now, port) = (self.queue.now(), &mut self.ports[self.layout.seat(node)]);
+        if port.connections.len() == port.connections.capacity() {
+            port.connections.retain(|_, open| now <= open.closes);
+            port.connections.reserve(port.connections.len() / 2);
+        }
+        let path = Path::new(terrain.rtt_ms(node, other.node));
+        port.connections.insert(other, Connection { path, closes, life });
+        for parcel in port.dials.remove(&other).into_iter().flat_map(|dial| dial.waiting) {
+            self.send(terrain, node, other, parcel);
+        }
     }
 }
-
-#[cfg(test)]
-mod tests;

@@ -1,6 +1,8 @@
 //! The network charges what `docs/SCENARIOS.md` says, and fails as it says.
 
 use super::*;
+use crate::scenario;
+use crate::world::Cut;
 
 const MS: Nanos = 1_000_000;
 /// Takes 10 ms at 100 Mbit/s.
@@ -12,20 +14,22 @@ const C: Node = Node(2);
 
 /// `A` and `B` are 10 ms apart, and `C` is 60 ms from both. Every link carries 100 Mbit/s.
 struct Bench {
-    network: Network<char>,
-    queue: Queue<Wake>,
+    terrain: Terrain,
+    network: Network<char, ()>,
 }
 
 impl Bench {
     fn new(jitter: f64) -> Bench {
         let rtt_ms = vec![vec![10.0, 60.0], vec![60.0, 10.0]];
-        let mut network =
-            Network::new(&scenario::Network { regions: vec![], rtt_ms, jitter, dht_lag_s: 0.0 }, 1);
+        let mut terrain =
+            Terrain::new(&scenario::Network { regions: vec![], rtt_ms, jitter, dht_lag_s: 0.0 });
+        let mut network = Network::new(Layout::for_peers(3), 1);
         for (node, region) in [(A, 0), (B, 0), (C, 1)] {
-            network.add_site(region, Link { up_mbit: 100.0, down_mbit: 100.0 });
-            network.start(node, false);
+            terrain.add_site(region);
+            terrain.start(node, false);
+            network.add_port(Link { up_mbit: 100.0, down_mbit: 100.0 });
         }
-        Bench { network, queue: Queue::new() }
+        Bench { terrain, network }
     }
 
     fn connected(jitter: f64) -> Bench {
@@ -37,18 +41,31 @@ impl Bench {
 
     fn send(&mut self, from: Node, to: Node, bytes: u32, payload: char) {
         let parcel = Parcel { payload, bytes, dial: true, linger: IDLE };
-        self.network.send(&mut self.queue, from, Identity { node: to, disk: 0 }, parcel);
+        self.network.send(&self.terrain, from, Identity { node: to, disk: 0 }, parcel);
     }
 
-    /// Who gets what, how many ms from now. A loss is `!`.
+    fn stop(&mut self, node: Node, leaving: Presence) {
+        let now = self.network.queue.now();
+        self.network.close(&self.terrain, node, (leaving == Presence::Empty).then_some(now));
+        self.terrain.stop(node, leaving, now);
+    }
+
+    fn set_cuts(&mut self, cuts: Vec<Cut>) {
+        self.terrain.cuts = cuts;
+        self.network.release_held(&self.terrain);
+    }
+
+    /// Runs until nothing is left. Says who gets what, how many ms from now; a loss is `!`.
     fn run(&mut self) -> Vec<(Node, char, u64)> {
-        let (start, mut deliveries) = (self.queue.now(), Vec::new());
-        while let Some(wake) = self.queue.pop() {
-            if let Some(Delivery { to, payload, .. }) = self.network.wake(&mut self.queue, wake) {
-                deliveries.push((to, payload.unwrap_or('!'), (self.queue.now() - start) / MS));
+        let (start, mut deliveries) = (self.network.queue.now(), Vec::new());
+        loop {
+            self.network.collect_mail();
+            let Some(limit) = self.network.queue.earliest().checked_add(1) else { return deliveries };
+            if let Some((to, arrival)) = self.network.next(&self.terrain, limit) {
+                let payload = if let Arrival::Payload(_, payload) = arrival { payload } else { '!' };
+                deliveries.push((to, payload, (self.network.queue.now() - start) / MS));
             }
         }
-        deliveries
     }
 }
 
@@ -60,8 +77,7 @@ fn a_new_connection_pays_one_more_round_trip_and_so_does_an_idle_one() {
     bench.send(C, A, BYTES, 'b');
     assert_eq!(bench.run(), [(A, 'b', 30 + 10)]);
 
-    bench.queue.push(bench.queue.now() + IDLE + 1, Wake::Dialed(A, bench.network.identity(B)));
-    assert_eq!(bench.run(), []);
+    bench.network.next(&bench.terrain, bench.network.queue.now() + IDLE + 1);
     bench.send(A, C, BYTES, 'c');
     assert_eq!(bench.run(), [(C, 'c', 60 + 30 + 10)]);
 }
@@ -95,12 +111,12 @@ fn jitter_fills_its_range_and_keeps_order() {
 fn a_killed_process_resets_and_refuses() {
     let mut bench = Bench::connected(0.0);
     bench.send(C, A, BYTES, 'a');
-    bench.network.stop(&mut bench.queue, C, Ending::Kill);
+    bench.stop(C, Presence::Empty);
     assert_eq!(bench.run(), [(A, '!', 30), (B, '!', 30)]);
     bench.send(A, C, 0, 'b');
     assert_eq!(bench.run(), [(A, '!', 60)]);
 
-    bench.network.start(C, true);
+    bench.terrain.start(C, true);
     bench.send(A, C, 0, 'c');
     assert_eq!(bench.run(), [(A, '!', 60)], "a wiped disk has lost the key");
 }
@@ -110,7 +126,7 @@ fn a_vanished_machine_says_nothing() {
     let mut bench = Bench::new(0.0);
     bench.send(A, C, 0, 'a');
     bench.run();
-    bench.network.stop(&mut bench.queue, C, Ending::Vanish);
+    bench.stop(C, Presence::Vanished);
     bench.send(A, C, 0, 'b');
     bench.send(B, C, 0, 'c');
     assert_eq!(bench.run(), [(B, '!', DIAL_TIMEOUT / MS)]);
@@ -119,10 +135,10 @@ fn a_vanished_machine_says_nothing() {
 #[test]
 fn a_one_way_cut_holds_only_what_leaves_it() {
     let mut bench = Bench::connected(0.0);
-    bench.network.set_cuts(&mut bench.queue, vec![Cut { inside: vec![C], one_way: true }]);
+    bench.set_cuts(vec![Cut { inside: vec![C], one_way: true }]);
     bench.send(C, A, 0, 'a');
     bench.send(A, C, 0, 'b');
     assert_eq!(bench.run(), [(C, 'b', 30)]);
-    bench.network.set_cuts(&mut bench.queue, Vec::new());
+    bench.set_cuts(Vec::new());
     assert_eq!(bench.run(), [(A, 'a', 0)]);
 }

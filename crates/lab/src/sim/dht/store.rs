@@ -1,7 +1,6 @@
 //! One shelf of the DHT, as one replica has it.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::rc::Rc;
 use std::sync::Arc;
 
 use relay_protocol::{Card, NodeId};
@@ -9,10 +8,10 @@ use relay_protocol::{Card, NodeId};
 use crate::link::Nanos;
 
 /// The cards that a reader sees.
-pub(super) type Listing = Rc<[Arc<Card>]>;
+pub(in crate::sim) type Listing = Arc<[Arc<Card>]>;
 
 #[derive(Clone, Default)]
-pub(super) struct Store {
+pub(in crate::sim) struct Store {
     /// Each with when it expires.
     shown: BTreeMap<NodeId, (Nanos, Arc<Card>)>,
     /// Writes that do not show yet: when they will, and what.
