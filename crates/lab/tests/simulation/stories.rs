@@ -30,14 +30,17 @@ fn a_session_outlives_any_fault_of_any_hop() {
 
 #[test]
 fn two_peers_share_the_blocks_of_one_that_is_lost() {
-    let mut story = Story::new(&[[0, 8]]);
-    story.run_until_delivered(20);
-    story.add_peer([0, 5]);
-    story.add_peer([3, 8]);
-    story.simulation.run_for(2.0);
+    // The client may or may not have heard of them by then.
+    for since_s in [1.5, 1.75, 2.0, 2.25, 2.5, 3.0] {
+        let mut story = Story::new(&[[0, 8]]);
+        story.run_until_delivered(20);
+        story.add_peer([0, 5]);
+        story.add_peer([3, 8]);
+        story.simulation.run_for(since_s);
 
-    story.strike_server_of(0, Fault::Crash);
-    assert_eq!(story.ends_well().routes.last().unwrap().chain.len(), 2);
+        story.strike_server_of(0, Fault::Crash);
+        assert_eq!(story.ends_well().routes.last().unwrap().chain.len(), 2);
+    }
 }
 
 #[test]
