@@ -6,7 +6,7 @@ use nix::sys::signal::Signal;
 use serde_json::json;
 use tempfile::TempDir;
 
-use crate::harness::{LONGEST_PAUSE, Session, Swarm};
+use crate::harness::{LONGEST_PAUSE, LONGEST_START, PATIENCE, Session, Swarm};
 
 #[test]
 fn every_hop_of_the_chain_is_killed_in_turn() {
@@ -183,6 +183,43 @@ fn a_full_swarm_answers_busy_while_its_sessions_go_on() {
         assert!(session.finish().iter().any(|token| token.at > busy.at));
     }
     swarm.generate(20, 400).take_tokens(1);
+}
+
+#[test]
+fn a_frozen_client_loses_its_room_when_its_lease_ends_and_goes_on_after_waking() {
+    // Room for one session.
+    let mut swarm = Swarm::of("seeded:8", "--step-ms 2 --cache-positions 600");
+    let _peers = swarm.pinned(&["0..4", "4..8"]);
+    let mut sleeper = swarm.generate(20, 400);
+    sleeper.take_tokens(20);
+
+    sleeper.process.signal(Signal::SIGSTOP);
+    let frozen = Instant::now();
+    swarm.generate(400, 20).process.expect_error(3, &["full"]);
+    loop {
+        let mut next = swarm.generate(400, 20);
+        if next.process.until(|line| line.is("token") || line.json["code"] == "busy").is("token") {
+            next.finish();
+            break;
+        }
+        assert!(frozen.elapsed() < PATIENCE, "the room is never freed");
+    }
+
+    sleeper.process.signal(Signal::SIGCONT);
+    sleeper.finish_exact();
+}
+
+#[test]
+fn dead_and_frozen_peers_behind_stale_cards_do_not_keep_a_new_session_out() {
+    let mut swarm = Swarm::new();
+    let peers = swarm.pinned(&["0..8", "0..8", "0..8", "0..8", "0..4", "4..8"]);
+    for (peer, signal) in peers.iter().zip([Signal::SIGKILL, Signal::SIGSTOP].repeat(2)) {
+        peer.process.signal(signal);
+    }
+
+    let asked = Instant::now();
+    let tokens = swarm.generate(20, 20).finish();
+    assert!(tokens[0].at - asked <= LONGEST_START);
 }
 
 #[test]

@@ -9,7 +9,7 @@ use std::time::Instant;
 use serde_json::Value;
 
 pub use process::{Line, PATIENCE, Process, relay};
-pub use session::{LONGEST_PAUSE, Session};
+pub use session::{LONGEST_PAUSE, LONGEST_START, Session};
 
 /// A bootstrap node, and what those who join it have in common.
 pub struct Swarm {

@@ -9,6 +9,9 @@ use super::{Line, Node, Process, relay};
 /// The longest wait for a token while every block has a live holder.
 pub const LONGEST_PAUSE: Duration = Duration::from_secs(10);
 
+/// The longest wait for a first token.
+pub const LONGEST_START: Duration = Duration::from_secs(30);
+
 /// The longest wait for a token that may pass without a `stalled` event.
 const LONGEST_SILENCE: Duration = Duration::from_secs(5);
 
@@ -74,6 +77,17 @@ impl Session {
     /// Lets the session end, checks every promise against all that it said, and returns its tokens.
     #[track_caller]
     pub fn finish(&mut self) -> Vec<Line> {
+        let tokens = self.finish_exact();
+        let lines = &self.process.lines;
+        for wait in lines.split_inclusive(|line| line.is("token")).collect::<Vec<_>>().windows(2) {
+            check_wait(&wait[0][wait[0].len() - 1], wait[1]);
+        }
+        tokens
+    }
+
+    /// Checks only tokens and digest: a client that was itself frozen cannot keep time.
+    #[track_caller]
+    pub fn finish_exact(&mut self) -> Vec<Line> {
         let mut reference = Process::start(&mut relay(&format!("reference --model {}", self.model)))
             .fed(&self.question.to_string());
         let expected = &reference.expect_exit(0)[0].json;
@@ -86,9 +100,6 @@ impl Session {
             expected["tokens"]
         );
         assert_eq!(lines[lines.len() - 1].json, json!({"event": "done", "digest": expected["digest"]}));
-        for wait in lines.split_inclusive(|line| line.is("token")).collect::<Vec<_>>().windows(2) {
-            check_wait(&wait[0][wait[0].len() - 1], wait[1]);
-        }
         tokens
     }
 }
