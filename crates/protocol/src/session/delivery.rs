@@ -15,7 +15,7 @@ const NOTICE_AFTER: Duration = Duration::from_secs(2);
 const OVERDUE_WAITS: f32 = 2.0;
 const OVERDUE_SLACK: Duration = Duration::from_millis(200);
 /// How long a new session goes on looking after it first finds no holder, or no room.
-const NO_HOLDER_WAIT: Duration = Duration::from_secs(4);
+const NO_HOLDER_WAIT: Duration = Duration::from_secs(3);
 const BUSY_WAIT: Duration = Duration::from_millis(1500);
 /// A session gets its first token or a refusal within 30 s.
 const FIRST_TOKEN_WAIT: Duration = Duration::from_secs(28);
@@ -23,8 +23,8 @@ const RETRY_AFTER: Duration = Duration::from_secs(5);
 
 pub(super) struct Delivery {
     pub delivered: u32,
-    /// The chain last reported.
-    pub route: Vec<(NodeId, Span)>,
+    /// The newest epoch in the chain that was last reported.
+    pub routed: Option<u32>,
     /// The reader lags, so no more is computed.
     pub is_held: bool,
     digest: Digest,
@@ -45,7 +45,7 @@ impl Delivery {
     pub fn new(now: Time) -> Delivery {
         Delivery {
             delivered: 0,
-            route: Vec::new(),
+            routed: None,
             is_held: false,
             digest: Digest::default(),
             is_sampling: false,
@@ -138,15 +138,23 @@ impl Session {
     /// Tells the user how the chain stands, given what the search has found, and gives up if it is time.
     pub(super) fn report(&mut self, now: Time, shared: &mut Shared, finding: Option<Stall>) {
         let is_whole = self.is_whole(shared);
-        let chain = || self.chain.iter().map(|hop| (hop.peer(), hop.span));
-        if is_whole && !chain().eq(self.delivery.route.iter().copied()) {
-            self.delivery.route = chain().collect();
-            self.emit(shared, SessionEvent::Route(self.delivery.route.clone()));
+        let newest = self.chain.iter().map(|hop| hop.key.epoch).max();
+        if is_whole && newest != self.delivery.routed {
+            self.delivery.routed = newest;
+            self.emit(
+                shared,
+                SessionEvent::Route(self.chain.iter().map(|hop| (hop.peer(), hop.span)).collect()),
+            );
         }
+        // Trying a holder proves nothing, so a finding stands until those blocks are granted.
+        let granted = self.chain.iter().filter(|hop| hop.is_granted).map(|hop| hop.span);
+        let still_lacks =
+            self.delivery.lacking().is_some_and(|span| route::first_hole(span, granted).is_some());
         let delivery = &mut self.delivery;
-        delivery.was_mended |= !is_whole;
+        let finding = finding.or(delivery.stall.filter(|_| still_lacks).map(|(stall, _)| stall));
         let since = delivery.stall.map_or(now, |(_, since)| since);
         delivery.stall = finding.map(|stall| (stall, since));
+        delivery.was_mended |= !is_whole;
 
         let waited = now - delivery.waiting_since;
         let limit = match finding {

@@ -87,14 +87,18 @@ impl Session {
                     self.on_refused(now, shared, index, reason);
                 }
             }
-            Message::Offer { room, .. } => self.search.on_offer(now, &mut shared.view, from, room),
+            Message::Offer { room, .. } => {
+                self.search.on_offer(now, &mut shared.view, from, room);
+                // Offers come by the dozen, and are weighed together at the next tick.
+                return;
+            }
             _ => {}
         }
         self.next_tend = now;
     }
 
     pub fn on_view_changed(&mut self, now: Time) {
-        self.next_tend = now;
+        self.next_tend = self.next_tend.min(if self.chain.is_empty() { now } else { now + TICK });
     }
 
     /// Does all that is due, and says when to be called again: never, once the session is over.
@@ -150,7 +154,7 @@ impl Session {
     /// Sends hops the inputs that they lack. True if some must wait for the uplink.
     fn feed(&mut self, now: Time, shared: &mut Shared) -> bool {
         // A prompt waits for a whole chain, as a session that is refused should cost nobody any work.
-        if self.delivery.route.is_empty() || self.delivery.is_held {
+        if self.delivery.routed.is_none() || self.delivery.is_held {
             return false;
         }
         let mut more = false;

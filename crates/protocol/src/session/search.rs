@@ -25,9 +25,12 @@ const CHANCE: f32 = 0.3;
 const FAILURES_BEFORE_CANVASS: u32 = 2;
 /// The price of a peer that has not answered a canvass, against one that has.
 const DOUBT: f32 = 20.0;
+const LOOK_EVERY: Duration = Duration::from_millis(200);
 const CANVASS_EVERY: Duration = Duration::from_secs(1);
 /// How many holders of each block a canvass asks, unless a session under way has found none with room.
 const CANVASSED: u16 = 5;
+/// Time to hear of holders that the view lacks, before saying that there are none.
+const LOOK_AROUND: Duration = Duration::from_millis(1500);
 /// How long an answer is acted on.
 const ANSWER_LIFE: Duration = Duration::from_secs(3);
 
@@ -40,8 +43,12 @@ pub(super) struct Search {
     asked: FxHashMap<NodeId, Time>,
     failures: u32,
     next_canvass: Time,
+    /// After a fruitless look through the view, the next is not before this.
+    next_look: Time,
     /// Blocks whose holders were asked in the last canvass.
     canvassed: Vec<Span>,
+    /// Since when some blocks have had no candidate.
+    lacking_since: Option<Time>,
 }
 
 impl Search {
@@ -107,11 +114,14 @@ impl Session {
             self.search = Search::default();
             return None;
         }
-        if self.delivery.route.is_empty() && shared.discovery.is_refreshing() {
+        if self.delivery.routed.is_none() && shared.discovery.is_refreshing() {
+            return None;
+        }
+        let gaps = self.gaps(shared);
+        if gaps.is_empty() || now < self.search.next_look {
             return None;
         }
         self.search.expire(now, &mut shared.view);
-        let gaps = self.gaps(shared);
         let mut lacking = Vec::new();
         for &gap in &gaps {
             let need = self.need(gap);
@@ -122,10 +132,14 @@ impl Session {
                 Err(_) => lacking.extend(holes(gap, candidates.iter().map(|candidate| candidate.span))),
             }
         }
-        let stall = self.diagnose(shared, &lacking);
-        if now >= self.search.next_canvass
-            && (!lacking.is_empty() || self.search.is_wary() && !gaps.is_empty())
-        {
+        if !lacking.is_empty() {
+            self.search.lacking_since.get_or_insert(now);
+            self.search.next_look = now + LOOK_EVERY;
+        }
+        let has_looked = self.search.lacking_since.is_some_and(|since| now - since >= LOOK_AROUND);
+        let stall =
+            self.diagnose(shared, &lacking).filter(|stall| has_looked || matches!(stall, Stall::Capacity(_)));
+        if now >= self.search.next_canvass && (!lacking.is_empty() || self.search.is_wary()) {
             self.canvass(now, shared, if lacking.is_empty() { gaps } else { lacking }, stall);
         }
         stall

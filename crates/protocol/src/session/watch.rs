@@ -121,5 +121,9 @@ impl Session {
         let leaving: Vec<_> =
             self.chain.extract_if(.., |hop| is_leaving(hop.peer()) && can_go(hop.span)).collect();
         leaving.into_iter().for_each(|hop| hop.close(now, shared));
+        let is_gone = |peer| shared.view.get(peer).is_some_and(|entry| !entry.is_serving());
+        if let Some(hop) = self.chain.iter().find(|hop| is_gone(hop.peer())) {
+            shared.ask_about(now, hop.span, std::iter::once(hop.card.contact.clone()), false);
+        }
     }
 }
