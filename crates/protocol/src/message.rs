@@ -48,15 +48,15 @@ pub enum Message {
         session: SessionId,
         /// For what.
         need: Need,
-        /// It has found no room anywhere, and wants to be next.
+        /// It has found no room anywhere in those blocks, and wants to be next.
         waiting: bool,
     },
     /// Where there is room now. It reserves nothing.
     Offer {
         /// Who asked.
         session: SessionId,
-        /// Empty if there is none.
-        room: Span,
+        /// In all of the answerer's span.
+        rooms: Vec<Span>,
         /// The answerer's card, as of now.
         card: Arc<Card>,
     },

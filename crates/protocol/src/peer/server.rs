@@ -49,14 +49,13 @@ impl Server {
     }
 
     pub fn on_seek(&mut self, now: Time, own: &mut Own, asker: Asker, need: Need, waiting: bool) {
-        let need = Need { span: need.span.intersect(own.card.span), ..need };
-        if waiting && !need.span.is_empty() {
+        let span = own.card.span;
+        if waiting && span.overlaps(need.span) {
             self.admission.wait(now, asker, need);
         }
-        let full = need.span.blocks().filter(|&block| !self.fits(own, block, &need));
-        let rooms = holes(need.span, full.map(|block| Span::new(block, block + 1)));
-        let room = rooms.into_iter().max_by_key(|room| room.len()).unwrap_or(Span::EMPTY);
-        own.outbox.reply(now, asker.0, Message::Offer { session: asker.1, room, card: own.card.clone() });
+        let full = span.blocks().filter(|&block| !self.fits(own, block, &need));
+        let rooms = holes(span, full.map(|block| Span::new(block, block + 1)));
+        own.outbox.reply(now, asker.0, Message::Offer { session: asker.1, rooms, card: own.card.clone() });
     }
 
     pub fn on_order(&mut self, now: Time, own: &mut Own, from: NodeId, order: &Order) {

@@ -87,8 +87,8 @@ impl Session {
                     self.on_refused(now, shared, index, reason);
                 }
             }
-            Message::Offer { room, .. } => {
-                self.search.on_offer(now, &mut shared.view, from, room);
+            Message::Offer { rooms, .. } => {
+                self.search.on_offer(now, &mut shared.view, from, rooms);
                 // Offers come by the dozen, and are weighed together at the next tick.
                 return;
             }

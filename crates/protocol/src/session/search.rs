@@ -38,30 +38,30 @@ const ANSWER_LIFE: Duration = Duration::from_secs(3);
 #[derive(Default)]
 pub(super) struct Search {
     /// Where each peer said that it had room, and when.
-    offers: FxHashMap<NodeId, (Span, Time)>,
+    offers: FxHashMap<NodeId, (Vec<Span>, Time)>,
     /// Peers that owe an offer, and since when.
     asked: FxHashMap<NodeId, Time>,
     failures: u32,
     next_canvass: Time,
     /// After a fruitless look through the view, the next is not before this.
     next_look: Time,
-    /// Blocks whose holders were asked in the last canvass.
+    /// Blocks that had no candidate at the last canvass.
     canvassed: Vec<Span>,
     /// Since when some blocks have had no candidate.
     lacking_since: Option<Time>,
 }
 
 impl Search {
-    pub fn on_offer(&mut self, now: Time, view: &mut View, from: NodeId, room: Span) {
+    pub fn on_offer(&mut self, now: Time, view: &mut View, from: NodeId, rooms: Vec<Span>) {
         view.answered(now, from, self.asked.remove(&from).map(|at| now - at));
         if view.get(from).is_some() {
-            self.offers.insert(from, (room, now));
+            self.offers.insert(from, (rooms, now));
         }
     }
 
     pub fn on_refusal(&mut self, now: Time, from: NodeId) {
         self.failures += 1;
-        self.offers.insert(from, (Span::EMPTY, now));
+        self.offers.insert(from, (Vec::new(), now));
     }
 
     pub fn on_silence(&mut self, view: &mut View, peer: NodeId) {
@@ -86,20 +86,28 @@ impl Search {
         });
     }
 
-    fn candidate<'a>(&self, entry: &'a Entry, need: &Need, dice: &mut Dice) -> Option<Candidate<'a>> {
-        let card = &entry.card;
-        if !entry.is_serving() || !card.span.overlaps(need.span) {
-            return None;
+    /// The peers that may have room for `need`.
+    fn candidates<'a>(&self, view: &'a View, need: &Need, dice: &mut Dice) -> Vec<Candidate<'a>> {
+        let mut candidates = Vec::new();
+        for Entry { card, .. } in view.entries().filter(|e| e.is_serving() && e.card.span.overlaps(need.span))
+        {
+            let looks_full = card.free_positions < need.positions;
+            let whole = std::slice::from_ref(&card.span);
+            let (rooms, doubt) = match self.offers.get(&card.contact.id) {
+                Some((rooms, _)) => (rooms.as_slice(), 1.0),
+                None if card.cache_positions < need.positions => continue,
+                None if looks_full && (need.claim == Claim::New || self.is_wary()) => continue,
+                None if looks_full || self.is_wary() => (whole, DOUBT),
+                None => (whole, 1.0),
+            };
+            let bias = doubt * (1.0 + CHANCE * dice.random::<f32>());
+            candidates.extend(rooms.iter().map(|room| Candidate {
+                card,
+                span: room.intersect(card.span),
+                bias,
+            }));
         }
-        let looks_full = card.free_positions < need.positions;
-        let (span, doubt) = match self.offers.get(&card.contact.id) {
-            Some(&(room, _)) => (room.intersect(card.span), 1.0),
-            None if card.cache_positions < need.positions => return None,
-            None if looks_full && (need.claim == Claim::New || self.is_wary()) => return None,
-            None if looks_full || self.is_wary() => (card.span, DOUBT),
-            None => (card.span, 1.0),
-        };
-        Some(Candidate { card, span, bias: doubt * (1.0 + CHANCE * dice.random::<f32>()) })
+        candidates
     }
 
     fn is_wary(&self) -> bool {
@@ -124,9 +132,7 @@ impl Session {
         self.search.expire(now, &mut shared.view);
         let mut lacking = Vec::new();
         for &gap in &gaps {
-            let need = self.need(gap);
-            let candidate = |entry| self.search.candidate(entry, &need, &mut shared.dice);
-            let candidates: Vec<_> = shared.view.entries().filter_map(candidate).collect();
+            let candidates = self.search.candidates(&shared.view, &self.need(gap), &mut shared.dice);
             match route(gap, &candidates) {
                 Ok(hops) => hops.into_iter().for_each(|(card, span)| self.open(shared, card, span)),
                 Err(_) => lacking.extend(holes(gap, candidates.iter().map(|candidate| candidate.span))),
@@ -140,7 +146,7 @@ impl Session {
         let stall =
             self.diagnose(shared, &lacking).filter(|stall| has_looked || matches!(stall, Stall::Capacity(_)));
         if now >= self.search.next_canvass && (!lacking.is_empty() || self.search.is_wary()) {
-            self.canvass(now, shared, if lacking.is_empty() { gaps } else { lacking }, stall);
+            self.canvass(now, shared, &gaps, lacking, stall);
         }
         stall
     }
@@ -182,35 +188,42 @@ impl Session {
             .or_else(|| asked().find(is_full).copied().map(Stall::Capacity))
     }
 
-    /// Asks holders of `spans` for room, silent ones too, and asks around for more holders.
-    fn canvass(&mut self, now: Time, shared: &mut Shared, spans: Vec<Span>, stall: Option<Stall>) {
-        let whole = Span::new(spans[0].start, spans[spans.len() - 1].end);
-        let need = self.need(whole);
-        let is_starving = need.claim == Claim::Repair && !self.search.canvassed.is_empty();
-        let waiting = need.claim == Claim::Repair && matches!(stall, Some(Stall::Capacity(_)));
-        let is_wanted = |entry: &&Entry| {
-            entry.card.state != PeerState::Gone && spans.iter().any(|span| span.overlaps(entry.card.span))
-        };
+    /// Asks holders of the `gaps` for room, silent ones too, and asks around for more holders.
+    fn canvass(
+        &mut self,
+        now: Time,
+        shared: &mut Shared,
+        gaps: &[Span],
+        lacking: Vec<Span>,
+        stall: Option<Stall>,
+    ) {
+        let hull = |spans: &[Span]| Some(Span::new(spans.first()?.start, spans.last()?.end));
+        let whole = hull(gaps).expect("only gaps are canvassed");
+        let need = self.need(hull(&lacking).unwrap_or(whole));
+        let is_new = need.claim == Claim::New;
+        let waiting = !is_new && matches!(stall, Some(Stall::Capacity(_)));
+        let within = |spans: &[Span], card: &Card| spans.iter().any(|span| span.overlaps(card.span));
+        // A newcomer to a full swarm must cost little, so it asks only where it has found nothing.
+        let spans = if is_new && !lacking.is_empty() { &lacking } else { gaps };
+        let is_wanted = |entry: &&Entry| entry.card.state != PeerState::Gone && within(spans, &entry.card);
         let mut holders: Vec<&Entry> = shared.view.entries().filter(is_wanted).collect();
         holders.shuffle(&mut shared.dice);
         holders.sort_by_key(|entry| (!entry.is_serving(), entry.card.free_positions < need.positions));
         let mut asked = vec![0; whole.end.into()];
         for card in holders.into_iter().map(|entry| &entry.card) {
             let blocks = || spans.iter().flat_map(|span| span.intersect(card.span).indices());
-            if is_starving || blocks().any(|block| asked[block] < CANVASSED) {
+            let offered =
+                self.search.offers.get(&card.contact.id).is_some_and(|(rooms, _)| !rooms.is_empty());
+            if offered || !is_new && within(&lacking, card) || blocks().any(|block| asked[block] < CANVASSED)
+            {
                 blocks().for_each(|block| asked[block] += 1);
                 self.search.asked.entry(card.contact.id).or_insert(now);
                 shared.outbox.send(now, &card.contact, Message::Seek { session: self.id, need, waiting });
             }
         }
         self.search.next_canvass = now + CANVASS_EVERY;
-        self.search.canvassed = spans;
+        self.search.canvassed = lacking;
         let neighbours = self.chain.iter().filter(|hop| hop.is_granted).map(|hop| hop.card.contact.clone());
-        shared.ask_about(
-            now,
-            whole,
-            neighbours,
-            stall.is_some_and(|stall| matches!(stall, Stall::NoHolder(_))),
-        );
+        shared.ask_about(now, need.span, neighbours, matches!(stall, Some(Stall::NoHolder(_))));
     }
 }
