@@ -31,4 +31,6 @@ pub enum InputError {
     TooLong { prompt: usize, max_tokens: u32, context: u32 },
     #[error("token id {token} is outside the vocabulary; use ids below {vocabulary}")]
     UnknownToken { token: u32, vocabulary: u32 },
+    #[error("the model cannot follow this conversation: {reason}")]
+    Chat { reason: String },
 }

@@ -23,6 +23,7 @@
 //! ```
 
 mod block;
+mod chat;
 mod digest;
 mod error;
 mod export;
@@ -37,6 +38,7 @@ mod seeded;
 mod spec;
 
 pub use block::{Block, Cache, Lane};
+pub use chat::ChatMessage;
 pub use digest::Digest;
 pub use error::{InputError, ModelError};
 pub use export::export;

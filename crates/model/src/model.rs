@@ -2,7 +2,8 @@
 
 use crate::block::Weights;
 use crate::llama::{Ends, Layer};
-use crate::{Block, Kernels, ModelError, ModelInfo, ModelSpec, Sampling, hashed, seeded};
+use crate::{Block, ChatMessage, InputError, Kernels, ModelError, ModelInfo, ModelSpec, Sampling};
+use crate::{chat, hashed, seeded};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Part of every model's id. Raise it whenever the golden digests change, so that peers whose bits
@@ -95,7 +96,16 @@ impl Model {
         text.bytes().map(u32::from).collect()
     }
 
-    /// A token's text, which may be only part of a UTF-8 character. Empty outside the vocabulary.
+    /// The tokens after which the model gives the assistant's next turn.
+    pub fn chat_prompt(&self, messages: &[ChatMessage]) -> Result<Vec<u32>, InputError> {
+        if messages.is_empty() {
+            return Err(InputError::Chat { reason: "there are no messages".to_owned() });
+        }
+        Ok(self.encode(&chat::plain(messages)))
+    }
+
+    /// A token's text, which may be only part of a UTF-8 character. It does not depend on the tokens
+    /// around it, so a stream never takes text back. Empty for control tokens and outside the vocabulary.
     pub fn token_bytes(&self, token: u32) -> Vec<u8> {
         u8::try_from(token).into_iter().collect()
     }
