@@ -39,6 +39,18 @@ pub fn kademlia(options: &NodeOptions, mode: Mode) -> Kademlia {
     table::kademlia(peer_id(options.identity.id()), Store::new(options.model.info()), mode)
 }
 
+/// The writer or the replicas that an event names. They will meet again at the next announcement, and a
+/// connection costs far less to keep than to make.
+pub fn regulars(event: &Event) -> Vec<PeerId> {
+    match event {
+        Event::InboundRequest { request: InboundRequest::PutRecord { source, .. } } => vec![*source],
+        Event::OutboundQueryProgressed { result: QueryResult::GetClosestPeers(Ok(found)), .. } => {
+            found.peers.iter().map(|replica| replica.peer_id).collect()
+        }
+        _ => Vec::new(),
+    }
+}
+
 pub struct Dht {
     identity: Identity,
     model: ModelInfo,

@@ -231,6 +231,7 @@ impl<M: Machine> Node<M> {
         match event {
             SwarmEvent::Behaviour(BehaviourEvent::Opener(opened)) => self.wire.on_opened(opened),
             SwarmEvent::Behaviour(BehaviourEvent::Kademlia(event)) => {
+                dht::regulars(&event).iter().filter_map(node_id).for_each(|node| self.wire.keep(node));
                 if let Some(input) = self.dht.on_event(kademlia, event) {
                     self.feed(input);
                 }

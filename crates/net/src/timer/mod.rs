@@ -50,6 +50,11 @@ impl Timer {
         Alarm { timer: self.clone(), id: schedule.next_alarm, at: None }
     }
 
+    /// When the next alarm rings.
+    pub fn next_due(&self) -> Option<Instant> {
+        self.schedule().earliest()
+    }
+
     /// Waits until `at`.
     pub fn sleep_until(&self, at: Instant) -> impl Future<Output = ()> + use<> {
         let mut alarm = self.alarm();

@@ -13,6 +13,12 @@ pub struct Corked<S> {
     unflushed: bool,
 }
 
+/// Yamux pings every 10 s, only to size its windows, which was a sixth of all writes in a large swarm. Pings
+/// and their answers therefore wait for other traffic. The longer round trip lets a busy window grow sooner.
+fn is_ping(write: &[u8]) -> bool {
+    matches!(write, [0, 2, 0, 1 | 2, 0, 0, 0, 0, _, _, _, _])
+}
+
 impl<S> Corked<S> {
     pub fn new(socket: S) -> Corked<S> {
         Corked { socket, unflushed: false }
@@ -34,7 +40,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> AsyncRead for Corked<S> {
 
 impl<S: AsyncWrite + Unpin> AsyncWrite for Corked<S> {
     fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        self.unflushed = true;
+        self.unflushed |= !is_ping(bytes);
         Pin::new(&mut self.socket).poll_write(cx, bytes)
     }
 

@@ -16,7 +16,7 @@ use super::{Frame, Hello, Inbox, Outbox};
 use crate::Edge;
 use crate::wakeups::Source;
 
-/// Long enough to outlast any pause within a session.
+/// Long enough to outlast any pause within a session, and the time between two announcements.
 const IDLE: Duration = Duration::from_secs(60);
 
 /// For a connection that only Kademlia has used. The nodes nearest a key would else hold one for
@@ -40,6 +40,8 @@ pub struct Channel {
     heard_bye: bool,
     /// Whether it ever carried a message.
     used: bool,
+    /// Whether it is to stay open as if it had.
+    kept: bool,
     /// Since the first sweep after its last message.
     quiet_since: Option<Instant>,
 }
@@ -54,6 +56,7 @@ impl Channel {
             used: waiting.is_some(),
             outbox: waiting.unwrap_or_default(),
             source,
+            kept: false,
             trusted: false,
             said_bye: false,
             heard_bye: false,
@@ -73,6 +76,10 @@ impl Channel {
 
     pub fn trust(&mut self) {
         self.trusted = true;
+    }
+
+    pub fn keep(&mut self) {
+        (self.kept, self.quiet_since) = (true, None);
     }
 
     /// Whether its breaking would be news to the state machine.
@@ -124,7 +131,7 @@ impl Channel {
     /// Whether it is time to close it. An error if the other side should long since have.
     pub fn is_idle(&mut self, now: Instant) -> io::Result<bool> {
         let quiet = now - *self.quiet_since.get_or_insert(now);
-        let limit = if self.used { IDLE } else { IDLE_UNUSED };
+        let limit = if self.used || self.kept { IDLE } else { IDLE_UNUSED };
         if quiet >= limit + PATIENCE {
             return Err(io::ErrorKind::TimedOut.into());
         }

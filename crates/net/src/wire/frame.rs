@@ -43,6 +43,7 @@ pub struct Outbox {
     /// How much of the first has gone.
     written: usize,
     bytes: usize,
+    unflushed: bool,
 }
 
 impl Outbox {
@@ -56,6 +57,7 @@ impl Outbox {
             return Err(io::Error::other("the other side does not read"));
         }
         self.bytes += bytes.len();
+        self.unflushed = true;
         self.frames.push_back((bytes, weight));
         Ok(())
     }
@@ -73,6 +75,9 @@ impl Outbox {
         stream: &mut (impl AsyncWrite + Unpin),
         edge: Option<&dyn Edge>,
     ) -> Poll<io::Result<()>> {
+        if !self.unflushed {
+            return Poll::Ready(Ok(()));
+        }
         while let Some((frame, weight)) = self.frames.front() {
             if let (Some(edge), Some(weight)) = (edge, weight) {
                 edge.charge(*weight);
@@ -86,7 +91,9 @@ impl Outbox {
                 self.frames.pop_front();
             }
         }
-        Pin::new(stream).poll_flush(cx)
+        ready!(Pin::new(stream).poll_flush(cx))?;
+        self.unflushed = false;
+        Poll::Ready(Ok(()))
     }
 }
 

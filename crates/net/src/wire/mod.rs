@@ -147,6 +147,13 @@ impl Wire {
         self.heard.pop_front()
     }
 
+    /// Keeps the connection to `node` open for a while, though no message passes.
+    pub fn keep(&mut self, node: NodeId) {
+        for connection in self.open.get(&node).into_iter().flatten() {
+            self.channels.get_mut(connection).expect("open channels exist").keep();
+        }
+    }
+
     /// Closes idle channels, and drops those whose other end has fallen silent.
     pub fn sweep(&mut self, now: Instant) {
         let connections: Vec<ConnectionId> = self.channels.keys().copied().collect();
