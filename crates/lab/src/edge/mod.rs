@@ -8,6 +8,7 @@
 
 mod arrivals;
 mod lateness;
+mod nap;
 mod node;
 mod packet;
 mod stream;
@@ -22,6 +23,7 @@ use std::time::{Duration, Instant};
 use arrivals::Arrivals;
 pub use lateness::Lateness;
 use lateness::Stopwatch;
+pub use nap::nap;
 use nix::time::{ClockId, clock_gettime};
 pub use node::NodeEdge;
 use relay_net::{NodeOptions, Timer};
@@ -83,6 +85,7 @@ impl Stage {
     /// A stage on the current runtime.
     pub fn new(network: Network) -> io::Result<Stage> {
         let (timer, stopwatch) = (Timer::start()?, Stopwatch::new()?);
+        nap::allow(timer.clone(), &network);
         Ok(Stage(Arc::new(Shared {
             network,
             timer,

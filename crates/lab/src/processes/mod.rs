@@ -135,6 +135,7 @@ pub fn run(
 fn runtime() -> Result<tokio::runtime::Runtime, Error> {
     tokio::runtime::Builder::new_current_thread()
         .enable_all()
+        .on_thread_park(crate::edge::nap)
         .build()
         .map_err(Error::doing("start a runtime"))
 }
