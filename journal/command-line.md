@@ -1,0 +1,35 @@
+# The binary: what it costs, and how it is tested
+
+## The software's own cost
+
+`cargo bench -p relay --bench loopback`: `seeded:96` on 12 peers of 8 blocks, no delays, the plain protocol
+(every hop through the client). Five sessions of 500 tokens for each row, each checked against the reference.
+A token's time counts from the start of the client's process; its CPU is summed over all processes.
+Taken at 0523765, on 32 AMD EPYC cores that other work shared (load average 22 to 28).
+
+| median (range) | ms a token | ms of CPU a token | longest pause, ms |
+| --- | --- | --- | --- |
+| target | 10 | 5 | |
+| nothing fails | 2.29 (2.24 to 2.37) | 2.12 (1.96 to 2.24) | 4.7 |
+| a peer is killed halfway | 3.29 (2.77 to 3.52) | 2.76 (2.22 to 2.92) | 211 |
+
+The largest idle peer holds 12.8 MB, against a target of 30. At a load average of 90, an earlier commit took
+5.0 ms and 4.5 ms of CPU a token, so compare only runs on a like machine. That commit paused 13 ms for the
+kill; why it is now 211 ms has not been traced.
+
+The first run missed the memory target, at 34.0 MB. The cause was mimalloc asking for transparent huge pages:
+a lone peer had 19 MB of anonymous memory with them, and 2.5 MB without. Hence its `no_thp` feature.
+
+## `up` leaves nothing behind
+
+A signal handler cannot clean up after SIGKILL. A parent-death signal can, but only on Linux, and setting it
+between fork and exec takes `unsafe`. So each peer holds a pipe from `up` as its stdin, and exits when that
+closes, which the kernel sees to however `up` ends. Its peers pick their own blocks, as any volunteer would;
+that took 5 to 11 s in five starts of 12 peers, and gave every block exactly two holders each time.
+
+## Faults must be seen to land
+
+A session on loopback is over in a moment, and a kill that comes after it proves nothing. So the tests' peers
+have a compute delay, which a fast machine cannot shorten, and a test waits for the new route that its fault
+must cause. That wait found two bugs that the comparison of tokens would have passed: a client stayed on a
+peer that was leaving, and a replay into a restarted peer of the same name reported no route.
