@@ -93,10 +93,10 @@ impl Mover {
             Phase::Intending(target) if is_due => self.decide(now, own, server, target),
             Phase::Draining(target) if is_due || server.is_idle() => self.confirm(now, own, target),
             Phase::Confirming { .. } if is_due => self.settle(now, own),
-            Phase::Confirming { target, ref staying, .. } => {
-                if first_hole(own.card.span, staying.iter().copied()).is_none() {
-                    self.load(now, own, server, target);
-                }
+            Phase::Confirming { target, ref staying, .. }
+                if first_hole(own.card.span, staying.iter().copied()).is_none() =>
+            {
+                self.load(now, own, server, target);
             }
             Phase::Settled if is_due => self.review(now, own, server),
             Phase::Leaving if is_due || server.is_idle() => {
