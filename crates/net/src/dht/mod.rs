@@ -18,7 +18,7 @@ use relay_protocol::{Card, Input, NodeId, Shelf};
 use signed::Signed;
 use store::{Cards, Duty, Store};
 pub use table::Kademlia;
-use table::{Table, finish};
+use table::{REPLICAS, Table, finish};
 
 use crate::address::{multiaddr, peer_id};
 use crate::{Identity, NodeOptions};
@@ -101,7 +101,7 @@ impl Dht {
             joined: false,
         };
         if kademlia.mode() == Mode::Server {
-            dht.track(kademlia.get_closest_peers(own), Purpose::Join);
+            dht.track(kademlia.get_n_closest_peers(own, REPLICAS), Purpose::Join);
         }
         dht
     }
@@ -123,7 +123,7 @@ impl Dht {
             }
         }
         let key = kademlia.store_mut().replica(shelf).key.to_vec();
-        self.track(kademlia.get_closest_peers(key), Purpose::Locate { shelf, signed: card });
+        self.track(kademlia.get_n_closest_peers(key, REPLICAS), Purpose::Locate { shelf, signed: card });
     }
 
     pub fn is_announcing(&self) -> bool {

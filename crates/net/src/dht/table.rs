@@ -13,8 +13,8 @@ use crate::address::{dialable, peer_id};
 
 pub type Kademlia = kad::Behaviour<Store>;
 
-/// How many nodes keep each shelf.
-const REPLICAS: NonZeroUsize = NonZeroUsize::new(8).unwrap();
+/// How many nodes keep each shelf. Searches for nodes must be told too, or they go on until they have 20.
+pub const REPLICAS: NonZeroUsize = NonZeroUsize::new(8).unwrap();
 
 /// Each node asked costs a dial. One more than the answers that a lookup needs lets it pass a dead node.
 const PARALLELISM: NonZeroUsize = NonZeroUsize::new(4).unwrap();
@@ -104,9 +104,13 @@ impl Table {
     /// Whether writers of `key` are likely to reach this node. Some nearer nodes may be dead, hence the margin.
     pub fn is_near(&self, kademlia: &mut Kademlia, key: &RecordKey) -> bool {
         let key = KBucketKey::new(key.clone());
-        let own = key.distance(&KBucketKey::from(self.own));
+        let own = KBucketKey::from(self.own);
+        let distance = key.distance(&own);
         let rival = kademlia.get_closest_local_peers(&key).nth(REPLICAS.get() * 3 / 2);
-        rival.is_none_or(|rival| own < key.distance(&rival))
+        // A newcomer knows few rivals for a far key, but its neighbours show how crowded the space is.
+        let neighbour = kademlia.get_closest_local_peers(&own).nth(REPLICAS.get() - 1);
+        rival.is_none_or(|rival| distance < key.distance(&rival))
+            && neighbour.is_none_or(|neighbour| distance.0 / 4 <= own.distance(&neighbour).0)
     }
 }
 
