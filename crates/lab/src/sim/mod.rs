@@ -24,6 +24,7 @@ mod trace;
 use std::sync::Arc;
 
 use rayon::prelude::*;
+use rayon::{ThreadPool, ThreadPoolBuilder};
 use relay_model::{Model, ModelError, ModelSpec};
 use relay_protocol::Span;
 
@@ -64,6 +65,8 @@ pub struct Simulation {
     layout: Layout,
     shards: Vec<Shard>,
     tapping: Option<Tapping>,
+    /// No more threads than shards, since idle ones spin. None if one thread is all that can be used.
+    pool: Option<Arc<ThreadPool>>,
 }
 
 /// What every shard reads during a window, and none changes.
@@ -106,7 +109,13 @@ impl Simulation {
         };
         let layout = Layout::for_peers(scenario.peers.iter().map(|class| class.count).sum());
         let shards = (0..layout.shards()).map(|nth| Shard::new(layout, key.child("jitter", nth as u64).0));
-        let mut simulation = Simulation { now: 0, ground, layout, shards: shards.collect(), tapping: None };
+        let threads =
+            if options.trace.is_empty() { layout.shards().min(rayon::current_num_threads()) } else { 1 };
+        let pool =
+            (threads > 1).then(|| ThreadPoolBuilder::new().num_threads(threads).build().ok()).flatten();
+        let pool = pool.map(Arc::new);
+        let mut simulation =
+            Simulation { now: 0, ground, layout, shards: shards.collect(), tapping: None, pool };
         simulation.settle();
         Ok(simulation)
     }
@@ -122,14 +131,22 @@ impl Simulation {
     }
 
     /// Runs until `condition` holds, which is asked every few ms. False if the run ends first.
-    pub fn run_until(&mut self, mut condition: impl FnMut(&Simulation) -> bool) -> bool {
-        while !condition(self) {
-            if self.director().is_over() {
-                return false;
+    pub fn run_until(&mut self, mut condition: impl FnMut(&Simulation) -> bool + Send) -> bool {
+        let pool = self.pool.clone();
+        let mut run = || {
+            while !condition(self) {
+                if self.director().is_over() {
+                    return false;
+                }
+                self.run_window();
             }
-            self.run_window();
+            true
+        };
+        // Handing each window to the pool from outside would put this thread to sleep every time.
+        match pool {
+            Some(pool) => pool.install(run),
+            None => run(),
         }
-        true
     }
 
     /// Lets at least this much virtual time pass. False if the run ends first.
@@ -172,7 +189,7 @@ impl Simulation {
         let limit = self.window_end();
         self.exchange_mail();
         let ground = &self.ground;
-        if self.tapping.is_some() || ground.trace.is_some() || self.shards.len() == 1 {
+        if self.tapping.is_some() || self.pool.is_none() {
             self.shards.iter_mut().for_each(|shard| shard.run(ground, self.tapping.as_mut(), limit));
         } else {
             self.shards.par_iter_mut().with_max_len(1).for_each(|shard| shard.run(ground, None, limit));

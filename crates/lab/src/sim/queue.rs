@@ -7,10 +7,10 @@ use std::collections::BTreeMap;
 
 use crate::link::Nanos;
 
-/// A bucket is 131 µs, which holds a few dozen events of the main job.
-const BUCKET_BITS: u32 = 17;
+/// A bucket is about 1 ms, which holds a few dozen events of one shard of the main job.
+const BUCKET_BITS: u32 = 20;
 /// The wheel turns in about a second.
-const BUCKETS: u64 = 8192;
+const BUCKETS: u64 = 1024;
 
 /// Yields events by time, and those of one instant in the order pushed.
 pub(super) struct Queue<E> {

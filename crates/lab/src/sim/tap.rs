@@ -9,7 +9,7 @@ use crate::scenario::Fault;
 use crate::world::Node;
 
 /// Sees what the machines put out, and may meddle. By default it does not.
-pub trait Tap {
+pub trait Tap: Send {
     /// Sees each message as it is sent, and may answer with mischief, to happen so much later.
     fn send(&mut self, _from: Node, _to: Node, _message: &Message) -> Option<(Nanos, Mischief)> {
         None
