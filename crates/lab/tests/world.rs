@@ -105,6 +105,17 @@ fn events_find_their_victims() {
 }
 
 #[test]
+fn a_cut_region_holds_its_newcomers_but_not_the_spared() {
+    let cut = "events.0={ at_s = 0, do = 'cut', who = { region = 'asia', spare = 2 }, for_s = 999 }";
+    let history = run_well(&[cut, "churn.median_uptime_s=360"], 100);
+    let in_asia = history.peers.iter().filter(|line| line.region == "asia").map(|line| &line.peer);
+    let cut = &history.cuts[0];
+    assert_eq!(cut.spared.len(), 2);
+    assert!(cut.spared.iter().all(|spared| !cut.peers.contains(spared)));
+    assert_eq!(in_asia.collect::<BTreeSet<_>>(), cut.peers.iter().chain(&cut.spared).collect());
+}
+
+#[test]
 fn churn_replaces_each_exit_with_a_peer_of_its_class() {
     let history = run_well(&["events=[]", "churn.median_uptime_s=360"], 100);
     let first_exits = history

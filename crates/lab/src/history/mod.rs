@@ -214,6 +214,9 @@ pub struct Cut {
     /// The regions inside, with all their peers and clients.
     #[serde(default)]
     pub regions: Vec<String>,
+    /// Peers of those regions that were left outside.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub spared: Vec<String>,
     /// Those inside still hear the rest.
     #[serde(default)]
     pub one_way: bool,

@@ -65,7 +65,8 @@ impl<'a> Timeline<'a> {
     pub fn cut_off(&self, peer: &str, region: &str) -> Periods {
         let home = self.lines(peer).first().map(|line| line.region.as_str());
         self.cuts(|cut| {
-            let inside = cut.peers.iter().any(|name| name == peer) || home.is_some_and(|it| cut.holds(it));
+            let is_in = |names: &[String]| names.iter().any(|name| name == peer);
+            let inside = is_in(&cut.peers) || (home.is_some_and(|it| cut.holds(it)) && !is_in(&cut.spared));
             inside != cut.holds(region)
         })
     }

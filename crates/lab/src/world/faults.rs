@@ -52,6 +52,8 @@ pub(super) struct ActiveCut {
     pub cut: Cut,
     /// The region that it follows, if any. Peers that arrive there are inside too.
     pub region: Option<usize>,
+    /// That region's peers that the event left alone.
+    pub spared: Vec<Node>,
     pub from: Nanos,
     pub until: Nanos,
 }
@@ -215,8 +217,12 @@ impl Director {
 
     fn cut(&mut self, mut inside: Vec<Node>, region: Option<usize>, for_s: f64, one_way: bool) {
         inside.sort();
+        let stays =
+            |&node: &Node| self.member(node).life != Life::Gone && inside.binary_search(&node).is_err();
+        let spared =
+            self.peers().filter(|&node| Some(self.spec(node).region) == region).filter(stays).collect();
         let until = self.now + nanos(for_s);
-        self.cuts.push(ActiveCut { cut: Cut { inside, one_way }, region, from: self.now, until });
+        self.cuts.push(ActiveCut { cut: Cut { inside, one_way }, region, spared, from: self.now, until });
         self.plan(until, Due::Heal);
         self.publish_cuts();
     }

@@ -119,6 +119,7 @@ impl Director {
                 .iter()
                 .map(|&region| self.scenario.network.regions[region].clone())
                 .collect(),
+            spared: active.spared.iter().map(|&node| self.spec(node).name.clone()).collect(),
             one_way: active.cut.one_way,
         }
     }

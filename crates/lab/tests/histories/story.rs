@@ -54,7 +54,7 @@ impl Story {
 
     pub fn cut(&mut self, ms: Ms, until_ms: Ms, peers: &[&str], regions: &[&str]) -> &mut Story {
         let [peers, regions] = [peers, regions].map(|names| names.iter().map(|&name| name.into()).collect());
-        self.history.cuts.push(Cut { ms, until_ms, peers, regions, one_way: false });
+        self.history.cuts.push(Cut { ms, until_ms, peers, regions, spared: Vec::new(), one_way: false });
         self
     }
 
