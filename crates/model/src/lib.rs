@@ -36,6 +36,7 @@ mod reference;
 mod sampling;
 mod seeded;
 mod spec;
+mod utf8;
 
 pub use block::{Block, Cache, Lane};
 pub use chat::ChatMessage;
@@ -48,3 +49,4 @@ pub use reference::{Generated, Reference};
 pub use relay_kernels::Kernels;
 pub use sampling::Sampling;
 pub use spec::ModelSpec;
+pub use utf8::Utf8Stream;

@@ -11,14 +11,14 @@ use libp2p::Swarm;
 use libp2p::kad::Mode;
 use libp2p::swarm::SwarmEvent;
 use relay_protocol::{PeerConfig, PeerEvent, Time};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
 
 use crate::address::{multiaddr, socket_of};
 use crate::compute::Delays;
 use crate::introduction::check_swarm;
 use crate::node::{self, Behaviour, FAREWELL, News, Node};
-use crate::{JoinAddress, NetError, PeerOptions};
+use crate::{JoinAddress, Monitor, NetError, PeerOptions, Report};
 
 /// An owner who lets so many events pile up misses the later ones.
 const MOST_EVENTS: usize = 256;
@@ -29,6 +29,7 @@ type Events = mpsc::Sender<Result<PeerEvent, NetError>>;
 pub struct Peer {
     address: JoinAddress,
     leave: mpsc::Sender<()>,
+    monitor: Monitor,
     events: mpsc::Receiver<Result<PeerEvent, NetError>>,
 }
 
@@ -61,17 +62,23 @@ impl Peer {
         let node = Node::new(machine, swarm, options.node, Some(socket), delays)?;
 
         let (leave, orders) = mpsc::channel(1);
+        let (monitor, questions) = mpsc::channel(1);
         let (sender, events) = mpsc::channel(MOST_EVENTS);
         tokio::spawn(async move {
-            let end = run(node, orders, &sender).await;
+            let end = run(node, orders, questions, &sender).await;
             let _ = sender.send(end.map(|()| PeerEvent::Left)).await;
         });
-        Ok(Peer { address, leave, events })
+        Ok(Peer { address, leave, monitor: Monitor(monitor), events })
     }
 
     /// What others can join it by.
     pub fn address(&self) -> &JoinAddress {
         &self.address
+    }
+
+    /// A handle for asking how it is doing.
+    pub fn monitor(&self) -> Monitor {
+        self.monitor.clone()
     }
 
     /// Withdraws from the swarm and hands over its sessions. [`PeerEvent::Left`] follows.
@@ -88,6 +95,7 @@ impl Peer {
 async fn run(
     mut node: Node<relay_protocol::Peer>,
     mut orders: mpsc::Receiver<()>,
+    mut questions: mpsc::Receiver<oneshot::Sender<Report>>,
     events: &Events,
 ) -> Result<(), NetError> {
     poll_fn(|cx| {
@@ -95,8 +103,12 @@ async fn run(
             order.ok_or(NetError::Stopped)?;
             node.machine.leave(node.now());
         }
+        while let Poll::Ready(Some(answer)) = questions.poll_recv(cx) {
+            let _ = answer.send(Report { card: node.machine.card().clone(), tally: node.tally });
+        }
         node.drive(cx)?;
         while let Some(News::Event(event)) = node.news.pop_front() {
+            tracing::info!(?event, "the peer's part has changed");
             if event == PeerEvent::Left {
                 return Poll::Ready(Ok::<(), NetError>(()));
             }

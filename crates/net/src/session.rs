@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use futures::{Stream, StreamExt};
-use relay_model::{InputError, Model};
+use relay_model::{InputError, Model, Sampling};
 use relay_protocol::{Floats, SessionEvent, SessionId};
 use tokio::sync::mpsc;
 
@@ -91,6 +91,11 @@ impl Choice {
     /// Runs the model's head, on the caller's thread: one logit for each token of the vocabulary.
     pub fn logits(&self) -> Vec<f32> {
         self.model.logits(&self.activation)
+    }
+
+    /// The token that a session with this `sampling` would have picked by itself. It too runs the head.
+    pub fn sample(&self, sampling: &Sampling) -> u32 {
+        self.model.sample(&self.activation, sampling, self.position)
     }
 
     /// Lets the session go on with `token`. After an error it still waits; after a success it ignores more.

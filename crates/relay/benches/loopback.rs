@@ -5,11 +5,12 @@
 #[allow(dead_code, unused_imports, reason = "the tests use the rest")]
 #[path = "../tests/swarm/harness/mod.rs"]
 mod harness;
+mod usage;
 
-use std::fs;
 use std::time::Duration;
 
-use harness::{Line, Node, Process, Swarm};
+use harness::{Line, Node, Swarm};
+use usage::{cpu_time, resident_mb};
 
 const PROMPT: u32 = 16;
 const TOKENS: usize = 500;
@@ -69,19 +70,4 @@ fn report(name: &str, runs: &[[f64; 3]]) {
         format!("{:.2} ({:.2} to {:.2})", values[values.len() / 2], values[0], values[values.len() - 1])
     });
     println!("{name:>16}: {pace} ms a token, {cpu} ms of CPU a token, longest pause {pause} ms");
-}
-
-/// User and system time, of all threads. /proc counts it in ticks of 10 ms.
-fn cpu_time(process: &Process) -> Duration {
-    let stat = fs::read_to_string(format!("/proc/{}/stat", process.pid())).unwrap();
-    let fields = stat.rsplit_once(") ").unwrap().1.split(' ');
-    Duration::from_millis(
-        10 * fields.skip(11).take(2).map(|ticks| ticks.parse::<u64>().unwrap()).sum::<u64>(),
-    )
-}
-
-fn resident_mb(process: &Process) -> f64 {
-    let status = fs::read_to_string(format!("/proc/{}/status", process.pid())).unwrap();
-    let line = status.lines().find(|line| line.starts_with("VmRSS:")).unwrap();
-    line.split_whitespace().nth(1).unwrap().parse::<f64>().unwrap() * 1024.0 / 1e6
 }

@@ -1,28 +1,30 @@
 //! `relay`: run one huge model on many volunteers' computers. Each command has a module of its own.
 
+mod completions;
 mod export;
 mod failure;
 mod flags;
+mod gateway;
 mod generate;
 mod lab;
+mod live;
 mod output;
 mod reference;
 mod runtime;
 mod serve;
 mod status;
-mod text;
 mod transcript;
 mod up;
 
 use std::process::ExitCode;
 
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, Parser, Subcommand};
 use relay_lab::processes;
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 
 use crate::output::Output;
-use crate::runtime::block_on;
+use crate::runtime::{block_on, block_on_cores};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -52,6 +54,8 @@ enum Command {
     Serve(serve::Args),
     /// Stream one session through a swarm
     Generate(generate::Args),
+    /// Serve a swarm over HTTP: an OpenAI-compatible API, a dashboard and metrics
+    Gateway(gateway::Args),
     /// Show the holders and the free room of each block
     Status(status::Args),
     /// Run sessions on this machine alone: what every swarm must equal
@@ -60,6 +64,8 @@ enum Command {
     Export(export::Args),
     /// Run scenarios of load and faults, and hold the swarm to its promises
     Lab(lab::Args),
+    /// Write a script that completes these commands in your shell
+    Completions(completions::Args),
     /// One of the processes that `relay lab run` starts
     #[command(name = processes::SUBCOMMAND, hide = true)]
     LabNode,
@@ -72,11 +78,13 @@ fn main() -> ExitCode {
         .with(log)
         .init();
     let result = match command {
-        Command::Up(args) => block_on(up::run(args, output)),
+        Command::Up(args) => block_on_cores(up::run(args, output)),
         Command::Serve(args) => block_on(serve::run(args, output)),
         Command::Generate(args) => block_on(generate::run(args, output)),
+        Command::Gateway(args) => block_on_cores(gateway::run(args, output)),
         Command::Status(args) => block_on(status::run(args, output)),
         Command::Reference(args) => reference::run(args),
+        Command::Completions(args) => completions::run(args, Cli::command()),
         Command::LabNode => processes::node_main().map_err(Into::into),
         Command::Lab(args) => {
             return lab::run(args, output).unwrap_or_else(|error| failure::report(&error, output));

@@ -19,7 +19,7 @@ pub struct Output {
     pub json: bool,
     /// Write no progress to stderr, only errors
     #[arg(long, short, global = true, env = "RELAY_QUIET", value_parser = BoolishValueParser::new())]
-    quiet: bool,
+    pub quiet: bool,
 }
 
 /// A line of `--json` output. Scripts rely on these: see docs/INTERFACE.md.
@@ -41,7 +41,13 @@ pub enum Event {
         peer: String,
         pid: u32,
     },
-    Ready,
+    /// `serve` answers Prometheus here.
+    Metrics {
+        http: String,
+    },
+    Ready {
+        http: String,
+    },
     Route {
         chain: Vec<(String, u16, u16)>,
     },

@@ -4,10 +4,22 @@ use std::io;
 
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
+/// A gateway's client is one task, so more threads than a few would only idle.
+const GATEWAY_THREADS: usize = 4;
+
 /// Runs `command` on this thread and all networking on one other, so that a full pipe on stdout never
 /// makes a node miss its deadlines.
 pub fn block_on(command: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
-    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
+    run(command, 1)
+}
+
+/// As [`block_on`], but with further threads, so that a gateway's callers do not hold up its node.
+pub fn block_on_cores(command: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
+    run(command, GATEWAY_THREADS)
+}
+
+fn run(command: impl Future<Output = anyhow::Result<()>>, threads: usize) -> anyhow::Result<()> {
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
     let result = runtime.block_on(command);
     // A read of stdin, or a long batch, must not hold up the exit.
     runtime.shutdown_background();

@@ -4,7 +4,7 @@ use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::PathBuf;
 use std::{io, process, thread};
 
-use anyhow::{bail, ensure};
+use anyhow::{Context, bail, ensure};
 use relay_net::{Identity, JoinAddress, Peer, PeerOptions};
 use relay_protocol::{Cost, Holding, PeerEvent, Span};
 
@@ -34,6 +34,9 @@ pub struct Args {
     /// Keep this peer's identity here [default: a new identity at each start]
     #[arg(long, env = "RELAY_DATA", value_name = "DIR")]
     data: Option<PathBuf>,
+    /// Serve Prometheus metrics here, at /metrics
+    #[arg(long, env = "RELAY_METRICS", value_name = "HOST:PORT", value_parser = flags::socket)]
+    metrics: Option<SocketAddr>,
     /// Exit when stdin closes, which it does however the parent process ends
     #[arg(long, hide = true)]
     die_with_parent: bool,
@@ -46,6 +49,8 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
             process::exit(0)
         });
     }
+    let metrics = args.metrics.map(relay_gateway::listen).transpose();
+    let metrics = metrics.context("cannot serve metrics there; choose another place with --metrics")?;
     let options = args.peer_options().await?;
     let model = options.node.model.info().name.clone();
     let mut peer = Peer::start(options).await?;
@@ -55,6 +60,12 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     output.event(&Event::listening(address))?;
     output.note(format_args!("In a swarm that runs {model}. Others can join it, or use it:"));
     output.note(format_args!("  relay serve --join {address}\n  relay generate --join {address} TEXT"));
+    if let Some(listener) = metrics {
+        let http = format!("http://{}/metrics", listener.local_addr()?);
+        output.note(format_args!("metrics at {http}"));
+        output.event(&Event::Metrics { http })?;
+        tokio::spawn(relay_gateway::serve_peer_metrics(listener, peer.monitor()));
+    }
 
     let mut leaving = false;
     loop {
@@ -114,7 +125,7 @@ impl Args {
 }
 
 /// Nothing is opened to the network unless the swarm is out there, and must be able to dial back.
-fn default_socket(join: &[JoinAddress]) -> SocketAddr {
+pub fn default_socket(join: &[JoinAddress]) -> SocketAddr {
     let mut sockets = join.iter().filter_map(|join| join.0.address.0.parse::<SocketAddr>().ok());
     match sockets.find(|socket| !socket.ip().is_loopback()) {
         None => (Ipv4Addr::LOCALHOST, 0).into(),

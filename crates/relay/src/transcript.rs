@@ -5,12 +5,12 @@ use std::io::{self, IsTerminal};
 use std::sync::Arc;
 
 use futures::StreamExt;
-use relay_model::{Generated, Model};
+use relay_model::{Generated, Model, Utf8Stream};
 use relay_net::{Client, NetError, Session, peer_name};
 use relay_protocol::{NodeId, Request, SessionEvent, Span, Stall};
 
+use crate::live::Live;
 use crate::output::{Event, Output, ends, short_name};
-use crate::text::Utf8Stream;
 
 /// How tokens are written for people.
 #[derive(Clone, Copy, PartialEq)]
@@ -26,6 +26,8 @@ pub struct Transcript {
     output: Output,
     text: Utf8Stream,
     on_terminal: bool,
+    /// On a terminal this takes the place of notes, until the session ends.
+    live: Option<Live>,
     /// Whether tokens have been written since the last line break of ours.
     mid_line: bool,
     chain: Vec<(NodeId, Span)>,
@@ -41,6 +43,7 @@ impl Transcript {
             output,
             text: Utf8Stream::default(),
             on_terminal: io::stdout().is_terminal(),
+            live: if output.json || output.quiet { None } else { Live::start() },
             mid_line: false,
             chain: Vec::new(),
             generated: Generated::default(),
@@ -61,6 +64,10 @@ impl Transcript {
 
     /// Tells of progress, on a line of its own where that shares a screen with the tokens.
     pub fn note(&mut self, text: impl Display) -> io::Result<()> {
+        if let Some(live) = &mut self.live {
+            live.note(text.to_string());
+            return Ok(());
+        }
         if self.on_terminal || self.show == Show::Ids {
             self.end_line()?;
         }
@@ -76,13 +83,20 @@ impl Transcript {
             SessionEvent::Stalled(stall) => self.on_stall(stall)?,
             SessionEvent::Resumed => {
                 self.output.event(&Event::Resumed)?;
-                self.note("resumed")?;
+                match &mut self.live {
+                    Some(live) => live.stall(None),
+                    None => self.note("resumed")?,
+                }
             }
             SessionEvent::Done(digest) => {
                 self.generated.digest = digest;
+                let pace = self.live.as_ref().map(|live| format!(", {}", live.pace())).unwrap_or_default();
                 self.end_tokens()?;
                 self.output.event(&Event::Done { digest: digest.to_string() })?;
-                self.note(format_args!("done: {} tokens, digest {digest}", self.generated.tokens.len()))?;
+                self.note(format_args!(
+                    "done: {} tokens{pace}, digest {digest}",
+                    self.generated.tokens.len()
+                ))?;
                 return Ok(false);
             }
             SessionEvent::Failed(error) => {
@@ -98,19 +112,27 @@ impl Transcript {
         self.output.event(&Event::Route { chain: hops.collect() })?;
         let hops: Vec<_> = chain.iter().map(|&(peer, span)| format!("{} {span}", short_name(peer))).collect();
         self.chain = chain;
-        self.note(format_args!("route: {}", hops.join(" > ")))
+        match &mut self.live {
+            Some(live) => live.route(&self.chain),
+            None => self.note(format_args!("route: {}", hops.join(" > ")))?,
+        }
+        Ok(())
     }
 
     fn on_token(&mut self, index: u32, id: u32) -> io::Result<()> {
         self.generated.tokens.push(id);
         let text = self.text.push(&self.model.token_bytes(id));
-        match self.show {
-            Show::Ids => self.output.text(format_args!("{}{id}", if self.mid_line { " " } else { "" }))?,
+        let shown = match self.show {
+            Show::Ids => format!("{}{id}", if self.mid_line { " " } else { "" }),
             // Strangers' peers computed this: it must not get to steer the terminal.
-            Show::Text if self.on_terminal => self
-                .output
-                .text(text.replace(|c: char| c.is_control() && c != '\n' && c != '\t', "\u{fffd}"))?,
-            Show::Text => self.output.text(&text)?,
+            Show::Text if self.on_terminal => {
+                text.replace(|c: char| c.is_control() && c != '\n' && c != '\t', "\u{fffd}")
+            }
+            Show::Text => text.clone(),
+        };
+        match &mut self.live {
+            Some(live) => live.token(&shown)?,
+            None => self.output.text(shown)?,
         }
         self.mid_line = true;
         self.output.event(&Event::Token { index, id, text })
@@ -125,13 +147,20 @@ impl Transcript {
             Stall::Capacity(span) => ("capacity", Some(span), format!("waiting for room in blocks {span}")),
         };
         self.output.event(&Event::Stalled { reason, blocks: blocks.map(ends) })?;
-        self.note(format_args!("stalled: {advice}"))
+        match &mut self.live {
+            Some(live) => live.stall(Some(advice)),
+            None => self.note(format_args!("stalled: {advice}"))?,
+        }
+        Ok(())
     }
 
     fn end_tokens(&mut self) -> io::Result<()> {
-        if self.show == Show::Text {
-            self.output.text(self.text.finish())?;
+        let rest = if self.show == Show::Text { self.text.finish() } else { String::new() };
+        if let Some(live) = self.live.take() {
+            self.mid_line = false;
+            return live.finish(&rest);
         }
+        self.output.text(rest)?;
         self.end_line()
     }
 

@@ -21,7 +21,7 @@ use crate::compute::{Compute, Delays};
 use crate::dht::{self, Dht, Kademlia};
 use crate::wakeups::{Source, Wakeups};
 use crate::wire::{Heard, Hello, Opener, Wire};
-use crate::{Alarm, NetError, NodeOptions, Timer, transport};
+use crate::{Alarm, NetError, NodeOptions, Tally, Timer, transport};
 
 /// How long a node that is done waits for its last words to arrive.
 pub const FAREWELL: Duration = Duration::from_secs(1);
@@ -71,6 +71,7 @@ pub struct Node<M: Machine> {
     pub news: VecDeque<News<M::Event>>,
     /// Sessions whose tokens the owner chooses.
     pub steered: FxHashSet<SessionId>,
+    pub tally: Tally,
     swarm: Swarm<Behaviour>,
     /// Polling the swarm costs more than a message does, so it is done only when there is cause.
     swarm_source: Source<()>,
@@ -98,6 +99,7 @@ impl<M: Machine> Node<M> {
             machine,
             news: VecDeque::new(),
             steered: FxHashSet::default(),
+            tally: Tally::default(),
             dht: Dht::new(&mut swarm.behaviour_mut().kademlia, &options),
             swarm,
             swarm_source: swarm_wakeups.source(()),
@@ -118,6 +120,7 @@ impl<M: Machine> Node<M> {
     }
 
     pub fn feed(&mut self, input: Input) {
+        self.tally.count(&input);
         self.machine.handle(self.now(), input);
         self.carry_out();
     }
@@ -154,6 +157,7 @@ impl<M: Machine> Node<M> {
         while let Some(output) = self.machine.poll_output() {
             match output {
                 Output::Send { to, address, message } => {
+                    self.tally.messages_sent += 1;
                     if self.wire.send(&mut self.swarm, to, address.as_ref(), message) {
                         self.swarm_source.wake();
                     }

@@ -2,7 +2,7 @@
 
 use anyhow::ensure;
 use relay_model::{Reference, Sampling};
-use relay_net::Client;
+use relay_net::{Client, peer_name};
 use relay_protocol::Request;
 
 use super::Peers;
@@ -21,7 +21,7 @@ pub async fn run(client: &Client, peers: &mut Peers, output: Output) -> anyhow::
 
     let chain = transcript.until_token(TOKENS as usize / 2).await?;
     let (victim, span) = chain[chain.len() / 2];
-    peers.kill(victim).await?;
+    peers.kill(&peer_name(victim)).await?;
     transcript.note(format_args!("killed {}, which ran blocks {span}", short_name(victim)))?;
     // The swarm is left as large as it was asked to be.
     let (started, generated) = tokio::join!(peers.start_one(), transcript.finish());

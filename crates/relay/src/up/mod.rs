@@ -1,4 +1,4 @@
-//! `relay up`: a whole swarm on this machine. This process is its bootstrap node.
+//! `relay up`: a whole swarm on this machine. This process is its bootstrap node and its gateway.
 
 mod demo;
 mod peers;
@@ -8,13 +8,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::ensure;
+use relay_gateway::{Button, Gateway, Options, Press};
 use relay_model::{Model, ModelSpec};
 use relay_net::{Client, JoinAddress, NodeOptions, Peer, PeerOptions};
 use relay_protocol::Holding;
+use tokio::sync::mpsc;
 
 use self::peers::Peers;
 use crate::failure::BadInput;
 use crate::flags::{self, Capacity};
+use crate::gateway;
 use crate::output::{Event, Output};
 use crate::runtime::StopSignals;
 use crate::status::Status;
@@ -40,6 +43,8 @@ pub struct Args {
     /// Once ready, stream a session, kill one of its peers, and check the result
     #[arg(long, env = "RELAY_DEMO", value_parser = clap::builder::BoolishValueParser::new())]
     demo: bool,
+    #[command(flatten)]
+    http: gateway::Http,
 }
 
 /// How often the swarm is surveyed while its peers settle.
@@ -48,6 +53,7 @@ const SURVEY_EVERY: Duration = Duration::from_millis(100);
 pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     let model = Arc::new(Model::open(&args.model)?);
     let span = args.span_for(model.info().blocks)?;
+    let (listener, url) = args.http.listen(output)?;
     let mut signals = StopSignals::catch()?;
 
     let options = PeerOptions::new(NodeOptions::new(model.clone(), Vec::new()), Holding::Any(0));
@@ -59,47 +65,64 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
         args.peers
     ));
 
-    let client = Client::start(NodeOptions::new(model, vec![address.clone()]))?;
+    let node = || NodeOptions::new(model.clone(), vec![address.clone()]);
+    let client = Client::start(node())?;
+    let (buttons, presses) = mpsc::channel(1);
+    let gateway =
+        Gateway::start(listener, node(), Options { buttons: Some(buttons), ..args.http.options() }).await?;
     let mut peers = Peers::new(address, &args, span, output);
+    let host = async {
+        settle(args.peers, &client, &mut peers, output).await?;
+        output.event(&Event::Ready { http: url.clone() })?;
+        if args.demo {
+            demo::run(&client, &mut peers, output).await?;
+        }
+        output.text(format_args!("\n{}{}", gateway::usage(&url, &model.info().name), usage(address)))?;
+        obey(presses, &mut peers).await;
+        Ok(())
+    };
     let result = tokio::select! {
-        result = host(&args, address, &client, &mut peers, output) => result,
+        result = host => result,
         () = signals.next() => Ok(()),
     };
+    gateway.stop().await;
     peers.kill_all().await;
     result
 }
 
-/// Returns only if something fails.
-async fn host(
-    args: &Args,
-    address: &JoinAddress,
-    client: &Client,
-    peers: &mut Peers,
-    output: Output,
-) -> anyhow::Result<()> {
-    for _ in 0..args.peers {
+/// Starts `count` peers, and waits until they hold every block.
+async fn settle(count: u16, client: &Client, peers: &mut Peers, output: Output) -> anyhow::Result<()> {
+    for _ in 0..count {
         peers.start_one().await?;
     }
-    let status = loop {
+    loop {
         let status = Status::of(client.model().info(), client.survey().await);
-        if status.is_ready(args.peers.into()) {
-            break status;
+        if status.is_ready(count.into()) {
+            return Ok(output.text(status)?);
         }
         peers.check_alive()?;
         tokio::time::sleep(SURVEY_EVERY).await;
-    };
-    output.text(status)?;
-    output.event(&Event::Ready)?;
-    if args.demo {
-        demo::run(client, peers, output).await?;
     }
-    output.text(format_args!(
-        "\nThe swarm runs until Ctrl-C. In another terminal:\n  export RELAY_JOIN={address}\n\
+}
+
+fn usage(address: &JoinAddress) -> String {
+    format!(
+        "The swarm runs until Ctrl-C. In another terminal:\n  export RELAY_JOIN={address}\n\
          \x20 relay generate \"Once upon a time\"   # use it\n\
          \x20 relay serve                         # add a peer\n\
          \x20 relay status                        # see who holds what\n"
-    ))?;
-    std::future::pending().await
+    )
+}
+
+/// Does what the dashboard's buttons ask, for as long as the gateway runs.
+async fn obey(mut presses: mpsc::Receiver<Press>, peers: &mut Peers) {
+    while let Some((button, answer)) = presses.recv().await {
+        let result = match button {
+            Button::Start => peers.start_one().await,
+            Button::Kill(name) => peers.kill(&name).await,
+        };
+        let _ = answer.send(result.map_err(|error| format!("{error:#}")));
+    }
 }
 
 impl Args {

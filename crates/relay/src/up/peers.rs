@@ -45,8 +45,8 @@ impl Peers {
     pub async fn start_one(&mut self) -> anyhow::Result<()> {
         let mut command = Command::new(env::current_exe()?);
         command.args(["serve", "--json", "--quiet", "--die-with-parent"]).args(&self.serve_args);
-        // These would give all peers one identity, or one span.
-        for name in ["RELAY_DATA", "RELAY_BLOCKS", "RELAY_ANNOUNCE"] {
+        // These would give all peers one identity, one span or one port.
+        for name in ["RELAY_DATA", "RELAY_BLOCKS", "RELAY_ANNOUNCE", "RELAY_METRICS"] {
             command.env_remove(name);
         }
         // In a group of its own, a peer does not hear the terminal's Ctrl-C and begin to hand over.
@@ -73,8 +73,8 @@ impl Peers {
         Ok(())
     }
 
-    pub async fn kill(&mut self, peer: NodeId) -> anyhow::Result<()> {
-        let found = self.running.iter_mut().find(|(_, id)| *id == Some(peer));
+    pub async fn kill(&mut self, name: &str) -> anyhow::Result<()> {
+        let found = self.running.iter_mut().find(|(_, id)| id.is_some_and(|id| peer_name(id) == name));
         Ok(found.context("that peer was not started here")?.0.kill().await?)
     }
 

@@ -1,0 +1,121 @@
+// Polls the gateway's picture of the swarm, and keeps the page true to it.
+
+import { call, useKey } from "./api.js";
+import { drawTiles } from "./charts.js";
+import { $, holds, html, keep, load, set, shortName, span, write } from "./draw.js";
+import { drawMap, holes } from "./map.js";
+import { offerPrompt, session } from "./session.js";
+
+const POLL_MS = 500;
+/** How long a peer that has gone stays on the map. */
+const MOURNING_MS = 8000;
+
+let picture = null;
+/** Each peer's last entry, and when that was seen. */
+const seen = new Map();
+/** The swarm takes a moment to notice what this page has done. */
+const killed = new Set();
+
+async function poll() {
+  try {
+    const next = await (await call("swarm")).json();
+    if (!picture) offerPrompt(next.model, draw);
+    picture = next;
+    $("#login").hidden = true;
+    document.body.className = "";
+    draw();
+  } catch (error) {
+    $("#login").hidden = error.code !== "invalid_api_key";
+    document.body.className = "offline";
+    showHealth(
+      error.code === "invalid_api_key" ? "Locked" : error.code ? error.message : "No answer from the gateway",
+      "bad",
+    );
+  }
+  // A hidden tab must not keep the gateway surveying.
+  setTimeout(() => requestAnimationFrame(poll), POLL_MS);
+}
+
+function draw() {
+  if (!picture) return;
+  const { model, activity, has_buttons } = picture;
+  const peers = picture.peers.filter(({ peer }) => !killed.has(peer));
+  const serving = peers.filter((peer) => peer.state === "serving");
+  const holders = Array.from({ length: model.blocks }, (_, block) =>
+    serving.filter((peer) => holds(peer, block)),
+  );
+  const unheld = holes(holders).map(span);
+
+  write($("#model"), model.name);
+  if (unheld.length > 0) showHealth(`No holder for ${unheld.join(", ")}`, "bad");
+  else showHealth(`All ${model.blocks} blocks are held`, "");
+  drawTiles({ peers, activity }, holders);
+  drawMap(model.blocks, withAbsent(peers), holders, session);
+  drawPeers(peers, has_buttons);
+}
+
+function showHealth(text, className) {
+  write(Object.assign($("#health"), { className }), text);
+}
+
+/** Adds those who have just gone, and those of the session's chain whom the survey does not show. */
+function withAbsent(peers) {
+  const now = performance.now();
+  peers.forEach((peer) => seen.set(peer.peer, { peer, at: now }));
+  for (const [name, ...blocks] of session.chain) {
+    if (!seen.has(name)) seen.set(name, { peer: { peer: name, blocks, state: "serving" }, at: now });
+  }
+  const hops = new Set(session.chain.map(([name]) => name));
+  seen.forEach(({ at }, name) => now - at > MOURNING_MS && !hops.has(name) && seen.delete(name));
+  const all = [...seen.values()].map(({ peer, at }) => (at === now ? peer : { ...peer, state: "gone" }));
+  return all.sort((a, b) => a.blocks[0] - b.blocks[0]);
+}
+
+/** The session's peers come first, since those are the ones worth killing. */
+function drawPeers(peers, hasButtons) {
+  const wanted = $("#filter").value.trim();
+  const isWanted = (peer) =>
+    /^\d{1,4}$/.test(wanted) ? holds(peer, Number(wanted)) : peer.peer.includes(wanted);
+  const isHop = ({ peer }) => session.chain.some(([name]) => name === peer);
+  const create = ({ peer }) => {
+    const kill = html("button", { onclick: () => press("DELETE", `swarm/peers/${peer}`, peer) }, "Kill");
+    const gauge = [html("span", { className: "gauge" }), html("span")];
+    const cells = [[shortName(peer)], [], [], gauge, [], hasButtons ? [kill] : []];
+    return html("tr", { title: peer }, ...cells.map((content) => html("td", {}, ...content)));
+  };
+  const listed = peers.filter(isWanted).sort((a, b) => isHop(b) - isHop(a));
+  keep($("#peers"), listed, create, (row, peer) => {
+    const [, blocks, state, cache, sessions] = row.cells;
+    set(row, { class: isHop(peer) ? "hop" : "" }).style.setProperty("--load", `${load([peer])}%`);
+    write(blocks, span(peer.blocks));
+    write(state, peer.state);
+    write(cache.lastChild, `${load([peer])}%`);
+    // A card tells only of larger changes, but the gateway knows its own sessions.
+    write(sessions, Math.max(peer.hops, peer.our_sessions));
+  });
+  $("#add").hidden = !hasButtons;
+}
+
+async function press(method, path, victim) {
+  try {
+    await call(path, { method });
+    if (victim) killed.add(victim);
+    write($("#trouble"), "");
+    draw();
+  } catch (error) {
+    write($("#trouble"), error.message);
+  }
+}
+
+$("#add").onclick = () => press("POST", "swarm/peers");
+$("#filter").oninput = draw;
+$("#map").onclick = ({ target }) => {
+  $("#filter").value = shortName(target.closest("[data-peer]")?.dataset.peer ?? "");
+  draw();
+};
+$("#login").onsubmit = (event) => {
+  event.preventDefault();
+  useKey(event.target.key.value);
+};
+onresize = draw;
+poll();

@@ -1,0 +1,97 @@
+//! The dashboard: a page built into the binary, the picture that it polls, and its buttons. Its prompt box
+//! is a caller of `/v1` like any other.
+
+use std::sync::Arc;
+
+use axum::extract::{Path, State};
+use axum::http::StatusCode;
+use axum::http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE};
+use axum::routing::{delete, get, post};
+use axum::{Json, Router};
+use relay_net::peer_name;
+use relay_protocol::{Card, PeerState};
+use serde_json::{Value, json};
+use tokio::sync::oneshot;
+
+use crate::App;
+use crate::error::ApiError;
+
+/// The page shows what strangers' peers say, so it may run and load nothing but its own files.
+const POLICY: &str = "default-src 'self'; frame-ancestors 'none'";
+
+const FILES: [(&str, &str, &str); 9] = [
+    ("/", "text/html", include_str!("page.html")),
+    ("/icon.svg", "image/svg+xml", include_str!("icon.svg")),
+    ("/style.css", "text/css", include_str!("style.css")),
+    ("/main.js", "text/javascript", include_str!("main.js")),
+    ("/api.js", "text/javascript", include_str!("api.js")),
+    ("/charts.js", "text/javascript", include_str!("charts.js")),
+    ("/draw.js", "text/javascript", include_str!("draw.js")),
+    ("/map.js", "text/javascript", include_str!("map.js")),
+    ("/session.js", "text/javascript", include_str!("session.js")),
+];
+
+/// What the dashboard asks of whoever runs the swarm's peers.
+pub enum Button {
+    /// Start one more.
+    Start,
+    /// Kill the one of this name, without warning.
+    Kill(String),
+}
+
+/// A button, and where to say whether it worked.
+pub type Press = (Button, oneshot::Sender<Result<(), String>>);
+
+pub fn page() -> Router<Arc<App>> {
+    FILES.into_iter().fold(Router::new(), |router, (path, kind, text)| {
+        let headers = [(CONTENT_TYPE, kind), (CONTENT_SECURITY_POLICY, POLICY), (CACHE_CONTROL, "no-cache")];
+        router.route(path, get((headers, text)))
+    })
+}
+
+pub fn routes() -> Router<Arc<App>> {
+    Router::new()
+        .route("/swarm", get(picture))
+        .route("/swarm/peers", post(|State(app)| press(app, Button::Start)))
+        .route("/swarm/peers/{name}", delete(|State(app), Path(name)| press(app, Button::Kill(name))))
+}
+
+async fn picture(State(app): State<Arc<App>>) -> Json<Value> {
+    let (model, activity) = (app.client.model().info(), app.activity.summary());
+    let describe = |card: &Arc<Card>| {
+        json!({
+            "peer": peer_name(card.contact.id),
+            "state": match card.state {
+                PeerState::Loading => "loading",
+                PeerState::Serving => "serving",
+                PeerState::Draining | PeerState::Gone => "draining",
+            },
+            "blocks": [card.span.start, card.span.end],
+            "cache_positions": card.cache_positions,
+            "free_positions": card.free_positions,
+            "hops": card.hops,
+            "our_sessions": activity.passing.get(&card.contact.id).unwrap_or(&0),
+        })
+    };
+    Json(json!({
+        // A model that never ends a text has random weights, and writes no prose.
+        "model": {"name": model.name, "blocks": model.blocks, "chats": !model.end_tokens.is_empty()},
+        "has_buttons": app.options.buttons.is_some(),
+        "peers": app.surveyor.peers().iter().map(describe).collect::<Value>(),
+        "activity": activity,
+    }))
+}
+
+async fn press(app: Arc<App>, button: Button) -> Result<StatusCode, ApiError> {
+    let Some(buttons) = &app.options.buttons else {
+        return Err(ApiError::new(
+            StatusCode::FORBIDDEN,
+            "not_ours",
+            "only `relay up` starts and kills peers",
+        ));
+    };
+    let (answer, result) = oneshot::channel();
+    buttons.send((button, answer)).await.map_err(|_| ApiError::stopping())?;
+    let result = result.await.map_err(|_| ApiError::stopping())?;
+    result.map(|()| StatusCode::NO_CONTENT).map_err(|why| ApiError::new(StatusCode::CONFLICT, "failed", why))
+}

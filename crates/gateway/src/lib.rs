@@ -1,0 +1,137 @@
+//! A swarm over HTTP: OpenAI's API under `/v1`, a dashboard at `/`, and Prometheus metrics at `/metrics`.
+//!
+//! ```no_run
+//! use relay_gateway::{Gateway, Options, listen};
+//!
+//! # async fn run(node: relay_net::NodeOptions) -> Result<(), Box<dyn std::error::Error>> {
+//! let listener = listen("127.0.0.1:8080".parse()?)?;
+//! let gateway = Gateway::start(listener, node, Options::default()).await?;
+//! tokio::signal::ctrl_c().await?;
+//! gateway.stop().await;
+//! # Ok(())
+//! # }
+//! ```
+//!
+//! A request's session lives inside its response, and nothing queues between them. So a caller who hangs up
+//! drops the session, and one who reads slowly polls it slowly.
+
+mod access;
+mod activity;
+mod dashboard;
+mod error;
+mod generation;
+mod metrics;
+mod openai;
+mod peer_metrics;
+mod surveyor;
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::serve::ListenerExt;
+use axum::{Router, middleware};
+use relay_net::{Client, Identity, NetError, NodeOptions};
+use tokio::net::{TcpListener, TcpSocket};
+use tokio::sync::mpsc;
+use tokio::task::JoinHandle;
+use tokio_util::sync::CancellationToken;
+
+use crate::access::Access;
+use crate::activity::Activity;
+pub use crate::dashboard::{Button, Press};
+use crate::error::ApiError;
+pub use crate::peer_metrics::serve_peer_metrics;
+use crate::surveyor::Surveyor;
+
+/// Left to itself the kernel buffers megabytes: thousands of tokens computed for a caller who is not reading.
+const SEND_BUFFER_BYTES: u32 = 32 * 1024;
+/// Enough for all of a gateway's callers to connect at once.
+const BACKLOG: u32 = 4096;
+/// How long callers get to read that the gateway is stopping.
+const LAST_WORDS: Duration = Duration::from_secs(1);
+
+/// How a gateway treats its callers.
+pub struct Options {
+    /// If set, all but the dashboard's empty page needs it as a bearer token.
+    pub api_key: Option<String>,
+    /// Requests beyond this many at once are refused as busy.
+    pub max_sessions: usize,
+    /// How long a session may stay stalled before it fails.
+    pub stall_timeout: Duration,
+    /// If set, the dashboard has buttons that start and kill peers, and their presses go here.
+    pub buttons: Option<mpsc::Sender<Press>>,
+}
+
+impl Default for Options {
+    fn default() -> Options {
+        Options { api_key: None, max_sessions: 4096, stall_timeout: Duration::from_secs(600), buttons: None }
+    }
+}
+
+/// Serves HTTP from tasks of the current runtime.
+pub struct Gateway {
+    client: Client,
+    stopping: CancellationToken,
+    server: JoinHandle<io::Result<()>>,
+}
+
+/// What all requests share.
+struct App {
+    client: Client,
+    surveyor: Surveyor,
+    activity: Arc<Activity>,
+    options: Options,
+    stopping: CancellationToken,
+}
+
+impl Gateway {
+    /// Takes a first look at the swarm, and then begins to answer.
+    pub async fn start(
+        listener: TcpListener,
+        node: NodeOptions,
+        options: Options,
+    ) -> Result<Gateway, NetError> {
+        let stopping = CancellationToken::new();
+        // A client's new sessions wait for its survey, so watching takes a client of its own.
+        let watcher = Client::start(NodeOptions { identity: Identity::random(), ..node.clone() })?;
+        let surveyor = Surveyor::start(watcher).await;
+        let client = Client::start(node)?;
+
+        let is_local = listener.local_addr().is_ok_and(|socket| socket.ip().is_loopback());
+        let access = Arc::new(Access { api_key: options.api_key.clone(), is_local });
+        let activity = Arc::new(Activity::new(options.max_sessions));
+        let app = App { client: client.clone(), surveyor, activity, options, stopping: stopping.clone() };
+        let router = Router::new()
+            .merge(openai::routes())
+            .merge(dashboard::routes())
+            .merge(metrics::routes())
+            .route_layer(middleware::from_fn_with_state(access, access::guard))
+            .merge(dashboard::page())
+            .fallback(ApiError::no_such_path)
+            .method_not_allowed_fallback(ApiError::wrong_method)
+            .with_state(Arc::new(app));
+
+        // A token must not wait for the one before it to be acknowledged.
+        let listener = listener.tap_io(|stream| drop(stream.set_nodelay(true)));
+        let server = axum::serve(listener, router).with_graceful_shutdown(stopping.clone().cancelled_owned());
+        Ok(Gateway { client, stopping, server: tokio::spawn(server.into_future()) })
+    }
+
+    /// Ends every open response with an error, and frees its chain.
+    pub async fn stop(self) {
+        self.stopping.cancel();
+        let _ = tokio::time::timeout(LAST_WORDS, self.server).await;
+        self.client.close().await;
+    }
+}
+
+/// Opens a socket for a [`Gateway`], or for [`serve_peer_metrics`].
+pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.set_send_buffer_size(SEND_BUFFER_BYTES)?;
+    socket.bind(address)?;
+    socket.listen(BACKLOG)
+}

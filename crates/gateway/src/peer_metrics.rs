@@ -1,0 +1,49 @@
+//! A peer's `/metrics`.
+
+use std::io;
+
+use axum::Router;
+use axum::extract::State;
+use axum::http::StatusCode;
+use axum::response::Response;
+use axum::routing::get;
+use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::registry::Registry;
+use relay_net::{Monitor, Report};
+use relay_protocol::PeerState;
+use tokio::net::TcpListener;
+
+use crate::metrics::exposition;
+
+/// Answers Prometheus for one peer, until it is dropped.
+pub async fn serve_peer_metrics(listener: TcpListener, peer: Monitor) -> io::Result<()> {
+    axum::serve(listener, Router::new().route("/metrics", get(scrape)).with_state(peer)).await
+}
+
+async fn scrape(State(peer): State<Monitor>) -> Result<Response, StatusCode> {
+    let Report { card, tally } = peer.report().await.ok_or(StatusCode::SERVICE_UNAVAILABLE)?;
+    let mut registry = Registry::with_prefix("relay_peer");
+    let gauges: [(_, _, i64); _] = [
+        ("serving", "1 while it takes sessions", (card.state == PeerState::Serving).into()),
+        ("first_block", "Where its span starts", card.span.start.into()),
+        ("blocks", "The length of its span", card.span.len().into()),
+        ("hops", "Hops of sessions that it serves, as last announced", card.hops.into()),
+        ("cache_positions", "Its cache, in each block", card.cache_positions.into()),
+        ("free_positions", "What a new session may reserve, as last announced", card.free_positions.into()),
+    ];
+    let counters = [
+        ("batches", "Batches computed", tally.batches),
+        ("block_positions", "Positions computed, once for each block passed", tally.block_positions),
+        ("messages_sent", "Messages sent", tally.messages_sent),
+        ("messages_received", "Messages received", tally.messages_received),
+        ("connections_lost", "Dials that failed, and connections that broke", tally.connections_lost),
+    ];
+    for (name, help, value) in gauges {
+        registry.register(name, help, ConstGauge::new(value));
+    }
+    for (name, help, value) in counters {
+        registry.register(name, help, ConstCounter::new(value));
+    }
+    Ok(exposition(&registry))
+}

@@ -1,0 +1,57 @@
+//! What a running peer tells of itself.
+
+use std::sync::Arc;
+
+use relay_protocol::{Card, Computed, Input};
+use tokio::sync::{mpsc, oneshot};
+
+/// Asks a [`Peer`](crate::Peer) how it is doing, from any task.
+#[derive(Clone)]
+pub struct Monitor(pub(crate) mpsc::Sender<oneshot::Sender<Report>>);
+
+impl Monitor {
+    /// `None` once the peer has stopped.
+    pub async fn report(&self) -> Option<Report> {
+        let (answer, report) = oneshot::channel();
+        self.0.send(answer).await.ok()?;
+        report.await.ok()
+    }
+}
+
+/// A peer at one moment.
+pub struct Report {
+    /// What it tells the swarm.
+    pub card: Arc<Card>,
+    /// What it has done.
+    pub tally: Tally,
+}
+
+/// What a node has done since it started.
+#[derive(Clone, Copy, Default)]
+pub struct Tally {
+    /// Batches computed.
+    pub batches: u64,
+    /// Positions computed, once for each block that they passed.
+    pub block_positions: u64,
+    /// Messages sent.
+    pub messages_sent: u64,
+    /// Messages received.
+    pub messages_received: u64,
+    /// Dials that failed, and connections that broke.
+    pub connections_lost: u64,
+}
+
+impl Tally {
+    pub(crate) fn count(&mut self, input: &Input) {
+        match input {
+            Input::Message { .. } => self.messages_received += 1,
+            Input::Lost(_) => self.connections_lost += 1,
+            Input::Computed(Computed::Batch(jobs)) => {
+                self.batches += 1;
+                self.block_positions +=
+                    jobs.iter().map(|job| u64::from(job.positions) * u64::from(job.span.len())).sum::<u64>();
+            }
+            _ => {}
+        }
+    }
+}

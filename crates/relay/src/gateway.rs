@@ -1,0 +1,109 @@
+//! `relay gateway`: a swarm over HTTP.
+
+use std::io::ErrorKind;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::time::Duration;
+
+use anyhow::Context;
+use clap::builder::NonEmptyStringValueParser;
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use relay_gateway::{Gateway, Options, listen};
+use relay_net::{Identity, NodeOptions, Peer, PeerOptions};
+use relay_protocol::Holding;
+use tokio::net::TcpListener;
+
+use crate::flags;
+use crate::output::{Event, Output};
+use crate::runtime::StopSignals;
+use crate::serve::default_socket;
+
+const DEFAULT_PORT: u16 = 8080;
+
+#[derive(clap::Args)]
+#[command(mut_arg("join", |join| join.required(true)))]
+pub struct Args {
+    #[command(flatten)]
+    swarm: flags::Swarm,
+    /// Where to listen for other nodes, which can join the swarm through it [default: as for `serve`]
+    #[arg(long, env = "RELAY_LISTEN", value_name = "HOST:PORT", value_parser = flags::socket)]
+    listen: Option<SocketAddr>,
+    #[command(flatten)]
+    http: Http,
+}
+
+/// The flags of a gateway, here and under `up`.
+#[derive(clap::Args)]
+#[command(next_help_heading = "Gateway")]
+pub struct Http {
+    /// Where to serve the API and the dashboard [default: 127.0.0.1:8080, or a free port if that is taken]
+    #[arg(long, env = "RELAY_HTTP", value_name = "HOST:PORT", value_parser = flags::socket)]
+    http: Option<SocketAddr>,
+    /// Answer only callers who send this as a bearer token
+    #[arg(long, env = "RELAY_API_KEY", value_name = "KEY", hide_env_values = true)]
+    #[arg(value_parser = NonEmptyStringValueParser::new())]
+    api_key: Option<String>,
+    /// Refuse requests beyond this many at once
+    #[arg(long, env = "RELAY_MAX_SESSIONS", value_name = "N", default_value_t = Options::default().max_sessions)]
+    max_sessions: usize,
+    /// Fail a request after waiting this long for a holder or for room
+    #[arg(long, env = "RELAY_STALL_TIMEOUT", value_name = "TIME", default_value = "10m")]
+    #[arg(value_parser = flags::duration)]
+    stall_timeout: Duration,
+}
+
+pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
+    let (listener, url) = args.http.listen(output)?;
+    let listen = args.listen.unwrap_or_else(|| default_socket(&args.swarm.join));
+    let mut node = args.swarm.node_options().await?;
+    let mut signals = StopSignals::catch()?;
+
+    // As a member that holds nothing, it keeps in touch with the swarm even if those it joined by go.
+    let member = NodeOptions { identity: Identity::random(), ..node.clone() };
+    let member = Peer::start(PeerOptions { listen, ..PeerOptions::new(member, Holding::Any(0)) }).await?;
+    output.event(&Event::listening(member.address()))?;
+    node.join.push(member.address().clone());
+
+    let usage = usage(&url, &node.model.info().name);
+    let gateway = Gateway::start(listener, node, args.http.options()).await?;
+    output.event(&Event::Ready { http: url })?;
+    output.text(usage)?;
+
+    signals.next().await;
+    gateway.stop().await;
+    Ok(())
+}
+
+impl Http {
+    /// Opens the socket, and says its URL.
+    pub fn listen(&self, output: Output) -> anyhow::Result<(TcpListener, String)> {
+        // Each caller takes a file, and the usual limit is 1,024. Where it cannot rise, callers queue.
+        let _ = getrlimit(Resource::RLIMIT_NOFILE)
+            .and_then(|(_, most)| setrlimit(Resource::RLIMIT_NOFILE, most, most));
+
+        let address = self.http.unwrap_or((Ipv4Addr::LOCALHOST, DEFAULT_PORT).into());
+        let listener = match listen(address) {
+            Err(error) if self.http.is_none() && error.kind() == ErrorKind::AddrInUse => {
+                listen((address.ip(), 0).into())
+            }
+            result => result,
+        };
+        let listener = listener
+            .with_context(|| format!("cannot serve HTTP on {address}; choose another with --http"))?;
+        if !address.ip().is_loopback() && self.api_key.is_none() {
+            output
+                .note(format_args!("warning: anyone who can reach {address} may use it; consider --api-key"));
+        }
+        let url = format!("http://{}", listener.local_addr()?);
+        Ok((listener, url))
+    }
+
+    pub fn options(&self) -> Options {
+        let Http { max_sessions, stall_timeout, .. } = *self;
+        Options { api_key: self.api_key.clone(), max_sessions, stall_timeout, buttons: None }
+    }
+}
+
+/// What a gateway offers.
+pub fn usage(url: &str, model: &str) -> String {
+    format!("Dashboard   {url}\nOpenAI API  {url}/v1, with the model {model}\n")
+}

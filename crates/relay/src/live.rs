@@ -1,0 +1,151 @@
+//! A session on a terminal: its text, and below that its chain, pace and repairs, redrawn as they change.
+
+use std::io::{self, IsTerminal, Write};
+use std::time::{Duration, Instant};
+
+use console::{Term, measure_text_width, style};
+use indicatif::{ProgressBar, ProgressDrawTarget, ProgressStyle};
+use relay_protocol::{NodeId, Span};
+
+use crate::output::short_name;
+
+const REDRAW_EVERY: Duration = Duration::from_millis(80);
+/// More would push the text off the screen.
+const NOTES_SHOWN: usize = 4;
+
+/// Finished lines of text are written once. All below them is redrawn.
+pub struct Live {
+    screen: ProgressBar,
+    /// The last line of text, which is still growing.
+    line: String,
+    chain: Vec<(NodeId, Span)>,
+    /// The hops that repairs have brought in.
+    replacements: Vec<(NodeId, Span)>,
+    repairs: u32,
+    notes: Vec<String>,
+    stall: Option<String>,
+    tokens: u32,
+    /// When the first token came, and the latest.
+    times: Option<(Instant, Instant)>,
+}
+
+impl Live {
+    /// `None` unless both stdout and stderr are a terminal that can be redrawn.
+    pub fn start() -> Option<Live> {
+        let target = ProgressDrawTarget::stderr();
+        if target.is_hidden() || !io::stdout().is_terminal() {
+            return None;
+        }
+        let layout =
+            ProgressStyle::with_template("{prefix}\n{spinner:.cyan} {msg}").expect("it is well formed");
+        let screen =
+            ProgressBar::with_draw_target(None, target).with_style(layout).with_message("finding a chain");
+        screen.enable_steady_tick(REDRAW_EVERY);
+        Some(Live {
+            screen,
+            line: String::new(),
+            chain: Vec::new(),
+            replacements: Vec::new(),
+            repairs: 0,
+            notes: Vec::new(),
+            stall: None,
+            tokens: 0,
+            times: None,
+        })
+    }
+
+    pub fn route(&mut self, chain: &[(NodeId, Span)]) {
+        if self.tokens > 0 {
+            let new: Vec<_> = chain.iter().copied().filter(|hop| !self.chain.contains(hop)).collect();
+            let moves: Vec<_> =
+                new.iter().map(|&(peer, span)| format!("{} took over {span}", short_name(peer))).collect();
+            let how =
+                if moves.is_empty() { "replayed into the same peers".to_owned() } else { moves.join(", ") };
+            self.notes.push(format!("repaired after token {}: {how}", self.tokens));
+            self.replacements.retain(|hop| chain.contains(hop));
+            self.replacements.extend(new);
+            self.repairs += 1;
+        }
+        self.chain = chain.to_vec();
+        self.redraw();
+    }
+
+    pub fn token(&mut self, text: &str) -> io::Result<()> {
+        let now = Instant::now();
+        self.times = Some((self.times.map_or(now, |(first, _)| first), now));
+        self.tokens += 1;
+        self.line += &text.replace('\t', "    ");
+        let columns = columns();
+        while let Some(finished) = take_line(&mut self.line, columns) {
+            self.screen.set_prefix("");
+            self.screen.suspend(|| writeln!(io::stdout(), "{finished}"))?;
+        }
+        self.redraw();
+        Ok(())
+    }
+
+    pub fn stall(&mut self, advice: Option<String>) {
+        self.stall = advice;
+        self.redraw();
+    }
+
+    pub fn note(&mut self, text: String) {
+        self.notes.push(text);
+        self.redraw();
+    }
+
+    /// Leaves the text and its `rest` on the screen, and how the session went.
+    pub fn finish(self, rest: &str) -> io::Result<()> {
+        self.screen.finish_and_clear();
+        if self.tokens > 0 {
+            writeln!(io::stdout(), "{}{rest}", self.line)?;
+            writeln!(io::stderr(), "\n{}", self.details(self.notes.len()))?;
+        }
+        Ok(())
+    }
+
+    pub fn pace(&self) -> String {
+        match self.times.filter(|_| self.tokens > 1) {
+            Some((first, last)) => format!("{:.1?} a token", (last - first) / (self.tokens - 1)),
+            None => "no pace yet".to_owned(),
+        }
+    }
+
+    fn redraw(&self) {
+        let state = match &self.stall {
+            Some(advice) => style(format!("stalled: {advice}")).yellow().for_stderr().to_string(),
+            None => self.pace(),
+        };
+        let plural = if self.repairs == 1 { "" } else { "s" };
+        self.screen.set_prefix(format!("{}\n\n{}", self.line, self.details(NOTES_SHOWN)));
+        self.screen.set_message(format!("{} tokens, {} repair{plural}, {state}", self.tokens, self.repairs));
+    }
+
+    /// The last `notes` notes, and the chain.
+    fn details(&self, notes: usize) -> String {
+        let notes = &self.notes[self.notes.len().saturating_sub(notes)..];
+        let hops = self.chain.iter().map(|hop| {
+            let name = style(short_name(hop.0)).for_stderr();
+            let name = if self.replacements.contains(hop) { name.yellow() } else { name.cyan() };
+            format!("{name} {}", hop.1)
+        });
+        let chain = format!("chain: {}", hops.collect::<Vec<_>>().join(" > "));
+        let lines = notes.iter().map(|note| style(note).yellow().for_stderr().to_string());
+        lines.chain([chain]).collect::<Vec<_>>().join("\n")
+    }
+}
+
+fn columns() -> usize {
+    Term::stdout().size().1.into()
+}
+
+/// Takes the first line off `text` if it has ended, or has filled `columns`: then after a space, if it has one.
+fn take_line(text: &mut String, columns: usize) -> Option<String> {
+    let mut width = 0;
+    let (at, c) = text.char_indices().find(|&(at, c)| {
+        width += measure_text_width(c.encode_utf8(&mut [0; 4]));
+        c == '\n' || at > 0 && width >= columns
+    })?;
+    let end = if c == '\n' { at + 1 } else { text[..at].rfind(' ').map_or(at, |space| space + 1) };
+    Some(text.drain(..end).as_str().trim_end_matches('\n').to_owned())
+}

@@ -1,0 +1,181 @@
+"""The API on a calm swarm, through the stock `openai` package, held to `relay reference`."""
+
+import json
+import math
+
+import openai
+import pytest
+from harness import MODEL, reference, request, text_of
+
+PROMPT = "lanternfish"
+SAMPLING = {"seed": 7, "temperature": 1.5, "top_p": 0.95}
+HELLO = [{"role": "system", "content": "Be brief."}, {"role": "user", "content": "Hello"}]
+
+
+def complete(gateway, **options):
+    return gateway.openai.completions.create(**{"model": MODEL, "prompt": PROMPT, **SAMPLING, **options})
+
+
+def chat(gateway, **options):
+    return gateway.openai.chat.completions.create(
+        **{"model": MODEL, "messages": HELLO, **SAMPLING, **options}
+    )
+
+
+def test_the_swarms_model_is_listed_and_no_other_is_served(gateway):
+    assert [model.id for model in gateway.openai.models.list()] == [MODEL]
+    assert gateway.openai.models.retrieve(MODEL).id == MODEL
+    with pytest.raises(openai.NotFoundError) as refusal:
+        complete(gateway, model="other")
+    assert (refusal.value.code, refusal.value.param) == ("model_not_found", "model")
+
+
+@pytest.mark.parametrize("prompt", [PROMPT, [PROMPT], list(PROMPT.encode()), [list(PROMPT.encode())]])
+def test_a_completion_is_the_single_machine_run(gateway, prompt):
+    expected = reference(PROMPT.encode(), 60, **SAMPLING)
+    answer = complete(gateway, prompt=prompt, max_tokens=60)
+    [choice] = answer.choices
+    assert {"tokens": choice.token_ids, "digest": answer.digest} == expected
+    assert (choice.text, choice.finish_reason, choice.logprobs) == (
+        text_of(expected["tokens"]),
+        "length",
+        None,
+    )
+    assert answer.usage.to_dict() == {"prompt_tokens": 11, "completion_tokens": 60, "total_tokens": 71}
+
+
+def test_a_request_without_a_seed_is_given_one_that_repeats_it(gateway):
+    first, second = (gateway.openai.completions.create(model=MODEL, prompt=PROMPT) for _ in range(2))
+    assert first.seed != second.seed
+    assert (
+        first.choices[0].token_ids == reference(PROMPT.encode(), 16, seed=first.seed, temperature=1)["tokens"]
+    )
+
+
+def test_a_stream_never_splits_a_character_and_ends_with_its_usage(gateway):
+    text = text_of(reference(PROMPT.encode(), 400, **SAMPLING)["tokens"])
+    assert any(c > "\x7f" and c != "\ufffd" for c in text), "some character must span tokens"
+    *chunks, last = complete(gateway, max_tokens=400, stream=True, stream_options={"include_usage": True})
+    assert "".join(chunk.choices[0].text for chunk in chunks) == text
+    assert [chunk.choices[0].finish_reason for chunk in chunks] == [None] * 400 + ["length"]
+    assert (last.choices, last.usage.completion_tokens) == ([], 400)
+
+
+def test_no_part_of_a_stop_string_is_sent_and_a_near_miss_is_not_lost(gateway):
+    tokens = reference(PROMPT.encode(), 400, **SAMPLING)["tokens"]
+    first_ascii = lambda start, n: next(i for i in range(start, 400) if max(tokens[i : i + n]) < 128)
+    near, at = first_ascii(0, 2), first_ascii(100, 3)
+    stop = [text_of(tokens[near : near + 2]) + "never", text_of(tokens[at : at + 3])]
+
+    chunks = list(complete(gateway, max_tokens=400, stop=stop, stream=True))
+    assert "".join(chunk.choices[0].text for chunk in chunks) == text_of(tokens[:at])
+    assert chunks[-1].choices[0].finish_reason == "stop"
+    whole = complete(gateway, max_tokens=400, stop=stop[1])
+    assert (whole.choices[0].text, whole.usage.completion_tokens) == (text_of(tokens[:at]), at + 3)
+    assert whole.digest == reference(PROMPT.encode(), at + 3, **SAMPLING)["digest"]
+    # The text ends while what may begin a stop is being held back.
+    assert complete(gateway, max_tokens=near + 2, stop=stop).choices[0].text == text_of(tokens[: near + 2])
+
+
+def test_echo_puts_the_prompt_first_and_stops_do_not_apply_to_it(gateway):
+    plain = complete(gateway).choices[0].text
+    assert complete(gateway, echo=True, stop="fish").choices[0].text == PROMPT + plain
+
+
+def test_logprobs_change_no_token_and_agree_with_the_greedy_choice(gateway):
+    answer = complete(gateway, max_tokens=30, logprobs=5)
+    assert {"tokens": answer.choices[0].token_ids, "digest": answer.digest} == reference(
+        PROMPT.encode(), 30, **SAMPLING
+    )
+
+    odds = complete(gateway, max_tokens=30, logprobs=5, temperature=0).choices[0].logprobs
+    assert len(odds.tokens) == 30
+    for token, logprob, top in zip(odds.tokens, odds.token_logprobs, odds.top_logprobs, strict=True):
+        assert (len(top), max(top, key=top.get), top[token]) == (5, token, logprob)
+        assert 5 / 256 < sum(map(math.exp, top.values())) < 1
+
+
+@pytest.mark.parametrize("more", [0, 5])
+def test_an_echoed_prompt_scores_as_it_did_when_it_was_generated(gateway, more):
+    generated = complete(gateway, prompt=[42], max_tokens=20 + more, logprobs=1).choices[0]
+    echoed = complete(gateway, prompt=[42, *generated.token_ids[:20]], max_tokens=more, logprobs=1, echo=True)
+    assert echoed.choices[0].logprobs.token_logprobs == [None, *generated.logprobs.token_logprobs]
+    assert (echoed.choices[0].text, echoed.usage.completion_tokens) == ("*" + generated.text, more)
+
+
+def test_a_chat_continues_its_template_streamed_or_not(gateway):
+    expected = reference(b"system: Be brief.\nuser: Hello\nassistant:", 40, **SAMPLING)
+    [choice] = chat(gateway, max_completion_tokens=40).choices
+    assert (choice.message.role, choice.message.content) == ("assistant", text_of(expected["tokens"]))
+
+    in_parts = [HELLO[0], {"role": "user", "content": [{"type": "text", "text": "Hello"}]}]
+    options = {"messages": in_parts, "max_tokens": 40, "logprobs": True, "top_logprobs": 2}
+    choices = [chunk.choices[0] for chunk in chat(gateway, stream=True, **options)]
+    assert (choices[0].delta.role, choices[-1].finish_reason) == ("assistant", "length")
+    assert "".join(choice.delta.content for choice in choices) == text_of(expected["tokens"])
+    odds = [entry for choice in choices for entry in choice.logprobs.content]
+    assert [(entry.bytes, len(entry.top_logprobs)) for entry in odds] == [
+        ([id], 2) for id in expected["tokens"]
+    ]
+
+
+@pytest.mark.parametrize(
+    "path, field, value",
+    [
+        ("completions", "prompt", None),
+        ("completions", "prompt", ""),
+        ("completions", "prompt", [256]),
+        ("completions", "prompt", ["two", "prompts"]),
+        pytest.param("completions", "prompt", "x" * 40_000, id="long prompt"),
+        ("completions", "max_tokens", 0),
+        ("completions", "max_tokens", -1),
+        ("completions", "max_tokens", 40_000),
+        ("completions", "temperature", -0.1),
+        ("completions", "temperature", "warm"),
+        ("completions", "top_p", 1.1),
+        ("completions", "seed", 0.5),
+        ("completions", "stop", [""]),
+        ("completions", "logprobs", 21),
+        ("completions", "stream", "yes"),
+        ("completions", "n", 2),
+        ("completions", "frequency_penalty", 0.5),
+        ("chat/completions", "messages", []),
+        ("chat/completions", "messages", [{"role": "user", "content": [{"type": "image_url"}]}]),
+        ("chat/completions", "max_completion_tokens", 0),
+        ("chat/completions", "top_logprobs", 2),
+        ("chat/completions", "tools", [{"type": "function"}]),
+    ],
+)
+def test_a_bad_request_names_its_field(gateway, path, field, value):
+    response = gateway.post(
+        path, **{"prompt": PROMPT, "messages": HELLO, "presence_penalty": 0.0, field: value}
+    )
+    error = json.load(response)["error"]
+    assert (response.status, error["type"], error["param"]) == (400, "invalid_request_error", field)
+    assert f"`{field}`" in error["message"]
+
+
+@pytest.mark.parametrize(
+    "method, path, status", [("POST", "completions", 400), ("PUT", "models", 405), ("GET", "x", 404)]
+)
+def test_other_mistakes_come_in_the_envelope_too(gateway, method, path, status):
+    response = request(f"{gateway.url}/v1/{path}", method, "{")
+    assert (response.status, set(json.load(response)["error"])) == (
+        status,
+        {"message", "type", "param", "code"},
+    )
+
+
+@pytest.mark.parametrize("header", [{"Origin": "http://example.com"}, {"Host": "example.com"}])
+def test_another_site_cannot_use_a_visitors_gateway(gateway, header):
+    assert request(f"{gateway.url}/v1/completions", "POST", {"prompt": PROMPT}, header).status == 403
+
+
+def test_an_api_key_guards_all_but_the_empty_page(swarm):
+    swarm.serve("0..8")
+    gateway = swarm.gateway("--api-key sesame")
+    with pytest.raises(openai.AuthenticationError):
+        complete(gateway)
+    assert [request(gateway.url + path).status for path in ["/swarm", "/metrics", "/"]] == [401, 401, 200]
+    gateway.openai.api_key = "sesame"
+    assert complete(gateway).usage.completion_tokens == 16

@@ -1,0 +1,173 @@
+"""The dashboard in Chromium. Screenshots are left in target/screenshots, to be looked at."""
+
+import json
+import random
+import re
+import shutil
+from itertools import combinations
+
+import pytest
+from harness import PATIENCE, TARGET, Swarm, reference, request
+from playwright.sync_api import expect, sync_playwright
+
+expect.set_options(timeout=PATIENCE * 1000)
+PROMPT = "Tell me about lanternfish."
+
+
+@pytest.fixture(scope="module")
+def browser():
+    path = next(filter(None, map(shutil.which, ["chromium", "chromium-browser", "google-chrome"])), None)
+    with sync_playwright() as playwright:
+        yield playwright.chromium.launch(executable_path=path)
+
+
+@pytest.fixture
+def page(browser):
+    page, errors = browser.new_page(viewport={"width": 1440, "height": 860}), []
+    page.on("pageerror", lambda error: errors.append(error))
+    page.on(
+        "console", lambda message: "Content Security Policy" in message.text and errors.append(message.text)
+    )
+    yield page
+    page.close()
+    assert errors == []
+
+
+def shoot(page, name):
+    page.screenshot(path=TARGET / "screenshots" / f"{name}.png", full_page=True)
+
+
+def boxes(page, selector):
+    return page.eval_on_selector_all(selector, "all => all.map(one => one.getBoundingClientRect().toJSON())")
+
+
+def chain(page):
+    return page.eval_on_selector_all("#hops g", "all => all.map(one => one.dataset.peer)")
+
+
+def test_under_up_a_killed_peer_is_drawn_being_replaced_and_no_token_changes(page):
+    with Swarm("seeded:96") as swarm:
+        page.goto(swarm.up("--peers 18 --span 16 --step-ms 0.2 --cache-positions 2000").url)
+        expect(page.locator("#bars .serving")).to_have_count(18)
+        expect(page.locator("#health")).to_have_text("All 96 blocks are held")
+
+        page.get_by_label("Tokens").fill("700")
+        page.get_by_role("button", name="Run").click()
+        expect(page.locator("#progress")).to_contain_text(re.compile(r"\d{3} tokens"))
+        victim = chain(page)[2]
+        page.locator(f"tr[data-peer='{victim}']").get_by_role("button", name="Kill").click()
+        expect(page.locator("#story")).to_contain_text("Repaired")
+        expect(page.locator("#bars .gone")).to_have_attribute("data-peer", victim)
+        assert victim not in chain(page) and page.locator("#hops .repaired").count() > 0
+        # The line passes through the bar of each of its peers.
+        for peer in chain(page):
+            [stop], [bar] = (
+                boxes(page, f"#hops [data-peer='{peer}'] circle"),
+                boxes(page, f"#bars [data-peer='{peer}']"),
+            )
+            assert bar["left"] < stop["x"] < bar["right"] and bar["top"] < stop["y"] < bar["bottom"]
+        expect(page.locator("#pace b")).to_contain_text("ms")
+        expect(page.locator("#stalls small")).to_contain_text(re.compile("^[1-9].* repair"))
+        expect(page.locator("#progress")).to_contain_text(re.compile(r"[3-7]\d\d tokens"))
+        shoot(page, "repair")
+
+        expect(page.locator("#story")).to_contain_text("Done")
+        seed, digest = re.search(r"seed (\d+), digest (\w+)", page.inner_text("#story")).groups()
+        tokens = list(map(int, re.findall(r"\d+", page.inner_text("#answer"))))
+        assert {"tokens": tokens, "digest": digest} == reference(
+            PROMPT.encode(), 700, "seeded:96", seed=int(seed), temperature=0.8
+        )
+
+        expect(page.locator("#swarm b")).to_have_text("17")
+        page.get_by_role("button", name="Add a peer").click()
+        expect(page.locator("#swarm b")).to_have_text("18")
+
+
+def test_a_gateway_shows_a_hole_and_a_stall_and_kills_nobody(swarm, page):
+    _, victim, survivor = (swarm.serve(blocks, "--step-ms 2") for blocks in ["0..3", "3..5", "5..8"])
+    gateway = swarm.gateway()
+    page.goto(gateway.url)
+    page.get_by_role("button", name="Run").click()
+    expect(page.locator("#hops g")).to_have_count(3)
+    assert page.locator("#roster").get_by_role("button").count() == 0
+    assert request(f"{gateway.url}/swarm/peers/{survivor.peer}", "DELETE").status == 403
+
+    victim.kill()
+    expect(page.locator("#holes")).to_have_text("no holder: 3..5")
+    expect(page.locator("#health")).to_have_text("No holder for 3..5")
+    expect(page.locator("#story")).to_contain_text("nobody holds 3..5")
+    expect(page.locator("#stalls b")).to_have_text("1")
+    shoot(page, "hole")
+
+    swarm.serve("3..5")
+    expect(page.locator("#holes g")).to_have_count(0)
+    expect(page.locator("#stalls b")).to_have_text("0")
+    page.get_by_role("button", name="Stop").click()
+    expect(page.locator("#sessions b")).to_have_text("0")
+    gateway.kill()
+    expect(page.locator("#health")).to_have_text("No answer from the gateway")
+
+
+def test_it_asks_for_the_api_key(swarm, page):
+    swarm.serve("0..8")
+    page.goto(swarm.gateway("--api-key sesame").url)
+    page.get_by_label("API key").fill("sesame")
+    page.get_by_role("button", name="Unlock").click()
+    expect(page.locator("#peers tr")).to_have_count(1)
+
+
+def test_it_stays_readable_with_700_peers(gateway, page):
+    """A test machine cannot run so many, so a real gateway's picture is filled up with made-up ones."""
+    picture, dice = json.load(request(f"{gateway.url}/swarm")), random.Random(1)
+    model = picture["peers"][0]
+
+    def made_up(start, end):
+        name = "".join(dice.choices("abcdefghijkmnopqrstuvwxyzABCDEFGHJKLMNPQRSTUVWXYZ", k=52))
+        free = int(model["cache_positions"] * dice.random())
+        return {
+            **model,
+            "peer": name,
+            "blocks": [start, end],
+            "free_positions": free,
+            "hops": dice.randrange(60),
+        }
+
+    hops = [made_up(start, min(start + 7, 96)) for start in range(0, 96, 7)]
+    starts = [(dice.randrange(-4, 93), dice.choice([5, 8, 8, 12])) for _ in range(700 - len(hops))]
+    peers = hops + [made_up(max(0, start), min(96, start + length)) for start, length in starts]
+    picture["model"]["blocks"], picture["peers"] = (
+        96,
+        sorted(peers, key=lambda peer: (peer["blocks"][0], peer["peer"])),
+    )
+    route = {"event": "route", "chain": [[hop["peer"], *hop["blocks"]] for hop in hops]}
+    page.route("**/swarm", lambda call: call.fulfill(json=picture))
+    page.route(
+        "**/v1/completions", lambda call: call.fulfill(body=f": {json.dumps(route)}\n\ndata: [DONE]\n\n")
+    )
+    page.goto(gateway.url)
+    expect(page.locator("#peers tr")).to_have_count(700)
+    page.get_by_role("button", name="Run").click()
+    expect(page.locator("#hops text")).to_have_count(len(hops))
+    shoot(page, "700-peers")
+
+    apart = lambda a, b: (
+        a["right"] <= b["left"]
+        or b["right"] <= a["left"]
+        or a["bottom"] <= b["top"]
+        or b["bottom"] <= a["top"]
+    )
+    bars = boxes(page, "#bars rect")
+    assert len(bars) == 700 and all(bar["height"] >= 2 and bar["bottom"] < 860 for bar in bars)
+    assert all(apart(a, b) for a, b in combinations(bars, 2))
+    assert all(apart(a, b) for a, b in combinations(boxes(page, "#map text:not(:empty)"), 2))
+
+    page.get_by_role("searchbox").fill(hops[3]["peer"][-6:])
+    expect(page.locator("#peers tr")).to_have_count(1)
+    picture["peers"] = [peer for peer in peers if not peer["blocks"][0] <= 50 < peer["blocks"][1]]
+    expect(page.locator("#holes")).to_contain_text("no holder")
+    shoot(page, "700-peers-hole")
+
+    page.set_viewport_size({"width": 390, "height": 800})
+    page.get_by_role("searchbox").fill("")
+    shoot(page, "phone")
+    assert page.evaluate("document.documentElement.scrollWidth") <= 390

@@ -1,0 +1,158 @@
+"""The API while peers die, room runs out and callers misbehave."""
+
+import json
+import socket
+import time
+from concurrent.futures import ThreadPoolExecutor
+from itertools import islice
+
+import openai
+import pytest
+from harness import MODEL, Swarm, reference, scrape, text_of, until
+
+# Eight blocks at 2 ms each: 300 tokens last 5 s on any machine, so a fault lands in their middle.
+SLOW = "--step-ms 2"
+LONGEST_PAUSE = 10
+
+
+def stream(gateway, seed=1, max_tokens=300, **options):
+    options = {"prompt": [seed], "seed": seed, "max_tokens": max_tokens, **options}
+    return gateway.openai.completions.create(model=MODEL, stream=True, **options)
+
+
+def lines(response):
+    """A stream's lines as ("data", value), or as ("", value) for comments."""
+    for line in filter(bytes.strip, response):
+        field, _, value = line.decode().partition(":")
+        yield field, value.strip() if "[DONE]" in value else json.loads(value)
+
+
+def refusal(gateway, **options):
+    with pytest.raises(openai.APIStatusError) as error:
+        stream(gateway, **options)
+    assert error.value.status_code == 503
+    assert int(error.value.response.headers["retry-after"]) > 0
+    return error.value.code
+
+
+def open_socket(gateway, body):
+    """Sends a request from a socket that buffers little, and reads nothing."""
+    caller, text = socket.socket(), json.dumps(body)
+    caller.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+    caller.connect(("127.0.0.1", int(gateway.url.rpartition(":")[2])))
+    caller.sendall(f"POST /v1/completions HTTP/1.0\r\nContent-Length: {len(text)}\r\n\r\n{text}".encode())
+    return caller
+
+
+def test_the_openai_package_gets_exact_streams_while_a_peer_is_killed(swarm):
+    swarm.serve("0..4", SLOW)
+    victim = swarm.serve("4..8", SLOW)
+    gateway = swarm.gateway("--log relay=info")
+    streams = {seed: stream(gateway, seed, 600, logprobs=seed % 2 or None) for seed in range(12)}
+
+    def read(chunks):
+        return [(time.monotonic(), chunk) for chunk in chunks]
+
+    with ThreadPoolExecutor(len(streams) + 1) as pool:
+        readers = {seed: pool.submit(read, chunks) for seed, chunks in streams.items()}
+        whole = pool.submit(
+            gateway.openai.completions.create, model=MODEL, prompt=[99], seed=99, max_tokens=600
+        )
+        until(lambda: gateway.metric("gateway_first_token_seconds_count") == 13)
+        swarm.serve("4..8", SLOW)
+        victim.kill()
+
+    for seed, reader in readers.items():
+        times, chunks = zip(*reader.result())
+        expected = reference([seed], 600, seed=seed, temperature=1)
+        assert "".join(chunk.choices[0].text for chunk in chunks) == text_of(expected["tokens"])
+        assert (chunks[-1].choices[0].finish_reason, chunks[-1].digest) == ("length", expected["digest"])
+        assert max(b - a for a, b in zip(times, times[1:])) <= LONGEST_PAUSE
+    assert whole.result().digest == reference([99], 600, seed=99, temperature=1)["digest"]
+    assert gateway.metric("gateway_repairs_total") >= 13, "every session must have met the fault"
+    assert "is_repair=true" in gateway.stderr()
+
+
+def test_a_stall_shows_as_comments_and_the_stream_then_goes_on(swarm):
+    swarm.serve("0..4", SLOW)
+    victim = swarm.serve("4..8", SLOW)
+    gateway = swarm.gateway()
+    rest = lines(gateway.post(prompt=[1], seed=1, max_tokens=300, stream=True))
+    seen = list(islice(rest, 10))
+
+    victim.kill()
+    while seen[-1] != ("", {"event": "stalled", "reason": "no_holder", "blocks": [4, 8]}):
+        seen.append(next(rest))
+    assert gateway.metric("gateway_stalled_sessions") == 1
+    assert next(rest) == ("", {"event": "waiting"})
+    until(lambda: gateway.metric("swarm_unheld_blocks") == 4)
+
+    swarm.serve("4..8")
+    *seen, last = [*seen, *rest]
+    assert ("", {"event": "resumed"}) in seen and last == ("data", "[DONE]")
+    tokens = [id for field, chunk in seen if field == "data" for id in chunk["choices"][0]["token_ids"]]
+    assert tokens == reference([1], 300, seed=1, temperature=1)["tokens"]
+
+
+def test_a_failure_is_never_a_normal_finish_and_a_hole_refuses_newcomers(swarm):
+    swarm.serve("0..4", SLOW)
+    victim = swarm.serve("4..8", SLOW)
+    gateway = swarm.gateway("--stall-timeout 2s")
+    chunks, raw = stream(gateway), gateway.post(prompt=[1], max_tokens=300, stream=True)
+
+    victim.kill()
+    with pytest.raises(openai.APIError) as failure:
+        for chunk in chunks:
+            assert chunk.choices[0].finish_reason is None
+    assert failure.value.code == "no_holder"
+    assert list(lines(raw))[-1][1]["error"]["code"] == "no_holder"
+    assert refusal(gateway) == "no_holder"
+
+
+def test_a_gateway_that_is_stopped_says_so_to_its_streams(swarm):
+    swarm.serve("0..8", SLOW)
+    gateway = swarm.gateway()
+    chunks = stream(gateway)
+    gateway.child.terminate()
+    with pytest.raises(openai.APIError, match="stopping"):
+        list(chunks)
+    assert gateway.child.wait() == 0
+
+
+@pytest.mark.parametrize("streamed", [True, False])
+def test_a_full_swarm_is_busy_until_a_caller_hangs_up(swarm, streamed):
+    peer = swarm.serve("0..8", f"{SLOW} --cache-positions 10000")
+    gateway = swarm.gateway()
+    caller = open_socket(gateway, {"prompt": [1], "max_tokens": 8000, "stream": streamed})
+    until(lambda: gateway.metric("gateway_tokens_total") > 0)
+    assert refusal(gateway, max_tokens=8000) == "busy"
+
+    caller.close()
+    # Far sooner than the session would have ended, or its lease.
+    until(lambda: scrape(peer.metrics)["relay_peer_free_positions"] == 10000, within=2)
+    assert gateway.metric("gateway_sessions_total hung_up") == 1
+    next(stream(gateway, max_tokens=8000))
+
+
+def test_a_full_gateway_is_busy(swarm):
+    swarm.serve("0..8", SLOW)
+    gateway = swarm.gateway("--max-sessions 1")
+    with stream(gateway, max_tokens=8000):
+        assert refusal(gateway) == "busy"
+
+
+def test_a_slow_reader_holds_back_only_its_own_session():
+    with Swarm("hashed:2") as swarm:
+        peer = swarm.serve("0..2")
+        gateway = swarm.gateway()
+        slow = open_socket(gateway, {"prompt": [1], "seed": 1, "max_tokens": 8000, "stream": True})
+        until(lambda: gateway.metric("gateway_tokens_total") > 0)
+
+        # Left to run, the first session would keep up with this one.
+        assert json.load(gateway.post(prompt=[2], max_tokens=8000))["usage"]["completion_tokens"] == 8000
+        assert scrape(peer.metrics)["relay_peer_block_positions_total"] / 2 < 8000 + 2000
+
+        body = slow.makefile("rb").read().partition(b"\r\n\r\n")[2].splitlines()
+        *_, (_, last), done = lines(body)
+        assert last["digest"] == reference([1], 8000, "hashed:2", seed=1, temperature=1)["digest"]
+        assert done == ("data", "[DONE]")
