@@ -1,0 +1,54 @@
+# The simulator
+
+Designs are chosen by simulating `lanternfish.toml`, so it must agree with real processes, and be quick
+enough to run after every change. The figures are single runs of the plain design on a shared 32-core machine.
+
+## One world for both modes
+
+An I/O-free director (`lab/src/world`) draws the world and writes the history. The simulator and the process
+runner only obey it, and both price links with `link.rs`. Each peer, slot and event draws from a stream named
+by its place in the scenario, so faster software meets the same peers, prompts and faults. At `f30f60c`,
+`pace_p50` was 2,001 ms simulated and 1,928 ms as processes.
+
+Time 0 comes once every peer has served and the DHT has had its lag, and 2 s more, to show it.
+
+## Speed
+
+The first version was one queue on one core. We expected the queue and the network to be the cost, and made
+them lean: a wheel of buckets, two events a message, node numbers inside the keys. It took 231 s for 22
+million messages, and a profile of its first 40 s put only a fifth of that in the simulator. The rest was the
+state machines, so no better queue could have helped. Running many nodes at once could.
+
+No message takes less than half the shortest round trip, 10 ms here. So nodes are dealt into shards, which
+run each window of that length side by side and swap messages after it. The director acts between windows.
+
+| `relay lab run scenarios/lanternfish.toml --simulate` | wall | CPU |
+| --- | --- | --- |
+| one queue, system allocator, machine overloaded | 231 s | 231 s |
+| 16 shards on 32 threads, each window handed over from outside the pool | 64 s | 468 s |
+| 16 shards on 16 threads, the loop inside the pool | 51 s | 347 s |
+| the same with `RAYON_NUM_THREADS=8` | 50 s | 245 s |
+
+It peaks at 1.4 GB. A window ends with its slowest shard, so threads beyond 8 mostly wait; for several runs
+at once, give each a few. The number of shards follows from the scenario, never from the machine: the last
+two runs wrote the same bytes. The price is that a slot asks again up to 10 ms after its session ends.
+
+## What it leaves out
+
+- Kademlia's routing tables. Every node reads one true list of members, and a new replica catches up at no
+  cost. Queries do pay for their dials, round trips and bytes, and meet frozen nodes and cuts.
+- TCP's windows, loss and back-off, and the handshake's bytes. What a cut held arrives the moment it heals.
+- The CPU time of the protocol itself. Only the scenario's costs take time.
+- Of fair play, it asserts the span and the attention cache. It cannot see a peer's saved activations.
+
+## The fuzzer
+
+A seed takes about 7 ms of CPU. Faults at random times would seldom hit an admission or a replay, so some
+wait for a message of that kind: in the first 300 seeds, 139 struck at an admission, 243 at a step and 272 at
+a replay (which, by its messages, may also be a prompt). Afterwards only the blocks that lack a holder get a
+new peer, unless caches are tight, because a newcomer could shake loose a session that is stuck.
+
+A session counts as stuck if it is open 300 s after the storm. That also catches the merely slow: of 10,000
+seeds of the plain design, 1537, 3604 and 6442 were still streaming then, and no token of any seed was wrong.
+The limit stays. `--all-promises` adds the timing promises, which a world can make impossible to keep, as when
+a block's only holder turns 100 times slower.
