@@ -1,4 +1,4 @@
-//! Grouped-query attention of one position over a cache.
+//! Attention of one position's query heads over the cache that they share.
 
 use crate::Kernels;
 use crate::exp::exp2;
@@ -41,9 +41,7 @@ impl Kernels {
         outputs: &mut [f32],
     ) {
         assert!(cache.positions > 0, "there is nothing to attend to");
-        assert!(
-            queries.len().is_multiple_of(cache.heads * cache.head_width) && queries.len() == outputs.len()
-        );
+        assert!(queries.len().is_multiple_of(cache.head_width) && queries.len() == outputs.len());
         let AttentionScratch { softmaxes, sums } = scratch;
         softmaxes.resize_with(queries.len() / cache.head_width, Softmax::default);
         sums.resize_with(queries.len(), Line::default);
@@ -61,10 +59,9 @@ fn attend<S: Simd>(
     outputs: &mut [f32],
 ) {
     let width = cache.head_width;
-    let group = softmaxes.len() / cache.heads;
     let scale = LOG2_E / (width as f32).sqrt();
     // Each head advances the lookahead twice a page.
-    let share = width.div_ceil(group);
+    let share = width.div_ceil(softmaxes.len());
     for softmax in softmaxes.iter_mut() {
         softmax.reset(simd);
     }
@@ -76,24 +73,19 @@ fn attend<S: Simd>(
         let filled = cache.positions - index * PAGE_POSITIONS;
         let upcoming = cache.pages.get(index + PAGES_AHEAD).map_or(&[][..], |page| page);
         let mut lookahead = Lookahead { strips: upcoming.iter(), share };
-        for kv_head in 0..cache.heads {
-            let (keys, values) = (kv_head * width, (cache.heads + kv_head) * width);
-            let heads = kv_head * group..(kv_head + 1) * group;
-            // Each stage is a long chain of dependent operations. Taking all heads through one stage
-            // before the next lets the CPU overlap them.
-            for head in heads.clone() {
-                lookahead.advance(simd);
-                let scores =
-                    scores(simd, &queries[head * width..][..width], &page[keys..][..width], scale, filled);
-                softmaxes[head].raise_peak(simd, scores);
-            }
-            for softmax in &mut softmaxes[heads.clone()] {
-                softmax.exponentiate(simd);
-            }
-            for head in heads {
-                lookahead.advance(simd);
-                softmaxes[head].weigh(simd, &page[values..][..width], &mut sums[head * width..][..width]);
-            }
+        let (keys, values) = page.split_at(width);
+        // Each stage is a long chain of dependent operations. Taking all heads through one stage
+        // before the next lets the CPU overlap them.
+        for (head, softmax) in softmaxes.iter_mut().enumerate() {
+            lookahead.advance(simd);
+            softmax.raise_peak(simd, scores(simd, &queries[head * width..][..width], keys, scale, filled));
+        }
+        for softmax in softmaxes.iter_mut() {
+            softmax.exponentiate(simd);
+        }
+        for (head, softmax) in softmaxes.iter_mut().enumerate() {
+            lookahead.advance(simd);
+            softmax.weigh(simd, &values[..width], &mut sums[head * width..][..width]);
         }
     }
 

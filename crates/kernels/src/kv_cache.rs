@@ -1,4 +1,4 @@
-//! One session's keys and values in one block.
+//! One session's keys and values in one head of one block.
 
 use crate::line::{LANES, Line};
 
@@ -14,18 +14,17 @@ pub type Strip = [Line; PAGE_LINES];
 /// Keys and values in pages of 64 positions, so that memory follows the length and nothing is ever moved.
 #[derive(Clone, Debug)]
 pub struct KvCache {
-    pub(crate) heads: usize,
     pub(crate) head_width: usize,
     pub(crate) positions: usize,
-    /// Each is `[keys, values][heads][head_width]`, and zero where no position has come yet.
+    /// Each is `[keys, values][head_width]`, and zero where no position has come yet.
     pub(crate) pages: Vec<Box<[Strip]>>,
 }
 
 impl KvCache {
-    /// An empty cache for `heads` key-value heads. It allocates nothing yet.
-    pub fn new(heads: usize, head_width: usize) -> Self {
+    /// An empty cache. It allocates nothing yet.
+    pub fn new(head_width: usize) -> Self {
         assert!(head_width.is_multiple_of(HEAD_STRIDE), "heads are a multiple of {HEAD_STRIDE} wide");
-        Self { heads, head_width, positions: 0, pages: Vec::new() }
+        Self { head_width, positions: 0, pages: Vec::new() }
     }
 
     /// How many positions it holds.
@@ -33,15 +32,17 @@ impl KvCache {
         self.positions
     }
 
-    /// Appends one position, given as `[keys, values][heads][head_width]`.
-    pub fn push(&mut self, entry: &[f32]) {
-        assert_eq!(entry.len(), 2 * self.heads * self.head_width);
+    /// Appends one position.
+    pub fn push(&mut self, key: &[f32], value: &[f32]) {
+        assert!(key.len() == self.head_width && value.len() == self.head_width);
         let (page, slot) = (self.positions / PAGE_POSITIONS, self.positions % PAGE_POSITIONS);
         if slot == 0 {
-            self.pages.push(vec![Strip::default(); entry.len()].into());
+            self.pages.push(vec![Strip::default(); 2 * self.head_width].into());
         }
-        for (strip, &value) in self.pages[page].iter_mut().zip(entry) {
-            strip[slot / LANES].0[slot % LANES] = value;
+        for (strips, floats) in self.pages[page].chunks_exact_mut(self.head_width).zip([key, value]) {
+            for (strip, &float) in strips.iter_mut().zip(floats) {
+                strip[slot / LANES].0[slot % LANES] = float;
+            }
         }
         self.positions += 1;
     }

@@ -22,11 +22,13 @@ mod attention;
 mod exp;
 mod kv_cache;
 mod line;
+mod linear;
 mod matmul;
 mod norm;
 
 pub use attention::AttentionScratch;
 pub use kv_cache::KvCache;
+pub use linear::{Format, Linear, Rows};
 pub use matmul::Matrix;
 
 use fearless_simd::Level;

@@ -28,6 +28,12 @@ impl Matrix {
         self.outputs
     }
 
+    pub(crate) fn row(&self, output: usize, weights: &mut [f32]) {
+        for (weight, line) in weights.iter_mut().zip(&self.lines[output / LANES * self.inputs..]) {
+            *weight = line.0[output % LANES];
+        }
+    }
+
     /// Computes the outputs of `PANELS` panels from `first` on, for every row.
     #[inline(always)]
     fn stripe<S: Simd, const PANELS: usize>(

@@ -1,7 +1,7 @@
 //! Each kernel against its plain definition, on every instruction set, in more shapes than the
 //! seeded model has.
 
-use relay_kernels::{AttentionScratch, Kernels, KvCache, Matrix};
+use relay_kernels::{AttentionScratch, Format, Kernels, KvCache, Linear, Matrix, Rows};
 
 /// Scattered over `[-2, 2)`.
 fn values(seed: u32, count: usize) -> Vec<f32> {
@@ -49,6 +49,43 @@ fn matmul_is_exactly_the_scalar_loop() {
     }
 }
 
+/// One stored row of each format, and its weights as the `gguf` Python package reads them.
+/// `scripts/check-checkpoints.py --write` records it.
+fn recorded_rows() -> Vec<(Format, Vec<u8>, Vec<f32>)> {
+    let rows = include_str!("fixtures/formats.jsonl").lines().map(|line| serde_json::from_str(line).unwrap());
+    rows.collect()
+}
+
+#[test]
+fn every_format_is_read_as_gguf_reads_it() {
+    assert_eq!(recorded_rows().len(), 8);
+    for (format, bytes, expected) in recorded_rows() {
+        let mut weights = vec![0.0; expected.len()];
+        Linear::new(&[Rows { format, rows: vec![&bytes] }], expected.len()).row(0, &mut weights);
+        assert_eq!(weights, expected, "{format:?}");
+    }
+}
+
+#[test]
+fn a_linear_layer_multiplies_by_those_weights_in_every_format() {
+    for (format, bytes, weights) in recorded_rows() {
+        // Each half of the recorded row is a row too. Two tensors, neither of whole slabs.
+        let (depth, halves) = (weights.len() / 2, Vec::from_iter(bytes.chunks(bytes.len() / 2)));
+        let picks = Vec::from_iter((0..70 + 19).map(|output: usize| output.count_ones() as usize % 2));
+        let rows = |picks: &[usize]| Rows { format, rows: picks.iter().map(|&pick| halves[pick]).collect() };
+        let layer = Linear::new(&[rows(&picks[..70]), rows(&picks[70..])], depth);
+        // Each input is rounded by at most 2⁻¹⁵.
+        let tolerance = weights.iter().map(|&weight| f64::from(weight).powi(2)).sum::<f64>().sqrt() * 1e-4;
+        for count in [0, 1, 4, 6] {
+            let inputs = values(8, count * depth);
+            let product =
+                |row| picks.iter().map(|pick| dot(row, &weights[pick * depth..])).collect::<Vec<_>>();
+            let expected: Vec<f64> = inputs.chunks(depth).flat_map(product).collect();
+            check(&expected, |_| tolerance, |kernels, outputs| kernels.linear(&layer, &inputs, outputs));
+        }
+    }
+}
+
 #[test]
 fn exp_is_accurate() {
     let inputs: Vec<f32> = (-4000..=4000).map(|step| step as f32 / 100.0).collect();
@@ -89,23 +126,22 @@ fn rms_norm_is_accurate() {
 
 #[test]
 fn attention_is_a_softmax_over_every_position() {
-    for (heads, kv_heads, width) in [(4, 1, 8), (9, 3, 64), (2, 2, 24)] {
+    for (heads, width) in [(4, 8), (3, 64), (1, 24)] {
         let queries = values(6, heads * width);
-        let entries: Vec<_> = (0..200).map(|position| values(7 + position, 2 * kv_heads * width)).collect();
+        let entries: Vec<_> = (0..200).map(|position| values(7 + position, 2 * width)).collect();
         for positions in [1, 2, 16, 17, 63, 64, 65, 200] {
             let entries = &entries[..positions];
             let mut expected = Vec::new();
-            for (head, query) in queries.chunks(width).enumerate() {
-                let key = head / (heads / kv_heads) * width;
-                let weight = |entry: &[f32]| (dot(query, &entry[key..]) / (width as f64).sqrt()).exp();
+            for query in queries.chunks(width) {
+                let weight = |entry: &[f32]| (dot(query, entry) / (width as f64).sqrt()).exp();
                 let total: f64 = entries.iter().map(|entry| weight(entry)).sum();
                 let mean = |value: usize| {
                     entries.iter().map(|entry| weight(entry) / total * f64::from(entry[value])).sum::<f64>()
                 };
-                expected.extend((key + kv_heads * width..).take(width).map(mean));
+                expected.extend((width..2 * width).map(mean));
             }
-            let mut cache = KvCache::new(kv_heads, width);
-            entries.iter().for_each(|entry| cache.push(entry));
+            let mut cache = KvCache::new(width);
+            entries.iter().for_each(|entry| cache.push(&entry[..width], &entry[width..]));
             check(
                 &expected,
                 |_| 1e-5,

@@ -2,6 +2,7 @@
 
 use crate::{hashed::RunningHash, llama::Layer};
 use relay_kernels::KvCache;
+use smallvec::SmallVec;
 
 /// One block's weights. It holds no session's state, so sessions and threads may share it.
 #[derive(Debug)]
@@ -19,7 +20,8 @@ pub struct Cache(Memory);
 
 #[derive(Clone, Debug)]
 enum Memory {
-    Llama(KvCache),
+    /// For each key-value head.
+    Llama(SmallVec<[KvCache; 1]>),
     Hashed(RunningHash),
 }
 
@@ -36,7 +38,7 @@ impl Block {
     /// The cache of a session that has not begun.
     pub fn new_cache(&self) -> Cache {
         Cache(match &self.0 {
-            Weights::Llama(layer) => Memory::Llama(layer.new_cache()),
+            Weights::Llama(layer) => Memory::Llama(layer.new_caches().collect()),
             Weights::Hashed { index } => Memory::Hashed(RunningHash::new(*index)),
         })
     }
@@ -62,14 +64,14 @@ impl Cache {
     #[inline]
     pub fn positions(&self) -> u32 {
         match &self.0 {
-            Memory::Llama(cache) => cache.positions() as u32,
+            Memory::Llama(heads) => heads[0].positions() as u32,
             Memory::Hashed(hash) => hash.positions,
         }
     }
 
-    pub(crate) fn keys_and_values(&mut self) -> &mut KvCache {
-        let Memory::Llama(cache) = &mut self.0 else { panic!("the cache is another model's") };
-        cache
+    pub(crate) fn keys_and_values(&mut self) -> &mut [KvCache] {
+        let Memory::Llama(heads) = &mut self.0 else { panic!("the cache is another model's") };
+        heads
     }
 
     #[inline]

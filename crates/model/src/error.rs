@@ -1,16 +1,30 @@
 //! What can go wrong with a model, and with what is asked of it.
 
+use crate::Part;
 use std::{io, path::PathBuf};
 
 /// A model could not be opened, loaded or exported.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages explain each variant and field")]
 pub enum ModelError {
-    #[error("unknown model `{name}`; use `seeded:N` or `hashed:N`, with N from 1 to 65535")]
+    #[error(
+        "unknown model `{name}`; use a .gguf file, a Hugging Face folder, or `seeded:N` or `hashed:N` \
+         with N from 1 to 65535"
+    )]
     Unknown { name: String },
+    #[error("cannot use {}: {problem}", path.display())]
+    Unusable { path: PathBuf, problem: String },
+    #[error("cannot use the model's tokenizer: {problem}")]
+    Tokenizer { problem: String },
+    #[error("cannot use the swarm's manifest: {problem}")]
+    BadManifest { problem: String },
+    #[error("{} no longer holds {part} as it should; start again", path.display())]
+    Damaged { part: Part, path: PathBuf },
+    #[error("a chunk of {part} does not have the hash that the manifest gives")]
+    WrongChunk { part: Part },
     #[error("there is no block {index}; the model has blocks 0..{blocks}")]
     NoSuchBlock { index: u16, blocks: u16 },
-    #[error("`{name}` has no weights to export; use `seeded:N`")]
+    #[error("`{name}` is not for export; use `seeded:N`")]
     NoWeights { name: String },
     #[error("cannot write {}", path.display())]
     Write { path: PathBuf, source: io::Error },

@@ -50,7 +50,7 @@ fn safetensors(config: &Config, blocks: u16) -> Vec<u8> {
     let tensors: Vec<_> = (0..blocks)
         .flat_map(|index| config.layer_tensors(index))
         .chain(config.end_tensors())
-        .map(|tensor| (tensor.name.clone(), tensor.shape.clone(), seeded::weights(tensor)))
+        .map(|tensor| (tensor.name.clone(), tensor.shape.clone(), seeded::weights(&tensor)))
         .collect();
     let views = tensors.iter().map(|(name, shape, weights)| {
         let view = TensorView::new(Dtype::F32, shape.clone(), bytemuck::cast_slice(weights));

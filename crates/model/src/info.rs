@@ -6,10 +6,12 @@ use serde::{Deserialize, Serialize};
 /// A model's identity and outer shape.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ModelInfo {
-    /// As given to `--model`, such as `seeded:96`.
+    /// Such as `seeded:96`, or the name of a checkpoint's file.
     pub name: String,
     /// Models with the same id compute the same bits.
     pub id: u64,
+    /// A checkpoint's [`hash`](crate::Checkpoint::hash), which its id follows from.
+    pub manifest: Option<[u8; 32]>,
     /// The model's depth.
     pub blocks: u16,
     /// How many `f32`s one position's activation has.

@@ -24,6 +24,7 @@
 
 mod block;
 mod chat;
+mod checkpoint;
 mod digest;
 mod error;
 mod export;
@@ -31,20 +32,24 @@ mod hashed;
 mod info;
 mod llama;
 mod model;
+mod needs;
 mod random;
 mod reference;
 mod sampling;
 mod seeded;
 mod spec;
+mod text;
 mod utf8;
 
 pub use block::{Block, Cache, Lane};
 pub use chat::ChatMessage;
+pub use checkpoint::{CHUNK_BYTES, Checkpoint, Chunk, Part};
 pub use digest::Digest;
 pub use error::{InputError, ModelError};
 pub use export::export;
 pub use info::ModelInfo;
 pub use model::Model;
+pub use needs::{Footprint, Speed};
 pub use reference::{Generated, Reference};
 pub use relay_kernels::Kernels;
 pub use sampling::Sampling;

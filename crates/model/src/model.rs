@@ -1,9 +1,13 @@
 //! A model's two ends, and the way to its blocks.
 
 use crate::block::Weights;
-use crate::llama::{Ends, Layer};
-use crate::{Block, ChatMessage, InputError, Kernels, ModelError, ModelInfo, ModelSpec, Sampling};
-use crate::{chat, hashed, seeded};
+use crate::checkpoint::PartWeights;
+use crate::llama::{Config, Ends, Layer};
+use crate::seeded::Seeded;
+use crate::text::Text;
+use crate::{Block, ChatMessage, Checkpoint, InputError, Kernels, ModelError, ModelInfo, ModelSpec};
+use crate::{Part, Sampling, hashed, seeded};
+use std::sync::{LazyLock, OnceLock};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Part of every model's id. Raise it whenever the golden digests change, so that peers whose bits
@@ -20,8 +24,10 @@ pub struct Model {
 
 #[derive(Debug)]
 pub(crate) enum Family {
-    Seeded(Ends),
+    Seeded(Box<Ends>),
     Hashed,
+    /// A peer in the middle of the chain never loads the ends.
+    Checkpoint(Box<Checkpoint>, OnceLock<Box<(Ends, Text)>>),
 }
 
 impl Model {
@@ -34,17 +40,27 @@ impl Model {
     pub fn open_with(spec: &ModelSpec, kernels: Kernels) -> Result<Model, ModelError> {
         let (family, blocks) = match *spec {
             ModelSpec::Seeded(blocks) => {
-                (Family::Seeded(Ends::load(seeded::CONFIG, kernels, seeded::weights)), blocks)
+                (Family::Seeded(Box::new(Ends::load(seeded::CONFIG, kernels, &Seeded))), blocks)
             }
             ModelSpec::Hashed(blocks) => (Family::Hashed, blocks),
+            ModelSpec::Path(ref path) => return Ok(Model { kernels, ..Checkpoint::open(path)?.into() }),
         };
         let (width, vocabulary, context) = match &family {
-            Family::Seeded(Ends { config, .. }) => (config.width, config.vocabulary as u32, config.context),
-            Family::Hashed => (hashed::WIDTH, hashed::VOCABULARY, hashed::CONTEXT),
+            Family::Seeded(ends) => (ends.config.width, ends.config.vocabulary as u32, ends.config.context),
+            _ => (hashed::WIDTH, hashed::VOCABULARY, hashed::CONTEXT),
         };
         let name = spec.to_string();
         let id = xxh3_64_with_seed(name.as_bytes(), ARITHMETIC_REVISION);
-        let info = ModelInfo { name, id, blocks, width, vocabulary, context, end_tokens: Vec::new() };
+        let info = ModelInfo {
+            name,
+            id,
+            manifest: None,
+            blocks,
+            width,
+            vocabulary,
+            context,
+            end_tokens: Vec::new(),
+        };
         Ok(Model { info, kernels, family })
     }
 
@@ -53,13 +69,28 @@ impl Model {
         &self.info
     }
 
-    /// Writes the first block's input for `token`, which must be in the vocabulary.
-    pub fn embed(&self, token: u32, out: &mut [f32]) {
-        assert!(token < self.info.vocabulary, "token {token} is outside the vocabulary");
+    /// Its files, unless its weights come from a seed.
+    pub fn checkpoint(&self) -> Option<&Checkpoint> {
         match &self.family {
-            Family::Seeded(ends) => out.copy_from_slice(ends.embed(token)),
-            Family::Hashed => out.copy_from_slice(&hashed::embed(token)),
+            Family::Checkpoint(checkpoint, _) => Some(checkpoint),
+            _ => None,
         }
+    }
+
+    /// Loads a checkpoint's embedding, head and tokenizer, as loading its first or last block also does.
+    /// Otherwise the first method to need them loads them, and panics if it cannot.
+    pub fn load_ends(&self) -> Result<(), ModelError> {
+        let Family::Checkpoint(checkpoint, loaded) = &self.family else { return Ok(()) };
+        if loaded.get().is_none() {
+            let bytes = checkpoint.read_part(Part::Ends)?;
+            let weights = PartWeights::new(&checkpoint.manifest, Part::Ends, &bytes);
+            let text = postcard::from_bytes(weights.rest).map_err(Into::into);
+            let text = text.and_then(|text| Text::new(text, self.info.vocabulary));
+            let text = text.map_err(|error| ModelError::Tokenizer { problem: error.to_string() })?;
+            let _ =
+                loaded.set(Box::new((Ends::load(checkpoint.manifest.config, self.kernels, &weights), text)));
+        }
+        Ok(())
     }
 
     /// Loads one block's weights.
@@ -67,46 +98,108 @@ impl Model {
         if index >= self.info.blocks {
             return Err(ModelError::NoSuchBlock { index, blocks: self.info.blocks });
         }
-        Ok(Block(match &self.family {
-            Family::Seeded(ends) => {
-                Weights::Llama(Box::new(Layer::load(ends.config, self.kernels, index, seeded::weights)))
-            }
-            Family::Hashed => Weights::Hashed { index },
-        }))
+        if index == 0 || index + 1 == self.info.blocks {
+            self.load_ends()?;
+        }
+        let bytes = self.checkpoint().map(|checkpoint| checkpoint.read_part(Part::Block(index)));
+        Ok(self.block_of(index, &bytes.transpose()?.unwrap_or_default()))
+    }
+
+    /// Runs `work` among the threads that a checkpoint computes on. That changes no result, but spares
+    /// each of its matrices the trip there and back.
+    pub fn on_threads<T: Send>(&self, work: impl FnOnce() -> T + Send) -> T {
+        if self.checkpoint().is_some() { rayon::scope(|_| work()) } else { work() }
+    }
+
+    /// Writes the first block's input for `token`, which must be in the vocabulary.
+    pub fn embed(&self, token: u32, out: &mut [f32]) {
+        assert!(token < self.info.vocabulary, "token {token} is outside the vocabulary");
+        match self.ends() {
+            Some(ends) => ends.embed(token, out),
+            None => out.copy_from_slice(&hashed::embed(token)),
+        }
     }
 
     /// Applies the final norm and the head to one output of the last block.
     pub fn logits(&self, activation: &[f32]) -> Vec<f32> {
-        match &self.family {
-            Family::Seeded(ends) => ends.logits(activation),
-            Family::Hashed => hashed::logits(activation),
+        match self.ends() {
+            Some(ends) => ends.logits(activation),
+            None => hashed::logits(activation),
         }
     }
 
     /// The token that follows the last block's output at `position`.
     pub fn sample(&self, activation: &[f32], sampling: &Sampling, position: u32) -> u32 {
-        match &self.family {
-            Family::Seeded(ends) => sampling.pick(&ends.logits(activation), position),
-            Family::Hashed => hashed::sample(activation, sampling, position),
+        match self.ends() {
+            Some(ends) => sampling.pick(&ends.logits(activation), position),
+            None => hashed::sample(activation, sampling, position),
         }
     }
 
-    /// Turns text into tokens: one for each byte.
+    /// Turns text into tokens, after the token that the model starts texts with, if it has one.
+    /// Without a checkpoint's tokenizer, each byte is a token.
     pub fn encode(&self, text: &str) -> Vec<u32> {
-        text.bytes().map(u32::from).collect()
+        self.text().encode(text)
     }
 
     /// The tokens after which the model gives the assistant's next turn.
     pub fn chat_prompt(&self, messages: &[ChatMessage]) -> Result<Vec<u32>, InputError> {
-        if messages.is_empty() {
-            return Err(InputError::Chat { reason: "there are no messages".to_owned() });
-        }
-        Ok(self.encode(&chat::plain(messages)))
+        self.text().chat_prompt(messages)
     }
 
     /// A token's text, which may be only part of a UTF-8 character. It does not depend on the tokens
     /// around it, so a stream never takes text back. Empty for control tokens and outside the vocabulary.
     pub fn token_bytes(&self, token: u32) -> Vec<u8> {
-        u8::try_from(token).into_iter().collect()
+        self.text().token_bytes(token)
+    }
+
+    /// A block whose weights are `bytes`, if the model takes any from files.
+    pub(crate) fn block_of(&self, index: u16, bytes: &[u8]) -> Block {
+        let layer = match &self.family {
+            Family::Seeded(ends) => Layer::load(ends.config, self.kernels, index, &Seeded),
+            Family::Hashed => return Block(Weights::Hashed { index }),
+            Family::Checkpoint(checkpoint, _) => {
+                let weights = PartWeights::new(&checkpoint.manifest, Part::Block(index), bytes);
+                Layer::load(checkpoint.manifest.config, self.kernels, index, &weights)
+            }
+        };
+        Block(Weights::Llama(Box::new(layer)))
+    }
+
+    /// `None` for `hashed`.
+    fn ends(&self) -> Option<&Ends> {
+        match &self.family {
+            Family::Seeded(ends) => Some(ends),
+            _ => self.checkpoint_ends().map(|(ends, _)| ends),
+        }
+    }
+
+    fn text(&self) -> &Text {
+        static BYTES: LazyLock<Text> = LazyLock::new(Text::default);
+        self.checkpoint_ends().map_or(&BYTES, |(_, text)| text)
+    }
+
+    fn checkpoint_ends(&self) -> Option<&(Ends, Text)> {
+        let Family::Checkpoint(_, loaded) = &self.family else { return None };
+        self.load_ends().expect("`load_ends` comes first, where it may fail");
+        loaded.get().map(Box::as_ref)
+    }
+}
+
+impl From<Checkpoint> for Model {
+    fn from(checkpoint: Checkpoint) -> Model {
+        let Config { width, vocabulary, context, .. } = checkpoint.manifest.config;
+        let info = ModelInfo {
+            name: checkpoint.name.clone(),
+            id: xxh3_64_with_seed(&checkpoint.hash(), ARITHMETIC_REVISION),
+            manifest: Some(checkpoint.hash()),
+            blocks: checkpoint.manifest.blocks(),
+            width,
+            vocabulary: vocabulary as u32,
+            context,
+            end_tokens: checkpoint.manifest.end_tokens.clone(),
+        };
+        let family = Family::Checkpoint(Box::new(checkpoint), OnceLock::new());
+        Model { info, kernels: Kernels::best(), family }
     }
 }

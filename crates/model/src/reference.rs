@@ -32,6 +32,16 @@ impl Reference {
     /// # Panics
     /// If the prompt is empty or has an unknown id: see [`check_prompt`](crate::ModelInfo::check_prompt).
     pub fn run(&self, prompt: &[u32], sampling: &Sampling, max_tokens: u32) -> Generated {
+        self.model.on_threads(|| self.generate(prompt, sampling, max_tokens))
+    }
+
+    /// The logits of the token that follows `prompt`.
+    pub fn logits(&self, prompt: &[u32]) -> Vec<f32> {
+        let rows = self.outputs(prompt);
+        self.model.logits(&rows[last_position(prompt) as usize * self.model.info().width..])
+    }
+
+    fn generate(&self, prompt: &[u32], sampling: &Sampling, max_tokens: u32) -> Generated {
         let mut caches: Vec<Cache> = self.blocks.iter().map(Block::new_cache).collect();
         let mut rows = Vec::new();
         let mut generated = Generated::default();
@@ -62,11 +72,7 @@ impl Reference {
         let info = self.model.info();
         let inputs = [prompt, claimed.split_last()?.1].concat();
         info.check_prompt(&inputs, 1).ok()?;
-        let mut rows = Vec::new();
-        self.embed(&inputs, &mut rows);
-        for block in &self.blocks {
-            block.forward(&mut [Lane { cache: &mut block.new_cache(), rows: &mut rows }]);
-        }
+        let rows = self.outputs(&inputs);
         let mut generated = Generated::default();
         for (position, activation) in
             (0..).zip(rows.chunks_exact(info.width)).skip(last_position(prompt) as usize)
@@ -76,6 +82,16 @@ impl Reference {
             }
         }
         Some(generated)
+    }
+
+    /// The last block's output at each position.
+    fn outputs(&self, tokens: &[u32]) -> Vec<f32> {
+        let mut rows = Vec::new();
+        self.embed(tokens, &mut rows);
+        for block in &self.blocks {
+            block.forward(&mut [Lane { cache: &mut block.new_cache(), rows: &mut rows }]);
+        }
+        rows
     }
 
     fn embed(&self, tokens: &[u32], rows: &mut Vec<f32>) {

@@ -1,7 +1,8 @@
 //! `seeded:N`: a small Llama whose weights anyone can derive.
 
-use crate::llama::{Config, Role, Tensor};
+use crate::llama::{Config, Role, Source, Tensor};
 use crate::random;
+use relay_kernels::{Linear, Matrix};
 use xxhash_rust::xxh3::xxh3_64;
 
 pub const CONFIG: Config = Config {
@@ -16,11 +17,31 @@ pub const CONFIG: Config = Config {
     rope_theta: 10_000.0,
 };
 
+pub struct Seeded;
+
+impl Source for Seeded {
+    fn has(&self, _: &Tensor) -> bool {
+        true
+    }
+
+    fn vector(&self, tensor: Tensor) -> Vec<f32> {
+        weights(&tensor)
+    }
+
+    fn linear(&self, tensors: &[Tensor]) -> Linear {
+        Matrix::new(&tensors.iter().flat_map(weights).collect::<Vec<_>>(), tensors[0].inputs()).into()
+    }
+
+    fn rope_divisor(&self, _: usize) -> f32 {
+        1.0
+    }
+}
+
 /// Uniform weights, seeded by the tensor's name.
 ///
 /// The usual standard deviation of 0.02 collapses greedy output to one token. These gains keep
 /// attention sharp and the text varied. Norms are not all ones, so that mixing them up would show.
-pub fn weights(tensor: Tensor) -> Vec<f32> {
+pub fn weights(tensor: &Tensor) -> Vec<f32> {
     let linear = |gain: f64| (0.0, gain / (tensor.shape[1] as f64).sqrt());
     let (mean, deviation) = match tensor.role {
         Role::Embedding => (0.0, 1.0),
@@ -30,6 +51,6 @@ pub fn weights(tensor: Tensor) -> Vec<f32> {
         Role::Head => linear(2.0),
     };
     let (seed, range) = (xxh3_64(tensor.name.as_bytes()), deviation * 12f64.sqrt());
-    let count = tensor.shape.iter().product::<usize>() as u64;
+    let count = tensor.weights() as u64;
     (0..count).map(|index| (mean + range * (random::unit(seed, index) - 0.5)) as f32).collect()
 }

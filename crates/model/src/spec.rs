@@ -2,6 +2,7 @@
 
 use crate::ModelError;
 use serde::{Deserialize, Serialize};
+use std::path::{Path, PathBuf};
 use std::{fmt, str::FromStr};
 
 /// Which model to open.
@@ -11,6 +12,8 @@ pub enum ModelSpec {
     Seeded(u16),
     /// `hashed:N`: N blocks with a running hash in place of attention, for large simulations.
     Hashed(u16),
+    /// A `.gguf` file, or a Hugging Face folder.
+    Path(PathBuf),
 }
 
 impl FromStr for ModelSpec {
@@ -20,6 +23,7 @@ impl FromStr for ModelSpec {
         match name.split_once(':').map(|(family, blocks)| (family, blocks.parse())) {
             Some(("seeded", Ok(blocks @ 1..))) => Ok(Self::Seeded(blocks)),
             Some(("hashed", Ok(blocks @ 1..))) => Ok(Self::Hashed(blocks)),
+            _ if name.ends_with(".gguf") || Path::new(name).exists() => Ok(Self::Path(name.into())),
             _ => Err(ModelError::Unknown { name: name.to_owned() }),
         }
     }
@@ -30,6 +34,7 @@ impl fmt::Display for ModelSpec {
         match self {
             Self::Seeded(blocks) => write!(f, "seeded:{blocks}"),
             Self::Hashed(blocks) => write!(f, "hashed:{blocks}"),
+            Self::Path(path) => path.display().fmt(f),
         }
     }
 }

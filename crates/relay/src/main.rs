@@ -16,6 +16,7 @@ mod status;
 mod transcript;
 mod up;
 
+use std::num::NonZeroUsize;
 use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser, Subcommand};
@@ -44,6 +45,9 @@ struct Cli {
     #[arg(long, global = true, env = "RELAY_LOG", value_name = "FILTER", default_value = "relay=warn")]
     #[arg(help_heading = "Output")]
     log: Targets,
+    /// How many threads to compute on [default: one for each core]
+    #[arg(long, global = true, env = "RELAY_THREADS", value_name = "N")]
+    threads: Option<NonZeroUsize>,
 }
 
 #[derive(Subcommand)]
@@ -72,7 +76,10 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let Cli { command, output, log } = Cli::parse();
+    let Cli { command, output, log, threads } = Cli::parse();
+    if let Some(threads) = threads {
+        rayon::ThreadPoolBuilder::new().num_threads(threads.get()).build_global().expect("threads can start");
+    }
     tracing_subscriber::registry()
         .with(tracing_subscriber::fmt::layer().with_writer(std::io::stderr))
         .with(log)

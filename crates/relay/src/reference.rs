@@ -5,7 +5,7 @@ use std::sync::{Arc, mpsc};
 use std::thread;
 
 use anyhow::Context;
-use relay_model::{Model, ModelInfo, ModelSpec, Reference, Sampling};
+use relay_model::{ChatMessage, Generated, Model, ModelSpec, Reference, Sampling};
 use serde::{Deserialize, Serialize};
 
 use crate::failure::BadInput;
@@ -20,17 +20,19 @@ const READ_AHEAD: usize = 4096;
 #[derive(clap::Args)]
 #[command(after_help = format!(
     "Reads lines like {EXAMPLE} from stdin, with \"top_k\" and \"top_p\" if wanted, \
-     and answers each in order with {{\"tokens\":[…],\"digest\":\"…\"}}."
+     and answers each in order with {{\"tokens\":[…],\"digest\":\"…\"}}. The prompt may also be a text, \
+     or a list of {{\"role\":…,\"content\":…}}; the answer then adds its ids and the text that follows. \
+     \"logits\":true adds those of the first token."
 ))]
 pub struct Args {
-    /// The model to run
+    /// A .gguf file, a Hugging Face folder, seeded:N or hashed:N
     #[arg(long, env = "RELAY_MODEL", default_value = DEFAULT_MODEL)]
     model: ModelSpec,
 }
 
 #[derive(Deserialize)]
 struct Question {
-    prompt: Vec<u32>,
+    prompt: Prompt,
     max_tokens: u32,
     #[serde(default)]
     seed: u64,
@@ -39,12 +41,33 @@ struct Question {
     #[serde(default)]
     top_k: u32,
     top_p: Option<f32>,
+    #[serde(default)]
+    logits: bool,
+}
+
+#[derive(Deserialize)]
+#[serde(untagged, expecting = "a prompt is token ids, a text, or a list of messages")]
+enum Prompt {
+    Ids(Vec<u32>),
+    Text(String),
+    Chat(Vec<ChatMessage>),
 }
 
 #[derive(Serialize)]
 struct Answer {
     tokens: Vec<u32>,
     digest: String,
+    #[serde(flatten)]
+    words: Option<Words>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    logits: Option<Vec<f32>>,
+}
+
+/// For a prompt that was not given as ids.
+#[derive(Serialize)]
+struct Words {
+    prompt: Vec<u32>,
+    text: String,
 }
 
 /// Answers each line as soon as those before it are answered, so a script may ask one at a time.
@@ -52,19 +75,27 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let model = Arc::new(Model::open(&args.model)?);
     let reference = Arc::new(Reference::new(model.clone())?);
     let (queue, answers) = mpsc::sync_channel(READ_AHEAD);
+    // A thread that waits for its helpers takes up another session, on the same stack. This bounds that.
+    let (vacate, seats) = mpsc::channel();
+    (0..2 * rayon::current_num_threads()).try_for_each(|_| vacate.send(()))?;
     let reader = thread::spawn(move || {
         for (number, line) in (1..).zip(io::stdin().lock().split(b'\n')) {
             let line = line?;
             if line.trim_ascii().is_empty() {
                 continue;
             }
-            let question = Question::parse(&line, model.info()).with_context(|| format!("line {number}"))?;
+            let (question, prompt) =
+                Question::parse(&line, &model).with_context(|| format!("line {number}"))?;
             let (reply, answer) = mpsc::channel();
             if queue.send(answer).is_err() {
                 break;
             }
-            let reference = reference.clone();
-            rayon::spawn_fifo(move || drop(reply.send(question.answer(&reference))));
+            seats.recv()?;
+            let (model, reference, vacate) = (model.clone(), reference.clone(), vacate.clone());
+            rayon::spawn_fifo(move || {
+                let _ = reply.send(question.answer(prompt, &model, &reference));
+                let _ = vacate.send(());
+            });
         }
         anyhow::Ok(())
     });
@@ -75,18 +106,29 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 }
 
 impl Question {
-    fn parse(line: &[u8], model: &ModelInfo) -> anyhow::Result<Question> {
+    /// With its prompt as ids.
+    fn parse(line: &[u8], model: &Model) -> anyhow::Result<(Question, Vec<u32>)> {
         let question: Question = serde_json::from_slice(line)
             .map_err(|error| BadInput(format!("{error}; write lines like {EXAMPLE}")))?;
+        let prompt = match &question.prompt {
+            Prompt::Ids(ids) => ids.clone(),
+            Prompt::Text(text) => model.encode(text),
+            Prompt::Chat(messages) => model.chat_prompt(messages)?,
+        };
         // A checker may ask for no tokens: that gives the digest of a session that delivered none.
-        model.check_prompt(&question.prompt, question.max_tokens.max(1))?;
-        Ok(question)
+        model.info().check_prompt(&prompt, question.max_tokens.max(1))?;
+        Ok((question, prompt))
     }
 
-    fn answer(&self, reference: &Reference) -> Answer {
+    fn answer(&self, prompt: Vec<u32>, model: &Model, reference: &Reference) -> Answer {
         let Question { seed, temperature, top_k, top_p, .. } = *self;
         let sampling = Sampling { seed, temperature, top_k, top_p: top_p.unwrap_or(1.0) };
-        let generated = reference.run(&self.prompt, &sampling, self.max_tokens);
-        Answer { tokens: generated.tokens, digest: generated.digest.to_string() }
+        let Generated { tokens, digest } = reference.run(&prompt, &sampling, self.max_tokens);
+        let logits = self.logits.then(|| reference.logits(&prompt));
+        let words = (!matches!(self.prompt, Prompt::Ids(_))).then(|| {
+            let bytes: Vec<u8> = tokens.iter().flat_map(|&token| model.token_bytes(token)).collect();
+            Words { prompt, text: String::from_utf8_lossy(&bytes).into() }
+        });
+        Answer { tokens, digest: digest.to_string(), words, logits }
     }
 }

@@ -1,7 +1,10 @@
 //! A Llama's dimensions, and the tensors that follow from them.
 
+use relay_kernels::Format;
+use serde::{Deserialize, Serialize};
+
 /// The shape of a Llama's layers and ends.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Config {
     pub width: usize,
     pub heads: usize,
@@ -24,7 +27,7 @@ pub struct Tensor {
 }
 
 /// What a tensor is for.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Role {
     Embedding,
     Norm,
@@ -33,7 +36,51 @@ pub enum Role {
     Head,
 }
 
+impl Tensor {
+    pub fn weights(&self) -> usize {
+        self.shape.iter().product()
+    }
+
+    /// The length of a row. A vector is one row.
+    pub fn inputs(&self) -> usize {
+        self.shape[self.shape.len() - 1]
+    }
+
+    pub fn outputs(&self) -> usize {
+        self.weights() / self.inputs()
+    }
+
+    /// `None` if the format has no rows of that length.
+    pub fn stored_bytes(&self, format: Format) -> Option<usize> {
+        Some(format.row_bytes(self.inputs())? * self.outputs())
+    }
+}
+
 impl Config {
+    /// Whether the kernels can run such a model.
+    pub fn check(&self) -> Result<(), String> {
+        /// Far above any real model, and far below overflow. Token ids travel as floats.
+        const MOST: usize = 1 << 20;
+        let steps = [
+            ("width", self.width, 32),
+            ("feed-forward width", self.feed_forward_width, 32),
+            ("head width", self.head_width, 8),
+            ("number of key-value heads", self.kv_heads, 1),
+            ("number of heads", self.heads, self.kv_heads),
+            ("width of all heads", self.heads.saturating_mul(self.head_width), 32),
+            ("vocabulary", self.vocabulary, 1),
+        ];
+        match steps
+            .into_iter()
+            .find(|&(_, size, step)| !(1..=MOST).contains(&size) || !size.is_multiple_of(step))
+        {
+            Some((name, size, step)) => {
+                Err(format!("its {name} is {size}, and must be a multiple of {step} up to {MOST}"))
+            }
+            None => Ok(()),
+        }
+    }
+
     /// The width of all query heads together.
     pub fn query_width(&self) -> usize {
         self.heads * self.head_width
@@ -42,6 +89,11 @@ impl Config {
     /// The width of all key heads, or of all value heads, together.
     pub fn kv_width(&self) -> usize {
         self.kv_heads * self.head_width
+    }
+
+    /// The width of the query heads that share one key-value head.
+    pub fn group_width(&self) -> usize {
+        self.query_width() / self.kv_heads
     }
 
     /// The tensors of layer `index`, in the order of their use.

@@ -1,34 +1,42 @@
 //! What comes before the first layer and after the last.
 
-use super::{Config, Tensor};
-use relay_kernels::{Kernels, Matrix};
+use super::{Config, Source};
+use relay_kernels::{Kernels, Linear};
 
 /// The embedding, the final norm and the head.
 #[derive(Debug)]
 pub struct Ends {
     pub config: Config,
     kernels: Kernels,
-    /// `[vocabulary][width]`
-    embedding: Vec<f32>,
+    /// A row for each token.
+    embedding: Linear,
     norm: Vec<f32>,
-    head: Matrix,
+    /// `None` if it is the embedding.
+    head: Option<Linear>,
 }
 
 impl Ends {
-    pub fn load(config: Config, kernels: Kernels, read: impl Fn(Tensor) -> Vec<f32>) -> Self {
-        let [embedding, norm, head] = config.end_tensors().map(read);
-        Self { config, kernels, embedding, norm, head: Matrix::new(&head, config.width) }
+    pub fn load(config: Config, kernels: Kernels, source: &impl Source) -> Self {
+        let [embedding, norm, head] = config.end_tensors();
+        Self {
+            config,
+            kernels,
+            embedding: source.linear(&[embedding]),
+            norm: source.vector(norm),
+            head: source.has(&head).then(|| source.linear(&[head])),
+        }
     }
 
-    pub fn embed(&self, token: u32) -> &[f32] {
-        &self.embedding[token as usize * self.config.width..][..self.config.width]
+    pub fn embed(&self, token: u32, out: &mut [f32]) {
+        assert_eq!(out.len(), self.config.width);
+        self.embedding.row(token as usize, out);
     }
 
     pub fn logits(&self, activation: &[f32]) -> Vec<f32> {
         let mut normed = vec![0.0; self.config.width];
         let mut logits = vec![0.0; self.config.vocabulary];
         self.kernels.rms_norm(&self.norm, self.config.norm_epsilon, activation, &mut normed);
-        self.kernels.matmul(&self.head, &normed, &mut logits);
+        self.kernels.linear(self.head.as_ref().unwrap_or(&self.embedding), &normed, &mut logits);
         logits
     }
 }

@@ -1,13 +1,17 @@
 //! One decoder layer: attention, then a gated feed-forward, each added to the residual stream.
 
-use super::{Config, Tensor, rope::Rope};
+use super::{Config, Rope, Source};
 use crate::Lane;
-use relay_kernels::{AttentionScratch, Kernels, KvCache, Matrix};
-use std::cell::RefCell;
+use rayon::prelude::*;
+use relay_kernels::{AttentionScratch, Kernels, KvCache, Linear};
+use std::cell::Cell;
 
 /// The most rows that pass together: enough to share each read of the weights, few enough that the
 /// scratch stays small however long a prompt is.
 const PASS_ROWS: usize = 16;
+
+/// A narrower model attends in less time than another thread takes to begin.
+const THREADED_WIDTH: usize = 256;
 
 /// One layer's weights.
 #[derive(Debug)]
@@ -16,11 +20,11 @@ pub struct Layer {
     kernels: Kernels,
     rope: Rope,
     attention_norm: Vec<f32>,
-    query_key_value: Matrix,
-    attention_output: Matrix,
+    query_key_value: Linear,
+    attention_output: Linear,
     feed_forward_norm: Vec<f32>,
-    gate_up: Matrix,
-    down: Matrix,
+    gate_up: Linear,
+    down: Linear,
 }
 
 /// The rows of one pass and what is computed from them, kept so that a step allocates nothing.
@@ -37,47 +41,47 @@ struct Scratch {
 }
 
 thread_local! {
-    static SCRATCH: RefCell<Scratch> = RefCell::default();
+    /// Taken and put back, not borrowed: a thread that waits for its helpers may compute another layer.
+    static SCRATCH: Cell<Option<Box<Scratch>>> = const { Cell::new(None) };
 }
 
 impl Layer {
-    pub fn load(config: Config, kernels: Kernels, index: u16, read: impl Fn(Tensor) -> Vec<f32>) -> Self {
+    pub fn load(config: Config, kernels: Kernels, index: u16, source: &impl Source) -> Self {
         let [attention_norm, query, key, value, output, feed_forward_norm, gate, up, down] =
-            config.layer_tensors(index).map(read);
+            config.layer_tensors(index);
         Self {
             config,
             kernels,
-            rope: Rope::new(config.head_width, config.rope_theta),
-            attention_norm,
-            query_key_value: Matrix::new(&[query, key, value].concat(), config.width),
-            attention_output: Matrix::new(&output, config.query_width()),
-            feed_forward_norm,
-            gate_up: Matrix::new(&[gate, up].concat(), config.width),
-            down: Matrix::new(&down, config.feed_forward_width),
+            rope: Rope::new(&config, source),
+            attention_norm: source.vector(attention_norm),
+            query_key_value: source.linear(&[query, key, value]),
+            attention_output: source.linear(&[output]),
+            feed_forward_norm: source.vector(feed_forward_norm),
+            gate_up: source.linear(&[gate, up]),
+            down: source.linear(&[down]),
         }
     }
 
-    pub fn new_cache(&self) -> KvCache {
-        KvCache::new(self.config.kv_heads, self.config.head_width)
+    pub fn new_caches(&self) -> impl Iterator<Item = KvCache> {
+        (0..self.config.kv_heads).map(|_| KvCache::new(self.config.head_width))
     }
 
     pub fn forward(&self, lanes: &mut [Lane<'_>]) {
         let width = self.config.width;
-        SCRATCH.with_borrow_mut(|scratch| {
-            scratch.origins.clear();
-            for lane in 0..lanes.len() {
-                assert!(lanes[lane].rows.len().is_multiple_of(width), "a lane holds whole rows");
-                for start in (0..lanes[lane].rows.len()).step_by(width) {
-                    if scratch.origins.len() == PASS_ROWS {
-                        self.pass(lanes, scratch);
-                    }
-                    scratch.origins.push((lane, start));
+        let mut scratch = SCRATCH.take().unwrap_or_default();
+        for lane in 0..lanes.len() {
+            assert!(lanes[lane].rows.len().is_multiple_of(width), "a lane holds whole rows");
+            for start in (0..lanes[lane].rows.len()).step_by(width) {
+                if scratch.origins.len() == PASS_ROWS {
+                    self.pass(lanes, &mut scratch);
                 }
+                scratch.origins.push((lane, start));
             }
-            if !scratch.origins.is_empty() {
-                self.pass(lanes, scratch);
-            }
-        });
+        }
+        if !scratch.origins.is_empty() {
+            self.pass(lanes, &mut scratch);
+        }
+        SCRATCH.set(Some(scratch));
     }
 
     /// Computes the rows that `scratch.origins` names, and empties it.
@@ -101,23 +105,82 @@ impl Layer {
         let Scratch { origins, residual, input, product, attention } = scratch;
         let (rows, query_width) = (origins.len(), self.config.query_width());
 
-        self.kernels.prefetch(lanes[origins[0].0].cache.keys_and_values());
+        self.kernels.prefetch(&lanes[origins[0].0].cache.keys_and_values()[0]);
         let normed = self.norm(&self.attention_norm, residual, input);
         // [rows][queries, keys, values]
         let projected = self.multiply(&self.query_key_value, rows, normed, product);
         // [rows][heads][head_width]
         let attended = first(input, rows * query_width);
-        let projected = projected.chunks_exact_mut(self.query_key_value.outputs());
-        for ((&(lane, _), row), output) in
-            origins.iter().zip(projected).zip(attended.chunks_exact_mut(query_width))
-        {
-            let cache = lanes[lane].cache.keys_and_values();
-            self.rope.rotate(cache.positions(), &mut row[..query_width + self.config.kv_width()]);
-            let (queries, entry) = row.split_at(query_width);
-            cache.push(entry);
-            self.kernels.attend(cache, queries, attention, output);
+        if self.config.width < THREADED_WIDTH {
+            let projected = projected.chunks_exact_mut(self.query_key_value.outputs());
+            for ((&(lane, _), row), output) in
+                origins.iter().zip(projected).zip(attended.chunks_exact_mut(query_width))
+            {
+                let caches = lanes[lane].cache.keys_and_values();
+                self.rotate(caches[0].positions(), row);
+                let outputs = output.chunks_exact_mut(self.config.group_width());
+                for (head, (cache, output)) in caches.iter_mut().zip(outputs).enumerate() {
+                    self.attend(cache, head, row, attention, output);
+                }
+            }
+        } else {
+            self.attend_on_threads(lanes, origins, projected, attended);
         }
         add(residual, self.multiply(&self.attention_output, rows, attended, product));
+    }
+
+    /// Gives each key-value head of each lane to one thread, which takes the lane's rows in order.
+    fn attend_on_threads(
+        &self,
+        lanes: &mut [Lane<'_>],
+        origins: &[(usize, usize)],
+        mut projected: &mut [f32],
+        attended: &mut [f32],
+    ) {
+        let row_width = self.query_key_value.outputs();
+        let mut outputs = attended.chunks_exact_mut(self.config.group_width());
+        let mut shares = Vec::new();
+        for (index, lane) in lanes.iter_mut().enumerate() {
+            let count @ 1.. = origins.iter().filter(|origin| origin.0 == index).count() else { continue };
+            let rows = projected.split_off_mut(..count * row_width).expect("each origin has a row");
+            let caches = lane.cache.keys_and_values();
+            for (position, row) in (caches[0].positions()..).zip(rows.chunks_exact_mut(row_width)) {
+                self.rotate(position, row);
+            }
+            let (rows, first) = (&*rows, shares.len());
+            shares.extend(caches.iter_mut().enumerate().map(|(head, cache)| (cache, head, rows, Vec::new())));
+            for _ in 0..count {
+                shares[first..].iter_mut().zip(&mut outputs).for_each(|(share, output)| share.3.push(output));
+            }
+        }
+        shares.into_par_iter().for_each_init(
+            AttentionScratch::default,
+            |scratch, (cache, head, rows, outputs)| {
+                for (row, output) in rows.chunks_exact(row_width).zip(outputs) {
+                    self.attend(cache, head, row, scratch, output);
+                }
+            },
+        );
+    }
+
+    /// Turns the queries and keys of a projected row.
+    fn rotate(&self, position: usize, row: &mut [f32]) {
+        self.rope.rotate(position, &mut row[..self.config.query_width() + self.config.kv_width()]);
+    }
+
+    /// Caches one head's key and value from a projected row, and attends with the queries that share it.
+    fn attend(
+        &self,
+        cache: &mut KvCache,
+        head: usize,
+        row: &[f32],
+        scratch: &mut AttentionScratch,
+        output: &mut [f32],
+    ) {
+        let width = self.config.head_width;
+        let key = self.config.query_width() + head * width;
+        cache.push(&row[key..][..width], &row[key + self.config.kv_width()..][..width]);
+        self.kernels.attend(cache, &row[head * output.len()..][..output.len()], scratch, output);
     }
 
     fn feed_forward(&self, scratch: &mut Scratch) {
@@ -140,13 +203,13 @@ impl Layer {
 
     fn multiply<'a>(
         &self,
-        matrix: &Matrix,
+        matrix: &Linear,
         rows: usize,
         inputs: &[f32],
         buffer: &'a mut Vec<f32>,
     ) -> &'a mut [f32] {
         let product = first(buffer, rows * matrix.outputs());
-        self.kernels.matmul(matrix, inputs, product);
+        self.kernels.linear(matrix, inputs, product);
         product
     }
 }

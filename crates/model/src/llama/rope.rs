@@ -1,6 +1,8 @@
 //! Rotary position embedding. Its sines and powers come from the `libm` crate, which is the same
 //! code on every platform, unlike those of `std`.
 
+use super::{Config, Source};
+
 /// Turns dimensions `i` and `i + head_width / 2` of each head together, as Hugging Face's Llama does.
 #[derive(Debug)]
 pub struct Rope {
@@ -9,10 +11,15 @@ pub struct Rope {
 }
 
 impl Rope {
-    pub fn new(head_width: usize, theta: f32) -> Self {
-        let pairs = head_width / 2;
-        let frequency = |pair| 1.0 / libm::powf(theta, pair as f32 / pairs as f32);
-        Self { frequencies: (0..pairs).map(frequency).collect() }
+    pub fn new(config: &Config, source: &impl Source) -> Self {
+        let plain = Self::plain_frequencies(config).enumerate();
+        Self { frequencies: plain.map(|(pair, frequency)| frequency / source.rope_divisor(pair)).collect() }
+    }
+
+    /// Before any stretching of the context.
+    pub fn plain_frequencies(config: &Config) -> impl Iterator<Item = f32> {
+        let pairs = config.head_width / 2;
+        (0..pairs).map(move |pair| 1.0 / libm::powf(config.rope_theta, pair as f32 / pairs as f32))
     }
 
     /// Rotates `heads[any number][head_width]`.

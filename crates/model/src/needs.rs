@@ -1,0 +1,94 @@
+//! What a model needs of a machine, found without any of its weights.
+
+use crate::model::Family;
+use crate::{Block, Lane, Model, Part};
+use relay_kernels::Format;
+use std::time::{Duration, Instant};
+
+/// Blocks beyond these bytes are not timed: by then they have left the CPU's caches between turns.
+const TIMED_BYTES: u64 = 96 << 20;
+/// The larger of the two batches that are timed.
+const BATCH: u32 = 8;
+const ROUNDS: usize = 5;
+
+/// Bytes of memory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Footprint {
+    /// For the weights of the largest block.
+    pub block: u64,
+    /// For the embedding and the head.
+    pub ends: u64,
+    /// For one position of one block's attention cache.
+    pub position: u64,
+}
+
+/// The time that a batch takes to pass one block.
+#[derive(Clone, Copy, Debug)]
+pub struct Speed {
+    /// For the batch, however small.
+    pub step: Duration,
+    /// For each position in it.
+    pub position: Duration,
+}
+
+impl Model {
+    /// The memory that its pieces take.
+    pub fn footprint(&self) -> Footprint {
+        let position = |kv_width: usize| (2 * kv_width * size_of::<f32>()) as u64;
+        match &self.family {
+            Family::Hashed => Footprint { block: 1, ends: 0, position: 0 },
+            Family::Seeded(ends) => {
+                let bytes = |tensors: &[crate::llama::Tensor]| {
+                    tensors.iter().map(|tensor| Format::F32.packed_bytes(tensor.weights()) as u64).sum()
+                };
+                Footprint {
+                    block: bytes(&ends.config.layer_tensors(0)),
+                    ends: bytes(&ends.config.end_tensors()),
+                    position: position(ends.config.kv_width()),
+                }
+            }
+            Family::Checkpoint(checkpoint, _) => {
+                let manifest = &checkpoint.manifest;
+                let blocks = (0..manifest.blocks()).map(|index| manifest.memory(Part::Block(index)));
+                Footprint {
+                    block: blocks.max().expect("a model has blocks"),
+                    ends: manifest.memory(Part::Ends),
+                    position: position(manifest.config.kv_width()),
+                }
+            }
+        }
+    }
+
+    /// Times this machine as a holder of `blocks` blocks, at the start of a session. Zeros stand in for a
+    /// checkpoint's weights, since they take as long and need not be fetched first.
+    pub fn measure(&self, blocks: u16) -> Speed {
+        let timed = u64::from(blocks).min(TIMED_BYTES / self.footprint().block).max(1) as u32;
+        let bytes = self.checkpoint().map_or(0, |checkpoint| checkpoint.manifest.part(Part::Block(0)).bytes);
+        let zeros = vec![0; bytes as usize];
+        let blocks: Vec<Block> = (0..timed).map(|_| self.block_of(0, &zeros)).collect();
+        let time = |batch| {
+            let mut times = [(); ROUNDS].map(|()| self.on_threads(|| self.time(&blocks, batch)));
+            times.sort();
+            times[ROUNDS / 2] / timed
+        };
+        let (alone, together) = (time(1), time(BATCH));
+        let position = (together.saturating_sub(alone) / (BATCH - 1)).min(alone);
+        Speed { step: alone - position, position }
+    }
+
+    fn time(&self, blocks: &[Block], batch: u32) -> Duration {
+        let mut rows = vec![1.0; batch as usize * self.info().width];
+        let mut pass = |block: &Block, caches: &mut Vec<_>| {
+            let lanes = caches.iter_mut().zip(rows.chunks_exact_mut(self.info().width));
+            block.forward(&mut lanes.map(|(cache, rows)| Lane { cache, rows }).collect::<Vec<_>>());
+        };
+        let mut caches: Vec<_> = blocks.iter().map(|block| vec![block.new_cache(); batch as usize]).collect();
+        // The first position allocates the caches, so only the second is like the rest.
+        let [_, second] = [(); 2].map(|()| {
+            let start = Instant::now();
+            blocks.iter().zip(&mut caches).for_each(|(block, caches)| pass(block, caches));
+            start.elapsed()
+        });
+        second
+    }
+}

@@ -1,0 +1,123 @@
+use crate::common::{self, embed, forward, step};
+use crate::tiny::Gguf;
+use crate::{open, run};
+use relay_model::{Checkpoint, Kernels, Lane, Model, ModelError, Part, export};
+use serde_json::json;
+use std::fs;
+use tempfile::tempdir;
+
+#[test]
+fn every_instruction_set_and_number_of_threads_gives_the_same_bits() {
+    let dir = tempdir().unwrap();
+    let path = Gguf::tiny(2).write(dir.path(), "tiny.gguf");
+    for (kernels, threads) in Kernels::available().into_iter().zip([1, 2, 3, 5, 8]) {
+        let model = common::open(path.to_str().unwrap(), kernels);
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build().unwrap();
+        assert_eq!(pool.install(|| run(model)).digest.to_string(), "2a277504c0f38baf", "{kernels:?}");
+    }
+}
+
+#[test]
+fn logits_agree_with_llama_cpp() {
+    // The script that records the fixture finds the file there.
+    let model = open(&Gguf::tiny(2).write(env!("CARGO_TARGET_TMPDIR").as_ref(), "tiny.gguf"));
+    let outputs = forward(&model, embed(&model, &Vec::from_iter((0..70).map(|i| i * 7 % 256))));
+    let ours = model.logits(&outputs[69 * 256..]);
+    let theirs: Vec<f32> = serde_json::from_str(include_str!("../fixtures/llama-cpp.json")).unwrap();
+    assert_eq!(ours.len(), theirs.len());
+    for (ours, theirs) in ours.iter().zip(theirs) {
+        assert!((ours - theirs).abs() < 2e-3, "{ours} against {theirs}");
+    }
+}
+
+#[test]
+fn neither_chunks_nor_neighbours_in_a_batch_change_a_bit() {
+    let dir = tempdir().unwrap();
+    let model = open(&Gguf::tiny(1).write(dir.path(), "tiny.gguf"));
+    let (block, inputs) = (model.load_block(0).unwrap(), embed(&model, &Vec::from_iter(0..90)));
+    let (mut alone, mut cache) = (inputs.clone(), block.new_cache());
+    alone.chunks_mut(256).for_each(|row| step(&block, &mut cache, row));
+
+    let (mut batched, mut cache) = (inputs, block.new_cache());
+    for rows in batched.chunks_mut(23 * 256) {
+        let mut hostile = [f32::NAN, f32::INFINITY, f32::MAX, 1e-44].repeat(3 * 64);
+        block.forward(&mut [
+            Lane { cache: &mut block.new_cache(), rows: &mut hostile },
+            Lane { cache: &mut block.new_cache(), rows: &mut [] },
+            Lane { cache: &mut cache, rows },
+        ]);
+    }
+    assert_eq!(alone, batched);
+}
+
+#[test]
+fn an_exported_folder_computes_the_bits_of_the_seeded_model() {
+    let (dir, seeded) = (tempdir().unwrap(), common::open("seeded:5", Kernels::best()));
+    export(&seeded, dir.path()).unwrap();
+    let expected = run(seeded);
+    assert_eq!(run(open(dir.path())), expected);
+
+    // The same as a set of files, which must be found through their index.
+    fs::rename(dir.path().join("model.safetensors"), dir.path().join("one.safetensors")).unwrap();
+    let index = json!({"weight_map": {"lm_head.weight": "one.safetensors"}});
+    fs::write(dir.path().join("model.safetensors.index.json"), index.to_string()).unwrap();
+    assert_eq!(run(open(dir.path())), expected);
+}
+
+#[test]
+fn a_missing_head_is_the_embedding() {
+    let (dir, mut gguf) = (tempdir().unwrap(), Gguf::tiny(1));
+    let mut head = gguf.tensors.remove("output.weight").unwrap();
+    let tied = gguf.write(dir.path(), "tied.gguf");
+    let embedding = &gguf.tensors["token_embd.weight"];
+    (head.kind, head.bytes) = (embedding.kind, embedding.bytes.clone());
+    gguf.tensors.insert("output.weight".into(), head);
+    assert_eq!(run(open(&tied)), run(open(&gguf.write(dir.path(), "copied.gguf"))));
+}
+
+#[test]
+fn a_checkpoint_is_known_by_every_bit_and_not_by_its_name() {
+    let (dir, mut gguf) = (tempdir().unwrap(), Gguf::tiny(2));
+    let id = |gguf: &Gguf, name| open(&gguf.write(dir.path(), name)).info().id;
+    let first = id(&gguf, "a.gguf");
+    assert_eq!(id(&gguf, "b.gguf"), first);
+    *gguf.tensors.get_mut("blk.1.ffn_down.weight").unwrap().bytes.last_mut().unwrap() ^= 1;
+    assert_ne!(id(&gguf, "a.gguf"), first);
+}
+
+#[test]
+fn a_copy_takes_only_the_right_chunks_and_needs_only_its_own_blocks() {
+    let dir = tempdir().unwrap();
+    let whole = open(&Gguf::tiny(3).write(dir.path(), "tiny.gguf"));
+    let source = whole.checkpoint().unwrap();
+    let fetched = |bytes: &[u8]| Checkpoint::fetched("tiny", source.hash(), bytes.into(), dir.path());
+    assert!(matches!(fetched(&source.manifest_bytes()[1..]), Err(ModelError::BadManifest { .. })));
+    let model = Model::from(fetched(source.manifest_bytes()).unwrap());
+    assert_eq!(model.info(), whole.info());
+
+    let copy = model.checkpoint().unwrap();
+    let [first, second] = copy.lacking(Part::Block(1))[..] else { panic!("a block has two chunks") };
+    let wrong = copy.write_chunk(first, &source.read_chunk(second).unwrap());
+    assert!(matches!(wrong, Err(ModelError::WrongChunk { .. })));
+    copy.write_chunk(second, &source.read_chunk(second).unwrap()).unwrap();
+    assert_eq!(copy.lacking(Part::Block(1)), [first]);
+    assert!(matches!(model.load_block(1), Err(ModelError::Damaged { part: Part::Block(1), .. })));
+
+    copy.write_chunk(first, &source.read_chunk(first).unwrap()).unwrap();
+    let [ours, theirs] = [&model, &whole].map(|model| {
+        let (block, mut rows) = (model.load_block(1).unwrap(), embed(&whole, &[1, 2, 3]));
+        step(&block, &mut block.new_cache(), &mut rows);
+        rows
+    });
+    assert_eq!(ours, theirs);
+}
+
+#[test]
+fn a_file_that_changes_after_it_was_opened_is_not_computed_with() {
+    let (dir, mut gguf) = (tempdir().unwrap(), Gguf::tiny(3));
+    let model = open(&gguf.write(dir.path(), "tiny.gguf"));
+    gguf.tensors.get_mut("blk.1.attn_q.weight").unwrap().bytes[99] ^= 1;
+    gguf.write(dir.path(), "tiny.gguf");
+    assert!(model.load_block(0).is_ok());
+    assert!(matches!(model.load_block(1), Err(ModelError::Damaged { .. })));
+}

@@ -1,0 +1,64 @@
+use crate::tiny::{Gguf, Tensor, number, text};
+use relay_model::{Model, ModelSpec, export};
+use std::{fs, path::Path};
+use tempfile::tempdir;
+
+#[track_caller]
+fn assert_refused(path: &Path, words: &str) {
+    let error = Model::open(&ModelSpec::Path(path.into())).unwrap_err().to_string();
+    assert!(error.contains(words) && error.contains(path.to_str().unwrap()), "{error}");
+}
+
+#[test]
+fn an_unsupported_gguf_says_what_is_wrong() {
+    let dir = tempdir().unwrap();
+    let check = |words, change: fn(&mut Gguf)| {
+        let mut gguf = Gguf::tiny(1);
+        change(&mut gguf);
+        assert_refused(&gguf.write(dir.path(), "bad.gguf"), words);
+    };
+    check("architecture is `gemma`", |gguf| gguf.metadata.extend([("general.architecture", text("gemma"))]));
+    check("`yarn`", |gguf| gguf.metadata.extend([("llama.rope.scaling.type", text("yarn"))]));
+    check("`tekken`", |gguf| gguf.metadata.extend([("tokenizer.ggml.pre", text("tekken"))]));
+    check("key-value heads is 0", |gguf| {
+        gguf.metadata.extend([("llama.attention.head_count_kv", number(0))])
+    });
+    check("make it [512, 256]", |gguf| gguf.metadata.extend([("llama.feed_forward_length", number(512))]));
+    check("lacks the tensor `model.layers.1.", |gguf| {
+        gguf.metadata.extend([("llama.block_count", number(2))])
+    });
+    check("stored as Q5_0", |gguf| gguf.tensors.get_mut("blk.0.ffn_down.weight").unwrap().kind = 6);
+    check("`blk.0.attn_q.bias`", |gguf| {
+        gguf.tensors
+            .insert("blk.0.attn_q.bias".into(), Tensor { kind: 0, shape: vec![256], bytes: vec![0; 1024] });
+    });
+}
+
+#[test]
+fn a_truncated_or_foreign_file_is_called_so() {
+    let dir = tempdir().unwrap();
+    let path = Gguf::tiny(1).write(dir.path(), "tiny.gguf");
+    let whole = fs::read(&path).unwrap();
+    for length in [0, 10, 500, 3000, whole.len() / 2, whole.len() - 40] {
+        fs::write(&path, &whole[..length]).unwrap();
+        assert_refused(&path, "cut short");
+    }
+    fs::write(&path, "<html>Please log in to download this model.</html>").unwrap();
+    assert_refused(&path, "no GGUF file");
+    assert_refused(&dir.path().join("absent.gguf"), "cannot read");
+}
+
+#[test]
+fn a_broken_folder_says_what_is_wrong() {
+    let dir = tempdir().unwrap();
+    assert_refused(dir.path(), "no config.json");
+    export(&Model::open(&ModelSpec::Seeded(2)).unwrap(), dir.path()).unwrap();
+    let (weights, config) = (dir.path().join("model.safetensors"), dir.path().join("config.json"));
+    let whole = fs::read(&weights).unwrap();
+    for length in [3, 100, whole.len() - 1] {
+        fs::write(&weights, &whole[..length]).unwrap();
+        assert_refused(dir.path(), "cut short");
+    }
+    fs::write(&config, fs::read_to_string(&config).unwrap().replace("\"llama\"", "\"qwen2\"")).unwrap();
+    assert_refused(dir.path(), "architecture is `qwen2`");
+}

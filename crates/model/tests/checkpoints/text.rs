@@ -1,0 +1,70 @@
+use crate::open;
+use crate::tiny::{Gguf, list, number, string, text};
+use relay_model::{ChatMessage, InputError, Model, ModelSpec, export};
+use serde_json::json;
+use std::fs;
+use tempfile::tempdir;
+
+fn decode(model: &Model, tokens: &[u32]) -> String {
+    String::from_utf8(tokens.iter().flat_map(|&token| model.token_bytes(token)).collect()).unwrap()
+}
+
+fn chat(model: &Model, role: &str) -> Result<Vec<u32>, InputError> {
+    model.chat_prompt(&[ChatMessage { role: role.into(), content: " hi ".into() }])
+}
+
+#[test]
+fn byte_level_tokens_merge_and_come_back_as_the_text() {
+    let dir = tempdir().unwrap();
+    let model = open(&Gguf::tiny(1).write(dir.path(), "tiny.gguf"));
+    assert_eq!(model.encode("hi hi!</s>"), [258, 256, 257, 33, 259]);
+    assert_eq!(model.info().end_tokens, [259]);
+    assert_eq!(decode(&model, &model.encode("né\n🐟\u{ad} hi\x7f")), "né\n🐟\u{ad} hi\x7f");
+}
+
+#[test]
+fn sentence_piece_tokens_merge_by_score_and_fall_back_to_bytes() {
+    let (dir, mut gguf) = (tempdir().unwrap(), Gguf::tiny(1));
+    let pieces = ["<s>", "▁", "a", "b", "▁a", "ab"];
+    let tokens: Vec<_> =
+        (0..254).map(|byte| format!("<0x{byte:02X}>")).chain(pieces.map(Into::into)).collect();
+    let kind = |id: u32| [6u32, 3, 1][(id.max(253) - 253).min(2) as usize].to_le_bytes().into();
+    gguf.metadata.extend([
+        ("tokenizer.ggml.model", text("llama")),
+        ("tokenizer.ggml.tokens", list(8, tokens.iter().map(|token| string(token)))),
+        ("tokenizer.ggml.token_type", list(5, (0..260).map(kind))),
+        ("tokenizer.ggml.scores", list(6, (0..260).map(|id| (id as f32).to_le_bytes().into()))),
+        ("tokenizer.ggml.bos_token_id", number(254)),
+    ]);
+    let model = open(&gguf.write(dir.path(), "tiny.gguf"));
+    let tokens = model.encode("ab aé");
+    assert_eq!(tokens, [254, 255, 259, 258, 0xc3, 0xa9]);
+    assert_eq!(decode(&model, &tokens), " ab aé");
+}
+
+#[test]
+fn a_chat_follows_the_template_and_hears_its_objections() {
+    let dir = tempdir().unwrap();
+    let model = open(&Gguf::tiny(1).write(dir.path(), "tiny.gguf"));
+    assert_eq!(chat(&model, "u").unwrap(), [258, b'U'.into(), 257, 259, b'>'.into()]);
+    assert_eq!(chat(&model, "tool"), Err(InputError::Chat { reason: "no tools here".into() }));
+    assert!(model.chat_prompt(&[]).is_err());
+}
+
+#[test]
+fn a_folder_has_its_own_tokenizer_and_template_or_else_plain_ones() {
+    let dir = tempdir().unwrap();
+    export(&Model::open(&ModelSpec::Seeded(1)).unwrap(), dir.path()).unwrap();
+    let model = open(dir.path());
+    assert_eq!(decode(&model, &chat(&model, "user").unwrap()), "user:  hi \nassistant:");
+
+    let write = |name, json: serde_json::Value| fs::write(dir.path().join(name), json.to_string()).unwrap();
+    let vocabulary = json!({"h": 0, "i": 1, "hi": 2, "$": 3});
+    write("tokenizer.json", json!({"model": {"type": "BPE", "vocab": vocabulary, "merges": ["h i"]}}));
+    let template = "{{ messages[0].content | trim }}{{ eos_token }}";
+    write("tokenizer_config.json", json!({"chat_template": template, "eos_token": {"content": "$"}}));
+    write("generation_config.json", json!({"eos_token_id": [3, 1]}));
+    let model = open(dir.path());
+    assert_eq!(chat(&model, "user").unwrap(), [2, 3]);
+    assert_eq!(model.info().end_tokens, [1, 3]);
+}
