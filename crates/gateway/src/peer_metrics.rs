@@ -22,7 +22,8 @@ pub async fn serve_peer_metrics(listener: TcpListener, peer: Monitor) -> io::Res
 }
 
 async fn scrape(State(peer): State<Monitor>) -> Result<Response, StatusCode> {
-    let Report { card, tally } = peer.report().await.ok_or(StatusCode::SERVICE_UNAVAILABLE)?;
+    let Report { card, tally, given_bytes, .. } =
+        peer.report().await.ok_or(StatusCode::SERVICE_UNAVAILABLE)?;
     let mut registry = Registry::with_prefix("relay_peer");
     let gauges: [(_, _, i64); _] = [
         ("serving", "1 while it takes sessions", (card.state == PeerState::Serving).into()),
@@ -38,6 +39,7 @@ async fn scrape(State(peer): State<Monitor>) -> Result<Response, StatusCode> {
         ("messages_sent", "Messages sent", tally.messages_sent),
         ("messages_received", "Messages received", tally.messages_received),
         ("connections_lost", "Dials that failed, and connections that broke", tally.connections_lost),
+        ("weights_given_bytes", "Weights sent to other nodes", given_bytes),
     ];
     for (name, help, value) in gauges {
         registry.register(name, help, ConstGauge::new(value));

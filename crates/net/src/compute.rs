@@ -6,11 +6,13 @@ use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 
 use futures::FutureExt;
+use futures::future::BoxFuture;
 use relay_model::{Model, ModelError};
-use relay_protocol::{Computed, Cost, Work, Worker};
+use relay_protocol::{Computed, Cost, Span, Work, Worker};
 use tokio::task::JoinHandle;
 
-use crate::{Alarm, Edge};
+use crate::weights::Fetcher;
+use crate::{Alarm, Edge, NetError};
 
 /// Work expected to take less is done on the network's thread: a trip to another thread and back costs
 /// two wake-ups, which is more than a step of a small model.
@@ -24,6 +26,8 @@ pub struct Delays {
 }
 
 pub struct Compute {
+    model: Arc<Model>,
+    fetcher: Option<Fetcher>,
     /// The state machines ask for little at a time: one batch, or a sample for each session.
     queue: VecDeque<Work>,
     /// `None` while another thread has it.
@@ -38,6 +42,8 @@ pub struct Compute {
 
 enum Stage {
     Idle,
+    /// Before this span is loaded.
+    Fetching(Span, BoxFuture<'static, Result<(), NetError>>),
     Running(JoinHandle<Outcome>),
     /// Done, but not to be shown before `due`.
     Held {
@@ -55,22 +61,45 @@ struct Outcome {
 }
 
 impl Compute {
-    pub fn new(model: Arc<Model>, delays: Delays, edge: Option<Arc<dyn Edge>>, alarm: Alarm) -> Compute {
-        let worker = Some(Box::new(Worker::new(model)));
-        Compute { queue: VecDeque::new(), worker, stage: Stage::Idle, delays, unit_time: INLINE, edge, alarm }
+    pub fn new(
+        model: Arc<Model>,
+        fetcher: Option<Fetcher>,
+        delays: Delays,
+        edge: Option<Arc<dyn Edge>>,
+        alarm: Alarm,
+    ) -> Compute {
+        let worker = Some(Box::new(Worker::new(model.clone())));
+        Compute {
+            model,
+            fetcher,
+            queue: VecDeque::new(),
+            worker,
+            stage: Stage::Idle,
+            delays,
+            unit_time: INLINE,
+            edge,
+            alarm,
+        }
     }
 
     pub fn push(&mut self, work: Work) {
         self.queue.push_back(work);
     }
 
-    pub fn poll(&mut self, cx: &mut Context<'_>) -> Poll<Result<Computed, ModelError>> {
+    pub fn poll(&mut self, cx: &mut Context<'_>) -> Poll<Result<Computed, NetError>> {
         loop {
             match &mut self.stage {
-                Stage::Idle => match self.queue.pop_front() {
-                    Some(work) => self.begin(work)?,
-                    None => return Poll::Pending,
+                Stage::Idle => match (self.queue.pop_front(), &self.fetcher) {
+                    (Some(Work::Load(span)), Some(fetcher)) => {
+                        self.stage = Stage::Fetching(span, fetcher.clone().fetch_span(span).boxed());
+                    }
+                    (Some(work), _) => self.begin(work)?,
+                    (None, _) => return Poll::Pending,
                 },
+                &mut Stage::Fetching(span, ref mut fetch) => {
+                    ready!(fetch.poll_unpin(cx))?;
+                    self.begin(Work::Load(span))?;
+                }
                 Stage::Running(task) => match ready!(task.poll_unpin(cx)) {
                     Ok(outcome) => self.hold(outcome)?,
                     Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
@@ -107,7 +136,8 @@ impl Compute {
         if inline {
             return self.hold(run());
         }
-        self.stage = Stage::Running(tokio::task::spawn_blocking(run));
+        let model = self.model.clone();
+        self.stage = Stage::Running(tokio::task::spawn_blocking(move || model.on_threads(run)));
         Ok(())
     }
 

@@ -10,26 +10,34 @@ use relay_protocol::{Job, Message};
 
 /// Stands between a node and the real network and hardware, to make them seem worse.
 ///
-/// An edge may frame the bytes of its streams, so all nodes of a swarm need one if any has.
+/// An edge may frame the bytes of its streams; if it does, all nodes of its swarm need one.
 pub trait Edge: Send + Sync {
     /// A dial neither succeeds nor fails before this future ends.
-    fn dial(&self, to: SocketAddr) -> BoxFuture<'static, ()>;
+    fn dial(&self, _to: SocketAddr) -> BoxFuture<'static, ()> {
+        Box::pin(async {})
+    }
 
     /// Wraps each new stream, Kademlia's too.
     fn wrap(&self, stream: Substream) -> Substream;
 
     /// How many bytes a message counts for.
-    fn weigh(&self, message: &Message) -> u32;
+    fn weigh(&self, _message: &Message) -> u32 {
+        0
+    }
 
     /// The very next write to a stream is one whole message of this weight.
-    fn charge(&self, bytes: u32);
+    fn charge(&self, _bytes: u32) {}
 
     /// How long a card waits before this node shows it to readers of the DHT.
-    fn dht_lag(&self) -> Duration;
+    fn dht_lag(&self) -> Duration {
+        Duration::ZERO
+    }
 
     /// Sees a batch's outputs, and says how long it takes instead of `nominal`.
-    fn batch(&self, jobs: &mut [Job], nominal: Duration) -> Duration;
+    fn batch(&self, _jobs: &mut [Job], nominal: Duration) -> Duration {
+        nominal
+    }
 
     /// A batch that was to end at `due` has just been handed over.
-    fn batch_ended(&self, due: Instant);
+    fn batch_ended(&self, _due: Instant) {}
 }

@@ -4,7 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
-use relay_model::ModelError;
+use relay_model::{ModelError, Part};
 
 /// Why a node could not start, or had to stop.
 #[derive(Debug, thiserror::Error)]
@@ -19,6 +19,8 @@ pub enum NetError {
          leave out --model, or give the swarm's"
     )]
     OtherModel { ours: String, theirs: String },
+    #[error("no peer has {0}; start one with the whole model, `relay serve --join ADDRESS --model FILE`")]
+    NoWeights(Part),
     #[error("cannot listen on {address}; choose another with --listen")]
     Listen { address: SocketAddr, source: io::Error },
     #[error("cannot keep an identity in {}; fix or delete it, or choose another --data", path.display())]

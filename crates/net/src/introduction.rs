@@ -2,17 +2,20 @@
 
 use std::future::poll_fn;
 use std::io;
+use std::sync::Arc;
 
 use futures::StreamExt;
 use futures::future::select_ok;
 use libp2p::swarm::SwarmEvent;
 use libp2p::swarm::dial_opts::DialOpts;
+use libp2p::{Stream, StreamProtocol, Swarm};
 use relay_model::ModelInfo;
+use relay_protocol::Contact;
 
 use crate::address::{dialable, peer_id};
 use crate::transport::{self, DIAL_TIMEOUT};
-use crate::wire::{Frame, Hello, Inbox, Opener, Outbox};
-use crate::{Identity, JoinAddress, NetError, NodeOptions};
+use crate::wire::{Frame, Hello, Inbox, Opened, Opener, Outbox, PROTOCOL};
+use crate::{Edge, Identity, JoinAddress, NetError, NodeOptions};
 
 /// The model of the first node at `join` to answer.
 pub async fn swarm_model(join: &[JoinAddress]) -> Result<ModelInfo, NetError> {
@@ -22,10 +25,12 @@ pub async fn swarm_model(join: &[JoinAddress]) -> Result<ModelInfo, NetError> {
     let first = select_ok(join.iter().map(|address| Box::pin(ask(address))));
     match tokio::time::timeout(DIAL_TIMEOUT, first).await {
         Ok(Ok((model, _))) => Ok(model),
-        _ => Err(NetError::Unreachable(
-            join.iter().map(JoinAddress::to_string).collect::<Vec<_>>().join(" or "),
-        )),
+        _ => Err(unreachable(join)),
     }
+}
+
+pub(crate) fn unreachable(join: &[JoinAddress]) -> NetError {
+    NetError::Unreachable(join.iter().map(JoinAddress::to_string).collect::<Vec<_>>().join(" or "))
 }
 
 /// Checks that the swarm answers, and runs this node's model.
@@ -38,22 +43,42 @@ pub(crate) async fn check_swarm(options: &NodeOptions) -> Result<(), NetError> {
 }
 
 async fn ask(JoinAddress(contact): &JoinAddress) -> io::Result<ModelInfo> {
-    let mut swarm = transport::swarm(&Identity::random(), None, Opener::default());
-    let dial =
-        DialOpts::peer_id(peer_id(contact.id)).addresses(dialable(&contact.address).into_iter().collect());
-    swarm.dial(dial.build()).map_err(io::Error::other)?;
-    let mut stream = loop {
-        match swarm.select_next_some().await {
-            SwarmEvent::Behaviour(opened) => break opened.stream,
-            SwarmEvent::OutgoingConnectionError { error, .. } => return Err(io::Error::other(error)),
-            _ => {}
-        }
-    };
+    let mut call = Call::make(contact, PROTOCOL, None).await?;
     let (mut outbox, mut inbox) = (Outbox::default(), Inbox::default());
     outbox.greet(&Hello { model: None, listens: None })?;
-    poll_fn(|cx| outbox.poll_write(cx, &mut stream, None)).await?;
-    match poll_fn(|cx| inbox.poll_frame(cx, &mut stream, &mut [0; 256])).await? {
+    poll_fn(|cx| outbox.poll_write(cx, call.stream(), None)).await?;
+    match poll_fn(|cx| inbox.poll_frame(cx, call.stream(), &mut [0; 256])).await? {
         Frame::Hello(hello) => hello.model.ok_or(io::ErrorKind::InvalidData.into()),
         _ => Err(io::ErrorKind::InvalidData.into()),
+    }
+}
+
+/// One stream to one node, outside any swarm and under no name. Dropping it hangs up.
+pub(crate) struct Call {
+    opened: Opened,
+    _swarm: Swarm<Opener>,
+}
+
+impl Call {
+    pub async fn make(
+        to: &Contact,
+        protocol: StreamProtocol,
+        edge: Option<Arc<dyn Edge>>,
+    ) -> io::Result<Call> {
+        let mut swarm = transport::swarm(&Identity::random(), edge, Opener::new(protocol));
+        let dial = DialOpts::peer_id(peer_id(to.id)).addresses(dialable(&to.address).into_iter().collect());
+        swarm.dial(dial.build()).map_err(io::Error::other)?;
+        loop {
+            match swarm.select_next_some().await {
+                SwarmEvent::Behaviour(opened) => return Ok(Call { opened, _swarm: swarm }),
+                SwarmEvent::OutgoingConnectionError { error, .. } => return Err(io::Error::other(error)),
+                SwarmEvent::ConnectionClosed { .. } => return Err(io::ErrorKind::ConnectionAborted.into()),
+                _ => {}
+            }
+        }
+    }
+
+    pub fn stream(&mut self) -> &mut Stream {
+        &mut self.opened.stream
     }
 }

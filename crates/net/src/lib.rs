@@ -40,6 +40,7 @@
 //! single-threaded runtime, which any number of nodes can share.
 
 mod address;
+mod bandwidth;
 mod client;
 mod compute;
 mod dht;
@@ -55,9 +56,11 @@ mod session;
 mod timer;
 mod transport;
 mod wakeups;
+mod weights;
 mod wire;
 
 pub use address::{JoinAddress, peer_name};
+pub use bandwidth::Bandwidth;
 pub use client::Client;
 pub use edge::{Edge, Substream};
 pub use error::NetError;
@@ -68,4 +71,5 @@ pub use options::{NodeOptions, PeerOptions};
 pub use peer::Peer;
 pub use session::{Choice, Session, Steered, SteeredEvent};
 pub use timer::{Alarm, Timer};
+pub use weights::{FetchEvent, WEIGHTS_PROTOCOL, fetch_ends, fetch_model};
 pub use wire::PROTOCOL;

@@ -5,6 +5,8 @@ use std::sync::Arc;
 use relay_protocol::{Card, Computed, Input};
 use tokio::sync::{mpsc, oneshot};
 
+use crate::JoinAddress;
+
 /// Asks a [`Peer`](crate::Peer) how it is doing, from any task.
 #[derive(Clone)]
 pub struct Monitor(pub(crate) mpsc::Sender<oneshot::Sender<Report>>);
@@ -24,6 +26,10 @@ pub struct Report {
     pub card: Arc<Card>,
     /// What it has done.
     pub tally: Tally,
+    /// Of weights, to other nodes.
+    pub given_bytes: u64,
+    /// The peers that it last connected with, the latest first.
+    pub acquaintances: Vec<JoinAddress>,
 }
 
 /// What a node has done since it started.

@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use relay_model::Model;
 use relay_protocol::{Cost, Holding, Link, NodeConfig, Strategy};
+use tokio::sync::mpsc;
 
-use crate::{Edge, Identity, JoinAddress, Timer};
+use crate::{Bandwidth, Edge, FetchEvent, Identity, JoinAddress, Timer};
 
 /// What peers and clients both need.
 #[derive(Clone)]
@@ -28,6 +29,10 @@ pub struct NodeOptions {
     pub timer: Option<Timer>,
     /// For emulating a worse world.
     pub edge: Option<Arc<dyn Edge>>,
+    /// Hears how fetches of weights go. It misses what it has no room for.
+    pub fetches: Option<mpsc::Sender<FetchEvent>>,
+    /// Set by [`limit_bandwidth`](Self::limit_bandwidth).
+    pub bandwidth: Option<Arc<Bandwidth>>,
 }
 
 impl NodeOptions {
@@ -42,7 +47,17 @@ impl NodeOptions {
             strategy: Strategy::default(),
             timer: None,
             edge: None,
+            fetches: None,
+            bandwidth: None,
         }
+    }
+
+    /// Keeps each direction within so many Mbit/s, with steps before weights. It becomes the node's edge.
+    pub fn limit_bandwidth(&mut self, mbit: f32) {
+        let bandwidth = Arc::new(Bandwidth::new(mbit));
+        self.link = Link { up_mbit: mbit, down_mbit: mbit };
+        self.edge = Some(bandwidth.clone());
+        self.bandwidth = Some(bandwidth);
     }
 
     pub(crate) fn config(&self) -> NodeConfig {
@@ -71,6 +86,8 @@ pub struct PeerOptions {
     pub holding: Holding,
     /// Positions of attention cache that it has room for, in each block.
     pub cache_positions: u32,
+    /// What its machine really takes, if that was measured. Its card gives this or the emulated cost, if more.
+    pub measured: Cost,
     /// Emulated: a batch takes at least this long.
     pub cost: Cost,
     /// Emulated: loading one block takes at least this long.
@@ -86,6 +103,7 @@ impl PeerOptions {
             announce: None,
             holding,
             cache_positions: 65_536,
+            measured: Cost::default(),
             cost: Cost::default(),
             load_time: Duration::ZERO,
         }

@@ -10,7 +10,7 @@ use futures::StreamExt;
 use libp2p::Swarm;
 use libp2p::kad::Mode;
 use libp2p::swarm::SwarmEvent;
-use relay_protocol::{PeerConfig, PeerEvent, Time};
+use relay_protocol::{Cost, PeerConfig, PeerEvent, Time};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
 
@@ -54,7 +54,10 @@ impl Peer {
             address: address.0.address.clone(),
             holding: options.holding,
             cache_positions: options.cache_positions,
-            cost: options.cost,
+            cost: Cost {
+                step_ms: options.measured.step_ms.max(options.cost.step_ms),
+                position_ms: options.measured.position_ms.max(options.cost.position_ms),
+            },
             started_ms: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
         };
         let delays = Delays { batch: options.cost, block_load: options.load_time };
@@ -104,7 +107,12 @@ async fn run(
             node.machine.leave(node.now());
         }
         while let Poll::Ready(Some(answer)) = questions.poll_recv(cx) {
-            let _ = answer.send(Report { card: node.machine.card().clone(), tally: node.tally });
+            let _ = answer.send(Report {
+                card: node.machine.card().clone(),
+                tally: node.tally,
+                given_bytes: node.giver.given_bytes(),
+                acquaintances: node.acquaintances.iter().cloned().collect(),
+            });
         }
         node.drive(cx)?;
         while let Some(News::Event(event)) = node.news.pop_front() {

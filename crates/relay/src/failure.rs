@@ -42,6 +42,7 @@ impl Code {
             return Some(match error {
                 NetError::OtherModel { .. } => Code::BadInput,
                 NetError::Unreachable(_) => Code::Unreachable,
+                NetError::NoWeights(_) => Code::NoHolder,
                 _ => Code::Failed,
             });
         }

@@ -54,7 +54,7 @@ pub struct Http {
 pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     let (listener, url) = args.http.listen(output)?;
     let listen = args.listen.unwrap_or_else(|| default_socket(&args.swarm.join));
-    let mut node = args.swarm.node_options().await?;
+    let mut node = args.swarm.client_options(output).await?;
     let mut signals = StopSignals::catch()?;
 
     // As a member that holds nothing, it keeps in touch with the swarm even if those it joined by go.

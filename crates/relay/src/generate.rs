@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use clap::ArgGroup;
-use relay_model::Sampling;
+use clap::builder::BoolishValueParser;
+use relay_model::{ChatMessage, Sampling};
+use relay_net::Client;
 use relay_protocol::Request;
 
 use crate::flags;
@@ -18,6 +20,9 @@ pub struct Args {
     swarm: flags::Swarm,
     /// The prompt
     text: Option<String>,
+    /// Take the prompt as a user's message, and give the assistant's answer
+    #[arg(long, env = "RELAY_CHAT", conflicts_with = "ids", value_parser = BoolishValueParser::new())]
+    chat: bool,
     /// The prompt as token ids; the answer is then written as ids too
     #[arg(long, env = "RELAY_IDS", value_name = "1,2,3", value_delimiter = ',')]
     ids: Vec<u32>,
@@ -44,9 +49,15 @@ pub struct Args {
 }
 
 pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
-    let Args { swarm, text, ids, max_tokens, seed, temperature, top_k, top_p, stall_timeout } = args;
-    let client = swarm.client().await?;
-    let (prompt, show) = text.map_or((ids, Show::Ids), |text| (client.model().encode(&text), Show::Text));
+    let Args { swarm, text, chat, ids, max_tokens, seed, temperature, top_k, top_p, stall_timeout } = args;
+    let client = Client::start(swarm.client_options(output).await?)?;
+    let (prompt, show) = match text {
+        Some(content) if chat => {
+            (client.model().chat_prompt(&[ChatMessage { role: "user".into(), content }])?, Show::Text)
+        }
+        Some(text) => (client.model().encode(&text), Show::Text),
+        None => (ids, Show::Ids),
+    };
     let sampling = Sampling { seed, temperature, top_k, top_p };
     let request = Request { stall_timeout, ..Request::new(prompt, max_tokens, sampling) };
 

@@ -3,6 +3,7 @@
 mod completions;
 mod export;
 mod failure;
+mod fetches;
 mod flags;
 mod gateway;
 mod generate;

@@ -5,7 +5,7 @@ use std::io::{self, Write};
 
 use clap::builder::BoolishValueParser;
 use relay_net::{JoinAddress, peer_name};
-use relay_protocol::{NodeId, Span};
+use relay_protocol::{Cost, NodeId, Span};
 use serde::Serialize;
 
 use crate::failure::Code;
@@ -35,6 +35,31 @@ pub enum Event {
     },
     Serving {
         blocks: [u16; 2],
+    },
+    /// What `serve` has made of its machine.
+    Offer {
+        span: u16,
+        cache_positions: u32,
+        memory_bytes: u64,
+        measured: Cost,
+    },
+    Fetching {
+        bytes: u64,
+        total_bytes: u64,
+    },
+    /// Some of a part on disk is missing or damaged.
+    Incomplete {
+        part: String,
+    },
+    /// No peer has a part.
+    Waiting {
+        part: String,
+    },
+    Contribution {
+        blocks: [u16; 2],
+        hops: u16,
+        block_positions: u64,
+        given_bytes: u64,
     },
     /// `up` has started a peer's process.
     Started {

@@ -4,8 +4,8 @@ use std::fmt;
 use std::sync::Arc;
 
 use relay_model::ModelInfo;
-use relay_net::peer_name;
-use relay_protocol::{Card, PeerState, Span};
+use relay_net::{Client, peer_name};
+use relay_protocol::{Card, Cost, PeerState, Span};
 use serde::Serialize;
 
 use crate::flags;
@@ -19,7 +19,7 @@ pub struct Args {
 }
 
 pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
-    let client = args.swarm.client().await?;
+    let client = Client::start(args.swarm.node_options(&[]).await?)?;
     let status = Status::of(client.model().info(), client.survey().await);
     if output.json { json_line(&status) } else { output.text(&status) }?;
     client.close().await;
@@ -48,6 +48,7 @@ struct Peer {
     state: &'static str,
     blocks: [u16; 2],
     free_positions: u32,
+    cost: Cost,
 }
 
 impl Status {
@@ -69,6 +70,7 @@ impl Status {
             },
             blocks: ends(card.span),
             free_positions: card.free_positions,
+            cost: card.cost,
         });
         Status { model: model.name.clone(), blocks: blocks.collect(), peers: peers.collect() }
     }

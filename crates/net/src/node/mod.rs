@@ -12,6 +12,7 @@ use futures::StreamExt;
 use libp2p::Swarm;
 use libp2p::connection_limits::{self, ConnectionLimits};
 use libp2p::kad::Mode;
+use libp2p::swarm::behaviour::toggle::Toggle;
 use libp2p::swarm::{NetworkBehaviour, SwarmEvent};
 use relay_protocol::{Floats, Input, Machine, Output, SessionId, Time, Work};
 use rustc_hash::FxHashSet;
@@ -20,8 +21,9 @@ use crate::address::node_id;
 use crate::compute::{Compute, Delays};
 use crate::dht::{self, Dht, Kademlia};
 use crate::wakeups::{Source, Wakeups};
-use crate::wire::{Heard, Hello, Opener, Wire};
-use crate::{Alarm, NetError, NodeOptions, Tally, Timer, transport};
+use crate::weights::{Fetcher, Giver, WEIGHTS_PROTOCOL};
+use crate::wire::{Heard, Hello, Opener, PROTOCOL, Wire};
+use crate::{Alarm, JoinAddress, NetError, NodeOptions, Tally, Timer, transport};
 
 /// How long a node that is done waits for its last words to arrive.
 pub const FAREWELL: Duration = Duration::from_secs(1);
@@ -32,11 +34,16 @@ const SWEEP_EVERY: Duration = Duration::from_secs(5);
 /// After so many inputs of one kind it lets the runtime's other tasks have a turn.
 const INPUTS_A_TURN: usize = 64;
 
+/// Enough that some outlast the node's being away.
+const MOST_ACQUAINTANCES: usize = 32;
+
 #[derive(NetworkBehaviour)]
 #[behaviour(prelude = "libp2p::swarm::derive_prelude")]
 pub struct Behaviour {
     limits: connection_limits::Behaviour,
     opener: Opener,
+    /// Only for a checkpoint: other models have no weights to pass on.
+    weights: Toggle<Opener>,
     kademlia: Kademlia,
 }
 
@@ -49,7 +56,8 @@ pub fn swarm(options: &NodeOptions, mode: Mode) -> Swarm<Behaviour> {
         .with_max_established_per_peer(Some(8));
     let behaviour = Behaviour {
         limits: connection_limits::Behaviour::new(limits),
-        opener: Opener::default(),
+        opener: Opener::new(PROTOCOL),
+        weights: options.model.checkpoint().map(|_| Opener::answering(WEIGHTS_PROTOCOL)).into(),
         kademlia: dht::kademlia(options, mode),
     };
     transport::swarm(&options.identity, options.edge.clone(), behaviour)
@@ -72,6 +80,9 @@ pub struct Node<M: Machine> {
     /// Sessions whose tokens the owner chooses.
     pub steered: FxHashSet<SessionId>,
     pub tally: Tally,
+    pub giver: Giver,
+    /// The latest first.
+    pub acquaintances: VecDeque<JoinAddress>,
     swarm: Swarm<Behaviour>,
     /// Polling the swarm costs more than a message does, so it is done only when there is cause.
     swarm_source: Source<()>,
@@ -95,11 +106,16 @@ impl<M: Machine> Node<M> {
     ) -> Result<Node<M>, NetError> {
         let timer = options.timer.clone().map_or_else(Timer::start, Ok).map_err(NetError::Timer)?;
         let (swarm_wakeups, started) = (Wakeups::new(), Instant::now());
+        // A peer asks itself who holds what, since those that it joined by may be gone.
+        let own = listens.map(|socket| JoinAddress::new(options.identity.id(), socket));
+        let fetcher = Fetcher::new(&options, own);
         Ok(Node {
             machine,
             news: VecDeque::new(),
             steered: FxHashSet::default(),
             tally: Tally::default(),
+            giver: Giver::new(&options),
+            acquaintances: VecDeque::new(),
             dht: Dht::new(&mut swarm.behaviour_mut().kademlia, &options),
             swarm,
             swarm_source: swarm_wakeups.source(()),
@@ -108,7 +124,7 @@ impl<M: Machine> Node<M> {
                 Hello { model: Some(options.model.info().clone()), listens },
                 options.edge.clone(),
             ),
-            compute: Compute::new(options.model, delays, options.edge, timer.alarm()),
+            compute: Compute::new(options.model, fetcher, delays, options.edge, timer.alarm()),
             started,
             next_sweep: started + SWEEP_EVERY,
             alarm: timer.alarm(),
@@ -180,7 +196,12 @@ impl<M: Machine> Node<M> {
             match heard {
                 Heard::Message(from, message) => self.feed(Input::Message { from, message }),
                 Heard::Lost(node) => self.feed(Input::Lost(node)),
-                Heard::Listens(node, socket) => self.with_dht(|dht, kad| dht.on_hello(kad, node, socket)),
+                Heard::Listens(node, socket) => {
+                    self.acquaintances.retain(|known| known.0.id != node);
+                    self.acquaintances.push_front(JoinAddress::new(node, socket));
+                    self.acquaintances.truncate(MOST_ACQUAINTANCES);
+                    self.with_dht(|dht, kad| dht.on_hello(kad, node, socket));
+                }
                 Heard::Broken(connection) => drop(self.swarm.close_connection(connection)),
             }
         }
@@ -234,6 +255,10 @@ impl<M: Machine> Node<M> {
         let kademlia = &mut self.swarm.behaviour_mut().kademlia;
         match event {
             SwarmEvent::Behaviour(BehaviourEvent::Opener(opened)) => self.wire.on_opened(opened),
+            SwarmEvent::Behaviour(BehaviourEvent::Weights(opened)) => {
+                self.wire.disown(opened.connection);
+                self.giver.on_opened(opened);
+            }
             SwarmEvent::Behaviour(BehaviourEvent::Kademlia(event)) => {
                 dht::regulars(&event).iter().filter_map(node_id).for_each(|node| self.wire.keep(node));
                 if let Some(input) = self.dht.on_event(kademlia, event) {

@@ -3,11 +3,10 @@
 use std::future::poll_fn;
 use std::sync::Arc;
 
-use futures::future::BoxFuture;
 use futures::{AsyncReadExt, AsyncWriteExt, FutureExt};
 use libp2p::swarm::dial_opts::DialOpts;
 use relay_model::{Model, ModelSpec};
-use relay_protocol::{Card, Holding, Job, Message, NodeId, PeerConfig, Shelf, Span};
+use relay_protocol::{Card, Holding, Message, NodeId, PeerConfig, Shelf, Span};
 
 use super::*;
 use crate::address::{dialable, peer_id};
@@ -41,23 +40,12 @@ impl Machine for Puppet {
 struct Lag(Duration);
 
 impl Edge for Lag {
-    fn dial(&self, _: SocketAddr) -> BoxFuture<'static, ()> {
-        async {}.boxed()
-    }
     fn wrap(&self, stream: Substream) -> Substream {
         stream
     }
-    fn weigh(&self, _: &Message) -> u32 {
-        0
-    }
-    fn charge(&self, _: u32) {}
     fn dht_lag(&self) -> Duration {
         self.0
     }
-    fn batch(&self, _: &mut [Job], nominal: Duration) -> Duration {
-        nominal
-    }
-    fn batch_ended(&self, _: Instant) {}
 }
 
 /// Nodes that all join through the first one still alive. The test's task drives them.
@@ -206,7 +194,7 @@ async fn a_bad_frame_costs_only_its_own_connection() {
     for bytes in [vec![3, 0, 0, 0, 0xff, 0xff, 0xff], vec![0xff; 4], unintroduced] {
         let contact = theatre.cards[0].contact.clone();
         let mut vandal = Box::pin(async move {
-            let mut swarm = transport::swarm(&Identity::random(), None, Opener::default());
+            let mut swarm = transport::swarm(&Identity::random(), None, Opener::new(crate::PROTOCOL));
             let addresses = dialable(&contact.address).into_iter().collect();
             swarm.dial(DialOpts::peer_id(peer_id(contact.id)).addresses(addresses).build()).unwrap();
             let mut stream = loop {

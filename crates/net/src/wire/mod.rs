@@ -5,6 +5,7 @@ mod frame;
 mod opener;
 
 use std::collections::VecDeque;
+use std::collections::hash_map::Entry;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -115,6 +116,16 @@ impl Wire {
             && let Err(error) = channel.open(stream, lease, &self.hello)
         {
             self.fail(connection, &error);
+        }
+    }
+
+    /// Forgets a connection that was made for another protocol.
+    pub fn disown(&mut self, connection: ConnectionId) {
+        if let Entry::Occupied(channel) = self.channels.entry(connection)
+            && !channel.get().has_stream()
+        {
+            let node = channel.remove().node;
+            self.forget(node, connection);
         }
     }
 

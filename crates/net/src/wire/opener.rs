@@ -32,9 +32,26 @@ pub struct Opened {
 
 pub type Lease = oneshot::Sender<Infallible>;
 
-#[derive(Default)]
 pub struct Opener {
+    protocol: StreamProtocol,
+    /// Whether it opens a stream on the connections that it dials. Either way it takes one that is offered.
+    opens: bool,
     opened: VecDeque<Opened>,
+}
+
+impl Opener {
+    pub fn new(protocol: StreamProtocol) -> Opener {
+        Opener { protocol, opens: true, opened: VecDeque::new() }
+    }
+
+    pub fn answering(protocol: StreamProtocol) -> Opener {
+        Opener { opens: false, ..Opener::new(protocol) }
+    }
+
+    fn handler(&self, dialed: bool) -> Handler {
+        let state = if dialed && self.opens { State::Dialed } else { State::Waiting };
+        Handler { protocol: self.protocol.clone(), state }
+    }
 }
 
 impl NetworkBehaviour for Opener {
@@ -48,7 +65,7 @@ impl NetworkBehaviour for Opener {
         _: &Multiaddr,
         _: &Multiaddr,
     ) -> Result<Handler, ConnectionDenied> {
-        Ok(Handler::Waiting)
+        Ok(self.handler(false))
     }
 
     fn handle_established_outbound_connection(
@@ -59,7 +76,7 @@ impl NetworkBehaviour for Opener {
         _: Endpoint,
         _: PortUse,
     ) -> Result<Handler, ConnectionDenied> {
-        Ok(Handler::Dialed)
+        Ok(self.handler(true))
     }
 
     fn on_swarm_event(&mut self, _: FromSwarm) {}
@@ -79,7 +96,12 @@ impl NetworkBehaviour for Opener {
 }
 
 /// The dialer opens the stream. If none comes of it, the connection is idle and libp2p closes it.
-pub enum Handler {
+pub struct Handler {
+    protocol: StreamProtocol,
+    state: State,
+}
+
+enum State {
     Dialed,
     Waiting,
     Open(Box<Stream>),
@@ -96,33 +118,33 @@ impl ConnectionHandler for Handler {
     type OutboundOpenInfo = ();
 
     fn listen_protocol(&self) -> SubstreamProtocol<Self::InboundProtocol> {
-        SubstreamProtocol::new(ReadyUpgrade::new(PROTOCOL), ())
+        SubstreamProtocol::new(ReadyUpgrade::new(self.protocol.clone()), ())
     }
 
     fn poll(
         &mut self,
         cx: &mut Context<'_>,
     ) -> Poll<ConnectionHandlerEvent<Self::OutboundProtocol, (), Self::ToBehaviour>> {
-        if let Handler::Lent(returned) = self {
+        if let State::Lent(returned) = &mut self.state {
             let _ = ready!(returned.poll_unpin(cx));
         }
-        match std::mem::replace(self, Handler::Done) {
-            Handler::Dialed => {
-                *self = Handler::Waiting;
+        match std::mem::replace(&mut self.state, State::Done) {
+            State::Dialed => {
+                self.state = State::Waiting;
                 Poll::Ready(ConnectionHandlerEvent::OutboundSubstreamRequest {
                     protocol: self.listen_protocol(),
                 })
             }
-            Handler::Open(stream) => {
+            State::Open(stream) => {
                 let (lease, returned) = oneshot::channel();
-                *self = Handler::Lent(returned);
+                self.state = State::Lent(returned);
                 Poll::Ready(ConnectionHandlerEvent::NotifyBehaviour((*stream, lease)))
             }
-            Handler::Waiting => {
-                *self = Handler::Waiting;
+            State::Waiting => {
+                self.state = State::Waiting;
                 Poll::Pending
             }
-            Handler::Lent(_) | Handler::Done => Poll::Pending,
+            State::Lent(_) | State::Done => Poll::Pending,
         }
     }
 
@@ -134,9 +156,9 @@ impl ConnectionHandler for Handler {
         if let ConnectionEvent::FullyNegotiatedInbound(FullyNegotiatedInbound { protocol: stream, .. })
         | ConnectionEvent::FullyNegotiatedOutbound(FullyNegotiatedOutbound { protocol: stream, .. }) =
             event
-            && matches!(self, Handler::Waiting)
+            && matches!(self.state, State::Waiting)
         {
-            *self = Handler::Open(Box::new(stream));
+            self.state = State::Open(Box::new(stream));
         }
     }
 }

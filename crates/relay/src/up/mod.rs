@@ -31,7 +31,7 @@ pub struct Args {
     /// How many blocks each holds [default: enough for two holders of every block]
     #[arg(long, env = "RELAY_SPAN", value_name = "N")]
     span: Option<u16>,
-    /// seeded:N or hashed:N
+    /// A .gguf file, a Hugging Face folder, seeded:N or hashed:N
     #[arg(long, env = "RELAY_MODEL", default_value = flags::DEFAULT_MODEL)]
     model: ModelSpec,
     /// Where to listen; 0.0.0.0:PORT lets other machines join
@@ -52,6 +52,7 @@ const SURVEY_EVERY: Duration = Duration::from_millis(100);
 
 pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     let model = Arc::new(Model::open(&args.model)?);
+    model.load_ends()?;
     let span = args.span_for(model.info().blocks)?;
     let (listener, url) = args.http.listen(output)?;
     let mut signals = StopSignals::catch()?;

@@ -29,15 +29,15 @@ struct Listening {
 impl Peers {
     pub fn new(join: &JoinAddress, args: &Args, span: u16, output: Output) -> Peers {
         let Capacity { cache_positions, step_ms, position_ms } = args.capacity;
-        let serve_args = vec![
+        let mut serve_args = vec![
             format!("--join={join}"),
             format!("--model={}", args.model),
             format!("--listen={}", SocketAddr::new(args.listen.ip(), 0)),
             format!("--span={span}"),
-            format!("--cache-positions={cache_positions}"),
             format!("--step-ms={step_ms}"),
             format!("--position-ms={position_ms}"),
         ];
+        serve_args.extend(cache_positions.map(|positions| format!("--cache-positions={positions}")));
         Peers { serve_args, output, running: Vec::new() }
     }
 

@@ -5,3 +5,6 @@ mod commands;
 mod faults;
 mod harness;
 mod hostile;
+#[path = "../../../model/tests/checkpoints/tiny.rs"]
+mod tiny;
+mod volunteers;

@@ -48,6 +48,7 @@ pub fn relay(args: &str) -> Command {
     for (name, _) in std::env::vars().filter(|(name, _)| name.starts_with("RELAY_")) {
         command.env_remove(name);
     }
+    command.env("XDG_CACHE_HOME", env!("CARGO_TARGET_TMPDIR"));
     command.arg("--json").args(args.split_whitespace());
     command
 }

@@ -1,17 +1,32 @@
 //! `relay serve`: volunteers this machine.
 
+mod acquaintances;
+mod budget;
+mod contribution;
+mod offer;
+
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::PathBuf;
+use std::time::Duration;
 use std::{io, process, thread};
 
 use anyhow::{Context, bail, ensure};
-use relay_net::{Identity, JoinAddress, Peer, PeerOptions};
+use bytesize::ByteSize;
+use relay_net::{Identity, JoinAddress, Peer, PeerOptions, peer_name};
 use relay_protocol::{Cost, Holding, PeerEvent, Span};
 
+use self::acquaintances::Acquaintances;
+use self::budget::Budget;
+use self::contribution::Contribution;
+use self::offer::Offer;
 use crate::failure::BadInput;
+use crate::fetches::Fetches;
 use crate::flags::{self, Capacity};
 use crate::output::{Event, Output, ends};
 use crate::runtime::StopSignals;
+
+/// How often the peer is asked what it has done and whom it knows.
+const REVIEW_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -23,17 +38,27 @@ pub struct Args {
     /// Where others should dial, if not where it listens: a router's forwarded port, say
     #[arg(long, env = "RELAY_ANNOUNCE", value_name = "HOST:PORT", value_parser = flags::socket)]
     announce: Option<SocketAddr>,
-    /// Hold this many blocks, wherever the swarm needs them; 0 makes a bootstrap node
-    #[arg(long, env = "RELAY_SPAN", value_name = "N", default_value_t = 8)]
-    span: u16,
+    /// Use this much memory for weights and caches, such as 4GB [default: half of what is free]
+    #[arg(long, env = "RELAY_MEMORY", value_name = "SIZE")]
+    memory: Option<ByteSize>,
+    /// Send at most this many Mbit/s, and receive at most as many
+    #[arg(long, env = "RELAY_BANDWIDTH", value_name = "MBIT", value_parser = flags::mbit)]
+    bandwidth: Option<f32>,
+    /// Hold this many blocks, wherever the swarm needs them; 0 makes a bootstrap node [default: what memory allows]
+    #[arg(long, env = "RELAY_SPAN", value_name = "N")]
+    span: Option<u16>,
     /// Hold exactly these blocks
     #[arg(long, env = "RELAY_BLOCKS", value_name = "A..B", conflicts_with = "span")]
     blocks: Option<Span>,
     #[command(flatten)]
     capacity: Capacity,
-    /// Keep this peer's identity here [default: a new identity at each start]
+    /// Keep this peer's identity, weights and known peers here [default: a new identity at each start]
     #[arg(long, env = "RELAY_DATA", value_name = "DIR")]
     data: Option<PathBuf>,
+    /// How often to say what it contributes
+    #[arg(long, env = "RELAY_REPORT_EVERY", value_name = "TIME", default_value = "1m")]
+    #[arg(value_parser = flags::duration)]
+    report_every: Duration,
     /// Serve Prometheus metrics here, at /metrics
     #[arg(long, env = "RELAY_METRICS", value_name = "HOST:PORT", value_parser = flags::socket)]
     metrics: Option<SocketAddr>,
@@ -51,8 +76,11 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     }
     let metrics = args.metrics.map(relay_gateway::listen).transpose();
     let metrics = metrics.context("cannot serve metrics there; choose another place with --metrics")?;
-    let options = args.peer_options().await?;
-    let model = options.node.model.info().name.clone();
+    let mut acquaintances = args.acquaintances();
+    let mut contribution = Contribution::new(args.report_every, output);
+    let mut options = args.peer_options(acquaintances.known(), output).await?;
+    let mut fetches = Fetches::of(&mut options.node, output);
+    let (model, offer) = (options.node.model.info().name.clone(), Offer::of(&options));
     let mut peer = Peer::start(options).await?;
     let mut signals = StopSignals::catch()?;
 
@@ -60,6 +88,7 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     output.event(&Event::listening(address))?;
     output.note(format_args!("In a swarm that runs {model}. Others can join it, or use it:"));
     output.note(format_args!("  relay serve --join {address}\n  relay generate --join {address} TEXT"));
+    offer.tell(output)?;
     if let Some(listener) = metrics {
         let http = format!("http://{}/metrics", listener.local_addr()?);
         output.note(format_args!("metrics at {http}"));
@@ -67,9 +96,12 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
         tokio::spawn(relay_gateway::serve_peer_metrics(listener, peer.monitor()));
     }
 
-    let mut leaving = false;
+    let (mut leaving, mut reviews) = (false, tokio::time::interval(REVIEW_EVERY));
     loop {
         tokio::select! {
+            // A fetch is told of before the serving that follows it.
+            biased;
+            event = fetches.next() => fetches.show(event)?,
             event = peer.next_event() => match event? {
                 PeerEvent::Loading(span) => {
                     output.event(&Event::Loading { blocks: ends(span) })?;
@@ -79,13 +111,19 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
                     output.event(&Event::Serving { blocks: ends(span) })?;
                     output.note(format_args!("serving blocks {span}"));
                 }
-                PeerEvent::Left => return Ok(()),
+                PeerEvent::Left => return Ok(contribution.tell()?),
             },
+            _ = reviews.tick() => {
+                let Some(report) = peer.monitor().report().await else { continue };
+                acquaintances.update(&report.acquaintances);
+                contribution.update(report)?;
+            }
             () = signals.next() => {
                 if std::mem::replace(&mut leaving, true) {
                     bail!("stopped before all sessions were handed over");
                 }
                 output.note("handing over sessions; Ctrl-C again stops at once");
+                reviews.reset_immediately();
                 peer.leave();
             }
         }
@@ -93,32 +131,44 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
 }
 
 impl Args {
-    async fn peer_options(self) -> anyhow::Result<PeerOptions> {
-        let listen = self.listen.unwrap_or_else(|| default_socket(&self.swarm.join));
-        let mut node = self.swarm.node_options().await?;
-        let model = node.model.info();
-        let holding = match self.blocks {
-            Some(span) => {
-                let all = Span::new(0, model.blocks);
-                let name = &model.name;
-                ensure!(
-                    all.covers(span),
-                    BadInput(format!("{name} has no blocks {span}; give --blocks within {all}"))
-                );
-                Holding::Pinned(span)
-            }
-            None => Holding::Any(self.span.min(model.blocks)),
-        };
+    /// Without `--data` they are kept by the node that was joined, so that the same command finds them again.
+    fn acquaintances(&self) -> Acquaintances {
+        let joined = self.swarm.join.first().filter(|_| !self.die_with_parent);
+        let by_joined = || Some(flags::cache_dir().join("peers").join(peer_name(joined?.0.id)));
+        Acquaintances::load(self.data.as_ref().map(|dir| dir.join("peers")).or_else(by_joined))
+    }
+
+    async fn peer_options(mut self, known: &[JoinAddress], output: Output) -> anyhow::Result<PeerOptions> {
+        self.swarm.weights = self.swarm.weights.or(self.data.as_ref().map(|dir| dir.join("weights")));
+        let given = self.swarm.join.len();
+        let mut node = self.swarm.node_options(known).await?;
+        if node.join.len() > given {
+            output.note(format_args!("rejoining through a peer that it remembers, {}", node.join[0]));
+        }
         if let Some(dir) = &self.data {
             node.identity = Identity::load_or_create(dir)?;
         }
+        if let Some(mbit) = self.bandwidth {
+            node.limit_bandwidth(mbit);
+        }
+
+        let (all, name) = (Span::new(0, node.model.info().blocks), &node.model.info().name);
+        if let Some(span) = self.blocks {
+            ensure!(
+                all.covers(span),
+                BadInput(format!("{name} has no blocks {span}; give --blocks within {all}"))
+            );
+        }
         let Capacity { cache_positions, step_ms, position_ms } = self.capacity;
-        let cost = Cost { step_ms, position_ms };
+        let budget = Budget::new(self.memory, node.model.footprint(), all.end);
+        let (holding, cache_positions) =
+            budget.size(self.blocks.map(Holding::Pinned).or(self.span.map(Holding::Any)), cache_positions)?;
         Ok(PeerOptions {
-            listen,
+            listen: self.listen.unwrap_or_else(|| default_socket(&node.join)),
             announce: self.announce,
             cache_positions,
-            cost,
+            measured: offer::measure(&node.model, holding),
+            cost: Cost { step_ms, position_ms },
             ..PeerOptions::new(node, holding)
         })
     }

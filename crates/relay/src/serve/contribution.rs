@@ -1,0 +1,51 @@
+//! Tells a volunteer what their machine has done for the swarm.
+
+use std::io;
+use std::time::{Duration, Instant};
+
+use bytesize::ByteSize;
+use indicatif::{HumanCount, HumanDuration};
+use relay_net::Report;
+
+use crate::output::{Event, Output, ends};
+
+pub struct Contribution {
+    every: Duration,
+    output: Output,
+    started: Instant,
+    told: Instant,
+    latest: Option<Report>,
+}
+
+impl Contribution {
+    pub fn new(every: Duration, output: Output) -> Contribution {
+        Contribution { every, output, started: Instant::now(), told: Instant::now(), latest: None }
+    }
+
+    /// Tells of `report` if it is time to.
+    pub fn update(&mut self, report: Report) -> io::Result<()> {
+        self.latest = Some(report);
+        if self.told.elapsed() >= self.every { self.tell() } else { Ok(()) }
+    }
+
+    pub fn tell(&mut self) -> io::Result<()> {
+        let Some(Report { card, tally, given_bytes, .. }) = &self.latest else { return Ok(()) };
+        self.told = Instant::now();
+        let now = match card.span {
+            span if span.is_empty() => String::new(),
+            span => format!("blocks {span}, {} sessions now; ", card.hops),
+        };
+        self.output.note(format_args!(
+            "{now}in {}, passed a token through a block {} times and shared {} of weights",
+            HumanDuration(self.started.elapsed()),
+            HumanCount(tally.block_positions),
+            ByteSize(*given_bytes).display().si(),
+        ));
+        self.output.event(&Event::Contribution {
+            blocks: ends(card.span),
+            hops: card.hops,
+            block_positions: tally.block_positions,
+            given_bytes: *given_bytes,
+        })
+    }
+}

@@ -1,0 +1,45 @@
+//! What a volunteer offers, and how fast its machine is.
+
+use std::io;
+
+use bytesize::ByteSize;
+use relay_model::{Model, Speed};
+use relay_net::PeerOptions;
+use relay_protocol::{Cost, Holding};
+
+use super::budget::{length, memory};
+use crate::output::{Event, Output};
+
+pub struct Offer {
+    span: u16,
+    cache_positions: u32,
+    memory_bytes: u64,
+    measured: Cost,
+}
+
+impl Offer {
+    pub fn of(options: &PeerOptions) -> Offer {
+        let (PeerOptions { holding, cache_positions, measured, .. }, model) = (options, &options.node.model);
+        let memory_bytes = memory(model.footprint(), model.info().blocks, *holding, *cache_positions);
+        Offer { span: length(*holding), cache_positions: *cache_positions, memory_bytes, measured: *measured }
+    }
+
+    pub fn tell(self, output: Output) -> io::Result<()> {
+        let Offer { span, cache_positions, memory_bytes, measured } = self;
+        if span == 0 {
+            return Ok(());
+        }
+        output.note(format_args!(
+            "offering {span} blocks with {cache_positions} positions of cache, in up to {}; a step takes {:.3} ms a block",
+            ByteSize(memory_bytes).display().si(),
+            measured.step_ms + measured.position_ms,
+        ));
+        output.event(&Event::Offer { span, cache_positions, memory_bytes, measured })
+    }
+}
+
+pub fn measure(model: &Model, holding: Holding) -> Cost {
+    let blocks @ 1.. = length(holding) else { return Cost::default() };
+    let Speed { step, position } = model.measure(blocks);
+    Cost { step_ms: step.as_secs_f32() * 1e3, position_ms: position.as_secs_f32() * 1e3 }
+}
