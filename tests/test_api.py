@@ -5,7 +5,7 @@ import math
 
 import openai
 import pytest
-from harness import MODEL, reference, request, text_of
+from harness import MODEL, Swarm, reference, request, run, text_of
 
 PROMPT = "lanternfish"
 SAMPLING = {"seed": 7, "temperature": 1.5, "top_p": 0.95}
@@ -75,6 +75,21 @@ def test_no_part_of_a_stop_string_is_sent_and_a_near_miss_is_not_lost(gateway):
     assert whole.digest == reference(PROMPT.encode(), at + 3, **SAMPLING)["digest"]
     # The text ends while what may begin a stop is being held back.
     assert complete(gateway, max_tokens=near + 2, stop=stop).choices[0].text == text_of(tokens[: near + 2])
+
+
+def test_a_checkpoints_end_token_is_a_stop(tmp_path):
+    tokens = reference(PROMPT.encode(), 20, **SAMPLING)["tokens"]
+    run("export", tmp_path, "--model", MODEL)
+    config = tmp_path / "config.json"
+    config.write_text(json.dumps({**json.loads(config.read_text()), "eos_token_id": tokens[-1]}))
+    with Swarm(tmp_path) as swarm:
+        gateway = swarm.up("--peers 1")
+        [choice] = json.load(gateway.post(prompt=PROMPT, max_tokens=50, **SAMPLING))["choices"]
+        assert (choice["token_ids"], choice["finish_reason"]) == (
+            tokens[: tokens.index(tokens[-1]) + 1],
+            "stop",
+        )
+        assert json.load(gateway.post(prompt=tokens, echo=True, logprobs=0))["error"]["param"] == "echo"
 
 
 def test_echo_puts_the_prompt_first_and_stops_do_not_apply_to_it(gateway):

@@ -58,16 +58,16 @@ function showHealth(text, className) {
   write(Object.assign($("#health"), { className }), text);
 }
 
-/** Adds those who have just gone, and those of the session's chain whom the survey does not show. */
+/** Adds those who have just gone, and those of the session's chain whom the survey does not show yet. */
 function withAbsent(peers) {
   const now = performance.now();
   peers.forEach((peer) => seen.set(peer.peer, { peer, at: now }));
-  for (const [name, ...blocks] of session.chain) {
-    if (!seen.has(name)) seen.set(name, { peer: { peer: name, blocks, state: "serving" }, at: now });
-  }
   const hops = new Set(session.chain.map(([name]) => name));
   seen.forEach(({ at }, name) => now - at > MOURNING_MS && !hops.has(name) && seen.delete(name));
   const all = [...seen.values()].map(({ peer, at }) => (at === now ? peer : { ...peer, state: "gone" }));
+  for (const [name, ...blocks] of session.chain) {
+    if (!all.some(({ peer }) => peer === name)) all.push({ peer: name, blocks, state: "serving" });
+  }
   return all.sort((a, b) => a.blocks[0] - b.blocks[0]);
 }
 

@@ -63,7 +63,7 @@ function place(peers) {
     return [packed, lanes.length];
   };
   const [kept, tight] = [pack(places), pack(new Map())];
-  const [chosen, lanes] = kept[1] > 1.2 * tight[1] + 1 ? tight : kept;
+  const [chosen, lanes] = kept[1] > 1.2 * tight[1] ? tight : kept;
   places = chosen;
   return lanes;
 }

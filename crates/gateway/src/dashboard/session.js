@@ -82,7 +82,7 @@ class Run {
       const moves = fresh.map(([name, ...blocks]) => `${shortName(name)} took over ${span(blocks)}`);
       this.tell(`Repaired: ${moves.join(", ") || "replayed into the same peers"}`, "repair");
       this.flush();
-      $("#answer").append(html("mark", { title: "The chain was repaired here" }, " ↻ "), " ");
+      $("#answer").append(html("mark", { title: "The chain was repaired here" }, "↻"));
     }
     this.change({ chain });
   }

@@ -1,0 +1,43 @@
+# The gateway and the dashboard
+
+**Problem.** Researchers want the tools that they have, and OpenAI's format has no word for a stall, a repair or a
+chain. The promises must survive the translation.
+
+## Choices
+
+- **No queue between a session and its response.** The response body polls the session. A hang-up drops it, and a
+  slow reader polls it slowly, which the client library turns into a hold. The listener's send buffer is fixed at
+  32 KB, or the kernel would hide a slow reader for thousands of tokens.
+- **The status waits for the first token.** Sending 200 at once would make `busy` an error inside a stream, where
+  OpenAI's libraries do not retry. The price is silence for as long as a first token takes.
+- **Routes and stalls are SSE comments.** Stock libraries skip them, and the dashboard's prompt box reads them, so
+  it needs no API of its own.
+- **Log probabilities use the caller-chooses mode**, and only when asked for, as no peer can then run ahead.
+- **A prompt is scored by generating it.** The swarm returns no outputs for a prompt, and evaluation tools need
+  `echo` with `logprobs`. So the session starts from the first token, and the gateway picks the rest of the prompt
+  whatever the logits say. It needed no change to the protocol, and gives the same bits as generating did. But a
+  prompt token costs a whole trip down the chain, and an end token would end the session, so that is refused.
+- **The dashboard polls, through a client of its own.** A client's new sessions wait for its survey, so the one
+  that serves callers must not do the watching. It rests 0.5 s plus 5 ms a peer, and 30 s more when nobody looks.
+- **Loopback is not enough of a guard.** Any web page can post to it, and under `up` that could kill peers. Hence
+  the checks on `Origin` and `Host`.
+
+## 1,000 streams
+
+`cargo bench -p relay --bench gateway`: 200 tokens each, six peers of `seeded:12`, no emulated delay, every stream
+equal to the reference. One run, on the plain protocol (354b6ea), with everything on six cores that other work shared.
+
+| | tokens/s | wait p50 | p99 | longest | gateway's CPU a token | its memory |
+| --- | --- | --- | --- | --- | --- | --- |
+| nothing fails | 3,127 | 314 ms | 495 ms | 582 ms | 386 µs | 117 MB |
+| a peer is killed, and 515 streams repaired | 3,277 | 296 ms | 469 ms | 596 ms | 369 µs | 116 MB |
+
+HTTP was not the limit: `perf` put 69% of the gateway's time in the plain client advancing every session on each input.
+
+## What failed
+
+The test with the stock `openai` package failed when first run. Its twelve streams were exact through the kill, but
+the plain protocol does not batch across sessions. Thirteen took 104 ms a token where one takes 16, and the request
+that was not streamed missed its 60 s. The test was left as it was, for batching to pass.
+
+The page at 700 peers is tested with a made-up picture, not with 700 processes.
