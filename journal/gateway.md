@@ -40,4 +40,7 @@ The test with the stock `openai` package failed when first run. Its twelve strea
 the plain protocol does not batch across sessions. Thirteen took 104 ms a token where one takes 16, and the request
 that was not streamed missed its 60 s. The test was left as it was, for batching to pass.
 
+Five planted bugs each failed a test: no bound on the send buffer, no holding back for a stop, or for a split
+character, `[DONE]` after a failure, and buttons outside `up`.
+
 The page at 700 peers is tested with a made-up picture, not with 700 processes.

@@ -117,9 +117,10 @@ class Run {
   }
 }
 
-/** Follows the end, unless the reader has scrolled away from it. */
-function append(box, child) {
-  const isAtEnd = box.scrollHeight - box.scrollTop - box.clientHeight < 24;
-  box.append(child);
-  if (isAtEnd) box.scrollTop = box.scrollHeight;
+/** Both boxes follow their ends unless the reader has scrolled away: as one grows, the other may shrink. */
+function append(parent, child) {
+  const isAtEnd = (box) => box.scrollHeight - box.scrollTop - box.clientHeight < 24;
+  const following = [$("#answer"), $("#story")].filter(isAtEnd);
+  parent.append(child);
+  following.forEach((box) => (box.scrollTop = box.scrollHeight));
 }
