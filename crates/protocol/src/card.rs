@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Contact, Cost, Span};
+use crate::{Contact, Cost, Link, Need, Place, Span};
 
 /// A peer's entry. It is a hint: only the peer's own grant reserves room.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -23,14 +23,20 @@ pub struct Card {
     pub next: Option<Span>,
     /// Whether it insists on these blocks.
     pub pinned: bool,
-    /// Its compute cost.
+    /// Its compute cost, as it now finds it.
     pub cost: Cost,
+    /// Its link.
+    pub link: Link,
+    /// Where it is, once it knows.
+    pub place: Option<Place>,
     /// Positions of cache that it has in each block.
     pub cache_positions: u32,
-    /// Positions that a new session may reserve, in its fullest block.
+    /// Positions that are not reserved, in its fullest block. Zero while it keeps newcomers out.
     pub free_positions: u32,
     /// How many hops it serves.
     pub hops: u16,
+    /// How many steps they bring.
+    pub steps_per_s: f32,
 }
 
 /// Where a peer is in its life.
@@ -53,10 +59,26 @@ impl Card {
     /// Whether its figures are fit to compute with, for a model of `blocks`.
     pub(crate) fn is_sane(&self, blocks: u16) -> bool {
         let fits = |span: Span| span.start <= span.end && span.end <= blocks;
-        let figures = [self.cost.step_ms, self.cost.position_ms];
+        let figures = [self.cost.step_ms, self.cost.position_ms, self.steps_per_s];
+        let speeds = [self.link.up_mbit, self.link.down_mbit];
         fits(self.span)
             && self.next.is_none_or(fits)
             && figures.iter().all(|figure| (0.0..1e9).contains(figure))
+            && speeds.iter().all(|speed| (1e-3..1e9).contains(speed))
+            && self.place.as_ref().is_none_or(Place::is_sane)
+    }
+
+    /// Whether `free` positions of its cache are enough for `need`.
+    pub(crate) fn has_room(&self, free: u32, need: &Need) -> bool {
+        // Alone, a session leaves nobody short, so it may take the headroom too.
+        let headroom = if free == self.cache_positions { 0.0 } else { need.claim.headroom() };
+        free.checked_sub(need.positions)
+            .is_some_and(|left| left as f32 >= headroom * self.cache_positions as f32)
+    }
+
+    /// The share of its cache that is not free.
+    pub fn fill(&self) -> f32 {
+        1.0 - (self.free_positions as f32 / self.cache_positions.max(1) as f32).min(1.0)
     }
 }
 

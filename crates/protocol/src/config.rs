@@ -6,7 +6,7 @@ use relay_model::ModelInfo;
 use serde::{Deserialize, Serialize};
 
 use crate::time::from_ms;
-use crate::{Address, Contact, NodeId, Span};
+use crate::{Address, Contact, NodeId, Span, Strategy};
 
 /// What peers and clients both need.
 #[derive(Clone, Debug)]
@@ -81,25 +81,21 @@ pub struct Link {
 impl Link {
     /// The time to send `bytes`.
     pub fn up_time(self, bytes: u32) -> Duration {
-        from_ms(bytes as f32 * 8e-3 / self.up_mbit)
+        from_ms(self.up_ms(bytes))
     }
+
+    pub(crate) fn up_ms(self, bytes: u32) -> f32 {
+        transfer_ms(bytes, self.up_mbit)
+    }
+}
+
+pub(crate) fn transfer_ms(bytes: u32, mbit: f32) -> f32 {
+    bytes as f32 * 8e-3 / mbit
 }
 
 /// For a node that was not told its speeds.
 impl Default for Link {
     fn default() -> Link {
         Link { up_mbit: 1000.0, down_mbit: 1000.0 }
-    }
-}
-
-/// The choices between rival designs. The defaults are the measured winners.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct Strategy {}
-
-impl Strategy {
-    /// Any mix of designs, for the fuzzer.
-    pub fn random(_rng: &mut impl rand::Rng) -> Strategy {
-        Strategy {}
     }
 }

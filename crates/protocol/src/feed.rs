@@ -1,33 +1,58 @@
 //! A stream of one tape's rows to one receiver.
 
-use std::time::Duration;
-
-use crate::Rows;
+use crate::config::transfer_ms;
 use crate::tape::Tape;
+use crate::time::from_ms;
+use crate::{Rows, Time, Urgency};
 
-/// How far ahead bulk rows may fill an uplink, and so how long they can hold up a step.
-pub(crate) const BULK_SLICE: Duration = Duration::from_millis(8);
+/// Lazy rows wait until there are this many. Fewer messages, against more to catch up on in a repair.
+const LAZY_ROWS: u32 = 16;
 
-/// How much of a tape has been sent.
+/// How much of a tape has been sent, and how the rest is to go.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Feed {
     /// The next position to send.
     pub next: u32,
+    /// Nothing is sent from this position on.
+    pub until: u32,
+    pub urgency: Urgency,
+    /// The most that the receiver should get.
+    pub mbit: f32,
+    /// When that limit lets more bulk go.
+    pub rested: Time,
 }
 
 impl Feed {
-    /// Rows that could be sent.
-    pub fn backlog(&self, tape: &Tape) -> u32 {
-        tape.end().saturating_sub(self.next)
+    pub fn new(next: u32, urgency: Urgency, mbit: f32) -> Feed {
+        Feed { next, until: u32::MAX, urgency, mbit, rested: Time::ZERO }
     }
 
-    /// The next rows to send: a lone step at once, and bulk as far as there is `room`.
-    pub fn take(&mut self, tape: &Tape, room: u32) -> Option<Rows> {
-        let backlog = self.backlog(tape);
-        let count = if backlog == 1 { 1 } else { backlog.min(room) };
-        (count > 0).then(|| {
-            self.next += count;
-            tape.rows(self.next - count, count)
+    /// The lone row that somebody is waiting for, if that is all there is.
+    pub fn take_step(&mut self, tape: &Tape) -> Option<Rows> {
+        (self.urgency != Urgency::Lazy && self.backlog(tape) == 1).then(|| self.take(tape, 1))
+    }
+
+    /// Whether there are rows that should go as soon as the link has room.
+    pub fn has_bulk(&self, tape: &Tape) -> bool {
+        self.backlog(tape) >= if self.urgency == Urgency::Lazy { LAZY_ROWS } else { 1 }
+    }
+
+    /// As many of those as there is `room` for.
+    pub fn take_bulk(&mut self, now: Time, tape: &Tape, room: u32, position_bytes: u32) -> Option<Rows> {
+        let count = self.backlog(tape).min(room);
+        (count > 0 && self.has_bulk(tape) && now >= self.rested).then(|| {
+            self.rested =
+                now + from_ms(count as f32 * transfer_ms(tape.row_bytes(position_bytes), self.mbit));
+            self.take(tape, count)
         })
+    }
+
+    pub fn backlog(&self, tape: &Tape) -> u32 {
+        tape.end().min(self.until).saturating_sub(self.next)
+    }
+
+    fn take(&mut self, tape: &Tape, count: u32) -> Rows {
+        self.next += count;
+        tape.rows(self.next - count, count)
     }
 }

@@ -32,17 +32,21 @@
 
 mod card;
 mod client;
+mod compass;
 mod config;
 mod feed;
 mod io;
 mod message;
 mod node;
+mod order;
 mod outbox;
 mod peer;
 mod placement;
+mod price;
 mod route;
 mod session;
 mod span;
+mod strategy;
 mod tape;
 mod time;
 mod view;
@@ -50,12 +54,15 @@ mod work;
 
 pub use card::{Card, PeerState, Shelf};
 pub use client::Client;
+pub use compass::Place;
 pub use config::*;
 pub use io::*;
 pub use message::*;
 pub use node::{Address, Contact, NodeId};
+pub use order::*;
 pub use peer::Peer;
 pub use span::{BadSpan, Span};
+pub use strategy::{Path, Recovery, Strategy};
 pub use tape::Rows;
 pub use time::Time;
 pub use work::*;

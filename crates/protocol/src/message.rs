@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Card, Rows, SessionId, Span, Spent};
+use crate::{Card, Forwarded, HopKey, Need, Order, Refusal, Rows, SessionId, Span, Spent, Status};
 
 /// No honest message is longer than this, encoded.
 pub const MAX_FRAME_BYTES: usize = 1 << 20;
@@ -92,20 +92,11 @@ pub enum Message {
         rows: Rows,
         /// The running hash of the inputs that they came from.
         input_hash: u64,
+        /// The token after the last row, if the peer has already sent it round the ring.
+        forwarded: Option<Forwarded>,
         /// Where the last row's time has gone so far.
         spent: Spent,
     },
-}
-
-/// Names one hop of one session.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct HopKey {
-    /// The session, within its client.
-    pub session: SessionId,
-    /// The client raises this for each hop that it opens, so what is meant for an old one finds nothing.
-    pub epoch: u32,
-    /// Random, so that only those whom the client told can name the hop.
-    pub secret: u64,
 }
 
 /// A card, as one node passes it to another.
@@ -117,84 +108,6 @@ pub struct News {
     pub age_s: u8,
     /// Somebody has since found its peer silent.
     pub silent: bool,
-}
-
-/// The room that a hop takes, and its right to it.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Need {
-    /// In which blocks.
-    pub span: Span,
-    /// How many positions in each: the session's whole length.
-    pub positions: u32,
-    /// On what grounds.
-    pub claim: Claim,
-    /// Among sessions short of room, the higher goes first. Every peer sees the same order.
-    pub rank: u64,
-}
-
-/// The grounds on which a session asks for room.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Claim {
-    /// It has not delivered a token yet, and may be refused.
-    New,
-    /// It is under way, and may use the headroom.
-    Repair,
-}
-
-/// All that a client wants of a hop. Each order renews the lease.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Order {
-    /// Which hop.
-    pub key: HopKey,
-    /// Rises with each order, and is echoed.
-    pub serial: u32,
-    /// The client's model. Set only until the hop is granted, so that a lost hop is never silently remade.
-    pub open: Option<u64>,
-    /// Its room.
-    pub need: Need,
-    /// The first position whose output matters.
-    pub outputs_from: u32,
-    /// The client's copy of the outputs.
-    pub outlet: Outlet,
-    /// The session is stalled for want of these blocks.
-    pub lacking: Option<Span>,
-}
-
-/// A stream of a hop's outputs.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Outlet {
-    /// A new serial starts the stream again.
-    pub serial: u32,
-    /// Where it starts.
-    pub from: u32,
-}
-
-/// How far a hop has come.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Status {
-    /// Which hop.
-    pub key: HopKey,
-    /// The order that this answers.
-    pub serial: u32,
-    /// Inputs that it has, without a gap.
-    pub received: u32,
-    /// Positions in its caches.
-    pub computed: u32,
-    /// The next position that its outlet will send.
-    pub sent: u32,
-}
-
-/// Why a peer does not have a hop.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Refusal {
-    /// It has no room, or needed it for an older session.
-    Full,
-    /// It does not serve those blocks of that model.
-    NotHeld,
-    /// It restarted, or the lease ended.
-    Unknown,
-    /// It was given inputs that contradict earlier ones.
-    Mismatch,
 }
 
 /// What a message is for, to count traffic and to aim faults.
@@ -232,7 +145,7 @@ impl Message {
     /// Its size on a link where each activation takes `position_bytes`. All else has its true size.
     pub fn charged_bytes(&self, position_bytes: u32) -> u32 {
         /// No less than the encoding of all that goes with the rows.
-        const HEADER_BYTES: u32 = 80;
+        const HEADER_BYTES: u32 = 96;
         const PREFIX_BYTES: u32 = 10;
         match self {
             Message::Inputs { rows, .. } | Message::Outputs { rows, .. } => {

@@ -13,7 +13,9 @@ pub(crate) struct Outbox<E> {
     outputs: VecDeque<Output<E>>,
     link: Link,
     position_bytes: u32,
+    row_time: Duration,
     rows_a_frame: u32,
+    is_chunking: bool,
     /// When the uplink will have sent all that it has been given.
     free_at: Time,
 }
@@ -25,6 +27,8 @@ impl<E> Outbox<E> {
             link: config.link,
             position_bytes: config.position_bytes,
             rows_a_frame: (MAX_FRAME_BYTES / 2 / (4 * config.model.width + 10)).max(1) as u32,
+            row_time: config.link.up_time(config.position_bytes).max(Duration::from_nanos(1)),
+            is_chunking: config.strategy.chunking,
             free_at: Time::ZERO,
         }
     }
@@ -49,14 +53,9 @@ impl<E> Outbox<E> {
         self.push(Output::Send { to, address: None, message });
     }
 
-    /// The time that one row takes on the uplink.
-    pub fn row_time(&self) -> Duration {
-        self.link.up_time(self.position_bytes).max(Duration::from_nanos(1))
-    }
-
     /// How long a row sent now would take to leave, in ms.
     pub fn wait_ms(&self, now: Time) -> f32 {
-        crate::time::to_ms(self.free_at - now + self.row_time())
+        crate::time::to_ms(self.free_at - now + self.row_time)
     }
 
     pub fn free_at(&self) -> Time {
@@ -65,7 +64,10 @@ impl<E> Outbox<E> {
 
     /// How many rows can be out by `horizon`. An idle link always takes one.
     pub fn room(&self, now: Time, horizon: Time) -> u32 {
-        let rows = (horizon - now.max(self.free_at)).as_nanos() / self.row_time().as_nanos();
+        if !self.is_chunking {
+            return self.rows_a_frame;
+        }
+        let rows = (horizon - now.max(self.free_at)).as_nanos() as u64 / self.row_time.as_nanos() as u64;
         (rows.min(self.rows_a_frame.into()) as u32).max(u32::from(self.free_at <= now))
     }
 

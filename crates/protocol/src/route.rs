@@ -2,55 +2,114 @@
 
 use std::sync::Arc;
 
-use crate::{Card, Span};
+use crate::price::Price;
+use crate::{Card, Place, Span};
 
-/// What passing through one more peer is guessed to cost, in ms. Distances are not known.
-const HOP_MS: f32 = 50.0;
-
-/// A peer that may serve any part of some blocks.
+/// A peer that may serve some blocks.
+#[derive(Clone, Copy)]
 pub(crate) struct Candidate<'a> {
     pub card: &'a Arc<Card>,
     pub span: Span,
-    /// Scales its price: chance, so that equal views do not make a herd, and doubt.
-    pub bias: f32,
+    /// `None` where the distance between peers is not to count.
+    pub place: Option<Place>,
+    pub price: Price,
+    /// What it costs besides if it is not the last hop.
+    pub onward: f32,
+    /// Set for a hop that the session already has, which serves all of its span or none.
+    pub epoch: Option<u32>,
 }
 
-impl Candidate<'_> {
-    /// Each hop that the peer already serves may be ahead in its queue.
-    fn price(&self, blocks: u16) -> f32 {
-        let queue = 1.0 + f32::from(self.card.hops) / 8.0;
-        (HOP_MS + f32::from(blocks) * self.card.cost.block_ms(1.0) * queue) * self.bias
-    }
+/// Hops through some blocks.
+pub(crate) struct Route {
+    /// Each candidate's index, and the blocks that it serves.
+    pub hops: Vec<(usize, Span)>,
+    /// In ms a token.
+    pub price: f32,
 }
 
-/// The cheapest hops through `gap`, or the first blocks that no candidate holds.
-pub(crate) fn route(gap: Span, candidates: &[Candidate<'_>]) -> Result<Vec<(Arc<Card>, Span)>, Span> {
-    if let Some(hole) = first_hole(gap, candidates.iter().map(|candidate| candidate.span)) {
-        return Err(hole);
-    }
-    // For each boundary: the price of reaching it, and the hop that does.
-    let mut best = vec![(f32::INFINITY, 0, 0); usize::from(gap.end) + 1];
-    best[usize::from(gap.start)].0 = 0.0;
-    for start in gap.blocks() {
-        let so_far = best[usize::from(start)].0;
-        for (index, candidate) in candidates.iter().enumerate().filter(|(_, c)| c.span.contains(start)) {
-            for end in start + 1..=candidate.span.end.min(gap.end) {
-                let price = so_far + candidate.price(end - start);
-                if price < best[usize::from(end)].0 {
-                    best[usize::from(end)] = (price, index, start);
+/// One way to have come to some boundary.
+#[derive(Clone, Copy)]
+struct Way {
+    price: f32,
+    candidate: usize,
+    /// Where its last hop began, and the way to there.
+    entered: u16,
+    before: Option<usize>,
+}
+
+/// The cheapest hops through `gap`, for steps that come from one of the `ends` and go on to the other.
+pub(crate) fn route(gap: Span, candidates: &[Candidate<'_>], ends: [Option<Place>; 2]) -> Option<Route> {
+    let leg = |a, b| Place::round_trip_ms(a, b) / 2.0;
+    let span = |index: usize| candidates[index].span.intersect(gap);
+    let mut waiting: Vec<usize> = (0..candidates.len()).filter(|&index| !span(index).is_empty()).collect();
+    waiting.sort_by_key(|&index| std::cmp::Reverse(span(index).start));
+    // For each candidate that holds the last block, the best way that ends in it.
+    let mut current: Vec<Way> = Vec::new();
+    let mut past: Vec<Way> = Vec::new();
+    for block in gap.blocks() {
+        // Prices are linear in blocks, so the best place to change peers is where one starts or the other ends.
+        let first = past.len();
+        past.extend(current.extract_if(.., |way| span(way.candidate).end == block));
+        let ended = first..past.len();
+        past.extend(current.iter().filter(|way| candidates[way.candidate].epoch.is_none()));
+        let going_on = current.len();
+        while let Some(candidate) = waiting.pop_if(|index| span(*index).start == block) {
+            current.push(Way { price: f32::INFINITY, candidate, entered: block, before: None });
+        }
+        for (rank, way) in current.iter_mut().enumerate() {
+            let to = &candidates[way.candidate];
+            let sources = match to.epoch {
+                _ if rank >= going_on => first..past.len(),
+                None => ended.clone(),
+                Some(_) => 0..0,
+            };
+            if block == gap.start {
+                way.price = leg(ends[0], to.place) + to.price.fixed;
+            }
+            for source in sources {
+                let from = &candidates[past[source].candidate];
+                let price = past[source].price + from.onward + leg(from.place, to.place) + to.price.fixed;
+                if price < way.price {
+                    *way = Way { price, entered: block, before: Some(source), ..*way };
                 }
             }
+            way.price += to.price.per_block;
         }
     }
-    let mut hops = Vec::new();
+    current.iter_mut().for_each(|way| way.price += leg(candidates[way.candidate].place, ends[1]));
+    let best =
+        current.into_iter().filter(|way| way.price.is_finite()).min_by(|a, b| a.price.total_cmp(&b.price))?;
     let mut end = gap.end;
-    while end > gap.start {
-        let (_, index, start) = best[usize::from(end)];
-        hops.push((candidates[index].card.clone(), Span::new(start, end)));
-        end = start;
-    }
+    let ways = std::iter::successors(Some(best), |way| way.before.map(|before| past[before]));
+    let mut hops: Vec<_> = ways
+        .map(|way| (way.candidate, Span::new(way.entered, std::mem::replace(&mut end, way.entered))))
+        .collect();
     hops.reverse();
-    Ok(hops)
+    Some(Route { hops, price: best.price })
+}
+
+/// The cheapest chain whose last hop feeds its first. It tries a few far-flung places for that to happen.
+pub(crate) fn ring(all: Span, candidates: &[Candidate<'_>]) -> Option<Route> {
+    const MOST_ANCHORS: usize = 6;
+    let firsts: Vec<Place> =
+        candidates.iter().filter(|c| c.span.start == 0).filter_map(|c| c.place).collect();
+    let mut anchors: Vec<Place> = firsts.first().copied().into_iter().collect();
+    while anchors.len() < MOST_ANCHORS {
+        let remoteness =
+            |place: &Place| anchors.iter().map(|anchor| anchor.apart(place)).fold(f32::MAX, f32::min);
+        let farthest = firsts.iter().max_by(|a, b| remoteness(a).total_cmp(&remoteness(b)));
+        let Some(&next) = farthest.filter(|place| remoteness(place) > place.height) else { break };
+        anchors.push(next);
+    }
+    // The farthest of a cluster is at its edge, so the ring is closed at the middle of those around it.
+    let middle = |anchor: &Place| {
+        let near: Vec<_> = firsts.iter().filter(|first| first.apart(anchor) <= 2.0 * anchor.height).collect();
+        let mean = |axis| near.iter().map(|first| first.point[axis]).sum::<f32>() / near.len() as f32;
+        Place { point: std::array::from_fn(mean), height: 0.0 }
+    };
+    let through = |anchor: &Place| route(all, candidates, [Some(middle(anchor)); 2]);
+    let best = anchors.iter().filter_map(through).min_by(|a, b| a.price.total_cmp(&b.price));
+    best.or_else(|| route(all, candidates, [None; 2]))
 }
 
 /// The first run of blocks in `within` that none of `spans` holds.

@@ -16,6 +16,7 @@ use crate::Floats;
 #[derive(Debug)]
 pub(crate) struct Tape {
     width: usize,
+    holds_tokens: bool,
     /// The hash before the first row. It names the model and the boundary.
     seed: u64,
     /// The first position. The last boundary leaves the prompt out, as nothing reads it.
@@ -48,7 +49,18 @@ pub struct Rows {
     pub hash: u64,
 }
 
+fn chain(before: u64, row: &[f32]) -> u64 {
+    xxh3_64_with_seed(bytemuck::cast_slice(row), before)
+}
+
 impl Rows {
+    /// The row for `token` at `position`, after the tokens whose hash is `prefix`.
+    pub(crate) fn token(position: u32, prefix: u64, token: u32) -> Rows {
+        let values = Floats::from_slice(&[token as f32]);
+        let hash = chain(prefix, &values);
+        Rows { start: position, prefixes: SmallVec::from_buf([hash]), values, hash }
+    }
+
     /// How many.
     pub fn count(&self) -> u32 {
         self.prefixes.len() as u32
@@ -69,6 +81,7 @@ impl Tape {
     pub fn new(model: &ModelInfo, boundary: u16, positions: std::ops::Range<u32>) -> Tape {
         Tape {
             width: if boundary == 0 { 1 } else { model.width },
+            holds_tokens: boundary == 0,
             seed: xxh3_64_with_seed(&boundary.to_le_bytes(), model.id),
             base: positions.start,
             limit: positions.end,
@@ -118,15 +131,36 @@ impl Tape {
     /// Adds a row that this node computed.
     pub fn push(&mut self, prefix: u64, row: &[f32]) {
         let before = self.marks.last().map_or(self.seed, |mark| mark.hash);
-        let bytes = bytemuck::cast_slice(row);
-        self.marks.push(Mark { prefix, hash: xxh3_64_with_seed(bytes, before.rotate_left(1) ^ prefix) });
+        // The running hash of the tokens is what all other rows name as their prefix.
+        let mark = match self.holds_tokens {
+            true => Mark { prefix: chain(before, row), hash: chain(before, row) },
+            false => Mark { prefix, hash: chain(before.rotate_left(1) ^ prefix, row) },
+        };
+        self.marks.push(mark);
         self.values.extend_from_slice(row);
     }
 
     /// Adds a token to the tape of boundary 0.
     pub fn push_token(&mut self, token: u32) {
-        let before = self.marks.last().map_or(self.seed, |mark| mark.prefix);
-        self.push(xxh3_64_with_seed(&token.to_le_bytes(), before), &[token as f32]);
+        self.push(0, &[token as f32]);
+    }
+
+    /// Drops the rows from `position` on.
+    pub fn truncate(&mut self, position: u32) {
+        let dropped = self.end().saturating_sub(position.max(self.base)) as usize;
+        self.marks.truncate(self.marks.len() - dropped);
+        self.values.truncate(self.values.len() - dropped * self.width);
+        (self.parked, self.parked_rows) = Default::default();
+    }
+
+    /// What a row takes on a link.
+    pub fn row_bytes(&self, position_bytes: u32) -> u32 {
+        if self.holds_tokens { 4 } else { position_bytes }
+    }
+
+    /// How many rows' values it keeps.
+    pub fn saved(&self) -> u32 {
+        (self.values.len() / self.width) as u32 + self.parked_rows
     }
 
     /// Takes rows from another node. Repeats are checked, and rows beyond a gap wait until it is filled.

@@ -6,16 +6,20 @@ use std::time::Duration;
 use relay_model::ModelInfo;
 use rustc_hash::FxHashMap;
 
-use crate::{Card, News, NodeId, PeerState, Span, Time};
+use crate::compass::Compass;
+use crate::time::{from_ms, to_ms};
+use crate::{Card, Contact, Dice, News, NodeId, PeerState, Place, Span, Time};
 
 /// When full, a view learns no new peer until an old one expires. All of it fits one frame.
 const MOST_ENTRIES: usize = 2048;
 /// An answer this recent outweighs a rumour of silence.
 const FIRST_HAND: Duration = Duration::from_secs(3);
-/// For a first answer from a stranger: a dial and a round trip across the world.
-const STRANGER_PATIENCE: Duration = Duration::from_millis(1200);
-/// Beyond the round trip, for queues at either end.
-const ANSWER_SLACK: Duration = Duration::from_millis(400);
+/// A peer that answered this recently is taken to be connected still.
+const CONNECTED: Duration = Duration::from_secs(40);
+/// For a peer that is neither measured nor placed: a round trip across the world.
+const STRANGER_ROUND_TRIP: Duration = Duration::from_millis(300);
+/// Beyond the round trips, for queues at either end.
+const ANSWER_SLACK: Duration = Duration::from_millis(300);
 
 /// The newest card of each peer that this node has heard of.
 pub(crate) struct View {
@@ -25,6 +29,7 @@ pub(crate) struct View {
     entries: FxHashMap<NodeId, Entry>,
     /// Counts changes, so that a survey can leave out what its asker knows.
     cursor: u64,
+    pub compass: Compass,
 }
 
 pub(crate) struct Entry {
@@ -34,6 +39,8 @@ pub(crate) struct Entry {
     issued: Time,
     changed: u64,
     answered: Option<Time>,
+    /// The first answer of the present run of them.
+    connected: Time,
     round_trip: Option<Duration>,
 }
 
@@ -51,7 +58,14 @@ impl Entry {
 
 impl View {
     pub fn new(me: NodeId, model: &ModelInfo) -> View {
-        View { me, model: model.id, blocks: model.blocks, entries: FxHashMap::default(), cursor: 0 }
+        View {
+            me,
+            model: model.id,
+            blocks: model.blocks,
+            entries: FxHashMap::default(),
+            cursor: 0,
+            compass: Compass::default(),
+        }
     }
 
     pub fn get(&self, id: NodeId) -> Option<&Entry> {
@@ -92,10 +106,14 @@ impl View {
         }
         let role = |card: &Card| (card.span, card.state, card.next);
         let matters = known.is_none_or(|entry| entry.silent != silent || role(&entry.card) != role(&card));
-        let (answered, round_trip) = known.map_or((None, None), |entry| (entry.answered, entry.round_trip));
+        let (answered, connected, round_trip) =
+            known.map_or((None, now, None), |entry| (entry.answered, entry.connected, entry.round_trip));
         let issued = Time::from_nanos(now.as_nanos().saturating_sub(age.as_nanos() as u64));
         self.cursor += 1;
-        self.entries.insert(id, Entry { card, silent, issued, changed: self.cursor, answered, round_trip });
+        self.entries.insert(
+            id,
+            Entry { card, silent, issued, changed: self.cursor, answered, connected, round_trip },
+        );
         matters
     }
 
@@ -111,14 +129,32 @@ impl View {
         matters
     }
 
-    /// Notes a sign of life, and how long it took if it answers a question.
-    pub fn answered(&mut self, now: Time, id: NodeId, took: Option<Duration>) {
+    /// Notes a sign of life, and when the question was put that it answers.
+    pub fn answered(&mut self, now: Time, id: NodeId, asked: Option<Time>) {
         let Some(entry) = self.entries.get_mut(&id) else { return };
-        entry.silent = false;
-        entry.answered = Some(now);
-        if let Some(took) = took {
-            entry.round_trip = Some(entry.round_trip.map_or(took, |old| took.min((old * 3 + took) / 4)));
+        if entry.answered.is_none_or(|at| now - at > CONNECTED) {
+            entry.connected = now;
         }
+        (entry.silent, entry.answered) = (false, Some(now));
+        if let Some(asked) = asked {
+            let took = now - asked;
+            entry.round_trip = Some(entry.round_trip.map_or(took, |old| took.min((old * 3 + took) / 4)));
+            // A question that had to wait for a dial says little of the distance.
+            if asked >= entry.connected {
+                self.compass.sound(id, to_ms(took));
+            }
+        }
+    }
+
+    /// A peer whose first answer has just come. That waited for a dial, so only a second will show the distance.
+    pub fn unsounded(&self, now: Time, id: NodeId) -> Option<Contact> {
+        let entry = self.get(id).filter(|entry| entry.connected == now && !self.compass.has_sounded(id))?;
+        Some(entry.card.contact.clone())
+    }
+
+    /// Works out this node's place afresh.
+    pub fn locate(&mut self, dice: &mut Dice) {
+        self.compass.settle(|id| self.entries.get(&id)?.card.place, dice);
     }
 
     /// Notes that a peer did not answer. True if that is news.
@@ -130,10 +166,20 @@ impl View {
         true
     }
 
-    /// How long to wait for this peer's answer.
+    /// The round trip to a peer, measured or else computed.
+    pub fn round_trip(&self, id: NodeId) -> Duration {
+        let computed = |entry: &Entry| {
+            let places = self.compass.place.zip(entry.card.place);
+            places.map(|(mine, its)| from_ms(Place::round_trip_ms(Some(mine), Some(its))))
+        };
+        self.get(id)
+            .and_then(|entry| entry.round_trip.or_else(|| computed(entry)))
+            .unwrap_or(STRANGER_ROUND_TRIP)
+    }
+
+    /// How long to wait for a peer's answer. It may have to be dialled first.
     pub fn patience(&self, id: NodeId) -> Duration {
-        let round_trip = self.get(id).and_then(|entry| entry.round_trip);
-        round_trip.map_or(STRANGER_PATIENCE, |round_trip| 2 * round_trip + ANSWER_SLACK)
+        self.round_trip(id) * 5 / 2 + ANSWER_SLACK
     }
 
     /// What has changed since a cursor, among the peers of some blocks or of all.

@@ -22,6 +22,10 @@ const SECOND_ASKED: usize = 4;
 const ASK_HOLE_EVERY: Duration = Duration::from_millis(900);
 const LOOK_UP_EVERY: Duration = Duration::from_secs(20);
 
+/// How many peers a client times to find its own place, and how long it waits for them.
+const SOUNDED: usize = 10;
+const SOUNDING_WAIT: Duration = Duration::from_millis(800);
+
 #[derive(Default)]
 pub(crate) struct Discovery {
     survey: Option<Survey>,
@@ -32,6 +36,8 @@ pub(crate) struct Discovery {
     lookups: Vec<Shelf>,
     next_hole_ask: Time,
     next_lookup: Time,
+    /// When its first soundings will be in.
+    located: Option<Time>,
 }
 
 /// A refresh under way.
@@ -135,6 +141,29 @@ impl Shared {
         for contact in asked.iter().flatten() {
             self.outbox.send(now, contact, Message::Survey { since: 0, within: Some(hole) });
         }
+    }
+
+    /// Finds the client's own place, which matters where steps pass through it. True while that is under way.
+    pub(crate) fn locate(&mut self, now: Time) -> bool {
+        if self.discovery.located.is_none() {
+            let sounded = self.view.live().map(|card| card.contact.clone()).sample(&mut self.dice, SOUNDED);
+            sounded.iter().for_each(|contact| self.greet(now, contact));
+            self.discovery.located = Some(now + SOUNDING_WAIT);
+        }
+        let wanted = SOUNDED.min(self.view.live().count());
+        self.discovery.located.is_some_and(|located| now < located) && self.view.compass.soundings() < wanted
+    }
+
+    pub(super) fn on_welcome(&mut self, now: Time, from: NodeId, asked: Time) {
+        self.view.answered(now, from, Some(asked));
+        self.view.locate(&mut self.dice);
+        if let Some(contact) = self.view.unsounded(now, from) {
+            self.greet(now, &contact);
+        }
+    }
+
+    fn greet(&mut self, now: Time, contact: &Contact) {
+        self.outbox.send(now, contact, Message::Hello { stamp: now.as_nanos(), card: None });
     }
 
     /// True if a refresh has just been given up.

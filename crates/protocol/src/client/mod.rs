@@ -113,6 +113,9 @@ impl Client {
                 news
             }
             Message::News(news) => news,
+            Message::Welcome { stamp, .. } => {
+                return self.shared.on_welcome(now, from, Time::from_nanos(stamp));
+            }
             _ => return,
         };
         for news in news {
@@ -120,6 +123,7 @@ impl Client {
         }
         self.shared.view.answered(now, from, None);
         self.shared.view.expire(now);
+        self.shared.view.locate(&mut self.shared.dice);
         self.sessions.values_mut().for_each(|session| session.on_view_changed(now));
     }
 

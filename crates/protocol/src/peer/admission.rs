@@ -1,11 +1,14 @@
-//! Who gets a peer's cache.
+//! Who gets a peer's cache, compute and link.
 
 use std::time::Duration;
 
-use crate::{Claim, Need, NodeId, SessionId, Span, Time};
+use crate::*;
 
-/// The share of the cache that only repairs may use: enough for the sessions of one lost holder in eight.
-const HEADROOM: f32 = 0.125;
+/// Newcomers are refused once steps take this share of the compute or, with the client's copies, of the uplink.
+const MOST_COMPUTE: f32 = 0.6;
+const MOST_UPLINK: f32 = 0.8;
+/// A few sessions fill any machine that is their only brake, so up to this many are let in whatever the load.
+const ALWAYS_ADMITTED: u32 = 16;
 /// A waiter asks again well within this.
 const WAIT_LEASE: Duration = Duration::from_secs(4);
 /// When full, the lowest in rank is forgotten.
@@ -14,10 +17,18 @@ const MOST_WAITERS: usize = 256;
 /// A session, swarm-wide.
 pub(super) type Asker = (NodeId, SessionId);
 
-/// The reservations in each block, and the sessions that wait for room.
+/// What is reserved and used in each block, and the sessions that wait for room.
 pub(super) struct Admission {
     capacity: u64,
+    position_bytes: u32,
     reserved: Vec<u64>,
+    /// Positions really in the caches. Twins live in the difference.
+    cached: Vec<u64>,
+    /// Saved activations that the reserving hops may come to have.
+    reserved_rows: u64,
+    /// The reserving hops, and the steps that they bring.
+    pub hops: u32,
+    pub steps_per_s: f32,
     waiters: Vec<Waiter>,
 }
 
@@ -28,42 +39,87 @@ struct Waiter {
 }
 
 impl Admission {
-    pub fn new(blocks: u16, cache_positions: u32) -> Admission {
-        Admission { capacity: cache_positions.into(), reserved: vec![0; blocks.into()], waiters: Vec::new() }
+    pub fn new(config: &PeerConfig) -> Admission {
+        let blocks = config.node.model.blocks.into();
+        Admission {
+            capacity: config.cache_positions.into(),
+            position_bytes: config.node.position_bytes,
+            reserved: vec![0; blocks],
+            cached: vec![0; blocks],
+            reserved_rows: 0,
+            hops: 0,
+            steps_per_s: 0.0,
+            waiters: Vec::new(),
+        }
     }
 
     /// Whether `block` has room for `need`, once `reclaimed` positions are taken from others.
-    pub fn fits(&self, block: u16, need: &Need, reclaimed: u64) -> bool {
-        let reserved = self.reserved[usize::from(block)] - reclaimed;
-        let wanted = reserved + u64::from(need.positions);
+    pub fn fits(&self, card: &Card, block: u16, need: &Need, reclaimed: u64) -> bool {
+        let (block, positions) = (usize::from(block), u64::from(need.positions));
+        let reserved = self.reserved[block] - reclaimed;
+        let rows_fit = self.reserved_rows - reclaimed + positions <= self.most_rows();
+        let is_open = self.waiters.is_empty() && !self.is_overworked(card);
         match need.claim {
-            // Alone, a session leaves nobody short, so it may take the headroom too.
-            Claim::New if reserved == 0 => self.waiters.is_empty() && wanted <= self.capacity,
-            Claim::New => self.waiters.is_empty() && wanted <= self.open_to_all(),
-            Claim::Repair => {
-                let ahead =
-                    self.waiters.iter().filter(|w| w.need.rank > need.rank && w.need.span.contains(block));
-                wanted + ahead.map(|waiter| u64::from(waiter.need.positions)).sum::<u64>() <= self.capacity
+            Claim::New | Claim::Behind => {
+                is_open && rows_fit && card.has_room((self.capacity - reserved) as u32, need)
             }
+            Claim::Repair => {
+                let is_ahead = |waiter: &&Waiter| {
+                    waiter.need.rank > need.rank && waiter.need.span.indices().contains(&block)
+                };
+                let ahead: u64 =
+                    self.waiters.iter().filter(is_ahead).map(|w| u64::from(w.need.positions)).sum();
+                rows_fit && reserved + positions + ahead <= self.capacity
+            }
+            Claim::Twin => is_open && self.cached[block].max(reserved) + positions <= self.capacity,
+            Claim::Staged => is_open && reserved + positions <= self.capacity,
         }
     }
 
-    /// The positions that a new session could reserve in all of `span`.
-    pub fn free(&self, span: Span) -> u32 {
-        match self.reserved[span.indices()].iter().max() {
-            _ if !self.waiters.is_empty() => 0,
-            None | Some(0) => self.capacity as u32,
-            Some(&most) => self.open_to_all().saturating_sub(most) as u32,
-        }
+    /// The positions that are not reserved in any block of the card's span; none if newcomers are kept out.
+    pub fn free(&self, card: &Card) -> u32 {
+        let most = self.reserved[card.span.indices()].iter().max().unwrap_or(&0);
+        if self.waiters.is_empty() && !self.is_overworked(card) { (self.capacity - most) as u32 } else { 0 }
+    }
+
+    /// How many activations it may keep in ordinary memory.
+    pub fn most_rows(&self) -> u64 {
+        2 * self.capacity
     }
 
     pub fn reserve(&mut self, asker: Asker, need: &Need) {
+        if need.claim.is_standby() {
+            return;
+        }
         self.waiters.retain(|waiter| waiter.asker != asker || !waiter.need.span.overlaps(need.span));
         self.reserved[need.span.indices()].iter_mut().for_each(|sum| *sum += u64::from(need.positions));
+        self.reserved_rows += u64::from(need.positions);
+        self.hops += 1;
+        self.steps_per_s += need.steps_per_s;
     }
 
-    pub fn release(&mut self, need: &Need) {
-        self.reserved[need.span.indices()].iter_mut().for_each(|sum| *sum -= u64::from(need.positions));
+    /// Gives back the room of a hop that had `cached` positions.
+    pub fn release(&mut self, need: &Need, cached: u32) {
+        self.cached[need.span.indices()].iter_mut().for_each(|sum| *sum -= u64::from(cached));
+        if !need.claim.is_standby() {
+            self.reserved[need.span.indices()].iter_mut().for_each(|sum| *sum -= u64::from(need.positions));
+            self.reserved_rows -= u64::from(need.positions);
+            self.hops -= 1;
+        }
+    }
+
+    /// Counts positions into the caches of `span`.
+    pub fn cache(&mut self, span: Span, positions: u32) {
+        self.cached[span.indices()].iter_mut().for_each(|sum| *sum += u64::from(positions));
+    }
+
+    /// A block of `span` that holds more than it may, so that a twin has to go.
+    pub fn overflow(&self, span: Span) -> Option<u16> {
+        span.blocks().find(|&block| self.cached[usize::from(block)] > self.capacity)
+    }
+
+    pub fn has_spare_position(&self, span: Span) -> bool {
+        self.cached[span.indices()].iter().all(|&cached| cached < self.capacity)
     }
 
     /// Puts a session in line, or renews its place.
@@ -87,7 +143,10 @@ impl Admission {
         self.waiters.iter_mut().for_each(|waiter| waiter.until += asleep);
     }
 
-    fn open_to_all(&self) -> u64 {
-        (self.capacity as f32 * (1.0 - HEADROOM)) as u64
+    fn is_overworked(&self, card: &Card) -> bool {
+        let steps_per_ms = self.steps_per_s / 1e3;
+        let compute = steps_per_ms * f32::from(card.span.len()) * card.cost.position_ms;
+        let uplink = steps_per_ms * 2.0 * card.link.up_ms(self.position_bytes);
+        self.hops >= ALWAYS_ADMITTED && (compute > MOST_COMPUTE || uplink > MOST_UPLINK)
     }
 }

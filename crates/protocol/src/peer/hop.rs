@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use relay_model::ModelInfo;
+use smallvec::SmallVec;
 
+use super::backlog::Promise;
 use crate::feed::Feed;
 use crate::tape::Tape;
 use crate::time::to_ms;
@@ -11,75 +13,104 @@ use crate::*;
 
 /// A client renews its hops three times within this.
 const LEASE: Duration = Duration::from_secs(30);
+/// Further outlets are ignored. A hop feeds the client, the next hop, and a few that may replace that.
+const MOST_OUTLETS: usize = 8;
 
 pub(super) struct Hop {
     pub client: NodeId,
     pub slot: Slot,
-    /// The client's latest word.
+    /// The client's latest word, with the room as it was granted.
     pub order: Order,
+    pub promise: Promise,
     pub lease_ends: Time,
     pub inputs: Tape,
     pub outputs: Tape,
-    /// Positions in the caches.
+    /// Positions in the caches, or on their way there.
+    pub begun: u32,
     pub computed: u32,
-    pub feed: Feed,
+    /// One for each of the order's outlets.
+    pub feeds: SmallVec<[Feed; 3]>,
+    /// The last token that it sent round the ring.
+    pub forwarded: Option<Forwarded>,
     /// Whether it is in line for a batch, or in one.
     pub is_queued: bool,
+    /// Whether it is in line for the uplink.
+    pub is_sending: bool,
     /// Where the newest row's time has gone, up to `since`.
     pub spent: Spent,
     pub since: Time,
 }
 
 impl Hop {
-    pub fn new(now: Time, model: &ModelInfo, client: NodeId, slot: Slot, order: &Order) -> Hop {
+    pub fn new(
+        now: Time,
+        model: &ModelInfo,
+        client: NodeId,
+        slot: Slot,
+        order: &Order,
+        promise: Promise,
+    ) -> Hop {
         let Need { span, positions, .. } = order.need;
         Hop {
             client,
             slot,
             order: order.clone(),
+            promise,
             lease_ends: now + LEASE,
             inputs: Tape::new(model, span.start, 0..positions),
             outputs: Tape::new(model, span.end, order.outputs_from..positions),
+            begun: 0,
             computed: 0,
-            feed: Feed { next: order.outlet.from.max(order.outputs_from) },
+            feeds: SmallVec::new(),
+            forwarded: None,
             is_queued: false,
+            is_sending: false,
             spent: Spent::default(),
             since: now,
         }
     }
 
-    /// Follows a later order. Its room stays as it was granted.
+    /// Follows an order, unless a later one came first.
     pub fn obey(&mut self, now: Time, order: &Order) {
         self.lease_ends = now + LEASE;
-        if order.serial > self.order.serial {
-            if order.outlet.serial != self.order.outlet.serial {
-                self.feed.next = order.outlet.from.max(self.outputs.base());
-            }
-            self.order = Order { need: Need { rank: order.need.rank, ..self.order.need }, ..order.clone() };
+        if order.serial < self.order.serial {
+            return;
         }
+        let feed_for = |outlet: &Outlet| {
+            let mut running = self.order.duty.outlets.iter().zip(&self.feeds);
+            let next = running.find(|(old, _)| old.serial == outlet.serial).map(|(_, feed)| feed.next);
+            Feed::new(next.unwrap_or(outlet.from.max(self.outputs.base())), outlet.urgency, outlet.mbit)
+        };
+        self.feeds = order.duty.outlets.iter().take(MOST_OUTLETS).map(feed_for).collect();
+        (self.order.serial, self.order.duty) = (order.serial, order.duty.clone());
+        self.order.duty.outlets.truncate(MOST_OUTLETS);
+        (self.order.need.rank, self.order.need.steps_per_s) = (order.need.rank, order.need.steps_per_s);
     }
 
     pub fn status(&self, serial: u32) -> Status {
-        Status {
-            key: self.order.key,
-            serial,
-            received: self.inputs.end(),
-            computed: self.computed,
-            sent: self.feed.next,
-        }
+        let streams = self.order.duty.outlets.iter().zip(&self.feeds);
+        let begun = streams.filter(|(outlet, feed)| feed.next > outlet.from.max(self.outputs.base()));
+        let sent = begun.map(|(outlet, feed)| (outlet.serial, feed.next)).collect();
+        Status { key: self.order.key, serial, received: self.inputs.end(), computed: self.computed, sent }
+    }
+
+    pub fn is_standby(&self) -> bool {
+        self.order.need.claim.is_standby()
     }
 
     /// Inputs that wait to be computed.
     pub fn backlog(&self) -> u32 {
-        self.inputs.end() - self.computed
+        if self.order.need.claim == Claim::Staged { 0 } else { self.inputs.end() - self.begun }
     }
 
     /// The job for its next `positions`.
     pub fn begin(&mut self, now: Time, positions: u32) -> Job {
         self.spent.queue_ms += to_ms(now - std::mem::replace(&mut self.since, now));
-        let values = Floats::from_slice(self.inputs.values(self.computed, positions));
+        let start = self.begun;
+        self.begun += positions;
+        let values = Floats::from_slice(self.inputs.values(start, positions));
         let (slot, span) = (self.slot, self.order.need.span);
-        Job { slot, span, start: self.computed, positions, values, sampling: None, token: None }
+        Job { slot, span, start, positions, values, sampling: self.sampling(), token: None }
     }
 
     pub fn finish(&mut self, now: Time, job: &Job) {
@@ -92,5 +123,12 @@ impl Hop {
         }
         self.computed += job.positions;
         self.inputs.forget_before(self.computed);
+    }
+
+    /// Only the newest position is worth sampling, and only if the client has not had it from another hop.
+    fn sampling(&self) -> Option<relay_model::Sampling> {
+        let ring = self.order.duty.ring.as_ref()?;
+        let is_wanted = self.feeds.first().is_some_and(|feed| self.begun > feed.next);
+        (is_wanted && self.backlog() == 0 && self.begun < ring.until).then_some(ring.sampling)
     }
 }

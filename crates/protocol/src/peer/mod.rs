@@ -1,10 +1,15 @@
 //! A peer: it holds blocks, serves hops through them, and keeps track of the swarm.
 
 mod admission;
+mod backlog;
+mod batch;
 mod gossip;
 mod hop;
 mod mover;
+mod outflow;
 mod server;
+mod sounder;
+mod speed;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,6 +19,7 @@ use rand::{RngExt, SeedableRng};
 use self::gossip::Gossip;
 use self::mover::Mover;
 use self::server::Server;
+use self::sounder::Sounder;
 use crate::outbox::Outbox;
 use crate::view::View;
 use crate::*;
@@ -31,6 +37,7 @@ pub struct Peer {
     server: Server,
     gossip: Gossip,
     mover: Mover,
+    sounder: Sounder,
     next_tick: Time,
     next_heartbeat: Time,
 }
@@ -77,12 +84,15 @@ impl Peer {
             cache_positions: config.cache_positions,
             free_positions: 0,
             hops: 0,
+            steps_per_s: 0.0,
+            link: node.link,
+            place: None,
         });
         let (view, outbox) = (View::new(node.id, &node.model), Outbox::new(node));
         let mut own = Own { card, view, outbox, dice: Dice::seed_from_u64(node.seed), config };
         let gossip = Gossip::join(now, &mut own);
         let (server, mover) = (Server::new(&own.config), Mover::new(now));
-        Peer { own, server, gossip, mover, next_tick: now, next_heartbeat: now }
+        Peer { own, server, gossip, mover, sounder: Sounder::new(now), next_tick: now, next_heartbeat: now }
     }
 
     /// Withdraws from the swarm. It serves on until its clients have moved, then reports [`PeerEvent::Left`].
@@ -117,7 +127,10 @@ impl Peer {
                 let asked = Time::from_nanos(stamp);
                 self.mover.on_welcome(asked, from, &card);
                 self.meet(now, from, card);
-                self.own.view.answered(now, from, Some(now - asked));
+                self.own.view.answered(now, from, Some(asked));
+                if let Some(contact) = self.own.view.unsounded(now, from) {
+                    self.own.greet(now, &contact);
+                }
             }
             Message::Survey { since, within } => {
                 let news = std::iter::once(own.news()).chain(own.view.changes(now, since, within)).collect();
@@ -166,7 +179,10 @@ impl Peer {
         let before = self.own.card.clone();
         self.next_tick = now + TICK;
         self.server.tick(now, &mut self.own);
-        self.mover.tick(now, &mut self.own, &mut self.server, self.gossip.has_joined());
+        if self.gossip.has_joined() {
+            self.sounder.tick(now, &mut self.own);
+        }
+        self.mover.tick(now, &mut self.own, &mut self.server, self.sounder.has_bearings());
         self.publish_if_changed(now, &before);
         if now >= self.next_heartbeat {
             self.own.view.expire(now);
@@ -215,6 +231,7 @@ impl Machine for Peer {
             self.gossip.spread(self.own.card.contact.id);
             self.next_tick = now;
         }
+        let is_lull = matches!(input, Input::Computed(_) | Input::Timeout);
         match input {
             Input::Message { from, message } => self.on_message(now, from, message),
             Input::Lost(id) => {
@@ -235,7 +252,7 @@ impl Machine for Peer {
         if now >= self.next_tick {
             self.tick(now);
         }
-        self.server.advance(now, &mut self.own);
+        self.server.advance(now, &mut self.own, is_lull);
     }
 
     fn poll_output(&mut self) -> Option<Output<PeerEvent>> {
@@ -243,6 +260,6 @@ impl Machine for Peer {
     }
 
     fn poll_timeout(&self) -> Option<Time> {
-        Some(self.server.wake(&self.own).map_or(self.next_tick, |wake| wake.min(self.next_tick)))
+        Some(self.server.wake().map_or(self.next_tick, |wake| wake.min(self.next_tick)))
     }
 }

@@ -11,14 +11,14 @@ use rand::seq::SliceRandom;
 
 use super::Own;
 use super::server::Server;
-use crate::placement::Coverage;
+use crate::placement::{Coverage, kinship};
 use crate::route::first_hole;
 use crate::*;
 
 /// Long enough for an intent to reach most of the swarm.
 const INTENT_WAIT: Duration = Duration::from_millis(1500);
 const REVIEW_EVERY: Duration = Duration::from_secs(3);
-const DRAIN_WAIT: Duration = Duration::from_secs(4);
+const DRAIN_WAIT: Duration = Duration::from_secs(5);
 /// Answers older than this no longer show that a holder stays.
 const CONFIRM_WAIT: Duration = Duration::from_millis(1500);
 /// How many holders of each block are asked whether they stay.
@@ -27,6 +27,8 @@ const WITNESSES: u16 = 4;
 const LEAVE_WAIT: Duration = Duration::from_secs(8);
 /// A joiner keeps its choice unless another has become this much better.
 const RECHOOSE_GAIN: f32 = 1.2;
+/// Any span is better than none, so it does that only so often.
+const MOST_RECHOICES: u32 = 5;
 /// A move takes the peer out for a while, and if it has sessions it costs each a replay.
 const IDLE_MOVE_GAIN: f32 = 2.0;
 const BUSY_MOVE_GAIN: f32 = 6.0;
@@ -35,6 +37,7 @@ pub(super) struct Mover {
     phase: Phase,
     /// When the phase is next looked at, or times out.
     due: Time,
+    rechosen: u32,
 }
 
 enum Phase {
@@ -50,7 +53,7 @@ enum Phase {
 
 impl Mover {
     pub fn new(now: Time) -> Mover {
-        Mover { phase: Phase::Joining, due: now }
+        Mover { phase: Phase::Joining, due: now, rechosen: 0 }
     }
 
     pub fn leave(&mut self, now: Time, own: &mut Own) {
@@ -109,7 +112,7 @@ impl Mover {
     }
 
     fn enter(&mut self, phase: Phase, due: Time) {
-        *self = Mover { phase, due };
+        (self.phase, self.due) = (phase, due);
     }
 
     fn settle(&mut self, now: Time, own: &mut Own) {
@@ -140,7 +143,8 @@ impl Mover {
         let ahead = coverage(own, |card| card.contact.id < me);
         if own.card.span.is_empty() {
             let best = coverage(own, |_| true).best(target.len(), &mut own.dice);
-            if ahead.worth(best) > RECHOOSE_GAIN * ahead.worth(target) {
+            self.rechosen += 1;
+            if self.rechosen <= MOST_RECHOICES && ahead.worth(best) > RECHOOSE_GAIN * ahead.worth(target) {
                 self.intend(now, own, best);
             } else {
                 self.load(now, own, server, target);
@@ -181,8 +185,15 @@ impl Mover {
 
 /// Where the other peers will be, if those intents come true that `believe` accepts.
 fn coverage(own: &Own, believe: impl Fn(&Card) -> bool) -> Coverage {
-    let span = |card: &Card| card.next.filter(|_| card.state == PeerState::Draining || believe(card));
-    Coverage::new(own.config.node.model.blocks, own.view.live().map(|card| span(card).unwrap_or(card.span)))
+    let node = &own.config.node;
+    let weigh = |card: &Card| {
+        let next = card.next.filter(|_| card.state == PeerState::Draining || believe(card));
+        (
+            next.unwrap_or(card.span),
+            if node.strategy.place_by_region { kinship(&own.card, card) } else { 0.0 },
+        )
+    };
+    Coverage::new(node.model.blocks, own.view.live().map(|card| weigh(card)))
 }
 
 fn is_worth_moving(own: &Own, server: &Server, coverage: &Coverage, target: Span) -> bool {

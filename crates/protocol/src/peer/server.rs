@@ -1,51 +1,59 @@
-//! The hops that a peer serves: opening, computing, sending and closing them.
+//! The hops that a peer serves: opening, feeding and closing them.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
 use super::Own;
 use super::admission::{Admission, Asker};
+use super::backlog::{Backlog, Promise};
+use super::batch::Running;
 use super::hop::Hop;
-use crate::feed::BULK_SLICE;
+use super::outflow::Outflow;
+use super::speed::Speed;
 use crate::route::holes;
 use crate::*;
 
-/// A prompt or replay is computed this many positions at a time, so that others get their turns.
-const CHUNK: u32 = 64;
 /// A client whose connection broke has this long to come back.
 const LOST_CLIENT_LEASE: Duration = Duration::from_secs(12);
-/// A change in load of this share of the cache is worth a new card.
+/// A change in load of one part in this many of the cache is worth a new card.
 const LOAD_STEP: u32 = 16;
 /// Further hops are refused as full.
 const MOST_HOPS: usize = 8192;
+/// No session is believed to step faster.
+const MOST_STEPS_PER_S: f32 = 1e4;
+
+pub(super) type Hops = FxHashMap<HopKey, Box<Hop>>;
 
 pub(super) struct Server {
-    hops: FxHashMap<HopKey, Hop>,
-    admission: Admission,
-    next_slot: u64,
-    /// Hops with inputs to compute, in turn.
-    ready: VecDeque<HopKey>,
-    computing: Option<HopKey>,
-    /// Hops with outputs to send, oldest first.
-    sending: Vec<HopKey>,
+    pub(super) hops: Hops,
+    pub(super) admission: Admission,
+    /// Hops with inputs to compute, oldest first.
+    pub(super) ready: Vec<HopKey>,
+    pub(super) running: Option<Running>,
+    pub(super) outflow: Outflow,
+    pub(super) speed: Speed,
+    backlog: Backlog,
+    last_slot: u64,
 }
 
 impl Server {
     pub fn new(config: &PeerConfig) -> Server {
         Server {
-            hops: FxHashMap::default(),
-            admission: Admission::new(config.node.model.blocks, config.cache_positions),
-            next_slot: 0,
-            ready: VecDeque::new(),
-            computing: None,
-            sending: Vec::new(),
+            hops: Hops::default(),
+            admission: Admission::new(config),
+            ready: Vec::new(),
+            running: None,
+            outflow: Outflow::default(),
+            speed: Speed::new(),
+            backlog: Backlog::default(),
+            last_slot: 0,
         }
     }
 
+    /// Whether no session depends on it.
     pub fn is_idle(&self) -> bool {
-        self.hops.is_empty()
+        self.admission.hops == 0
     }
 
     pub fn on_seek(&mut self, now: Time, own: &mut Own, asker: Asker, need: Need, waiting: bool) {
@@ -59,20 +67,24 @@ impl Server {
     }
 
     pub fn on_order(&mut self, now: Time, own: &mut Own, from: NodeId, order: &Order) {
-        if !self.hops.contains_key(&order.key)
-            && let Err(reason) = self.open(now, own, from, order)
-        {
+        let key = order.key;
+        let admitted = match self.hops.get(&key) {
+            _ if !(0.0..=MOST_STEPS_PER_S).contains(&order.need.steps_per_s) => return,
+            Some(hop) if hop.client != from => return,
+            Some(hop) if hop.is_standby() && !order.need.claim.is_standby() => self.activate(now, own, order),
+            Some(_) => Ok(()),
+            None => self.open(now, own, from, order),
+        };
+        if let Err(reason) = admitted {
+            self.on_close(own, from, key);
             self.report_load(now, own);
-            return own.outbox.reply(
-                now,
-                from,
-                Message::Refused { key: order.key, reason, card: own.card.clone() },
-            );
+            return own.outbox.reply(now, from, Message::Refused { key, reason, card: own.card.clone() });
         }
-        let Some(hop) = self.hops.get_mut(&order.key).filter(|hop| hop.client == from) else { return };
+        let hop = self.hops.get_mut(&key).expect("it was admitted");
         hop.obey(now, order);
         own.outbox.reply(now, from, Message::Status(Box::new(hop.status(order.serial))));
-        self.send_later(order.key);
+        self.outflow.send_steps(now, own, hop, None);
+        self.enqueue(now, key, Spent::default());
     }
 
     pub fn on_inputs(&mut self, now: Time, own: &mut Own, key: HopKey, rows: Rows, spent: Spent) {
@@ -82,21 +94,7 @@ impl Server {
         if !in_range || hop.inputs.accept(rows).is_err() {
             return self.evict(now, own, key, Refusal::Mismatch);
         }
-        if hop.backlog() > 0 && !hop.is_queued {
-            (hop.is_queued, hop.spent, hop.since) = (true, spent, now);
-            self.ready.push_back(key);
-        }
-    }
-
-    pub fn on_computed(&mut self, now: Time, _own: &mut Own, jobs: Vec<Job>) {
-        let key = self.computing.take().expect("a batch was under way");
-        let Some(hop) = self.hops.get_mut(&key).filter(|hop| hop.slot == jobs[0].slot) else { return };
-        hop.finish(now, &jobs[0]);
-        hop.is_queued = hop.backlog() > 0;
-        if hop.is_queued {
-            self.ready.push_back(key);
-        }
-        self.send_later(key);
+        self.enqueue(now, key, spent);
     }
 
     pub fn on_close(&mut self, own: &mut Own, from: NodeId, key: HopKey) {
@@ -122,10 +120,22 @@ impl Server {
         for key in self.keys_where(|hop| hop.lease_ends <= now) {
             self.evict(now, own, key, Refusal::Unknown);
         }
-        let (free, step) = (self.admission.free(own.card.span), own.card.cache_positions / LOAD_STEP);
-        let hops = self.hops.len() as u16;
-        if free.abs_diff(own.card.free_positions) > step
-            || hops.abs_diff(own.card.hops) > 2 + own.card.hops / 4
+        self.shed_standbys(now, own);
+        if self.speed.judge() {
+            let (Cost { step_ms, position_ms }, by) = (own.config.cost, self.speed.slowdown);
+            own.revise(now, |card| card.cost = Cost { step_ms: step_ms * by, position_ms: position_ms * by });
+            self.tell_clients(now, own);
+        }
+        if self.speed.wants_trial(now) {
+            self.start_trial(now, own);
+        }
+        let stepping = self.hops.values().filter(|hop| !hop.is_standby());
+        self.admission.steps_per_s = stepping.map(|hop| hop.order.need.steps_per_s).sum();
+        let card = &own.card;
+        let room_changed =
+            self.admission.free(card).abs_diff(card.free_positions) > card.cache_positions / LOAD_STEP;
+        if room_changed
+            || (self.admission.steps_per_s - card.steps_per_s).abs() > 10.0 + card.steps_per_s / 4.0
         {
             self.report_load(now, own);
         }
@@ -133,9 +143,9 @@ impl Server {
 
     /// Brings the card's load up to date.
     pub fn report_load(&self, now: Time, own: &mut Own) {
-        let load = (self.admission.free(own.card.span), self.hops.len() as u16);
-        if load != (own.card.free_positions, own.card.hops) {
-            own.revise(now, |card| (card.free_positions, card.hops) = load);
+        let load = (self.admission.free(&own.card), self.admission.hops as u16, self.admission.steps_per_s);
+        if load != (own.card.free_positions, own.card.hops, own.card.steps_per_s) {
+            own.revise(now, |card| (card.free_positions, card.hops, card.steps_per_s) = load);
         }
     }
 
@@ -148,7 +158,9 @@ impl Server {
     pub fn tell_stalled(&self, now: Time, own: &mut Own, id: NodeId) {
         if let Some(news) = own.view.get(id).filter(|entry| !entry.silent).map(|entry| entry.news(now)) {
             let span = news.card.span;
-            self.tell(now, own, news, |hop| hop.order.lacking.is_some_and(|lacking| lacking.overlaps(span)));
+            self.tell(now, own, news, |hop| {
+                hop.order.duty.lacking.is_some_and(|lacking| lacking.overlaps(span))
+            });
         }
     }
 
@@ -158,74 +170,107 @@ impl Server {
         }
     }
 
-    /// Starts whatever can be started.
-    pub fn advance(&mut self, now: Time, own: &mut Own) {
-        while self.computing.is_none()
-            && let Some(key) = self.ready.pop_front()
-        {
-            let hop = self.hops.get_mut(&key).expect("closed hops leave the line");
-            own.outbox.push(Output::Work(Work::Batch(vec![hop.begin(now, hop.backlog().min(CHUNK))])));
-            self.computing = Some(key);
-        }
-        self.sending.retain(|key| {
-            let Some(hop) = self.hops.get_mut(key) else { return false };
-            while let Some(rows) = hop.feed.take(&hop.outputs, own.outbox.room(now, now + BULK_SLICE)) {
-                let input_hash = hop.inputs.hash_at(rows.end() - 1).expect("outputs come from inputs");
-                let spent = Spent { link_ms: hop.spent.link_ms + own.outbox.wait_ms(now), ..hop.spent };
-                own.outbox.reply(now, hop.client, Message::Outputs { key: *key, rows, input_hash, spent });
+    /// Starts whatever can be started. In a lull, a batch has just ended or the uplink has just come free.
+    pub fn advance(&mut self, now: Time, own: &mut Own, is_lull: bool) {
+        loop {
+            for (key, rows, spent) in std::mem::take(&mut self.outflow.local) {
+                self.on_inputs(now, own, key, rows, spent);
             }
-            hop.feed.backlog(&hop.outputs) > 0
-        });
+            self.start_batch(now, own);
+            if is_lull || self.outflow.wake.is_some_and(|wake| wake <= now) {
+                let batch_ends = self.running.as_ref().map(|running| running.ends);
+                self.outflow.send_bulk(now, own, &mut self.hops, batch_ends, is_lull);
+            }
+            if self.outflow.local.is_empty() {
+                return;
+            }
+        }
     }
 
     /// When the uplink can take more.
-    pub fn wake(&self, own: &Own) -> Option<Time> {
-        (!self.sending.is_empty()).then(|| own.outbox.free_at())
-    }
-
-    fn send_later(&mut self, key: HopKey) {
-        if !self.sending.contains(&key) {
-            self.sending.push(key);
-        }
+    pub fn wake(&self) -> Option<Time> {
+        self.outflow.wake
     }
 
     fn open(&mut self, now: Time, own: &mut Own, from: NodeId, order: &Order) -> Result<(), Refusal> {
         let (need, model) = (&order.need, &own.config.node.model);
         let is_held = order.open.ok_or(Refusal::Unknown)? == model.id && own.card.span.covers(need.span);
-        let is_sane =
-            !need.span.is_empty() && order.outputs_from < need.positions && need.positions <= model.context;
-        if !(is_held && is_sane && own.card.state == PeerState::Serving) {
+        if !is_held
+            || need.span.is_empty()
+            || order.outputs_from >= need.positions
+            || need.positions > model.context
+        {
+            return Err(Refusal::NotHeld);
+        }
+        let promise = self.admit(now, own, (from, order.key.session), need)?;
+        self.last_slot += 1;
+        let hop = Hop::new(now, &own.config.node.model, from, Slot(self.last_slot), order, promise);
+        self.hops.insert(order.key, Box::new(hop));
+        Ok(())
+    }
+
+    /// Gives a standby room of its own.
+    fn activate(&mut self, now: Time, own: &mut Own, order: &Order) -> Result<(), Refusal> {
+        let hop = &self.hops[&order.key];
+        let Need { span, positions, .. } = hop.order.need;
+        // Whatever it lacks, it is further along than any other peer would be.
+        let catch_up = CatchUp {
+            rows: positions.min(order.need.catch_up.rows).saturating_sub(hop.begun),
+            passes_on: false,
+            wait_ms: u32::MAX,
+        };
+        let need = Need { span, positions, catch_up, ..order.need };
+        self.admit(now, own, (hop.client, order.key.session), &need)?;
+        self.hops.get_mut(&order.key).expect("standbys do not yield").order.need = need;
+        Ok(())
+    }
+
+    fn admit(&mut self, now: Time, own: &mut Own, asker: Asker, need: &Need) -> Result<Promise, Refusal> {
+        if own.card.state != PeerState::Serving {
             return Err(Refusal::NotHeld);
         }
         if !need.span.blocks().all(|block| self.fits(own, block, need)) {
             return Err(Refusal::Full);
         }
-        while let Some(block) = need.span.blocks().find(|&block| !self.admission.fits(block, need, 0)) {
+        let promise = self
+            .backlog
+            .take_on(now, &own.card, own.config.node.position_bytes, need)
+            .ok_or(Refusal::Swamped)?;
+        while let Some(block) =
+            need.span.blocks().find(|&block| !self.admission.fits(&own.card, block, need, 0))
+        {
             let youngest = self.yielding(block, need).min_by_key(|hop| hop.order.need.rank);
             self.evict(now, own, youngest.expect("it fits once they have gone").order.key, Refusal::Full);
         }
-        self.admission.reserve((from, order.key.session), need);
-        self.next_slot += 1;
-        self.hops.insert(order.key, Hop::new(now, &own.config.node.model, from, Slot(self.next_slot), order));
-        Ok(())
+        self.admission.reserve(asker, need);
+        Ok(promise)
+    }
+
+    /// Drops standbys while ordinary memory is nearly full.
+    fn shed_standbys(&mut self, now: Time, own: &mut Own) {
+        let saved = |hop: &Hop| u64::from(hop.inputs.saved() + hop.outputs.saved());
+        while self.hops.values().map(|hop| saved(hop)).sum::<u64>() > self.admission.most_rows() * 7 / 8
+            && let Some(hop) = self.hops.values().filter(|hop| hop.is_standby()).max_by_key(|hop| saved(hop))
+        {
+            self.evict(now, own, hop.order.key, Refusal::Full);
+        }
     }
 
     fn fits(&self, own: &Own, block: u16, need: &Need) -> bool {
         let reclaimed = || self.yielding(block, need).map(|hop| u64::from(hop.order.need.positions)).sum();
         own.card.state == PeerState::Serving
             && self.hops.len() < MOST_HOPS
-            && (self.admission.fits(block, need, 0) || self.admission.fits(block, need, reclaimed()))
+            && (self.admission.fits(&own.card, block, need, 0)
+                || self.admission.fits(&own.card, block, need, reclaimed()))
     }
 
     /// The hops that give way to `need`: those of younger sessions that are stalled themselves. Otherwise
     /// half-repaired sessions could each hold what the other lacks.
     fn yielding(&self, block: u16, need: &Need) -> impl Iterator<Item = &Hop> {
-        self.hops.values().filter(move |hop| {
-            let Order { need: held, lacking, .. } = &hop.order;
-            need.claim == Claim::Repair
-                && lacking.is_some()
-                && held.rank < need.rank
-                && held.span.contains(block)
+        self.hops.values().map(|hop| &**hop).filter(move |hop| {
+            let Order { need: held, duty, .. } = &hop.order;
+            let is_weaker = duty.lacking.is_some() && held.rank < need.rank && !hop.is_standby();
+            need.claim == Claim::Repair && is_weaker && held.span.contains(block)
         })
     }
 
@@ -243,7 +288,7 @@ impl Server {
         self.hops.values().filter(|hop| test(hop)).map(|hop| hop.order.key).collect()
     }
 
-    fn evict(&mut self, now: Time, own: &mut Own, key: HopKey, reason: Refusal) {
+    pub(super) fn evict(&mut self, now: Time, own: &mut Own, key: HopKey, reason: Refusal) {
         let client = self.remove(own, key);
         own.outbox.reply(now, client, Message::Refused { key, reason, card: own.card.clone() });
     }
@@ -251,7 +296,10 @@ impl Server {
     fn remove(&mut self, own: &mut Own, key: HopKey) -> NodeId {
         let hop = self.hops.remove(&key).expect("only open hops are removed");
         self.ready.retain(|&ready| ready != key);
-        self.admission.release(&hop.order.need);
+        if hop.inputs.end() == 0 {
+            self.backlog.let_off(hop.promise);
+        }
+        self.admission.release(&hop.order.need, hop.begun);
         own.outbox.push(Output::Work(Work::Free(hop.slot)));
         hop.client
     }

@@ -5,15 +5,19 @@ use std::time::Duration;
 use relay_model::Digest;
 
 use super::Session;
+use super::hop::Role;
 use crate::client::Shared;
 use crate::time::{from_ms, to_ms};
 use crate::*;
 
 /// A wait this long is worth a notice, whatever its cause.
 const NOTICE_AFTER: Duration = Duration::from_secs(2);
-/// A token is overdue after this many usual waits, and this long besides.
-const OVERDUE_WAITS: f32 = 2.0;
-const OVERDUE_SLACK: Duration = Duration::from_millis(200);
+/// Beyond the usual wait and its usual scatter, a token may be this late before it is overdue.
+const OVERDUE_SLACK: Duration = Duration::from_millis(60);
+/// How many tokens a ring may run ahead of the client. It is extended when half is used.
+const WINDOW: u32 = 32;
+/// How far over its first chain's price a session's pace must be heading, for it to count as behind.
+const BEHIND: f32 = 1.0;
 /// How long a new session goes on looking after it first finds no holder, or no room.
 const NO_HOLDER_WAIT: Duration = Duration::from_secs(3);
 const BUSY_WAIT: Duration = Duration::from_millis(1500);
@@ -23,16 +27,30 @@ const RETRY_AFTER: Duration = Duration::from_secs(5);
 
 pub(super) struct Delivery {
     pub delivered: u32,
-    /// The newest epoch in the chain that was last reported.
-    pub routed: Option<u32>,
+    /// The epochs of the chain that was last reported.
+    route: Vec<u32>,
+    /// The ring may send tokens for positions before this.
+    pub window_end: u32,
+    /// Tokens that went round the ring, and that the client has yet to pick for itself.
+    forwarded: Vec<Forwarded>,
+    /// Where the newest row's time has gone so far.
+    pub spent: Spent,
     /// The reader lags, so no more is computed.
     pub is_held: bool,
+    /// At its present rhythm the session will end well after it should have.
+    pub is_behind: bool,
+    asked: Time,
+    /// The price of its first chain: what a token takes when others get their fair share too.
+    fair_ms: f32,
     digest: Digest,
+    /// How many were given up as silent since the last token.
+    pub hops_given_up: u32,
     is_sampling: bool,
     /// The last token, or the request.
     waiting_since: Time,
-    /// The usual wait for a token.
-    rhythm_ms: Option<f32>,
+    /// The usual wait for a token, and how far waits stray from it.
+    rhythm_ms: f32,
+    scatter_ms: f32,
     /// Whether the chain had to be mended during this wait.
     was_mended: bool,
     /// The last sure finding of a search that has not succeeded, and since when there has been one.
@@ -42,24 +60,59 @@ pub(super) struct Delivery {
 }
 
 impl Delivery {
-    pub fn new(now: Time) -> Delivery {
+    pub fn new(now: Time, prompt: u32) -> Delivery {
         Delivery {
             delivered: 0,
-            routed: None,
+            route: Vec::new(),
+            window_end: prompt + WINDOW,
+            forwarded: Vec::new(),
+            spent: Spent::default(),
             is_held: false,
+            is_behind: false,
+            asked: now,
+            fair_ms: 0.0,
             digest: Digest::default(),
+            hops_given_up: 0,
             is_sampling: false,
             waiting_since: now,
-            rhythm_ms: None,
+            rhythm_ms: NOTICE_AFTER.as_secs_f32() * 1e3,
+            scatter_ms: 0.0,
             was_mended: false,
             stall: None,
             notice: None,
         }
     }
 
+    /// Starts the rhythm from what the chain should take.
+    pub fn expect(&mut self, token_ms: f32) {
+        (self.fair_ms, self.rhythm_ms, self.scatter_ms) = (token_ms, token_ms, token_ms / 8.0);
+    }
+
+    /// Works out afresh whether the session is behind.
+    pub fn take_stock(&mut self, now: Time, max_tokens: u32) {
+        let whole_ms = to_ms(now - self.asked) + (max_tokens - self.delivered) as f32 * self.rhythm_ms;
+        self.is_behind = whole_ms > BEHIND * self.fair_ms * max_tokens as f32;
+    }
+
+    pub fn steps_per_s(&self) -> f32 {
+        1e3 / self.rhythm_ms.max(1.0)
+    }
+
+    /// Whether it has ever had a whole chain.
+    pub fn is_routed(&self) -> bool {
+        !self.route.is_empty()
+    }
+
+    pub fn on_outputs(&mut self, forwarded: Option<Forwarded>, spent: Spent) {
+        self.spent = spent;
+        if self.forwarded.len() < 2 * WINDOW as usize {
+            self.forwarded.extend(forwarded);
+        }
+    }
+
     /// When the next token becomes overdue, if it is the chain that it waits for.
     pub fn alarm(&self) -> Option<Time> {
-        let wait = from_ms(self.rhythm_ms.unwrap_or(0.0) * OVERDUE_WAITS) + OVERDUE_SLACK;
+        let wait = from_ms(self.rhythm_ms + 4.0 * self.scatter_ms) + OVERDUE_SLACK;
         (!self.is_held && !self.is_sampling).then(|| self.waiting_since + wait.min(NOTICE_AFTER))
     }
 
@@ -81,7 +134,7 @@ impl Session {
         if std::mem::replace(&mut self.delivery.is_held, held) && !held {
             self.delivery.waiting_since = now;
         }
-        self.next_tend = now;
+        self.tend_by(now);
     }
 
     /// Asks for the next token to be picked, if its output is in.
@@ -101,6 +154,7 @@ impl Session {
     }
 
     pub fn on_sampled(&mut self, now: Time, shared: &mut Shared, position: u32, token: u32) {
+        self.due = now;
         if self.is_over || !self.delivery.is_sampling || position + 1 != self.tapes[&0].end() {
             return;
         }
@@ -119,10 +173,13 @@ impl Session {
         let spent = if std::mem::take(&mut delivery.was_mended) {
             Spent { repair_ms: wait_ms, ..Spent::default() }
         } else {
-            delivery.rhythm_ms =
-                Some(delivery.rhythm_ms.map_or(wait_ms, |rhythm| 0.8 * rhythm + 0.2 * wait_ms));
-            self.spent
+            // One long wait must not deafen the session to the next.
+            let error = (wait_ms - delivery.rhythm_ms).min(delivery.rhythm_ms + 1.0);
+            delivery.rhythm_ms += error / 8.0;
+            delivery.scatter_ms += (error.abs() - delivery.scatter_ms) / 8.0;
+            delivery.spent
         };
+        delivery.hops_given_up = 0;
         let (index, digest) = (delivery.delivered, delivery.digest);
         (delivery.delivered, delivery.waiting_since, delivery.is_sampling) = (index + 1, now, false);
         self.emit(shared, SessionEvent::Token { index, id: token, digest, spent });
@@ -130,31 +187,56 @@ impl Session {
             self.close(now, shared);
             self.emit(shared, SessionEvent::Done(digest));
         } else {
-            self.tapes.get_mut(&0).expect("the tokens stay").push_token(token);
+            self.feed_back(now, shared, position + 1, token);
             self.sample_next(now, shared);
+        }
+    }
+
+    /// Makes a token the input at `position`, which the ring may have done already.
+    fn feed_back(&mut self, now: Time, shared: &mut Shared, position: u32, token: u32) {
+        self.tapes.get_mut(&0).expect("the tokens stay").push_token(token);
+        let mut is_astray = false;
+        for forwarded in self.delivery.forwarded.extract_if(.., |forwarded| forwarded.position <= position) {
+            is_astray |= forwarded.position == position && forwarded.token != token;
+            let first = self.hops.iter_mut().find(|hop| hop.key.epoch == forwarded.epoch);
+            if let Some(hop) = first.filter(|hop| hop.feed.next == forwarded.position) {
+                hop.feed.next += 1;
+            }
+        }
+        if is_astray {
+            // All that ran ahead follows from a wrong token. Nothing of it was delivered, so start the chain anew.
+            self.close_where(now, shared, |_| true);
+            self.tapes.range_mut(1..).for_each(|(_, tape)| tape.truncate(position));
+            (self.path, self.delivery.forwarded) = (Path::Relay, Vec::new());
+            self.tend_by(now);
+        } else if self.path == Path::Ring
+            && !self.delivery.is_held
+            && position + WINDOW / 2 >= self.delivery.window_end
+        {
+            self.delivery.window_end = position + WINDOW;
+            self.tend_by(now);
         }
     }
 
     /// Tells the user how the chain stands, given what the search has found, and gives up if it is time.
     pub(super) fn report(&mut self, now: Time, shared: &mut Shared, finding: Option<Stall>) {
-        let is_whole = self.is_whole(shared);
-        let newest = self.chain.iter().map(|hop| hop.key.epoch).max();
-        if is_whole && newest != self.delivery.routed {
-            self.delivery.routed = newest;
-            self.emit(
-                shared,
-                SessionEvent::Route(self.chain.iter().map(|hop| (hop.peer(), hop.span)).collect()),
-            );
+        let is_whole = self.is_whole();
+        let epochs: Vec<u32> = self.chain().map(|hop| hop.key.epoch).collect();
+        if is_whole && epochs != self.delivery.route {
+            self.delivery.route = epochs;
+            self.emit(shared, SessionEvent::Route(self.chain().map(|hop| (hop.peer(), hop.span)).collect()));
         }
         // Trying a holder proves nothing, so a finding stands until those blocks are granted.
-        let granted = self.chain.iter().filter(|hop| hop.is_granted).map(|hop| hop.span);
+        let granted = self.chain().filter(|hop| hop.is_granted).map(|hop| hop.span);
         let still_lacks =
             self.delivery.lacking().is_some_and(|span| route::first_hole(span, granted).is_some());
+        let is_mending =
+            !is_whole || self.hops.iter().any(|hop| hop.role == Role::Suspect && hop.since == now);
         let delivery = &mut self.delivery;
         let finding = finding.or(delivery.stall.filter(|_| still_lacks).map(|(stall, _)| stall));
         let since = delivery.stall.map_or(now, |(_, since)| since);
         delivery.stall = finding.map(|stall| (stall, since));
-        delivery.was_mended |= !is_whole;
+        delivery.was_mended |= is_mending;
 
         let waited = now - delivery.waiting_since;
         let limit = match finding {

@@ -8,41 +8,133 @@ use crate::*;
 
 pub(super) struct Hop {
     pub key: HopKey,
+    /// Its peer's card when it was opened.
     pub card: Arc<Card>,
     pub span: Span,
+    pub role: Role,
+    /// When it took that role.
+    pub since: Time,
+    pub claim: Claim,
+    /// How many sessions lost the same peer, if it replaces one.
+    pub herd: u16,
     pub is_granted: bool,
-    /// The inputs that the client has sent it.
+    /// It has been seen to have caught up with the chain.
+    pub is_filled: bool,
+    /// Inputs that it has said it has.
+    pub received: u32,
+    /// Who feeds it.
+    pub inlet: Inlet,
+    /// The inputs that the client sends it.
     pub feed: Feed,
-    /// The outputs that it is to send the client.
-    pub outlet: Outlet,
-    /// The last order sent, and when.
-    pub ordered: Option<(Order, Time)>,
+    /// The stream of its outputs to the client.
+    pub copy: Option<Stream>,
+    /// A position, and the input hash that it reported there, which the client cannot check yet.
+    pub unchecked: Option<(u32, u64)>,
+    /// Until then the client feeds it, because its neighbour could not. That has happened so many times.
+    pub bypass: (Time, u32),
+    pub asked: Option<Asked>,
     /// Since when it has owed an answer.
     pub owes_since: Option<Time>,
-    /// How many inputs had been sent before the last order.
-    pub fed_before_order: u32,
     /// Its connection broke, and nothing has been heard from it since.
     pub was_lost: bool,
 }
 
+/// What a hop is to its session. A *detour* is a row of hops beside the chain, from one of its boundaries to another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Role {
+    /// In the chain.
+    Main,
+    /// In a detour through these blocks that is kept ready in case the chain breaks there.
+    Standby(Span),
+    /// In a detour through these blocks that the chain will take once it has caught up.
+    Filling(Span),
+    /// It was in the chain and went quiet. It stays wired, so if it wakes it races its replacement.
+    Suspect,
+    /// It was in the chain, and serves on until its replacement surely does.
+    Retired,
+}
+
+impl Role {
+    /// The blocks of its detour.
+    pub fn detour(self) -> Option<Span> {
+        match self {
+            Role::Standby(span) | Role::Filling(span) => Some(span),
+            _ => None,
+        }
+    }
+
+    pub fn is_former(self) -> bool {
+        matches!(self, Role::Suspect | Role::Retired)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Inlet {
+    Nobody,
+    Client,
+    /// The hop of this epoch.
+    Hop {
+        epoch: u32,
+        stream: Stream,
+        /// A position that it says it has sent up to, and when it said so.
+        sent: Option<(u32, Time)>,
+    },
+}
+
+/// One run of an outlet.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) struct Stream {
+    pub serial: u32,
+    pub from: u32,
+}
+
+/// The last order that a hop was sent, and how things stood then.
+pub(super) struct Asked {
+    pub serial: u32,
+    pub at: Time,
+    pub duty: Duty,
+    pub fed: u32,
+    pub confirmed: u32,
+}
+
 impl Hop {
-    pub fn new(key: HopKey, card: Arc<Card>, span: Span, outputs_wanted_from: u32) -> Hop {
+    pub fn new(now: Time, key: HopKey, card: Arc<Card>, span: Span, role: Role, claim: Claim) -> Hop {
         Hop {
             key,
-            card,
             span,
+            role,
+            since: now,
+            claim,
+            herd: 0,
             is_granted: false,
-            feed: Feed { next: 0 },
-            outlet: Outlet { serial: 0, from: outputs_wanted_from },
-            ordered: None,
+            is_filled: false,
+            received: 0,
+            inlet: Inlet::Nobody,
+            feed: Feed { until: 0, ..Feed::new(0, Urgency::Lazy, card.link.down_mbit) },
+            copy: None,
+            unchecked: None,
+            bypass: (Time::ZERO, 0),
+            asked: None,
             owes_since: None,
-            fed_before_order: 0,
             was_lost: false,
+            card,
         }
     }
 
     pub fn peer(&self) -> NodeId {
         self.card.contact.id
+    }
+
+    pub fn is_main(&self) -> bool {
+        self.role == Role::Main
+    }
+
+    pub fn take_role(&mut self, now: Time, role: Role) {
+        (self.role, self.since) = (role, now);
+    }
+
+    pub fn target(&self) -> Target {
+        Target { contact: self.card.contact.clone(), key: self.key }
     }
 
     pub fn close(self, now: Time, shared: &mut Shared) {

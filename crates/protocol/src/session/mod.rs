@@ -1,13 +1,20 @@
 //! One session, as its client runs it.
 //!
 //! A session is a row of tapes, one for each boundary of its chain, and a row of hops between them. Rows flow
-//! from each tape through a hop to the next tape, and each row on the last tape gives a token for the first.
-//! A repair is nothing special: a new hop is simply far behind its tape.
+//! from hop to hop and are copied to the tapes, and each row on the last tape gives a token for the first.
+//! A repair is nothing special: a new hop is simply far behind.
+//!
+//! Whenever anything changes the session is *tended*: it decides which hops it should have (`watch`, `search`,
+//! `detour`), who should feed each (`wiring`), and sends an order to each hop that does not know yet.
 
+mod chain;
+mod choice;
 mod delivery;
+mod detour;
 mod hop;
 mod search;
 mod watch;
+mod wiring;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -15,10 +22,10 @@ use std::time::Duration;
 use rand::RngExt;
 
 use self::delivery::Delivery;
+use self::detour::Plans;
 use self::hop::Hop;
 use self::search::Search;
 use crate::client::Shared;
-use crate::feed::BULK_SLICE;
 use crate::tape::Tape;
 use crate::*;
 
@@ -28,19 +35,26 @@ const TICK: Duration = Duration::from_millis(100);
 pub(crate) struct Session {
     id: SessionId,
     request: Request,
+    blocks: u16,
+    path: Path,
     /// Breaks ties of rank.
     ticket: u32,
     /// By boundary. The first holds the tokens, and the last the outputs that they were sampled from.
     tapes: BTreeMap<u16, Tape>,
-    /// In order of their blocks, with gaps where hops were lost.
-    chain: Vec<Hop>,
-    epoch: u32,
+    /// In order of their blocks. The main ones are the chain, with gaps where hops were lost.
+    hops: Vec<Hop>,
+    /// The last number given to an epoch, an order or a stream.
+    serial: u32,
     delivery: Delivery,
     search: Search,
-    /// Where the newest row's time has gone so far.
-    spent: Spent,
+    plans: Plans,
+    /// How many suspects turned out to be alive.
+    false_alarms: u32,
+    next_renewal: Time,
     tended: Time,
     next_tend: Time,
+    /// When it next has something to do, unless something happens first.
+    due: Time,
     is_over: bool,
 }
 
@@ -51,32 +65,40 @@ impl Session {
         let mut tokens = Tape::new(model, 0, 0..positions);
         request.prompt.iter().for_each(|&token| tokens.push_token(token));
         let outputs = Tape::new(model, model.blocks, tokens.end() - 1..positions);
+        let path = match shared.config.strategy.path {
+            Path::Ring if request.caller_chooses => Path::Relay,
+            path => path,
+        };
         Session {
             id,
-            request,
+            blocks: model.blocks,
+            path,
             ticket: shared.dice.random(),
+            delivery: Delivery::new(now, tokens.end()),
             tapes: BTreeMap::from([(0, tokens), (model.blocks, outputs)]),
-            chain: Vec::new(),
-            epoch: 0,
-            delivery: Delivery::new(now),
+            request,
+            hops: Vec::new(),
+            serial: 0,
             search: Search::default(),
-            spent: Spent::default(),
+            plans: Plans::default(),
+            false_alarms: 0,
+            next_renewal: now,
             tended: now,
             next_tend: now,
+            due: now,
             is_over: false,
         }
     }
 
     pub fn on_message(&mut self, now: Time, shared: &mut Shared, from: NodeId, message: Message) {
-        let find =
-            |key: HopKey| self.chain.iter().position(|hop| hop.key == key && hop.card.contact.id == from);
+        let find = |key: HopKey| self.hops.iter().position(|hop| hop.key == key && hop.peer() == from);
+        self.due = now;
         match message {
-            Message::Outputs { key, rows, input_hash, spent } => {
+            Message::Outputs { key, rows, input_hash, forwarded, spent } => {
                 if let Some(index) = find(key) {
-                    self.spent = spent;
+                    self.delivery.on_outputs(forwarded, spent);
                     self.on_outputs(now, shared, index, rows, input_hash);
                 }
-                return;
             }
             Message::Status(status) => match find(status.key) {
                 Some(index) => self.on_status(now, shared, index, &status),
@@ -87,110 +109,105 @@ impl Session {
                     self.on_refused(now, shared, index, reason);
                 }
             }
-            Message::Offer { rooms, .. } => {
-                self.search.on_offer(now, &mut shared.view, from, rooms);
-                // Offers come by the dozen, and are weighed together at the next tick.
-                return;
-            }
+            // Offers come by the dozen, and are weighed together at the next tick.
+            Message::Offer { rooms, .. } => self.search.on_offer(now, &mut shared.view, from, rooms),
             _ => {}
         }
-        self.next_tend = now;
     }
 
     pub fn on_view_changed(&mut self, now: Time) {
-        self.next_tend = self.next_tend.min(if self.chain.is_empty() { now } else { now + TICK });
+        self.tend_by(if self.hops.is_empty() { now } else { now + TICK });
     }
 
     /// Does all that is due, and says when to be called again: never, once the session is over.
     pub fn advance(&mut self, now: Time, shared: &mut Shared) -> Option<Time> {
-        if !self.is_over && now >= self.wake() {
-            self.tend(now, shared);
+        if now >= self.due && !self.is_over {
+            if now >= self.tend_at() {
+                self.tend(now, shared);
+            }
+            self.due = self.feed(now, shared).map_or(self.tend_at(), |more| more.min(self.tend_at()));
         }
-        if self.is_over {
-            return None;
-        }
-        let more_to_send = self.feed(now, shared).then(|| shared.outbox.free_at());
-        [self.wake()].into_iter().chain(more_to_send).min()
+        (!self.is_over).then_some(self.due)
     }
 
     /// Frees the chain.
     pub fn close(&mut self, now: Time, shared: &mut Shared) {
         self.is_over = true;
-        self.chain.drain(..).for_each(|hop| hop.close(now, shared));
+        self.close_where(now, shared, |_| true);
+    }
+
+    fn tend_by(&mut self, time: Time) {
+        (self.next_tend, self.due) = (self.next_tend.min(time), self.due.min(time));
     }
 
     /// When it next needs tending: as planned, or when a token becomes overdue.
-    fn wake(&self) -> Time {
+    fn tend_at(&self) -> Time {
         let alarm = self.delivery.alarm().filter(|&alarm| alarm > self.tended);
         alarm.map_or(self.next_tend, |alarm| alarm.min(self.next_tend))
     }
 
     fn tend(&mut self, now: Time, shared: &mut Shared) {
         self.tended = now;
-        self.drop_silent_hops(now, shared);
-        self.drop_leaving_hops(now, shared);
+        self.judge_silence(now, shared);
+        self.take_detours(now, shared);
         let stall = self.mend(now, shared);
+        self.plan_detours(now, shared);
+        self.fit_tapes(shared);
         self.report(now, shared, stall);
-        if !self.is_over {
-            self.next_tend = self.send_orders(now, shared);
-            if !self.is_whole(shared) || self.delivery.is_overdue(now) {
-                self.next_tend = self.next_tend.min(now + TICK);
-            }
+        if self.is_over {
+            return;
+        }
+        self.wire(now, shared);
+        self.next_tend = self.send_orders(now, shared).min(self.plans.next(now));
+        if !self.is_whole() || self.delivery.is_overdue(now) {
+            self.next_tend = self.next_tend.min(now + TICK);
         }
     }
 
+    /// Saves a hop's outputs, and checks that it computed them from the outputs of the hop before.
     fn on_outputs(&mut self, now: Time, shared: &mut Shared, index: usize, rows: Rows, input_hash: u64) {
-        let span = self.chain[index].span;
-        let from_our_inputs = self.tapes[&span.start].hash_at(rows.end().wrapping_sub(1)) == Some(input_hash);
-        let tape = self.tapes.get_mut(&span.end).expect("each hop has its tapes");
-        if !from_our_inputs || tape.accept(rows).is_err() {
-            return self.fail(now, shared, GenerateError::Contradiction { boundary: span.end });
+        let hop = &mut self.hops[index];
+        let mut is_true = true;
+        if let Some(inputs) = self.tapes.get(&hop.span.start) {
+            let reported = [hop.unchecked.take(), Some((rows.end().wrapping_sub(1), input_hash))];
+            for (position, hash) in reported.into_iter().flatten() {
+                match inputs.hash_at(position) {
+                    Some(saved) => is_true &= saved == hash,
+                    None => hop.unchecked = hop.unchecked.or(Some((position, hash))),
+                }
+            }
         }
-        if span.end == shared.config.model.blocks {
+        let boundary = hop.span.end;
+        if !is_true || self.tapes.get_mut(&boundary).is_some_and(|tape| tape.accept(rows).is_err()) {
+            self.fail(now, shared, GenerateError::Contradiction { boundary });
+        } else if boundary == self.blocks {
             self.sample_next(now, shared);
         }
     }
 
-    /// Sends hops the inputs that they lack. True if some must wait for the uplink.
-    fn feed(&mut self, now: Time, shared: &mut Shared) -> bool {
-        // A prompt waits for a whole chain, as a session that is refused should cost nobody any work.
-        if self.delivery.routed.is_none() || self.delivery.is_held {
-            return false;
-        }
-        let mut more = false;
-        for hop in self.chain.iter_mut().filter(|hop| hop.is_granted) {
-            let tape = &self.tapes[&hop.span.start];
-            while let Some(rows) = hop.feed.take(tape, shared.outbox.room(now, now + BULK_SLICE)) {
-                let spent = match hop.span.start {
-                    0 => Spent::default(),
-                    _ => Spent { link_ms: self.spent.link_ms + shared.outbox.wait_ms(now), ..self.spent },
-                };
-                shared.outbox.send(now, &hop.card.contact, Message::Inputs { key: hop.key, rows, spent });
-            }
-            more |= hop.feed.backlog(tape) > 0;
-        }
-        more
+    /// How many positions are known to have passed every block.
+    fn confirmed(&self) -> u32 {
+        let outputs = &self.tapes[&self.blocks];
+        if outputs.end() > outputs.base() { outputs.end() } else { 0 }
     }
 
-    /// The runs of blocks that have no hop.
-    fn gaps(&self, shared: &Shared) -> Vec<Span> {
-        route::holes(Span::new(0, shared.config.model.blocks), self.chain.iter().map(|hop| hop.span))
-    }
-
-    /// Whether every block has a hop, and each is granted.
-    fn is_whole(&self, shared: &Shared) -> bool {
-        let granted = self.chain.iter().filter(|hop| hop.is_granted);
-        granted.map(|hop| hop.span.len()).sum::<u16>() == shared.config.model.blocks
-    }
-
-    fn need(&self, span: Span) -> Need {
-        let delivered = self.delivery.delivered;
+    fn need(&self, span: Span, claim: Claim) -> Need {
+        let catch_up =
+            CatchUp { rows: self.tapes[&0].end(), passes_on: true, wait_ms: self.search.wait_ms() };
+        let rank = u64::from(self.delivery.delivered) << 32 | u64::from(self.ticket);
         Need {
             span,
             positions: self.request.positions(),
-            claim: if delivered == 0 { Claim::New } else { Claim::Repair },
-            rank: u64::from(delivered) << 32 | u64::from(self.ticket),
+            steps_per_s: self.delivery.steps_per_s(),
+            catch_up,
+            claim,
+            rank,
         }
+    }
+
+    fn next_serial(&mut self) -> u32 {
+        self.serial += 1;
+        self.serial
     }
 
     fn emit(&self, shared: &mut Shared, event: SessionEvent) {

@@ -7,25 +7,25 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use rand::RngExt;
 use rand::seq::SliceRandom;
 use rustc_hash::FxHashMap;
 
 use super::Session;
-use super::hop::Hop;
+use super::choice::Purpose;
+use super::hop::Role;
 use crate::client::Shared;
-use crate::route::{Candidate, first_hole, holes, route};
-use crate::tape::Tape;
+use crate::route::first_hole;
 use crate::view::{Entry, View};
 use crate::*;
 
-/// How far chance may raise a peer's price.
-const CHANCE: f32 = 0.3;
-/// After this many silent or full peers, the view is no longer trusted.
-const FAILURES_BEFORE_CANVASS: u32 = 2;
-/// The price of a peer that has not answered a canvass, against one that has.
-const DOUBT: f32 = 20.0;
+/// After this many silent peers, or full ones, the view is no longer trusted.
+const SILENCES_BEFORE_CANVASS: u32 = 3;
+const REFUSALS_BEFORE_CANVASS: u32 = 3;
+/// How often the view is looked through while some blocks have no candidate.
 const LOOK_EVERY: Duration = Duration::from_millis(200);
+/// Trying another peer takes two round trips, so a shorter wait is not worth avoiding.
+const FIRST_WAIT_MS: f32 = 1000.0;
+const WAIT_GROWTH: f32 = 1.4;
 const CANVASS_EVERY: Duration = Duration::from_secs(1);
 /// How many holders of each block a canvass asks, unless a session under way has found none with room.
 const CANVASSED: u16 = 5;
@@ -41,7 +41,13 @@ pub(super) struct Search {
     offers: FxHashMap<NodeId, (Vec<Span>, Time)>,
     /// Peers that owe an offer, and since when.
     asked: FxHashMap<NodeId, Time>,
-    failures: u32,
+    /// Peers that had too much to do, and when; and how many such answers the search has had.
+    swamped: FxHashMap<NodeId, Time>,
+    put_off: u32,
+    silences: u32,
+    refusals: u32,
+    /// How many sessions were on the busiest peer that this one has had to leave.
+    pub herd: u16,
     next_canvass: Time,
     /// After a fruitless look through the view, the next is not before this.
     next_look: Time,
@@ -53,19 +59,39 @@ pub(super) struct Search {
 
 impl Search {
     pub fn on_offer(&mut self, now: Time, view: &mut View, from: NodeId, rooms: Vec<Span>) {
-        view.answered(now, from, self.asked.remove(&from).map(|at| now - at));
+        view.answered(now, from, self.asked.remove(&from));
         if view.get(from).is_some() {
+            if !rooms.is_empty() && self.asked.is_empty() {
+                self.next_look = now;
+            }
             self.offers.insert(from, (rooms, now));
         }
     }
 
-    pub fn on_refusal(&mut self, now: Time, from: NodeId) {
-        self.failures += 1;
+    pub fn note_herd(&mut self, view: &View, peer: NodeId) {
+        self.herd = self.herd.max(view.get(peer).map_or(0, |entry| entry.card.hops));
+    }
+
+    pub fn on_refusal(&mut self, now: Time, from: NodeId, is_repair: bool) {
+        self.refusals += u32::from(is_repair);
         self.offers.insert(from, (Vec::new(), now));
     }
 
-    pub fn on_silence(&mut self, view: &mut View, peer: NodeId) {
-        self.failures += 1;
+    pub fn on_swamped(&mut self, now: Time, from: NodeId, is_needed: bool) {
+        self.put_off += u32::from(is_needed);
+        self.swamped.insert(from, now);
+    }
+
+    /// How long the session would wait its turn at a peer. The more often it is sent on, the longer.
+    pub fn wait_ms(&self) -> u32 {
+        (FIRST_WAIT_MS * WAIT_GROWTH.powi(self.put_off.min(64) as i32)) as u32
+    }
+
+    pub fn on_silence(&mut self, view: &mut View, peer: NodeId, leaves_gap: bool) {
+        self.silences += u32::from(leaves_gap);
+        if leaves_gap {
+            self.note_herd(view, peer);
+        }
         view.silence(peer);
     }
 
@@ -77,6 +103,7 @@ impl Search {
 
     fn expire(&mut self, now: Time, view: &mut View) {
         self.offers.retain(|_, &mut (_, at)| now - at < ANSWER_LIFE);
+        self.swamped.retain(|_, &mut at| now - at < ANSWER_LIFE);
         self.asked.retain(|&peer, &mut at| {
             let is_overdue = now - at >= view.patience(peer);
             if is_overdue {
@@ -86,57 +113,47 @@ impl Search {
         });
     }
 
-    /// The peers that may have room for `need`.
-    fn candidates<'a>(&self, view: &'a View, need: &Need, dice: &mut Dice) -> Vec<Candidate<'a>> {
-        let mut candidates = Vec::new();
-        for Entry { card, .. } in view.entries().filter(|e| e.is_serving() && e.card.span.overlaps(need.span))
-        {
-            let looks_full = card.free_positions < need.positions;
-            let whole = std::slice::from_ref(&card.span);
-            let (rooms, doubt) = match self.offers.get(&card.contact.id) {
-                Some((rooms, _)) => (rooms.as_slice(), 1.0),
-                None if card.cache_positions < need.positions => continue,
-                None if looks_full && (need.claim == Claim::New || self.is_wary()) => continue,
-                None if looks_full || self.is_wary() => (whole, DOUBT),
-                None => (whole, 1.0),
-            };
-            let bias = doubt * (1.0 + CHANCE * dice.random::<f32>());
-            candidates.extend(rooms.iter().map(|room| Candidate {
-                card,
-                span: room.intersect(card.span),
-                bias,
-            }));
+    /// Where a peer may have room for `need`, and whether that is in doubt.
+    pub fn rooms<'a>(&'a self, card: &'a Card, need: &Need) -> Option<(&'a [Span], bool)> {
+        let looks_full = !card.has_room(card.free_positions, need);
+        let is_swamped = self.swamped.contains_key(&card.contact.id);
+        match self.offers.get(&card.contact.id) {
+            Some((rooms, _)) => Some((rooms, is_swamped)),
+            None if card.cache_positions < need.positions => None,
+            None if looks_full && (need.claim != Claim::Repair || self.is_wary()) => None,
+            None => Some((std::slice::from_ref(&card.span), looks_full || is_swamped || self.is_wary())),
         }
-        candidates
     }
 
     fn is_wary(&self) -> bool {
-        self.failures >= FAILURES_BEFORE_CANVASS
+        self.silences >= SILENCES_BEFORE_CANVASS || self.refusals >= REFUSALS_BEFORE_CANVASS
     }
 }
 
 impl Session {
     /// Opens hops in the chain's gaps. Says why, if it is sure that one cannot be filled.
     pub(super) fn mend(&mut self, now: Time, shared: &mut Shared) -> Option<Stall> {
-        if self.is_whole(shared) {
-            self.search = Search::default();
+        self.search.expire(now, &mut shared.view);
+        if self.is_whole() {
+            let Search { offers, swamped, .. } = std::mem::take(&mut self.search);
+            self.search = Search { offers, swamped, ..Search::default() };
             return None;
         }
-        if self.delivery.routed.is_none() && shared.discovery.is_refreshing() {
+        let is_starting = !self.delivery.is_routed();
+        if is_starting && (shared.discovery.is_refreshing() || self.path != Path::Ring && shared.locate(now))
+        {
             return None;
         }
-        let gaps = self.gaps(shared);
+        let gaps = self.gaps();
         if gaps.is_empty() || now < self.search.next_look {
             return None;
         }
-        self.search.expire(now, &mut shared.view);
         let mut lacking = Vec::new();
-        for &gap in &gaps {
-            let candidates = self.search.candidates(&shared.view, &self.need(gap), &mut shared.dice);
-            match route(gap, &candidates) {
-                Ok(hops) => hops.into_iter().for_each(|(card, span)| self.open(shared, card, span)),
-                Err(_) => lacking.extend(holes(gap, candidates.iter().map(|candidate| candidate.span))),
-            }
+        if is_starting {
+            lacking = self.fill(now, shared, self.all_blocks(), Purpose::Start);
+        } else {
+            gaps.iter().for_each(|&gap| lacking.extend(self.fill(now, shared, gap, Purpose::Repair)));
+            self.plans.review_soon(now, &mut shared.dice);
         }
         if !lacking.is_empty() {
             self.search.lacking_since.get_or_insert(now);
@@ -151,17 +168,23 @@ impl Session {
         stall
     }
 
-    fn open(&mut self, shared: &mut Shared, card: Arc<Card>, span: Span) {
-        let positions = 0..self.request.positions();
-        self.tapes.retain(|&boundary, _| boundary <= span.start || span.end <= boundary);
-        let outputs = self
-            .tapes
-            .entry(span.end)
-            .or_insert_with(|| Tape::new(&shared.config.model, span.end, positions));
-        self.epoch += 1;
-        let key = HopKey { session: self.id, epoch: self.epoch, secret: shared.dice.random() };
-        let place = self.chain.partition_point(|hop| hop.span < span);
-        self.chain.insert(place, Hop::new(key, card, span, outputs.end()));
+    /// Makes the best hops through `span` the chain there. Returns the blocks that had no candidate.
+    fn fill(&mut self, now: Time, shared: &mut Shared, span: Span, purpose: Purpose) -> Vec<Span> {
+        let choice = match self.choose(shared, span, purpose) {
+            Ok(choice) => choice,
+            Err(lacking) => return lacking,
+        };
+        let is_kept = |epoch| choice.hops.iter().any(|hop| hop.epoch == Some(epoch));
+        self.close_where(now, shared, |hop| {
+            hop.is_main() && span.covers(hop.span) && !is_kept(hop.key.epoch)
+        });
+        if purpose == Purpose::Start {
+            self.delivery.expect(choice.price);
+        }
+        for hop in choice.hops.into_iter().filter(|hop| hop.epoch.is_none()) {
+            self.open(now, shared, hop.card, hop.span, Role::Main, self.claim(purpose));
+        }
+        Vec::new()
     }
 
     /// What the last canvass shows of the blocks that no candidate holds.
@@ -199,7 +222,7 @@ impl Session {
     ) {
         let hull = |spans: &[Span]| Some(Span::new(spans.first()?.start, spans.last()?.end));
         let whole = hull(gaps).expect("only gaps are canvassed");
-        let need = self.need(hull(&lacking).unwrap_or(whole));
+        let need = self.need(hull(&lacking).unwrap_or(whole), self.claim(Purpose::Repair));
         let is_new = need.claim == Claim::New;
         let waiting = !is_new && matches!(stall, Some(Stall::Capacity(_)));
         let within = |spans: &[Span], card: &Card| spans.iter().any(|span| span.overlaps(card.span));
@@ -208,8 +231,10 @@ impl Session {
         let is_wanted = |entry: &&Entry| entry.card.state != PeerState::Gone && within(spans, &entry.card);
         let mut holders: Vec<&Entry> = shared.view.entries().filter(is_wanted).collect();
         holders.shuffle(&mut shared.dice);
-        holders.sort_by_key(|entry| (!entry.is_serving(), entry.card.free_positions < need.positions));
-        let mut asked = vec![0; whole.end.into()];
+        holders.sort_by_key(|entry| {
+            (!entry.is_serving(), !entry.card.has_room(entry.card.free_positions, &need))
+        });
+        let mut asked = vec![0; self.blocks.into()];
         for card in holders.into_iter().map(|entry| &entry.card) {
             let blocks = || spans.iter().flat_map(|span| span.intersect(card.span).indices());
             let offered =
@@ -217,13 +242,13 @@ impl Session {
             if offered || !is_new && within(&lacking, card) || blocks().any(|block| asked[block] < CANVASSED)
             {
                 blocks().for_each(|block| asked[block] += 1);
-                self.search.asked.entry(card.contact.id).or_insert(now);
+                self.search.asked.entry(card.contact.id).or_insert(now.max(shared.outbox.free_at()));
                 shared.outbox.send(now, &card.contact, Message::Seek { session: self.id, need, waiting });
             }
         }
         self.search.next_canvass = now + CANVASS_EVERY;
         self.search.canvassed = lacking;
-        let neighbours = self.chain.iter().filter(|hop| hop.is_granted).map(|hop| hop.card.contact.clone());
+        let neighbours = self.chain().filter(|hop| hop.is_granted).map(|hop| hop.card.contact.clone());
         shared.ask_about(now, need.span, neighbours, matches!(stall, Some(Stall::NoHolder(_))));
     }
 }

@@ -1,129 +1,270 @@
 //! Keeping hops to their orders, and noticing when one has failed.
+//!
+//! While tokens come in their usual rhythm nobody is asked anything. Once one is late every hop is, and the one
+//! that does not answer is the culprit.
 
 use std::time::Duration;
 
 use super::Session;
+use super::hop::{Asked, Hop, Inlet, Role};
 use crate::client::Shared;
 use crate::*;
 
-/// How often a hop's lease is renewed while tokens flow.
+/// How often leases are renewed while tokens flow.
 const RENEW_EVERY: Duration = Duration::from_secs(10);
-/// How often hops are asked how they are while a token is overdue.
-const INQUIRE_EVERY: Duration = Duration::from_millis(500);
-/// The same, while the session is stalled on blocks that they do not hold.
-const STALLED_INQUIRE_EVERY: Duration = Duration::from_secs(2);
+/// How often a hop is asked how it is: while a token is overdue or the hop is filling, and otherwise when in doubt.
+const INQUIRE_EVERY: Duration = Duration::from_millis(400);
+const RETRY_EVERY: Duration = Duration::from_secs(1);
+/// A hop is suspected once its answer is this much later than its round trip: some bulk on each link.
+const SUSPICION_SLACK: Duration = Duration::from_millis(100);
+/// Rows that one peer has sent and the next still lacks after this long are lost.
+const IN_FLIGHT: Duration = Duration::from_millis(1000);
+/// How long the client then feeds that hop itself. It doubles each time.
+const BYPASS: Duration = Duration::from_secs(4);
 
 impl Session {
-    /// Sends each hop its order, if that has changed or is due again. Says when the next is due.
+    /// Sends each hop its order, if that has changed or is due again. Says when something is next due.
     pub(super) fn send_orders(&mut self, now: Time, shared: &mut Shared) -> Time {
-        let lacking = self.delivery.lacking();
-        let every = match lacking {
-            Some(_) => STALLED_INQUIRE_EVERY,
-            None if self.delivery.is_overdue(now) => INQUIRE_EVERY,
-            None => RENEW_EVERY,
-        };
-        let mut next = now + every;
-        for index in 0..self.chain.len() {
-            let need = self.need(self.chain[index].span);
-            let hop = &mut self.chain[index];
-            let is_due = hop.ordered.as_ref().is_none_or(|(last, at)| {
-                now - *at >= every || last.outlet != hop.outlet || last.lacking != lacking
-            });
-            if is_due {
-                self.epoch += 1;
-                let order = Order {
-                    key: hop.key,
-                    serial: self.epoch,
-                    open: (!hop.is_granted).then_some(shared.config.model.id),
-                    need,
-                    outputs_from: self.tapes[&hop.span.end].base(),
-                    outlet: hop.outlet,
-                    lacking,
-                };
-                shared.outbox.send(now, &hop.card.contact, Message::Order(Box::new(order.clone())));
-                (hop.ordered, hop.fed_before_order) = (Some((order, now)), hop.feed.next);
-                hop.owes_since.get_or_insert(now);
+        let is_renewal = now >= self.next_renewal;
+        if is_renewal {
+            self.next_renewal = now + RENEW_EVERY;
+        }
+        let mut next = self.next_renewal;
+        for index in 0..self.hops.len() {
+            let hop = &self.hops[index];
+            let (duty, every) = (self.duty(now, shared, hop), self.inquire_every(now, hop));
+            let is_due = |asked: &Asked| {
+                asked.duty != duty || is_renewal || every.is_some_and(|e| now - asked.at >= e)
+            };
+            if hop.asked.as_ref().is_none_or(is_due) {
+                self.order(now, shared, index, duty);
             }
-            let renewal = hop.ordered.as_ref().map(|(_, at)| *at + every);
-            let overdue = hop.owes_since.map(|since| since + shared.view.patience(hop.peer()));
-            next = [next].into_iter().chain(renewal).chain(overdue).min().expect("not empty");
+            let hop = &self.hops[index];
+            let inquiry =
+                hop.asked.as_ref().zip(self.inquire_every(now, hop)).map(|(asked, every)| asked.at + every);
+            let verdicts = [self.suspicion(shared, hop), self.patience(shared, hop)];
+            let verdicts = hop.owes_since.into_iter().flat_map(|since| verdicts.map(|wait| since + wait));
+            next = verdicts.chain(inquiry).chain([hop.bypass.0]).filter(|&at| at > now).fold(next, Time::min);
         }
         next
     }
 
     pub(super) fn on_status(&mut self, now: Time, shared: &mut Shared, index: usize, status: &Status) {
-        let hop = &mut self.chain[index];
-        let asked =
-            hop.ordered.as_ref().filter(|(order, _)| order.serial == status.serial).map(|&(_, at)| at);
-        shared.view.answered(now, hop.peer(), asked.map(|at| now - at));
-        (hop.is_granted, hop.was_lost) = (true, false);
-        hop.owes_since = asked.is_none().then_some(now);
-        // A connection keeps its order, so rows that were sent before a question, or before its answer, and
-        // that have not arrived with it are lost.
-        if asked.is_some() {
-            if status.received < hop.fed_before_order {
-                hop.feed.next = status.received;
-            }
-            let saved = self.tapes[&hop.span.end].end();
-            if status.sent > saved {
-                hop.outlet = Outlet { serial: hop.outlet.serial + 1, from: saved };
-            }
+        self.note_sent(now, index, status);
+        let hop = &mut self.hops[index];
+        let asked = hop.asked.as_ref().filter(|asked| asked.serial == status.serial);
+        let asked = asked.map(|asked| (asked.at, asked.fed, asked.confirmed));
+        shared.view.answered(now, hop.peer(), asked.map(|(at, ..)| at));
+        let mut is_news = !std::mem::replace(&mut hop.is_granted, true);
+        (hop.received, hop.was_lost, hop.owes_since) =
+            (status.received, false, asked.is_none().then_some(now));
+        if hop.role == Role::Suspect {
+            return self.acquit(now, shared, index);
+        }
+        if let Some((at, fed, confirmed)) = asked {
+            let is_filled =
+                confirmed > 0 && status.computed + 1 >= confirmed && !matches!(hop.role, Role::Standby(_));
+            is_news |= is_filled && !std::mem::replace(&mut hop.is_filled, true);
+            is_news |=
+                self.find_lost_copies(index, status) | self.find_lost_inputs(now, shared, index, at, fed);
+        }
+        if is_news {
+            self.tend_by(now);
         }
     }
 
     pub(super) fn on_refused(&mut self, now: Time, shared: &mut Shared, index: usize, reason: Refusal) {
-        let hop = self.chain.remove(index);
+        let hop = self.hops.remove(index);
         match reason {
             Refusal::Mismatch => {
                 self.fail(now, shared, GenerateError::Contradiction { boundary: hop.span.start })
             }
-            Refusal::Full | Refusal::NotHeld => self.search.on_refusal(now, hop.peer()),
+            Refusal::Full | Refusal::NotHeld => {
+                self.search.on_refusal(now, hop.peer(), hop.is_main() && hop.claim == Claim::Repair)
+            }
+            Refusal::Swamped => {
+                self.search.on_swamped(now, hop.peer(), hop.is_main() || hop.claim == Claim::Repair)
+            }
             Refusal::Unknown => {}
         }
+        self.tend_by(now);
     }
 
     /// A broken connection may be only that, so its hops get one more dial.
     pub fn on_lost(&mut self, now: Time, shared: &mut Shared, peer: NodeId) {
         self.search.on_lost(&mut shared.view, peer);
-        if self.chain.iter().any(|hop| hop.peer() == peer && (hop.was_lost || !hop.is_granted)) {
-            self.chain.retain(|hop| hop.peer() != peer);
-            self.search.on_silence(&mut shared.view, peer);
+        let on_peer = || self.hops.iter().filter(|hop| hop.peer() == peer);
+        if on_peer().next().is_none() {
+            return;
         }
-        for hop in self.chain.iter_mut().filter(|hop| hop.peer() == peer) {
-            (hop.was_lost, hop.ordered) = (true, None);
+        if on_peer().any(|hop| hop.was_lost || !hop.is_granted) {
+            self.search.on_silence(&mut shared.view, peer, on_peer().any(Hop::is_main));
+            self.hops.retain(|hop| hop.peer() != peer);
         }
-        self.next_tend = now;
+        for index in 0..self.hops.len() {
+            if self.hops[index].peer() == peer {
+                self.hops[index].was_lost = true;
+                self.order(now, shared, index, self.duty(now, shared, &self.hops[index]));
+            }
+        }
+        self.tend_by(now);
     }
 
     /// Gives all who owe an answer their full time again, after the client was not listening.
     pub fn excuse(&mut self, now: Time) {
-        self.chain.iter_mut().filter_map(|hop| hop.owes_since.as_mut()).for_each(|since| *since = now);
+        self.hops.iter_mut().filter_map(|hop| hop.owes_since.as_mut()).for_each(|since| *since = now);
     }
 
-    pub(super) fn drop_silent_hops(&mut self, now: Time, shared: &mut Shared) {
-        let is_silent =
-            |peer, since: Option<Time>| since.is_some_and(|since| now - since >= shared.view.patience(peer));
-        let silent: Vec<_> = self.chain.extract_if(.., |hop| is_silent(hop.peer(), hop.owes_since)).collect();
-        for hop in silent {
-            self.search.on_silence(&mut shared.view, hop.peer());
-            hop.close(now, shared);
+    /// Takes hops that do not answer out of the chain.
+    pub(super) fn judge_silence(&mut self, now: Time, shared: &mut Shared) {
+        let races = shared.config.strategy.races && self.delivery.delivered > 0;
+        // When most hops are late at once, the fault is probably the client's own.
+        let owing = self.chain().filter(|hop| hop.owes_since.is_some()).count();
+        let may_suspect = races && self.delivery.is_overdue(now) && owing <= self.chain().count().div_ceil(2);
+        for index in (0..self.hops.len()).rev() {
+            let hop = &self.hops[index];
+            let Some(waited) = hop.owes_since.map(|since| now - since) else { continue };
+            let is_silent = waited >= self.patience(shared, hop);
+            let is_late = may_suspect && hop.is_filled && waited >= self.suspicion(shared, hop);
+            if is_silent {
+                self.search.on_silence(&mut shared.view, hop.peer(), hop.is_main());
+            }
+            if races && hop.is_main() && hop.is_filled && (is_silent || is_late || hop.was_lost) {
+                self.search.note_herd(&shared.view, hop.peer());
+                self.hops[index].take_role(now, Role::Suspect);
+            } else if is_silent && hop.role != Role::Suspect {
+                self.delivery.hops_given_up += 1;
+                self.hops.remove(index).close(now, shared);
+            }
         }
     }
 
-    /// Leaves peers that are about to go, if others hold their blocks.
-    pub(super) fn drop_leaving_hops(&mut self, now: Time, shared: &mut Shared) {
-        let view = &shared.view;
-        let is_leaving = |peer| {
-            view.get(peer).is_some_and(|e| matches!(e.card.state, PeerState::Draining | PeerState::Gone))
+    /// The more peers seem silent, the likelier that it is the network which is slow.
+    fn patience(&self, shared: &Shared, hop: &Hop) -> Duration {
+        shared.view.patience(hop.peer())
+            * (1 + self.delivery.hops_given_up / self.chain().count().max(4) as u32).min(16)
+    }
+
+    /// Each false alarm makes the session slower to raise the next, which is the budget of races.
+    fn suspicion(&self, shared: &Shared, hop: &Hop) -> Duration {
+        shared.view.round_trip(hop.peer()) * 6 / 5 + SUSPICION_SLACK * (1 << self.false_alarms.min(4))
+    }
+
+    fn inquire_every(&self, now: Time, hop: &Hop) -> Option<Duration> {
+        match hop.role {
+            _ if hop.owes_since.is_some() => Some(RETRY_EVERY),
+            Role::Main | Role::Filling(_) if self.delivery.lacking().is_some() => Some(2 * RETRY_EVERY),
+            Role::Main if self.delivery.delivered == 0 => Some(RETRY_EVERY),
+            Role::Main if self.delivery.is_overdue(now) => Some(INQUIRE_EVERY),
+            Role::Main | Role::Filling(_) if !hop.is_filled && !self.delivery.is_held => Some(INQUIRE_EVERY),
+            _ => None,
+        }
+    }
+
+    fn order(&mut self, now: Time, shared: &mut Shared, index: usize, duty: Duty) {
+        let (serial, confirmed) = (self.next_serial(), self.confirmed());
+        let hop = &self.hops[index];
+        let mut need = self.need(hop.span, hop.claim);
+        need.catch_up.passes_on = match hop.role.detour() {
+            Some(detour) => hop.span.end < detour.end,
+            None => self.chain().any(|next| next.span.start == hop.span.end && !next.is_filled),
         };
-        let others = || view.entries().filter(|entry| entry.is_serving()).map(|entry| entry.card.span);
-        let can_go = |span| route::first_hole(span, others()).is_none();
-        let leaving: Vec<_> =
-            self.chain.extract_if(.., |hop| is_leaving(hop.peer()) && can_go(hop.span)).collect();
-        leaving.into_iter().for_each(|hop| hop.close(now, shared));
-        let is_gone = |peer| shared.view.get(peer).is_some_and(|entry| !entry.is_serving());
-        if let Some(hop) = self.chain.iter().find(|hop| is_gone(hop.peer())) {
-            shared.ask_about(now, hop.span, std::iter::once(hop.card.contact.clone()), false);
+        let order = Order {
+            key: hop.key,
+            serial,
+            open: (!hop.is_granted).then_some(shared.config.model.id),
+            need,
+            outputs_from: if hop.span.end == self.blocks { self.tapes[&self.blocks].base() } else { 0 },
+            duty: duty.clone(),
+        };
+        shared.outbox.send(now, &hop.card.contact, Message::Order(Box::new(order)));
+        let hop = &mut self.hops[index];
+        hop.asked = Some(Asked { serial, at: now, duty, fed: hop.feed.next, confirmed });
+        hop.owes_since.get_or_insert(shared.outbox.free_at());
+    }
+
+    /// A suspect has answered. It goes back into the chain, unless its replacement has won the race.
+    fn acquit(&mut self, now: Time, shared: &mut Shared, index: usize) {
+        let Hop { span, key, .. } = self.hops[index];
+        self.false_alarms += 1;
+        if self.can_replace(span) && !self.tiles(span, |hop| hop.is_main() && hop.is_filled) {
+            self.hops[index].take_role(now, Role::Main);
+            self.close_where(now, shared, |hop| hop.is_main() && span.covers(hop.span) && hop.key != key);
+        } else {
+            self.hops.remove(index).close(now, shared);
         }
+        self.tend_by(now);
+    }
+
+    /// Remembers how much a hop says that it has sent to others, until they are seen to have it.
+    fn note_sent(&mut self, now: Time, index: usize, status: &Status) {
+        let boundary = self.hops[index].span.end;
+        for sink in self.hops.iter_mut().filter(|sink| sink.span.start == boundary) {
+            if let Inlet::Hop { stream, sent, .. } = &mut sink.inlet
+                && sent.is_none_or(|(position, _)| sink.received >= position)
+            {
+                *sent = status
+                    .sent
+                    .iter()
+                    .find(|&&(serial, _)| serial == stream.serial)
+                    .map(|&(_, next)| (next, now));
+            }
+        }
+    }
+
+    /// A connection keeps its order, so copies that were sent before a status and have not come are lost.
+    fn find_lost_copies(&mut self, index: usize, status: &Status) -> bool {
+        let hop = &self.hops[index];
+        let Some(copy) = hop.copy.filter(|_| hop.is_main()) else { return false };
+        let Some(saved) = self.tapes.get(&hop.span.end).map(|tape| tape.end()) else { return false };
+        let are_lost = copy.from > saved
+            || status.sent.iter().any(|&(serial, next)| serial == copy.serial && next > saved);
+        if are_lost {
+            self.restart_copy(index);
+        }
+        are_lost
+    }
+
+    /// Checks what a hop had received when it was `asked` against what the client had `fed` it by then, and
+    /// against what its neighbour had sent well before.
+    fn find_lost_inputs(
+        &mut self,
+        now: Time,
+        shared: &mut Shared,
+        index: usize,
+        asked: Time,
+        fed: u32,
+    ) -> bool {
+        let hop = &mut self.hops[index];
+        let is_clients_part = hop.received < hop.feed.until;
+        let is_saved = self.tapes.get(&hop.span.start).is_some_and(|tape| tape.end() > hop.received);
+        if is_clients_part && !is_saved && hop.inlet != Inlet::Client {
+            // It had not come as far as was thought, so its neighbour has to start further back.
+            (hop.inlet, hop.is_filled) = (Inlet::Nobody, false);
+            return true;
+        }
+        let neighbour_failed = match hop.inlet {
+            _ if is_clients_part => {
+                let is_ring_open =
+                    self.path == Path::Ring && hop.span.start == 0 && hop.is_main() && hop.is_filled;
+                if hop.received >= fed.min(hop.feed.next) {
+                    return false;
+                }
+                hop.feed.next = hop.received;
+                is_ring_open && self.delivery.is_overdue(now)
+            }
+            Inlet::Hop { sent: Some((position, at)), .. } => {
+                hop.received < position && asked >= at + IN_FLIGHT
+            }
+            _ => false,
+        };
+        if neighbour_failed && hop.is_main() {
+            hop.bypass = (now + BYPASS * (1 << hop.bypass.1.min(8)), hop.bypass.1 + 1);
+            hop.is_filled &= hop.received + 1 >= self.tapes[&self.blocks].end();
+        } else if neighbour_failed {
+            self.search.on_refusal(now, hop.peer(), false);
+            self.hops.remove(index).close(now, shared);
+        }
+        neighbour_failed
     }
 }

@@ -1,0 +1,61 @@
+//! The catching up that a peer has taken on.
+//!
+//! Cards are seconds old, so many sessions may pick one peer at once, each bringing a prompt or a replay. Room in
+//! the cache says nothing of how long the last of them would wait. This does, and lets the peer send them on.
+
+use std::time::Duration;
+
+use crate::config::transfer_ms;
+use crate::time::from_ms;
+use crate::{Card, Claim, Need, Time};
+
+/// Bulk gets about this share of a busy peer's compute and downlink.
+const BULK_SHARE: f32 = 0.6;
+/// And at least this share of its uplink.
+const LEAST_UPLINK: f32 = 0.2;
+
+#[derive(Default)]
+pub(super) struct Backlog {
+    /// When all will be done that goes before a further repair, newcomer and standby.
+    done_at: [Time; 3],
+}
+
+/// What one hop added to each of those.
+#[derive(Clone, Copy)]
+pub(super) struct Promise([Duration; 3]);
+
+impl Backlog {
+    /// Takes on a hop's catching up, unless it would have to wait longer than it is willing to.
+    pub fn take_on(&mut self, now: Time, card: &Card, position_bytes: u32, need: &Need) -> Option<Promise> {
+        let level = match need.claim {
+            Claim::Repair => 0,
+            Claim::New | Claim::Behind => 1,
+            Claim::Twin | Claim::Staged => 2,
+        };
+        if self.done_at[level] - now > Duration::from_millis(need.catch_up.wait_ms.into()) {
+            return None;
+        }
+        let compute = f32::from(need.span.len()) * card.cost.position_ms / BULK_SHARE;
+        let receive = transfer_ms(position_bytes, card.link.down_mbit) / BULK_SHARE;
+        let row_ms = card.link.up_ms(position_bytes);
+        let spare_uplink = (1.0 - 2.0 * row_ms * card.steps_per_s / 1e3).max(LEAST_UPLINK);
+        let send = if need.catch_up.passes_on { row_ms / spare_uplink } else { 0.0 };
+        let rows = need.catch_up.rows.min(need.positions) as f32;
+        // What is passed on is also copied to the client, which only those of a lower claim wait for.
+        let time = |copies: f32| from_ms(rows * compute.max(receive).max(copies * send));
+        let mut promise = Promise([time(1.0), time(2.0), time(2.0)]);
+        promise.0[..level].fill(Duration::ZERO);
+        self.done_at
+            .iter_mut()
+            .zip(promise.0)
+            .for_each(|(done_at, time)| *done_at = now.max(*done_at) + time);
+        Some(promise)
+    }
+
+    /// Forgets the catching up of a hop that was closed before it began.
+    pub fn let_off(&mut self, promise: Promise) {
+        for (done_at, time) in self.done_at.iter_mut().zip(promise.0) {
+            *done_at = Time::ZERO + (*done_at - Time::ZERO).saturating_sub(time);
+        }
+    }
+}

@@ -1,0 +1,139 @@
+//! What a peer computes next: every waiting step, and a little bulk behind them.
+
+use std::time::Duration;
+
+use super::Own;
+use super::server::Server;
+use crate::*;
+
+/// A hop this far behind is still just stepping.
+const STEP_ROWS: u32 = 2;
+/// Bulk is measured in *knees*: as many positions as double the time of a lone step.
+const KNEES: std::ops::RangeInclusive<f32> = 8.0..=128.0;
+/// No hop's caches are in this slot.
+const TRIAL_SLOT: Slot = Slot(0);
+
+/// The batch under way.
+pub(super) struct Running {
+    keys: Vec<HopKey>,
+    began: Time,
+    nominal: Duration,
+    /// When it should be done.
+    pub ends: Time,
+}
+
+impl Urgency {
+    /// How much of such bulk one batch takes. More is done sooner, but holds up every step beside it.
+    fn knees(self) -> f32 {
+        match self {
+            Urgency::Replay => 4.0,
+            Urgency::Prompt => 1.5,
+            Urgency::Move => 1.0,
+            Urgency::Lazy => 0.8,
+        }
+    }
+}
+
+impl Server {
+    /// Puts a hop in line if it has inputs to compute.
+    pub(super) fn enqueue(&mut self, now: Time, key: HopKey, spent: Spent) {
+        if let Some(hop) = self.hops.get_mut(&key).filter(|hop| hop.backlog() > 0 && !hop.is_queued) {
+            (hop.is_queued, hop.spent, hop.since) = (true, spent, now);
+            self.ready.push(key);
+        }
+    }
+
+    pub(super) fn start_batch(&mut self, now: Time, own: &mut Own) {
+        if self.running.is_some() || self.ready.is_empty() {
+            return;
+        }
+        let mut batch = Vec::with_capacity(self.ready.len());
+        for (key, positions) in self.choose(own) {
+            let hop = self.hops.get_mut(&key).expect("closed hops leave the line");
+            self.admission.cache(hop.order.need.span, positions);
+            batch.push((key, hop.begin(now, positions)));
+        }
+        self.ready.retain(|key| batch.iter().all(|(begun, _)| begun != key));
+        while let Some(block) = self.admission.overflow(own.card.span) {
+            let twins =
+                self.hops.values().filter(|hop| hop.is_standby() && hop.order.need.span.contains(block));
+            let key = twins.max_by_key(|hop| hop.begun).expect("all else is reserved").order.key;
+            self.evict(now, own, key, Refusal::Full);
+            batch.retain(|&(begun, _)| begun != key);
+        }
+        let (keys, jobs) = batch.into_iter().unzip();
+        self.run(now, own, keys, jobs);
+    }
+
+    /// Times a step of nobody's, which needs one position of free cache.
+    pub(super) fn start_trial(&mut self, now: Time, own: &mut Own) {
+        let span = own.card.span;
+        if self.running.is_none()
+            && own.card.state == PeerState::Serving
+            && self.admission.has_spare_position(span)
+        {
+            let values =
+                Floats::from_elem(0.0, if span.start == 0 { 1 } else { own.config.node.model.width });
+            let job =
+                Job { slot: TRIAL_SLOT, span, start: 0, positions: 1, values, sampling: None, token: None };
+            self.run(now, own, Vec::new(), vec![job]);
+            own.outbox.push(Output::Work(Work::Free(TRIAL_SLOT)));
+        }
+    }
+
+    pub fn on_computed(&mut self, now: Time, own: &mut Own, jobs: Vec<Job>) {
+        let Running { keys, began, nominal, .. } = self.running.take().expect("a batch was under way");
+        self.speed.record(now, now - began, nominal);
+        for (key, job) in keys.into_iter().zip(&jobs) {
+            let Some(hop) = self.hops.get_mut(&key).filter(|hop| hop.slot == job.slot) else { continue };
+            hop.finish(now, job);
+            hop.is_queued = hop.backlog() > 0;
+            if hop.is_queued {
+                self.ready.push(key);
+            }
+            self.outflow.send_steps(now, own, hop, job.token);
+        }
+    }
+
+    /// The hops of the next batch, and how many positions of each.
+    fn choose(&self, own: &Own) -> Vec<(HopKey, u32)> {
+        let Strategy { batching, chunking, .. } = own.config.node.strategy;
+        let cost = own.config.cost;
+        let knee = (cost.step_ms / cost.position_ms).min(*KNEES.end()).max(*KNEES.start());
+        let mut chosen = Vec::with_capacity(self.ready.len());
+        let mut bulk = Vec::new();
+        for &key in &self.ready {
+            let hop = &self.hops[&key];
+            let (urgency, backlog) = (hop.order.duty.urgency, hop.backlog());
+            if !chunking || backlog <= STEP_ROWS && urgency != Urgency::Lazy {
+                chosen.push((key, backlog));
+            } else {
+                bulk.push((urgency, backlog, key));
+            }
+        }
+        // The shortest first, so that as few sessions as possible wait.
+        bulk.sort_by_key(|&(urgency, backlog, _)| (urgency, backlog));
+        let mut taken = 0;
+        for (urgency, backlog, key) in bulk {
+            let positions = backlog.min(((urgency.knees() * knee) as u32).saturating_sub(taken));
+            if positions > 0 {
+                taken += positions;
+                chosen.push((key, positions));
+            }
+        }
+        if !batching {
+            chosen.retain(|&(key, _)| key == self.ready[0]);
+            chosen.resize(1, (self.ready[0], self.hops[&self.ready[0]].backlog().min(knee as u32)));
+        }
+        chosen
+    }
+
+    fn run(&mut self, now: Time, own: &mut Own, keys: Vec<HopKey>, jobs: Vec<Job>) {
+        if !jobs.is_empty() {
+            let nominal = own.config.cost.of_batch(&jobs);
+            self.running =
+                Some(Running { keys, began: now, nominal, ends: now + nominal.mul_f32(self.speed.slowdown) });
+            own.outbox.push(Output::Work(Work::Batch(jobs)));
+        }
+    }
+}

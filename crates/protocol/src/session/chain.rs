@@ -1,0 +1,87 @@
+//! The shape of a session's hops, and the few ways in which it changes.
+
+use std::sync::Arc;
+
+use rand::RngExt;
+
+use super::Session;
+use super::hop::{Hop, Role};
+use crate::client::Shared;
+use crate::route::holes;
+use crate::tape::Tape;
+use crate::*;
+
+impl Session {
+    pub(super) fn chain(&self) -> impl Iterator<Item = &Hop> + Clone {
+        self.hops.iter().filter(|hop| hop.is_main())
+    }
+
+    pub(super) fn all_blocks(&self) -> Span {
+        Span::new(0, self.blocks)
+    }
+
+    /// The runs of blocks that have no hop.
+    pub(super) fn gaps(&self) -> Vec<Span> {
+        holes(self.all_blocks(), self.chain().map(|hop| hop.span))
+    }
+
+    /// Whether every block has a hop, and each is granted.
+    pub(super) fn is_whole(&self) -> bool {
+        self.tiles(self.all_blocks(), |hop| hop.is_main() && hop.is_granted)
+    }
+
+    /// Whether the hops that pass `test`, which must not overlap, hold all of `span`.
+    pub(super) fn tiles(&self, span: Span, test: impl Fn(&Hop) -> bool) -> bool {
+        self.hops.iter().filter(|hop| test(hop)).map(|hop| hop.span.intersect(span).len()).sum::<u16>()
+            == span.len()
+    }
+
+    /// Whether `span` could be cut out of the chain without splitting a hop.
+    pub(super) fn can_replace(&self, span: Span) -> bool {
+        self.chain().all(|hop| span.covers(hop.span) || !span.overlaps(hop.span))
+    }
+
+    pub(super) fn open(
+        &mut self,
+        now: Time,
+        shared: &mut Shared,
+        card: Arc<Card>,
+        span: Span,
+        role: Role,
+        claim: Claim,
+    ) {
+        let key = HopKey { session: self.id, epoch: self.next_serial(), secret: shared.dice.random() };
+        let place = self.hops.partition_point(|hop| hop.span <= span);
+        self.hops
+            .insert(place, Hop { herd: self.search.herd, ..Hop::new(now, key, card, span, role, claim) });
+    }
+
+    pub(super) fn close_where(&mut self, now: Time, shared: &mut Shared, test: impl Fn(&Hop) -> bool) {
+        self.hops.extract_if(.., |hop| test(hop)).for_each(|hop| hop.close(now, shared));
+    }
+
+    /// Makes a detour part of the chain. The hops that it replaces serve on for a moment.
+    pub(super) fn promote(&mut self, now: Time, detour: Role, span: Span) {
+        for hop in &mut self.hops {
+            if hop.is_main() && span.covers(hop.span) {
+                hop.take_role(now, Role::Retired);
+            } else if hop.role == detour {
+                hop.take_role(now, Role::Main);
+                hop.claim = Claim::Repair;
+            }
+        }
+    }
+
+    /// Keeps a tape for each boundary of the chain, and for no boundary inside a hop.
+    pub(super) fn fit_tapes(&mut self, shared: &Shared) {
+        for Hop { span, .. } in self.hops.iter().filter(|hop| hop.is_main()) {
+            while let Some((&inside, _)) = self.tapes.range(span.start + 1..span.end).next() {
+                self.tapes.remove(&inside);
+            }
+            for boundary in [span.start, span.end] {
+                let empty = || Tape::new(&shared.config.model, boundary, 0..self.request.positions());
+                self.tapes.entry(boundary).or_insert_with(empty);
+            }
+        }
+    }
+}

@@ -1,0 +1,229 @@
+//! Hops beside the chain: standbys that shorten a repair, and moves that are filled before the switch.
+
+use std::time::Duration;
+
+use rand::RngExt;
+
+use super::Session;
+use super::choice::{Choice, Purpose};
+use super::hop::{Hop, Role};
+use crate::client::Shared;
+use crate::config::transfer_ms;
+use crate::view::View;
+use crate::*;
+
+/// A hop gets a standby once replaying into a stranger would take longer than this, in ms.
+const LONGEST_COLD_REPLAY_MS: f32 = 1000.0;
+/// For each this many sessions on a lost peer, one is expected to be ahead in line at the replacement.
+const SESSIONS_A_QUEUE: f32 = 32.0;
+const STANDBY_EVERY: Duration = Duration::from_secs(3);
+/// How often the chain is held against the best that the swarm offers, and how soon if that is pressing.
+const REVIEW_EVERY: Duration = Duration::from_secs(30);
+const REVIEW_SOON: Duration = Duration::from_secs(4);
+/// A move must promise this share off the chain's price, or sessions would swing to and fro.
+const LEAST_GAIN: f32 = 0.03;
+/// A peer that has become this much slower is left, for hops that are this much cheaper.
+const STRAGGLER: f32 = 1.4;
+const FLEE_EVERY: Duration = Duration::from_secs(1);
+/// A move that has not caught up by then is given up.
+const LONGEST_FILL: Duration = Duration::from_secs(30);
+/// How long a hop that was replaced is kept: once its replacement works, and at most.
+const RETIRED_FOR: Duration = Duration::from_millis(1500);
+const FORMER_FOR: Duration = Duration::from_secs(25);
+
+/// When each kind of detour is next thought about.
+#[derive(Default)]
+pub(super) struct Plans {
+    standby: Time,
+    flee: Time,
+    review: Option<Time>,
+    /// The review is due, and waits for a fresh view.
+    is_surveying: bool,
+}
+
+impl Plans {
+    pub fn next(&self, now: Time) -> Time {
+        let planned = [self.standby, self.flee].into_iter().chain(self.review).filter(|&at| at > now);
+        planned.fold(now + STANDBY_EVERY, Time::min)
+    }
+
+    /// A chain that was mended in haste, or that is too slow, is soon looked at again.
+    pub fn review_soon(&mut self, now: Time, dice: &mut Dice) {
+        let soon = now + REVIEW_SOON.mul_f32(dice.random_range(0.5..2.0));
+        self.review = Some(self.review.map_or(soon, |planned| planned.min(soon)));
+    }
+}
+
+impl Hop {
+    /// Whether its peer is going, or has become slow.
+    fn is_failing(&self, view: &View) -> bool {
+        view.get(self.peer()).is_some_and(|entry| {
+            entry.card.state != PeerState::Serving
+                || entry.card.cost.step_ms > STRAGGLER * self.card.cost.step_ms
+        })
+    }
+}
+
+impl Session {
+    /// Switches to the detours that are ready or needed, and closes what is of no more use.
+    pub(super) fn take_detours(&mut self, now: Time, shared: &mut Shared) {
+        let mut detours: Vec<(Role, Span)> = Vec::new();
+        for hop in &self.hops {
+            detours.extend(
+                hop.role.detour().filter(|span| span.start == hop.span.start).map(|span| (hop.role, span)),
+            );
+        }
+        detours.sort_by_key(|&(role, _)| matches!(role, Role::Standby(_)));
+        let mut kept = Vec::new();
+        for (role, span) in detours {
+            let all = |test: &dyn Fn(&Hop) -> bool| self.tiles(span, |hop| hop.role == role && test(hop));
+            let is_stale = |hop: &Hop| role == Role::Filling(span) && now - hop.since > LONGEST_FILL;
+            if !self.can_replace(span) || !all(&|hop| !hop.is_failing(&shared.view) && !is_stale(hop)) {
+                if role == Role::Filling(span) {
+                    self.plans.review_soon(now, &mut shared.dice);
+                }
+                continue;
+            }
+            let is_needed = !self.tiles(span, Hop::is_main) && all(&|hop| hop.is_granted);
+            if is_needed || all(&|hop| hop.is_filled) {
+                self.promote(now, role, span);
+                if is_needed {
+                    self.plans.review_soon(now, &mut shared.dice);
+                }
+            } else {
+                kept.push(role);
+            }
+        }
+        let is_replaced = |hop: &Hop| self.tiles(hop.span, |main| main.is_main() && main.is_filled);
+        let is_done = |hop: &&Hop| match hop.role {
+            Role::Main => false,
+            Role::Suspect | Role::Retired => {
+                now - hop.since >= if is_replaced(hop) { RETIRED_FOR } else { FORMER_FOR }
+            }
+            Role::Filling(_) => !kept.contains(&hop.role),
+            Role::Standby(_) => {
+                let stands_by_itself = |main: &Hop| main.peer() == hop.peer() && main.span.overlaps(hop.span);
+                !kept.contains(&hop.role) || self.chain().any(stands_by_itself)
+            }
+        };
+        let done: Vec<HopKey> = self.hops.iter().filter(is_done).map(|hop| hop.key).collect();
+        self.close_where(now, shared, |hop| done.contains(&hop.key));
+    }
+
+    /// Opens the detours that are worth having.
+    pub(super) fn plan_detours(&mut self, now: Time, shared: &mut Shared) {
+        if self.delivery.delivered == 0 || !self.is_whole() {
+            return;
+        }
+        if now >= self.plans.flee && shared.config.strategy.moves {
+            self.flee(now, shared);
+        }
+        if self.delivery.is_overdue(now) || self.delivery.is_held || !self.chain().all(|hop| hop.is_filled) {
+            return;
+        }
+        let jitter = shared.dice.random_range(0.5..1.5);
+        let was_behind = self.delivery.is_behind;
+        self.delivery.take_stock(now, self.request.max_tokens);
+        if self.delivery.is_behind && (!was_behind || self.plans.review.is_none()) {
+            self.plans.review_soon(now, &mut shared.dice);
+        }
+        let review = *self.plans.review.get_or_insert(now + REVIEW_EVERY.mul_f32(jitter));
+        if now >= review && !std::mem::replace(&mut self.plans.is_surveying, true) {
+            shared.refresh_view(now);
+        }
+        if now >= review && !shared.discovery.is_refreshing() {
+            (self.plans.review, self.plans.is_surveying) = (None, false);
+            self.improve(now, shared);
+        }
+        if now >= self.plans.standby {
+            self.plans.standby = now + STANDBY_EVERY.mul_f32(jitter);
+            self.add_standbys(now, shared);
+        }
+    }
+
+    /// Starts to move off peers that are going or slow: to their standbys if they have some.
+    fn flee(&mut self, now: Time, shared: &mut Shared) {
+        let is_exposed = |hop: &&Hop| hop.is_failing(&shared.view) && !self.is_moving(hop.span);
+        for (span, peer) in
+            self.chain().filter(is_exposed).map(|hop| (hop.span, hop.peer())).collect::<Vec<_>>()
+        {
+            self.plans.flee = now + FLEE_EVERY;
+            self.plans.review_soon(now, &mut shared.dice);
+            let covering = |hop: &Hop| {
+                hop.role.detour().filter(|detour| detour.covers(span) && !self.is_moving(*detour))
+            };
+            if let Some(detour) = self.hops.iter().find_map(covering) {
+                for hop in self.hops.iter_mut().filter(|hop| hop.role == Role::Standby(detour)) {
+                    hop.take_role(now, Role::Filling(detour));
+                    hop.claim = Claim::Repair;
+                }
+                continue;
+            }
+            self.search.note_herd(&shared.view, peer);
+            let is_going = shared.view.get(peer).is_none_or(|entry| !entry.is_serving());
+            let is_better = |choice: &Choice| choice.hops.iter().all(|hop| hop.card.contact.id != peer);
+            match self.choose(shared, span, Purpose::Repair) {
+                Ok(choice) if is_going || is_better(&choice) => {
+                    for hop in choice.hops {
+                        self.open(now, shared, hop.card, hop.span, Role::Filling(span), Claim::Repair);
+                    }
+                }
+                _ => shared.ask_about(now, span, self.chain().map(|hop| hop.card.contact.clone()), false),
+            }
+        }
+    }
+
+    /// Starts to move to a better chain, if there is one, keeping what it can of the present one.
+    fn improve(&mut self, now: Time, shared: &mut Shared) {
+        let all = self.all_blocks();
+        if !shared.config.strategy.moves || self.is_moving(all) {
+            return;
+        }
+        let Ok(choice) = self.choose(shared, all, Purpose::Improve) else { return };
+        if choice.price > (1.0 - LEAST_GAIN) * self.price_now(shared) {
+            return;
+        }
+        let claim = self.claim(Purpose::Improve);
+        for run in choice.hops.split(|hop| hop.epoch.is_some()).filter(|run| !run.is_empty()) {
+            let detour = Role::Filling(Span::new(run[0].span.start, run[run.len() - 1].span.end));
+            run.iter().for_each(|hop| self.open(now, shared, hop.card.clone(), hop.span, detour, claim));
+        }
+    }
+
+    fn add_standbys(&mut self, now: Time, shared: &mut Shared) {
+        let last_claim = match shared.config.strategy.recovery {
+            Recovery::Cold | Recovery::Striped => return,
+            Recovery::Staged => Claim::Staged,
+            Recovery::Twin => Claim::Twin,
+        };
+        let is_bare = |hop: &&Hop| {
+            let has_detour =
+                self.hops.iter().any(|other| other.role.detour().is_some_and(|d| d.overlaps(hop.span)));
+            !has_detour && self.cold_replay_ms(shared, hop) > LONGEST_COLD_REPLAY_MS
+        };
+        for span in self.chain().filter(is_bare).map(|hop| hop.span).collect::<Vec<_>>() {
+            for hop in self.choose(shared, span, Purpose::Standby).map_or(Vec::new(), |choice| choice.hops) {
+                // Only the last hop of a detour can leave its inputs be: the others must make the next one's.
+                let claim = if hop.span.end == span.end { last_claim } else { Claim::Twin };
+                self.open(now, shared, hop.card, hop.span, Role::Standby(span), claim);
+            }
+        }
+    }
+
+    /// About how long it would take to send and compute all that a replacement of `hop` would lack.
+    fn cold_replay_ms(&self, shared: &Shared, hop: &Hop) -> f32 {
+        let upstream = self.chain().find(|up| up.span.end == hop.span.start);
+        let mbit = shared.config.link.up_mbit.min(hop.card.link.up_mbit)
+            + upstream.map_or(0.0, |up| up.card.link.up_mbit);
+        let send_ms = upstream
+            .map_or(0.0, |_| transfer_ms(shared.config.position_bytes, mbit.min(hop.card.link.down_mbit)));
+        // All of a peer's sessions are lost with it, and queue behind each other at the other holders.
+        let herd = 1.0
+            + f32::from(shared.view.get(hop.peer()).map_or(0, |entry| entry.card.hops)) / SESSIONS_A_QUEUE;
+        herd * self.confirmed() as f32 * (send_ms + f32::from(hop.span.len()) * hop.card.cost.position_ms)
+    }
+
+    fn is_moving(&self, span: Span) -> bool {
+        self.hops.iter().any(|hop| matches!(hop.role, Role::Filling(detour) if detour.overlaps(span)))
+    }
+}

@@ -1,0 +1,182 @@
+//! Who feeds each hop, and so what each hop is told to do.
+//!
+//! Rows are the same whoever sends them, and repeats are harmless. So when a hop's source changes, the new one
+//! just starts from a position that the hop is known to have reached.
+
+use std::time::Duration;
+
+use super::Session;
+use super::hop::{Hop, Inlet, Role, Stream};
+use crate::client::Shared;
+use crate::*;
+
+/// How far ahead bulk rows may fill a client's uplink, and so how long they can hold up anything else.
+const BULK_SLICE: Duration = Duration::from_millis(8);
+/// A hop that has caught up is never further than this behind what has been confirmed.
+const FILLED_LAG: u32 = 4;
+/// The share of a busy peer's uplink that a replay can count on.
+const SPARE_UPLINK: f32 = 0.6;
+/// The share of the client's downlink that all copies together may take.
+const COPIES_DOWNLINK: f32 = 0.5;
+
+impl Urgency {
+    /// The share of its receiver's downlink that one stream may take.
+    fn downlink_share(self) -> f32 {
+        match self {
+            Urgency::Replay => 0.5,
+            Urgency::Prompt => 0.4,
+            Urgency::Move => 0.15,
+            Urgency::Lazy => 0.1,
+        }
+    }
+}
+
+impl Session {
+    /// Gives every hop a source.
+    pub(super) fn wire(&mut self, now: Time, shared: &Shared) {
+        for index in 0..self.hops.len() {
+            let urgency = self.urgency(&self.hops[index]);
+            let hop = &mut self.hops[index];
+            (hop.feed.urgency, hop.feed.mbit) = (urgency, urgency.downlink_share() * hop.card.link.down_mbit);
+            if hop.is_main() && hop.copy.is_none() {
+                self.restart_copy(index);
+            }
+            let Hop { role, is_granted, .. } = self.hops[index];
+            // Filling half a detour would be wasted if the other half is refused.
+            let is_wanted =
+                role.detour().is_none_or(|span| self.tiles(span, |hop| hop.role == role && hop.is_granted));
+            if is_granted && is_wanted && !role.is_former() {
+                self.connect(now, shared, index);
+            }
+        }
+    }
+
+    /// Has a hop send the client all that its tape lacks.
+    pub(super) fn restart_copy(&mut self, index: usize) {
+        let from = self.tapes[&self.hops[index].span.end].end();
+        self.hops[index].copy = Some(Stream { serial: self.next_serial(), from });
+    }
+
+    /// What a hop should be doing.
+    pub(super) fn duty(&self, now: Time, shared: &Shared, hop: &Hop) -> Duty {
+        if let Some(asked) = hop.asked.as_ref().filter(|_| hop.role.is_former()) {
+            return asked.duty.clone();
+        }
+        let sinks = || self.hops.iter().filter(|sink| sink.span.start == hop.span.end);
+        let outlet_to = |sink: &Hop| match sink.inlet {
+            Inlet::Hop { epoch, stream: Stream { serial, from }, .. } if epoch == hop.key.epoch => {
+                Some(Outlet {
+                    serial,
+                    to: Some(sink.target()),
+                    from,
+                    urgency: sink.feed.urgency,
+                    mbit: sink.feed.mbit,
+                })
+            }
+            _ => None,
+        };
+        let mut outlets: Vec<Outlet> = sinks().filter_map(outlet_to).collect();
+        outlets.sort_by_key(|outlet| outlet.urgency);
+        let is_last = hop.span.end == self.blocks;
+        if let Some(Stream { serial, from }) = hop.copy {
+            let is_awaited =
+                is_last || self.path == Path::Client || sinks().any(|sink| sink.inlet == Inlet::Client);
+            let (urgency, share) = match is_awaited {
+                true => (hop.feed.urgency, hop.feed.urgency.downlink_share()),
+                false => {
+                    (Urgency::Lazy, COPIES_DOWNLINK * f32::from(hop.span.len()) / f32::from(self.blocks))
+                }
+            };
+            outlets.push(Outlet {
+                serial,
+                to: None,
+                from,
+                urgency,
+                mbit: share * shared.config.link.down_mbit,
+            });
+        }
+        let closes_ring = |first: &&Hop| first.span.start == 0 && first.is_granted && first.bypass.0 <= now;
+        let first = self
+            .chain()
+            .next()
+            .filter(closes_ring)
+            .filter(|_| is_last && hop.is_main() && self.path == Path::Ring);
+        let until = self.delivery.window_end.min(self.request.positions());
+        let ring = first.map(|first| Ring { first: first.target(), sampling: self.request.sampling, until });
+        Duty { urgency: hop.feed.urgency, outlets, ring, lacking: self.delivery.lacking() }
+    }
+
+    /// Sends hops the inputs that are the client's to send. Says when there will be room for more.
+    pub(super) fn feed(&mut self, now: Time, shared: &mut Shared) -> Option<Time> {
+        // A prompt waits for a whole chain, as a session that is refused should cost nobody any work.
+        if !self.delivery.is_routed() || self.delivery.is_held {
+            return None;
+        }
+        let mut more: Option<Time> = None;
+        for hop in self.hops.iter_mut().filter(|hop| hop.feed.next < hop.feed.until) {
+            let Some(tape) = self.tapes.get(&hop.span.start) else { continue };
+            let (room, position_bytes) =
+                (shared.outbox.room(now, now + BULK_SLICE), shared.config.position_bytes);
+            if let Some(rows) =
+                hop.feed.take_step(tape).or_else(|| hop.feed.take_bulk(now, tape, room, position_bytes))
+            {
+                let mut spent = if hop.span.start == 0 { Spent::default() } else { self.delivery.spent };
+                spent.link_ms += if hop.span.start == 0 { 0.0 } else { shared.outbox.wait_ms(now) };
+                shared.outbox.send(now, &hop.card.contact, Message::Inputs { key: hop.key, rows, spent });
+            }
+            if hop.feed.has_bulk(tape) {
+                more = Some(more.map_or(hop.feed.rested, |more| more.min(hop.feed.rested)));
+            }
+        }
+        more.map(|rested| rested.max(shared.outbox.free_at()))
+    }
+
+    fn urgency(&self, hop: &Hop) -> Urgency {
+        match hop.role {
+            Role::Standby(_) => Urgency::Lazy,
+            Role::Filling(_) if hop.claim != Claim::Repair => Urgency::Move,
+            _ if self.delivery.delivered == 0 => Urgency::Prompt,
+            _ => Urgency::Replay,
+        }
+    }
+
+    fn connect(&mut self, now: Time, shared: &Shared, index: usize) {
+        let hop = &self.hops[index];
+        let reached =
+            hop.received.max(if hop.is_filled { self.confirmed().saturating_sub(FILLED_LAG) } else { 0 });
+        if hop.span.start == 0 || hop.is_main() && (self.path == Path::Client || now < hop.bypass.0) {
+            let hop = &mut self.hops[index];
+            if hop.inlet != Inlet::Client {
+                (hop.inlet, hop.feed.next, hop.feed.until) = (Inlet::Client, reached, u32::MAX);
+            }
+            return;
+        }
+        let is_inside_detour = hop.role.detour().is_some_and(|detour| detour.start < hop.span.start);
+        let role = if is_inside_detour { hop.role } else { Role::Main };
+        let upstream =
+            self.hops.iter().find(|up| up.role == role && up.span.end == hop.span.start && up.is_granted);
+        let Some(upstream) = upstream else { return };
+        if matches!(hop.inlet, Inlet::Hop { epoch, .. } if epoch == upstream.key.epoch) {
+            return;
+        }
+        let (epoch, from) =
+            (upstream.key.epoch, reached + self.clients_stripe(shared, upstream, hop, reached));
+        let stream = Stream { serial: self.next_serial(), from };
+        let hop = &mut self.hops[index];
+        (hop.inlet, hop.feed.next, hop.feed.until) =
+            (Inlet::Hop { epoch, stream, sent: None }, reached, from);
+    }
+
+    /// How many rows of a replay the client sends, so that it and the hop upstream finish together.
+    fn clients_stripe(&self, shared: &Shared, upstream: &Hop, hop: &Hop, reached: u32) -> u32 {
+        // Where the hop upstream is replaying too, its outputs come at no further cost.
+        if !hop.is_main() || hop.is_filled || !upstream.is_filled || upstream.peer() == hop.peer() {
+            return 0;
+        }
+        // Chains line up, so many of the lost peer's other sessions are drawing on the same uplink.
+        let rivals = 1.0 + f32::from(hop.herd) / 4.0;
+        let (mine, its) = (shared.config.link.up_mbit, SPARE_UPLINK * upstream.card.link.up_mbit / rivals);
+        let share = if shared.config.strategy.recovery == Recovery::Cold { 1.0 } else { mine / (mine + its) };
+        (self.tapes[&hop.span.start].end().saturating_sub(reached) as f32 * share) as u32
+    }
+}
