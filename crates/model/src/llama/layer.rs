@@ -10,6 +10,9 @@ use std::cell::Cell;
 /// scratch stays small however long a prompt is.
 const PASS_ROWS: usize = 16;
 
+/// Threads fall asleep between the matrices of a pass, so they need longer passes to be worth waking.
+const THREADED_PASS_ROWS: usize = 128;
+
 /// A narrower model attends in less time than another thread takes to begin.
 const THREADED_WIDTH: usize = 256;
 
@@ -68,11 +71,12 @@ impl Layer {
 
     pub fn forward(&self, lanes: &mut [Lane<'_>]) {
         let width = self.config.width;
+        let pass_rows = if width < THREADED_WIDTH { PASS_ROWS } else { THREADED_PASS_ROWS };
         let mut scratch = SCRATCH.take().unwrap_or_default();
         for lane in 0..lanes.len() {
             assert!(lanes[lane].rows.len().is_multiple_of(width), "a lane holds whole rows");
             for start in (0..lanes[lane].rows.len()).step_by(width) {
-                if scratch.origins.len() == PASS_ROWS {
+                if scratch.origins.len() == pass_rows {
                     self.pass(lanes, &mut scratch);
                 }
                 scratch.origins.push((lane, start));

@@ -34,12 +34,12 @@ fn logits_agree_with_llama_cpp() {
 fn neither_chunks_nor_neighbours_in_a_batch_change_a_bit() {
     let dir = tempdir().unwrap();
     let model = open(&Gguf::tiny(1).write(dir.path(), "tiny.gguf"));
-    let (block, inputs) = (model.load_block(0).unwrap(), embed(&model, &Vec::from_iter(0..90)));
+    let (block, inputs) = (model.load_block(0).unwrap(), embed(&model, &Vec::from_iter(0..200)));
     let (mut alone, mut cache) = (inputs.clone(), block.new_cache());
     alone.chunks_mut(256).for_each(|row| step(&block, &mut cache, row));
 
     let (mut batched, mut cache) = (inputs, block.new_cache());
-    for rows in batched.chunks_mut(23 * 256) {
+    for rows in batched.chunks_mut(131 * 256) {
         let mut hostile = [f32::NAN, f32::INFINITY, f32::MAX, 1e-44].repeat(3 * 64);
         block.forward(&mut [
             Lane { cache: &mut block.new_cache(), rows: &mut hostile },
