@@ -14,10 +14,13 @@ const TOKENS: u32 = 48;
 
 pub async fn run(client: &Client, peers: &mut Peers, output: Output) -> anyhow::Result<()> {
     let (prompt, sampling) = (client.model().encode(PROMPT), Sampling::new(7, 0.8));
-    output
-        .note(format_args!("\n{TOKENS} tokens after \"{PROMPT}\", as ids (random weights write no prose):"));
+    let (show, how) = match client.model().checkpoint() {
+        Some(_) => (Show::Text, ""),
+        None => (Show::Ids, ", as ids (random weights write no prose)"),
+    };
+    output.note(format_args!("\n{TOKENS} tokens after \"{PROMPT}\"{how}:"));
     let request = Request::new(prompt.clone(), TOKENS, sampling);
-    let mut transcript = Transcript::start(client, request, Show::Ids, output);
+    let mut transcript = Transcript::start(client, request, show, output);
 
     let chain = transcript.until_token(TOKENS as usize / 2).await?;
     let (victim, span) = chain[chain.len() / 2];
