@@ -1,0 +1,126 @@
+"""Shows that the checks can fail: each forgery breaks one promise in a copy of the run's own record."""
+
+import json
+
+import promises
+from record import BLOCKS, Record, events
+from truth import Truth
+
+
+def finished(truth, door="generate"):
+    return next(s for s in truth.sessions if s["door"] == door and events(s, "done") and not events(s, "stalled"))
+
+
+def in_the_hole(truth):
+    since, until = max(truth.holes[1:], key=lambda hole: hole[1] - hole[0])
+    return next(s for s, start, end in promises.long_waits(truth, 10) if start < since + 1 and end > until)
+
+
+def delay(session, first_event, seconds):
+    for event in session["events"][first_event:]:
+        event["t"] += seconds
+    session["ended"] += seconds
+
+
+def wrong_token(truth):
+    events(finished(truth), "token")[3]["id"] ^= 1
+
+
+def wrong_digest(truth):
+    events(finished(truth, "gateway1"), "done")[0]["digest"] = "0" * 16
+
+
+def repeated_token(truth):
+    finished(truth)["events"].insert(5, events(finished(truth), "token")[0])
+
+
+def lost_ending(truth):
+    finished(truth)["events"].pop()
+
+
+def long_silence(truth):
+    delay(finished(truth, "gateway1"), -4, 30)
+
+
+def late_start(truth):
+    delay(finished(truth), 0, 30)
+
+
+def hidden_hole(truth):
+    for notice in events(in_the_hole(truth), "stalled"):
+        notice["reason"] = "repairing"
+
+
+def invented_hole(truth):
+    session = finished(truth)
+    session["events"].insert(-1, {"event": "stalled", "reason": "no_holder", "blocks": [0, 1], "t": session["ended"]})
+
+
+def starvation(truth):
+    session = finished(truth)
+    session["events"].insert(-2, {"event": "stalled", "reason": "capacity", "t": session["events"][-3]["t"]})
+    delay(session, -2, 60)
+
+
+def abandoned_session(truth):
+    session = finished(truth)
+    leaver = next(line for line in truth.record.all("node") if line["state"] == "leaving")
+    events(session, "route")[-1].update(chain=[[leaver["peer"], 0, BLOCKS]], t=leaver["t"])
+    session["ended"] = truth.end
+
+
+def careless_move(truth):
+    t = truth.record.all("act")[0]["t"] - 1
+    truth.record.add("node", node="mover", state="up", t=t)
+    truth.holes_at[0].append((t, t + 1))
+
+
+def wrong_exit_code(truth):
+    finished(truth)["exit"] = 1
+
+
+def forgotten_identity(truth):
+    next(line for line in truth.record.all("identity") if line["disk"] == "old")["peer"] = "another"
+
+
+def leaked_session(truth):
+    truth.record.all("rest")[0]["still_open"]["gateway0"] += 1
+
+
+def thin_load(truth):
+    truth.record.all("act")[0]["open"] = 7
+
+
+FORGERIES = [
+    (wrong_token, promises.exact),
+    (wrong_digest, promises.exact),
+    (repeated_token, promises.in_order),
+    (lost_ending, promises.survives),
+    (long_silence, promises.resumes_in_time),
+    (long_silence, promises.stalls_are_told),
+    (hidden_hole, promises.holes_are_told),
+    (invented_hole, promises.reasons_are_true),
+    (late_start, promises.answers_in_time),
+    (starvation, promises.old_sessions_first),
+    (abandoned_session, promises.leavers_hand_over),
+    (careless_move, promises.moves_leave_no_hole),
+    (wrong_exit_code, promises.interface_holds),
+    (long_silence, promises.streams_stay_alive),
+    (forgotten_identity, promises.nodes_behave),
+    (leaked_session, promises.comes_to_rest),
+    (thin_load, promises.audit_was_whole),
+]
+
+
+def unnoticed(truth):
+    """The forgeries after which their check has nothing new to say."""
+    text = json.dumps(truth.record.lines)
+    for forge, check in FORGERIES:
+        forged = Truth(Record(json.loads(text)), truth.answers)
+        forge(forged)
+        if not complaints(check, forged) - complaints(check, truth):
+            yield f"{check.__name__} missed {forge.__name__}"
+
+
+def complaints(check, truth):
+    return {(line["t"], problem) for line, problem in check(truth)}

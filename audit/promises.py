@@ -1,0 +1,233 @@
+"""One check a promise. Each yields (the line of the record at fault, what is wrong)."""
+
+import bisect
+import itertools
+
+from record import BLOCKS, events
+from story import FULL_LOAD
+from truth import overlaps
+
+RESUME_S = 10
+NOTICE_S = 5
+ANSWER_S = 30
+# `waiting` is due after 3 s of silence; the rest is for its way to us.
+SILENCE_S = 4
+EXIT_CODES = {"done": 0, "bad_input": 2, "busy": 3, "no_holder": 4}
+
+
+def waits(truth, session):
+    """The times from each token to the next, and from the last to the end."""
+    return itertools.pairwise([token["t"] for token in events(session, "token")] + [truth.ended(session)])
+
+
+def long_waits(truth, limit_s):
+    return ((s, start, end) for s in truth.sessions for start, end in waits(truth, s) if end - start > limit_s)
+
+
+def spells_under(truth, session, reason):
+    changes = events(session, "stalled", "resumed", "token") + [{"t": truth.ended(session)}]
+    return [(a["t"], b["t"]) for a, b in itertools.pairwise(changes) if a.get("reason") == reason]
+
+
+def hops(truth, session):
+    """Each peer of each route, and from when until when that route was in force."""
+    routes = events(session, "route") + [{"t": truth.ended(session)}]
+    return [(hop[0], route["t"], after["t"]) for route, after in itertools.pairwise(routes) for hop in route["chain"]]
+
+
+def longest_outside(spells, start, end):
+    longest = 0
+    for since, until in sorted(spells) + [(end, end)]:
+        longest = max(longest, min(since, end) - start)
+        start = max(start, until)
+    return longest
+
+
+def exact(truth):
+    for session in truth.sessions:
+        answer = truth.answers[session["id"]]
+        tokens = [token["id"] for token in events(session, "token")]
+        if tokens != answer["tokens"][: len(tokens)]:
+            yield session, "its tokens are not the reference's"
+        for done in events(session, "done"):
+            if (tokens, done["digest"]) != (answer["tokens"], answer["digest"]):
+                yield session, f"done after {len(tokens)} tokens with digest {done['digest']}, not {answer['digest']}"
+
+
+def in_order(truth):
+    """The API sends no indices: there `exact` shows a gap or a repeat."""
+    for session in truth.sessions:
+        if any(token.get("index", place) != place for place, token in enumerate(events(session, "token"))):
+            yield session, "its indices do not count from 0"
+
+
+def survives(truth):
+    for session in truth.sessions:
+        tokens = events(session, "token")
+        out_of_patience = tokens and truth.ended(session) - tokens[-1]["t"] >= session.get("patience", 600)
+        gave_up = events(session, "error") and (not tokens or out_of_patience)
+        if not (events(session, "done", "hung_up") or gave_up or truth.lost_its_gateway(session)):
+            yield session, f"never finished; its last events: {session['events'][-2:]}"
+
+
+def resumes_in_time(truth):
+    for session, start, end in long_waits(truth, RESUME_S):
+        excused = truth.holes + truth.spells(session["door"], "paused", "cut")
+        excused += [(t, t) for peer, a, b in hops(truth, session) for t in truth.faults[peer] if a <= t <= b]
+        if overlaps(spells_under(truth, session, "capacity"), start, end):
+            excused += truth.short
+        if (longest := longest_outside(excused, start, end)) > RESUME_S:
+            yield session, f"no token from {start} to {end}, {longest:.1f} s of it with every block held"
+
+
+def stalls_are_told(truth):
+    for session, start, end in long_waits(truth, NOTICE_S):
+        if overlaps(truth.spells(session["door"], "paused"), start, start + NOTICE_S):
+            continue
+        if not any(start <= notice["t"] <= start + NOTICE_S for notice in events(session, "stalled")):
+            yield session, f"no token from {start} to {end}, and no notice in the first {NOTICE_S} s"
+
+
+def holes_are_told(truth):
+    for session, start, end in long_waits(truth, RESUME_S):
+        for since, until in truth.holes:
+            due = max(start, since) + RESUME_S
+            if due < min(end, until) and not overlaps(spells_under(truth, session, "no_holder"), since, due):
+                yield session, f"had not said no_holder at {due:.1f}, in a hole since {since}"
+
+
+def reasons_are_true(truth):
+    """A reason may be 5 s old. A shortage may last while those who waited for room are repaired."""
+    for session in truth.sessions:
+        apart = truth.spells(session["door"], "cut")
+        for event in events(session, "stalled", "error"):
+            reason, t = event.get("reason") or event["code"], event["t"]
+            since = (t if event["event"] == "stalled" else session["t"]) - NOTICE_S
+            if reason == "no_holder":
+                blocks = range(*event.get("blocks", (0, BLOCKS)))
+                true = any(overlaps(truth.holes_at[block], since, t) for block in blocks)
+                # A stall has no word for being cut off, but a refusal has.
+                true |= event["event"] == "stalled" and overlaps(apart, since, t)
+            elif reason in ("busy", "capacity"):
+                true = overlaps(truth.tight, t - RESUME_S, t)
+            elif reason == "unreachable" and "join" in session:
+                away = [truth.spells(node, "down", "starting", "leaving", "paused", "cut") for node in session["join"]]
+                true = all(overlaps(spells, session["t"], t) for spells in away)
+            else:
+                true = reason == "repairing" or reason == "unreachable" and overlaps(apart, since, t)
+            if not true:
+                yield session, f"untrue: {event}"
+
+
+def answers_in_time(truth):
+    for session in truth.sessions:
+        answered = min([event["t"] for event in events(session, "token", "error")] + [truth.ended(session)])
+        if answered - session["t"] > ANSWER_S:
+            yield session, f"neither token nor refusal until {answered}"
+
+
+def old_sessions_first(truth):
+    admitted = sorted((s["t"], token["t"], s["id"]) for s in truth.sessions for token in events(s, "token")[:1])
+    for session, start, end in long_waits(truth, RESUME_S):
+        patience = RESUME_S
+        for since, until in spells_under(truth, session, "capacity"):
+            if start <= since < end:
+                starving_from, patience = since + patience, max(0, patience - (until - since))
+                later = admitted[bisect.bisect(admitted, (starving_from,)) :]
+                if newcomers := [id for _, first_token, id in later if first_token < until]:
+                    yield session, f"starved from {starving_from:.1f} to {until}, while {newcomers[:5]} were let in"
+
+
+def leavers_hand_over(truth):
+    gone = {}
+    for told in truth.record.all("node"):
+        if told["state"] == "leaving":
+            gone[told["peer"]] = min(t for t in truth.faults[told["peer"]] if t >= told["t"])
+    for session in truth.sessions:
+        for peer, since, until in hops(truth, session):
+            if peer in gone and since < gone[peer] < until:
+                yield session, f"still on {peer}, which was told to leave, when that exited at {gone[peer]}"
+
+
+def moves_leave_no_hole(truth):
+    faults = [(t, t) for times in truth.faults.values() for t in times]
+    hole_starts = {since for holes in truth.holes_at for since, _ in holes[1:]}
+    for line in truth.record.all("node"):
+        if line["t"] in hole_starts and not overlaps(faults, line["t"] - 2, line["t"]):
+            yield line, f"{line['node']} left a block without a holder"
+
+
+def interface_holds(truth):
+    for session in truth.sessions:
+        for route in events(session, "route"):
+            edges = [0, *(edge for hop in route["chain"] for edge in hop[1:]), BLOCKS]
+            if edges[::2] != edges[1::2]:
+                yield session, f"a chain that does not tile the model: {route}"
+        for before, after in itertools.pairwise(events(session, "stalled", "resumed", "token")):
+            if (before["event"], after["event"]) == ("stalled", "token"):
+                yield session, f"a token at {after['t']} with no `resumed`"
+        endings = [event.get("code", event["event"]) for event in events(session, "done", "error", "[DONE]")]
+        if "exit" in session and [session["exit"]] != [EXIT_CODES.get(ending, 1) for ending in endings]:
+            yield session, f"exit code {session['exit']} after {endings}"
+        if "status" in session and not truth.lost_its_gateway(session):
+            if session["status"] != 200 and not (session["status"] == 503 and session["retry_after"]):
+                yield session, f"status {session['status']}, Retry-After {session['retry_after']}"
+            if {"done", "[DONE]"} & set(endings) and endings != ["done", "[DONE]"]:
+                yield session, f"a stream that ends with {endings}"
+            if any(done["seed"] != session["request"]["seed"] for done in events(session, "done")):
+                yield session, "another seed than was sent"
+
+
+def streams_stay_alive(truth):
+    for session in truth.sessions:
+        if session.get("status") == 200:
+            paused = truth.spells(session["door"], "paused")
+            for before, after in itertools.pairwise(session["events"]):
+                if longest_outside(paused, before["t"], after["t"]) > SILENCE_S:
+                    yield session, f"silent from {before['t']} to {after['t']}"
+
+
+def nodes_behave(truth):
+    for line in truth.record.all("node"):
+        if line.get("unasked"):
+            yield line, f"{line['node']} exited by itself with {line['exit']}"
+    known = {}
+    for line in truth.record.all("identity"):
+        if (known.get(line["node"]) == line["peer"]) != (line["disk"] == "old"):
+            yield line, f"{line['node']} has the wrong identity for its {line['disk']} disk"
+        known[line["node"]] = line["peer"]
+
+
+def comes_to_rest(truth):
+    for rest in truth.record.all("rest"):
+        if holding := {node: count for node, count in rest["still_open"].items() if count}:
+            yield rest, f"sessions that have ended are still held: {holding}"
+        listed = {peer["peer"]: peer["blocks"] for peer in rest["status"].get("peers", [])}
+        if missing := [peer for peer, blocks in rest["serving"].items() if listed.get(peer) != blocks]:
+            yield rest, f"status lacks {len(missing)} serving peers, such as {missing[0]}"
+
+
+def audit_was_whole(truth):
+    for act in truth.record.all("act"):
+        if act["open"] < FULL_LOAD or act["peers"] < 100:
+            yield act, f"{act['name']} began with {act['open']} sessions and {act['peers']} peers"
+
+
+CHECKS = [
+    exact,
+    in_order,
+    survives,
+    resumes_in_time,
+    stalls_are_told,
+    holes_are_told,
+    reasons_are_true,
+    answers_in_time,
+    old_sessions_first,
+    leavers_hand_over,
+    moves_leave_no_hole,
+    interface_holds,
+    streams_stay_alive,
+    nodes_behave,
+    comes_to_rest,
+    audit_was_whole,
+]

@@ -1,0 +1,48 @@
+"""What was done to the swarm, and what each client sent and got. Times are seconds from the start."""
+
+import json
+import time
+
+MODEL = "seeded:24"
+BLOCKS = 24
+
+STARTED = time.monotonic()
+
+
+def now():
+    return round(time.monotonic() - STARTED, 3)
+
+
+class Record:
+    """Lines of JSON, each with a `type` and a time `t`.
+
+    node      a change of `state`: starting, up, paused, cut, leaving or down; `blocks` is what it serves
+    identity  the `peer` that a node became, on a new, an old or an empty `disk`
+    session   a `request`, and the `events` that came back
+    act       the start of a part of the story, with the sessions then `open`
+    tight     a time `until` which few peers hold some block, so that room may truly be short
+    rest      what `relay status` and the metrics said once all sessions had ended
+    lag       the audit itself woke `late`: the machine was busy
+    """
+
+    def __init__(self, lines=()):
+        self.lines = list(lines)
+
+    def add(self, type, **fields):
+        line = {"type": type, "t": now(), **fields}
+        self.lines.append(line)
+        return line
+
+    def all(self, type):
+        return [line for line in self.lines if line["type"] == type]
+
+    def write(self, path):
+        path.write_text("".join(json.dumps(line) + "\n" for line in list(self.lines)))
+
+    @classmethod
+    def read(cls, path):
+        return cls(json.loads(line) for line in path.read_text().splitlines())
+
+
+def events(session, *kinds):
+    return [event for event in session["events"] if event["event"] in kinds]

@@ -1,0 +1,61 @@
+"""What was really so at each moment, from the faults that the audit dealt and the peers' own `serving` events."""
+
+import collections
+import json
+import math
+import subprocess
+
+from record import BLOCKS, MODEL
+
+
+def overlaps(spells, start, end):
+    return any(since <= end and start <= until for since, until in spells)
+
+
+def spells_of(changes):
+    """Turns (time, whether) into the (since, until) during which it was so."""
+    spells = []
+    for t, whether in changes:
+        running = spells and spells[-1][1] == math.inf
+        if whether and not running:
+            spells.append((t, math.inf))
+        elif running and not whether:
+            spells[-1] = (spells[-1][0], t)
+    return spells
+
+
+class Truth:
+    def __init__(self, record, answers):
+        self.record, self.answers = record, answers
+        self.sessions = record.all("session")
+        self.end = record.all("rest")[0]["t"]
+        self.changes = collections.defaultdict(list)
+        self.faults = collections.defaultdict(list)
+        held, unheld = {}, []
+        for line in record.all("node"):
+            changes = self.changes[line["node"]]
+            if line["state"] in ("down", "paused", "cut") and changes[-1][1] != line["state"]:
+                self.faults[line["peer"]].append(line["t"])
+            changes.append((line["t"], line["state"]))
+            held[line["node"]] = range(*line["blocks"]) if line["blocks"] and line["state"] == "up" else ()
+            unheld.append((line["t"], set(range(BLOCKS)).difference(*held.values())))
+        self.holes = spells_of(unheld)
+        self.holes_at = [spells_of((t, block in blocks) for t, blocks in unheld) for block in range(BLOCKS)]
+        self.tight = [(line["t"], line["until"]) for line in record.all("tight")]
+        self.short = [(line["short_from"], line["until"]) for line in record.all("tight") if "short_from" in line]
+
+    def spells(self, node, *states):
+        return spells_of((t, state in states) for t, state in self.changes[node])
+
+    def ended(self, session):
+        return session.get("ended", self.end)
+
+    def lost_its_gateway(self, session):
+        return overlaps(self.spells(session["door"], "down", "starting"), session["t"], self.ended(session) - 0.001)
+
+
+def reference_answers(relay, record):
+    sessions = record.all("session")
+    requests = "".join(json.dumps(session["request"]) + "\n" for session in sessions)
+    answers = subprocess.check_output([relay, "reference", "--model", MODEL], input=requests, text=True)
+    return {s["id"]: json.loads(line) for s, line in zip(sessions, answers.splitlines(), strict=True)}
