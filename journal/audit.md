@@ -1,0 +1,81 @@
+# The audit
+
+The lab was written with the protocol, and may share its blind spots. `audit/` was written from the documents and
+`--help` alone, without reading the code, and shares none with the lab.
+
+```sh
+python3 audit                        # builds, runs for 3 minutes, and exits 1 on any finding
+python3 audit --check runs/audit-…   # judges a record again
+```
+
+It needs Python 3.11, `ip`, and a Linux that allows user namespaces. Every node has a network namespace of its own,
+and nothing can leave the machine.
+
+## What it does
+
+104 peers (92 pinned, 12 free to move), 3 bootstrap nodes and 2 gateways run `seeded:24` with `--step-ms 20`.
+360 callers keep asking: a third through `relay generate --json`, the rest through the streaming API. Each act
+begins with at least 300 sessions streaming.
+
+1. The busiest peers are killed, paused, cut off both ways and one way, told to leave, and restarted at once.
+   They come back on old and on empty disks, in turn.
+2. All bootstrap nodes die, and six peers with them. Each comes back, and is at once some newcomers' only way in.
+3. One gateway is killed, restarted and paused; the other is cut off for 8 s.
+4. Every holder of a block is killed, paused or cut off, and nobody can move in. One comes back on an empty disk.
+   It dies, and another comes back with room for a third of the sessions. Then all return.
+5. Every holder of another block dies, and the free peers must fill the hole.
+
+What was true comes from the faults dealt and the peers' `serving` events, never from what clients believe.
+To show that the checks can fail, each run ends by forging its own record in 17 ways, at least one a check.
+A forgery that goes unnoticed fails the run.
+
+## The promises
+
+| promise | where | check in `promises.py` |
+| --- | --- | --- |
+| Tokens and digest are `relay reference`'s, with any seed, temperature, top-k and top-p | README, GATEWAY | `exact` |
+| No gap, repeat or retraction | README | `in_order`; for the API, which has no indices, `exact` |
+| No session fails while every block has a holder, with or without bootstrap nodes | README | `survives` |
+| No wait over 10 s, from coverage returning or a fault in the route | README, SCENARIOS | `resumes_in_time` |
+| A wait over 5 s has a notice within 5 s | SCENARIOS | `stalls_are_told` |
+| A hole is called `no_holder` (we allow 10 s) | README | `holes_are_told` |
+| `no_holder`, `capacity`, `busy` and `unreachable` are true; a restarted node misleads no newcomer | README, GATEWAY | `reasons_are_true` |
+| A first token or a refusal within 30 s | SCENARIOS | `answers_in_time` |
+| New sessions are refused before old ones starve | README, SCENARIOS | `old_sessions_first` |
+| SIGTERM hands sessions over | README, VOLUNTEERING | `leavers_hand_over` |
+| No move leaves a block without a holder | SCENARIOS | `moves_leave_no_hole` |
+| Exit codes, also after `--stall-timeout`; whole chains; `resumed` after a stall | INTERFACE | `interface_holds` |
+| A refusal is a 503 with `Retry-After`; a stream ends in a finish and `[DONE]`, or in neither; the seed is told | GATEWAY | `interface_holds` |
+| `waiting` after 3 s of silence (we allow 4) | GATEWAY | `streams_stay_alive` |
+| `--data` keeps an identity; no node dies by itself | VOLUNTEERING | `nodes_behave` |
+| An ended or hung-up session frees its chain; `status` lists the holders | GATEWAY, INTERFACE | `comes_to_rest` |
+
+Checked only loosely: `capacity` and `busy` count as true whenever a block has lost most of its holders, and
+`repairing` always does. A freed chain is looked for at the end of the run, not at each hang-up.
+
+**Not checked here:**
+
+- README: `up` and its demo, `export`, `completions`, listening on loopback by default, the benchmarks' figures.
+- GATEWAY: chat, unstreamed answers, `stop`, `logprobs`, `echo`, refused fields, statuses 400 to 502, `stopping`,
+  `--max-sessions`, a caller who stops reading, the access rules, the dashboard, most metrics, and that prompts are never logged.
+- CHECKPOINTS: all of it (formats, refusals, identity by contents, the same bits on any CPU).
+- VOLUNTEERING: the memory and bandwidth limits, timing itself, and fetching, resuming and checking weights.
+  `seeded` has none on disk, so an old disk here holds only an identity and remembered peers.
+- INTERFACE: `RELAY_*` variables, exit code 2, a second signal, the terminal display.
+- SCENARIOS: what the lab emulates and scores, slow peers and liars. Links here have no delay and no limit.
+
+## Findings
+
+Two runs on six shared cores, before any fix. Some checks were added or made stricter for the second. In both, all of about
+1,540 sessions and 44,000 tokens were exact and in order, and none failed. After a hole, the median session resumed
+within 1.6 s and the last within 6.5 s, given room.
+
+1. **A newcomer passed starving sessions** when room came back. 23 sessions had waited 18 s under `capacity`; a returning
+   holder admitted a new one a second before them. It is a race: the first run showed it, the second did not.
+2. **A gateway that is cut off refuses with `no_holder`**, and advises hosting every block. GATEWAY promises
+   `unreachable`. Both runs.
+3. **`no_holder` outlived that cut by 5.4 s**, for blocks with some 26 holders. Two requests made after the cut had
+   ended were refused, and 52 sessions got a new `no_holder` notice as they resumed. Second run.
+4. **Peers count hops of sessions that have ended**: 545 on 93 peers, and `status` shows their room as taken. It needs no
+   fault: with 12 peers at `--step-ms 5` and ten sessions, a few hops showed for over 70 s on idle peers. In a
+   repeat they cleared when the peer was next used, so it may be a stale card rather than a leak.
