@@ -16,7 +16,7 @@ use crate::{Alarm, Edge, NetError};
 
 /// Work expected to take less is done on the network's thread: a trip to another thread and back costs
 /// two wake-ups, which is more than a step of a small model.
-const INLINE: Duration = Duration::from_micros(500);
+const INLINE: Duration = Duration::from_millis(2);
 
 /// The least time that work is to take.
 #[derive(Clone, Copy, Default)]

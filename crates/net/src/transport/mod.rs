@@ -1,7 +1,8 @@
 //! TCP, Noise and yamux, with the node's [`Edge`] around every dial and stream.
 
-mod cork;
-mod muxer;
+mod noise;
+mod queue;
+mod yamux;
 
 use std::io;
 use std::pin::Pin;
@@ -9,13 +10,13 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use futures::FutureExt;
+use futures::{AsyncRead, AsyncWrite, FutureExt};
 use libp2p::core::muxing::StreamMuxerBox;
 use libp2p::core::transport::timeout::TransportTimeout;
 use libp2p::core::transport::{Boxed, DialOpts, ListenerId, PortUse, TransportError, TransportEvent};
 use libp2p::core::upgrade::Version;
 use libp2p::swarm::{self, NetworkBehaviour};
-use libp2p::{Multiaddr, PeerId, Swarm, Transport, identity, noise, tcp};
+use libp2p::{Multiaddr, PeerId, Swarm, Transport, identity, tcp};
 
 use crate::address::{peer_id, socket_of};
 use crate::{Edge, Identity};
@@ -29,6 +30,10 @@ const LINGER: Duration = Duration::from_secs(5);
 
 type Connections = Boxed<(PeerId, StreamMuxerBox)>;
 
+pub trait Socket: AsyncRead + AsyncWrite + Send + Unpin + 'static {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Unpin + 'static> Socket for T {}
+
 /// A swarm on the current runtime.
 pub fn swarm<B: NetworkBehaviour>(
     identity: &Identity,
@@ -39,8 +44,8 @@ pub fn swarm<B: NetworkBehaviour>(
     // Lazy negotiation sends data along with the protocol's name, which saves a round trip each time.
     let mut connections = tcp::tokio::Transport::new(tcp::Config::new().nodelay(true))
         .upgrade(Version::V1Lazy)
-        .authenticate(noise::Config::new(&keys).expect("Ed25519 signing cannot fail"))
-        .multiplex(muxer::Yamux(edge.clone()))
+        .authenticate(noise::Noise::new(&keys))
+        .multiplex(yamux::Yamux(edge.clone()))
         .boxed();
     if let Some(edge) = edge {
         connections = EdgeTransport { connections, edge }.boxed();

@@ -1,0 +1,126 @@
+//! libp2p's Noise handshake, on `snow`.
+//!
+//! It speaks what `libp2p-noise` does. That crate derives its static key anew for each handshake, with slow
+//! arithmetic, and keeps large buffers for each connection; a session dials a dozen peers.
+
+mod curve;
+mod records;
+
+use std::future::poll_fn;
+use std::io;
+use std::iter::{Once, once};
+use std::sync::Arc;
+
+use futures::future::BoxFuture;
+use futures::{AsyncWriteExt, FutureExt};
+use libp2p::PeerId;
+use libp2p::core::upgrade::{InboundConnectionUpgrade, OutboundConnectionUpgrade, UpgradeInfo};
+use libp2p::identity::{Keypair, PublicKey};
+use prost::Message;
+use snow::HandshakeState;
+
+use self::curve::{Resolver, Secret};
+use self::records::{Reader, Secured, open, seal};
+use super::Socket;
+
+const PATTERN: &str = "Noise_XX_25519_ChaChaPoly_SHA256";
+const SIGNED_PREFIX: &[u8] = b"noise-libp2p-static-key:";
+
+/// Ties a node's static Noise key to its identity.
+#[derive(Message)]
+struct Proof {
+    #[prost(bytes = "vec", tag = "1")]
+    identity: Vec<u8>,
+    #[prost(bytes = "vec", tag = "2")]
+    signature: Vec<u8>,
+}
+
+#[derive(Clone)]
+pub struct Noise {
+    secret: Arc<Secret>,
+    proof: Arc<[u8]>,
+}
+
+impl Noise {
+    pub fn new(keys: &Keypair) -> Noise {
+        let secret = Secret::new(rand::random());
+        let signature = keys.sign(&[SIGNED_PREFIX, &secret.public].concat()).expect("Ed25519 cannot fail");
+        let proof = Proof { identity: keys.public().encode_protobuf(), signature };
+        Noise { secret: Arc::new(secret), proof: proof.encode_to_vec().into() }
+    }
+
+    async fn shake_hands<S: Socket>(self, mut socket: S, dialed: bool) -> io::Result<(PeerId, Secured<S>)> {
+        let mut state = self.begin(dialed).map_err(io::Error::other)?;
+        let (mut reader, mut proof) = (Reader::default(), Vec::new());
+        // The first message is not encrypted, and so carries no proof.
+        for payload in [&[][..], &self.proof, &self.proof] {
+            if state.is_my_turn() {
+                socket.write_all(&seal(payload, |plain, out| state.write_message(plain, out))?).await?;
+                socket.flush().await?;
+            } else {
+                poll_fn(|cx| reader.poll_record(cx, &mut socket)).await?;
+                let record = reader.take().ok_or(io::ErrorKind::UnexpectedEof)?;
+                proof = open(record, |sealed, out| state.read_message(sealed, out))?;
+            }
+        }
+        let remote = state.get_remote_static().and_then(|key| proven(&proof, key));
+        let remote = remote.ok_or_else(|| io::Error::other("the other side did not prove who it is"))?;
+        Ok((remote, Secured::new(socket, state.into_transport_mode().map_err(io::Error::other)?, reader)))
+    }
+
+    fn begin(&self, dialed: bool) -> Result<Box<HandshakeState>, snow::Error> {
+        let builder = snow::Builder::with_resolver(PATTERN.parse()?, Box::new(Resolver(self.secret.clone())))
+            .local_private_key(&self.secret.private)?;
+        if dialed { builder.build_initiator() } else { builder.build_responder() }.map(Box::new)
+    }
+}
+
+/// Who has signed for `static_key`.
+fn proven(proof: &[u8], static_key: &[u8]) -> Option<PeerId> {
+    let proof = Proof::decode(proof).ok()?;
+    let identity = PublicKey::try_decode_protobuf(&proof.identity).ok()?;
+    identity.verify(&[SIGNED_PREFIX, static_key].concat(), &proof.signature).then(|| identity.to_peer_id())
+}
+
+impl UpgradeInfo for Noise {
+    type Info = &'static str;
+    type InfoIter = Once<&'static str>;
+
+    fn protocol_info(&self) -> Self::InfoIter {
+        once("/noise")
+    }
+}
+
+impl<S: Socket> InboundConnectionUpgrade<S> for Noise {
+    type Output = (PeerId, Secured<S>);
+    type Error = io::Error;
+    type Future = BoxFuture<'static, io::Result<Self::Output>>;
+
+    fn upgrade_inbound(self, socket: S, _: Self::Info) -> Self::Future {
+        self.shake_hands(socket, false).boxed()
+    }
+}
+
+impl<S: Socket> OutboundConnectionUpgrade<S> for Noise {
+    type Output = (PeerId, Secured<S>);
+    type Error = io::Error;
+    type Future = BoxFuture<'static, io::Result<Self::Output>>;
+
+    fn upgrade_outbound(self, socket: S, _: Self::Info) -> Self::Future {
+        self.shake_hands(socket, true).boxed()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_proof_holds_for_its_own_static_key_only() {
+        let keys = Keypair::generate_ed25519();
+        let (noise, other) = (Noise::new(&keys), Noise::new(&keys));
+        assert_eq!(proven(&noise.proof, &noise.secret.public), Some(keys.public().to_peer_id()));
+        assert_eq!(proven(&noise.proof, &other.secret.public), None);
+        assert_eq!(proven(&[], &noise.secret.public), None);
+    }
+}

@@ -1,0 +1,229 @@
+//! The yamux protocol of one connection, without I/O.
+
+use std::collections::VecDeque;
+use std::io;
+use std::task::{Poll, Waker};
+
+use rustc_hash::FxHashMap;
+
+use crate::transport::queue::Queue;
+
+const HEADER_BYTES: usize = 12;
+
+const DATA: u8 = 0;
+const CREDIT: u8 = 1;
+const PING: u8 = 2;
+
+const SYN: u8 = 1;
+const ACK: u8 = 2;
+const FIN: u8 = 4;
+const RST: u8 = 8;
+
+/// Fixed by the protocol. A window doubles each time that half of it has been read.
+const FIRST_WINDOW: u32 = 256 << 10;
+/// All the windows of a connection together grow by no more than this.
+const MOST_GROWTH: u32 = 16 << 20;
+/// Further streams that the other side opens are reset.
+const MOST_STREAMS: usize = 256;
+/// Writers wait while this much is unsent, so that one stream cannot hold up the others for long.
+const FULL: usize = 32 << 10;
+/// Only answers to a side that asks and never reads can pile up this far.
+const MOST_UNSENT: usize = 1 << 20;
+
+pub type StreamId = u32;
+
+#[derive(Default)]
+pub struct Session {
+    /// Frames for the socket.
+    pub unsent: Queue,
+    /// Streams that the other side has opened, and nobody has taken yet.
+    pub inbound: VecDeque<StreamId>,
+    /// Nothing more will come or go.
+    pub ended: Option<io::ErrorKind>,
+    /// Writers that wait for `unsent` to drain.
+    pub blocked: Vec<Waker>,
+    /// The start of a frame.
+    partial: Queue,
+    streams: FxHashMap<StreamId, Stream>,
+    next_id: StreamId,
+    growth: u32,
+}
+
+#[derive(Default)]
+struct Stream {
+    unread: Queue,
+    /// How much the other side may send ahead, and how much of that has been read since it was last told.
+    window: u32,
+    read: u32,
+    /// How much this side may still send.
+    credit: u32,
+    /// Flags that go with its next frame.
+    unsaid: u8,
+    said_end: bool,
+    heard_end: bool,
+    reader: Option<Waker>,
+    writer: Option<Waker>,
+}
+
+impl Stream {
+    fn new(unsaid: u8) -> Stream {
+        Stream { window: FIRST_WINDOW, credit: FIRST_WINDOW, unsaid, ..Stream::default() }
+    }
+
+    fn wake(&mut self) {
+        self.reader.take().into_iter().chain(self.writer.take()).for_each(Waker::wake);
+    }
+}
+
+impl Session {
+    pub fn new(dialed: bool) -> Session {
+        Session { next_id: if dialed { 1 } else { 2 }, ..Session::default() }
+    }
+
+    /// The other side hears of the stream with its first write.
+    pub fn open(&mut self) -> io::Result<StreamId> {
+        let id = self.next_id;
+        self.next_id = id.checked_add(2).ok_or_else(|| io::Error::other("no stream ids are left"))?;
+        self.streams.insert(id, Stream::new(SYN));
+        Ok(id)
+    }
+
+    /// What was received stays readable after the stream or the connection has ended.
+    pub fn read(&mut self, id: StreamId, out: &mut [u8], waker: &Waker) -> Poll<usize> {
+        let stream = self.streams.get_mut(&id).expect("a stream stays until it is released");
+        if stream.unread.is_empty() && !stream.heard_end && self.ended.is_none() {
+            stream.reader = Some(waker.clone());
+            return Poll::Pending;
+        }
+        let read = stream.unread.read(out);
+        stream.read += read as u32;
+        if stream.read >= stream.window / 2 {
+            let growth = stream.window.min(MOST_GROWTH - self.growth);
+            (stream.window, self.growth) = (stream.window + growth, self.growth + growth);
+            let credit = std::mem::take(&mut stream.read) + growth;
+            self.unsent.push(&header(CREDIT, std::mem::take(&mut stream.unsaid), id, credit));
+        }
+        Poll::Ready(read)
+    }
+
+    pub fn write(&mut self, id: StreamId, bytes: &[u8], waker: &Waker) -> Poll<io::Result<usize>> {
+        let stream = self.streams.get_mut(&id).expect("a stream stays until it is released");
+        if stream.said_end || self.ended.is_some() {
+            return Poll::Ready(Err(io::ErrorKind::BrokenPipe.into()));
+        }
+        if stream.credit == 0 {
+            stream.writer = Some(waker.clone());
+            return Poll::Pending;
+        }
+        if self.unsent.len() >= FULL {
+            if !self.blocked.iter().any(|blocked| blocked.will_wake(waker)) {
+                self.blocked.push(waker.clone());
+            }
+            return Poll::Pending;
+        }
+        let count = bytes.len().min(FULL).min(stream.credit as usize);
+        stream.credit -= count as u32;
+        self.unsent.push(&header(DATA, std::mem::take(&mut stream.unsaid), id, count as u32));
+        self.unsent.push(&bytes[..count]);
+        Poll::Ready(Ok(count))
+    }
+
+    /// This side will write no more to the stream.
+    pub fn close(&mut self, id: StreamId) {
+        let stream = self.streams.get_mut(&id).expect("a stream stays until it is released");
+        if !std::mem::replace(&mut stream.said_end, true) {
+            self.unsent.push(&header(DATA, FIN | std::mem::take(&mut stream.unsaid), id, 0));
+        }
+    }
+
+    /// Forgets a stream.
+    pub fn release(&mut self, id: StreamId) {
+        let stream = self.streams.remove(&id).expect("a stream is released once");
+        self.growth -= stream.window - FIRST_WINDOW;
+        if !stream.said_end && stream.unsaid != SYN {
+            self.unsent.push(&header(DATA, if stream.heard_end { FIN } else { RST }, id, 0));
+        }
+    }
+
+    pub fn end(&mut self, why: io::ErrorKind) {
+        self.ended.get_or_insert(why);
+        self.streams.values_mut().for_each(Stream::wake);
+        self.blocked.drain(..).for_each(Waker::wake);
+    }
+
+    /// Takes bytes from the socket.
+    pub fn receive(&mut self, bytes: &[u8]) -> io::Result<()> {
+        let mut partial = std::mem::take(&mut self.partial);
+        partial.push(bytes);
+        while let Some(&[version, kind, _, flags, a, b, c, d, e, f, g, h]) = partial.first_chunk() {
+            let (id, number) = (u32::from_be_bytes([a, b, c, d]), u32::from_be_bytes([e, f, g, h]));
+            let length = if kind == DATA { number as usize } else { 0 };
+            if version != 0 || length > (FIRST_WINDOW + MOST_GROWTH) as usize {
+                return Err(io::ErrorKind::InvalidData.into());
+            }
+            if partial.len() < HEADER_BYTES + length {
+                break;
+            }
+            let body = &partial.take(HEADER_BYTES + length)[HEADER_BYTES..];
+            match kind {
+                DATA => self.on_frame(id, flags, body, 0)?,
+                CREDIT => self.on_frame(id, flags, body, number)?,
+                PING if flags & SYN != 0 => self.unsent.push(&header(PING, ACK, 0, number)),
+                PING => {}
+                _ => return Err(io::ErrorKind::ConnectionAborted.into()),
+            }
+        }
+        partial.tidy();
+        self.partial = partial;
+        if self.unsent.len() > MOST_UNSENT { Err(io::ErrorKind::OutOfMemory.into()) } else { Ok(()) }
+    }
+
+    fn on_frame(&mut self, id: StreamId, flags: u8, body: &[u8], credit: u32) -> io::Result<()> {
+        if flags & SYN != 0 {
+            if id % 2 == self.next_id % 2 || self.streams.contains_key(&id) {
+                return Err(io::ErrorKind::InvalidData.into());
+            }
+            if self.streams.len() < MOST_STREAMS {
+                self.streams.insert(id, Stream::new(ACK));
+                self.inbound.push_back(id);
+            } else {
+                self.unsent.push(&header(DATA, RST, id, 0));
+            }
+        }
+        let Some(stream) = self.streams.get_mut(&id) else { return Ok(()) };
+        if stream.read as usize + stream.unread.len() + body.len() > stream.window as usize {
+            return Err(io::ErrorKind::InvalidData.into());
+        }
+        stream.unread.push(body);
+        stream.credit = stream.credit.saturating_add(credit);
+        stream.heard_end |= flags & (FIN | RST) != 0;
+        stream.said_end |= flags & RST != 0;
+        stream.wake();
+        Ok(())
+    }
+}
+
+fn header(kind: u8, flags: u8, id: StreamId, number: u32) -> [u8; HEADER_BYTES] {
+    let ([a, b, c, d], [e, f, g, h]) = (id.to_be_bytes(), number.to_be_bytes());
+    [0, kind, 0, flags, a, b, c, d, e, f, g, h]
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_sender_cannot_make_it_hold_more_than_its_limits() {
+        let mut flooded = Session::new(false);
+        flooded.receive(&header(DATA, SYN, 1, FIRST_WINDOW)).unwrap();
+        flooded.receive(&vec![0; FIRST_WINDOW as usize]).unwrap();
+        assert!(flooded.receive(&[&header(DATA, 0, 1, 1)[..], &[0]].concat()).is_err());
+
+        let mut crowded = Session::new(false);
+        (0..1000).for_each(|n| crowded.receive(&header(CREDIT, SYN, 2 * n + 1, 0)).unwrap());
+        assert_eq!(crowded.inbound.len(), MOST_STREAMS);
+
+        let mut pinged = Session::new(false);
+        assert!((0..MOST_UNSENT).any(|_| pinged.receive(&header(PING, SYN, 0, 0)).is_err()));
+    }
+}
