@@ -46,12 +46,19 @@ pub(crate) fn route(gap: Span, candidates: &[Candidate<'_>], ends: [Option<Place
     // For each candidate that holds the last block, the best way that ends in it.
     let mut current: Vec<Way> = Vec::new();
     let mut past: Vec<Way> = Vec::new();
+    // What it costs to leave each of the latest ways, and where from.
+    let mut exits: Vec<(f32, Option<Place>)> = Vec::new();
     for block in gap.blocks() {
         // Prices are linear in blocks, so the best place to change peers is where one starts or the other ends.
         let first = past.len();
         past.extend(current.extract_if(.., |way| span(way.candidate).end == block));
-        let ended = first..past.len();
+        let ended = past.len() - first;
         past.extend(current.iter().filter(|way| candidates[way.candidate].epoch.is_none()));
+        exits.clear();
+        exits.extend(past[first..].iter().map(|way| {
+            let from = &candidates[way.candidate];
+            (way.price + from.onward, from.place)
+        }));
         let going_on = current.len();
         while let Some(candidate) = waiting.pop_if(|index| span(*index).start == block) {
             current.push(Way { price: f32::INFINITY, candidate, entered: block, before: None });
@@ -59,16 +66,19 @@ pub(crate) fn route(gap: Span, candidates: &[Candidate<'_>], ends: [Option<Place
         for (rank, way) in current.iter_mut().enumerate() {
             let to = &candidates[way.candidate];
             let sources = match to.epoch {
-                _ if rank >= going_on => first..past.len(),
-                None => ended.clone(),
-                Some(_) => 0..0,
+                _ if rank >= going_on => &exits[..],
+                None => &exits[..ended],
+                Some(_) => &[],
             };
             if block == gap.start {
                 way.price = leg(ends[0], to.place) + to.price.fixed;
             }
-            for source in sources {
-                let from = &candidates[past[source].candidate];
-                let price = past[source].price + from.onward + leg(from.place, to.place) + to.price.fixed;
+            for (source, &(so_far, place)) in (first..).zip(sources) {
+                // Most are too dear before the distance is counted.
+                if so_far + to.price.fixed >= way.price {
+                    continue;
+                }
+                let price = so_far + leg(place, to.place) + to.price.fixed;
                 if price < way.price {
                     *way = Way { price, entered: block, before: Some(source), ..*way };
                 }
