@@ -4,7 +4,7 @@
 //! much as delivering it. So a process whose next alarm is near sleeps until then, deaf to its sockets.
 
 use std::cell::RefCell;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use relay_net::Timer;
 
@@ -30,10 +30,8 @@ pub(super) fn allow(timer: Timer, network: &Network) {
 /// For `on_thread_park` of the runtime that the [`Stage`](super::Stage) is on.
 pub fn nap() {
     NAPS.with_borrow(|naps| {
-        let Some((timer, longest)) = naps else { return };
-        let wait = timer.next_due().map(|due| due.saturating_duration_since(Instant::now()));
-        if let Some(wait) = wait.filter(|wait| wait <= longest) {
-            std::thread::sleep(wait);
+        if let Some((timer, longest)) = naps {
+            timer.block_if_near(*longest);
         }
     });
 }

@@ -2,21 +2,32 @@
 
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, RawFd};
+use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
+use nix::poll::{PollFd, PollFlags, poll};
 use nix::sys::timerfd::{ClockId, Expiration, TimerFd, TimerFlags, TimerSetTimeFlags};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
 pub struct Bell {
-    fd: AsyncFd<Fd>,
+    fd: AsyncFd<Ear>,
     armed: Option<Instant>,
 }
 
-struct Fd(TimerFd);
+/// Lets a thread wait for the bell alone.
+#[derive(Clone)]
+pub struct Ear(Arc<TimerFd>);
 
-impl AsRawFd for Fd {
+impl Ear {
+    /// Blocks until the bell, which is set for `at`, rings. A sleep would start a second kernel timer.
+    pub fn wait(&self, _at: Instant) {
+        let _ = poll(&mut [PollFd::new(self.0.as_fd(), PollFlags::POLLIN)], None::<u16>);
+    }
+}
+
+impl AsRawFd for Ear {
     fn as_raw_fd(&self) -> RawFd {
         self.0.as_fd().as_raw_fd()
     }
@@ -25,10 +36,14 @@ impl AsRawFd for Fd {
 impl Bell {
     pub fn new() -> io::Result<Bell> {
         let fd = TimerFd::new(ClockId::CLOCK_MONOTONIC, TimerFlags::TFD_NONBLOCK | TimerFlags::TFD_CLOEXEC)?;
-        // SAFETY: `Fd` owns the descriptor, and neither closes nor changes it until it is dropped.
+        // SAFETY: `Ear` keeps the descriptor open and unchanged until it is dropped.
         #[allow(unsafe_code, reason = "tokio has no safe way to watch a descriptor")]
-        let fd = unsafe { AsyncFd::register_with_interest(Fd(fd), Interest::READABLE) }?;
+        let fd = unsafe { AsyncFd::register_with_interest(Ear(Arc::new(fd)), Interest::READABLE) }?;
         Ok(Bell { fd, armed: None })
+    }
+
+    pub fn ear(&self) -> Ear {
+        self.fd.get_ref().clone()
     }
 
     /// Wakes the task at `at`, or is ready if that has passed.

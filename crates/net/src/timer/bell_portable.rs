@@ -7,9 +7,22 @@ use std::time::{Duration, Instant};
 
 pub struct Bell(Pin<Box<tokio::time::Sleep>>);
 
+#[derive(Clone)]
+pub struct Ear;
+
+impl Ear {
+    pub fn wait(&self, at: Instant) {
+        std::thread::sleep(at.saturating_duration_since(Instant::now()));
+    }
+}
+
 impl Bell {
     pub fn new() -> io::Result<Bell> {
         Ok(Bell(Box::pin(tokio::time::sleep(Duration::ZERO))))
+    }
+
+    pub fn ear(&self) -> Ear {
+        Ear
     }
 
     /// Wakes the task at `at`, or is ready if that has passed.

@@ -11,16 +11,16 @@ use std::future::poll_fn;
 use std::io;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, Waker};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use bell::Bell;
+use bell::{Bell, Ear};
 
 /// Rings any number of [`Alarm`]s. Share one among all the nodes of a runtime.
 #[derive(Clone)]
 pub struct Timer(Arc<Mutex<Schedule>>);
 
-#[derive(Default)]
 struct Schedule {
+    ear: Ear,
     alarms: BTreeMap<(Instant, u64), Waker>,
     next_alarm: u64,
     /// The timer's task, while it sleeps.
@@ -30,9 +30,10 @@ struct Schedule {
 impl Timer {
     /// Starts a timer on the current runtime. It stops when its last handle and alarm are gone.
     pub fn start() -> io::Result<Timer> {
-        let timer = Timer(Arc::default());
-        let schedule = Arc::downgrade(&timer.0);
         let (mut bell, mut due) = (Bell::new()?, Vec::new());
+        let schedule = Schedule { ear: bell.ear(), alarms: BTreeMap::new(), next_alarm: 0, task: None };
+        let timer = Timer(Arc::new(Mutex::new(schedule)));
+        let schedule = Arc::downgrade(&timer.0);
         tokio::spawn(poll_fn(move |cx| {
             let Some(timer) = schedule.upgrade().map(Timer) else { return Poll::Ready(()) };
             timer.schedule().advance(cx, &mut bell, &mut due);
@@ -50,9 +51,13 @@ impl Timer {
         Alarm { timer: self.clone(), id: schedule.next_alarm, at: None }
     }
 
-    /// When the next alarm rings.
-    pub fn next_due(&self) -> Option<Instant> {
-        self.schedule().earliest()
+    /// Blocks the runtime's only thread until the next alarm, if that is no further off than `longest`.
+    pub fn block_if_near(&self, longest: Duration) {
+        let schedule = self.schedule();
+        // Only while the timer's task sleeps is the bell set for the earliest alarm.
+        let near =
+            schedule.earliest().filter(|&at| schedule.task.is_some() && at <= Instant::now() + longest);
+        near.into_iter().for_each(|at| schedule.ear.wait(at));
     }
 
     /// Waits until `at`.
@@ -136,8 +141,6 @@ impl Drop for Alarm {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use futures::StreamExt;
     use futures::stream::FuturesUnordered;
 
