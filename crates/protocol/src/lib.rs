@@ -34,6 +34,7 @@ mod card;
 mod client;
 mod compass;
 mod config;
+mod exits;
 mod feed;
 mod io;
 mod message;

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use crate::exits::Exits;
 use crate::price::Price;
 use crate::{Card, Place, Span};
 
@@ -32,6 +33,8 @@ pub(crate) struct Route {
 struct Way {
     price: f32,
     candidate: usize,
+    /// Where its candidate can go no further.
+    end: u16,
     /// Where its last hop began, and the way to there.
     entered: u16,
     before: Option<usize>,
@@ -46,42 +49,37 @@ pub(crate) fn route(gap: Span, candidates: &[Candidate<'_>], ends: [Option<Place
     // For each candidate that holds the last block, the best way that ends in it.
     let mut current: Vec<Way> = Vec::new();
     let mut past: Vec<Way> = Vec::new();
-    // What it costs to leave each of the latest ways, and where from.
-    let mut exits: Vec<(f32, Option<Place>)> = Vec::new();
+    let (mut ended, mut going_on) = (Exits::default(), Exits::default());
+    let exit = |way: &Way| (way.price + candidates[way.candidate].onward, candidates[way.candidate].place);
     for block in gap.blocks() {
         // Prices are linear in blocks, so the best place to change peers is where one starts or the other ends.
-        let first = past.len();
-        past.extend(current.extract_if(.., |way| span(way.candidate).end == block));
-        let ended = past.len() - first;
-        past.extend(current.iter().filter(|way| candidates[way.candidate].epoch.is_none()));
-        exits.clear();
-        exits.extend(past[first..].iter().map(|way| {
-            let from = &candidates[way.candidate];
-            (way.price + from.onward, from.place)
-        }));
-        let going_on = current.len();
+        let first_ended = past.len();
+        past.extend(current.extract_if(.., |way| way.end == block));
+        ended.set(past[first_ended..].iter().map(exit));
+        let (first_going_on, old) = (past.len(), current.len());
         while let Some(candidate) = waiting.pop_if(|index| span(*index).start == block) {
-            current.push(Way { price: f32::INFINITY, candidate, entered: block, before: None });
+            let end = span(candidate).end;
+            current.push(Way { price: f32::INFINITY, candidate, end, entered: block, before: None });
+        }
+        if current.len() > old {
+            past.extend(current[..old].iter().filter(|way| candidates[way.candidate].epoch.is_none()));
+            going_on.set(past[first_going_on..].iter().map(exit));
         }
         for (rank, way) in current.iter_mut().enumerate() {
             let to = &candidates[way.candidate];
-            let sources = match to.epoch {
-                _ if rank >= going_on => &exits[..],
-                None => &exits[..ended],
-                Some(_) => &[],
-            };
             if block == gap.start {
                 way.price = leg(ends[0], to.place) + to.price.fixed;
             }
-            for (source, &(so_far, place)) in (first..).zip(sources) {
-                // Most are too dear before the distance is counted.
-                if so_far + to.price.fixed >= way.price {
-                    continue;
+            let mut come_from = |exits: &Exits, first: usize| {
+                if let Some((source, price)) = exits.cheapest(to.place, to.price.fixed, way.price) {
+                    *way = Way { price, entered: block, before: Some(first + source), ..*way };
                 }
-                let price = so_far + leg(place, to.place) + to.price.fixed;
-                if price < way.price {
-                    *way = Way { price, entered: block, before: Some(source), ..*way };
-                }
+            };
+            if rank >= old || to.epoch.is_none() {
+                come_from(&ended, first_ended);
+            }
+            if rank >= old {
+                come_from(&going_on, first_going_on);
             }
             way.price += to.price.per_block;
         }
