@@ -103,6 +103,8 @@ pub fn run(
     progress: impl FnMut(&Status),
 ) -> Result<History, Error> {
     limits::raise_open_files(scenario)?;
+    #[cfg(target_os = "linux")]
+    child::lay_out_alike();
     let model = ModelSpec::Seeded(scenario.model.blocks);
     let director = Director::new(scenario, Model::open(&model)?.info(), options);
     let cpu_before_s = usage::reaped_cpu_s();
