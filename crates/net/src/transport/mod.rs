@@ -2,6 +2,8 @@
 
 mod noise;
 mod queue;
+#[cfg(test)]
+mod tests;
 mod yamux;
 
 use std::io;

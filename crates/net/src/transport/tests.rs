@@ -1,0 +1,54 @@
+//! Our Noise and yamux against libp2p's own.
+
+use futures::{AsyncReadExt, AsyncWriteExt, StreamExt};
+use libp2p::swarm::SwarmEvent;
+
+use super::*;
+use crate::wire::{Opened, Opener, PROTOCOL};
+
+fn ours() -> Swarm<Opener> {
+    swarm(&Identity::random(), None, Opener::new(PROTOCOL))
+}
+
+fn stock() -> Swarm<Opener> {
+    let keys = identity::Keypair::generate_ed25519();
+    let connections = tcp::tokio::Transport::default()
+        .upgrade(Version::V1)
+        .authenticate(libp2p::noise::Config::new(&keys).unwrap())
+        .multiplex(libp2p::yamux::Config::default());
+    let config = swarm::Config::with_tokio_executor();
+    Swarm::new(connections.boxed(), Opener::new(PROTOCOL), keys.public().to_peer_id(), config)
+}
+
+/// Writes many windows' worth while it reads as much from `other`.
+async fn exchange(swarm: &mut Swarm<Opener>, other: PeerId) {
+    let Opened { stream, lease: _lease, .. } = loop {
+        match swarm.select_next_some().await {
+            SwarmEvent::ConnectionEstablished { peer_id, .. } => assert_eq!(peer_id, other),
+            SwarmEvent::Behaviour(opened) => break opened,
+            _ => {}
+        }
+    };
+    let sent: Vec<u8> = (0..3_000_000u32).map(|n| (n % 251) as u8).collect();
+    let ((mut reader, mut writer), mut received) = (stream.split(), Vec::new());
+    let write = async {
+        writer.write_all(&sent).await?;
+        writer.close().await
+    };
+    tokio::try_join!(write, reader.read_to_end(&mut received)).unwrap();
+    assert!(received == sent);
+}
+
+#[tokio::test]
+async fn long_streams_pass_both_ways_whoever_dials() {
+    for (mut dialer, mut listener) in [(ours(), stock()), (stock(), ours()), (ours(), ours())] {
+        listener.listen_on("/ip4/127.0.0.1/tcp/0".parse().unwrap()).unwrap();
+        let SwarmEvent::NewListenAddr { address, .. } = listener.select_next_some().await else {
+            panic!("it does not listen");
+        };
+        dialer.dial(address).unwrap();
+        let ids = (*dialer.local_peer_id(), *listener.local_peer_id());
+        let both = async { tokio::join!(exchange(&mut dialer, ids.1), exchange(&mut listener, ids.0)) };
+        tokio::time::timeout(Duration::from_secs(60), both).await.unwrap();
+    }
+}
