@@ -37,6 +37,8 @@ pub struct Card {
     pub hops: u16,
     /// How many steps they bring.
     pub steps_per_s: f32,
+    /// The share of the last few seconds in which its uplink was sending.
+    pub uplink_share: f32,
 }
 
 /// Where a peer is in its life.
@@ -59,7 +61,7 @@ impl Card {
     /// Whether its figures are fit to compute with, for a model of `blocks`.
     pub(crate) fn is_sane(&self, blocks: u16) -> bool {
         let fits = |span: Span| span.start <= span.end && span.end <= blocks;
-        let figures = [self.cost.step_ms, self.cost.position_ms, self.steps_per_s];
+        let figures = [self.cost.step_ms, self.cost.position_ms, self.steps_per_s, self.uplink_share];
         let speeds = [self.link.up_mbit, self.link.down_mbit];
         fits(self.span)
             && self.next.is_none_or(fits)

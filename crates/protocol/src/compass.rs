@@ -24,11 +24,13 @@ pub struct Place {
 
 impl Place {
     /// The round trip between two nodes.
+    #[inline]
     pub(crate) fn round_trip_ms(a: Option<Place>, b: Option<Place>) -> f32 {
         a.zip(b).map_or(UNKNOWN_ROUND_TRIP_MS, |(a, b)| a.apart(&b) + a.height + b.height)
     }
 
     /// The part of the round trip that is spent in the core.
+    #[inline]
     pub(crate) fn apart(&self, other: &Place) -> f32 {
         let [x, y, z] = self.offset(other);
         (x * x + y * y + z * z).sqrt()

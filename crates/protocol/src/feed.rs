@@ -47,6 +47,11 @@ impl Feed {
         })
     }
 
+    /// Rows that would have gone by now on an idle link.
+    pub fn overdue(&self, tape: &Tape) -> u32 {
+        self.backlog(tape).saturating_sub(if self.urgency == Urgency::Lazy { LAZY_ROWS } else { 0 })
+    }
+
     pub fn backlog(&self, tape: &Tape) -> u32 {
         tape.end().min(self.until).saturating_sub(self.next)
     }

@@ -76,6 +76,8 @@ pub struct CatchUp {
     pub passes_on: bool,
     /// The session would rather try another peer than wait longer than this for its turn.
     pub wait_ms: u32,
+    /// For a standby: names the peer that it would replace. All with the same name are called on at once.
+    pub replaces: u32,
 }
 
 /// The grounds on which a session asks for room.

@@ -13,11 +13,13 @@ pub(crate) struct Outbox<E> {
     outputs: VecDeque<Output<E>>,
     link: Link,
     position_bytes: u32,
-    row_time: Duration,
+    pub row_time: Duration,
     rows_a_frame: u32,
     is_chunking: bool,
     /// When the uplink will have sent all that it has been given.
     free_at: Time,
+    /// How long the uplink has been kept busy in all.
+    pub busy: Duration,
 }
 
 impl<E> Outbox<E> {
@@ -30,6 +32,7 @@ impl<E> Outbox<E> {
             row_time: config.link.up_time(config.position_bytes).max(Duration::from_nanos(1)),
             is_chunking: config.strategy.chunking,
             free_at: Time::ZERO,
+            busy: Duration::ZERO,
         }
     }
 
@@ -72,6 +75,8 @@ impl<E> Outbox<E> {
     }
 
     fn charge(&mut self, now: Time, message: &Message) {
-        self.free_at = self.free_at.max(now) + self.link.up_time(message.charged_bytes(self.position_bytes));
+        let time = self.link.up_time(message.charged_bytes(self.position_bytes));
+        self.free_at = self.free_at.max(now) + time;
+        self.busy += time;
     }
 }

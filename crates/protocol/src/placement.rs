@@ -10,7 +10,9 @@ const HOLE_WORTH: f32 = 1000.0;
 /// than one with two.
 const NEIGHBOURHOOD_WORTH: f32 = 0.1;
 /// Among spans of about equal worth, those that tile with their neighbours leave no slivers.
-const TILING_BONUS: f32 = 0.02;
+const TILING_BONUS: f32 = 0.1;
+/// A change in worth from one block to the next that marks the end of a kindred peer's span.
+const STEP: f32 = 1.12;
 
 /// How well the other peers hold each block.
 pub(crate) struct Coverage {
@@ -59,11 +61,15 @@ impl Coverage {
         // Where coverage last stepped down: spans laid end to end from there tile what follows.
         let mut step = 0;
         for start in 0..=blocks - len {
-            if start > 0 && worth_of(start) > 1.1 * worth_of(start - 1) {
+            if start > 0 && worth_of(start) > STEP * worth_of(start - 1) {
                 step = start;
             }
-            let tiles = f32::from((start - step) % len == 0);
-            let span = Span::new(start, start + len);
+            let end = start + len;
+            let meets_next = end == blocks || worth_of(end - 1) > STEP * worth_of(end);
+            let tiles = f32::from((start - step) % len == 0)
+                + f32::from(start == step) / 4.0
+                + f32::from(meets_next) / 4.0;
+            let span = Span::new(start, end);
             let score = self.worth(span) * (1.0 + TILING_BONUS * (tiles + dice.random::<f32>() / 2.0));
             if score > best.0 {
                 best = (score, span);

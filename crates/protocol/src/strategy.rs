@@ -58,7 +58,7 @@ impl Default for Strategy {
     fn default() -> Strategy {
         Strategy {
             path: Path::Ring,
-            recovery: Recovery::Twin,
+            recovery: Recovery::Staged,
             batching: true,
             chunking: true,
             route_by_distance: true,

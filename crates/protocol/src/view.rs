@@ -50,6 +50,11 @@ impl Entry {
         !self.silent && self.card.state == PeerState::Serving
     }
 
+    /// Whether it is believed to have its blocks still, even if it is about to go.
+    pub fn has_blocks(&self) -> bool {
+        !self.silent && self.card.state != PeerState::Loading
+    }
+
     pub fn news(&self, now: Time) -> News {
         let age_s = (now - self.issued).as_secs_f32().ceil() as u8;
         News { card: self.card.clone(), age_s, silent: self.silent }

@@ -32,6 +32,8 @@ pub(crate) struct Shared {
     pub discovery: Discovery,
     pub outbox: Outbox<(SessionId, SessionEvent)>,
     pub dice: Dice,
+    /// How many sessions share its link.
+    pub sessions: usize,
 }
 
 impl Client {
@@ -39,7 +41,7 @@ impl Client {
     pub fn new(config: NodeConfig) -> Client {
         let (view, outbox) = (View::new(config.id, &config.model), Outbox::new(&config));
         let dice = Dice::seed_from_u64(config.seed);
-        let shared = Shared { config, view, discovery: Discovery::default(), outbox, dice };
+        let shared = Shared { config, view, discovery: Discovery::default(), outbox, dice, sessions: 0 };
         Client { shared, sessions: BTreeMap::new(), next_session: 0, wake: None }
     }
 
@@ -132,6 +134,7 @@ impl Client {
         if shared.advance_discovery(now) {
             self.sessions.values_mut().for_each(|session| session.on_view_changed(now));
         }
+        shared.sessions = self.sessions.len();
         let mut wake = None;
         self.sessions.retain(|_, session| {
             let next = session.advance(now, shared);
@@ -157,7 +160,11 @@ impl Machine for Client {
                 self.sessions.values_mut().for_each(|session| session.on_lost(now, &mut self.shared, id));
             }
             Input::Found { shelf, cards } => {
-                self.shared.discovery.on_found(now, shelf, cards.is_some());
+                self.shared.discovery.on_found(
+                    now,
+                    shelf,
+                    cards.as_ref().is_some_and(|cards| !cards.is_empty()),
+                );
                 cards.into_iter().flatten().for_each(|card| self.shared.view.read(now, card));
                 self.sessions.values_mut().for_each(|session| session.on_view_changed(now));
             }

@@ -14,10 +14,17 @@ const BULK_SHARE: f32 = 0.6;
 /// And at least this share of its uplink.
 const LEAST_UPLINK: f32 = 0.2;
 
+/// The uplink's share is an average over about this long.
+const MEASURED_OVER_S: f32 = 6.0;
+
 #[derive(Default)]
 pub(super) struct Backlog {
     /// When all will be done that goes before a further repair, newcomer and standby.
     done_at: [Time; 3],
+    /// The share of the time that the uplink has lately been busy.
+    pub uplink_share: f32,
+    /// When that was last measured, and for how long in all it had been busy then.
+    measured: (Time, Duration),
 }
 
 /// What one hop added to each of those.
@@ -25,16 +32,13 @@ pub(super) struct Backlog {
 pub(super) struct Promise([Duration; 3]);
 
 impl Backlog {
-    /// Takes on a hop's catching up, unless it would have to wait longer than it is willing to.
-    pub fn take_on(&mut self, now: Time, card: &Card, position_bytes: u32, need: &Need) -> Option<Promise> {
-        let level = match need.claim {
-            Claim::Repair => 0,
-            Claim::New | Claim::Behind => 1,
-            Claim::Twin | Claim::Staged => 2,
-        };
-        if self.done_at[level] - now > Duration::from_millis(need.catch_up.wait_ms.into()) {
-            return None;
-        }
+    /// Whether a hop would have to wait longer than it is willing to.
+    pub fn is_too_long(&self, now: Time, need: &Need) -> bool {
+        self.done_at[level(need.claim)] - now > Duration::from_millis(need.catch_up.wait_ms.into())
+    }
+
+    /// Takes on a hop's catching up.
+    pub fn take_on(&mut self, now: Time, card: &Card, position_bytes: u32, need: &Need) -> Promise {
         let compute = f32::from(need.span.len()) * card.cost.position_ms / BULK_SHARE;
         let receive = transfer_ms(position_bytes, card.link.down_mbit) / BULK_SHARE;
         let row_ms = card.link.up_ms(position_bytes);
@@ -44,12 +48,23 @@ impl Backlog {
         // What is passed on is also copied to the client, which only those of a lower claim wait for.
         let time = |copies: f32| from_ms(rows * compute.max(receive).max(copies * send));
         let mut promise = Promise([time(1.0), time(2.0), time(2.0)]);
-        promise.0[..level].fill(Duration::ZERO);
+        promise.0[..level(need.claim)].fill(Duration::ZERO);
         self.done_at
             .iter_mut()
             .zip(promise.0)
             .for_each(|(done_at, time)| *done_at = now.max(*done_at) + time);
-        Some(promise)
+        promise
+    }
+
+    /// Corrects the estimates by what the uplink has really done, and by the time that it needs for the rows that
+    /// are `unsent`: those that repairs wait behind, and all.
+    pub fn measure(&mut self, now: Time, busy: Duration, unsent: [Duration; 2]) {
+        let (then, busy_then) = std::mem::replace(&mut self.measured, (now, busy));
+        let window = MEASURED_OVER_S + (now - then).as_secs_f32();
+        self.uplink_share = (self.uplink_share * MEASURED_OVER_S + (busy - busy_then).as_secs_f32()) / window;
+        for (done_at, unsent) in self.done_at.iter_mut().zip([unsent[0], unsent[1], unsent[1]]) {
+            *done_at = (*done_at).max(now + unsent);
+        }
     }
 
     /// Forgets the catching up of a hop that was closed before it began.
@@ -57,5 +72,13 @@ impl Backlog {
         for (done_at, time) in self.done_at.iter_mut().zip(promise.0) {
             *done_at = Time::ZERO + (*done_at - Time::ZERO).saturating_sub(time);
         }
+    }
+}
+
+fn level(claim: Claim) -> usize {
+    match claim {
+        Claim::Repair => 0,
+        Claim::New | Claim::Behind => 1,
+        Claim::Twin | Claim::Staged => 2,
     }
 }

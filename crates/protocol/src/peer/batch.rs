@@ -10,6 +10,10 @@ use crate::*;
 const STEP_ROWS: u32 = 2;
 /// Bulk is measured in *knees*: as many positions as double the time of a lone step.
 const KNEES: std::ops::RangeInclusive<f32> = 8.0..=128.0;
+/// How much bulk one batch takes. More is done sooner, but holds up every step beside it.
+const REPLAY_KNEES: f32 = 4.0;
+const PROMPT_KNEES: f32 = 1.0;
+const IDLE_KNEES: f32 = 0.4;
 /// No hop's caches are in this slot.
 const TRIAL_SLOT: Slot = Slot(0);
 
@@ -23,13 +27,11 @@ pub(super) struct Running {
 }
 
 impl Urgency {
-    /// How much of such bulk one batch takes. More is done sooner, but holds up every step beside it.
     fn knees(self) -> f32 {
         match self {
-            Urgency::Replay => 4.0,
-            Urgency::Prompt => 1.5,
-            Urgency::Move => 1.0,
-            Urgency::Lazy => 0.8,
+            Urgency::Replay => REPLAY_KNEES,
+            Urgency::Prompt => PROMPT_KNEES,
+            Urgency::Move | Urgency::Lazy => IDLE_KNEES,
         }
     }
 }
@@ -99,7 +101,7 @@ impl Server {
     fn choose(&self, own: &Own) -> Vec<(HopKey, u32)> {
         let Strategy { batching, chunking, .. } = own.config.node.strategy;
         let cost = own.config.cost;
-        let knee = (cost.step_ms / cost.position_ms).min(*KNEES.end()).max(*KNEES.start());
+        let one_knee = (cost.step_ms / cost.position_ms).min(*KNEES.end()).max(*KNEES.start());
         let mut chosen = Vec::with_capacity(self.ready.len());
         let mut bulk = Vec::new();
         for &key in &self.ready {
@@ -113,9 +115,12 @@ impl Server {
         }
         // The shortest first, so that as few sessions as possible wait.
         bulk.sort_by_key(|&(urgency, backlog, _)| (urgency, backlog));
+        // With no step aboard, one long batch is in fewer steps' way than several short ones.
+        let knee = if chosen.is_empty() { 2.0 * one_knee } else { one_knee };
         let mut taken = 0;
         for (urgency, backlog, key) in bulk {
-            let positions = backlog.min(((urgency.knees() * knee) as u32).saturating_sub(taken));
+            let positions = backlog
+                .min(((urgency.knees() * knee).min(REPLAY_KNEES * one_knee) as u32).saturating_sub(taken));
             if positions > 0 {
                 taken += positions;
                 chosen.push((key, positions));
@@ -123,7 +128,7 @@ impl Server {
         }
         if !batching {
             chosen.retain(|&(key, _)| key == self.ready[0]);
-            chosen.resize(1, (self.ready[0], self.hops[&self.ready[0]].backlog().min(knee as u32)));
+            chosen.resize(1, (self.ready[0], self.hops[&self.ready[0]].backlog().min(one_knee as u32)));
         }
         chosen
     }

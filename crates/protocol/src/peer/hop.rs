@@ -103,6 +103,15 @@ impl Hop {
         if self.order.need.claim == Claim::Staged { 0 } else { self.inputs.end() - self.begun }
     }
 
+    /// Outputs that wait for nothing but the uplink, and are at least this urgent.
+    pub fn unsent(&self, now: Time, urgency: Urgency) -> u32 {
+        self.feeds
+            .iter()
+            .filter(|feed| feed.urgency <= urgency && feed.rested <= now)
+            .map(|feed| feed.overdue(&self.outputs))
+            .sum()
+    }
+
     /// The job for its next `positions`.
     pub fn begin(&mut self, now: Time, positions: u32) -> Job {
         self.spent.queue_ms += to_ms(now - std::mem::replace(&mut self.since, now));

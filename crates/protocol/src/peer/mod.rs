@@ -85,6 +85,7 @@ impl Peer {
             free_positions: 0,
             hops: 0,
             steps_per_s: 0.0,
+            uplink_share: 0.0,
             link: node.link,
             place: None,
         });

@@ -23,6 +23,8 @@ const DRAIN_WAIT: Duration = Duration::from_secs(5);
 const CONFIRM_WAIT: Duration = Duration::from_millis(1500);
 /// How many holders of each block are asked whether they stay.
 const WITNESSES: u16 = 4;
+/// Long enough for stalled sessions to hear of a new holder, and to ask it for room.
+const WAITERS_WAIT: Duration = Duration::from_millis(1500);
 /// Under the 10 s that service managers allow between SIGTERM and SIGKILL.
 const LEAVE_WAIT: Duration = Duration::from_secs(8);
 /// A joiner keeps its choice unless another has become this much better.
@@ -44,7 +46,13 @@ enum Phase {
     Joining,
     Intending(Span),
     Draining(Span),
-    Confirming { target: Span, asked: Time, staying: Vec<Span> },
+    Confirming {
+        target: Span,
+        asked: Time,
+        staying: Vec<Span>,
+    },
+    /// Its card names its span, so that sessions which wait for those blocks get in line before any newcomer.
+    Expected,
     Loading,
     Settled,
     Leaving,
@@ -100,6 +108,10 @@ impl Mover {
                 if first_hole(own.card.span, staying.iter().copied()).is_none() =>
             {
                 self.load(now, own, server, target);
+            }
+            Phase::Expected if is_due => {
+                own.outbox.push(Output::Work(Work::Load(own.card.span)));
+                self.phase = Phase::Loading;
             }
             Phase::Settled if is_due => self.review(now, own, server),
             Phase::Leaving if is_due || server.is_idle() => {
@@ -178,19 +190,20 @@ impl Mover {
         own.revise(now, |card| (card.span, card.state, card.next) = (span, PeerState::Loading, None));
         server.close_all(now, own);
         own.outbox.push(Output::Event(PeerEvent::Loading(span)));
-        own.outbox.push(Output::Work(Work::Load(span)));
-        self.phase = Phase::Loading;
+        let is_alone = own.view.live().all(|card| card.span.is_empty());
+        self.enter(Phase::Expected, if is_alone { now } else { now + WAITERS_WAIT });
     }
 }
 
 /// Where the other peers will be, if those intents come true that `believe` accepts.
+/// A peer with sessions moves only for the whole swarm's sake: its neighbourhood is left to newcomers.
 fn coverage(own: &Own, believe: impl Fn(&Card) -> bool) -> Coverage {
     let node = &own.config.node;
     let weigh = |card: &Card| {
         let next = card.next.filter(|_| card.state == PeerState::Draining || believe(card));
         (
             next.unwrap_or(card.span),
-            if node.strategy.place_by_region { kinship(&own.card, card) } else { 0.0 },
+            if node.strategy.place_by_region && own.card.hops == 0 { kinship(&own.card, card) } else { 0.0 },
         )
     };
     Coverage::new(node.model.blocks, own.view.live().map(|card| weigh(card)))

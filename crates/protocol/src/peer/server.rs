@@ -18,6 +18,10 @@ use crate::*;
 const LOST_CLIENT_LEASE: Duration = Duration::from_secs(12);
 /// A change in load of one part in this many of the cache is worth a new card.
 const LOAD_STEP: u32 = 16;
+const NOTABLE_UPLINK: f32 = 0.15;
+const SMALL_CHANGES_EVERY: Duration = Duration::from_secs(15);
+/// How long it may take to compute all the staged sessions of one lost peer, were they at their full length.
+const LONGEST_TAKEOVER_MS: f32 = 1500.0;
 /// Further hops are refused as full.
 const MOST_HOPS: usize = 8192;
 /// No session is believed to step faster.
@@ -34,6 +38,8 @@ pub(super) struct Server {
     pub(super) outflow: Outflow,
     pub(super) speed: Speed,
     backlog: Backlog,
+    /// When the card's load was last brought up to date.
+    reported: Time,
     last_slot: u64,
 }
 
@@ -47,6 +53,7 @@ impl Server {
             outflow: Outflow::default(),
             speed: Speed::new(),
             backlog: Backlog::default(),
+            reported: Time::ZERO,
             last_slot: 0,
         }
     }
@@ -61,7 +68,8 @@ impl Server {
         if waiting && span.overlaps(need.span) {
             self.admission.wait(now, asker, need);
         }
-        let full = span.blocks().filter(|&block| !self.fits(own, block, &need));
+        let is_swamped = self.backlog.is_too_long(now, &need);
+        let full = span.blocks().filter(|&block| is_swamped || !self.fits(own, block, &need));
         let rooms = holes(span, full.map(|block| Span::new(block, block + 1)));
         own.outbox.reply(now, asker.0, Message::Offer { session: asker.1, rooms, card: own.card.clone() });
     }
@@ -77,7 +85,9 @@ impl Server {
         };
         if let Err(reason) = admitted {
             self.on_close(own, from, key);
-            self.report_load(now, own);
+            if self.admission.free(&own.card) != own.card.free_positions {
+                self.report_load(now, own);
+            }
             return own.outbox.reply(now, from, Message::Refused { key, reason, card: own.card.clone() });
         }
         let hop = self.hops.get_mut(&key).expect("it was admitted");
@@ -131,22 +141,29 @@ impl Server {
         }
         let stepping = self.hops.values().filter(|hop| !hop.is_standby());
         self.admission.steps_per_s = stepping.map(|hop| hop.order.need.steps_per_s).sum();
+        let unsent = |urgency| self.hops.values().map(|hop| hop.unsent(now, urgency)).sum::<u32>();
+        let unsent = [Urgency::Replay, Urgency::Lazy].map(|urgency| own.outbox.row_time * unsent(urgency));
+        self.backlog.measure(now, own.outbox.busy, unsent);
         let card = &own.card;
-        let room_changed =
-            self.admission.free(card).abs_diff(card.free_positions) > card.cache_positions / LOAD_STEP;
-        if room_changed
+        let is_stale = self.admission.hops != u32::from(card.hops)
+            && (self.is_idle() || now - self.reported >= SMALL_CHANGES_EVERY);
+        if is_stale
+            || self.admission.free(card).abs_diff(card.free_positions) > card.cache_positions / LOAD_STEP
             || (self.admission.steps_per_s - card.steps_per_s).abs() > 10.0 + card.steps_per_s / 4.0
+            || (self.backlog.uplink_share - card.uplink_share).abs() > NOTABLE_UPLINK
         {
             self.report_load(now, own);
         }
     }
 
     /// Brings the card's load up to date.
-    pub fn report_load(&self, now: Time, own: &mut Own) {
-        let load = (self.admission.free(&own.card), self.admission.hops as u16, self.admission.steps_per_s);
-        if load != (own.card.free_positions, own.card.hops, own.card.steps_per_s) {
-            own.revise(now, |card| (card.free_positions, card.hops, card.steps_per_s) = load);
-        }
+    pub fn report_load(&mut self, now: Time, own: &mut Own) {
+        self.reported = now;
+        let free_positions = self.admission.free(&own.card);
+        own.revise(now, |card| {
+            (card.free_positions, card.hops) = (free_positions, self.admission.hops as u16);
+            (card.steps_per_s, card.uplink_share) = (self.admission.steps_per_s, self.backlog.uplink_share);
+        });
     }
 
     /// Sends this peer's card to all its clients.
@@ -218,6 +235,7 @@ impl Server {
             rows: positions.min(order.need.catch_up.rows).saturating_sub(hop.begun),
             passes_on: false,
             wait_ms: u32::MAX,
+            replaces: 0,
         };
         let need = Need { span, positions, catch_up, ..order.need };
         self.admit(now, own, (hop.client, order.key.session), &need)?;
@@ -232,10 +250,12 @@ impl Server {
         if !need.span.blocks().all(|block| self.fits(own, block, need)) {
             return Err(Refusal::Full);
         }
-        let promise = self
-            .backlog
-            .take_on(now, &own.card, own.config.node.position_bytes, need)
-            .ok_or(Refusal::Swamped)?;
+        if need.claim.is_standby() && !self.could_take_over(own, need) {
+            return Err(Refusal::Full);
+        }
+        if self.backlog.is_too_long(now, need) {
+            return Err(Refusal::Swamped);
+        }
         while let Some(block) =
             need.span.blocks().find(|&block| !self.admission.fits(&own.card, block, need, 0))
         {
@@ -243,7 +263,23 @@ impl Server {
             self.evict(now, own, youngest.expect("it fits once they have gone").order.key, Refusal::Full);
         }
         self.admission.reserve(asker, need);
-        Ok(promise)
+        Ok(self.backlog.take_on(now, &own.card, own.config.node.position_bytes, need))
+    }
+
+    /// Whether there would be room for this standby and all others of the same peer, and time to compute them.
+    fn could_take_over(&self, own: &Own, need: &Need) -> bool {
+        let needs = self.hops.values().map(|hop| &hop.order.need).chain([need]);
+        let fellows = needs
+            .filter(|other| other.claim.is_standby() && other.catch_up.replaces == need.catch_up.replaces);
+        let (mut positions, mut compute_ms) = (0, 0.0);
+        for fellow in fellows.filter(|fellow| fellow.span.overlaps(need.span)) {
+            positions += u64::from(fellow.positions);
+            if fellow.claim == Claim::Staged && !std::ptr::eq(fellow, need) {
+                compute_ms +=
+                    fellow.positions as f32 * f32::from(fellow.span.len()) * own.card.cost.position_ms;
+            }
+        }
+        positions <= self.admission.free(&own.card).into() && compute_ms <= LONGEST_TAKEOVER_MS
     }
 
     /// Drops standbys while ordinary memory is nearly full.

@@ -14,20 +14,25 @@ use crate::*;
 
 /// How much dearer a full peer is than an empty one. The fast peers would otherwise all go to the sessions that
 /// came first, and it is the slowest sessions that count.
-const SCARCITY: f32 = 0.5;
+const SCARCITY: f32 = 0.2;
+const SCARCITY_IF_BEHIND: f32 = 0.05;
+/// An uplink counts as full before it is, since it must have room for a burst of replays.
+const UPLINK_FILL: f32 = 1.0;
+/// A standby that has to feed the next one loads its uplink for the rest of the session.
+const STANDBY_TOLL: f32 = 15.0;
 /// How far chance may raise a peer's price, so that equal views do not make a herd. A peer's standbys are all
 /// called on at once, so they spread the widest.
 const CHANCE: f32 = 0.3;
 const IMPROVING_CHANCE: f32 = 0.15;
-const STANDBY_CHANCE: f32 = 0.8;
+const STANDBY_CHANCE: f32 = 0.3;
 /// The largest share of a lost peer's sessions that one holder is feared to get.
 const HERD_SHARE: f32 = 0.3;
-/// The price of a peer that has not answered a canvass, against one that has.
+/// How much dearer a peer is that is probably dead or full: a last resort.
 const DOUBT: f32 = 20.0;
 /// A repair is soon improved on, so its pause is weighed against the pace of this many tokens only.
 const REPAIR_HORIZON: f32 = 30.0;
 /// A move holds up others' steps for about this many times its own computing.
-const MOVE_TOLL: f32 = 1.0;
+const MOVE_TOLL: f32 = 2.0;
 /// A long prompt is better spent on fast links.
 const PROMPT_TOLL: f32 = 1.5;
 
@@ -79,7 +84,8 @@ impl Session {
         let Shared { view, config, dice, .. } = shared;
         let mut candidates = self.candidates(view, config, dice, span, purpose);
         if matches!(purpose, Purpose::Start | Purpose::Improve) {
-            candidates.extend(self.chain().map(|hop| self.kept(view, config, hop)));
+            let held = self.hops.iter().filter(|hop| hop.is_main() || hop.is_improvement());
+            candidates.extend(held.map(|hop| self.kept(view, config, hop)));
         }
         let lacking = holes(span, candidates.iter().map(|candidate| candidate.span));
         if !lacking.is_empty() {
@@ -127,23 +133,30 @@ impl Session {
         let avoided: Vec<NodeId> = self.hops.iter().filter(is_avoided).map(Hop::peer).collect();
         let rows = self.tapes[&0].end() as f32;
         let fill_weight = match purpose {
-            Purpose::Standby => 0.0,
+            Purpose::Standby => STANDBY_TOLL,
             Purpose::Start => rows * PROMPT_TOLL / self.request.max_tokens.max(rows as u32 / 4) as f32,
             Purpose::Repair => rows / REPAIR_HORIZON,
             Purpose::Improve => rows * MOVE_TOLL / (self.request.max_tokens - self.delivery.delivered) as f32,
         };
         // The other sessions of a lost peer are choosing too. Each takes any share of them to be ahead of it at
         // each holder, and so they spread about as thinly as is worth while.
-        let herd = if purpose == Purpose::Repair { HERD_SHARE * f32::from(self.search.herd) } else { 0.0 };
+        let herd = HERD_SHARE
+            * f32::from(match purpose {
+                Purpose::Repair => self.search.herd,
+                Purpose::Standby => {
+                    avoided.iter().filter_map(|&peer| view.get(peer)).map(|entry| entry.card.hops).sum()
+                }
+                Purpose::Start | Purpose::Improve => 0,
+            });
+        let granted = self.chain().filter(|hop| hop.is_granted).count();
         let mut candidates = Vec::new();
         for entry in view.entries().filter(|entry| entry.is_serving() && entry.card.span.overlaps(span)) {
             let card = &entry.card;
-            let Some((rooms, is_doubtful)) = self.search.rooms(card, &need) else { continue };
+            let Some((rooms, doubt)) = self.search.rooms(card, &need, granted) else { continue };
             if avoided.contains(&card.contact.id) {
                 continue;
             }
-            let bias =
-                if is_doubtful { DOUBT } else { 1.0 } * (1.0 + purpose.chance() * dice.random::<f32>());
+            let bias = (1.0 + DOUBT * doubt) * (1.0 + purpose.chance() * dice.random::<f32>());
             let mut candidate = self.priced(view, config, card, need.steps_per_s, bias);
             let fill_weight = fill_weight * (1.0 + herd * dice.random::<f32>());
             candidate.price.per_block += fill_weight * card.cost.position_ms;
@@ -169,9 +182,12 @@ impl Session {
         bias: f32,
     ) -> Candidate<'a> {
         let Strategy { route_by_distance, route_by_load, .. } = config.strategy;
-        let (steps_per_s, fill) =
-            if route_by_load { (card.steps_per_s + more_steps, card.fill()) } else { (0.0, 0.0) };
-        let scarcity = if self.delivery.is_behind { 0.0 } else { SCARCITY };
+        let (steps_per_s, fill) = if route_by_load {
+            (card.steps_per_s + more_steps, card.fill().max(UPLINK_FILL * card.uplink_share))
+        } else {
+            (0.0, 0.0)
+        };
+        let scarcity = if self.delivery.is_behind { SCARCITY_IF_BEHIND } else { SCARCITY };
         let bias = bias * (1.0 + scarcity * fill * fill);
         let mut price = Price::of(card, steps_per_s, config.position_bytes).scaled(bias);
         let place = card.place.filter(|_| route_by_distance);

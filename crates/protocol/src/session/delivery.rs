@@ -14,10 +14,16 @@ use crate::*;
 const NOTICE_AFTER: Duration = Duration::from_secs(2);
 /// Beyond the usual wait and its usual scatter, a token may be this late before it is overdue.
 const OVERDUE_SLACK: Duration = Duration::from_millis(60);
+/// A hole is not announced sooner, which leaves it within the 5 s that are promised.
+const SURE_OF_HOLE: Duration = Duration::from_millis(3500);
+/// A repair that is still catching up or being turned away by then is short of capacity, and the notice says so.
+const LONGEST_REPLAY: Duration = Duration::from_millis(7000);
+/// A prompt that has taken this long no longer gives way to replays.
+const PROMPT_PATIENCE: Duration = Duration::from_secs(3);
 /// How many tokens a ring may run ahead of the client. It is extended when half is used.
 const WINDOW: u32 = 32;
 /// How far over its first chain's price a session's pace must be heading, for it to count as behind.
-const BEHIND: f32 = 1.0;
+const BEHIND: f32 = 1.15;
 /// How long a new session goes on looking after it first finds no holder, or no room.
 const NO_HOLDER_WAIT: Duration = Duration::from_secs(3);
 const BUSY_WAIT: Duration = Duration::from_millis(1500);
@@ -96,6 +102,11 @@ impl Delivery {
 
     pub fn steps_per_s(&self) -> f32 {
         1e3 / self.rhythm_ms.max(1.0)
+    }
+
+    /// Whether its prompt may still wait behind others' replays.
+    pub fn is_patient(&self, now: Time) -> bool {
+        self.delivered == 0 && now - self.asked < PROMPT_PATIENCE
     }
 
     /// Whether it has ever had a whole chain.
@@ -179,7 +190,8 @@ impl Session {
             delivery.scatter_ms += (error.abs() - delivery.scatter_ms) / 8.0;
             delivery.spent
         };
-        delivery.hops_given_up = 0;
+        (delivery.hops_given_up, delivery.stall) = (0, None);
+        self.search.on_token();
         let (index, digest) = (delivery.delivered, delivery.digest);
         (delivery.delivered, delivery.waiting_since, delivery.is_sampling) = (index + 1, now, false);
         self.emit(shared, SessionEvent::Token { index, id: token, digest, spent });
@@ -226,14 +238,25 @@ impl Session {
             self.delivery.route = epochs;
             self.emit(shared, SessionEvent::Route(self.chain().map(|hop| (hop.peer(), hop.span)).collect()));
         }
-        // Trying a holder proves nothing, so a finding stands until those blocks are granted.
-        let granted = self.chain().filter(|hop| hop.is_granted).map(|hop| hop.span);
-        let still_lacks =
-            self.delivery.lacking().is_some_and(|span| route::first_hole(span, granted).is_some());
+        // Trying a holder proves nothing, so a finding stands until a holder answers.
+        let granted = || self.chain().filter(|hop| hop.is_granted).map(|hop| hop.span);
+        let standing = self.delivery.stall.map(|(stall, _)| stall).and_then(|stall| match stall {
+            Stall::NoHolder(_) => {
+                route::first_hole(self.all_blocks(), granted().chain(self.search.answering(&shared.view)))
+                    .map(Stall::NoHolder)
+            }
+            Stall::Capacity(span) => route::first_hole(span, granted()).map(Stall::Capacity),
+            Stall::Repairing => None,
+        });
+        let finding = standing.filter(|stall| matches!(stall, Stall::NoHolder(_))).or(finding).or(standing);
+        let unfilled = self.chain().find(|hop| !hop.is_filled).or(self.chain().next()).map(|hop| hop.span);
+        let crawling = match route::first_hole(self.all_blocks(), granted()) {
+            None => unfilled,
+            gap => gap.filter(|_| self.search.was_turned_away()),
+        };
         let is_mending =
             !is_whole || self.hops.iter().any(|hop| hop.role == Role::Suspect && hop.since == now);
         let delivery = &mut self.delivery;
-        let finding = finding.or(delivery.stall.filter(|_| still_lacks).map(|(stall, _)| stall));
         let since = delivery.stall.map_or(now, |(_, since)| since);
         delivery.stall = finding.map(|stall| (stall, since));
         delivery.was_mended |= is_mending;
@@ -262,7 +285,11 @@ impl Session {
         }
 
         let is_noticeable = delivery.notice.is_some() || waited >= NOTICE_AFTER || finding.is_some();
-        let notice = finding.unwrap_or(Stall::Repairing);
+        // News of a holder that has only just arrived may still be on its way.
+        let finding = finding.filter(|stall| waited >= SURE_OF_HOLE || !matches!(stall, Stall::NoHolder(_)));
+        let notice = finding
+            .or(crawling.filter(|_| waited >= LONGEST_REPLAY).map(Stall::Capacity))
+            .unwrap_or(Stall::Repairing);
         if delivery.delivered > 0
             && delivery.alarm().is_some()
             && is_noticeable

@@ -21,11 +21,13 @@ const STANDBY_EVERY: Duration = Duration::from_secs(3);
 const REVIEW_EVERY: Duration = Duration::from_secs(30);
 const REVIEW_SOON: Duration = Duration::from_secs(4);
 /// A move must promise this share off the chain's price, or sessions would swing to and fro.
-const LEAST_GAIN: f32 = 0.03;
+const LEAST_GAIN: f32 = 0.1;
+/// The more hops a move has, the likelier that one is refused, so it is planned again around the rest.
+const MOST_REPLANS: u32 = 8;
 /// A peer that has become this much slower is left, for hops that are this much cheaper.
 const STRAGGLER: f32 = 1.4;
 const FLEE_EVERY: Duration = Duration::from_secs(1);
-/// A move that has not caught up by then is given up.
+/// A detour that has not caught up by then is given up.
 const LONGEST_FILL: Duration = Duration::from_secs(30);
 /// How long a hop that was replaced is kept: once its replacement works, and at most.
 const RETIRED_FOR: Duration = Duration::from_millis(1500);
@@ -39,6 +41,9 @@ pub(super) struct Plans {
     review: Option<Time>,
     /// The review is due, and waits for a fresh view.
     is_surveying: bool,
+    /// A hop of the move under way was refused, and how often that has happened.
+    pub is_thwarted: bool,
+    replans: u32,
 }
 
 impl Plans {
@@ -67,6 +72,15 @@ impl Hop {
 impl Session {
     /// Switches to the detours that are ready or needed, and closes what is of no more use.
     pub(super) fn take_detours(&mut self, now: Time, shared: &mut Shared) {
+        if self.delivery.delivered == 0 && shared.config.strategy.moves {
+            // Before the first token there is no pace to keep up, so a failing hop is simply dropped.
+            let failing: Vec<_> =
+                self.chain().filter(|hop| hop.is_failing(&shared.view)).map(|hop| hop.key).collect();
+            self.close_where(now, shared, |hop| failing.contains(&hop.key));
+        }
+        if std::mem::take(&mut self.plans.is_thwarted) && self.may_replan() {
+            self.improve(now, shared);
+        }
         let mut detours: Vec<(Role, Span)> = Vec::new();
         for hop in &self.hops {
             detours.extend(
@@ -77,14 +91,19 @@ impl Session {
         let mut kept = Vec::new();
         for (role, span) in detours {
             let all = |test: &dyn Fn(&Hop) -> bool| self.tiles(span, |hop| hop.role == role && test(hop));
-            let is_stale = |hop: &Hop| role == Role::Filling(span) && now - hop.since > LONGEST_FILL;
+            let is_stale =
+                |hop: &Hop| (role == Role::Filling(span) || !hop.is_warm) && now - hop.since > LONGEST_FILL;
             if !self.can_replace(span) || !all(&|hop| !hop.is_failing(&shared.view) && !is_stale(hop)) {
                 if role == Role::Filling(span) {
                     self.plans.review_soon(now, &mut shared.dice);
                 }
                 continue;
             }
-            let is_needed = !self.tiles(span, Hop::is_main) && all(&|hop| hop.is_granted);
+            let is_needed = !self.tiles(span, Hop::is_main);
+            // One that is far behind was not chosen for catching up fast, so a fresh choice is better.
+            if is_needed && !all(&|hop| hop.is_granted && (hop.is_warm || hop.claim == Claim::Repair)) {
+                continue;
+            }
             if is_needed || all(&|hop| hop.is_filled) {
                 self.promote(now, role, span);
                 if is_needed {
@@ -133,7 +152,10 @@ impl Session {
         }
         if now >= review && !shared.discovery.is_refreshing() {
             (self.plans.review, self.plans.is_surveying) = (None, false);
-            self.improve(now, shared);
+            if shared.config.strategy.moves && !self.is_moving(self.all_blocks()) {
+                self.plans.replans = 0;
+                self.improve(now, shared);
+            }
         }
         if now >= self.plans.standby {
             self.plans.standby = now + STANDBY_EVERY.mul_f32(jitter);
@@ -173,21 +195,35 @@ impl Session {
         }
     }
 
-    /// Starts to move to a better chain, if there is one, keeping what it can of the present one.
+    /// Starts to move to a better chain, if there is one, keeping what it can of the hops that it has.
     fn improve(&mut self, now: Time, shared: &mut Shared) {
-        let all = self.all_blocks();
-        if !shared.config.strategy.moves || self.is_moving(all) {
-            return;
-        }
-        let Ok(choice) = self.choose(shared, all, Purpose::Improve) else { return };
-        if choice.price > (1.0 - LEAST_GAIN) * self.price_now(shared) {
-            return;
-        }
-        let claim = self.claim(Purpose::Improve);
-        for run in choice.hops.split(|hop| hop.epoch.is_some()).filter(|run| !run.is_empty()) {
+        let gains = |choice: &Choice, price_now: f32| choice.price < (1.0 - LEAST_GAIN) * price_now;
+        let choice = self.choose(shared, self.all_blocks(), Purpose::Improve).ok();
+        let chosen = choice
+            .filter(|choice| gains(choice, self.price_now(shared)))
+            .map_or(Vec::new(), |choice| choice.hops);
+        self.close_where(now, shared, |hop| {
+            hop.is_improvement() && chosen.iter().all(|kept| kept.epoch != Some(hop.key.epoch))
+        });
+        let (claim, mains): (_, Vec<_>) =
+            (self.claim(Purpose::Improve), self.chain().map(|hop| Some(hop.key.epoch)).collect());
+        for run in chosen.split(|hop| mains.contains(&hop.epoch)).filter(|run| !run.is_empty()) {
             let detour = Role::Filling(Span::new(run[0].span.start, run[run.len() - 1].span.end));
-            run.iter().for_each(|hop| self.open(now, shared, hop.card.clone(), hop.span, detour, claim));
+            for chosen in run {
+                match self.hops.iter_mut().find(|hop| chosen.epoch == Some(hop.key.epoch)) {
+                    Some(hop) => hop.role = detour,
+                    None => self.open(now, shared, chosen.card.clone(), chosen.span, detour, claim),
+                }
+            }
         }
+    }
+
+    /// Whether the hops that are left of a move, some of whose peers said no, are worth planning around.
+    fn may_replan(&mut self) -> bool {
+        self.plans.replans += 1;
+        self.plans.replans <= MOST_REPLANS
+            && self.is_whole()
+            && !self.hops.iter().any(|hop| matches!(hop.role, Role::Filling(_)) && !hop.is_improvement())
     }
 
     fn add_standbys(&mut self, now: Time, shared: &mut Shared) {

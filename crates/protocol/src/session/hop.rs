@@ -20,6 +20,8 @@ pub(super) struct Hop {
     pub is_granted: bool,
     /// It has been seen to have caught up with the chain.
     pub is_filled: bool,
+    /// As a standby, it has been seen to have nearly all its inputs.
+    pub is_warm: bool,
     /// Inputs that it has said it has.
     pub received: u32,
     /// Who feeds it.
@@ -108,6 +110,7 @@ impl Hop {
             herd: 0,
             is_granted: false,
             is_filled: false,
+            is_warm: false,
             received: 0,
             inlet: Inlet::Nobody,
             feed: Feed { until: 0, ..Feed::new(0, Urgency::Lazy, card.link.down_mbit) },
@@ -127,6 +130,11 @@ impl Hop {
 
     pub fn is_main(&self) -> bool {
         self.role == Role::Main
+    }
+
+    /// Whether it is part of a move that the session could do without.
+    pub fn is_improvement(&self) -> bool {
+        matches!(self.role, Role::Filling(_)) && self.claim != Claim::Repair
     }
 
     pub fn take_role(&mut self, now: Time, role: Role) {

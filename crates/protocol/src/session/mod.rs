@@ -192,8 +192,12 @@ impl Session {
     }
 
     fn need(&self, span: Span, claim: Claim) -> Need {
-        let catch_up =
-            CatchUp { rows: self.tapes[&0].end(), passes_on: true, wait_ms: self.search.wait_ms() };
+        let catch_up = CatchUp {
+            rows: self.tapes[&0].end(),
+            passes_on: true,
+            wait_ms: self.search.wait_ms(),
+            replaces: 0,
+        };
         let rank = u64::from(self.delivery.delivered) << 32 | u64::from(self.ticket);
         Need {
             span,

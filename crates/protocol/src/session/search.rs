@@ -19,18 +19,22 @@ use crate::view::{Entry, View};
 use crate::*;
 
 /// After this many silent peers, or full ones, the view is no longer trusted.
-const SILENCES_BEFORE_CANVASS: u32 = 3;
+const SILENCES_BEFORE_CANVASS: u32 = 2;
 const REFUSALS_BEFORE_CANVASS: u32 = 3;
 /// How often the view is looked through while some blocks have no candidate.
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 /// Trying another peer takes two round trips, so a shorter wait is not worth avoiding.
 const FIRST_WAIT_MS: f32 = 1000.0;
-const WAIT_GROWTH: f32 = 1.4;
+const WAIT_GROWTH: f32 = 1.7;
+/// A peer that is further behind than this counts as full, and the session waits for whichever is free first.
+pub(super) const LONGEST_WAIT_MS: u32 = 3000;
 const CANVASS_EVERY: Duration = Duration::from_secs(1);
 /// How many holders of each block a canvass asks, unless a session under way has found none with room.
 const CANVASSED: u16 = 5;
-/// Time to hear of holders that the view lacks, before saying that there are none.
-const LOOK_AROUND: Duration = Duration::from_millis(1500);
+/// A repair asks them all where there are no more than this, so that a hole shows in one round.
+const FEW_HOLDERS: usize = 128;
+/// Time to hear of holders that the view lacks, before a new session is told that there are none.
+const LOOK_AROUND: Duration = Duration::from_millis(1100);
 /// How long an answer is acted on.
 const ANSWER_LIFE: Duration = Duration::from_secs(3);
 
@@ -68,6 +72,25 @@ impl Search {
         }
     }
 
+    /// A token shows that every block was held a moment ago.
+    pub fn on_token(&mut self) {
+        (self.lacking_since, self.herd, self.silences) = (None, 0, 0);
+    }
+
+    /// The spans of the holders that have lately answered.
+    pub fn answering(&self, view: &View) -> impl Iterator<Item = Span> {
+        self.offers
+            .keys()
+            .filter_map(|&peer| view.get(peer))
+            .filter(|entry| entry.has_blocks())
+            .map(|entry| entry.card.span)
+    }
+
+    /// Whether some peer has had no room or no time for this repair.
+    pub fn was_turned_away(&self) -> bool {
+        self.refusals + self.put_off > 0
+    }
+
     pub fn note_herd(&mut self, view: &View, peer: NodeId) {
         self.herd = self.herd.max(view.get(peer).map_or(0, |entry| entry.card.hops));
     }
@@ -78,19 +101,26 @@ impl Search {
     }
 
     pub fn on_swamped(&mut self, now: Time, from: NodeId, is_needed: bool) {
+        if self.wait_ms() >= LONGEST_WAIT_MS {
+            self.on_refusal(now, from, is_needed);
+        }
         self.put_off += u32::from(is_needed);
         self.swamped.insert(from, now);
     }
 
     /// How long the session would wait its turn at a peer. The more often it is sent on, the longer.
     pub fn wait_ms(&self) -> u32 {
-        (FIRST_WAIT_MS * WAIT_GROWTH.powi(self.put_off.min(64) as i32)) as u32
+        ((FIRST_WAIT_MS * WAIT_GROWTH.powi(self.put_off.min(8) as i32)) as u32).min(LONGEST_WAIT_MS)
+    }
+
+    pub fn on_suspicion(&mut self, view: &View, peer: NodeId) {
+        self.silences += 1;
+        self.note_herd(view, peer);
     }
 
     pub fn on_silence(&mut self, view: &mut View, peer: NodeId, leaves_gap: bool) {
-        self.silences += u32::from(leaves_gap);
         if leaves_gap {
-            self.note_herd(view, peer);
+            self.on_suspicion(view, peer);
         }
         view.silence(peer);
     }
@@ -107,21 +137,27 @@ impl Search {
         self.asked.retain(|&peer, &mut at| {
             let is_overdue = now - at >= view.patience(peer);
             if is_overdue {
-                view.silence(peer);
+                self.silences += u32::from(view.silence(peer));
             }
             !is_overdue
         });
     }
 
-    /// Where a peer may have room for `need`, and whether that is in doubt.
-    pub fn rooms<'a>(&'a self, card: &'a Card, need: &Need) -> Option<(&'a [Span], bool)> {
+    /// Where a peer may have room for `need`, and how far that is in doubt, from 0 to 1. `granted` hops are known to be there.
+    pub fn rooms<'a>(&'a self, card: &'a Card, need: &Need, granted: usize) -> Option<(&'a [Span], f32)> {
         let looks_full = !card.has_room(card.free_positions, need);
         let is_swamped = self.swamped.contains_key(&card.contact.id);
+        // Where many peers turn out to be silent, so may be any that has not answered.
+        let unanswered = (self.silences as usize + self.asked.len()) as f32;
+        let silent_share = unanswered / (1.0 + unanswered + (self.offers.len() + granted) as f32);
+        let doubt = if self.is_wary() { silent_share.powi(2) } else { 0.0 };
         match self.offers.get(&card.contact.id) {
-            Some((rooms, _)) => Some((rooms, is_swamped)),
+            Some((rooms, _)) => Some((rooms, f32::from(is_swamped))),
             None if card.cache_positions < need.positions => None,
             None if looks_full && (need.claim != Claim::Repair || self.is_wary()) => None,
-            None => Some((std::slice::from_ref(&card.span), looks_full || is_swamped || self.is_wary())),
+            None => {
+                Some((std::slice::from_ref(&card.span), if looks_full || is_swamped { 1.0 } else { doubt }))
+            }
         }
     }
 
@@ -135,8 +171,12 @@ impl Session {
     pub(super) fn mend(&mut self, now: Time, shared: &mut Shared) -> Option<Stall> {
         self.search.expire(now, &mut shared.view);
         if self.is_whole() {
-            let Search { offers, swamped, .. } = std::mem::take(&mut self.search);
-            self.search = Search { offers, swamped, ..Search::default() };
+            // What is known of peers outlasts a search, and what is known of the fault lasts until a token comes.
+            (self.search.refusals, self.search.lacking_since) = (0, None);
+            self.search.canvassed.clear();
+            if self.search.swamped.is_empty() {
+                self.search.put_off = 0;
+            }
             return None;
         }
         let is_starting = !self.delivery.is_routed();
@@ -156,13 +196,20 @@ impl Session {
             self.plans.review_soon(now, &mut shared.dice);
         }
         if !lacking.is_empty() {
-            self.search.lacking_since.get_or_insert(now);
+            if self.search.lacking_since.is_none() {
+                (self.search.lacking_since, self.search.next_canvass) = (Some(now), now);
+            }
             self.search.next_look = now + LOOK_EVERY;
         }
-        let has_looked = self.search.lacking_since.is_some_and(|since| now - since >= LOOK_AROUND);
+        let has_looked = self.delivery.delivered > 0
+            || self.search.lacking_since.is_some_and(|since| now - since >= LOOK_AROUND);
         let stall =
             self.diagnose(shared, &lacking).filter(|stall| has_looked || matches!(stall, Stall::Capacity(_)));
-        if now >= self.search.next_canvass && (!lacking.is_empty() || self.search.is_wary()) {
+        if now >= self.search.next_canvass
+            && (!lacking.is_empty()
+                || self.search.is_wary()
+                    && (!is_starting || self.search.silences > self.chain().count() as u32 / 2))
+        {
             self.canvass(now, shared, &gaps, lacking, stall);
         }
         stall
@@ -194,7 +241,7 @@ impl Session {
             let serving = shared
                 .view
                 .entries()
-                .filter(move |entry| entry.is_serving() && entry.card.span.overlaps(hole));
+                .filter(move |entry| entry.has_blocks() && entry.card.span.overlaps(hole));
             serving.map(|entry| &entry.card)
         };
         let unheld = |hole: &Span| first_hole(*hole, holders(*hole).map(|card| card.span));
@@ -222,24 +269,33 @@ impl Session {
     ) {
         let hull = |spans: &[Span]| Some(Span::new(spans.first()?.start, spans.last()?.end));
         let whole = hull(gaps).expect("only gaps are canvassed");
-        let need = self.need(hull(&lacking).unwrap_or(whole), self.claim(Purpose::Repair));
+        let mut need = self.need(hull(&lacking).unwrap_or(whole), self.claim(Purpose::Repair));
+        if !lacking.is_empty() {
+            need.catch_up.wait_ms = LONGEST_WAIT_MS;
+        }
         let is_new = need.claim == Claim::New;
         let waiting = !is_new && matches!(stall, Some(Stall::Capacity(_)));
         let within = |spans: &[Span], card: &Card| spans.iter().any(|span| span.overlaps(card.span));
         // A newcomer to a full swarm must cost little, so it asks only where it has found nothing.
         let spans = if is_new && !lacking.is_empty() { &lacking } else { gaps };
-        let is_wanted = |entry: &&Entry| entry.card.state != PeerState::Gone && within(spans, &entry.card);
+        let is_wanted = |entry: &&Entry| {
+            !(entry.silent && entry.card.state == PeerState::Gone) && within(spans, &entry.card)
+        };
         let mut holders: Vec<&Entry> = shared.view.entries().filter(is_wanted).collect();
         holders.shuffle(&mut shared.dice);
         holders.sort_by_key(|entry| {
             (!entry.is_serving(), !entry.card.has_room(entry.card.free_positions, &need))
         });
+        let are_few = !is_new && holders.len() <= FEW_HOLDERS;
         let mut asked = vec![0; self.blocks.into()];
         for card in holders.into_iter().map(|entry| &entry.card) {
             let blocks = || spans.iter().flat_map(|span| span.intersect(card.span).indices());
             let offered =
                 self.search.offers.get(&card.contact.id).is_some_and(|(rooms, _)| !rooms.is_empty());
-            if offered || !is_new && within(&lacking, card) || blocks().any(|block| asked[block] < CANVASSED)
+            if offered
+                || are_few
+                || !is_new && within(&lacking, card)
+                || blocks().any(|block| asked[block] < CANVASSED)
             {
                 blocks().for_each(|block| asked[block] += 1);
                 self.search.asked.entry(card.contact.id).or_insert(now.max(shared.outbox.free_at()));

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use super::Session;
 use super::hop::{Asked, Hop, Inlet, Role};
+use super::search::LONGEST_WAIT_MS;
 use crate::client::Shared;
 use crate::*;
 
@@ -17,6 +18,8 @@ const INQUIRE_EVERY: Duration = Duration::from_millis(400);
 const RETRY_EVERY: Duration = Duration::from_secs(1);
 /// A hop is suspected once its answer is this much later than its round trip: some bulk on each link.
 const SUSPICION_SLACK: Duration = Duration::from_millis(100);
+/// A standby this far behind is as good as up to date.
+const WARM_LAG: u32 = 64;
 /// Rows that one peer has sent and the next still lacks after this long are lost.
 const IN_FLIGHT: Duration = Duration::from_millis(1000);
 /// How long the client then feeds that hop itself. It doubles each time.
@@ -65,6 +68,7 @@ impl Session {
             let is_filled =
                 confirmed > 0 && status.computed + 1 >= confirmed && !matches!(hop.role, Role::Standby(_));
             is_news |= is_filled && !std::mem::replace(&mut hop.is_filled, true);
+            hop.is_warm = status.received + (confirmed / 4).max(WARM_LAG) >= confirmed;
             is_news |=
                 self.find_lost_copies(index, status) | self.find_lost_inputs(now, shared, index, at, fed);
         }
@@ -75,6 +79,7 @@ impl Session {
 
     pub(super) fn on_refused(&mut self, now: Time, shared: &mut Shared, index: usize, reason: Refusal) {
         let hop = self.hops.remove(index);
+        self.plans.is_thwarted |= hop.is_improvement();
         match reason {
             Refusal::Mismatch => {
                 self.fail(now, shared, GenerateError::Contradiction { boundary: hop.span.start })
@@ -82,9 +87,11 @@ impl Session {
             Refusal::Full | Refusal::NotHeld => {
                 self.search.on_refusal(now, hop.peer(), hop.is_main() && hop.claim == Claim::Repair)
             }
-            Refusal::Swamped => {
-                self.search.on_swamped(now, hop.peer(), hop.is_main() || hop.claim == Claim::Repair)
-            }
+            Refusal::Swamped => self.search.on_swamped(
+                now,
+                hop.peer(),
+                hop.is_main() || matches!(hop.claim, Claim::Repair | Claim::Behind),
+            ),
             Refusal::Unknown => {}
         }
         self.tend_by(now);
@@ -127,10 +134,15 @@ impl Session {
             let is_silent = waited >= self.patience(shared, hop);
             let is_late = may_suspect && hop.is_filled && waited >= self.suspicion(shared, hop);
             if is_silent {
-                self.search.on_silence(&mut shared.view, hop.peer(), hop.is_main());
+                // A new session has the whole swarm to choose from, so one dead peer is no reason to doubt it.
+                let is_serious =
+                    hop.is_main() && (self.delivery.delivered > 0 || self.delivery.hops_given_up > 1);
+                self.search.on_silence(&mut shared.view, hop.peer(), is_serious);
             }
             if races && hop.is_main() && hop.is_filled && (is_silent || is_late || hop.was_lost) {
-                self.search.note_herd(&shared.view, hop.peer());
+                if !is_silent {
+                    self.search.on_suspicion(&shared.view, hop.peer());
+                }
                 self.hops[index].take_role(now, Role::Suspect);
             } else if is_silent && hop.role != Role::Suspect {
                 self.delivery.hops_given_up += 1;
@@ -157,6 +169,7 @@ impl Session {
             Role::Main if self.delivery.delivered == 0 => Some(RETRY_EVERY),
             Role::Main if self.delivery.is_overdue(now) => Some(INQUIRE_EVERY),
             Role::Main | Role::Filling(_) if !hop.is_filled && !self.delivery.is_held => Some(INQUIRE_EVERY),
+            Role::Standby(_) if !hop.is_warm => Some(3 * RETRY_EVERY),
             _ => None,
         }
     }
@@ -169,6 +182,11 @@ impl Session {
             Some(detour) => hop.span.end < detour.end,
             None => self.chain().any(|next| next.span.start == hop.span.end && !next.is_filled),
         };
+        if hop.claim.is_standby() {
+            need.catch_up.wait_ms = LONGEST_WAIT_MS;
+        }
+        let replaced = self.chain().find(|main| hop.claim.is_standby() && main.span.overlaps(hop.span));
+        need.catch_up.replaces = replaced.map_or(0, |main| main.peer().short() as u32);
         let order = Order {
             key: hop.key,
             serial,

@@ -8,14 +8,18 @@ use std::time::Duration;
 use super::Session;
 use super::hop::{Hop, Inlet, Role, Stream};
 use crate::client::Shared;
+use crate::feed::Feed;
 use crate::*;
 
 /// How far ahead bulk rows may fill a client's uplink, and so how long they can hold up anything else.
-const BULK_SLICE: Duration = Duration::from_millis(8);
+const BULK_SLICE: Duration = Duration::from_millis(20);
 /// A hop that has caught up is never further than this behind what has been confirmed.
 const FILLED_LAG: u32 = 4;
 /// The share of a busy peer's uplink that a replay can count on.
 const SPARE_UPLINK: f32 = 0.6;
+const LONGEST_EXTRA_UPLOAD_MS: f32 = 2500.0;
+/// How long the client may take to fill its standbys itself.
+const STANDBY_FILL_S: f32 = 20.0;
 /// The share of the client's downlink that all copies together may take.
 const COPIES_DOWNLINK: f32 = 0.5;
 
@@ -35,7 +39,7 @@ impl Session {
     /// Gives every hop a source.
     pub(super) fn wire(&mut self, now: Time, shared: &Shared) {
         for index in 0..self.hops.len() {
-            let urgency = self.urgency(&self.hops[index]);
+            let urgency = self.urgency(now, &self.hops[index]);
             let hop = &mut self.hops[index];
             (hop.feed.urgency, hop.feed.mbit) = (urgency, urgency.downlink_share() * hop.card.link.down_mbit);
             if hop.is_main() && hop.copy.is_none() {
@@ -79,8 +83,9 @@ impl Session {
         outlets.sort_by_key(|outlet| outlet.urgency);
         let is_last = hop.span.end == self.blocks;
         if let Some(Stream { serial, from }) = hop.copy {
-            let is_awaited =
-                is_last || self.path == Path::Client || sinks().any(|sink| sink.inlet == Inlet::Client);
+            let is_awaited = is_last
+                || self.path == Path::Client
+                || sinks().any(|sink| sink.is_main() && sink.inlet == Inlet::Client);
             let (urgency, share) = match is_awaited {
                 true => (hop.feed.urgency, hop.feed.urgency.downlink_share()),
                 false => {
@@ -113,29 +118,38 @@ impl Session {
             return None;
         }
         let mut more: Option<Time> = None;
-        for hop in self.hops.iter_mut().filter(|hop| hop.feed.next < hop.feed.until) {
-            let Some(tape) = self.tapes.get(&hop.span.start) else { continue };
-            let (room, position_bytes) =
-                (shared.outbox.room(now, now + BULK_SLICE), shared.config.position_bytes);
-            if let Some(rows) =
-                hop.feed.take_step(tape).or_else(|| hop.feed.take_bulk(now, tape, room, position_bytes))
-            {
-                let mut spent = if hop.span.start == 0 { Spent::default() } else { self.delivery.spent };
-                spent.link_ms += if hop.span.start == 0 { 0.0 } else { shared.outbox.wait_ms(now) };
-                shared.outbox.send(now, &hop.card.contact, Message::Inputs { key: hop.key, rows, spent });
-            }
-            if hop.feed.has_bulk(tape) {
-                more = Some(more.map_or(hop.feed.rested, |more| more.min(hop.feed.rested)));
+        // Standbys get only what room the chain leaves.
+        for is_lazy in [false, true] {
+            let has_turn = |feed: &Feed| feed.next < feed.until && (feed.urgency == Urgency::Lazy) == is_lazy;
+            for hop in self.hops.iter_mut().filter(|hop| has_turn(&hop.feed)) {
+                let Some(tape) = self.tapes.get(&hop.span.start) else { continue };
+                let (room, position_bytes) =
+                    (shared.outbox.room(now, now + BULK_SLICE), shared.config.position_bytes);
+                let room = if is_lazy && more.is_some_and(|more| more <= shared.outbox.free_at()) {
+                    0
+                } else {
+                    room
+                };
+                if let Some(rows) =
+                    hop.feed.take_step(tape).or_else(|| hop.feed.take_bulk(now, tape, room, position_bytes))
+                {
+                    let mut spent = if hop.span.start == 0 { Spent::default() } else { self.delivery.spent };
+                    spent.link_ms += if hop.span.start == 0 { 0.0 } else { shared.outbox.wait_ms(now) };
+                    shared.outbox.send(now, &hop.card.contact, Message::Inputs { key: hop.key, rows, spent });
+                }
+                if hop.feed.has_bulk(tape) {
+                    more = Some(more.map_or(hop.feed.rested, |more| more.min(hop.feed.rested)));
+                }
             }
         }
         more.map(|rested| rested.max(shared.outbox.free_at()))
     }
 
-    fn urgency(&self, hop: &Hop) -> Urgency {
+    fn urgency(&self, now: Time, hop: &Hop) -> Urgency {
         match hop.role {
             Role::Standby(_) => Urgency::Lazy,
             Role::Filling(_) if hop.claim != Claim::Repair => Urgency::Move,
-            _ if self.delivery.delivered == 0 => Urgency::Prompt,
+            _ if self.delivery.is_patient(now) => Urgency::Prompt,
             _ => Urgency::Replay,
         }
     }
@@ -144,7 +158,15 @@ impl Session {
         let hop = &self.hops[index];
         let reached =
             hop.received.max(if hop.is_filled { self.confirmed().saturating_sub(FILLED_LAG) } else { 0 });
-        if hop.span.start == 0 || hop.is_main() && (self.path == Path::Client || now < hop.bypass.0) {
+        let is_fed_by_client = match (hop.role, hop.inlet) {
+            (Role::Main, _) => self.path == Path::Client || now < hop.bypass.0,
+            (Role::Standby(_), Inlet::Client) => true,
+            (Role::Standby(detour), Inlet::Nobody) => {
+                detour.start == hop.span.start && self.can_feed_standbys(shared)
+            }
+            _ => false,
+        };
+        if hop.span.start == 0 || is_fed_by_client {
             let hop = &mut self.hops[index];
             if hop.inlet != Inlet::Client {
                 (hop.inlet, hop.feed.next, hop.feed.until) = (Inlet::Client, reached, u32::MAX);
@@ -167,16 +189,28 @@ impl Session {
             (Inlet::Hop { epoch, stream, sent: None }, reached, from);
     }
 
+    /// Whether the client's uplink, which a ring leaves idle, could soon fill a standby for every hop.
+    fn can_feed_standbys(&self, shared: &Shared) -> bool {
+        let row_ms = shared.config.link.up_ms(shared.config.position_bytes) * self.chain().count() as f32;
+        let rows = self.confirmed() as f32 + STANDBY_FILL_S * self.delivery.steps_per_s();
+        self.path != Path::Client && shared.sessions as f32 * rows * row_ms < STANDBY_FILL_S * 1e3
+    }
+
     /// How many rows of a replay the client sends, so that it and the hop upstream finish together.
     fn clients_stripe(&self, shared: &Shared, upstream: &Hop, hop: &Hop, reached: u32) -> u32 {
         // Where the hop upstream is replaying too, its outputs come at no further cost.
         if !hop.is_main() || hop.is_filled || !upstream.is_filled || upstream.peer() == hop.peer() {
             return 0;
         }
-        // Chains line up, so many of the lost peer's other sessions are drawing on the same uplink.
-        let rivals = 1.0 + f32::from(hop.herd) / 4.0;
-        let (mine, its) = (shared.config.link.up_mbit, SPARE_UPLINK * upstream.card.link.up_mbit / rivals);
-        let share = if shared.config.strategy.recovery == Recovery::Cold { 1.0 } else { mine / (mine + its) };
-        (self.tapes[&hop.span.start].end().saturating_sub(reached) as f32 * share) as u32
+        let rows = self.tapes[&hop.span.start].end().saturating_sub(reached) as f32;
+        if shared.config.strategy.recovery == Recovery::Cold {
+            return rows as u32;
+        }
+        let (mine, its) = (shared.config.link.up_mbit, SPARE_UPLINK * upstream.card.link.up_mbit);
+        // Chains line up, so many of the lost peer's other sessions may draw on the same uplink. That is only a
+        // fear, and not worth a long upload.
+        let crowded = its / (1.0 + f32::from(hop.herd) / 4.0);
+        let quick = LONGEST_EXTRA_UPLOAD_MS / shared.config.link.up_ms(shared.config.position_bytes);
+        (rows * mine / (mine + crowded)).min(quick).max(rows * mine / (mine + its)) as u32
     }
 }
