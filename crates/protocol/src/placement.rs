@@ -10,7 +10,7 @@ const HOLE_WORTH: f32 = 1000.0;
 /// than one with two.
 const NEIGHBOURHOOD_WORTH: f32 = 0.1;
 /// Among spans of about equal worth, those that tile with their neighbours leave no slivers.
-const TILING_BONUS: f32 = 0.1;
+const TILING_BONUS: f32 = 0.3;
 /// A change in worth from one block to the next that marks the end of a kindred peer's span.
 const STEP: f32 = 1.12;
 

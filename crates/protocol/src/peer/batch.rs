@@ -12,8 +12,8 @@ const STEP_ROWS: u32 = 2;
 const KNEES: std::ops::RangeInclusive<f32> = 8.0..=128.0;
 /// How much bulk one batch takes. More is done sooner, but holds up every step beside it.
 const REPLAY_KNEES: f32 = 4.0;
-const PROMPT_KNEES: f32 = 1.0;
-const IDLE_KNEES: f32 = 0.4;
+const PROMPT_KNEES: f32 = 1.25;
+const IDLE_KNEES: f32 = 0.3;
 /// No hop's caches are in this slot.
 const TRIAL_SLOT: Slot = Slot(0);
 

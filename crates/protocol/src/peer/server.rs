@@ -21,7 +21,7 @@ const LOAD_STEP: u32 = 16;
 const NOTABLE_UPLINK: f32 = 0.15;
 const SMALL_CHANGES_EVERY: Duration = Duration::from_secs(15);
 /// How long it may take to compute all the staged sessions of one lost peer, were they at their full length.
-const LONGEST_TAKEOVER_MS: f32 = 1500.0;
+const LONGEST_TAKEOVER_MS: f32 = 2500.0;
 /// Further hops are refused as full.
 const MOST_HOPS: usize = 8192;
 /// No session is believed to step faster.

@@ -20,13 +20,15 @@ const SCARCITY_IF_BEHIND: f32 = 0.05;
 const UPLINK_FILL: f32 = 1.0;
 /// A standby that has to feed the next one loads its uplink for the rest of the session.
 const STANDBY_TOLL: f32 = 15.0;
+/// Each further hop of a standby is a connection, a cache and a stream, and one more peer that may say no.
+const STANDBY_HOP_MS: f32 = 60.0;
 /// How far chance may raise a peer's price, so that equal views do not make a herd. A peer's standbys are all
 /// called on at once, so they spread the widest.
 const CHANCE: f32 = 0.3;
 const IMPROVING_CHANCE: f32 = 0.15;
 const STANDBY_CHANCE: f32 = 0.3;
 /// The largest share of a lost peer's sessions that one holder is feared to get.
-const HERD_SHARE: f32 = 0.3;
+const HERD_SHARE: f32 = 0.5;
 /// How much dearer a peer is that is probably dead or full: a last resort.
 const DOUBT: f32 = 20.0;
 /// A repair is soon improved on, so its pause is weighed against the pace of this many tokens only.
@@ -153,13 +155,18 @@ impl Session {
         for entry in view.entries().filter(|entry| entry.is_serving() && entry.card.span.overlaps(span)) {
             let card = &entry.card;
             let Some((rooms, doubt)) = self.search.rooms(card, &need, granted) else { continue };
-            if avoided.contains(&card.contact.id) {
+            if avoided.contains(&card.contact.id)
+                || purpose == Purpose::Standby && self.plans.declined.contains(&card.contact.id)
+            {
                 continue;
             }
             let bias = (1.0 + DOUBT * doubt) * (1.0 + purpose.chance() * dice.random::<f32>());
             let mut candidate = self.priced(view, config, card, need.steps_per_s, bias);
             let fill_weight = fill_weight * (1.0 + herd * dice.random::<f32>());
             candidate.price.per_block += fill_weight * card.cost.position_ms;
+            if purpose == Purpose::Standby {
+                candidate.price.fixed += STANDBY_HOP_MS;
+            }
             candidate.onward = fill_weight * card.link.up_ms(config.position_bytes);
             candidates
                 .extend(rooms.iter().map(|room| Candidate { span: room.intersect(card.span), ..candidate }));

@@ -18,15 +18,16 @@ const OVERDUE_SLACK: Duration = Duration::from_millis(60);
 const SURE_OF_HOLE: Duration = Duration::from_millis(3500);
 /// A repair that is still catching up or being turned away by then is short of capacity, and the notice says so.
 const LONGEST_REPLAY: Duration = Duration::from_millis(7000);
+const STARVING: Duration = Duration::from_secs(11);
 /// A prompt that has taken this long no longer gives way to replays.
 const PROMPT_PATIENCE: Duration = Duration::from_secs(3);
 /// How many tokens a ring may run ahead of the client. It is extended when half is used.
 const WINDOW: u32 = 32;
 /// How far over its first chain's price a session's pace must be heading, for it to count as behind.
-const BEHIND: f32 = 1.15;
+const BEHIND: f32 = 1.22;
 /// How long a new session goes on looking after it first finds no holder, or no room.
 const NO_HOLDER_WAIT: Duration = Duration::from_secs(3);
-const BUSY_WAIT: Duration = Duration::from_millis(1500);
+const BUSY_WAIT: Duration = Duration::from_secs(3);
 /// A session gets its first token or a refusal within 30 s.
 const FIRST_TOKEN_WAIT: Duration = Duration::from_secs(28);
 const RETRY_AFTER: Duration = Duration::from_secs(5);
@@ -129,6 +130,14 @@ impl Delivery {
 
     pub fn is_overdue(&self, now: Time) -> bool {
         self.alarm().is_some_and(|alarm| now >= alarm)
+    }
+
+    /// The blocks that it has been short of capacity in for so long that newcomers should be kept out of them.
+    pub fn starving(&self, now: Time) -> Option<Span> {
+        match self.notice? {
+            Stall::Capacity(span) if now - self.waiting_since >= STARVING => Some(span),
+            _ => None,
+        }
     }
 
     /// The blocks for want of which it is stalled.

@@ -13,15 +13,17 @@ use crate::view::View;
 use crate::*;
 
 /// A hop gets a standby once replaying into a stranger would take longer than this, in ms.
-const LONGEST_COLD_REPLAY_MS: f32 = 1000.0;
+const LONGEST_COLD_REPLAY_MS: f32 = 1500.0;
 /// For each this many sessions on a lost peer, one is expected to be ahead in line at the replacement.
 const SESSIONS_A_QUEUE: f32 = 32.0;
 const STANDBY_EVERY: Duration = Duration::from_secs(3);
+const STANDBY_BACKOFF: f32 = 0.25;
+const MOST_DECLINED: usize = 32;
 /// How often the chain is held against the best that the swarm offers, and how soon if that is pressing.
 const REVIEW_EVERY: Duration = Duration::from_secs(30);
 const REVIEW_SOON: Duration = Duration::from_secs(4);
 /// A move must promise this share off the chain's price, or sessions would swing to and fro.
-const LEAST_GAIN: f32 = 0.1;
+const LEAST_GAIN: f32 = 0.13;
 /// The more hops a move has, the likelier that one is refused, so it is planned again around the rest.
 const MOST_REPLANS: u32 = 8;
 /// A peer that has become this much slower is left, for hops that are this much cheaper.
@@ -42,14 +44,30 @@ pub(super) struct Plans {
     /// The review is due, and waits for a fresh view.
     is_surveying: bool,
     /// A hop of the move under way was refused, and how often that has happened.
-    pub is_thwarted: bool,
+    is_thwarted: bool,
     replans: u32,
+    /// The peers that have refused to stand by, newest last.
+    pub declined: Vec<NodeId>,
 }
 
 impl Plans {
     pub fn next(&self, now: Time) -> Time {
         let planned = [self.standby, self.flee].into_iter().chain(self.review).filter(|&at| at > now);
         planned.fold(now + STANDBY_EVERY, Time::min)
+    }
+
+    pub fn on_refused(&mut self, now: Time, hop: &Hop) {
+        self.is_thwarted |= hop.is_improvement();
+        if hop.claim.is_standby() {
+            if self.declined.len() == MOST_DECLINED {
+                self.declined.remove(0);
+            }
+            self.declined.push(hop.peer());
+            // Where many say no, the swarm has none to spare, and asking costs it dials.
+            self.standby = self
+                .standby
+                .max(now + STANDBY_EVERY.mul_f32(1.0 + self.declined.len() as f32 * STANDBY_BACKOFF));
+        }
     }
 
     /// A chain that was mended in haste, or that is too slow, is soon looked at again.

@@ -195,7 +195,7 @@ impl Session {
         let catch_up = CatchUp {
             rows: self.tapes[&0].end(),
             passes_on: true,
-            wait_ms: self.search.wait_ms(),
+            wait_ms: self.search.wait_ms(claim),
             replaces: 0,
         };
         let rank = u64::from(self.delivery.delivered) << 32 | u64::from(self.ticket);

@@ -26,8 +26,6 @@ const LOOK_EVERY: Duration = Duration::from_millis(200);
 /// Trying another peer takes two round trips, so a shorter wait is not worth avoiding.
 const FIRST_WAIT_MS: f32 = 1000.0;
 const WAIT_GROWTH: f32 = 1.7;
-/// A peer that is further behind than this counts as full, and the session waits for whichever is free first.
-pub(super) const LONGEST_WAIT_MS: u32 = 3000;
 const CANVASS_EVERY: Duration = Duration::from_secs(1);
 /// How many holders of each block a canvass asks, unless a session under way has found none with room.
 const CANVASSED: u16 = 5;
@@ -48,6 +46,8 @@ pub(super) struct Search {
     /// Peers that had too much to do, and when; and how many such answers the search has had.
     swamped: FxHashMap<NodeId, Time>,
     put_off: u32,
+    /// Peers that it found silent itself, and when. Cards from before their end may still be going round.
+    dead: FxHashMap<NodeId, Time>,
     silences: u32,
     refusals: u32,
     /// How many sessions were on the busiest peer that this one has had to leave.
@@ -61,8 +61,15 @@ pub(super) struct Search {
     lacking_since: Option<Time>,
 }
 
+/// A peer that is further behind than this counts as full. A repair then waits for whichever is free first, but a
+/// newcomer would be refused, so it puts up with more.
+fn longest_wait_ms(claim: Claim) -> u32 {
+    if claim == Claim::New { 8000 } else { 3000 }
+}
+
 impl Search {
     pub fn on_offer(&mut self, now: Time, view: &mut View, from: NodeId, rooms: Vec<Span>) {
+        self.dead.remove(&from);
         view.answered(now, from, self.asked.remove(&from));
         if view.get(from).is_some() {
             if !rooms.is_empty() && self.asked.is_empty() {
@@ -100,8 +107,8 @@ impl Search {
         self.offers.insert(from, (Vec::new(), now));
     }
 
-    pub fn on_swamped(&mut self, now: Time, from: NodeId, is_needed: bool) {
-        if self.wait_ms() >= LONGEST_WAIT_MS {
+    pub fn on_swamped(&mut self, now: Time, from: NodeId, claim: Claim, is_needed: bool) {
+        if self.wait_ms(claim) >= longest_wait_ms(claim) {
             self.on_refusal(now, from, is_needed);
         }
         self.put_off += u32::from(is_needed);
@@ -109,8 +116,9 @@ impl Search {
     }
 
     /// How long the session would wait its turn at a peer. The more often it is sent on, the longer.
-    pub fn wait_ms(&self) -> u32 {
-        ((FIRST_WAIT_MS * WAIT_GROWTH.powi(self.put_off.min(8) as i32)) as u32).min(LONGEST_WAIT_MS)
+    pub fn wait_ms(&self, claim: Claim) -> u32 {
+        let grown = (FIRST_WAIT_MS * WAIT_GROWTH.powi(self.put_off.min(8) as i32)) as u32;
+        if claim.is_standby() { longest_wait_ms(claim) } else { grown.min(longest_wait_ms(claim)) }
     }
 
     pub fn on_suspicion(&mut self, view: &View, peer: NodeId) {
@@ -133,11 +141,13 @@ impl Search {
 
     fn expire(&mut self, now: Time, view: &mut View) {
         self.offers.retain(|_, &mut (_, at)| now - at < ANSWER_LIFE);
+        self.dead.retain(|_, &mut at| now - at < ANSWER_LIFE);
         self.swamped.retain(|_, &mut at| now - at < ANSWER_LIFE);
         self.asked.retain(|&peer, &mut at| {
             let is_overdue = now - at >= view.patience(peer);
             if is_overdue {
                 self.silences += u32::from(view.silence(peer));
+                self.dead.insert(peer, now);
             }
             !is_overdue
         });
@@ -153,7 +163,7 @@ impl Search {
         let doubt = if self.is_wary() { silent_share.powi(2) } else { 0.0 };
         match self.offers.get(&card.contact.id) {
             Some((rooms, _)) => Some((rooms, f32::from(is_swamped))),
-            None if card.cache_positions < need.positions => None,
+            None if card.cache_positions < need.positions || self.dead.contains_key(&card.contact.id) => None,
             None if looks_full && (need.claim != Claim::Repair || self.is_wary()) => None,
             None => {
                 Some((std::slice::from_ref(&card.span), if looks_full || is_swamped { 1.0 } else { doubt }))
@@ -171,6 +181,9 @@ impl Session {
     pub(super) fn mend(&mut self, now: Time, shared: &mut Shared) -> Option<Stall> {
         self.search.expire(now, &mut shared.view);
         if self.is_whole() {
+            if let Some(span) = self.delivery.starving(now).filter(|_| now >= self.search.next_canvass) {
+                self.canvass(now, shared, &[span], vec![span], Some(Stall::Capacity(span)));
+            }
             // What is known of peers outlasts a search, and what is known of the fault lasts until a token comes.
             (self.search.refusals, self.search.lacking_since) = (0, None);
             self.search.canvassed.clear();
@@ -199,7 +212,7 @@ impl Session {
             if self.search.lacking_since.is_none() {
                 (self.search.lacking_since, self.search.next_canvass) = (Some(now), now);
             }
-            self.search.next_look = now + LOOK_EVERY;
+            self.search.next_look = now + if is_starting { 2 * LOOK_EVERY } else { LOOK_EVERY };
         }
         let has_looked = self.delivery.delivered > 0
             || self.search.lacking_since.is_some_and(|since| now - since >= LOOK_AROUND);
@@ -238,10 +251,11 @@ impl Session {
     fn diagnose(&self, shared: &Shared, lacking: &[Span]) -> Option<Stall> {
         let was_asked = |hole: &&Span| first_hole(**hole, self.search.canvassed.iter().copied()).is_none();
         let holders = |hole: Span| {
-            let serving = shared
-                .view
-                .entries()
-                .filter(move |entry| entry.has_blocks() && entry.card.span.overlaps(hole));
+            let serving = shared.view.entries().filter(move |entry| {
+                entry.has_blocks()
+                    && entry.card.span.overlaps(hole)
+                    && !self.search.dead.contains_key(&entry.card.contact.id)
+            });
             serving.map(|entry| &entry.card)
         };
         let unheld = |hole: &Span| first_hole(*hole, holders(*hole).map(|card| card.span));
@@ -271,10 +285,11 @@ impl Session {
         let whole = hull(gaps).expect("only gaps are canvassed");
         let mut need = self.need(hull(&lacking).unwrap_or(whole), self.claim(Purpose::Repair));
         if !lacking.is_empty() {
-            need.catch_up.wait_ms = LONGEST_WAIT_MS;
+            need.catch_up.wait_ms = longest_wait_ms(need.claim);
         }
         let is_new = need.claim == Claim::New;
-        let waiting = !is_new && matches!(stall, Some(Stall::Capacity(_)));
+        let waiting =
+            !is_new && (matches!(stall, Some(Stall::Capacity(_))) || self.delivery.starving(now).is_some());
         let within = |spans: &[Span], card: &Card| spans.iter().any(|span| span.overlaps(card.span));
         // A newcomer to a full swarm must cost little, so it asks only where it has found nothing.
         let spans = if is_new && !lacking.is_empty() { &lacking } else { gaps };

@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use super::Session;
 use super::hop::{Asked, Hop, Inlet, Role};
-use super::search::LONGEST_WAIT_MS;
 use crate::client::Shared;
 use crate::*;
 
@@ -79,7 +78,7 @@ impl Session {
 
     pub(super) fn on_refused(&mut self, now: Time, shared: &mut Shared, index: usize, reason: Refusal) {
         let hop = self.hops.remove(index);
-        self.plans.is_thwarted |= hop.is_improvement();
+        self.plans.on_refused(now, &hop);
         match reason {
             Refusal::Mismatch => {
                 self.fail(now, shared, GenerateError::Contradiction { boundary: hop.span.start })
@@ -90,6 +89,7 @@ impl Session {
             Refusal::Swamped => self.search.on_swamped(
                 now,
                 hop.peer(),
+                hop.claim,
                 hop.is_main() || matches!(hop.claim, Claim::Repair | Claim::Behind),
             ),
             Refusal::Unknown => {}
@@ -182,9 +182,6 @@ impl Session {
             Some(detour) => hop.span.end < detour.end,
             None => self.chain().any(|next| next.span.start == hop.span.end && !next.is_filled),
         };
-        if hop.claim.is_standby() {
-            need.catch_up.wait_ms = LONGEST_WAIT_MS;
-        }
         let replaced = self.chain().find(|main| hop.claim.is_standby() && main.span.overlaps(hop.span));
         need.catch_up.replaces = replaced.map_or(0, |main| main.peer().short() as u32);
         let order = Order {
