@@ -114,7 +114,9 @@ impl Claim {
 /// Which bulk goes first, on compute and on a link. A lone step goes before all of it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Urgency {
-    /// A session under way waits for it.
+    /// A session under way has been waiting for it for long.
+    Stalled,
+    /// A session under way waits for it, or a new one has for long.
     Replay,
     /// A new session waits for it.
     Prompt,

@@ -29,7 +29,7 @@ pub(super) struct Running {
 impl Urgency {
     fn knees(self) -> f32 {
         match self {
-            Urgency::Replay => REPLAY_KNEES,
+            Urgency::Stalled | Urgency::Replay => REPLAY_KNEES,
             Urgency::Prompt => PROMPT_KNEES,
             Urgency::Move | Urgency::Lazy => IDLE_KNEES,
         }

@@ -99,7 +99,7 @@ impl Mover {
                     let span = coverage(own, |_| true).best(len, &mut own.dice);
                     self.intend(now, own, span);
                 }
-                Holding::Pinned(span) => self.load(now, own, server, span),
+                Holding::Pinned(span) => self.take(now, own, server, span),
             },
             Phase::Intending(target) if is_due => self.decide(now, own, server, target),
             Phase::Draining(target) if is_due || server.is_idle() => self.confirm(now, own, target),
@@ -107,12 +107,9 @@ impl Mover {
             Phase::Confirming { target, ref staying, .. }
                 if first_hole(own.card.span, staying.iter().copied()).is_none() =>
             {
-                self.load(now, own, server, target);
+                self.take(now, own, server, target);
             }
-            Phase::Expected if is_due => {
-                own.outbox.push(Output::Work(Work::Load(own.card.span)));
-                self.phase = Phase::Loading;
-            }
+            Phase::Expected if is_due => self.load(own),
             Phase::Settled if is_due => self.review(now, own, server),
             Phase::Leaving if is_due || server.is_idle() => {
                 server.close_all(now, own);
@@ -159,7 +156,7 @@ impl Mover {
             if self.rechosen <= MOST_RECHOICES && ahead.worth(best) > RECHOOSE_GAIN * ahead.worth(target) {
                 self.intend(now, own, best);
             } else {
-                self.load(now, own, server, target);
+                self.take(now, own, server, target);
             }
         } else if is_worth_moving(own, server, &ahead, target) {
             own.revise(now, |card| card.state = PeerState::Draining);
@@ -186,12 +183,22 @@ impl Mover {
         self.enter(Phase::Confirming { target, asked: now, staying: Vec::new() }, now + CONFIRM_WAIT);
     }
 
-    fn load(&mut self, now: Time, own: &mut Own, server: &mut Server, span: Span) {
+    /// Gives up the blocks that it has, if any, for `span`.
+    fn take(&mut self, now: Time, own: &mut Own, server: &mut Server, span: Span) {
+        let is_newcomer = own.card.span.is_empty() && own.view.live().any(|card| !card.span.is_empty());
         own.revise(now, |card| (card.span, card.state, card.next) = (span, PeerState::Loading, None));
         server.close_all(now, own);
-        own.outbox.push(Output::Event(PeerEvent::Loading(span)));
-        let is_alone = own.view.live().all(|card| card.span.is_empty());
-        self.enter(Phase::Expected, if is_alone { now } else { now + WAITERS_WAIT });
+        if is_newcomer {
+            self.enter(Phase::Expected, now + WAITERS_WAIT);
+        } else {
+            self.load(own);
+        }
+    }
+
+    fn load(&mut self, own: &mut Own) {
+        own.outbox.push(Output::Event(PeerEvent::Loading(own.card.span)));
+        own.outbox.push(Output::Work(Work::Load(own.card.span)));
+        self.phase = Phase::Loading;
     }
 }
 

@@ -105,6 +105,11 @@ impl Delivery {
         1e3 / self.rhythm_ms.max(1.0)
     }
 
+    /// Whether its user has been told to wait.
+    pub fn is_stalled(&self) -> bool {
+        self.notice.is_some()
+    }
+
     /// Whether its prompt may still wait behind others' replays.
     pub fn is_patient(&self, now: Time) -> bool {
         self.delivered == 0 && now - self.asked < PROMPT_PATIENCE
@@ -186,6 +191,7 @@ impl Session {
             self.delivery.delivered + 1 == self.request.max_tokens || model.end_tokens.contains(&token);
         self.delivery.digest.update(self.tapes[&model.blocks].values(position, 1));
         if self.delivery.notice.take().is_some() {
+            self.tend_by(now);
             self.emit(shared, SessionEvent::Resumed);
         }
         let delivery = &mut self.delivery;
@@ -250,8 +256,11 @@ impl Session {
         // Trying a holder proves nothing, so a finding stands until a holder answers.
         let granted = || self.chain().filter(|hop| hop.is_granted).map(|hop| hop.span);
         let standing = self.delivery.stall.map(|(stall, _)| stall).and_then(|stall| match stall {
-            Stall::NoHolder(_) => {
-                route::first_hole(self.all_blocks(), granted().chain(self.search.answering(&shared.view)))
+            Stall::NoHolder(span) => {
+                let unheld =
+                    |within| route::first_hole(within, granted().chain(self.search.answering(&shared.view)));
+                unheld(span)
+                    .or(unheld(self.all_blocks()).filter(|_| self.delivery.delivered > 0))
                     .map(Stall::NoHolder)
             }
             Stall::Capacity(span) => route::first_hole(span, granted()).map(Stall::Capacity),

@@ -27,7 +27,7 @@ impl Urgency {
     /// The share of its receiver's downlink that one stream may take.
     fn downlink_share(self) -> f32 {
         match self {
-            Urgency::Replay => 0.5,
+            Urgency::Stalled | Urgency::Replay => 0.5,
             Urgency::Prompt => 0.4,
             Urgency::Move => 0.15,
             Urgency::Lazy => 0.1,
@@ -150,6 +150,7 @@ impl Session {
             Role::Standby(_) => Urgency::Lazy,
             Role::Filling(_) if hop.claim != Claim::Repair => Urgency::Move,
             _ if self.delivery.is_patient(now) => Urgency::Prompt,
+            Role::Main if self.delivery.is_stalled() => Urgency::Stalled,
             _ => Urgency::Replay,
         }
     }

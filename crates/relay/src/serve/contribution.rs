@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use bytesize::ByteSize;
 use indicatif::{HumanCount, HumanDuration};
 use relay_net::Report;
+use relay_protocol::PeerState;
 
 use crate::output::{Event, Output, ends};
 
@@ -22,10 +23,11 @@ impl Contribution {
         Contribution { every, output, started: Instant::now(), told: Instant::now(), latest: None }
     }
 
-    /// Tells of `report` if it is time to.
+    /// Tells of `report` if it is time to. A peer that is still joining or loading has nothing to tell.
     pub fn update(&mut self, report: Report) -> io::Result<()> {
+        let has_begun = report.card.state != PeerState::Loading;
         self.latest = Some(report);
-        if self.told.elapsed() >= self.every { self.tell() } else { Ok(()) }
+        if has_begun && self.told.elapsed() >= self.every { self.tell() } else { Ok(()) }
     }
 
     pub fn tell(&mut self) -> io::Result<()> {
