@@ -14,7 +14,7 @@ use super::Session;
 use super::choice::Purpose;
 use super::hop::Role;
 use crate::client::Shared;
-use crate::route::first_hole;
+use crate::route::{first_hole, holes};
 use crate::view::{Entry, View};
 use crate::*;
 
@@ -163,12 +163,21 @@ impl Search {
         let doubt = if self.is_wary() { silent_share.powi(2) } else { 0.0 };
         match self.offers.get(&card.contact.id) {
             Some((rooms, _)) => Some((rooms, f32::from(is_swamped))),
-            None if card.cache_positions < need.positions || self.dead.contains_key(&card.contact.id) => None,
+            None if card.cache_positions < need.positions || self.is_dead(card.contact.id) => None,
             None if looks_full && (need.claim != Claim::Repair || self.is_wary()) => None,
             None => {
                 Some((std::slice::from_ref(&card.span), if looks_full || is_swamped { 1.0 } else { doubt }))
             }
         }
+    }
+
+    /// Whether this peer has just failed to answer a canvass.
+    pub fn is_dead(&self, peer: NodeId) -> bool {
+        self.dead.contains_key(&peer)
+    }
+
+    fn was_canvassed(&self, hole: Span) -> bool {
+        first_hole(hole, self.canvassed.iter().copied()).is_none()
     }
 
     fn is_wary(&self) -> bool {
@@ -209,8 +218,9 @@ impl Session {
             self.plans.review_soon(now, &mut shared.dice);
         }
         if !lacking.is_empty() {
-            if self.search.lacking_since.is_none() {
-                (self.search.lacking_since, self.search.next_canvass) = (Some(now), now);
+            self.search.lacking_since.get_or_insert(now);
+            if lacking.iter().any(|&hole| !self.search.was_canvassed(hole)) {
+                self.search.next_canvass = now;
             }
             self.search.next_look = now + if is_starting { 2 * LOOK_EVERY } else { LOOK_EVERY };
         }
@@ -223,7 +233,10 @@ impl Session {
                 || self.search.is_wary()
                     && (!is_starting || self.search.silences > self.chain().count() as u32 / 2))
         {
-            self.canvass(now, shared, &gaps, lacking, stall);
+            // Hops that are still being opened may come to nothing too.
+            let unsure =
+                holes(self.all_blocks(), self.chain().filter(|hop| hop.is_granted).map(|hop| hop.span));
+            self.canvass(now, shared, &unsure, lacking, stall);
         }
         stall
     }
@@ -249,12 +262,11 @@ impl Session {
 
     /// What the last canvass shows of the blocks that no candidate holds.
     fn diagnose(&self, shared: &Shared, lacking: &[Span]) -> Option<Stall> {
-        let was_asked = |hole: &&Span| first_hole(**hole, self.search.canvassed.iter().copied()).is_none();
         let holders = |hole: Span| {
             let serving = shared.view.entries().filter(move |entry| {
                 entry.has_blocks()
                     && entry.card.span.overlaps(hole)
-                    && !self.search.dead.contains_key(&entry.card.contact.id)
+                    && !self.search.is_dead(entry.card.contact.id)
             });
             serving.map(|entry| &entry.card)
         };
@@ -265,7 +277,7 @@ impl Session {
                 |card: &Arc<Card>| self.search.asked.contains_key(&card.contact.id) && !has_said_no(&card);
             holders(**hole).any(|card| has_said_no(&card)) && !holders(**hole).any(awaited)
         };
-        let asked = || lacking.iter().filter(was_asked);
+        let asked = || lacking.iter().filter(|&&hole| self.search.was_canvassed(hole));
         asked()
             .find_map(unheld)
             .map(Stall::NoHolder)

@@ -131,7 +131,8 @@ impl Session {
         for index in (0..self.hops.len()).rev() {
             let hop = &self.hops[index];
             let Some(waited) = hop.owes_since.map(|since| now - since) else { continue };
-            let is_silent = waited >= self.patience(shared, hop);
+            let is_silent =
+                waited >= self.patience(shared, hop) || !hop.is_granted && self.search.is_dead(hop.peer());
             let is_late = may_suspect && hop.is_filled && waited >= self.suspicion(shared, hop);
             if is_silent {
                 // A new session has the whole swarm to choose from, so one dead peer is no reason to doubt it.
