@@ -29,6 +29,9 @@ const IMPROVING_CHANCE: f32 = 0.15;
 const STANDBY_CHANCE: f32 = 0.3;
 /// The largest share of a lost peer's sessions that one holder is feared to get.
 const HERD_SHARE: f32 = 0.5;
+/// Each further hop of a repair sends the whole tape once more, when the herd needs every uplink. Without this, luck
+/// cuts repairs into slivers.
+const RELAY_TOLL: f32 = 0.2;
 /// How much dearer a peer is that is probably dead or full: a last resort.
 const DOUBT: f32 = 20.0;
 /// A repair is soon improved on, so its pause is weighed against the pace of this many tokens only.
@@ -75,8 +78,8 @@ pub(super) struct Chosen {
 }
 
 impl Session {
-    /// The best hops through `span`, or the blocks for which there is no candidate. For the whole chain, the
-    /// hops that the session has are candidates too.
+    /// The best hops through `span`, or the blocks for which there is no candidate. Hops that the
+    /// session has there and may keep are candidates too.
     pub(super) fn choose(
         &self,
         shared: &mut Shared,
@@ -85,10 +88,12 @@ impl Session {
     ) -> Result<Choice, Vec<Span>> {
         let Shared { view, config, dice, .. } = shared;
         let mut candidates = self.candidates(view, config, dice, span, purpose);
-        if matches!(purpose, Purpose::Start | Purpose::Improve) {
-            let held = self.hops.iter().filter(|hop| hop.is_main() || hop.is_improvement());
-            candidates.extend(held.map(|hop| self.kept(view, config, hop)));
-        }
+        let is_held = |hop: &&Hop| match purpose {
+            Purpose::Start | Purpose::Improve => hop.is_main() || hop.is_improvement(),
+            Purpose::Repair => hop.is_unused_repair() && span.covers(hop.span),
+            Purpose::Standby => false,
+        };
+        candidates.extend(self.hops.iter().filter(is_held).map(|hop| self.kept(view, config, hop)));
         let lacking = holes(span, candidates.iter().map(|candidate| candidate.span));
         if !lacking.is_empty() {
             return Err(lacking);
@@ -162,12 +167,13 @@ impl Session {
             }
             let bias = (1.0 + DOUBT * doubt) * (1.0 + purpose.chance() * dice.random::<f32>());
             let mut candidate = self.priced(view, config, card, need.steps_per_s, bias);
-            let fill_weight = fill_weight * (1.0 + herd * dice.random::<f32>());
-            candidate.price.per_block += fill_weight * card.cost.position_ms;
+            let ahead = dice.random::<f32>();
+            candidate.price.per_block += fill_weight * (1.0 + herd * ahead) * card.cost.position_ms;
             if purpose == Purpose::Standby {
                 candidate.price.fixed += STANDBY_HOP_MS;
             }
-            candidate.onward = fill_weight * card.link.up_ms(config.position_bytes);
+            candidate.onward =
+                fill_weight * (1.0 + herd * (ahead + RELAY_TOLL)) * card.link.up_ms(config.position_bytes);
             candidates
                 .extend(rooms.iter().map(|room| Candidate { span: room.intersect(card.span), ..candidate }));
         }

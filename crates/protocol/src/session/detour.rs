@@ -90,10 +90,10 @@ impl Hop {
 impl Session {
     /// Switches to the detours that are ready or needed, and closes what is of no more use.
     pub(super) fn take_detours(&mut self, now: Time, shared: &mut Shared) {
-        if self.delivery.delivered == 0 && shared.config.strategy.moves {
-            // Before the first token there is no pace to keep up, so a failing hop is simply dropped.
-            let failing: Vec<_> =
-                self.chain().filter(|hop| hop.is_failing(&shared.view)).map(|hop| hop.key).collect();
+        if shared.config.strategy.moves && (self.delivery.delivered == 0 || self.delivery.is_stalled()) {
+            // A hop that has not caught up keeps no tokens coming, so if it fails it is simply dropped.
+            let is_useless = |hop: &&Hop| !hop.is_filled && hop.is_failing(&shared.view);
+            let failing: Vec<_> = self.chain().filter(is_useless).map(|hop| hop.key).collect();
             self.close_where(now, shared, |hop| failing.contains(&hop.key));
         }
         if std::mem::take(&mut self.plans.is_thwarted) && self.may_replan() {

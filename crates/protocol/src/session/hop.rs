@@ -137,6 +137,11 @@ impl Hop {
         matches!(self.role, Role::Filling(_)) && self.claim != Claim::Repair
     }
 
+    /// Whether it is part of a repair, and is not known to have begun its replay.
+    pub fn is_unused_repair(&self) -> bool {
+        self.is_main() && self.claim == Claim::Repair && !self.is_filled && self.received == 0
+    }
+
     pub fn take_role(&mut self, now: Time, role: Role) {
         (self.role, self.since) = (role, now);
     }

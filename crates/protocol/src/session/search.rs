@@ -214,7 +214,13 @@ impl Session {
         if is_starting {
             lacking = self.fill(now, shared, self.all_blocks(), Purpose::Start);
         } else {
-            gaps.iter().for_each(|&gap| lacking.extend(self.fill(now, shared, gap, Purpose::Repair)));
+            // What is left of a repair that was partly refused may be planned again, or it would end in slivers.
+            let settled = self.chain().filter(|hop| !hop.is_unused_repair()).map(|hop| hop.span);
+            for span in holes(self.all_blocks(), settled) {
+                if gaps.iter().any(|&gap| span.covers(gap)) {
+                    lacking.extend(self.fill(now, shared, span, Purpose::Repair));
+                }
+            }
             self.plans.review_soon(now, &mut shared.dice);
         }
         if !lacking.is_empty() {
