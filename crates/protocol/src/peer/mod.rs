@@ -4,6 +4,7 @@ mod admission;
 mod backlog;
 mod batch;
 mod gossip;
+mod grant;
 mod hop;
 mod mover;
 mod outflow;

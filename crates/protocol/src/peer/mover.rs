@@ -210,7 +210,7 @@ fn coverage(own: &Own, believe: impl Fn(&Card) -> bool) -> Coverage {
         let next = card.next.filter(|_| card.state == PeerState::Draining || believe(card));
         (
             next.unwrap_or(card.span),
-            if node.strategy.place_by_region && own.card.hops == 0 { kinship(&own.card, card) } else { 0.0 },
+            if node.strategy.place_by_region && own.card.hops == 0 { kinship(&own.card, card) } else { 1.0 },
         )
     };
     Coverage::new(node.model.blocks, own.view.live().map(|card| weigh(card)))

@@ -16,6 +16,11 @@ impl Session {
         self.hops.iter().filter(|hop| hop.is_main())
     }
 
+    /// The spans of the chain's hops that are granted.
+    pub(super) fn granted(&self) -> impl Iterator<Item = Span> {
+        self.chain().filter(|hop| hop.is_granted).map(|hop| hop.span)
+    }
+
     pub(super) fn all_blocks(&self) -> Span {
         Span::new(0, self.blocks)
     }

@@ -1,23 +1,19 @@
-//! What the user sees: tokens, routes, stalls and refusals.
+//! Handing tokens to the user, and the rhythm in which they come.
 
 use std::time::Duration;
 
 use relay_model::Digest;
 
 use super::Session;
-use super::hop::Role;
 use crate::client::Shared;
 use crate::time::{from_ms, to_ms};
 use crate::*;
 
 /// A wait this long is worth a notice, whatever its cause.
-const NOTICE_AFTER: Duration = Duration::from_secs(2);
+pub(super) const NOTICE_AFTER: Duration = Duration::from_secs(2);
 /// Beyond the usual wait and its usual scatter, a token may be this late before it is overdue.
 const OVERDUE_SLACK: Duration = Duration::from_millis(60);
-/// A hole is not announced sooner, which leaves it within the 5 s that are promised.
-const SURE_OF_HOLE: Duration = Duration::from_millis(3500);
-/// A repair that is still catching up or being turned away by then is short of capacity, and the notice says so.
-const LONGEST_REPLAY: Duration = Duration::from_millis(7000);
+/// After this wait for capacity a session keeps newcomers out, in good time for the 10 s that are promised.
 const STARVING: Duration = Duration::from_secs(11);
 /// A prompt that has taken this long no longer gives way to replays.
 const PROMPT_PATIENCE: Duration = Duration::from_secs(3);
@@ -25,17 +21,11 @@ const PROMPT_PATIENCE: Duration = Duration::from_secs(3);
 const WINDOW: u32 = 32;
 /// How far over its first chain's price a session's pace must be heading, for it to count as behind.
 const BEHIND: f32 = 1.22;
-/// How long a new session goes on looking after it first finds no holder, or no room.
-const NO_HOLDER_WAIT: Duration = Duration::from_secs(3);
-const BUSY_WAIT: Duration = Duration::from_secs(3);
-/// A session gets its first token or a refusal within 30 s.
-const FIRST_TOKEN_WAIT: Duration = Duration::from_secs(28);
-const RETRY_AFTER: Duration = Duration::from_secs(5);
 
 pub(super) struct Delivery {
     pub delivered: u32,
     /// The epochs of the chain that was last reported.
-    route: Vec<u32>,
+    pub route: Vec<u32>,
     /// The ring may send tokens for positions before this.
     pub window_end: u32,
     /// Tokens that went round the ring, and that the client has yet to pick for itself.
@@ -54,16 +44,16 @@ pub(super) struct Delivery {
     pub hops_given_up: u32,
     is_sampling: bool,
     /// The last token, or the request.
-    waiting_since: Time,
+    pub waiting_since: Time,
     /// The usual wait for a token, and how far waits stray from it.
     rhythm_ms: f32,
     scatter_ms: f32,
     /// Whether the chain had to be mended during this wait.
-    was_mended: bool,
+    pub was_mended: bool,
     /// The last sure finding of a search that has not succeeded, and since when there has been one.
-    stall: Option<(Stall, Time)>,
+    pub stall: Option<(Stall, Time)>,
     /// The stall that the user was last told of.
-    notice: Option<Stall>,
+    pub notice: Option<Stall>,
 }
 
 impl Delivery {
@@ -242,79 +232,6 @@ impl Session {
         {
             self.delivery.window_end = position + WINDOW;
             self.tend_by(now);
-        }
-    }
-
-    /// Tells the user how the chain stands, given what the search has found, and gives up if it is time.
-    pub(super) fn report(&mut self, now: Time, shared: &mut Shared, finding: Option<Stall>) {
-        let is_whole = self.is_whole();
-        let epochs: Vec<u32> = self.chain().map(|hop| hop.key.epoch).collect();
-        if is_whole && epochs != self.delivery.route {
-            self.delivery.route = epochs;
-            self.emit(shared, SessionEvent::Route(self.chain().map(|hop| (hop.peer(), hop.span)).collect()));
-        }
-        // Trying a holder proves nothing, so a finding stands until a holder answers.
-        let granted = || self.chain().filter(|hop| hop.is_granted).map(|hop| hop.span);
-        let standing = self.delivery.stall.map(|(stall, _)| stall).and_then(|stall| match stall {
-            Stall::NoHolder(span) => {
-                let unheld =
-                    |within| route::first_hole(within, granted().chain(self.search.answering(&shared.view)));
-                unheld(span)
-                    .or(unheld(self.all_blocks()).filter(|_| self.delivery.delivered > 0))
-                    .map(Stall::NoHolder)
-            }
-            Stall::Capacity(span) => route::first_hole(span, granted()).map(Stall::Capacity),
-            Stall::Repairing => None,
-        });
-        let finding = standing.filter(|stall| matches!(stall, Stall::NoHolder(_))).or(finding).or(standing);
-        let unfilled = self.chain().find(|hop| !hop.is_filled).or(self.chain().next()).map(|hop| hop.span);
-        let crawling = match route::first_hole(self.all_blocks(), granted()) {
-            None => unfilled,
-            gap => gap.filter(|_| self.search.was_turned_away()),
-        };
-        let is_mending =
-            !is_whole || self.hops.iter().any(|hop| hop.role == Role::Suspect && hop.since == now);
-        let delivery = &mut self.delivery;
-        let since = delivery.stall.map_or(now, |(_, since)| since);
-        delivery.stall = finding.map(|stall| (stall, since));
-        delivery.was_mended |= is_mending;
-
-        let waited = now - delivery.waiting_since;
-        let limit = match finding {
-            _ if delivery.delivered > 0 => self.request.stall_timeout,
-            Some(Stall::Capacity(_)) => BUSY_WAIT,
-            _ => NO_HOLDER_WAIT,
-        };
-        let never_started =
-            delivery.delivered == 0 && waited >= FIRST_TOKEN_WAIT && delivery.alarm().is_some();
-        if never_started || finding.is_some() && now - since >= limit {
-            let error = match finding {
-                Some(Stall::NoHolder(_)) if !shared.discovery.has_heard_since(since) => {
-                    GenerateError::Unreachable
-                }
-                Some(Stall::NoHolder(missing)) => GenerateError::NoHolder { missing },
-                Some(Stall::Capacity(full)) => GenerateError::Busy { full, retry_after: RETRY_AFTER },
-                _ => GenerateError::Busy {
-                    full: Span::new(0, shared.config.model.blocks),
-                    retry_after: RETRY_AFTER,
-                },
-            };
-            return self.fail(now, shared, error);
-        }
-
-        let is_noticeable = delivery.notice.is_some() || waited >= NOTICE_AFTER || finding.is_some();
-        // News of a holder that has only just arrived may still be on its way.
-        let finding = finding.filter(|stall| waited >= SURE_OF_HOLE || !matches!(stall, Stall::NoHolder(_)));
-        let notice = finding
-            .or(crawling.filter(|_| waited >= LONGEST_REPLAY).map(Stall::Capacity))
-            .unwrap_or(Stall::Repairing);
-        if delivery.delivered > 0
-            && delivery.alarm().is_some()
-            && is_noticeable
-            && delivery.notice != Some(notice)
-        {
-            delivery.notice = Some(notice);
-            self.emit(shared, SessionEvent::Stalled(notice));
         }
     }
 }

@@ -4,7 +4,7 @@
 //! from hop to hop and are copied to the tapes, and each row on the last tape gives a token for the first.
 //! A repair is nothing special: a new hop is simply far behind.
 //!
-//! Whenever anything changes the session is *tended*: it decides which hops it should have (`watch`, `search`,
+//! Whenever anything changes the session is *tended*: it decides which hops it should have (`watch`, `mend`,
 //! `detour`), who should feed each (`wiring`), and sends an order to each hop that does not know yet.
 
 mod chain;
@@ -12,6 +12,8 @@ mod choice;
 mod delivery;
 mod detour;
 mod hop;
+mod mend;
+mod notice;
 mod search;
 mod watch;
 mod wiring;

@@ -1,69 +1,49 @@
-//! Finding hops for the gaps in a chain.
-//!
-//! A session first trusts its view and just opens hops. When that fails, it canvasses: it asks many holders at
-//! once whether they have room, and then prefers those that said yes. Only when every holder of a block has been
-//! asked does it say that there is none, or no room.
+//! What a session has learnt of peers while looking for hops: who has room, who is swamped, who is silent.
 
-use std::sync::Arc;
 use std::time::Duration;
 
-use rand::seq::SliceRandom;
 use rustc_hash::FxHashMap;
 
-use super::Session;
-use super::choice::Purpose;
-use super::hop::Role;
-use crate::client::Shared;
-use crate::route::{first_hole, holes};
-use crate::view::{Entry, View};
+use crate::route::first_hole;
+use crate::view::View;
 use crate::*;
 
 /// After this many silent peers, or full ones, the view is no longer trusted.
 const SILENCES_BEFORE_CANVASS: u32 = 2;
 const REFUSALS_BEFORE_CANVASS: u32 = 3;
-/// How often the view is looked through while some blocks have no candidate.
-const LOOK_EVERY: Duration = Duration::from_millis(200);
 /// Trying another peer takes two round trips, so a shorter wait is not worth avoiding.
 const FIRST_WAIT_MS: f32 = 1000.0;
 const WAIT_GROWTH: f32 = 1.7;
-const CANVASS_EVERY: Duration = Duration::from_secs(1);
-/// How many holders of each block a canvass asks, unless a session under way has found none with room.
-const CANVASSED: u16 = 5;
-/// A repair asks them all where there are no more than this, so that a hole shows in one round.
-const FEW_HOLDERS: usize = 128;
-/// Time to hear of holders that the view lacks, before a new session is told that there are none.
-const LOOK_AROUND: Duration = Duration::from_millis(1100);
 /// How long an answer is acted on.
 const ANSWER_LIFE: Duration = Duration::from_secs(3);
 
-/// What a session has learnt while its chain has had gaps.
 #[derive(Default)]
 pub(super) struct Search {
     /// Where each peer said that it had room, and when.
-    offers: FxHashMap<NodeId, (Vec<Span>, Time)>,
+    pub offers: FxHashMap<NodeId, (Vec<Span>, Time)>,
     /// Peers that owe an offer, and since when.
-    asked: FxHashMap<NodeId, Time>,
+    pub asked: FxHashMap<NodeId, Time>,
     /// Peers that had too much to do, and when; and how many such answers the search has had.
     swamped: FxHashMap<NodeId, Time>,
     put_off: u32,
     /// Peers that it found silent itself, and when. Cards from before their end may still be going round.
     dead: FxHashMap<NodeId, Time>,
-    silences: u32,
+    pub silences: u32,
     refusals: u32,
     /// How many sessions were on the busiest peer that this one has had to leave.
     pub herd: u16,
-    next_canvass: Time,
+    pub next_canvass: Time,
     /// After a fruitless look through the view, the next is not before this.
-    next_look: Time,
+    pub next_look: Time,
     /// Blocks that had no candidate at the last canvass.
-    canvassed: Vec<Span>,
+    pub canvassed: Vec<Span>,
     /// Since when some blocks have had no candidate.
-    lacking_since: Option<Time>,
+    pub lacking_since: Option<Time>,
 }
 
 /// A peer that is further behind than this counts as full. A repair then waits for whichever is free first, but a
 /// newcomer would be refused, so it puts up with more.
-fn longest_wait_ms(claim: Claim) -> u32 {
+pub(super) fn longest_wait_ms(claim: Claim) -> u32 {
     if claim == Claim::New { 8000 } else { 3000 }
 }
 
@@ -76,6 +56,15 @@ impl Search {
                 self.next_look = now;
             }
             self.offers.insert(from, (rooms, now));
+        }
+    }
+
+    /// What is known of peers outlasts a search, and what is known of the fault lasts until a token comes.
+    pub fn on_whole(&mut self) {
+        (self.refusals, self.lacking_since) = (0, None);
+        self.canvassed.clear();
+        if self.swamped.is_empty() {
+            self.put_off = 0;
         }
     }
 
@@ -139,7 +128,7 @@ impl Search {
         }
     }
 
-    fn expire(&mut self, now: Time, view: &mut View) {
+    pub fn expire(&mut self, now: Time, view: &mut View) {
         self.offers.retain(|_, &mut (_, at)| now - at < ANSWER_LIFE);
         self.dead.retain(|_, &mut at| now - at < ANSWER_LIFE);
         self.swamped.retain(|_, &mut at| now - at < ANSWER_LIFE);
@@ -153,7 +142,8 @@ impl Search {
         });
     }
 
-    /// Where a peer may have room for `need`, and how far that is in doubt, from 0 to 1. `granted` hops are known to be there.
+    /// Where a peer may have room for `need`, and how far that is in doubt, from 0 to 1.
+    /// The session's `granted` hops count as peers that answered.
     pub fn rooms<'a>(&'a self, card: &'a Card, need: &Need, granted: usize) -> Option<(&'a [Span], f32)> {
         let looks_full = !card.has_room(card.free_positions, need);
         let is_swamped = self.swamped.contains_key(&card.contact.id);
@@ -176,168 +166,11 @@ impl Search {
         self.dead.contains_key(&peer)
     }
 
-    fn was_canvassed(&self, hole: Span) -> bool {
+    pub fn was_canvassed(&self, hole: Span) -> bool {
         first_hole(hole, self.canvassed.iter().copied()).is_none()
     }
 
-    fn is_wary(&self) -> bool {
+    pub fn is_wary(&self) -> bool {
         self.silences >= SILENCES_BEFORE_CANVASS || self.refusals >= REFUSALS_BEFORE_CANVASS
-    }
-}
-
-impl Session {
-    /// Opens hops in the chain's gaps. Says why, if it is sure that one cannot be filled.
-    pub(super) fn mend(&mut self, now: Time, shared: &mut Shared) -> Option<Stall> {
-        self.search.expire(now, &mut shared.view);
-        if self.is_whole() {
-            if let Some(span) = self.delivery.starving(now).filter(|_| now >= self.search.next_canvass) {
-                self.canvass(now, shared, &[span], vec![span], Some(Stall::Capacity(span)));
-            }
-            // What is known of peers outlasts a search, and what is known of the fault lasts until a token comes.
-            (self.search.refusals, self.search.lacking_since) = (0, None);
-            self.search.canvassed.clear();
-            if self.search.swamped.is_empty() {
-                self.search.put_off = 0;
-            }
-            return None;
-        }
-        let is_starting = !self.delivery.is_routed();
-        if is_starting && (shared.discovery.is_refreshing() || self.path != Path::Ring && shared.locate(now))
-        {
-            return None;
-        }
-        let gaps = self.gaps();
-        if gaps.is_empty() || now < self.search.next_look {
-            return None;
-        }
-        let mut lacking = Vec::new();
-        if is_starting {
-            lacking = self.fill(now, shared, self.all_blocks(), Purpose::Start);
-        } else {
-            // What is left of a repair that was partly refused may be planned again, or it would end in slivers.
-            let settled = self.chain().filter(|hop| !hop.is_unused_repair()).map(|hop| hop.span);
-            for span in holes(self.all_blocks(), settled) {
-                if gaps.iter().any(|&gap| span.covers(gap)) {
-                    lacking.extend(self.fill(now, shared, span, Purpose::Repair));
-                }
-            }
-            self.plans.review_soon(now, &mut shared.dice);
-        }
-        if !lacking.is_empty() {
-            self.search.lacking_since.get_or_insert(now);
-            if lacking.iter().any(|&hole| !self.search.was_canvassed(hole)) {
-                self.search.next_canvass = now;
-            }
-            self.search.next_look = now + if is_starting { 2 * LOOK_EVERY } else { LOOK_EVERY };
-        }
-        let has_looked = self.delivery.delivered > 0
-            || self.search.lacking_since.is_some_and(|since| now - since >= LOOK_AROUND);
-        let stall =
-            self.diagnose(shared, &lacking).filter(|stall| has_looked || matches!(stall, Stall::Capacity(_)));
-        if now >= self.search.next_canvass
-            && (!lacking.is_empty()
-                || self.search.is_wary()
-                    && (!is_starting || self.search.silences > self.chain().count() as u32 / 2))
-        {
-            // Hops that are still being opened may come to nothing too.
-            let unsure =
-                holes(self.all_blocks(), self.chain().filter(|hop| hop.is_granted).map(|hop| hop.span));
-            self.canvass(now, shared, &unsure, lacking, stall);
-        }
-        stall
-    }
-
-    /// Makes the best hops through `span` the chain there. Returns the blocks that had no candidate.
-    fn fill(&mut self, now: Time, shared: &mut Shared, span: Span, purpose: Purpose) -> Vec<Span> {
-        let choice = match self.choose(shared, span, purpose) {
-            Ok(choice) => choice,
-            Err(lacking) => return lacking,
-        };
-        let is_kept = |epoch| choice.hops.iter().any(|hop| hop.epoch == Some(epoch));
-        self.close_where(now, shared, |hop| {
-            hop.is_main() && span.covers(hop.span) && !is_kept(hop.key.epoch)
-        });
-        if purpose == Purpose::Start {
-            self.delivery.expect(choice.price);
-        }
-        for hop in choice.hops.into_iter().filter(|hop| hop.epoch.is_none()) {
-            self.open(now, shared, hop.card, hop.span, Role::Main, self.claim(purpose));
-        }
-        Vec::new()
-    }
-
-    /// What the last canvass shows of the blocks that no candidate holds.
-    fn diagnose(&self, shared: &Shared, lacking: &[Span]) -> Option<Stall> {
-        let holders = |hole: Span| {
-            let serving = shared.view.entries().filter(move |entry| {
-                entry.has_blocks()
-                    && entry.card.span.overlaps(hole)
-                    && !self.search.is_dead(entry.card.contact.id)
-            });
-            serving.map(|entry| &entry.card)
-        };
-        let unheld = |hole: &Span| first_hole(*hole, holders(*hole).map(|card| card.span));
-        let has_said_no = |card: &&Arc<Card>| self.search.offers.contains_key(&card.contact.id);
-        let is_full = |hole: &&Span| {
-            let awaited =
-                |card: &Arc<Card>| self.search.asked.contains_key(&card.contact.id) && !has_said_no(&card);
-            holders(**hole).any(|card| has_said_no(&card)) && !holders(**hole).any(awaited)
-        };
-        let asked = || lacking.iter().filter(|&&hole| self.search.was_canvassed(hole));
-        asked()
-            .find_map(unheld)
-            .map(Stall::NoHolder)
-            .or_else(|| asked().find(is_full).copied().map(Stall::Capacity))
-    }
-
-    /// Asks holders of the `gaps` for room, silent ones too, and asks around for more holders.
-    fn canvass(
-        &mut self,
-        now: Time,
-        shared: &mut Shared,
-        gaps: &[Span],
-        lacking: Vec<Span>,
-        stall: Option<Stall>,
-    ) {
-        let hull = |spans: &[Span]| Some(Span::new(spans.first()?.start, spans.last()?.end));
-        let whole = hull(gaps).expect("only gaps are canvassed");
-        let mut need = self.need(hull(&lacking).unwrap_or(whole), self.claim(Purpose::Repair));
-        if !lacking.is_empty() {
-            need.catch_up.wait_ms = longest_wait_ms(need.claim);
-        }
-        let is_new = need.claim == Claim::New;
-        let waiting =
-            !is_new && (matches!(stall, Some(Stall::Capacity(_))) || self.delivery.starving(now).is_some());
-        let within = |spans: &[Span], card: &Card| spans.iter().any(|span| span.overlaps(card.span));
-        // A newcomer to a full swarm must cost little, so it asks only where it has found nothing.
-        let spans = if is_new && !lacking.is_empty() { &lacking } else { gaps };
-        let is_wanted = |entry: &&Entry| {
-            !(entry.silent && entry.card.state == PeerState::Gone) && within(spans, &entry.card)
-        };
-        let mut holders: Vec<&Entry> = shared.view.entries().filter(is_wanted).collect();
-        holders.shuffle(&mut shared.dice);
-        holders.sort_by_key(|entry| {
-            (!entry.is_serving(), !entry.card.has_room(entry.card.free_positions, &need))
-        });
-        let are_few = !is_new && holders.len() <= FEW_HOLDERS;
-        let mut asked = vec![0; self.blocks.into()];
-        for card in holders.into_iter().map(|entry| &entry.card) {
-            let blocks = || spans.iter().flat_map(|span| span.intersect(card.span).indices());
-            let offered =
-                self.search.offers.get(&card.contact.id).is_some_and(|(rooms, _)| !rooms.is_empty());
-            if offered
-                || are_few
-                || !is_new && within(&lacking, card)
-                || blocks().any(|block| asked[block] < CANVASSED)
-            {
-                blocks().for_each(|block| asked[block] += 1);
-                self.search.asked.entry(card.contact.id).or_insert(now.max(shared.outbox.free_at()));
-                shared.outbox.send(now, &card.contact, Message::Seek { session: self.id, need, waiting });
-            }
-        }
-        self.search.next_canvass = now + CANVASS_EVERY;
-        self.search.canvassed = lacking;
-        let neighbours = self.chain().filter(|hop| hop.is_granted).map(|hop| hop.card.contact.clone());
-        shared.ask_about(now, need.span, neighbours, matches!(stall, Some(Stall::NoHolder(_))));
     }
 }

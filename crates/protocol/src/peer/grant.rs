@@ -1,0 +1,134 @@
+//! Saying yes or no to a hop, and whom that may displace.
+
+use super::Own;
+use super::admission::Asker;
+use super::backlog::Promise;
+use super::hop::Hop;
+use super::server::Server;
+use crate::route::holes;
+use crate::*;
+
+/// How long it may take to compute all the staged sessions of one lost peer, were they at their full length.
+const LONGEST_TAKEOVER_MS: f32 = 2500.0;
+/// Further hops are refused as full.
+const MOST_HOPS: usize = 8192;
+
+impl Server {
+    pub fn on_seek(&mut self, now: Time, own: &mut Own, asker: Asker, need: Need, waiting: bool) {
+        let span = own.card.span;
+        if waiting && span.overlaps(need.span) {
+            self.admission.wait(now, asker, need);
+        }
+        let is_swamped = self.backlog.is_too_long(now, &need);
+        let full = span.blocks().filter(|&block| is_swamped || !self.fits(own, block, &need));
+        let rooms = holes(span, full.map(|block| Span::new(block, block + 1)));
+        own.outbox.reply(now, asker.0, Message::Offer { session: asker.1, rooms, card: own.card.clone() });
+    }
+
+    pub(super) fn open(
+        &mut self,
+        now: Time,
+        own: &mut Own,
+        from: NodeId,
+        order: &Order,
+    ) -> Result<(), Refusal> {
+        let (need, model) = (&order.need, &own.config.node.model);
+        let is_held = order.open.ok_or(Refusal::Unknown)? == model.id && own.card.span.covers(need.span);
+        if !is_held
+            || need.span.is_empty()
+            || order.outputs_from >= need.positions
+            || need.positions > model.context
+        {
+            return Err(Refusal::NotHeld);
+        }
+        let promise = self.admit(now, own, (from, order.key.session), need)?;
+        self.last_slot += 1;
+        let hop = Hop::new(now, &own.config.node.model, from, Slot(self.last_slot), order, promise);
+        self.hops.insert(order.key, Box::new(hop));
+        Ok(())
+    }
+
+    /// Gives a standby room of its own.
+    pub(super) fn activate(&mut self, now: Time, own: &mut Own, order: &Order) -> Result<(), Refusal> {
+        let hop = &self.hops[&order.key];
+        let Need { span, positions, .. } = hop.order.need;
+        // Whatever it lacks, it is further along than any other peer would be.
+        let catch_up = CatchUp {
+            rows: positions.min(order.need.catch_up.rows).saturating_sub(hop.begun),
+            passes_on: false,
+            wait_ms: u32::MAX,
+            replaces: 0,
+        };
+        let need = Need { span, positions, catch_up, ..order.need };
+        self.admit(now, own, (hop.client, order.key.session), &need)?;
+        self.hops.get_mut(&order.key).expect("standbys do not yield").order.need = need;
+        Ok(())
+    }
+
+    fn admit(&mut self, now: Time, own: &mut Own, asker: Asker, need: &Need) -> Result<Promise, Refusal> {
+        if own.card.state != PeerState::Serving {
+            return Err(Refusal::NotHeld);
+        }
+        if !need.span.blocks().all(|block| self.fits(own, block, need)) {
+            return Err(Refusal::Full);
+        }
+        if need.claim.is_standby() && !self.could_take_over(own, need) {
+            return Err(Refusal::Full);
+        }
+        if self.backlog.is_too_long(now, need) {
+            return Err(Refusal::Swamped);
+        }
+        while let Some(block) =
+            need.span.blocks().find(|&block| !self.admission.fits(&own.card, block, need, 0))
+        {
+            let youngest = self.yielding(block, need).min_by_key(|hop| hop.order.need.rank);
+            self.evict(now, own, youngest.expect("it fits once they have gone").order.key, Refusal::Full);
+        }
+        self.admission.reserve(asker, need);
+        Ok(self.backlog.take_on(now, &own.card, own.config.node.position_bytes, need))
+    }
+
+    /// Whether there would be room for this standby and all others of the same peer, and time to compute them.
+    fn could_take_over(&self, own: &Own, need: &Need) -> bool {
+        let needs = self.hops.values().map(|hop| &hop.order.need).chain([need]);
+        let fellows = needs
+            .filter(|other| other.claim.is_standby() && other.catch_up.replaces == need.catch_up.replaces);
+        let (mut positions, mut compute_ms) = (0, 0.0);
+        for fellow in fellows.filter(|fellow| fellow.span.overlaps(need.span)) {
+            positions += u64::from(fellow.positions);
+            if fellow.claim == Claim::Staged && !std::ptr::eq(fellow, need) {
+                compute_ms +=
+                    fellow.positions as f32 * f32::from(fellow.span.len()) * own.card.cost.position_ms;
+            }
+        }
+        positions <= self.admission.free(&own.card).into() && compute_ms <= LONGEST_TAKEOVER_MS
+    }
+
+    /// Drops standbys while ordinary memory is nearly full.
+    pub(super) fn shed_standbys(&mut self, now: Time, own: &mut Own) {
+        let saved = |hop: &Hop| u64::from(hop.inputs.saved() + hop.outputs.saved());
+        while self.hops.values().map(|hop| saved(hop)).sum::<u64>() > self.admission.most_rows() * 7 / 8
+            && let Some(hop) = self.hops.values().filter(|hop| hop.is_standby()).max_by_key(|hop| saved(hop))
+        {
+            self.evict(now, own, hop.order.key, Refusal::Full);
+        }
+    }
+
+    fn fits(&self, own: &Own, block: u16, need: &Need) -> bool {
+        let reclaimed = || self.yielding(block, need).map(|hop| u64::from(hop.order.need.positions)).sum();
+        own.card.state == PeerState::Serving
+            && self.hops.len() < MOST_HOPS
+            && (self.admission.fits(&own.card, block, need, 0)
+                || self.admission.fits(&own.card, block, need, reclaimed()))
+    }
+
+    /// The hops that give way to `need`: those of younger sessions that are stalled themselves. Otherwise
+    /// half-repaired sessions could each hold what the other lacks.
+    fn yielding(&self, block: u16, need: &Need) -> impl Iterator<Item = &Hop> {
+        self.hops.values().map(|hop| &**hop).filter(move |hop| {
+            let Order { need: held, duty, .. } = &hop.order;
+            let is_weaker = duty.lacking.is_some() && held.rank < need.rank && !hop.is_standby();
+            need.claim == Claim::Repair && is_weaker && held.span.contains(block)
+        })
+    }
+}
