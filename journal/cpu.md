@@ -21,7 +21,7 @@ was measured alone.
 
 `libp2p-noise` does five Montgomery ladders on each side of a handshake where three will do, and has no way to
 swap its arithmetic. Both layers keep libp2p's wire format, and a test runs them against libp2p's own. They are
-nonetheless our code in a sensitive place, and nobody else has reviewed them.
+nonetheless our code in a sensitive place: see the review below.
 
 The common address rests on a guess: a core takes turns among dozens of processes, and its branch predictor goes
 by address. The machine has no counters to confirm it.
@@ -45,6 +45,28 @@ cores during the first.
 So that run's scores do not count, and its `pace_p99` is 12% from the simulator's. The swarm takes some 25 cores:
 6.6 in the kernel, 5.8 in the model, 2.9 allocating, 1.6 in the protocol. Memory was still rising at the end, by
 about 2 GB a minute. Vanished peers keep theirs, but how much that explains was not measured.
+
+## The review of Noise and yamux
+
+Both had one reading against their specifications, apart from their writing. That is no outside audit. It found
+no fault in the handshake, where tests now cover a borrowed proof, low-order points, new ephemeral keys and 2,000
+random tamperings. It found eight in what a stranger can do afterwards, each fixed with a test that failed before:
+
+- A flood of frames, or of empty records, kept the thread and the connection's lock until Tokio's budget ran out (two faults).
+- Closing waited for ever on a side that does not read. It now waits 5 s.
+- A writer that waited for the socket missed its stream's reset, and its waker outlived the stream, so that such
+  wakers could pile up without bound (two faults).
+- A frame of 16 MiB was held before any window was checked. The limit is now 1 MiB.
+- Stream 0 could be opened, and data was taken after a stream's end (two faults).
+
+The fixes add no allocation, lock or system call to a message, but their cost was not measured. Still true: a
+connection can hold 80 MiB unread and nothing bounds the sum over connections; a reset reads as a plain end,
+which the framing above has to notice; and our copies of keys are not wiped from memory.
+
+**Going back** takes libp2p's `noise` and `yamux` features, and its two configurations in `transport::swarm`, as
+`stock()` in `transport/tests.rs` has them. The lab also needs its muxer that puts the `Edge` around each stream
+again, which db8317e removed. Nodes can change one at a time, since the wire is the same. The price is the first
+two rows of the first table.
 
 ## Tried, and left out
 

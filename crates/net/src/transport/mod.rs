@@ -1,6 +1,8 @@
 //! TCP, Noise and yamux, with the node's [`Edge`] around every dial and stream.
 
 mod noise;
+#[cfg(test)]
+mod puppet;
 mod queue;
 #[cfg(test)]
 mod tests;

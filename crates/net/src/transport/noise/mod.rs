@@ -5,6 +5,8 @@
 
 mod curve;
 mod records;
+#[cfg(test)]
+mod tests;
 
 use std::future::poll_fn;
 use std::io;
@@ -108,19 +110,5 @@ impl<S: Socket> OutboundConnectionUpgrade<S> for Noise {
 
     fn upgrade_outbound(self, socket: S, _: Self::Info) -> Self::Future {
         self.shake_hands(socket, true).boxed()
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_proof_holds_for_its_own_static_key_only() {
-        let keys = Keypair::generate_ed25519();
-        let (noise, other) = (Noise::new(&keys), Noise::new(&keys));
-        assert_eq!(proven(&noise.proof, &noise.secret.public), Some(keys.public().to_peer_id()));
-        assert_eq!(proven(&noise.proof, &other.secret.public), None);
-        assert_eq!(proven(&[], &noise.secret.public), None);
     }
 }

@@ -100,10 +100,15 @@ impl<S: Socket> Secured<S> {
 impl<S: Socket> AsyncRead for Secured<S> {
     fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context<'_>, out: &mut [u8]) -> Poll<io::Result<usize>> {
         let Parts { socket, cipher, reader, unread, .. } = &mut *self.0;
-        while unread.is_empty() {
+        if unread.is_empty() {
             ready!(reader.poll_record(cx, socket))?;
-            let Some(record) = reader.take() else { break };
+            let Some(record) = reader.take() else { return Poll::Ready(Ok(0)) };
             *unread = open(record, |sealed, plain| cipher.read_message(sealed, plain))?.into();
+        }
+        if unread.is_empty() {
+            // An empty record is not the end, and a flood of them must not keep the thread.
+            cx.waker().wake_by_ref();
+            return Poll::Pending;
         }
         Poll::Ready(Ok(unread.read(out)))
     }

@@ -5,6 +5,8 @@
 //! or for the end.
 
 mod session;
+#[cfg(test)]
+mod tests;
 
 use std::cell::RefCell;
 use std::future::{Ready, poll_fn, ready};
@@ -13,14 +15,22 @@ use std::iter::{Once, once};
 use std::pin::Pin;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, Waker};
+use std::time::Duration;
 
 use futures::{AsyncRead, AsyncWrite};
 use libp2p::core::muxing::{StreamMuxer, StreamMuxerEvent};
 use libp2p::core::upgrade::{InboundConnectionUpgrade, OutboundConnectionUpgrade, UpgradeInfo};
+use tokio::time::{Sleep, sleep};
 
 use self::session::{Session, StreamId};
 use super::Socket;
 use crate::{Edge, Substream};
+
+/// Then the thread and the connection's lock go to others, however fast the other side sends.
+const READS_A_TURN: usize = 16;
+
+/// libp2p waits for a close without limit, and counts the connection meanwhile. The other side may never read.
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
 
 thread_local! {
     static SCRATCH: RefCell<Vec<u8>> = RefCell::new(vec![0; 64 << 10]);
@@ -73,21 +83,33 @@ impl Connection {
         if self.session.ended.is_some() {
             return Poll::Ready(Ok(()));
         }
-        SCRATCH.with_borrow_mut(|scratch| {
-            while let Poll::Ready(read) = Pin::new(&mut *socket).poll_read(cx, scratch) {
-                match read? {
-                    0 => return Err(io::ErrorKind::UnexpectedEof.into()),
-                    read => self.session.receive(&scratch[..read])?,
+        let has_more = SCRATCH.with_borrow_mut(|scratch| {
+            for _ in 0..READS_A_TURN {
+                match Pin::new(&mut *socket).poll_read(cx, scratch)? {
+                    Poll::Pending => return Ok(false),
+                    Poll::Ready(0) => return Err(io::ErrorKind::UnexpectedEof.into()),
+                    Poll::Ready(read) => self.session.receive(&scratch[..read])?,
                 }
             }
-            io::Result::Ok(())
+            io::Result::Ok(true)
         })?;
         if !self.session.inbound.is_empty() {
             self.libp2p.wake_by_ref();
         }
         self.pump = Some(cx.waker().clone());
+        let end = self.send(cx, socket);
+        if has_more {
+            // Even a socket that can no longer be written is read to its end.
+            self.wake_pump();
+            return Poll::Pending;
+        }
+        end
+    }
+
+    /// Ready once nothing more can be sent.
+    fn send(&mut self, cx: &mut Context<'_>, socket: &mut impl Socket) -> Poll<io::Result<()>> {
         std::task::ready!(self.session.unsent.poll_write_to(cx, socket))?;
-        self.session.blocked.drain(..).for_each(Waker::wake);
+        self.session.on_sent();
         if self.is_closing {
             return Pin::new(socket).poll_close(cx);
         }
@@ -103,6 +125,7 @@ impl Connection {
 pub struct Muxer {
     connection: Arc<Mutex<Connection>>,
     edge: Option<Arc<dyn Edge>>,
+    close_timeout: Option<Pin<Box<Sleep>>>,
 }
 
 impl Muxer {
@@ -117,7 +140,7 @@ impl Muxer {
                 connection.libp2p.wake_by_ref();
             })
         }));
-        Muxer { connection, edge }
+        Muxer { connection, edge, close_timeout: None }
     }
 
     /// The connection, which will wake this task with its news.
@@ -158,7 +181,11 @@ impl StreamMuxer for Muxer {
         Poll::Ready(Ok(self.stream(id)))
     }
 
-    fn poll_close(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+    fn poll_close(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        let timeout = self.close_timeout.get_or_insert_with(|| Box::pin(sleep(CLOSE_TIMEOUT)));
+        if timeout.as_mut().poll(cx).is_ready() {
+            return Poll::Ready(Err(io::ErrorKind::TimedOut.into()));
+        }
         let mut connection = self.watch(cx);
         connection.is_closing = true;
         connection.wake_pump();

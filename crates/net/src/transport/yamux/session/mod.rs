@@ -1,5 +1,8 @@
 //! The yamux protocol of one connection, without I/O.
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::VecDeque;
 use std::io;
 use std::task::{Poll, Waker};
@@ -23,6 +26,8 @@ const RST: u8 = 8;
 const FIRST_WINDOW: u32 = 256 << 10;
 /// All the windows of a connection together grow by no more than this.
 const MOST_GROWTH: u32 = 16 << 20;
+/// A frame is held until it is whole, before any window counts it. The `yamux` crate has the same limit.
+const MOST_FRAME: usize = 1 << 20;
 /// Further streams that the other side opens are reset.
 const MOST_STREAMS: usize = 256;
 /// Writers wait while this much is unsent, so that one stream cannot hold up the others for long.
@@ -40,8 +45,8 @@ pub struct Session {
     pub inbound: VecDeque<StreamId>,
     /// Nothing more will come or go.
     pub ended: Option<io::ErrorKind>,
-    /// Writers that wait for `unsent` to drain.
-    pub blocked: Vec<Waker>,
+    /// Some writer waits for `unsent` to drain.
+    is_blocked: bool,
     /// The start of a frame.
     partial: Queue,
     streams: FxHashMap<StreamId, Stream>,
@@ -111,14 +116,9 @@ impl Session {
         if stream.said_end || self.ended.is_some() {
             return Poll::Ready(Err(io::ErrorKind::BrokenPipe.into()));
         }
-        if stream.credit == 0 {
+        if stream.credit == 0 || self.unsent.len() >= FULL {
+            self.is_blocked |= stream.credit > 0;
             stream.writer = Some(waker.clone());
-            return Poll::Pending;
-        }
-        if self.unsent.len() >= FULL {
-            if !self.blocked.iter().any(|blocked| blocked.will_wake(waker)) {
-                self.blocked.push(waker.clone());
-            }
             return Poll::Pending;
         }
         let count = bytes.len().min(FULL).min(stream.credit as usize);
@@ -148,7 +148,13 @@ impl Session {
     pub fn end(&mut self, why: io::ErrorKind) {
         self.ended.get_or_insert(why);
         self.streams.values_mut().for_each(Stream::wake);
-        self.blocked.drain(..).for_each(Waker::wake);
+    }
+
+    /// The socket has taken all of `unsent`.
+    pub fn on_sent(&mut self) {
+        if std::mem::take(&mut self.is_blocked) {
+            self.streams.values_mut().filter_map(|stream| stream.writer.take()).for_each(Waker::wake);
+        }
     }
 
     /// Takes bytes from the socket.
@@ -158,7 +164,7 @@ impl Session {
         while let Some(&[version, kind, _, flags, a, b, c, d, e, f, g, h]) = partial.first_chunk() {
             let (id, number) = (u32::from_be_bytes([a, b, c, d]), u32::from_be_bytes([e, f, g, h]));
             let length = if kind == DATA { number as usize } else { 0 };
-            if version != 0 || length > (FIRST_WINDOW + MOST_GROWTH) as usize {
+            if version != 0 || length > MOST_FRAME {
                 return Err(io::ErrorKind::InvalidData.into());
             }
             if partial.len() < HEADER_BYTES + length {
@@ -180,7 +186,7 @@ impl Session {
 
     fn on_frame(&mut self, id: StreamId, flags: u8, body: &[u8], credit: u32) -> io::Result<()> {
         if flags & SYN != 0 {
-            if id % 2 == self.next_id % 2 || self.streams.contains_key(&id) {
+            if id == 0 || id % 2 == self.next_id % 2 || self.streams.contains_key(&id) {
                 return Err(io::ErrorKind::InvalidData.into());
             }
             if self.streams.len() < MOST_STREAMS {
@@ -191,7 +197,8 @@ impl Session {
             }
         }
         let Some(stream) = self.streams.get_mut(&id) else { return Ok(()) };
-        if stream.read as usize + stream.unread.len() + body.len() > stream.window as usize {
+        let room = (stream.window - stream.read) as usize - stream.unread.len();
+        if body.len() > room || (stream.heard_end && !body.is_empty()) {
             return Err(io::ErrorKind::InvalidData.into());
         }
         stream.unread.push(body);
@@ -206,24 +213,4 @@ impl Session {
 fn header(kind: u8, flags: u8, id: StreamId, number: u32) -> [u8; HEADER_BYTES] {
     let ([a, b, c, d], [e, f, g, h]) = (id.to_be_bytes(), number.to_be_bytes());
     [0, kind, 0, flags, a, b, c, d, e, f, g, h]
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_sender_cannot_make_it_hold_more_than_its_limits() {
-        let mut flooded = Session::new(false);
-        flooded.receive(&header(DATA, SYN, 1, FIRST_WINDOW)).unwrap();
-        flooded.receive(&vec![0; FIRST_WINDOW as usize]).unwrap();
-        assert!(flooded.receive(&[&header(DATA, 0, 1, 1)[..], &[0]].concat()).is_err());
-
-        let mut crowded = Session::new(false);
-        (0..1000).for_each(|n| crowded.receive(&header(CREDIT, SYN, 2 * n + 1, 0)).unwrap());
-        assert_eq!(crowded.inbound.len(), MOST_STREAMS);
-
-        let mut pinged = Session::new(false);
-        assert!((0..MOST_UNSENT).any(|_| pinged.receive(&header(PING, SYN, 0, 0)).is_err()));
-    }
 }

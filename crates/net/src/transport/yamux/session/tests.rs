@@ -1,0 +1,127 @@
+use std::sync::Arc;
+
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+
+use super::*;
+use crate::transport::puppet::Sleeper;
+
+/// One that has a stream, and a socket that takes nothing.
+fn clogged() -> Session {
+    let mut session = Session::new(false);
+    session.receive(&header(CREDIT, SYN, 1, 0)).unwrap();
+    assert!(session.write(1, &[0; FULL], Waker::noop()).is_ready());
+    session
+}
+
+#[test]
+fn a_sender_cannot_make_it_hold_more_than_its_limits() {
+    let mut flooded = Session::new(false);
+    flooded.receive(&header(DATA, SYN, 1, FIRST_WINDOW)).unwrap();
+    flooded.receive(&vec![0; FIRST_WINDOW as usize]).unwrap();
+    assert!(flooded.receive(&[&header(DATA, 0, 1, 1)[..], &[0]].concat()).is_err());
+
+    let mut crowded = Session::new(false);
+    (0..1000).for_each(|n| crowded.receive(&header(CREDIT, SYN, 2 * n + 1, 0)).unwrap());
+    assert_eq!(crowded.inbound.len(), MOST_STREAMS);
+
+    let mut pinged = Session::new(false);
+    assert!((0..MOST_UNSENT).any(|_| pinged.receive(&header(PING, SYN, 0, 0)).is_err()));
+}
+
+#[test]
+fn a_huge_frame_is_refused_by_its_header_alone() {
+    assert!(Session::new(false).receive(&header(DATA, 0, 1, 2 << 20)).is_err());
+}
+
+#[test]
+fn the_session_id_names_no_stream() {
+    assert!(Session::new(true).receive(&header(CREDIT, SYN, 0, 0)).is_err());
+}
+
+#[test]
+fn a_half_closed_stream_takes_credit_and_no_data() {
+    let mut session = Session::new(false);
+    session.receive(&[header(DATA, SYN | FIN, 1, 0), header(CREDIT, 0, 1, 1)].concat()).unwrap();
+    assert_eq!(session.read(1, &mut [0], Waker::noop()), Poll::Ready(0));
+    assert!(matches!(session.write(1, &[0], Waker::noop()), Poll::Ready(Ok(1))));
+    assert!(session.receive(&[&header(DATA, 0, 1, 1)[..], &[0]].concat()).is_err());
+}
+
+#[test]
+fn a_reset_wakes_a_writer_that_waits_for_the_socket() {
+    let (mut session, (sleeper, waker)) = (clogged(), Sleeper::with_waker());
+    assert!(session.write(1, &[0], &waker).is_pending());
+    session.receive(&header(CREDIT, RST, 1, 0)).unwrap();
+    assert!(sleeper.was_woken());
+    assert!(matches!(session.write(1, &[0], &waker), Poll::Ready(Err(_))));
+}
+
+#[test]
+fn a_drained_socket_wakes_its_writers() {
+    let (mut session, (sleeper, waker)) = (clogged(), Sleeper::with_waker());
+    assert!(session.write(1, &[0], &waker).is_pending());
+    session.unsent = Queue::default();
+    session.on_sent();
+    assert!(sleeper.was_woken());
+}
+
+#[test]
+fn a_released_stream_leaves_no_waker_behind() {
+    let (mut session, (sleeper, waker)) = (clogged(), Sleeper::with_waker());
+    assert!(session.write(1, &[0], &waker).is_pending());
+    session.release(1);
+    drop(waker);
+    assert_eq!(Arc::strong_count(&sleeper), 1);
+}
+
+/// Mostly well-formed, so that a session lives long enough to reach its limits.
+fn hostile_frame(rng: &mut StdRng, session: &Session) -> Vec<u8> {
+    let id = rng.random_range(0..12);
+    let is_new = id % 2 == 1 && !session.streams.contains_key(&id);
+    let flags = if is_new { SYN } else { [FIN, RST, ACK].get(rng.random_range(0..40)).map_or(0, |&f| f) };
+    let kind = *[DATA, DATA, CREDIT, PING].choose(rng).unwrap();
+    let number = rng.random::<u32>() >> rng.random_range(if kind == DATA { 15 } else { 0 }..32);
+    let mut frame = header(kind, flags, id, number).to_vec();
+    if rng.random_ratio(1, 100) {
+        frame[rng.random_range(0..HEADER_BYTES)] = rng.random();
+    }
+    frame.resize(HEADER_BYTES + if kind == DATA { number as usize } else { 0 }, 0);
+    frame
+}
+
+#[test]
+fn hostile_frames_neither_panic_nor_break_the_bounds() {
+    let (mut rng, mut buffer, mut has_grown) = (StdRng::seed_from_u64(1), vec![0; 1 << 18], false);
+    for _ in 0..2000 {
+        let (mut session, mut held) = (Session::new(false), Vec::new());
+        for _ in 0..500 {
+            let frame = hostile_frame(&mut rng, &session);
+            let (start, rest) = frame.split_at(rng.random_range(0..frame.len()));
+            if session.receive(start).and_then(|()| session.receive(rest)).is_err() {
+                break;
+            }
+            held.extend(session.inbound.pop_front());
+            let bytes = &mut buffer[..1 << rng.random_range(0..=18)];
+            match (rng.random_range(0..16), held.choose(&mut rng).copied()) {
+                (0, _) => held.push(session.open().unwrap()),
+                (1, _) => session.unsent = Queue::default(),
+                (2, Some(id)) => session.close(id),
+                (3, Some(id)) => {
+                    held.retain(|&other| other != id);
+                    session.release(id);
+                }
+                (4..8, Some(id)) => _ = session.write(id, bytes, Waker::noop()),
+                (_, Some(id)) => _ = session.read(id, bytes, Waker::noop()),
+                (_, None) => {}
+            }
+            let streams = || session.streams.values();
+            assert!(streams().all(|stream| stream.unread.len() <= stream.window as usize));
+            assert_eq!(streams().map(|stream| stream.window - FIRST_WINDOW).sum::<u32>(), session.growth);
+            assert!(session.growth <= MOST_GROWTH && session.partial.len() < HEADER_BYTES + MOST_FRAME);
+            has_grown |= session.growth > 0;
+        }
+    }
+    assert!(has_grown);
+}
