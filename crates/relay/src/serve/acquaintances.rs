@@ -1,48 +1,85 @@
 //! The peers that a volunteer remembers, so that it can come back when those that it joined by are gone.
 
+use std::cmp::Reverse;
 use std::path::{Path, PathBuf};
-use std::{fs, io, process};
+use std::{fs, io};
 
-use relay_net::JoinAddress;
+use relay_net::{JoinAddress, peer_name};
 
 /// All are dialed at once when they are needed.
 const MOST: usize = 64;
 
-/// A file with an address a line, the latest first. It is only a hint: one that is lost or torn costs no more.
+/// A folder with a file for each peer, so that volunteers who share it add to each other's memory and never
+/// overwrite it. It is only a hint: a file that is lost or torn costs no more.
 pub struct Acquaintances {
-    path: Option<PathBuf>,
-    known: Vec<JoinAddress>,
+    folder: Option<PathBuf>,
+    saved: Vec<JoinAddress>,
 }
 
 impl Acquaintances {
-    pub fn load(path: Option<PathBuf>) -> Acquaintances {
-        let text = path.as_ref().and_then(|path| fs::read_to_string(path).ok()).unwrap_or_default();
-        Acquaintances { path, known: text.lines().filter_map(|line| line.parse().ok()).take(MOST).collect() }
+    pub fn new(folder: Option<PathBuf>) -> Acquaintances {
+        Acquaintances { folder, saved: Vec::new() }
     }
 
-    pub fn known(&self) -> &[JoinAddress] {
-        &self.known
+    /// The latest first.
+    pub fn recall(&self) -> Vec<JoinAddress> {
+        let files = self.folder.iter().flat_map(|folder| newest_first(folder));
+        files.filter_map(|file| fs::read_to_string(file).ok()?.parse().ok()).take(MOST).collect()
     }
 
     /// Older ones stay while there is room, so that a short run does not forget a long one's.
     pub fn update(&mut self, latest: &[JoinAddress]) {
-        if latest.iter().all(|peer| self.known.contains(peer)) {
-            return;
-        }
-        let older = self.known.iter().filter(|old| latest.iter().all(|peer| peer.0.id != old.0.id));
-        self.known = latest.iter().chain(older).take(MOST).cloned().collect();
-        if let Some(path) = &self.path
-            && let Err(error) = self.save(path)
+        let Some(folder) = &self.folder else { return };
+        let new: Vec<_> = latest.iter().filter(|peer| !self.saved.contains(peer)).collect();
+        if !new.is_empty()
+            && let Err(error) = save(folder, &new)
         {
-            tracing::warn!("cannot remember peers in {}: {error}", path.display());
-            self.path = None;
+            tracing::warn!("cannot remember peers in {}: {error}", folder.display());
+            self.folder = None;
         }
+        self.saved = latest.to_vec();
+    }
+}
+
+fn save(folder: &Path, peers: &[&JoinAddress]) -> io::Result<()> {
+    fs::create_dir_all(folder)?;
+    for peer in peers.iter().rev() {
+        fs::write(folder.join(peer_name(peer.0.id)), peer.to_string())?;
+    }
+    for old in newest_first(folder).iter().skip(MOST) {
+        // Another volunteer may have been quicker.
+        let _ = fs::remove_file(old);
+    }
+    Ok(())
+}
+
+fn newest_first(folder: &Path) -> Vec<PathBuf> {
+    let mut files: Vec<_> = fs::read_dir(folder).into_iter().flatten().flatten().collect();
+    files.sort_by_cached_key(|file| Reverse(file.metadata().and_then(|about| about.modified()).ok()));
+    files.iter().map(fs::DirEntry::path).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use relay_net::Identity;
+
+    use super::*;
+
+    fn someone() -> JoinAddress {
+        let name = peer_name(Identity::random().id());
+        format!("/ip4/127.0.0.1/tcp/4001/p2p/{name}").parse().unwrap()
     }
 
-    fn save(&self, path: &Path) -> io::Result<()> {
-        fs::create_dir_all(path.parent().expect("it is in a folder"))?;
-        let draft = path.with_extension(process::id().to_string());
-        fs::write(&draft, self.known.iter().map(|peer| format!("{peer}\n")).collect::<String>())?;
-        fs::rename(draft, path)
+    #[test]
+    fn volunteers_on_one_machine_do_not_erase_each_other() {
+        let folder = tempfile::tempdir().unwrap();
+        let open = || Acquaintances::new(Some(folder.path().join("peers")));
+        let (mut first, mut second, met) = (open(), open(), [someone(), someone()]);
+        first.update(&met[..1]);
+        second.update(&met[1..]);
+        assert!(met.iter().all(|peer| open().recall().contains(peer)));
+
+        (0..2 * MOST).for_each(|_| first.update(&[someone()]));
+        assert_eq!(newest_first(&folder.path().join("peers")).len(), MOST);
     }
 }

@@ -78,7 +78,7 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     let metrics = metrics.context("cannot serve metrics there; choose another place with --metrics")?;
     let mut acquaintances = args.acquaintances();
     let mut contribution = Contribution::new(args.report_every, output);
-    let mut options = args.peer_options(acquaintances.known(), output).await?;
+    let mut options = args.peer_options(&acquaintances.recall(), output).await?;
     let mut fetches = Fetches::of(&mut options.node, output);
     let (model, offer) = (options.node.model.info().name.clone(), Offer::of(&options));
     let mut peer = Peer::start(options).await?;
@@ -135,7 +135,7 @@ impl Args {
     fn acquaintances(&self) -> Acquaintances {
         let joined = self.swarm.join.first().filter(|_| !self.die_with_parent);
         let by_joined = || Some(flags::cache_dir().join("peers").join(peer_name(joined?.0.id)));
-        Acquaintances::load(self.data.as_ref().map(|dir| dir.join("peers")).or_else(by_joined))
+        Acquaintances::new(self.data.as_ref().map(|dir| dir.join("peers")).or_else(by_joined))
     }
 
     async fn peer_options(mut self, known: &[JoinAddress], output: Output) -> anyhow::Result<PeerOptions> {
