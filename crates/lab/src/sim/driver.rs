@@ -188,6 +188,9 @@ impl Driver<'_> {
         self.meter.count(Some(message.kind()), bytes);
         if let Some(tapping) = &mut self.tapping {
             tapping.send(self.now, self.node, to.node, &message);
+            if tapping.tap.loses(self.node, to.node) {
+                return;
+            }
         }
         let parcel = Parcel { payload: Payload::Protocol(message), bytes, dial, linger: LINGER };
         self.network.send(&self.ground.terrain, self.node, to, parcel);

@@ -15,6 +15,11 @@ pub trait Tap: Send {
         None
     }
 
+    /// Whether what one node sends to another is lost without a word.
+    fn loses(&mut self, _from: Node, _to: Node) -> bool {
+        false
+    }
+
     /// May change work before it is done.
     fn work(&mut self, _work: &mut Work) {}
 

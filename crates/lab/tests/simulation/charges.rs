@@ -3,10 +3,10 @@
 //! Each test makes one cost dwarf the rest, in a chain so short that no design can avoid it.
 
 use relay_lab::check::Promise;
-use relay_lab::history::{PeerState, Session};
+use relay_lab::history::PeerState;
 use relay_lab::scenario::Fault;
 
-use crate::story::Story;
+use crate::story::{Story, pace_ms};
 
 const FREE: [&str; 7] = [
     "network.rtt_ms=[[0.01]]",
@@ -23,17 +23,10 @@ fn story(costs: &[&str]) -> Story {
     Story::with(&[[0, 4], [4, 8]], &[&FREE[..], costs].concat())
 }
 
-/// The median wait between two tokens.
-fn pace_ms(session: &Session) -> i64 {
-    let mut waits: Vec<i64> = session.tokens.windows(2).map(|pair| pair[1].ms - pair[0].ms).collect();
-    waits.sort();
-    waits[waits.len() / 2]
-}
-
 #[test]
 fn each_block_takes_its_step_and_each_position_its_share() {
     let session = story(&["peers.0.step_ms=20", "peers.0.position_ms=5"]).ends_well();
-    assert_eq!(pace_ms(&session), 4 * (20 + 5));
+    assert_eq!(pace_ms(&session.tokens), 4 * (20 + 5));
     assert!(session.tokens[0].ms >= 4 * (20 + 32 * 5), "the prompt has 32 positions");
 }
 
@@ -43,14 +36,14 @@ fn a_slow_spell_multiplies_compute_and_ends() {
     story.run_until_delivered(1);
     story.strike_server_of(0, Fault::Slow { factor: 3.0, for_s: 6.0 });
     story.simulation.run_for(5.0);
-    assert_eq!(pace_ms(story.session()), 3 * 4 * 10);
-    assert_eq!(pace_ms(&story.ends_well()), 4 * 10);
+    assert_eq!(pace_ms(&story.session().tokens), 3 * 4 * 10);
+    assert_eq!(pace_ms(&story.ends_well().tokens), 4 * 10);
 }
 
 #[test]
 fn each_message_pays_half_the_round_trip() {
     // A token takes two legs in a ring, three if relayed, and four if each hop goes through the client.
-    let pace = pace_ms(&story(&["network.rtt_ms=[[100]]"]).ends_well());
+    let pace = pace_ms(&story(&["network.rtt_ms=[[100]]"]).ends_well().tokens);
     assert!([100, 150, 200].contains(&pace), "{pace} ms");
 }
 
@@ -58,7 +51,7 @@ fn each_message_pays_half_the_round_trip() {
 fn an_activation_is_charged_its_position_bytes() {
     // 100 ms a position. The first peer sends each on once, and perhaps once more for the client to save.
     let costs = ["model.position_bytes=12500", "peers.0.up_mbit=1", "load.prompt_tokens.max=1"];
-    let pace = pace_ms(&story(&costs).ends_well());
+    let pace = pace_ms(&story(&costs).ends_well().tokens);
     assert!((100..=210).contains(&pace), "{pace} ms");
 }
 

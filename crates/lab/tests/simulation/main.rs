@@ -1,6 +1,8 @@
 //! The protocol in the simulator, and the simulator itself.
 
 mod charges;
+mod detours;
+mod paths;
 mod planted_bugs;
 mod stories;
 mod story;

@@ -3,9 +3,7 @@
 use relay_lab::history::End;
 use relay_lab::scenario::Fault;
 
-use crate::story::Story;
-
-const TWO_OF_EACH: &[[u16; 2]] = &[[0, 4], [0, 4], [4, 8], [4, 8]];
+use crate::story::{Story, TWO_OF_EACH};
 
 #[test]
 fn a_session_outlives_any_fault_of_any_hop() {

@@ -1,11 +1,11 @@
 //! A harness for short stories: a few pinned peers, one user, and the checker at the end.
 
 use relay_lab::check::{Violation, check};
-use relay_lab::history::{self, End, NoticeKind, Reason};
+use relay_lab::history::{self, End, Ms, NoticeKind, Reason};
 use relay_lab::scenario::{Fault, Scenario};
 use relay_lab::sim::{Options, Simulation, Tap};
-use relay_lab::world::{Node, Session};
-use relay_protocol::Span;
+use relay_lab::world::{Node, RunOptions, Session};
+use relay_protocol::{Span, Strategy};
 
 /// Eight blocks, and one session of 200 tokens at time 0. The DHT lags too much to help with a repair.
 const WORLD: &str = r#"
@@ -39,6 +39,8 @@ const PEER: &str = "
     down_mbit = 100
 ";
 
+pub const TWO_OF_EACH: &[[u16; 2]] = &[[0, 4], [0, 4], [4, 8], [4, 8]];
+
 pub struct Story {
     pub scenario: Scenario,
     pub simulation: Simulation,
@@ -51,11 +53,16 @@ impl Story {
     }
 
     pub fn with(pins: &[[u16; 2]], settings: &[&str]) -> Story {
+        Story::following(Strategy::default(), pins, settings)
+    }
+
+    pub fn following(strategy: Strategy, pins: &[[u16; 2]], settings: &[&str]) -> Story {
         let peer = |(nth, pin)| format!("[[peers]]\nclass = 'peer{nth}'\npin = {pin:?}{PEER}");
         let text = WORLD.to_string() + &pins.iter().enumerate().map(peer).collect::<String>();
         let settings: Vec<String> = settings.iter().map(ToString::to_string).collect();
         let scenario = Scenario::parse(&text, &settings).unwrap();
-        let mut simulation = Simulation::new(&scenario, &Options::default()).unwrap();
+        let options = Options { run: RunOptions { strategy, settle_s: None }, ..Options::default() };
+        let mut simulation = Simulation::new(&scenario, &options).unwrap();
         simulation.run_until(|simulation| simulation.director().open_sessions() > 0);
         Story { scenario, simulation }
     }
@@ -121,6 +128,22 @@ impl Story {
         assert_eq!(history.sessions[0].end, End::Done);
         history.sessions.swap_remove(0)
     }
+}
+
+/// The median wait between two of these tokens.
+pub fn pace_ms(tokens: &[history::Token]) -> Ms {
+    waits_ms(tokens)[(tokens.len() - 1) / 2]
+}
+
+/// The longest.
+pub fn pause_ms(tokens: &[history::Token]) -> Ms {
+    waits_ms(tokens)[tokens.len() - 2]
+}
+
+fn waits_ms(tokens: &[history::Token]) -> Vec<Ms> {
+    let mut waits: Vec<Ms> = tokens.windows(2).map(|pair| pair[1].ms - pair[0].ms).collect();
+    waits.sort();
+    waits
 }
 
 fn session(simulation: &Simulation) -> &history::Session {
