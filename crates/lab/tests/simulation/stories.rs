@@ -29,7 +29,7 @@ fn a_session_outlives_any_fault_of_any_hop() {
 #[test]
 fn two_peers_share_the_blocks_of_one_that_is_lost() {
     // The client may or may not have heard of them by then.
-    for since_s in [1.5, 1.75, 2.0, 2.25, 2.5, 3.0, 3.5, 4.0, 4.25, 4.5, 5.0] {
+    for since_s in [1.5, 1.75, 2.0, 2.25, 2.5, 3.0, 3.5, 4.0, 4.25, 4.5, 5.0, 5.5, 6.0] {
         // A ring of one peer gets through the usual 200 tokens before the crash.
         let mut story = Story::with(&[[0, 8]], &["load.output_tokens=[1000, 1000]"]);
         story.run_until_delivered(20);
