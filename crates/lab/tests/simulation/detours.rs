@@ -1,12 +1,43 @@
 //! Standbys, moves and replays. Each is held against the same story without it.
 
+use relay_lab::history::Ms;
 use relay_lab::scenario::Fault;
-use relay_protocol::Strategy;
+use relay_protocol::{Recovery, Strategy};
 
 use crate::story::{Story, TWO_OF_EACH, pace_ms, pause_ms};
 
+/// One boundary's tape takes 4 s to cross a link.
+const LONG: &[&str] =
+    &["load.prompt_tokens={ median = 3000, sigma = 0, max = 3000 }", "load.output_tokens=[1000, 1000]"];
+
 fn without_moves() -> Strategy {
     Strategy { moves: false, ..Strategy::default() }
+}
+
+fn recovering(recovery: Recovery) -> Strategy {
+    Strategy { recovery, ..Strategy::default() }
+}
+
+/// A long session's longest pause, when its last hop is struck.
+fn pause_for(fault: Fault, strategy: Strategy) -> Ms {
+    let mut story = Story::following(strategy, TWO_OF_EACH, LONG);
+    story.run_until_delivered(600);
+    story.strike_server_of(7, fault);
+    pause_ms(&story.ends_well().tokens)
+}
+
+#[test]
+fn a_standby_shortens_a_long_session_s_pause() {
+    let [cold, staged, twin] = [Recovery::Cold, Recovery::Staged, Recovery::Twin]
+        .map(|recovery| pause_for(Fault::Vanish, recovering(recovery)));
+    assert!(2 * staged < cold && twin < staged, "cold {cold} ms, staged {staged}, twin {twin}");
+}
+
+#[test]
+fn a_session_is_off_a_leaving_peer_before_it_goes() {
+    let [crashed, left] =
+        [Fault::Crash, Fault::Leave].map(|fault| pause_for(fault, recovering(Recovery::Cold)));
+    assert!(left < 500 && crashed > 3000, "{left} ms for a peer that left, {crashed} for one that crashed");
 }
 
 #[test]
@@ -40,4 +71,25 @@ fn a_slow_peer_that_has_recovered_is_used_again() {
     story.simulation.run_for(60.0);
     assert_eq!(story.server_of(7), fast);
     story.ends_well();
+}
+
+#[test]
+fn a_replacement_may_fail_in_mid_replay() {
+    for recovery in [Recovery::Cold, Recovery::Striped] {
+        for fault in [Fault::Crash, Fault::Vanish, Fault::Freeze { for_s: 20.0 }] {
+            let mut story = Story::following(recovering(recovery), &[[0, 4], [4, 8], [4, 8], [4, 8]], LONG);
+            story.run_until_delivered(600);
+            let first = story.server_of(7);
+            story.simulation.strike(first, Fault::Crash);
+            story.simulation.run_for(0.5);
+            let (second, delivered) = (story.server_of(7), story.session().tokens.len());
+            story.simulation.run_for(1.5);
+            assert!(second != first && story.session().tokens.len() == delivered, "no replay is under way");
+
+            story.simulation.strike(second, fault);
+            story.run_until_delivered(delivered + 1);
+            assert!(![first, second].contains(&story.server_of(7)), "{recovery:?} {fault:?}");
+            story.ends_well();
+        }
+    }
 }

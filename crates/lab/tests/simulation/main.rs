@@ -3,6 +3,7 @@
 mod charges;
 mod detours;
 mod paths;
+mod placement;
 mod planted_bugs;
 mod stories;
 mod story;

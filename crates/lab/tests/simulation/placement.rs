@@ -1,0 +1,41 @@
+//! Peers that choose their own blocks.
+
+use std::collections::BTreeMap;
+
+use relay_lab::history::History;
+
+use crate::story::Story;
+
+const BLOCKS: usize = 96;
+
+/// How many peers serve each block at the end.
+fn holders(history: &History) -> [u32; BLOCKS] {
+    let last: BTreeMap<_, _> = history.peers.iter().map(|line| (&line.peer, line.served())).collect();
+    std::array::from_fn(|block| last.values().filter(|span| span.contains(&(block as u16))).count() as u32)
+}
+
+#[test]
+fn peers_that_join_together_cover_every_block_evenly_though_the_dht_lags() {
+    for (joiners, seed) in
+        [12, 24, 60].into_iter().flat_map(|joiners| (1..=4).map(move |seed| (joiners, seed)))
+    {
+        let class =
+            "{ class = 'free', count = 0, span = [8, 8], regions = [1], step_ms = 1, position_ms = 0.05,
+            cache_positions = 4096, load_s = 0.2, up_mbit = 100, down_mbit = 100 }";
+        let settings = [
+            format!("seed={seed}"),
+            format!("model.blocks={BLOCKS}"),
+            format!("peers=[{}]", class.replace('\n', "")),
+            format!(
+                "events=[{{ at_s = 0, do = 'join', class = 'free', count = {joiners} }}, \
+                 {{ at_s = 25, do = 'surge', sessions = 1, for_s = 0 }}]"
+            ),
+            "load.output_tokens=[2, 2]".into(),
+        ];
+        let (history, violations) = Story::with(&[], &settings.each_ref().map(String::as_str)).judge();
+        assert_eq!(violations, []);
+        let (holders, even) = (holders(&history), joiners * 8 / BLOCKS as u32);
+        let is_fair = |&count: &u32| count > 0 && count.abs_diff(even) <= 1;
+        assert!(holders.iter().all(is_fair), "{joiners} peers, seed {seed}: {holders:?}");
+    }
+}
