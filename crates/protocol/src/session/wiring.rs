@@ -22,6 +22,8 @@ const LONGEST_EXTRA_UPLOAD_MS: f32 = 2500.0;
 const STANDBY_FILL_S: f32 = 20.0;
 /// The share of the client's downlink that all copies together may take.
 const COPIES_DOWNLINK: f32 = 0.5;
+/// A peer with no sessions has no steps to hold up, so a stream may take this much more of its downlink.
+const IDLE_DOWNLINK: f32 = 0.4;
 
 impl Urgency {
     /// The share of its receiver's downlink that one stream may take.
@@ -41,7 +43,11 @@ impl Session {
         for index in 0..self.hops.len() {
             let urgency = self.urgency(now, &self.hops[index]);
             let hop = &mut self.hops[index];
-            (hop.feed.urgency, hop.feed.mbit) = (urgency, urgency.downlink_share() * hop.card.link.down_mbit);
+            // A replay into the chain comes from two senders at once, unless recovery is cold.
+            let is_sole_sender = !hop.is_main() || shared.config.strategy.recovery == Recovery::Cold;
+            let idleness = if is_sole_sender { (1.0 + f32::from(hop.card.hops)).powi(-2) } else { 0.0 };
+            let share = urgency.downlink_share() + idleness * IDLE_DOWNLINK;
+            (hop.feed.urgency, hop.feed.mbit) = (urgency, share * hop.card.link.down_mbit);
             if hop.is_main() && hop.copy.is_none() {
                 self.restart_copy(index);
             }
