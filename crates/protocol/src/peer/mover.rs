@@ -96,7 +96,7 @@ impl Mover {
             Phase::Joining if joined => match own.config.holding {
                 Holding::Any(0) => self.settle(now, own),
                 Holding::Any(len) => {
-                    let span = coverage(own, |_| true).best(len, &mut own.dice);
+                    let span = coverage(own, false).best(len, &mut own.dice);
                     self.intend(now, own, span);
                 }
                 Holding::Pinned(span) => self.take(now, own, server, span),
@@ -134,7 +134,7 @@ impl Mover {
     fn review(&mut self, now: Time, own: &mut Own, server: &Server) {
         self.settle(now, own);
         if !own.card.pinned && !own.card.span.is_empty() {
-            let coverage = coverage(own, |_| true);
+            let coverage = coverage(own, false);
             let best = coverage.best(own.card.span.len(), &mut own.dice);
             if is_worth_moving(own, server, &coverage, best) {
                 self.intend(now, own, best);
@@ -148,10 +148,9 @@ impl Mover {
     }
 
     fn decide(&mut self, now: Time, own: &mut Own, server: &mut Server, target: Span) {
-        let me = own.card.contact.id;
-        let ahead = coverage(own, |card| card.contact.id < me);
+        let ahead = coverage(own, true);
         if own.card.span.is_empty() {
-            let best = coverage(own, |_| true).best(target.len(), &mut own.dice);
+            let best = coverage(own, false).best(target.len(), &mut own.dice);
             self.rechosen += 1;
             if self.rechosen <= MOST_RECHOICES && ahead.worth(best) > RECHOOSE_GAIN * ahead.worth(target) {
                 self.intend(now, own, best);
@@ -202,18 +201,22 @@ impl Mover {
     }
 }
 
-/// Where the other peers will be, if those intents come true that `believe` accepts.
-/// A peer with sessions moves only for the whole swarm's sake: its neighbourhood is left to newcomers.
-fn coverage(own: &Own, believe: impl Fn(&Card) -> bool) -> Coverage {
+/// Where the other peers will be.
+///
+/// To one that is `deciding`, the intents of those with lower ids come true and the rest do not. To one that is only
+/// looking, a peer with an intent counts in both places, or it would rush to fill holes that are never left.
+fn coverage(own: &Own, deciding: bool) -> Coverage {
     let node = &own.config.node;
-    let weigh = |card: &Card| {
-        let next = card.next.filter(|_| card.state == PeerState::Draining || believe(card));
-        (
-            next.unwrap_or(card.span),
-            if node.strategy.place_by_region && own.card.hops == 0 { kinship(&own.card, card) } else { 1.0 },
-        )
+    // A peer with sessions moves only for the whole swarm's sake: its neighbourhood is left to newcomers.
+    let is_regional = node.strategy.place_by_region && own.card.hops == 0;
+    let places = |card: &Card| {
+        let is_ahead = deciding && card.contact.id < node.id;
+        let is_going = card.next.is_some() && (card.state == PeerState::Draining || is_ahead);
+        let next = card.next.filter(|_| is_going || !deciding);
+        let weight = if is_regional { kinship(&own.card, card) } else { 1.0 };
+        next.into_iter().chain((!is_going).then_some(card.span)).map(move |span| (span, weight))
     };
-    Coverage::new(node.model.blocks, own.view.live().map(|card| weigh(card)))
+    Coverage::new(node.model.blocks, own.view.live().flat_map(|card| places(card)))
 }
 
 fn is_worth_moving(own: &Own, server: &Server, coverage: &Coverage, target: Span) -> bool {
