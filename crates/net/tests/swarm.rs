@@ -21,13 +21,14 @@ impl Swarm {
         let model = Arc::new(Model::open(&ModelSpec::Seeded(blocks)).unwrap());
         let founder = PeerOptions::new(NodeOptions::new(model.clone(), Vec::new()), Holding::Any(0));
         let mut swarm = Swarm { model, founder: Peer::join(founder).await.unwrap(), peers: Vec::new() };
-        for (start, end) in spans {
+        let serve = async |(start, end)| {
             let span = Span::new(start, end);
             let mut peer =
                 Peer::join(PeerOptions::new(swarm.options(), Holding::Pinned(span))).await.unwrap();
             while peer.next_event().await.unwrap() != PeerEvent::Serving(span) {}
-            swarm.peers.push(peer);
-        }
+            peer
+        };
+        swarm.peers = futures::future::join_all(spans.into_iter().map(serve)).await;
         swarm
     }
 
