@@ -2,20 +2,23 @@
 
 ## The software's own cost
 
-`cargo bench -p relay --bench loopback`: `seeded:96` on 12 peers of 8 blocks, no delays, the plain protocol
-(every hop through the client). Five sessions of 500 tokens for each row, each checked against the reference.
+`cargo bench -p relay --bench loopback`: `seeded:96` on 12 peers of 8 blocks, no delays.
+Five sessions of 500 tokens for each row, each checked against the reference.
 A token's time counts from the start of the client's process; its CPU is summed over all processes.
-Taken at 0523765, on 32 AMD EPYC cores that other work shared (load average 22 to 28).
+The plain protocol (every hop through the client) was taken at 0523765, on 32 AMD EPYC cores that other work shared
+(load average 22 to 28); the ring at 8ed4fbb, on six of them (load average 9). So the two are not a paired comparison.
 
 | median (range) | ms a token | ms of CPU a token | longest pause, ms |
 | --- | --- | --- | --- |
 | target | 10 | 5 | |
-| nothing fails | 2.29 (2.24 to 2.37) | 2.12 (1.96 to 2.24) | 4.7 |
-| a peer is killed halfway | 3.29 (2.77 to 3.52) | 2.76 (2.22 to 2.92) | 211 |
+| plain, nothing fails | 2.29 (2.24 to 2.37) | 2.12 (1.96 to 2.24) | 4.7 |
+| plain, a peer is killed halfway | 3.29 (2.77 to 3.52) | 2.76 (2.22 to 2.92) | 211 |
+| ring, nothing fails | 1.89 (1.72 to 2.24) | 2.00 (1.82 to 2.34) | 3.9 |
+| ring, a peer is killed halfway | 2.17 (1.72 to 2.58) | 2.28 (1.72 to 2.70) | 68 (9 to 72) |
 
-The largest idle peer holds 12.8 MB, against a target of 30. At a load average of 90, an earlier commit took
-5.0 ms and 4.5 ms of CPU a token, so compare only runs on a like machine. That commit paused 13 ms for the
-kill; why it is now 211 ms has not been traced.
+The largest idle peer holds 12.8 MB when plain and 17.3 in a ring, against a target of 30.
+At a load average of 90, an earlier plain commit took 5.0 ms and 4.5 ms of CPU a token, so compare only runs on a
+like machine. That commit paused 13 ms for the kill; why it later took 211 ms has not been traced.
 
 The first run missed the memory target, at 34.0 MB. The cause was mimalloc asking for transparent huge pages:
 a lone peer had 19 MB of anonymous memory with them, and 2.5 MB without. Hence its `no_thp` feature.

@@ -25,20 +25,30 @@ chain. The promises must survive the translation.
 ## 1,000 streams
 
 `cargo bench -p relay --bench gateway`: 200 tokens each, six peers of `seeded:12`, no emulated delay, every stream
-equal to the reference. One run, on the plain protocol (354b6ea), with everything on six cores that other work shared.
+equal to the reference. One run each, with everything on six cores that other work shared: the plain protocol at
+354b6ea, and the ring at b9aef59 with the change to admission below.
 
 | | tokens/s | wait p50 | p99 | longest | gateway's CPU a token | its memory |
 | --- | --- | --- | --- | --- | --- | --- |
-| nothing fails | 3,127 | 314 ms | 495 ms | 582 ms | 386 µs | 117 MB |
-| a peer is killed, and 515 streams repaired | 3,277 | 296 ms | 469 ms | 596 ms | 369 µs | 116 MB |
+| plain, nothing fails | 3,127 | 314 ms | 495 ms | 582 ms | 386 µs | 117 MB |
+| plain, a peer is killed | 3,277 | 296 ms | 469 ms | 596 ms | 369 µs | 116 MB |
+| ring, nothing fails | 22,325 | 14 ms | 1 s | 1.7 s | 73 µs | 165 MB |
+| ring, a peer is killed | 23,560 | 27 ms | 491 ms | 1.8 s | 68 µs | 168 MB |
 
 HTTP was not the limit: `perf` put 69% of the gateway's time in the plain client advancing every session on each input.
+
+The ring at first failed this benchmark: peers with ample cache answered `busy`. Each session declares how many steps a
+second it will bring, which on loopback is hundreds, so a few seemed to fill a peer. But sessions only go as fast as
+they are let. With admission counting at most 10 steps a second for each, all 1,000 are served.
+
+The ring's longest waits are worse than the plain protocol's, and 995 of its streams changed their route though
+nothing failed. Why has not been traced.
 
 ## What failed
 
 The test with the stock `openai` package failed when first run. Its twelve streams were exact through the kill, but
 the plain protocol does not batch across sessions. Thirteen took 104 ms a token where one takes 16, and the request
-that was not streamed missed its 60 s. The test was left as it was, for batching to pass.
+that was not streamed missed its 60 s. The test was left as it was, and passes now that steps are batched.
 
 Five planted bugs each failed a test: no bound on the send buffer, no holding back for a stop, or for a split
 character, `[DONE]` after a failure, and buttons outside `up`.

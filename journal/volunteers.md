@@ -21,6 +21,9 @@ then come from strangers and lie on disks that rot, while one wrong bit breaks t
 - **Speed is measured on zeros.** A peer must state its cost before it has chosen blocks, let alone fetched them.
   The kernels take the same time for any weights, so it times blocks of zeros in the right shape and format, and
   enough of them to spill the CPU's caches.
+- **A file for each remembered peer.** One list for all was the first design. Volunteers on one machine shared it,
+  and the last to write replaced it with a list that lacked the writer itself, which in the test of rejoining was the
+  only peer left alive.
 
 ## Measured
 
