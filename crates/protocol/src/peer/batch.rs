@@ -14,6 +14,7 @@ const KNEES: std::ops::RangeInclusive<f32> = 8.0..=128.0;
 const REPLAY_KNEES: f32 = 4.0;
 const PROMPT_KNEES: f32 = 1.25;
 const IDLE_KNEES: f32 = 0.3;
+const LONGEST_OVERTAKEN: Duration = Duration::from_secs(3);
 /// No hop's caches are in this slot.
 const TRIAL_SLOT: Slot = Slot(0);
 
@@ -50,7 +51,7 @@ impl Server {
             return;
         }
         let mut batch = Vec::with_capacity(self.ready.len());
-        for (key, positions) in self.choose(own) {
+        for (key, positions) in self.choose(now, own) {
             let hop = self.hops.get_mut(&key).expect("closed hops leave the line");
             self.admission.cache(hop.order.need.span, positions);
             batch.push((key, hop.begin(now, positions)));
@@ -98,7 +99,7 @@ impl Server {
     }
 
     /// The hops of the next batch, and how many positions of each.
-    fn choose(&self, own: &Own) -> Vec<(HopKey, u32)> {
+    fn choose(&self, now: Time, own: &Own) -> Vec<(HopKey, u32)> {
         let Strategy { batching, chunking, .. } = own.config.node.strategy;
         let cost = own.config.cost;
         let one_knee = (cost.step_ms / cost.position_ms).min(*KNEES.end()).max(*KNEES.start());
@@ -110,15 +111,16 @@ impl Server {
             if !chunking || backlog <= STEP_ROWS && urgency != Urgency::Lazy {
                 chosen.push((key, backlog));
             } else {
-                bulk.push((urgency, backlog, key));
+                // The shortest go first, so that few sessions wait. But a long replay must not wait for ever.
+                let is_overdue = urgency == Urgency::Stalled && now - hop.admitted >= LONGEST_OVERTAKEN;
+                bulk.push((urgency, if is_overdue { hop.admitted } else { now }, backlog, key));
             }
         }
-        // The shortest first, so that as few sessions as possible wait.
-        bulk.sort_by_key(|&(urgency, backlog, _)| (urgency, backlog));
+        bulk.sort_by_key(|&(urgency, turn, backlog, _)| (urgency, turn, backlog));
         // With no step aboard, one long batch is in fewer steps' way than several short ones.
         let knee = if chosen.is_empty() { 2.0 * one_knee } else { one_knee };
         let mut taken = 0;
-        for (urgency, backlog, key) in bulk {
+        for (urgency, _, backlog, key) in bulk {
             let positions = backlog
                 .min(((urgency.knees() * knee).min(REPLAY_KNEES * one_knee) as u32).saturating_sub(taken));
             if positions > 0 {

@@ -10,6 +10,8 @@ use crate::*;
 
 /// How long it may take to compute all the staged sessions of one lost peer, were they at their full length.
 const LONGEST_TAKEOVER_MS: f32 = 2500.0;
+/// A standby that is called on is sent elsewhere if it would wait longer than this for its turn.
+const STANDBY_WAIT_MS: u32 = 4000;
 /// Further hops are refused as full.
 const MOST_HOPS: usize = 8192;
 
@@ -52,16 +54,13 @@ impl Server {
     pub(super) fn activate(&mut self, now: Time, own: &mut Own, order: &Order) -> Result<(), Refusal> {
         let hop = &self.hops[&order.key];
         let Need { span, positions, .. } = hop.order.need;
-        // Whatever it lacks, it is further along than any other peer would be.
-        let catch_up = CatchUp {
-            rows: positions.min(order.need.catch_up.rows).saturating_sub(hop.begun),
-            passes_on: false,
-            wait_ms: u32::MAX,
-            replaces: 0,
-        };
+        // It has its inputs, which makes it worth a longer wait than a stranger, but not any wait.
+        let rows = positions.min(order.need.catch_up.rows).saturating_sub(hop.begun);
+        let catch_up = CatchUp { rows, passes_on: false, wait_ms: STANDBY_WAIT_MS, replaces: 0 };
         let need = Need { span, positions, catch_up, ..order.need };
         self.admit(now, own, (hop.client, order.key.session), &need)?;
-        self.hops.get_mut(&order.key).expect("standbys do not yield").order.need = need;
+        let hop = self.hops.get_mut(&order.key).expect("standbys do not yield");
+        (hop.order.need, hop.admitted) = (need, now);
         Ok(())
     }
 

@@ -22,6 +22,8 @@ pub(super) struct Hop {
     /// The client's latest word, with the room as it was granted.
     pub order: Order,
     pub promise: Promise,
+    /// When it was granted its room.
+    pub admitted: Time,
     pub lease_ends: Time,
     pub inputs: Tape,
     pub outputs: Tape,
@@ -56,6 +58,7 @@ impl Hop {
             slot,
             order: order.clone(),
             promise,
+            admitted: now,
             lease_ends: now + LEASE,
             inputs: Tape::new(model, span.start, 0..positions),
             outputs: Tape::new(model, span.end, order.outputs_from..positions),
