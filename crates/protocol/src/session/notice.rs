@@ -1,5 +1,6 @@
 //! Telling the user how the chain stands: routes, stalls and refusals.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use super::Session;
@@ -15,6 +16,8 @@ const SURE_OF_HOLE: Duration = Duration::from_millis(3500);
 const LONGEST_REPLAY: Duration = Duration::from_millis(7000);
 /// How long a new session goes on looking after it first finds no holder, or no room.
 const REFUSAL_WAIT: Duration = Duration::from_secs(3);
+/// The same, where room is only lacking for the moment.
+const CRUSH_WAIT: Duration = Duration::from_secs(15);
 /// A session gets its first token or a refusal within 30 s.
 const FIRST_TOKEN_WAIT: Duration = Duration::from_secs(28);
 const RETRY_AFTER: Duration = Duration::from_secs(5);
@@ -65,13 +68,27 @@ impl Session {
         let Some((stall, since)) = delivery.stall else {
             return never_started.then(|| busy(self.all_blocks()));
         };
-        let limit = if is_new { REFUSAL_WAIT } else { self.request.stall_timeout };
+        let limit = match stall {
+            _ if !is_new => self.request.stall_timeout,
+            Stall::Capacity(full) if self.is_passing_crush(shared, full) => CRUSH_WAIT,
+            _ => REFUSAL_WAIT,
+        };
         (never_started || now - since >= limit).then(|| match stall {
             Stall::NoHolder(_) if !shared.discovery.has_heard_since(since) => GenerateError::Unreachable,
             Stall::NoHolder(missing) => GenerateError::NoHolder { missing },
             Stall::Capacity(full) => busy(full),
             Stall::Repairing => busy(self.all_blocks()),
         })
+    }
+
+    /// Whether the holders of `full` have the cache, and only keep newcomers out while they serve repairs.
+    fn is_passing_crush(&self, shared: &Shared, full: Span) -> bool {
+        let has_cache = |card: &&Arc<Card>| {
+            let is_far_from_full =
+                2 * u64::from(card.hops) * u64::from(self.request.positions()) < card.cache_positions.into();
+            card.span.overlaps(full) && is_far_from_full
+        };
+        first_hole(full, shared.view.live().filter(has_cache).map(|card| card.span)).is_none()
     }
 
     /// Why the next token is held up, if the user should know by now.
