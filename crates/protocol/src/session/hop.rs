@@ -26,6 +26,8 @@ pub(super) struct Hop {
     pub received: u32,
     /// Who feeds it.
     pub inlet: Inlet,
+    /// Set once its replay has been split anew: the share of it that the client sends.
+    pub clients_share: Option<f32>,
     /// The inputs that the client sends it.
     pub feed: Feed,
     /// The stream of its outputs to the client.
@@ -114,6 +116,7 @@ impl Hop {
             received: 0,
             inlet: Inlet::Nobody,
             feed: Feed { until: 0, ..Feed::new(0, Urgency::Lazy, card.link.down_mbit) },
+            clients_share: None,
             copy: None,
             unchecked: None,
             bypass: (Time::ZERO, 0),

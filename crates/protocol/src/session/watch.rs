@@ -66,12 +66,18 @@ impl Session {
         if let Some((at, fed, confirmed)) = asked {
             let is_filled =
                 confirmed > 0 && status.computed + 1 >= confirmed && !matches!(hop.role, Role::Standby(_));
-            is_news |= is_filled && !std::mem::replace(&mut hop.is_filled, true);
+            if is_filled && !std::mem::replace(&mut hop.is_filled, true) {
+                is_news = true;
+                // Its source may still be repeating rows that came before the new split, and steps would wait for that.
+                if hop.clients_share.take().is_some() {
+                    hop.inlet = Inlet::Nobody;
+                }
+            }
             hop.is_warm = status.received + (confirmed / 4).max(WARM_LAG) >= confirmed;
             is_news |=
                 self.find_lost_copies(index, status) | self.find_lost_inputs(now, shared, index, at, fed);
         }
-        if is_news {
+        if is_news || self.split_anew(now, shared, index) {
             self.tend_by(now);
         }
     }

@@ -9,6 +9,7 @@ use super::Session;
 use super::hop::{Hop, Inlet, Role, Stream};
 use crate::client::Shared;
 use crate::feed::Feed;
+use crate::time::to_ms;
 use crate::*;
 
 /// How far ahead bulk rows may fill a client's uplink, and so how long they can hold up anything else.
@@ -17,7 +18,11 @@ const BULK_SLICE: Duration = Duration::from_millis(20);
 const FILLED_LAG: u32 = 4;
 /// The share of a busy peer's uplink that a replay can count on.
 const SPARE_UPLINK: f32 = 0.6;
+/// How long the client may upload to spare an uplink that is only feared to be crowded.
 const LONGEST_EXTRA_UPLOAD_MS: f32 = 2500.0;
+/// When a replay's split is first held against its progress, and what a new one must promise to save.
+const SPLIT_ANEW_AFTER: Duration = Duration::from_millis(1500);
+const LEAST_SAVING_MS: f32 = 700.0;
 /// How long the client may take to fill its standbys itself.
 const STANDBY_FILL_S: f32 = 20.0;
 /// The share of the client's downlink that all copies together may take.
@@ -203,6 +208,38 @@ impl Session {
         self.path != Path::Client && shared.sessions as f32 * rows * row_ms < STANDBY_FILL_S * 1e3
     }
 
+    /// A replay's split is a guess at two busy links. If one sender turns out to hold it up, the other takes over.
+    pub(super) fn split_anew(&mut self, now: Time, shared: &Shared, index: usize) -> bool {
+        let hop = &self.hops[index];
+        let Inlet::Hop { epoch, stream, sent } = hop.inlet else { return false };
+        let is_source_ready = self.chain().any(|source| source.key.epoch == epoch && source.is_filled);
+        let is_lagging = hop.is_main()
+            && !hop.is_filled
+            && hop.clients_share.is_none()
+            && now - hop.since >= SPLIT_ANEW_AFTER;
+        if !is_lagging || !is_source_ready || shared.config.strategy.recovery == Recovery::Cold {
+            return false;
+        }
+        let upload_ms = |until: u32| {
+            until.saturating_sub(hop.received) as f32 * shared.config.link.up_ms(shared.config.position_bytes)
+        };
+        let share = if hop.received < hop.feed.until {
+            let client_ms_a_row = to_ms(now - hop.since) / (1 + hop.received) as f32;
+            let client_ms = (hop.feed.until - hop.received) as f32 * client_ms_a_row;
+            (sent.is_some() && client_ms > 2.0 * LEAST_SAVING_MS).then_some(0.0)
+        } else {
+            let saved = self.tapes.get(&hop.span.start).map_or(0, |tape| tape.end());
+            let source_ms_a_row =
+                to_ms(now - hop.since) / (1 + hop.received.saturating_sub(stream.from)) as f32;
+            let source_ms = saved.saturating_sub(hop.received) as f32 * source_ms_a_row;
+            (source_ms > upload_ms(saved) + LEAST_SAVING_MS).then_some(1.0)
+        };
+        if share.is_some() {
+            (self.hops[index].clients_share, self.hops[index].inlet) = (share, Inlet::Nobody);
+        }
+        share.is_some()
+    }
+
     /// How many rows of a replay the client sends, so that it and the hop upstream finish together.
     fn clients_stripe(&self, shared: &Shared, upstream: &Hop, hop: &Hop, reached: u32) -> u32 {
         // Where the hop upstream is replaying too, its outputs come at no further cost.
@@ -212,6 +249,9 @@ impl Session {
         let rows = self.tapes[&hop.span.start].end().saturating_sub(reached) as f32;
         if shared.config.strategy.recovery == Recovery::Cold {
             return rows as u32;
+        }
+        if let Some(share) = hop.clients_share {
+            return (rows * share) as u32;
         }
         let (mine, its) = (shared.config.link.up_mbit, SPARE_UPLINK * upstream.card.link.up_mbit);
         // Chains line up, so many of the lost peer's other sessions may draw on the same uplink. That is only a
