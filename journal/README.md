@@ -1,0 +1,26 @@
+# Journal
+
+One file for each decision: the problem, the options with their numbers, and the wrong guesses.
+
+| | decided |
+| --- | --- |
+| [baseline](baseline.md) | the plain design's scores, which all else is measured against |
+| [main-job](main-job.md) | where the main job stands, simulated and as processes |
+| [hops](hops.md) | tapes and orders: one mechanism for steps, replays, races and moves |
+| [path](path.md) | a ring of peers, rather than a relay or a star through the client |
+| [bursts](bursts.md) | peers refuse catching up that would wait, and repairs spread by the size of their herd |
+| [levers](levers.md) | what each lever of pace is worth, and how it holds in other worlds |
+| [recovery](recovery.md) | staged standbys for long sessions; what still breaks |
+| [placement](placement.md) | peers tile the model with their near and equally fast kin |
+| [discovery](discovery.md) | gossip first, the DHT second |
+| [kernels](kernels.md) | our own arithmetic, in one order on every CPU |
+| [checkpoints](checkpoints.md) | real models under the same promise |
+| [network](network.md) | how libp2p is driven |
+| [cpu](cpu.md) | fitting 700 processes on one machine; our own Noise and yamux |
+| [simulator](simulator.md) | the protocol in virtual time |
+| [processes](processes.md) | the lab's runs with real processes |
+| [checker](checker.md) | how strictly the promises are read |
+| [command-line](command-line.md) | the commands, and the loopback benchmark |
+| [gateway](gateway.md) | the OpenAI API and the dashboard |
+| [volunteers](volunteers.md) | joining with one command, and fetching weights |
+| [audit](audit.md) | the promises, checked from outside |

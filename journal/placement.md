@@ -1,0 +1,31 @@
+# Which blocks a peer takes
+
+**Problem.** A ring is fast only if all its hops are near each other, and it has few hops only if their spans meet end
+to end. Peers know neither their region nor, for a second or two, each other's choices.
+
+**Chosen.** A peer first times a dozen round trips and works out its coordinates (`compass.rs`). It then takes the
+span where holders are fewest, counting them twice: all of them, and its *kin*, which are near it and about as fast.
+Spans that begin where a kindred one ends get a bonus. So each region's rigs form chains of their own.
+
+| `lanternfish.toml`, simulated, seed 1, at 4e4c3aa | p50 | `pace_p99` | hops |
+| --- | --- | --- | --- |
+| with kin | 321 | 373 | 11.0 |
+| `--strategy place_by_region=false` | 353 | 442 | 11.8 |
+
+A peer makes its intent known and waits 1.5 s or more; of those who want the same span, the lowest ids go. Before it
+drops blocks it asks their other holders, first hand, whether they stay. In `holes.toml` a hole is filled in 12 to 18 s,
+of which 6 s or more is loading.
+
+## Wrong guesses
+
+- **That busy peers should move for their region's sake.** When a rig died, another left its 100 sessions to fill the
+  gap, and some of those waited 30 s. A peer with sessions now moves only when the whole swarm is short.
+- **That an intent is as good as a move.** Peers saw the spans that others meant to leave as holes, and rushed to them.
+  Sixty peers that joined at once had 3 to 7 holders a block after 25 s, and a lower threshold made it worse.
+- **That a larger bonus for tiling would save hops.** From 0.02 to 0.4 it saved a tenth of a hop in eleven.
+
+## What is left
+
+- Chains use about 89% of the spans that they pass through. Perfect tiling would save a hop, some 25 ms.
+- **The last block fills first.** Spans are laid from the front and cannot overhang, so block 95 has the fewest holders.
+  It is what first refuses sessions at 3,000, and it probably caps `overload.toml` too.
