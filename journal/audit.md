@@ -79,3 +79,25 @@ within 1.6 s and the last within 6.5 s, given room.
 4. **Peers count hops of sessions that have ended**: 545 on 93 peers, and `status` shows their room as taken. It needs no
    fault: with 12 peers at `--step-ms 5` and ten sessions, a few hops showed for over 70 s on idle peers. In a
    repeat they cleared when the peer was next used, so it may be a stale card rather than a leak.
+
+## The second round
+
+One run of the same audit, unchanged, on 16 cores at `b7e7b67`, with the ring, standbys and batching. **It fails**:
+`reasons_are_true` 296 times and `old_sessions_first` 6 times. The other 14 checks hold, and all 17 forgeries were
+caught. All 1,675 sessions and 46,252 tokens were exact and in order, and none failed. After a hole, the median
+session resumed within 2.0 s and the last within 5.8 s, given room.
+
+1. **Still there.** When holders came back, two newcomers got a first token 0.1 to 0.3 s before six sessions that had
+   waited 15 s under `capacity`.
+2. **Still there.** A gateway that was cut off refused four requests with `no_holder`, and not `unreachable`. All
+   four were made in the second before the cut.
+3. **Gone in this run.** `no_holder` ended within 0.3 s of the cut's end, and nothing was refused after it.
+4. **Gone in this run.** No peer counted a hop at rest.
+5. **New: `capacity` in a swarm with room.** When the cut ended, 115 of that gateway's 117 sessions chose the same
+   three peers, of 104. For up to 3.2 s, 116 sessions were told `capacity`, 292 times in all.
+6. **New: `status` lists dead peers.** Three identities were still `serving` 118 s after they were killed; their
+   machines had come back on empty disks. This was read from the record: `comes_to_rest` looks only for missing peers.
+
+The documents have gained promises that are **not checked here**: sessions move off a peer that slows down, and the
+client carries for two peers that cannot connect (VOLUNTEERING); a `route` event follows each repair and move, and
+`--strategy` selects rival designs (INTERFACE).
