@@ -25,7 +25,7 @@ round trips to peers anywhere), 406 queueing, 106 compute, 107 repair and 32 lin
 through the client's uplink, which is why so many are refused at 28 s.
 
 `relay lab fuzz --seeds 0..10000` gives no wrong, missing or repeated token there. Four seeds (1537, 2566, 3604, 6442)
-fail the deadline of 300 s. Three were looked into, and were still streaming at over a second a token. The limit was
+fail the deadline of 300 s. Two were looked into, and were still streaming at over a second a token. The limit was
 left alone, and the ring meets it on all 10,000.
 
 ## As processes
