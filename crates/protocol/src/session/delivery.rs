@@ -52,6 +52,8 @@ pub(super) struct Delivery {
     pub was_mended: bool,
     /// The last sure finding of a search that has not succeeded, and since when there has been one.
     pub stall: Option<(Stall, Time)>,
+    /// When the last such finding ceased to hold.
+    pub relieved: Time,
     /// The stall that the user was last told of.
     pub notice: Option<Stall>,
 }
@@ -76,6 +78,7 @@ impl Delivery {
             scatter_ms: 0.0,
             was_mended: false,
             stall: None,
+            relieved: now,
             notice: None,
         }
     }

@@ -14,6 +14,8 @@ use crate::*;
 const SURE_OF_HOLE: Duration = Duration::from_millis(3500);
 /// A repair that is still catching up or being turned away by then is short of capacity, and the notice says so.
 const LONGEST_REPLAY: Duration = Duration::from_millis(7000);
+/// A session that has just been given room is no longer short of it, unless its replay takes longer than this.
+const RELIEF: Duration = Duration::from_secs(2);
 /// How long a new session goes on looking after it first finds no holder, or no room.
 const REFUSAL_WAIT: Duration = Duration::from_secs(3);
 /// The same, where room is only lacking for the moment.
@@ -36,6 +38,9 @@ impl Session {
         let standing = self.standing_stall(shared);
         let stall = standing.filter(|stall| matches!(stall, Stall::NoHolder(_))).or(found).or(standing);
         let since = self.delivery.stall.map_or(now, |(_, since)| since);
+        if stall.is_none() && self.delivery.stall.is_some() {
+            self.delivery.relieved = now;
+        }
         self.delivery.stall = stall.map(|stall| (stall, since));
 
         if let Some(error) = self.reason_to_give_up(now, shared) {
@@ -103,6 +108,7 @@ impl Session {
         let is_sure = |stall: &Stall| waited >= SURE_OF_HOLE || !matches!(stall, Stall::NoHolder(_));
         let crawling = match first_hole(self.all_blocks(), self.granted()) {
             _ if waited < LONGEST_REPLAY => None,
+            None if now - delivery.relieved < RELIEF => None,
             None => self.chain().find(|hop| !hop.is_filled).or(self.chain().next()).map(|hop| hop.span),
             gap => gap.filter(|_| self.search.was_turned_away()),
         };
