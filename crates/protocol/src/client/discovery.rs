@@ -73,13 +73,11 @@ impl Discovery {
         }
     }
 
-    pub fn on_found(&mut self, now: Time, shelf: Shelf, answered: bool) {
+    /// A lookup may end long after its answers came, so it does not show that the swarm can be heard now.
+    pub fn on_found(&mut self, shelf: Shelf, answered: bool) {
         self.lookups.retain(|&other| other != shelf);
-        if answered {
-            self.heard = Some(now);
-            if self.lookups.is_empty() && self.survey.as_ref().is_some_and(|survey| survey.only.is_none()) {
-                self.survey = None;
-            }
+        if answered && self.lookups.is_empty() {
+            self.survey.take_if(|survey| survey.only.is_none());
         }
     }
 

@@ -160,11 +160,7 @@ impl Machine for Client {
                 self.sessions.values_mut().for_each(|session| session.on_lost(now, &mut self.shared, id));
             }
             Input::Found { shelf, cards } => {
-                self.shared.discovery.on_found(
-                    now,
-                    shelf,
-                    cards.as_ref().is_some_and(|cards| !cards.is_empty()),
-                );
+                self.shared.discovery.on_found(shelf, cards.as_ref().is_some_and(|cards| !cards.is_empty()));
                 cards.into_iter().flatten().for_each(|card| self.shared.view.read(now, card));
                 self.sessions.values_mut().for_each(|session| session.on_view_changed(now));
             }
