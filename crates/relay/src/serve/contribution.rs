@@ -23,10 +23,15 @@ impl Contribution {
         Contribution { every, output, started: Instant::now(), told: Instant::now(), latest: None }
     }
 
+    /// Keeps `report` for the next telling.
+    pub fn note(&mut self, report: Report) {
+        self.latest = Some(report);
+    }
+
     /// Tells of `report` if it is time to. A peer that is still joining or loading has nothing to tell.
     pub fn update(&mut self, report: Report) -> io::Result<()> {
         let has_begun = report.card.state != PeerState::Loading;
-        self.latest = Some(report);
+        self.note(report);
         if has_begun && self.told.elapsed() >= self.every { self.tell() } else { Ok(()) }
     }
 

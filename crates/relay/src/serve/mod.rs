@@ -123,7 +123,10 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
                     bail!("stopped before all sessions were handed over");
                 }
                 output.note("handing over sessions; Ctrl-C again stops at once");
-                reviews.reset_immediately();
+                // An idle peer is gone before the next review, and its farewell must count all that it did.
+                if let Some(report) = peer.monitor().report().await {
+                    contribution.note(report);
+                }
                 peer.leave();
             }
         }
