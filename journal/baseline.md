@@ -30,3 +30,11 @@ left alone, and the ring meets it on all 10,000.
 
 ## As processes
 
+Measured a few commits before the tag, at f30f60c, one run each (`processes.md` has more):
+
+| `lanternfish.toml` | `pace_p50` | `pace_p99` | `pause_p99` | tokens/s | refused | `late_p99_ms` |
+| --- | --- | --- | --- | --- | --- | --- |
+| as 700 processes | 1,928 | 4,920 | 14,329 | 1,234 | 1.2% | 1.95 |
+| simulated | 2,001 | 4,721 | 17,356 | 1,262 | 4.8% | |
+
+The two `pace_p50` are 3.7% apart, and promises 1 and 2 held in both.
