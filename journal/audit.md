@@ -82,7 +82,9 @@ within 1.6 s and the last within 6.5 s, given room.
 
 ## The second round
 
-One run of the same audit, unchanged, on 16 cores at `b7e7b67`, with the ring, standbys and batching. **It fails**:
+One run of the same audit, unchanged, on 16 cores, with the ring, standbys and batching. **It mixed two builds**: it
+began at `b7e7b67`, and 35 s in the binary was replaced by `10d307e`'s, which every process started after that ran.
+So its results belong to neither build alone. **It fails**:
 `reasons_are_true` 296 times and `old_sessions_first` 6 times. The other 14 checks hold, and all 17 forgeries were
 caught. All 1,675 sessions and 46,252 tokens were exact and in order, and none failed. After a hole, the median
 session resumed within 2.0 s and the last within 5.8 s, given room.
@@ -101,3 +103,23 @@ session resumed within 2.0 s and the last within 5.8 s, given room.
 The documents have gained promises that are **not checked here**: sessions move off a peer that slows down, and the
 client carries for two peers that cannot connect (VOLUNTEERING); a `route` event follows each repair and move, and
 `--strategy` selects rival designs (INTERFACE).
+
+## The third round
+
+One run of the same audit, unchanged, on 16 shared cores at `e907586`, after fixes for findings 1 and 2. The binary's
+SHA-256 began `7053b65b51f6` both before and after. **It fails**: `reasons_are_true` 70 times, each an untrue
+`no_holder`. The other 15 checks hold, and all 17 forgeries were caught. Of 1,646 sessions, 1,080 finished and 291 ended
+in a refusal or ran out of patience; the rest hung up or lost their gateway. All 45,584 tokens were exact and in order.
+After a hole, the median session resumed within 1.9 s and the last within 5.9 s, given room.
+
+1. **Gone in this run.** No newcomer passed a starving session. It is a race, and one earlier run missed it too.
+2. **Rarer, but still there** (1 of the 70). During the cut, the gateway refused five requests with `unreachable`, and
+   one, made 0.6 s before the cut, with `no_holder` for every block.
+3. **Back** (25 of the 70). From 4.9 to 5.6 s after the cut had ended, that gateway refused five requests with
+   `no_holder`, four of them made after the cut. It told 20 sessions `no_holder`; each had a token within 0.6 s.
+4. **Gone in this run too.** No peer counted a hop at rest.
+5. **Gone in this run.** No `capacity` was untrue.
+6. **Still there.** `status` listed one dead identity as `serving`, 101 s after its machine had restarted on an empty
+   disk. Again this was read from the record, and no check counts it.
+7. **New: `no_holder` for the wrong blocks** (44 of the 70). Within 0.7 s of a free peer filling the hole at 18..24,
+   39 sessions were told that 12..18, 16..18 or 0..6 had no holder, though they had. Each had a token within 2.5 s.
