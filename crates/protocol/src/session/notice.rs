@@ -53,11 +53,17 @@ impl Session {
 
     /// What is left of the last finding. Trying a holder proves nothing, so it stands until one answers.
     fn standing_stall(&self, shared: &Shared) -> Option<Stall> {
-        let unheld = |within| first_hole(within, self.granted().chain(self.search.answering(&shared.view)));
         match self.delivery.stall?.0 {
             Stall::NoHolder(span) => {
-                let elsewhere = unheld(self.all_blocks()).filter(|_| self.delivery.delivered > 0);
-                unheld(span).or(elsewhere).map(Stall::NoHolder)
+                let holders = shared
+                    .view
+                    .entries()
+                    .filter(|entry| entry.has_blocks() && !self.search.is_dead(entry.card.contact.id));
+                let held = self.granted().chain(holders.map(|entry| entry.card.span));
+                let elsewhere = first_hole(self.all_blocks(), held).filter(|_| self.delivery.delivered > 0);
+                first_hole(span, self.granted().chain(self.search.answering(&shared.view)))
+                    .or(elsewhere)
+                    .map(Stall::NoHolder)
             }
             Stall::Capacity(span) => first_hole(span, self.granted()).map(Stall::Capacity),
             Stall::Repairing => None,
