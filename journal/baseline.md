@@ -38,3 +38,7 @@ Measured a few commits before the tag, at f30f60c, one run each (`processes.md` 
 | simulated | 2,001 | 4,721 | 17,356 | 1,262 | 4.8% | |
 
 The two `pace_p50` are 3.7% apart, and promises 1 and 2 held in both.
+
+At the tag itself, seeds 1, 2 and 3 as processes gave a `pace_p50` of 1,812, 1,559 and 1,427, and a `pace_p99` of 3,582,
+2,990 and 3,606 (`main-job.md`). On seed 1 that is 12% below the simulator, where 10% was asked. Only some 280 sessions
+are scored, and their pace depends on which region their clients fall in; the gap was not traced further.

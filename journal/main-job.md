@@ -25,7 +25,22 @@ Most tuning was done on seeds 1 to 3. `pace_p99` meets its target on all; `pace_
 
 ## As 700 processes
 
-Single runs on 32 virtual cores of an AMD EPYC, seed 1.
+The baseline and 8ed4fbb in turn, on an otherwise idle machine with 32 virtual cores of an AMD EPYC. Every token was exact.
+
+| seed | | `pace_p50` | `pace_p99` | `pause_p99` | `first_token_p99` | tokens/s | violations | `late_p99_ms` | CPU a token | memory |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | baseline | 1,812 | 3,582 | 12,134 | 26,118 | 1,267 | 657 | 0.7 | 13.4 ms | 22 GB |
+| | ring | 341 | 426 | 4,842 | 6,937 | 6,059 | 0 | **6.1** | 5.0 ms | 29 GB |
+| 2 | baseline | 1,559 | 2,990 | 12,831 | 27,164 | 1,209 | 1,349 | 0.6 | 13.1 ms | 22 GB |
+| | ring | 343 | 406 | 5,212 | 6,676 | 6,051 | 0 | **6.1** | 5.2 ms | 29 GB |
+| 3 | baseline | 1,427 | 3,606 | 17,792 | 22,657 | 1,256 | 1,061 | 0.6 | 12.3 ms | 22 GB |
+| | ring | 336 | 382 | 4,974 | 7,799 | 5,994 | 0 | **9.5** | 5.1 ms | 29 GB |
+
+The median `pace_p99` falls from 3,582 to 406 ms. But the ring's timers ran more than 5 ms late, so by the lab's rule its
+scores do not count; and they miss the target for `pace_p50` on all three seeds, and for `pace_p99` on two. The simulator
+at that commit gave 318 / 369, 322 / 378 and 315 / 365, so `pace_p50` is 7% apart and `pace_p99` 5 to 15%.
+
+Two more single runs, with seed 1, on a machine of the same kind:
 
 | at | `pace_p50` | `pace_p99` | `pause_p99` | `first_token_p99` | waits of over 10 s | `late_p99_ms` | CPU a token | memory |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
