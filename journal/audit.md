@@ -123,3 +123,18 @@ After a hole, the median session resumed within 1.9 s and the last within 5.9 s,
    disk. Again this was read from the record, and no check counts it.
 7. **New: `no_holder` for the wrong blocks** (44 of the 70). Within 0.7 s of a free peer filling the hole at 18..24,
    39 sessions were told that 12..18, 16..18 or 0..6 had no holder, though they had. Each had a token within 2.5 s.
+
+## The fourth round
+
+One run of the same audit, unchanged, at `d721e47`, after a fix for finding 7. The binary's SHA-256 began
+`38297f4f66b3` both during and after. **It fails**: `reasons_are_true` 8 times, each a request refused with an untrue
+`no_holder` by the gateway that was cut off. The other 15 checks hold, and all 17 forgeries were caught. Of 1,651
+sessions, 1,081 finished and 297 ended in a refusal or ran out of patience; the rest hung up or lost their gateway.
+All 45,616 tokens were exact and in order.
+
+- **2 is still there** (4 of the 8). During the cut, four requests made in the 0.7 s before it were refused with
+  `no_holder` for every block. The gateway refused none with `unreachable`.
+- **3 is still there** (4 of the 8). From 3.0 to 5.2 s after the cut had ended, four requests were refused with
+  `no_holder` for 0..6 or 18..24, three of them made after the cut. No session under way got an untrue notice.
+- **7 is gone in this run**, and 1, 4 and 5 stayed away.
+- **6 did not show**: at rest, `status` listed the 104 live peers and no other. One run does not show that it is fixed.
