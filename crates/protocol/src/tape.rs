@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::Floats;
+use crate::{Floats, Footprint};
 
 /// The rows of a boundary so far. A row is one position's activation, or its token id at boundary 0.
 #[derive(Debug)]
@@ -161,6 +161,11 @@ impl Tape {
     /// How many rows' values it keeps.
     pub fn saved(&self) -> u32 {
         (self.values.len() / self.width) as u32 + self.parked_rows
+    }
+
+    pub fn footprint(&self) -> Footprint {
+        let activations = if self.holds_tokens { 0 } else { self.saved().into() };
+        Footprint { activations, ..Footprint::of::<Mark>(self.marks.capacity()) }
     }
 
     /// Takes rows from another node. Repeats are checked, and rows beyond a gap wait until it is filled.

@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 
 use crate::compass::Compass;
 use crate::time::{from_ms, to_ms};
-use crate::{Card, Contact, Dice, News, NodeId, PeerState, Place, Span, Time};
+use crate::{Card, Contact, Dice, Footprint, News, NodeId, PeerState, Place, Span, Time};
 
 /// When full, a view learns no new peer until an old one expires. All of it fits one frame.
 const MOST_ENTRIES: usize = 2048;
@@ -86,6 +86,10 @@ impl View {
         self.entries()
             .filter(|entry| !entry.silent && entry.card.state != PeerState::Gone)
             .map(|entry| &entry.card)
+    }
+
+    pub fn footprint(&self) -> Footprint {
+        Footprint::of::<(NodeId, Entry)>(self.entries.capacity()) + Footprint::of::<Card>(self.entries.len())
     }
 
     pub fn cursor(&self) -> u64 {

@@ -5,6 +5,7 @@
 mod file;
 mod periods;
 mod session;
+mod stock;
 mod timeline;
 mod wait;
 
@@ -16,7 +17,9 @@ use serde::{Deserialize, Serialize};
 
 pub use file::HistoryError;
 pub(crate) use periods::Periods;
-pub use session::{End, Hop, Notice, NoticeKind, Reason, Route, Session, Spent, Token};
+pub use relay_protocol::Spent;
+pub use session::{End, Hop, Notice, NoticeKind, Reason, Route, Session, Token};
+pub use stock::{Kept, Stock};
 pub(crate) use timeline::{Holes, Timeline};
 pub(crate) use wait::Wait;
 
@@ -24,7 +27,7 @@ pub(crate) use wait::Wait;
 pub type Ms = i64;
 
 /// A whole run. Only lines of one peer in one millisecond have an order that matters.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct History {
     /// The first line.
     pub run: Run,
@@ -36,12 +39,14 @@ pub struct History {
     pub faults: Vec<Fault>,
     /// Everything that was asked.
     pub sessions: Vec<Session>,
+    /// What the nodes kept in memory.
+    pub stocks: Vec<Stock>,
 }
 
 impl History {
     /// A run in which nothing has happened yet.
     pub fn new(run: Run) -> History {
-        History { run, peers: Vec::new(), cuts: Vec::new(), faults: Vec::new(), sessions: Vec::new() }
+        History { run, ..History::default() }
     }
 
     /// Adds a line. A run's line replaces the one before.
@@ -52,6 +57,7 @@ impl History {
             Line::Cut(cut) => self.cuts.push(cut),
             Line::Fault(fault) => self.faults.push(fault),
             Line::Session(session) => self.sessions.push(session),
+            Line::Stock(stock) => self.stocks.push(stock),
             Line::Unknown => {}
         }
     }
@@ -67,6 +73,7 @@ pub enum Line {
     Cut(Cut),
     Fault(Fault),
     Session(Session),
+    Stock(Stock),
     /// The format allows more types than we know.
     #[serde(other)]
     Unknown,

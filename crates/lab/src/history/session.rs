@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::Ms;
+use super::{Ms, Spent};
 
 /// A session's line.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -155,17 +155,4 @@ pub enum End {
     Cancelled,
     /// In any other way.
     Failed,
-}
-
-/// Parts of a session's waits, summed over its tokens. What they leave over is distance.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Spent {
-    /// In batches.
-    pub compute_ms: f32,
-    /// Waiting for a batch.
-    pub queue_ms: f32,
-    /// Waiting for uplinks, and on them.
-    pub link_ms: f32,
-    /// Finding or mending the chain.
-    pub repair_ms: f32,
 }

@@ -3,6 +3,7 @@
 mod figure;
 mod idle_chain;
 mod session;
+mod wear;
 
 use std::collections::BTreeMap;
 
@@ -16,6 +17,7 @@ use figure::Ranked;
 pub use idle_chain::idle_chain_ms;
 pub use session::Parts;
 pub(crate) use session::{Scored, slowest};
+pub use wear::{Memory, Stretch, Wear};
 
 /// With emulated delays later than this, the machine was too busy for scores to count.
 const LATE_P99_MAX_MS: f64 = 5.0;
@@ -65,6 +67,12 @@ pub struct Scores {
     pub unharmed_pace_p99: Figure,
     /// How often a peer gave up blocks, from time 0 on.
     pub peer_moves: usize,
+    /// What a simulated node kept in the scored window.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub memory: Option<Memory>,
+    /// How a run of 50 minutes or more aged.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub wear: Option<Wear>,
     /// How late the emulated delays fired.
     pub late_p99_ms: Figure,
     /// False if they were so late that the scores do not count.
@@ -138,6 +146,8 @@ impl Scores {
             unharmed_pace_p50: unharmed.percentile(50),
             unharmed_pace_p99: unharmed.percentile(99),
             peer_moves: timeline.moves().filter(|(_, moved)| moved.ms >= 0).count(),
+            memory: Memory::of(history, window.clone()),
+            wear: Wear::of(history, &scored, window.end),
             late_p99_ms: Figure(run.late_p99_ms),
             scores_count: run.late_p99_ms <= LATE_P99_MAX_MS,
             cpu_ms_per_token: run.cpu_s.map(|seconds| per_token(seconds * 1e3)),

@@ -18,6 +18,7 @@ mod network;
 mod process;
 mod queue;
 mod shard;
+mod stock;
 mod tap;
 mod trace;
 
@@ -35,7 +36,7 @@ use self::shard::{Layout, Shard};
 use self::tap::Tapping;
 pub use self::tap::{Mischief, Tap};
 use self::trace::Trace;
-use crate::history::{History, Mode};
+use crate::history::{History, Mode, Stock};
 use crate::link::Nanos;
 use crate::scenario::{BOOTSTRAP_NODES, Fault, Scenario};
 use crate::world::draw::Key;
@@ -65,6 +66,7 @@ pub struct Simulation {
     layout: Layout,
     shards: Vec<Shard>,
     tapping: Option<Tapping>,
+    stocks: Vec<Stock>,
     /// No more threads than shards, since idle ones spin. None if one thread is all that can be used.
     pool: Option<Arc<ThreadPool>>,
 }
@@ -114,8 +116,15 @@ impl Simulation {
         let pool =
             (threads > 1).then(|| ThreadPoolBuilder::new().num_threads(threads).build().ok()).flatten();
         let pool = pool.map(Arc::new);
-        let mut simulation =
-            Simulation { now: 0, ground, layout, shards: shards.collect(), tapping: None, pool };
+        let mut simulation = Simulation {
+            now: 0,
+            ground,
+            layout,
+            shards: shards.collect(),
+            tapping: None,
+            stocks: Vec::new(),
+            pool,
+        };
         simulation.settle();
         Ok(simulation)
     }
@@ -160,7 +169,7 @@ impl Simulation {
         self.run_until(|_| false);
         let mut history = self.ground.director.into_history(Mode::Simulated);
         self.shards.iter().for_each(|shard| shard.meter.add_to(&mut history.run.traffic));
-        history
+        History { stocks: self.stocks, ..history }
     }
 
     /// Puts `tap` between the machines and their driver, in place of any other.
@@ -196,6 +205,7 @@ impl Simulation {
         }
         self.now = limit;
         self.settle();
+        self.take_stock();
     }
 
     /// A window begins with the next event, so that quiet times cost nothing.

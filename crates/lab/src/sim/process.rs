@@ -14,6 +14,9 @@ use super::network::Arrival;
 use crate::link::Nanos;
 use crate::world::{Node, Offer, Session, nanos, skew};
 
+/// Counting a peer's saved activations is too slow to do at every input.
+const COUNT_SAVED_EVERY: Nanos = 200_000_000;
+
 pub(super) struct Process {
     /// Its clock counts from here, so no two clocks agree.
     pub started: Nanos,
@@ -22,6 +25,7 @@ pub(super) struct Process {
     /// When it last timed out, and how often it had already at that instant.
     pub timed_out: Nanos,
     pub spins: u32,
+    next_count: Nanos,
     /// It has said its last, and is taken away when the window ends.
     pub has_left: bool,
     /// While it is frozen, all that has happened to it since.
@@ -89,6 +93,7 @@ impl Process {
             armed: Nanos::MAX,
             timed_out: 0,
             spins: 0,
+            next_count: now,
             has_left: false,
             frozen: None,
             software,
@@ -102,6 +107,12 @@ impl Process {
     }
 
     pub fn handle(&mut self, now: Nanos, input: Input) {
+        if let Software::Peer(peer) = &self.software
+            && now >= self.next_count
+        {
+            self.next_count = now + COUNT_SAVED_EVERY;
+            self.processor.check_saved(peer.footprint().activations);
+        }
         let now = self.clock(now);
         match &mut self.software {
             Software::Peer(peer) => peer.handle(now, input),
@@ -153,6 +164,11 @@ impl Processor {
         None
     }
 
+    /// In the fullest block.
+    pub fn cached_positions(&self) -> u32 {
+        self.worker.cached_positions()
+    }
+
     fn offer(&self) -> &Offer {
         self.offer.as_ref().expect("fair play: only peers hold blocks")
     }
@@ -179,6 +195,11 @@ impl Processor {
             Holding::Pinned(pin) => span == pin,
         };
         assert!(fits, "fair play: a peer that offers {holding:?} loaded {span}");
+    }
+
+    fn check_saved(&self, saved: u64) {
+        let room = self.offer.map_or(0, |offer| 2 * u64::from(offer.cache_positions));
+        assert!(saved <= room, "fair play: a peer keeps {saved} activations, and may keep {room}");
     }
 
     fn check_cache(&mut self) {

@@ -1,6 +1,6 @@
 //! Scores against sums done by hand.
 
-use relay_lab::history::{End, Spent};
+use relay_lab::history::{End, Kept, Spent, Stock};
 use relay_lab::scenario::Scenario;
 use relay_lab::score::{Figure, idle_chain_ms};
 use serde_json::json;
@@ -78,4 +78,20 @@ fn distance_is_what_the_other_parts_leave_over() {
     let scores = Story::new().session(0, &[300, 500]).with(|session| session.spent = Some(spent)).scores();
     let parts = scores.slowest_token_ms.unwrap();
     assert_eq!([parts.compute, parts.distance], [50.0, 150.0].map(Figure));
+}
+
+#[test]
+fn a_long_run_holds_its_last_20_minutes_against_minutes_10_to_30() {
+    let mut story = Story::new();
+    assert_eq!(story.scores().wear, None);
+    story.scenario.measure_s = 3_600.0;
+    for (minute, pace, bytes) in [(9, 1, 1), (10, 200, 10), (29, 300, 30), (39, 2, 2), (40, 700, 90)] {
+        let (ms, kept) = (minute * 60_000, Kept { mean: bytes, peak: 2 * bytes });
+        story.session(ms, &[ms + pace]);
+        story.history.stocks.push(Stock { ms, peer_table_bytes: kept, ..Stock::default() });
+    }
+    let wear = story.scores().wear.unwrap();
+    assert_eq!([wear.early.pace_p50, wear.late.pace_p50], [200.0, 700.0].map(Figure));
+    let kept = [wear.early, wear.late].map(|it| it.memory.unwrap().peer_table_bytes);
+    assert_eq!(kept, [Kept { mean: 20, peak: 60 }, Kept { mean: 90, peak: 180 }]);
 }

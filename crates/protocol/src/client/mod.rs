@@ -92,6 +92,11 @@ impl Client {
         self.shared.view.live()
     }
 
+    /// What it keeps in memory.
+    pub fn footprint(&self) -> Footprint {
+        self.shared.view.footprint() + self.sessions.values().map(Session::footprint).sum()
+    }
+
     fn on_message(&mut self, now: Time, from: NodeId, message: Message) {
         let shared = &mut self.shared;
         let session = match &message {

@@ -110,6 +110,12 @@ impl Peer {
         &self.own.card
     }
 
+    /// What it keeps in memory.
+    pub fn footprint(&self) -> Footprint {
+        let tapes = self.server.hops.values().map(|hop| hop.inputs.footprint() + hop.outputs.footprint());
+        self.own.view.footprint() + Footprint::of::<hop::Hop>(self.server.hops.len()) + tapes.sum()
+    }
+
     fn on_message(&mut self, now: Time, from: NodeId, message: Message) {
         let own = &mut self.own;
         match message {

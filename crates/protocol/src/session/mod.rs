@@ -138,6 +138,11 @@ impl Session {
         self.close_where(now, shared, |_| true);
     }
 
+    pub fn footprint(&self) -> Footprint {
+        let tapes = self.tapes.values().map(Tape::footprint).sum();
+        Footprint::of::<Session>(1) + Footprint::of::<Hop>(self.hops.capacity()) + tapes
+    }
+
     fn tend_by(&mut self, time: Time) {
         (self.next_tend, self.due) = (self.next_tend.min(time), self.due.min(time));
     }

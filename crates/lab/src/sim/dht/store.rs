@@ -37,6 +37,10 @@ impl Store {
         listing.1.clone()
     }
 
+    pub fn cards(&self) -> usize {
+        self.shown.len() + self.lagging.len()
+    }
+
     fn catch_up(&mut self, now: Nanos) {
         while let Some((shows, card)) = self.lagging.pop_front_if(|(shows, _)| *shows <= now) {
             if self.shown.get(&card.contact.id).is_none_or(|(_, old)| old.version <= card.version) {
