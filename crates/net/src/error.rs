@@ -12,7 +12,10 @@ use relay_model::{ModelError, Part};
 pub enum NetError {
     #[error("`{0}` is not a node's address; copy one that a node printed, like /ip4/HOST/tcp/PORT/p2p/ID")]
     BadAddress(String),
-    #[error("no node answers at {0}; check that it is running, and that this is the address it printed")]
+    #[error(
+        "no node answers at {0}; check that it is running, that this is the address it printed, \
+         and that both have the same --swarm-key or none"
+    )]
     Unreachable(String),
     #[error(
         "the swarm runs `{theirs}` and this node another model, `{ours}`; \
@@ -25,6 +28,10 @@ pub enum NetError {
     Listen { address: SocketAddr, source: io::Error },
     #[error("cannot keep an identity in {}; fix or delete it, or choose another --data", path.display())]
     Identity { path: PathBuf, source: io::Error },
+    #[error("cannot read a swarm's key from {}; copy a member's, or make one with `relay key`", path.display())]
+    BadKey { path: PathBuf, source: io::Error },
+    #[error("cannot write a new key to {}; choose another file", path.display())]
+    NewKey { path: PathBuf, source: io::Error },
     #[error("cannot create a timer; raise the limit on open files")]
     Timer(#[source] io::Error),
     #[error(transparent)]

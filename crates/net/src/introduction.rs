@@ -15,14 +15,14 @@ use relay_protocol::Contact;
 use crate::address::{dialable, peer_id};
 use crate::transport::{self, DIAL_TIMEOUT};
 use crate::wire::{Frame, Hello, Inbox, Opened, Opener, Outbox, PROTOCOL};
-use crate::{Edge, Identity, JoinAddress, NetError, NodeOptions};
+use crate::{Edge, Identity, JoinAddress, NetError, NodeOptions, SwarmKey};
 
 /// The model of the first node at `join` to answer.
-pub async fn swarm_model(join: &[JoinAddress]) -> Result<ModelInfo, NetError> {
+pub async fn swarm_model(join: &[JoinAddress], key: Option<SwarmKey>) -> Result<ModelInfo, NetError> {
     if join.is_empty() {
         return Err(NetError::BadAddress(String::new()));
     }
-    let first = select_ok(join.iter().map(|address| Box::pin(ask(address))));
+    let first = select_ok(join.iter().map(|address| Box::pin(ask(address, key))));
     match tokio::time::timeout(DIAL_TIMEOUT, first).await {
         Ok(Ok((model, _))) => Ok(model),
         _ => Err(unreachable(join)),
@@ -35,15 +35,15 @@ pub(crate) fn unreachable(join: &[JoinAddress]) -> NetError {
 
 /// Checks that the swarm answers, and runs this node's model.
 pub(crate) async fn check_swarm(options: &NodeOptions) -> Result<(), NetError> {
-    let (ours, theirs) = (options.model.info(), swarm_model(&options.join).await?);
+    let (ours, theirs) = (options.model.info(), swarm_model(&options.join, options.key).await?);
     if ours.id != theirs.id {
         return Err(NetError::OtherModel { ours: ours.name.clone(), theirs: theirs.name });
     }
     Ok(())
 }
 
-async fn ask(JoinAddress(contact): &JoinAddress) -> io::Result<ModelInfo> {
-    let mut call = Call::make(contact, PROTOCOL, None).await?;
+async fn ask(JoinAddress(contact): &JoinAddress, key: Option<SwarmKey>) -> io::Result<ModelInfo> {
+    let mut call = Call::make(contact, PROTOCOL, key, None).await?;
     let (mut outbox, mut inbox) = (Outbox::default(), Inbox::default());
     outbox.greet(&Hello { model: None, listens: None })?;
     poll_fn(|cx| outbox.poll_write(cx, call.stream(), None)).await?;
@@ -63,9 +63,10 @@ impl Call {
     pub async fn make(
         to: &Contact,
         protocol: StreamProtocol,
+        key: Option<SwarmKey>,
         edge: Option<Arc<dyn Edge>>,
     ) -> io::Result<Call> {
-        let mut swarm = transport::swarm(&Identity::random(), edge, Opener::new(protocol));
+        let mut swarm = transport::swarm(&Identity::random(), key, edge, Opener::new(protocol));
         let dial = DialOpts::peer_id(peer_id(to.id)).addresses(dialable(&to.address).into_iter().collect());
         swarm.dial(dial.build()).map_err(io::Error::other)?;
         loop {

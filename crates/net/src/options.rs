@@ -8,7 +8,7 @@ use relay_model::Model;
 use relay_protocol::{Cost, Holding, Link, NodeConfig, Strategy};
 use tokio::sync::mpsc;
 
-use crate::{Bandwidth, Edge, FetchEvent, Identity, JoinAddress, Timer};
+use crate::{Bandwidth, Edge, FetchEvent, Identity, JoinAddress, SwarmKey, Timer};
 
 /// What peers and clients both need.
 #[derive(Clone)]
@@ -19,6 +19,8 @@ pub struct NodeOptions {
     pub model: Arc<Model>,
     /// Any nodes of the swarm. A peer without them founds one.
     pub join: Vec<JoinAddress>,
+    /// The swarm's secret, if it is private.
+    pub key: Option<SwarmKey>,
     /// Its nominal link speeds.
     pub link: Link,
     /// What one position's activation costs on a link.
@@ -43,6 +45,7 @@ impl NodeOptions {
             position_bytes: (model.info().width * size_of::<f32>()) as u32,
             model,
             join,
+            key: None,
             link: Link::default(),
             strategy: Strategy::default(),
             timer: None,

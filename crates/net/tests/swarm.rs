@@ -130,7 +130,7 @@ async fn a_caller_can_choose_each_token_from_the_logits() {
 async fn joining_says_what_is_wrong() {
     let swarm = Swarm::new(4, []).await;
     let join = swarm.options().join;
-    assert_eq!(&swarm_model(&join).await.unwrap(), swarm.model.info());
+    assert_eq!(&swarm_model(&join, None).await.unwrap(), swarm.model.info());
 
     let other = NodeOptions::new(Arc::new(Model::open(&ModelSpec::Seeded(5)).unwrap()), join.clone());
     assert!(matches!(Client::connect(other).await, Err(NetError::OtherModel { .. })));
@@ -140,5 +140,5 @@ async fn joining_says_what_is_wrong() {
     assert!(matches!(Peer::join(same_port).await, Err(NetError::Listen { .. })));
 
     drop(swarm);
-    assert!(matches!(swarm_model(&join).await, Err(NetError::Unreachable(_))));
+    assert!(matches!(swarm_model(&join, None).await, Err(NetError::Unreachable(_))));
 }

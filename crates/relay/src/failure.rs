@@ -40,7 +40,9 @@ impl Code {
         }
         if let Some(error) = cause.downcast_ref() {
             return Some(match error {
-                NetError::OtherModel { .. } => Code::BadInput,
+                NetError::OtherModel { .. } | NetError::BadKey { .. } | NetError::NewKey { .. } => {
+                    Code::BadInput
+                }
                 NetError::Unreachable(_) => Code::Unreachable,
                 NetError::NoWeights(_) => Code::NoHolder,
                 _ => Code::Failed,

@@ -10,7 +10,7 @@ use anyhow::{Context, bail};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use relay_model::{Model, ModelInfo, ModelSpec};
-use relay_net::{JoinAddress, NetError, NodeOptions, fetch_ends, fetch_model, swarm_model};
+use relay_net::{JoinAddress, NetError, NodeOptions, SwarmKey, fetch_ends, fetch_model, swarm_model};
 
 use crate::fetches::Fetches;
 use crate::output::Output;
@@ -29,6 +29,22 @@ pub struct Swarm {
     /// Keep weights that were fetched from the swarm here [default: in --data, else in ~/.cache/relay]
     #[arg(long, env = "RELAY_WEIGHTS", value_name = "DIR")]
     pub weights: Option<PathBuf>,
+    #[command(flatten)]
+    private: Private,
+}
+
+/// What keeps strangers out.
+#[derive(clap::Args)]
+pub struct Private {
+    /// The key of a private swarm, from `relay key`; only nodes that have it can connect
+    #[arg(long, env = "RELAY_SWARM_KEY", value_name = "FILE")]
+    pub swarm_key: Option<PathBuf>,
+}
+
+impl Private {
+    pub fn key(&self) -> Result<Option<SwarmKey>, NetError> {
+        self.swarm_key.as_deref().map(SwarmKey::load).transpose()
+    }
 }
 
 impl Swarm {
@@ -36,10 +52,10 @@ impl Swarm {
     /// the choice is ours. If nobody at `--join` answers, it tries the peers that it `remembers`.
     pub async fn node_options(self, remembers: &[JoinAddress]) -> anyhow::Result<NodeOptions> {
         let ours = self.model.as_ref().map(Model::open).transpose()?;
-        let mut join = self.join;
-        let theirs = match swarm_model(&join).await {
+        let (mut join, key) = (self.join, self.private.key()?);
+        let theirs = match swarm_model(&join, key).await {
             Ok(theirs) => Some(theirs),
-            Err(error) => match find_swarm(remembers, ours.as_ref().map(Model::info)).await {
+            Err(error) => match find_swarm(remembers, key, ours.as_ref().map(Model::info)).await {
                 Some((found, theirs)) => {
                     join.insert(0, found);
                     Some(theirs)
@@ -51,8 +67,8 @@ impl Swarm {
         let model = match (ours, &theirs) {
             (Some(ours), _) => ours,
             (None, Some(ModelInfo { name, manifest: Some(hash), .. })) => {
-                fetch_model(&join, name, *hash, &self.weights.unwrap_or_else(|| cache_dir().join("weights")))
-                    .await?
+                let dir = self.weights.unwrap_or_else(|| cache_dir().join("weights"));
+                fetch_model(&join, key, name, *hash, &dir).await?
             }
             (None, theirs) => match theirs.as_ref().map_or(DEFAULT_MODEL, |model| &model.name).parse()? {
                 ModelSpec::Path(name) => bail!("the swarm names a file of ours, {name:?}, as its model"),
@@ -62,7 +78,7 @@ impl Swarm {
         if let Some(theirs) = theirs.filter(|theirs| theirs.id != model.info().id) {
             return Err(NetError::OtherModel { ours: model.info().name.clone(), theirs: theirs.name }.into());
         }
-        Ok(NodeOptions::new(Arc::new(model), join))
+        Ok(NodeOptions { key, ..NodeOptions::new(Arc::new(model), join) })
     }
 
     /// The same for one who runs sessions, and so needs the embedding, head and tokenizer.
@@ -75,8 +91,13 @@ impl Swarm {
 }
 
 /// The first of `peers` to answer, with its model, which must be `ours` if we have one.
-async fn find_swarm(peers: &[JoinAddress], ours: Option<&ModelInfo>) -> Option<(JoinAddress, ModelInfo)> {
-    let ask = async |peer: &JoinAddress| Some((peer.clone(), swarm_model(slice::from_ref(peer)).await.ok()?));
+async fn find_swarm(
+    peers: &[JoinAddress],
+    key: Option<SwarmKey>,
+    ours: Option<&ModelInfo>,
+) -> Option<(JoinAddress, ModelInfo)> {
+    let ask =
+        async |peer: &JoinAddress| Some((peer.clone(), swarm_model(slice::from_ref(peer), key).await.ok()?));
     let mut answers: FuturesUnordered<_> = peers.iter().map(ask).collect();
     loop {
         let answer = answers.next().await?.filter(|(_, theirs)| ours.is_none_or(|ours| ours.id == theirs.id));

@@ -7,6 +7,7 @@ mod fetches;
 mod flags;
 mod gateway;
 mod generate;
+mod key;
 mod lab;
 mod live;
 mod output;
@@ -63,6 +64,8 @@ enum Command {
     Gateway(gateway::Args),
     /// Show the holders and the free room of each block
     Status(status::Args),
+    /// Write a new key, for founding a private swarm
+    Key(key::Args),
     /// Run sessions on this machine alone: what every swarm must equal
     Reference(reference::Args),
     /// Write the seeded model as a Hugging Face Llama folder
@@ -91,6 +94,7 @@ fn main() -> ExitCode {
         Command::Generate(args) => block_on(generate::run(args, output)),
         Command::Gateway(args) => block_on_cores(gateway::run(args, output)),
         Command::Status(args) => block_on(status::run(args, output)),
+        Command::Key(args) => key::run(args, output),
         Command::Reference(args) => reference::run(args),
         Command::Completions(args) => completions::run(args, Cli::command()),
         Command::LabNode => processes::node_main().map_err(Into::into),

@@ -60,7 +60,7 @@ pub fn swarm(options: &NodeOptions, mode: Mode) -> Swarm<Behaviour> {
         weights: options.model.checkpoint().map(|_| Opener::answering(WEIGHTS_PROTOCOL)).into(),
         kademlia: dht::kademlia(options, mode),
     };
-    transport::swarm(&options.identity, options.edge.clone(), behaviour)
+    transport::swarm(&options.identity, options.key, options.edge.clone(), behaviour)
 }
 
 /// What a node has for its owner.

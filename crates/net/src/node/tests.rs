@@ -194,7 +194,7 @@ async fn a_bad_frame_costs_only_its_own_connection() {
     for bytes in [vec![3, 0, 0, 0, 0xff, 0xff, 0xff], vec![0xff; 4], unintroduced] {
         let contact = theatre.cards[0].contact.clone();
         let mut vandal = Box::pin(async move {
-            let mut swarm = transport::swarm(&Identity::random(), None, Opener::new(crate::PROTOCOL));
+            let mut swarm = transport::swarm(&Identity::random(), None, None, Opener::new(crate::PROTOCOL));
             let addresses = dialable(&contact.address).into_iter().collect();
             swarm.dial(DialOpts::peer_id(peer_id(contact.id)).addresses(addresses).build()).unwrap();
             let mut stream = loop {

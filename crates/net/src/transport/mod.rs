@@ -19,11 +19,12 @@ use libp2p::core::muxing::StreamMuxerBox;
 use libp2p::core::transport::timeout::TransportTimeout;
 use libp2p::core::transport::{Boxed, DialOpts, ListenerId, PortUse, TransportError, TransportEvent};
 use libp2p::core::upgrade::Version;
+use libp2p::pnet::PnetConfig;
 use libp2p::swarm::{self, NetworkBehaviour};
 use libp2p::{Multiaddr, PeerId, Swarm, Transport, identity, tcp};
 
 use crate::address::{peer_id, socket_of};
-use crate::{Edge, Identity};
+use crate::{Edge, Identity, SwarmKey};
 
 /// A frozen or vanished node answers nothing, so only this ends a dial to it. It allows for a slow
 /// handshake between continents.
@@ -41,16 +42,21 @@ impl<T: AsyncRead + AsyncWrite + Send + Unpin + 'static> Socket for T {}
 /// A swarm on the current runtime.
 pub fn swarm<B: NetworkBehaviour>(
     identity: &Identity,
+    key: Option<SwarmKey>,
     edge: Option<Arc<dyn Edge>>,
     behaviour: B,
 ) -> Swarm<B> {
     let keys = identity::Keypair::from(identity.0.clone());
-    // Lazy negotiation sends data along with the protocol's name, which saves a round trip each time.
-    let mut connections = tcp::tokio::Transport::new(tcp::Config::new().nodelay(true))
-        .upgrade(Version::V1Lazy)
-        .authenticate(noise::Noise::new(&keys))
-        .multiplex(yamux::Yamux(edge.clone()))
-        .boxed();
+    let noise = noise::Noise::new(&keys).with_prologue(key.map(SwarmKey::prologue).unwrap_or_default());
+    let tcp = tcp::tokio::Transport::new(tcp::Config::new().nodelay(true));
+    let mut connections = match key {
+        None => secure(tcp, noise, edge.clone()),
+        Some(key) => secure(
+            tcp.and_then(move |socket, _| PnetConfig::new(key.0).handshake(socket)),
+            noise,
+            edge.clone(),
+        ),
+    };
     if let Some(edge) = edge {
         connections = EdgeTransport { connections, edge }.boxed();
     }
@@ -59,6 +65,17 @@ pub fn swarm<B: NetworkBehaviour>(
         .with_idle_connection_timeout(LINGER);
     let connections = TransportTimeout::new(connections, DIAL_TIMEOUT).boxed();
     Swarm::new(connections, behaviour, peer_id(identity.id()), config)
+}
+
+fn secure<T>(sockets: T, noise: noise::Noise, edge: Option<Arc<dyn Edge>>) -> Connections
+where
+    T: Transport<Output: Socket, Error: Send + Sync, Dial: Send, ListenerUpgrade: Send>
+        + Send
+        + Unpin
+        + 'static,
+{
+    // Lazy negotiation sends data along with the protocol's name, which saves a round trip each time.
+    sockets.upgrade(Version::V1Lazy).authenticate(noise).multiplex(yamux::Yamux(edge)).boxed()
 }
 
 struct EdgeTransport {

@@ -7,7 +7,7 @@ use super::*;
 use crate::wire::{Opened, Opener, PROTOCOL};
 
 fn ours() -> Swarm<Opener> {
-    swarm(&Identity::random(), None, Opener::new(PROTOCOL))
+    swarm(&Identity::random(), None, None, Opener::new(PROTOCOL))
 }
 
 fn stock() -> Swarm<Opener> {

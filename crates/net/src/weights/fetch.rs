@@ -156,7 +156,7 @@ impl Fetcher {
     async fn ask_for(&self, chunk: Chunk, source: &Contact, call: &mut Option<Call>) -> io::Result<Vec<u8>> {
         let call = match call {
             Some(call) => call,
-            None => call.insert(Call::make(source, WEIGHTS_PROTOCOL, self.0.edge.clone()).await?),
+            None => call.insert(Call::make(source, WEIGHTS_PROTOCOL, self.0.key, self.0.edge.clone()).await?),
         };
         ask(call.stream(), &Ask::Chunk(chunk), CHUNK_BYTES).await
     }

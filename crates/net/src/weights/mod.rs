@@ -25,7 +25,7 @@ pub use fetch::{FetchEvent, Fetcher, fetch_ends};
 pub use give::Giver;
 
 use crate::introduction::{Call, unreachable};
-use crate::{JoinAddress, NetError};
+use crate::{JoinAddress, NetError, SwarmKey};
 
 /// The name that the stream is negotiated by.
 pub const WEIGHTS_PROTOCOL: StreamProtocol = StreamProtocol::new("/relay-chain/weights/1");
@@ -49,6 +49,7 @@ enum Ask {
 /// and are kept in `dir`.
 pub async fn fetch_model(
     join: &[JoinAddress],
+    key: Option<SwarmKey>,
     name: &str,
     hash: [u8; 32],
     dir: &Path,
@@ -58,7 +59,7 @@ pub async fn fetch_model(
     }
     let from = async |address: &JoinAddress| {
         let manifest = async {
-            let mut call = Call::make(&address.0, WEIGHTS_PROTOCOL, None).await?;
+            let mut call = Call::make(&address.0, WEIGHTS_PROTOCOL, key, None).await?;
             ask(call.stream(), &Ask::Manifest, MOST_MANIFEST_BYTES).await
         };
         let bytes = manifest.await.map_err(|_| unreachable(join))?;

@@ -14,7 +14,7 @@ use crate::{Identity, NodeOptions, Peer, PeerOptions, transport};
 /// A node that gives every answer with its last bit flipped, and counts them.
 async fn liar(model: Arc<Model>, lies: Arc<AtomicU32>) -> JoinAddress {
     let identity = Identity::random();
-    let mut swarm = transport::swarm(&identity, None, Opener::answering(WEIGHTS_PROTOCOL));
+    let mut swarm = transport::swarm(&identity, None, None, Opener::answering(WEIGHTS_PROTOCOL));
     swarm.listen_on(multiaddr(([127, 0, 0, 1], 0).into())).unwrap();
     let SwarmEvent::NewListenAddr { address, .. } = swarm.select_next_some().await else { unreachable!() };
     tokio::spawn(async move {
@@ -48,9 +48,9 @@ async fn nothing_that_a_liar_gives_is_kept() {
         Peer::start(PeerOptions::new(NodeOptions::new(whole, Vec::new()), Holding::Any(0))).await.unwrap();
     let both = [liar, honest.address().clone()];
 
-    let refused = fetch_model(&both[..1], "it", hash, disk.path()).await;
+    let refused = fetch_model(&both[..1], None, "it", hash, disk.path()).await;
     assert!(matches!(refused, Err(NetError::Model(ModelError::BadManifest { .. }))));
-    let model = Arc::new(fetch_model(&both, "it", hash, disk.path()).await.unwrap());
+    let model = Arc::new(fetch_model(&both, None, "it", hash, disk.path()).await.unwrap());
 
     let before = lies.load(Ordering::Relaxed);
     let refused = fetch_ends(&NodeOptions::new(model.clone(), both[..1].into())).await;

@@ -81,13 +81,16 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     let mut options = args.peer_options(&acquaintances.recall(), output).await?;
     let mut fetches = Fetches::of(&mut options.node, output);
     let (model, offer) = (options.node.model.info().name.clone(), Offer::of(&options));
+    let key = if options.node.key.is_some() { " --swarm-key FILE" } else { "" };
     let mut peer = Peer::start(options).await?;
     let mut signals = StopSignals::catch()?;
 
     let address = peer.address();
     output.event(&Event::listening(address))?;
     output.note(format_args!("In a swarm that runs {model}. Others can join it, or use it:"));
-    output.note(format_args!("  relay serve --join {address}\n  relay generate --join {address} TEXT"));
+    output.note(format_args!(
+        "  relay serve --join {address}{key}\n  relay generate --join {address}{key} TEXT"
+    ));
     offer.tell(output)?;
     if let Some(listener) = metrics {
         let http = format!("http://{}/metrics", listener.local_addr()?);

@@ -39,6 +39,8 @@ pub struct Args {
     #[arg(value_parser = flags::socket)]
     listen: SocketAddr,
     #[command(flatten)]
+    private: flags::Private,
+    #[command(flatten)]
     capacity: Capacity,
     /// Once ready, stream a session, kill one of its peers, and check the result
     #[arg(long, env = "RELAY_DEMO", value_parser = clap::builder::BoolishValueParser::new())]
@@ -57,7 +59,8 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     let (listener, url) = args.http.listen(output)?;
     let mut signals = StopSignals::catch()?;
 
-    let options = PeerOptions::new(NodeOptions::new(model.clone(), Vec::new()), Holding::Any(0));
+    let founder = NodeOptions { key: args.private.key()?, ..NodeOptions::new(model.clone(), Vec::new()) };
+    let options = PeerOptions::new(founder.clone(), Holding::Any(0));
     let bootstrap = Peer::start(PeerOptions { listen: args.listen, ..options }).await?;
     let address = bootstrap.address();
     output.event(&Event::listening(address))?;
@@ -66,7 +69,7 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
         args.peers
     ));
 
-    let node = || NodeOptions::new(model.clone(), vec![address.clone()]);
+    let node = || NodeOptions { key: founder.key, ..NodeOptions::new(model.clone(), vec![address.clone()]) };
     let client = Client::start(node())?;
     let (buttons, presses) = mpsc::channel(1);
     let gateway =
@@ -78,7 +81,11 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
         if args.demo {
             demo::run(&client, &mut peers, output).await?;
         }
-        output.text(format_args!("\n{}{}", gateway::usage(&url, &model.info().name), usage(address)))?;
+        output.text(format_args!(
+            "\n{}{}",
+            gateway::usage(&url, &model.info().name),
+            usage(address, &args.private)
+        ))?;
         obey(presses, &mut peers).await;
         Ok(())
     };
@@ -106,9 +113,11 @@ async fn settle(count: u16, client: &Client, peers: &mut Peers, output: Output) 
     }
 }
 
-fn usage(address: &JoinAddress) -> String {
+fn usage(address: &JoinAddress, private: &flags::Private) -> String {
+    let key = private.swarm_key.as_ref().map(|file| format!(" RELAY_SWARM_KEY={}", file.display()));
+    let key = key.unwrap_or_default();
     format!(
-        "The swarm runs until Ctrl-C. In another terminal:\n  export RELAY_JOIN={address}\n\
+        "The swarm runs until Ctrl-C. In another terminal:\n  export RELAY_JOIN={address}{key}\n\
          \x20 relay generate \"Once upon a time\"   # use it\n\
          \x20 relay serve                         # add a peer\n\
          \x20 relay status                        # see who holds what\n"

@@ -38,6 +38,8 @@ impl Peers {
             format!("--position-ms={position_ms}"),
         ];
         serve_args.extend(cache_positions.map(|positions| format!("--cache-positions={positions}")));
+        serve_args
+            .extend(args.private.swarm_key.iter().map(|file| format!("--swarm-key={}", file.display())));
         Peers { serve_args, output, running: Vec::new() }
     }
 

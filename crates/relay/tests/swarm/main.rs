@@ -5,6 +5,7 @@ mod commands;
 mod faults;
 mod harness;
 mod hostile;
+mod private;
 #[path = "../../../model/tests/checkpoints/tiny.rs"]
 mod tiny;
 mod volunteers;

@@ -41,6 +41,7 @@ struct Proof {
 pub struct Noise {
     secret: Arc<Secret>,
     proof: Arc<[u8]>,
+    prologue: Arc<[u8]>,
 }
 
 impl Noise {
@@ -48,7 +49,12 @@ impl Noise {
         let secret = Secret::new(rand::random());
         let signature = keys.sign(&[SIGNED_PREFIX, &secret.public].concat()).expect("Ed25519 cannot fail");
         let proof = Proof { identity: keys.public().encode_protobuf(), signature };
-        Noise { secret: Arc::new(secret), proof: proof.encode_to_vec().into() }
+        Noise { secret: Arc::new(secret), proof: proof.encode_to_vec().into(), prologue: Arc::default() }
+    }
+
+    /// A handshake then fails unless the other side has the same bytes.
+    pub fn with_prologue(self, prologue: Vec<u8>) -> Noise {
+        Noise { prologue: prologue.into(), ..self }
     }
 
     async fn shake_hands<S: Socket>(self, mut socket: S, dialed: bool) -> io::Result<(PeerId, Secured<S>)> {
@@ -72,6 +78,7 @@ impl Noise {
 
     fn begin(&self, dialed: bool) -> Result<Box<HandshakeState>, snow::Error> {
         let builder = snow::Builder::with_resolver(PATTERN.parse()?, Box::new(Resolver(self.secret.clone())))
+            .prologue(&self.prologue)?
             .local_private_key(&self.secret.private)?;
         if dialed { builder.build_initiator() } else { builder.build_responder() }.map(Box::new)
     }

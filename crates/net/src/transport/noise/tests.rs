@@ -50,6 +50,16 @@ fn a_borrowed_proof_fools_neither_side() {
     }
 }
 
+#[test]
+fn sides_meet_only_with_the_same_prologue() {
+    let with = |prologue: &str| node().0.with_prologue(prologue.into());
+    for (dialer, listener) in [("key", "key"), ("key", "other"), ("", "key"), ("key", "")] {
+        let noise = |dialed| with(if dialed { dialer } else { listener });
+        let met = meet(|socket, dialed| noise(dialed).shake_hands(socket, dialed), |bytes| bytes);
+        assert_eq!(met.map(|side| side.is_some()), [dialer == listener; 2]);
+    }
+}
+
 /// `snow` is handed the static key in the ephemeral one's place, and trusted to replace it.
 #[test]
 fn every_handshake_has_new_ephemeral_keys() {

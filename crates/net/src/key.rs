@@ -1,0 +1,58 @@
+//! The secret that all nodes of a private swarm share.
+
+use std::fs::{self, OpenOptions};
+use std::io::{self, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
+
+use libp2p::pnet::PreSharedKey;
+
+use crate::NetError;
+
+/// Without it no connection to a private swarm's nodes gets as far as a handshake. Its file is libp2p's `swarm.key`.
+#[derive(Clone, Copy, Debug)]
+pub struct SwarmKey(pub(crate) PreSharedKey);
+
+impl SwarmKey {
+    /// A new key, written to a file that only its owner can read. It never replaces one.
+    pub fn create(path: &Path) -> Result<SwarmKey, NetError> {
+        let key = PreSharedKey::new(rand::random());
+        let file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path);
+        let written = file.and_then(|mut file| file.write_all(key.to_key_file().as_bytes()));
+        written.map(|()| SwarmKey(key)).map_err(|source| NetError::NewKey { path: path.into(), source })
+    }
+
+    /// The key in a file.
+    pub fn load(path: &Path) -> Result<SwarmKey, NetError> {
+        // libp2p's parser panics on anything but ASCII.
+        let parse = |text: String| text.is_ascii().then(|| text.parse().ok()).flatten();
+        let key =
+            fs::read_to_string(path).and_then(|text| parse(text).ok_or(io::ErrorKind::InvalidData.into()));
+        key.map(SwarmKey).map_err(|source| NetError::BadKey { path: path.into(), source })
+    }
+
+    /// What both sides of a Noise handshake must agree on. libp2p's own layer only scrambles, and one who has
+    /// seen a connection can forge bytes in it.
+    pub(crate) fn prologue(self) -> Vec<u8> {
+        self.0.to_key_file().into_bytes()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_key_is_read_back_and_never_replaced_and_rubbish_is_no_key() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("swarm.key");
+        let key = SwarmKey::create(&path).unwrap();
+        assert!(matches!(SwarmKey::create(&path), Err(NetError::NewKey { .. })));
+        assert_eq!(SwarmKey::load(&path).unwrap().0, key.0);
+
+        for rubbish in ["", "secret", &format!("/key/swarm/psk/1.0.0/\n/base16/\n0{}0\n", "é".repeat(31))] {
+            fs::write(&path, rubbish).unwrap();
+            assert!(matches!(SwarmKey::load(&path), Err(NetError::BadKey { .. })));
+        }
+    }
+}
