@@ -5,13 +5,13 @@ use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
-use libp2p::identity::ed25519::{Keypair, SecretKey};
-use relay_protocol::NodeId;
+use libp2p::identity::ed25519::{Keypair, PublicKey, SecretKey};
+use relay_protocol::{Keys, NodeId, Signature};
 
 use crate::NetError;
 
 /// The key that a node proves itself and signs its cards with.
-#[derive(Clone)]
+#[derive(Clone, Debug)]
 pub struct Identity(pub(crate) Keypair);
 
 impl Identity {
@@ -48,6 +48,18 @@ impl Identity {
         file.sync_all()?;
         fs::rename(draft, path)?;
         Ok(identity)
+    }
+}
+
+impl Keys for Identity {
+    fn sign(&self, text: &[u8]) -> Signature {
+        let mut signature = Signature::default();
+        signature.0.as_flattened_mut().copy_from_slice(&self.0.sign(text));
+        signature
+    }
+
+    fn check(&self, signer: NodeId, text: &[u8], signature: &Signature) -> bool {
+        PublicKey::try_from_bytes(&signer.0).is_ok_and(|key| key.verify(text, signature.0.as_flattened()))
     }
 }
 

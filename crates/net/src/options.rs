@@ -66,6 +66,7 @@ impl NodeOptions {
     pub(crate) fn config(&self) -> NodeConfig {
         NodeConfig {
             id: self.identity.id(),
+            keys: Arc::new(self.identity.clone()),
             model: self.model.info().clone(),
             bootstrap: self.join.iter().map(|address| address.0.clone()).collect(),
             link: self.link,

@@ -1,18 +1,21 @@
 //! All that a node is told: what a volunteer would know of their own machine.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use relay_model::ModelInfo;
 use serde::{Deserialize, Serialize};
 
 use crate::time::from_ms;
-use crate::{Address, Contact, NodeId, Span, Strategy};
+use crate::{Address, Contact, Keys, NodeId, Span, Strategy};
 
 /// What peers and clients both need.
 #[derive(Clone, Debug)]
 pub struct NodeConfig {
     /// Its own identity.
     pub id: NodeId,
+    /// Proof of it.
+    pub keys: Arc<dyn Keys>,
     /// The swarm's model.
     pub model: ModelInfo,
     /// The nodes to ask first. Empty for the node that founds a swarm.

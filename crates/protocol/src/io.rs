@@ -9,7 +9,7 @@ use std::time::Duration;
 use relay_model::{Digest, InputError, Sampling};
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, Card, Computed, Message, NodeId, Shelf, Span, Time, Work};
+use crate::{Address, Card, Computed, Host, Message, NodeId, Shelf, Span, Time, Work};
 
 /// A [`Peer`](crate::Peer) or a [`Client`](crate::Client).
 pub trait Machine {
@@ -33,6 +33,8 @@ pub enum Input {
     Message {
         /// The sender, as the transport proved it.
         from: NodeId,
+        /// Where its connection comes from.
+        host: Host,
         /// What it said.
         message: Message,
     },

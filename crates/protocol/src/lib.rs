@@ -10,6 +10,7 @@
 //! let model = Model::open(&ModelSpec::Hashed(8)).unwrap();
 //! let mut client = Client::new(NodeConfig {
 //!     id: NodeId([1; 32]),
+//!     keys: std::sync::Arc::new(ToyKeys(NodeId([1; 32]))),
 //!     model: model.info().clone(),
 //!     bootstrap: vec![Contact { id: NodeId([2; 32]), address: Address("far away".into()) }],
 //!     link: Link::default(),
@@ -38,6 +39,7 @@ mod exits;
 mod feed;
 mod footprint;
 mod io;
+mod keys;
 mod message;
 mod node;
 mod order;
@@ -60,8 +62,9 @@ pub use compass::Place;
 pub use config::*;
 pub use footprint::Footprint;
 pub use io::*;
+pub use keys::{Keys, Seal, Signature, ToyKeys};
 pub use message::*;
-pub use node::{Address, Contact, NodeId};
+pub use node::{Address, Contact, Host, NodeId};
 pub use order::*;
 pub use peer::Peer;
 pub use span::{BadSpan, Span};

@@ -75,7 +75,21 @@ pub enum Message {
     },
     /// Client to peer: free a hop.
     Close(HopKey),
-    /// Inputs for a hop.
+    /// Peer to peer: may I feed this hop? Answered by [`Message::Door`].
+    Knock {
+        /// Which.
+        key: HopKey,
+        /// From the hop's client.
+        pass: u64,
+    },
+    /// Whether a hop takes inputs from the peer that knocked, or that sent some.
+    Door {
+        /// Which.
+        key: HopKey,
+        /// Whether.
+        is_open: bool,
+    },
+    /// Inputs for a hop, from its client or a peer that it has let in.
     Inputs {
         /// Which.
         key: HopKey,
@@ -135,7 +149,7 @@ impl Message {
             Hello { .. } | Welcome { .. } | Survey { .. } | Surveyed { .. } | News(_) => Kind::Discovery,
             Order(order) if order.open.is_some() => Kind::Admission,
             Seek { .. } | Offer { .. } | Refused { .. } => Kind::Admission,
-            Order(_) | Status(_) | Close(_) => Kind::Control,
+            Order(_) | Status(_) | Close(_) | Knock { .. } | Door { .. } => Kind::Control,
             Inputs { rows, .. } | Outputs { rows, .. } if rows.count() == 1 => Kind::Step,
             Inputs { .. } => Kind::Replay,
             Outputs { .. } => Kind::Copy,

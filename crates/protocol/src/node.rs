@@ -29,6 +29,10 @@ impl fmt::Debug for NodeId {
     }
 }
 
+/// The network address that a connection comes from. Identities are free, and these are not.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Host(pub u64);
+
 /// Where a node listens. Only the driver reads it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Address(pub Arc<str>);

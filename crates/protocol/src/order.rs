@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use relay_model::Sampling;
 
-use crate::{Contact, SessionId, Span};
+use crate::{Contact, Seal, SessionId, Span};
 
 /// The share of its cache that a peer keeps from newcomers: enough for the sessions of one lost holder in seven.
 const HEADROOM: f32 = 0.15;
@@ -18,6 +18,8 @@ pub struct Order {
     pub serial: u32,
     /// The client's model. Set only until the hop is granted, so that a lost hop is never silently remade.
     pub open: Option<u64>,
+    /// By this the hop knows the peers that its client names.
+    pub seal: Seal,
     /// Its room.
     pub need: Need,
     /// The first position whose output matters.
@@ -148,6 +150,8 @@ pub struct Target {
     pub contact: Contact,
     /// The hop.
     pub key: HopKey,
+    /// What to knock with.
+    pub pass: u64,
 }
 
 /// Leave to run ahead of the client.

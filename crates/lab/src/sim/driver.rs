@@ -2,7 +2,7 @@
 
 use std::fmt::Debug;
 
-use relay_protocol::{Input, Machine, Message, NodeId, Output, PeerEvent, Request, SessionEvent};
+use relay_protocol::{Host, Input, Machine, Message, NodeId, Output, PeerEvent, Request, SessionEvent};
 
 use super::Ground;
 use super::dht::{Errand, Packet};
@@ -87,7 +87,8 @@ impl Driver<'_> {
         }
         match stimulus {
             Stimulus::Arrival(Arrival::Payload(from, Payload::Protocol(message))) => {
-                self.feed(Input::Message { from: from.id(self.ground.key.0), message });
+                let host = Host(from.node.0.into());
+                self.feed(Input::Message { from: from.id(self.ground.key.0), host, message });
             }
             Stimulus::Arrival(Arrival::Payload(from, Payload::Dht(packet))) => {
                 process.dht.receive(self.ground, now, from, packet);

@@ -55,7 +55,7 @@ impl Trace {
 
     pub fn input(&self, director: &Director, now: Nanos, node: Node, input: &Input) {
         match input {
-            Input::Message { from, message } => {
+            Input::Message { from, message, .. } => {
                 if self.follows(director, node, Identity::of(from).node) {
                     self.print(
                         director,

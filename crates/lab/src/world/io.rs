@@ -1,9 +1,11 @@
 //! What passes between the director and the driver that carries its world out.
 
+use std::sync::Arc;
+
 use relay_model::{Digest, ModelInfo};
 use relay_protocol::{
     Contact, Cost, GenerateError, Holding, Link, NodeConfig, NodeId, PeerConfig, PeerEvent, Request,
-    SessionEvent, Span, Spent, Stall, Strategy,
+    SessionEvent, Span, Spent, Stall, Strategy, ToyKeys,
 };
 use serde::{Deserialize, Serialize};
 
@@ -68,6 +70,7 @@ impl Swarm {
     pub fn node_config(&self, spec: &NodeSpec, id: NodeId, seed: u64) -> NodeConfig {
         NodeConfig {
             id,
+            keys: Arc::new(ToyKeys(id)),
             model: self.model.clone(),
             bootstrap: self.bootstrap.iter().filter(|contact| contact.id != id).cloned().collect(),
             link: spec.link,

@@ -17,7 +17,7 @@ use libp2p::swarm::{NetworkBehaviour, SwarmEvent};
 use relay_protocol::{Floats, Input, Machine, Output, SessionId, Time, Work};
 use rustc_hash::FxHashSet;
 
-use crate::address::node_id;
+use crate::address::{host_of, node_id};
 use crate::compute::{Compute, Delays};
 use crate::dht::{self, Dht, Kademlia};
 use crate::wakeups::{Source, Wakeups};
@@ -194,7 +194,7 @@ impl<M: Machine> Node<M> {
     fn hear(&mut self) {
         while let Some(heard) = self.wire.next_heard() {
             match heard {
-                Heard::Message(from, message) => self.feed(Input::Message { from, message }),
+                Heard::Message(from, host, message) => self.feed(Input::Message { from, host, message }),
                 Heard::Lost(node) => self.feed(Input::Lost(node)),
                 Heard::Listens(node, socket) => {
                     self.acquaintances.retain(|known| known.0.id != node);
@@ -266,8 +266,9 @@ impl<M: Machine> Node<M> {
                 }
             }
             SwarmEvent::ConnectionEstablished { peer_id, connection_id, endpoint, .. } => {
+                let host = host_of(endpoint.get_remote_address());
                 match node_id(&peer_id) {
-                    Some(node) => self.wire.on_connected(node, connection_id, endpoint.is_dialer()),
+                    Some(node) => self.wire.on_connected(node, host, connection_id, endpoint.is_dialer()),
                     None => drop(self.swarm.close_connection(connection_id)),
                 }
             }

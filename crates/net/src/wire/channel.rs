@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use futures::AsyncWrite;
 use libp2p::Stream;
 use libp2p::swarm::ConnectionId;
-use relay_protocol::NodeId;
+use relay_protocol::{Host, NodeId};
 
 use super::frame::invalid;
 use super::opener::Lease;
@@ -28,6 +28,7 @@ const PATIENCE: Duration = Duration::from_secs(60);
 
 pub struct Channel {
     pub node: NodeId,
+    pub host: Host,
     /// Only the dialer closes an idle channel, since it alone is sure to be able to dial again.
     dialed: bool,
     stream: Option<(Stream, Lease)>,
@@ -47,9 +48,16 @@ pub struct Channel {
 }
 
 impl Channel {
-    pub fn new(node: NodeId, dialed: bool, waiting: Option<Outbox>, source: Source<ConnectionId>) -> Channel {
+    pub fn new(
+        node: NodeId,
+        host: Host,
+        dialed: bool,
+        waiting: Option<Outbox>,
+        source: Source<ConnectionId>,
+    ) -> Channel {
         Channel {
             node,
+            host,
             dialed,
             stream: None,
             inbox: Inbox::default(),

@@ -18,7 +18,7 @@ use libp2p::Swarm;
 use libp2p::swarm::dial_opts::{DialOpts, PeerCondition};
 use libp2p::swarm::{ConnectionId, DialError, NetworkBehaviour};
 pub use opener::{Opened, Opener, PROTOCOL};
-use relay_protocol::{Address, Message, NodeId};
+use relay_protocol::{Address, Host, Message, NodeId};
 use rustc_hash::FxHashMap;
 
 use crate::address::{dialable, peer_id};
@@ -32,7 +32,7 @@ const FRAMES_A_TURN: usize = 64;
 pub enum Heard {
     /// A peer of this swarm said where it listens.
     Listens(NodeId, SocketAddr),
-    Message(NodeId, Message),
+    Message(NodeId, Host, Message),
     Lost(NodeId),
     /// A connection is of no more use.
     Broken(ConnectionId),
@@ -105,8 +105,9 @@ impl Wire {
         dials
     }
 
-    pub fn on_connected(&mut self, node: NodeId, connection: ConnectionId, dialed: bool) {
-        let channel = Channel::new(node, dialed, self.dialing.remove(&node), self.wakeups.source(connection));
+    pub fn on_connected(&mut self, node: NodeId, host: Host, connection: ConnectionId, dialed: bool) {
+        let channel =
+            Channel::new(node, host, dialed, self.dialing.remove(&node), self.wakeups.source(connection));
         self.channels.insert(connection, channel);
         self.open.entry(node).or_default().push(connection);
     }
@@ -190,12 +191,12 @@ impl Wire {
     fn poll_channel(&mut self, connection: ConnectionId) -> io::Result<()> {
         for _ in 0..FRAMES_A_TURN {
             let Some(channel) = self.channels.get_mut(&connection) else { return Ok(()) };
-            let node = channel.node;
+            let (node, host) = (channel.node, channel.host);
             match channel.poll(&mut self.scratch, self.edge.as_deref())? {
                 Poll::Pending => return Ok(()),
                 Poll::Ready(None) => drop(self.channels.remove(&connection)),
                 Poll::Ready(Some(Frame::Message(message))) => {
-                    self.heard.push_back(Heard::Message(node, message))
+                    self.heard.push_back(Heard::Message(node, host, message))
                 }
                 Poll::Ready(Some(Frame::Bye)) => self.close(connection),
                 Poll::Ready(Some(Frame::Hello(hello))) => {

@@ -32,6 +32,7 @@ pub(crate) struct Shared {
     pub discovery: Discovery,
     pub outbox: Outbox<(SessionId, SessionEvent)>,
     pub dice: Dice,
+    pub seal: Seal,
     /// How many sessions share its link.
     pub sessions: usize,
 }
@@ -40,8 +41,9 @@ impl Client {
     /// A client that knows only its bootstrap nodes.
     pub fn new(config: NodeConfig) -> Client {
         let (view, outbox) = (View::new(config.id, &config.model), Outbox::new(&config));
-        let dice = Dice::seed_from_u64(config.seed);
-        let shared = Shared { config, view, discovery: Discovery::default(), outbox, dice, sessions: 0 };
+        let (dice, seal) = (Dice::seed_from_u64(config.seed), Seal::of_client(&config));
+        let shared =
+            Shared { config, view, discovery: Discovery::default(), outbox, dice, seal, sessions: 0 };
         Client { shared, sessions: BTreeMap::new(), next_session: 0, wake: None }
     }
 
@@ -159,7 +161,7 @@ impl Machine for Client {
             self.sessions.values_mut().for_each(|session| session.excuse(now));
         }
         match input {
-            Input::Message { from, message } => self.on_message(now, from, message),
+            Input::Message { from, message, .. } => self.on_message(now, from, message),
             Input::Lost(id) => {
                 self.shared.discovery.on_lost(now, id);
                 self.sessions.values_mut().for_each(|session| session.on_lost(now, &mut self.shared, id));

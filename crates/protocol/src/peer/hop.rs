@@ -6,6 +6,7 @@ use relay_model::ModelInfo;
 use smallvec::SmallVec;
 
 use super::backlog::Promise;
+use super::door::Doors;
 use crate::feed::Feed;
 use crate::tape::Tape;
 use crate::time::to_ms;
@@ -32,6 +33,7 @@ pub(super) struct Hop {
     pub computed: u32,
     /// One for each of the order's outlets.
     pub feeds: SmallVec<[Feed; 3]>,
+    pub doors: Doors,
     /// The last token that it sent round the ring.
     pub forwarded: Option<Forwarded>,
     /// Whether it is in line for a batch, or in one.
@@ -65,6 +67,7 @@ impl Hop {
             begun: 0,
             computed: 0,
             feeds: SmallVec::new(),
+            doors: Doors::default(),
             forwarded: None,
             is_queued: false,
             is_sending: false,
@@ -90,10 +93,14 @@ impl Hop {
         (self.order.need.rank, self.order.need.steps_per_s) = (order.need.rank, order.need.steps_per_s);
     }
 
-    pub fn status(&self, serial: u32) -> Status {
-        let streams = self.order.duty.outlets.iter().zip(&self.feeds);
-        let begun = streams.filter(|(outlet, feed)| feed.next > outlet.from.max(self.outputs.base()));
-        let sent = begun.map(|(outlet, feed)| (outlet.serial, feed.next)).collect();
+    pub fn status(&self, now: Time, serial: u32) -> Status {
+        let progress = |(outlet, feed): (&Outlet, &Feed)| {
+            // Rows that wait at a shut door count as lost on the way, so that the client steps in.
+            let is_shut_out = outlet.to.as_ref().is_some_and(|to| self.is_shut_out(now, to));
+            let next = feed.next + if is_shut_out { feed.overdue(&self.outputs) } else { 0 };
+            (next > outlet.from.max(self.outputs.base())).then_some((outlet.serial, next))
+        };
+        let sent = self.order.duty.outlets.iter().zip(&self.feeds).filter_map(progress).collect();
         Status { key: self.order.key, serial, received: self.inputs.end(), computed: self.computed, sent }
     }
 
@@ -106,12 +113,20 @@ impl Hop {
         if self.order.need.claim == Claim::Staged { 0 } else { self.inputs.end() - self.begun }
     }
 
+    /// The feeds whose receivers take them, each with its outlet's index.
+    pub fn open_feeds(&self) -> impl Iterator<Item = (usize, &Feed)> {
+        self.feeds.iter().enumerate().filter(|&(index, _)| self.is_open(index))
+    }
+
+    pub fn is_open(&self, outlet: usize) -> bool {
+        self.may_feed(self.order.duty.outlets[outlet].to.as_ref())
+    }
+
     /// Outputs that wait for nothing but the uplink, and are at least this urgent.
     pub fn unsent(&self, now: Time, urgency: Urgency) -> u32 {
-        self.feeds
-            .iter()
-            .filter(|feed| feed.urgency <= urgency && feed.rested <= now)
-            .map(|feed| feed.overdue(&self.outputs))
+        self.open_feeds()
+            .filter(|(_, feed)| feed.urgency <= urgency && feed.rested <= now)
+            .map(|(_, feed)| feed.overdue(&self.outputs))
             .sum()
     }
 

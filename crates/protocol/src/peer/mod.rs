@@ -3,6 +3,7 @@
 mod admission;
 mod backlog;
 mod batch;
+mod door;
 mod gossip;
 mod grant;
 mod hop;
@@ -119,7 +120,9 @@ impl Peer {
     fn on_message(&mut self, now: Time, from: NodeId, message: Message) {
         let own = &mut self.own;
         match message {
-            Message::Inputs { key, rows, spent } => self.server.on_inputs(now, own, key, rows, spent),
+            Message::Inputs { key, rows, spent } => self.server.on_inputs(now, own, from, key, rows, spent),
+            Message::Knock { key, pass } => self.server.on_knock(now, own, from, key, pass),
+            Message::Door { key, is_open } => self.server.on_door(now, own, from, key, is_open),
             Message::Order(order) => self.server.on_order(now, own, from, &order),
             Message::Close(key) => self.server.on_close(own, from, key),
             Message::Seek { session, need, waiting } => {
@@ -241,9 +244,9 @@ impl Machine for Peer {
         }
         let is_lull = matches!(input, Input::Computed(_) | Input::Timeout);
         match input {
-            Input::Message { from, message } => self.on_message(now, from, message),
+            Input::Message { from, message, .. } => self.on_message(now, from, message),
             Input::Lost(id) => {
-                self.server.on_lost(now, id);
+                self.server.on_lost(now, &mut self.own, id);
                 self.gossip.on_lost(now, &mut self.own, id);
             }
             Input::Found { cards, .. } => {

@@ -26,13 +26,18 @@ pub(super) struct Outflow {
 impl Outflow {
     /// Sends what a hop has that cannot wait, and the `token` that its head picked. The rest joins the line.
     pub fn send_steps(&mut self, now: Time, own: &mut Own, hop: &mut Hop, token: Option<u32>) {
-        if let Some((token, ring)) = token.zip(hop.order.duty.ring.as_ref()) {
+        if let Some((token, ring)) = token.zip(hop.order.duty.ring.as_ref())
+            && hop.may_feed(Some(&ring.first))
+        {
             let position = hop.computed;
             let rows = Rows::token(position, hop.inputs.prefix_at(position - 1), token);
             hop.forwarded = Some(Forwarded { position, token, epoch: ring.first.key.epoch });
             self.pass(now, own, &ring.first, rows, Spent::default());
         }
         for index in 0..hop.feeds.len() {
+            if !hop.is_open(index) {
+                continue;
+            }
             if let Some(rows) = hop.feeds[index].take_step(&hop.outputs) {
                 self.send(now, own, hop, index, rows);
             } else if hop.feeds[index].has_bulk(&hop.outputs) {
@@ -65,7 +70,7 @@ impl Outflow {
         self.line.retain(|key| {
             let Some(hop) = hops.get_mut(key) else { return false };
             let before = streams.len();
-            let waiting = hop.feeds.iter().enumerate().filter(|(_, feed)| feed.has_bulk(&hop.outputs));
+            let waiting = hop.open_feeds().filter(|(_, feed)| feed.has_bulk(&hop.outputs));
             streams
                 .extend(waiting.map(|(index, feed)| (feed.urgency, feed.backlog(&hop.outputs), *key, index)));
             hop.is_sending = streams.len() > before;

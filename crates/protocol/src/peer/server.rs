@@ -76,13 +76,27 @@ impl Server {
         }
         let hop = self.hops.get_mut(&key).expect("it was admitted");
         hop.obey(now, order);
-        own.outbox.reply(now, from, Message::Status(Box::new(hop.status(order.serial))));
+        own.outbox.reply(now, from, Message::Status(Box::new(hop.status(now, order.serial))));
         self.outflow.send_steps(now, own, hop, None);
+        self.knock(now, own, key);
         self.enqueue(now, key, Spent::default());
     }
 
-    pub fn on_inputs(&mut self, now: Time, own: &mut Own, key: HopKey, rows: Rows, spent: Spent) {
-        let Some(hop) = self.hops.get_mut(&key) else { return };
+    pub fn on_inputs(
+        &mut self,
+        now: Time,
+        own: &mut Own,
+        from: NodeId,
+        key: HopKey,
+        rows: Rows,
+        spent: Spent,
+    ) {
+        let Some(hop) = self.hops.get_mut(&key).filter(|hop| hop.takes_rows_from(from)) else {
+            if from != own.card.contact.id {
+                own.outbox.reply(now, from, Message::Door { key, is_open: false });
+            }
+            return;
+        };
         let vocabulary = 0.0..own.config.node.model.vocabulary as f32;
         let in_range = hop.order.need.span.start > 0 || rows.values.iter().all(|id| vocabulary.contains(id));
         if !in_range || hop.inputs.accept(rows).is_err() {
@@ -97,7 +111,8 @@ impl Server {
         }
     }
 
-    pub fn on_lost(&mut self, now: Time, id: NodeId) {
+    pub fn on_lost(&mut self, now: Time, own: &mut Own, id: NodeId) {
+        self.knock_again(now, own, id);
         for hop in self.hops.values_mut().filter(|hop| hop.client == id) {
             hop.lease_ends = hop.lease_ends.min(now + LOST_CLIENT_LEASE);
         }
@@ -175,7 +190,7 @@ impl Server {
     pub fn advance(&mut self, now: Time, own: &mut Own, is_lull: bool) {
         loop {
             for (key, rows, spent) in std::mem::take(&mut self.outflow.local) {
-                self.on_inputs(now, own, key, rows, spent);
+                self.on_inputs(now, own, own.card.contact.id, key, rows, spent);
             }
             self.start_batch(now, own);
             if is_lull || self.outflow.wake.is_some_and(|wake| wake <= now) {

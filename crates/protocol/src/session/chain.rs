@@ -2,8 +2,6 @@
 
 use std::sync::Arc;
 
-use rand::RngExt;
-
 use super::Session;
 use super::hop::{Hop, Role};
 use crate::client::Shared;
@@ -55,7 +53,7 @@ impl Session {
         role: Role,
         claim: Claim,
     ) {
-        let key = HopKey { session: self.id, epoch: self.next_serial(), secret: shared.dice.random() };
+        let key = shared.seal.hop_key(self.id, self.next_serial());
         let place = self.hops.partition_point(|hop| hop.span <= span);
         self.hops
             .insert(place, Hop { herd: self.search.herd, ..Hop::new(now, key, card, span, role, claim) });

@@ -149,8 +149,10 @@ impl Hop {
         (self.role, self.since) = (role, now);
     }
 
-    pub fn target(&self) -> Target {
-        Target { contact: self.card.contact.clone(), key: self.key }
+    /// What `feeder` needs to write to it.
+    pub fn target(&self, shared: &Shared, feeder: &Hop) -> Target {
+        let pass = shared.seal.of_hop(self.key).pass(feeder.peer());
+        Target { contact: self.card.contact.clone(), key: self.key, pass }
     }
 
     pub fn close(self, now: Time, shared: &mut Shared) {

@@ -195,6 +195,7 @@ impl Session {
             key: hop.key,
             serial,
             open: (!hop.is_granted).then_some(shared.config.model.id),
+            seal: shared.seal.of_hop(hop.key),
             need,
             outputs_from: if hop.span.end == self.blocks { self.tapes[&self.blocks].base() } else { 0 },
             duty: duty.clone(),

@@ -82,7 +82,7 @@ impl Session {
             Inlet::Hop { epoch, stream: Stream { serial, from }, .. } if epoch == hop.key.epoch => {
                 Some(Outlet {
                     serial,
-                    to: Some(sink.target()),
+                    to: Some(sink.target(shared, hop)),
                     from,
                     urgency: sink.feed.urgency,
                     mbit: sink.feed.mbit,
@@ -118,7 +118,11 @@ impl Session {
             .filter(closes_ring)
             .filter(|_| is_last && hop.is_main() && self.path == Path::Ring);
         let until = self.delivery.window_end.min(self.request.positions());
-        let ring = first.map(|first| Ring { first: first.target(), sampling: self.request.sampling, until });
+        let ring = first.map(|first| Ring {
+            first: first.target(shared, hop),
+            sampling: self.request.sampling,
+            until,
+        });
         Duty { urgency: hop.feed.urgency, outlets, ring, lacking: self.delivery.lacking() }
     }
 

@@ -1,0 +1,4 @@
+//! One peer, and strangers who say to it whatever they like.
+
+mod bench;
+mod doors;
