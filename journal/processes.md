@@ -19,8 +19,7 @@ on one machine. The lab must not distort what it measures, and must leave nothin
   a restart finds its address free. libp2p by default dials from `0.0.0.0` and its listening port, which
   would be one source for all peers. Emulated nodes therefore dial from fresh ports.
 
-Several hosts would need the channel over TCP, signals sent by a local agent, and clocks that agree: the
-edge stamps packets with the shared clock too.
+For several machines, see [hosts.md](hosts.md).
 
 ## The plain design in both modes
 

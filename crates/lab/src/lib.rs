@@ -5,6 +5,7 @@ pub mod check;
 pub mod edge;
 pub mod fuzz;
 pub mod history;
+pub mod hosts;
 pub mod link;
 pub mod processes;
 pub mod report;

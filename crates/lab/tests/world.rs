@@ -1,8 +1,10 @@
 //! The director, under a driver whose nodes do nothing but load and answer.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::SystemTime;
 
 use relay_lab::history::{Cause, End, History, Mode, PeerState};
+use relay_lab::hosts::{Host, Hosts, Kind, Part};
 use relay_lab::scenario::Scenario;
 use relay_lab::world::{Command, Director, Node, Observation, Progress, RunOptions, Session};
 use relay_model::{Model, ModelSpec};
@@ -14,11 +16,16 @@ const SECOND: u64 = 1_000_000_000;
 /// Each peer serves at once the block of its number, and every session goes through one of the first three.
 /// Sessions end `session_s` after asking, with `end`.
 fn run(settings: &[&str], session_s: u64, end: Progress) -> History {
+    run_part(None, settings, session_s, end)
+}
+
+fn run_part(part: Option<&Part>, settings: &[&str], session_s: u64, end: Progress) -> History {
     let settings: Vec<_> =
         ["load.open_sessions=60"].iter().chain(settings).map(ToString::to_string).collect();
     let scenario = Scenario::parse(LANTERNFISH, &settings).unwrap();
     let model = Model::open(&ModelSpec::Hashed(96)).unwrap();
     let mut director = Director::new(&scenario, model.info(), &RunOptions::default());
+    part.inspect(|part| director.keep_to(part));
     let first: Vec<Node> = director.peers().take(3).collect();
     (0..3).for_each(|nth| director.identify(first[nth], NodeId([nth as u8; 32])));
     let mut endings = BTreeSet::<(u64, Session)>::new();
@@ -73,6 +80,38 @@ fn faster_software_meets_the_same_world() {
         history.sessions.iter().map(|s| (s.client.clone(), s.prompt.clone(), s.seed, s.max_tokens)).collect()
     };
     assert!(asked(&slow).len() > 200 && asked(&slow).is_subset(&asked(&fast)));
+}
+
+#[test]
+fn hosts_share_out_one_world() {
+    let host = |nth: u8| Host {
+        address: [10, 0, 0, nth].into(),
+        region: ["us-east", "us-west", "europe", "asia"][usize::from(nth % 4)].into(),
+        runs: if nth < 4 { vec![Kind::Peers] } else { vec![Kind::Peers, Kind::Clients] },
+    };
+    let hosts = (0..10).map(host).collect();
+    let hosts = Hosts { port: 7000, real_delays: Default::default(), real_links: false, hosts };
+    let (settings, done) = (["events.0.who={ random = 57 }"], Progress::Done(Default::default()));
+    let part = |index| Part::new(hosts.clone(), index, SystemTime::UNIX_EPOCH).unwrap();
+    let parts: Vec<_> = (0..10).map(|nth| run_part(Some(&part(nth)), &settings, 100, done.clone())).collect();
+
+    let first_draws = |histories: &[History]| {
+        let peers = histories.iter().flat_map(|history| &history.peers).filter(|line| line.ms < 0);
+        let sessions =
+            histories.iter().flat_map(|history| &history.sessions).filter(|s| s.asked_ms < 100_000);
+        let mut draws: Vec<_> = peers.map(|line| format!("{} {}", line.peer, line.region)).collect();
+        draws.extend(sessions.map(|s| format!("{} {} {:?}", s.client, s.asked_ms, s.prompt)));
+        draws.sort();
+        draws
+    };
+    let whole = run_well(&settings, 100);
+    assert_eq!(parts.iter().map(|part| part.sessions.len()).sum::<usize>(), whole.sessions.len());
+    assert_eq!(first_draws(&parts), first_draws(&[whole]));
+    assert_eq!(parts.iter().map(|part| downs(part, 180_000).len()).sum::<usize>(), 57);
+    for (part, host) in parts.iter().zip(&hosts.hosts) {
+        assert!(part.peers.iter().all(|line| line.region == host.region));
+        assert!(part.sessions.iter().all(|session| session.region == host.region));
+    }
 }
 
 #[test]

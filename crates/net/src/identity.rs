@@ -20,6 +20,11 @@ impl Identity {
         Identity(Keypair::generate())
     }
 
+    /// The identity that has this secret key.
+    pub fn from_secret(secret: [u8; 32]) -> Identity {
+        Identity(SecretKey::try_from_bytes(secret).expect("any 32 bytes are a key").into())
+    }
+
     /// The identity kept in `dir`, made on first use.
     pub fn load_or_create(dir: &Path) -> Result<Identity, NetError> {
         let path = dir.join("identity.key");

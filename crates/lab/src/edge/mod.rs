@@ -34,7 +34,7 @@ use crate::link::Nanos;
 use crate::world::{Cut, Node};
 
 /// What lies between the nodes.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Network {
     /// The round trip between two regions.
     pub rtt_ms: Vec<Vec<f64>>,
@@ -44,6 +44,11 @@ pub struct Network {
     pub dht_lag: Duration,
     /// What one position's activation is charged.
     pub position_bytes: u32,
+    /// Each host's address and region, if there are several. They share no clock, so stamps then count from
+    /// the write, and the real trip is added to the emulated one.
+    pub hosts: Vec<(IpAddr, u8)>,
+    /// Messages are padded to their charged size, and links are not emulated.
+    pub real_links: bool,
 }
 
 /// Who and where a node is, in the world.
@@ -97,9 +102,10 @@ impl Stage {
 
     /// Puts the node that `options` will start at `place`, behind the link that they name.
     pub fn attach(&self, place: Place, options: &mut NodeOptions) -> Arc<NodeEdge> {
-        let arrivals = Arrivals::new(self.clone(), place, options.link.down_mbit.into());
+        let emulated = |mbit: f32| if self.0.network.real_links { f64::INFINITY } else { mbit.into() };
+        let arrivals = Arrivals::new(self.clone(), place, emulated(options.link.down_mbit));
         lock(&self.0.nodes).push(Arc::downgrade(&arrivals));
-        let up_mbit = options.link.up_mbit.into();
+        let up_mbit = emulated(options.link.up_mbit);
         let edge = Arc::new(NodeEdge::new(self.clone(), place, options.model.clone(), up_mbit, arrivals));
         options.position_bytes = self.0.network.position_bytes;
         options.timer = Some(self.0.timer.clone());
@@ -116,6 +122,12 @@ impl Stage {
     /// How late deliveries and batches have been, since this was last asked.
     pub fn take_lateness(&self) -> Lateness {
         self.0.stopwatch.take()
+    }
+
+    /// Only cuts need to know the node, and several hosts have none.
+    fn place_at(&self, ip: IpAddr) -> Option<Place> {
+        let host = self.0.network.hosts.iter().find(|host| host.0 == ip);
+        host.map(|&(_, region)| Place { node: Node(0), region }).or_else(|| Place::at(ip))
     }
 
     fn rtt_ms(&self, from: Place, to: Place) -> f64 {

@@ -21,6 +21,10 @@ thread_local! {
 }
 
 pub(super) fn allow(timer: Timer, network: &Network) {
+    if !network.hosts.is_empty() {
+        // A packet's flight is counted from when it is read.
+        return;
+    }
     let flight_ms = network.rtt_ms.iter().flatten().fold(f64::MAX, |least, &rtt| least.min(rtt / 2.0));
     let longest =
         Duration::try_from_secs_f64(SHARE * flight_ms / 1e3).map_or(LONGEST, |nap| nap.min(LONGEST));

@@ -11,7 +11,7 @@ use relay_net::{Edge, Substream};
 use relay_protocol::{Job, Message};
 
 use super::arrivals::Arrivals;
-use super::packet::Header;
+use super::packet::{Framing, Header};
 use super::stream::EdgeStream;
 use super::{Place, Stage, is_cut, lock, now};
 use crate::link::Uplink;
@@ -38,6 +38,7 @@ impl NodeEdge {
     ) -> NodeEdge {
         let departures = Arc::new(Departures {
             place,
+            framing: Framing::on(&stage.0.network),
             uplink: Mutex::new(Uplink::new(up_mbit)),
             charge: Mutex::default(),
         });
@@ -67,7 +68,7 @@ impl Edge for NodeEdge {
     /// A handshake takes one round trip, and needs both directions.
     fn dial(&self, to: SocketAddr) -> BoxFuture<'static, ()> {
         let (stage, from) = (self.stage.clone(), self.place);
-        let to = Place::at(to.ip()).expect("every node of a stage listens at its place");
+        let to = stage.place_at(to.ip()).expect("every node of a stage listens at its place");
         async move {
             let is_open = |cuts: &Vec<Cut>| !is_cut(cuts, from, to) && !is_cut(cuts, to, from);
             stage.0.cuts.subscribe().wait_for(is_open).await.expect("the stage holds the sender");
@@ -111,6 +112,7 @@ impl Edge for NodeEdge {
 /// The uplink that all of a node's streams share.
 pub(super) struct Departures {
     place: Place,
+    pub framing: Framing,
     uplink: Mutex<Uplink>,
     /// What the next write counts for, if not its true size.
     charge: Mutex<Option<u32>>,

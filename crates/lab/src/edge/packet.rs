@@ -1,7 +1,7 @@
 //! One write to a stream, with what its receiver needs to know to delay it.
 
-use super::Place;
-use crate::link::Passage;
+use super::{Network, Place, now};
+use crate::link::{Nanos, Passage};
 use crate::world::Node;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -36,6 +36,46 @@ impl Header {
             charged: u32_at(21),
             length: u32_at(25),
         }
+    }
+}
+
+/// How packets are put on the real socket.
+#[derive(Clone, Copy)]
+pub struct Framing {
+    shared_clock: bool,
+    padded: bool,
+}
+
+impl Framing {
+    pub fn on(network: &Network) -> Framing {
+        Framing { shared_clock: network.hosts.is_empty(), padded: network.real_links }
+    }
+
+    pub fn write(self, mut header: Header, body: &[u8]) -> Vec<u8> {
+        let (origin, Passage { first, last }) = (self.origin(), header.sent);
+        header.sent = Passage { first: first.saturating_sub(origin), last: last.saturating_sub(origin) };
+        let mut packet = Vec::with_capacity(Header::BYTES + self.body_bytes(&header));
+        header.write(&mut packet);
+        packet.extend_from_slice(body);
+        packet.resize(Header::BYTES + self.body_bytes(&header), 0);
+        packet
+    }
+
+    /// How many follow the header on the socket.
+    pub fn body_bytes(self, header: &Header) -> usize {
+        (if self.padded { header.length.max(header.charged) } else { header.length }) as usize
+    }
+
+    /// Undoes [`Framing::write`], for a packet whose last byte has just been read.
+    pub fn finish(self, mut packet: Packet) -> Packet {
+        let (origin, Passage { first, last }) = (self.origin(), packet.header.sent);
+        packet.header.sent = Passage { first: origin + first, last: origin + last };
+        packet.body.truncate(packet.header.length as usize);
+        packet
+    }
+
+    fn origin(self) -> Nanos {
+        if self.shared_clock { 0 } else { now() }
     }
 }
 

@@ -60,10 +60,8 @@ impl<S: AsyncRead + AsyncWrite + Unpin> EdgeStream<S> {
     }
 
     fn stamp(&mut self, body: &[u8], charged: u32) {
-        let mut packet = Vec::with_capacity(Header::BYTES + body.len());
-        self.departures.depart(body.len() as u32, charged).write(&mut packet);
-        packet.extend_from_slice(body);
-        self.outgoing = (packet, 0);
+        let header = self.departures.depart(body.len() as u32, charged);
+        self.outgoing = (self.departures.framing.write(header, body), 0);
     }
 
     fn poll_send(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
@@ -96,13 +94,13 @@ impl<S: AsyncRead + AsyncWrite + Unpin> EdgeStream<S> {
             match std::mem::replace(&mut self.incoming, Incoming::NEXT) {
                 Incoming::Header(bytes, _) => {
                     let header = Header::read(&bytes);
-                    if header.length as usize > WINDOW {
+                    let length = self.departures.framing.body_bytes(&header);
+                    if length > WINDOW {
                         return self.reset();
                     }
-                    self.incoming =
-                        Incoming::Body(Packet { header, body: vec![0; header.length as usize] }, 0);
+                    self.incoming = Incoming::Body(Packet { header, body: vec![0; length] }, 0);
                 }
-                Incoming::Body(packet, _) => self.admit(packet),
+                Incoming::Body(packet, _) => self.admit(self.departures.framing.finish(packet)),
                 Incoming::Ended => unreachable!("an ended stream is not read"),
             }
         }

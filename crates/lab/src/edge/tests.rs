@@ -24,7 +24,9 @@ impl World {
     /// Two regions, 200 ms apart and 20 ms across.
     fn new(jitter: f64, dht_lag: Duration) -> World {
         let rtt_ms = vec![vec![20.0, 200.0], vec![200.0, 20.0]];
-        let stage = Stage::new(Network { rtt_ms, jitter, dht_lag, position_bytes: BYTES }).unwrap();
+        let stage =
+            Stage::new(Network { rtt_ms, jitter, dht_lag, position_bytes: BYTES, ..Network::default() })
+                .unwrap();
         World { stage, model: Arc::new(Model::open(&ModelSpec::Hashed(4)).unwrap()), nodes: 0 }
     }
 

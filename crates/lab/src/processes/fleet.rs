@@ -2,6 +2,7 @@
 
 use std::collections::hash_map::Entry;
 use std::fs;
+use std::future::pending;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -10,21 +11,21 @@ use futures::StreamExt;
 use futures::stream::{self, LocalBoxStream, SelectAll};
 use nix::sys::signal::Signal::{SIGCONT, SIGKILL, SIGSTOP, SIGTERM};
 use relay_model::ModelSpec;
-use relay_net::{Identity, JoinAddress};
+use relay_net::JoinAddress;
 use rustc_hash::FxHashMap;
-use tempfile::TempDir;
 
-use super::Error;
 use super::child::Child;
 use super::limits::Port;
-use super::messages::{Order, Report, Setup};
+use super::messages::{Key, Order, Report, Setup};
 use super::node::place;
+use super::{Error, part};
 use crate::edge::Network;
+use crate::hosts::Part;
 use crate::scenario::{BOOTSTRAP_NODES, Scenario};
-use crate::world::{Command, Cut, Director, Node, NodeSpec, RunOptions, Signal};
+use crate::world::{Command, Cut, Director, Node, RunOptions, Signal};
 
 /// Clients, or open sessions, to a process. They share its one thread, and more would delay each other.
-const CROWD: u32 = 100;
+const CROWD: usize = 100;
 
 /// Dropping it kills every process.
 pub(super) struct Fleet {
@@ -35,9 +36,25 @@ pub(super) struct Fleet {
     cuts: Vec<Cut>,
     crowds: u32,
     finishing: bool,
-    port: Port,
+    ground: Ground,
     /// Last, so that it goes after those who write to it.
-    disks: TempDir,
+    disks: Disks,
+}
+
+/// Where the nodes listen.
+enum Ground {
+    Loopback(Port),
+    /// With the scenario's seed.
+    Hosts(Part, u64),
+}
+
+/// The peers' data folders. They go with the run, but outlast a loss of power.
+struct Disks(PathBuf);
+
+impl Drop for Disks {
+    fn drop(&mut self) {
+        fs::remove_dir_all(&self.0).ok();
+    }
 }
 
 /// What a process is for.
@@ -64,29 +81,39 @@ impl Fleet {
         model: ModelSpec,
         options: &RunOptions,
         director: &Director,
+        part: Option<&Part>,
         dir: &Path,
     ) -> Result<Fleet, Error> {
-        let clients: u32 = scenario.clients.iter().map(|class| class.count).sum();
-        let network = Network {
+        let clients = || director.nodes().filter(|(_, spec)| spec.offer.is_none());
+        let mine = clients().filter(|&(node, _)| director.is_mine(node)).count();
+        let sessions = scenario.load.open_sessions as usize * mine / clients().count();
+        let mut network = Network {
             rtt_ms: scenario.network.rtt_ms.clone(),
             jitter: scenario.network.jitter,
             dht_lag: Duration::from_secs_f64(scenario.network.dht_lag_s),
             position_bytes: scenario.model.position_bytes,
+            ..Network::default()
+        };
+        let ground = match part {
+            None => Ground::Loopback(Port::reserve()?),
+            Some(part) => {
+                part::span_hosts(part, scenario, &mut network);
+                Ground::Hosts(part.clone(), scenario.seed)
+            }
         };
         let mut fleet = Fleet {
             children: FxHashMap::default(),
             reports: SelectAll::new(),
             setup: Setup { model, network, strategy: options.strategy.clone(), bootstrap: Vec::new() },
             cuts: Vec::new(),
-            crowds: clients.max(scenario.load.open_sessions).div_ceil(CROWD).min(clients),
+            crowds: mine.max(sessions).div_ceil(CROWD).min(mine) as u32,
             finishing: false,
-            port: Port::reserve()?,
-            disks: TempDir::with_prefix_in("peers-", dir).map_err(Error::doing("make the peers' folders"))?,
+            ground,
+            disks: Disks(dir.join("peer-disks")),
         };
         for node in (0..BOOTSTRAP_NODES).map(Node) {
-            let spec = director.spec(node);
-            let id = Identity::load_or_create(&fleet.disk(spec))?.id();
-            fleet.setup.bootstrap.push(JoinAddress::new(id, fleet.address(node, spec)).0);
+            let id = fleet.key(node, director).open()?.id();
+            fleet.setup.bootstrap.push(JoinAddress::new(id, fleet.address(node, director)?).0);
         }
         (0..fleet.crowds).try_for_each(|crowd| fleet.spawn(Role::Crowd(crowd)))?;
         Ok(fleet)
@@ -94,7 +121,7 @@ impl Fleet {
 
     pub fn obey(&mut self, command: Command, director: &Director) -> Result<(), Error> {
         match command {
-            Command::Start { node, wipe } => self.start(node, director.spec(node).clone(), wipe)?,
+            Command::Start { node, wipe } => self.start(node, director, wipe)?,
             Command::Signal(node, signal) => self.signal(node, signal),
             Command::Cuts(cuts) => {
                 self.children.values().for_each(|child| child.order(Order::Cuts(cuts.clone())));
@@ -111,7 +138,7 @@ impl Fleet {
     /// Waits for the next. It is safe to cancel.
     pub async fn news(&mut self) -> Result<News, Error> {
         loop {
-            let (role, id, report) = self.reports.next().await.expect("the clients' processes still run");
+            let Some((role, id, report)) = self.reports.next().await else { return pending().await };
             if let Some(report) = report {
                 return Ok(News::Report(report));
             }
@@ -143,15 +170,19 @@ impl Fleet {
         self.children.values().map(Child::id).collect()
     }
 
-    fn start(&mut self, node: Node, spec: NodeSpec, wipe: bool) -> Result<(), Error> {
+    fn start(&mut self, node: Node, director: &Director, wipe: bool) -> Result<(), Error> {
         // Its last process has been killed, but must have let go of the address too.
         self.children.remove(&Role::Peer(node));
-        let (listen, data) = (self.address(node, &spec), self.disk(&spec));
-        if wipe && data.exists() {
-            fs::remove_dir_all(&data).map_err(Error::doing("wipe a peer's folder"))?;
+        let (listen, key) = (self.address(node, director)?, self.key(node, director));
+        if let Key::Kept(data) = &key
+            && wipe
+            && data.exists()
+        {
+            fs::remove_dir_all(data).map_err(Error::doing("wipe a peer's folder"))?;
         }
         self.spawn(Role::Peer(node))?;
-        self.children[&Role::Peer(node)].order(Order::Serve { node, spec, listen, data });
+        let spec = director.spec(node).clone();
+        self.children[&Role::Peer(node)].order(Order::Serve { node, spec, listen, key });
         Ok(())
     }
 
@@ -179,12 +210,18 @@ impl Fleet {
         }
     }
 
-    fn address(&self, node: Node, spec: &NodeSpec) -> SocketAddr {
-        (place(node, spec).ip(), self.port.number).into()
+    fn address(&self, node: Node, director: &Director) -> Result<SocketAddr, Error> {
+        match &self.ground {
+            Ground::Loopback(port) => Ok((place(node, director.spec(node)).ip(), port.number).into()),
+            Ground::Hosts(part, _) => part::address(part, node, director),
+        }
     }
 
-    fn disk(&self, spec: &NodeSpec) -> PathBuf {
-        self.disks.path().join(&spec.name)
+    fn key(&self, node: Node, director: &Director) -> Key {
+        match self.ground {
+            Ground::Hosts(_, seed) if node.0 < BOOTSTRAP_NODES => Key::Given(part::founder(seed, node)),
+            _ => Key::Kept(self.disks.0.join(&director.spec(node).name)),
+        }
     }
 }
 

@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use relay_model::ModelSpec;
+use relay_net::{Identity, NetError};
 use relay_protocol::{Contact, NodeId, Request, Strategy};
 use serde::{Deserialize, Serialize};
 
@@ -17,7 +18,7 @@ pub(super) enum Order {
     /// Always the first.
     Setup(Setup),
     /// Be this peer, and nothing else.
-    Serve { node: Node, spec: NodeSpec, listen: SocketAddr, data: PathBuf },
+    Serve { node: Node, spec: NodeSpec, listen: SocketAddr, key: Key },
     /// The peer's compute now takes this many times as long.
     Slow(f64),
     /// The peer now lies, with this salt, or stops.
@@ -28,6 +29,23 @@ pub(super) enum Order {
     Ask { client: Node, spec: NodeSpec, session: Session, request: Request },
     /// Report what is left, and exit.
     Finish,
+}
+
+/// Where a peer's identity comes from.
+#[derive(Serialize, Deserialize)]
+pub(super) enum Key {
+    /// Its data folder.
+    Kept(PathBuf),
+    Given([u8; 32]),
+}
+
+impl Key {
+    pub fn open(&self) -> Result<Identity, NetError> {
+        match self {
+            Key::Kept(data) => Identity::load_or_create(data),
+            Key::Given(secret) => Ok(Identity::from_secret(*secret)),
+        }
+    }
 }
 
 /// What every process of a run is told alike.
@@ -46,6 +64,8 @@ pub(super) enum Report {
     Identity(Node, NodeId),
     /// What happened, each with its time on the machine's monotonic clock.
     Seen(Vec<(Nanos, Observation)>),
+    /// How many hops a peer serves. Only sent where there are several hosts.
+    Hops(Node, u16),
     /// How late its delays have fired since it last said. Sent as it goes, since it may be killed.
     Lateness(Lateness),
 }

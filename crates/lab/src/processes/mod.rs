@@ -11,6 +11,7 @@ mod fleet;
 mod limits;
 mod messages;
 mod node;
+mod part;
 mod reporter;
 mod status;
 mod usage;
@@ -32,13 +33,15 @@ use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout_at};
 use self::fleet::{Fleet, News};
 use self::messages::Report;
 pub use self::node::node_main;
+pub use self::part::run_part;
 pub use self::status::Status;
 use self::usage::MemoryGauge;
 use crate::edge::{self, Lateness};
 use crate::history::{History, Mode};
+use crate::hosts::{Entry, Part, Recorder};
 use crate::link::Nanos;
 use crate::scenario::Scenario;
-use crate::world::{Director, Observation, Progress, RunOptions};
+use crate::world::{Director, Observation, Progress, RunOptions, key_name};
 
 /// The one argument that the lab's processes are started with.
 pub const SUBCOMMAND: &str = "lab-node";
@@ -71,6 +74,12 @@ pub enum Error {
     /// There is nowhere to listen.
     #[error("no port in {0:?} is free on 127.0.0.1")]
     NoPort(Range<u16>),
+    /// The hosts file's `port` leaves too few.
+    #[error("a peer would listen on port {0}; lower `port` in the hosts file")]
+    PortTooHigh(u32),
+    /// Its sessions would be missing.
+    #[error("the run started {0:.1?} ago, and a host with clients cannot join late; pick a later --start-at")]
+    TooLate(Duration),
     /// Part of the record is lost, so the run proves nothing.
     #[error("a process that ran clients died ({0}), and its sessions with it")]
     ClientsDied(ExitStatus),
@@ -102,18 +111,32 @@ pub fn run(
     dir: &Path,
     progress: impl FnMut(&Status),
 ) -> Result<History, Error> {
-    limits::raise_open_files(scenario)?;
+    // These listen on loopback alone.
     #[cfg(target_os = "linux")]
     child::lay_out_alike();
+    play(scenario, options, None, dir, progress)
+}
+
+fn play(
+    scenario: &Scenario,
+    options: &RunOptions,
+    part: Option<(&Part, &Recorder)>,
+    dir: &Path,
+    progress: impl FnMut(&Status),
+) -> Result<History, Error> {
+    let (part, recorder) = part.unzip();
+    limits::raise_open_files(scenario)?;
     let model = ModelSpec::Seeded(scenario.model.blocks);
-    let director = Director::new(scenario, Model::open(&model)?.info(), options);
+    let mut director = Director::new(scenario, Model::open(&model)?.info(), options);
+    part.inspect(|part| director.keep_to(part));
     let cpu_before_s = usage::reaped_cpu_s();
     let mut history = runtime()?.block_on(async {
-        let fleet = Fleet::new(scenario, model, options, &director, dir)?;
+        let fleet = Fleet::new(scenario, model, options, &director, part, dir)?;
         let mut run = Run {
             director,
             fleet,
-            began: edge::now(),
+            began: part.map_or_else(|| edge::now() as i64, part::start),
+            recorder,
             memory: MemoryGauge::start(),
             lateness: Lateness::default(),
             recent: Recent::default(),
@@ -154,11 +177,13 @@ async fn interruption() -> Error {
 }
 
 /// A run under way.
-struct Run {
+struct Run<'a> {
     director: Director,
     fleet: Fleet,
     /// The director's 0 on the machine's clock.
-    began: Nanos,
+    began: i64,
+    /// For a host's part.
+    recorder: Option<&'a Recorder>,
     memory: MemoryGauge,
     lateness: Lateness,
     recent: Recent,
@@ -171,10 +196,18 @@ struct Recent {
     lateness: Lateness,
 }
 
-impl Run {
+impl Run<'_> {
     async fn play(&mut self, scenario: &Scenario, mut progress: impl FnMut(&Status)) -> Result<(), Error> {
         let mut seconds = interval(Duration::from_secs(1));
         seconds.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut pulses = interval(part::PULSE);
+        pulses.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        if self.recorder.is_some() {
+            match u64::try_from(self.began - edge::now() as i64) {
+                Ok(ahead) => sleep(Duration::from_nanos(ahead)).await,
+                Err(_) => self.director.catch_up(self.now()),
+            }
+        }
         loop {
             self.director.advance(self.now());
             while let Some(command) = self.director.poll_command() {
@@ -184,6 +217,7 @@ impl Run {
             tokio::select! {
                 () = sleep(Duration::from_nanos(due.saturating_sub(self.now()))) => {}
                 news = self.fleet.news() => self.hear(news?),
+                _ = pulses.tick(), if self.recorder.is_some() => self.record(),
                 _ = seconds.tick() => {
                     self.memory.watch(self.fleet.process_ids());
                     progress(&self.status(scenario));
@@ -196,21 +230,41 @@ impl Run {
             let news = timeout_at(deadline, self.fleet.news()).await.map_err(|_| Error::ClientsStuck)?;
             self.hear(news?);
         }
+        if self.recorder.is_some() {
+            sleep(part::LINGER).await;
+        }
         Ok(())
     }
 
     fn now(&self) -> Nanos {
-        edge::now() - self.began
+        self.since_start(edge::now())
+    }
+
+    fn since_start(&self, at: Nanos) -> Nanos {
+        at.saturating_add_signed(-self.began)
+    }
+
+    fn record(&mut self) {
+        if let Some(recorder) = self.recorder {
+            self.director.take_entries(self.now()).into_iter().for_each(|entry| recorder.write(entry));
+        }
     }
 
     fn hear(&mut self, news: News) {
         match news {
-            News::Report(Report::Identity(node, id)) => self.director.identify(node, id),
+            News::Report(Report::Identity(node, id)) => {
+                self.director.identify(node, id);
+                if let Some(recorder) = self.recorder {
+                    let peer = self.director.spec(node).name.clone();
+                    recorder.write(Entry::Identity { peer, key: key_name(&id) });
+                }
+            }
+            News::Report(Report::Hops(node, hops)) => self.director.note_hops(node, hops),
             News::Report(Report::Seen(observations)) => {
                 for (at, observation) in observations {
                     let is_token = matches!(observation, Observation::Session(_, Progress::Token { .. }));
                     self.recent.tokens += u32::from(is_token);
-                    self.director.observe(at - self.began, observation);
+                    self.director.observe(self.since_start(at), observation);
                 }
             }
             News::Report(Report::Lateness(lateness)) => {

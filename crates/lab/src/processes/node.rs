@@ -45,7 +45,10 @@ pub fn node_main() -> Result<(), Error> {
                     }
                 }
                 _ = terminate.recv(), if host.served.is_some() => host.served().peer.leave(),
-                _ = seconds.tick() => reporter.flush(host.stage.take_lateness()),
+                _ = seconds.tick() => {
+                    reporter.flush(host.stage.take_lateness());
+                    host.count_hops(&reporter).await;
+                }
             }
         }
         reporter.flush(host.stage.take_lateness());
@@ -94,8 +97,8 @@ impl Host {
 
     async fn obey(&mut self, order: Order, reporter: &Reporter) -> Result<(), Error> {
         match order {
-            Order::Serve { node, spec, listen, data } => {
-                let identity = Identity::load_or_create(&data)?;
+            Order::Serve { node, spec, listen, key } => {
+                let identity = key.open()?;
                 reporter.identify(node, identity.id());
                 self.serve(node, &spec, listen, identity).await?;
             }
@@ -106,6 +109,15 @@ impl Host {
             Order::Setup(_) | Order::Finish => unreachable!("these begin and end the orders"),
         }
         Ok(())
+    }
+
+    async fn count_hops(&self, reporter: &Reporter) {
+        if let Some(Served { node, peer, .. }) = &self.served
+            && !self.setup.network.hosts.is_empty()
+            && let Some(report) = peer.monitor().report().await
+        {
+            reporter.count_hops(*node, report.card.hops);
+        }
     }
 
     fn served(&mut self) -> &mut Served {

@@ -25,6 +25,10 @@ impl Reporter {
         self.lab.send(Report::Identity(node, id));
     }
 
+    pub fn count_hops(&self, node: Node, hops: u16) {
+        self.lab.send(Report::Hops(node, hops));
+    }
+
     /// Notes the time. The director acts on everything but tokens, so only those may wait.
     pub fn see(&mut self, observation: Observation) {
         let may_wait = matches!(observation, Observation::Session(_, Progress::Token { .. }));

@@ -21,6 +21,8 @@ pub(super) struct Member {
     /// What it serves, or would if it were not frozen.
     pub blocks: Span,
     pub has_served: bool,
+    /// How many it last said that it serves, in a world of several hosts.
+    pub hops: u16,
     pub ailments: Ailments,
 }
 
@@ -102,8 +104,11 @@ impl Director {
     }
 
     /// A new peer arrives after time 0.
-    pub(super) fn join(&mut self, key: Key, class: usize, pin: Option<[u16; 2]>) {
+    pub(super) fn join(&mut self, key: Key, class: usize, pin: Option<[u16; 2]>, is_successor: bool) {
         let node = self.cast_peer(key, class, pin);
+        if !self.adopt(node, is_successor) {
+            return;
+        }
         self.admit_to_cuts(node);
         self.start(node, false);
         self.plan_churn(node);
@@ -145,6 +150,7 @@ impl Director {
             started: 0,
             blocks: Span::EMPTY,
             has_served: false,
+            hops: 0,
             ailments: Ailments::default(),
         });
         Node(self.members.len() as u32 - 1)

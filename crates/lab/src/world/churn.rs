@@ -51,7 +51,7 @@ impl Director {
     pub(super) fn replace(&mut self, node: Node) {
         let member = self.member(node);
         let (class, pin) = member.origin.expect("only peers churn");
-        self.join(member.key.child("successor", 0), class, pin);
+        self.join(member.key.child("successor", 0), class, pin, true);
     }
 
     fn plan_freeze(&mut self, node: Node, nth: u64) {

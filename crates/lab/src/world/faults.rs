@@ -68,7 +68,12 @@ impl Director {
     /// Has a peer of the scenario's first class join now, pinned to `blocks`.
     pub fn add_peer(&mut self, now: Nanos, blocks: Span) {
         self.advance(now);
-        self.join(self.root.child("added", self.members.len() as u64), 0, Some([blocks.start, blocks.end]));
+        self.join(
+            self.root.child("added", self.members.len() as u64),
+            0,
+            Some([blocks.start, blocks.end]),
+            false,
+        );
     }
 
     pub(super) fn strike_group(&mut self, key: Key, who: &Who, fault: Fault) {

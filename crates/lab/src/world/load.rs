@@ -51,8 +51,12 @@ impl Director {
             Asker::Slot { slot, nth } => self.root.child("slot", slot.into()).child("session", nth).draws(),
             Asker::Surge(key) => key.draws(),
         };
-        let class = &self.clients[draws.weighted(self.scenario.clients.iter().map(|class| class.share))];
-        let client = Node(draws.whole([class.start, class.end - 1]));
+        let mut client = self.client(&mut draws);
+        // A slot belongs to the host of its first client, and stays there.
+        while !self.is_mine(client) {
+            let Asker::Slot { nth: 1.., .. } = asker else { return };
+            client = self.client(&mut draws);
+        }
         let mut max_tokens = draws.whole(self.scenario.load.output_tokens);
         if let Asker::Slot { nth: 0, .. } = asker {
             max_tokens = (f64::from(max_tokens) * draws.unit()).ceil() as u32;
@@ -68,6 +72,11 @@ impl Director {
         self.sessions.push(Asked { asker, open: true, chain: Vec::new(), digest: Default::default(), line });
         self.open_sessions += 1;
         self.commands.push_back(Command::Ask { client, session, request });
+    }
+
+    fn client(&self, draws: &mut Draws) -> Node {
+        let class = &self.clients[draws.weighted(self.scenario.clients.iter().map(|class| class.share))];
+        Node(draws.whole([class.start, class.end - 1]))
     }
 
     fn prompt(&self, draws: &mut Draws) -> Vec<u32> {
@@ -101,6 +110,9 @@ impl Director {
 
     /// In how many open sessions' routes each node is.
     pub(super) fn chains_by_node(&self) -> Vec<u32> {
+        if self.share.is_some() {
+            return self.members.iter().map(|member| member.hops.into()).collect();
+        }
         let mut chains = vec![0; self.members.len()];
         for node in self.sessions.iter().filter(|asked| asked.open).flat_map(|asked| &asked.chain) {
             chains[node.index()] += 1;

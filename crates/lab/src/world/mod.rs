@@ -13,6 +13,7 @@ mod io;
 mod lie;
 mod load;
 mod record;
+mod share;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -28,6 +29,8 @@ pub use self::io::{Command, Cut, Node, NodeSpec, Observation, Offer, Progress, S
 pub(crate) use self::lie::skew;
 use self::load::{Asked, Asker};
 use self::record::Record;
+use self::share::Share;
+pub(crate) use self::share::key_name;
 use crate::link::Nanos;
 use crate::scenario::{Action, Scenario};
 
@@ -81,6 +84,8 @@ pub struct Director {
     sessions: Vec<Asked>,
     open_sessions: usize,
     record: Record,
+    /// In a world of several hosts.
+    share: Option<Share>,
 }
 
 /// An entry of the agenda.
@@ -132,6 +137,7 @@ impl Director {
             sessions: Vec::new(),
             open_sessions: 0,
             record: Record::default(),
+            share: None,
         };
         for node in director.cast_bootstrap_nodes() {
             director.plan(0, Due::Start { node, wipe: false });
@@ -296,7 +302,7 @@ impl Director {
         if self.zero.is_some() {
             return;
         }
-        self.zero = Some(self.now);
+        self.zero = Some(self.share.as_ref().map_or(self.now, |share| share.zero));
         self.plan_in(self.scenario.end_s(), Due::End);
         for index in 0..self.scenario.events.len() {
             self.plan_in(self.scenario.events[index].at_s, Due::Event(index));
@@ -310,12 +316,12 @@ impl Director {
     fn stage(&mut self, index: usize) {
         let key = self.root.child("event", index as u64);
         match self.scenario.events[index].action.clone() {
-            Action::Strike { who, fault } => self.strike_group(key, &who, fault),
+            Action::Strike { who, fault } => self.strike_group(key, &self.my_part_of(key, &who), fault),
             Action::Surge { sessions, for_s } => self.surge(key, sessions, for_s),
             Action::Join { class, count, pin } => {
                 let class = self.scenario.peers.iter().position(|peers| peers.class == class);
                 let class = class.expect("the scenario was validated");
-                (0..count).for_each(|nth| self.join(key.child("peer", nth.into()), class, pin));
+                (0..count).for_each(|nth| self.join(key.child("peer", nth.into()), class, pin, false));
             }
         }
     }

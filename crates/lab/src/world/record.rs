@@ -3,7 +3,7 @@
 use relay_protocol::{NodeId, Request, Span, Stall};
 
 use super::faults::{ActiveCut, Removal};
-use super::{Director, Node, Progress, Session};
+use super::{Director, Node, Progress, Session, key_name};
 use crate::history::{
     self, Cause, End, FaultKind, History, Hop, Mode, Ms, Notice, NoticeKind, PeerChange, PeerState, Reason,
     Route, Run, Token,
@@ -32,12 +32,8 @@ impl Director {
             strategy: Some(self.describe_strategy()),
             ..Run::default()
         });
-        let mut changes = std::mem::take(&mut self.record.changes);
-        changes.sort_by_key(|&(at, _)| at);
-        history.peers =
-            changes.into_iter().map(|(at, line)| PeerChange { ms: self.ms(at), ..line }).collect();
+        (history.peers, history.faults) = self.take_peer_lines();
         history.cuts = self.record.healed.iter().chain(&self.cuts).map(|cut| self.cut_line(cut)).collect();
-        history.faults = self.record.faults;
         for mut asked in self.sessions {
             asked.line.digest = asked.digest.to_string();
             if asked.open {
@@ -48,14 +44,22 @@ impl Director {
         history
     }
 
+    pub(super) fn take_peer_lines(&mut self) -> (Vec<PeerChange>, Vec<history::Fault>) {
+        let mut changes = std::mem::take(&mut self.record.changes);
+        changes.sort_by_key(|&(at, _)| at);
+        let changes = changes.into_iter().map(|(at, line)| PeerChange { ms: self.ms(at), ..line }).collect();
+        (changes, std::mem::take(&mut self.record.faults))
+    }
+
     /// As `--strategy` takes it.
     fn describe_strategy(&self) -> String {
         let fields = toml::Table::try_from(&self.options.strategy).expect("a strategy is a table");
         fields.iter().map(|(key, value)| format!("{key}={value}")).collect::<Vec<_>>().join(" ")
     }
 
-    fn ms(&self, at: Nanos) -> Ms {
-        (at as i64 - self.zero.unwrap_or(self.now) as i64).div_euclid(1_000_000)
+    pub(super) fn ms(&self, at: Nanos) -> Ms {
+        let zero = self.share.as_ref().map(|share| share.zero).or(self.zero);
+        (at as i64 - zero.unwrap_or(self.now) as i64).div_euclid(1_000_000)
     }
 
     fn region_name(&self, node: Node) -> String {
@@ -146,12 +150,16 @@ impl Director {
         let mut end = None;
         match progress {
             Progress::Route(route) => {
-                let node = |id: &NodeId| *self.identities.get(id).expect("the driver identifies every peer");
-                let name = |id| self.members[node(id).index()].spec.name.clone();
+                let node = |id: &NodeId| self.identities.get(id).copied();
+                let name = |id| match node(id) {
+                    Some(node) => self.members[node.index()].spec.name.clone(),
+                    None if self.share.is_some() => key_name(id),
+                    None => panic!("the driver identifies every peer"),
+                };
                 let chain =
                     route.iter().map(|(id, span)| Hop { peer: name(id), start: span.start, end: span.end });
                 line.routes.push(Route { ms, chain: chain.collect() });
-                asked.chain = route.iter().map(|(id, _)| node(id)).collect();
+                asked.chain = route.iter().filter_map(|(id, _)| node(id)).collect();
                 asked.chain.sort();
                 asked.chain.dedup();
             }

@@ -5,6 +5,7 @@ use std::{fs, io};
 
 use anyhow::Context;
 use relay_lab::history::History;
+use relay_lab::hosts::Hosts;
 use relay_lab::scenario::Scenario;
 
 use crate::failure::BadInput;
@@ -27,8 +28,12 @@ impl Folder {
         Ok(folder)
     }
 
+    pub fn read_scenario(&self) -> Result<Scenario, BadInput> {
+        read_scenario(&self.0.join(SCENARIO), &[])
+    }
+
     pub fn read(&self) -> Result<(Scenario, History), BadInput> {
-        let scenario = read_scenario(&self.0.join(SCENARIO), &[])?;
+        let scenario = self.read_scenario()?;
         let path = self.0.join(HISTORY);
         Ok((scenario, History::read(&path).map_err(|error| bad_file(&path, error))?))
     }
@@ -50,6 +55,11 @@ impl Folder {
 
 pub fn read_scenario(path: &Path, settings: &[String]) -> Result<Scenario, BadInput> {
     Scenario::read(path, settings).map_err(|error| bad_file(path, error))
+}
+
+pub fn read_hosts(path: &Path, scenario: &Scenario) -> Result<Hosts, BadInput> {
+    let text = fs::read_to_string(path).map_err(|error| bad_file(path, error))?;
+    Hosts::parse(&text, scenario).map_err(|error| bad_file(path, error))
 }
 
 fn bad_file(path: &Path, error: impl Into<anyhow::Error>) -> BadInput {

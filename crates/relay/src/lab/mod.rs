@@ -3,6 +3,7 @@
 mod check;
 mod folder;
 mod fuzz;
+mod merge;
 mod run;
 
 use std::process::ExitCode;
@@ -21,6 +22,8 @@ enum Command {
     Run(run::Args),
     /// Check and score a finished run again
     Check(check::Args),
+    /// Merge what the hosts of one run wrote, then check and score it
+    Merge(merge::Args),
     /// Simulate small random worlds under storms of faults, after which every session must finish
     Fuzz(fuzz::Args),
 }
@@ -30,6 +33,7 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<ExitCode> {
     let kept = match args.command {
         Command::Run(args) => run::run(args, output),
         Command::Check(args) => check::run(args, output),
+        Command::Merge(args) => merge::run(args, output),
         Command::Fuzz(args) => fuzz::run(args, output),
     }?;
     Ok(if kept { ExitCode::SUCCESS } else { ExitCode::FAILURE })

@@ -2,9 +2,10 @@
 
 use std::fmt::Display;
 use std::path::PathBuf;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use relay_lab::history::History;
+use relay_lab::hosts::Part;
 use relay_lab::processes;
 use relay_lab::scenario::{Scenario, with_settings};
 use relay_lab::sim::{self, Simulation};
@@ -12,7 +13,7 @@ use relay_lab::world::RunOptions;
 use relay_protocol::Strategy;
 
 use super::check::{SHOWN_OF_EACH_PROMISE, judge};
-use super::folder::{Folder, read_scenario};
+use super::folder::{Folder, read_hosts, read_scenario};
 use crate::failure::BadInput;
 use crate::output::Output;
 
@@ -44,6 +45,26 @@ pub struct Args {
     /// Print what these simulated nodes and sessions do, as in p17,s9, or `all`
     #[arg(long, value_name = "NAMES", value_delimiter = ',', requires = "simulate")]
     trace: Vec<String>,
+    /// Run one part of the scenario, among the hosts in this file (docs/HOSTS.md)
+    #[arg(long, value_name = "FILE", requires_all = ["part", "start_at"], conflicts_with = "simulate")]
+    hosts: Option<PathBuf>,
+    /// Which of the hosts this is, from 0
+    #[arg(long, value_name = "N", requires = "hosts")]
+    part: Option<usize>,
+    /// When all hosts start, in seconds since 1970
+    #[arg(long, value_name = "TIME", requires = "hosts")]
+    start_at: Option<u32>,
+}
+
+impl Args {
+    fn part(&self, scenario: &Scenario) -> Result<Option<Part>, BadInput> {
+        let (Some(path), Some(index), Some(start_at)) = (&self.hosts, self.part, self.start_at) else {
+            return Ok(None);
+        };
+        let start_at = SystemTime::UNIX_EPOCH + Duration::from_secs(start_at.into());
+        let part = Part::new(read_hosts(path, scenario)?, index, start_at);
+        part.map(Some).map_err(|error| BadInput(format!("--part: {error}")))
+    }
 }
 
 pub fn run(args: Args, output: Output) -> anyhow::Result<bool> {
@@ -55,6 +76,7 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<bool> {
         output
             .note("`expect.verified` is not supported yet: nobody confirms tokens, so lies will get through");
     }
+    let part = args.part(&scenario)?;
     let folder = Folder::begin(&args.out, &scenario)?;
 
     let mut shown = Instant::now();
@@ -64,6 +86,11 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<bool> {
             output.note(line);
         }
     };
+    if let Some(part) = part {
+        processes::run_part(&scenario, &options, &part, &args.out, |status| progress(status))?;
+        output.note(format_args!("give {} and the other hosts' to `relay lab merge`", args.out.display()));
+        return Ok(true);
+    }
     let history = if args.simulate {
         simulate(&scenario, &sim::Options { run: options, seeded: args.seeded, trace: args.trace }, progress)?
     } else {
