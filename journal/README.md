@@ -19,6 +19,7 @@ One file for each decision: the problem, the options with their numbers, and the
 | [cpu](cpu.md) | fitting 700 processes on one machine; our own Noise and yamux |
 | [simulator](simulator.md) | the protocol in virtual time |
 | [processes](processes.md) | the lab's runs with real processes |
+| [hosts](hosts.md) | the lab on several machines, and what real networks showed |
 | [checker](checker.md) | how strictly the promises are read |
 | [command-line](command-line.md) | the commands, and the loopback benchmark |
 | [gateway](gateway.md) | the OpenAI API and the dashboard |
