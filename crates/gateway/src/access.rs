@@ -29,7 +29,7 @@ pub async fn guard(
 }
 
 impl Access {
-    fn check(&self, headers: &HeaderMap) -> Result<(), ApiError> {
+    pub fn check(&self, headers: &HeaderMap) -> Result<(), ApiError> {
         let header = |name| headers.get(name).map(|value| value.to_str().unwrap_or_default());
         if let Some(key) = &self.api_key {
             let given = header(AUTHORIZATION).and_then(|value| value.split_once(' '));

@@ -42,6 +42,8 @@ use crate::access::Access;
 use crate::activity::Activity;
 pub use crate::dashboard::{Button, Press};
 use crate::error::ApiError;
+#[cfg(feature = "fuzz")]
+pub use crate::openai::fuzz;
 pub use crate::peer_metrics::serve_peer_metrics;
 use crate::surveyor::Surveyor;
 

@@ -39,6 +39,7 @@ mod sampling;
 mod seeded;
 mod spec;
 mod text;
+mod tokenizer;
 mod utf8;
 
 pub use block::{Block, Cache, Lane};

@@ -1,6 +1,6 @@
 //! Between text and tokens.
 
-use crate::{ChatMessage, InputError, chat};
+use crate::{ChatMessage, InputError, chat, tokenizer};
 use serde::{Deserialize, Serialize};
 use tokenizers::Tokenizer;
 
@@ -25,7 +25,7 @@ pub struct Text {
 impl Text {
     pub fn new(mut settings: TextSettings, vocabulary: u32) -> Result<Text, tokenizers::Error> {
         let Some(json) = settings.tokenizer.take() else { return Ok(Text { tokenizer: None, settings }) };
-        let mut tokenizer: Tokenizer = json.parse()?;
+        let mut tokenizer = tokenizer::parse(&json)?;
         // Leftovers from training would silently cut or pad a prompt.
         tokenizer.with_truncation(None)?.with_padding(None);
 

@@ -46,6 +46,8 @@ mod compute;
 mod dht;
 mod edge;
 mod error;
+#[cfg(feature = "fuzz")]
+pub mod fuzz;
 mod identity;
 mod introduction;
 mod key;

@@ -1,6 +1,8 @@
 //! OpenAI's API: `/v1/models`, `/v1/completions` and `/v1/chat/completions`.
 
 mod fields;
+#[cfg(feature = "fuzz")]
+pub mod fuzz;
 mod reply;
 mod request;
 

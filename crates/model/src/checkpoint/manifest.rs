@@ -8,6 +8,10 @@ use std::fmt;
 /// The most that is lost when a download breaks. The manifest takes 32 bytes for each.
 pub const CHUNK_BYTES: usize = 1 << 20;
 
+/// A part is read whole, so a manifest must not make it much larger than its weights. Llama 3's tokenizer
+/// takes 17 MB.
+const MOST_TEXT_BYTES: u64 = 64 << 20;
+
 /// What a node has either whole or not at all, once it computes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Part {
@@ -89,9 +93,10 @@ impl Manifest {
         for part in (0..self.blocks()).map(Part::Block).chain([Part::Ends]) {
             let Listing { formats, bytes, hashes } = self.part(part);
             let stored = self.tensors(part).map(|(tensor, format)| tensor.stored_bytes(format));
-            let tensors = if part == Part::Ends { 2..=3 } else { 9..=9 };
+            let rest = stored.sum::<Option<usize>>().and_then(|stored| bytes.checked_sub(stored as u64));
+            let (tensors, most_rest) = if part == Part::Ends { (2..=3, MOST_TEXT_BYTES) } else { (9..=9, 0) };
             if !tensors.contains(&formats.len())
-                || stored.sum::<Option<usize>>().is_none_or(|stored| stored as u64 > *bytes)
+                || rest.is_none_or(|rest| rest > most_rest)
                 || bytes.div_ceil(CHUNK_BYTES as u64) != hashes.len() as u64
             {
                 return Err(format!("its list of {part} does not fit its shape"));

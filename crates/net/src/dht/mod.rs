@@ -1,7 +1,7 @@
 //! Filing and finding cards, with Kademlia.
 
-mod signed;
-mod store;
+pub mod signed;
+pub mod store;
 mod table;
 
 use std::collections::{HashMap, VecDeque};

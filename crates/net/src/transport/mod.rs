@@ -1,12 +1,12 @@
 //! TCP, Noise and yamux, with the node's [`Edge`] around every dial and stream.
 
-mod noise;
-#[cfg(test)]
-mod puppet;
+pub mod noise;
+#[cfg(any(test, feature = "fuzz"))]
+pub mod puppet;
 mod queue;
 #[cfg(test)]
 mod tests;
-mod yamux;
+pub mod yamux;
 
 use std::io;
 use std::pin::Pin;

@@ -57,7 +57,11 @@ impl Noise {
         Noise { prologue: prologue.into(), ..self }
     }
 
-    async fn shake_hands<S: Socket>(self, mut socket: S, dialed: bool) -> io::Result<(PeerId, Secured<S>)> {
+    pub async fn shake_hands<S: Socket>(
+        self,
+        mut socket: S,
+        dialed: bool,
+    ) -> io::Result<(PeerId, Secured<S>)> {
         let mut state = self.begin(dialed).map_err(io::Error::other)?;
         let (mut reader, mut proof) = (Reader::default(), Vec::new());
         // The first message is not encrypted, and so carries no proof.
@@ -85,7 +89,7 @@ impl Noise {
 }
 
 /// Who has signed for `static_key`.
-fn proven(proof: &[u8], static_key: &[u8]) -> Option<PeerId> {
+pub fn proven(proof: &[u8], static_key: &[u8]) -> Option<PeerId> {
     let proof = Proof::decode(proof).ok()?;
     let identity = PublicKey::try_decode_protobuf(&proof.identity).ok()?;
     identity.verify(&[SIGNED_PREFIX, static_key].concat(), &proof.signature).then(|| identity.to_peer_id())

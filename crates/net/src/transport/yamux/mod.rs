@@ -4,7 +4,7 @@
 //! libp2p's own task for the connection, which polls every protocol's handler, wakes only for a new stream
 //! or for the end.
 
-mod session;
+pub mod session;
 #[cfg(test)]
 mod tests;
 

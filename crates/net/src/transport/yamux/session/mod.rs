@@ -210,7 +210,7 @@ impl Session {
     }
 }
 
-fn header(kind: u8, flags: u8, id: StreamId, number: u32) -> [u8; HEADER_BYTES] {
+pub fn header(kind: u8, flags: u8, id: StreamId, number: u32) -> [u8; HEADER_BYTES] {
     let ([a, b, c, d], [e, f, g, h]) = (id.to_be_bytes(), number.to_be_bytes());
     [0, kind, 0, flags, a, b, c, d, e, f, g, h]
 }

@@ -1,0 +1,56 @@
+//! Reading a stranger's `tokenizer.json`. The `tokenizers` crate trusts its files, and panics on some.
+
+use serde::Deserialize;
+use serde_json::Value;
+use tokenizers::Tokenizer;
+
+/// Steps of other families than Llama, which panic on a bad table or a length of zero.
+const UNSUPPORTED: [&str; 2] = ["Precompiled", "FixedLength"];
+
+pub fn parse(json: &str) -> Result<Tokenizer, tokenizers::Error> {
+    let json: Value = serde_json::from_str(json)?;
+    check_merges(&json["model"])?;
+    let steps = [objects(&json["normalizer"]), objects(&json["pre_tokenizer"])].concat();
+    if let Some(kind) = UNSUPPORTED.iter().find(|&kind| steps.iter().any(|step| step["type"] == *kind)) {
+        return Err(format!("its step `{kind}` is not supported").into());
+    }
+    let mut templates = objects(&json["post_processor"]);
+    templates.retain(|step| step.get("single").is_some());
+    if templates.len() > 1 || !templates.into_iter().all(is_whole) {
+        return Err("its template for one text names something that it lacks".into());
+    }
+    Ok(Tokenizer::deserialize(&json)?)
+}
+
+fn check_merges(model: &Value) -> Result<(), String> {
+    let prefix = model["continuing_subword_prefix"].as_str().unwrap_or_default();
+    let is_sound = |merge: &Value| {
+        let (left, right) = match merge.as_str() {
+            Some(line) if line.starts_with("#version") => return Some(()),
+            Some(line) => line.split_once(' ')?,
+            None => (merge[0].as_str()?, merge[1].as_str()?),
+        };
+        model["vocab"].get([left, right.strip_prefix(prefix)?].concat()).map(drop)
+    };
+    match model["merges"].as_array().into_iter().flatten().find(|merge| is_sound(merge).is_none()) {
+        Some(merge) => Err(format!("its merge {merge} makes no token of its vocabulary")),
+        None => Ok(()),
+    }
+}
+
+fn is_whole(template: &Value) -> bool {
+    let has = |name: &str| template["special_tokens"].get(name).is_some();
+    let is_known = |piece: &Value| {
+        piece["Sequence"]["id"] == "A" || piece["SpecialToken"]["id"].as_str().is_some_and(has)
+    };
+    template["single"].as_array().is_some_and(|pieces| pieces.iter().all(is_known))
+}
+
+/// All that lie in `json`, however deep: steps may be sequences of steps.
+fn objects(json: &Value) -> Vec<&Value> {
+    match json {
+        Value::Object(fields) => fields.values().flat_map(objects).chain([json]).collect(),
+        Value::Array(items) => items.iter().flat_map(objects).collect(),
+        _ => Vec::new(),
+    }
+}
