@@ -46,4 +46,14 @@ impl KvCache {
         }
         self.positions += 1;
     }
+
+    /// Forgets all from `positions` on, as if they had never come.
+    pub fn truncate(&mut self, positions: usize) {
+        self.positions = self.positions.min(positions);
+        self.pages.truncate(self.positions.div_ceil(PAGE_POSITIONS));
+        for strip in self.pages.get_mut(self.positions / PAGE_POSITIONS).into_iter().flatten() {
+            (self.positions % PAGE_POSITIONS..PAGE_POSITIONS)
+                .for_each(|slot| strip[slot / LANES].0[slot % LANES] = 0.0);
+        }
+    }
 }

@@ -69,6 +69,28 @@ impl Cache {
         }
     }
 
+    /// Lets a new cache be cut back later.
+    pub fn revocable(mut self) -> Cache {
+        if let Memory::Hashed(hash) = &mut self.0 {
+            hash.earlier = Some(Vec::new());
+        }
+        self
+    }
+
+    /// Forgets all from position `positions` on, as if it had never come.
+    ///
+    /// # Panics
+    /// May, if it holds more than that and is not [`revocable`](Self::revocable).
+    #[inline]
+    pub fn truncate(&mut self, positions: u32) {
+        if self.positions() > positions {
+            match &mut self.0 {
+                Memory::Llama(heads) => heads.iter_mut().for_each(|head| head.truncate(positions as usize)),
+                Memory::Hashed(hash) => hash.truncate(positions),
+            }
+        }
+    }
+
     pub(crate) fn keys_and_values(&mut self) -> &mut [KvCache] {
         let Memory::Llama(heads) = &mut self.0 else { panic!("the cache is another model's") };
         heads

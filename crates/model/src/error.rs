@@ -1,6 +1,6 @@
 //! What can go wrong with a model, and with what is asked of it.
 
-use crate::Part;
+use crate::{Digest, Part};
 use std::{io, path::PathBuf};
 
 /// A model could not be opened, loaded or exported.
@@ -22,6 +22,11 @@ pub enum ModelError {
     Damaged { part: Part, path: PathBuf },
     #[error("a chunk of {part} does not have the hash that the manifest gives")]
     WrongChunk { part: Part },
+    #[error(
+        "this machine's arithmetic is wrong, so it must not serve: {sum} gave {digest}, not {known}; \
+         check its memory and overclocking, and preloaded libraries that change rounding"
+    )]
+    WrongArithmetic { sum: &'static str, digest: Digest, known: &'static str },
     #[error("there is no block {index}; the model has blocks 0..{blocks}")]
     NoSuchBlock { index: u16, blocks: u16 },
     #[error("`{name}` is not for export; use `seeded:N`")]

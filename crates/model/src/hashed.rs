@@ -13,11 +13,19 @@ pub const CONTEXT: u32 = 1 << 20;
 pub struct RunningHash {
     hash: u64,
     pub positions: u32,
+    /// The hash before each position, if the cache may be cut back. Large simulations have no memory for it.
+    pub earlier: Option<Vec<u64>>,
 }
 
 impl RunningHash {
     pub fn new(block: u16) -> Self {
-        Self { hash: random::bits(1, block.into()), positions: 0 }
+        Self { hash: random::bits(1, block.into()), positions: 0, earlier: None }
+    }
+
+    pub fn truncate(&mut self, positions: u32) {
+        let earlier = self.earlier.as_mut().expect("only a revocable cache is cut back");
+        (self.hash, self.positions) = (earlier[positions as usize], positions);
+        earlier.truncate(positions as usize);
     }
 
     /// Absorbs each row, and replaces it with the hash so far.
@@ -26,6 +34,7 @@ impl RunningHash {
         let (rows, []) = rows.as_chunks_mut() else { panic!("a lane holds whole rows") };
         self.positions += rows.len() as u32;
         for row in rows {
+            self.earlier.iter_mut().for_each(|earlier| earlier.push(self.hash));
             self.hash = absorb(self.hash, *row);
             *row = spread(self.hash);
         }

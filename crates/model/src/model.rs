@@ -6,7 +6,7 @@ use crate::llama::{Config, Ends, Layer};
 use crate::seeded::Seeded;
 use crate::text::Text;
 use crate::{Block, ChatMessage, Checkpoint, InputError, Kernels, ModelError, ModelInfo, ModelSpec};
-use crate::{Part, Sampling, hashed, seeded};
+use crate::{Part, Sampling, hashed, known_answer, seeded};
 use std::sync::{LazyLock, OnceLock};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -91,6 +91,11 @@ impl Model {
                 loaded.set(Box::new((Ends::load(checkpoint.manifest.config, self.kernels, &weights), text)));
         }
         Ok(())
+    }
+
+    /// Whether this machine gets the known answers to a few sums, in a millisecond or so.
+    pub fn check_arithmetic(&self) -> Result<(), ModelError> {
+        known_answer::check(self.kernels, self.checkpoint().is_some())
     }
 
     /// Loads one block's weights.

@@ -38,6 +38,25 @@ fn every_instruction_set_gives_the_golden_digests() {
 }
 
 #[test]
+fn a_cache_that_is_cut_back_keeps_no_trace_of_what_it_held() {
+    for name in MODELS {
+        let model = open(name, Kernels::best());
+        let (block, width) = (model.load_block(0).unwrap(), model.info().width);
+        let inputs = embed(&model, &tokens(0, 200));
+        let whole = digest(&forward(&model, inputs.clone()));
+        for kept in [0, 1, 63, 64, 65, 128, 199] {
+            let (mut cache, mut rows) = (block.new_cache().revocable(), inputs.clone());
+            let (before, after) = rows.split_at_mut(kept * width);
+            step(&block, &mut cache, before);
+            step(&block, &mut cache, &mut vec![f32::MAX; 70 * width]);
+            cache.truncate(kept as u32);
+            step(&block, &mut cache, after);
+            assert_eq!(digest(&rows), whole, "{name} cut to {kept}");
+        }
+    }
+}
+
+#[test]
 fn chunking_changes_no_bit() {
     for name in MODELS {
         let model = open(name, Kernels::best());

@@ -21,7 +21,7 @@ pub struct Slot(pub u64);
 /// A piece of computation.
 #[derive(Debug)]
 pub enum Work {
-    /// Drop all blocks outside this span, and load those within that are missing.
+    /// Pass a known-answer test, drop all blocks outside this span, and load those within that are missing.
     Load(Span),
     /// Pass one batch through the blocks. A peer has one under way at most.
     Batch(Vec<Job>),
@@ -146,6 +146,7 @@ impl Worker {
     }
 
     fn load(&mut self, span: Span) -> Result<(), ModelError> {
+        self.model.check_arithmetic()?;
         self.blocks.retain(|&block, _| span.contains(block));
         for index in span.blocks() {
             if !self.blocks.contains_key(&index) {

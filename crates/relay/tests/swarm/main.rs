@@ -6,6 +6,7 @@ mod faults;
 mod harness;
 mod hostile;
 mod private;
+mod liars;
 #[path = "../../../model/tests/checkpoints/tiny.rs"]
 mod tiny;
 mod volunteers;

@@ -1,0 +1,68 @@
+//! Sums whose answers are known, for a machine to pass before it serves.
+//!
+//! Weights are checked by their hashes as they are read. This checks what hashes cannot: that this build, on this
+//! CPU and with its present rounding, makes the same bits of them as everybody else.
+
+use crate::llama::Layer;
+use crate::seeded::{self, Seeded};
+use crate::{Block, Digest, Kernels, Lane, ModelError, block::Weights, random};
+use relay_kernels::{Format, Linear, Rows};
+
+const LAYER_ANSWER: &str = "a025c805d85780b3";
+const FORMATS_ANSWER: &str = "5eff41492c8e8b1d";
+/// More than a page of the cache.
+const POSITIONS: usize = 80;
+/// A row that every format can store, and more than one slab of them.
+const INPUTS: usize = 256;
+const OUTPUTS: usize = 80;
+
+/// Passes rows through a whole layer and, for a model that is read from files, through every format of weights.
+pub(crate) fn check(kernels: Kernels, has_files: bool) -> Result<(), ModelError> {
+    expect("a decoder layer", layer(kernels), LAYER_ANSWER)?;
+    // These start threads, which a seeded model has no other use for.
+    if has_files { expect("stored weights", formats(kernels), FORMATS_ANSWER) } else { Ok(()) }
+}
+
+/// The same `count` values between -1 and 1 on every machine: an input that owes nothing to any session.
+pub fn question(count: usize) -> impl Iterator<Item = f32> {
+    (0..count as u64).map(|index| (2.0 * random::unit(3, index) - 1.0) as f32)
+}
+
+fn expect(sum: &'static str, outputs: Vec<f32>, known: &'static str) -> Result<(), ModelError> {
+    let mut digest = Digest::default();
+    digest.update(&outputs);
+    if digest.to_string() == known { Ok(()) } else { Err(ModelError::WrongArithmetic { sum, digest, known }) }
+}
+
+fn layer(kernels: Kernels) -> Vec<f32> {
+    let block = Block(Weights::Llama(Box::new(Layer::load(seeded::CONFIG, kernels, 0, &Seeded))));
+    let mut rows: Vec<f32> = question(POSITIONS * seeded::CONFIG.width).collect();
+    block.forward(&mut [Lane { cache: &mut block.new_cache(), rows: &mut rows }]);
+    rows
+}
+
+fn formats(kernels: Kernels) -> Vec<f32> {
+    use Format::*;
+    let inputs: Vec<f32> = question(3 * INPUTS).collect();
+    let product = |format: Format| {
+        let row_bytes = format.row_bytes(INPUTS).expect("every format stores such a row");
+        // With the top bit of its exponent clear, any float is finite.
+        let bytes: Vec<u8> =
+            (0..OUTPUTS * row_bytes).map(|at| random::bits(4, at as u64) as u8 & 0xbf).collect();
+        let layer = Linear::new(&[Rows { format, rows: bytes.chunks(row_bytes).collect() }], INPUTS);
+        let mut outputs = vec![0.0; 3 * OUTPUTS];
+        kernels.linear(&layer, &inputs, &mut outputs);
+        outputs
+    };
+    [F32, F16, BF16, Q8_0, Q4_0, Q4_1, Q4_K, Q6_K].into_iter().flat_map(product).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_instruction_set_passes() {
+        Kernels::available().into_iter().for_each(|kernels| check(kernels, true).unwrap());
+    }
+}
