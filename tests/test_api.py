@@ -44,6 +44,18 @@ def test_a_completion_is_the_single_machine_run(gateway, prompt):
     assert answer.usage.to_dict() == {"prompt_tokens": 11, "completion_tokens": 60, "total_tokens": 71}
 
 
+def test_a_verified_completion_needs_two_holders_of_each_block(swarm):
+    swarm.serve("0..8")
+    gateway = swarm.gateway()
+    with pytest.raises(openai.InternalServerError, match="one more holder") as refusal:
+        complete(gateway, extra_body={"verify": True})
+    assert refusal.value.code == "no_holder"
+
+    swarm.serve("0..8")
+    answer = complete(gateway, max_tokens=60, logprobs=1, extra_body={"verify": True})
+    assert answer.digest == reference(PROMPT.encode(), 60, **SAMPLING)["digest"]
+
+
 def test_a_request_without_a_seed_is_given_one_that_repeats_it(gateway):
     first, second = (gateway.openai.completions.create(model=MODEL, prompt=PROMPT) for _ in range(2))
     assert first.seed != second.seed

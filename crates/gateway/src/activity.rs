@@ -166,6 +166,9 @@ impl Record {
                 metrics.count_stall(stall);
                 self.change(|open| open.stall = Some(stall));
             }
+            SessionEvent::Liar(peer) => {
+                tracing::warn!(parent: &self.log, peer = relay_net::peer_name(peer), "dropped for wrong arithmetic")
+            }
             SessionEvent::Resumed => self.change(|open| open.stall = None),
             _ => {}
         }

@@ -124,7 +124,7 @@ impl Compute {
                 (units, self.delays.batch.of_batch(jobs))
             }
             Work::Sample { .. } => (1, Duration::ZERO),
-            Work::Free(_) => (0, Duration::ZERO),
+            Work::Free(_) | Work::Cut(..) => (0, Duration::ZERO),
         };
         let inline = !matches!(work, Work::Load(_)) && self.unit_time * units < INLINE;
         let began = Instant::now();

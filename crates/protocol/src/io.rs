@@ -106,6 +106,8 @@ pub struct Request {
     pub sampling: Sampling,
     /// The driver answers [`Work::Sample`] with tokens of its caller's choice, so no peer may run ahead.
     pub caller_chooses: bool,
+    /// Two chains with no peer in common compute it, and a token is delivered only once they agree.
+    pub verified: bool,
     /// How long to stay stalled before giving up.
     pub stall_timeout: Duration,
 }
@@ -118,6 +120,7 @@ impl Request {
             max_tokens,
             sampling,
             caller_chooses: false,
+            verified: false,
             stall_timeout: Duration::from_secs(600),
         }
     }
@@ -128,6 +131,10 @@ impl Request {
 pub enum SessionEvent {
     /// The chain now in force.
     Route(Vec<(NodeId, Span)>),
+    /// In a verified session, the chain that confirms it. One follows each `Route`.
+    Witness(Vec<(NodeId, Span)>),
+    /// Two other peers have outvoted this one, and the session has dropped it.
+    Liar(NodeId),
     /// The next token.
     Token {
         /// Counts from 0.
@@ -193,10 +200,23 @@ pub enum GenerateError {
         /// Which.
         missing: Span,
     },
+    /// Some blocks have too few holders for a second opinion.
+    #[error(
+        "verifying needs one more holder of blocks {blocks}; host them with `relay serve --blocks {blocks}`"
+    )]
+    NoWitness {
+        /// Which.
+        blocks: Span,
+    },
     /// Nobody answers.
     #[error("no node of the swarm answers; check the address given to --join, and the network")]
     Unreachable,
-    /// Two peers computed different outputs from the same inputs.
+    /// In an ordinary session, what was delivered has been outvoted.
+    #[error(
+        "a peer computed wrongly, so the tokens delivered so far are not to be trusted; ask again, verified"
+    )]
+    Disproved,
+    /// Two peers computed different outputs from the same inputs, and no third could decide.
     #[error("peers disagree on the input of block {boundary}, so delivered tokens may be wrong; ask again")]
     Contradiction {
         /// Where.
@@ -207,6 +227,6 @@ pub enum GenerateError {
 impl GenerateError {
     /// Whether the swarm said no, rather than something breaking.
     pub fn is_refusal(&self) -> bool {
-        matches!(self, Self::Busy { .. } | Self::NoHolder { .. } | Self::Unreachable)
+        matches!(self, Self::Busy { .. } | Self::NoHolder { .. } | Self::NoWitness { .. } | Self::Unreachable)
     }
 }

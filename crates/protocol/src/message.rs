@@ -111,6 +111,24 @@ pub enum Message {
         /// Where the last row's time has gone so far.
         spent: Spent,
     },
+    /// Client to peer: show your arithmetic. Answered by [`Message::Answers`].
+    Quiz {
+        /// Who asks.
+        session: SessionId,
+        /// To be echoed.
+        round: u32,
+    },
+    /// What each of a peer's blocks has just made of a fixed input.
+    Answers {
+        /// Who asked.
+        session: SessionId,
+        /// From the quiz.
+        round: u32,
+        /// The first block.
+        first: u16,
+        /// A hash of each block's output.
+        hashes: Vec<u64>,
+    },
 }
 
 /// A card, as one node passes it to another.
@@ -150,6 +168,7 @@ impl Message {
             Order(order) if order.open.is_some() => Kind::Admission,
             Seek { .. } | Offer { .. } | Refused { .. } => Kind::Admission,
             Order(_) | Status(_) | Close(_) | Knock { .. } | Door { .. } => Kind::Control,
+            Quiz { .. } | Answers { .. } => Kind::Control,
             Inputs { rows, .. } | Outputs { rows, .. } if rows.count() == 1 => Kind::Step,
             Inputs { .. } => Kind::Replay,
             Outputs { .. } => Kind::Copy,

@@ -26,6 +26,19 @@ pub struct Order {
     pub outputs_from: u32,
     /// What it is to do.
     pub duty: Duty,
+    /// Whether it may later be cut back.
+    pub revocable: bool,
+    /// Set until the peer has answered: this hop is an older one, cut back.
+    pub cut: Option<Cut>,
+}
+
+/// Takes back a hop's last positions.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Cut {
+    /// Its key so far.
+    pub hop: HopKey,
+    /// The first position to be forgotten.
+    pub position: u32,
 }
 
 /// What a hop is to do with its inputs.

@@ -149,7 +149,7 @@ impl Tape {
     pub fn truncate(&mut self, position: u32) {
         let dropped = self.end().saturating_sub(position.max(self.base)) as usize;
         self.marks.truncate(self.marks.len() - dropped);
-        self.values.truncate(self.values.len() - dropped * self.width);
+        self.values.truncate(self.values.len().saturating_sub(dropped * self.width));
         (self.parked, self.parked_rows) = Default::default();
     }
 

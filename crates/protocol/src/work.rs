@@ -27,6 +27,8 @@ pub enum Work {
     Batch(Vec<Job>),
     /// Drop a hop's caches. It has no answer.
     Free(Slot),
+    /// Cut a hop's caches back to so many positions. It has no answer.
+    Cut(Slot, u32),
     /// Pick the token that follows a position. On a client only.
     Sample {
         /// Whose.
@@ -75,6 +77,8 @@ pub struct Job {
     pub sampling: Option<Sampling>,
     /// What the head picked.
     pub token: Option<u32>,
+    /// Whether the caches may later be cut back.
+    pub revocable: bool,
 }
 
 impl Cost {
@@ -122,6 +126,11 @@ impl Worker {
             }
             Work::Free(slot) => {
                 self.caches.remove(&slot);
+                None
+            }
+            Work::Cut(slot, positions) => {
+                let caches = self.caches.get_mut(&slot).into_iter().flat_map(|caches| &mut caches.blocks);
+                caches.for_each(|cache| cache.truncate(positions));
                 None
             }
             Work::Sample { session, position, activation, sampling } => {
@@ -183,9 +192,10 @@ impl Worker {
     }
 
     fn take_caches(&mut self, job: &Job) -> Caches {
+        let prepare = |cache: Cache| if job.revocable { cache.revocable() } else { cache };
         self.caches.remove(&job.slot).unwrap_or_else(|| Caches {
             span: job.span,
-            blocks: job.span.blocks().map(|block| self.blocks[&block].new_cache()).collect(),
+            blocks: job.span.blocks().map(|block| prepare(self.blocks[&block].new_cache())).collect(),
         })
     }
 }

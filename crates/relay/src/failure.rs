@@ -33,7 +33,7 @@ impl Code {
             return Some(match error {
                 GenerateError::Input(_) => Code::BadInput,
                 GenerateError::Busy { .. } => Code::Busy,
-                GenerateError::NoHolder { .. } => Code::NoHolder,
+                GenerateError::NoHolder { .. } | GenerateError::NoWitness { .. } => Code::NoHolder,
                 GenerateError::Unreachable => Code::Unreachable,
                 _ => Code::Failed,
             });

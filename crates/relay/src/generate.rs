@@ -42,6 +42,9 @@ pub struct Args {
     /// Sample from only the likeliest tokens that hold this share of the probability
     #[arg(long, env = "RELAY_TOP_P", value_name = "X", default_value_t = 1.0, value_parser = flags::share)]
     top_p: f32,
+    /// Compute all twice, on different peers, and deliver a token only once both agree
+    #[arg(long, env = "RELAY_VERIFY", value_parser = BoolishValueParser::new())]
+    verify: bool,
     /// Give up after waiting this long for a holder or for room
     #[arg(long, env = "RELAY_STALL_TIMEOUT", value_name = "TIME", default_value = "10m")]
     #[arg(value_parser = flags::duration)]
@@ -49,7 +52,8 @@ pub struct Args {
 }
 
 pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
-    let Args { swarm, text, chat, ids, max_tokens, seed, temperature, top_k, top_p, stall_timeout } = args;
+    let Args { swarm, text, chat, ids, max_tokens, seed, temperature, top_k, top_p, verify, stall_timeout } =
+        args;
     let client = Client::start(swarm.client_options(output).await?)?;
     let (prompt, show) = match text {
         Some(content) if chat => {
@@ -59,7 +63,7 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
         None => (ids, Show::Ids),
     };
     let sampling = Sampling { seed, temperature, top_k, top_p };
-    let request = Request { stall_timeout, ..Request::new(prompt, max_tokens, sampling) };
+    let request = Request { verified: verify, stall_timeout, ..Request::new(prompt, max_tokens, sampling) };
 
     let result = Transcript::start(&client, request, show, output).finish().await;
     client.close().await;

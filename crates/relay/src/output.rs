@@ -76,6 +76,14 @@ pub enum Event {
     Route {
         chain: Vec<(String, u16, u16)>,
     },
+    /// The chain that confirms a verified session's route.
+    Witness {
+        chain: Vec<(String, u16, u16)>,
+    },
+    /// The session has dropped a peer for wrong arithmetic.
+    Liar {
+        peer: String,
+    },
     Token {
         index: u32,
         id: u32,

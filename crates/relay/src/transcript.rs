@@ -79,6 +79,14 @@ impl Transcript {
     async fn show_next(&mut self) -> anyhow::Result<bool> {
         match self.session.next().await.ok_or(NetError::Stopped)? {
             SessionEvent::Route(chain) => self.on_route(chain)?,
+            SessionEvent::Witness(chain) => {
+                self.output.event(&Event::Witness { chain: named(&chain) })?;
+                self.note(format_args!("witness: {}", spelt(&chain)))?;
+            }
+            SessionEvent::Liar(peer) => {
+                self.output.event(&Event::Liar { peer: peer_name(peer) })?;
+                self.note(format_args!("dropped {}: its arithmetic is wrong", short_name(peer)))?;
+            }
             SessionEvent::Token { index, id, .. } => self.on_token(index, id)?,
             SessionEvent::Stalled(stall) => self.on_stall(stall)?,
             SessionEvent::Resumed => {
@@ -108,13 +116,11 @@ impl Transcript {
     }
 
     fn on_route(&mut self, chain: Vec<(NodeId, Span)>) -> io::Result<()> {
-        let hops = chain.iter().map(|&(peer, span)| (peer_name(peer), span.start, span.end));
-        self.output.event(&Event::Route { chain: hops.collect() })?;
-        let hops: Vec<_> = chain.iter().map(|&(peer, span)| format!("{} {span}", short_name(peer))).collect();
+        self.output.event(&Event::Route { chain: named(&chain) })?;
         self.chain = chain;
         match &mut self.live {
             Some(live) => live.route(&self.chain),
-            None => self.note(format_args!("route: {}", hops.join(" > ")))?,
+            None => self.note(format_args!("route: {}", spelt(&self.chain)))?,
         }
         Ok(())
     }
@@ -167,4 +173,12 @@ impl Transcript {
     fn end_line(&mut self) -> io::Result<()> {
         if std::mem::take(&mut self.mid_line) { self.output.text('\n') } else { Ok(()) }
     }
+}
+
+fn named(chain: &[(NodeId, Span)]) -> Vec<(String, u16, u16)> {
+    chain.iter().map(|&(peer, span)| (peer_name(peer), span.start, span.end)).collect()
+}
+
+fn spelt(chain: &[(NodeId, Span)]) -> String {
+    chain.iter().map(|&(peer, span)| format!("{} {span}", short_name(peer))).collect::<Vec<_>>().join(" > ")
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use relay_model::{Digest, Model, Sampling, Utf8Stream};
 use relay_net::peer_name;
-use relay_protocol::{Request, SessionEvent, Stall};
+use relay_protocol::{NodeId, Request, SessionEvent, Span, Stall};
 use serde_json::{Value, json};
 use tokio_util::sync::CancellationToken;
 
@@ -29,6 +29,8 @@ pub struct Order {
     pub logprobs: Option<usize>,
     /// Whether the prompt comes back first.
     pub echo: bool,
+    /// Whether a second chain is to confirm each token.
+    pub verify: bool,
 }
 
 /// Dropping it frees the chain.
@@ -54,7 +56,7 @@ pub struct Generation {
 
 pub enum Step {
     Piece(Piece),
-    /// A route, a stall or its end, as `relay generate --json` tells them.
+    /// A route, a liar, a stall or its end, as `relay generate --json` tells them.
     Notice(Value),
 }
 
@@ -83,12 +85,13 @@ pub struct End {
 
 impl Generation {
     pub fn start(app: &App, id: u64, order: Order) -> Result<Generation, ApiError> {
-        let Order { mut prompt, max_tokens, sampling, stops, logprobs, echo } = order;
+        let Order { mut prompt, max_tokens, sampling, stops, logprobs, echo, verify } = order;
         let record = app.activity.open(id)?;
         // The swarm returns no outputs for a prompt. To score one, all but its first token are "generated".
         let forced = if echo && logprobs.is_some() { prompt.split_off(1) } else { Vec::new() };
         let (echoed, forced_count) = (if echo { prompt.clone() } else { Vec::new() }, forced.len());
         let request = Request {
+            verified: verify,
             stall_timeout: app.options.stall_timeout,
             ..Request::new(prompt, max_tokens + forced_count as u32, sampling)
         };
@@ -133,10 +136,9 @@ impl Generation {
                 Step::Piece(Piece { text, tokens: Vec::new(), end: Some(self.end(digest)) })
             }
             SessionEvent::Failed(error) => return Err(error.into()),
-            SessionEvent::Route(chain) => {
-                let hops = chain.iter().map(|&(peer, span)| (peer_name(peer), span.start, span.end));
-                Step::Notice(json!({"event": "route", "chain": hops.collect::<Vec<_>>()}))
-            }
+            SessionEvent::Route(chain) => chain_notice("route", &chain),
+            SessionEvent::Witness(chain) => chain_notice("witness", &chain),
+            SessionEvent::Liar(peer) => Step::Notice(json!({"event": "liar", "peer": peer_name(peer)})),
             SessionEvent::Stalled(stall) => {
                 let mut notice = json!({"event": "stalled", "reason": reason(stall)});
                 if let Stall::NoHolder(span) | Stall::Capacity(span) = stall {
@@ -183,6 +185,11 @@ impl Piece {
         self.tokens.extend(next.tokens);
         self.end = next.end;
     }
+}
+
+fn chain_notice(event: &str, chain: &[(NodeId, Span)]) -> Step {
+    let hops = chain.iter().map(|&(peer, span)| (peer_name(peer), span.start, span.end));
+    Step::Notice(json!({"event": event, "chain": hops.collect::<Vec<_>>()}))
 }
 
 /// A stall's name in events and metrics.

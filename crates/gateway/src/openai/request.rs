@@ -119,7 +119,15 @@ fn completion(fields: &mut Fields, model: &Model) -> Result<Order, ApiError> {
     if scores_prompt && prompt[1..].iter().any(|token| model.info().end_tokens.contains(token)) {
         return Err(ApiError::bad_field("echo", "a prompt that holds an end token cannot be given logprobs"));
     }
-    Ok(Order { prompt, max_tokens, sampling: sampling(fields)?, stops: stops(fields)?, logprobs, echo })
+    Ok(Order {
+        prompt,
+        max_tokens,
+        sampling: sampling(fields)?,
+        stops: stops(fields)?,
+        logprobs,
+        echo,
+        verify: verify(fields)?,
+    })
 }
 
 fn chat(fields: &mut Fields, model: &Model) -> Result<Order, ApiError> {
@@ -147,7 +155,12 @@ fn chat(fields: &mut Fields, model: &Model) -> Result<Order, ApiError> {
         stops: stops(fields)?,
         logprobs,
         echo: false,
+        verify: verify(fields)?,
     })
+}
+
+fn verify(fields: &mut Fields) -> Result<bool, ApiError> {
+    Ok(fields.take("verify")? == Some(true))
 }
 
 /// Checks a prompt and a number of tokens, each with the name of its field.

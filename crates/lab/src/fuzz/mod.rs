@@ -2,6 +2,7 @@
 //! stop, every block gets a holder again, and every session must finish with exactly the right tokens.
 
 mod ambush;
+mod liars;
 mod world;
 
 use std::cell::Cell;
@@ -13,6 +14,7 @@ use rayon::prelude::*;
 use relay_protocol::{Span, Strategy};
 
 use self::ambush::Ambushes;
+use self::liars::Sleights;
 use crate::check::{Promise, check};
 use crate::history::{End, History};
 use crate::scenario::{Scenario, ScenarioError, with_settings};
@@ -25,6 +27,8 @@ use crate::world::draw::Key;
 pub struct Options {
     /// Hold runs to all six promises, and not only to right tokens and finished sessions.
     pub all_promises: bool,
+    /// Have all sessions verified, and add liars to the storm.
+    pub liars: bool,
     /// `KEY=VALUE` settings that override each seed's random strategy.
     pub strategy: Vec<String>,
     /// See [`sim::Options::trace`].
@@ -55,9 +59,10 @@ pub struct Failure {
 impl Options {
     fn replay(&self, seed: u64) -> String {
         let promises = if self.all_promises { " --all-promises" } else { "" };
+        let liars = if self.liars { " --liars" } else { "" };
         let settings: String =
             self.strategy.iter().map(|setting| format!(" --strategy '{setting}'")).collect();
-        format!("relay lab fuzz --seeds {seed}{promises}{settings}")
+        format!("relay lab fuzz --seeds {seed}{promises}{liars}{settings}")
     }
 }
 
@@ -81,7 +86,10 @@ pub fn trial(seed: u64, options: &Options) -> Result<Trial, ScenarioError> {
     let key = Key(seed).child("fuzz", 0);
     let strategy =
         with_settings(&Strategy::random(&mut key.child("strategy", 0).draws().0), &options.strategy)?;
-    let scenario = world::draw(seed, &mut key.child("world", 0).draws());
+    let mut scenario = world::draw(seed, &mut key.child("world", 0).draws());
+    if options.liars {
+        liars::infiltrate(&mut scenario, &mut key.child("liars", 0).draws());
+    }
     let run = RunOptions { strategy, settle_s: None };
     let sim_options = sim::Options { run, seeded: false, trace: options.trace.clone() };
 
@@ -89,6 +97,8 @@ pub fn trial(seed: u64, options: &Options) -> Result<Trial, ScenarioError> {
     let history = weather(&scenario, &sim_options, key);
     name_replay_on_panic(None);
 
+    // A verified session that lacks a second holder is told `capacity`, and waits for one.
+    scenario.expect.capacity_stalls |= options.liars;
     let problems = judge(&scenario, &history, options.all_promises);
     Ok(Trial { scenario, history, problems })
 }
@@ -97,21 +107,27 @@ fn weather(scenario: &Scenario, options: &sim::Options, key: Key) -> History {
     let mut simulation = Simulation::new(scenario, options).expect("the hashed model always opens");
     simulation.run_until(|simulation| simulation.seconds().is_some());
     let ambushes = Ambushes::draw(simulation.director(), key.child("ambushes", 0).draws());
-    simulation.set_tap(Some(Box::new(ambushes)));
+    simulation.set_tap(Some(match scenario.expect.verified {
+        true => Box::new(Sleights::draw(ambushes, &mut key.child("sleights", 0).draws())),
+        false => Box::new(ambushes),
+    }));
     simulation.run_for(scenario.warmup_s + scenario.measure_s);
 
     simulation.set_tap(None);
     simulation.calm();
     if simulation.run_for(world::LONGEST_FAULT_S + 1.0) {
-        restore_coverage(&mut simulation, scenario);
+        let holders = 1 + usize::from(scenario.expect.verified);
+        (0..holders).rev().for_each(|beyond| restore_coverage(&mut simulation, scenario, beyond));
     }
     simulation.finish()
 }
 
-/// Adds only the peers that are needed, since a newcomer could shake loose a session that is stuck.
-fn restore_coverage(simulation: &mut Simulation, scenario: &Scenario) {
-    let lacks =
-        |block| scenario.expect.capacity_stalls || simulation.director().holders_of(block).next().is_none();
+/// Adds only the peers that are needed, since a newcomer could shake loose a session that is stuck. Each
+/// block with no holder `beyond` so many gets one more.
+fn restore_coverage(simulation: &mut Simulation, scenario: &Scenario, beyond: usize) {
+    let lacks = |block| {
+        scenario.expect.capacity_stalls || simulation.director().holders_of(block).nth(beyond).is_none()
+    };
     let lacking: Vec<u16> = (0..scenario.model.blocks).filter(|&block| lacks(block)).collect();
     for hole in lacking.chunk_by(|block, next| block + 1 == *next) {
         simulation.add_peer(Span::new(hole[0], hole[hole.len() - 1] + 1));
@@ -135,7 +151,10 @@ fn judge(scenario: &Scenario, history: &History, all_promises: bool) -> Vec<Stri
             session.id, session.client
         ))
     });
-    broken.chain(unfinished).collect()
+    broken
+        .chain(unfinished)
+        .chain(history.sessions.iter().filter_map(|session| liars::double_agent(history, session)))
+        .collect()
 }
 
 fn name_replay_on_panic(replay: Option<String>) {

@@ -32,6 +32,12 @@ pub struct Session {
     /// The chains that it used.
     #[serde(default)]
     pub routes: Vec<Route>,
+    /// If it was verified, the chain that confirmed each of those.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub witnesses: Vec<Route>,
+    /// The peers that it dropped for wrong arithmetic, and when.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub liars: Vec<(String, Ms)>,
     /// A hash of the last block's output for every delivered token.
     #[serde(default)]
     pub digest: String,

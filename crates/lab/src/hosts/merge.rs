@@ -46,9 +46,10 @@ pub fn merge(mut records: Vec<Record>) -> Result<Merged, HostsError> {
     history.sessions.sort_by_key(|session| session.asked_ms);
     for (number, session) in history.sessions.iter_mut().enumerate() {
         session.id = format!("s{number}");
-        for hop in session.routes.iter_mut().flat_map(|route| &mut route.chain) {
-            if let Some(name) = names.get(&hop.peer) {
-                hop.peer.clone_from(name);
+        let hops = session.routes.iter_mut().chain(&mut session.witnesses).flat_map(|route| &mut route.chain);
+        for peer in hops.map(|hop| &mut hop.peer).chain(session.liars.iter_mut().map(|(peer, _)| peer)) {
+            if let Some(name) = names.get(peer) {
+                peer.clone_from(name);
             }
         }
         if session.end == End::Cancelled {

@@ -184,7 +184,7 @@ impl Processor {
                 assert!(self.offer.is_none(), "fair play: the head is free only on a client");
                 0
             }
-            Work::Free(_) => 0,
+            Work::Free(_) | Work::Cut(..) => 0,
         }
     }
 

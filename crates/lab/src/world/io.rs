@@ -169,6 +169,8 @@ pub enum Observation {
 #[allow(missing_docs, reason = "as in `SessionEvent`")]
 pub enum Progress {
     Route(Vec<(NodeId, Span)>),
+    Witness(Vec<(NodeId, Span)>),
+    Liar(NodeId),
     Token { index: u32, id: u32, digest: Digest, spent: Spent },
     Stalled(Stall),
     Resumed,
@@ -180,6 +182,8 @@ impl From<SessionEvent> for Progress {
     fn from(event: SessionEvent) -> Progress {
         match event {
             SessionEvent::Route(chain) => Progress::Route(chain),
+            SessionEvent::Witness(chain) => Progress::Witness(chain),
+            SessionEvent::Liar(peer) => Progress::Liar(peer),
             SessionEvent::Token { index, id, digest, spent } => Progress::Token { index, id, digest, spent },
             SessionEvent::Stalled(stall) => Progress::Stalled(stall),
             SessionEvent::Resumed => Progress::Resumed,

@@ -64,6 +64,7 @@ impl Director {
         // Any JSON reader takes a seed of 32 bits exactly.
         let sampling = Sampling::new(draws.0.random::<u32>().into(), self.scenario.load.temperature as f32);
         let mut request = Request::new(self.prompt(&mut draws), max_tokens, sampling);
+        request.verified = self.scenario.expect.verified;
         // These users wait for as long as the run lasts.
         request.stall_timeout += std::time::Duration::from_secs_f64(self.scenario.end_s());
 

@@ -148,21 +148,25 @@ impl Director {
         let asked = &mut self.sessions[session.0 as usize];
         let line = &mut asked.line;
         let mut end = None;
+        let node = |id: &NodeId| self.identities.get(id).copied();
+        let name = |id: &NodeId| match node(id) {
+            Some(node) => self.members[node.index()].spec.name.clone(),
+            None if self.share.is_some() => key_name(id),
+            None => panic!("the driver identifies every peer"),
+        };
+        let mut enter = |route: Vec<(NodeId, Span)>, is_first: bool| {
+            asked.chain.retain(|_| !is_first);
+            asked.chain.extend(route.iter().filter_map(|(id, _)| node(id)));
+            asked.chain.sort();
+            asked.chain.dedup();
+            let chain =
+                route.iter().map(|(id, span)| Hop { peer: name(id), start: span.start, end: span.end });
+            Route { ms, chain: chain.collect() }
+        };
         match progress {
-            Progress::Route(route) => {
-                let node = |id: &NodeId| self.identities.get(id).copied();
-                let name = |id| match node(id) {
-                    Some(node) => self.members[node.index()].spec.name.clone(),
-                    None if self.share.is_some() => key_name(id),
-                    None => panic!("the driver identifies every peer"),
-                };
-                let chain =
-                    route.iter().map(|(id, span)| Hop { peer: name(id), start: span.start, end: span.end });
-                line.routes.push(Route { ms, chain: chain.collect() });
-                asked.chain = route.iter().filter_map(|(id, _)| node(id)).collect();
-                asked.chain.sort();
-                asked.chain.dedup();
-            }
+            Progress::Route(route) => line.routes.push(enter(route, true)),
+            Progress::Witness(route) => line.witnesses.push(enter(route, false)),
+            Progress::Liar(peer) => line.liars.push((name(&peer), ms)),
             Progress::Token { index, id, digest, spent } => {
                 line.tokens.push(Token { index, id, ms });
                 asked.digest = digest;

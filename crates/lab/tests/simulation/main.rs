@@ -2,6 +2,7 @@
 
 mod charges;
 mod detours;
+mod liars;
 mod paths;
 mod placement;
 mod planted_bugs;

@@ -10,7 +10,7 @@ use rand::SeedableRng;
 
 pub(crate) use self::discovery::Discovery;
 use crate::outbox::Outbox;
-use crate::session::Session;
+use crate::session::{Panel, Session};
 use crate::view::View;
 use crate::*;
 
@@ -20,7 +20,7 @@ const OVERSLEPT: Duration = Duration::from_millis(50);
 /// A researcher's node. It says nothing until it is first asked something.
 pub struct Client {
     shared: Shared,
-    sessions: BTreeMap<SessionId, Session>,
+    sessions: BTreeMap<SessionId, Panel>,
     next_session: u64,
     wake: Option<Time>,
 }
@@ -35,6 +35,16 @@ pub(crate) struct Shared {
     pub seal: Seal,
     /// How many sessions share its link.
     pub sessions: usize,
+    /// The last epoch given to a hop.
+    epoch: u32,
+}
+
+impl Shared {
+    /// A key that no other strand has either: a peer that knows one hop's seal must not know another's.
+    pub fn next_key(&mut self, session: SessionId) -> HopKey {
+        self.epoch = self.epoch.wrapping_add(1);
+        self.seal.hop_key(session, self.epoch)
+    }
 }
 
 impl Client {
@@ -42,8 +52,16 @@ impl Client {
     pub fn new(config: NodeConfig) -> Client {
         let (view, outbox) = (View::new(config.id, &config.model), Outbox::new(&config));
         let (dice, seal) = (Dice::seed_from_u64(config.seed), Seal::of_client(&config));
-        let shared =
-            Shared { config, view, discovery: Discovery::default(), outbox, dice, seal, sessions: 0 };
+        let shared = Shared {
+            config,
+            view,
+            discovery: Discovery::default(),
+            outbox,
+            dice,
+            seal,
+            sessions: 0,
+            epoch: 0,
+        };
         Client { shared, sessions: BTreeMap::new(), next_session: 0, wake: None }
     }
 
@@ -54,7 +72,7 @@ impl Client {
         match self.shared.config.model.check_prompt(&request.prompt, request.max_tokens) {
             Ok(()) => {
                 self.shared.refresh_view(now);
-                self.sessions.insert(id, Session::new(now, &mut self.shared, id, request));
+                self.sessions.insert(id, Panel::new(now, &mut self.shared, id, request));
             }
             Err(error) => self.shared.outbox.push(Output::Event((id, SessionEvent::Failed(error.into())))),
         }
@@ -72,8 +90,8 @@ impl Client {
 
     /// Holds a session back while its reader lags, or lets it go on. It keeps its chain.
     pub fn hold(&mut self, now: Time, id: SessionId, held: bool) {
-        if let Some(session) = self.sessions.get_mut(&id) {
-            session.hold(now, held);
+        if let Some(panel) = self.sessions.get_mut(&id) {
+            panel.sessions().for_each(|session| session.hold(now, held));
         }
         self.advance(now);
     }
@@ -96,7 +114,7 @@ impl Client {
 
     /// What it keeps in memory.
     pub fn footprint(&self) -> Footprint {
-        self.shared.view.footprint() + self.sessions.values().map(Session::footprint).sum()
+        self.shared.view.footprint() + self.sessions.values().map(Panel::footprint).sum()
     }
 
     fn on_message(&mut self, now: Time, from: NodeId, message: Message) {
@@ -104,7 +122,7 @@ impl Client {
         let session = match &message {
             Message::Outputs { key, .. } | Message::Refused { key, .. } => key.session,
             Message::Status(status) => status.key.session,
-            Message::Offer { session, .. } => *session,
+            Message::Offer { session, .. } | Message::Answers { session, .. } => *session,
             _ => return self.on_news(now, from, message),
         };
         if let Message::Refused { card, .. } | Message::Offer { card, .. } = &message {
@@ -133,13 +151,13 @@ impl Client {
         self.shared.view.answered(now, from, None);
         self.shared.view.expire(now);
         self.shared.view.locate(&mut self.shared.dice);
-        self.sessions.values_mut().for_each(|session| session.on_view_changed(now));
+        strands(&mut self.sessions).for_each(|session| session.on_view_changed(now));
     }
 
     fn advance(&mut self, now: Time) {
         let shared = &mut self.shared;
         if shared.advance_discovery(now) {
-            self.sessions.values_mut().for_each(|session| session.on_view_changed(now));
+            strands(&mut self.sessions).for_each(|session| session.on_view_changed(now));
         }
         shared.sessions = self.sessions.len();
         let mut wake = None;
@@ -152,24 +170,28 @@ impl Client {
     }
 }
 
+fn strands(sessions: &mut BTreeMap<SessionId, Panel>) -> impl Iterator<Item = &mut Session> {
+    sessions.values_mut().flat_map(Panel::sessions)
+}
+
 impl Machine for Client {
     type Event = (SessionId, SessionEvent);
 
     fn handle(&mut self, now: Time, input: Input) {
         let late = self.wake.map_or(Duration::ZERO, |wake| now - wake);
         if late > OVERSLEPT {
-            self.sessions.values_mut().for_each(|session| session.excuse(now));
+            strands(&mut self.sessions).for_each(|session| session.excuse(now));
         }
         match input {
             Input::Message { from, message, .. } => self.on_message(now, from, message),
             Input::Lost(id) => {
                 self.shared.discovery.on_lost(now, id);
-                self.sessions.values_mut().for_each(|session| session.on_lost(now, &mut self.shared, id));
+                strands(&mut self.sessions).for_each(|session| session.on_lost(now, &mut self.shared, id));
             }
             Input::Found { shelf, cards } => {
                 self.shared.discovery.on_found(shelf, cards.as_ref().is_some_and(|cards| !cards.is_empty()));
                 cards.into_iter().flatten().for_each(|card| self.shared.view.read(now, card));
-                self.sessions.values_mut().for_each(|session| session.on_view_changed(now));
+                strands(&mut self.sessions).for_each(|session| session.on_view_changed(now));
             }
             Input::Computed(Computed::Sampled { session, position, token }) => {
                 if let Some(session) = self.sessions.get_mut(&session) {

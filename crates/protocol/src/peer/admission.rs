@@ -102,7 +102,7 @@ impl Admission {
 
     /// Gives back the room of a hop that had `cached` positions.
     pub fn release(&mut self, need: &Need, cached: u32) {
-        self.cached[need.span.indices()].iter_mut().for_each(|sum| *sum -= u64::from(cached));
+        self.uncache(need.span, cached);
         if !need.claim.is_standby() {
             self.reserved[need.span.indices()].iter_mut().for_each(|sum| *sum -= u64::from(need.positions));
             self.reserved_rows -= u64::from(need.positions);
@@ -115,13 +115,17 @@ impl Admission {
         self.cached[span.indices()].iter_mut().for_each(|sum| *sum += u64::from(positions));
     }
 
+    pub fn uncache(&mut self, span: Span, positions: u32) {
+        self.cached[span.indices()].iter_mut().for_each(|sum| *sum -= u64::from(positions));
+    }
+
     /// A block of `span` that holds more than it may, so that a twin has to go.
     pub fn overflow(&self, span: Span) -> Option<u16> {
         span.blocks().find(|&block| self.cached[usize::from(block)] > self.capacity)
     }
 
-    pub fn has_spare_position(&self, span: Span) -> bool {
-        self.cached[span.indices()].iter().all(|&cached| cached < self.capacity)
+    pub fn has_spare(&self, span: Span, positions: u32) -> bool {
+        self.cached[span.indices()].iter().all(|&cached| cached + u64::from(positions) <= self.capacity)
     }
 
     /// Puts a session in line, or renews its place.

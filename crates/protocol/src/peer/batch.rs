@@ -71,14 +71,20 @@ impl Server {
     /// Times a step of nobody's, which needs one position of free cache.
     pub(super) fn start_trial(&mut self, now: Time, own: &mut Own) {
         let span = own.card.span;
-        if self.running.is_none()
-            && own.card.state == PeerState::Serving
-            && self.admission.has_spare_position(span)
+        if self.running.is_none() && own.card.state == PeerState::Serving && self.admission.has_spare(span, 1)
         {
             let values =
                 Floats::from_elem(0.0, if span.start == 0 { 1 } else { own.config.node.model.width });
-            let job =
-                Job { slot: TRIAL_SLOT, span, start: 0, positions: 1, values, sampling: None, token: None };
+            let job = Job {
+                slot: TRIAL_SLOT,
+                span,
+                start: 0,
+                positions: 1,
+                values,
+                sampling: None,
+                token: None,
+                revocable: false,
+            };
             self.run(now, own, Vec::new(), vec![job]);
             own.outbox.push(Output::Work(Work::Free(TRIAL_SLOT)));
         }
@@ -87,6 +93,7 @@ impl Server {
     pub fn on_computed(&mut self, now: Time, own: &mut Own, jobs: Vec<Job>) {
         let Running { keys, began, nominal, .. } = self.running.take().expect("a batch was under way");
         self.speed.record(now, now - began, nominal);
+        self.quiz.on_computed(now, own, &jobs);
         for (key, job) in keys.into_iter().zip(&jobs) {
             let Some(hop) = self.hops.get_mut(&key).filter(|hop| hop.slot == job.slot) else { continue };
             hop.finish(now, job);
@@ -135,7 +142,7 @@ impl Server {
         chosen
     }
 
-    fn run(&mut self, now: Time, own: &mut Own, keys: Vec<HopKey>, jobs: Vec<Job>) {
+    pub(super) fn run(&mut self, now: Time, own: &mut Own, keys: Vec<HopKey>, jobs: Vec<Job>) {
         if !jobs.is_empty() {
             let nominal = own.config.cost.of_batch(&jobs);
             self.running =

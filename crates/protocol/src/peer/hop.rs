@@ -136,8 +136,8 @@ impl Hop {
         let start = self.begun;
         self.begun += positions;
         let values = Floats::from_slice(self.inputs.values(start, positions));
-        let (slot, span) = (self.slot, self.order.need.span);
-        Job { slot, span, start, positions, values, sampling: self.sampling(), token: None }
+        let (slot, span, revocable) = (self.slot, self.order.need.span, self.order.revocable);
+        Job { slot, span, start, positions, values, sampling: self.sampling(), token: None, revocable }
     }
 
     pub fn finish(&mut self, now: Time, job: &Job) {

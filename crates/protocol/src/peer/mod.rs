@@ -3,12 +3,14 @@
 mod admission;
 mod backlog;
 mod batch;
+mod cut;
 mod door;
 mod gossip;
 mod grant;
 mod hop;
 mod mover;
 mod outflow;
+mod quiz;
 mod server;
 mod sounder;
 mod speed;
@@ -128,6 +130,7 @@ impl Peer {
             Message::Seek { session, need, waiting } => {
                 self.server.on_seek(now, own, (from, session), need, waiting)
             }
+            Message::Quiz { session, round } => self.server.quiz.on_asked(from, session, round),
             Message::Hello { stamp, card } => {
                 own.outbox.reply(now, from, Message::Welcome { stamp, card: own.card.clone() });
                 if let Some(card) = card {
@@ -156,6 +159,7 @@ impl Peer {
             Message::News(news) => news.into_iter().for_each(|news| self.hear(now, news, true)),
             Message::Offer { .. }
             | Message::Status(_)
+            | Message::Answers { .. }
             | Message::Refused { .. }
             | Message::Outputs { .. } => {}
         }

@@ -10,6 +10,7 @@ use super::backlog::Backlog;
 use super::batch::Running;
 use super::hop::Hop;
 use super::outflow::Outflow;
+use super::quiz::Quiz;
 use super::speed::Speed;
 use crate::*;
 
@@ -33,6 +34,7 @@ pub(super) struct Server {
     pub(super) outflow: Outflow,
     pub(super) speed: Speed,
     pub(super) backlog: Backlog,
+    pub(super) quiz: Quiz,
     /// When the card's load was last brought up to date.
     reported: Time,
     pub(super) last_slot: u64,
@@ -48,6 +50,7 @@ impl Server {
             outflow: Outflow::default(),
             speed: Speed::new(),
             backlog: Backlog::default(),
+            quiz: Quiz::default(),
             reported: Time::ZERO,
             last_slot: 0,
         }
@@ -60,6 +63,7 @@ impl Server {
 
     pub fn on_order(&mut self, now: Time, own: &mut Own, from: NodeId, order: &Order) {
         let key = order.key;
+        self.cut(own, from, order);
         let admitted = match self.hops.get(&key) {
             _ if !(0.0..=MOST_STEPS_PER_S).contains(&order.need.steps_per_s) => return,
             Some(hop) if hop.client != from => return,
@@ -192,6 +196,7 @@ impl Server {
             for (key, rows, spent) in std::mem::take(&mut self.outflow.local) {
                 self.on_inputs(now, own, own.card.contact.id, key, rows, spent);
             }
+            self.start_quiz(now, own);
             self.start_batch(now, own);
             if is_lull || self.outflow.wake.is_some_and(|wake| wake <= now) {
                 let batch_ends = self.running.as_ref().map(|running| running.ends);

@@ -53,7 +53,7 @@ impl Session {
         role: Role,
         claim: Claim,
     ) {
-        let key = shared.seal.hop_key(self.id, self.next_serial());
+        let key = shared.next_key(self.id);
         let place = self.hops.partition_point(|hop| hop.span <= span);
         self.hops
             .insert(place, Hop { herd: self.search.herd, ..Hop::new(now, key, card, span, role, claim) });

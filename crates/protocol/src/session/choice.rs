@@ -161,6 +161,7 @@ impl Session {
             let card = &entry.card;
             let Some((rooms, doubt)) = self.search.rooms(card, &need, granted) else { continue };
             if avoided.contains(&card.contact.id)
+                || self.shunned.contains(&card.contact.id)
                 || purpose == Purpose::Standby && self.plans.declined.contains(&card.contact.id)
             {
                 continue;

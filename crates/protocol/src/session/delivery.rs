@@ -22,6 +22,7 @@ const WINDOW: u32 = 32;
 /// How far over its first chain's price a session's pace must be heading, for it to count as behind.
 const BEHIND: f32 = 1.22;
 
+#[derive(Clone)]
 pub(super) struct Delivery {
     pub delivered: u32,
     /// The epochs of the chain that was last reported.
@@ -39,10 +40,11 @@ pub(super) struct Delivery {
     asked: Time,
     /// The price of its first chain: what a token takes when others get their fair share too.
     fair_ms: f32,
-    digest: Digest,
+    pub digest: Digest,
     /// How many were given up as silent since the last token.
     pub hops_given_up: u32,
-    is_sampling: bool,
+    /// The next output is in, and waits to be confirmed and sampled.
+    pub is_sampling: bool,
     /// The last token, or the request.
     pub waiting_since: Time,
     /// The usual wait for a token, and how far waits stray from it.
@@ -81,6 +83,11 @@ impl Delivery {
             relieved: now,
             notice: None,
         }
+    }
+
+    /// For a chain that has to compute the next output anew.
+    pub fn afresh(&self) -> Delivery {
+        Delivery { forwarded: Vec::new(), is_sampling: false, was_mended: true, ..self.clone() }
     }
 
     /// Starts the rhythm from what the chain should take.
@@ -155,27 +162,26 @@ impl Session {
         self.tend_by(now);
     }
 
-    /// Asks for the next token to be picked, if its output is in.
-    pub(super) fn sample_next(&mut self, now: Time, shared: &mut Shared) {
-        let blocks = shared.config.model.blocks;
-        let (tokens, outputs) = (&self.tapes[&0], &self.tapes[&blocks]);
-        let position = tokens.end() - 1;
-        if self.delivery.is_sampling || outputs.end() <= position {
+    /// The position whose output the next token is picked from.
+    pub(super) fn awaited(&self) -> u32 {
+        self.tapes[&0].end() - 1
+    }
+
+    /// Offers the awaited output to the panel, if it is in.
+    pub(super) fn offer_next(&mut self) {
+        let (tokens, outputs, position) = (&self.tapes[&0], &self.tapes[&self.blocks], self.awaited());
+        if outputs.end() <= position {
             return;
         }
-        if outputs.prefix_at(position) != tokens.prefix_at(position) {
-            return self.fail(now, shared, GenerateError::Contradiction { boundary: blocks });
+        if outputs.prefix_at(position) == tokens.prefix_at(position) {
+            self.delivery.is_sampling = true;
+        } else {
+            self.doubt.get_or_insert(self.blocks);
         }
-        self.delivery.is_sampling = true;
-        let (activation, sampling) = (Floats::from_slice(outputs.values(position, 1)), self.request.sampling);
-        shared.outbox.push(Output::Work(Work::Sample { session: self.id, position, activation, sampling }));
     }
 
     pub fn on_sampled(&mut self, now: Time, shared: &mut Shared, position: u32, token: u32) {
         self.due = now;
-        if self.is_over || !self.delivery.is_sampling || position + 1 != self.tapes[&0].end() {
-            return;
-        }
         let model = &shared.config.model;
         if let Err(error) = model.check_prompt(&[token], 1) {
             return self.fail(now, shared, error.into());
@@ -185,7 +191,6 @@ impl Session {
         self.delivery.digest.update(self.tapes[&model.blocks].values(position, 1));
         if self.delivery.notice.take().is_some() {
             self.tend_by(now);
-            self.emit(shared, SessionEvent::Resumed);
         }
         let delivery = &mut self.delivery;
         let wait_ms = to_ms(now - delivery.waiting_since);
@@ -202,13 +207,13 @@ impl Session {
         self.search.on_token();
         let (index, digest) = (delivery.delivered, delivery.digest);
         (delivery.delivered, delivery.waiting_since, delivery.is_sampling) = (index + 1, now, false);
-        self.emit(shared, SessionEvent::Token { index, id: token, digest, spent });
+        self.emit(SessionEvent::Token { index, id: token, digest, spent });
         if is_last {
             self.close(now, shared);
-            self.emit(shared, SessionEvent::Done(digest));
+            self.emit(SessionEvent::Done(digest));
         } else {
             self.feed_back(now, shared, position + 1, token);
-            self.sample_next(now, shared);
+            self.offer_next();
         }
     }
 

@@ -18,6 +18,8 @@ pub(super) struct Hop {
     /// How many sessions lost the same peer, if it replaces one.
     pub herd: u16,
     pub is_granted: bool,
+    /// It has been cut back, and its peer may not know its new key yet.
+    pub cut: Option<Cut>,
     /// It has been seen to have caught up with the chain.
     pub is_filled: bool,
     /// As a standby, it has been seen to have nearly all its inputs.
@@ -111,6 +113,7 @@ impl Hop {
             claim,
             herd: 0,
             is_granted: false,
+            cut: None,
             is_filled: false,
             is_warm: false,
             received: 0,

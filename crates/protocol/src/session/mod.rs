@@ -6,6 +6,8 @@
 //!
 //! Whenever anything changes the session is *tended*: it decides which hops it should have (`watch`, `mend`,
 //! `detour`), who should feed each (`wiring`), and sends an order to each hop that does not know yet.
+//!
+//! A session trusts its peers' arithmetic. Its user talks to a `panel`, which may hold several against each other.
 
 mod chain;
 mod choice;
@@ -14,6 +16,7 @@ mod detour;
 mod hop;
 mod mend;
 mod notice;
+mod panel;
 mod search;
 mod watch;
 mod wiring;
@@ -22,10 +25,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rand::RngExt;
+use rustc_hash::FxHashSet;
 
 use self::delivery::Delivery;
 use self::detour::Plans;
 use self::hop::Hop;
+pub(crate) use self::panel::Panel;
 use self::search::Search;
 use crate::client::Shared;
 use crate::tape::Tape;
@@ -45,11 +50,17 @@ pub(crate) struct Session {
     tapes: BTreeMap<u16, Tape>,
     /// In order of their blocks. The main ones are the chain, with gaps where hops were lost.
     hops: Vec<Hop>,
-    /// The last number given to an epoch, an order or a stream.
+    /// The last number given to an order or a stream.
     serial: u32,
     delivery: Delivery,
     search: Search,
     plans: Plans,
+    /// Peers that it must not take.
+    shunned: FxHashSet<NodeId>,
+    /// A boundary where rows have contradicted each other. Its panel decides what becomes of it.
+    doubt: Option<u16>,
+    /// For its panel to pass on.
+    events: Vec<SessionEvent>,
     /// How many suspects turned out to be alive.
     false_alarms: u32,
     next_renewal: Time,
@@ -83,6 +94,9 @@ impl Session {
             serial: 0,
             search: Search::default(),
             plans: Plans::default(),
+            shunned: FxHashSet::default(),
+            doubt: None,
+            events: Vec::new(),
             false_alarms: 0,
             next_renewal: now,
             tended: now,
@@ -99,7 +113,7 @@ impl Session {
             Message::Outputs { key, rows, input_hash, forwarded, spent } => {
                 if let Some(index) = find(key) {
                     self.delivery.on_outputs(forwarded, spent);
-                    self.on_outputs(now, shared, index, rows, input_hash);
+                    self.on_outputs(index, rows, input_hash);
                 }
             }
             Message::Status(status) => match find(status.key) {
@@ -108,7 +122,7 @@ impl Session {
             },
             Message::Refused { key, reason, .. } => {
                 if let Some(index) = find(key) {
-                    self.on_refused(now, shared, index, reason);
+                    self.on_refused(now, index, reason);
                 }
             }
             // Offers come by the dozen, and are weighed together at the next tick.
@@ -172,7 +186,7 @@ impl Session {
     }
 
     /// Saves a hop's outputs, and checks that it computed them from the outputs of the hop before.
-    fn on_outputs(&mut self, now: Time, shared: &mut Shared, index: usize, rows: Rows, input_hash: u64) {
+    fn on_outputs(&mut self, index: usize, rows: Rows, input_hash: u64) {
         let hop = &mut self.hops[index];
         let mut is_true = true;
         if let Some(inputs) = self.tapes.get(&hop.span.start) {
@@ -186,9 +200,9 @@ impl Session {
         }
         let boundary = hop.span.end;
         if !is_true || self.tapes.get_mut(&boundary).is_some_and(|tape| tape.accept(rows).is_err()) {
-            self.fail(now, shared, GenerateError::Contradiction { boundary });
+            self.doubt.get_or_insert(boundary);
         } else if boundary == self.blocks {
-            self.sample_next(now, shared);
+            self.offer_next();
         }
     }
 
@@ -221,13 +235,13 @@ impl Session {
         self.serial
     }
 
-    fn emit(&self, shared: &mut Shared, event: SessionEvent) {
-        shared.outbox.push(Output::Event((self.id, event)));
+    fn emit(&mut self, event: SessionEvent) {
+        self.events.push(event);
     }
 
     fn fail(&mut self, now: Time, shared: &mut Shared, error: GenerateError) {
         self.close(now, shared);
-        self.emit(shared, SessionEvent::Failed(error));
+        self.emit(SessionEvent::Failed(error));
     }
 }
 

@@ -30,7 +30,7 @@ impl Session {
         let epochs: Vec<u32> = self.chain().map(|hop| hop.key.epoch).collect();
         if self.is_whole() && epochs != self.delivery.route {
             self.delivery.route = epochs;
-            self.emit(shared, SessionEvent::Route(self.chain().map(|hop| (hop.peer(), hop.span)).collect()));
+            self.emit(SessionEvent::Route(self.chain().map(|hop| (hop.peer(), hop.span)).collect()));
         }
         self.delivery.was_mended |=
             !self.is_whole() || self.hops.iter().any(|hop| hop.role == Role::Suspect && hop.since == now);
@@ -45,9 +45,8 @@ impl Session {
 
         if let Some(error) = self.reason_to_give_up(now, shared) {
             self.fail(now, shared, error);
-        } else if let Some(notice) = self.notice(now).filter(|&notice| self.delivery.notice != Some(notice)) {
+        } else if let Some(notice) = self.notice(now) {
             self.delivery.notice = Some(notice);
-            self.emit(shared, SessionEvent::Stalled(notice));
         }
     }
 

@@ -57,7 +57,7 @@ impl Session {
         let asked = hop.asked.as_ref().filter(|asked| asked.serial == status.serial);
         let asked = asked.map(|asked| (asked.at, asked.fed, asked.confirmed));
         shared.view.answered(now, hop.peer(), asked.map(|(at, ..)| at));
-        let mut is_news = !std::mem::replace(&mut hop.is_granted, true);
+        let mut is_news = !std::mem::replace(&mut hop.is_granted, true) | hop.cut.take().is_some();
         (hop.received, hop.was_lost, hop.owes_since) =
             (status.received, false, asked.is_none().then_some(now));
         if hop.role == Role::Suspect {
@@ -82,13 +82,11 @@ impl Session {
         }
     }
 
-    pub(super) fn on_refused(&mut self, now: Time, shared: &mut Shared, index: usize, reason: Refusal) {
+    pub(super) fn on_refused(&mut self, now: Time, index: usize, reason: Refusal) {
         let hop = self.hops.remove(index);
         self.plans.on_refused(now, &hop);
         match reason {
-            Refusal::Mismatch => {
-                self.fail(now, shared, GenerateError::Contradiction { boundary: hop.span.start })
-            }
+            Refusal::Mismatch => self.doubt = self.doubt.or(Some(hop.span.start)),
             Refusal::Full | Refusal::NotHeld => {
                 self.search.on_refusal(now, hop.peer(), hop.is_main() && hop.claim == Claim::Repair)
             }
@@ -199,6 +197,8 @@ impl Session {
             need,
             outputs_from: if hop.span.end == self.blocks { self.tapes[&self.blocks].base() } else { 0 },
             duty: duty.clone(),
+            revocable: self.request.verified,
+            cut: hop.cut,
         };
         shared.outbox.send(now, &hop.card.contact, Message::Order(Box::new(order)));
         let hop = &mut self.hops[index];

@@ -56,11 +56,11 @@ impl Session {
             if hop.is_main() && hop.copy.is_none() {
                 self.restart_copy(index);
             }
-            let Hop { role, is_granted, .. } = self.hops[index];
+            let Hop { role, is_granted, cut, .. } = self.hops[index];
             // Filling half a detour would be wasted if the other half is refused.
             let is_wanted =
                 role.detour().is_none_or(|span| self.tiles(span, |hop| hop.role == role && hop.is_granted));
-            if is_granted && is_wanted && !role.is_former() {
+            if is_granted && cut.is_none() && is_wanted && !role.is_former() {
                 self.connect(now, shared, index);
             }
         }

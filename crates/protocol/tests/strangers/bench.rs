@@ -85,6 +85,8 @@ impl Bench {
             seal: Seal([self.serial as u8; 16]),
             need: need(positions, claim),
             outputs_from: 0,
+            revocable: false,
+            cut: None,
             duty: Duty { urgency: Urgency::Prompt, outlets: Vec::new(), ring: None, lacking: None },
         }
     }

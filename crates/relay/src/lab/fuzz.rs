@@ -26,6 +26,9 @@ pub struct Args {
     /// Hold runs to all six promises, not only to right tokens and finished sessions
     #[arg(long)]
     all_promises: bool,
+    /// Have all sessions verified, and add peers that lie
+    #[arg(long)]
+    liars: bool,
     /// Fix a design that each seed would otherwise draw; may repeat
     #[arg(long, value_name = "KEY=VALUE", env = "RELAY_STRATEGY")]
     strategy: Vec<String>,
@@ -37,8 +40,11 @@ pub struct Args {
     out: Option<PathBuf>,
 }
 
-pub fn run(Args { seeds, all_promises, strategy, trace, out }: Args, output: Output) -> anyhow::Result<bool> {
-    let options = Options { all_promises, strategy, trace };
+pub fn run(
+    Args { seeds, all_promises, liars, strategy, trace, out }: Args,
+    output: Output,
+) -> anyhow::Result<bool> {
+    let options = Options { all_promises, liars, strategy, trace };
     if let Some(dir) = out {
         keep(seeds.start, &options, &dir, output)?;
     }

@@ -72,10 +72,6 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<bool> {
     let strategy = with_settings(&Strategy::default(), &args.strategy)
         .map_err(|error| BadInput(format!("--strategy: {error}")))?;
     let options = RunOptions { strategy, settle_s: args.settle_s.map(f64::from) };
-    if scenario.expect.verified {
-        output
-            .note("`expect.verified` is not supported yet: nobody confirms tokens, so lies will get through");
-    }
     let part = args.part(&scenario)?;
     let folder = Folder::begin(&args.out, &scenario)?;
 

@@ -1,31 +1,99 @@
-//! Peers whose arithmetic is wrong.
+//! Peers whose arithmetic is wrong, as a library that changes the CPU's rounding makes it.
 #![cfg(all(target_os = "linux", target_env = "gnu"))]
 
 use std::fs;
+use std::path::PathBuf;
 use std::process::Command;
 
+use nix::sys::signal::Signal;
 use tempfile::TempDir;
 
-use crate::harness::{Process, Swarm, relay};
+use crate::harness::{Node, Process, Swarm, relay};
 
-/// A library that makes its process round upwards, as some that were built for speed change how it rounds.
-const ROUNDER: &str = "
+/// After SIGUSR1, or from the start if `ROUND_UP` is set, each thread that reads the clock rounds upwards.
+const ROUNDER: &str = r#"
     #include <fenv.h>
-    __attribute__((constructor)) static void begin(void) { fesetround(FE_UPWARD); }
-";
+    #include <signal.h>
+    #include <stdlib.h>
+    #include <sys/syscall.h>
+    #include <time.h>
+    #include <unistd.h>
+    static volatile sig_atomic_t is_on;
+    static void turn_on(int signal) { is_on = 1; }
+    __attribute__((constructor)) static void begin(void) { is_on = !!getenv("ROUND_UP"); signal(SIGUSR1, turn_on); }
+    int clock_gettime(clockid_t clock, struct timespec *time) {
+        if (is_on) fesetround(FE_UPWARD);
+        return syscall(SYS_clock_gettime, clock, time);
+    }
+"#;
 
 #[test]
 fn a_machine_that_rounds_otherwise_never_serves() {
-    let folder = TempDir::new().unwrap();
-    let (source, library) = (folder.path().join("rounder.c"), folder.path().join("rounder.so"));
-    fs::write(&source, ROUNDER).unwrap();
-    let built =
-        Command::new("cc").args(["-shared", "-fPIC", "-o"]).args([&library, &source]).arg("-lm").status();
-    assert!(built.unwrap().success());
-
-    let swarm = Swarm::new();
-    let serve = format!("serve --join {} --blocks 0..8", swarm.join);
-    let mut peer = Process::start(relay(&serve).env("LD_PRELOAD", &library));
+    let (rounder, swarm) = (Rounder::build(), Swarm::new());
+    let mut peer = Process::start(rounder.serve(&swarm).env("ROUND_UP", "1"));
     peer.expect_error(1, &["arithmetic is wrong"]);
     assert!(!peer.lines.iter().any(|line| line.is("serving")));
+}
+
+#[test]
+fn a_verified_session_drops_a_liar_and_goes_on() {
+    let (rounder, mut swarm) = (Rounder::build(), Swarm::new());
+    let mut peers = rounder.peers(&swarm, 3);
+    let mut session = swarm.generate_with("--verify", 50, 200);
+    session.take_tokens(20);
+    let liar = session.take_hop(&mut peers);
+    liar.process.signal(Signal::SIGUSR1);
+    assert_eq!(session.process.until_event("liar").text("peer"), liar.peer);
+    session.until_rid_of(&liar);
+    session.finish();
+}
+
+#[test]
+fn a_verified_session_is_refused_without_a_second_holder() {
+    let mut swarm = Swarm::new();
+    let _peers = swarm.pinned(&["0..8", "0..4"]);
+    swarm.generate_with("--verify", 5, 5).process.expect_error(4, &["one more holder of blocks 4..8"]);
+}
+
+#[test]
+fn a_session_whose_lost_peer_lied_ends_with_an_error() {
+    let (rounder, mut swarm) = (Rounder::build(), Swarm::new());
+    let mut peers = rounder.peers(&swarm, 3);
+    let mut session = swarm.generate(50, 2000);
+    session.take_tokens(20);
+    let mut liar = session.take_hop(&mut peers);
+    liar.process.signal(Signal::SIGUSR1);
+    session.take_tokens(60);
+    liar.process.kill();
+    session.process.expect_error(1, &["not to be trusted"]);
+}
+
+struct Rounder {
+    library: PathBuf,
+    _folder: TempDir,
+}
+
+impl Rounder {
+    fn build() -> Rounder {
+        let folder = TempDir::new().unwrap();
+        let (source, library) = (folder.path().join("rounder.c"), folder.path().join("rounder.so"));
+        fs::write(&source, ROUNDER).unwrap();
+        let built =
+            Command::new("cc").args(["-shared", "-fPIC", "-o"]).args([&library, &source]).arg("-lm").status();
+        assert!(built.unwrap().success());
+        Rounder { library, _folder: folder }
+    }
+
+    fn serve(&self, swarm: &Swarm) -> Command {
+        let mut command = relay(&format!("serve --join {} --blocks 0..8 --step-ms 2", swarm.join));
+        command.env("LD_PRELOAD", &self.library);
+        command
+    }
+
+    /// Holders of all blocks, each honest until it is signalled.
+    fn peers(&self, swarm: &Swarm, count: usize) -> Vec<Node> {
+        let peers: Vec<Node> = (0..count).map(|_| Node::of(Process::start(&mut self.serve(swarm)))).collect();
+        peers.iter().for_each(|peer| swarm.until_listed(peer));
+        peers
+    }
 }

@@ -5,8 +5,8 @@ mod commands;
 mod faults;
 mod harness;
 mod hostile;
-mod private;
 mod liars;
+mod private;
 #[path = "../../../model/tests/checkpoints/tiny.rs"]
 mod tiny;
 mod volunteers;

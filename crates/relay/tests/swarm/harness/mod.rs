@@ -68,9 +68,13 @@ impl Swarm {
 
     /// Starts a session that is unlike any other of this swarm.
     pub fn generate(&mut self, prompt_tokens: u32, max_tokens: u32) -> Session {
+        self.generate_with("", prompt_tokens, max_tokens)
+    }
+
+    pub fn generate_with(&mut self, flags: &str, prompt_tokens: u32, max_tokens: u32) -> Session {
         self.sessions += 1;
         let prompt: Vec<u32> = (0..prompt_tokens).map(|i| (i * 31 + self.sessions as u32) % 256).collect();
-        Session::start(&self.join, self.model, &prompt, self.sessions, max_tokens)
+        Session::start(&format!("{} {flags}", self.join), self.model, &prompt, self.sessions, max_tokens)
     }
 }
 
@@ -89,7 +93,10 @@ pub struct Node {
 impl Node {
     /// Waits until it listens.
     pub fn start(args: &str) -> Node {
-        let mut process = Process::start(&mut relay(&format!("serve {args}")));
+        Node::of(Process::start(&mut relay(&format!("serve {args}"))))
+    }
+
+    pub fn of(mut process: Process) -> Node {
         let listening = process.until_event("listening");
         Node { process, peer: listening.text("peer").into(), address: listening.text("address").into() }
     }

@@ -1,0 +1,136 @@
+//! Wrong arithmetic: in verified sessions, and in the replays of ordinary ones.
+
+use relay_lab::fuzz;
+use relay_lab::history::{End, Session};
+use relay_lab::scenario::Fault;
+use relay_lab::sim::Tap;
+use relay_lab::world::Node;
+use relay_protocol::Work;
+
+use crate::story::Story;
+
+const VERIFIED: &[&str] = &["expect={ verified = true }"];
+const THREE_OF_EACH: &[[u16; 2]] = &[[0, 4], [0, 4], [0, 4], [4, 8], [4, 8], [4, 8]];
+const FOR_GOOD: Fault = Fault::Lie { for_s: 1000.0 };
+
+fn name(story: &Story, node: Node) -> String {
+    story.simulation.director().spec(node).name.clone()
+}
+
+fn liars(session: &Session) -> Vec<&str> {
+    let mut names: Vec<&str> = session.liars.iter().map(|(name, _)| name.as_str()).collect();
+    names.sort_unstable();
+    names
+}
+
+/// The peers of `block` that are not in the session's route.
+fn spares(story: &Story, block: u16) -> Vec<Node> {
+    story.simulation.director().holders_of(block).filter(|&node| node != story.server_of(block)).collect()
+}
+
+#[test]
+fn liars_in_one_chain_are_dropped_together_and_their_neighbours_keep_their_caches() {
+    /// Fails if a hop of the last blocks starts from scratch.
+    struct NoReplay;
+    impl Tap for NoReplay {
+        fn work(&mut self, work: &mut Work) {
+            if let Work::Batch(jobs) = work {
+                assert!(!jobs.iter().any(|job| job.revocable && job.span.end == 8 && job.start == 0));
+            }
+        }
+    }
+    let pins = [[0, 2], [0, 2], [0, 2], [2, 4], [2, 4], [2, 4], [4, 8], [4, 8]];
+    let mut story = Story::with(&pins, VERIFIED);
+    story.run_until_delivered(50);
+    let struck = [0, 2].map(|block| story.server_of(block));
+    struck.iter().for_each(|&node| story.simulation.strike(node, FOR_GOOD));
+    let names = struck.map(|node| name(&story, node));
+    assert_eq!(liars(&story.tapped(NoReplay).ends_well()), names);
+}
+
+#[test]
+fn a_liar_in_the_witness_is_dropped_too() {
+    let mut story = Story::with(THREE_OF_EACH, VERIFIED);
+    story.run_until_delivered(50);
+    let witness = story.session().witnesses.last().unwrap().chain[1].peer.clone();
+    let node = spares(&story, 7).into_iter().find(|&node| name(&story, node) == witness).unwrap();
+    story.simulation.strike(node, FOR_GOOD);
+    assert_eq!(liars(&story.ends_well()), [witness]);
+}
+
+/// The one peer whose hops start at block 5 lies in sessions, and is honest when it is examined.
+struct Deliberate;
+
+impl Tap for Deliberate {
+    fn work(&mut self, work: &mut Work) {
+        let Work::Batch(jobs) = work else { return };
+        for job in jobs.iter_mut().filter(|job| job.span.start == 5 && job.start + job.positions > 60) {
+            job.values[0] = -job.values[0];
+        }
+    }
+}
+
+#[test]
+fn a_liar_that_passes_the_exam_is_outvoted_by_a_third_chain() {
+    let mut story = Story::with(&[[0, 5], [5, 8], [0, 8]], VERIFIED).tapped(Deliberate);
+    story.run_until_delivered(1);
+    story.simulation.run_for(0.1);
+    story.add_peer([0, 8]);
+    let session = story.ends_well();
+    let last = [&session.routes, &session.witnesses].map(|routes| &routes.last().unwrap().chain);
+    assert!(liars(&session).is_empty() && last.iter().all(|chain| chain.len() == 1), "{last:?}");
+}
+
+#[test]
+fn with_nobody_to_decide_no_disputed_token_is_delivered() {
+    let mut story = Story::with(&[[0, 5], [5, 8], [0, 8]], VERIFIED).tapped(Deliberate);
+    story.simulation.run_for(60.0);
+    assert_eq!(story.session().tokens.len(), 61 - 32, "one for each position before the lie");
+    assert!(story.session().notices.last().unwrap().reason().is_some());
+}
+
+#[test]
+fn two_chains_are_found_wherever_every_block_has_two_holders() {
+    // The two fast ones make the best chain, and leave block 4 no other holder.
+    let pins = [[0, 5], [4, 8], [0, 4], [5, 8]];
+    Story::with(&pins, &[VERIFIED[0], "peers.2.step_ms=5", "peers.3.step_ms=5"]).ends_well();
+}
+
+#[test]
+fn an_ordinary_session_outlives_a_replacement_that_lies() {
+    let mut story = Story::new(&[[0, 4], [0, 4], [4, 8]]);
+    story.run_until_delivered(50);
+    let (liar, lost) = (spares(&story, 0)[0], story.server_of(0));
+    story.simulation.strike(liar, FOR_GOOD);
+    // The session does not know this one yet, and so tries the liar first.
+    story.add_peer([0, 4]);
+    story.simulation.run_for(1.0);
+    story.simulation.strike(lost, Fault::Crash);
+    let liar = name(&story, liar);
+    let session = story.ends_well();
+    let firsts: Vec<_> = session.routes.iter().map(|route| &route.chain[0].peer).collect();
+    assert!(firsts.contains(&&liar) && firsts.last() != Some(&&liar), "{firsts:?}");
+}
+
+#[test]
+fn an_ordinary_session_says_so_when_its_tokens_prove_wrong() {
+    let error = |pins| {
+        let mut story = Story::new(pins);
+        story.run_until_delivered(20);
+        story.strike_server_of(0, FOR_GOOD);
+        story.run_until_delivered(60);
+        story.strike_server_of(0, Fault::Crash);
+        let session = story.judge().0.sessions.swap_remove(0);
+        assert_eq!(session.end, End::Failed);
+        session.error.unwrap()
+    };
+    let [decided, undecided] = [THREE_OF_EACH, &THREE_OF_EACH[1..]].map(error);
+    assert!(decided.contains("not to be trusted"), "{decided}");
+    assert!(undecided.contains("may be wrong"), "{undecided}");
+}
+
+#[test]
+fn no_liar_gets_a_token_past_a_few_hundred_random_storms() {
+    let failures = fuzz::run(0..200, &fuzz::Options { liars: true, ..fuzz::Options::default() }).unwrap();
+    assert!(failures.is_empty(), "{failures:#?}");
+}

@@ -1,0 +1,89 @@
+//! Showing a client that this peer's arithmetic is right, by passing a fixed input through each of its blocks.
+
+use std::time::Duration;
+
+use relay_model::question;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::Own;
+use super::server::Server;
+use crate::*;
+
+/// The second attends to the first, so every weight has a part in the answer.
+const POSITIONS: u32 = 2;
+/// One sitting answers all who have asked. It takes as long as a step, so they are spaced out.
+const SIT_EVERY: Duration = Duration::from_millis(200);
+/// Further askers are ignored, and ask again.
+const MOST_ASKERS: usize = 1024;
+
+#[derive(Default)]
+pub(super) struct Quiz {
+    waiting: Vec<Asker>,
+    /// Those for whom the batch under way is.
+    sitting: Vec<Asker>,
+    rested: Time,
+}
+
+#[derive(PartialEq)]
+struct Asker {
+    client: NodeId,
+    session: SessionId,
+    round: u32,
+}
+
+impl Quiz {
+    pub fn on_asked(&mut self, client: NodeId, session: SessionId, round: u32) {
+        let asker = Asker { client, session, round };
+        if self.waiting.len() < MOST_ASKERS && !self.waiting.contains(&asker) {
+            self.waiting.push(asker);
+        }
+    }
+
+    pub fn on_computed(&mut self, now: Time, own: &mut Own, jobs: &[Job]) {
+        for Asker { client, session, round } in self.sitting.drain(..) {
+            let hashes = jobs.iter().map(|job| xxh3_64(bytemuck::cast_slice(&job.values))).collect();
+            own.outbox.reply(
+                now,
+                client,
+                Message::Answers { session, round, first: jobs[0].span.start, hashes },
+            );
+        }
+    }
+}
+
+impl Server {
+    /// Works the answers out afresh: it is the arithmetic of this moment that is in doubt.
+    pub(super) fn start_quiz(&mut self, now: Time, own: &mut Own) {
+        if self.quiz.waiting.is_empty() || self.running.is_some() || now < self.quiz.rested {
+            return;
+        }
+        let (span, askers) = (own.card.span, std::mem::take(&mut self.quiz.waiting));
+        let has_blocks = !span.is_empty() && own.card.state != PeerState::Loading;
+        if !has_blocks || !self.admission.has_spare(span, POSITIONS) {
+            return;
+        }
+        (self.quiz.sitting, self.quiz.rested) = (askers, now + SIT_EVERY);
+        // Each block has a job of its own, so that any two holders can be compared wherever they overlap.
+        let job = |block: u16| Job {
+            slot: slot(block),
+            span: Span::new(block, block + 1),
+            start: 0,
+            positions: POSITIONS,
+            values: match block {
+                0 => (0..POSITIONS).map(|token| token as f32).collect(),
+                _ => question(POSITIONS as usize * own.config.node.model.width).collect(),
+            },
+            sampling: None,
+            token: None,
+            revocable: false,
+        };
+        let jobs = span.blocks().map(job).collect();
+        self.run(now, own, Vec::new(), jobs);
+        span.blocks().for_each(|block| own.outbox.push(Output::Work(Work::Free(slot(block)))));
+    }
+}
+
+/// Hops' slots count up from the other end.
+fn slot(block: u16) -> Slot {
+    Slot(u64::MAX - u64::from(block))
+}

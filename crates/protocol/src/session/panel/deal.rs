@@ -1,0 +1,110 @@
+//! Sharing out few holders, so that each strand has a whole chain of its own.
+//!
+//! Strands take what peers they like, and a peer stays with the strand that first used it. Where holders are few,
+//! one strand may so come to have all those of some block. Then all start again, each with a chain set aside for it.
+
+use std::time::Duration;
+
+use rand::seq::SliceRandom;
+
+use super::Panel;
+use super::strand::Record;
+use crate::client::Shared;
+use crate::route::holes;
+use crate::*;
+
+const DEAL_EVERY: Duration = Duration::from_millis(250);
+/// How long an ordinary session waits for somebody to settle a contradiction. The view may lack a holder.
+const LOOK_FOR_A_THIRD: Duration = Duration::from_secs(8);
+/// A verified session that cannot go on without a liar lets it sit the exam again after this long.
+const DISGRACE: Duration = Duration::from_secs(5);
+
+impl Panel {
+    pub(super) fn deal_if_starved(&mut self, now: Time, shared: &mut Shared) {
+        if self.exam.is_none() || now < self.next_deal {
+            return;
+        }
+        self.next_deal = now + DEAL_EVERY;
+        let Some(starved) = (0..self.strands.len()).find_map(|index| self.starved(shared, index)) else {
+            return;
+        };
+        if self.is_undecided() {
+            if now - self.lead().delivery.waiting_since >= LOOK_FOR_A_THIRD {
+                self.fail(now, shared, GenerateError::Contradiction { boundary: starved.end });
+            }
+            return;
+        }
+        if !self.suspects.is_empty() {
+            return self.suspects.clear();
+        }
+        let mut holders: Vec<_> =
+            self.holders(shared).filter(|(peer, _)| !self.liars.contains_key(peer)).collect();
+        holders.shuffle(&mut shared.dice);
+        let deal = |count| deal(holders.clone(), self.lead().blocks, count);
+        // With too few for a third strand, two new ones may still do without the liar, or find it reformed.
+        let Some(hands) = deal(self.strands.len()).or_else(|| deal(self.quorum)) else {
+            return self.pardon(now);
+        };
+        self.strands.drain(hands.len()..).for_each(|mut strand| strand.session.close(now, shared));
+        for (index, hand) in hands.into_iter().enumerate() {
+            self.replace(now, shared, index);
+            self.strands[index].own.extend(hand);
+        }
+    }
+
+    /// Whether this is an ordinary session whose delivered tokens are in question.
+    pub(super) fn is_undecided(&self) -> bool {
+        self.quorum == 1 && self.strands[0].record != Record::Reproduced
+    }
+
+    /// That is safe, as the other strand still has to agree with all that a liar does.
+    fn pardon(&mut self, now: Time) {
+        if let Some(exam) = self.exam.as_mut().filter(|_| self.quorum > 1)
+            && self.liars.extract_if(|_, &mut at| now - at >= DISGRACE).count() > 0
+        {
+            exam.repeat();
+        }
+    }
+
+    /// A strand takes holders that it may not use for full ones. Its user should know better.
+    pub(super) fn explain(&self, shared: &Shared, index: usize, error: GenerateError) -> GenerateError {
+        match (error, self.starved(shared, index)) {
+            (GenerateError::Busy { .. }, Some(blocks)) => GenerateError::NoWitness { blocks },
+            (error, _) => error,
+        }
+    }
+
+    /// Blocks that a strand lacks and that have holders, but none that it may use.
+    fn starved(&self, shared: &Shared, index: usize) -> Option<Span> {
+        let gaps = self.strands[index].session.gaps();
+        if gaps.is_empty() {
+            return None;
+        }
+        let shunned = self.shunned_by(index);
+        let (barred, usable): (Vec<_>, Vec<_>) =
+            self.holders(shared).partition(|(peer, _)| shunned.contains(peer));
+        let mut lacking = gaps.into_iter().flat_map(|gap| holes(gap, usable.iter().map(|&(_, span)| span)));
+        lacking.find(|&hole| barred.iter().any(|(_, span)| span.overlaps(hole)))
+    }
+
+    fn holders(&self, shared: &Shared) -> impl Iterator<Item = (NodeId, Span)> {
+        let cards = shared.view.entries().filter(|entry| entry.is_serving()).map(|entry| &entry.card);
+        let large_enough = cards.filter(|card| card.cache_positions >= self.lead().request.positions());
+        large_enough.map(|card| (card.contact.id, card.span))
+    }
+}
+
+/// `count` sets of peers that each hold all blocks, and share no peer. Always extending the set that has come least
+/// far, by the holder that goes furthest, finds them whenever every block has so many holders.
+fn deal(mut holders: Vec<(NodeId, Span)>, blocks: u16, count: usize) -> Option<Vec<Vec<NodeId>>> {
+    let mut hands = vec![(0, Vec::new()); count];
+    while let Some((reach, hand)) =
+        hands.iter_mut().filter(|(reach, _)| *reach < blocks).min_by_key(|hand| hand.0)
+    {
+        let fitting = (0..holders.len()).filter(|&index| holders[index].1.contains(*reach));
+        let (peer, span) = holders.swap_remove(fitting.max_by_key(|&index| holders[index].1.end)?);
+        *reach = span.end;
+        hand.push(peer);
+    }
+    Some(hands.into_iter().map(|(_, hand)| hand).collect())
+}
