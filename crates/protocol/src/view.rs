@@ -92,6 +92,10 @@ impl View {
         Footprint::of::<(NodeId, Entry)>(self.entries.capacity()) + Footprint::of::<Card>(self.entries.len())
     }
 
+    pub fn cards_kept(&self) -> usize {
+        self.entries.len()
+    }
+
     pub fn cursor(&self) -> u64 {
         self.cursor
     }

@@ -63,7 +63,8 @@ impl History {
             .chain(self.cuts.iter().cloned().map(Line::Cut))
             .chain(self.faults.iter().cloned().map(Line::Fault))
             .chain(self.sessions.iter().cloned().map(Line::Session))
-            .chain(self.stocks.iter().copied().map(Line::Stock));
+            .chain(self.stocks.iter().copied().map(Line::Stock))
+            .chain(self.upkeep.iter().cloned().map(Line::Upkeep));
         for line in lines {
             serde_json::to_writer(&mut out, &line)?;
             out.write_all(b"\n")?;

@@ -7,6 +7,7 @@ mod periods;
 mod session;
 mod stock;
 mod timeline;
+mod upkeep;
 mod wait;
 
 use std::collections::BTreeMap;
@@ -21,6 +22,7 @@ pub use relay_protocol::Spent;
 pub use session::{End, Hop, Notice, NoticeKind, Reason, Route, Session, Token};
 pub use stock::{Kept, Stock};
 pub(crate) use timeline::{Holes, Timeline};
+pub use upkeep::{Role, Upkeep};
 pub(crate) use wait::Wait;
 
 /// Milliseconds from time 0, negative before it.
@@ -41,6 +43,8 @@ pub struct History {
     pub sessions: Vec<Session>,
     /// What the nodes kept in memory.
     pub stocks: Vec<Stock>,
+    /// What each node paid to belong to the swarm.
+    pub upkeep: Vec<Upkeep>,
 }
 
 impl History {
@@ -58,6 +62,7 @@ impl History {
             Line::Fault(fault) => self.faults.push(fault),
             Line::Session(session) => self.sessions.push(session),
             Line::Stock(stock) => self.stocks.push(stock),
+            Line::Upkeep(upkeep) => self.upkeep.push(upkeep),
             Line::Unknown => {}
         }
     }
@@ -74,6 +79,7 @@ pub enum Line {
     Fault(Fault),
     Session(Session),
     Stock(Stock),
+    Upkeep(Upkeep),
     /// The format allows more types than we know.
     #[serde(other)]
     Unknown,

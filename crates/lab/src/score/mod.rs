@@ -3,6 +3,7 @@
 mod figure;
 mod idle_chain;
 mod session;
+mod upkeep;
 mod wear;
 
 use std::collections::BTreeMap;
@@ -10,13 +11,14 @@ use std::collections::BTreeMap;
 use serde::Serialize;
 
 use crate::check::{Promise, Violation};
-use crate::history::{End, History, Session, Timeline};
+use crate::history::{End, History, Role, Session, Timeline};
 use crate::scenario::Scenario;
 pub use figure::Figure;
 use figure::Ranked;
 pub use idle_chain::idle_chain_ms;
 pub use session::Parts;
 pub(crate) use session::{Scored, slowest};
+pub use upkeep::{Costs, Spread};
 pub use wear::{Memory, Stretch, Wear};
 
 /// With emulated delays later than this, the machine was too busy for scores to count.
@@ -49,6 +51,10 @@ pub struct Scores {
     pub first_token_p50: Figure,
     /// Its 99th percentile.
     pub first_token_p99: Figure,
+    /// The median time from asking to a whole chain, granted.
+    pub pick_chain_p50: Figure,
+    /// Its 99th percentile.
+    pub pick_chain_p99: Figure,
     /// The longest time on end in which some block had no serving holder.
     pub hole_max: Figure,
     /// The same count as `violations`, for each promise.
@@ -89,6 +95,9 @@ pub struct Scores {
     /// What those were charged.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub bytes_per_token: Option<Figure>,
+    /// What belonging to the swarm costs each kind of node.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub upkeep: BTreeMap<Role, Costs>,
 }
 
 impl Scores {
@@ -108,6 +117,8 @@ impl Scores {
         let pace: Ranked = scored.iter().map(|it| it.pace).collect();
         let pause: Ranked = scored.iter().filter_map(|it| it.pause).collect();
         let first_token: Ranked = scored.iter().map(|it| it.first_token).collect();
+        let picked = |session: &Session| Some((session.routes.first()?.ms - session.asked_ms) as f64);
+        let pick_chain: Ranked = scored.iter().filter_map(|it| picked(it.session)).collect();
         let lost_none =
             |session: &Session| timeline.losses(session, session.asked_ms..session.ended_ms).is_empty();
         let unharmed: Vec<_> = scored.iter().filter(|it| lost_none(it.session)).map(|it| it.pace).collect();
@@ -131,6 +142,8 @@ impl Scores {
             pause_max: pause.percentile(100),
             first_token_p50: first_token.percentile(50),
             first_token_p99: first_token.percentile(99),
+            pick_chain_p50: pick_chain.percentile(50),
+            pick_chain_p99: pick_chain.percentile(99),
             hole_max: Figure(
                 holes.within(0..run.end_ms).map(|hole| hole.end - hole.start).fold(0, i64::max) as f64
             ),
@@ -156,6 +169,7 @@ impl Scores {
                 .clone()
                 .map(|kinds| per_token(kinds.map(|it| it.messages as f64).sum())),
             bytes_per_token: traffic.map(|kinds| per_token(kinds.map(|it| it.bytes as f64).sum())),
+            upkeep: Costs::by_role(history, scenario.measure_s),
         }
     }
 }

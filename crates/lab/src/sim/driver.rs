@@ -2,7 +2,7 @@
 
 use std::fmt::Debug;
 
-use relay_protocol::{Host, Input, Machine, Message, NodeId, Output, PeerEvent, Request, SessionEvent};
+use relay_protocol::{Host, Input, Kind, Machine, Message, NodeId, Output, PeerEvent, Request, SessionEvent};
 
 use super::Ground;
 use super::dht::{Errand, Packet};
@@ -186,7 +186,7 @@ impl Driver<'_> {
     fn send(&mut self, to: &NodeId, dial: bool, message: Message) {
         let to = Identity::of(to);
         let bytes = message.charged_bytes(self.ground.swarm.position_bytes);
-        self.meter.count(Some(message.kind()), bytes);
+        self.count(to.node, Some(message.kind()), bytes);
         if let Some(tapping) = &mut self.tapping {
             tapping.send(self.now, self.node, to.node, &message);
             if tapping.tap.loses(self.node, to.node) {
@@ -195,6 +195,13 @@ impl Driver<'_> {
         }
         let parcel = Parcel { payload: Payload::Protocol(message), bytes, dial, linger: LINGER };
         self.network.send(&self.ground.terrain, self.node, to, parcel);
+    }
+
+    fn count(&mut self, to: Node, kind: Option<Kind>, bytes: u32) {
+        self.meter.count(kind, bytes);
+        if self.ground.is_scored {
+            self.meter.charge([self.node, to], kind, bytes);
+        }
     }
 
     fn report(&mut self, session: Session, event: SessionEvent) {
@@ -211,7 +218,7 @@ impl Driver<'_> {
         while let Some(errand) = self.process.dht.errands.pop_front() {
             match errand {
                 Errand::Send { to, bytes, packet } => {
-                    self.meter.count(None, bytes);
+                    self.count(to.node, None, bytes);
                     let dial = !matches!(packet, Packet::Answer(..));
                     let parcel = Parcel { payload: Payload::Dht(packet), bytes, dial, linger: DHT_LINGER };
                     self.network.send(&self.ground.terrain, self.node, to, parcel);

@@ -9,6 +9,7 @@
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
+mod census;
 mod commands;
 mod dht;
 mod driver;
@@ -29,6 +30,7 @@ use rayon::{ThreadPool, ThreadPoolBuilder};
 use relay_model::{Model, ModelError, ModelSpec};
 use relay_protocol::Span;
 
+use self::census::Census;
 use self::dht::Directory;
 use self::identity::Identity;
 use self::network::Terrain;
@@ -67,6 +69,7 @@ pub struct Simulation {
     shards: Vec<Shard>,
     tapping: Option<Tapping>,
     stocks: Vec<Stock>,
+    census: Census,
     /// No more threads than shards, since idle ones spin. None if one thread is all that can be used.
     pool: Option<Arc<ThreadPool>>,
 }
@@ -81,6 +84,8 @@ struct Ground {
     /// Of all that the software and the network draw. The world's draws are the director's.
     key: Key,
     trace: Option<Trace>,
+    /// Whether the scored window is under way.
+    is_scored: bool,
 }
 
 impl Simulation {
@@ -108,6 +113,7 @@ impl Simulation {
             swarm,
             key,
             trace: Trace::of(&options.trace, key.0),
+            is_scored: false,
         };
         let layout = Layout::for_peers(scenario.peers.iter().map(|class| class.count).sum());
         let shards = (0..layout.shards()).map(|nth| Shard::new(layout, key.child("jitter", nth as u64).0));
@@ -123,6 +129,7 @@ impl Simulation {
             shards: shards.collect(),
             tapping: None,
             stocks: Vec::new(),
+            census: Census::new(scenario),
             pool,
         };
         simulation.settle();
@@ -167,7 +174,8 @@ impl Simulation {
     /// Runs to the end.
     pub fn finish(mut self) -> History {
         self.run_until(|_| false);
-        let mut history = self.ground.director.into_history(Mode::Simulated);
+        let upkeep = self.upkeep();
+        let mut history = History { upkeep, ..self.ground.director.into_history(Mode::Simulated) };
         self.shards.iter().for_each(|shard| shard.meter.add_to(&mut history.run.traffic));
         History { stocks: self.stocks, ..history }
     }
@@ -206,6 +214,7 @@ impl Simulation {
         self.now = limit;
         self.settle();
         self.take_stock();
+        self.take_census();
     }
 
     /// A window begins with the next event, so that quiet times cost nothing.

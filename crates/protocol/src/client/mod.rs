@@ -117,6 +117,11 @@ impl Client {
         self.shared.view.footprint() + self.sessions.values().map(Panel::footprint).sum()
     }
 
+    /// How many cards it keeps, whether or not it believes them.
+    pub fn cards_kept(&self) -> usize {
+        self.shared.view.cards_kept()
+    }
+
     fn on_message(&mut self, now: Time, from: NodeId, message: Message) {
         let shared = &mut self.shared;
         let session = match &message {

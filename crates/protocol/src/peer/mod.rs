@@ -119,6 +119,11 @@ impl Peer {
         self.own.view.footprint() + Footprint::of::<hop::Hop>(self.server.hops.len()) + tapes.sum()
     }
 
+    /// How many cards of others it keeps.
+    pub fn cards_kept(&self) -> usize {
+        self.own.view.cards_kept()
+    }
+
     fn on_message(&mut self, now: Time, from: NodeId, message: Message) {
         let own = &mut self.own;
         match message {

@@ -147,6 +147,11 @@ impl<P, E> Network<P, E> {
         self.ports[self.layout.seat(node)].up.free_at().max(self.queue.now())
     }
 
+    pub fn open_connections(&self, node: Node) -> usize {
+        let connections = self.ports[self.layout.seat(node)].connections.values();
+        connections.filter(|open| self.queue.now() <= open.closes).count()
+    }
+
     /// Forgets a process's connections, and unless it goes in silence resets them at `reset_at`.
     pub fn close(&mut self, terrain: &Terrain, node: Node, reset_at: Option<Nanos>) {
         let (now, port) = (self.queue.now(), &mut self.ports[self.layout.seat(node)]);

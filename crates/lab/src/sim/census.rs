@@ -1,0 +1,71 @@
+//! Looks at every node now and then in the scored window, to see what belonging to the swarm costs it.
+
+use relay_protocol::Holding;
+
+use super::Simulation;
+use super::process::Software;
+use crate::history::{Role, Upkeep};
+use crate::link::Nanos;
+use crate::scenario::Scenario;
+use crate::world::{Node, NodeSpec, nanos};
+
+/// Shorter than a connection lingers, so that no burst of them goes unseen.
+const COUNT_EVERY: Nanos = 4_000_000_000;
+
+pub(super) struct Census {
+    /// The scored window, from time 0.
+    window: std::ops::Range<Nanos>,
+    next: Nanos,
+    /// By node, for those that ran in the window.
+    lines: Vec<Option<Upkeep>>,
+}
+
+impl Census {
+    pub fn new(scenario: &Scenario) -> Census {
+        let window = nanos(scenario.warmup_s)..nanos(scenario.warmup_s + scenario.measure_s);
+        Census { next: window.start, window, lines: Vec::new() }
+    }
+}
+
+impl Simulation {
+    /// Between two windows.
+    pub(super) fn take_census(&mut self) {
+        let Some(since_zero) = self.director().time_zero().map(|zero| self.now - zero) else { return };
+        self.ground.is_scored = self.census.window.contains(&since_zero);
+        if !self.ground.is_scored || since_zero < self.census.next {
+            return;
+        }
+        self.census.next = since_zero + COUNT_EVERY;
+        self.census.lines.resize(self.ground.terrain.site_count(), None);
+        for ((node, spec), line) in self.ground.director.nodes().zip(&mut self.census.lines) {
+            let shard = &self.shards[self.layout.shard(node)];
+            let Some(process) = &shard.processes[self.layout.seat(node)] else { continue };
+            let cards = match &process.software {
+                Software::Peer(peer) => peer.cards_kept(),
+                Software::Client(client, _) => client.cards_kept(),
+            };
+            let line = line.get_or_insert_with(|| Upkeep::new(spec.name.clone(), role(spec)));
+            line.cards = line.cards.max(cards as u32);
+            line.connections = line.connections.max(shard.network.open_connections(node) as u32);
+        }
+    }
+
+    /// What the census and the meters have found.
+    pub(super) fn upkeep(&mut self) -> Vec<Upkeep> {
+        let lines = (0..).map(Node).zip(std::mem::take(&mut self.census.lines));
+        let metered = |(node, line): (Node, Option<Upkeep>)| {
+            let mut line = line?;
+            self.shards.iter().for_each(|shard| shard.meter.add_control(node, &mut line));
+            Some(line)
+        };
+        lines.filter_map(metered).collect()
+    }
+}
+
+fn role(spec: &NodeSpec) -> Role {
+    match spec.offer {
+        None => Role::Client,
+        Some(offer) if offer.holding == Holding::Any(0) => Role::Bootstrap,
+        Some(_) => Role::Peer,
+    }
+}
