@@ -83,23 +83,3 @@ impl Card {
         1.0 - (self.free_positions as f32 / self.cache_positions.max(1) as f32).min(1.0)
     }
 }
-
-/// One of the DHT keys that cards are filed under, by their first block. A key for each block would cost
-/// many times more to read and to write.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Shelf(pub u16);
-
-impl Shelf {
-    const MOST: u16 = 12;
-    const LEAST_BLOCKS: u16 = 8;
-
-    /// The shelf for spans that start at `block`, in a model of `blocks`.
-    pub fn of(block: u16, blocks: u16) -> Shelf {
-        Shelf(block / blocks.div_ceil(Self::MOST).max(Self::LEAST_BLOCKS))
-    }
-
-    /// Every shelf of a model of `blocks`.
-    pub fn all(blocks: u16) -> impl Iterator<Item = Shelf> {
-        (0..=Shelf::of(blocks.saturating_sub(1), blocks).0).map(Shelf)
-    }
-}

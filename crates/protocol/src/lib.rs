@@ -32,6 +32,7 @@
 //! ```
 
 mod card;
+mod cell;
 mod client;
 mod compass;
 mod config;
@@ -56,7 +57,8 @@ mod time;
 mod view;
 mod work;
 
-pub use card::{Card, PeerState, Shelf};
+pub use card::{Card, PeerState};
+pub use cell::{Cell, Shelf};
 pub use client::Client;
 pub use compass::Place;
 pub use config::*;

@@ -26,18 +26,22 @@ pub enum Message {
         /// The answerer's card, as of now.
         card: Arc<Card>,
     },
-    /// Whom do you know? Answered by [`Message::Surveyed`].
-    Survey {
-        /// Leave out what was known at this cursor of an earlier answer.
-        since: u64,
-        /// Only peers of these blocks.
-        within: Option<Span>,
-    },
+    /// Whom do you know? Answered by [`Message::Surveyed`] or [`Message::Referred`].
+    Survey(Scope),
     /// These.
     Surveyed {
+        /// Of the answerer's [`Cell`](crate::Cell).
+        depth: u8,
         /// For the next survey; `None` if this one was of some blocks only.
         cursor: Option<u64>,
-        /// The answerer's own card comes first.
+        /// The answerer's own card comes first, and signposts to other cells last.
+        news: Vec<News>,
+    },
+    /// You belong to another cell.
+    Referred {
+        /// Of the answerer's.
+        depth: u8,
+        /// Peers that are in yours, or nearer to it.
         news: Vec<News>,
     },
     /// News that cannot wait for a survey.
@@ -131,6 +135,23 @@ pub enum Message {
     },
 }
 
+/// What a survey asks for.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Scope {
+    /// The asker's cell, or the way to it.
+    Home {
+        /// Leave out what was known at this cursor of an earlier answer.
+        since: u64,
+    },
+    /// The answerer's cell.
+    Cell {
+        /// As above.
+        since: u64,
+    },
+    /// The peers of these blocks.
+    Blocks(Span),
+}
+
 /// A card, as one node passes it to another.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct News {
@@ -164,7 +185,9 @@ impl Message {
     pub fn kind(&self) -> Kind {
         use Message::*;
         match self {
-            Hello { .. } | Welcome { .. } | Survey { .. } | Surveyed { .. } | News(_) => Kind::Discovery,
+            Hello { .. } | Welcome { .. } | Survey(_) | Surveyed { .. } | Referred { .. } | News(_) => {
+                Kind::Discovery
+            }
             Order(order) if order.open.is_some() => Kind::Admission,
             Seek { .. } | Offer { .. } | Refused { .. } => Kind::Admission,
             Order(_) | Status(_) | Close(_) | Knock { .. } | Door { .. } => Kind::Control,

@@ -15,6 +15,12 @@ impl NodeId {
     pub fn short(&self) -> u64 {
         u64::from_be_bytes(std::array::from_fn(|i| self.0[i]))
     }
+
+    /// Whether it begins more like `target` than `other` does.
+    pub(crate) fn is_nearer_to(&self, target: NodeId, other: NodeId) -> bool {
+        let likeness = |id: &NodeId| (id.short() ^ target.short()).leading_zeros();
+        likeness(self) > likeness(&other)
+    }
 }
 
 impl Hash for NodeId {

@@ -34,6 +34,7 @@ impl Simulation {
                         let promoted = self.ground.directory.add(self.ground.terrain.identity(node));
                         self.catch_up(promoted);
                     }
+                    Report::Opened(shelf) => drop(self.ground.directory.shelves.insert(shelf)),
                     Report::Observed(at, observation) => self.observe(at, observation),
                 }
             }

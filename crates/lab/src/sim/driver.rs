@@ -169,6 +169,9 @@ impl Driver<'_> {
         match output {
             Output::Send { to, address, message } => self.send(&to, address.is_some(), message),
             Output::Announce { shelf, card } => {
+                if !self.ground.directory.shelves.contains(&shelf) {
+                    self.reports.push(Report::Opened(shelf));
+                }
                 self.process.dht.query(self.ground, self.now, shelf, Some(card))
             }
             Output::Lookup(shelf) => self.process.dht.query(self.ground, self.now, shelf, None),

@@ -104,11 +104,7 @@ impl Simulation {
         let ground = Ground {
             director: Director::new(scenario, model.info(), &options.run),
             terrain: Terrain::new(&scenario.network),
-            directory: Directory::new(
-                key.child("dht", 0),
-                nanos(scenario.network.dht_lag_s),
-                scenario.model.blocks,
-            ),
+            directory: Directory::new(key.child("dht", 0), nanos(scenario.network.dht_lag_s)),
             model,
             swarm,
             key,

@@ -3,6 +3,8 @@
 //! No message takes less than half the shortest round trip. So within a window of that length nothing that
 //! one shard does can reach another, and all may run at once, on as many cores as there are.
 
+use relay_protocol::Shelf;
+
 use super::Ground;
 use super::driver::Driver;
 use super::meter::Meter;
@@ -58,6 +60,8 @@ pub(super) enum Report {
     Observed(Nanos, Observation),
     /// A peer has found the DHT.
     Joined(Node),
+    /// A shelf is written to for the first time.
+    Opened(Shelf),
 }
 
 impl Shard {

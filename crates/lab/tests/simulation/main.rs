@@ -1,5 +1,6 @@
 //! The protocol in the simulator, and the simulator itself.
 
+mod cells;
 mod charges;
 mod detours;
 mod liars;

@@ -16,7 +16,7 @@ use libp2p::kad::{
 use relay_model::ModelInfo;
 use relay_protocol::{Card, Input, NodeId, Shelf};
 use signed::Signed;
-use store::{Cards, Duty, Store};
+use store::{Cards, Duty, Replica, Store};
 pub use table::Kademlia;
 use table::{REPLICAS, Table, finish};
 
@@ -113,7 +113,9 @@ impl Dht {
     /// The replicas are located afresh each time, since they change as peers come and go.
     pub fn announce(&mut self, kademlia: &mut Kademlia, shelf: Shelf, card: Arc<Card>) {
         let card = Signed::new(&self.identity, card);
-        self.file(kademlia, shelf, card.clone());
+        if shelf.cell.contains(self.identity.id()) {
+            self.file(kademlia, shelf, card.clone());
+        }
         for query in self.queries.values_mut() {
             if let Purpose::Locate { shelf: located, signed } = &mut query.purpose
                 && *located == shelf
@@ -122,7 +124,7 @@ impl Dht {
                 return;
             }
         }
-        let key = kademlia.store_mut().replica(shelf).key.to_vec();
+        let key = kademlia.store_mut().key(shelf).to_vec();
         self.track(kademlia.get_n_closest_peers(key, REPLICAS), Purpose::Locate { shelf, signed: card });
     }
 
@@ -152,7 +154,7 @@ impl Dht {
                 let signed = Signed::check(&record.value).filter(|signed| {
                     peer_id(signed.card.contact.id) == source && signed.card.model == self.model.id
                 })?;
-                let shelf = kademlia.store_mut().shelf_of(&record.key)?;
+                let shelf = kademlia.store_mut().shelf_of(&record.key, signed.card.contact.id)?;
                 self.file(kademlia, shelf, signed);
             }
             Event::OutboundQueryProgressed { id, result, stats, step } => match result {
@@ -199,7 +201,7 @@ impl Dht {
     }
 
     fn read(&mut self, kademlia: &mut Kademlia, shelf: Shelf, asked: bool) {
-        let key = kademlia.store_mut().replica(shelf).key.clone();
+        let key = kademlia.store_mut().key(shelf);
         self.track(
             kademlia.get_record(key),
             Purpose::Read { shelf, asked, cards: Cards::default(), answers: 0 },
@@ -216,15 +218,24 @@ impl Dht {
 
     fn file_due(&mut self, kademlia: &mut Kademlia, now: Instant) {
         while let Some((due, shelf, signed)) = self.unfiled.pop_front_if(|write| write.0 <= now) {
-            kademlia.store_mut().replica(shelf).cards.insert(signed, due + Card::LIFETIME);
+            let (key, is_new) = (kademlia.store_mut().key(shelf), !kademlia.store_mut().keeps(shelf));
+            // Or a stranger could fill the store with shelves that are others' to keep.
+            if (!is_new || self.table.is_near(kademlia, &key))
+                && let Some(replica) = kademlia.store_mut().open(shelf)
+            {
+                replica.cards.insert(signed, due + Card::LIFETIME);
+                if is_new && self.joined {
+                    self.review_duties(kademlia);
+                }
+            }
         }
     }
 
     fn review_duties(&mut self, kademlia: &mut Kademlia) {
-        for shelf in Shelf::all(self.model.blocks) {
-            let key = kademlia.store_mut().replica(shelf).key.clone();
+        for shelf in kademlia.store_mut().shelves() {
+            let key = kademlia.store_mut().key(shelf);
             let is_near = self.table.is_near(kademlia, &key);
-            let duty = &mut kademlia.store_mut().replica(shelf).duty;
+            let Some(Replica { duty, .. }) = kademlia.store_mut().open(shelf) else { continue };
             if !is_near {
                 *duty = Duty::None;
             } else if *duty == Duty::None {
@@ -264,8 +275,7 @@ impl Dht {
                 self.review_duties(kademlia);
             }
             (Purpose::Locate { shelf, signed }, QueryResult::GetClosestPeers(Ok(found))) => {
-                let record =
-                    Record::new(kademlia.store_mut().replica(shelf).key.clone(), signed.bytes.to_vec());
+                let record = Record::new(kademlia.store_mut().key(shelf), signed.bytes.to_vec());
                 let replicas = found.peers.into_iter().map(|replica| replica.peer_id);
                 self.track(kademlia.put_record_to(record, replicas, Quorum::All), Purpose::Write);
             }
@@ -277,7 +287,7 @@ impl Dht {
                 return Some(Input::Found { shelf, cards: answered.then_some(cards) });
             }
             (Purpose::Read { shelf, asked: false, cards, .. }, _) => {
-                let replica = kademlia.store_mut().replica(shelf);
+                let replica = kademlia.store_mut().open(shelf)?;
                 for (signed, expires) in cards.live(Instant::now()) {
                     replica.cards.insert(signed.clone(), *expires);
                 }

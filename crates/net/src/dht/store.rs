@@ -1,6 +1,7 @@
 //! The cards that this node keeps for the DHT. A shelf is one Kademlia record, merged from many writers.
 
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 use std::iter::{Empty, empty};
 use std::time::{Duration, Instant};
 
@@ -9,13 +10,16 @@ use libp2p::kad::store::{Error, RecordStore, Result};
 use libp2p::kad::{ProviderRecord, Record, RecordKey};
 use rand::seq::IteratorRandom;
 use relay_model::ModelInfo;
-use relay_protocol::{Card, NodeId, Shelf};
+use relay_protocol::{Card, Cell, NodeId, Shelf};
 use rustc_hash::FxHashMap;
 
 use super::signed::Signed;
 
 /// A full shelf takes no new peers until some expire.
 const MOST_KEPT: usize = 4096;
+
+/// A node is near few shelves, in a swarm of any size. With so many it opens no more until some are empty.
+const MOST_SHELVES: usize = 48;
 
 /// A larger shelf answers with a random sample, which is plenty to pick a chain from.
 pub const MOST_SENT: usize = 256;
@@ -74,30 +78,52 @@ pub struct Replica {
     pub duty: Duty,
 }
 
-pub struct Store(Vec<Replica>);
+/// The shelves of a swarm that is one cell, and those of smaller cells while it has cards for them.
+pub struct Store {
+    model: ModelInfo,
+    replicas: BTreeMap<Shelf, Replica>,
+}
 
 impl Store {
     pub fn new(model: &ModelInfo) -> Store {
-        let replica = |Shelf(number)| Replica {
-            key: RecordKey::new(&format!("{:016x}/{number}", model.id)),
-            cards: Cards::default(),
-            duty: Duty::None,
-        };
-        Store(Shelf::all(model.blocks).map(replica).collect())
+        let mut store = Store { model: model.clone(), replicas: BTreeMap::new() };
+        for shelf in Shelf::all(Cell::ALL, model.blocks) {
+            store.open(shelf);
+        }
+        store
     }
 
-    pub fn replica(&mut self, shelf: Shelf) -> &mut Replica {
-        &mut self.0[usize::from(shelf.0)]
+    pub fn key(&self, shelf: Shelf) -> RecordKey {
+        RecordKey::new(&format!("{:016x}/{shelf}", self.model.id))
     }
 
-    pub fn shelf_of(&self, key: &RecordKey) -> Option<Shelf> {
-        self.0.iter().position(|replica| replica.key == *key).map(|number| Shelf(number as u16))
+    pub fn keeps(&self, shelf: Shelf) -> bool {
+        self.replicas.contains_key(&shelf)
+    }
+
+    pub fn shelves(&self) -> Vec<Shelf> {
+        self.replicas.keys().copied().collect()
+    }
+
+    /// Begins to keep a shelf, unless it does already or has no room.
+    pub fn open(&mut self, shelf: Shelf) -> Option<&mut Replica> {
+        if self.replicas.len() < MOST_SHELVES && !self.keeps(shelf) {
+            let replica = Replica { key: self.key(shelf), cards: Cards::default(), duty: Duty::None };
+            self.replicas.insert(shelf, replica);
+        }
+        self.replicas.get_mut(&shelf)
+    }
+
+    /// The shelf under `key`, if it is one of a cell that `writer` is in.
+    pub fn shelf_of(&self, key: &RecordKey, writer: NodeId) -> Option<Shelf> {
+        Shelf::open_to(writer, self.model.blocks).find(|&shelf| self.key(shelf) == *key)
     }
 
     pub fn expire(&mut self, now: Instant) {
-        for replica in &mut self.0 {
+        self.replicas.retain(|shelf, replica| {
             replica.cards.0.retain(|_, (_, expires)| *expires > now);
-        }
+            shelf.cell == Cell::ALL || !replica.cards.0.is_empty()
+        });
     }
 }
 
@@ -107,7 +133,8 @@ impl RecordStore for Store {
     type ProvidedIter<'a> = Empty<Cow<'a, ProviderRecord>>;
 
     fn get(&self, key: &RecordKey) -> Option<Cow<'_, Record>> {
-        let replica = self.0.iter().find(|replica| replica.key == *key && replica.duty == Duty::Answering)?;
+        let replica =
+            self.replicas.values().find(|replica| replica.key == *key && replica.duty == Duty::Answering)?;
         Some(Cow::Owned(Record::new(key.clone(), replica.cards.encode(Instant::now())?)))
     }
 

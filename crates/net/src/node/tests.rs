@@ -6,7 +6,7 @@ use std::sync::Arc;
 use futures::{AsyncReadExt, AsyncWriteExt, FutureExt};
 use libp2p::swarm::dial_opts::DialOpts;
 use relay_model::{Model, ModelSpec};
-use relay_protocol::{Card, Holding, Message, NodeId, PeerConfig, Shelf, Span};
+use relay_protocol::{Card, Cell, Holding, Message, NodeId, PeerConfig, Shelf, Span};
 
 use super::*;
 use crate::address::{dialable, peer_id};
@@ -54,6 +54,8 @@ struct Theatre {
     nodes: Vec<Option<Node<Puppet>>>,
     cards: Vec<Card>,
     lag: Duration,
+    /// The cell whose shelf is written and read, if not the whole swarm.
+    cell: Option<Cell>,
 }
 
 impl Theatre {
@@ -87,6 +89,10 @@ impl Theatre {
             theatre.lookup(node).await;
         }
         theatre
+    }
+
+    fn shelf(&self) -> Shelf {
+        Shelf { cell: self.cell.unwrap_or(Cell::ALL), number: 0 }
     }
 
     fn node(&mut self, node: usize) -> &mut Node<Puppet> {
@@ -125,13 +131,15 @@ impl Theatre {
     /// `node` signs and files the card of `owner`.
     async fn announce(&mut self, node: usize, owner: usize, version: u64) {
         let card = Arc::new(Card { version, ..self.cards[owner].clone() });
-        self.node(node).machine.outputs.push_back(Output::Announce { shelf: Shelf(0), card });
+        let shelf = self.shelf();
+        self.node(node).machine.outputs.push_back(Output::Announce { shelf, card });
         self.until(|theatre, _| (!theatre.node(node).dht.is_announcing()).then_some(())).await;
     }
 
     /// The versions of the cards that `node` finds, in order.
     async fn lookup(&mut self, node: usize) -> Vec<u64> {
-        self.node(node).machine.outputs.push_back(Output::Lookup(Shelf(0)));
+        let shelf = self.shelf();
+        self.node(node).machine.outputs.push_back(Output::Lookup(shelf));
         let Input::Found { cards: Some(cards), .. } = self.input(node).await else { panic!("no answer") };
         let mut versions: Vec<u64> = cards.iter().map(|card| card.version).collect();
         versions.sort();
@@ -220,6 +228,20 @@ async fn a_shelf_merges_the_newest_card_of_each_writer_and_no_forgery() {
     for node in 5..30 {
         assert_eq!(theatre.lookup(node).await, [11, 21]);
     }
+}
+
+#[tokio::test]
+async fn a_cell_has_shelves_of_its_own_on_which_no_outsider_can_write() {
+    let mut theatre = Theatre::of(4, Duration::ZERO).await;
+    theatre.announce(1, 1, 1).await;
+    let cell = Cell::of(theatre.id(2), 16);
+    theatre.cell = Some(cell);
+    let outsider = [0, 1].into_iter().find(|&node| !cell.contains(theatre.id(node))).unwrap();
+    theatre.announce(outsider, outsider, 9).await;
+    theatre.announce(2, 2, 2).await;
+    theatre.until_found(3, &[2]).await;
+    theatre.cell = None;
+    assert_eq!(theatre.lookup(3).await, [1]);
 }
 
 #[tokio::test]

@@ -1,13 +1,15 @@
 //! How a client learns who holds what.
 //!
 //! Any peer's view is fresher than the DHT and takes one round trip to read, so a client asks a peer first.
-//! It reads the DHT when peers do not answer, or know no holder of some block.
+//! It reads the DHT when peers do not answer, or know no holder of some block. Its view is of its own
+//! cell; it asks the others only about blocks for which it finds no holder or no room there.
 
 use std::time::Duration;
 
 use rand::seq::IteratorRandom;
 
 use super::Shared;
+use crate::route::first_hole;
 use crate::*;
 
 /// A view this recent is good enough to route a new session by.
@@ -22,6 +24,9 @@ const SECOND_ASKED: usize = 4;
 const ASK_HOLE_EVERY: Duration = Duration::from_millis(900);
 const LOOK_UP_EVERY: Duration = Duration::from_secs(20);
 
+/// How many other cells are asked at once about blocks that seem to have no holder. For room it is one.
+const CELLS_ASKED: usize = 16;
+
 /// How many peers a client times to find its own place, and how long it waits for them.
 const SOUNDED: usize = 10;
 const SOUNDING_WAIT: Duration = Duration::from_millis(800);
@@ -35,6 +40,7 @@ pub(crate) struct Discovery {
     heard: Option<Time>,
     lookups: Vec<Shelf>,
     next_hole_ask: Time,
+    next_far_ask: Time,
     next_lookup: Time,
     /// When its first soundings will be in.
     located: Option<Time>,
@@ -98,7 +104,7 @@ impl Shared {
             self.discovery.source.and_then(|(id, _)| self.view.get(id)).filter(|entry| entry.is_serving());
         // Bootstrap nodes are for strangers: a client that knows peers spares them.
         let contact = (source.filter(|entry| !entry.card.span.is_empty()).map(|entry| &entry.card.contact))
-            .or_else(|| self.view.live().map(|card| &card.contact).choose(&mut self.dice))
+            .or_else(|| self.view.members().map(|card| &card.contact).choose(&mut self.dice))
             .or_else(|| self.config.bootstrap.iter().choose(&mut self.dice))
             .cloned();
         self.discovery.survey = Some(Survey { due: now + FIRST_WAIT, only: contact.as_ref().map(|c| c.id) });
@@ -114,6 +120,35 @@ impl Shared {
             self.ask_view(now, contact);
         }
         self.look_up(now, self.config.model.blocks);
+    }
+
+    /// Goes on to the peer that `from` names, if that is a step towards its own cell.
+    pub(super) fn on_referred(&mut self, now: Time, from: NodeId, depth: u8, next: Option<&Contact>) {
+        let is_asked = |survey: &&mut Survey| survey.only.is_none_or(|id| id == from);
+        let Some(survey) = self.discovery.survey.as_mut().filter(is_asked) else { return };
+        let Some(next) = next.filter(|next| next.id.is_nearer_to(self.config.id, from)) else { return };
+        if survey.only.is_some() {
+            *survey = Survey { due: now + FIRST_WAIT, only: Some(next.id) };
+        }
+        self.discovery.heard = Some(now);
+        self.view.set_depth(now, depth);
+        self.ask_view(now, next);
+    }
+
+    /// Asks other cells who holds `hole`, for which its own has no candidate.
+    pub(crate) fn ask_abroad(&mut self, now: Time, hole: Span) {
+        let depth = self.view.cell().depth();
+        if depth == 0 || now < self.discovery.next_far_ask {
+            return;
+        }
+        self.discovery.next_far_ask = now + ASK_HOLE_EVERY;
+        self.view.seek(now, hole);
+        let serving = self.view.entries().filter(|entry| entry.is_serving());
+        let unheld = first_hole(hole, serving.map(|entry| entry.card.span));
+        let signposts = self.view.abroad.one_of_each(now, depth, &mut self.dice);
+        for news in signposts.iter().take(if unheld.is_some() { CELLS_ASKED } else { 1 }) {
+            self.outbox.send(now, &news.card.contact, Message::Survey(Scope::Blocks(unheld.unwrap_or(hole))));
+        }
     }
 
     /// Asks who holds `hole`: of one of the `neighbours`, of any other node, and if it seems `unheld` of the DHT.
@@ -137,7 +172,7 @@ impl Shared {
             self.config.bootstrap.iter().choose(&mut self.dice).cloned(),
         ];
         for contact in asked.iter().flatten() {
-            self.outbox.send(now, contact, Message::Survey { since: 0, within: Some(hole) });
+            self.outbox.send(now, contact, Message::Survey(Scope::Blocks(hole)));
         }
     }
 
@@ -178,14 +213,14 @@ impl Shared {
 
     fn ask_view(&mut self, now: Time, contact: &Contact) {
         let since = self.discovery.source.filter(|&(id, _)| id == contact.id).map_or(0, |(_, cursor)| cursor);
-        self.outbox.send(now, contact, Message::Survey { since, within: None });
+        self.outbox.send(now, contact, Message::Survey(Scope::Home { since }));
     }
 
     /// Reads the shelves of all spans that start before `end`.
     fn look_up(&mut self, now: Time, end: u16) {
         self.discovery.next_lookup = now + LOOK_UP_EVERY;
-        let blocks = self.config.model.blocks;
-        for shelf in Shelf::all(blocks).filter(|&shelf| shelf <= Shelf::of(end - 1, blocks)) {
+        let (cell, blocks) = (self.view.cell(), self.config.model.blocks);
+        for shelf in Shelf::all(cell, blocks).filter(|&shelf| shelf <= Shelf::of(cell, end - 1, blocks)) {
             if !self.discovery.lookups.contains(&shelf) {
                 self.discovery.lookups.push(shelf);
                 self.outbox.push(Output::Lookup(shelf));

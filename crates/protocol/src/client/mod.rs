@@ -140,8 +140,15 @@ impl Client {
 
     fn on_news(&mut self, now: Time, from: NodeId, message: Message) {
         let news = match message {
-            Message::Surveyed { cursor, news } => {
+            Message::Surveyed { depth, cursor, news } => {
+                if cursor.is_some() {
+                    self.shared.view.set_depth(now, depth);
+                }
                 self.shared.discovery.on_surveyed(now, from, cursor);
+                news
+            }
+            Message::Referred { depth, news } => {
+                self.shared.on_referred(now, from, depth, news.first().map(|news| &news.card.contact));
                 news
             }
             Message::News(news) => news,

@@ -62,7 +62,7 @@ impl Gossip {
             next_mingle: now + MINGLE_EVERY.mul_f32(own.dice.random()),
             next_read: now + READ_DHT_EVERY.mul_f32(own.dice.random()),
         };
-        gossip.partners.iter_mut().for_each(|partner| partner.survey(now, own));
+        gossip.partners.iter_mut().for_each(|partner| partner.survey(now, own, false));
         gossip
     }
 
@@ -78,14 +78,37 @@ impl Gossip {
         }
     }
 
+    pub fn is_partner(&self, id: NodeId) -> bool {
+        self.partners.iter().any(|partner| partner.contact.id == id)
+    }
+
+    /// Takes the peer that a partner of another cell names in its place.
+    pub fn on_referred(&mut self, now: Time, own: &mut Own, from: NodeId, next: Option<Contact>) {
+        self.partners.retain(|partner| partner.contact.id != from);
+        let me = own.card.contact.id;
+        // Each step must lead nearer, so that nobody can send it round in circles.
+        let is_nearer = |next: &Contact| next.id != me && next.id.is_nearer_to(me, from);
+        if let Some(contact) = next.filter(|next| is_nearer(next) && !self.is_partner(next.id)) {
+            let mut partner = Partner::new(contact);
+            partner.survey(now, own, self.joined);
+            self.partners.push(partner);
+        }
+    }
+
+    /// Its partners may be outside it, or have told of peers that it did not keep then.
+    pub fn on_new_cell(&mut self, own: &Own) {
+        self.partners.retain(|partner| own.view.cell().contains(partner.contact.id));
+        self.partners.iter_mut().for_each(|partner| partner.cursor = 0);
+    }
+
     /// True if this partner has answered before.
-    pub fn on_surveyed(&mut self, from: NodeId, cursor: Option<u64>) -> bool {
+    pub fn on_surveyed(&mut self, from: NodeId, cursor: u64) -> bool {
         let Some(partner) = self.partners.iter_mut().find(|partner| partner.contact.id == from) else {
             return false;
         };
         self.joined = true;
         partner.owes_answer = false;
-        std::mem::replace(&mut partner.cursor, cursor.unwrap_or(0)) > 0
+        std::mem::replace(&mut partner.cursor, cursor) > 0
     }
 
     pub fn on_answer(&mut self, from: NodeId) {
@@ -94,6 +117,7 @@ impl Gossip {
 
     /// A broken connection may be only that, so the peer gets one more dial.
     pub fn on_lost(&mut self, now: Time, own: &mut Own, id: NodeId) {
+        own.view.abroad.forget(id);
         if let Some(entry) = own.view.get(id).filter(|entry| !entry.silent) {
             self.probe(now, own, &entry.card.contact.clone());
         }
@@ -136,7 +160,7 @@ impl Gossip {
         }
         if now >= self.next_read {
             self.next_read = now + READ_DHT_EVERY;
-            let shelf = Shelf::all(own.config.node.model.blocks).choose(&mut own.dice);
+            let shelf = Shelf::all(own.view.cell(), own.config.node.model.blocks).choose(&mut own.dice);
             shelf.into_iter().for_each(|shelf| own.outbox.push(Output::Lookup(shelf)));
         }
         self.push(now, own);
@@ -154,12 +178,14 @@ impl Gossip {
         let me = own.card.contact.id.short();
         let distance = |card: &Card| card.contact.id.short().wrapping_sub(me);
         let mut reach = [u64::MAX; WATCHED];
-        for card in own.view.live() {
+        for card in own.view.members() {
             reach[WATCHED - 1] = reach[WATCHED - 1].min(distance(card));
             reach.sort_unstable();
         }
         let within = own.view.entries().filter(|entry| {
-            entry.card.state != PeerState::Gone && distance(&entry.card) <= reach[WATCHED - 1]
+            entry.card.state != PeerState::Gone
+                && own.view.cell().contains(entry.card.contact.id)
+                && distance(&entry.card) <= reach[WATCHED - 1]
         });
         for contact in within.map(|entry| entry.card.contact.clone()).sample(&mut own.dice, 2 * WATCHED) {
             self.probe(now, own, &contact);
@@ -173,7 +199,10 @@ impl Gossip {
         // A bootstrap node that came back knows nobody until it is greeted.
         let lost =
             own.config.node.bootstrap.iter().filter(|node| own.view.get(node.id).is_none_or(|e| e.silent));
-        if let Some(contact) = lost.choose(&mut own.dice).cloned() {
+        let (lost, cell) = (lost.choose(&mut own.dice).cloned(), own.view.cell());
+        // One of another cell always seems lost, so all the cells together greet it as often as its own would.
+        let is_turn = |node: &Contact| cell.contains(node.id) || own.dice.random_ratio(1, 1 << cell.depth());
+        if let Some(contact) = lost.filter(is_turn) {
             own.greet(now, &contact);
         }
     }
@@ -185,16 +214,16 @@ impl Gossip {
             self.partners.remove(turn);
         }
         if turn < self.partners.len() {
-            self.partners[turn].survey(now, own);
+            self.partners[turn].survey(now, own, self.joined);
         }
         while self.partners.len() < PARTNERS {
             let is_new =
                 |contact: &&Contact| self.partners.iter().all(|partner| partner.contact.id != contact.id);
-            let live = own.view.live().map(|card| &card.contact).filter(is_new).choose(&mut own.dice);
+            let live = own.view.members().map(|card| &card.contact).filter(is_new).choose(&mut own.dice);
             let bootstrap = || own.config.node.bootstrap.iter().find(is_new);
             let Some(contact) = live.or_else(bootstrap) else { break };
             let mut partner = Partner::new(contact.clone());
-            partner.survey(now, own);
+            partner.survey(now, own, self.joined);
             self.partners.push(partner);
         }
     }
@@ -216,9 +245,11 @@ impl Partner {
         Partner { contact, cursor: 0, owes_answer: false }
     }
 
-    fn survey(&mut self, now: Time, own: &mut Own) {
+    fn survey(&mut self, now: Time, own: &mut Own, has_joined: bool) {
         self.owes_answer = true;
+        let (since, is_member) = (self.cursor, has_joined && own.view.cell().contains(self.contact.id));
+        let scope = if is_member { Scope::Cell { since } } else { Scope::Home { since } };
         own.outbox.send(now, &self.contact, Message::News(vec![own.news()]));
-        own.outbox.send(now, &self.contact, Message::Survey { since: self.cursor, within: None });
+        own.outbox.send(now, &self.contact, Message::Survey(scope));
     }
 }

@@ -3,10 +3,12 @@
 mod admission;
 mod backlog;
 mod batch;
+mod border;
 mod cut;
 mod door;
 mod gossip;
 mod grant;
+mod guide;
 mod hop;
 mod mover;
 mod outflow;
@@ -20,6 +22,7 @@ use std::time::Duration;
 
 use rand::{RngExt, SeedableRng};
 
+use self::border::Border;
 use self::gossip::Gossip;
 use self::mover::Mover;
 use self::server::Server;
@@ -40,6 +43,7 @@ pub struct Peer {
     own: Own,
     server: Server,
     gossip: Gossip,
+    border: Border,
     mover: Mover,
     sounder: Sounder,
     next_tick: Time,
@@ -97,7 +101,16 @@ impl Peer {
         let mut own = Own { card, view, outbox, dice: Dice::seed_from_u64(node.seed), config };
         let gossip = Gossip::join(now, &mut own);
         let (server, mover) = (Server::new(&own.config), Mover::new(now));
-        Peer { own, server, gossip, mover, sounder: Sounder::new(now), next_tick: now, next_heartbeat: now }
+        Peer {
+            own,
+            server,
+            gossip,
+            border: Border::new(now),
+            mover,
+            sounder: Sounder::new(now),
+            next_tick: now,
+            next_heartbeat: now,
+        }
     }
 
     /// Withdraws from the swarm. It serves on until its clients have moved, then reports [`PeerEvent::Left`].
@@ -151,18 +164,24 @@ impl Peer {
                     self.own.greet(now, &contact);
                 }
             }
-            Message::Survey { since, within } => {
-                let news = std::iter::once(own.news()).chain(own.view.changes(now, since, within)).collect();
-                let cursor = within.is_none().then(|| own.view.cursor());
-                own.outbox.reply(now, from, Message::Surveyed { cursor, news });
-            }
-            Message::Surveyed { cursor, news } => {
+            Message::Survey(scope) => own.on_survey(now, from, scope),
+            Message::Surveyed { depth, cursor, news } => {
+                if self.gossip.is_partner(from) {
+                    self.border.on_depth(now, own, depth, !self.gossip.has_joined());
+                }
                 // A first survey is all news to this peer, and to nobody else.
-                let pass_on = self.gossip.on_surveyed(from, cursor);
+                let pass_on = cursor.is_none_or(|cursor| self.gossip.on_surveyed(from, cursor));
                 news.into_iter().for_each(|news| self.hear(now, news, pass_on));
             }
+            Message::Referred { depth, news } if self.gossip.is_partner(from) => {
+                self.border.on_depth(now, own, depth, !self.gossip.has_joined());
+                let next = news.first().map(|news| news.card.contact.clone());
+                news.into_iter().for_each(|news| self.hear(now, news, false));
+                self.gossip.on_referred(now, &mut self.own, from, next);
+            }
             Message::News(news) => news.into_iter().for_each(|news| self.hear(now, news, true)),
-            Message::Offer { .. }
+            Message::Referred { .. }
+            | Message::Offer { .. }
             | Message::Status(_)
             | Message::Answers { .. }
             | Message::Refused { .. }
@@ -204,6 +223,9 @@ impl Peer {
         }
         self.mover.tick(now, &mut self.own, &mut self.server, self.sounder.has_bearings());
         self.publish_if_changed(now, &before);
+        if self.border.tick(now, &mut self.own) {
+            self.gossip.on_new_cell(&self.own);
+        }
         if now >= self.next_heartbeat {
             self.own.view.expire(now);
             self.own.revise(now, |_| {});
@@ -233,7 +255,7 @@ impl Peer {
         self.next_heartbeat = now + HEARTBEAT.mul_f32(self.own.dice.random_range(0.7..1.0));
         let card = self.own.card.clone();
         if !card.span.is_empty() {
-            let shelf = Shelf::of(card.span.start, self.own.config.node.model.blocks);
+            let shelf = Shelf::of(self.own.view.cell(), card.span.start, self.own.config.node.model.blocks);
             self.own.outbox.push(Output::Announce { shelf, card });
         }
     }

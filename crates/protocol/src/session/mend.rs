@@ -172,6 +172,9 @@ impl Session {
             }
         }
         self.search.next_canvass = now + CANVASS_EVERY;
+        if let Some(hole) = hull(&lacking) {
+            shared.ask_abroad(now, hole);
+        }
         self.search.canvassed = lacking;
         let neighbours = self.chain().filter(|hop| hop.is_granted).map(|hop| hop.card.contact.clone());
         shared.ask_about(now, need.span, neighbours, matches!(stall, Some(Stall::NoHolder(_))));

@@ -1,14 +1,18 @@
 //! What one node believes of the others.
 
+mod abroad;
+mod reach;
+
 use std::sync::Arc;
 use std::time::Duration;
 
 use relay_model::ModelInfo;
 use rustc_hash::FxHashMap;
 
+use self::abroad::Abroad;
 use crate::compass::Compass;
 use crate::time::{from_ms, to_ms};
-use crate::{Card, Contact, Dice, Footprint, News, NodeId, PeerState, Place, Span, Time};
+use crate::{Card, Cell, Contact, Dice, Footprint, News, NodeId, PeerState, Place, Span, Time};
 
 /// When full, a view learns no new peer until an old one expires. All of it fits one frame.
 const MOST_ENTRIES: usize = 2048;
@@ -21,7 +25,7 @@ const STRANGER_ROUND_TRIP: Duration = Duration::from_millis(300);
 /// Beyond the round trips, for queues at either end.
 const ANSWER_SLACK: Duration = Duration::from_millis(300);
 
-/// The newest card of each peer that this node has heard of.
+/// The newest card of each peer in this node's cell, and of a few guests from others.
 pub(crate) struct View {
     me: NodeId,
     model: u64,
@@ -30,6 +34,10 @@ pub(crate) struct View {
     /// Counts changes, so that a survey can leave out what its asker knows.
     cursor: u64,
     pub compass: Compass,
+    cell: Cell,
+    pub abroad: Abroad,
+    /// Blocks whose holders are welcome from any cell, and until when.
+    sought: (Span, Time),
 }
 
 pub(crate) struct Entry {
@@ -70,6 +78,9 @@ impl View {
             entries: FxHashMap::default(),
             cursor: 0,
             compass: Compass::default(),
+            cell: Cell::ALL,
+            abroad: Abroad::default(),
+            sought: (Span::EMPTY, Time::ZERO),
         }
     }
 
@@ -89,11 +100,11 @@ impl View {
     }
 
     pub fn footprint(&self) -> Footprint {
-        Footprint::of::<(NodeId, Entry)>(self.entries.capacity()) + Footprint::of::<Card>(self.entries.len())
+        Footprint::of::<(NodeId, Entry)>(self.entries.capacity()) + Footprint::of::<Card>(self.cards_kept())
     }
 
     pub fn cards_kept(&self) -> usize {
-        self.entries.len()
+        self.entries.len() + self.abroad.len()
     }
 
     pub fn cursor(&self) -> u64 {
@@ -117,11 +128,17 @@ impl View {
         if !(is_new && has_room && is_fit && age < Card::LIFETIME) {
             return false;
         }
+        let issued = Time::from_nanos(now.as_nanos().saturating_sub(age.as_nanos() as u64));
+        if !self.cell.contains(id) {
+            self.abroad.hear(card.clone(), issued, silent, self.cell.depth());
+            if known.is_none() && (silent || !self.wants_guest(now, &card)) {
+                return false;
+            }
+        }
         let role = |card: &Card| (card.span, card.state, card.next);
         let matters = known.is_none_or(|entry| entry.silent != silent || role(&entry.card) != role(&card));
         let (answered, connected, round_trip) =
             known.map_or((None, now, None), |entry| (entry.answered, entry.connected, entry.round_trip));
-        let issued = Time::from_nanos(now.as_nanos().saturating_sub(age.as_nanos() as u64));
         self.cursor += 1;
         self.entries.insert(
             id,
@@ -172,6 +189,7 @@ impl View {
 
     /// Notes that a peer did not answer. True if that is news.
     pub fn silence(&mut self, id: NodeId) -> bool {
+        self.abroad.forget(id);
         let Some(entry) = self.entries.get_mut(&id).filter(|entry| !entry.silent) else { return false };
         self.cursor += 1;
         entry.silent = true;
@@ -211,6 +229,7 @@ impl View {
         let is_fresh = |entry: &Entry| now - entry.issued < Card::LIFETIME;
         if self.entries().any(is_fresh) {
             self.entries.retain(|_, entry| is_fresh(entry));
+            self.abroad.expire(now);
         }
     }
 }
