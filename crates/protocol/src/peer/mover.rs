@@ -31,6 +31,8 @@ const LEAVE_WAIT: Duration = Duration::from_secs(8);
 const RECHOOSE_GAIN: f32 = 1.2;
 /// Any span is better than none, so it does that only so often.
 const MOST_RECHOICES: u32 = 5;
+/// Enough to spread a herd over all of a model.
+const MOST_RIVALS: usize = 12;
 /// A move takes the peer out for a while, and if it has sessions it costs each a replay.
 const IDLE_MOVE_GAIN: f32 = 2.0;
 const BUSY_MOVE_GAIN: f32 = 6.0;
@@ -153,7 +155,8 @@ impl Mover {
             let best = coverage(own, false).best(target.len(), &mut own.dice);
             self.rechosen += 1;
             if self.rechosen <= MOST_RECHOICES && ahead.worth(best) > RECHOOSE_GAIN * ahead.worth(target) {
-                self.intend(now, own, best);
+                let span = choice_among_rivals(own, target);
+                self.intend(now, own, span);
             } else {
                 self.take(now, own, server, target);
             }
@@ -205,18 +208,36 @@ impl Mover {
 ///
 /// To one that is `deciding`, the intents of those with lower ids come true and the rest do not. To one that is only
 /// looking, a peer with an intent counts in both places, or it would rush to fill holes that are never left.
-fn coverage(own: &Own, deciding: bool) -> Coverage {
+fn whereabouts(own: &Own, deciding: bool) -> impl Iterator<Item = (Span, f32)> {
     let node = &own.config.node;
     // A peer with sessions moves only for the whole swarm's sake: its neighbourhood is left to newcomers.
     let is_regional = node.strategy.place_by_region && own.card.hops == 0;
-    let places = |card: &Card| {
+    let places = move |card: &Card| {
         let is_ahead = deciding && card.contact.id < node.id;
         let is_going = card.next.is_some() && (card.state == PeerState::Draining || is_ahead);
         let next = card.next.filter(|_| is_going || !deciding);
         let weight = if is_regional { kinship(&own.card, card) } else { 1.0 };
         next.into_iter().chain((!is_going).then_some(card.span)).map(move |span| (span, weight))
     };
-    Coverage::new(node.model.blocks, own.view.live().flat_map(|card| places(card)))
+    own.view.live().flat_map(move |card| places(card))
+}
+
+fn coverage(own: &Own, deciding: bool) -> Coverage {
+    Coverage::new(own.config.node.model.blocks, whereabouts(own, deciding))
+}
+
+/// The others that were outbid for `lost` are choosing again too, and would all pick the same span. So it takes some
+/// number of them to have picked first.
+fn choice_among_rivals(own: &mut Own, lost: Span) -> Span {
+    let rivals = own.view.live().filter(|card| card.next.is_some_and(|next| next.overlaps(lost))).count();
+    let mut taken: Vec<_> = whereabouts(own, false).collect();
+    let mut best = lost;
+    for _ in 0..own.dice.random_range(1..=rivals.clamp(1, MOST_RIVALS)) {
+        let coverage = Coverage::new(own.config.node.model.blocks, taken.iter().copied());
+        best = coverage.best(lost.len(), &mut own.dice);
+        taken.push((best, 1.0));
+    }
+    best
 }
 
 fn is_worth_moving(own: &Own, server: &Server, coverage: &Coverage, target: Span) -> bool {

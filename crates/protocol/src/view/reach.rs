@@ -47,26 +47,34 @@ impl View {
 
     /// The runs of blocks that have too few holders in its own cell.
     pub fn thin_blocks(&self) -> Vec<Span> {
-        let holders = self.holders(|card| self.cell.contains(card.contact.id));
-        let held = (0..self.blocks).filter(|&block| holders[usize::from(block)] >= ENOUGH_HOLDERS);
-        holes(Span::new(0, self.blocks), held.map(|block| Span::new(block, block + 1)))
+        let members = self.serving().filter(|card| self.cell.contains(card.contact.id));
+        thin(Span::new(0, self.blocks), members)
     }
 
     /// Whether a peer of another cell is worth a place among the entries.
     pub(super) fn wants_guest(&self, now: Time, guest: &Card) -> bool {
-        let is_thin = || {
-            let holders = self.holders(|card| card.span.overlaps(guest.span));
-            holders[guest.span.indices()].iter().any(|&count| count < ENOUGH_HOLDERS)
-        };
-        now < self.sought.1 && self.sought.0.overlaps(guest.span) || !guest.span.is_empty() && is_thin()
+        now < self.sought.1 && self.sought.0.overlaps(guest.span)
+            || !thin(guest.span, self.serving()).is_empty()
     }
 
-    /// How many of the peers that count serve each block.
-    fn holders(&self, counts: impl Fn(&Card) -> bool) -> Vec<u16> {
-        let mut holders = vec![0; self.blocks.into()];
-        for entry in self.entries().filter(|entry| counts(&entry.card) && entry.is_serving()) {
-            holders[entry.card.span.indices()].iter_mut().for_each(|count| *count += 1);
-        }
-        holders
+    fn serving(&self) -> impl Iterator<Item = &Card> {
+        self.entries().filter(|entry| entry.is_serving()).map(|entry| &*entry.card)
     }
+}
+
+/// The runs of blocks in `within` that too few of `cards` hold. As a rule a few cards show that there are none.
+fn thin<'a>(within: Span, mut cards: impl Iterator<Item = &'a Card>) -> Vec<Span> {
+    let mut wanted = vec![ENOUGH_HOLDERS; within.end.into()];
+    let mut wanted_in_all = u32::from(ENOUGH_HOLDERS) * u32::from(within.len());
+    while wanted_in_all > 0 {
+        let Some(card) = cards.next() else {
+            let held = within.blocks().filter(|&block| wanted[usize::from(block)] == 0);
+            return holes(within, held.map(|block| Span::new(block, block + 1)));
+        };
+        for block in card.span.intersect(within).indices() {
+            wanted_in_all -= u32::from(wanted[block] > 0);
+            wanted[block] = wanted[block].saturating_sub(1);
+        }
+    }
+    Vec::new()
 }
