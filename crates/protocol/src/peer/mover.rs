@@ -98,7 +98,7 @@ impl Mover {
             Phase::Joining if joined => match own.config.holding {
                 Holding::Any(0) => self.settle(now, own),
                 Holding::Any(len) => {
-                    let span = coverage(own, false).best(len, &mut own.dice);
+                    let span = coverage(own, Intents::MayComeTrue).best(len, &mut own.dice);
                     self.intend(now, own, span);
                 }
                 Holding::Pinned(span) => self.take(now, own, server, span),
@@ -136,7 +136,7 @@ impl Mover {
     fn review(&mut self, now: Time, own: &mut Own, server: &Server) {
         self.settle(now, own);
         if !own.card.pinned && !own.card.span.is_empty() {
-            let coverage = coverage(own, false);
+            let coverage = coverage(own, Intents::MayComeTrue);
             let best = coverage.best(own.card.span.len(), &mut own.dice);
             if is_worth_moving(own, server, &coverage, best) {
                 self.intend(now, own, best);
@@ -150,9 +150,9 @@ impl Mover {
     }
 
     fn decide(&mut self, now: Time, own: &mut Own, server: &mut Server, target: Span) {
-        let ahead = coverage(own, true);
+        let ahead = coverage(own, Intents::LowerIdsWin);
         if own.card.span.is_empty() {
-            let best = coverage(own, false).best(target.len(), &mut own.dice);
+            let best = coverage(own, Intents::MayComeTrue).best(target.len(), &mut own.dice);
             self.rechosen += 1;
             if self.rechosen <= MOST_RECHOICES && ahead.worth(best) > RECHOOSE_GAIN * ahead.worth(target) {
                 let span = choice_among_rivals(own, target);
@@ -160,7 +160,10 @@ impl Mover {
             } else {
                 self.take(now, own, server, target);
             }
-        } else if is_worth_moving(own, server, &ahead, target) {
+        } else if [ahead, coverage(own, Intents::Ignored)]
+            .iter()
+            .all(|it| is_worth_moving(own, server, it, target))
+        {
             own.revise(now, |card| card.state = PeerState::Draining);
             self.enter(Phase::Draining(target), now + DRAIN_WAIT);
         } else {
@@ -204,33 +207,41 @@ impl Mover {
     }
 }
 
+/// What is made of other peers' intents.
+#[derive(Clone, Copy, PartialEq)]
+enum Intents {
+    /// A peer counts in both places, or one that is looking would rush to fill holes that are never left.
+    MayComeTrue,
+    /// Those of peers with lower ids come true, and the rest do not.
+    LowerIdsWin,
+    /// Any may yet be dropped, so nobody gives up blocks on the strength of them alone.
+    Ignored,
+}
+
 /// Where the other peers will be.
-///
-/// To one that is `deciding`, the intents of those with lower ids come true and the rest do not. To one that is only
-/// looking, a peer with an intent counts in both places, or it would rush to fill holes that are never left.
-fn whereabouts(own: &Own, deciding: bool) -> impl Iterator<Item = (Span, f32)> {
+fn whereabouts(own: &Own, intents: Intents) -> impl Iterator<Item = (Span, f32)> {
     let node = &own.config.node;
     // A peer with sessions moves only for the whole swarm's sake: its neighbourhood is left to newcomers.
     let is_regional = node.strategy.place_by_region && own.card.hops == 0;
     let places = move |card: &Card| {
-        let is_ahead = deciding && card.contact.id < node.id;
+        let is_ahead = intents == Intents::LowerIdsWin && card.contact.id < node.id;
         let is_going = card.next.is_some() && (card.state == PeerState::Draining || is_ahead);
-        let next = card.next.filter(|_| is_going || !deciding);
+        let next = card.next.filter(|_| is_going || intents == Intents::MayComeTrue);
         let weight = if is_regional { kinship(&own.card, card) } else { 1.0 };
         next.into_iter().chain((!is_going).then_some(card.span)).map(move |span| (span, weight))
     };
     own.view.live().flat_map(move |card| places(card))
 }
 
-fn coverage(own: &Own, deciding: bool) -> Coverage {
-    Coverage::new(own.config.node.model.blocks, whereabouts(own, deciding))
+fn coverage(own: &Own, intents: Intents) -> Coverage {
+    Coverage::new(own.config.node.model.blocks, whereabouts(own, intents))
 }
 
 /// The others that were outbid for `lost` are choosing again too, and would all pick the same span. So it takes some
 /// number of them to have picked first.
 fn choice_among_rivals(own: &mut Own, lost: Span) -> Span {
     let rivals = own.view.live().filter(|card| card.next.is_some_and(|next| next.overlaps(lost))).count();
-    let mut taken: Vec<_> = whereabouts(own, false).collect();
+    let mut taken: Vec<_> = whereabouts(own, Intents::MayComeTrue).collect();
     let mut best = lost;
     for _ in 0..own.dice.random_range(1..=rivals.clamp(1, MOST_RIVALS)) {
         let coverage = Coverage::new(own.config.node.model.blocks, taken.iter().copied());
