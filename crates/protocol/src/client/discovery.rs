@@ -37,7 +37,6 @@ pub(crate) struct Discovery {
     /// The last peer that answered, and its cursor.
     source: Option<(NodeId, u64)>,
     refreshed: Option<Time>,
-    heard: Option<Time>,
     lookups: Vec<Shelf>,
     next_hole_ask: Time,
     next_far_ask: Time,
@@ -63,23 +62,16 @@ impl Discovery {
         self.is_refreshing() || !self.lookups.is_empty()
     }
 
-    /// Whether any node has told it about the swarm since `time`.
-    pub fn has_heard_since(&self, time: Time) -> bool {
-        self.heard.is_some_and(|heard| heard >= time)
-    }
-
     pub fn wake(&self) -> Option<Time> {
         self.survey.as_ref().map(|survey| survey.due)
     }
 
     pub fn on_surveyed(&mut self, now: Time, from: NodeId, cursor: Option<u64>) {
-        self.heard = Some(now);
         if let Some(cursor) = cursor {
             (self.survey, self.source, self.refreshed) = (None, Some((from, cursor)), Some(now));
         }
     }
 
-    /// A lookup may end long after its answers came, so it does not show that the swarm can be heard now.
     pub fn on_found(&mut self, shelf: Shelf, answered: bool) {
         self.lookups.retain(|&other| other != shelf);
         if answered && self.lookups.is_empty() {
@@ -169,9 +161,13 @@ impl Shared {
         let asked = [
             neighbours.choose(&mut self.dice),
             self.view.live().map(|card| &card.contact).choose(&mut self.dice).cloned(),
-            self.config.bootstrap.iter().choose(&mut self.dice).cloned(),
         ];
-        for contact in asked.iter().flatten() {
+        // Before it says that nobody answers, it must have tried every way in.
+        let ways_in =
+            if self.touch.is_quiet_for(now, ASK_HOLE_EVERY) { self.config.bootstrap.len() } else { 1 };
+        for contact in
+            asked.iter().flatten().chain(self.config.bootstrap.iter().sample(&mut self.dice, ways_in))
+        {
             self.outbox.send(now, contact, Message::Survey(Scope::Blocks(hole)));
         }
     }

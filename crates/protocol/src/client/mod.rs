@@ -1,6 +1,7 @@
 //! A client: one identity, one view of the swarm, and any number of sessions.
 
 mod discovery;
+mod touch;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -9,6 +10,7 @@ use std::time::Duration;
 use rand::SeedableRng;
 
 pub(crate) use self::discovery::Discovery;
+pub(crate) use self::touch::{LATELY, Touch};
 use crate::outbox::Outbox;
 use crate::session::{Panel, Session};
 use crate::view::View;
@@ -30,6 +32,7 @@ pub(crate) struct Shared {
     pub config: NodeConfig,
     pub view: View,
     pub discovery: Discovery,
+    pub touch: Touch,
     pub outbox: Outbox<(SessionId, SessionEvent)>,
     pub dice: Dice,
     pub seal: Seal,
@@ -56,6 +59,7 @@ impl Client {
             config,
             view,
             discovery: Discovery::default(),
+            touch: Touch::default(),
             outbox,
             dice,
             seal,
@@ -124,6 +128,10 @@ impl Client {
 
     fn on_message(&mut self, now: Time, from: NodeId, message: Message) {
         let shared = &mut self.shared;
+        // These two come unasked, so they do not show that the client is heard.
+        if !matches!(message, Message::Outputs { .. } | Message::News(_)) {
+            shared.touch.on_answer(now);
+        }
         let session = match &message {
             Message::Outputs { key, .. } | Message::Refused { key, .. } => key.session,
             Message::Status(status) => status.key.session,
@@ -197,6 +205,7 @@ impl Machine for Client {
         match input {
             Input::Message { from, message, .. } => self.on_message(now, from, message),
             Input::Lost(id) => {
+                self.shared.view.on_lost(id);
                 self.shared.discovery.on_lost(now, id);
                 strands(&mut self.sessions).for_each(|session| session.on_lost(now, &mut self.shared, id));
             }

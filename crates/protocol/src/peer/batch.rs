@@ -21,8 +21,8 @@ const TRIAL_SLOT: Slot = Slot(0);
 /// The batch under way.
 pub(super) struct Running {
     keys: Vec<HopKey>,
-    began: Time,
-    nominal: Duration,
+    pub began: Time,
+    pub nominal: Duration,
     /// When it should be done.
     pub ends: Time,
 }

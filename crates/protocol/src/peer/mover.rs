@@ -68,7 +68,9 @@ impl Mover {
 
     pub fn leave(&mut self, now: Time, own: &mut Own) {
         if !matches!(self.phase, Phase::Leaving | Phase::Left) {
-            own.revise(now, |card| (card.state, card.next) = (PeerState::Gone, None));
+            // One that is going is still taken for a holder of its span, which a loading peer is not.
+            let span = if own.card.state == PeerState::Loading { Span::EMPTY } else { own.card.span };
+            own.revise(now, |card| (card.span, card.state, card.next) = (span, PeerState::Gone, None));
             self.enter(Phase::Leaving, now + LEAVE_WAIT);
         }
     }

@@ -126,6 +126,7 @@ impl Server {
     pub fn excuse(&mut self, asleep: Duration) {
         self.hops.values_mut().for_each(|hop| hop.lease_ends += asleep);
         self.admission.excuse(asleep);
+        self.running.iter_mut().for_each(|running| running.began += asleep);
     }
 
     pub fn tick(&mut self, now: Time, own: &mut Own) {
@@ -134,7 +135,10 @@ impl Server {
             self.evict(now, own, key, Refusal::Unknown);
         }
         self.shed_standbys(now, own);
-        if self.speed.judge() {
+        let running = self.running.as_ref();
+        if self.speed.judge()
+            || running.is_some_and(|it| self.speed.judge_unfinished(now - it.began, it.nominal))
+        {
             let (Cost { step_ms, position_ms }, by) = (own.config.cost, self.speed.slowdown);
             own.revise(now, |card| card.cost = Cost { step_ms: step_ms * by, position_ms: position_ms * by });
             self.tell_clients(now, own);

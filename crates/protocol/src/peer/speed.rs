@@ -8,6 +8,8 @@ use crate::Time;
 const BATCHES_A_VERDICT: u32 = 3;
 /// Smaller changes are noise.
 const NOTABLE_CHANGE: f32 = 1.5;
+/// But a batch that is still not done after this has held up every session for long enough.
+const STUCK: Duration = Duration::from_millis(1500);
 /// Batches that should take less than this are not timed, since waking up takes as long.
 const SHORTEST_TIMED: Duration = Duration::from_millis(1);
 /// How long a slow peer with no work waits before it tries itself out.
@@ -46,6 +48,16 @@ impl Speed {
             self.slowdown = if found > NOTABLE_CHANGE { found } else { 1.0 };
         }
         has_changed
+    }
+
+    /// Goes by a batch that has `taken` this long and is not done. True if the slowdown has changed.
+    pub fn judge_unfinished(&mut self, taken: Duration, nominal: Duration) -> bool {
+        let found = taken.div_duration_f32(nominal.max(SHORTEST_TIMED));
+        let is_stuck = taken >= STUCK && found > 2.0 * NOTABLE_CHANGE * self.slowdown;
+        if is_stuck {
+            self.slowdown = found;
+        }
+        is_stuck
     }
 
     /// Everyone leaves a slow peer, so only a trial of its own can show that it has recovered.

@@ -39,6 +39,8 @@ pub(super) struct Hop {
     /// Until then the client feeds it, because its neighbour could not. That has happened so many times.
     pub bypass: (Time, u32),
     pub asked: Option<Asked>,
+    /// When it last said how it is.
+    pub answered: Option<Time>,
     /// Since when it has owed an answer.
     pub owes_since: Option<Time>,
     /// Its connection broke, and nothing has been heard from it since.
@@ -124,6 +126,7 @@ impl Hop {
             unchecked: None,
             bypass: (Time::ZERO, 0),
             asked: None,
+            answered: None,
             owes_since: None,
             was_lost: false,
             card,

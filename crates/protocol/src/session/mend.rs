@@ -1,10 +1,9 @@
 //! Finding hops for the gaps in a chain.
 //!
 //! A session first trusts its view and just opens hops. When that fails, it canvasses: it asks many holders at
-//! once whether they have room, and then prefers those that said yes. Only when every holder of a block has been
-//! asked does it say that there is none, or no room.
+//! once whether they have room, and then prefers those that said yes. Only when every holder that it asked has
+//! answered does it say that there is no room.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use rand::seq::SliceRandom;
@@ -14,7 +13,7 @@ use super::choice::Purpose;
 use super::hop::Role;
 use super::search::longest_wait_ms;
 use crate::client::Shared;
-use crate::route::{first_hole, holes};
+use crate::route::holes;
 use crate::view::Entry;
 use crate::*;
 
@@ -25,17 +24,35 @@ const CANVASS_EVERY: Duration = Duration::from_secs(1);
 const CANVASSED: u16 = 5;
 /// A repair asks them all where there are no more than this, so that a hole shows in one round.
 const FEW_HOLDERS: usize = 128;
-/// Time to hear of holders that the view lacks, before a new session is told that there are none.
-const LOOK_AROUND: Duration = Duration::from_millis(1100);
 
 impl Session {
-    /// Opens hops in the chain's gaps. Says why, if it is sure that one cannot be filled.
-    pub(super) fn mend(&mut self, now: Time, shared: &mut Shared) -> Option<Stall> {
+    /// Opens hops in the chain's gaps. Returns blocks whose holders have all said that they have no room.
+    pub(super) fn mend(&mut self, now: Time, shared: &mut Shared) -> Option<Span> {
         self.search.expire(now, &mut shared.view);
+        let look = self.fill_gaps(now, shared);
+        self.keep_roll(now, shared, look.as_deref().unwrap_or_default());
+        let has_looked = look.is_some();
+        let lacking = look.unwrap_or_else(|| self.search.canvassed.clone());
+        let full =
+            lacking.iter().copied().find(|&hole| has_looked && self.search.has_heard_out(&shared.view, hole));
+        if now < self.search.next_canvass {
+            return full;
+        }
+        // A new session has the whole swarm to choose from, unless most of its picks are silent.
+        let is_in_doubt = self.search.is_wary()
+            && (self.delivery.is_routed() || self.search.silences > self.chain().count() as u32 / 2);
+        if let Some(span) = self.delivery.starving(now).filter(|_| self.is_whole()) {
+            self.canvass(now, shared, vec![span], vec![span], true);
+        } else if has_looked && (!lacking.is_empty() || is_in_doubt) || !self.roll.missing().is_empty() {
+            // Hops that are still being opened may come to nothing too.
+            self.canvass(now, shared, holes(self.all_blocks(), self.granted()), lacking, full.is_some());
+        }
+        full
+    }
+
+    /// Looks through the view, if there are gaps and it is time. Returns the blocks that had no candidate.
+    fn fill_gaps(&mut self, now: Time, shared: &mut Shared) -> Option<Vec<Span>> {
         if self.is_whole() {
-            if let Some(span) = self.delivery.starving(now).filter(|_| now >= self.search.next_canvass) {
-                self.canvass(now, shared, &[span], vec![span], Some(Stall::Capacity(span)));
-            }
             self.search.on_whole();
             return None;
         }
@@ -68,19 +85,7 @@ impl Session {
             }
             self.search.next_look = now + if is_starting { 2 * LOOK_EVERY } else { LOOK_EVERY };
         }
-        let has_looked = self.delivery.delivered > 0
-            || self.search.lacking_since.is_some_and(|since| now - since >= LOOK_AROUND);
-        let stall =
-            self.diagnose(shared, &lacking).filter(|stall| has_looked || matches!(stall, Stall::Capacity(_)));
-        // A new session has the whole swarm to choose from, unless most of its picks are silent.
-        let is_in_doubt =
-            self.search.is_wary() && (!is_starting || self.search.silences > self.chain().count() as u32 / 2);
-        if now >= self.search.next_canvass && (!lacking.is_empty() || is_in_doubt) {
-            // Hops that are still being opened may come to nothing too.
-            let unsure = holes(self.all_blocks(), self.granted());
-            self.canvass(now, shared, &unsure, lacking, stall);
-        }
-        stall
+        Some(lacking)
     }
 
     /// Makes the best hops through `span` the chain there. Returns the blocks that had no candidate.
@@ -102,53 +107,31 @@ impl Session {
         Vec::new()
     }
 
-    /// What the last canvass shows of the blocks that no candidate holds.
-    fn diagnose(&self, shared: &Shared, lacking: &[Span]) -> Option<Stall> {
-        let holders = |hole: Span| {
-            let serving = shared.view.entries().filter(move |entry| {
-                entry.has_blocks()
-                    && entry.card.span.overlaps(hole)
-                    && !self.search.is_dead(entry.card.contact.id)
-            });
-            serving.map(|entry| &entry.card)
-        };
-        let unheld = |hole: &Span| first_hole(*hole, holders(*hole).map(|card| card.span));
-        let has_said_no = |card: &&Arc<Card>| self.search.offers.contains_key(&card.contact.id);
-        let is_full = |hole: &&Span| {
-            let awaited =
-                |card: &Arc<Card>| self.search.asked.contains_key(&card.contact.id) && !has_said_no(&card);
-            holders(**hole).any(|card| has_said_no(&card)) && !holders(**hole).any(awaited)
-        };
-        let asked = || lacking.iter().filter(|&&hole| self.search.was_canvassed(hole));
-        asked()
-            .find_map(unheld)
-            .map(Stall::NoHolder)
-            .or_else(|| asked().find(is_full).copied().map(Stall::Capacity))
-    }
-
-    /// Asks holders of the `gaps` for room, silent ones too, and asks around for more holders.
+    /// Asks holders of the `gaps` for room, silent ones too, and asks around for more holders. Of the blocks that
+    /// are missing from the roll it calls every holder.
     fn canvass(
         &mut self,
         now: Time,
         shared: &mut Shared,
-        gaps: &[Span],
+        gaps: Vec<Span>,
         lacking: Vec<Span>,
-        stall: Option<Stall>,
+        is_full: bool,
     ) {
+        let missing = self.roll.missing();
         let hull = |spans: &[Span]| Some(Span::new(spans.first()?.start, spans.last()?.end));
-        let Some(whole) = hull(gaps) else { return };
+        let Some(whole) = hull(&gaps).or(hull(&missing)) else { return };
         let mut need = self.need(hull(&lacking).unwrap_or(whole), self.claim(Purpose::Repair));
         if !lacking.is_empty() {
             need.catch_up.wait_ms = longest_wait_ms(need.claim);
         }
         let is_new = need.claim == Claim::New;
-        let waiting =
-            !is_new && (matches!(stall, Some(Stall::Capacity(_))) || self.delivery.starving(now).is_some());
+        let waiting = !is_new && (is_full || self.delivery.starving(now).is_some());
         let within = |spans: &[Span], card: &Card| spans.iter().any(|span| span.overlaps(card.span));
         // A newcomer to a full swarm must cost little, so it asks only where it has found nothing.
-        let spans = if is_new && !lacking.is_empty() { &lacking } else { gaps };
+        let spans = if is_new && !lacking.is_empty() { &lacking } else { &gaps };
         let is_wanted = |entry: &&Entry| {
-            !(entry.silent && entry.card.state == PeerState::Gone) && within(spans, &entry.card)
+            !(entry.silent && entry.card.state == PeerState::Gone)
+                && (within(spans, &entry.card) || within(&missing, &entry.card))
         };
         let mut holders: Vec<&Entry> = shared.view.entries().filter(is_wanted).collect();
         holders.shuffle(&mut shared.dice);
@@ -163,6 +146,7 @@ impl Session {
                 self.search.offers.get(&card.contact.id).is_some_and(|(rooms, _)| !rooms.is_empty());
             if offered
                 || are_few
+                || within(&missing, card)
                 || !is_new && within(&lacking, card)
                 || blocks().any(|block| asked[block] < CANVASSED)
             {
@@ -177,6 +161,6 @@ impl Session {
         }
         self.search.canvassed = lacking;
         let neighbours = self.chain().filter(|hop| hop.is_granted).map(|hop| hop.card.contact.clone());
-        shared.ask_about(now, need.span, neighbours, matches!(stall, Some(Stall::NoHolder(_))));
+        shared.ask_about(now, hull(&missing).unwrap_or(need.span), neighbours, !missing.is_empty());
     }
 }

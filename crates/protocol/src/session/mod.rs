@@ -17,6 +17,7 @@ mod hop;
 mod mend;
 mod notice;
 mod panel;
+mod roll;
 mod search;
 mod watch;
 mod wiring;
@@ -31,6 +32,7 @@ use self::delivery::Delivery;
 use self::detour::Plans;
 use self::hop::Hop;
 pub(crate) use self::panel::Panel;
+use self::roll::Roll;
 use self::search::Search;
 use crate::client::Shared;
 use crate::tape::Tape;
@@ -54,6 +56,7 @@ pub(crate) struct Session {
     serial: u32,
     delivery: Delivery,
     search: Search,
+    roll: Roll,
     plans: Plans,
     /// Peers that it must not take.
     shunned: FxHashSet<NodeId>,
@@ -93,6 +96,7 @@ impl Session {
             hops: Vec::new(),
             serial: 0,
             search: Search::default(),
+            roll: Roll::default(),
             plans: Plans::default(),
             shunned: FxHashSet::default(),
             doubt: None,
@@ -171,10 +175,10 @@ impl Session {
         self.tended = now;
         self.judge_silence(now, shared);
         self.take_detours(now, shared);
-        let stall = self.mend(now, shared);
+        let full = self.mend(now, shared);
         self.plan_detours(now, shared);
         self.fit_tapes(shared);
-        self.report(now, shared, stall);
+        self.report(now, shared, full);
         if self.is_over {
             return;
         }

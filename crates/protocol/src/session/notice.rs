@@ -1,22 +1,25 @@
 //! Telling the user how the chain stands: routes, stalls and refusals.
 
+use std::mem::discriminant;
 use std::sync::Arc;
 use std::time::Duration;
 
 use super::Session;
 use super::delivery::NOTICE_AFTER;
 use super::hop::Role;
-use crate::client::Shared;
+use crate::client::{LATELY, Shared};
 use crate::route::first_hole;
 use crate::*;
 
-/// A hole is not announced sooner, which leaves it within the 5 s that are promised.
-const SURE_OF_HOLE: Duration = Duration::from_millis(3500);
 /// A repair that is still catching up or being turned away by then is short of capacity, and the notice says so.
 const LONGEST_REPLAY: Duration = Duration::from_millis(7000);
+/// So is a chain with nothing to repair. That is said later than other things, but within the 5 s that are promised.
+const LONGEST_STEP: Duration = Duration::from_millis(4500);
+/// When a cut heals, old answers come in one burst, though their senders may have gone since.
+const ECHO: Duration = Duration::from_millis(200);
 /// A session that has just been given room is no longer short of it, unless its replay takes longer than this.
 const RELIEF: Duration = Duration::from_secs(2);
-/// How long a new session goes on looking after it first finds no holder, or no room.
+/// How long a new session goes on looking after it first finds no room.
 const REFUSAL_WAIT: Duration = Duration::from_secs(3);
 /// The same, where room is only lacking for the moment.
 const CRUSH_WAIT: Duration = Duration::from_secs(15);
@@ -25,8 +28,8 @@ const FIRST_TOKEN_WAIT: Duration = Duration::from_secs(28);
 const RETRY_AFTER: Duration = Duration::from_secs(5);
 
 impl Session {
-    /// Reports what has changed, given what the search has just found, and gives up if it is time.
-    pub(super) fn report(&mut self, now: Time, shared: &mut Shared, found: Option<Stall>) {
+    /// Reports what has changed, given the blocks that the search has just found `full`, and gives up if it is time.
+    pub(super) fn report(&mut self, now: Time, shared: &mut Shared, full: Option<Span>) {
         let epochs: Vec<u32> = self.chain().map(|hop| hop.key.epoch).collect();
         if self.is_whole() && epochs != self.delivery.route {
             self.delivery.route = epochs;
@@ -35,58 +38,56 @@ impl Session {
         self.delivery.was_mended |=
             !self.is_whole() || self.hops.iter().any(|hop| hop.role == Role::Suspect && hop.since == now);
 
-        let standing = self.standing_stall(shared);
-        let stall = standing.filter(|stall| matches!(stall, Stall::NoHolder(_))).or(found).or(standing);
+        let stall = self.unheld(now, shared).map(Stall::NoHolder).or(self.full(full).map(Stall::Capacity));
         let since = self.delivery.stall.map_or(now, |(_, since)| since);
-        if stall.is_none() && self.delivery.stall.is_some() {
+        let kind = |stall: Stall| discriminant(&stall);
+        if self.delivery.stall.is_some_and(|(last, _)| stall.map(kind) != Some(kind(last))) {
             self.delivery.relieved = now;
         }
         self.delivery.stall = stall.map(|stall| (stall, since));
 
         if let Some(error) = self.reason_to_give_up(now, shared) {
             self.fail(now, shared, error);
-        } else if let Some(notice) = self.notice(now) {
+        } else if let Some(notice) = self.notice(now, shared) {
             self.delivery.notice = Some(notice);
         }
     }
 
-    /// What is left of the last finding. Trying a holder proves nothing, so it stands until one answers.
-    fn standing_stall(&self, shared: &Shared) -> Option<Stall> {
-        match self.delivery.stall?.0 {
-            Stall::NoHolder(span) => {
-                let holders = shared
-                    .view
-                    .entries()
-                    .filter(|entry| entry.has_blocks() && !self.search.is_dead(entry.card.contact.id));
-                let held = self.granted().chain(holders.map(|entry| entry.card.span));
-                let elsewhere = first_hole(self.all_blocks(), held).filter(|_| self.delivery.delivered > 0);
-                first_hole(span, self.granted().chain(self.search.answering(&shared.view)))
-                    .or(elsewhere)
-                    .map(Stall::NoHolder)
-            }
-            Stall::Capacity(span) => first_hole(span, self.granted()).map(Stall::Capacity),
-            Stall::Repairing => None,
+    /// Blocks that have no holder. While connections recover from a cut, no more can be said than was said in it.
+    fn unheld(&self, now: Time, shared: &Shared) -> Option<Span> {
+        let unheld = self.roll.unheld(now);
+        match self.delivery.stall {
+            Some((Stall::NoHolder(told), _)) if shared.touch.is_recovering(now) => unheld.and(Some(told)),
+            _ => unheld,
+        }
+    }
+
+    /// Blocks that have no room. Trying a holder proves nothing, so the last finding stands until one grants it.
+    fn full(&self, found: Option<Span>) -> Option<Span> {
+        match self.delivery.stall {
+            Some((Stall::Capacity(span), _)) => found.or(first_hole(span, self.granted())),
+            _ => found,
         }
     }
 
     fn reason_to_give_up(&self, now: Time, shared: &Shared) -> Option<GenerateError> {
-        let delivery = &self.delivery;
+        let (delivery, touch) = (&self.delivery, &shared.touch);
         let is_new = delivery.delivered == 0;
         let never_started =
             is_new && now - delivery.waiting_since >= FIRST_TOKEN_WAIT && delivery.alarm().is_some();
+        let (stall, since) = delivery.stall.unwrap_or((Stall::Repairing, now));
+        let is_time = match stall {
+            Stall::Repairing => false,
+            _ if !is_new => now - since >= self.request.stall_timeout,
+            Stall::NoHolder(_) => !touch.is_recovering(now),
+            Stall::Capacity(full) if self.is_passing_crush(shared, full) => now - since >= CRUSH_WAIT,
+            Stall::Capacity(_) => now - since >= REFUSAL_WAIT,
+        };
         let busy = |full| GenerateError::Busy { full, retry_after: RETRY_AFTER };
-        let Some((stall, since)) = delivery.stall else {
-            return never_started.then(|| busy(self.all_blocks()));
-        };
-        let limit = match stall {
-            _ if !is_new => self.request.stall_timeout,
-            Stall::Capacity(full) if self.is_passing_crush(shared, full) => CRUSH_WAIT,
-            _ => REFUSAL_WAIT,
-        };
-        (never_started || now - since >= limit).then(|| match stall {
-            Stall::NoHolder(_) if !shared.discovery.has_heard_since(since) => GenerateError::Unreachable,
-            Stall::NoHolder(missing) => GenerateError::NoHolder { missing },
+        (is_time || never_started).then(|| match stall {
             Stall::Capacity(full) => busy(full),
+            _ if touch.is_quiet_for(now, LATELY) || touch.is_recovering(now) => GenerateError::Unreachable,
+            Stall::NoHolder(missing) => GenerateError::NoHolder { missing },
             Stall::Repairing => busy(self.all_blocks()),
         })
     }
@@ -102,22 +103,40 @@ impl Session {
     }
 
     /// Why the next token is held up, if the user should know by now.
-    fn notice(&self, now: Time) -> Option<Stall> {
+    fn notice(&self, now: Time, shared: &Shared) -> Option<Stall> {
         let delivery = &self.delivery;
         let waited = now - delivery.waiting_since;
-        let is_noticeable = delivery.is_stalled() || waited >= NOTICE_AFTER || delivery.stall.is_some();
-        if delivery.delivered == 0 || delivery.alarm().is_none() || !is_noticeable {
+        if delivery.delivered == 0 || delivery.alarm().is_none() {
             return None;
         }
-        // News of a holder that has only just arrived may still be on its way.
-        let is_sure = |stall: &Stall| waited >= SURE_OF_HOLE || !matches!(stall, Stall::NoHolder(_));
-        let crawling = match first_hole(self.all_blocks(), self.granted()) {
-            _ if waited < LONGEST_REPLAY => None,
-            None if now - delivery.relieved < RELIEF => None,
-            None => self.chain().find(|hop| !hop.is_filled).or(self.chain().next()).map(|hop| hop.span),
+        // Another hole may have opened just as this one closed, so its end is told once every block has answered.
+        if matches!(delivery.notice, Some(Stall::NoHolder(_)))
+            && !matches!(delivery.stall, Some((Stall::NoHolder(_), _)))
+            && !self.unheard(shared, |answered| answered >= delivery.relieved + ECHO).is_empty()
+        {
+            return delivery.notice;
+        }
+        if let Some((stall, _)) = delivery.stall {
+            return Some(stall);
+        }
+        let is_mending = delivery.was_mended
+            || self.chain().any(|hop| !hop.is_filled || hop.bypass.0 > delivery.waiting_since);
+        let crawling =
+            self.crawling(now).filter(|_| waited >= if is_mending { LONGEST_REPLAY } else { LONGEST_STEP });
+        let is_due = delivery.is_stalled() || waited >= if is_mending { NOTICE_AFTER } else { LONGEST_STEP };
+        is_due.then(|| crawling.map_or(Stall::Repairing, Stall::Capacity))
+    }
+
+    /// Where a long wait is for compute or links: every hop is there and answers, or holders turn the session away.
+    fn crawling(&self, now: Time) -> Option<Span> {
+        match first_hole(self.all_blocks(), self.granted()) {
+            None if now - self.delivery.relieved < RELIEF => None,
+            None if self.chain().any(|hop| hop.answered.is_none_or(|at| now - at >= LATELY)) => None,
+            None => {
+                let furthest = self.chain().max_by_key(|hop| hop.received);
+                self.chain().find(|hop| !hop.is_filled).or(furthest).map(|hop| hop.span)
+            }
             gap => gap.filter(|_| self.search.was_turned_away()),
-        };
-        let found = delivery.stall.map(|(stall, _)| stall).filter(is_sure);
-        found.or(crawling.map(Stall::Capacity)).or(Some(Stall::Repairing))
+        }
     }
 }

@@ -51,7 +51,7 @@ impl Search {
     pub fn on_offer(&mut self, now: Time, view: &mut View, from: NodeId, rooms: Vec<Span>) {
         self.dead.remove(&from);
         view.answered(now, from, self.asked.remove(&from));
-        if view.get(from).is_some() {
+        if view.get(from).is_some_and(|entry| entry.answered_as_holder().is_some()) {
             if !rooms.is_empty() && self.asked.is_empty() {
                 self.next_look = now;
             }
@@ -73,13 +73,18 @@ impl Search {
         (self.lacking_since, self.herd, self.silences) = (None, 0, 0);
     }
 
-    /// The spans of the holders that have lately answered.
-    pub fn answering(&self, view: &View) -> impl Iterator<Item = Span> {
-        self.offers
-            .keys()
-            .filter_map(|&peer| view.get(peer))
-            .filter(|entry| entry.has_blocks())
-            .map(|entry| entry.card.span)
+    /// Whether every block of `hole` has a holder that has answered the canvass, and no other is still awaited.
+    pub fn has_heard_out(&self, view: &View, hole: Span) -> bool {
+        let holder =
+            |&peer| view.get(peer).filter(|entry| !entry.silent && entry.answered_as_holder().is_some());
+        let is_awaited = |&peer: &NodeId| {
+            let may_answer =
+                view.get(peer).is_some_and(|entry| entry.is_serving() && entry.card.span.overlaps(hole));
+            may_answer && !self.offers.contains_key(&peer) && !self.is_dead(peer)
+        };
+        self.was_canvassed(hole)
+            && first_hole(hole, self.offers.keys().filter_map(holder).map(|entry| entry.card.span)).is_none()
+            && !self.asked.keys().any(is_awaited)
     }
 
     /// Whether some peer has had no room or no time for this repair.

@@ -57,6 +57,7 @@ impl Session {
         let asked = hop.asked.as_ref().filter(|asked| asked.serial == status.serial);
         let asked = asked.map(|asked| (asked.at, asked.fed, asked.confirmed));
         shared.view.answered(now, hop.peer(), asked.map(|(at, ..)| at));
+        hop.answered = Some(now);
         let mut is_news = !std::mem::replace(&mut hop.is_granted, true) | hop.cut.take().is_some();
         (hop.received, hop.was_lost, hop.owes_since) =
             (status.received, false, asked.is_none().then_some(now));
@@ -114,7 +115,7 @@ impl Session {
         }
         for index in 0..self.hops.len() {
             if self.hops[index].peer() == peer {
-                self.hops[index].was_lost = true;
+                (self.hops[index].was_lost, self.hops[index].answered) = (true, None);
                 self.order(now, shared, index, self.duty(now, shared, &self.hops[index]));
             }
         }

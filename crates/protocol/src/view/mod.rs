@@ -58,9 +58,9 @@ impl Entry {
         !self.silent && self.card.state == PeerState::Serving
     }
 
-    /// Whether it is believed to have its blocks still, even if it is about to go.
-    pub fn has_blocks(&self) -> bool {
-        !self.silent && self.card.state != PeerState::Loading
+    /// When it last answered, if it has its blocks still, even as it is about to go.
+    pub fn answered_as_holder(&self) -> Option<Time> {
+        self.answered.filter(|_| self.card.state != PeerState::Loading)
     }
 
     pub fn news(&self, now: Time) -> News {
@@ -195,6 +195,11 @@ impl View {
         entry.silent = true;
         entry.changed = self.cursor;
         true
+    }
+
+    /// Notes that the connection to a peer broke, which may have been its end.
+    pub fn on_lost(&mut self, id: NodeId) {
+        self.entries.entry(id).and_modify(|entry| entry.answered = None);
     }
 
     /// The round trip to a peer, measured or else computed.

@@ -1,0 +1,49 @@
+//! Whether a client is in touch with the swarm, without which the silence of holders proves nothing.
+
+use std::time::Duration;
+
+use crate::Time;
+
+/// A waiting session asks something of every hop more often than this, with time to spare for the answer.
+pub(crate) const LATELY: Duration = Duration::from_millis(2500);
+/// However long it was cut off, all its connections have recovered or been made anew after this.
+const LONGEST_RECOVERY: Duration = Duration::from_secs(12);
+
+#[derive(Default)]
+pub(crate) struct Touch {
+    answered: Option<Time>,
+    /// When it was noticed that nobody answers.
+    lost: Option<Time>,
+    recovered: Time,
+}
+
+impl Touch {
+    pub fn on_answer(&mut self, now: Time) {
+        self.answered = Some(now);
+        // TCP backs off while a cut lasts, so a connection may stay silent for as long again.
+        if let Some(lost) = self.lost.take() {
+            self.recovered = now + (now - lost + 2 * LATELY).min(LONGEST_RECOVERY);
+        }
+    }
+
+    /// For a session that has been asking for [`LATELY`] at least.
+    pub fn check(&mut self, now: Time) {
+        if self.is_quiet_for(now, LATELY) {
+            self.lost.get_or_insert(now);
+        }
+    }
+
+    pub fn is_quiet_for(&self, now: Time, time: Duration) -> bool {
+        self.answered.is_none_or(|at| now - at >= time)
+    }
+
+    /// Whether no node at all answers.
+    pub fn is_lost(&self) -> bool {
+        self.lost.is_some()
+    }
+
+    /// Whether some nodes answer again, while others may still be silent through no fault of theirs.
+    pub fn is_recovering(&self, now: Time) -> bool {
+        !self.is_lost() && now < self.recovered
+    }
+}

@@ -1,0 +1,76 @@
+//! Whether every block still has a holder.
+//!
+//! Cards and rumours prove nothing either way, so there is one rule: a block is held if a holder of it has lately
+//! answered. When none has, all that are known are called, and if none answers that either, it has no holder.
+
+use std::time::Duration;
+
+use super::Session;
+use crate::client::{LATELY, Shared};
+use crate::route::holes;
+use crate::*;
+
+/// Time for a dial and an answer from across the world. With [`LATELY`], it is within the 5 s that are promised.
+const ANSWER_WAIT: Duration = Duration::from_millis(1500);
+/// A roll is kept several times within this. If it was not, the client was not listening.
+const LAPSE: Duration = Duration::from_millis(500);
+
+/// The blocks whose holders are being called.
+#[derive(Default)]
+pub(super) struct Roll {
+    /// For each block, since when. Empty while nothing is in doubt.
+    called: Vec<Option<Time>>,
+    kept: Time,
+}
+
+impl Roll {
+    /// The runs of blocks for which no holder has lately answered.
+    pub fn missing(&self) -> Vec<Span> {
+        runs(self.called.iter().map(Option::is_some))
+    }
+
+    /// The first run of blocks for which no holder has answered the call.
+    pub fn unheld(&self, now: Time) -> Option<Span> {
+        let is_unheld = |called: &Option<Time>| called.is_some_and(|at| now - at >= ANSWER_WAIT);
+        runs(self.called.iter().map(is_unheld)).first().copied()
+    }
+}
+
+impl Session {
+    /// Brings the roll up to date. A session under way doubts every block once it has waited for a while, and a new
+    /// one only those that it has been `lacking`, since it has asked nobody about the rest.
+    pub(super) fn keep_roll(&mut self, now: Time, shared: &mut Shared, lacking: &[Span]) {
+        let is_new = self.delivery.delivered == 0;
+        let since = if is_new { self.search.lacking_since } else { Some(self.delivery.waiting_since) };
+        if self.delivery.alarm().is_none() || since.is_none_or(|since| now - since < LATELY) {
+            return self.roll.called.clear();
+        }
+        shared.touch.check(now);
+        let unheard = self.unheard(shared, |answered| now - answered < LATELY);
+        if now - std::mem::replace(&mut self.roll.kept, now) > LAPSE {
+            self.roll.called.clear();
+        }
+        self.roll.called.resize(self.blocks.into(), None);
+        for (block, called) in (0..).zip(&mut self.roll.called) {
+            let within = |spans: &[Span]| spans.iter().any(|span| span.contains(block));
+            if !within(&unheard) {
+                *called = None;
+            } else if called.is_none() && (!is_new || within(lacking)) {
+                (*called, self.search.next_canvass) = (Some(now), now);
+            }
+        }
+    }
+
+    /// The runs of blocks of which no holder has answered at a time that `counts`.
+    pub(super) fn unheard(&self, shared: &Shared, counts: impl Fn(Time) -> bool) -> Vec<Span> {
+        let hops = self.hops.iter().filter(|hop| hop.answered.is_some_and(&counts)).map(|hop| hop.span);
+        let others = shared.view.entries().filter(|entry| entry.answered_as_holder().is_some_and(&counts));
+        holes(self.all_blocks(), hops.chain(others.map(|entry| entry.card.span)))
+    }
+}
+
+/// The runs of blocks that are marked.
+fn runs(marks: impl ExactSizeIterator<Item = bool>) -> Vec<Span> {
+    let all = Span::new(0, marks.len() as u16);
+    holes(all, (0..).zip(marks).filter(|(_, marked)| !marked).map(|(block, _)| Span::new(block, block + 1)))
+}
