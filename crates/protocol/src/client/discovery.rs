@@ -122,7 +122,6 @@ impl Shared {
         if survey.only.is_some() {
             *survey = Survey { due: now + FIRST_WAIT, only: Some(next.id) };
         }
-        self.discovery.heard = Some(now);
         self.view.set_depth(now, depth);
         self.ask_view(now, next);
     }

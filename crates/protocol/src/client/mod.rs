@@ -128,8 +128,7 @@ impl Client {
 
     fn on_message(&mut self, now: Time, from: NodeId, message: Message) {
         let shared = &mut self.shared;
-        // These two come unasked, so they do not show that the client is heard.
-        if !matches!(message, Message::Outputs { .. } | Message::News(_)) {
+        if message.is_answer() {
             shared.touch.on_answer(now);
         }
         let session = match &message {
@@ -147,6 +146,7 @@ impl Client {
     }
 
     fn on_news(&mut self, now: Time, from: NodeId, message: Message) {
+        let is_answer = message.is_answer();
         let news = match message {
             Message::Surveyed { depth, cursor, news } => {
                 if cursor.is_some() {
@@ -168,7 +168,9 @@ impl Client {
         for news in news {
             self.shared.view.hear(now, news);
         }
-        self.shared.view.answered(now, from, None);
+        if is_answer {
+            self.shared.view.answered(now, from, None);
+        }
         self.shared.view.expire(now);
         self.shared.view.locate(&mut self.shared.dice);
         strands(&mut self.sessions).for_each(|session| session.on_view_changed(now));
@@ -187,6 +189,13 @@ impl Client {
             next.is_some()
         });
         self.wake = wake.into_iter().chain(shared.discovery.wake()).min();
+    }
+}
+
+impl Message {
+    /// Whether it shows that its sender hears the client. Across a one-way cut, the others still arrive.
+    fn is_answer(&self) -> bool {
+        !matches!(self, Message::Outputs { .. } | Message::News(_))
     }
 }
 

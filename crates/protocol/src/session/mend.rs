@@ -130,8 +130,8 @@ impl Session {
         // A newcomer to a full swarm must cost little, so it asks only where it has found nothing.
         let spans = if is_new && !lacking.is_empty() { &lacking } else { &gaps };
         let is_wanted = |entry: &&Entry| {
-            !(entry.silent && entry.card.state == PeerState::Gone)
-                && (within(spans, &entry.card) || within(&missing, &entry.card))
+            let has_left = entry.silent && entry.card.state == PeerState::Gone;
+            within(spans, &entry.card) && !has_left || within(&missing, &entry.card)
         };
         let mut holders: Vec<&Entry> = shared.view.entries().filter(is_wanted).collect();
         holders.shuffle(&mut shared.dice);

@@ -158,10 +158,11 @@ fn an_address_is_all_that_a_volunteer_needs_and_memory_decides_its_span() {
     let offer = peer.process.until_event("offer");
     assert_eq!(peer.process.until_event("serving").json["blocks"], json!([0, 4]));
     swarm.until_listed(&peer);
-    swarm.generate(20, 5).finish();
     let measured = &offer.json["measured"];
     assert!(measured["step_ms"].as_f64().unwrap() + measured["position_ms"].as_f64().unwrap() > 0.0);
     assert_eq!(&status(&swarm.join)["peers"][0]["cost"], measured);
+    // Only now, since work on a busy machine makes a peer raise its cost.
+    swarm.generate(20, 5).finish();
 
     // A block with 16,384 positions takes 18.3 MB.
     let small = swarm.serve("--memory 40MB");
