@@ -2,6 +2,17 @@ import pytest
 from harness import Swarm
 
 
+def pytest_addoption(parser):
+    parser.addoption("--delay-ms", type=float, default=0, help="each way across test_nat.py's internet")
+
+
+def pytest_terminal_summary(terminalreporter):
+    """A skipped test has shown nothing, and that must not pass for success."""
+    for report in terminalreporter.stats.get("skipped", []):
+        terminalreporter.write_sep("!", f"NOT TESTED: {report.nodeid}", red=True, bold=True)
+        terminalreporter.write_line(report.longrepr[2])
+
+
 @pytest.fixture
 def swarm():
     with Swarm() as swarm:

@@ -67,6 +67,29 @@ pub(crate) fn dialable(address: &Address) -> Option<Multiaddr> {
     address.0.parse().ok().map(multiaddr)
 }
 
+/// The address of a guest of `host`: `ID@HOST:PORT`.
+pub(crate) fn through(host: &Contact) -> Address {
+    Address(format!("{}@{}", peer_name(host.id), host.address.0).into())
+}
+
+/// The host that a guest at `address` is reached through.
+pub fn circuit_host(address: &Address) -> Option<JoinAddress> {
+    let (name, socket) = address.0.split_once('@')?;
+    Some(JoinAddress::new(node_id(&name.parse().ok()?)?, socket.parse().ok()?))
+}
+
+/// Where the guests of `host` listen, and are dialed.
+pub(crate) fn circuit(host: &Contact) -> Multiaddr {
+    let place = dialable(&host.address).unwrap_or_else(Multiaddr::empty);
+    place.with(Protocol::P2p(peer_id(host.id))).with(Protocol::P2pCircuit)
+}
+
+pub(crate) fn is_circuit(address: &Multiaddr) -> bool {
+    address.iter().any(|part| part == Protocol::P2pCircuit)
+}
+
+/// `None` if anything but a name follows the port. libp2p's TCP reads an address from its end, so one that
+/// names two sockets would be checked by the first and dialed at the second.
 pub(crate) fn socket_of(address: &Multiaddr) -> Option<SocketAddr> {
     let mut parts = address.iter();
     let ip = match parts.next()? {
@@ -75,7 +98,7 @@ pub(crate) fn socket_of(address: &Multiaddr) -> Option<SocketAddr> {
         _ => return None,
     };
     let Protocol::Tcp(port) = parts.next()? else { return None };
-    Some(SocketAddr::new(ip, port))
+    parts.all(|part| matches!(part, Protocol::P2p(_))).then_some(SocketAddr::new(ip, port))
 }
 
 /// An IPv4 address, or the 64 bits of an IPv6 address that a household is given. All others count as one.
@@ -98,6 +121,16 @@ mod tests {
         let theirs = libp2p::identity::PublicKey::from(identity.0.public()).to_peer_id();
         assert_eq!(peer_id(identity.id()), theirs);
         assert_eq!(node_id(&theirs), Some(identity.id()));
+    }
+
+    #[test]
+    fn a_guest_s_address_names_its_host_and_is_no_socket() {
+        let host = JoinAddress::new(Identity::random().id(), "[::1]:4001".parse().unwrap());
+        assert_eq!(circuit_host(&through(&host.0)), Some(host.clone()));
+        assert_eq!(circuit_host(&host.0.address), None);
+        assert_eq!(dialable(&through(&host.0)), None);
+        assert_eq!(socket_of(&circuit(&host.0)), None);
+        assert_eq!(socket_of(&"/ip4/127.0.0.1/tcp/1/ip4/127.0.0.2/tcp/2".parse().unwrap()), None);
     }
 
     #[test]

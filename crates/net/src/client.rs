@@ -14,6 +14,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use crate::compute::Delays;
 use crate::introduction::check_swarm;
 use crate::node::{self, FAREWELL, News, Node};
+use crate::reach::Standing;
 use crate::session::{Choice, RECEIPT_EVERY, SteeredEvent};
 use crate::{NetError, NodeOptions, Session, Steered};
 
@@ -60,7 +61,14 @@ impl Client {
     pub fn start(options: NodeOptions) -> Result<Client, NetError> {
         let (id, model) = (options.identity.id(), options.model.clone());
         let machine = relay_protocol::Client::new(options.config());
-        let node = Node::new(machine, node::swarm(&options, Mode::Client), options, None, Delays::default())?;
+        let node = Node::new(
+            machine,
+            node::swarm(&options, Mode::Client),
+            options,
+            None,
+            Standing::Client { has_port: false },
+            Delays::default(),
+        )?;
         let (orders, inbox) = mpsc::unbounded_channel();
         let (runs, running) = watch::channel(());
         let mut task = Task {

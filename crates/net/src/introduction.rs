@@ -6,14 +6,14 @@ use std::sync::Arc;
 
 use futures::StreamExt;
 use futures::future::select_ok;
-use libp2p::swarm::SwarmEvent;
 use libp2p::swarm::dial_opts::DialOpts;
-use libp2p::{Stream, StreamProtocol, Swarm};
+use libp2p::swarm::{NetworkBehaviour, SwarmEvent};
+use libp2p::{Stream, StreamProtocol, Swarm, relay};
 use relay_model::ModelInfo;
 use relay_protocol::Contact;
 
-use crate::address::{dialable, peer_id};
-use crate::transport::{self, DIAL_TIMEOUT};
+use crate::address::{circuit, circuit_host, dialable, peer_id};
+use crate::transport::{self, DIAL_TIMEOUT, Means};
 use crate::wire::{Frame, Hello, Inbox, Opened, Opener, Outbox, PROTOCOL};
 use crate::{Edge, Identity, JoinAddress, NetError, NodeOptions, SwarmKey};
 
@@ -56,7 +56,14 @@ async fn ask(JoinAddress(contact): &JoinAddress, key: Option<SwarmKey>) -> io::R
 /// One stream to one node, outside any swarm and under no name. Dropping it hangs up.
 pub(crate) struct Call {
     opened: Opened,
-    _swarm: Swarm<Opener>,
+    _swarm: Swarm<Caller>,
+}
+
+#[derive(NetworkBehaviour)]
+#[behaviour(prelude = "libp2p::swarm::derive_prelude")]
+struct Caller {
+    opener: Opener,
+    relay: relay::client::Behaviour,
 }
 
 impl Call {
@@ -66,12 +73,18 @@ impl Call {
         key: Option<SwarmKey>,
         edge: Option<Arc<dyn Edge>>,
     ) -> io::Result<Call> {
-        let mut swarm = transport::swarm(&Identity::random(), key, edge, Opener::new(protocol));
-        let dial = DialOpts::peer_id(peer_id(to.id)).addresses(dialable(&to.address).into_iter().collect());
-        swarm.dial(dial.build()).map_err(io::Error::other)?;
+        let caller = |means: Means| Caller { opener: Opener::new(protocol), relay: means.relay };
+        let mut swarm = transport::swarm_with_circuits(&Identity::random(), key, edge, caller);
+        let address =
+            circuit_host(&to.address).map(|host| circuit(&host.0)).or_else(|| dialable(&to.address));
+        let dial = DialOpts::peer_id(peer_id(to.id)).addresses(address.into_iter().collect()).build();
+        let connection = dial.connection_id();
+        swarm.dial(dial).map_err(io::Error::other)?;
         loop {
             match swarm.select_next_some().await {
-                SwarmEvent::Behaviour(opened) => return Ok(Call { opened, _swarm: swarm }),
+                SwarmEvent::Behaviour(CallerEvent::Opener(opened)) if opened.connection == connection => {
+                    return Ok(Call { opened, _swarm: swarm });
+                }
                 SwarmEvent::OutgoingConnectionError { error, .. } => return Err(io::Error::other(error)),
                 SwarmEvent::ConnectionClosed { .. } => return Err(io::ErrorKind::ConnectionAborted.into()),
                 _ => {}

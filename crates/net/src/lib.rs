@@ -55,6 +55,7 @@ mod monitor;
 mod node;
 mod options;
 mod peer;
+mod reach;
 mod session;
 mod timer;
 mod transport;
@@ -62,7 +63,7 @@ mod wakeups;
 mod weights;
 mod wire;
 
-pub use address::{JoinAddress, peer_name};
+pub use address::{JoinAddress, circuit_host, peer_name};
 pub use bandwidth::Bandwidth;
 pub use client::Client;
 pub use edge::{Edge, Substream};

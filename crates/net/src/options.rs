@@ -84,8 +84,11 @@ pub struct PeerOptions {
     pub node: NodeOptions,
     /// Where to listen. Port 0 picks a free one.
     pub listen: SocketAddr,
-    /// Where others are told to dial, if not where it listens: a router's forwarded port, say.
+    /// Where others are told to dial, if not where it listens: a router's forwarded port, say. Port 0 is the one
+    /// that it listens on. Without this the peer finds out whether and where it can be dialed.
     pub announce: Option<SocketAddr>,
+    /// How many peers that cannot be dialed may be reached through this one, if it can.
+    pub guests: usize,
     /// Which blocks it may hold.
     pub holding: Holding,
     /// Positions of attention cache that it has room for, in each block.
@@ -99,12 +102,16 @@ pub struct PeerOptions {
 }
 
 impl PeerOptions {
+    /// Enough that one peer in ten being reachable will do, with room for the guests of a host that is lost.
+    pub const GUESTS: usize = 16;
+
     /// A peer on a free port of loopback, as fast as its machine.
     pub fn new(node: NodeOptions, holding: Holding) -> PeerOptions {
         PeerOptions {
             node,
             listen: (Ipv4Addr::LOCALHOST, 0).into(),
             announce: None,
+            guests: PeerOptions::GUESTS,
             holding,
             cache_positions: 65_536,
             measured: Cost::default(),

@@ -10,7 +10,7 @@ use futures::StreamExt;
 use libp2p::Swarm;
 use libp2p::kad::Mode;
 use libp2p::swarm::SwarmEvent;
-use relay_protocol::{Cost, PeerConfig, PeerEvent, Time};
+use relay_protocol::{Address, Cost, PeerConfig, PeerEvent, Time};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
 
@@ -18,6 +18,7 @@ use crate::address::{multiaddr, socket_of};
 use crate::compute::Delays;
 use crate::introduction::check_swarm;
 use crate::node::{self, Behaviour, FAREWELL, News, Node};
+use crate::reach::{Guest, Standing, probe, start_hosting};
 use crate::{JoinAddress, Monitor, NetError, PeerOptions, Report};
 
 /// An owner who lets so many events pile up misses the later ones.
@@ -28,6 +29,8 @@ type Events = mpsc::Sender<Result<PeerEvent, NetError>>;
 /// Serves blocks from a task of the current runtime. Dropping it stops the peer at once, like a crash.
 pub struct Peer {
     address: JoinAddress,
+    /// For a guest, which others cannot join by.
+    joined_by: Option<JoinAddress>,
     leave: mpsc::Sender<()>,
     monitor: Monitor,
     events: mpsc::Receiver<Result<PeerEvent, NetError>>,
@@ -42,16 +45,27 @@ impl Peer {
         Peer::start(options).await
     }
 
-    /// Starts whether or not the swarm can be reached just now.
+    /// Starts whether or not the swarm can be reached just now. Behind a router it takes some seconds to find out.
     pub async fn start(options: PeerOptions) -> Result<Peer, NetError> {
         let mut swarm = node::swarm(&options.node, Mode::Server);
         let bound = listen(&mut swarm, options.listen).await;
         let bound = bound.map_err(|source| NetError::Listen { address: options.listen, source })?;
-        let socket = options.announce.unwrap_or(bound);
+        let public = match options.announce {
+            None => probe(&mut swarm, &options.node, bound).await,
+            Some(at) if at.port() == 0 => Some((at.ip(), bound.port()).into()),
+            announced => announced,
+        };
+        if let Some(socket) = public.filter(|socket| !socket.ip().is_loopback()) {
+            start_hosting(&mut swarm, socket, options.guests);
+        }
+        let standing = public.map_or_else(|| Standing::Guest(Guest::new()), |_| Standing::Reachable);
+        let joined_by = options.node.join.first().filter(|_| public.is_none()).cloned();
+        let socket = public.unwrap_or(bound);
         let address = JoinAddress::new(options.node.identity.id(), socket);
         let config = PeerConfig {
             node: options.node.config(),
-            address: address.0.address.clone(),
+            // A guest has none until it has a host.
+            address: public.map_or(Address("".into()), |_| address.0.address.clone()),
             holding: options.holding,
             cache_positions: options.cache_positions,
             cost: Cost {
@@ -62,7 +76,7 @@ impl Peer {
         };
         let delays = Delays { batch: options.cost, block_load: options.load_time };
         let machine = relay_protocol::Peer::new(Time::ZERO, config);
-        let node = Node::new(machine, swarm, options.node, Some(socket), delays)?;
+        let node = Node::new(machine, swarm, options.node, Some(socket), standing, delays)?;
 
         let (leave, orders) = mpsc::channel(1);
         let (monitor, questions) = mpsc::channel(1);
@@ -71,12 +85,17 @@ impl Peer {
             let end = run(node, orders, questions, &sender).await;
             let _ = sender.send(end.map(|()| PeerEvent::Left)).await;
         });
-        Ok(Peer { address, leave, monitor: Monitor(monitor), events })
+        Ok(Peer { address, joined_by, leave, monitor: Monitor(monitor), events })
     }
 
-    /// What others can join it by.
+    /// Where it is dialed. Behind a router, that works only from its own side.
     pub fn address(&self) -> &JoinAddress {
         &self.address
+    }
+
+    /// What anyone can join its swarm by: its own address, unless it cannot be dialed.
+    pub fn join_address(&self) -> &JoinAddress {
+        self.joined_by.as_ref().unwrap_or(&self.address)
     }
 
     /// A handle for asking how it is doing.
@@ -115,6 +134,10 @@ async fn run(
             });
         }
         node.drive(cx)?;
+        if let Some((address, circuit)) = node.reach.guest().and_then(Guest::news) {
+            node.machine.lodge(node.now(), address, circuit);
+            cx.waker().wake_by_ref();
+        }
         while let Some(News::Event(event)) = node.news.pop_front() {
             tracing::info!(?event, "the peer's part has changed");
             if event == PeerEvent::Left {

@@ -27,6 +27,8 @@ pub struct Card {
     pub cost: Cost,
     /// Its link.
     pub link: Link,
+    /// Set if it cannot be dialed, and is reached through a host.
+    pub circuit: Option<Circuit>,
     /// Where it is, once it knows.
     pub place: Option<Place>,
     /// Positions of cache that it has in each block.
@@ -39,6 +41,15 @@ pub struct Card {
     pub steps_per_s: f32,
     /// The share of the last few seconds in which its uplink was sending.
     pub uplink_share: f32,
+}
+
+/// What it costs that a peer is reached through a host.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Circuit {
+    /// Between the peer and its host. No way through the host is longer than the straight one by more.
+    pub round_trip_ms: u16,
+    /// How many of its latest rows came that way, since no direct one was found.
+    pub relayed_percent: u8,
 }
 
 /// Where a peer is in its life.

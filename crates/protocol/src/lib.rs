@@ -57,7 +57,7 @@ mod time;
 mod view;
 mod work;
 
-pub use card::{Card, PeerState};
+pub use card::{Card, Circuit, PeerState};
 pub use cell::{Cell, Shelf};
 pub use client::Client;
 pub use compass::Place;

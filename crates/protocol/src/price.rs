@@ -29,7 +29,14 @@ impl Price {
         let row_ms = card.link.up_ms(position_bytes);
         let link_share = (steps_per_ms * row_ms * COPIES).min(MOST_BUSY);
         let link_ms = row_ms * (steps_per_ms * batch_ms / 2.0 + 1.0 / (1.0 - link_share * link_share));
-        Price { fixed: busy * 1.5 * batch_ms + link_ms, per_block: (1.0 - busy) * card.cost.block_ms(1.0) }
+        // A host sends each row once more, on a link that is taken to be like its guest's.
+        let circuit_ms = card.circuit.map_or(0.0, |circuit| {
+            (f32::from(circuit.round_trip_ms) + link_ms) * f32::from(circuit.relayed_percent) / 100.0
+        });
+        Price {
+            fixed: busy * 1.5 * batch_ms + link_ms + circuit_ms,
+            per_block: (1.0 - busy) * card.cost.block_ms(1.0),
+        }
     }
 
     pub fn scaled(self, by: f32) -> Price {

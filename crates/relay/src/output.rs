@@ -4,7 +4,7 @@ use std::fmt::Display;
 use std::io::{self, Write};
 
 use clap::builder::BoolishValueParser;
-use relay_net::{JoinAddress, peer_name};
+use relay_net::{Peer, peer_name};
 use relay_protocol::{Cost, NodeId, Span};
 use serde::Serialize;
 
@@ -35,6 +35,10 @@ pub enum Event {
     },
     Serving {
         blocks: [u16; 2],
+    },
+    /// `serve` cannot be dialed, and is now reached through this peer.
+    Circuit {
+        host: String,
     },
     /// What `serve` has made of its machine.
     Offer {
@@ -105,8 +109,8 @@ pub enum Event {
 }
 
 impl Event {
-    pub fn listening(address: &JoinAddress) -> Event {
-        Event::Listening { peer: peer_name(address.0.id), address: address.to_string() }
+    pub fn listening(peer: &Peer) -> Event {
+        Event::Listening { peer: peer_name(peer.address().0.id), address: peer.join_address().to_string() }
     }
 }
 

@@ -4,8 +4,8 @@ use std::fmt;
 use std::sync::Arc;
 
 use relay_model::ModelInfo;
-use relay_net::{Client, peer_name};
-use relay_protocol::{Card, Cost, PeerState, Span};
+use relay_net::{Client, circuit_host, peer_name};
+use relay_protocol::{Card, Circuit, Cost, PeerState, Span};
 use serde::Serialize;
 
 use crate::flags;
@@ -49,6 +49,11 @@ struct Peer {
     blocks: [u16; 2],
     free_positions: u32,
     cost: Cost,
+    /// The host of one that cannot be dialed.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    host: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    circuit: Option<Circuit>,
 }
 
 impl Status {
@@ -71,6 +76,8 @@ impl Status {
             blocks: ends(card.span),
             free_positions: card.free_positions,
             cost: card.cost,
+            host: circuit_host(&card.contact.address).map(|host| peer_name(host.0.id)),
+            circuit: card.circuit,
         });
         Status { model: model.name.clone(), blocks: blocks.collect(), peers: peers.collect() }
     }

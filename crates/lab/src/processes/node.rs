@@ -135,6 +135,8 @@ impl Host {
         let (options, edge) = self.equip(node, spec, identity);
         let options = PeerOptions {
             listen,
+            // A scenario has no routers, and may start a peer while it is cut off.
+            announce: Some(listen),
             cache_positions: offer.cache_positions,
             cost: offer.cost,
             load_time: Duration::from_secs_f64(offer.load_s),

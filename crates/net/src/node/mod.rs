@@ -1,5 +1,6 @@
 //! The loop that drives one state machine: its sockets, its DHT, its computing and its timeouts.
 
+mod circuits;
 #[cfg(test)]
 mod tests;
 
@@ -17,9 +18,10 @@ use libp2p::swarm::{NetworkBehaviour, SwarmEvent};
 use relay_protocol::{Floats, Input, Machine, Output, SessionId, Time, Work};
 use rustc_hash::FxHashSet;
 
-use crate::address::{host_of, node_id};
+use crate::address::{node_id, peer_id};
 use crate::compute::{Compute, Delays};
 use crate::dht::{self, Dht, Kademlia};
+use crate::reach::{Circuits, Gate, Hosting, Reach, Standing};
 use crate::wakeups::{Source, Wakeups};
 use crate::weights::{Fetcher, Giver, WEIGHTS_PROTOCOL};
 use crate::wire::{Heard, Hello, Opener, PROTOCOL, Wire};
@@ -45,22 +47,27 @@ pub struct Behaviour {
     /// Only for a checkpoint: other models have no weights to pass on.
     weights: Toggle<Opener>,
     kademlia: Kademlia,
+    pub circuits: Gate<Circuits>,
+    /// Only for a peer that other machines can dial.
+    pub hosting: Toggle<Gate<Hosting>>,
 }
 
 /// The swarm for a node, not yet listening.
 pub fn swarm(options: &NodeOptions, mode: Mode) -> Swarm<Behaviour> {
     // Callers beyond these are turned away, and see a failed dial. They fit a bootstrap node's crowd.
     let limits = ConnectionLimits::default()
-        .with_max_pending_incoming(Some(2048))
+        .with_max_pending_incoming(Some(if mode == Mode::Client { 0 } else { 2048 }))
         .with_max_established_incoming(Some(16_384))
         .with_max_established_per_peer(Some(8));
-    let behaviour = Behaviour {
+    let behaviour = |means| Behaviour {
         limits: connection_limits::Behaviour::new(limits),
         opener: Opener::new(PROTOCOL),
         weights: options.model.checkpoint().map(|_| Opener::answering(WEIGHTS_PROTOCOL)).into(),
         kademlia: dht::kademlia(options, mode),
+        circuits: Circuits::gated(peer_id(options.identity.id()), means),
+        hosting: None.into(),
     };
-    transport::swarm(&options.identity, options.key, options.edge.clone(), behaviour)
+    transport::swarm_with_circuits(&options.identity, options.key, options.edge.clone(), behaviour)
 }
 
 /// What a node has for its owner.
@@ -83,6 +90,8 @@ pub struct Node<M: Machine> {
     pub giver: Giver,
     /// The latest first.
     pub acquaintances: VecDeque<JoinAddress>,
+    pub reach: Reach,
+    joined_by: Vec<JoinAddress>,
     swarm: Swarm<Behaviour>,
     /// Polling the swarm costs more than a message does, so it is done only when there is cause.
     swarm_source: Source<()>,
@@ -93,6 +102,7 @@ pub struct Node<M: Machine> {
     /// When the machine's clock read zero.
     started: Instant,
     next_sweep: Instant,
+    last_beat: Instant,
     alarm: Alarm,
 }
 
@@ -102,6 +112,7 @@ impl<M: Machine> Node<M> {
         mut swarm: Swarm<Behaviour>,
         options: NodeOptions,
         listens: Option<SocketAddr>,
+        standing: Standing,
         delays: Delays,
     ) -> Result<Node<M>, NetError> {
         let timer = options.timer.clone().map_or_else(Timer::start, Ok).map_err(NetError::Timer)?;
@@ -109,6 +120,9 @@ impl<M: Machine> Node<M> {
         // A peer asks itself who holds what, since those that it joined by may be gone.
         let own = listens.map(|socket| JoinAddress::new(options.identity.id(), socket));
         let fetcher = Fetcher::new(&options, own);
+        // A guest must stay out of others' tables, and so keeps no shelves.
+        let listens = listens.filter(|_| matches!(standing, Standing::Reachable));
+        swarm.behaviour_mut().kademlia.set_mode(Some(listens.map_or(Mode::Client, |_| Mode::Server)));
         Ok(Node {
             machine,
             news: VecDeque::new(),
@@ -116,6 +130,8 @@ impl<M: Machine> Node<M> {
             tally: Tally::default(),
             giver: Giver::new(&options),
             acquaintances: VecDeque::new(),
+            reach: Reach::new(standing),
+            joined_by: options.join.clone(),
             dht: Dht::new(&mut swarm.behaviour_mut().kademlia, &options),
             swarm,
             swarm_source: swarm_wakeups.source(()),
@@ -127,6 +143,7 @@ impl<M: Machine> Node<M> {
             compute: Compute::new(options.model, fetcher, delays, options.edge, timer.alarm()),
             started,
             next_sweep: started + SWEEP_EVERY,
+            last_beat: started,
             alarm: timer.alarm(),
         })
     }
@@ -157,8 +174,12 @@ impl<M: Machine> Node<M> {
                 cx.waker().wake_by_ref();
             }
         }
-        let deadline =
-            self.machine_deadline().into_iter().chain(self.dht.deadline()).fold(self.next_sweep, Ord::min);
+        let deadline = self
+            .machine_deadline()
+            .into_iter()
+            .chain(self.dht.deadline())
+            .chain(self.next_beat())
+            .fold(self.next_sweep, Ord::min);
         self.alarm.set(Some(deadline), cx.waker());
         Ok(())
     }
@@ -194,14 +215,20 @@ impl<M: Machine> Node<M> {
     fn hear(&mut self) {
         while let Some(heard) = self.wire.next_heard() {
             match heard {
-                Heard::Message(from, host, message) => self.feed(Input::Message { from, host, message }),
+                Heard::Message(from, host, message) => {
+                    self.note_way(from, &message);
+                    self.feed(Input::Message { from, host, message });
+                }
                 Heard::Lost(node) => self.feed(Input::Lost(node)),
                 Heard::Listens(node, socket) => {
                     self.acquaintances.retain(|known| known.0.id != node);
                     self.acquaintances.push_front(JoinAddress::new(node, socket));
                     self.acquaintances.truncate(MOST_ACQUAINTANCES);
                     self.with_dht(|dht, kad| dht.on_hello(kad, node, socket));
+                    self.dial_back_if_relayed(node, socket);
                 }
+                Heard::Wanted(guest, host) => self.dial_through(guest, host),
+                Heard::Seen(connection, at) => self.on_seen(connection, at),
                 Heard::Broken(connection) => drop(self.swarm.close_connection(connection)),
             }
         }
@@ -214,6 +241,9 @@ impl<M: Machine> Node<M> {
         }
         if self.dht.deadline().is_some_and(|deadline| deadline <= now) {
             self.with_dht(|dht, kad| dht.on_time(kad, now));
+        }
+        if self.next_beat().is_some_and(|beat| beat <= now) {
+            self.beat(now);
         }
         if self.next_sweep <= now {
             self.next_sweep = now + SWEEP_EVERY;
@@ -266,18 +296,23 @@ impl<M: Machine> Node<M> {
                 }
             }
             SwarmEvent::ConnectionEstablished { peer_id, connection_id, endpoint, .. } => {
-                let host = host_of(endpoint.get_remote_address());
                 match node_id(&peer_id) {
-                    Some(node) => self.wire.on_connected(node, host, connection_id, endpoint.is_dialer()),
+                    Some(node) => self.on_connected(node, connection_id, &endpoint),
                     None => drop(self.swarm.close_connection(connection_id)),
                 }
             }
-            SwarmEvent::ConnectionClosed { connection_id, .. } => self.wire.on_disconnected(connection_id),
-            SwarmEvent::OutgoingConnectionError { peer_id: Some(peer), error, .. } => {
+            SwarmEvent::ConnectionClosed { connection_id, .. } => {
+                self.wire.on_disconnected(connection_id);
+                self.on_ended(connection_id);
+            }
+            SwarmEvent::OutgoingConnectionError { peer_id: Some(peer), connection_id, error } => {
                 tracing::debug!(%peer, %error, "a dial failed");
                 self.dht.on_dial_failed(kademlia, &peer);
-                node_id(&peer).into_iter().for_each(|node| self.wire.on_dial_failed(node));
+                self.on_ended(connection_id);
+                node_id(&peer).into_iter().for_each(|node| self.give_up_unless_dialing(node));
             }
+            SwarmEvent::Behaviour(BehaviourEvent::Circuits(event)) => self.on_circuit_event(event),
+            SwarmEvent::ListenerClosed { listener_id, .. } => self.reach.on_listener_closed(listener_id),
             _ => {}
         }
     }

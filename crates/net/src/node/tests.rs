@@ -77,7 +77,15 @@ impl Theatre {
         };
         self.cards.push(Card::clone(relay_protocol::Peer::new(Time::ZERO, config).card()));
         self.nodes.push(Some(
-            Node::new(Puppet::default(), swarm, options, Some(socket), Delays::default()).unwrap(),
+            Node::new(
+                Puppet::default(),
+                swarm,
+                options,
+                Some(socket),
+                Standing::Reachable,
+                Delays::default(),
+            )
+            .unwrap(),
         ));
         self.nodes.len() - 1
     }

@@ -1,6 +1,7 @@
 //! One connection's stream, from its hello to its bye.
 
 use std::io;
+use std::net::SocketAddr;
 use std::pin::Pin;
 use std::task::{Poll, ready};
 use std::time::{Duration, Instant};
@@ -26,11 +27,20 @@ const IDLE_UNUSED: Duration = Duration::from_secs(4);
 /// How much longer a side waits for the bye that is due from the other.
 const PATIENCE: Duration = Duration::from_secs(60);
 
+/// A channel with a pulse is dropped once so many beats in a row have gone unanswered.
+const MOST_MISSED_BEATS: u8 = 4;
+
 pub struct Channel {
     pub node: NodeId,
     pub host: Host,
     /// Only the dialer closes an idle channel, since it alone is sure to be able to dial again.
     dialed: bool,
+    /// Where the other side is. `None` for a circuit.
+    remote: Option<SocketAddr>,
+    /// Beats sent since anything was heard, if it has a pulse.
+    missed_beats: Option<u8>,
+    /// It is written, but not read.
+    is_held: bool,
     stream: Option<(Stream, Lease)>,
     inbox: Inbox,
     outbox: Outbox,
@@ -52,6 +62,7 @@ impl Channel {
         node: NodeId,
         host: Host,
         dialed: bool,
+        remote: Option<SocketAddr>,
         waiting: Option<Outbox>,
         source: Source<ConnectionId>,
     ) -> Channel {
@@ -59,6 +70,9 @@ impl Channel {
             node,
             host,
             dialed,
+            remote,
+            missed_beats: None,
+            is_held: false,
             stream: None,
             inbox: Inbox::default(),
             used: waiting.is_some(),
@@ -88,6 +102,30 @@ impl Channel {
 
     pub fn keep(&mut self) {
         (self.kept, self.quiet_since) = (true, None);
+    }
+
+    pub fn is_circuit(&self) -> bool {
+        self.remote.is_none()
+    }
+
+    pub fn has_pulse(&self) -> bool {
+        self.missed_beats.is_some()
+    }
+
+    pub fn hold(&mut self, is_held: bool) {
+        self.is_held = is_held;
+        self.wake();
+    }
+
+    /// Beats are counted and not timed, so that a node which was frozen does not blame the other side.
+    pub fn beat(&mut self) -> io::Result<()> {
+        let remote = self.remote.ok_or_else(|| invalid("a beat within a circuit"))?;
+        let missed = *self.missed_beats.insert(self.missed_beats.map_or(0, |missed| missed + 1));
+        if missed > MOST_MISSED_BEATS {
+            return Err(io::ErrorKind::TimedOut.into());
+        }
+        self.wake();
+        if self.said_bye { Ok(()) } else { self.outbox.push(&Frame::Beat(remote), None) }
     }
 
     /// Whether its breaking would be news to the state machine.
@@ -126,9 +164,16 @@ impl Channel {
             ready!(written)?;
             return Pin::new(stream).poll_close(cx).map_ok(|()| None);
         }
+        if self.is_held {
+            return Poll::Pending;
+        }
         let frame = ready!(self.inbox.poll_frame(cx, stream, scratch))?;
+        self.missed_beats = self.missed_beats.and(Some(0));
         match (&frame, self.trusted) {
             (Frame::Message(_), true) => (self.used, self.quiet_since) = (true, None),
+            // It is for the dialer to say how long the connection is wanted.
+            (Frame::Beat(_), true) if !self.dialed => self.keep(),
+            (Frame::Beat(_), true) => {}
             (Frame::Bye, _) => self.heard_bye = true,
             (Frame::Hello(_), false) => {}
             _ => return Poll::Ready(Err(invalid("a message without a hello that names our model"))),

@@ -25,6 +25,8 @@ pub enum Frame {
     Message(Message),
     /// Each side's last. A stream that ends without it is broken.
     Bye,
+    /// A sign of life, on a connection that carries circuits. It says where the sender sees the receiver.
+    Beat(SocketAddr),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

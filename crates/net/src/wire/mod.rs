@@ -1,6 +1,7 @@
 //! Messages between nodes: one ordered stream on each connection, dialed on demand.
 
 mod channel;
+mod circuit;
 mod frame;
 mod opener;
 
@@ -13,15 +14,16 @@ use std::task::{Context, Poll};
 use std::time::Instant;
 
 use channel::Channel;
+pub use circuit::BEAT_EVERY;
 pub use frame::{Frame, Hello, Inbox, Outbox};
 use libp2p::Swarm;
 use libp2p::swarm::dial_opts::{DialOpts, PeerCondition};
 use libp2p::swarm::{ConnectionId, DialError, NetworkBehaviour};
 pub use opener::{Opened, Opener, PROTOCOL};
-use relay_protocol::{Address, Host, Message, NodeId};
+use relay_protocol::{Address, Contact, Host, Message, NodeId};
 use rustc_hash::FxHashMap;
 
-use crate::address::{dialable, peer_id};
+use crate::address::{circuit_host, dialable, peer_id};
 use crate::wakeups::Wakeups;
 use crate::{Edge, peer_name};
 
@@ -34,6 +36,10 @@ pub enum Heard {
     Listens(NodeId, SocketAddr),
     Message(NodeId, Host, Message),
     Lost(NodeId),
+    /// Messages wait for a guest, which has to be dialed through this host.
+    Wanted(NodeId, Contact),
+    /// The other side of a connection with a pulse sees this node there.
+    Seen(ConnectionId, SocketAddr),
     /// A connection is of no more use.
     Broken(ConnectionId),
 }
@@ -48,6 +54,8 @@ pub struct Wire {
     open: FxHashMap<NodeId, Vec<ConnectionId>>,
     /// Messages that wait for a dial, until it times out.
     dialing: FxHashMap<NodeId, Outbox>,
+    /// The channels that have a pulse.
+    watched: Vec<ConnectionId>,
     wakeups: Wakeups<ConnectionId>,
     woken: Vec<ConnectionId>,
     scratch: Box<[u8]>,
@@ -62,6 +70,7 @@ impl Wire {
             channels: FxHashMap::default(),
             open: FxHashMap::default(),
             dialing: FxHashMap::default(),
+            watched: Vec::new(),
             wakeups: Wakeups::new(),
             woken: Vec::new(),
             scratch: vec![0; 16 << 10].into(),
@@ -87,7 +96,9 @@ impl Wire {
             return false;
         }
         let dials = !self.dialing.contains_key(&to);
-        if dials {
+        if let Some(host) = address.and_then(circuit_host) {
+            self.heard.push_back(Heard::Wanted(to, host.0));
+        } else if dials {
             let Some(address) = address else { return false };
             let dial = DialOpts::peer_id(peer_id(to)).addresses(dialable(address).into_iter().collect());
             // If Kademlia is dialing already, its connection will do.
@@ -105,9 +116,22 @@ impl Wire {
         dials
     }
 
-    pub fn on_connected(&mut self, node: NodeId, host: Host, connection: ConnectionId, dialed: bool) {
-        let channel =
-            Channel::new(node, host, dialed, self.dialing.remove(&node), self.wakeups.source(connection));
+    pub fn on_connected(
+        &mut self,
+        node: NodeId,
+        host: Host,
+        connection: ConnectionId,
+        dialed: bool,
+        remote: Option<SocketAddr>,
+    ) {
+        let channel = Channel::new(
+            node,
+            host,
+            dialed,
+            remote,
+            self.dialing.remove(&node),
+            self.wakeups.source(connection),
+        );
         self.channels.insert(connection, channel);
         self.open.entry(node).or_default().push(connection);
     }
@@ -194,16 +218,36 @@ impl Wire {
             let (node, host) = (channel.node, channel.host);
             match channel.poll(&mut self.scratch, self.edge.as_deref())? {
                 Poll::Pending => return Ok(()),
-                Poll::Ready(None) => drop(self.channels.remove(&connection)),
+                Poll::Ready(None) => {
+                    // libp2p would keep these open for ever.
+                    if channel.is_circuit() || channel.has_pulse() {
+                        self.heard.push_back(Heard::Broken(connection));
+                    }
+                    self.channels.remove(&connection);
+                }
                 Poll::Ready(Some(Frame::Message(message))) => {
                     self.heard.push_back(Heard::Message(node, host, message))
                 }
-                Poll::Ready(Some(Frame::Bye)) => self.close(connection),
+                Poll::Ready(Some(Frame::Beat(seen))) => {
+                    self.heard.push_back(Heard::Seen(connection, seen));
+                    if !channel.has_pulse() {
+                        self.watch(connection);
+                    }
+                }
+                Poll::Ready(Some(Frame::Bye)) => {
+                    if channel.is_circuit() {
+                        self.on_circuit_drained(node);
+                    }
+                    self.close(connection);
+                }
                 Poll::Ready(Some(Frame::Hello(hello))) => {
                     let model = |hello: &Hello| hello.model.as_ref().map(|model| model.id);
                     if model(&hello) == model(&self.hello) {
                         channel.trust();
                         self.heard.extend(hello.listens.map(|socket| Heard::Listens(node, socket)));
+                        if !channel.is_circuit() {
+                            self.leave_circuits(node, connection);
+                        }
                     } else {
                         if let Some(model) = &hello.model {
                             tracing::warn!(
@@ -242,6 +286,9 @@ impl Wire {
             tracing::debug!(node = ?channel.node, %error, "a connection broke");
         }
         self.forget(channel.node, connection);
+        if channel.is_circuit() {
+            self.on_circuit_drained(channel.node);
+        }
         self.heard.push_back(Heard::Broken(connection));
         if channel.is_missed() {
             self.heard.push_back(Heard::Lost(channel.node));

@@ -73,10 +73,10 @@ impl NetworkBehaviour for Opener {
         _: ConnectionId,
         _: PeerId,
         _: &Multiaddr,
-        _: Endpoint,
+        role: Endpoint,
         _: PortUse,
     ) -> Result<Handler, ConnectionDenied> {
-        Ok(self.handler(true))
+        Ok(self.handler(role.is_dialer()))
     }
 
     fn on_swarm_event(&mut self, _: FromSwarm) {}

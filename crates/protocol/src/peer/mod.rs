@@ -95,6 +95,7 @@ impl Peer {
             steps_per_s: 0.0,
             uplink_share: 0.0,
             link: node.link,
+            circuit: None,
             place: None,
         });
         let (view, outbox) = (View::new(node.id, &node.model), Outbox::new(node));
@@ -119,6 +120,20 @@ impl Peer {
         self.mover.leave(now, &mut self.own);
         self.publish_if_changed(now, &before);
         self.next_tick = now;
+    }
+
+    /// From now on it is reached at `address`, through a host.
+    pub fn lodge(&mut self, now: Time, address: Address, circuit: Circuit) {
+        let own = &mut self.own;
+        let has_moved = address != own.card.contact.address;
+        own.revise(now, |card| (card.contact.address, card.circuit) = (address, Some(circuit)));
+        if has_moved {
+            // Its clients may have lost it with its old host, and hear of it from its neighbours.
+            self.gossip.spread(own.card.contact.id);
+            self.gossip.greet_neighbours(now, own);
+            self.server.tell_clients(now, own);
+            self.announce(now);
+        }
     }
 
     /// What it now says of itself.

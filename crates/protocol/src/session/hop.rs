@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use crate::client::Shared;
 use crate::feed::Feed;
+use crate::view::View;
 use crate::*;
 
 pub(super) struct Hop {
@@ -130,6 +131,15 @@ impl Hop {
             owes_since: None,
             was_lost: false,
             card,
+        }
+    }
+
+    /// A peer that is reached through a host may have moved to another.
+    pub fn follow(&mut self, view: &View) {
+        if self.card.circuit.is_some()
+            && let Some(entry) = view.get(self.peer()).filter(|entry| entry.card.contact != self.card.contact)
+        {
+            self.card = entry.card.clone();
         }
     }
 

@@ -32,6 +32,7 @@ impl Session {
             self.next_renewal = now + RENEW_EVERY;
         }
         let mut next = self.next_renewal;
+        self.hops.iter_mut().for_each(|hop| hop.follow(&shared.view));
         for index in 0..self.hops.len() {
             let hop = &self.hops[index];
             let (duty, every) = (self.duty(now, shared, hop), self.inquire_every(now, hop));

@@ -136,7 +136,9 @@ impl View {
             }
         }
         let role = |card: &Card| (card.span, card.state, card.next);
-        let matters = known.is_none_or(|entry| entry.silent != silent || role(&entry.card) != role(&card));
+        let matters = known.is_none_or(|entry| {
+            entry.silent != silent || role(&entry.card) != role(&card) || entry.card.contact != card.contact
+        });
         let (answered, connected, round_trip) =
             known.map_or((None, now, None), |entry| (entry.answered, entry.connected, entry.round_trip));
         self.cursor += 1;
@@ -215,7 +217,11 @@ impl View {
 
     /// How long to wait for a peer's answer. It may have to be dialled first.
     pub fn patience(&self, id: NodeId) -> Duration {
-        self.round_trip(id) * 5 / 2 + ANSWER_SLACK
+        match self.get(id).and_then(|entry| entry.card.circuit) {
+            None => self.round_trip(id) * 5 / 2 + ANSWER_SLACK,
+            // Its host has to be dialled before it.
+            Some(circuit) => (self.round_trip(id) + from_ms(circuit.round_trip_ms.into())) * 8 + ANSWER_SLACK,
+        }
     }
 
     /// What has changed since a cursor, among the peers of some blocks or of all.

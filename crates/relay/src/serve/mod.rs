@@ -3,6 +3,7 @@
 mod acquaintances;
 mod budget;
 mod contribution;
+mod lodging;
 mod offer;
 
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
@@ -18,6 +19,7 @@ use relay_protocol::{Cost, Holding, PeerEvent, Span};
 use self::acquaintances::Acquaintances;
 use self::budget::Budget;
 use self::contribution::Contribution;
+use self::lodging::Lodging;
 use self::offer::Offer;
 use crate::failure::BadInput;
 use crate::fetches::Fetches;
@@ -35,9 +37,12 @@ pub struct Args {
     /// Where to listen [default: a free port, on loopback unless the swarm is on other machines]
     #[arg(long, env = "RELAY_LISTEN", value_name = "HOST:PORT", value_parser = flags::socket)]
     listen: Option<SocketAddr>,
-    /// Where others should dial, if not where it listens: a router's forwarded port, say
+    /// Where others should dial, if not where it listens: a router's forwarded port, say [default: found out]
     #[arg(long, env = "RELAY_ANNOUNCE", value_name = "HOST:PORT", value_parser = flags::socket)]
     announce: Option<SocketAddr>,
+    /// Pass on the traffic of at most this many peers that cannot be dialed
+    #[arg(long, env = "RELAY_GUESTS", value_name = "N", default_value_t = PeerOptions::GUESTS)]
+    guests: usize,
     /// Use this much memory for weights and caches, such as 4GB [default: half of what is free]
     #[arg(long, env = "RELAY_MEMORY", value_name = "SIZE")]
     memory: Option<ByteSize>,
@@ -77,6 +82,7 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     let metrics = args.metrics.map(relay_gateway::listen).transpose();
     let metrics = metrics.context("cannot serve metrics there; choose another place with --metrics")?;
     let mut acquaintances = args.acquaintances();
+    let mut lodging = Lodging::default();
     let mut contribution = Contribution::new(args.report_every, output);
     let mut options = args.peer_options(&acquaintances.recall(), output).await?;
     let mut fetches = Fetches::of(&mut options.node, output);
@@ -85,8 +91,8 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     let mut peer = Peer::start(options).await?;
     let mut signals = StopSignals::catch()?;
 
-    let address = peer.address();
-    output.event(&Event::listening(address))?;
+    let address = peer.join_address();
+    output.event(&Event::listening(&peer))?;
     output.note(format_args!("In a swarm that runs {model}. Others can join it, or use it:"));
     output.note(format_args!(
         "  relay serve --join {address}{key}\n  relay generate --join {address}{key} TEXT"
@@ -119,6 +125,7 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
             _ = reviews.tick() => {
                 let Some(report) = peer.monitor().report().await else { continue };
                 acquaintances.update(&report.acquaintances);
+                lodging.update(&report.card, output)?;
                 contribution.update(report)?;
             }
             () = signals.next() => {
@@ -172,6 +179,7 @@ impl Args {
         Ok(PeerOptions {
             listen: self.listen.unwrap_or_else(|| default_socket(&node.join)),
             announce: self.announce,
+            guests: self.guests,
             cache_positions,
             measured: offer::measure(&node.model, holding),
             cost: Cost { step_ms, position_ms },

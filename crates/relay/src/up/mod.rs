@@ -63,7 +63,7 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     let options = PeerOptions::new(founder.clone(), Holding::Any(0));
     let bootstrap = Peer::start(PeerOptions { listen: args.listen, ..options }).await?;
     let address = bootstrap.address();
-    output.event(&Event::listening(address))?;
+    output.event(&Event::listening(&bootstrap))?;
     output.note(format_args!(
         "starting {} peers, which take some seconds to agree on {span} blocks each",
         args.peers

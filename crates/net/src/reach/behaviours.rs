@@ -1,0 +1,85 @@
+//! libp2p's AutoNAT, circuits and hole punching, and the limits within which a peer offers them to strangers.
+
+use std::net::SocketAddr;
+use std::num::NonZeroU32;
+use std::time::Duration;
+
+use libp2p::swarm::NetworkBehaviour;
+use libp2p::{PeerId, Swarm, autonat, dcutr, relay};
+
+use super::gate::{Admits, Gate};
+use crate::address::multiaddr;
+use crate::node::Behaviour;
+use crate::transport::{DIAL_TIMEOUT, Means};
+
+/// Circuits beyond these are refused, which their dialers see as a failed dial.
+const MOST_CIRCUITS: usize = 2048;
+const MOST_CIRCUITS_A_NODE: usize = 512;
+
+/// One address may open so many circuits at once, and then one more in each such time.
+const CIRCUIT_RATE: (NonZeroU32, Duration) = (NonZeroU32::new(256).unwrap(), Duration::from_millis(20));
+/// The same for becoming a guest.
+const GUEST_RATE: (NonZeroU32, Duration) = (NonZeroU32::new(8).unwrap(), Duration::from_secs(30));
+
+/// Further newcomers ask again. It fits a bootstrap node's crowd.
+const MOST_PROBES_A_SECOND: usize = 256;
+
+/// libp2p's longest time. A circuit lasts as long as its sessions do.
+const NEVER: Duration = Duration::from_secs(u32::MAX as u64);
+
+/// What any node needs to reach a guest, or to be one.
+#[derive(NetworkBehaviour)]
+#[behaviour(prelude = "libp2p::swarm::derive_prelude")]
+pub struct Circuits {
+    relay: relay::client::Behaviour,
+    punching: dcutr::Behaviour,
+}
+
+impl Circuits {
+    pub fn gated(own: PeerId, Means { relay, own_port }: Means) -> Gate<Circuits> {
+        Gate::new(Circuits { relay, punching: dcutr::Behaviour::new(own) }, Admits::Circuits(own_port))
+    }
+}
+
+/// What a peer that can be dialed does for those that cannot.
+#[derive(NetworkBehaviour)]
+#[behaviour(prelude = "libp2p::swarm::derive_prelude")]
+pub struct Hosting {
+    relay: relay::Behaviour,
+    probes: autonat::Behaviour,
+}
+
+/// Lets a peer that is dialed at `socket` answer probes, and take so many guests.
+pub fn start_hosting(swarm: &mut Swarm<Behaviour>, socket: SocketAddr, guests: usize) {
+    let relay = relay::Config {
+        max_reservations: guests,
+        // It allows one more than it is told.
+        max_reservations_per_peer: 0,
+        reservation_rate_limiters: Vec::new(),
+        max_circuits: MOST_CIRCUITS,
+        max_circuits_per_peer: MOST_CIRCUITS_A_NODE,
+        max_circuit_duration: NEVER,
+        max_circuit_bytes: 0,
+        circuit_src_rate_limiters: Vec::new(),
+        ..relay::Config::default()
+    };
+    let relay = relay
+        .reservation_rate_per_ip(GUEST_RATE.0, GUEST_RATE.1)
+        .circuit_src_per_ip(CIRCUIT_RATE.0, CIRCUIT_RATE.1);
+    let probes = autonat::Config {
+        timeout: 2 * DIAL_TIMEOUT,
+        // It only answers.
+        boot_delay: NEVER,
+        retry_interval: NEVER,
+        use_connected: false,
+        max_peer_addresses: 1,
+        throttle_clients_global_max: MOST_PROBES_A_SECOND,
+        only_global_ips: false,
+        ..autonat::Config::default()
+    };
+    let own = *swarm.local_peer_id();
+    let hosting =
+        Hosting { relay: relay::Behaviour::new(own, relay), probes: autonat::Behaviour::new(own, probes) };
+    swarm.behaviour_mut().hosting = Some(Gate::new(hosting, Admits::Callers)).into();
+    swarm.add_external_address(multiaddr(socket));
+}

@@ -1,0 +1,88 @@
+//! A peer that cannot be dialed: which host it lodges with, and what its card says of that.
+
+use std::time::{Duration, Instant};
+
+use libp2p::core::transport::ListenerId;
+use libp2p::swarm::ConnectionId;
+use relay_protocol::{Address, Circuit, Contact};
+
+use crate::address::through;
+
+/// How many of the latest deliveries of rows make up the share that came through the host.
+const MEMORY: f32 = 200.0;
+/// Its card is issued again once that share is off by this much.
+const NOTABLE_PERCENT: u8 = 20;
+
+pub struct Guest {
+    pub lodging: Option<Lodging>,
+    /// Until rows have come, it must be feared that all will take the long way.
+    relayed_share: f32,
+    told: Option<Circuit>,
+}
+
+/// A reservation, or the request for one.
+pub struct Lodging {
+    pub host: Contact,
+    pub connection: ConnectionId,
+    pub listener: ListenerId,
+    pub asked: Instant,
+    /// How long the host took to agree, once it has.
+    pub round_trip: Option<Duration>,
+}
+
+impl Guest {
+    pub fn new() -> Guest {
+        Guest { lodging: None, relayed_share: 1.0, told: None }
+    }
+
+    pub fn on_accepted(&mut self) {
+        if let Some(Lodging { asked, round_trip: round_trip @ None, .. }) = &mut self.lodging {
+            (*round_trip, self.told) = (Some(asked.elapsed()), None);
+        }
+    }
+
+    pub fn on_rows(&mut self, are_relayed: bool) {
+        self.relayed_share += (f32::from(are_relayed) - self.relayed_share) / MEMORY;
+    }
+
+    /// What its card should now say, if that has changed.
+    pub fn news(&mut self) -> Option<(Address, Circuit)> {
+        let Lodging { host, round_trip, .. } = self.lodging.as_ref()?;
+        let round_trip_ms = u16::try_from((*round_trip)?.as_millis()).unwrap_or(u16::MAX);
+        let relayed_percent =
+            (self.relayed_share * 100.0 / f32::from(NOTABLE_PERCENT)).round() as u8 * NOTABLE_PERCENT;
+        let is_off = |told: Circuit| {
+            (f32::from(told.relayed_percent) - self.relayed_share * 100.0).abs()
+                > 0.75 * f32::from(NOTABLE_PERCENT)
+        };
+        self.told
+            .is_none_or(is_off)
+            .then(|| (through(host), *self.told.insert(Circuit { round_trip_ms, relayed_percent })))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Identity, JoinAddress};
+
+    #[test]
+    fn its_card_follows_how_its_rows_come_but_not_every_wobble() {
+        let host = JoinAddress::new(Identity::random().id(), "127.0.0.1:4001".parse().unwrap()).0;
+        let (connection, listener) = (ConnectionId::new_unchecked(1), ListenerId::next());
+        let lodging = Lodging { host, connection, listener, asked: Instant::now(), round_trip: None };
+        let mut guest = Guest { lodging: Some(lodging), ..Guest::new() };
+        assert_eq!(guest.news(), None, "nobody has agreed yet");
+        guest.on_accepted();
+
+        let mut after = |rows: &[bool]| -> Vec<u8> {
+            let mut deliver = |are_relayed| {
+                guest.on_rows(are_relayed);
+                guest.news().map(|(_, circuit)| circuit.relayed_percent)
+            };
+            rows.repeat(2000).into_iter().filter_map(&mut deliver).collect()
+        };
+        assert_eq!(after(&[false]), [100, 80, 60, 40, 20, 0]);
+        assert_eq!(after(&[false, true]), [20, 40]);
+    }
+}

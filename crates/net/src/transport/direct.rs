@@ -1,0 +1,75 @@
+//! Connections straight to a socket: where they may go, which port they leave from, and the [`Edge`]'s delay.
+
+use std::io;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::task::{Context, Poll};
+
+use futures::FutureExt;
+use libp2p::core::muxing::StreamMuxerBox;
+use libp2p::core::transport::{DialOpts, ListenerId, PortUse, TransportError, TransportEvent};
+use libp2p::{Multiaddr, PeerId, Transport};
+
+use super::Connections;
+use crate::Edge;
+use crate::address::socket_of;
+
+/// Says whether a dial leaves from the port that the node listens on.
+///
+/// libp2p would make all do so, but only one connection to each peer can, and punching a hole needs it to be
+/// the one whose host reports the router's port.
+#[derive(Clone, Default)]
+pub struct OwnPort(Arc<AtomicBool>);
+
+impl OwnPort {
+    pub fn use_for_next_dial(&self, is_used: bool) {
+        self.0.store(is_used, Ordering::Relaxed);
+    }
+}
+
+pub struct Direct {
+    pub connections: Connections,
+    pub own_port: OwnPort,
+    pub edge: Option<Arc<dyn Edge>>,
+}
+
+impl Transport for Direct {
+    type Output = (PeerId, StreamMuxerBox);
+    type Error = io::Error;
+    type ListenerUpgrade = <Connections as Transport>::ListenerUpgrade;
+    type Dial = <Connections as Transport>::Dial;
+
+    fn listen_on(&mut self, id: ListenerId, address: Multiaddr) -> Result<(), TransportError<io::Error>> {
+        if socket_of(&address).is_none() {
+            return Err(TransportError::MultiaddrNotSupported(address));
+        }
+        self.connections.listen_on(id, address)
+    }
+
+    fn remove_listener(&mut self, id: ListenerId) -> bool {
+        self.connections.remove_listener(id)
+    }
+
+    fn dial(
+        &mut self,
+        address: Multiaddr,
+        options: DialOpts,
+    ) -> Result<Self::Dial, TransportError<io::Error>> {
+        let Some(socket) = socket_of(&address) else {
+            return Err(TransportError::MultiaddrNotSupported(address));
+        };
+        let port_use = if self.own_port.0.load(Ordering::Relaxed) { PortUse::Reuse } else { PortUse::New };
+        let dial = self.connections.dial(address, DialOpts { port_use, ..options })?;
+        let Some(edge) = &self.edge else { return Ok(dial) };
+        // The real handshake runs during the wait, so that its cost is not added to it.
+        Ok(futures::future::join(dial, edge.dial(socket)).map(|(connection, ())| connection).boxed())
+    }
+
+    fn poll(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+    ) -> Poll<TransportEvent<Self::ListenerUpgrade, io::Error>> {
+        Pin::new(&mut self.connections).poll(cx)
+    }
+}

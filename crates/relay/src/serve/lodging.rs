@@ -1,0 +1,29 @@
+//! Tells a volunteer behind a router how others reach their machine.
+
+use std::io;
+
+use relay_net::{circuit_host, peer_name};
+use relay_protocol::{Card, NodeId};
+
+use crate::output::{Event, Output, short_name};
+
+#[derive(Default)]
+pub struct Lodging {
+    host: Option<NodeId>,
+}
+
+impl Lodging {
+    pub fn update(&mut self, card: &Card, output: Output) -> io::Result<()> {
+        let Some(host) = circuit_host(&card.contact.address).map(|host| host.0.id) else { return Ok(()) };
+        match self.host.replace(host) {
+            Some(old) if old == host => return Ok(()),
+            Some(_) => output.note(format_args!("now reached through {}", short_name(host))),
+            None => output.note(format_args!(
+                "this machine cannot be dialed, so it is reached through {}; to spare that peer, \
+                 forward a port on your router and give it to --listen",
+                short_name(host)
+            )),
+        }
+        output.event(&Event::Circuit { host: peer_name(host) })
+    }
+}

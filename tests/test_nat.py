@@ -1,0 +1,103 @@
+"""Peers and clients behind real NAT. Each story has an internet of its own, and all run at once."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import internet
+import pytest
+from harness import MODEL, run, until
+from world import SESSIONS, World, check, flow
+
+
+def holes_are_punched_and_then_no_host_is_needed(world):
+    world.found()
+    guests = [world.serve(world.internet.home(is_punchable=True), f"--blocks {blocks}") for blocks in ("0..4", "4..8")]
+    client = world.internet.home(is_punchable=True)
+    world.until_served(client, guests)
+    sessions = world.generate(client)
+    flow(sessions)
+    until(lambda: guests[0].machine.connections_to(guests[1].machine))
+    for guest in guests:
+        until(lambda: client.connections_to(guest.machine) == SESSIONS)
+    flow(sessions)
+    for host in world.hosts.values():
+        world.internet.cut(host.machine)
+    flow(sessions)
+    check(sessions)
+
+
+def circuits_carry_a_private_swarm_and_outlive_their_hosts(world):
+    run("key", world.folder / "key")
+    world.found(flags=f"--swarm-key {world.folder}/key")
+    guests = [world.serve(world.internet.home(is_punchable=False), f"--blocks {blocks}") for blocks in ("0..4", "4..8")]
+    client = world.internet.home(is_punchable=False)
+    world.until_served(client, guests)
+    sessions = world.generate(client)
+    flow(sessions, 30)
+    assert not guests[0].machine.connections_to(guests[1].machine)
+    assert [card["circuit"]["relayed_percent"] for card in world.status(client).values()] == [100, 100]
+
+    # One host falls silent, and the next crashes.
+    for lose in (lambda host: world.internet.cut(host.machine), lambda host: host.child.kill()):
+        lost = world.host_of(guests[0])
+        lose(lost)
+        until(lambda: all(world.host_of(guest) is not lost for guest in guests))
+        flow(sessions, 40)
+    check(sessions)
+
+
+def a_forwarded_port_is_found_and_dialed_back(world):
+    world.found()
+    machine, client = world.internet.home(is_punchable=False, forwarded_port=4001), world.internet.home(is_punchable=False)
+    reachable = world.serve(machine, "--blocks 0..4 --listen 0.0.0.0:4001 --guests 0")
+    guest = world.serve(world.internet.home(is_punchable=False), "--blocks 4..8")
+    assert reachable.latest("listening")["address"].startswith(f"/ip4/{machine.public_ip}/tcp/4001/")
+    world.until_served(client, [reachable, guest])
+    check(world.generate(client, 1))
+    # The guest dials one that can be dialed, so the steps need no host.
+    until(lambda: world.status(client)[guest.latest("listening")["peer"]]["circuit"]["relayed_percent"] < 50)
+    assert not reachable.events("circuit")
+
+
+def weights_come_through_a_circuit(world):
+    run("export", "--model", MODEL, world.folder / "model")
+    world.found(model=world.folder / "model")
+    founder = world.commands[0]
+    guest = world.serve(world.internet.home(is_punchable=False), "--blocks 0..8")
+    client = world.internet.home(is_punchable=False)
+    world.until_served(client, [guest])
+    founder.child.kill()
+    until(lambda: world.host_of(guest) is not founder)
+    newcomer = world.serve(world.internet.home(is_punchable=False), "--blocks 0..8")
+    assert newcomer.latest("serving")["blocks"] == [0, 8]
+    assert newcomer.latest("fetching")["bytes"] > 0
+
+
+STORIES = [
+    holes_are_punched_and_then_no_host_is_needed,
+    circuits_carry_a_private_swarm_and_outlive_their_hosts,
+    a_forwarded_port_is_found_and_dialed_back,
+    weights_come_through_a_circuit,
+]
+
+
+@pytest.fixture(scope="module")
+def running(request, tmp_path_factory):
+    if reason := internet.why_not():
+        pytest.skip(f"NAT needs network namespaces, iproute2 and nftables: {reason}")
+    chosen = [item.callspec.params["story"] for item in request.session.items if item.module is request.module]
+    worlds = {story: World(tmp_path_factory.mktemp("nat"), request.config.option.delay_ms) for story in chosen}
+    with ThreadPoolExecutor(len(worlds)) as pool:
+        try:
+            yield {story: (world, pool.submit(story, world)) for story, world in worlds.items()}
+        finally:
+            for world in worlds.values():
+                world.close()
+
+
+@pytest.mark.parametrize("story", STORIES)
+def test_behind_nat(running, story):
+    world, outcome = running[story]
+    try:
+        outcome.result()
+    finally:
+        world.tell()
