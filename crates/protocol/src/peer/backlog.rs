@@ -28,7 +28,7 @@ pub(super) struct Backlog {
 }
 
 /// What one hop added to each of those.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub(super) struct Promise([Duration; 3]);
 
 impl Backlog {

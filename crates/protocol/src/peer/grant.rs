@@ -16,14 +16,21 @@ const STANDBY_WAIT_MS: u32 = 4000;
 const MOST_HOPS: usize = 8192;
 
 impl Server {
-    pub fn on_seek(&mut self, now: Time, own: &mut Own, asker: Asker, need: Need, waiting: bool) {
+    pub fn on_seek(&mut self, now: Time, own: &mut Own, asker: Asker, host: Host, need: Need, waiting: bool) {
         let span = own.card.span;
-        if waiting && span.overlaps(need.span) {
+        if waiting
+            && span.overlaps(need.span)
+            && let Some(need) = self.vet_waiter(now, own, asker.0, need)
+        {
             self.admission.wait(now, asker, need);
         }
-        let is_swamped = self.backlog.is_too_long(now, &need);
-        let full = span.blocks().filter(|&block| is_swamped || !self.fits(own, block, &need));
+        let is_shut =
+            self.backlog.is_too_long(now, &need) || self.is_over_share(now, own, asker.0, host, &need);
+        let full = span.blocks().filter(|&block| is_shut || !self.fits(own, block, &need));
         let rooms = holes(span, full.map(|block| Span::new(block, block + 1)));
+        if rooms.is_empty() && !span.is_empty() {
+            self.turn_away(now, asker.0, host);
+        }
         own.outbox.reply(now, asker.0, Message::Offer { session: asker.1, rooms, card: own.card.clone() });
     }
 
@@ -43,6 +50,8 @@ impl Server {
         {
             return Err(Refusal::NotHeld);
         }
+        // One in arrears displaces nobody.
+        let need = &Need { rank: if self.ledger.is_in_arrears(from) { 0 } else { need.rank }, ..*need };
         let promise = self.admit(now, own, (from, order.key.session), need)?;
         self.last_slot += 1;
         let hop = Hop::new(now, &own.config.node.model, from, Slot(self.last_slot), order, promise);

@@ -7,6 +7,7 @@ use smallvec::SmallVec;
 
 use super::backlog::Promise;
 use super::door::Doors;
+use super::ledger::Meter;
 use crate::feed::Feed;
 use crate::tape::Tape;
 use crate::time::to_ms;
@@ -34,6 +35,7 @@ pub(super) struct Hop {
     /// One for each of the order's outlets.
     pub feeds: SmallVec<[Feed; 3]>,
     pub doors: Doors,
+    pub meter: Meter,
     /// The last token that it sent round the ring.
     pub forwarded: Option<Forwarded>,
     /// Whether it is in line for a batch, or in one.
@@ -68,6 +70,7 @@ impl Hop {
             computed: 0,
             feeds: SmallVec::new(),
             doors: Doors::default(),
+            meter: Meter::default(),
             forwarded: None,
             is_queued: false,
             is_sending: false,

@@ -10,12 +10,15 @@ mod gossip;
 mod grant;
 mod guide;
 mod hop;
+mod ledger;
 mod mover;
 mod outflow;
 mod quiz;
 mod server;
+mod share;
 mod sounder;
 mod speed;
+mod turnstile;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -27,6 +30,7 @@ use self::gossip::Gossip;
 use self::mover::Mover;
 use self::server::Server;
 use self::sounder::Sounder;
+use self::turnstile::Turnstile;
 use crate::outbox::Outbox;
 use crate::view::View;
 use crate::*;
@@ -46,6 +50,7 @@ pub struct Peer {
     border: Border,
     mover: Mover,
     sounder: Sounder,
+    turnstile: Turnstile,
     next_tick: Time,
     next_heartbeat: Time,
 }
@@ -101,6 +106,7 @@ impl Peer {
         let (view, outbox) = (View::new(node.id, &node.model), Outbox::new(node));
         let mut own = Own { card, view, outbox, dice: Dice::seed_from_u64(node.seed), config };
         let gossip = Gossip::join(now, &mut own);
+        let turnstile = Turnstile::new(own.card.link);
         let (server, mover) = (Server::new(&own.config), Mover::new(now));
         Peer {
             own,
@@ -109,6 +115,7 @@ impl Peer {
             border: Border::new(now),
             mover,
             sounder: Sounder::new(now),
+            turnstile,
             next_tick: now,
             next_heartbeat: now,
         }
@@ -144,7 +151,10 @@ impl Peer {
     /// What it keeps in memory.
     pub fn footprint(&self) -> Footprint {
         let tapes = self.server.hops.values().map(|hop| hop.inputs.footprint() + hop.outputs.footprint());
-        self.own.view.footprint() + Footprint::of::<hop::Hop>(self.server.hops.len()) + tapes.sum()
+        self.own.view.footprint()
+            + Footprint::of::<hop::Hop>(self.server.hops.len())
+            + tapes.sum()
+            + self.server.ledger.footprint()
     }
 
     /// How many cards of others it keeps.
@@ -152,16 +162,16 @@ impl Peer {
         self.own.view.cards_kept()
     }
 
-    fn on_message(&mut self, now: Time, from: NodeId, message: Message) {
+    fn on_message(&mut self, now: Time, from: NodeId, host: Host, message: Message) {
         let own = &mut self.own;
         match message {
             Message::Inputs { key, rows, spent } => self.server.on_inputs(now, own, from, key, rows, spent),
             Message::Knock { key, pass } => self.server.on_knock(now, own, from, key, pass),
             Message::Door { key, is_open } => self.server.on_door(now, own, from, key, is_open),
-            Message::Order(order) => self.server.on_order(now, own, from, &order),
+            Message::Order(order) => self.server.on_order(now, own, from, host, &order),
             Message::Close(key) => self.server.on_close(own, from, key),
             Message::Seek { session, need, waiting } => {
-                self.server.on_seek(now, own, (from, session), need, waiting)
+                self.server.on_seek(now, own, (from, session), host, need, waiting)
             }
             Message::Quiz { session, round } => self.server.quiz.on_asked(from, session, round),
             Message::Hello { stamp, card } => {
@@ -232,6 +242,7 @@ impl Peer {
     fn tick(&mut self, now: Time) {
         let before = self.own.card.clone();
         self.next_tick = now + TICK;
+        self.turnstile.tick(now);
         self.server.tick(now, &mut self.own);
         if self.gossip.has_joined() {
             self.sounder.tick(now, &mut self.own);
@@ -290,7 +301,13 @@ impl Machine for Peer {
         }
         let is_lull = matches!(input, Input::Computed(_) | Input::Timeout);
         match input {
-            Input::Message { from, message, .. } => self.on_message(now, from, message),
+            Input::Message { from, host, message } => {
+                if let Some(ticket) = self.turnstile.admit(from, host, &message) {
+                    let busy = self.own.outbox.busy;
+                    self.on_message(now, from, host, message);
+                    self.turnstile.charge(ticket, self.own.outbox.busy - busy);
+                }
+            }
             Input::Lost(id) => {
                 self.server.on_lost(now, &mut self.own, id);
                 self.gossip.on_lost(now, &mut self.own, id);

@@ -96,7 +96,8 @@ impl Outflow {
         self.wake = self.wake.map(|rested| rested.max(own.outbox.free_at()).max(now + *GAP.start() / 4));
     }
 
-    fn send(&mut self, now: Time, own: &mut Own, hop: &Hop, outlet: usize, rows: Rows) {
+    fn send(&mut self, now: Time, own: &mut Own, hop: &mut Hop, outlet: usize, rows: Rows) {
+        hop.meter.sent += u64::from(rows.count());
         let spent = Spent { link_ms: hop.spent.link_ms + own.outbox.wait_ms(now), ..hop.spent };
         match &hop.order.duty.outlets[outlet].to {
             Some(target) => self.pass(now, own, target, rows, spent),

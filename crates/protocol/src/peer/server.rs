@@ -9,8 +9,10 @@ use super::admission::Admission;
 use super::backlog::Backlog;
 use super::batch::Running;
 use super::hop::Hop;
+use super::ledger::Ledger;
 use super::outflow::Outflow;
 use super::quiz::Quiz;
+use super::share::Shares;
 use super::speed::Speed;
 use crate::*;
 
@@ -35,6 +37,10 @@ pub(super) struct Server {
     pub(super) speed: Speed,
     pub(super) backlog: Backlog,
     pub(super) quiz: Quiz,
+    pub(super) ledger: Ledger,
+    pub(super) shares: Shares,
+    /// Whether its hops are of several clients.
+    pub(super) is_shared: bool,
     /// When the card's load was last brought up to date.
     reported: Time,
     pub(super) last_slot: u64,
@@ -51,6 +57,9 @@ impl Server {
             speed: Speed::new(),
             backlog: Backlog::default(),
             quiz: Quiz::default(),
+            ledger: Ledger::default(),
+            shares: Shares::default(),
+            is_shared: false,
             reported: Time::ZERO,
             last_slot: 0,
         }
@@ -61,25 +70,33 @@ impl Server {
         self.admission.hops == 0
     }
 
-    pub fn on_order(&mut self, now: Time, own: &mut Own, from: NodeId, order: &Order) {
+    pub fn on_order(&mut self, now: Time, own: &mut Own, from: NodeId, host: Host, order: &Order) {
         let key = order.key;
         self.cut(own, from, order);
         let admitted = match self.hops.get(&key) {
             _ if !(0.0..=MOST_STEPS_PER_S).contains(&order.need.steps_per_s) => return,
             Some(hop) if hop.client != from => return,
+            Some(_) if self.ledger.is_in_arrears(from) => Ok(()),
             Some(hop) if hop.is_standby() && !order.need.claim.is_standby() => self.activate(now, own, order),
             Some(_) => Ok(()),
-            None => self.open(now, own, from, order),
+            None if order.open.is_some() && self.is_over_share(now, own, from, host, &order.need) => {
+                Err(Refusal::Full)
+            }
+            None => self.open(now, own, from, order).map(|()| self.ledger.enrol(now, from, host)),
         };
         if let Err(reason) = admitted {
+            if reason == Refusal::Full && !order.need.claim.is_standby() {
+                self.turn_away(now, from, host);
+            }
             self.on_close(own, from, key);
             if self.admission.free(&own.card) != own.card.free_positions {
                 self.report_load(now, own);
             }
             return own.outbox.reply(now, from, Message::Refused { key, reason, card: own.card.clone() });
         }
+        self.hops.get_mut(&key).expect("it was admitted").obey(now, order);
+        self.hold_to_account(key);
         let hop = self.hops.get_mut(&key).expect("it was admitted");
-        hop.obey(now, order);
         own.outbox.reply(now, from, Message::Status(Box::new(hop.status(now, order.serial))));
         self.outflow.send_steps(now, own, hop, None);
         self.knock(now, own, key);
@@ -101,6 +118,7 @@ impl Server {
             }
             return;
         };
+        hop.meter.received += u64::from(rows.count());
         let vocabulary = 0.0..own.config.node.model.vocabulary as f32;
         let in_range = hop.order.need.span.start > 0 || rows.values.iter().all(|id| vocabulary.contains(id));
         if !in_range || hop.inputs.accept(rows).is_err() {
@@ -134,6 +152,7 @@ impl Server {
         for key in self.keys_where(|hop| hop.lease_ends <= now) {
             self.evict(now, own, key, Refusal::Unknown);
         }
+        self.collect_rent(now, own);
         self.shed_standbys(now, own);
         let running = self.running.as_ref();
         if self.speed.judge()
@@ -147,7 +166,7 @@ impl Server {
             self.start_trial(now, own);
         }
         let stepping = self.hops.values().filter(|hop| !hop.is_standby());
-        self.admission.steps_per_s = stepping.map(|hop| hop.order.need.steps_per_s).sum();
+        self.admission.steps_per_s = stepping.map(|hop| hop.steps_per_s(now)).sum();
         let unsent = |urgency| self.hops.values().map(|hop| hop.unsent(now, urgency)).sum::<u32>();
         let unsent = [Urgency::Replay, Urgency::Lazy].map(|urgency| own.outbox.row_time * unsent(urgency));
         self.backlog.measure(now, own.outbox.busy, unsent);
@@ -227,7 +246,7 @@ impl Server {
         }
     }
 
-    fn keys_where(&self, test: impl Fn(&Hop) -> bool) -> Vec<HopKey> {
+    pub(super) fn keys_where(&self, test: impl Fn(&Hop) -> bool) -> Vec<HopKey> {
         self.hops.values().filter(|hop| test(hop)).map(|hop| hop.order.key).collect()
     }
 

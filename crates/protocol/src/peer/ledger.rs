@@ -1,0 +1,190 @@
+//! What each client does with the room that it is given.
+//!
+//! A peer cannot check what a client claims, but it sees what the client's hops compute. So room is rented, and paid
+//! for in rows. A client that falls into arrears keeps its hops, but only as standbys: they reserve nothing, and
+//! cost nobody anything until the cache is wanted. Once it pays, its next order reserves the room again.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+
+use super::Own;
+use super::hop::Hop;
+use super::server::Server;
+use crate::*;
+
+/// A row pays for this many positions for a second, and for no hop longer than five seconds.
+const POSITIONS_A_ROW: f32 = 16_384.0;
+const LEAST_RENT: f32 = 0.2;
+/// Rows pay so far ahead, which carries a session through a long stall, and debts grow to so many rows.
+const MOST_PREPAID_S: f32 = 300.0;
+const MOST_DEBT: f32 = 8.0;
+/// How long a little room may go unpaid. All of the cache may for a fifth of that.
+const GRACE_S: f32 = 6.0;
+/// How much grace one address can use up under new identities, and how much more for each that pays.
+const HOST_GRACE_S: f32 = 20.0 * GRACE_S;
+const HOST_GRACE_A_PAYER_S: f32 = 5.0 * GRACE_S;
+/// A debtor is remembered for so long after its last hop, unless there are too many.
+const MEMORY: Duration = Duration::from_secs(600);
+const MOST_DEBTORS: usize = 4096;
+/// Beyond so many hops in all, those of clients in arrears are closed.
+const CROWD: usize = 1024;
+/// A client whose rows have lately taken this share of the compute or the uplink lets others' replays go first.
+const GREEDY_SHARE: f32 = 0.25;
+const LATELY_S: f32 = 15.0;
+/// No session passes each row in and out more often than this, however many neighbours it loses.
+const MOST_PASSES: u64 = 32;
+
+#[derive(Default)]
+pub(super) struct Ledger {
+    accounts: FxHashMap<NodeId, Account>,
+    settled: Time,
+}
+
+#[derive(Default)]
+struct Account {
+    host: Host,
+    /// In rows.
+    credit: f32,
+    /// How much of its grace it has used since it last had credit.
+    owed_s: f32,
+    /// The share of the peer that its rows have lately taken.
+    load: f32,
+    last_hop: Time,
+}
+
+/// What a client's hops hold, and have done since the last settlement.
+#[derive(Default)]
+struct Bill {
+    reserved: f32,
+    /// In rows a second.
+    rent: f32,
+    rows: f32,
+    busy_ms: f32,
+}
+
+/// A hop's rows, as far as they have been billed.
+#[derive(Default)]
+pub(super) struct Meter {
+    /// All that it has been sent and has sent, repeats too.
+    pub received: u64,
+    pub sent: u64,
+    billed: (u32, u64),
+}
+
+impl Ledger {
+    pub fn is_in_arrears(&self, client: NodeId) -> bool {
+        self.accounts.get(&client).is_some_and(|account| account.owed_s >= GRACE_S)
+    }
+
+    pub fn has_credit(&self, client: NodeId) -> bool {
+        self.accounts.get(&client).is_some_and(|account| account.credit > 0.0)
+    }
+
+    pub fn host(&self, client: NodeId) -> Option<Host> {
+        self.accounts.get(&client).map(|account| account.host)
+    }
+
+    pub fn footprint(&self) -> Footprint {
+        Footprint::of::<(NodeId, Account)>(self.accounts.len())
+    }
+
+    /// Opens an account, in arrears if others from its address have used up their grace.
+    pub fn enrol(&mut self, now: Time, client: NodeId, host: Host) {
+        if !self.accounts.contains_key(&client) {
+            let neighbours = self.accounts.values().filter(|account| account.host == host);
+            let owed =
+                |other: &Account| if other.credit > 0.0 { -HOST_GRACE_A_PAYER_S } else { other.owed_s };
+            let owed_s = if neighbours.map(owed).sum::<f32>() > HOST_GRACE_S { GRACE_S } else { 0.0 };
+            self.accounts.insert(client, Account { host, owed_s, last_hop: now, ..Account::default() });
+        }
+    }
+
+    fn is_greedy(&self, client: NodeId) -> bool {
+        self.accounts.get(&client).is_some_and(|account| account.load > GREEDY_SHARE)
+    }
+
+    fn settle(&mut self, now: Time, bills: &FxHashMap<NodeId, Bill>, cache: f32) {
+        // A peer that was frozen cannot have been paid meanwhile.
+        let seconds = (now - std::mem::replace(&mut self.settled, now)).as_secs_f32().min(1.0);
+        let is_crowded = self.accounts.len() > bills.len() + MOST_DEBTORS;
+        self.accounts.retain(|client, account| {
+            account.load *= 1.0 - seconds / LATELY_S;
+            let Some(bill) = bills.get(client) else {
+                let is_notable = account.owed_s > 0.0 || account.load > GREEDY_SHARE / 8.0;
+                return is_notable && now - account.last_hop < MEMORY && !is_crowded;
+            };
+            let most = MOST_PREPAID_S * (bill.reserved / POSITIONS_A_ROW).max(bill.rent).max(LEAST_RENT);
+            account.credit = (account.credit + bill.rows - bill.rent * seconds).clamp(-MOST_DEBT, most);
+            if account.credit > 0.0 {
+                account.owed_s = 0.0;
+            } else if bill.rent > 0.0 {
+                account.owed_s += seconds * (1.0 + 4.0 * bill.reserved / cache);
+            }
+            account.load += bill.busy_ms / 1e3 / LATELY_S;
+            account.last_hop = now;
+            true
+        });
+    }
+}
+
+impl Hop {
+    /// The steps a second that its client claims, as far as its rows bear that out.
+    pub fn steps_per_s(&self, now: Time) -> f32 {
+        const ON_TRUST: f32 = 10.0;
+        let seen = self.computed as f32 / (now - self.admitted).as_secs_f32().max(1.0);
+        self.order.need.steps_per_s.min(ON_TRUST + 2.0 * seen)
+    }
+
+    fn bill(&mut self, bill: &mut Bill, card: &Card, row_ms: f32) {
+        let (computed, sent) = std::mem::replace(&mut self.meter.billed, (self.computed, self.meter.sent));
+        let (rows, need) = (self.computed.saturating_sub(computed) as f32, &self.order.need);
+        bill.rows += rows;
+        let compute_ms = rows * f32::from(need.span.len()) * card.cost.position_ms;
+        bill.busy_ms += compute_ms.max((self.meter.sent - sent) as f32 * row_ms);
+        if !self.is_standby() {
+            bill.reserved += need.positions as f32;
+            // While it waits for a batch, the delay is the peer's.
+            if !self.is_queued {
+                bill.rent += (need.positions as f32 / POSITIONS_A_ROW).max(LEAST_RENT);
+            }
+        }
+    }
+
+    fn is_wasteful(&self) -> bool {
+        self.meter.received + self.meter.sent > MOST_PASSES * u64::from(self.inputs.end() + 64)
+    }
+}
+
+impl Server {
+    pub(super) fn collect_rent(&mut self, now: Time, own: &mut Own) {
+        let mut bills = FxHashMap::<NodeId, Bill>::default();
+        let row_ms = crate::time::to_ms(own.outbox.row_time);
+        for hop in self.hops.values_mut() {
+            hop.bill(bills.entry(hop.client).or_default(), &own.card, row_ms);
+        }
+        self.ledger.settle(now, &bills, own.card.cache_positions.max(1) as f32);
+        self.is_shared = bills.len() > 1;
+        for key in self.keys_where(|hop| hop.is_wasteful() || self.ledger.is_in_arrears(hop.client)) {
+            if self.hops[&key].is_wasteful() || self.hops.len() > CROWD {
+                self.evict(now, own, key, Refusal::Full);
+            } else {
+                self.hold_to_account(key);
+            }
+        }
+    }
+
+    /// Takes from a hop what its client has not earned: its reservation, and its place before others' replays.
+    pub(super) fn hold_to_account(&mut self, key: HopKey) {
+        let hop = self.hops.get_mut(&key).expect("it is open");
+        if self.ledger.is_in_arrears(hop.client) && !hop.is_standby() {
+            self.admission.release(&hop.order.need, 0);
+            self.backlog.let_off(std::mem::take(&mut hop.promise));
+            hop.order.need.claim = Claim::Twin;
+        }
+        if self.is_shared && self.ledger.is_greedy(hop.client) {
+            hop.order.duty.urgency = hop.order.duty.urgency.max(Urgency::Prompt);
+            hop.feeds.iter_mut().for_each(|feed| feed.urgency = feed.urgency.max(Urgency::Prompt));
+        }
+    }
+}

@@ -1,0 +1,79 @@
+//! How far a peer believes those who ask for room, when there is not enough for all.
+
+use std::time::Duration;
+
+use super::Own;
+use super::server::Server;
+use crate::*;
+
+/// Somebody who was turned away is taken to want room for this long: three retries.
+const WANTED_FOR: Duration = Duration::from_secs(15);
+/// How long strangers can keep newcomers out of a peer that has room for them, on their word alone.
+const CREDULITY: Duration = Duration::from_secs(10);
+/// It comes back so many times more slowly than it is used, and only while nobody tries it.
+const CREDULITY_RETURNS: u32 = 20;
+/// A waiter asks about this often, and would put up with a line this long.
+const ASKS_EVERY: Duration = Duration::from_millis(1500);
+const WAITERS_PATIENCE_MS: u32 = 3000;
+
+#[derive(Default)]
+pub(super) struct Shares {
+    /// The last client that found no room, and another before it: from another address, if there was one.
+    turned_away: [Option<(NodeId, Host, Time)>; 2],
+    /// How much credulity is used up, and when it was last called on.
+    believed: (Duration, Time),
+}
+
+impl Server {
+    pub(super) fn turn_away(&mut self, now: Time, client: NodeId, host: Host) {
+        let away = &mut self.shares.turned_away;
+        let is_from_elsewhere =
+            |&(_, other, at): &(NodeId, Host, Time)| other != host && now - at < WANTED_FOR;
+        let other = away[0].filter(|&(last, ..)| last != client).or(away[1]);
+        away[1] = away.iter().flatten().copied().find(is_from_elsewhere).or(other);
+        away[0] = Some((client, host, now));
+    }
+
+    /// Whether a client, or its address, has half the cache while another goes without. Its repairs are still served.
+    pub(super) fn is_over_share(
+        &self,
+        now: Time,
+        own: &Own,
+        client: NodeId,
+        host: Host,
+        need: &Need,
+    ) -> bool {
+        let is_rival = |&(rival, rivals_host, at): &(NodeId, Host, Time)| {
+            let is_own = |holder| {
+                if rivals_host == host { holder == client } else { self.ledger.host(holder) == Some(host) }
+            };
+            let held = self.hops.values().filter(|hop| !hop.is_standby() && is_own(hop.client));
+            let held = held.map(|hop| u64::from(hop.order.need.positions));
+            rival != client
+                && now - at < WANTED_FOR
+                && 2 * held.sum::<u64>() >= own.card.cache_positions.into()
+        };
+        need.claim != Claim::Repair && self.shares.turned_away.iter().flatten().any(is_rival)
+    }
+
+    /// What to put in line for a session that says that it starves, if anything. The line keeps all newcomers out.
+    pub(super) fn vet_waiter(&mut self, now: Time, own: &Own, client: NodeId, need: Need) -> Option<Need> {
+        if self.ledger.has_credit(client) {
+            return Some(need);
+        }
+        let catch_up = CatchUp { wait_ms: WAITERS_PATIENCE_MS, ..need.catch_up };
+        let first = Need { claim: Claim::Repair, rank: u64::MAX, catch_up, ..need };
+        let fits = |block| self.admission.fits(&own.card, block, &first, 0);
+        let is_short =
+            self.backlog.is_too_long(now, &first) || !need.span.intersect(own.card.span).blocks().all(fits);
+        if !is_short {
+            let (used, last) = self.shares.believed;
+            let quiet = (now - last).saturating_sub(ASKS_EVERY);
+            let used = used.saturating_sub(quiet / CREDULITY_RETURNS) + (now - last - quiet);
+            self.shares.believed = (used.min(2 * CREDULITY), now);
+        }
+        // A stranger that asks for much does not hold up others' repairs.
+        let positions = if need.positions > own.card.cache_positions / 4 { 0 } else { need.positions };
+        (is_short || self.shares.believed.0 < CREDULITY).then_some(Need { positions, ..need })
+    }
+}
