@@ -9,6 +9,7 @@ pub mod hosts;
 pub mod link;
 pub mod processes;
 pub mod report;
+mod rogue;
 pub mod scenario;
 pub mod score;
 pub mod sim;

@@ -41,6 +41,7 @@
 
 mod address;
 mod bandwidth;
+mod caller;
 mod client;
 mod compute;
 mod dht;
@@ -65,6 +66,7 @@ mod wire;
 
 pub use address::{JoinAddress, circuit_host, peer_name};
 pub use bandwidth::Bandwidth;
+pub use caller::drive;
 pub use client::Client;
 pub use edge::{Edge, Substream};
 pub use error::NetError;

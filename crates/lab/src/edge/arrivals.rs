@@ -1,6 +1,7 @@
 //! Everything on its way to one node: behind a cut, in flight, or queued on its downlink.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex, Weak};
 use std::task::{Wake, Waker};
 
@@ -27,6 +28,8 @@ pub struct Arrivals {
     queues: Mutex<Queues>,
     /// Delivers what is due, straight from the timer.
     courier: Waker,
+    /// Its node has stopped reading.
+    pub is_ignored: AtomicBool,
 }
 
 /// Each is bounded by what its streams will read ahead.
@@ -62,6 +65,7 @@ impl Arrivals {
             alarm: stage.0.timer.alarm(),
         });
         Arc::new_cyclic(|this| Arrivals {
+            is_ignored: AtomicBool::new(false),
             stage,
             place,
             queues,

@@ -1,14 +1,15 @@
 //! One node's edge, as `relay_net` sees it.
 
 use std::net::SocketAddr;
-use std::sync::{Arc, Mutex};
+use std::sync::atomic::Ordering;
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use relay_model::Model;
 use relay_net::{Edge, Substream};
-use relay_protocol::{Job, Message};
+use relay_protocol::{Cost, Job, Message};
 
 use super::arrivals::Arrivals;
 use super::packet::{Framing, Header};
@@ -26,6 +27,7 @@ pub struct NodeEdge {
     arrivals: Arc<Arrivals>,
     slowness: Mutex<f64>,
     lie: Mutex<Option<u32>>,
+    true_cost: OnceLock<Cost>,
 }
 
 impl NodeEdge {
@@ -50,12 +52,23 @@ impl NodeEdge {
             arrivals,
             slowness: Mutex::new(1.0),
             lie: Mutex::default(),
+            true_cost: OnceLock::new(),
         }
     }
 
     /// Its batches now take `factor` times their nominal cost.
     pub fn set_slow(&self, factor: f64) {
         *lock(&self.slowness) = factor;
+    }
+
+    /// Its batches take this long, whatever its software believes.
+    pub fn set_true_cost(&self, cost: Cost) {
+        self.true_cost.get_or_init(|| cost);
+    }
+
+    /// From now on, what is sent to it piles up at the senders.
+    pub fn stop_reading(&self) {
+        self.arrivals.is_ignored.store(true, Ordering::Relaxed);
     }
 
     /// With a salt, its outputs are now slightly wrong, and unlike those of any other salt.
@@ -101,7 +114,7 @@ impl Edge for NodeEdge {
         if let Some(salt) = *lock(&self.lie) {
             jobs.iter_mut().for_each(|job| skew(job, salt, &self.model));
         }
-        nominal.mul_f64(*lock(&self.slowness))
+        self.true_cost.get().map_or(nominal, |cost| cost.of_batch(jobs)).mul_f64(*lock(&self.slowness))
     }
 
     fn batch_ended(&self, due: Instant) {

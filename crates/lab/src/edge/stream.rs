@@ -2,6 +2,7 @@
 
 use std::io;
 use std::pin::Pin;
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, ready};
 
@@ -154,6 +155,9 @@ impl<S: AsyncRead + AsyncWrite + Unpin> AsyncRead for EdgeStream<S> {
         cx: &mut Context<'_>,
         buffer: &mut [u8],
     ) -> Poll<io::Result<usize>> {
+        if self.arrivals.is_ignored.load(Ordering::Relaxed) {
+            return Poll::Pending;
+        }
         if let Poll::Ready(read) = self.take_out(cx, buffer) {
             return Poll::Ready(Ok(read));
         }

@@ -37,6 +37,7 @@ pub(super) fn draw(seed: u64, draws: &mut Draws) -> Scenario {
         regions: regions.clone(),
         up_mbit: pick(draws, &[20.0, 100.0, 1000.0]),
         down_mbit: 300.0,
+        hostile: None,
     };
     let mut scenario = Scenario {
         seed,
@@ -95,6 +96,7 @@ fn draw_peers(draws: &mut Draws, blocks: u16, regions: &[f64], cache_positions: 
             load_s: pick(draws, &[0.0, 0.05, 0.4]),
             up_mbit: pick(draws, &[40.0, 100.0, 500.0]),
             down_mbit: 500.0,
+            boasts: false,
         });
     };
     add(draws, 0, Some([blocks, blocks]), None, AMPLE_CACHE);

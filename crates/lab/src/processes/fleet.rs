@@ -127,6 +127,10 @@ impl Fleet {
                 self.children.values().for_each(|child| child.order(Order::Cuts(cuts.clone())));
                 self.cuts = cuts;
             }
+            Command::Attack(client, vice) => {
+                let order = Order::Attack { client, spec: director.spec(client).clone(), vice };
+                self.children[&Role::Crowd(client.0 % self.crowds)].order(order);
+            }
             Command::Ask { client, session, request } => {
                 let order = Order::Ask { client, spec: director.spec(client).clone(), session, request };
                 self.children[&Role::Crowd(client.0 % self.crowds)].order(order);

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::edge::{Lateness, Network};
 use crate::link::Nanos;
+use crate::scenario::Vice;
 use crate::world::{Cut, Node, NodeSpec, Observation, Session};
 
 /// From the lab to a process.
@@ -27,6 +28,8 @@ pub(super) enum Order {
     Cuts(Vec<Cut>),
     /// Open a session, on a client that starts now if this is its first.
     Ask { client: Node, spec: NodeSpec, session: Session, request: Request },
+    /// Start a hostile client.
+    Attack { client: Node, spec: NodeSpec, vice: Vice },
     /// Report what is left, and exit.
     Finish,
 }

@@ -18,6 +18,7 @@ use super::messages::{Order, Setup};
 use super::reporter::Reporter;
 use super::{Error, child, runtime};
 use crate::edge::{NodeEdge, Place, Stage};
+use crate::rogue::{Rogue, StopsReading};
 use crate::world::{Node, NodeSpec, Observation, Session};
 
 /// Runs one of the lab's processes, until the lab is done with it or its peer has left.
@@ -106,6 +107,11 @@ impl Host {
             Order::Lie(salt) => self.served().edge.set_lie(salt),
             Order::Cuts(cuts) => self.stage.set_cuts(cuts),
             Order::Ask { client, spec, session, request } => self.ask(client, &spec, session, request)?,
+            Order::Attack { client, spec, vice } => {
+                let (options, edge) = self.equip(client, &spec, Identity::random());
+                let stop_reading = move |StopsReading| edge.stop_reading();
+                tokio::spawn(relay_net::drive(options, move |config| Rogue::new(vice, config), stop_reading));
+            }
             Order::Setup(_) | Order::Finish => unreachable!("these begin and end the orders"),
         }
         Ok(())
@@ -133,12 +139,15 @@ impl Host {
     ) -> Result<(), Error> {
         let offer = spec.offer.expect("only peers are started");
         let (options, edge) = self.equip(node, spec, identity);
+        if offer.boasts {
+            edge.set_true_cost(offer.cost);
+        }
         let options = PeerOptions {
             listen,
             // A scenario has no routers, and may start a peer while it is cut off.
             announce: Some(listen),
             cache_positions: offer.cache_positions,
-            cost: offer.cost,
+            cost: offer.claimed_cost(),
             load_time: Duration::from_secs_f64(offer.load_s),
             ..PeerOptions::new(options, offer.holding)
         };

@@ -1,6 +1,7 @@
 //! A scenario: volunteers, network, load and faults, as `docs/SCENARIOS.md` defines them.
 
 mod event;
+mod hostility;
 mod settings;
 mod validate;
 
@@ -9,6 +10,7 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 
 pub use event::{Action, Event, Fault, Group, Who};
+pub use hostility::{Hostility, Vice};
 pub use settings::with_settings;
 
 /// A whole scenario. Those from [`Scenario::parse`] have been validated.
@@ -156,6 +158,9 @@ pub struct PeerClass {
     pub up_mbit: f64,
     /// Its downlink.
     pub down_mbit: f64,
+    /// Its card says that it computes in no time.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub boasts: bool,
 }
 
 /// The `[churn]` table.
@@ -224,6 +229,8 @@ pub struct ClientClass {
     pub up_mbit: f64,
     /// Its downlink.
     pub down_mbit: f64,
+    /// What it does, if it is no user at all.
+    pub hostile: Option<Hostility>,
 }
 
 /// The `[load]` table.

@@ -127,6 +127,10 @@ impl Scenario {
             at.require("class", unique, "is taken")?;
             at.non_negative("share", class.share)?;
             at.require("count", class.count > 0 || class.share == 0.0, "is 0, but the class has a `share`")?;
+            if let Some(hostility) = class.hostile {
+                at.require("share", class.share == 0.0, "must be 0 for a `hostile` class")?;
+                at.time("hostile.from_s", hostility.from_s)?;
+            }
             self.validate_site(&at, &class.regions, class.up_mbit, class.down_mbit)?;
         }
         let asked = self.clients.iter().any(|class| class.share > 0.0);

@@ -43,6 +43,7 @@ impl Simulation {
             let cards = match &process.software {
                 Software::Peer(peer) => peer.cards_kept(),
                 Software::Client(client, _) => client.cards_kept(),
+                Software::Rogue(_) => continue,
             };
             let line = line.get_or_insert_with(|| Upkeep::new(spec.name.clone(), role(spec)));
             line.cards = line.cards.max(cards as u32);

@@ -8,6 +8,8 @@ use super::process::{Process, Software, Stimulus};
 use super::shard::{Report, Shard};
 use super::{Mischief, Simulation};
 use crate::link::Nanos;
+use crate::rogue::Rogue;
+use crate::scenario::Vice;
 use crate::world::{Command, Node, Observation, Signal};
 
 impl Simulation {
@@ -63,7 +65,8 @@ impl Simulation {
             trace.command(&self.ground.director, self.now, &command);
         }
         match command {
-            Command::Start { node, wipe } => self.start(node, wipe),
+            Command::Start { node, wipe } => self.start(node, wipe, None),
+            Command::Attack(node, vice) => self.start(node, false, Some(vice)),
             Command::Signal(node, signal) => self.signal(node, signal),
             Command::Cuts(cuts) => {
                 self.ground.terrain.cuts = cuts;
@@ -71,7 +74,7 @@ impl Simulation {
             }
             Command::Ask { client, session, request } => {
                 if self.process(client).is_none() {
-                    self.start(client, false);
+                    self.start(client, false, None);
                 }
                 self.driver(client).expect("clients never stop").ask(session, request);
             }
@@ -96,7 +99,7 @@ impl Simulation {
         }
     }
 
-    fn start(&mut self, node: Node, wipe: bool) {
+    fn start(&mut self, node: Node, wipe: bool, vice: Option<Vice>) {
         let (now, ground) = (self.now, &mut self.ground);
         ground.terrain.start(node, wipe);
         let contact = ground.terrain.identity(node).contact(ground.key.0);
@@ -104,11 +107,12 @@ impl Simulation {
         let spec = ground.director.spec(node);
         let seed = ground.key.child("node", node.0.into()).child("start", now).0;
         let config = ground.swarm.node_config(spec, contact.id, seed);
-        let software = match spec.offer {
-            Some(offer) => {
+        let software = match (spec.offer, vice) {
+            (Some(offer), _) => {
                 Software::Peer(Peer::new(Time::ZERO, offer.peer_config(config, contact, now / 1_000_000)))
             }
-            None => Software::Client(Client::new(config), Default::default()),
+            (None, Some(vice)) => Software::Rogue(Rogue::new(vice, config)),
+            (None, None) => Software::Client(Client::new(config), Default::default()),
         };
         let process = Process::new(now, node, software, &ground.model, spec.offer);
         *self.process(node) = Some(Box::new(process));

@@ -150,6 +150,12 @@ impl Driver<'_> {
                 self.reports.push(Report::Observed(self.now, Observation::Peer(self.node, event)));
             }
         }
+        // Here nothing queues for a reader, so one that stops costs its senders only their uplinks.
+        while let Software::Rogue(rogue) = &mut self.process.software
+            && let Some(output) = rogue.poll_output()
+        {
+            self.carry_out(output);
+        }
         while let Software::Client(client, _) = &mut self.process.software
             && let Some(output) = client.poll_output()
         {

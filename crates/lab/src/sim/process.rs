@@ -12,6 +12,7 @@ use rustc_hash::FxHashMap;
 use super::dht::{Dht, Packet, Wave};
 use super::network::Arrival;
 use crate::link::Nanos;
+use crate::rogue::Rogue;
 use crate::world::{Node, Offer, Session, nanos, skew};
 
 /// Counting a peer's saved activations is too slow to do at every input.
@@ -40,6 +41,7 @@ pub(super) enum Software {
     Peer(Peer),
     /// With the run's numbers for its open sessions.
     Client(Client, FxHashMap<SessionId, Session>),
+    Rogue(Rogue),
 }
 
 /// Something that a process must take in, which waits while it is frozen.
@@ -117,6 +119,7 @@ impl Process {
         match &mut self.software {
             Software::Peer(peer) => peer.handle(now, input),
             Software::Client(client, _) => client.handle(now, input),
+            Software::Rogue(rogue) => rogue.handle(now, input),
         }
     }
 
@@ -125,6 +128,7 @@ impl Process {
         let time = match &self.software {
             Software::Peer(peer) => peer.poll_timeout(),
             Software::Client(client, _) => client.poll_timeout(),
+            Software::Rogue(rogue) => rogue.poll_timeout(),
         };
         time.map_or(Nanos::MAX, |time| time.as_nanos().saturating_add(self.started))
     }

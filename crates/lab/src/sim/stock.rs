@@ -23,7 +23,7 @@ impl Simulation {
                     peers.push(process.footprint());
                     cached.push(process.processor.cached_positions().into());
                 }
-                Software::Peer(_) => {}
+                Software::Peer(_) | Software::Rogue(_) => {}
             }
         }
         self.stocks.push(Stock {
@@ -43,6 +43,7 @@ impl Process {
         match &self.software {
             Software::Peer(peer) => peer.footprint() + shelved,
             Software::Client(client, _) => client.footprint() + shelved,
+            Software::Rogue(_) => Footprint::default(),
         }
     }
 }

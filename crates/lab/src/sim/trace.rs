@@ -34,7 +34,9 @@ impl Trace {
                 let (prompt, most) = (request.prompt.len(), request.max_tokens);
                 self.note(director, now, client, "!!", &format_args!("s{} asks {prompt}+{most}", session.0));
             }
-            Command::Start { node, .. } => self.note(director, now, node, "!!", command),
+            Command::Start { node, .. } | Command::Attack(node, _) => {
+                self.note(director, now, node, "!!", command)
+            }
             Command::Signal(node, signal) => {
                 self.print(director, now, director.spec(node).name.as_str(), "!!", &signal)
             }

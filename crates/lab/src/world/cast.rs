@@ -57,8 +57,13 @@ impl Director {
     }
 
     pub(super) fn cast_bootstrap_nodes(&mut self) -> Vec<Node> {
-        let offer =
-            Offer { holding: Holding::Any(0), cache_positions: 0, cost: Cost::default(), load_s: 0.0 };
+        let offer = Offer {
+            holding: Holding::Any(0),
+            cache_positions: 0,
+            cost: Cost::default(),
+            load_s: 0.0,
+            boasts: false,
+        };
         let cast = |nth: u32| {
             let spec = NodeSpec {
                 name: format!("b{nth}"),
@@ -136,6 +141,7 @@ impl Director {
                 cache_positions: class.cache_positions,
                 cost,
                 load_s: class.load_s,
+                boasts: class.boasts,
             }),
         };
         self.enrol(spec, key, Some((class_index, pin)))

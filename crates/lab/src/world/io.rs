@@ -9,6 +9,8 @@ use relay_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::scenario::Vice;
+
 /// A machine's number, which outlasts restarts. Bootstrap nodes come first, then clients, then peers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Node(pub u32);
@@ -50,6 +52,8 @@ pub struct Offer {
     pub cost: Cost,
     /// The time to load one block.
     pub load_s: f64,
+    /// Whether its software is made to say that batches take no time.
+    pub boasts: bool,
 }
 
 /// What every node of a run is told alike.
@@ -82,9 +86,14 @@ impl Swarm {
 }
 
 impl Offer {
+    /// The cost that its software goes by.
+    pub fn claimed_cost(&self) -> Cost {
+        if self.boasts { Cost::default() } else { self.cost }
+    }
+
     /// All that the software is told of a peer's machine.
     pub fn peer_config(&self, node: NodeConfig, own: Contact, started_ms: u64) -> PeerConfig {
-        let Offer { holding, cache_positions, cost, .. } = *self;
+        let (Offer { holding, cache_positions, .. }, cost) = (*self, self.claimed_cost());
         PeerConfig { node, address: own.address, holding, cache_positions, cost, started_ms }
     }
 }
@@ -103,6 +112,8 @@ pub enum Command {
     Signal(Node, Signal),
     /// These cuts, and no others, are now in force. They bind nodes that start later too.
     Cuts(Vec<Cut>),
+    /// Start a hostile client.
+    Attack(Node, Vice),
     /// Open a session. A client starts with its first.
     Ask {
         /// Where.

@@ -8,6 +8,7 @@ use super::draw::{Draws, Key};
 use super::{Command, Director, Due, Node, Progress, Session, nanos};
 use crate::history::{self, End};
 use crate::link::Nanos;
+use crate::scenario::Hostility;
 
 /// A refused slot asks again after this long.
 const RETRY_S: f64 = 5.0;
@@ -36,6 +37,17 @@ impl Director {
         let gap_s = self.scenario.warmup_s * 2.0 / 3.0 / f64::from(slots);
         for slot in 0..slots {
             self.plan_in(f64::from(slot) * gap_s, Due::Ask(Asker::Slot { slot, nth: 0 }));
+        }
+    }
+
+    pub(super) fn plan_attacks(&mut self) {
+        for class in 0..self.clients.len() {
+            let Some(Hostility { does, from_s }) = self.scenario.clients[class].hostile else { continue };
+            for node in self.clients[class].clone().map(Node) {
+                if self.is_mine(node) {
+                    self.plan_in(from_s, Due::Attack(node, does));
+                }
+            }
         }
     }
 

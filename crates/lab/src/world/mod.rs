@@ -32,7 +32,7 @@ use self::record::Record;
 use self::share::Share;
 pub(crate) use self::share::key_name;
 use crate::link::Nanos;
-use crate::scenario::{Action, Scenario};
+use crate::scenario::{Action, Scenario, Vice};
 
 /// Peers start this far apart, so that starting 700 processes swamps neither machine nor swarm.
 const JOIN_GAP_S: f64 = 0.03;
@@ -97,6 +97,7 @@ enum Due {
     TimeZero,
     Event(usize),
     Ask(Asker),
+    Attack(Node, Vice),
     Churn(Node, churn::Turn),
     Replace(Node),
     /// A leaver's time is up.
@@ -168,6 +169,7 @@ impl Director {
                 Due::Event(_) | Due::Ask(_) | Due::Churn(..) if self.calm => {}
                 Due::Event(index) => self.stage(index),
                 Due::Ask(asker) => self.ask(asker),
+                Due::Attack(node, vice) => self.commands.push_back(Command::Attack(node, vice)),
                 Due::Churn(node, turn) => self.churn(node, turn),
                 Due::Replace(node) => self.replace(node),
                 Due::Kill(node) => self.remove(node, Removal::Left),
@@ -311,6 +313,7 @@ impl Director {
             self.plan_churn(node);
         }
         self.open_slots();
+        self.plan_attacks();
     }
 
     fn stage(&mut self, index: usize) {

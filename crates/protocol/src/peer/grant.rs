@@ -50,8 +50,8 @@ impl Server {
         {
             return Err(Refusal::NotHeld);
         }
-        // One in arrears displaces nobody.
-        let need = &Need { rank: if self.ledger.is_in_arrears(from) { 0 } else { need.rank }, ..*need };
+        // A hoarder displaces nobody.
+        let need = &Need { rank: if self.ledger.has_defaulted(from) { 0 } else { need.rank }, ..*need };
         let promise = self.admit(now, own, (from, order.key.session), need)?;
         self.last_slot += 1;
         let hop = Hop::new(now, &own.config.node.model, from, Slot(self.last_slot), order, promise);
@@ -98,7 +98,8 @@ impl Server {
 
     /// Whether there would be room for this standby and all others of the same peer, and time to compute them.
     fn could_take_over(&self, own: &Own, need: &Need) -> bool {
-        let needs = self.hops.values().map(|hop| &hop.order.need).chain([need]);
+        let needs =
+            self.hops.values().filter(|hop| !hop.meter.was_demoted).map(|hop| &hop.order.need).chain([need]);
         let fellows = needs
             .filter(|other| other.claim.is_standby() && other.catch_up.replaces == need.catch_up.replaces);
         let (mut positions, mut compute_ms) = (0, 0.0);

@@ -24,6 +24,9 @@ const GRACE_S: f32 = 6.0;
 /// How much grace one address can use up under new identities, and how much more for each that pays.
 const HOST_GRACE_S: f32 = 20.0 * GRACE_S;
 const HOST_GRACE_A_PAYER_S: f32 = 5.0 * GRACE_S;
+/// Hoarders can take turns. So once this many have used up their grace and still come, nobody gets any.
+const DEFAULTERS: usize = 2;
+const WARY_FOR: Duration = Duration::from_secs(30);
 /// A debtor is remembered for so long after its last hop, unless there are too many.
 const MEMORY: Duration = Duration::from_secs(600);
 const MOST_DEBTORS: usize = 4096;
@@ -32,13 +35,20 @@ const CROWD: usize = 1024;
 /// A client whose rows have lately taken this share of the compute or the uplink lets others' replays go first.
 const GREEDY_SHARE: f32 = 0.25;
 const LATELY_S: f32 = 15.0;
-/// No session passes each row in and out more often than this, however many neighbours it loses.
-const MOST_PASSES: u64 = 32;
+/// A hop that passes each row in and out more often than this is closed. A session needs four, and one more for
+/// each neighbour that it loses.
+const MOST_PASSES: u64 = 16;
+/// So is one whose client has had its rows this often, which takes a broken connection each time.
+const MOST_COPIES: u64 = 3;
+/// Each stream of its client then gets this share of the uplink, for a while.
+const TRICKLE: f32 = 0.05;
+const TRICKLE_FOR: Duration = Duration::from_secs(120);
 
 #[derive(Default)]
 pub(super) struct Ledger {
     accounts: FxHashMap<NodeId, Account>,
     settled: Time,
+    pub is_wary: bool,
 }
 
 #[derive(Default)]
@@ -51,6 +61,7 @@ struct Account {
     /// The share of the peer that its rows have lately taken.
     load: f32,
     last_hop: Time,
+    trickles_until: Time,
 }
 
 /// What a client's hops hold, and have done since the last settlement.
@@ -69,11 +80,19 @@ pub(super) struct Meter {
     /// All that it has been sent and has sent, repeats too.
     pub received: u64,
     pub sent: u64,
+    /// Those of them that went to its client.
+    pub copied: u64,
     billed: (u32, u64),
+    /// It has been made a standby against its will. It owes rent all the same.
+    pub was_demoted: bool,
 }
 
 impl Ledger {
     pub fn is_in_arrears(&self, client: NodeId) -> bool {
+        self.has_defaulted(client) || self.is_wary && !self.has_credit(client)
+    }
+
+    pub fn has_defaulted(&self, client: NodeId) -> bool {
         self.accounts.get(&client).is_some_and(|account| account.owed_s >= GRACE_S)
     }
 
@@ -100,10 +119,6 @@ impl Ledger {
         }
     }
 
-    fn is_greedy(&self, client: NodeId) -> bool {
-        self.accounts.get(&client).is_some_and(|account| account.load > GREEDY_SHARE)
-    }
-
     fn settle(&mut self, now: Time, bills: &FxHashMap<NodeId, Bill>, cache: f32) {
         // A peer that was frozen cannot have been paid meanwhile.
         let seconds = (now - std::mem::replace(&mut self.settled, now)).as_secs_f32().min(1.0);
@@ -111,7 +126,8 @@ impl Ledger {
         self.accounts.retain(|client, account| {
             account.load *= 1.0 - seconds / LATELY_S;
             let Some(bill) = bills.get(client) else {
-                let is_notable = account.owed_s > 0.0 || account.load > GREEDY_SHARE / 8.0;
+                let is_notable =
+                    account.owed_s > 0.0 || account.load > GREEDY_SHARE / 8.0 || now < account.trickles_until;
                 return is_notable && now - account.last_hop < MEMORY && !is_crowded;
             };
             let most = MOST_PREPAID_S * (bill.reserved / POSITIONS_A_ROW).max(bill.rent).max(LEAST_RENT);
@@ -125,6 +141,9 @@ impl Ledger {
             account.last_hop = now;
             true
         });
+        let defaulters =
+            self.accounts.values().filter(|it| it.owed_s >= GRACE_S && now - it.last_hop < WARY_FOR);
+        self.is_wary = defaulters.count() >= DEFAULTERS;
     }
 }
 
@@ -142,7 +161,7 @@ impl Hop {
         bill.rows += rows;
         let compute_ms = rows * f32::from(need.span.len()) * card.cost.position_ms;
         bill.busy_ms += compute_ms.max((self.meter.sent - sent) as f32 * row_ms);
-        if !self.is_standby() {
+        if !self.is_standby() || self.meter.was_demoted {
             bill.reserved += need.positions as f32;
             // While it waits for a batch, the delay is the peer's.
             if !self.is_queued {
@@ -152,7 +171,8 @@ impl Hop {
     }
 
     fn is_wasteful(&self) -> bool {
-        self.meter.received + self.meter.sent > MOST_PASSES * u64::from(self.inputs.end() + 64)
+        let (Meter { received, sent, copied, .. }, rows) = (&self.meter, u64::from(self.inputs.end()) + 64);
+        received + sent > MOST_PASSES * rows || *copied > MOST_COPIES * rows
     }
 }
 
@@ -163,28 +183,44 @@ impl Server {
         for hop in self.hops.values_mut() {
             hop.bill(bills.entry(hop.client).or_default(), &own.card, row_ms);
         }
+        let was_wary = self.ledger.is_wary;
         self.ledger.settle(now, &bills, own.card.cache_positions.max(1) as f32);
+        if self.ledger.is_wary && !was_wary {
+            // The hoarders may be in it. The rest ask again within a second.
+            self.admission.expire(Time::from_nanos(u64::MAX));
+        }
         self.is_shared = bills.len() > 1;
-        for key in self.keys_where(|hop| hop.is_wasteful() || self.ledger.is_in_arrears(hop.client)) {
-            if self.hops[&key].is_wasteful() || self.hops.len() > CROWD {
+        for key in self.keys_where(Hop::is_wasteful) {
+            let account = self.ledger.accounts.get_mut(&self.hops[&key].client).expect("each hop has one");
+            account.trickles_until = now + TRICKLE_FOR;
+            self.evict(now, own, key, Refusal::Full);
+        }
+        for key in self.keys_where(|hop| self.ledger.is_in_arrears(hop.client)) {
+            if self.hops.len() > CROWD && self.ledger.has_defaulted(self.hops[&key].client) {
                 self.evict(now, own, key, Refusal::Full);
             } else {
-                self.hold_to_account(key);
+                self.hold_to_account(now, own, key);
             }
         }
     }
 
     /// Takes from a hop what its client has not earned: its reservation, and its place before others' replays.
-    pub(super) fn hold_to_account(&mut self, key: HopKey) {
+    pub(super) fn hold_to_account(&mut self, now: Time, own: &Own, key: HopKey) {
         let hop = self.hops.get_mut(&key).expect("it is open");
         if self.ledger.is_in_arrears(hop.client) && !hop.is_standby() {
             self.admission.release(&hop.order.need, 0);
             self.backlog.let_off(std::mem::take(&mut hop.promise));
-            hop.order.need.claim = Claim::Twin;
+            (hop.order.need.claim, hop.meter.was_demoted) = (Claim::Twin, true);
         }
-        if self.is_shared && self.ledger.is_greedy(hop.client) {
-            hop.order.duty.urgency = hop.order.duty.urgency.max(Urgency::Prompt);
-            hop.feeds.iter_mut().for_each(|feed| feed.urgency = feed.urgency.max(Urgency::Prompt));
+        let account = &self.ledger.accounts[&hop.client];
+        let (urgency, mbit) = match self.is_shared {
+            true if now < account.trickles_until => (Urgency::Move, TRICKLE * own.card.link.up_mbit),
+            true if account.load > GREEDY_SHARE => (Urgency::Prompt, f32::INFINITY),
+            _ => return,
+        };
+        hop.order.duty.urgency = hop.order.duty.urgency.max(urgency);
+        for feed in &mut hop.feeds {
+            (feed.urgency, feed.mbit) = (feed.urgency.max(urgency), feed.mbit.min(mbit));
         }
     }
 }

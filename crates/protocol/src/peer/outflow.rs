@@ -102,6 +102,7 @@ impl Outflow {
         match &hop.order.duty.outlets[outlet].to {
             Some(target) => self.pass(now, own, target, rows, spent),
             None => {
+                hop.meter.copied += u64::from(rows.count());
                 let input_hash = hop.inputs.hash_at(rows.end() - 1).expect("outputs come from inputs");
                 let forwarded = hop.forwarded.filter(|forwarded| forwarded.position == rows.end());
                 let key = hop.order.key;

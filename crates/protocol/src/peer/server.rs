@@ -76,7 +76,7 @@ impl Server {
         let admitted = match self.hops.get(&key) {
             _ if !(0.0..=MOST_STEPS_PER_S).contains(&order.need.steps_per_s) => return,
             Some(hop) if hop.client != from => return,
-            Some(_) if self.ledger.is_in_arrears(from) => Ok(()),
+            Some(hop) if hop.order.need.claim == Claim::Twin && self.ledger.is_in_arrears(from) => Ok(()),
             Some(hop) if hop.is_standby() && !order.need.claim.is_standby() => self.activate(now, own, order),
             Some(_) => Ok(()),
             None if order.open.is_some() && self.is_over_share(now, own, from, host, &order.need) => {
@@ -95,7 +95,7 @@ impl Server {
             return own.outbox.reply(now, from, Message::Refused { key, reason, card: own.card.clone() });
         }
         self.hops.get_mut(&key).expect("it was admitted").obey(now, order);
-        self.hold_to_account(key);
+        self.hold_to_account(now, own, key);
         let hop = self.hops.get_mut(&key).expect("it was admitted");
         own.outbox.reply(now, from, Message::Status(Box::new(hop.status(now, order.serial))));
         self.outflow.send_steps(now, own, hop, None);

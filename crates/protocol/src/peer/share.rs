@@ -61,6 +61,9 @@ impl Server {
         if self.ledger.has_credit(client) {
             return Some(need);
         }
+        if self.ledger.is_wary && self.ledger.has_defaulted(client) {
+            return None;
+        }
         let catch_up = CatchUp { wait_ms: WAITERS_PATIENCE_MS, ..need.catch_up };
         let first = Need { claim: Claim::Repair, rank: u64::MAX, catch_up, ..need };
         let fits = |block| self.admission.fits(&own.card, block, &first, 0);
@@ -72,8 +75,10 @@ impl Server {
             let used = used.saturating_sub(quiet / CREDULITY_RETURNS) + (now - last - quiet);
             self.shares.believed = (used.min(2 * CREDULITY), now);
         }
-        // A stranger that asks for much does not hold up others' repairs.
-        let positions = if need.positions > own.card.cache_positions / 4 { 0 } else { need.positions };
-        (is_short || self.shares.believed.0 < CREDULITY).then_some(Need { positions, ..need })
+        // A stranger holds up others' repairs only for a little room, and only where that is short.
+        let positions =
+            if is_short && need.positions <= own.card.cache_positions / 4 { need.positions } else { 0 };
+        let is_believed = is_short || !self.ledger.is_wary && self.shares.believed.0 < CREDULITY;
+        is_believed.then_some(Need { positions, ..need })
     }
 }

@@ -59,7 +59,7 @@ impl Turnstile {
     }
 
     pub fn admit(&self, from: NodeId, host: Host, message: &Message) -> Option<Ticket> {
-        let is_survey = matches!(message, Message::Survey { .. });
+        let is_survey = matches!(message, Message::Survey(_));
         let time = match message {
             Message::Inputs { .. } => Duration::ZERO,
             Message::News(news) | Message::Surveyed { news, .. } => CARD_TIME * news.len().min(256) as u32,

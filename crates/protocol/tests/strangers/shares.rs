@@ -29,7 +29,7 @@ impl Bench {
     }
 
     fn answers_survey(&mut self, from: NodeId) -> bool {
-        self.say(from, Message::Survey { since: 0, within: None }).iter().any(|(to, _)| *to == from)
+        self.say(from, Message::Survey(Scope::Cell { since: 0 })).iter().any(|(to, _)| *to == from)
     }
 }
 
@@ -62,6 +62,34 @@ fn a_hoarder_gains_nothing_by_starting_afresh_but_is_forgiven_once_it_pays() {
     bench.wait(1.0);
     bench.give(GREEDY, &second).unwrap();
     assert!(!bench.has_room_for(MODEST));
+}
+
+#[test]
+fn hoarders_that_take_turns_soon_hoard_nothing() {
+    let mut bench = Bench::new();
+    let mut kept_out = 0;
+    for hoarder in 100..150 {
+        bench.open(node(hoarder), CACHE, Claim::Repair, 0).unwrap();
+        for _ in 0..2 {
+            kept_out += u32::from(!bench.has_room_for(MODEST));
+            bench.wait(1.0);
+        }
+    }
+    assert!(kept_out <= 4, "{kept_out}");
+}
+
+#[test]
+fn a_standby_that_is_called_on_computes_though_hoarders_have_made_the_peer_wary() {
+    let mut bench = Bench::new();
+    for hoarder in 100..103 {
+        bench.open(node(hoarder), CACHE, Claim::Repair, 0).unwrap();
+        bench.wait(2.0);
+    }
+    let mut order = bench.open(MODEST, 500, Claim::Staged, 100).unwrap();
+    order.need.claim = Claim::Repair;
+    bench.give(MODEST, &order).unwrap();
+    bench.wait(1.0);
+    assert_eq!(bench.give(MODEST, &order).unwrap().computed, 100);
 }
 
 #[test]
@@ -146,7 +174,7 @@ fn a_hop_cannot_be_made_to_send_its_rows_over_and_over() {
             &[bench.say(GREEDY, Message::Order(Box::new(order.clone()))), bench.wait(0.5)].concat(),
         );
     }
-    assert!((1000..6000).contains(&rows), "{rows}");
+    assert!((300..1000).contains(&rows), "{rows}");
 }
 
 #[test]
@@ -157,12 +185,14 @@ fn a_client_that_keeps_the_uplink_busy_lets_another_s_replay_go_first() {
         order.duty.outlets = vec![Outlet { serial: order.serial, to: None, from: 0, urgency, mbit: 1e3 }];
         bench.give(client, order).unwrap();
     };
-    let mut greedy = bench.open(GREEDY, 2000, Claim::New, 1500).unwrap();
     let mut modest = bench.open(MODEST, 2000, Claim::New, 200).unwrap();
     for _ in 0..6 {
+        let mut greedy = bench.open(GREEDY, 2000, Claim::New, 1500).unwrap();
         stream(&mut bench, GREEDY, &mut greedy, Urgency::Stalled);
         bench.wait(2.0);
+        bench.say(GREEDY, Message::Close(greedy.key));
     }
+    let mut greedy = bench.open(GREEDY, 2000, Claim::New, 1500).unwrap();
     stream(&mut bench, GREEDY, &mut greedy, Urgency::Stalled);
     stream(&mut bench, MODEST, &mut modest, Urgency::Replay);
     assert_eq!(rows_to(MODEST, &bench.wait(0.5)), 200);
@@ -181,7 +211,7 @@ fn a_flood_of_surveys_takes_a_tenth_of_the_uplink_and_from_one_address_under_hal
             bench.host = Some(Host(1));
             for _ in 0..100 {
                 alias = (alias + 1) % aliases;
-                let answers = bench.say(node(2000 + alias), Message::Survey { since: 0, within: None });
+                let answers = bench.say(node(2000 + alias), Message::Survey(Scope::Cell { since: 0 }));
                 let answered: u32 = answers.iter().map(|(_, answer)| answer.charged_bytes(0)).sum();
                 bytes += if tenth < 200 { 0 } else { answered };
             }

@@ -1,0 +1,36 @@
+//! Questions that cost little to ask and much to answer.
+
+use std::cmp::Reverse;
+
+use rand::RngExt;
+use rand::seq::IteratorRandom;
+use relay_protocol::*;
+
+use super::{Rogue, survey};
+
+/// It picks so many of the busiest quarter, and one bootstrap node, afresh every half minute.
+const VICTIMS: usize = 3;
+/// Of each kind, to each, in each tick.
+const QUESTIONS: usize = 5;
+
+impl Rogue {
+    pub(super) fn flood(&mut self) {
+        if self.every(30) || self.victims.len() <= 1 {
+            let mut cards: Vec<_> = self.cards.values().collect();
+            cards.sort_by_key(|card| Reverse(card.hops));
+            let busiest = cards.iter().take(cards.len().div_ceil(4)).map(|card| card.contact.clone());
+            self.victims = busiest.sample(&mut self.dice, VICTIMS);
+            self.victims.extend(self.config.bootstrap.iter().choose(&mut self.dice).cloned());
+        }
+        for victim in self.victims.clone() {
+            for _ in 0..QUESTIONS {
+                let key = HopKey { session: SessionId(1), epoch: 1, secret: self.dice.random() };
+                for question in
+                    [survey(), Message::Hello { stamp: 0, card: None }, Message::Knock { key, pass: 0 }]
+                {
+                    self.send(&victim, question);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,29 @@
+//! Running a state machine of one's own, such as a probe or a test's hostile client.
+
+use std::future::poll_fn;
+use std::task::Poll;
+
+use libp2p::kad::Mode;
+use relay_protocol::{Machine, NodeConfig};
+
+use crate::compute::Delays;
+use crate::node::{self, News, Node};
+use crate::{NetError, NodeOptions};
+
+/// Drives the machine that `make` gives, on a node that dials and does not listen, until that fails or is dropped.
+pub async fn drive<M: Machine>(
+    options: NodeOptions,
+    make: impl FnOnce(NodeConfig) -> M,
+    mut on_event: impl FnMut(M::Event),
+) -> Result<(), NetError> {
+    let (machine, swarm) = (make(options.config()), node::swarm(&options, Mode::Client));
+    let mut node = Node::new(machine, swarm, options, None, Delays::default())?;
+    poll_fn(|cx| {
+        node.drive(cx)?;
+        while let Some(News::Event(event)) = node.news.pop_front() {
+            on_event(event);
+        }
+        Poll::Pending
+    })
+    .await
+}
