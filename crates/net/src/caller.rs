@@ -8,6 +8,7 @@ use relay_protocol::{Machine, NodeConfig};
 
 use crate::compute::Delays;
 use crate::node::{self, News, Node};
+use crate::reach::Standing;
 use crate::{NetError, NodeOptions};
 
 /// Drives the machine that `make` gives, on a node that dials and does not listen, until that fails or is dropped.
@@ -17,7 +18,8 @@ pub async fn drive<M: Machine>(
     mut on_event: impl FnMut(M::Event),
 ) -> Result<(), NetError> {
     let (machine, swarm) = (make(options.config()), node::swarm(&options, Mode::Client));
-    let mut node = Node::new(machine, swarm, options, None, Delays::default())?;
+    let mut node =
+        Node::new(machine, swarm, options, None, Standing::Client { has_port: false }, Delays::default())?;
     poll_fn(|cx| {
         node.drive(cx)?;
         while let Some(News::Event(event)) = node.news.pop_front() {
