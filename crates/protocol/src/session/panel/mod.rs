@@ -138,6 +138,9 @@ impl Panel {
             self.is_rerouted = true;
         }
         self.strands.drain(self.quorum..).for_each(|mut spare| spare.session.close(now, shared));
+        if let [first, second] = &self.strands[..] {
+            assert!(first.own.is_disjoint(&second.own), "no peer may vouch for itself");
+        }
         self.is_sampling = true;
         self.report(now, shared);
         let (position, sampling) = (self.lead().awaited(), self.lead().request.sampling);
