@@ -22,6 +22,9 @@ use crate::sim::{self, Simulation};
 use crate::world::RunOptions;
 use crate::world::draw::Key;
 
+/// By then peers have reacted to those that restored coverage.
+const MOVES_END_S: f64 = 120.0;
+
 /// How to fuzz.
 #[derive(Clone, Debug, Default)]
 pub struct Options {
@@ -118,6 +121,10 @@ fn weather(scenario: &Scenario, options: &sim::Options, key: Key) -> History {
     if simulation.run_for(world::LONGEST_FAULT_S + 1.0) {
         let holders = 1 + usize::from(scenario.expect.verified);
         (0..holders).rev().for_each(|beyond| restore_coverage(&mut simulation, scenario, beyond));
+        // A peer that moves meanwhile leaves each of its blocks one holder, but need not leave two.
+        if scenario.expect.verified && !scenario.expect.capacity_stalls && simulation.run_for(MOVES_END_S) {
+            restore_coverage(&mut simulation, scenario, 1);
+        }
     }
     simulation.finish()
 }

@@ -39,6 +39,8 @@ pub(crate) struct Discovery {
     refreshed: Option<Time>,
     lookups: Vec<Shelf>,
     next_hole_ask: Time,
+    /// Holes that had to wait. They join the next question, or of two chains in step only one would ever ask.
+    unasked: Option<Span>,
     next_far_ask: Time,
     next_lookup: Time,
     /// When its first soundings will be in.
@@ -153,7 +155,10 @@ impl Shared {
         if unheld && now >= self.discovery.next_lookup {
             self.look_up(now, hole.end);
         }
+        let hull = |other: Span| Span::new(other.start.min(hole.start), other.end.max(hole.end));
+        let hole = self.discovery.unasked.take().map_or(hole, hull);
         if now < self.discovery.next_hole_ask {
+            self.discovery.unasked = Some(hole);
             return;
         }
         self.discovery.next_hole_ask = now + ASK_HOLE_EVERY;
