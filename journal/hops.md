@@ -17,13 +17,13 @@ no rule of correctness. No fuzzed seed of either has given a wrong token.
 
 ## How this differs from the starting design
 
-- **An epoch belongs to a hop, not a route**, and caches are never cut back. The one case that needs it, a last hop
-  that samples wrongly, drops the whole chain and replays it. That costs seconds, and only liars cause it.
+- **An epoch belongs to a hop, not a route**, and only a [verified session](liars.md) cuts caches back. A last hop
+  that samples wrongly has the whole chain dropped and replayed. That costs seconds, and only liars cause it.
 - **Rows beyond a gap are parked**, not refused, since a striped replay arrives from two ends. They are computed only
   once the gap is filled and their hash fits.
 - **A peer keeps all its outputs**, not only those that the client lacks. So there are no acknowledgements, and any
   hop can feed a replacement from any position.
-- **The running hash is xxh3, 64 bits.** It catches faults, not forgers. Verified sessions will need a real hash.
+- **The running hash is xxh3, 64 bits.** It catches faults, not forgers. Verified sessions compare the bits themselves.
 
 ## What the fuzzer found
 

@@ -192,6 +192,8 @@ impl Session {
         if self.delivery.notice.take().is_some() {
             self.tend_by(now);
         }
+        let is_sound = self.delivery.hops_given_up == 0
+            || self.tiles(self.all_blocks(), |hop| hop.is_main() && hop.is_filled);
         let delivery = &mut self.delivery;
         let wait_ms = to_ms(now - delivery.waiting_since);
         let spent = if std::mem::take(&mut delivery.was_mended) {
@@ -203,7 +205,8 @@ impl Session {
             delivery.scatter_ms += (error.abs() - delivery.scatter_ms) / 8.0;
             delivery.spent
         };
-        (delivery.hops_given_up, delivery.stall) = (0, None);
+        // A token may still come from a hop that was given up too soon, and its successor needs more patience.
+        (delivery.hops_given_up, delivery.stall) = (if is_sound { 0 } else { delivery.hops_given_up }, None);
         self.search.on_token();
         let (index, digest) = (delivery.delivered, delivery.digest);
         (delivery.delivered, delivery.waiting_since, delivery.is_sampling) = (index + 1, now, false);

@@ -16,7 +16,7 @@ const ANSWER_WAIT: Duration = Duration::from_millis(1500);
 const LAPSE: Duration = Duration::from_millis(500);
 
 /// The blocks whose holders are being called.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Roll {
     /// For each block, since when. Empty while nothing is in doubt.
     called: Vec<Option<Time>>,

@@ -11,7 +11,7 @@ use super::strand::{Record, Strand};
 use crate::client::Shared;
 use crate::*;
 
-/// Nothing is mended meanwhile, and the user has to hear of a stall within 5 s.
+/// Time for an answer from across the world, and a second opinion. Nothing is mended meanwhile.
 const LONGEST_HEARING: Duration = Duration::from_millis(1500);
 /// With this many that all differ, the oldest makes way for the next.
 const MOST_STRANDS: usize = 3;
@@ -61,7 +61,7 @@ impl Panel {
     fn retry(&mut self, now: Time, shared: &mut Shared) {
         let in_doubt = self.strands.iter().enumerate().find_map(|(index, s)| Some((index, s.session.doubt?)));
         let (lead, boundary) = (self.lead(), in_doubt.map_or(self.lead().blocks, |(_, boundary)| boundary));
-        if now - lead.delivery.waiting_since >= lead.request.stall_timeout.max(LONGEST_HEARING * 8) {
+        if lead.delivery.delivered > 0 && now - lead.delivery.waiting_since >= lead.request.stall_timeout {
             return self.fail(now, shared, GenerateError::Contradiction { boundary });
         }
         match in_doubt {

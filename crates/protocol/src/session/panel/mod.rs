@@ -9,6 +9,7 @@
 mod deal;
 mod exam;
 mod hearing;
+mod report;
 mod strand;
 
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -162,72 +163,5 @@ impl Panel {
         let others = self.strands.iter().enumerate().filter(|&(other, _)| other != index);
         let taken = others.flat_map(|(_, strand)| strand.peers());
         taken.chain(self.liars.keys().chain(&self.suspects).copied()).collect()
-    }
-
-    /// Tells the user what the strands have to say, as one session would.
-    fn report(&mut self, now: Time, shared: &mut Shared) {
-        for index in 0..self.strands.len() {
-            while !self.is_over && !self.strands[index].session.events.is_empty() {
-                match self.strands[index].session.events.remove(0) {
-                    SessionEvent::Route(chain) => {
-                        self.strands[index].on_route(chain);
-                        self.is_rerouted |= index < self.quorum;
-                    }
-                    SessionEvent::Failed(error) => self.fail(now, shared, self.explain(shared, index, error)),
-                    event @ SessionEvent::Token { .. } if index == 0 => {
-                        if self.notice.take().is_some() {
-                            self.tell(shared, SessionEvent::Resumed);
-                        }
-                        self.tell(shared, event);
-                    }
-                    event @ SessionEvent::Done(_) => {
-                        self.close(now, shared);
-                        self.tell(shared, event);
-                    }
-                    _ => {}
-                }
-            }
-        }
-        if !self.is_over {
-            self.report_chains(shared);
-            self.report_stall(shared);
-        }
-    }
-
-    fn report_chains(&mut self, shared: &mut Shared) {
-        if self.is_rerouted && self.strands[..self.quorum].iter().all(|strand| !strand.route.is_empty()) {
-            self.is_rerouted = false;
-            self.tell(shared, SessionEvent::Route(self.strands[0].route.clone()));
-            for witness in &self.strands[1..self.quorum] {
-                self.tell(shared, SessionEvent::Witness(witness.route.clone()));
-            }
-        }
-    }
-
-    /// The gravest stall of the strands that the next token still waits for.
-    fn report_stall(&mut self, shared: &mut Shared) {
-        let awaited = self.strands.iter().filter(|strand| strand.vote().is_none());
-        let stall =
-            awaited.filter_map(|strand| strand.session.delivery.notice).max_by_key(|stall| match stall {
-                Stall::Repairing => 0,
-                Stall::Capacity(_) => 1,
-                Stall::NoHolder(_) => 2,
-            });
-        // Holders that it will not use are not full.
-        let lacks_third = |stall| matches!(stall, Stall::Capacity(_)) && self.is_undecided();
-        let stall = stall.map(|stall| if lacks_third(stall) { Stall::Repairing } else { stall });
-        if let Some(stall) = stall.filter(|&stall| self.notice != Some(stall)) {
-            self.notice = Some(stall);
-            self.tell(shared, SessionEvent::Stalled(stall));
-        }
-    }
-
-    fn tell(&self, shared: &mut Shared, event: SessionEvent) {
-        shared.outbox.push(Output::Event((self.id, event)));
-    }
-
-    fn fail(&mut self, now: Time, shared: &mut Shared, error: GenerateError) {
-        self.close(now, shared);
-        self.tell(shared, SessionEvent::Failed(error));
     }
 }

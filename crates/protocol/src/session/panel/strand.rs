@@ -48,7 +48,7 @@ impl Strand {
         for &token in tokens.values(copy.end(), tokens.end() - copy.end()) {
             copy.push_token(token as u32);
         }
-        (new.delivery, new.ticket) = (old.delivery.afresh(), old.ticket);
+        (new.delivery, new.roll, new.ticket) = (old.delivery.afresh(), old.roll.clone(), old.ticket);
         // The ring stays open until the next token, or the last hop would pick those that were delivered anew.
         new.delivery.window_end = 0;
         Strand::new(new)
