@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Contact, Cost, Link, Need, Place, Span};
+use crate::{Address, Contact, Cost, Keys, Link, Need, Place, Signature, Span};
 
 /// A peer's entry. It is a hint: only the peer's own grant reserves room.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -41,6 +41,10 @@ pub struct Card {
     pub steps_per_s: f32,
     /// The share of the last few seconds in which its uplink was sending.
     pub uplink_share: f32,
+    /// It has lately been called silent again and again, so only one's own experience should count.
+    pub is_slandered: bool,
+    /// Its peer's, of all the above.
+    pub signature: Signature,
 }
 
 /// What it costs that a peer is reached through a host.
@@ -69,12 +73,29 @@ impl Card {
     /// How long a card is believed after it was last heard. Peers announce three times as often.
     pub const LIFETIME: Duration = Duration::from_secs(120);
 
+    pub(crate) fn sign(&mut self, keys: &dyn Keys) {
+        self.signature = keys.sign(&self.text());
+    }
+
+    /// Whether it is as its peer signed it. That is too slow to ask of every card.
+    pub(crate) fn is_genuine(&self, keys: &dyn Keys) -> bool {
+        keys.check(self.contact.id, &self.text(), &self.signature)
+    }
+
+    fn text(&self) -> Vec<u8> {
+        let mut text =
+            postcard::to_extend(self, b"relay-chain gossip\0".to_vec()).expect("cards always encode");
+        text.truncate(text.len() - size_of::<Signature>());
+        text
+    }
+
     /// Whether its figures are fit to compute with, for a model of `blocks`.
     pub(crate) fn is_sane(&self, blocks: u16) -> bool {
         let fits = |span: Span| span.start <= span.end && span.end <= blocks;
         let figures = [self.cost.step_ms, self.cost.position_ms, self.steps_per_s, self.uplink_share];
         let speeds = [self.link.up_mbit, self.link.down_mbit];
         fits(self.span)
+            && self.contact.address.0.len() <= Address::MOST_BYTES
             && self.next.is_none_or(fits)
             && figures.iter().all(|figure| (0.0..1e9).contains(figure))
             && speeds.iter().all(|speed| (1e-3..1e9).contains(speed))

@@ -39,9 +39,20 @@ impl fmt::Debug for NodeId {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Host(pub u64);
 
-/// Where a node listens. Only the driver reads it.
+/// Where a node listens. Only the driver can dial it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Address(pub Arc<str>);
+
+impl Address {
+    /// Several times the longest real one, so that a view of any cards fits a frame.
+    pub(crate) const MOST_BYTES: usize = 160;
+
+    /// Without the port, and without the name of a peer that it goes through.
+    pub(crate) fn machine(&self) -> &str {
+        let place = self.0.rsplit('@').next().unwrap_or_default();
+        place.trim_end_matches(|letter: char| letter.is_ascii_digit())
+    }
+}
 
 /// A node, and how to reach it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -53,8 +53,8 @@ impl Shared {
 impl Client {
     /// A client that knows only its bootstrap nodes.
     pub fn new(config: NodeConfig) -> Client {
-        let (view, outbox) = (View::new(config.id, &config.model), Outbox::new(&config));
-        let (dice, seal) = (Dice::seed_from_u64(config.seed), Seal::of_client(&config));
+        let (view, outbox) = (View::new(&config), Outbox::new(&config));
+        let (dice, seal) = (Dice::seed_from_u64(config.seed), Seal::of_node(&config));
         let shared = Shared {
             config,
             view,

@@ -14,6 +14,7 @@ mod ledger;
 mod mover;
 mod outflow;
 mod quiz;
+mod repute;
 mod server;
 mod share;
 mod sounder;
@@ -28,6 +29,7 @@ use rand::{RngExt, SeedableRng};
 use self::border::Border;
 use self::gossip::Gossip;
 use self::mover::Mover;
+use self::repute::Repute;
 use self::server::Server;
 use self::sounder::Sounder;
 use self::turnstile::Turnstile;
@@ -51,6 +53,7 @@ pub struct Peer {
     mover: Mover,
     sounder: Sounder,
     turnstile: Turnstile,
+    repute: Repute,
     next_tick: Time,
     next_heartbeat: Time,
 }
@@ -78,6 +81,7 @@ impl Own {
         let card = Arc::make_mut(&mut self.card);
         change(card);
         card.version = (card.version + 1).max(self.config.started_ms + now.as_nanos() / 1_000_000);
+        card.sign(&*self.config.node.keys);
     }
 }
 
@@ -85,7 +89,7 @@ impl Peer {
     /// A peer that starts to join the swarm.
     pub fn new(now: Time, config: PeerConfig) -> Peer {
         let node = &config.node;
-        let card = Arc::new(Card {
+        let mut card = Card {
             contact: Contact { id: node.id, address: config.address.clone() },
             version: config.started_ms + now.as_nanos() / 1_000_000,
             model: node.model.id,
@@ -102,8 +106,12 @@ impl Peer {
             link: node.link,
             circuit: None,
             place: None,
-        });
-        let (view, outbox) = (View::new(node.id, &node.model), Outbox::new(node));
+            is_slandered: false,
+            signature: Signature::default(),
+        };
+        card.sign(&*node.keys);
+        let card = Arc::new(card);
+        let (view, outbox) = (View::new(node), Outbox::new(node));
         let mut own = Own { card, view, outbox, dice: Dice::seed_from_u64(node.seed), config };
         let gossip = Gossip::join(now, &mut own);
         let turnstile = Turnstile::new(own.card.link);
@@ -116,6 +124,7 @@ impl Peer {
             mover,
             sounder: Sounder::new(now),
             turnstile,
+            repute: Repute::default(),
             next_tick: now,
             next_heartbeat: now,
         }
@@ -224,9 +233,7 @@ impl Peer {
     fn hear(&mut self, now: Time, news: News, pass_on: bool) {
         let id = news.card.contact.id;
         if id == self.own.card.contact.id {
-            // A rumour of its silence, or a card from before its clock was set back: outbid it.
-            if (news.card.version, news.silent) > (self.own.card.version, false) {
-                self.own.revise(now, |card| card.version = news.card.version.min(u64::MAX / 2));
+            if self.repute.outbid(now, &mut self.own, &news) {
                 self.gossip.spread(id);
             }
         } else if self.own.view.hear(now, news) && pass_on {
@@ -254,7 +261,7 @@ impl Peer {
         }
         if now >= self.next_heartbeat {
             self.own.view.expire(now);
-            self.own.revise(now, |_| {});
+            self.own.revise(now, |card| card.is_slandered = self.repute.is_slandered(now));
             self.announce(now);
         }
         self.gossip.tick(now, &mut self.own);

@@ -1,20 +1,23 @@
 //! What one node believes of the others.
 
 mod abroad;
+mod crowd;
+mod notary;
 mod reach;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use relay_model::ModelInfo;
 use rustc_hash::FxHashMap;
 
 use self::abroad::Abroad;
+use self::notary::Notary;
+pub(crate) use self::notary::VERSION_SLACK_MS;
 use crate::compass::Compass;
 use crate::time::{from_ms, to_ms};
-use crate::{Card, Cell, Contact, Dice, Footprint, News, NodeId, PeerState, Place, Span, Time};
+use crate::{Card, Cell, Contact, Dice, Footprint, News, NodeConfig, NodeId, PeerState, Place, Span, Time};
 
-/// When full, a view learns no new peer until an old one expires. All of it fits one frame.
+/// When it is full, see [`View::make_room`]. All of it fits one frame.
 const MOST_ENTRIES: usize = 2048;
 /// An answer this recent outweighs a rumour of silence.
 const FIRST_HAND: Duration = Duration::from_secs(3);
@@ -38,12 +41,15 @@ pub(crate) struct View {
     pub abroad: Abroad,
     /// Blocks whose holders are welcome from any cell, and until when.
     sought: (Span, Time),
+    notary: Notary,
 }
 
 pub(crate) struct Entry {
     pub card: Arc<Card>,
     /// It did not answer, here or elsewhere, since it issued this card.
     pub silent: bool,
+    /// The card came from its peer, or its signature was checked.
+    is_checked: bool,
     issued: Time,
     changed: u64,
     answered: Option<Time>,
@@ -70,11 +76,12 @@ impl Entry {
 }
 
 impl View {
-    pub fn new(me: NodeId, model: &ModelInfo) -> View {
+    pub fn new(config: &NodeConfig) -> View {
         View {
-            me,
-            model: model.id,
-            blocks: model.blocks,
+            me: config.id,
+            model: config.model.id,
+            blocks: config.model.blocks,
+            notary: Notary::new(config),
             entries: FxHashMap::default(),
             cursor: 0,
             compass: Compass::default(),
@@ -100,7 +107,9 @@ impl View {
     }
 
     pub fn footprint(&self) -> Footprint {
-        Footprint::of::<(NodeId, Entry)>(self.entries.capacity()) + Footprint::of::<Card>(self.cards_kept())
+        Footprint::of::<(NodeId, Entry)>(self.entries.capacity())
+            + Footprint::of::<Card>(self.cards_kept())
+            + self.notary.footprint()
     }
 
     pub fn cards_kept(&self) -> usize {
@@ -113,28 +122,48 @@ impl View {
 
     /// Takes hearsay. True if it changes who holds what, which is worth passing on at once.
     pub fn hear(&mut self, now: Time, news: News) -> bool {
-        let News { card, age_s, silent } = news;
-        let id = card.contact.id;
-        let known = self.entries.get(&id);
-        let is_new = known.is_none_or(|entry| match card.version.cmp(&entry.card.version) {
-            std::cmp::Ordering::Equal => {
-                silent && !entry.silent && entry.answered.is_none_or(|at| now - at > FIRST_HAND)
+        self.take(now, news, false)
+    }
+
+    fn take(&mut self, now: Time, news: News, is_first_hand: bool) -> bool {
+        let News { mut card, age_s, silent } = news;
+        let (id, age) = (card.contact.id, Duration::from_secs(age_s.into()));
+        let mut is_checked = is_first_hand;
+        match self.entries.get(&id) {
+            Some(entry) if card.version < entry.card.version => {
+                self.challenge(now, &card, is_first_hand);
+                if self.entries.contains_key(&id) {
+                    return false;
+                }
             }
-            order => order.is_gt(),
-        });
-        let age = Duration::from_secs(age_s.into());
-        let has_room = known.is_some() || self.entries.len() < MOST_ENTRIES;
-        let is_fit = id != self.me && card.model == self.model && card.is_sane(self.blocks);
-        if !(is_new && has_room && is_fit && age < Card::LIFETIME) {
+            Some(entry) if card.version == entry.card.version && (!is_first_hand || card == entry.card) => {
+                let is_rumour = silent && !entry.silent && !entry.card.is_slandered;
+                if !is_rumour || entry.answered.is_some_and(|at| now - at <= FIRST_HAND) {
+                    return false;
+                }
+                (card, is_checked) = (entry.card.clone(), entry.is_checked);
+            }
+            _ => {}
+        }
+        if id == self.me || card.model != self.model || !card.is_sane(self.blocks) || age >= Card::LIFETIME {
             return false;
         }
+        if !is_checked {
+            let Some(was_checked) = self.vet(now, &card) else { return false };
+            is_checked = was_checked;
+        }
+        let (silent, is_known) = (silent && !card.is_slandered, self.entries.contains_key(&id));
         let issued = Time::from_nanos(now.as_nanos().saturating_sub(age.as_nanos() as u64));
         if !self.cell.contains(id) {
             self.abroad.hear(card.clone(), issued, silent, self.cell.depth());
-            if known.is_none() && (silent || !self.wants_guest(now, &card)) {
+            if !is_known && (silent || !self.wants_guest(now, &card)) {
                 return false;
             }
         }
+        if !is_known && !self.make_room(&card, is_first_hand) {
+            return false;
+        }
+        let known = self.entries.get(&id);
         let role = |card: &Card| (card.span, card.state, card.next);
         let matters = known.is_none_or(|entry| {
             entry.silent != silent || role(&entry.card) != role(&card) || entry.card.contact != card.contact
@@ -144,7 +173,7 @@ impl View {
         self.cursor += 1;
         self.entries.insert(
             id,
-            Entry { card, silent, issued, changed: self.cursor, answered, connected, round_trip },
+            Entry { card, silent, is_checked, issued, changed: self.cursor, answered, connected, round_trip },
         );
         matters
     }
@@ -156,7 +185,7 @@ impl View {
 
     /// Takes a card from the hand of `from`. True as for [`View::hear`].
     pub fn meet(&mut self, now: Time, from: NodeId, card: Arc<Card>) -> bool {
-        let matters = card.contact.id == from && self.hear(now, News { card, age_s: 0, silent: false });
+        let matters = card.contact.id == from && self.take(now, News { card, age_s: 0, silent: false }, true);
         self.answered(now, from, None);
         matters
     }
@@ -239,7 +268,9 @@ impl View {
     pub fn expire(&mut self, now: Time) {
         let is_fresh = |entry: &Entry| now - entry.issued < Card::LIFETIME;
         if self.entries().any(is_fresh) {
-            self.entries.retain(|_, entry| is_fresh(entry));
+            self.entries
+                .extract_if(|_, entry| !is_fresh(entry))
+                .for_each(|(_, entry)| self.notary.bury(&entry));
             self.abroad.expire(now);
         }
     }

@@ -3,4 +3,5 @@
 mod bench;
 mod cuts;
 mod doors;
+mod gossip;
 mod shares;
