@@ -45,6 +45,7 @@ mod caller;
 mod client;
 mod compute;
 mod dht;
+mod doorman;
 mod edge;
 mod error;
 #[cfg(feature = "fuzz")]

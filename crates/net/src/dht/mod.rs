@@ -14,7 +14,7 @@ use libp2p::kad::{
     Event, GetRecordOk, InboundRequest, Mode, PeerRecord, QueryId, QueryResult, QueryStats, Quorum, Record,
 };
 use relay_model::ModelInfo;
-use relay_protocol::{Card, Input, NodeId, Shelf};
+use relay_protocol::{Card, Host, Input, NodeId, Shelf};
 use signed::Signed;
 use store::{Cards, Duty, Replica, Store};
 pub use table::Kademlia;
@@ -145,7 +145,12 @@ impl Dht {
         self.table.remove(kademlia, peer);
     }
 
-    pub fn on_event(&mut self, kademlia: &mut Kademlia, event: Event) -> Option<Input> {
+    pub fn on_event(
+        &mut self,
+        kademlia: &mut Kademlia,
+        event: Event,
+        host_of: impl Fn(NodeId) -> Host,
+    ) -> Option<Input> {
         match event {
             Event::InboundRequest {
                 request: InboundRequest::PutRecord { source, record: Some(record), .. },
@@ -155,7 +160,7 @@ impl Dht {
                     peer_id(signed.card.contact.id) == source && signed.card.model == self.model.id
                 })?;
                 let shelf = kademlia.store_mut().shelf_of(&record.key, signed.card.contact.id)?;
-                self.file(kademlia, shelf, signed);
+                self.file(kademlia, shelf, Signed { host: host_of(signed.card.contact.id), ..signed });
             }
             Event::OutboundQueryProgressed { id, result, stats, step } => match result {
                 // A bootstrap goes on to a further query for each bucket; see `Table::add`.

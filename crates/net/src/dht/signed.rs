@@ -2,9 +2,10 @@
 
 use std::collections::HashMap;
 use std::sync::{Arc, LazyLock, Mutex};
+use std::time::{Duration, SystemTime};
 
 use libp2p::identity::ed25519::PublicKey;
-use relay_protocol::Card;
+use relay_protocol::{Card, Host};
 
 use crate::Identity;
 
@@ -15,47 +16,67 @@ const SIGNATURE_BYTES: usize = 64;
 /// Several times a real card, so that nobody can fill a reply with one.
 const MOST_BYTES: usize = 768;
 
+/// A card signed further from now than this is a replay, or meant to be one. A peer whose clock is so far off is
+/// missing from the DHT, and is still found by gossip.
+const MOST_SKEW: Duration = Duration::from_secs(600);
+
 /// The memo is emptied when it has this many.
 const MOST_REMEMBERED: usize = 16_384;
 
 /// Signatures found good. A check takes as long as handling a message, and each card is read many times.
 static CHECKED: LazyLock<Mutex<Memo>> = LazyLock::new(Mutex::default);
 
-type Memo = HashMap<Arc<[u8]>, Arc<Card>>;
+type Memo = HashMap<Arc<[u8]>, (Arc<Card>, u64)>;
 
 /// A card whose signature is good.
 #[derive(Clone)]
 pub struct Signed {
     pub card: Arc<Card>,
-    /// The card in postcard, and then the signature.
+    /// The card and the second of its signing in postcard, and then the signature.
     pub bytes: Arc<[u8]>,
+    /// Where its owner wrote it from. All that were copied from other replicas count as of one place.
+    pub host: Host,
 }
 
 impl Signed {
     pub fn new(identity: &Identity, card: Arc<Card>) -> Signed {
-        let mut bytes = postcard::to_stdvec(&*card).expect("cards always encode");
-        bytes.extend(identity.0.sign(&[DOMAIN, &bytes].concat()));
-        Signed { card, bytes: bytes.into() }
+        Signed::dated(identity, card, unix_s())
     }
 
-    /// `None` unless the bytes are a card, signed by the node that it names.
+    pub(super) fn dated(identity: &Identity, card: Arc<Card>, signed_s: u64) -> Signed {
+        let mut bytes = postcard::to_stdvec(&(&*card, signed_s)).expect("cards always encode");
+        bytes.extend(identity.0.sign(&[DOMAIN, &bytes].concat()));
+        Signed { card, bytes: bytes.into(), host: Host::default() }
+    }
+
+    /// `None` unless the bytes are a card, signed about now by the node that it names.
     pub fn check(bytes: &[u8]) -> Option<Signed> {
+        let is_current = |signed_s: u64| signed_s.abs_diff(unix_s()) <= MOST_SKEW.as_secs();
         let memo = || CHECKED.lock().expect("nothing panics with the memo");
-        if let Some((bytes, card)) = memo().get_key_value(bytes) {
-            return Some(Signed { card: card.clone(), bytes: bytes.clone() });
+        if let Some((bytes, (card, signed_s))) = memo().get_key_value(bytes) {
+            return is_current(*signed_s).then(|| Signed {
+                card: card.clone(),
+                bytes: bytes.clone(),
+                host: Host::default(),
+            });
         }
         let (body, signature) =
             bytes.split_last_chunk::<SIGNATURE_BYTES>().filter(|_| bytes.len() <= MOST_BYTES)?;
-        let card: Card = postcard::from_bytes(body).ok()?;
+        let (card, signed_s): (Card, u64) =
+            postcard::from_bytes(body).ok().filter(|&(_, at)| is_current(at))?;
         if !PublicKey::try_from_bytes(&card.contact.id.0).ok()?.verify(&[DOMAIN, body].concat(), signature) {
             return None;
         }
-        let signed = Signed { card: Arc::new(card), bytes: bytes.into() };
+        let signed = Signed { card: Arc::new(card), bytes: bytes.into(), host: Host::default() };
         let mut memo = memo();
         if memo.len() >= MOST_REMEMBERED {
             memo.clear();
         }
-        memo.insert(signed.bytes.clone(), signed.card.clone());
+        memo.insert(signed.bytes.clone(), (signed.card.clone(), signed_s));
         Some(signed)
     }
+}
+
+pub(super) fn unix_s() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
 }

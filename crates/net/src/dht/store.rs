@@ -8,20 +8,20 @@ use std::time::{Duration, Instant};
 use libp2p::PeerId;
 use libp2p::kad::store::{Error, RecordStore, Result};
 use libp2p::kad::{ProviderRecord, Record, RecordKey};
-use rand::seq::IteratorRandom;
+use rand::seq::SliceRandom;
 use relay_model::ModelInfo;
-use relay_protocol::{Card, Cell, NodeId, Shelf};
+use relay_protocol::{Card, Cell, Host, NodeId, Shelf};
 use rustc_hash::FxHashMap;
 
 use super::signed::Signed;
 
-/// A full shelf takes no new peers until some expire.
+/// In a full shelf, the address that wrote the most makes way.
 const MOST_KEPT: usize = 4096;
 
 /// A node is near few shelves, in a swarm of any size. With so many it opens no more until some are empty.
 const MOST_SHELVES: usize = 48;
 
-/// A larger shelf answers with a random sample, which is plenty to pick a chain from.
+/// A larger shelf answers with a random sample, which is plenty to pick a chain from. Addresses take turns in it.
 pub const MOST_SENT: usize = 256;
 
 /// The newest card of each peer, and when it expires by this node's clock.
@@ -30,7 +30,9 @@ pub struct Cards(FxHashMap<NodeId, (Signed, Instant)>);
 
 impl Cards {
     pub fn insert(&mut self, signed: Signed, expires: Instant) {
-        let full = self.0.len() >= MOST_KEPT;
+        let full = self.0.len() >= MOST_KEPT
+            && !self.0.contains_key(&signed.card.contact.id)
+            && !self.make_way(signed.host);
         match self.0.get_mut(&signed.card.contact.id) {
             Some(kept) if (kept.0.card.version, kept.1) < (signed.card.version, expires) => {
                 *kept = (signed, expires)
@@ -46,8 +48,14 @@ impl Cards {
 
     /// Each card goes with the seconds that it has left, so that copying never prolongs its life.
     pub fn encode(&self, now: Instant) -> Option<Vec<u8>> {
-        let entries = self.live(now).map(|(signed, expires)| ((*expires - now).as_secs(), &signed.bytes[..]));
-        let sample = entries.sample(&mut rand::rng(), MOST_SENT);
+        let (mut live, mut turns) = (self.live(now).collect::<Vec<_>>(), FxHashMap::<Host, u32>::default());
+        live.shuffle(&mut rand::rng());
+        live.sort_by_cached_key(|(signed, _)| {
+            *turns.entry(signed.host).and_modify(|turn| *turn += 1).or_default()
+        });
+        let entries =
+            live.into_iter().map(|(signed, expires)| ((*expires - now).as_secs(), &signed.bytes[..]));
+        let sample: Vec<_> = entries.take(MOST_SENT).collect();
         (!sample.is_empty()).then(|| postcard::to_stdvec(&sample).expect("bytes always encode"))
     }
 
@@ -59,6 +67,15 @@ impl Cards {
                 self.insert(signed, now + Duration::from_secs(seconds).min(Card::LIFETIME));
             }
         }
+    }
+
+    /// Drops a card of the address that has the most, unless `host` would then have as many.
+    fn make_way(&mut self, host: Host) -> bool {
+        let mut counts = FxHashMap::<Host, usize>::default();
+        self.0.values().for_each(|(signed, _)| *counts.entry(signed.host).or_default() += 1);
+        let biggest = self.0.iter().map(|(&id, (signed, _))| (counts[&signed.host], id)).max();
+        let has_more = |&(count, _): &(usize, NodeId)| count > counts.get(&host).unwrap_or(&0) + 1;
+        biggest.filter(has_more).is_some_and(|(_, id)| self.0.remove(&id).is_some())
     }
 }
 
@@ -172,8 +189,13 @@ mod tests {
 
     use super::*;
     use crate::NodeOptions;
+    use crate::dht::signed::unix_s;
 
     fn signed() -> Signed {
+        signed_at(unix_s())
+    }
+
+    fn signed_at(signed_s: u64) -> Signed {
         let options = NodeOptions::new(Arc::new(Model::open(&ModelSpec::Hashed(8)).unwrap()), Vec::new());
         let config = PeerConfig {
             node: options.config(),
@@ -183,7 +205,7 @@ mod tests {
             cost: Default::default(),
             started_ms: 0,
         };
-        Signed::new(&options.identity, Peer::new(Time::ZERO, config).card().clone())
+        Signed::dated(&options.identity, Peer::new(Time::ZERO, config).card().clone(), signed_s)
     }
 
     #[test]
@@ -194,6 +216,48 @@ mod tests {
         let later = start + 60 * second;
         copy.merge(later, &original.encode(later).unwrap(), signed.card.model);
         assert_eq!([99, 100].map(|at| copy.live(start + at * second).count()), [1, 0]);
+    }
+
+    #[test]
+    fn a_replica_can_neither_replay_an_old_card_nor_keep_one_from_the_future() {
+        for (signed_s, is_taken) in
+            [(unix_s() - 3600, false), (unix_s() - 60, true), (unix_s() + 3600, false)]
+        {
+            let (now, signed, mut cards) = (Instant::now(), signed_at(signed_s), Cards::default());
+            let answer = postcard::to_stdvec(&vec![(u64::MAX, &signed.bytes[..])]).unwrap();
+            cards.merge(now, &answer, signed.card.model);
+            assert_eq!([now, now + Card::LIFETIME].map(|at| cards.live(at).count()), [is_taken.into(), 0]);
+        }
+    }
+
+    #[test]
+    fn an_oversized_card_is_refused_though_it_is_genuine() {
+        for (length, is_taken) in [(100, true), (1000, false)] {
+            let (identity, mut card) = (crate::Identity::random(), Card::clone(&signed().card));
+            (card.contact.id, card.contact.address) = (identity.id(), Address("x".repeat(length).into()));
+            assert_eq!(Signed::check(&Signed::new(&identity, Arc::new(card)).bytes).is_some(), is_taken);
+        }
+    }
+
+    #[test]
+    fn one_address_can_fill_a_shelf_but_keep_nobody_out_of_it_or_its_answers() {
+        let (now, mut shelf, filler) = (Instant::now(), Cards::default(), signed());
+        let honest: Vec<Signed> = (0..20).map(|host| Signed { host: Host(100 + host), ..signed() }).collect();
+        for alias in 0..MOST_KEPT + 200 {
+            let mut card = Card::clone(&filler.card);
+            card.contact.id.0[..8].copy_from_slice(&(alias as u64).to_be_bytes());
+            shelf.insert(
+                Signed { card: Arc::new(card), host: Host(1), ..filler.clone() },
+                now + Card::LIFETIME,
+            );
+            if alias == MOST_KEPT {
+                honest.iter().for_each(|signed| shelf.insert(signed.clone(), now + Card::LIFETIME));
+            }
+        }
+        let mut read = Cards::default();
+        read.merge(now, &shelf.encode(now).unwrap(), filler.card.model);
+        assert_eq!(shelf.0.len(), MOST_KEPT);
+        assert!(honest.iter().all(|signed| read.0.contains_key(&signed.card.contact.id)));
     }
 
     #[test]

@@ -21,6 +21,7 @@ use rustc_hash::FxHashSet;
 use crate::address::{node_id, peer_id};
 use crate::compute::{Compute, Delays};
 use crate::dht::{self, Dht, Kademlia};
+use crate::doorman::Doorman;
 use crate::reach::{Circuits, Gate, Hosting, Reach, Standing};
 use crate::wakeups::{Source, Wakeups};
 use crate::weights::{Fetcher, Giver, WEIGHTS_PROTOCOL};
@@ -43,6 +44,7 @@ const MOST_ACQUAINTANCES: usize = 32;
 #[behaviour(prelude = "libp2p::swarm::derive_prelude")]
 pub struct Behaviour {
     limits: connection_limits::Behaviour,
+    doorman: Doorman,
     opener: Opener,
     /// Only for a checkpoint: other models have no weights to pass on.
     weights: Toggle<Opener>,
@@ -54,13 +56,13 @@ pub struct Behaviour {
 
 /// The swarm for a node, not yet listening.
 pub fn swarm(options: &NodeOptions, mode: Mode) -> Swarm<Behaviour> {
-    // Callers beyond these are turned away, and see a failed dial. They fit a bootstrap node's crowd.
+    // Callers beyond these are turned away, and see a failed dial.
     let limits = ConnectionLimits::default()
-        .with_max_pending_incoming(Some(if mode == Mode::Client { 0 } else { 2048 }))
-        .with_max_established_incoming(Some(16_384))
+        .with_max_pending_incoming((mode == Mode::Client).then_some(0))
         .with_max_established_per_peer(Some(8));
     let behaviour = |means| Behaviour {
         limits: connection_limits::Behaviour::new(limits),
+        doorman: Doorman::new(),
         opener: Opener::new(PROTOCOL),
         weights: options.model.checkpoint().map(|_| Opener::answering(WEIGHTS_PROTOCOL)).into(),
         kademlia: dht::kademlia(options, mode),
@@ -291,7 +293,7 @@ impl<M: Machine> Node<M> {
             }
             SwarmEvent::Behaviour(BehaviourEvent::Kademlia(event)) => {
                 dht::regulars(&event).iter().filter_map(node_id).for_each(|node| self.wire.keep(node));
-                if let Some(input) = self.dht.on_event(kademlia, event) {
+                if let Some(input) = self.dht.on_event(kademlia, event, |node| self.wire.host(node)) {
                     self.feed(input);
                 }
             }

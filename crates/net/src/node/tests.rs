@@ -277,3 +277,25 @@ async fn a_lagging_write_shows_late_and_the_old_card_until_then() {
     assert!(written.elapsed() >= lag);
     assert_eq!(theatre.lookup(2).await, [2]);
 }
+
+#[tokio::test]
+async fn readers_that_stop_are_dropped_once_too_much_waits_for_them_all() {
+    let mut theatre = Theatre::of(5, Duration::ZERO).await;
+    for reader in 1..5 {
+        theatre.send(reader, 0, 1);
+        theatre.receive(0).await;
+    }
+    let deaf = [2, 3, 4].map(|reader| (theatre.id(reader), theatre.nodes[reader].take()));
+    let news = relay_protocol::News { card: Arc::new(theatre.cards[0].clone()), age_s: 0, silent: false };
+    let message = Message::News(vec![news; 3000]);
+    // Each is sent less than one connection may hold.
+    for _ in 0..(56 << 20) / message.charged_bytes(0) {
+        for (to, _) in &deaf {
+            let send = Output::Send { to: *to, address: None, message: message.clone() };
+            theatre.node(0).machine.outputs.push_back(send);
+        }
+    }
+    assert!(matches!(theatre.input(0).await, Input::Lost(lost) if deaf.iter().any(|(id, _)| *id == lost)));
+    theatre.send(0, 1, 2);
+    assert_eq!(theatre.receive(1).await, 2);
+}

@@ -95,5 +95,5 @@ where
         + 'static,
 {
     // Lazy negotiation sends data along with the protocol's name, which saves a round trip each time.
-    sockets.upgrade(Version::V1Lazy).authenticate(noise).multiplex(yamux::Yamux(edge)).boxed()
+    sockets.upgrade(Version::V1Lazy).authenticate(noise).multiplex(yamux::Yamux::new(edge)).boxed()
 }

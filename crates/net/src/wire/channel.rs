@@ -133,6 +133,11 @@ impl Channel {
         self.used && !self.heard_bye
     }
 
+    /// What waits to be written, and the start of a frame that has yet to end.
+    pub fn piled_bytes(&self) -> usize {
+        self.outbox.bytes + self.inbox.len()
+    }
+
     pub fn wake(&self) {
         self.source.wake();
     }

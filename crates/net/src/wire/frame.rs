@@ -44,7 +44,7 @@ pub struct Outbox {
     frames: VecDeque<(Vec<u8>, Option<u32>)>,
     /// How much of the first has gone.
     written: usize,
-    bytes: usize,
+    pub(super) bytes: usize,
     unflushed: bool,
 }
 
@@ -108,6 +108,10 @@ pub struct Inbox {
 }
 
 impl Inbox {
+    pub(super) fn len(&self) -> usize {
+        self.bytes.len()
+    }
+
     pub fn poll_frame(
         &mut self,
         cx: &mut Context<'_>,

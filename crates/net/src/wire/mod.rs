@@ -4,6 +4,7 @@ mod channel;
 mod circuit;
 mod frame;
 mod opener;
+mod pile;
 
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
@@ -60,6 +61,7 @@ pub struct Wire {
     woken: Vec<ConnectionId>,
     scratch: Box<[u8]>,
     heard: VecDeque<Heard>,
+    piled_since_count: usize,
 }
 
 impl Wire {
@@ -75,6 +77,7 @@ impl Wire {
             woken: Vec::new(),
             scratch: vec![0; 16 << 10].into(),
             heard: VecDeque::new(),
+            piled_since_count: 0,
         }
     }
 
@@ -90,8 +93,13 @@ impl Wire {
         let frame = Frame::Message(message);
         if let Some(&connection) = self.open.get(&to).and_then(|open| open.first()) {
             let channel = self.channels.get_mut(&connection).expect("open channels exist");
-            if let Err(error) = channel.send(&frame, weight, self.edge.as_deref()) {
-                self.fail(connection, &error);
+            let before = channel.piled_bytes();
+            match channel.send(&frame, weight, self.edge.as_deref()) {
+                Ok(()) => self.piled_since_count += channel.piled_bytes().saturating_sub(before),
+                Err(error) => self.fail(connection, &error),
+            }
+            if self.piled_since_count > pile::COUNT_EVERY_BYTES {
+                self.shed_pile();
             }
             return false;
         }
@@ -192,6 +200,7 @@ impl Wire {
 
     /// Closes idle channels, and drops those whose other end has fallen silent.
     pub fn sweep(&mut self, now: Instant) {
+        self.shed_pile();
         let connections: Vec<ConnectionId> = self.channels.keys().copied().collect();
         for connection in connections {
             match self.channels.get_mut(&connection).expect("just listed").is_idle(now) {

@@ -22,7 +22,7 @@ use libp2p::core::muxing::{StreamMuxer, StreamMuxerEvent};
 use libp2p::core::upgrade::{InboundConnectionUpgrade, OutboundConnectionUpgrade, UpgradeInfo};
 use tokio::time::{Sleep, sleep};
 
-use self::session::{Session, StreamId};
+use self::session::{Session, StreamId, Unread};
 use super::Socket;
 use crate::{Edge, Substream};
 
@@ -37,7 +37,19 @@ thread_local! {
 }
 
 #[derive(Clone)]
-pub struct Yamux(pub Option<Arc<dyn Edge>>);
+pub struct Yamux(Option<Arc<dyn Edge>>, Unread);
+
+impl Yamux {
+    pub fn new(edge: Option<Arc<dyn Edge>>) -> Yamux {
+        Yamux(edge, Unread::default())
+    }
+
+    fn start(self, socket: impl Socket, dialed: bool) -> Ready<io::Result<Muxer>> {
+        let mut session = Session::new(dialed);
+        session.unread = self.1;
+        ready(Ok(Muxer::start(socket, session, self.0)))
+    }
+}
 
 impl UpgradeInfo for Yamux {
     type Info = &'static str;
@@ -54,7 +66,7 @@ impl<S: Socket> InboundConnectionUpgrade<S> for Yamux {
     type Future = Ready<io::Result<Muxer>>;
 
     fn upgrade_inbound(self, socket: S, _: Self::Info) -> Self::Future {
-        ready(Ok(Muxer::start(socket, Session::new(false), self.0)))
+        self.start(socket, false)
     }
 }
 
@@ -64,7 +76,7 @@ impl<S: Socket> OutboundConnectionUpgrade<S> for Yamux {
     type Future = Ready<io::Result<Muxer>>;
 
     fn upgrade_outbound(self, socket: S, _: Self::Info) -> Self::Future {
-        ready(Ok(Muxer::start(socket, Session::new(true), self.0)))
+        self.start(socket, true)
     }
 }
 

@@ -2,6 +2,7 @@
 
 #[cfg(test)]
 mod tests;
+mod unread;
 
 use std::collections::VecDeque;
 use std::io;
@@ -9,6 +10,7 @@ use std::task::{Poll, Waker};
 
 use rustc_hash::FxHashMap;
 
+pub use self::unread::Unread;
 use crate::transport::queue::Queue;
 
 const HEADER_BYTES: usize = 12;
@@ -45,6 +47,7 @@ pub struct Session {
     pub inbound: VecDeque<StreamId>,
     /// Nothing more will come or go.
     pub ended: Option<io::ErrorKind>,
+    pub unread: Unread,
     /// Some writer waits for `unsent` to drain.
     is_blocked: bool,
     /// The start of a frame.
@@ -108,6 +111,9 @@ impl Session {
             let credit = std::mem::take(&mut stream.read) + growth;
             self.unsent.push(&header(CREDIT, std::mem::take(&mut stream.unsaid), id, credit));
         }
+        if self.unread.is_heap() {
+            self.count_unread();
+        }
         Poll::Ready(read)
     }
 
@@ -140,6 +146,7 @@ impl Session {
     pub fn release(&mut self, id: StreamId) {
         let stream = self.streams.remove(&id).expect("a stream is released once");
         self.growth -= stream.window - FIRST_WINDOW;
+        self.count_unread();
         if !stream.said_end && stream.unsaid != SYN {
             self.unsent.push(&header(DATA, if stream.heard_end { FIN } else { RST }, id, 0));
         }
@@ -181,7 +188,13 @@ impl Session {
         }
         partial.tidy();
         self.partial = partial;
-        if self.unsent.len() > MOST_UNSENT { Err(io::ErrorKind::OutOfMemory.into()) } else { Ok(()) }
+        let fits = self.count_unread() && self.unsent.len() <= MOST_UNSENT;
+        if fits { Ok(()) } else { Err(io::ErrorKind::OutOfMemory.into()) }
+    }
+
+    fn count_unread(&mut self) -> bool {
+        self.unread
+            .set(self.partial.len() + self.streams.values().map(|stream| stream.unread.len()).sum::<usize>())
     }
 
     fn on_frame(&mut self, id: StreamId, flags: u8, body: &[u8], credit: u32) -> io::Result<()> {

@@ -125,3 +125,22 @@ fn hostile_frames_neither_panic_nor_break_the_bounds() {
     }
     assert!(has_grown);
 }
+
+#[test]
+fn many_connections_together_cannot_pile_up_what_each_could() {
+    let (shared, body) = (Unread::default(), vec![0; FIRST_WINDOW as usize]);
+    let stuff = |session: &mut Session| {
+        (0..64).try_for_each(|nth| {
+            session.receive(&[&header(DATA, SYN, 2 * nth + 1, FIRST_WINDOW)[..], &body].concat())
+        })
+    };
+    let mut sessions: Vec<_> =
+        (0..18).map(|_| Session { unread: shared.clone(), ..Session::new(false) }).collect();
+    assert!(sessions[..16].iter_mut().all(|session| stuff(session).is_ok()));
+    assert!(stuff(&mut sessions[16]).is_err());
+
+    let mut modest = sessions.pop().unwrap();
+    assert!(modest.receive(&[&header(DATA, SYN, 1001, 100)[..], &body[..100]].concat()).is_ok());
+    sessions.truncate(8);
+    assert!(stuff(&mut modest).is_ok());
+}
