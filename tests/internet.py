@@ -100,9 +100,12 @@ class Internet:
         machine.public_ip = router.public_ip
         return machine
 
-    def cut(self, machine):
+    def cut(self, machine, verb="add"):
         """Drops all its packets in silence: no reset, no ICMP."""
-        self.core.ip(*(f"rule add priority 1 {way} {machine.public_ip} blackhole" for way in ("from", "to")))
+        self.core.ip(*(f"rule {verb} priority 1 {way} {machine.public_ip} blackhole" for way in ("from", "to")))
+
+    def heal(self, machine):
+        self.cut(machine, "delete")
 
     def machine(self):
         machine = Machine([*self.core.prefix, "unshare", "--net"])

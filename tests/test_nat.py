@@ -1,5 +1,6 @@
 """Peers and clients behind real NAT. Each story has an internet of its own, and all run at once."""
 
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import internet
@@ -72,11 +73,27 @@ def weights_come_through_a_circuit(world):
     assert newcomer.latest("fetching")["bytes"] > 0
 
 
+def sessions_resume_although_tcp_has_backed_off(world):
+    world.found()
+    peers = [world.serve(world.internet.server(), f"--blocks {blocks} --listen 0.0.0.0:4001") for blocks in ("0..4", "4..8")]
+    client = world.internet.server()
+    world.until_served(client, peers)
+    sessions = world.generate(client, 2)
+    flow(sessions)
+    # TCP tries again after about 13 s, and then not for as long again.
+    cut_s = 14.5
+    world.internet.cut(peers[1].machine)
+    time.sleep(cut_s)
+    world.internet.heal(peers[1].machine)
+    check(sessions, cut_s)
+
+
 STORIES = [
     holes_are_punched_and_then_no_host_is_needed,
     circuits_carry_a_private_swarm_and_outlive_their_hosts,
     a_forwarded_port_is_found_and_dialed_back,
     weights_come_through_a_circuit,
+    sessions_resume_although_tcp_has_backed_off,
 ]
 
 

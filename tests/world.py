@@ -106,10 +106,10 @@ def flow(sessions, tokens=10):
         until(lambda: len(session.events("token")) >= had + tokens)
 
 
-def check(sessions):
+def check(sessions, hole_s=0):
     for seed, session in enumerate(sessions):
         expected = reference([seed, 2, 3], TOKENS, seed=seed, temperature=0.8)
         assert session.end()["digest"] == expected["digest"]
         delivered = session.events("token")
         assert [(token["index"], token["id"]) for token in delivered] == list(enumerate(expected["tokens"]))
-        assert session.pauses()[-1] < LONGEST_PAUSE
+        assert session.pauses()[-1] < hole_s + LONGEST_PAUSE

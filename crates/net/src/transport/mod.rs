@@ -5,6 +5,7 @@ pub mod noise;
 #[cfg(any(test, feature = "fuzz"))]
 pub mod puppet;
 mod queue;
+mod socket;
 #[cfg(test)]
 mod tests;
 pub mod yamux;
@@ -19,7 +20,7 @@ use libp2p::core::transport::timeout::TransportTimeout;
 use libp2p::core::upgrade::Version;
 use libp2p::pnet::PnetConfig;
 use libp2p::swarm::{self, NetworkBehaviour};
-use libp2p::{PeerId, Swarm, Transport, identity, relay, tcp};
+use libp2p::{PeerId, Swarm, Transport, identity, relay};
 
 use self::direct::Direct;
 pub use self::direct::OwnPort;
@@ -67,7 +68,7 @@ pub fn swarm_with_circuits<B: NetworkBehaviour>(
     let (circuits, relay) = relay::client::new(own);
     // A circuit is a stream of a direct connection, so it has passed the key's scrambling and the edge already.
     let circuits = secure(circuits, noise.clone(), None);
-    let tcp = tcp::tokio::Transport::new(tcp::Config::new().nodelay(true));
+    let tcp = socket::sockets();
     let connections = match key {
         None => secure(tcp, noise, edge.clone()),
         Some(key) => secure(
