@@ -7,6 +7,7 @@
 use std::time::Duration;
 
 use rand::RngExt;
+use rand::seq::IndexedRandom;
 
 use super::Own;
 use crate::*;
@@ -92,8 +93,18 @@ impl Border {
         self.visited = now;
         // One run at a time, or the answer would be full of the blocks between two.
         let blocks = thin.get(own.dice.random_range(0..thin.len().max(1))).copied().unwrap_or(Span::EMPTY);
-        if let Some(card) = own.view.abroad.any(&mut own.dice) {
-            own.outbox.send(now, &card.contact, Message::Survey(Scope::Blocks(blocks)));
+        if let Some(contact) = own.call_abroad(now) {
+            own.outbox.send(now, &contact, Message::Survey(Scope::Blocks(blocks)));
         }
+    }
+}
+
+impl Own {
+    /// Greets a node of another cell, or that cell might never learn of this one, and returns it.
+    pub(super) fn call_abroad(&mut self, now: Time) -> Option<Contact> {
+        let known = self.view.abroad.any(&mut self.dice).map(|card| &card.contact);
+        let contact = known.or_else(|| self.config.node.bootstrap.choose(&mut self.dice))?.clone();
+        self.greet(now, &contact);
+        Some(contact)
     }
 }

@@ -131,6 +131,9 @@ impl Gossip {
 
     /// Tells the holders of the blocks on either side, whose clients may be stalled for want of this peer.
     pub fn greet_neighbours(&mut self, now: Time, own: &mut Own) {
+        if own.view.cell() != Cell::ALL {
+            own.call_abroad(now);
+        }
         let span = own.card.span;
         for block in [span.start.wrapping_sub(1), span.end] {
             let holders = own.view.live().filter(|card| card.span.contains(block));
