@@ -9,6 +9,7 @@ use super::choice::{Choice, Purpose};
 use super::hop::{Hop, Role};
 use crate::client::Shared;
 use crate::config::transfer_ms;
+use crate::route::first_hole;
 use crate::view::View;
 use crate::*;
 
@@ -78,6 +79,13 @@ impl Plans {
 }
 
 impl Hop {
+    /// Whether other peers are believed to serve all its blocks.
+    fn has_rivals(&self, view: &View) -> bool {
+        let others =
+            view.entries().filter(|entry| entry.is_serving() && entry.card.contact.id != self.peer());
+        first_hole(self.span, others.map(|entry| entry.card.span)).is_none()
+    }
+
     /// Whether its peer is going, or has become slow.
     fn is_failing(&self, view: &View) -> bool {
         view.get(self.peer()).is_some_and(|entry| {
@@ -91,8 +99,9 @@ impl Session {
     /// Switches to the detours that are ready or needed, and closes what is of no more use.
     pub(super) fn take_detours(&mut self, now: Time, shared: &mut Shared) {
         if shared.config.strategy.moves && (self.delivery.delivered == 0 || self.delivery.is_stalled()) {
-            // A hop that has not caught up keeps no tokens coming, so if it fails it is simply dropped.
-            let is_useless = |hop: &&Hop| !hop.is_filled && hop.is_failing(&shared.view);
+            // A hop that has not caught up keeps no tokens coming, so if it fails it is simply dropped for another.
+            let is_useless =
+                |hop: &&Hop| !hop.is_filled && hop.is_failing(&shared.view) && hop.has_rivals(&shared.view);
             let failing: Vec<_> = self.chain().filter(is_useless).map(|hop| hop.key).collect();
             self.close_where(now, shared, |hop| failing.contains(&hop.key));
         }
