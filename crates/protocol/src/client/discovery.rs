@@ -195,7 +195,7 @@ impl Shared {
         }
     }
 
-    fn greet(&mut self, now: Time, contact: &Contact) {
+    pub(super) fn greet(&mut self, now: Time, contact: &Contact) {
         self.outbox.send(now, contact, Message::Hello { stamp: now.as_nanos(), card: None });
     }
 

@@ -1,5 +1,6 @@
 //! A client: one identity, one view of the swarm, and any number of sessions.
 
+mod census;
 mod discovery;
 mod touch;
 
@@ -9,6 +10,7 @@ use std::time::Duration;
 
 use rand::SeedableRng;
 
+use self::census::Census;
 pub(crate) use self::discovery::Discovery;
 pub(crate) use self::touch::{LATELY, Touch};
 use crate::outbox::Outbox;
@@ -24,6 +26,7 @@ pub struct Client {
     shared: Shared,
     sessions: BTreeMap<SessionId, Panel>,
     next_session: u64,
+    census: Census,
     wake: Option<Time>,
 }
 
@@ -66,7 +69,7 @@ impl Client {
             sessions: 0,
             epoch: 0,
         };
-        Client { shared, sessions: BTreeMap::new(), next_session: 0, wake: None }
+        Client { shared, sessions: BTreeMap::new(), next_session: 0, census: Census::Over, wake: None }
     }
 
     /// Starts a session. All that becomes of it, bad input too, is told in its events.
@@ -103,12 +106,13 @@ impl Client {
     /// Asks the swarm and the DHT who holds what.
     pub fn survey(&mut self, now: Time) {
         self.shared.survey_everything(now);
+        self.census = Census::Reading;
         self.advance(now);
     }
 
     /// Whether answers to [`Client::survey`] are still to come.
     pub fn surveying(&self) -> bool {
-        self.shared.discovery.is_busy()
+        self.census != Census::Over
     }
 
     /// The peers that it believes to be there.
@@ -181,6 +185,7 @@ impl Client {
         if shared.advance_discovery(now) {
             strands(&mut self.sessions).for_each(|session| session.on_view_changed(now));
         }
+        self.census.advance(now, shared);
         shared.sessions = self.sessions.len();
         let mut wake = None;
         self.sessions.retain(|_, session| {
@@ -188,7 +193,7 @@ impl Client {
             wake = wake.into_iter().chain(next).min();
             next.is_some()
         });
-        self.wake = wake.into_iter().chain(shared.discovery.wake()).min();
+        self.wake = wake.into_iter().chain(shared.discovery.wake()).chain(self.census.wake()).min();
     }
 }
 

@@ -21,6 +21,7 @@ impl Touch {
     pub fn on_answer(&mut self, now: Time) {
         self.answered = Some(now);
         // TCP backs off while a cut lasts, so a connection may stay silent for as long again.
+        // The cut began before it was noticed, and it may take as long to see that a connection has recovered.
         if let Some(lost) = self.lost.take() {
             self.recovered = now + (now - lost + 2 * LATELY).min(LONGEST_RECOVERY);
         }
@@ -37,13 +38,26 @@ impl Touch {
         self.answered.is_none_or(|at| now - at >= time)
     }
 
-    /// Whether no node at all answers.
-    pub fn is_lost(&self) -> bool {
-        self.lost.is_some()
-    }
-
     /// Whether some nodes answer again, while others may still be silent through no fault of theirs.
     pub fn is_recovering(&self, now: Time) -> bool {
-        !self.is_lost() && now < self.recovered
+        self.lost.is_none() && now < self.recovered
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn after_a_cut_silence_proves_nothing_for_as_long_again() {
+        let at = |seconds| Time::ZERO + Duration::from_secs(seconds);
+        let mut touch = Touch::default();
+        touch.on_answer(at(10));
+        touch.check(at(12));
+        touch.on_answer(at(12));
+        assert!(!touch.is_recovering(at(12)));
+        touch.check(at(15));
+        touch.on_answer(at(20));
+        assert!(touch.is_recovering(at(28)) && !touch.is_recovering(at(32)));
     }
 }

@@ -50,6 +50,8 @@ pub(crate) struct Entry {
     pub silent: bool,
     /// The card came from its peer, or its signature was checked.
     is_checked: bool,
+    /// Its card came from the DHT, and it has not answered since.
+    is_only_read: bool,
     issued: Time,
     changed: u64,
     answered: Option<Time>,
@@ -173,14 +175,31 @@ impl View {
         self.cursor += 1;
         self.entries.insert(
             id,
-            Entry { card, silent, is_checked, issued, changed: self.cursor, answered, connected, round_trip },
+            Entry {
+                card,
+                silent,
+                is_checked,
+                is_only_read: false,
+                issued,
+                changed: self.cursor,
+                answered,
+                connected,
+                round_trip,
+            },
         );
         matters
     }
 
     /// Takes a card from the DHT, which does not say how old it is.
     pub fn read(&mut self, now: Time, card: Arc<Card>) {
+        let (id, before) = (card.contact.id, self.cursor);
         self.hear(now, News { card, age_s: (Card::LIFETIME / 2).as_secs() as u8, silent: false });
+        self.entries.entry(id).and_modify(|entry| entry.is_only_read |= entry.changed > before);
+    }
+
+    /// The peers that are believed to be there on the DHT's word alone.
+    pub fn only_read(&self) -> impl Iterator<Item = &Contact> {
+        self.entries().filter(|entry| entry.is_only_read && !entry.silent).map(|entry| &entry.card.contact)
     }
 
     /// Takes a card from the hand of `from`. True as for [`View::hear`].
@@ -196,7 +215,7 @@ impl View {
         if entry.answered.is_none_or(|at| now - at > CONNECTED) {
             entry.connected = now;
         }
-        (entry.silent, entry.answered) = (false, Some(now));
+        (entry.silent, entry.is_only_read, entry.answered) = (false, false, Some(now));
         if let Some(asked) = asked {
             let took = now - asked;
             entry.round_trip = Some(entry.round_trip.map_or(took, |old| took.min((old * 3 + took) / 4)));

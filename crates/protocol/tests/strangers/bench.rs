@@ -143,7 +143,7 @@ pub fn need(positions: u32, claim: Claim) -> Need {
     Need { span: BLOCKS, positions, steps_per_s: 3.0, catch_up, claim, rank: 1 }
 }
 
-fn node_config(model: &Model, id: NodeId, bootstrap: Vec<Contact>) -> NodeConfig {
+pub fn node_config(model: &Model, id: NodeId, bootstrap: Vec<Contact>) -> NodeConfig {
     NodeConfig {
         id,
         keys: Arc::new(ToyKeys(id)),
