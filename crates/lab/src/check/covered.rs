@@ -22,7 +22,14 @@ pub(super) fn check(facts: &Facts) -> Vec<Violation> {
         circumstances.sort();
         let problem =
             format!("{} moved from {:?}, leaving block {block} no holder", moved.peer, before.served());
-        Some(Violation { promise: Promise::Covered, session: None, ms: moved.ms, problem, circumstances })
+        Some(Violation {
+            promise: Promise::Covered,
+            session: None,
+            ms: moved.ms,
+            problem,
+            may_be_forced: false,
+            circumstances,
+        })
     };
     facts.timeline.moves().filter_map(abandoned).collect()
 }

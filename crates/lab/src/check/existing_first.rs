@@ -23,6 +23,7 @@ fn refusals(facts: &Facts) -> Option<Violation> {
         session: None,
         ms: first.ended_ms,
         problem: format!("{refused} of {scored} scored sessions were refused, and refused_max is {most}"),
+        may_be_forced: false,
         circumstances: vec![(
             first.ended_ms,
             format!("{} was the first: {}", first.id, first.error.as_deref().unwrap_or("no reason given")),

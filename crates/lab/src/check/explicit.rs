@@ -12,11 +12,17 @@ const ANSWER_WITHIN: Ms = 30_000;
 type Problem = (Ms, String);
 
 pub(super) fn check(facts: &Facts, session: &Session) -> Vec<Violation> {
+    let broken = |(ms, problem)| facts.broken(Promise::Explicit, session, ms, problem);
     let of_long_waits = session.waits().filter(|wait| wait.length() > NOTICE_WITHIN).filter_map(|wait| {
-        silence(wait).or_else(|| hidden_hole(facts, wait)).or_else(|| false_repair(facts, wait))
+        // A client cannot be sure of a hole that moves from block to block, or whose dead holder's words still arrive.
+        let hidden_hole = || hidden_hole(facts, wait).map(broken).map(Violation::maybe_forced);
+        silence(wait).map(broken).or_else(hidden_hole).or_else(|| false_repair(facts, wait).map(broken))
     });
-    (unanswered(session).into_iter().chain(false_hole(facts, session)).chain(of_long_waits))
-        .map(|(ms, problem)| facts.broken(Promise::Explicit, session, ms, problem))
+    unanswered(session)
+        .into_iter()
+        .chain(false_hole(facts, session))
+        .map(broken)
+        .chain(of_long_waits)
         .collect()
 }
 

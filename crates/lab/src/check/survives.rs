@@ -7,10 +7,15 @@ use crate::history::{End, Ms, Periods, Reason, Session, Wait};
 const LONGEST_WAIT: Ms = 10_000;
 
 pub(super) fn check(facts: &Facts, session: &Session) -> Vec<Violation> {
-    let failure = failure(facts, session).map(|problem| (session.ended_ms, problem));
+    let broken = |(ms, problem)| facts.broken(Promise::Survives, session, ms, problem);
+    let failure = failure(facts, session).map(|problem| broken((session.ended_ms, problem)));
     let long_waits = session.waits().filter(|wait| wait.length() > LONGEST_WAIT);
-    (long_waits.filter_map(|wait| overrun(facts, wait)).chain(failure))
-        .map(|(ms, problem)| facts.broken(Promise::Survives, session, ms, problem))
+    // A block's only holder may be too slow, or a link too thin for the replays.
+    long_waits
+        .filter_map(|wait| overrun(facts, wait))
+        .map(broken)
+        .map(Violation::maybe_forced)
+        .chain(failure)
         .collect()
 }
 

@@ -25,6 +25,8 @@ pub struct Violation {
     pub ms: Ms,
     /// How.
     pub problem: String,
+    /// Whether it is a limit that some worlds leave no way to keep.
+    pub may_be_forced: bool,
     /// What led up to it, in order of time.
     pub circumstances: Vec<(Ms, String)>,
 }
@@ -66,6 +68,12 @@ impl fmt::Display for Promise {
     }
 }
 
+impl Violation {
+    pub(super) fn maybe_forced(self) -> Violation {
+        Violation { may_be_forced: true, ..self }
+    }
+}
+
 impl fmt::Display for Violation {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "promise {} ({}) broken at {}", self.promise as u8, self.promise, Seconds(self.ms))?;
@@ -100,7 +108,14 @@ impl Facts<'_> {
         all.sort();
         all.dedup();
         let circumstances = all.split_off(all.len().saturating_sub(MOST_CIRCUMSTANCES));
-        Violation { promise, session: Some(session.id.clone()), ms, problem, circumstances }
+        Violation {
+            promise,
+            session: Some(session.id.clone()),
+            ms,
+            problem,
+            may_be_forced: false,
+            circumstances,
+        }
     }
 
     /// Whatever kept a peer from doing its part while it was in the route in force, during `window`.

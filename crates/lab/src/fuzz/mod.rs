@@ -15,7 +15,7 @@ use relay_protocol::{Span, Strategy};
 
 use self::ambush::Ambushes;
 use self::liars::Sleights;
-use crate::check::{Promise, check};
+use crate::check::check;
 use crate::history::{End, History};
 use crate::scenario::{Scenario, ScenarioError, with_settings};
 use crate::sim::{self, Simulation};
@@ -28,7 +28,7 @@ const MOVES_END_S: f64 = 120.0;
 /// How to fuzz.
 #[derive(Clone, Debug, Default)]
 pub struct Options {
-    /// Hold runs to all six promises, and not only to right tokens and finished sessions.
+    /// Hold runs even to the limits that some worlds leave no way to keep.
     pub all_promises: bool,
     /// Have all sessions verified, and add liars to the storm.
     pub liars: bool,
@@ -143,8 +143,10 @@ fn restore_coverage(simulation: &mut Simulation, scenario: &Scenario, beyond: us
 
 fn judge(scenario: &Scenario, history: &History, all_promises: bool) -> Vec<String> {
     let violations = check(scenario, history).expect("the history is this scenario's");
-    let counts = |promise| all_promises || matches!(promise, Promise::Exact | Promise::InOrder);
-    let broken = violations.iter().filter(|violation| counts(violation.promise)).map(ToString::to_string);
+    let broken = violations
+        .iter()
+        .filter(|violation| all_promises || !violation.may_be_forced)
+        .map(ToString::to_string);
     let unfinished = history.sessions.iter().filter_map(|session| {
         let how = match session.end {
             End::Done | End::Refused => return None,

@@ -23,7 +23,7 @@ pub struct Args {
     /// One seed, or a half-open range of them
     #[arg(long, value_name = "N|A..B", env = "RELAY_SEEDS", default_value = "0..500", value_parser = seeds)]
     seeds: Range<u64>,
-    /// Hold runs to all six promises, not only to right tokens and finished sessions
+    /// Also count waits of over 10 s and holes told late, which some worlds force
     #[arg(long)]
     all_promises: bool,
     /// Have all sessions verified, and add peers that lie
