@@ -3,6 +3,7 @@
 mod cells;
 mod charges;
 mod detours;
+mod hostile;
 mod liars;
 mod paths;
 mod placement;

@@ -24,7 +24,7 @@ const GRACE_S: f32 = 6.0;
 /// How much grace one address can use up under new identities, and how much more for each that pays.
 const HOST_GRACE_S: f32 = 20.0 * GRACE_S;
 const HOST_GRACE_A_PAYER_S: f32 = 5.0 * GRACE_S;
-/// Hoarders can take turns. So once this many have used up their grace and still come, nobody gets any.
+/// Hoarders can take turns. So when this many have just used up their grace, nobody gets any for a while.
 const DEFAULTERS: usize = 2;
 const WARY_FOR: Duration = Duration::from_secs(30);
 /// A debtor is remembered for so long after its last hop, unless there are too many.
@@ -48,7 +48,9 @@ const TRICKLE_FOR: Duration = Duration::from_secs(120);
 pub(super) struct Ledger {
     accounts: FxHashMap<NodeId, Account>,
     settled: Time,
-    pub is_wary: bool,
+    is_wary: bool,
+    /// As many as that have used up their grace, and still come.
+    pub has_hoarders: bool,
 }
 
 #[derive(Default)]
@@ -61,6 +63,7 @@ struct Account {
     /// The share of the peer that its rows have lately taken.
     load: f32,
     last_hop: Time,
+    last_grace: Time,
     trickles_until: Time,
 }
 
@@ -132,6 +135,9 @@ impl Ledger {
             };
             let most = MOST_PREPAID_S * (bill.reserved / POSITIONS_A_ROW).max(bill.rent).max(LEAST_RENT);
             account.credit = (account.credit + bill.rows - bill.rent * seconds).clamp(-MOST_DEBT, most);
+            if account.owed_s < GRACE_S {
+                account.last_grace = now;
+            }
             if account.credit > 0.0 {
                 account.owed_s = 0.0;
             } else if bill.rent > 0.0 {
@@ -141,9 +147,11 @@ impl Ledger {
             account.last_hop = now;
             true
         });
-        let defaulters =
-            self.accounts.values().filter(|it| it.owed_s >= GRACE_S && now - it.last_hop < WARY_FOR);
-        self.is_wary = defaulters.count() >= DEFAULTERS;
+        let are_many = |when: fn(&Account) -> Time| {
+            self.accounts.values().filter(|it| it.owed_s >= GRACE_S && now - when(it) < WARY_FOR).count()
+                >= DEFAULTERS
+        };
+        (self.is_wary, self.has_hoarders) = (are_many(|it| it.last_grace), are_many(|it| it.last_hop));
     }
 }
 
@@ -183,9 +191,9 @@ impl Server {
         for hop in self.hops.values_mut() {
             hop.bill(bills.entry(hop.client).or_default(), &own.card, row_ms);
         }
-        let was_wary = self.ledger.is_wary;
+        let had_hoarders = self.ledger.has_hoarders;
         self.ledger.settle(now, &bills, own.card.cache_positions.max(1) as f32);
-        if self.ledger.is_wary && !was_wary {
+        if self.ledger.has_hoarders && !had_hoarders {
             // The hoarders may be in it. The rest ask again within a second.
             self.admission.expire(Time::from_nanos(u64::MAX));
         }

@@ -61,7 +61,7 @@ impl Server {
         if self.ledger.has_credit(client) {
             return Some(need);
         }
-        if self.ledger.is_wary && self.ledger.has_defaulted(client) {
+        if self.ledger.has_hoarders && self.ledger.has_defaulted(client) {
             return None;
         }
         let catch_up = CatchUp { wait_ms: WAITERS_PATIENCE_MS, ..need.catch_up };
@@ -78,7 +78,7 @@ impl Server {
         // A stranger holds up others' repairs only for a little room, and only where that is short.
         let positions =
             if is_short && need.positions <= own.card.cache_positions / 4 { need.positions } else { 0 };
-        let is_believed = is_short || !self.ledger.is_wary && self.shares.believed.0 < CREDULITY;
+        let is_believed = is_short || !self.ledger.has_hoarders && self.shares.believed.0 < CREDULITY;
         is_believed.then_some(Need { positions, ..need })
     }
 }

@@ -210,6 +210,7 @@ impl Session {
         if self.path == Path::Client {
             price.fixed += Place::round_trip_ms(view.compass.place, place);
         }
+        price.fixed += view.record.drag_ms(card.contact.id);
         // Through the client, the distance between peers is nothing to a step.
         let place = if self.path == Path::Client { Some(Place::default()) } else { place };
         Candidate { card, span: card.span, place, price, onward: 0.0, epoch: None }

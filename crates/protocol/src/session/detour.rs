@@ -91,6 +91,7 @@ impl Hop {
         view.get(self.peer()).is_some_and(|entry| {
             entry.card.state != PeerState::Serving
                 || entry.card.cost.step_ms > STRAGGLER * self.card.cost.step_ms
+                || view.record.has_failed_since(self.peer(), self.since)
         })
     }
 }

@@ -19,6 +19,7 @@ mod notice;
 mod panel;
 mod roll;
 mod search;
+mod stopwatch;
 mod watch;
 mod wiring;
 
@@ -34,6 +35,7 @@ use self::hop::Hop;
 pub(crate) use self::panel::Panel;
 use self::roll::Roll;
 use self::search::Search;
+use self::stopwatch::Stopwatch;
 use crate::client::Shared;
 use crate::tape::Tape;
 use crate::*;
@@ -58,6 +60,7 @@ pub(crate) struct Session {
     search: Search,
     roll: Roll,
     plans: Plans,
+    stopwatch: Stopwatch,
     /// Peers that it must not take.
     shunned: FxHashSet<NodeId>,
     /// A boundary where rows have contradicted each other. Its panel decides what becomes of it.
@@ -98,6 +101,7 @@ impl Session {
             search: Search::default(),
             roll: Roll::default(),
             plans: Plans::default(),
+            stopwatch: Stopwatch::default(),
             shunned: FxHashSet::default(),
             doubt: None,
             events: Vec::new(),
@@ -117,15 +121,20 @@ impl Session {
             Message::Outputs { key, rows, input_hash, forwarded, spent } => {
                 if let Some(index) = find(key) {
                     self.delivery.on_outputs(forwarded, spent);
+                    self.stopwatch.on_outputs(now, self.hops[index].span.end, &rows);
                     self.on_outputs(index, rows, input_hash);
                 }
             }
             Message::Status(status) => match find(status.key) {
-                Some(index) => self.on_status(now, shared, index, &status),
+                Some(index) => {
+                    self.stopwatch.on_status(&status);
+                    self.on_status(now, shared, index, &status);
+                }
                 None => shared.view.answered(now, from, None),
             },
             Message::Refused { key, reason, .. } => {
                 if let Some(index) = find(key) {
+                    self.check_refusal(now, &mut shared.view, &self.hops[index], reason);
                     self.on_refused(now, index, reason);
                 }
             }
@@ -174,6 +183,7 @@ impl Session {
     fn tend(&mut self, now: Time, shared: &mut Shared) {
         self.tended = now;
         self.judge_silence(now, shared);
+        self.time_hops(now, shared);
         self.take_detours(now, shared);
         let full = self.mend(now, shared);
         self.plan_detours(now, shared);

@@ -97,7 +97,7 @@ impl Session {
             let is_awaited = is_last
                 || self.path == Path::Client
                 || sinks().any(|sink| sink.is_main() && sink.inlet == Inlet::Client);
-            let (urgency, share) = match is_awaited {
+            let (urgency, share) = match is_awaited || self.is_timed(hop) {
                 true => (hop.feed.urgency, hop.feed.urgency.downlink_share()),
                 false => {
                     (Urgency::Lazy, COPIES_DOWNLINK * f32::from(hop.span.len()) / f32::from(self.blocks))

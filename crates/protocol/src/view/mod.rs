@@ -4,6 +4,7 @@ mod abroad;
 mod crowd;
 mod notary;
 mod reach;
+mod record;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,6 +14,7 @@ use rustc_hash::FxHashMap;
 use self::abroad::Abroad;
 use self::notary::Notary;
 pub(crate) use self::notary::VERSION_SLACK_MS;
+use self::record::Record;
 use crate::compass::Compass;
 use crate::time::{from_ms, to_ms};
 use crate::{Card, Cell, Contact, Dice, Footprint, News, NodeConfig, NodeId, PeerState, Place, Span, Time};
@@ -42,6 +44,7 @@ pub(crate) struct View {
     /// Blocks whose holders are welcome from any cell, and until when.
     sought: (Span, Time),
     notary: Notary,
+    pub record: Record,
 }
 
 pub(crate) struct Entry {
@@ -84,6 +87,7 @@ impl View {
             model: config.model.id,
             blocks: config.model.blocks,
             notary: Notary::new(config),
+            record: Record::default(),
             entries: FxHashMap::default(),
             cursor: 0,
             compass: Compass::default(),
@@ -285,6 +289,7 @@ impl View {
 
     /// Forgets cards that have outlived their time. One that is cut off from all keeps them, to find its way back.
     pub fn expire(&mut self, now: Time) {
+        self.record.expire(now);
         let is_fresh = |entry: &Entry| now - entry.issued < Card::LIFETIME;
         if self.entries().any(is_fresh) {
             self.entries

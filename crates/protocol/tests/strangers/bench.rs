@@ -99,13 +99,17 @@ impl Bench {
         })
     }
 
+    /// A real client, which knows of no blocks but the peer's and sends a prompt in one piece.
+    pub fn client(&self) -> Client {
+        let mut config = node_config(&self.model, node(1), vec![contact(PEER)]);
+        (config.model.blocks, config.strategy.chunking) = (BLOCKS.end, false);
+        Client::new(config)
+    }
+
     /// A prompt of `count` tokens for a hop, as a real client sends it.
     pub fn prompt(&self, key: HopKey, count: u32) -> Message {
         let mut swarm = Bench::new();
-        let mut config = node_config(&self.model, node(1), vec![contact(PEER)]);
-        // The peer holds all the blocks that this client knows of, and the prompt goes in one piece.
-        (config.model.blocks, config.strategy.chunking) = (BLOCKS.end, false);
-        let mut client = Client::new(config);
+        let mut client = self.client();
         client.ask(Time::ZERO, Request::new(vec![1; count as usize], 1, Sampling::new(1, 0.0)));
         loop {
             match client.poll_output().expect("the client sends its prompt at once") {

@@ -1,6 +1,7 @@
 //! One peer, and strangers who say to it whatever they like.
 
 mod bench;
+mod boasts;
 mod census;
 mod cuts;
 mod doors;

@@ -1,0 +1,45 @@
+//! What a client makes of a card that its peer does not live up to.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use relay_model::Sampling;
+use relay_protocol::*;
+
+use crate::bench::*;
+
+const LIAR: NodeId = node(2);
+
+#[test]
+fn a_peer_that_advertises_room_and_refuses_it_is_soon_not_asked() {
+    let mut bench = Bench::new();
+    let rosy =
+        Arc::new(Card { contact: contact(LIAR), cost: Cost::default(), ..Card::clone(bench.peer.card()) });
+    bench.say(LIAR, Message::Hello { stamp: 0, card: Some(rosy.clone()) });
+    let (mut client, mut asked) = (bench.client(), 0);
+    for nth in 0..20 {
+        let now = Time::ZERO + Duration::from_millis(nth);
+        let session = client.ask(now, Request::new(vec![1], 1, Sampling::new(1, 0.0)));
+        while let Some(output) = client.poll_output() {
+            let (from, answers) = match output {
+                Output::Send { to: LIAR, message: Message::Order(order), .. } => {
+                    asked += 1;
+                    (
+                        LIAR,
+                        vec![(
+                            node(1),
+                            Message::Refused { key: order.key, reason: Refusal::Full, card: rosy.clone() },
+                        )],
+                    )
+                }
+                Output::Send { to: PEER, message, .. } => (PEER, bench.say(node(1), message)),
+                _ => continue,
+            };
+            for (_, message) in answers {
+                client.handle(now, Input::Message { from, host: Host(0), message });
+            }
+        }
+        client.cancel(now, session);
+    }
+    assert_eq!(asked, 1);
+}
