@@ -117,17 +117,13 @@ pub enum Message {
     },
     /// Client to peer: show your arithmetic. Answered by [`Message::Answers`].
     Quiz {
-        /// Who asks.
-        session: SessionId,
-        /// To be echoed.
-        round: u32,
+        /// The asker's clock, to be echoed.
+        stamp: u64,
     },
     /// What each of a peer's blocks has just made of a fixed input.
     Answers {
-        /// Who asked.
-        session: SessionId,
-        /// From the quiz.
-        round: u32,
+        /// From the client's latest quiz. One answer serves all its sessions.
+        stamp: u64,
         /// The first block.
         first: u16,
         /// A hash of each block's output.

@@ -138,7 +138,14 @@ impl Client {
         let session = match &message {
             Message::Outputs { key, .. } | Message::Refused { key, .. } => key.session,
             Message::Status(status) => status.key.session,
-            Message::Offer { session, .. } | Message::Answers { session, .. } => *session,
+            Message::Offer { session, .. } => *session,
+            Message::Answers { stamp, first, hashes } => {
+                let asked = Time::from_nanos(*stamp);
+                return self
+                    .sessions
+                    .values_mut()
+                    .for_each(|panel| panel.on_answers(now, from, asked, *first, hashes));
+            }
             _ => return self.on_news(now, from, message),
         };
         if let Message::Refused { card, .. } | Message::Offer { card, .. } = &message {

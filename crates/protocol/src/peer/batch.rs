@@ -93,7 +93,7 @@ impl Server {
     pub fn on_computed(&mut self, now: Time, own: &mut Own, jobs: Vec<Job>) {
         let Running { keys, began, nominal, .. } = self.running.take().expect("a batch was under way");
         self.speed.record(now, now - began, nominal);
-        self.quiz.on_computed(now, own, &jobs);
+        self.quiz.on_computed(now, own, now - began, &jobs);
         for (key, job) in keys.into_iter().zip(&jobs) {
             let Some(hop) = self.hops.get_mut(&key).filter(|hop| hop.slot == job.slot) else { continue };
             hop.finish(now, job);

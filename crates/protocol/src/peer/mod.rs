@@ -182,7 +182,7 @@ impl Peer {
             Message::Seek { session, need, waiting } => {
                 self.server.on_seek(now, own, (from, session), host, need, waiting)
             }
-            Message::Quiz { session, round } => self.server.quiz.on_asked(from, session, round),
+            Message::Quiz { stamp } => self.server.quiz.on_asked(from, stamp),
             Message::Hello { stamp, card } => {
                 own.outbox.reply(now, from, Message::Welcome { stamp, card: own.card.clone() });
                 if let Some(card) = card {

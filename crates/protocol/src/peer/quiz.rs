@@ -1,5 +1,6 @@
 //! Showing a client that this peer's arithmetic is right, by passing a fixed input through each of its blocks.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use relay_model::question;
@@ -11,41 +12,42 @@ use crate::*;
 
 /// The second attends to the first, so every weight has a part in the answer.
 const POSITIONS: u32 = 2;
-/// One sitting answers all who have asked. It takes as long as a step, so they are spaced out.
-const SIT_EVERY: Duration = Duration::from_millis(200);
-/// Further askers are ignored, and ask again.
+/// One sitting answers all who have asked. It takes as long as a step, so a rest follows: this long, and at least
+/// so many times its own length.
+const REST: Duration = Duration::from_millis(200);
+const REST_A_SITTING: u32 = 9;
+/// Further clients are ignored, and ask again.
 const MOST_ASKERS: usize = 1024;
+
+/// Each client that has asked, and its latest stamp.
+type Askers = BTreeMap<NodeId, u64>;
 
 #[derive(Default)]
 pub(super) struct Quiz {
-    waiting: Vec<Asker>,
+    waiting: Askers,
     /// Those for whom the batch under way is.
-    sitting: Vec<Asker>,
+    sitting: Askers,
     rested: Time,
 }
 
-#[derive(PartialEq)]
-struct Asker {
-    client: NodeId,
-    session: SessionId,
-    round: u32,
-}
-
 impl Quiz {
-    pub fn on_asked(&mut self, client: NodeId, session: SessionId, round: u32) {
-        let asker = Asker { client, session, round };
-        if self.waiting.len() < MOST_ASKERS && !self.waiting.contains(&asker) {
-            self.waiting.push(asker);
+    pub fn on_asked(&mut self, client: NodeId, stamp: u64) {
+        if self.waiting.len() < MOST_ASKERS {
+            self.waiting.insert(client, stamp);
         }
     }
 
-    pub fn on_computed(&mut self, now: Time, own: &mut Own, jobs: &[Job]) {
-        for Asker { client, session, round } in self.sitting.drain(..) {
-            let hashes = jobs.iter().map(|job| xxh3_64(bytemuck::cast_slice(&job.values))).collect();
+    pub fn on_computed(&mut self, now: Time, own: &mut Own, took: Duration, jobs: &[Job]) {
+        if self.sitting.is_empty() {
+            return;
+        }
+        self.rested = now + REST.max(took * REST_A_SITTING);
+        let hashes: Vec<u64> = jobs.iter().map(|job| xxh3_64(bytemuck::cast_slice(&job.values))).collect();
+        for (client, stamp) in std::mem::take(&mut self.sitting) {
             own.outbox.reply(
                 now,
                 client,
-                Message::Answers { session, round, first: jobs[0].span.start, hashes },
+                Message::Answers { stamp, first: jobs[0].span.start, hashes: hashes.clone() },
             );
         }
     }
@@ -62,7 +64,7 @@ impl Server {
         if !has_blocks || !self.admission.has_spare(span, POSITIONS) {
             return;
         }
-        (self.quiz.sitting, self.quiz.rested) = (askers, now + SIT_EVERY);
+        self.quiz.sitting = askers;
         // Each block has a job of its own, so that any two holders can be compared wherever they overlap.
         let job = |block: u16| Job {
             slot: slot(block),

@@ -6,4 +6,5 @@ mod census;
 mod cuts;
 mod doors;
 mod gossip;
+mod quizzes;
 mod shares;

@@ -62,7 +62,7 @@ impl Panel {
         if let Some(exam) = self.exam.as_mut().filter(|_| self.quorum > 1)
             && self.liars.extract_if(|_, &mut at| now - at >= DISGRACE).count() > 0
         {
-            exam.repeat();
+            exam.repeat(now);
         }
     }
 

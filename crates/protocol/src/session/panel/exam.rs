@@ -19,7 +19,8 @@ const LOOK_EVERY: Duration = Duration::from_millis(500);
 const MOST_SHEETS: usize = 1024;
 
 pub(super) struct Exam {
-    round: u32,
+    /// When this round began. Answers to earlier questions do not count.
+    began: Time,
     sheets: FxHashMap<NodeId, Sheet>,
     blocks: Vec<Answer>,
     /// Outvoted, and not yet dealt with.
@@ -44,12 +45,18 @@ enum Answer {
 impl Exam {
     pub fn new(blocks: u16) -> Exam {
         let blocks = vec![Answer::Open(Vec::new()); blocks.into()];
-        Exam { round: 0, sheets: FxHashMap::default(), blocks, failed: Vec::new(), next_look: Time::ZERO }
+        Exam {
+            began: Time::ZERO,
+            sheets: FxHashMap::default(),
+            blocks,
+            failed: Vec::new(),
+            next_look: Time::ZERO,
+        }
     }
 
     /// Has all peers sit again. What is known stays known.
-    pub fn repeat(&mut self) {
-        (self.round, self.next_look) = (self.round + 1, Time::ZERO);
+    pub fn repeat(&mut self, now: Time) {
+        (self.began, self.next_look) = (now, now);
         self.sheets.clear();
         for answer in &mut self.blocks {
             if let Answer::Open(said) = answer {
@@ -66,8 +73,8 @@ impl Exam {
     }
 
     /// Takes a peer's answers, for the blocks from `first` on.
-    pub fn mark(&mut self, now: Time, peer: NodeId, round: u32, first: u16, hashes: &[u64]) {
-        let sheet = self.sheets.get_mut(&peer).filter(|sheet| round == self.round && !sheet.is_in);
+    pub fn mark(&mut self, now: Time, peer: NodeId, asked: Time, first: u16, hashes: &[u64]) {
+        let sheet = self.sheets.get_mut(&peer).filter(|sheet| asked >= self.began && !sheet.is_in);
         let Some(sheet) = sheet else { return };
         sheet.is_in = true;
         for (answer, &hash) in self.blocks.iter_mut().skip(first.into()).zip(hashes) {
@@ -90,15 +97,9 @@ impl Exam {
 
     /// Asks the peers of `hops` that have not answered, and a further holder of each block that is still open.
     /// Says when to be called again.
-    pub fn ask<'a>(
-        &mut self,
-        now: Time,
-        shared: &mut Shared,
-        session: SessionId,
-        hops: impl Iterator<Item = &'a Hop>,
-    ) -> Time {
+    pub fn ask<'a>(&mut self, now: Time, shared: &mut Shared, hops: impl Iterator<Item = &'a Hop>) -> Time {
         if self.sheets.len() > MOST_SHEETS {
-            self.repeat();
+            self.repeat(now);
         }
         for hop in hops.filter(|hop| hop.is_granted) {
             if self
@@ -106,7 +107,7 @@ impl Exam {
                 .get(&hop.peer())
                 .is_none_or(|sheet| !sheet.is_in && now - sheet.asked >= 2 * LOOK_EVERY)
             {
-                self.hand_out(now, shared, session, &hop.card);
+                self.hand_out(now, shared, &hop.card);
             }
         }
         if now >= self.next_look {
@@ -119,7 +120,7 @@ impl Exam {
                     let serving =
                         shared.view.entries().filter(|entry| entry.is_serving()).map(|entry| &*entry.card);
                     if let Some(card) = serving.filter(is_fit).choose(&mut shared.dice).cloned() {
-                        self.hand_out(now, shared, session, &card);
+                        self.hand_out(now, shared, &card);
                     }
                 }
             }
@@ -134,8 +135,8 @@ impl Exam {
             && !self.sheets.values().any(is_coming)
     }
 
-    fn hand_out(&mut self, now: Time, shared: &mut Shared, session: SessionId, card: &Card) {
+    fn hand_out(&mut self, now: Time, shared: &mut Shared, card: &Card) {
         self.sheets.insert(card.contact.id, Sheet { asked: now, span: card.span, is_in: false });
-        shared.outbox.send(now, &card.contact, Message::Quiz { session, round: self.round });
+        shared.outbox.send(now, &card.contact, Message::Quiz { stamp: now.as_nanos() });
     }
 }

@@ -29,7 +29,7 @@ impl Panel {
         }
         let exam = self.exam.get_or_insert_with(|| Box::new(Exam::new(shared.config.model.blocks)));
         let end = *self.hearing.get_or_insert_with(|| {
-            exam.repeat();
+            exam.repeat(now);
             now + LONGEST_HEARING
         });
         let is_marked = |strand: &Strand| strand.session.chain().all(|hop| exam.has_marked(hop));

@@ -64,12 +64,13 @@ impl Panel {
     }
 
     pub fn on_message(&mut self, now: Time, shared: &mut Shared, from: NodeId, message: Message) {
-        if let Message::Answers { round, first, hashes, .. } = &message {
-            return self.exam.iter_mut().for_each(|exam| exam.mark(now, from, *round, *first, hashes));
-        }
         let (last, others) = self.strands.split_last_mut().expect("there is always a strand");
         others.iter_mut().for_each(|strand| strand.on_message(now, shared, from, message.clone()));
         last.on_message(now, shared, from, message);
+    }
+
+    pub fn on_answers(&mut self, now: Time, from: NodeId, asked: Time, first: u16, hashes: &[u64]) {
+        self.exam.iter_mut().for_each(|exam| exam.mark(now, from, asked, first, hashes));
     }
 
     pub fn on_sampled(&mut self, now: Time, shared: &mut Shared, position: u32, token: u32) {
@@ -107,7 +108,7 @@ impl Panel {
         }
         if let Some(exam) = &mut self.exam {
             let hops = self.strands.iter().flat_map(|strand| &strand.session.hops);
-            wake = wake.into_iter().chain([exam.ask(now, shared, self.id, hops)]).min();
+            wake = wake.into_iter().chain([exam.ask(now, shared, hops)]).min();
         }
         // Only a strand in doubt has no time of its own, and it waits for the token that is being picked.
         Some(wake.unwrap_or(now + super::TICK))
