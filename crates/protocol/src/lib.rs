@@ -49,6 +49,7 @@ mod peer;
 mod placement;
 mod price;
 mod route;
+mod seams;
 mod session;
 mod span;
 mod strategy;

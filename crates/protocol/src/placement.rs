@@ -2,7 +2,7 @@
 
 use rand::RngExt;
 
-use crate::{Card, Dice, Span};
+use crate::{Card, Dice, Span, seams};
 
 /// A block without a holder outweighs any number of thin ones.
 const HOLE_WORTH: f32 = 1000.0;
@@ -14,11 +14,18 @@ const TILING_BONUS: f32 = 0.3;
 /// A change in worth from one block to the next that marks the end of a kindred peer's span.
 const STEP: f32 = 1.12;
 
+/// With this many holders a block, a swarm can afford to lay its spans by the seams. It needs them only if its spans
+/// differ in length.
+const HOLDERS_FOR_SEAMS: f32 = 5.0;
+/// How steeply a span loses worth by the share of it that lies beyond its outermost seams.
+const OVERHANG_POWER: f32 = 3.0;
+
 /// How well the other peers hold each block.
 pub(crate) struct Coverage {
     holders: Vec<u16>,
     /// The same, each counted by its [`kinship`].
     kin: Vec<f32>,
+    has_seams: bool,
 }
 
 /// How far two peers belong in the same chains, from 0 to 1: they are near each other, and about as fast. A full
@@ -34,50 +41,87 @@ pub(crate) fn kinship(me: &Card, other: &Card) -> f32 {
 impl Coverage {
     /// From each other peer's span and kinship.
     pub fn new(blocks: u16, peers: impl Iterator<Item = (Span, f32)>) -> Coverage {
+        let peers: Vec<_> = peers.collect();
+        let held: f32 = peers.iter().map(|(span, _)| f32::from(span.len())).sum();
+        let lens = || peers.iter().map(|(span, _)| span.len()).filter(|&len| len > 0);
+        let has_seams = held >= HOLDERS_FOR_SEAMS * f32::from(blocks) && lens().min() != lens().max();
         let (mut holders, mut kin) = (vec![0; blocks.into()], vec![0.0; blocks.into()]);
         for (span, kinship) in peers {
             holders[span.indices()].iter_mut().for_each(|count| *count += 1);
-            kin[span.indices()].iter_mut().for_each(|sum| *sum += kinship);
+            let core = if has_seams { seams::core(span, blocks) } else { span };
+            kin[core.indices()].iter_mut().for_each(|sum| *sum += kinship);
         }
-        Coverage { holders, kin }
+        Coverage { holders, kin, has_seams }
     }
 
     /// What the swarm gains from one more holder of `span`. The fewer a block has, the more.
     pub fn worth(&self, span: Span) -> f32 {
-        let worth = |block: usize| match self.holders[block] {
-            0 => HOLE_WORTH,
-            count => f32::from(count).powi(-2) + NEIGHBOURHOOD_WORTH * (self.kin[block] + 0.5).powi(-2),
-        };
-        span.indices().map(worth).sum()
+        let core = if self.has_seams { seams::core(span, self.blocks()) } else { span };
+        let fit = (f32::from(core.len() + 1) / f32::from(span.len() + 1)).powf(OVERHANG_POWER);
+        span.blocks().map(|block| self.worth_of(block)).sum::<f32>() * fit
     }
 
     /// The span of `len` blocks that is worth most. Ties fall at random, so that peers who choose at the
     /// same moment spread out.
     pub fn best(&self, len: u16, dice: &mut Dice) -> Span {
-        let blocks = self.holders.len() as u16;
-        let len = len.min(blocks);
-        let worth_of = |block: u16| self.worth(Span::new(block, block + 1));
+        let len = len.min(self.blocks());
+        let mean =
+            (0..self.blocks()).map(|block| self.worth_of(block)).sum::<f32>() / f32::from(self.blocks());
         let mut best = (0.0, Span::new(0, len));
         // Where coverage last stepped down: spans laid end to end from there tile what follows.
         let mut step = 0;
-        for start in 0..=blocks - len {
-            if start > 0 && worth_of(start) > STEP * worth_of(start - 1) {
+        for start in 0..=self.blocks() - len {
+            if start > 0 && self.worth_of(start) > STEP * self.worth_of(start - 1) {
                 step = start;
             }
-            let end = start + len;
-            let meets_next = end == blocks || worth_of(end - 1) > STEP * worth_of(end);
-            let tiles = f32::from((start - step) % len == 0)
-                + f32::from(start == step) / 4.0
-                + f32::from(meets_next) / 4.0;
-            let span = Span::new(start, end);
-            let score = self.worth(span) * (1.0 + TILING_BONUS * (tiles + dice.random::<f32>() / 2.0));
+            let span = Span::new(start, start + len);
+            let fit = if self.has_seams { self.mending(span, mean) } else { self.tiling(span, step) };
+            let score = self.worth(span) * (fit + TILING_BONUS * dice.random::<f32>() / 2.0);
             if score > best.0 {
                 best = (score, span);
             }
         }
         best.1
     }
+
+    fn blocks(&self) -> u16 {
+        self.holders.len() as u16
+    }
+
+    fn worth_of(&self, block: u16) -> f32 {
+        match self.holders[usize::from(block)] {
+            0 => HOLE_WORTH,
+            count => {
+                f32::from(count).powi(-2)
+                    + NEIGHBOURHOOD_WORTH * (self.kin[usize::from(block)] + 0.5).powi(-2)
+            }
+        }
+    }
+
+    /// Over 1 for a span that tiles with those that end at `step`, or meets the next.
+    fn tiling(&self, span: Span, step: u16) -> f32 {
+        let meets_next =
+            span.end == self.blocks() || self.worth_of(span.end - 1) > STEP * self.worth_of(span.end);
+        let is_in_step = (span.start - step).is_multiple_of(span.len());
+        1.0 + TILING_BONUS
+            * (f32::from(is_in_step) + f32::from(span.start == step) / 4.0 + f32::from(meets_next) / 4.0)
+    }
+
+    /// Over 1 for a span whose seams even out steps in coverage, and under 1 if they deepen them. Where coverage is
+    /// flat, as many spans begin as end. Beyond the model's ends it is taken to be worth the `mean`.
+    fn mending(&self, span: Span, mean: f32) -> f32 {
+        let core = seams::core(span, self.blocks());
+        if core.is_empty() {
+            return 1.0;
+        }
+        let before = core.start.checked_sub(1).map_or(mean, |block| self.worth_of(block))
+            / if core.start == 0 { EDGE } else { 1.0 };
+        let after = if core.end == self.blocks() { mean / EDGE } else { self.worth_of(core.end) };
+        let evens = |inside: u16, outside: f32| (self.worth_of(inside) / outside).clamp(0.5, 2.0).sqrt();
+        evens(core.start, before) * evens(core.end - 1, after)
+    }
 }
+const EDGE: f32 = 1.2;
 
 #[cfg(test)]
 mod tests {
