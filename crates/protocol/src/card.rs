@@ -4,7 +4,14 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, Contact, Cost, Keys, Link, Need, Place, Signature, Span};
+use crate::{Address, Claim, Contact, Cost, Keys, Link, Need, Place, Signature, Span};
+
+/// The share of its uplink that the steps of one lost peer's sessions may take. Their copies, their standbys and all
+/// that those have missed take several times as much.
+const STANDBY_UPLINK: f32 = 0.06;
+const BEHIND_SHARE: f32 = 0.5;
+/// Faster sessions only slow down where they crowd an uplink, so they count as this many steps a second.
+const FAST_ENOUGH: f32 = 4.0;
 
 /// A peer's entry. It is a hint: only the peer's own grant reserves room.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -35,6 +42,8 @@ pub struct Card {
     pub cache_positions: u32,
     /// Positions that are not reserved, in its fullest block. Zero while it keeps newcomers out.
     pub free_positions: u32,
+    /// The share of its cache that it keeps from newcomers, in percent.
+    pub headroom: u8,
     /// How many hops it serves.
     pub hops: u16,
     /// How many steps they bring.
@@ -105,9 +114,25 @@ impl Card {
     /// Whether `free` positions of its cache are enough for `need`.
     pub(crate) fn has_room(&self, free: u32, need: &Need) -> bool {
         // Alone, a session leaves nobody short, so it may take the headroom too.
-        let headroom = if free == self.cache_positions { 0.0 } else { need.claim.headroom() };
-        free.checked_sub(need.positions)
-            .is_some_and(|left| left as f32 >= headroom * self.cache_positions as f32)
+        let kept = if free == self.cache_positions { 0.0 } else { self.kept_from(need.claim) };
+        free.checked_sub(need.positions).is_some_and(|left| left as f32 >= kept)
+    }
+
+    /// How many positions a session with this claim must leave free.
+    pub(crate) fn kept_from(&self, claim: Claim) -> f32 {
+        let share = match claim {
+            Claim::New => 1.0,
+            Claim::Behind => BEHIND_SHARE,
+            Claim::Repair | Claim::Twin | Claim::Staged => 0.0,
+        };
+        share * f32::from(self.headroom) / 100.0 * self.cache_positions as f32
+    }
+
+    /// For how many sessions like `need`, all of one other peer, it could stand by: it would have `free` positions for
+    /// them, and a share of its uplink.
+    pub(crate) fn standby_room(&self, free: u32, need: &Need, position_bytes: u32) -> f32 {
+        let uplink_each = need.steps_per_s.min(FAST_ENOUGH) * self.link.up_ms(position_bytes) / 1e3;
+        (free as f32 / need.positions as f32).min((STANDBY_UPLINK / uplink_each).max(1.0))
     }
 
     /// The share of its cache that is not free.

@@ -6,9 +6,6 @@ use relay_model::Sampling;
 
 use crate::{Contact, Seal, SessionId, Span};
 
-/// The share of its cache that a peer keeps from newcomers: enough for the sessions of one lost holder in seven.
-const HEADROOM: f32 = 0.15;
-
 /// All that a client wants of a hop. Each order renews the lease.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Order {
@@ -111,15 +108,6 @@ pub enum Claim {
 }
 
 impl Claim {
-    /// The share of a peer's cache that it must leave free.
-    pub fn headroom(self) -> f32 {
-        match self {
-            Claim::New => HEADROOM,
-            Claim::Behind => HEADROOM / 2.0,
-            Claim::Repair | Claim::Twin | Claim::Staged => 0.0,
-        }
-    }
-
     /// Whether it reserves nothing, and may be dropped at any time.
     pub fn is_standby(self) -> bool {
         matches!(self, Claim::Twin | Claim::Staged)

@@ -14,6 +14,7 @@ pub(crate) struct Candidate<'a> {
     /// `None` where the distance between peers is not to count.
     pub place: Option<Place>,
     pub price: Price,
+
     /// What it costs besides if it is not the last hop.
     pub onward: f32,
     /// Set for a hop that the session already has, which serves all of its span or none.

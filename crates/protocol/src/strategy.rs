@@ -52,6 +52,8 @@ pub enum Recovery {
     Striped,
     /// As striped, but a long session's inputs trickle to a standby's memory ahead of time.
     Staged,
+    /// As staged, and a standby computes ahead as much as keeps a whole herd's takeover short.
+    Primed,
     /// As staged, and the standby computes along.
     Twin,
 }
@@ -60,7 +62,7 @@ impl Default for Strategy {
     fn default() -> Strategy {
         Strategy {
             path: Path::Ring,
-            recovery: Recovery::Staged,
+            recovery: Recovery::Primed,
             batching: true,
             chunking: true,
             route_by_distance: true,
@@ -79,7 +81,7 @@ impl Strategy {
         use Recovery::*;
         Strategy {
             path: *[Path::Client, Path::Relay, Path::Ring, Path::Ring].choose(rng).expect("not empty"),
-            recovery: *[Cold, Striped, Staged, Twin].choose(rng).expect("not empty"),
+            recovery: *[Cold, Striped, Staged, Primed, Twin].choose(rng).expect("not empty"),
             batching: rng.random_bool(0.9),
             chunking: rng.random_bool(0.9),
             route_by_distance: rng.random_bool(0.9),

@@ -19,8 +19,8 @@ const MEASURED_OVER_S: f32 = 6.0;
 
 #[derive(Default)]
 pub(super) struct Backlog {
-    /// When all will be done that goes before a further repair, newcomer and standby.
-    done_at: [Time; 3],
+    /// When all will be done that goes before a further repair, newcomer, twin and staged standby.
+    done_at: [Time; 4],
     /// The share of the time that the uplink has lately been busy.
     pub uplink_share: f32,
     /// When that was last measured, and for how long in all it had been busy then.
@@ -29,7 +29,7 @@ pub(super) struct Backlog {
 
 /// What one hop added to each of those.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Promise([Duration; 3]);
+pub(super) struct Promise([Duration; 4]);
 
 impl Backlog {
     /// Whether a hop would have to wait longer than it is willing to.
@@ -39,7 +39,8 @@ impl Backlog {
 
     /// Takes on a hop's catching up.
     pub fn take_on(&mut self, now: Time, card: &Card, position_bytes: u32, need: &Need) -> Promise {
-        let compute = f32::from(need.span.len()) * card.cost.position_ms / BULK_SHARE;
+        let blocks = if need.claim == Claim::Staged { 0 } else { need.span.len() };
+        let compute = f32::from(blocks) * card.cost.position_ms / BULK_SHARE;
         let receive = transfer_ms(position_bytes, card.link.down_mbit) / BULK_SHARE;
         let row_ms = card.link.up_ms(position_bytes);
         let spare_uplink = (1.0 - 2.0 * row_ms * card.steps_per_s / 1e3).max(LEAST_UPLINK);
@@ -47,7 +48,12 @@ impl Backlog {
         let rows = need.catch_up.rows.min(need.positions) as f32;
         // What is passed on is also copied to the client, which only those of a lower claim wait for.
         let time = |copies: f32| from_ms(rows * compute.max(receive).max(copies * send));
-        let mut promise = Promise([time(1.0), time(2.0), time(2.0)]);
+        let mut promise = Promise([
+            time(1.0),
+            time(2.0),
+            time(if need.claim.is_standby() { 1.0 } else { 2.0 }),
+            from_ms(rows * receive),
+        ]);
         promise.0[..level(need.claim)].fill(Duration::ZERO);
         self.done_at
             .iter_mut()
@@ -79,6 +85,7 @@ fn level(claim: Claim) -> usize {
     match claim {
         Claim::Repair => 0,
         Claim::New | Claim::Behind => 1,
-        Claim::Twin | Claim::Staged => 2,
+        Claim::Twin => 2,
+        Claim::Staged => 3,
     }
 }

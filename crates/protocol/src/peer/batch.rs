@@ -126,12 +126,14 @@ impl Server {
         bulk.sort_by_key(|&(urgency, turn, backlog, _)| (urgency, turn, backlog));
         // With no step aboard, one long batch is in fewer steps' way than several short ones.
         let knee = if chosen.is_empty() { 2.0 * one_knee } else { one_knee };
-        let mut taken = 0;
+        let mut taken = [0; 2];
         for (urgency, _, backlog, key) in bulk {
+            // Moves would starve the twins, so those have a share of their own.
+            let taken = &mut taken[usize::from(urgency == Urgency::Lazy)];
             let positions = backlog
-                .min(((urgency.knees() * knee).min(REPLAY_KNEES * one_knee) as u32).saturating_sub(taken));
+                .min(((urgency.knees() * knee).min(REPLAY_KNEES * one_knee) as u32).saturating_sub(*taken));
             if positions > 0 {
-                taken += positions;
+                *taken += positions;
                 chosen.push((key, positions));
             }
         }

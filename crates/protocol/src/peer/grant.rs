@@ -8,10 +8,6 @@ use super::server::Server;
 use crate::route::holes;
 use crate::*;
 
-/// How long it may take to compute all the staged sessions of one lost peer, were they at their full length.
-const LONGEST_TAKEOVER_MS: f32 = 2500.0;
-/// A standby that is called on is sent elsewhere if it would wait longer than this for its turn.
-const STANDBY_WAIT_MS: u32 = 4000;
 /// Further hops are refused as full.
 const MOST_HOPS: usize = 8192;
 
@@ -63,9 +59,9 @@ impl Server {
     pub(super) fn activate(&mut self, now: Time, own: &mut Own, order: &Order) -> Result<(), Refusal> {
         let hop = &self.hops[&order.key];
         let Need { span, positions, .. } = hop.order.need;
-        // It has its inputs, which makes it worth a longer wait than a stranger, but not any wait.
+        // It has its inputs, so no stranger would be quicker.
         let rows = positions.min(order.need.catch_up.rows).saturating_sub(hop.begun);
-        let catch_up = CatchUp { rows, passes_on: false, wait_ms: STANDBY_WAIT_MS, replaces: 0 };
+        let catch_up = CatchUp { rows, passes_on: false, wait_ms: u32::MAX, replaces: 0 };
         let need = Need { span, positions, catch_up, ..order.need };
         self.admit(now, own, (hop.client, order.key.session), &need)?;
         let hop = self.hops.get_mut(&order.key).expect("standbys do not yield");
@@ -94,33 +90,6 @@ impl Server {
         }
         self.admission.reserve(asker, need);
         Ok(self.backlog.take_on(now, &own.card, own.config.node.position_bytes, need))
-    }
-
-    /// Whether there would be room for this standby and all others of the same peer, and time to compute them.
-    fn could_take_over(&self, own: &Own, need: &Need) -> bool {
-        let needs =
-            self.hops.values().filter(|hop| !hop.meter.was_demoted).map(|hop| &hop.order.need).chain([need]);
-        let fellows = needs
-            .filter(|other| other.claim.is_standby() && other.catch_up.replaces == need.catch_up.replaces);
-        let (mut positions, mut compute_ms) = (0, 0.0);
-        for fellow in fellows.filter(|fellow| fellow.span.overlaps(need.span)) {
-            positions += u64::from(fellow.positions);
-            if fellow.claim == Claim::Staged && !std::ptr::eq(fellow, need) {
-                compute_ms +=
-                    fellow.positions as f32 * f32::from(fellow.span.len()) * own.card.cost.position_ms;
-            }
-        }
-        positions <= self.admission.free(&own.card).into() && compute_ms <= LONGEST_TAKEOVER_MS
-    }
-
-    /// Drops standbys while ordinary memory is nearly full.
-    pub(super) fn shed_standbys(&mut self, now: Time, own: &mut Own) {
-        let saved = |hop: &Hop| u64::from(hop.inputs.saved() + hop.outputs.saved());
-        while self.hops.values().map(|hop| saved(hop)).sum::<u64>() > self.admission.most_rows() * 7 / 8
-            && let Some(hop) = self.hops.values().filter(|hop| hop.is_standby()).max_by_key(|hop| saved(hop))
-        {
-            self.evict(now, own, hop.order.key, Refusal::Full);
-        }
     }
 
     fn fits(&self, own: &Own, block: u16, need: &Need) -> bool {

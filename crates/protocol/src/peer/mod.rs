@@ -9,6 +9,7 @@ mod door;
 mod gossip;
 mod grant;
 mod guide;
+mod headroom;
 mod hop;
 mod ledger;
 mod mover;
@@ -19,6 +20,7 @@ mod server;
 mod share;
 mod sounder;
 mod speed;
+mod standby;
 mod turnstile;
 
 use std::sync::Arc;
@@ -103,6 +105,7 @@ impl Peer {
             hops: 0,
             steps_per_s: 0.0,
             uplink_share: 0.0,
+            headroom: 0,
             link: node.link,
             circuit: None,
             place: None,

@@ -77,7 +77,12 @@ impl Server {
             _ if !(0.0..=MOST_STEPS_PER_S).contains(&order.need.steps_per_s) => return,
             Some(hop) if hop.client != from => return,
             Some(hop) if hop.order.need.claim == Claim::Twin && self.ledger.is_in_arrears(from) => Ok(()),
+            Some(hop) if order.serial < hop.order.serial => Ok(()),
             Some(hop) if hop.is_standby() && !order.need.claim.is_standby() => self.activate(now, own, order),
+            Some(hop) if !hop.is_standby() && order.need.claim.is_standby() => {
+                self.stand_down(order);
+                Ok(())
+            }
             Some(_) => Ok(()),
             None if order.open.is_some() && self.is_over_share(now, own, from, host, &order.need) => {
                 Err(Refusal::Full)
@@ -154,6 +159,9 @@ impl Server {
         }
         self.collect_rent(now, own);
         self.shed_standbys(now, own);
+        if own.config.node.strategy.recovery == Recovery::Primed {
+            self.compute_ahead(now, own);
+        }
         let running = self.running.as_ref();
         if self.speed.judge()
             || running.is_some_and(|it| self.speed.judge_unfinished(now - it.began, it.nominal))
@@ -186,7 +194,9 @@ impl Server {
     pub fn report_load(&mut self, now: Time, own: &mut Own) {
         self.reported = now;
         let free_positions = self.admission.free(&own.card);
+        let headroom = super::headroom::percent(own);
         own.revise(now, |card| {
+            card.headroom = headroom;
             (card.free_positions, card.hops) = (free_positions, self.admission.hops as u16);
             (card.steps_per_s, card.uplink_share) = (self.admission.steps_per_s, self.backlog.uplink_share);
         });

@@ -65,23 +65,27 @@ impl Session {
 
     /// Makes a detour part of the chain. The hops that it replaces serve on for a moment.
     pub(super) fn promote(&mut self, now: Time, detour: Role, span: Span) {
+        let is_home = self.hops.iter().any(|hop| hop.role == detour && hop.is_home);
         for hop in &mut self.hops {
             if hop.is_main() && span.covers(hop.span) {
                 hop.take_role(now, Role::Retired);
+                hop.stood_in_for = is_home.then_some(span);
             } else if hop.role == detour {
                 hop.take_role(now, Role::Main);
-                hop.claim = Claim::Repair;
+                (hop.claim, hop.is_home) = (Claim::Repair, false);
             }
         }
     }
 
-    /// Keeps a tape for each boundary of the chain, and for no boundary inside a hop.
+    /// Keeps a tape for each boundary that is saved, and for no other inside a hop of the chain.
     pub(super) fn fit_tapes(&mut self, shared: &Shared) {
-        for Hop { span, .. } in self.hops.iter().filter(|hop| hop.is_main()) {
-            while let Some((&inside, _)) = self.tapes.range(span.start + 1..span.end).next() {
-                self.tapes.remove(&inside);
-            }
-            for boundary in [span.start, span.end] {
+        let is_inside = |boundary| {
+            self.hops.iter().any(|hop| hop.is_main() && hop.span.start < boundary && boundary < hop.span.end)
+        };
+        let is_copied = |boundary| self.hops.iter().any(|hop| hop.span.end == boundary && hop.copy.is_some());
+        self.tapes.retain(|&boundary, _| is_copied(boundary) || !is_inside(boundary));
+        for hop in self.hops.iter().filter(|hop| hop.is_saved()) {
+            for boundary in [hop.span.start, hop.span.end] {
                 let empty = || Tape::new(&shared.config.model, boundary, 0..self.request.positions());
                 self.tapes.entry(boundary).or_insert_with(empty);
             }

@@ -19,12 +19,14 @@ const SCARCITY_IF_BEHIND: f32 = 0.05;
 /// An uplink counts as full before it is, since it must have room for a burst of replays.
 const UPLINK_FILL: f32 = 1.0;
 /// A standby that has to feed the next one loads its uplink for the rest of the session.
-const STANDBY_TOLL: f32 = 15.0;
+const STANDBY_TOLL: f32 = 1.5;
+const STANDBY_CROWD_MS: f32 = 100.0;
+const STANDBY_UPLINK_TOLL: f32 = 0.02;
 /// Each further hop of a standby is a connection, a cache and a stream, and one more peer that may say no.
-const STANDBY_HOP_MS: f32 = 60.0;
+const STANDBY_HOP_MS: f32 = 30.0;
 /// How far chance may raise a peer's price, so that equal views do not make a herd. A peer's standbys are all
 /// called on at once, so they spread the widest.
-const CHANCE: f32 = 0.3;
+const CHANCE: f32 = 0.15;
 const IMPROVING_CHANCE: f32 = 0.15;
 const STANDBY_CHANCE: f32 = 0.3;
 /// The largest share of a lost peer's sessions that one holder is feared to get.
@@ -41,6 +43,9 @@ const MOVE_TOLL: f32 = 2.0;
 /// A long prompt is better spent on fast links.
 const PROMPT_TOLL: f32 = 1.5;
 
+/// Repairs add hops, and a repair in a wide neighbourhood adds the longest. So distance counts for this much more.
+const FAR_TOLL: f32 = 0.8;
+
 /// What hops are wanted for.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Purpose {
@@ -48,6 +53,8 @@ pub(super) enum Purpose {
     Start,
     /// To fill a gap, or get away from a failing peer, at once.
     Repair,
+    /// To race a repair that crawls.
+    Rescue,
     /// To make the chain faster.
     Improve,
     Standby,
@@ -56,7 +63,7 @@ pub(super) enum Purpose {
 impl Purpose {
     fn chance(self) -> f32 {
         match self {
-            Purpose::Start | Purpose::Repair => CHANCE,
+            Purpose::Start | Purpose::Repair | Purpose::Rescue => CHANCE,
             Purpose::Improve => IMPROVING_CHANCE,
             Purpose::Standby => STANDBY_CHANCE,
         }
@@ -91,7 +98,7 @@ impl Session {
         let is_held = |hop: &&Hop| match purpose {
             Purpose::Start | Purpose::Improve => hop.is_main() || hop.is_improvement(),
             Purpose::Repair => hop.is_unused_repair() && span.covers(hop.span),
-            Purpose::Standby => false,
+            Purpose::Rescue | Purpose::Standby => false,
         };
         candidates.extend(self.hops.iter().filter(is_held).map(|hop| self.kept(view, config, hop)));
         let lacking = holes(span, candidates.iter().map(|candidate| candidate.span));
@@ -118,7 +125,7 @@ impl Session {
     pub(super) fn claim(&self, purpose: Purpose) -> Claim {
         match purpose {
             Purpose::Standby => Claim::Twin,
-            Purpose::Repair if self.delivery.delivered > 0 => Claim::Repair,
+            Purpose::Repair | Purpose::Rescue if self.delivery.delivered > 0 => Claim::Repair,
             Purpose::Improve if self.delivery.is_behind => Claim::Behind,
             _ => Claim::New,
         }
@@ -135,21 +142,22 @@ impl Session {
         let need = self.need(span, self.claim(purpose));
         let is_avoided = |hop: &&Hop| match purpose {
             Purpose::Standby => hop.is_main() && hop.span.overlaps(span),
-            _ => hop.role == Role::Suspect,
+            Purpose::Rescue => (hop.is_main() || hop.role.is_former()) && hop.span.overlaps(span),
+            _ => hop.role == Role::Suspect || hop.role == Role::Resting && hop.owes_since.is_some(),
         };
         let avoided: Vec<NodeId> = self.hops.iter().filter(is_avoided).map(Hop::peer).collect();
         let rows = self.tapes[&0].end() as f32;
         let fill_weight = match purpose {
-            Purpose::Standby => STANDBY_TOLL,
+            Purpose::Standby => 0.0,
             Purpose::Start => rows * PROMPT_TOLL / self.request.max_tokens.max(rows as u32 / 4) as f32,
-            Purpose::Repair => rows / REPAIR_HORIZON,
+            Purpose::Repair | Purpose::Rescue => rows / REPAIR_HORIZON,
             Purpose::Improve => rows * MOVE_TOLL / (self.request.max_tokens - self.delivery.delivered) as f32,
         };
         // The other sessions of a lost peer are choosing too. Each takes any share of them to be ahead of it at
         // each holder, and so they spread about as thinly as is worth while.
         let herd = HERD_SHARE
             * f32::from(match purpose {
-                Purpose::Repair => self.search.herd,
+                Purpose::Repair | Purpose::Rescue => self.search.herd,
                 Purpose::Standby => {
                     avoided.iter().filter_map(|&peer| view.get(peer)).map(|entry| entry.card.hops).sum()
                 }
@@ -170,11 +178,18 @@ impl Session {
             let mut candidate = self.priced(view, config, card, need.steps_per_s, bias);
             let ahead = dice.random::<f32>();
             candidate.price.per_block += fill_weight * (1.0 + herd * ahead) * card.cost.position_ms;
-            if purpose == Purpose::Standby {
-                candidate.price.fixed += STANDBY_HOP_MS;
-            }
             candidate.onward =
                 fill_weight * (1.0 + herd * (ahead + RELAY_TOLL)) * card.link.up_ms(config.position_bytes);
+            if purpose == Purpose::Standby {
+                let crowding = (1.0 + herd * ahead) * 1.0
+                    / card.standby_room(card.free_positions, &need, config.position_bytes).max(0.1);
+                candidate.price.fixed += STANDBY_HOP_MS + STANDBY_CROWD_MS * crowding;
+                candidate.price.per_block += STANDBY_TOLL * card.cost.position_ms * card.steps_per_s;
+                candidate.onward = STANDBY_UPLINK_TOLL
+                    * need.positions as f32
+                    * card.link.up_ms(config.position_bytes)
+                    * (0.2 + card.uplink_share);
+            }
             candidates
                 .extend(rooms.iter().map(|room| Candidate { span: room.intersect(card.span), ..candidate }));
         }
@@ -207,6 +222,7 @@ impl Session {
         let place = card.place.filter(|_| route_by_distance);
         // Half a round trip to a neighbour is part of what a hop costs, so the bias applies to that too.
         price.fixed += (bias - 1.0) * (1.0 + Place::round_trip_ms(place, place) / 2.0);
+        price.fixed += FAR_TOLL * Place::round_trip_ms(place, place) / 2.0;
         if self.path == Path::Client {
             price.fixed += Place::round_trip_ms(view.compass.place, place);
         }

@@ -19,8 +19,9 @@ const STARVING: Duration = Duration::from_secs(11);
 const PROMPT_PATIENCE: Duration = Duration::from_secs(3);
 /// How many tokens a ring may run ahead of the client. It is extended when half is used.
 const WINDOW: u32 = 32;
-/// How far over its first chain's price a session's pace must be heading, for it to count as behind.
-const BEHIND: f32 = 1.22;
+/// How far over the swarm's usual pace a session's must be heading, for it to count as behind.
+const AHEAD: f32 = 1.0;
+const BEHIND: f32 = 1.08;
 
 #[derive(Clone)]
 pub(super) struct Delivery {
@@ -37,9 +38,10 @@ pub(super) struct Delivery {
     pub is_held: bool,
     /// At its present rhythm the session will end well after it should have.
     pub is_behind: bool,
+    pub is_ahead: bool,
     asked: Time,
-    /// The price of its first chain: what a token takes when others get their fair share too.
-    fair_ms: f32,
+    /// What a token takes the swarm's other sessions.
+    pub usual_ms: f32,
     pub digest: Digest,
     /// How many were given up as silent since the last token.
     pub hops_given_up: u32,
@@ -70,8 +72,9 @@ impl Delivery {
             spent: Spent::default(),
             is_held: false,
             is_behind: false,
+            is_ahead: false,
             asked: now,
-            fair_ms: 0.0,
+            usual_ms: f32::INFINITY,
             digest: Digest::default(),
             hops_given_up: 0,
             is_sampling: false,
@@ -92,13 +95,14 @@ impl Delivery {
 
     /// Starts the rhythm from what the chain should take.
     pub fn expect(&mut self, token_ms: f32) {
-        (self.fair_ms, self.rhythm_ms, self.scatter_ms) = (token_ms, token_ms, token_ms / 8.0);
+        (self.rhythm_ms, self.scatter_ms) = (token_ms, token_ms / 8.0);
     }
 
     /// Works out afresh whether the session is behind.
     pub fn take_stock(&mut self, now: Time, max_tokens: u32) {
         let whole_ms = to_ms(now - self.asked) + (max_tokens - self.delivered) as f32 * self.rhythm_ms;
-        self.is_behind = whole_ms > BEHIND * self.fair_ms * max_tokens as f32;
+        self.is_behind = self.delivered >= 16 && whole_ms > BEHIND * self.usual_ms * max_tokens as f32;
+        self.is_ahead = whole_ms < AHEAD * self.usual_ms * max_tokens as f32 && self.usual_ms.is_finite();
     }
 
     pub fn steps_per_s(&self) -> f32 {

@@ -14,7 +14,10 @@ use crate::view::View;
 use crate::*;
 
 /// A hop gets a standby once replaying into a stranger would take longer than this, in ms.
-const LONGEST_COLD_REPLAY_MS: f32 = 1500.0;
+const LONGEST_COLD_REPLAY_MS: f32 = 800.0;
+/// A standby that is called on owes the client the tapes that it has made, for a whole herd. Those that would take
+/// longer than this to send, it sends ahead.
+const LONGEST_OWED_TAPE_MS: f32 = 1400.0;
 /// For each this many sessions on a lost peer, one is expected to be ahead in line at the replacement.
 const SESSIONS_A_QUEUE: f32 = 32.0;
 const STANDBY_EVERY: Duration = Duration::from_secs(3);
@@ -25,6 +28,8 @@ const REVIEW_EVERY: Duration = Duration::from_secs(30);
 const REVIEW_SOON: Duration = Duration::from_secs(4);
 /// A move must promise this share off the chain's price, or sessions would swing to and fro.
 const LEAST_GAIN: f32 = 0.13;
+const LEAST_GAIN_IF_BEHIND: f32 = 0.07;
+const LEAST_GAIN_IF_AHEAD: f32 = 0.2;
 /// The more hops a move has, the likelier that one is refused, so it is planned again around the rest.
 const MOST_REPLANS: u32 = 8;
 /// A peer that has become this much slower is left, for hops that are this much cheaper.
@@ -41,6 +46,7 @@ const FORMER_FOR: Duration = Duration::from_secs(25);
 pub(super) struct Plans {
     standby: Time,
     flee: Time,
+    pub rescue: Time,
     review: Option<Time>,
     /// The review is due, and waits for a fresh view.
     is_surveying: bool,
@@ -87,13 +93,20 @@ impl Hop {
     }
 
     /// Whether its peer is going, or has become slow.
-    fn is_failing(&self, view: &View) -> bool {
+    pub(super) fn is_failing(&self, view: &View) -> bool {
         view.get(self.peer()).is_some_and(|entry| {
             entry.card.state != PeerState::Serving
                 || entry.card.cost.step_ms > STRAGGLER * self.card.cost.step_ms
                 || view.record.has_failed_since(self.peer(), self.since)
         })
     }
+}
+
+/// What a token takes the sessions that the peers serve, going by their cards.
+fn usual_token_ms(view: &View) -> f32 {
+    let (hops, steps_per_s) =
+        view.live().fold((0.0, 0.0), |sum, card| (sum.0 + f32::from(card.hops), sum.1 + card.steps_per_s));
+    if steps_per_s > 0.0 { 1e3 * hops / steps_per_s } else { f32::INFINITY }
 }
 
 impl Session {
@@ -109,6 +122,8 @@ impl Session {
         if std::mem::take(&mut self.plans.is_thwarted) && self.may_replan() {
             self.improve(now, shared);
         }
+        self.dismiss_formers(now, shared);
+        self.call_home(now, &shared.view);
         let mut detours: Vec<(Role, Span)> = Vec::new();
         for hop in &self.hops {
             detours.extend(
@@ -141,12 +156,9 @@ impl Session {
                 kept.push(role);
             }
         }
-        let is_replaced = |hop: &Hop| self.tiles(hop.span, |main| main.is_main() && main.is_filled);
         let is_done = |hop: &&Hop| match hop.role {
-            Role::Main => false,
-            Role::Suspect | Role::Retired => {
-                now - hop.since >= if is_replaced(hop) { RETIRED_FOR } else { FORMER_FOR }
-            }
+            Role::Main | Role::Suspect | Role::Retired => false,
+            Role::Resting => !self.can_replace(hop.span) || !hop.may_return(now, &shared.view),
             Role::Filling(_) => !kept.contains(&hop.role),
             Role::Standby(_) => {
                 let stands_by_itself = |main: &Hop| main.peer() == hop.peer() && main.span.overlaps(hop.span);
@@ -157,10 +169,33 @@ impl Session {
         self.close_where(now, shared, |hop| done.contains(&hop.key));
     }
 
+    /// Ends the service of hops that were replaced.
+    fn dismiss_formers(&mut self, now: Time, shared: &mut Shared) {
+        let keeps_standbys = !matches!(shared.config.strategy.recovery, Recovery::Cold | Recovery::Striped);
+        for index in (0..self.hops.len()).rev() {
+            let hop = &self.hops[index];
+            let is_replaced = || self.tiles(hop.span, |main| main.is_main() && main.is_filled);
+            if !matches!(hop.role, Role::Suspect | Role::Retired)
+                || now - hop.since < if is_replaced() { RETIRED_FOR } else { FORMER_FOR }
+            {
+                continue;
+            }
+            let has_failed = hop.role == Role::Suspect || hop.is_failing(&shared.view);
+            match hop.stood_in_for {
+                Some(span) if keeps_standbys => self.hops[index].stand_down(now, span),
+                None if has_failed && shared.config.strategy.moves => self.hops[index].rest(now),
+                _ => self.hops.remove(index).close(now, shared),
+            }
+        }
+    }
+
     /// Opens the detours that are worth having.
     pub(super) fn plan_detours(&mut self, now: Time, shared: &mut Shared) {
         if self.delivery.delivered == 0 || !self.is_whole() {
             return;
+        }
+        if shared.config.strategy.races {
+            self.rescue(now, shared);
         }
         if now >= self.plans.flee && shared.config.strategy.moves {
             self.flee(now, shared);
@@ -170,6 +205,9 @@ impl Session {
         }
         let jitter = shared.dice.random_range(0.5..1.5);
         let was_behind = self.delivery.is_behind;
+        if self.plans.review.is_none() {
+            self.delivery.usual_ms = usual_token_ms(&shared.view);
+        }
         self.delivery.take_stock(now, self.request.max_tokens);
         if self.delivery.is_behind && (!was_behind || self.plans.review.is_none()) {
             self.plans.review_soon(now, &mut shared.dice);
@@ -225,7 +263,14 @@ impl Session {
 
     /// Starts to move to a better chain, if there is one, keeping what it can of the hops that it has.
     fn improve(&mut self, now: Time, shared: &mut Shared) {
-        let gains = |choice: &Choice, price_now: f32| choice.price < (1.0 - LEAST_GAIN) * price_now;
+        let least_gain = if self.delivery.is_behind {
+            LEAST_GAIN_IF_BEHIND
+        } else if self.delivery.is_ahead {
+            LEAST_GAIN_IF_AHEAD
+        } else {
+            LEAST_GAIN
+        };
+        let gains = |choice: &Choice, price_now: f32| choice.price < (1.0 - least_gain) * price_now;
         let choice = self.choose(shared, self.all_blocks(), Purpose::Improve).ok();
         let chosen = choice
             .filter(|choice| gains(choice, self.price_now(shared)))
@@ -257,13 +302,21 @@ impl Session {
     fn add_standbys(&mut self, now: Time, shared: &mut Shared) {
         let last_claim = match shared.config.strategy.recovery {
             Recovery::Cold | Recovery::Striped => return,
-            Recovery::Staged => Claim::Staged,
+            Recovery::Staged | Recovery::Primed => Claim::Staged,
             Recovery::Twin => Claim::Twin,
         };
+        let rows = self.confirmed() as f32;
+        for hop in self.hops.iter_mut().filter(|hop| matches!(hop.role, Role::Standby(_))) {
+            hop.is_saved_ahead |=
+                rows * hop.card.link.up_ms(shared.config.position_bytes) > LONGEST_OWED_TAPE_MS;
+        }
         let is_bare = |hop: &&Hop| {
-            let has_detour =
-                self.hops.iter().any(|other| other.role.detour().is_some_and(|d| d.overlaps(hop.span)));
-            !has_detour && self.cold_replay_ms(shared, hop) > LONGEST_COLD_REPLAY_MS
+            let covers = |other: &Hop| {
+                other.role.detour().or(other.stood_in_for).is_some_and(|d| d.overlaps(hop.span))
+            };
+            !self.hops.iter().any(covers)
+                && !self.is_soon_back(now, hop)
+                && self.cold_replay_ms(shared, hop) > LONGEST_COLD_REPLAY_MS
         };
         for span in self.chain().filter(is_bare).map(|hop| hop.span).collect::<Vec<_>>() {
             for hop in self.choose(shared, span, Purpose::Standby).map_or(Vec::new(), |choice| choice.hops) {
@@ -277,17 +330,17 @@ impl Session {
     /// About how long it would take to send and compute all that a replacement of `hop` would lack.
     fn cold_replay_ms(&self, shared: &Shared, hop: &Hop) -> f32 {
         let upstream = self.chain().find(|up| up.span.end == hop.span.start);
-        let mbit = shared.config.link.up_mbit.min(hop.card.link.up_mbit)
-            + upstream.map_or(0.0, |up| up.card.link.up_mbit);
-        let send_ms = upstream
-            .map_or(0.0, |_| transfer_ms(shared.config.position_bytes, mbit.min(hop.card.link.down_mbit)));
+        let mbit =
+            shared.config.link.up_mbit.min(hop.card.link.up_mbit) + upstream.unwrap_or(hop).card.link.up_mbit;
+        // Token ids cost nothing to send, but a replacement in two parts has the same rows to pass on.
+        let send_ms = transfer_ms(shared.config.position_bytes, mbit.min(hop.card.link.down_mbit));
         // All of a peer's sessions are lost with it, and queue behind each other at the other holders.
         let herd = 1.0
             + f32::from(shared.view.get(hop.peer()).map_or(0, |entry| entry.card.hops)) / SESSIONS_A_QUEUE;
         herd * self.confirmed() as f32 * (send_ms + f32::from(hop.span.len()) * hop.card.cost.position_ms)
     }
 
-    fn is_moving(&self, span: Span) -> bool {
+    pub(super) fn is_moving(&self, span: Span) -> bool {
         self.hops.iter().any(|hop| matches!(hop.role, Role::Filling(detour) if detour.overlaps(span)))
     }
 }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use super::stripe::Stripe;
 use crate::client::Shared;
 use crate::feed::Feed;
 use crate::view::View;
@@ -25,12 +26,19 @@ pub(super) struct Hop {
     pub is_filled: bool,
     /// As a standby, it has been seen to have nearly all its inputs.
     pub is_warm: bool,
+    /// As a standby, it copies to the client what it passes on.
+    pub is_saved_ahead: bool,
+    /// It is filling after a rest.
+    pub is_home: bool,
+    /// The blocks of the hop that has come back to take its place.
+    pub stood_in_for: Option<Span>,
     /// Inputs that it has said it has.
     pub received: u32,
+    /// Positions that it has said it has computed.
+    pub computed: u32,
     /// Who feeds it.
     pub inlet: Inlet,
-    /// Set once its replay has been split anew: the share of it that the client sends.
-    pub clients_share: Option<f32>,
+    pub stripe: Stripe,
     /// The inputs that the client sends it.
     pub feed: Feed,
     /// The stream of its outputs to the client.
@@ -61,6 +69,8 @@ pub(super) enum Role {
     Suspect,
     /// It was in the chain, and serves on until its replacement surely does.
     Retired,
+    /// It was in the chain until its peer froze or turned slow, and waits for that to pass.
+    Resting,
 }
 
 impl Role {
@@ -73,7 +83,7 @@ impl Role {
     }
 
     pub fn is_former(self) -> bool {
-        matches!(self, Role::Suspect | Role::Retired)
+        matches!(self, Role::Suspect | Role::Retired | Role::Resting)
     }
 }
 
@@ -119,10 +129,14 @@ impl Hop {
             cut: None,
             is_filled: false,
             is_warm: false,
+            is_home: false,
+            is_saved_ahead: false,
+            stood_in_for: None,
             received: 0,
+            computed: 0,
             inlet: Inlet::Nobody,
             feed: Feed { until: 0, ..Feed::new(0, Urgency::Lazy, card.link.down_mbit) },
-            clients_share: None,
+            stripe: Stripe::default(),
             copy: None,
             unchecked: None,
             bypass: (Time::ZERO, 0),
@@ -151,9 +165,15 @@ impl Hop {
         self.role == Role::Main
     }
 
+    /// Whether the client saves its outputs.
+    pub fn is_saved(&self) -> bool {
+        self.is_main()
+            || self.is_saved_ahead && self.role.detour().is_some_and(|detour| self.span.end < detour.end)
+    }
+
     /// Whether it is part of a move that the session could do without.
     pub fn is_improvement(&self) -> bool {
-        matches!(self.role, Role::Filling(_)) && self.claim != Claim::Repair
+        matches!(self.role, Role::Filling(_)) && self.claim != Claim::Repair && !self.is_home
     }
 
     /// Whether it is part of a repair, and is not known to have begun its replay.

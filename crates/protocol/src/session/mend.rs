@@ -19,6 +19,8 @@ use crate::*;
 
 /// How often the view is looked through while some blocks have no candidate.
 const LOOK_EVERY: Duration = Duration::from_millis(200);
+/// A newcomer that is turned away tries again ever more slowly, or a crowd of them would swamp every peer with asking.
+const PAUSE_A_REBUFF: Duration = Duration::from_millis(15);
 const CANVASS_EVERY: Duration = Duration::from_secs(1);
 /// How many holders of each block a canvass asks, unless a session under way has found none with room.
 const CANVASSED: u16 = 5;
@@ -68,6 +70,7 @@ impl Session {
         let mut lacking = Vec::new();
         if is_starting {
             lacking = self.fill(now, shared, self.all_blocks(), Purpose::Start);
+            self.search.next_look = now + PAUSE_A_REBUFF * self.search.rebuffs.min(100);
         } else {
             // What is left of a repair that was partly refused may be planned again, or it would end in slivers.
             let settled = self.chain().filter(|hop| !hop.is_unused_repair()).map(|hop| hop.span);

@@ -13,13 +13,16 @@ mod chain;
 mod choice;
 mod delivery;
 mod detour;
+mod home;
 mod hop;
 mod mend;
 mod notice;
 mod panel;
+mod rescue;
 mod roll;
 mod search;
 mod stopwatch;
+mod stripe;
 mod watch;
 mod wiring;
 

@@ -25,6 +25,10 @@ const REFUSAL_WAIT: Duration = Duration::from_secs(3);
 const CRUSH_WAIT: Duration = Duration::from_secs(15);
 /// A session gets its first token or a refusal within 30 s.
 const FIRST_TOKEN_WAIT: Duration = Duration::from_secs(28);
+/// A newcomer that has been refused this many hops gives up, if the share of some block's cache that it may have is
+/// less than this.
+const MOST_REBUFFS: u32 = 12;
+const CROWDED: f32 = 0.04;
 const RETRY_AFTER: Duration = Duration::from_secs(5);
 
 impl Session {
@@ -75,6 +79,13 @@ impl Session {
         let is_new = delivery.delivered == 0;
         let never_started =
             is_new && now - delivery.waiting_since >= FIRST_TOKEN_WAIT && delivery.alarm().is_some();
+        let busy = |full| GenerateError::Busy { full, retry_after: RETRY_AFTER };
+        if !delivery.is_routed()
+            && self.search.rebuffs > MOST_REBUFFS
+            && let Some(full) = self.crowded(shared)
+        {
+            return Some(busy(full));
+        }
         let (stall, since) = delivery.stall.unwrap_or((Stall::Repairing, now));
         let is_time = match stall {
             Stall::Repairing => false,
@@ -83,13 +94,27 @@ impl Session {
             Stall::Capacity(full) if self.is_passing_crush(shared, full) => now - since >= CRUSH_WAIT,
             Stall::Capacity(_) => now - since >= REFUSAL_WAIT,
         };
-        let busy = |full| GenerateError::Busy { full, retry_after: RETRY_AFTER };
         (is_time || never_started).then(|| match stall {
             Stall::Capacity(full) => busy(full),
             _ if touch.is_quiet_for(now, LATELY) || touch.is_recovering(now) => GenerateError::Unreachable,
             Stall::NoHolder(missing) => GenerateError::NoHolder { missing },
             Stall::Repairing => busy(self.all_blocks()),
         })
+    }
+
+    /// A block whose holders together have next to no room for newcomers.
+    fn crowded(&self, shared: &Shared) -> Option<Span> {
+        let mut spare = vec![0.0; self.blocks.into()];
+        for card in shared.view.entries().filter(|entry| entry.is_serving()).map(|entry| &entry.card) {
+            let room = (card.free_positions as f32 - card.kept_from(Claim::New)).max(0.0);
+            spare[card.span.indices()]
+                .iter_mut()
+                .for_each(|sum| *sum += room - CROWDED * card.cache_positions as f32);
+        }
+        self.all_blocks()
+            .blocks()
+            .find(|&block| spare[usize::from(block)] < 0.0)
+            .map(|block| Span::new(block, block + 1))
     }
 
     /// Whether the holders of `full` have the cache, and only keep newcomers out while they serve repairs.

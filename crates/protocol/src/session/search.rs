@@ -13,6 +13,9 @@ const SILENCES_BEFORE_CANVASS: u32 = 2;
 const REFUSALS_BEFORE_CANVASS: u32 = 3;
 /// Trying another peer takes two round trips, so a shorter wait is not worth avoiding.
 const FIRST_WAIT_MS: f32 = 1000.0;
+/// A chain that is kept for minutes is worth a longer wait, and nobody waits for a standby.
+const FIRST_CHOICE_WAIT_MS: f32 = 2000.0;
+const STANDBY_WAIT_MS: u32 = 6000;
 const WAIT_GROWTH: f32 = 1.7;
 /// How long an answer is acted on.
 const ANSWER_LIFE: Duration = Duration::from_secs(3);
@@ -29,6 +32,8 @@ pub(super) struct Search {
     /// Peers that it found silent itself, and when. Cards from before their end may still be going round.
     dead: FxHashMap<NodeId, Time>,
     pub silences: u32,
+    /// How many hops it has been refused in all.
+    pub rebuffs: u32,
     refusals: u32,
     /// How many sessions were on the busiest peer that this one has had to leave.
     pub herd: u16,
@@ -111,8 +116,9 @@ impl Search {
 
     /// How long the session would wait its turn at a peer. The more often it is sent on, the longer.
     pub fn wait_ms(&self, claim: Claim) -> u32 {
-        let grown = (FIRST_WAIT_MS * WAIT_GROWTH.powi(self.put_off.min(8) as i32)) as u32;
-        if claim.is_standby() { longest_wait_ms(claim) } else { grown.min(longest_wait_ms(claim)) }
+        let first = if claim == Claim::Repair { FIRST_WAIT_MS } else { FIRST_CHOICE_WAIT_MS };
+        let grown = (first * WAIT_GROWTH.powi(self.put_off.min(8) as i32)) as u32;
+        if claim.is_standby() { STANDBY_WAIT_MS } else { grown.min(longest_wait_ms(claim)) }
     }
 
     pub fn on_suspicion(&mut self, view: &View, peer: NodeId) {

@@ -19,6 +19,7 @@ const RETRY_EVERY: Duration = Duration::from_secs(1);
 const SUSPICION_SLACK: Duration = Duration::from_millis(100);
 /// A standby this far behind is as good as up to date.
 const WARM_LAG: u32 = 64;
+const WARM_SHARE: f32 = 0.5;
 /// Rows that one peer has sent and the next still lacks after this long are lost.
 const IN_FLIGHT: Duration = Duration::from_millis(1000);
 /// How long the client then feeds that hop itself. It doubles each time.
@@ -62,8 +63,11 @@ impl Session {
         let mut is_news = !std::mem::replace(&mut hop.is_granted, true) | hop.cut.take().is_some();
         (hop.received, hop.was_lost, hop.owes_since) =
             (status.received, false, asked.is_none().then_some(now));
-        if hop.role == Role::Suspect {
-            return self.acquit(now, shared, index);
+        hop.computed = status.computed;
+        match hop.role {
+            Role::Suspect => return self.acquit(now, shared, index),
+            Role::Resting => return self.tend_by(now),
+            _ => {}
         }
         if let Some((at, fed, confirmed)) = asked {
             let is_filled =
@@ -71,11 +75,12 @@ impl Session {
             if is_filled && !std::mem::replace(&mut hop.is_filled, true) {
                 is_news = true;
                 // Its source may still be repeating rows that came before the new split, and steps would wait for that.
-                if hop.clients_share.take().is_some() {
+                if hop.stripe.sent_from.take().is_some() {
                     hop.inlet = Inlet::Nobody;
                 }
             }
-            hop.is_warm = status.received + (confirmed / 4).max(WARM_LAG) >= confirmed;
+            hop.is_warm =
+                status.received + ((confirmed as f32 * WARM_SHARE) as u32).max(WARM_LAG) >= confirmed;
             is_news |=
                 self.find_lost_copies(index, status) | self.find_lost_inputs(now, shared, index, at, fed);
         }
@@ -87,6 +92,7 @@ impl Session {
     pub(super) fn on_refused(&mut self, now: Time, index: usize, reason: Refusal) {
         let hop = self.hops.remove(index);
         self.plans.on_refused(now, &hop);
+        self.search.rebuffs += 1;
         match reason {
             Refusal::Mismatch => self.doubt = self.doubt.or(Some(hop.span.start)),
             Refusal::Full | Refusal::NotHeld => {
@@ -136,7 +142,8 @@ impl Session {
         let may_suspect = races && self.delivery.is_overdue(now) && owing <= self.chain().count().div_ceil(2);
         for index in (0..self.hops.len()).rev() {
             let hop = &self.hops[index];
-            let Some(waited) = hop.owes_since.map(|since| now - since) else { continue };
+            let owed = hop.owes_since.filter(|_| hop.role != Role::Resting);
+            let Some(waited) = owed.map(|since| now - since) else { continue };
             let is_silent =
                 waited >= self.patience(shared, hop) || !hop.is_granted && self.search.is_dead(hop.peer());
             let is_late = may_suspect && hop.is_filled && waited >= self.suspicion(shared, hop);
@@ -171,6 +178,7 @@ impl Session {
 
     fn inquire_every(&self, now: Time, hop: &Hop) -> Option<Duration> {
         match hop.role {
+            Role::Resting => None,
             _ if hop.owes_since.is_some() => Some(RETRY_EVERY),
             Role::Main | Role::Filling(_) if self.delivery.lacking().is_some() => Some(2 * RETRY_EVERY),
             Role::Main if self.delivery.delivered == 0 => Some(RETRY_EVERY),
@@ -213,10 +221,12 @@ impl Session {
         let Hop { span, key, .. } = self.hops[index];
         self.false_alarms += 1;
         if self.can_replace(span) && !self.tiles(span, |hop| hop.is_main() && hop.is_filled) {
-            self.hops[index].take_role(now, Role::Main);
-            self.close_where(now, shared, |hop| hop.is_main() && span.covers(hop.span) && hop.key != key);
+            let is_stand_in = |hop: &Hop| hop.is_main() && span.covers(hop.span);
+            self.close_where(now, shared, |hop| is_stand_in(hop) && !hop.is_warm);
+            self.hops.iter_mut().filter(|hop| is_stand_in(hop)).for_each(|hop| hop.stand_down(now, span));
+            self.hops.iter_mut().filter(|hop| hop.key == key).for_each(|hop| hop.take_role(now, Role::Main));
         } else {
-            self.hops.remove(index).close(now, shared);
+            self.hops[index].rest(now);
         }
         self.tend_by(now);
     }
@@ -225,14 +235,13 @@ impl Session {
     fn note_sent(&mut self, now: Time, index: usize, status: &Status) {
         let boundary = self.hops[index].span.end;
         for sink in self.hops.iter_mut().filter(|sink| sink.span.start == boundary) {
-            if let Inlet::Hop { stream, sent, .. } = &mut sink.inlet
-                && sent.is_none_or(|(position, _)| sink.received >= position)
-            {
-                *sent = status
-                    .sent
-                    .iter()
-                    .find(|&&(serial, _)| serial == stream.serial)
-                    .map(|&(_, next)| (next, now));
+            let Inlet::Hop { stream, sent, .. } = &mut sink.inlet else { continue };
+            let Some(&(_, next)) = status.sent.iter().find(|&&(serial, _)| serial == stream.serial) else {
+                continue;
+            };
+            sink.stripe.source_reached = next;
+            if sent.is_none_or(|(position, _)| sink.received >= position) {
+                *sent = Some((next, now));
             }
         }
     }
@@ -240,7 +249,7 @@ impl Session {
     /// A connection keeps its order, so copies that were sent before a status and have not come are lost.
     fn find_lost_copies(&mut self, index: usize, status: &Status) -> bool {
         let hop = &self.hops[index];
-        let Some(copy) = hop.copy.filter(|_| hop.is_main()) else { return false };
+        let Some(copy) = hop.copy.filter(|_| hop.is_saved()) else { return false };
         let Some(saved) = self.tapes.get(&hop.span.end).map(|tape| tape.end()) else { return false };
         let are_lost = copy.from > saved
             || status.sent.iter().any(|&(serial, next)| serial == copy.serial && next > saved);

@@ -7,22 +7,15 @@ use std::time::Duration;
 
 use super::Session;
 use super::hop::{Hop, Inlet, Role, Stream};
+use super::stripe::Stripe;
 use crate::client::Shared;
 use crate::feed::Feed;
-use crate::time::to_ms;
 use crate::*;
 
 /// How far ahead bulk rows may fill a client's uplink, and so how long they can hold up anything else.
 const BULK_SLICE: Duration = Duration::from_millis(20);
 /// A hop that has caught up is never further than this behind what has been confirmed.
 const FILLED_LAG: u32 = 4;
-/// The share of a busy peer's uplink that a replay can count on.
-const SPARE_UPLINK: f32 = 0.6;
-/// How long the client may upload to spare an uplink that is only feared to be crowded.
-const LONGEST_EXTRA_UPLOAD_MS: f32 = 2500.0;
-/// When a replay's split is first held against its progress, and what a new one must promise to save.
-const SPLIT_ANEW_AFTER: Duration = Duration::from_millis(1500);
-const LEAST_SAVING_MS: f32 = 700.0;
 /// How long the client may take to fill its standbys itself.
 const STANDBY_FILL_S: f32 = 20.0;
 /// The share of the client's downlink that all copies together may take.
@@ -53,7 +46,7 @@ impl Session {
             let idleness = if is_sole_sender { (1.0 + f32::from(hop.card.hops)).powi(-2) } else { 0.0 };
             let share = urgency.downlink_share() + idleness * IDLE_DOWNLINK;
             (hop.feed.urgency, hop.feed.mbit) = (urgency, share * hop.card.link.down_mbit);
-            if hop.is_main() && hop.copy.is_none() {
+            if hop.is_saved() && hop.copy.is_none() {
                 self.restart_copy(index);
             }
             let Hop { role, is_granted, cut, .. } = self.hops[index];
@@ -74,6 +67,9 @@ impl Session {
 
     /// What a hop should be doing.
     pub(super) fn duty(&self, now: Time, shared: &Shared, hop: &Hop) -> Duty {
+        if hop.role == Role::Resting {
+            return Duty { urgency: Urgency::Lazy, outlets: Vec::new(), ring: None, lacking: None };
+        }
         if let Some(asked) = hop.asked.as_ref().filter(|_| hop.role.is_former()) {
             return asked.duty.clone();
         }
@@ -95,8 +91,8 @@ impl Session {
         let is_last = hop.span.end == self.blocks;
         if let Some(Stream { serial, from }) = hop.copy {
             let is_awaited = is_last
-                || self.path == Path::Client
-                || sinks().any(|sink| sink.is_main() && sink.inlet == Inlet::Client);
+                || hop.is_main() && self.path == Path::Client
+                || hop.is_main() && sinks().any(|sink| sink.is_main() && sink.inlet == Inlet::Client);
             let (urgency, share) = match is_awaited || self.is_timed(hop) {
                 true => (hop.feed.urgency, hop.feed.urgency.downlink_share()),
                 false => {
@@ -163,6 +159,9 @@ impl Session {
     fn urgency(&self, now: Time, hop: &Hop) -> Urgency {
         match hop.role {
             Role::Standby(_) => Urgency::Lazy,
+            _ if (hop.is_home || hop.claim == Claim::Repair) && self.delivery.is_stalled() => {
+                Urgency::Stalled
+            }
             Role::Filling(_) if hop.claim != Claim::Repair => Urgency::Move,
             _ if self.delivery.is_patient(now) => Urgency::Prompt,
             Role::Main if self.delivery.is_stalled() => Urgency::Stalled,
@@ -197,12 +196,16 @@ impl Session {
         if matches!(hop.inlet, Inlet::Hop { epoch, .. } if epoch == upstream.key.epoch) {
             return;
         }
-        let (epoch, from) =
-            (upstream.key.epoch, reached + self.clients_stripe(shared, upstream, hop, reached));
+        let (epoch, from) = (upstream.key.epoch, self.split(shared, upstream, hop, reached));
         let stream = Stream { serial: self.next_serial(), from };
         let hop = &mut self.hops[index];
         (hop.inlet, hop.feed.next, hop.feed.until) =
             (Inlet::Hop { epoch, stream, sent: None }, reached, from);
+        hop.stripe = Stripe {
+            began: (now, reached),
+            sent_from: hop.stripe.wanted.and(hop.stripe.sent_from),
+            ..Stripe::default()
+        };
     }
 
     /// Whether the client's uplink, which a ring leaves idle, could soon fill a standby for every hop.
@@ -210,58 +213,5 @@ impl Session {
         let row_ms = shared.config.link.up_ms(shared.config.position_bytes) * self.chain().count() as f32;
         let rows = self.confirmed() as f32 + STANDBY_FILL_S * self.delivery.steps_per_s();
         self.path != Path::Client && shared.sessions as f32 * rows * row_ms < STANDBY_FILL_S * 1e3
-    }
-
-    /// A replay's split is a guess at two busy links. If one sender turns out to hold it up, the other takes over.
-    pub(super) fn split_anew(&mut self, now: Time, shared: &Shared, index: usize) -> bool {
-        let hop = &self.hops[index];
-        let Inlet::Hop { epoch, stream, sent } = hop.inlet else { return false };
-        let is_source_ready = self.chain().any(|source| source.key.epoch == epoch && source.is_filled);
-        let is_lagging = hop.is_main()
-            && !hop.is_filled
-            && hop.clients_share.is_none()
-            && now - hop.since >= SPLIT_ANEW_AFTER;
-        if !is_lagging || !is_source_ready || shared.config.strategy.recovery == Recovery::Cold {
-            return false;
-        }
-        let upload_ms = |until: u32| {
-            until.saturating_sub(hop.received) as f32 * shared.config.link.up_ms(shared.config.position_bytes)
-        };
-        let share = if hop.received < hop.feed.until {
-            let client_ms_a_row = to_ms(now - hop.since) / (1 + hop.received) as f32;
-            let client_ms = (hop.feed.until - hop.received) as f32 * client_ms_a_row;
-            (sent.is_some() && client_ms > 2.0 * LEAST_SAVING_MS).then_some(0.0)
-        } else {
-            let saved = self.tapes.get(&hop.span.start).map_or(0, |tape| tape.end());
-            let source_ms_a_row =
-                to_ms(now - hop.since) / (1 + hop.received.saturating_sub(stream.from)) as f32;
-            let source_ms = saved.saturating_sub(hop.received) as f32 * source_ms_a_row;
-            (source_ms > upload_ms(saved) + LEAST_SAVING_MS).then_some(1.0)
-        };
-        if share.is_some() {
-            (self.hops[index].clients_share, self.hops[index].inlet) = (share, Inlet::Nobody);
-        }
-        share.is_some()
-    }
-
-    /// How many rows of a replay the client sends, so that it and the hop upstream finish together.
-    fn clients_stripe(&self, shared: &Shared, upstream: &Hop, hop: &Hop, reached: u32) -> u32 {
-        // Where the hop upstream is replaying too, its outputs come at no further cost.
-        if !hop.is_main() || hop.is_filled || !upstream.is_filled || upstream.peer() == hop.peer() {
-            return 0;
-        }
-        let rows = self.tapes[&hop.span.start].end().saturating_sub(reached) as f32;
-        if shared.config.strategy.recovery == Recovery::Cold {
-            return rows as u32;
-        }
-        if let Some(share) = hop.clients_share {
-            return (rows * share) as u32;
-        }
-        let (mine, its) = (shared.config.link.up_mbit, SPARE_UPLINK * upstream.card.link.up_mbit);
-        // Chains line up, so many of the lost peer's other sessions may draw on the same uplink. That is only a
-        // fear, and not worth a long upload.
-        let crowded = its / (1.0 + f32::from(hop.herd) / 4.0);
-        let quick = LONGEST_EXTRA_UPLOAD_MS / shared.config.link.up_ms(shared.config.position_bytes);
-        (rows * mine / (mine + crowded)).min(quick).max(rows * mine / (mine + its)) as u32
     }
 }

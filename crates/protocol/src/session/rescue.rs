@@ -1,0 +1,58 @@
+//! A second replay, raced against one that crawls.
+//!
+//! A replay depends on the uplink of the hop before it, which all the lost peer's sessions may share, and on a
+//! replacement that may have turned slow. The second starts further upstream, and so needs neither.
+
+use std::time::Duration;
+
+use super::Session;
+use super::choice::Purpose;
+use super::hop::{Hop, Role};
+use crate::client::Shared;
+use crate::time::to_ms;
+use crate::*;
+
+/// How long a replay is given to show its speed.
+const JUDGE_AFTER_MS: f32 = 1500.0;
+/// A second takes a while itself, and loads the swarm when it is busiest. So the first must have this long to go.
+const LONGEST_REST_MS: f32 = 4000.0;
+/// How many healthy hops the second may replace, to reach a faster uplink.
+const MOST_HOPS_BACK: usize = 2;
+const RESCUE_EVERY: Duration = Duration::from_secs(1);
+
+impl Session {
+    pub(super) fn rescue(&mut self, now: Time, shared: &mut Shared) {
+        let Some(span) =
+            self.slow_replay(now).filter(|&span| now >= self.plans.rescue && !self.is_moving(span))
+        else {
+            return;
+        };
+        self.plans.rescue = now + RESCUE_EVERY;
+        let uplink_into = |start: u16| {
+            self.chain().find(|up| up.span.end == start).map_or(f32::INFINITY, |up| up.card.link.up_mbit)
+        };
+        let before: Vec<u16> =
+            self.chain().map(|hop| hop.span.start).filter(|&start| start < span.start).collect();
+        let starts = before[before.len().saturating_sub(MOST_HOPS_BACK)..].iter().copied();
+        let start = starts.max_by(|&a, &b| uplink_into(a).total_cmp(&uplink_into(b))).unwrap_or(0);
+        let span = Span::new(start, span.end);
+        if !self.is_moving(span)
+            && let Ok(choice) = self.choose(shared, span, Purpose::Rescue)
+        {
+            for hop in choice.hops {
+                self.open(now, shared, hop.card, hop.span, Role::Filling(span), Claim::Repair);
+            }
+        }
+    }
+
+    /// The blocks of the first replay, if it is far from done at the speed that it has shown.
+    fn slow_replay(&self, now: Time) -> Option<Span> {
+        let replay = || self.chain().skip_while(|hop| hop.is_filled).take_while(|hop| !hop.is_filled);
+        let crawls = |hop: &Hop| {
+            let (taken_ms, left) = (to_ms(now - hop.since), self.confirmed().saturating_sub(hop.computed));
+            taken_ms >= JUDGE_AFTER_MS && left as f32 * taken_ms > LONGEST_REST_MS * hop.computed as f32
+        };
+        let span = Span::new(replay().next()?.span.start, replay().last()?.span.end);
+        (self.delivery.is_stalled() && replay().any(crawls)).then_some(span)
+    }
+}
