@@ -64,11 +64,9 @@ impl Border {
     fn right_depth(&mut self, now: Time, own: &Own) -> u8 {
         let depth = own.view.cell().depth();
         let lead = self.lead.take().unwrap_or(depth);
-        // The silent count until their cards expire, so that a short cut changes nothing.
+        // The silent and the gone count until their cards expire, so that a short cut changes nothing.
         let fill = |depth| {
-            let cell = Cell::of(own.card.contact.id, depth);
-            let is_member = |card: &Card| cell.contains(card.contact.id) && card.state != PeerState::Gone;
-            let members = own.view.entries().filter(|entry| is_member(&entry.card)).count();
+            let members = own.view.entries_of(Cell::of(own.card.contact.id, depth)).count();
             members as f32 / own.config.node.strategy.cell_size as f32
         };
         let (own_fill, least) = (fill(depth), if lead < depth { DOUBTFUL_FILL } else { LEAST_FILL });

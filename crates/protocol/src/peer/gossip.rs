@@ -179,18 +179,20 @@ impl Gossip {
     /// Greets the peers that follow this one, and the silent ones among them, which may be back.
     fn watch(&mut self, now: Time, own: &mut Own) {
         let me = own.card.contact.id.short();
-        let distance = |card: &Card| card.contact.id.short().wrapping_sub(me);
+        let followers =
+            || own.view.entries_of(own.view.cell()).map(|(id, entry)| (id.short().wrapping_sub(me), entry));
         let mut reach = [u64::MAX; WATCHED];
-        for card in own.view.members() {
-            reach[WATCHED - 1] = reach[WATCHED - 1].min(distance(card));
-            reach.sort_unstable();
+        for (distance, entry) in followers() {
+            if distance < reach[WATCHED - 1] && !entry.silent && entry.card.state != PeerState::Gone {
+                reach[WATCHED - 1] = distance;
+                reach.sort_unstable();
+            }
         }
-        let within = own.view.entries().filter(|entry| {
-            entry.card.state != PeerState::Gone
-                && own.view.cell().contains(entry.card.contact.id)
-                && distance(&entry.card) <= reach[WATCHED - 1]
+        let within = followers().filter(|(distance, entry)| {
+            *distance <= reach[WATCHED - 1] && entry.card.state != PeerState::Gone
         });
-        for contact in within.map(|entry| entry.card.contact.clone()).sample(&mut own.dice, 2 * WATCHED) {
+        for contact in within.map(|(_, entry)| entry.card.contact.clone()).sample(&mut own.dice, 2 * WATCHED)
+        {
             self.probe(now, own, &contact);
         }
     }

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::View;
+use super::{Entry, View};
 use crate::route::holes;
-use crate::{Card, Cell, Span, Time};
+use crate::{Card, Cell, NodeId, Span, Time};
 
 /// A block with fewer is thin: one fault may leave it with none, or with no room.
 const ENOUGH_HOLDERS: u16 = 4;
@@ -20,6 +20,11 @@ impl View {
     /// The peers of its own cell that are believed to be there.
     pub fn members(&self) -> impl Iterator<Item = &Arc<Card>> {
         self.live().filter(|card| self.cell.contains(card.contact.id))
+    }
+
+    /// The entries of one cell. Going by ids alone spares a look at each card.
+    pub fn entries_of(&self, cell: Cell) -> impl Iterator<Item = (&NodeId, &Entry)> {
+        self.entries.iter().filter(move |&(&id, _)| cell.contains(id))
     }
 
     /// Makes its cell that of a swarm halved `depth` times. Cards that are then foreign stay until they expire.
