@@ -22,6 +22,8 @@ const WATCH_SLACK: Duration = Duration::from_secs(1);
 /// How often it swaps a partner and tries a lost peer again. After a cut heals, this mends the gossip.
 const MINGLE_EVERY: Duration = Duration::from_secs(20);
 const READ_DHT_EVERY: Duration = Duration::from_secs(300);
+/// A newcomer that has not reached its own cell by then joins through any, since its own may have died out.
+const HOMELESS_AFTER: Duration = Duration::from_secs(4);
 /// How many holders on each side a new holder greets. The rest hear of it from them.
 const GREETED: usize = 4;
 /// Further news waits for a survey.
@@ -30,7 +32,7 @@ const MOST_PUSHED: usize = 256;
 pub(super) struct Gossip {
     partners: Vec<Partner>,
     turn: usize,
-    joined: bool,
+    stage: Stage,
     /// The peers of which there is news to push.
     pending: Vec<NodeId>,
     /// Greetings not yet answered, and when each is overdue.
@@ -39,6 +41,13 @@ pub(super) struct Gossip {
     next_watch: Time,
     next_mingle: Time,
     next_read: Time,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Stage {
+    /// It follows referrals to its own cell until then.
+    Joining(Time),
+    Joined,
 }
 
 struct Partner {
@@ -51,10 +60,15 @@ impl Gossip {
     /// Asks the bootstrap nodes whom they know.
     pub fn join(now: Time, own: &mut Own) -> Gossip {
         let partners = own.config.node.bootstrap.iter().cloned().map(Partner::new).collect();
+        let stage = if own.config.node.bootstrap.is_empty() {
+            Stage::Joined
+        } else {
+            Stage::Joining(now + HOMELESS_AFTER)
+        };
         let mut gossip = Gossip {
             partners,
             turn: 0,
-            joined: own.config.node.bootstrap.is_empty(),
+            stage,
             pending: vec![own.card.contact.id],
             probes: Vec::new(),
             next_survey: now + SURVEY_EVERY,
@@ -62,13 +76,13 @@ impl Gossip {
             next_mingle: now + MINGLE_EVERY.mul_f32(own.dice.random()),
             next_read: now + READ_DHT_EVERY.mul_f32(own.dice.random()),
         };
-        gossip.partners.iter_mut().for_each(|partner| partner.survey(now, own, false));
+        gossip.partners.iter_mut().for_each(|partner| partner.survey(now, own, stage));
         gossip
     }
 
     /// Whether it has seen the swarm.
     pub fn has_joined(&self) -> bool {
-        self.joined
+        self.stage == Stage::Joined
     }
 
     /// Pushes what is known of this peer at the next tick.
@@ -90,7 +104,7 @@ impl Gossip {
         let is_nearer = |next: &Contact| next.id != me && next.id.is_nearer_to(me, from);
         if let Some(contact) = next.filter(|next| is_nearer(next) && !self.is_partner(next.id)) {
             let mut partner = Partner::new(contact);
-            partner.survey(now, own, self.joined);
+            partner.survey(now, own, self.stage);
             self.partners.push(partner);
         }
     }
@@ -106,7 +120,7 @@ impl Gossip {
         let Some(partner) = self.partners.iter_mut().find(|partner| partner.contact.id == from) else {
             return false;
         };
-        self.joined = true;
+        self.stage = Stage::Joined;
         partner.owes_answer = false;
         std::mem::replace(&mut partner.cursor, cursor) > 0
     }
@@ -198,7 +212,7 @@ impl Gossip {
     }
 
     fn mingle(&mut self, now: Time, own: &mut Own) {
-        if self.joined && self.partners.len() >= PARTNERS {
+        if self.has_joined() && self.partners.len() >= PARTNERS {
             self.partners.remove(0);
         }
         // A bootstrap node that came back knows nobody until it is greeted.
@@ -219,7 +233,7 @@ impl Gossip {
             self.partners.remove(turn);
         }
         if turn < self.partners.len() {
-            self.partners[turn].survey(now, own, self.joined);
+            self.partners[turn].survey(now, own, self.stage);
         }
         while self.partners.len() < PARTNERS {
             let is_new =
@@ -228,13 +242,13 @@ impl Gossip {
             let bootstrap = || own.config.node.bootstrap.iter().find(is_new);
             let Some(contact) = live.or_else(bootstrap) else { break };
             let mut partner = Partner::new(contact.clone());
-            partner.survey(now, own, self.joined);
+            partner.survey(now, own, self.stage);
             self.partners.push(partner);
         }
     }
 
     fn push(&mut self, now: Time, own: &mut Own) {
-        if self.pending.is_empty() || !self.joined {
+        if self.pending.is_empty() || !self.has_joined() {
             return;
         }
         let news_of = |id| own.view.get(id).map_or_else(|| own.news(), |entry| entry.news(now));
@@ -250,10 +264,14 @@ impl Partner {
         Partner { contact, cursor: 0, owes_answer: false }
     }
 
-    fn survey(&mut self, now: Time, own: &mut Own, has_joined: bool) {
+    fn survey(&mut self, now: Time, own: &mut Own, stage: Stage) {
         self.owes_answer = true;
-        let (since, is_member) = (self.cursor, has_joined && own.view.cell().contains(self.contact.id));
-        let scope = if is_member { Scope::Cell { since } } else { Scope::Home { since } };
+        let wants_its_cell = match stage {
+            Stage::Joining(until) => now >= until,
+            Stage::Joined => own.view.cell().contains(self.contact.id),
+        };
+        let since = self.cursor;
+        let scope = if wants_its_cell { Scope::Cell { since } } else { Scope::Home { since } };
         own.outbox.send(now, &self.contact, Message::News(vec![own.news()]));
         own.outbox.send(now, &self.contact, Message::Survey(scope));
     }
