@@ -4,6 +4,7 @@ from harness import Swarm
 
 def pytest_addoption(parser):
     parser.addoption("--delay-ms", type=float, default=0, help="each way across test_nat.py's internet")
+    parser.addoption("--sessions", type=int, default=6, help="in each of test_nat.py's stories")
 
 
 def pytest_terminal_summary(terminalreporter):

@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import internet
 import pytest
 from harness import MODEL, run, until
-from world import SESSIONS, World, check, flow
+from world import World, check, flow
 
 
 def holes_are_punched_and_then_no_host_is_needed(world):
@@ -18,7 +18,7 @@ def holes_are_punched_and_then_no_host_is_needed(world):
     flow(sessions)
     until(lambda: guests[0].machine.connections_to(guests[1].machine))
     for guest in guests:
-        until(lambda: client.connections_to(guest.machine) == SESSIONS)
+        until(lambda: client.connections_to(guest.machine) == len(sessions))
     flow(sessions)
     for host in world.hosts.values():
         world.internet.cut(host.machine)
@@ -53,7 +53,7 @@ def a_forwarded_port_is_found_and_dialed_back(world):
     guest = world.serve(world.internet.home(is_punchable=False), "--blocks 4..8")
     assert reachable.latest("listening")["address"].startswith(f"/ip4/{machine.public_ip}/tcp/4001/")
     world.until_served(client, [reachable, guest])
-    check(world.generate(client, 1))
+    check(world.generate(client))
     # The guest dials one that can be dialed, so the steps need no host.
     until(lambda: world.status(client)[guest.latest("listening")["peer"]]["circuit"]["relayed_percent"] < 50)
     assert not reachable.events("circuit")
@@ -102,7 +102,7 @@ def running(request, tmp_path_factory):
     if reason := internet.why_not():
         pytest.skip(f"NAT needs network namespaces, iproute2 and nftables: {reason}")
     chosen = [item.callspec.params["story"] for item in request.session.items if item.module is request.module]
-    worlds = {story: World(tmp_path_factory.mktemp("nat"), request.config.option.delay_ms) for story in chosen}
+    worlds = {story: World(tmp_path_factory.mktemp("nat"), request.config.option) for story in chosen}
     with ThreadPoolExecutor(len(worlds)) as pool:
         try:
             yield {story: (world, pool.submit(story, world)) for story, world in worlds.items()}

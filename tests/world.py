@@ -11,7 +11,6 @@ from internet import Internet
 
 # A session goes on within so many seconds, if every block has a live holder.
 LONGEST_PAUSE = 10
-SESSIONS = 6
 TOKENS = 400
 
 
@@ -49,9 +48,9 @@ class Command:
 class World:
     """Three peers that anyone can dial and that hold nothing, and whoever joins them."""
 
-    def __init__(self, folder, delay_ms):
-        self.internet, self.folder, self.commands, self.hosts = Internet(delay_ms), folder, [], {}
-        self.flags = ""
+    def __init__(self, folder, options):
+        self.internet, self.folder, self.commands, self.hosts = Internet(options.delay_ms), folder, [], {}
+        self.flags, self.sessions = "", options.sessions
 
     def found(self, model=MODEL, flags=""):
         self.flags = flags
@@ -92,9 +91,9 @@ class World:
         )
         until(lambda: sum(is_ready(*peer) for peer in self.status(machine).items() if peer[0] in names) == len(names))
 
-    def generate(self, machine, count=SESSIONS):
+    def generate(self, machine, count=None):
         ask = lambda seed: f"generate --ids {seed},2,3 --seed {seed} --temperature 0.8 --max-tokens {TOKENS}"
-        return [self.start(machine, ask(seed)) for seed in range(count)]
+        return [self.start(machine, ask(seed)) for seed in range(count or self.sessions)]
 
     def host_of(self, guest):
         return self.hosts[guest.latest("circuit")["host"]]

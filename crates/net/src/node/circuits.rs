@@ -9,7 +9,7 @@ use libp2p::swarm::ConnectionId;
 use relay_protocol::{Contact, Machine, Message, NodeId};
 
 use super::Node;
-use crate::address::{host_of, socket_of};
+use crate::address::{host_of, peer_id, socket_of};
 use crate::reach::{CircuitsEvent, Reach};
 use crate::wire::BEAT_EVERY;
 
@@ -37,6 +37,14 @@ impl<M: Machine> Node<M> {
             (self.reach.guest(), event)
         {
             guest.on_accepted();
+        }
+    }
+
+    /// libp2p's relay hands a guest one circuit each time that its host's connection is polled, and forgets to
+    /// ask for the next poll.
+    pub(super) fn fetch_next_circuit(&mut self) {
+        if let Some(lodging) = self.reach.guest().and_then(|guest| guest.lodging.as_ref()) {
+            self.swarm.behaviour_mut().opener.wake(peer_id(lodging.host.id), lodging.connection);
         }
     }
 

@@ -314,6 +314,9 @@ impl<M: Machine> Node<M> {
                 node_id(&peer).into_iter().for_each(|node| self.give_up_unless_dialing(node));
             }
             SwarmEvent::Behaviour(BehaviourEvent::Circuits(event)) => self.on_circuit_event(event),
+            SwarmEvent::IncomingConnection { .. }
+            | SwarmEvent::IncomingConnectionError { .. }
+            | SwarmEvent::NewListenAddr { .. } => self.fetch_next_circuit(),
             SwarmEvent::ListenerClosed { listener_id, .. } => self.reach.on_listener_closed(listener_id),
             _ => {}
         }

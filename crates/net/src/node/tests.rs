@@ -1,5 +1,7 @@
 //! What the driver owes any state machine, shown with one that only does as it is told.
 
+mod circuits;
+
 use std::future::poll_fn;
 use std::sync::Arc;
 
@@ -60,6 +62,10 @@ struct Theatre {
 
 impl Theatre {
     async fn add(&mut self) -> usize {
+        self.add_as(Standing::Reachable).await
+    }
+
+    async fn add_as(&mut self, standing: Standing) -> usize {
         let first = self.nodes.iter().position(Option::is_some);
         let join = first.map(|first| JoinAddress(self.cards[first].contact.clone()));
         let model = Arc::new(Model::open(&ModelSpec::Hashed(8)).unwrap());
@@ -77,15 +83,7 @@ impl Theatre {
         };
         self.cards.push(Card::clone(relay_protocol::Peer::new(Time::ZERO, config).card()));
         self.nodes.push(Some(
-            Node::new(
-                Puppet::default(),
-                swarm,
-                options,
-                Some(socket),
-                Standing::Reachable,
-                Delays::default(),
-            )
-            .unwrap(),
+            Node::new(Puppet::default(), swarm, options, Some(socket), standing, Delays::default()).unwrap(),
         ));
         self.nodes.len() - 1
     }

@@ -8,13 +8,15 @@ use libp2p::swarm::NetworkBehaviour;
 use libp2p::{PeerId, Swarm, autonat, dcutr, relay};
 
 use super::gate::{Admits, Gate};
+use super::queue::Queued;
 use crate::address::multiaddr;
 use crate::node::Behaviour;
 use crate::transport::{DIAL_TIMEOUT, Means};
 
 /// Circuits beyond these are refused, which their dialers see as a failed dial.
 const MOST_CIRCUITS: usize = 2048;
-const MOST_CIRCUITS_A_NODE: usize = 512;
+/// To and from it. Its connection has no more streams than this anyway.
+const MOST_CIRCUITS_A_NODE: usize = 256;
 
 /// One address may open so many circuits at once, and then one more in each such time.
 const CIRCUIT_RATE: (NonZeroU32, Duration) = (NonZeroU32::new(256).unwrap(), Duration::from_millis(20));
@@ -45,7 +47,7 @@ impl Circuits {
 #[derive(NetworkBehaviour)]
 #[behaviour(prelude = "libp2p::swarm::derive_prelude")]
 pub struct Hosting {
-    relay: relay::Behaviour,
+    relay: Queued,
     probes: autonat::Behaviour,
 }
 
@@ -78,8 +80,10 @@ pub fn start_hosting(swarm: &mut Swarm<Behaviour>, socket: SocketAddr, guests: u
         ..autonat::Config::default()
     };
     let own = *swarm.local_peer_id();
-    let hosting =
-        Hosting { relay: relay::Behaviour::new(own, relay), probes: autonat::Behaviour::new(own, probes) };
+    let hosting = Hosting {
+        relay: Queued::new(relay::Behaviour::new(own, relay)),
+        probes: autonat::Behaviour::new(own, probes),
+    };
     swarm.behaviour_mut().hosting = Some(Gate::new(hosting, Admits::Callers)).into();
     swarm.add_external_address(multiaddr(socket));
 }

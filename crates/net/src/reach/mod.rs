@@ -8,6 +8,7 @@ mod behaviours;
 mod gate;
 mod guest;
 mod probe;
+mod queue;
 
 use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::time::Instant;
@@ -21,6 +22,7 @@ use libp2p::swarm::dial_opts::{DialOpts, PeerCondition};
 use libp2p::swarm::{ConnectionId, FromSwarm, NetworkBehaviour, NewExternalAddrCandidate};
 use libp2p::{Multiaddr, Swarm};
 pub use probe::probe;
+use queue::MOST_ASKED;
 use rand::seq::IteratorRandom;
 use relay_protocol::{Contact, NodeId};
 use rustc_hash::FxHashMap;
@@ -162,6 +164,11 @@ impl Reach {
         knows: impl Iterator<Item = &'a JoinAddress>,
     ) {
         self.circuits.values().for_each(|dialed| wire.keep_connection(dialed.host));
+        let answering =
+            self.hosts.iter().filter(|(_, host)| host.usable_from.is_some() && !host.wanted.is_empty());
+        for connection in answering.map(|(&connection, _)| connection).collect::<Vec<_>>() {
+            self.open_circuits(swarm, connection);
+        }
         self.ask_for_lodging(swarm);
         let Standing::Guest(guest) = &self.standing else { return };
         match &guest.lodging {
@@ -197,7 +204,10 @@ impl Reach {
 
     fn open_circuits(&mut self, swarm: &mut Swarm<Behaviour>, connection: ConnectionId) {
         let host = self.hosts.get_mut(&connection).expect("only known hosts are used");
-        for guest in host.wanted.drain(..) {
+        let asked =
+            self.circuits.values().filter(|dialed| dialed.host == connection && !dialed.is_open).count();
+        // The rest go at a later beat.
+        for guest in host.wanted.drain(..host.wanted.len().min(MOST_ASKED.saturating_sub(asked))) {
             let dial = dial(guest, circuit(&host.contact));
             let id = dial.connection_id();
             if swarm.dial(dial).is_ok() {

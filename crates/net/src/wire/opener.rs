@@ -14,7 +14,7 @@ use libp2p::core::{Endpoint, Multiaddr};
 use libp2p::swarm::handler::{ConnectionEvent, FullyNegotiatedInbound, FullyNegotiatedOutbound};
 use libp2p::swarm::{
     ConnectionDenied, ConnectionHandler, ConnectionHandlerEvent, ConnectionId, FromSwarm, NetworkBehaviour,
-    SubstreamProtocol, ToSwarm,
+    NotifyHandler, SubstreamProtocol, ToSwarm,
 };
 use libp2p::{PeerId, Stream, StreamProtocol};
 
@@ -36,16 +36,25 @@ pub struct Opener {
     protocol: StreamProtocol,
     /// Whether it opens a stream on the connections that it dials. Either way it takes one that is offered.
     opens: bool,
-    opened: VecDeque<Opened>,
+    actions: VecDeque<ToSwarm<Opened, ()>>,
 }
 
 impl Opener {
     pub fn new(protocol: StreamProtocol) -> Opener {
-        Opener { protocol, opens: true, opened: VecDeque::new() }
+        Opener { protocol, opens: true, actions: VecDeque::new() }
     }
 
     pub fn answering(protocol: StreamProtocol) -> Opener {
         Opener { opens: false, ..Opener::new(protocol) }
+    }
+
+    /// Has libp2p poll all the handlers of a connection.
+    pub fn wake(&mut self, peer_id: PeerId, connection: ConnectionId) {
+        self.actions.push_back(ToSwarm::NotifyHandler {
+            peer_id,
+            handler: NotifyHandler::One(connection),
+            event: (),
+        });
     }
 
     fn handler(&self, dialed: bool) -> Handler {
@@ -87,11 +96,11 @@ impl NetworkBehaviour for Opener {
         connection: ConnectionId,
         (stream, lease): (Stream, Lease),
     ) {
-        self.opened.push_back(Opened { connection, stream, lease });
+        self.actions.push_back(ToSwarm::GenerateEvent(Opened { connection, stream, lease }));
     }
 
-    fn poll(&mut self, _: &mut Context<'_>) -> Poll<ToSwarm<Opened, Infallible>> {
-        self.opened.pop_front().map_or(Poll::Pending, |opened| Poll::Ready(ToSwarm::GenerateEvent(opened)))
+    fn poll(&mut self, _: &mut Context<'_>) -> Poll<ToSwarm<Opened, ()>> {
+        self.actions.pop_front().map_or(Poll::Pending, Poll::Ready)
     }
 }
 
@@ -110,7 +119,7 @@ enum State {
 }
 
 impl ConnectionHandler for Handler {
-    type FromBehaviour = Infallible;
+    type FromBehaviour = ();
     type ToBehaviour = (Stream, Lease);
     type InboundProtocol = ReadyUpgrade<StreamProtocol>;
     type OutboundProtocol = ReadyUpgrade<StreamProtocol>;
@@ -148,9 +157,7 @@ impl ConnectionHandler for Handler {
         }
     }
 
-    fn on_behaviour_event(&mut self, event: Infallible) {
-        match event {}
-    }
+    fn on_behaviour_event(&mut self, (): ()) {}
 
     fn on_connection_event(&mut self, event: ConnectionEvent<Self::InboundProtocol, Self::OutboundProtocol>) {
         if let ConnectionEvent::FullyNegotiatedInbound(FullyNegotiatedInbound { protocol: stream, .. })

@@ -3,6 +3,7 @@
 mod bench;
 mod boasts;
 mod census;
+mod circuits;
 mod cuts;
 mod doors;
 mod gossip;
