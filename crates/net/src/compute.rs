@@ -34,7 +34,7 @@ pub struct Compute {
     worker: Option<Box<Worker>>,
     stage: Stage,
     delays: Delays,
-    /// What one position last took in one block.
+    /// What one position takes in one block, by recent work.
     unit_time: Duration,
     edge: Option<Arc<dyn Edge>>,
     alarm: Alarm,
@@ -143,7 +143,8 @@ impl Compute {
 
     fn hold(&mut self, outcome: Outcome) -> Result<(), ModelError> {
         self.worker = Some(outcome.worker);
-        self.unit_time = outcome.unit_time.unwrap_or(self.unit_time);
+        // One run that lost its core for a while must not send the next ones to another thread.
+        self.unit_time = outcome.unit_time.map_or(self.unit_time, |took| took.min(2 * self.unit_time));
         self.stage = Stage::Idle;
         if let Some(mut computed) = outcome.result? {
             let delay = match (&mut computed, &self.edge) {

@@ -50,29 +50,32 @@ impl Lateness {
 /// Records a process's [`Lateness`]. The time that it spent frozen is the scenario's doing, and is left out.
 pub(super) struct Stopwatch {
     continued: Arc<AtomicBool>,
-    /// With the time of the last thaw.
-    record: Mutex<(Lateness, Instant)>,
+    /// The delays since they were last taken, which a process does each second, and the time of the last thaw.
+    /// A list costs one cold line of memory a delay, where the histogram would cost several.
+    record: Mutex<(Vec<Duration>, Instant)>,
 }
 
 impl Stopwatch {
     pub fn new() -> io::Result<Stopwatch> {
         let continued = Arc::default();
         signal_hook::flag::register(signal_hook::consts::SIGCONT, Arc::clone(&continued))?;
-        Ok(Stopwatch { continued, record: Mutex::new((Lateness::default(), Instant::now())) })
+        Ok(Stopwatch { continued, record: Mutex::new((Vec::new(), Instant::now())) })
     }
 
     /// Something due at `due` is happening now.
     pub fn record(&self, due: Instant) {
         let now = Instant::now();
-        let (lateness, thawed) = &mut *lock(&self.record);
+        let (delays, thawed) = &mut *lock(&self.record);
         if self.continued.swap(false, Ordering::Relaxed) {
             *thawed = now;
         }
-        lateness.record(now - due.max(*thawed));
+        delays.push(now - due.max(*thawed));
     }
 
     pub fn take(&self) -> Lateness {
-        std::mem::take(&mut lock(&self.record).0)
+        let mut lateness = Lateness::default();
+        lock(&self.record).0.drain(..).for_each(|late| lateness.record(late));
+        lateness
     }
 }
 

@@ -66,15 +66,6 @@ impl Drop for Child {
     }
 }
 
-/// Has this thread's children load their code at one address. A core takes turns among dozens of them, and
-/// predicts branches by address, so each then profits from the others' turns. They only listen on loopback.
-/// A system that forbids this just runs slower.
-#[cfg(target_os = "linux")]
-pub(super) fn lay_out_alike() {
-    use nix::sys::personality::{Persona, get, set};
-    get().and_then(|persona| set(persona | Persona::ADDR_NO_RANDOMIZE)).ok();
-}
-
 /// Linux's name for it holds even if the file is rebuilt during a run.
 fn own_binary() -> io::Result<PathBuf> {
     if cfg!(target_os = "linux") { Ok("/proc/self/exe".into()) } else { std::env::current_exe() }
@@ -88,6 +79,7 @@ pub(super) fn attach() -> io::Result<(Sender<Report>, impl Stream<Item = Order> 
     {
         nix::sys::prctl::set_pdeathsig(Signal::SIGKILL)?;
         nix::sys::prctl::set_name(&std::ffi::CString::new(NAME)?)?;
+        super::turns::keep_short();
     }
     channel::open(io::stdin().as_fd().try_clone_to_owned()?.into())
 }

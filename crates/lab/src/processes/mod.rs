@@ -14,6 +14,8 @@ mod node;
 mod part;
 mod reporter;
 mod status;
+#[cfg(target_os = "linux")]
+mod turns;
 mod usage;
 
 use std::io;
@@ -113,7 +115,7 @@ pub fn run(
 ) -> Result<History, Error> {
     // These listen on loopback alone.
     #[cfg(target_os = "linux")]
-    child::lay_out_alike();
+    turns::lay_out_alike();
     play(scenario, options, None, dir, progress)
 }
 
