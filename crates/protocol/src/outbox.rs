@@ -3,6 +3,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use rustc_hash::FxHashSet;
+
 use crate::{Contact, Link, MAX_FRAME_BYTES, Message, NodeConfig, NodeId, Output, Time};
 
 /// What a node has asked its driver to do.
@@ -20,6 +22,8 @@ pub(crate) struct Outbox<E> {
     free_at: Time,
     /// How long the uplink has been kept busy in all.
     pub busy: Duration,
+    /// Those who get no bulk for now, whatever room the link has. Never more than there are connections.
+    pub clogged: FxHashSet<NodeId>,
 }
 
 impl<E> Outbox<E> {
@@ -33,6 +37,7 @@ impl<E> Outbox<E> {
             is_chunking: config.strategy.chunking,
             free_at: Time::ZERO,
             busy: Duration::ZERO,
+            clogged: FxHashSet::default(),
         }
     }
 

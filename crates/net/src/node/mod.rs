@@ -222,6 +222,8 @@ impl<M: Machine> Node<M> {
                     self.feed(Input::Message { from, host, message });
                 }
                 Heard::Lost(node) => self.feed(Input::Lost(node)),
+                Heard::Clogged(node) => self.feed(Input::Clogged(node)),
+                Heard::Cleared(node) => self.feed(Input::Cleared(node)),
                 Heard::Listens(node, socket) => {
                     self.acquaintances.retain(|known| known.0.id != node);
                     self.acquaintances.push_front(JoinAddress::new(node, socket));

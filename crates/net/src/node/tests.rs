@@ -174,6 +174,20 @@ async fn messages_keep_their_order_though_both_sides_dial_at_once() {
 }
 
 #[tokio::test]
+async fn a_connection_that_falls_behind_is_clogged_until_it_catches_up() {
+    let mut theatre = Theatre::of(2, Duration::ZERO).await;
+    theatre.send(1, 0, 0);
+    theatre.receive(0).await;
+    (1..20_000).for_each(|stamp| theatre.send(1, 0, stamp));
+
+    assert!(matches!(theatre.input(1).await, Input::Clogged(node) if node == theatre.id(0)));
+    assert!(matches!(theatre.input(1).await, Input::Cleared(node) if node == theatre.id(0)));
+    for stamp in 1..20_000 {
+        assert_eq!(theatre.receive(0).await, stamp);
+    }
+}
+
+#[tokio::test]
 async fn an_idle_close_is_no_loss_but_a_reset_and_a_failed_dial_are() {
     let mut theatre = Theatre::of(2, Duration::ZERO).await;
     theatre.send(1, 0, 1);

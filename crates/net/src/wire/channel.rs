@@ -96,6 +96,11 @@ impl Channel {
         self.stream.is_some()
     }
 
+    /// Whether its stream has yet to take some of what was sent.
+    pub fn is_behind(&self) -> bool {
+        self.has_stream() && !self.outbox.is_flushed()
+    }
+
     pub fn trust(&mut self) {
         self.trusted = true;
     }

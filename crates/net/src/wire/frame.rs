@@ -64,6 +64,10 @@ impl Outbox {
         Ok(())
     }
 
+    pub fn is_flushed(&self) -> bool {
+        !self.unflushed
+    }
+
     /// Puts a hello before all else. Nothing may have been written yet.
     pub fn greet(&mut self, hello: &Hello) -> io::Result<()> {
         self.push(&Frame::Hello(Box::new(hello.clone())), None)?;

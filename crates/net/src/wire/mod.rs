@@ -2,6 +2,7 @@
 
 mod channel;
 mod circuit;
+mod clog;
 mod frame;
 mod opener;
 mod pile;
@@ -41,6 +42,8 @@ pub enum Heard {
     Wanted(NodeId, Contact),
     /// The other side of a connection with a pulse sees this node there.
     Seen(ConnectionId, SocketAddr),
+    Clogged(NodeId),
+    Cleared(NodeId),
     /// A connection is of no more use.
     Broken(ConnectionId),
 }
@@ -57,6 +60,8 @@ pub struct Wire {
     dialing: FxHashMap<NodeId, Outbox>,
     /// The channels that have a pulse.
     watched: Vec<ConnectionId>,
+    /// The nodes that were last said to be clogged.
+    clogged: Vec<NodeId>,
     wakeups: Wakeups<ConnectionId>,
     woken: Vec<ConnectionId>,
     scratch: Box<[u8]>,
@@ -73,6 +78,7 @@ impl Wire {
             open: FxHashMap::default(),
             dialing: FxHashMap::default(),
             watched: Vec::new(),
+            clogged: Vec::new(),
             wakeups: Wakeups::new(),
             woken: Vec::new(),
             scratch: vec![0; 16 << 10].into(),
@@ -95,7 +101,12 @@ impl Wire {
             let channel = self.channels.get_mut(&connection).expect("open channels exist");
             let before = channel.piled_bytes();
             match channel.send(&frame, weight, self.edge.as_deref()) {
-                Ok(()) => self.piled_since_count += channel.piled_bytes().saturating_sub(before),
+                Ok(()) => {
+                    self.piled_since_count += channel.piled_bytes().saturating_sub(before);
+                    if channel.is_behind() {
+                        self.note_clog(to);
+                    }
+                }
                 Err(error) => self.fail(connection, &error),
             }
             if self.piled_since_count > pile::COUNT_EVERY_BYTES {
@@ -185,6 +196,7 @@ impl Wire {
             }
         }
         self.woken = woken;
+        self.note_cleared();
     }
 
     pub fn next_heard(&mut self) -> Option<Heard> {

@@ -230,6 +230,11 @@ impl Machine for Client {
                 self.shared.discovery.on_lost(now, id);
                 strands(&mut self.sessions).for_each(|session| session.on_lost(now, &mut self.shared, id));
             }
+            Input::Clogged(id) => drop(self.shared.outbox.clogged.insert(id)),
+            Input::Cleared(id) => {
+                self.shared.outbox.clogged.remove(&id);
+                strands(&mut self.sessions).for_each(|session| session.on_cleared(now, id));
+            }
             Input::Found { shelf, cards } => {
                 self.shared.discovery.on_found(shelf, cards.as_ref().is_some_and(|cards| !cards.is_empty()));
                 cards.into_iter().flatten().for_each(|card| self.shared.view.read(now, card));

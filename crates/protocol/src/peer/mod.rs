@@ -309,7 +309,7 @@ impl Machine for Peer {
             self.gossip.spread(self.own.card.contact.id);
             self.next_tick = now;
         }
-        let is_lull = matches!(input, Input::Computed(_) | Input::Timeout);
+        let is_lull = matches!(input, Input::Computed(_) | Input::Cleared(_) | Input::Timeout);
         match input {
             Input::Message { from, host, message } => {
                 if let Some(ticket) = self.turnstile.admit(from, host, &message) {
@@ -322,6 +322,8 @@ impl Machine for Peer {
                 self.server.on_lost(now, &mut self.own, id);
                 self.gossip.on_lost(now, &mut self.own, id);
             }
+            Input::Clogged(id) => drop(self.own.outbox.clogged.insert(id)),
+            Input::Cleared(id) => drop(self.own.outbox.clogged.remove(&id)),
             Input::Found { cards, .. } => {
                 cards.into_iter().flatten().for_each(|card| self.own.view.read(now, card));
             }

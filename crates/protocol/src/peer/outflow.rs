@@ -80,6 +80,10 @@ impl Outflow {
         streams.sort_by_key(|&(urgency, backlog, ..)| (urgency, backlog));
         for (urgency, _, key, index) in streams {
             let hop = hops.get_mut(&key).expect("just seen");
+            let target = hop.order.duty.outlets[index].to.as_ref();
+            if own.outbox.clogged.contains(&target.map_or(hop.client, |target| target.contact.id)) {
+                continue;
+            }
             let is_lazy = urgency == Urgency::Lazy;
             let room = if is_lazy && !is_lull { 0 } else { own.outbox.room(now, horizon) };
             if let Some(rows) =

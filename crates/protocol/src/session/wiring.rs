@@ -136,11 +136,9 @@ impl Session {
                 let Some(tape) = self.tapes.get(&hop.span.start) else { continue };
                 let (room, position_bytes) =
                     (shared.outbox.room(now, now + BULK_SLICE), shared.config.position_bytes);
-                let room = if is_lazy && more.is_some_and(|more| more <= shared.outbox.free_at()) {
-                    0
-                } else {
-                    room
-                };
+                let is_clogged = shared.outbox.clogged.contains(&hop.card.contact.id);
+                let must_yield = is_lazy && more.is_some_and(|more| more <= shared.outbox.free_at());
+                let room = if is_clogged || must_yield { 0 } else { room };
                 if let Some(rows) =
                     hop.feed.take_step(tape).or_else(|| hop.feed.take_bulk(now, tape, room, position_bytes))
                 {
@@ -148,12 +146,19 @@ impl Session {
                     spent.link_ms += if hop.span.start == 0 { 0.0 } else { shared.outbox.wait_ms(now) };
                     shared.outbox.send(now, &hop.card.contact, Message::Inputs { key: hop.key, rows, spent });
                 }
-                if hop.feed.has_bulk(tape) {
+                if hop.feed.has_bulk(tape) && !is_clogged {
                     more = Some(more.map_or(hop.feed.rested, |more| more.min(hop.feed.rested)));
                 }
             }
         }
         more.map(|rested| rested.max(shared.outbox.free_at()))
+    }
+
+    /// The connection to `id` can take bulk again.
+    pub fn on_cleared(&mut self, now: Time, id: NodeId) {
+        if self.hops.iter().any(|hop| hop.card.contact.id == id) {
+            self.due = self.due.min(now);
+        }
     }
 
     fn urgency(&self, now: Time, hop: &Hop) -> Urgency {

@@ -49,6 +49,21 @@ fn only_its_client_can_read_or_close_a_hop() {
 }
 
 #[test]
+fn a_clogged_connection_gets_no_bulk_until_it_clears() {
+    let mut bench = Bench::new();
+    let mut order = bench.order(100, Claim::New);
+    order.duty.outlets = vec![outlet(None)];
+    bench.give(CLIENT, &order).unwrap();
+    bench.feed(Input::Clogged(CLIENT));
+
+    assert_eq!(
+        rows_to(CLIENT, &[bench.say(CLIENT, bench.prompt(order.key, 40)), bench.wait(1.0)].concat()),
+        0
+    );
+    assert_eq!(rows_to(CLIENT, &[bench.feed(Input::Cleared(CLIENT)), bench.wait(1.0)].concat()), 40);
+}
+
+#[test]
 fn rows_go_to_another_peer_only_while_it_wants_them() {
     let mut bench = Bench::new();
     let mut order = bench.order(100, Claim::New);
