@@ -307,6 +307,9 @@ async fn readers_that_stop_are_dropped_once_too_much_waits_for_them_all() {
             theatre.node(0).machine.outputs.push_back(send);
         }
     }
+    for (id, _) in &deaf {
+        assert!(matches!(theatre.input(0).await, Input::Clogged(clogged) if clogged == *id));
+    }
     assert!(matches!(theatre.input(0).await, Input::Lost(lost) if deaf.iter().any(|(id, _)| *id == lost)));
     theatre.send(0, 1, 2);
     assert_eq!(theatre.receive(1).await, 2);
