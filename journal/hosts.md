@@ -38,6 +38,7 @@ connection far less when it is new, after a loss, or across an ocean, and steps 
 rest. Now a socket takes only 32 KB that it cannot send (`TCP_NOTSENT_LOWAT`), `net` tells the state machine when a
 connection backs up, and bulk for that node waits where it can still be overtaken. A second connection for bulk would
 have doubled the handshakes and sockets, and I did not try it. The simulator has no clogged connections.
+Other changes landed between the two sets of runs; the simulator gave 417 and 757 before them.
 
 **Slow start is real on quiet connections.** With plain sockets 96 ms apart, 16.5 KB and a one-byte answer took:
 
