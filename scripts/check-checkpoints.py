@@ -10,7 +10,6 @@ weights as a Hugging Face folder must give the logits of the GGUF. `--write` rec
 `cargo test` is held to: a row of each format, and the logits of the file that those tests leave in target/tmp.
 """
 
-import argparse
 import ctypes
 import json
 import struct
@@ -22,7 +21,9 @@ import gguf
 import llama_cpp
 import numpy as np
 
-ROOT = Path(__file__).resolve().parent.parent
+import checking
+from checking import ROOT
+
 ROWS = ROOT / "crates/kernels/tests/fixtures/formats.jsonl"
 LOGITS = ROOT / "crates/model/tests/fixtures/llama-cpp.json"
 Type = gguf.GGMLQuantizationType
@@ -183,10 +184,7 @@ def write_logits(folder):
 
 
 def main():
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("--relay", default=ROOT / "target/release/relay", help="the binary to check")
-    parser.add_argument("--write", action="store_true", help="record the fixture anew")
-    args = parser.parse_args()
+    args = checking.parser(__doc__).parse_args()
 
     with tempfile.TemporaryDirectory() as folder:
         folder = Path(folder)

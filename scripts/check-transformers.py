@@ -10,16 +10,16 @@ transformers loads the folder that `relay export` writes. Its greedy tokens must
 torch is too heavy for the ordinary tests, hence the fixture. `--write` records it anew.
 """
 
-import argparse
 import json
 import subprocess
 import tempfile
-from pathlib import Path
 
 import torch
 from transformers import AutoModelForCausalLM
 
-ROOT = Path(__file__).resolve().parent.parent
+import checking
+from checking import ROOT
+
 FIXTURE = ROOT / "crates/model/tests/fixtures/transformers.jsonl"
 MODEL = "seeded:96"
 TOKENS = [(i * i + 7 * i) % 251 for i in range(1000)]
@@ -57,10 +57,7 @@ def check_fixture(rows):
 
 
 def main():
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("--relay", default=ROOT / "target/release/relay", help="the binary to check")
-    parser.add_argument("--write", action="store_true", help="record the fixture anew")
-    args = parser.parse_args()
+    args = checking.parser(__doc__).parse_args()
 
     with tempfile.TemporaryDirectory() as folder:
         subprocess.check_call([args.relay, "export", "--model", MODEL, folder])
