@@ -1,6 +1,7 @@
 """The API while peers die, room runs out and callers misbehave."""
 
 import json
+import signal
 import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -107,6 +108,16 @@ def test_a_failure_is_never_a_normal_finish_and_a_hole_refuses_newcomers(swarm):
     assert failure.value.code == "no_holder"
     assert list(lines(raw))[-1][1]["error"]["code"] == "no_holder"
     assert refusal(gateway) == "no_holder"
+
+
+def test_a_gateway_that_hears_only_itself_blames_no_blocks(swarm):
+    swarm.serve("0..8")
+    others, gateway = list(swarm.processes), swarm.gateway()
+    assert gateway.post(prompt=[1], max_tokens=1).status == 200
+
+    for process in others:
+        process.child.send_signal(signal.SIGSTOP)
+    assert refusal(gateway) == "unreachable"
 
 
 def test_a_gateway_that_is_stopped_says_so_to_its_streams(swarm):

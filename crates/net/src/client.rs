@@ -60,7 +60,7 @@ impl Client {
     /// Starts without a word to anyone. It first dials when it is first used.
     pub fn start(options: NodeOptions) -> Result<Client, NetError> {
         let (id, model) = (options.identity.id(), options.model.clone());
-        let machine = relay_protocol::Client::new(options.config());
+        let machine = relay_protocol::Client::new(options.config()).beside(options.companion);
         let node = Node::new(
             machine,
             node::swarm(&options, Mode::Client),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use relay_model::Model;
-use relay_protocol::{Cost, Holding, Link, NodeConfig, Strategy};
+use relay_protocol::{Cost, Holding, Link, NodeConfig, NodeId, Strategy};
 use tokio::sync::mpsc;
 
 use crate::{Bandwidth, Edge, FetchEvent, Identity, JoinAddress, SwarmKey, Timer};
@@ -19,6 +19,8 @@ pub struct NodeOptions {
     pub model: Arc<Model>,
     /// Any nodes of the swarm. A peer without them founds one.
     pub join: Vec<JoinAddress>,
+    /// A node on the same machine. That it answers a client does not show that the swarm is in reach.
+    pub companion: Option<NodeId>,
     /// The swarm's secret, if it is private.
     pub key: Option<SwarmKey>,
     /// Its nominal link speeds.
@@ -45,6 +47,7 @@ impl NodeOptions {
             position_bytes: (model.info().width * size_of::<f32>()) as u32,
             model,
             join,
+            companion: None,
             key: None,
             link: Link::default(),
             strategy: Strategy::default(),

@@ -59,6 +59,7 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
 
     // As a member that holds nothing, it keeps in touch with the swarm even if those it joined by go.
     let member = NodeOptions { identity: Identity::random(), ..node.clone() };
+    node.companion = Some(member.identity.id());
     let member = Peer::start(PeerOptions { listen, ..PeerOptions::new(member, Holding::Any(0)) }).await?;
     output.event(&Event::listening(&member))?;
     node.join.push(member.address().clone());

@@ -27,6 +27,7 @@ pub struct Client {
     sessions: BTreeMap<SessionId, Panel>,
     next_session: u64,
     census: Census,
+    companion: Option<NodeId>,
     wake: Option<Time>,
 }
 
@@ -69,7 +70,19 @@ impl Client {
             sessions: 0,
             epoch: 0,
         };
-        Client { shared, sessions: BTreeMap::new(), next_session: 0, census: Census::Over, wake: None }
+        Client {
+            shared,
+            sessions: BTreeMap::new(),
+            next_session: 0,
+            census: Census::Over,
+            companion: None,
+            wake: None,
+        }
+    }
+
+    /// Names a node on its own machine, which answers even while that is cut off from the swarm.
+    pub fn beside(self, companion: Option<NodeId>) -> Client {
+        Client { companion, ..self }
     }
 
     /// Starts a session. All that becomes of it, bad input too, is told in its events.
@@ -132,7 +145,7 @@ impl Client {
 
     fn on_message(&mut self, now: Time, from: NodeId, message: Message) {
         let shared = &mut self.shared;
-        if message.is_answer() {
+        if message.is_answer() && self.companion != Some(from) {
             shared.touch.on_answer(now);
         }
         let session = match &message {
