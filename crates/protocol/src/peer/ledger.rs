@@ -40,7 +40,7 @@ const LATELY_S: f32 = 15.0;
 const MOST_PASSES: u64 = 16;
 /// So is one whose client has had its rows this often, which takes a broken connection each time.
 const MOST_COPIES: u64 = 3;
-/// Each stream of its client then gets this share of the uplink, for a while.
+/// For a while its client then counts as in arrears, and each of its streams gets this share of the uplink.
 const TRICKLE: f32 = 0.05;
 const TRICKLE_FOR: Duration = Duration::from_secs(120);
 
@@ -92,7 +92,9 @@ pub(super) struct Meter {
 
 impl Ledger {
     pub fn is_in_arrears(&self, client: NodeId) -> bool {
-        self.has_defaulted(client) || self.is_wary && !self.has_credit(client)
+        let is_wasteful =
+            self.accounts.get(&client).is_some_and(|account| self.settled < account.trickles_until);
+        is_wasteful || self.has_defaulted(client) || self.is_wary && !self.has_credit(client)
     }
 
     pub fn has_defaulted(&self, client: NodeId) -> bool {

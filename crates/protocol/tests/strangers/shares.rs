@@ -175,6 +175,9 @@ fn a_hop_cannot_be_made_to_send_its_rows_over_and_over() {
         );
     }
     assert!((300..1000).contains(&rows), "{rows}");
+
+    bench.open(GREEDY, CACHE, Claim::Repair, 100).unwrap();
+    assert!(bench.has_room_for(MODEST), "and its client's next one reserves nothing");
 }
 
 #[test]
