@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Card, Forwarded, HopKey, Need, Order, Refusal, Rows, SessionId, Span, Spent, Status};
+use crate::{Card, Forwarded, HopKey, Need, NodeId, Order, Refusal, Rows, SessionId, Span, Spent, Status};
 
 /// No honest message is longer than this, encoded.
 pub const MAX_FRAME_BYTES: usize = 1 << 20;
@@ -76,6 +76,13 @@ pub enum Message {
         reason: Refusal,
         /// The answerer's card, as of now.
         card: Arc<Card>,
+    },
+    /// Peer to client: the peer that feeds a hop has stopped, and does not answer.
+    Alarm {
+        /// The hop that is fed.
+        key: HopKey,
+        /// Who fed it.
+        feeder: NodeId,
     },
     /// Client to peer: free a hop.
     Close(HopKey),
@@ -187,7 +194,7 @@ impl Message {
             Order(order) if order.open.is_some() => Kind::Admission,
             Seek { .. } | Offer { .. } | Refused { .. } => Kind::Admission,
             Order(_) | Status(_) | Close(_) | Knock { .. } | Door { .. } => Kind::Control,
-            Quiz { .. } | Answers { .. } => Kind::Control,
+            Quiz { .. } | Answers { .. } | Alarm { .. } => Kind::Control,
             Inputs { rows, .. } | Outputs { rows, .. } if rows.count() == 1 => Kind::Step,
             Inputs { .. } => Kind::Replay,
             Outputs { .. } => Kind::Copy,

@@ -121,7 +121,7 @@ impl Coverage {
         evens(core.start, before) * evens(core.end - 1, after)
     }
 }
-const EDGE: f32 = 1.2;
+const EDGE: f32 = 1.5;
 
 #[cfg(test)]
 mod tests {

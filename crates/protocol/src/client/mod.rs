@@ -149,7 +149,9 @@ impl Client {
             shared.touch.on_answer(now);
         }
         let session = match &message {
-            Message::Outputs { key, .. } | Message::Refused { key, .. } => key.session,
+            Message::Outputs { key, .. } | Message::Refused { key, .. } | Message::Alarm { key, .. } => {
+                key.session
+            }
             Message::Status(status) => status.key.session,
             Message::Offer { session, .. } => *session,
             Message::Answers { stamp, first, hashes } => {

@@ -12,6 +12,7 @@ mod guide;
 mod headroom;
 mod hop;
 mod ledger;
+mod lookout;
 mod mover;
 mod outflow;
 mod quiz;
@@ -195,6 +196,7 @@ impl Peer {
             Message::Welcome { stamp, card } => {
                 let asked = Time::from_nanos(stamp);
                 self.mover.on_welcome(asked, from, &card);
+                self.server.lookout.on_answer(from);
                 self.meet(now, from, card);
                 self.own.view.answered(now, from, Some(asked));
                 if let Some(contact) = self.own.view.unsounded(now, from) {
@@ -219,6 +221,7 @@ impl Peer {
             Message::News(news) => news.into_iter().for_each(|news| self.hear(now, news, true)),
             Message::Referred { .. }
             | Message::Offer { .. }
+            | Message::Alarm { .. }
             | Message::Status(_)
             | Message::Answers { .. }
             | Message::Refused { .. }

@@ -10,6 +10,7 @@ use super::backlog::Backlog;
 use super::batch::Running;
 use super::hop::Hop;
 use super::ledger::Ledger;
+use super::lookout::Lookout;
 use super::outflow::Outflow;
 use super::quiz::Quiz;
 use super::share::Shares;
@@ -35,6 +36,7 @@ pub(super) struct Server {
     pub(super) running: Option<Running>,
     pub(super) outflow: Outflow,
     pub(super) speed: Speed,
+    pub(super) lookout: Lookout,
     pub(super) backlog: Backlog,
     pub(super) quiz: Quiz,
     pub(super) ledger: Ledger,
@@ -55,6 +57,7 @@ impl Server {
             running: None,
             outflow: Outflow::default(),
             speed: Speed::new(),
+            lookout: Lookout::default(),
             backlog: Backlog::default(),
             quiz: Quiz::default(),
             ledger: Ledger::default(),
@@ -124,6 +127,10 @@ impl Server {
             return;
         };
         hop.meter.received += u64::from(rows.count());
+        let is_relayed = from != hop.client && from != own.card.contact.id && !hop.is_standby();
+        if is_relayed && rows.count() == 1 && own.config.node.strategy.races {
+            self.lookout.on_step(now, from, hop.order.need.steps_per_s);
+        }
         let vocabulary = 0.0..own.config.node.model.vocabulary as f32;
         let in_range = hop.order.need.span.start > 0 || rows.values.iter().all(|id| vocabulary.contains(id));
         if !in_range || hop.inputs.accept(rows).is_err() {
@@ -225,6 +232,7 @@ impl Server {
 
     /// Starts whatever can be started. In a lull, a batch has just ended or the uplink has just come free.
     pub fn advance(&mut self, now: Time, own: &mut Own, is_lull: bool) {
+        self.look_out(now, own);
         loop {
             for (key, rows, spent) in std::mem::take(&mut self.outflow.local) {
                 self.on_inputs(now, own, own.card.contact.id, key, rows, spent);
@@ -241,9 +249,9 @@ impl Server {
         }
     }
 
-    /// When the uplink can take more.
+    /// When the uplink can take more, or a feeder's answer is due.
     pub fn wake(&self) -> Option<Time> {
-        self.outflow.wake
+        self.outflow.wake.into_iter().chain(self.lookout.wake).min()
     }
 
     fn tell(&self, now: Time, own: &mut Own, news: News, whom: impl Fn(&Hop) -> bool) {

@@ -9,6 +9,9 @@ use crate::route::holes;
 use crate::tape::Tape;
 use crate::*;
 
+/// A standby fails with any of its hops, so the hops of an old chain make one only if there are this few.
+const MOST_STANDBY_HOPS: f32 = 3.0;
+
 impl Session {
     pub(super) fn chain(&self) -> impl Iterator<Item = &Hop> + Clone {
         self.hops.iter().filter(|hop| hop.is_main())
@@ -65,11 +68,21 @@ impl Session {
 
     /// Makes a detour part of the chain. The hops that it replaces serve on for a moment.
     pub(super) fn promote(&mut self, now: Time, detour: Role, span: Span) {
-        let is_home = self.hops.iter().any(|hop| hop.role == detour && hop.is_home);
+        let ends = |role: Role| {
+            let within = self.hops.iter().filter(move |hop| hop.role == role && span.covers(hop.span));
+            within.map(|hop| hop.span.end)
+        };
+        let common: Vec<u16> =
+            ends(Role::Main).filter(|&end| ends(detour).any(|other| other == end)).collect();
+        let old: Vec<u16> = ends(Role::Main).collect();
         for hop in &mut self.hops {
             if hop.is_main() && span.covers(hop.span) {
                 hop.take_role(now, Role::Retired);
-                hop.stood_in_for = is_home.then_some(span);
+                let start = common.iter().copied().rfind(|&end| end <= hop.span.start).unwrap_or(span.start);
+                let stretch =
+                    common.iter().find(|&&end| end >= hop.span.end).map(|&end| Span::new(start, end));
+                let hops_in = |stretch: &Span| old.iter().filter(|&&end| stretch.contains(end - 1)).count();
+                hop.may_stand_by = stretch.filter(|stretch| hops_in(stretch) as f32 <= MOST_STANDBY_HOPS);
             } else if hop.role == detour {
                 hop.take_role(now, Role::Main);
                 (hop.claim, hop.is_home) = (Claim::Repair, false);

@@ -20,7 +20,7 @@ const SCARCITY_IF_BEHIND: f32 = 0.05;
 const UPLINK_FILL: f32 = 1.0;
 /// A standby that has to feed the next one loads its uplink for the rest of the session.
 const STANDBY_TOLL: f32 = 1.5;
-const STANDBY_CROWD_MS: f32 = 100.0;
+const STANDBY_CROWD_MS: f32 = 40.0;
 const STANDBY_UPLINK_TOLL: f32 = 0.02;
 /// Each further hop of a standby is a connection, a cache and a stream, and one more peer that may say no.
 const STANDBY_HOP_MS: f32 = 30.0;
@@ -33,13 +33,13 @@ const STANDBY_CHANCE: f32 = 0.3;
 const HERD_SHARE: f32 = 0.5;
 /// Each further hop of a repair sends the whole tape once more, when the herd needs every uplink. Without this, luck
 /// cuts repairs into slivers.
-const RELAY_TOLL: f32 = 0.2;
+const RELAY_TOLL: f32 = 0.03;
 /// How much dearer a peer is that is probably dead or full: a last resort.
 const DOUBT: f32 = 20.0;
 /// A repair is soon improved on, so its pause is weighed against the pace of this many tokens only.
 const REPAIR_HORIZON: f32 = 30.0;
 /// A move holds up others' steps for about this many times its own computing.
-const MOVE_TOLL: f32 = 2.0;
+const MOVE_TOLL: f32 = 5.0;
 /// A long prompt is better spent on fast links.
 const PROMPT_TOLL: f32 = 1.5;
 

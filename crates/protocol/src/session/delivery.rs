@@ -21,7 +21,7 @@ const PROMPT_PATIENCE: Duration = Duration::from_secs(3);
 const WINDOW: u32 = 32;
 /// How far over the swarm's usual pace a session's must be heading, for it to count as behind.
 const AHEAD: f32 = 1.0;
-const BEHIND: f32 = 1.08;
+const BEHIND: f32 = 1.13;
 
 #[derive(Clone)]
 pub(super) struct Delivery {

@@ -14,7 +14,7 @@ use crate::view::View;
 use crate::*;
 
 /// A hop gets a standby once replaying into a stranger would take longer than this, in ms.
-const LONGEST_COLD_REPLAY_MS: f32 = 800.0;
+const LONGEST_COLD_REPLAY_MS: f32 = 500.0;
 /// A standby that is called on owes the client the tapes that it has made, for a whole herd. Those that would take
 /// longer than this to send, it sends ahead.
 const LONGEST_OWED_TAPE_MS: f32 = 1400.0;
@@ -31,7 +31,10 @@ const LEAST_GAIN: f32 = 0.13;
 const LEAST_GAIN_IF_BEHIND: f32 = 0.07;
 const LEAST_GAIN_IF_AHEAD: f32 = 0.2;
 /// The more hops a move has, the likelier that one is refused, so it is planned again around the rest.
-const MOST_REPLANS: u32 = 8;
+const MOST_REPLANS: f32 = 5.0;
+/// Each hop of a move that is refused puts the next move off by this long, up to a limit.
+const MOVE_BACKOFF_S: f32 = 2.0;
+const LONGEST_BACKOFF: Duration = Duration::from_secs(60);
 /// A peer that has become this much slower is left, for hops that are this much cheaper.
 const STRAGGLER: f32 = 1.4;
 const FLEE_EVERY: Duration = Duration::from_secs(1);
@@ -53,6 +56,8 @@ pub(super) struct Plans {
     /// A hop of the move under way was refused, and how often that has happened.
     is_thwarted: bool,
     replans: u32,
+    /// How many such refusals it has had since it last moved.
+    pub thwarted: u32,
     /// The peers that have refused to stand by, newest last.
     pub declined: Vec<NodeId>,
 }
@@ -65,6 +70,7 @@ impl Plans {
 
     pub fn on_refused(&mut self, now: Time, hop: &Hop) {
         self.is_thwarted |= hop.is_improvement();
+        self.thwarted += u32::from(hop.is_improvement());
         if hop.claim.is_standby() {
             if self.declined.len() == MOST_DECLINED {
                 self.declined.remove(0);
@@ -79,7 +85,8 @@ impl Plans {
 
     /// A chain that was mended in haste, or that is too slow, is soon looked at again.
     pub fn review_soon(&mut self, now: Time, dice: &mut Dice) {
-        let soon = now + REVIEW_SOON.mul_f32(dice.random_range(0.5..2.0));
+        let backoff = Duration::from_secs_f32(MOVE_BACKOFF_S * self.thwarted as f32).min(LONGEST_BACKOFF);
+        let soon = now + (REVIEW_SOON + backoff).mul_f32(dice.random_range(0.5..2.0));
         self.review = Some(self.review.map_or(soon, |planned| planned.min(soon)));
     }
 }
@@ -149,6 +156,7 @@ impl Session {
             }
             if is_needed || all(&|hop| hop.is_filled) {
                 self.promote(now, role, span);
+                self.plans.thwarted /= 2;
                 if is_needed {
                     self.plans.review_soon(now, &mut shared.dice);
                 }
@@ -181,9 +189,11 @@ impl Session {
                 continue;
             }
             let has_failed = hop.role == Role::Suspect || hop.is_failing(&shared.view);
-            match hop.stood_in_for {
-                Some(span) if keeps_standbys => self.hops[index].stand_down(now, span),
-                None if has_failed && shared.config.strategy.moves => self.hops[index].rest(now),
+            match hop.may_stand_by {
+                _ if has_failed && shared.config.strategy.moves => self.hops[index].rest(now),
+                Some(span) if keeps_standbys && !has_failed && !self.has_detour(span, hop.span) => {
+                    self.hops[index].stand_down(now, span)
+                }
                 _ => self.hops.remove(index).close(now, shared),
             }
         }
@@ -294,7 +304,7 @@ impl Session {
     /// Whether the hops that are left of a move, some of whose peers said no, are worth planning around.
     fn may_replan(&mut self) -> bool {
         self.plans.replans += 1;
-        self.plans.replans <= MOST_REPLANS
+        self.plans.replans as f32 <= MOST_REPLANS
             && self.is_whole()
             && !self.hops.iter().any(|hop| matches!(hop.role, Role::Filling(_)) && !hop.is_improvement())
     }
@@ -312,7 +322,7 @@ impl Session {
         }
         let is_bare = |hop: &&Hop| {
             let covers = |other: &Hop| {
-                other.role.detour().or(other.stood_in_for).is_some_and(|d| d.overlaps(hop.span))
+                other.role.detour().or(other.may_stand_by).is_some_and(|d| d.overlaps(hop.span))
             };
             !self.hops.iter().any(covers)
                 && !self.is_soon_back(now, hop)
@@ -338,6 +348,14 @@ impl Session {
         let herd = 1.0
             + f32::from(shared.view.get(hop.peer()).map_or(0, |entry| entry.card.hops)) / SESSIONS_A_QUEUE;
         herd * self.confirmed() as f32 * (send_ms + f32::from(hop.span.len()) * hop.card.cost.position_ms)
+    }
+
+    /// Whether a standby through `span`, with a hop for `part`, would be in another detour's way.
+    fn has_detour(&self, span: Span, part: Span) -> bool {
+        self.hops.iter().any(|hop| match hop.role {
+            Role::Standby(detour) if detour == span => hop.span.overlaps(part),
+            role => role.detour().is_some_and(|detour| detour.overlaps(span)),
+        })
     }
 
     pub(super) fn is_moving(&self, span: Span) -> bool {

@@ -27,7 +27,7 @@ impl Hop {
         self.take_role(now, Role::Standby(span));
         (self.claim, self.is_warm) = (Claim::Twin, self.is_filled || self.is_warm);
         self.copy.take_if(|_| !self.is_saved_ahead || self.span.end == span.end);
-        (self.is_filled, self.stood_in_for) = (false, None);
+        (self.is_filled, self.may_stand_by) = (false, None);
     }
 
     /// Whether its peer may yet recover, and in time to be of use.

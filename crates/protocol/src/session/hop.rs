@@ -30,8 +30,8 @@ pub(super) struct Hop {
     pub is_saved_ahead: bool,
     /// It is filling after a rest.
     pub is_home: bool,
-    /// The blocks of the hop that has come back to take its place.
-    pub stood_in_for: Option<Span>,
+    /// Once retired: the stretch of the new chain that it and its neighbours could stand by for.
+    pub may_stand_by: Option<Span>,
     /// Inputs that it has said it has.
     pub received: u32,
     /// Positions that it has said it has computed.
@@ -131,7 +131,7 @@ impl Hop {
             is_warm: false,
             is_home: false,
             is_saved_ahead: false,
-            stood_in_for: None,
+            may_stand_by: None,
             received: 0,
             computed: 0,
             inlet: Inlet::Nobody,

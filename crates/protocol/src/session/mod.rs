@@ -135,6 +135,11 @@ impl Session {
                 }
                 None => shared.view.answered(now, from, None),
             },
+            Message::Alarm { key, feeder } => {
+                if let Some(index) = find(key) {
+                    self.on_alarm(now, shared, index, feeder);
+                }
+            }
             Message::Refused { key, reason, .. } => {
                 if let Some(index) = find(key) {
                     self.check_refusal(now, &mut shared.view, &self.hops[index], reason);

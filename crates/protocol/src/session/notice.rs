@@ -82,6 +82,7 @@ impl Session {
         let busy = |full| GenerateError::Busy { full, retry_after: RETRY_AFTER };
         if !delivery.is_routed()
             && self.search.rebuffs > MOST_REBUFFS
+            && now - delivery.waiting_since >= REFUSAL_WAIT
             && let Some(full) = self.crowded(shared)
         {
             return Some(busy(full));

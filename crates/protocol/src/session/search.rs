@@ -12,7 +12,7 @@ use crate::*;
 const SILENCES_BEFORE_CANVASS: u32 = 2;
 const REFUSALS_BEFORE_CANVASS: u32 = 3;
 /// Trying another peer takes two round trips, so a shorter wait is not worth avoiding.
-const FIRST_WAIT_MS: f32 = 1000.0;
+const FIRST_WAIT_MS: f32 = 600.0;
 /// A chain that is kept for minutes is worth a longer wait, and nobody waits for a standby.
 const FIRST_CHOICE_WAIT_MS: f32 = 2000.0;
 const STANDBY_WAIT_MS: u32 = 6000;

@@ -17,6 +17,8 @@ const INQUIRE_EVERY: Duration = Duration::from_millis(400);
 const RETRY_EVERY: Duration = Duration::from_secs(1);
 /// A hop is suspected once its answer is this much later than its round trip: some bulk on each link.
 const SUSPICION_SLACK: Duration = Duration::from_millis(100);
+/// After this many, it goes by its own questions only.
+const MOST_FALSE_ALARMS: u32 = 3;
 /// A standby this far behind is as good as up to date.
 const WARM_LAG: u32 = 64;
 const WARM_SHARE: f32 = 0.5;
@@ -127,6 +129,23 @@ impl Session {
             }
         }
         self.tend_by(now);
+    }
+
+    /// A hop says that its feeder has stopped. That is raced at once, and asked, so that it can clear itself.
+    pub(super) fn on_alarm(&mut self, now: Time, shared: &mut Shared, witness: usize, feeder: NodeId) {
+        let start = self.hops[witness].span.start;
+        let boundary = if start == 0 { self.blocks } else { start };
+        let is_accused =
+            |hop: &Hop| hop.is_main() && hop.is_filled && hop.span.end == boundary && hop.peer() == feeder;
+        let is_heeded = shared.config.strategy.races
+            && self.false_alarms < MOST_FALSE_ALARMS
+            && self.hops[witness].is_main();
+        if let Some(index) = self.hops.iter().position(is_accused).filter(|_| is_heeded) {
+            self.order(now, shared, index, self.duty(now, shared, &self.hops[index]));
+            self.search.on_suspicion(&shared.view, feeder);
+            self.hops[index].take_role(now, Role::Suspect);
+            self.tend_by(now);
+        }
     }
 
     /// Gives all who owe an answer their full time again, after the client was not listening.
