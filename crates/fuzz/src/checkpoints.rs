@@ -25,18 +25,19 @@ const FILES: [&str; 7] = [
 
 /// A model with a tokenizer, a template and an end token, as a gateway would have.
 pub static CHAT_MODEL: LazyLock<Model> = LazyLock::new(|| {
-    let dir = scratch();
-    export(&Model::open(&ModelSpec::Seeded(1)).unwrap(), dir.path()).unwrap();
+    let scratch = scratch();
+    let dir = scratch.path().join("model");
+    export(&Model::open(&ModelSpec::Seeded(1)).unwrap(), &dir).unwrap();
     let tokenizer = json!({
         "pre_tokenizer": {"type": "Digits", "individual_digits": true},
         "model": {"type": "BPE", "vocab": {"?": 0, "h": 1, "i": 2, "hi": 3, "$": 4}, "merges": ["h i"], "unk_token": "?"},
     });
     let template = "{% for m in messages %}{% if m.role == 'tool' %}{{ raise_exception(m.content) }}{% endif %}\
         {{ m.role.upper() }} {{ m.content.strip() }}${% endfor %}";
-    write(&dir.path().join("tokenizer.json"), tokenizer.to_string().as_bytes(), 0);
-    write(&dir.path().join("chat_template.jinja"), template.as_bytes(), 0);
-    write(&dir.path().join("generation_config.json"), br#"{"eos_token_id": 4}"#, 0);
-    let model = Model::open(&ModelSpec::Path(dir.path().into())).unwrap();
+    write(&dir.join("tokenizer.json"), tokenizer.to_string().as_bytes(), 0);
+    write(&dir.join("chat_template.jinja"), template.as_bytes(), 0);
+    write(&dir.join("generation_config.json"), br#"{"eos_token_id": 4}"#, 0);
+    let model = Model::open(&ModelSpec::Path(dir)).unwrap();
     model.load_ends().unwrap();
     model
 });
