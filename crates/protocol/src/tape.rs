@@ -70,6 +70,17 @@ impl Rows {
     pub fn end(&self) -> u32 {
         self.start.saturating_add(self.count())
     }
+
+    /// The hash that they come to at `boundary`, after the hash `before` or at its start. Any liar can work
+    /// that out, so a fuzzer must too.
+    #[cfg(feature = "fuzz")]
+    pub fn hash_after(&self, model: &ModelInfo, boundary: u16, before: Option<u64>) -> Option<u64> {
+        let mut tape = Tape::new(model, boundary, 0..0);
+        tape.seed = before.unwrap_or(tape.seed);
+        let rows = self.prefixes.iter().zip(self.values.chunks(tape.width));
+        rows.for_each(|(&prefix, row)| tape.push(prefix, row));
+        tape.marks.last().map(|mark| mark.hash)
+    }
 }
 
 /// Rows that do not belong on this tape.

@@ -1,14 +1,22 @@
-//! Changes one field of a message, whatever fields messages have.
+//! Changes a few fields of a message, whatever fields messages have.
 
 use arbitrary::Arbitrary;
 use postcard::ser_flavors::Flavor;
-use relay_protocol::Message;
+use relay_protocol::{Message, Rows};
+
+use super::nodes::{MODEL, NODES, id};
 
 const FLOATS: [f32; 12] =
     [0.0, -1.0, 0.5, 255.0, 9_999.0, 9e8, 1e-3, 1e-40, f32::MAX, f32::INFINITY, f32::NEG_INFINITY, f32::NAN];
 
+/// So many single bytes in a row are a key, a seal or a signature, and count as one field.
+const RUN: usize = 16;
+
+#[derive(Arbitrary)]
+pub struct Forgeries(Forgery, Option<(Forgery, Option<Forgery>)>);
+
 #[derive(Arbitrary, Clone, Copy)]
-pub struct Forgery {
+struct Forgery {
     field: u16,
     change: Change,
 }
@@ -26,11 +34,49 @@ enum Change {
     Cut(u8),
     /// Lengthens a list, whose length is the field, by repeating the fields after it.
     Repeat(u8),
+    /// Puts this node's id in the place of the next one.
+    Name(u8),
+    /// Gives rows so many more values, or fewer, and sets the last.
+    Values(i8, u8),
+}
+
+impl Forgeries {
+    /// Changed rows get the hash that their receiver will work out, if `earlier` has the rows before them.
+    pub fn apply<'a>(&self, honest: &Message, earlier: impl Iterator<Item = &'a Message>) -> Message {
+        let all = [Some(self.0), self.1.map(|more| more.0), self.1.and_then(|more| more.1)];
+        let mut forged =
+            all.iter().flatten().fold(honest.clone(), |so_far, one| one.apply(&so_far).unwrap_or(so_far));
+        if let (Some(honest), Message::Inputs { rows: forged, .. } | Message::Outputs { rows: forged, .. }) =
+            (rows(honest), &mut forged)
+            && forged.hash == honest.hash
+        {
+            let model = MODEL.info();
+            let before = earlier.filter_map(rows).filter(|rows| rows.end() == honest.start);
+            let befores = before.map(|rows| Some(rows.hash)).chain([None]);
+            let right = befores
+                .flat_map(|before| (0..=model.blocks).map(move |boundary| (boundary, before)))
+                .find(|&(boundary, before)| honest.hash_after(model, boundary, before) == Some(honest.hash));
+            forged.hash =
+                right.and_then(|(at, before)| forged.hash_after(model, at, before)).unwrap_or(honest.hash);
+        }
+        forged
+    }
+}
+
+fn rows(message: &Message) -> Option<&Rows> {
+    match message {
+        Message::Inputs { rows, .. } | Message::Outputs { rows, .. } => Some(rows),
+        _ => None,
+    }
+}
+
+fn float(which: u8) -> f32 {
+    FLOATS[usize::from(which) % FLOATS.len()]
 }
 
 impl Forgery {
     /// `None` if what it makes is no message.
-    pub fn apply(self, message: &Message) -> Option<Message> {
+    fn apply(self, message: &Message) -> Option<Message> {
         let mut fields = postcard::serialize_with_flavor(message, Fields::default()).ok()?;
         let at = usize::from(self.field) % fields.len();
         let number = postcard::from_bytes::<u64>(&fields[at]).unwrap_or_default();
@@ -39,8 +85,8 @@ impl Forgery {
         fields[at] = match self.change {
             Change::Add(step) => encode(number.wrapping_add_signed(step.into())),
             Change::Ones(bits) => encode(u64::MAX.unbounded_shr(64 - u32::from(bits % 65))),
-            Change::Float(which) => FLOATS[usize::from(which) % FLOATS.len()].to_le_bytes().into(),
-            Change::Bytes(bytes) => bytes[..fields[at].len().min(4)].into(),
+            Change::Float(which) => float(which).to_le_bytes().into(),
+            Change::Bytes(bytes) => bytes.into_iter().cycle().take(fields[at].len()).collect(),
             Change::Copy(other) => fields[usize::from(other) % fields.len()].clone(),
             Change::Cut(count) => {
                 fields.drain(following(count));
@@ -49,6 +95,21 @@ impl Forgery {
             Change::Repeat(count) => {
                 [encode(number.wrapping_add(1)), fields[following(count)].concat()].concat()
             }
+            Change::Name(node) => {
+                let mut rest = fields.split_off(at).concat();
+                let name = rest.windows(32).position(|bytes| (0..NODES).any(|node| id(node).0 == bytes))?;
+                rest[name..][..32].copy_from_slice(&id(usize::from(node) % (NODES + 2)).0);
+                return postcard::from_bytes(&[fields.concat(), rest].concat()).ok();
+            }
+            Change::Values(more, last) => {
+                let mut message = message.clone();
+                let (Message::Inputs { rows, .. } | Message::Outputs { rows, .. }) = &mut message else {
+                    return None;
+                };
+                rows.values.resize(rows.values.len().checked_add_signed((more / 32).into())?, 1.0);
+                *rows.values.last_mut()? = float(last);
+                return Some(message);
+            }
         };
         postcard::from_bytes(&fields.concat()).ok()
     }
@@ -56,21 +117,32 @@ impl Forgery {
 
 /// Postcard writes each number, tag and length in a call of its own.
 #[derive(Default)]
-struct Fields(Vec<Vec<u8>>);
+struct Fields {
+    all: Vec<Vec<u8>>,
+    /// How many of the last are single bytes.
+    run: usize,
+}
 
 impl Flavor for Fields {
     type Output = Vec<Vec<u8>>;
 
     fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
-        self.0.push(bytes.into());
+        self.all.push(bytes.into());
+        self.run = 0;
         Ok(())
     }
 
     fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
-        self.try_extend(&[byte])
+        self.all.push(vec![byte]);
+        self.run += 1;
+        if self.run == RUN {
+            let run = self.all.split_off(self.all.len() - RUN).concat();
+            return self.try_extend(&run);
+        }
+        Ok(())
     }
 
     fn finalize(self) -> postcard::Result<Self::Output> {
-        Ok(self.0)
+        Ok(self.all)
     }
 }

@@ -11,9 +11,9 @@ use std::time::Duration;
 
 use arbitrary::{Arbitrary, Unstructured};
 use relay_model::Sampling;
-use relay_protocol::{Computed, Input, Message, NodeId, Request, SessionId};
+use relay_protocol::{Computed, Input, Kind, Message, NodeId, Request, SessionId};
 
-use self::forgery::Forgery;
+use self::forgery::Forgeries;
 use self::nodes::{CLIENT, NODES, Swarm, id, said};
 
 /// What the last act set off has this many steps to go wrong in.
@@ -33,16 +33,17 @@ enum Act {
     Cancel(u8),
     Hold(u8, bool),
     Survey,
-    /// These three meet the next message to a victim.
-    Forge(Vec<Forgery>),
-    Lose,
-    Delay,
+    /// These meet the next message to a victim that is of some kinds.
+    Forge(Kinds, Forgeries),
+    Lose(Kinds),
+    Delay(Kinds),
     /// An earlier message to a victim comes again, forged once more for each time.
     Replay {
+        kinds: Kinds,
         back: u8,
         from: Option<u8>,
         to: Option<u8>,
-        forgeries: Vec<Forgery>,
+        forgeries: Forgeries,
         times: u8,
     },
     Invent {
@@ -56,6 +57,16 @@ enum Act {
     Silence(u8),
     Restart(u8),
     Leave(u8),
+}
+
+/// One kind of message, or all. Most messages are steps, and most of the rules are elsewhere.
+#[derive(Arbitrary, Clone, Copy)]
+struct Kinds(u8);
+
+impl Kinds {
+    fn has(self, message: &Message) -> bool {
+        self.0 % 8 > Kind::Control as u8 || self.0 % 8 == message.kind() as u8
+    }
 }
 
 pub fn attack_peers(input: &[u8]) {
@@ -104,21 +115,24 @@ impl Attack {
                 swarm.on_client(|client, now| client.hold(now, SessionId((n % 4).into()), held))
             }
             Act::Survey => swarm.on_client(|client, now| client.survey(now)),
-            Act::Forge(forgeries) => {
-                let (to, Input::Message { from, message, .. }) = self.next_to_victim()? else { return None };
-                let message = forge(&message, &forgeries);
+            Act::Forge(kinds, forgeries) => {
+                let (to, Input::Message { from, message, .. }) = self.next_to_victim(kinds)? else {
+                    return None;
+                };
+                let message = forgeries.apply(&message, self.heard.iter().map(|heard| &heard.2));
                 self.swarm.feed(to, said(from, message));
             }
-            Act::Lose => drop(self.next_to_victim()),
-            Act::Delay => {
-                let delayed = self.next_to_victim()?;
+            Act::Lose(kinds) => drop(self.next_to_victim(kinds)),
+            Act::Delay(kinds) => {
+                let delayed = self.next_to_victim(kinds)?;
                 self.swarm.queue.push_back(delayed);
             }
-            Act::Replay { back, from, to, forgeries, times } => {
-                let (sender, receiver, mut message) = self.heard.iter().nth_back(back.into())?.clone();
+            Act::Replay { kinds, back, from, to, forgeries, times } => {
+                let earlier = self.heard.iter().rev().filter(|heard| kinds.has(&heard.2));
+                let (sender, receiver, mut message) = earlier.cycle().nth(back.into())?.clone();
                 let (from, to) = (from.map_or(sender, |from| id(from.into())), to.map_or(receiver, victim));
                 for _ in 0..=times.saturating_sub(224) {
-                    message = forge(&message, &forgeries);
+                    message = forgeries.apply(&message, self.heard.iter().map(|heard| &heard.2));
                     swarm.feed(to, said(from, message.clone()));
                 }
             }
@@ -149,9 +163,11 @@ impl Attack {
         }
     }
 
-    fn next_to_victim(&mut self) -> Option<(usize, Input)> {
+    fn next_to_victim(&mut self, kinds: Kinds) -> Option<(usize, Input)> {
         let victims = self.victims.clone();
-        self.pass_until(|to, input| victims.contains(&to) && matches!(input, Input::Message { .. }))
+        self.pass_until(|to, input| {
+            victims.contains(&to) && matches!(input, Input::Message { message, .. } if kinds.has(message))
+        })
     }
 
     fn pass_until(&mut self, is_wanted: impl Fn(usize, &Input) -> bool) -> Option<(usize, Input)> {
@@ -172,8 +188,4 @@ impl Attack {
         }
         Some((to, input))
     }
-}
-
-fn forge(message: &Message, forgeries: &[Forgery]) -> Message {
-    forgeries.iter().take(4).fold(message.clone(), |message, one| one.apply(&message).unwrap_or(message))
 }

@@ -29,10 +29,11 @@ const MOST_STEPS: u32 = 400;
 /// A node that asks so often in a row to be woken at once, and does nothing, would spin for ever.
 const MOST_IDLE_WAKES: u32 = 16;
 
-static MODEL: LazyLock<Arc<Model>> = LazyLock::new(|| Arc::new(Model::open(&ModelSpec::Hashed(4)).unwrap()));
+pub static MODEL: LazyLock<Arc<Model>> =
+    LazyLock::new(|| Arc::new(Model::open(&ModelSpec::Hashed(4)).unwrap()));
 
 pub fn id(node: usize) -> NodeId {
-    NodeId([node as u8; 32])
+    NodeId([node as u8 ^ 0xa0; 32])
 }
 
 /// Two nodes share each host.
