@@ -3,6 +3,7 @@
 //! Random messages would name no open hop and carry no right hash. So honest nodes make the traffic, and the
 //! input forges it field by field, replays it under any name, and times it with faults.
 
+mod blocks;
 mod forgery;
 mod nodes;
 
@@ -29,6 +30,7 @@ enum Act {
         prompt: u8,
         max_tokens: u16,
         caller_chooses: bool,
+        verified: bool,
     },
     Cancel(u8),
     Hold(u8, bool),
@@ -105,10 +107,12 @@ impl Attack {
         match act {
             Act::Pass(steps) => self.pass(steps.into()),
             Act::Freeze(quarters) => swarm.now += Duration::from_millis(250) * quarters.into(),
-            Act::Ask { prompt, max_tokens, caller_chooses } => {
+            Act::Ask { prompt, max_tokens, caller_chooses, verified } => {
                 let request =
                     Request::new((0..prompt.into()).collect(), max_tokens.into(), Sampling::new(7, 0.8));
-                swarm.on_client(|client, now| _ = client.ask(now, Request { caller_chooses, ..request }));
+                swarm.on_client(|client, now| {
+                    _ = client.ask(now, Request { caller_chooses, verified, ..request })
+                });
             }
             Act::Cancel(n) => swarm.on_client(|client, now| client.cancel(now, SessionId((n % 4).into()))),
             Act::Hold(n, held) => {

@@ -9,6 +9,8 @@ use rand::rngs::Xoshiro256PlusPlus;
 use relay_model::{Model, ModelSpec, Sampling};
 use relay_protocol::*;
 
+use super::blocks::Blocks;
+
 pub const CLIENT: usize = 0;
 pub const NODES: usize = 1 + HOLDINGS.len();
 
@@ -64,7 +66,7 @@ pub struct Swarm {
     strategy: Strategy,
     client: Client,
     peers: Vec<Peer>,
-    workers: [Worker; NODES],
+    blocks: [Blocks; NODES],
     shelves: BTreeMap<(Shelf, usize), Arc<Card>>,
     /// How many tokens each session has delivered.
     delivered: BTreeMap<SessionId, u32>,
@@ -72,7 +74,8 @@ pub struct Swarm {
 }
 
 impl Swarm {
-    /// Its peers serve, and a session has just been asked for. Most of `designs` mean the usual ones.
+    /// Its peers serve, and a session has just been asked for. Most of `designs` mean the usual ones, and a
+    /// session that is not verified.
     pub fn new(designs: u8) -> Swarm {
         let strategy = match designs {
             ..192 => Strategy::default(),
@@ -84,7 +87,7 @@ impl Swarm {
             is_silent: [false; NODES],
             client: Client::new(config(CLIENT, &strategy, Time::ZERO)),
             peers: (1..NODES).map(|node| peer(node, &strategy, Time::ZERO)).collect(),
-            workers: [(); NODES].map(|()| Worker::new(MODEL.clone())),
+            blocks: Default::default(),
             shelves: BTreeMap::new(),
             delivered: BTreeMap::new(),
             steps_left: MOST_STEPS,
@@ -96,9 +99,8 @@ impl Swarm {
             swarm.feed(to, input);
         }
         swarm.allow(MOST_STEPS);
-        swarm.on_client(|client, now| {
-            _ = client.ask(now, Request::new(vec![1, 2, 3], 300, Sampling::new(7, 0.8)))
-        });
+        let request = Request::new(vec![1, 2, 3], 300, Sampling::new(7, 0.8));
+        swarm.on_client(|client, now| _ = client.ask(now, Request { verified: designs % 4 == 3, ..request }));
         swarm
     }
 
@@ -155,7 +157,7 @@ impl Swarm {
     pub fn restart(&mut self, node: usize) {
         self.steps_left = self.steps_left.saturating_sub(1);
         self.queue.retain(|(to, input)| *to != node || matches!(input, Input::Message { .. }));
-        self.workers[node] = Worker::new(MODEL.clone());
+        self.blocks[node] = Blocks::default();
         if node == CLIENT {
             self.client = Client::new(config(node, &self.strategy, self.now));
             self.delivered.clear();
@@ -210,8 +212,7 @@ impl Swarm {
                 Some((node, Input::Found { shelf, cards: (!self.is_silent[node]).then(|| cards.collect()) }))
             }
             Output::Work(work) => {
-                let computed = self.workers[node].run(work).expect("only blocks of the model are loaded");
-                computed.map(|computed| (node, Input::Computed(computed)))
+                self.blocks[node].run(work).map(|computed| (node, Input::Computed(computed)))
             }
             _ => None,
         };

@@ -128,6 +128,8 @@ impl Session {
                     self.on_outputs(index, rows, input_hash);
                 }
             }
+            // No hop can have come so far, and sums with such figures would overflow.
+            Message::Status(status) if status.received.max(status.computed) > self.request.positions() => {}
             Message::Status(status) => match find(status.key) {
                 Some(index) => {
                     self.stopwatch.on_status(&status);
