@@ -14,7 +14,7 @@ use crate::*;
 
 /// A view this recent is good enough to route a new session by.
 const FRESH: Duration = Duration::from_secs(5);
-/// After this, more peers and the DHT are asked.
+/// After this, another peer is asked, and after as long again more peers and the DHT.
 const FIRST_WAIT: Duration = Duration::from_millis(1000);
 /// After this, sessions make do with the view that there is.
 const LAST_WAIT: Duration = Duration::from_secs(6);
@@ -52,6 +52,8 @@ struct Survey {
     due: Time,
     /// The one peer asked so far; `None` once more have been.
     only: Option<NodeId>,
+    /// Another peer has failed to answer before this one.
+    is_second: bool,
 }
 
 impl Discovery {
@@ -94,6 +96,10 @@ impl Shared {
         if self.discovery.is_refreshing() || self.discovery.refreshed.is_some_and(|at| now - at < FRESH) {
             return;
         }
+        self.survey_one(now, false);
+    }
+
+    fn survey_one(&mut self, now: Time, is_second: bool) {
         let source =
             self.discovery.source.and_then(|(id, _)| self.view.get(id)).filter(|entry| entry.is_serving());
         // Bootstrap nodes are for strangers: a client that knows peers spares them.
@@ -101,13 +107,14 @@ impl Shared {
             .or_else(|| self.view.members().map(|card| &card.contact).choose(&mut self.dice))
             .or_else(|| self.config.bootstrap.iter().choose(&mut self.dice))
             .cloned();
-        self.discovery.survey = Some(Survey { due: now + FIRST_WAIT, only: contact.as_ref().map(|c| c.id) });
+        self.discovery.survey =
+            Some(Survey { due: now + FIRST_WAIT, only: contact.as_ref().map(|c| c.id), is_second });
         contact.iter().for_each(|contact| self.ask_view(now, contact));
     }
 
     /// Asks several peers, the bootstrap nodes and the DHT.
     pub(crate) fn survey_everything(&mut self, now: Time) {
-        self.discovery.survey = Some(Survey { due: now + LAST_WAIT, only: None });
+        self.discovery.survey = Some(Survey { due: now + LAST_WAIT, only: None, is_second: true });
         let known =
             self.view.entries().map(|entry| entry.card.contact.clone()).sample(&mut self.dice, SECOND_ASKED);
         for contact in self.config.bootstrap.clone().iter().chain(&known) {
@@ -122,7 +129,7 @@ impl Shared {
         let Some(survey) = self.discovery.survey.as_mut().filter(is_asked) else { return };
         let Some(next) = next.filter(|next| next.id.is_nearer_to(self.config.id, from)) else { return };
         if survey.only.is_some() {
-            *survey = Survey { due: now + FIRST_WAIT, only: Some(next.id) };
+            (survey.due, survey.only) = (now + FIRST_WAIT, Some(next.id));
         }
         self.view.set_depth(now, depth);
         self.ask_view(now, next);
@@ -202,9 +209,14 @@ impl Shared {
     /// True if a refresh has just been given up.
     pub(super) fn advance_discovery(&mut self, now: Time) -> bool {
         match self.discovery.survey.take_if(|survey| survey.due <= now) {
-            Some(Survey { only: Some(silent), .. }) => {
+            Some(Survey { only: Some(silent), is_second, .. }) => {
                 self.view.silence(silent);
-                self.survey_everything(now);
+                // One silent peer is everyday churn, and asking everybody costs ten times as much as asking another.
+                if is_second || self.view.members().next().is_none() {
+                    self.survey_everything(now);
+                } else {
+                    self.survey_one(now, true);
+                }
                 false
             }
             ended => ended.is_some(),

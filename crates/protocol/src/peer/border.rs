@@ -51,12 +51,15 @@ impl Border {
             return false;
         }
         self.next_count = now + COUNT_EVERY;
-        self.visit(now, own);
         let depth = self.right_depth(now, own);
         if depth != cell.depth() {
             self.settled = now + SETTLING;
             own.view.set_depth(now, depth);
-            own.view.forget_other_cells();
+            own.view.dismiss_guests(&[]);
+        } else if cell != Cell::ALL {
+            let thin = own.view.thin_blocks();
+            own.view.dismiss_guests(&thin);
+            self.visit(now, own, &thin);
         }
         own.view.cell() != cell
     }
@@ -79,13 +82,9 @@ impl Border {
         }
     }
 
-    fn visit(&mut self, now: Time, own: &mut Own) {
+    fn visit(&mut self, now: Time, own: &mut Own, thin: &[Span]) {
         let waited = now - self.visited;
-        if waited < SEEK_EVERY || own.view.cell() == Cell::ALL {
-            return;
-        }
-        let thin = own.view.thin_blocks();
-        if thin.is_empty() && waited < VISIT_EVERY {
+        if waited < if thin.is_empty() { VISIT_EVERY } else { SEEK_EVERY } {
             return;
         }
         self.visited = now;

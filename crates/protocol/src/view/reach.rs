@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::{Entry, View};
 use crate::route::holes;
-use crate::{Card, Cell, NodeId, Span, Time};
+use crate::{Card, Cell, NodeId, PeerState, Span, Time};
 
 /// A block with fewer is thin: one fault may leave it with none, or with no room.
 const ENOUGH_HOLDERS: u16 = 4;
@@ -37,10 +37,11 @@ impl View {
         }
     }
 
-    /// Keeps no more than signposts of the peers outside its cell.
-    pub fn forget_other_cells(&mut self) {
+    /// Keeps no more than signposts of the peers outside its cell, unless they hold blocks that are `thin`.
+    pub fn dismiss_guests(&mut self, thin: &[Span]) {
         let cell = self.cell;
-        for (_, entry) in self.entries.extract_if(|&id, _| !cell.contains(id)) {
+        let is_needed = |entry: &Entry| thin.iter().any(|span| span.overlaps(entry.card.span));
+        for (_, entry) in self.entries.extract_if(|&id, entry| !cell.contains(id) && !is_needed(entry)) {
             self.abroad.hear(entry.card, entry.issued, entry.silent, cell.depth());
         }
     }
@@ -58,8 +59,17 @@ impl View {
 
     /// Whether a peer of another cell is worth a place among the entries.
     pub(super) fn wants_guest(&self, now: Time, guest: &Card) -> bool {
-        now < self.sought.1 && self.sought.0.overlaps(guest.span)
-            || !thin(guest.span, self.serving()).is_empty()
+        if now < self.sought.1 && self.sought.0.overlaps(guest.span) {
+            return true;
+        }
+        // While a swarm starts and nobody serves yet, every block is thin, and all who load would be let in.
+        match guest.state {
+            PeerState::Serving => !thin(guest.span, self.serving()).is_empty(),
+            PeerState::Loading | PeerState::Draining => {
+                !thin(guest.span, self.live().map(|card| &**card)).is_empty()
+            }
+            PeerState::Gone => false,
+        }
     }
 
     fn serving(&self) -> impl Iterator<Item = &Card> {
