@@ -1,9 +1,15 @@
 //! A swarm that has split into cells.
 
+use std::collections::BTreeSet;
+use std::sync::{Arc, Mutex};
+
 use relay_lab::fuzz;
 use relay_lab::history::Role;
+use relay_lab::link::Nanos;
 use relay_lab::scenario::Fault;
-use relay_protocol::Strategy;
+use relay_lab::sim::{Mischief, Tap};
+use relay_lab::world::Node;
+use relay_protocol::{Message, Strategy};
 
 use crate::story::Story;
 
@@ -36,6 +42,40 @@ fn no_node_keeps_the_whole_swarm() {
     assert_eq!(violations, []);
     assert!(history.upkeep.iter().any(|node| node.role == Role::Client));
     assert!(history.upkeep.iter().all(|node| node.cards < 200), "{:?}", history.upkeep);
+}
+
+/// Notes the depths of the cells that answer surveys.
+#[derive(Clone, Default)]
+struct Depths(Arc<Mutex<BTreeSet<u8>>>);
+
+impl Tap for Depths {
+    fn send(&mut self, _: Node, _: Node, message: &Message) -> Option<(Nanos, Mischief)> {
+        if let Message::Surveyed { depth, .. } = message {
+            self.0.lock().unwrap().insert(*depth);
+        }
+        None
+    }
+}
+
+fn depths(story: &mut Story) -> Vec<u8> {
+    let depths = Depths::default();
+    story.simulation.set_tap(Some(Box::new(depths.clone())));
+    story.simulation.run_for(2.0);
+    story.simulation.set_tap(None);
+    depths.0.lock().unwrap().iter().copied().collect()
+}
+
+#[test]
+fn cells_merge_again_when_the_swarm_shrinks_and_a_session_lives_through_it() {
+    let settings = ["peers.0.count=200", "load.output_tokens=[4000, 4000]"];
+    let strategy = Strategy { cell_size: 80, ..Strategy::default() };
+    let mut story = Story::following(strategy, &[[0, 4], [4, 8], [4, 8]], &settings);
+    assert_eq!(depths(&mut story), [2]);
+    let crowd: Vec<Node> = story.simulation.director().holders_of(0).skip(20).collect();
+    crowd.into_iter().for_each(|peer| story.simulation.strike(peer, Fault::Crash));
+    story.simulation.run_for(220.0);
+    assert_eq!(depths(&mut story), [0]);
+    story.ends_well();
 }
 
 #[test]
