@@ -44,6 +44,8 @@ pub struct Card {
     pub free_positions: u32,
     /// The share of its cache that it keeps from newcomers, in percent.
     pub headroom: u8,
+    /// Much of what is not free is held on strangers' word alone, which is not taken for long.
+    pub may_free_up: bool,
     /// How many hops it serves.
     pub hops: u16,
     /// How many steps they bring.

@@ -103,6 +103,7 @@ impl Peer {
             cost: config.cost,
             cache_positions: config.cache_positions,
             free_positions: 0,
+            may_free_up: false,
             hops: 0,
             steps_per_s: 0.0,
             uplink_share: 0.0,

@@ -189,6 +189,7 @@ impl Server {
         let is_stale = self.admission.hops != u32::from(card.hops)
             && (self.is_idle() || now - self.reported >= SMALL_CHANGES_EVERY);
         if is_stale
+            || self.may_free_up(now, own) != card.may_free_up
             || self.admission.free(card).abs_diff(card.free_positions) > card.cache_positions / LOAD_STEP
             || (self.admission.steps_per_s - card.steps_per_s).abs() > 10.0 + card.steps_per_s / 4.0
             || (self.backlog.uplink_share - card.uplink_share).abs() > NOTABLE_UPLINK
@@ -202,8 +203,9 @@ impl Server {
         self.reported = now;
         let free_positions = self.admission.free(&own.card);
         let headroom = super::headroom::percent(own);
+        let may_free_up = self.may_free_up(now, own);
         own.revise(now, |card| {
-            card.headroom = headroom;
+            (card.headroom, card.may_free_up) = (headroom, may_free_up);
             (card.free_positions, card.hops) = (free_positions, self.admission.hops as u16);
             (card.steps_per_s, card.uplink_share) = (self.admission.steps_per_s, self.backlog.uplink_share);
         });

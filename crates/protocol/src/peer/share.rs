@@ -56,6 +56,18 @@ impl Server {
         need.claim != Claim::Repair && self.shares.turned_away.iter().flatten().any(is_rival)
     }
 
+    /// Whether a newcomer that finds no room had better wait: hoarders and false waiters are soon found out.
+    pub(super) fn may_free_up(&self, now: Time, own: &Own) -> bool {
+        let unpaid = self
+            .hops
+            .values()
+            .filter(|hop| !hop.is_standby() && hop.computed == 0 && !self.ledger.has_credit(hop.client));
+        let (_, last) = self.shares.believed;
+        4 * unpaid.map(|hop| u64::from(hop.order.need.positions)).sum::<u64>()
+            > own.card.cache_positions.into()
+            || self.admission.free(&own.card) == 0 && now - last < 3 * ASKS_EVERY
+    }
+
     /// What to put in line for a session that says that it starves, if anything. The line keeps all newcomers out.
     pub(super) fn vet_waiter(&mut self, now: Time, own: &Own, client: NodeId, need: Need) -> Option<Need> {
         if self.ledger.has_credit(client) {

@@ -107,7 +107,8 @@ impl Session {
     fn crowded(&self, shared: &Shared) -> Option<Span> {
         let mut spare = vec![0.0; self.blocks.into()];
         for card in shared.view.entries().filter(|entry| entry.is_serving()).map(|entry| &entry.card) {
-            let room = (card.free_positions as f32 - card.kept_from(Claim::New)).max(0.0);
+            let free = if card.may_free_up { card.cache_positions } else { card.free_positions };
+            let room = (free as f32 - card.kept_from(Claim::New)).max(0.0);
             spare[card.span.indices()]
                 .iter_mut()
                 .for_each(|sum| *sum += room - CROWDED * card.cache_positions as f32);
@@ -118,12 +119,12 @@ impl Session {
             .map(|block| Span::new(block, block + 1))
     }
 
-    /// Whether the holders of `full` have the cache, and only keep newcomers out while they serve repairs.
+    /// Whether the holders of `full` have the cache, and only keep newcomers out while they serve repairs or try strangers.
     fn is_passing_crush(&self, shared: &Shared, full: Span) -> bool {
         let has_cache = |card: &&Arc<Card>| {
             let is_far_from_full =
                 2 * u64::from(card.hops) * u64::from(self.request.positions()) < card.cache_positions.into();
-            card.span.overlaps(full) && is_far_from_full
+            card.span.overlaps(full) && (is_far_from_full || card.may_free_up)
         };
         first_hole(full, shared.view.live().filter(has_cache).map(|card| card.span)).is_none()
     }
