@@ -90,7 +90,9 @@ impl Delivery {
 
     /// For a chain that has to compute the next output anew.
     pub fn afresh(&self) -> Delivery {
-        Delivery { forwarded: Vec::new(), is_sampling: false, was_mended: true, ..self.clone() }
+        // A chain that has its output in has got past whatever it last said that it was waiting for.
+        let notice = self.notice.map(|notice| if self.is_sampling { Stall::Repairing } else { notice });
+        Delivery { forwarded: Vec::new(), is_sampling: false, was_mended: true, notice, ..self.clone() }
     }
 
     /// Starts the rhythm from what the chain should take.
