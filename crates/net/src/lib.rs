@@ -41,6 +41,7 @@
 
 mod address;
 mod bandwidth;
+mod calendar;
 mod caller;
 mod client;
 mod compute;

@@ -2,12 +2,12 @@
 
 use std::collections::HashMap;
 use std::sync::{Arc, LazyLock, Mutex};
-use std::time::{Duration, SystemTime};
 
 use libp2p::identity::ed25519::PublicKey;
 use relay_protocol::{Card, Host};
 
 use crate::Identity;
+use crate::calendar::{calendar, unix_s};
 
 /// Keeps a card's signature from meaning anything elsewhere.
 const DOMAIN: &[u8] = b"relay-chain card\0";
@@ -15,10 +15,6 @@ const SIGNATURE_BYTES: usize = 64;
 
 /// Several times a real card, so that nobody can fill a reply with one.
 const MOST_BYTES: usize = 768;
-
-/// A card signed further from now than this is a replay, or meant to be one. A peer whose clock is so far off is
-/// missing from the DHT, and is still found by gossip.
-const MOST_SKEW: Duration = Duration::from_secs(600);
 
 /// The memo is emptied when it has this many.
 const MOST_REMEMBERED: usize = 16_384;
@@ -40,7 +36,7 @@ pub struct Signed {
 
 impl Signed {
     pub fn new(identity: &Identity, card: Arc<Card>) -> Signed {
-        Signed::dated(identity, card, unix_s())
+        Signed::dated(identity, card, calendar().date_s(unix_s()))
     }
 
     pub(super) fn dated(identity: &Identity, card: Arc<Card>, signed_s: u64) -> Signed {
@@ -49,9 +45,9 @@ impl Signed {
         Signed { card, bytes: bytes.into(), host: Host::default() }
     }
 
-    /// `None` unless the bytes are a card, signed about now by the node that it names.
+    /// `None` unless the bytes are a card, signed about now by the node that it names. Any other date is a replay, or meant for one.
     pub fn check(bytes: &[u8]) -> Option<Signed> {
-        let is_current = |signed_s: u64| signed_s.abs_diff(unix_s()) <= MOST_SKEW.as_secs();
+        let is_current = |signed_s| calendar().is_current(signed_s, unix_s());
         let memo = || CHECKED.lock().expect("nothing panics with the memo");
         if let Some((bytes, (card, signed_s))) = memo().get_key_value(bytes) {
             return is_current(*signed_s).then(|| Signed {
@@ -75,8 +71,4 @@ impl Signed {
         memo.insert(signed.bytes.clone(), (signed.card.clone(), signed_s));
         Some(signed)
     }
-}
-
-pub(super) fn unix_s() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
 }

@@ -189,7 +189,7 @@ mod tests {
 
     use super::*;
     use crate::NodeOptions;
-    use crate::dht::signed::unix_s;
+    use crate::calendar::unix_s;
 
     fn signed() -> Signed {
         signed_at(unix_s())

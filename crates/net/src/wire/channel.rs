@@ -15,6 +15,7 @@ use super::frame::invalid;
 use super::opener::Lease;
 use super::{Frame, Hello, Inbox, Outbox};
 use crate::Edge;
+use crate::calendar::{calendar, unix_s};
 use crate::wakeups::Source;
 
 /// Long enough to outlast any pause within a session, and the time between two announcements.
@@ -89,6 +90,9 @@ impl Channel {
     pub fn open(&mut self, stream: Stream, lease: Lease, hello: &Hello) -> io::Result<()> {
         self.stream = Some((stream, lease));
         self.wake();
+        if !self.dialed {
+            self.outbox.push(&Frame::Date(unix_s()), None)?;
+        }
         self.outbox.greet(hello)
     }
 
@@ -184,6 +188,8 @@ impl Channel {
             // It is for the dialer to say how long the connection is wanted.
             (Frame::Beat(_), true) if !self.dialed => self.keep(),
             (Frame::Beat(_), true) => {}
+            (&Frame::Date(date_s), true) if self.dialed => calendar().hear(self.host, date_s),
+            (Frame::Date(_), false) if self.dialed => {}
             (Frame::Bye, _) => self.heard_bye = true,
             (Frame::Hello(_), false) => {}
             _ => return Poll::Ready(Err(invalid("a message without a hello that names our model"))),

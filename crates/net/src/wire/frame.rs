@@ -27,6 +27,8 @@ pub enum Frame {
     Bye,
     /// A sign of life, on a connection that carries circuits. It says where the sender sees the receiver.
     Beat(SocketAddr),
+    /// Seconds since 1970, by the clock of the side that was dialed.
+    Date(u64),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

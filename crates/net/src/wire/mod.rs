@@ -255,6 +255,7 @@ impl Wire {
                         self.watch(connection);
                     }
                 }
+                Poll::Ready(Some(Frame::Date(_))) => {}
                 Poll::Ready(Some(Frame::Bye)) => {
                     if channel.is_circuit() {
                         self.on_circuit_drained(node);
