@@ -289,6 +289,7 @@ impl Dht {
                     cards.live(Instant::now()).map(|(signed, _)| signed.card.clone()).collect();
                 let alone = kademlia.mode() == Mode::Server && self.table.is_empty();
                 let answered = alone || answers > 0 || stats.num_successes() > 0;
+                tracing::debug!(?shelf, answers, cards = cards.len(), "read a shelf");
                 return Some(Input::Found { shelf, cards: answered.then_some(cards) });
             }
             (Purpose::Read { shelf, asked: false, cards, .. }, _) => {
