@@ -9,7 +9,6 @@ use crate::{Address, Claim, Contact, Cost, Keys, Link, Need, Place, Signature, S
 /// The share of its uplink that the steps of one lost peer's sessions may take. Their copies, their standbys and all
 /// that those have missed take several times as much.
 const STANDBY_UPLINK: f32 = 0.06;
-const BEHIND_SHARE: f32 = 0.5;
 /// Faster sessions only slow down where they crowd an uplink, so they count as this many steps a second.
 const FAST_ENOUGH: f32 = 4.0;
 
@@ -124,7 +123,7 @@ impl Card {
     pub(crate) fn kept_from(&self, claim: Claim) -> f32 {
         let share = match claim {
             Claim::New => 1.0,
-            Claim::Behind => BEHIND_SHARE,
+            Claim::Behind => 0.5,
             Claim::Repair | Claim::Twin | Claim::Staged => 0.0,
         };
         share * f32::from(self.headroom) / 100.0 * self.cache_positions as f32

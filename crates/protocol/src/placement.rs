@@ -19,6 +19,8 @@ const STEP: f32 = 1.12;
 const HOLDERS_FOR_SEAMS: f32 = 5.0;
 /// How steeply a span loses worth by the share of it that lies beyond its outermost seams.
 const OVERHANG_POWER: f32 = 3.0;
+/// The first and last blocks have the fewest spans that can hold them, so they are sought out this much more.
+const EDGE_WORTH: f32 = 1.5;
 
 /// How well the other peers hold each block.
 pub(crate) struct Coverage {
@@ -108,20 +110,20 @@ impl Coverage {
     }
 
     /// Over 1 for a span whose seams even out steps in coverage, and under 1 if they deepen them. Where coverage is
-    /// flat, as many spans begin as end. Beyond the model's ends it is taken to be worth the `mean`.
+    /// flat, as many spans begin as end. The model's ends are held against the `mean` worth of a block.
     fn mending(&self, span: Span, mean: f32) -> f32 {
         let core = seams::core(span, self.blocks());
         if core.is_empty() {
             return 1.0;
         }
-        let before = core.start.checked_sub(1).map_or(mean, |block| self.worth_of(block))
-            / if core.start == 0 { EDGE } else { 1.0 };
-        let after = if core.end == self.blocks() { mean / EDGE } else { self.worth_of(core.end) };
+        let beyond = |block: Option<u16>| {
+            block.filter(|&it| it < self.blocks()).map_or(mean / EDGE_WORTH, |it| self.worth_of(it))
+        };
+        let (before, after) = (beyond(core.start.checked_sub(1)), beyond(Some(core.end)));
         let evens = |inside: u16, outside: f32| (self.worth_of(inside) / outside).clamp(0.5, 2.0).sqrt();
         evens(core.start, before) * evens(core.end - 1, after)
     }
 }
-const EDGE: f32 = 1.5;
 
 #[cfg(test)]
 mod tests {

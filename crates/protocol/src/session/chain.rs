@@ -10,7 +10,7 @@ use crate::tape::Tape;
 use crate::*;
 
 /// A standby fails with any of its hops, so the hops of an old chain make one only if there are this few.
-const MOST_STANDBY_HOPS: f32 = 3.0;
+const MOST_STANDBY_HOPS: usize = 3;
 
 impl Session {
     pub(super) fn chain(&self) -> impl Iterator<Item = &Hop> + Clone {
@@ -66,7 +66,8 @@ impl Session {
         self.hops.extract_if(.., |hop| test(hop)).for_each(|hop| hop.close(now, shared));
     }
 
-    /// Makes a detour part of the chain. The hops that it replaces serve on for a moment.
+    /// Makes a detour part of the chain. The hops that it replaces serve on for a moment, and may then stand by for
+    /// the stretches between the boundaries that old and new have in common.
     pub(super) fn promote(&mut self, now: Time, detour: Role, span: Span) {
         let ends = |role: Role| {
             let within = self.hops.iter().filter(move |hop| hop.role == role && span.covers(hop.span));
@@ -82,7 +83,7 @@ impl Session {
                 let stretch =
                     common.iter().find(|&&end| end >= hop.span.end).map(|&end| Span::new(start, end));
                 let hops_in = |stretch: &Span| old.iter().filter(|&&end| stretch.contains(end - 1)).count();
-                hop.may_stand_by = stretch.filter(|stretch| hops_in(stretch) as f32 <= MOST_STANDBY_HOPS);
+                hop.may_stand_by = stretch.filter(|stretch| hops_in(stretch) <= MOST_STANDBY_HOPS);
             } else if hop.role == detour {
                 hop.take_role(now, Role::Main);
                 (hop.claim, hop.is_home) = (Claim::Repair, false);

@@ -6,6 +6,7 @@ use rand::RngExt;
 
 use super::Session;
 use super::hop::{Hop, Role};
+use super::moves::Standing;
 use crate::client::Shared;
 use crate::price::Price;
 use crate::route::{Candidate, Route, holes, ring, route};
@@ -16,34 +17,13 @@ use crate::*;
 /// came first, and it is the slowest sessions that count.
 const SCARCITY: f32 = 0.2;
 const SCARCITY_IF_BEHIND: f32 = 0.05;
-/// An uplink counts as full before it is, since it must have room for a burst of replays.
-const UPLINK_FILL: f32 = 1.0;
-/// A standby that has to feed the next one loads its uplink for the rest of the session.
-const STANDBY_TOLL: f32 = 1.5;
-const STANDBY_CROWD_MS: f32 = 40.0;
-const STANDBY_UPLINK_TOLL: f32 = 0.02;
-/// Each further hop of a standby is a connection, a cache and a stream, and one more peer that may say no.
-const STANDBY_HOP_MS: f32 = 30.0;
 /// How far chance may raise a peer's price, so that equal views do not make a herd. A peer's standbys are all
 /// called on at once, so they spread the widest.
 const CHANCE: f32 = 0.15;
-const IMPROVING_CHANCE: f32 = 0.15;
 const STANDBY_CHANCE: f32 = 0.3;
-/// The largest share of a lost peer's sessions that one holder is feared to get.
-const HERD_SHARE: f32 = 0.5;
-/// Each further hop of a repair sends the whole tape once more, when the herd needs every uplink. Without this, luck
-/// cuts repairs into slivers.
-const RELAY_TOLL: f32 = 0.03;
 /// How much dearer a peer is that is probably dead or full: a last resort.
 const DOUBT: f32 = 20.0;
-/// A repair is soon improved on, so its pause is weighed against the pace of this many tokens only.
-const REPAIR_HORIZON: f32 = 30.0;
-/// A move holds up others' steps for about this many times its own computing.
-const MOVE_TOLL: f32 = 5.0;
-/// A long prompt is better spent on fast links.
-const PROMPT_TOLL: f32 = 1.5;
-
-/// Repairs add hops, and a repair in a wide neighbourhood adds the longest. So distance counts for this much more.
+/// Repairs add hops, and the longest where neighbours are far apart. So the way to a neighbour counts for this much more.
 const FAR_TOLL: f32 = 0.8;
 
 /// What hops are wanted for.
@@ -58,16 +38,6 @@ pub(super) enum Purpose {
     /// To make the chain faster.
     Improve,
     Standby,
-}
-
-impl Purpose {
-    fn chance(self) -> f32 {
-        match self {
-            Purpose::Start | Purpose::Repair | Purpose::Rescue => CHANCE,
-            Purpose::Improve => IMPROVING_CHANCE,
-            Purpose::Standby => STANDBY_CHANCE,
-        }
-    }
 }
 
 /// Hops that were chosen, in order of their blocks.
@@ -126,7 +96,7 @@ impl Session {
         match purpose {
             Purpose::Standby => Claim::Twin,
             Purpose::Repair | Purpose::Rescue if self.delivery.delivered > 0 => Claim::Repair,
-            Purpose::Improve if self.delivery.is_behind => Claim::Behind,
+            Purpose::Improve if self.moves.standing == Standing::Behind => Claim::Behind,
             _ => Claim::New,
         }
     }
@@ -146,23 +116,8 @@ impl Session {
             _ => hop.role == Role::Suspect || hop.role == Role::Resting && hop.owes_since.is_some(),
         };
         let avoided: Vec<NodeId> = self.hops.iter().filter(is_avoided).map(Hop::peer).collect();
-        let rows = self.tapes[&0].end() as f32;
-        let fill_weight = match purpose {
-            Purpose::Standby => 0.0,
-            Purpose::Start => rows * PROMPT_TOLL / self.request.max_tokens.max(rows as u32 / 4) as f32,
-            Purpose::Repair | Purpose::Rescue => rows / REPAIR_HORIZON,
-            Purpose::Improve => rows * MOVE_TOLL / (self.request.max_tokens - self.delivery.delivered) as f32,
-        };
-        // The other sessions of a lost peer are choosing too. Each takes any share of them to be ahead of it at
-        // each holder, and so they spread about as thinly as is worth while.
-        let herd = HERD_SHARE
-            * f32::from(match purpose {
-                Purpose::Repair | Purpose::Rescue => self.search.herd,
-                Purpose::Standby => {
-                    avoided.iter().filter_map(|&peer| view.get(peer)).map(|entry| entry.card.hops).sum()
-                }
-                Purpose::Start | Purpose::Improve => 0,
-            });
+        let toll = self.toll(view, config, need, purpose, &avoided);
+        let chance = if purpose == Purpose::Standby { STANDBY_CHANCE } else { CHANCE };
         let granted = self.chain().filter(|hop| hop.is_granted).count();
         let mut candidates = Vec::new();
         for entry in view.entries().filter(|entry| entry.is_serving() && entry.card.span.overlaps(span)) {
@@ -170,26 +125,13 @@ impl Session {
             let Some((rooms, doubt)) = self.search.rooms(card, &need, granted) else { continue };
             if avoided.contains(&card.contact.id)
                 || self.shunned.contains(&card.contact.id)
-                || purpose == Purpose::Standby && self.plans.declined.contains(&card.contact.id)
+                || purpose == Purpose::Standby && self.standbys.has_declined(card.contact.id)
             {
                 continue;
             }
-            let bias = (1.0 + DOUBT * doubt) * (1.0 + purpose.chance() * dice.random::<f32>());
+            let bias = (1.0 + DOUBT * doubt) * (1.0 + chance * dice.random::<f32>());
             let mut candidate = self.priced(view, config, card, need.steps_per_s, bias);
-            let ahead = dice.random::<f32>();
-            candidate.price.per_block += fill_weight * (1.0 + herd * ahead) * card.cost.position_ms;
-            candidate.onward =
-                fill_weight * (1.0 + herd * (ahead + RELAY_TOLL)) * card.link.up_ms(config.position_bytes);
-            if purpose == Purpose::Standby {
-                let crowding = (1.0 + herd * ahead) * 1.0
-                    / card.standby_room(card.free_positions, &need, config.position_bytes).max(0.1);
-                candidate.price.fixed += STANDBY_HOP_MS + STANDBY_CROWD_MS * crowding;
-                candidate.price.per_block += STANDBY_TOLL * card.cost.position_ms * card.steps_per_s;
-                candidate.onward = STANDBY_UPLINK_TOLL
-                    * need.positions as f32
-                    * card.link.up_ms(config.position_bytes)
-                    * (0.2 + card.uplink_share);
-            }
+            toll.charge(&mut candidate, dice.random());
             candidates
                 .extend(rooms.iter().map(|room| Candidate { span: room.intersect(card.span), ..candidate }));
         }
@@ -212,11 +154,11 @@ impl Session {
     ) -> Candidate<'a> {
         let Strategy { route_by_distance, route_by_load, .. } = config.strategy;
         let (steps_per_s, fill) = if route_by_load {
-            (card.steps_per_s + more_steps, card.fill().max(UPLINK_FILL * card.uplink_share))
+            (card.steps_per_s + more_steps, card.fill().max(card.uplink_share))
         } else {
             (0.0, 0.0)
         };
-        let scarcity = if self.delivery.is_behind { SCARCITY_IF_BEHIND } else { SCARCITY };
+        let scarcity = if self.moves.standing == Standing::Behind { SCARCITY_IF_BEHIND } else { SCARCITY };
         let bias = bias * (1.0 + scarcity * fill * fill);
         let mut price = Price::of(card, steps_per_s, config.position_bytes).scaled(bias);
         let place = card.place.filter(|_| route_by_distance);

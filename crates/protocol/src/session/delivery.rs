@@ -19,9 +19,6 @@ const STARVING: Duration = Duration::from_secs(11);
 const PROMPT_PATIENCE: Duration = Duration::from_secs(3);
 /// How many tokens a ring may run ahead of the client. It is extended when half is used.
 const WINDOW: u32 = 32;
-/// How far over the swarm's usual pace a session's must be heading, for it to count as behind.
-const AHEAD: f32 = 1.0;
-const BEHIND: f32 = 1.13;
 
 #[derive(Clone)]
 pub(super) struct Delivery {
@@ -36,12 +33,7 @@ pub(super) struct Delivery {
     pub spent: Spent,
     /// The reader lags, so no more is computed.
     pub is_held: bool,
-    /// At its present rhythm the session will end well after it should have.
-    pub is_behind: bool,
-    pub is_ahead: bool,
     asked: Time,
-    /// What a token takes the swarm's other sessions.
-    pub usual_ms: f32,
     pub digest: Digest,
     /// How many were given up as silent since the last token.
     pub hops_given_up: u32,
@@ -71,10 +63,9 @@ impl Delivery {
             forwarded: Vec::new(),
             spent: Spent::default(),
             is_held: false,
-            is_behind: false,
-            is_ahead: false,
+
             asked: now,
-            usual_ms: f32::INFINITY,
+
             digest: Digest::default(),
             hops_given_up: 0,
             is_sampling: false,
@@ -100,11 +91,9 @@ impl Delivery {
         (self.rhythm_ms, self.scatter_ms) = (token_ms, token_ms / 8.0);
     }
 
-    /// Works out afresh whether the session is behind.
-    pub fn take_stock(&mut self, now: Time, max_tokens: u32) {
-        let whole_ms = to_ms(now - self.asked) + (max_tokens - self.delivered) as f32 * self.rhythm_ms;
-        self.is_behind = self.delivered >= 16 && whole_ms > BEHIND * self.usual_ms * max_tokens as f32;
-        self.is_ahead = whole_ms < AHEAD * self.usual_ms * max_tokens as f32 && self.usual_ms.is_finite();
+    /// What its pace will have been, if it keeps its present rhythm.
+    pub fn pace_ms(&self, now: Time, max_tokens: u32) -> f32 {
+        (to_ms(now - self.asked) + (max_tokens - self.delivered) as f32 * self.rhythm_ms) / max_tokens as f32
     }
 
     pub fn steps_per_s(&self) -> f32 {

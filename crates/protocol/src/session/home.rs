@@ -11,7 +11,7 @@ use crate::view::View;
 use crate::*;
 
 /// How long a hop is waited for.
-const LONGEST_REST_S: f32 = 90.0;
+const LONGEST_REST: Duration = Duration::from_secs(90);
 /// For this long a return is likely enough that the stand-ins are given no standbys of their own.
 const SOON_BACK_S: f32 = 8.0;
 
@@ -33,7 +33,7 @@ impl Hop {
     /// Whether its peer may yet recover, and in time to be of use.
     pub(super) fn may_return(&self, now: Time, view: &View) -> bool {
         let is_staying = view.get(self.peer()).is_none_or(|entry| entry.card.state == PeerState::Serving);
-        is_staying && now - self.since < Duration::from_secs_f32(LONGEST_REST_S)
+        is_staying && now - self.since < LONGEST_REST
     }
 }
 

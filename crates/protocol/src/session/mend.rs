@@ -81,7 +81,7 @@ impl Session {
                     lacking.extend(self.fill(now, shared, span, Purpose::Repair));
                 }
             }
-            self.plans.review_soon(now, &mut shared.dice);
+            self.moves.review_soon(now, &mut shared.dice);
         }
         if !lacking.is_empty() {
             self.search.lacking_since.get_or_insert(now);

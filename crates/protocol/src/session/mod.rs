@@ -16,13 +16,17 @@ mod detour;
 mod home;
 mod hop;
 mod mend;
+mod moves;
 mod notice;
 mod panel;
 mod rescue;
 mod roll;
 mod search;
+mod standby;
 mod stopwatch;
+
 mod stripe;
+mod toll;
 mod watch;
 mod wiring;
 
@@ -33,18 +37,20 @@ use rand::RngExt;
 use rustc_hash::FxHashSet;
 
 use self::delivery::Delivery;
-use self::detour::Plans;
 use self::hop::Hop;
+use self::moves::Moves;
 pub(crate) use self::panel::Panel;
 use self::roll::Roll;
 use self::search::Search;
+use self::standby::Standbys;
 use self::stopwatch::Stopwatch;
 use crate::client::Shared;
 use crate::tape::Tape;
 use crate::*;
 
-/// How often a session that is not flowing is looked after.
+/// How often a session that is not flowing is looked after, and one that is.
 const TICK: Duration = Duration::from_millis(100);
+const LONGEST_TICK: Duration = Duration::from_secs(3);
 
 pub(crate) struct Session {
     id: SessionId,
@@ -62,7 +68,10 @@ pub(crate) struct Session {
     delivery: Delivery,
     search: Search,
     roll: Roll,
-    plans: Plans,
+    moves: Moves,
+    standbys: Standbys,
+    /// A replay is not raced again before this.
+    next_rescue: Time,
     stopwatch: Stopwatch,
     /// Peers that it must not take.
     shunned: FxHashSet<NodeId>,
@@ -103,7 +112,9 @@ impl Session {
             serial: 0,
             search: Search::default(),
             roll: Roll::default(),
-            plans: Plans::default(),
+            moves: Moves::default(),
+            standbys: Standbys::default(),
+            next_rescue: now,
             stopwatch: Stopwatch::default(),
             shunned: FxHashSet::default(),
             doubt: None,
@@ -203,7 +214,8 @@ impl Session {
             return;
         }
         self.wire(now, shared);
-        self.next_tend = self.send_orders(now, shared).min(self.plans.next(now));
+        let plans = self.moves.plans().chain([self.standbys.next_look]).filter(|&at| at > now);
+        self.next_tend = plans.fold(now + LONGEST_TICK, Time::min).min(self.send_orders(now, shared));
         if !self.is_whole() || self.delivery.is_overdue(now) {
             self.next_tend = self.next_tend.min(now + TICK);
         }

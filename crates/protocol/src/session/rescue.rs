@@ -23,11 +23,11 @@ const RESCUE_EVERY: Duration = Duration::from_secs(1);
 impl Session {
     pub(super) fn rescue(&mut self, now: Time, shared: &mut Shared) {
         let Some(span) =
-            self.slow_replay(now).filter(|&span| now >= self.plans.rescue && !self.is_moving(span))
+            self.slow_replay(now).filter(|&span| now >= self.next_rescue && !self.is_moving(span))
         else {
             return;
         };
-        self.plans.rescue = now + RESCUE_EVERY;
+        self.next_rescue = now + RESCUE_EVERY;
         let uplink_into = |start: u16| {
             self.chain().find(|up| up.span.end == start).map_or(f32::INFINITY, |up| up.card.link.up_mbit)
         };

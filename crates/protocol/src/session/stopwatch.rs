@@ -147,7 +147,7 @@ impl Session {
         for &(peer, drag_ms) in &verdicts {
             let is_most_of_the_wait = 2.0 * drag_ms * self.delivery.steps_per_s() > 1e3;
             shared.view.record.mark(now, peer, drag_ms, is_most_of_the_wait);
-            self.plans.review_soon(now, &mut shared.dice);
+            self.moves.review_soon(now, &mut shared.dice);
         }
         !verdicts.is_empty()
     }

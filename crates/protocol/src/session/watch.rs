@@ -19,9 +19,8 @@ const RETRY_EVERY: Duration = Duration::from_secs(1);
 const SUSPICION_SLACK: Duration = Duration::from_millis(100);
 /// After this many, it goes by its own questions only.
 const MOST_FALSE_ALARMS: u32 = 3;
-/// A standby this far behind is as good as up to date.
+/// A standby that is this far behind, or has half its rows, is better than a stranger.
 const WARM_LAG: u32 = 64;
-const WARM_SHARE: f32 = 0.5;
 /// Rows that one peer has sent and the next still lacks after this long are lost.
 const IN_FLIGHT: Duration = Duration::from_millis(1000);
 /// How long the client then feeds that hop itself. It doubles each time.
@@ -81,8 +80,7 @@ impl Session {
                     hop.inlet = Inlet::Nobody;
                 }
             }
-            hop.is_warm =
-                status.received + ((confirmed as f32 * WARM_SHARE) as u32).max(WARM_LAG) >= confirmed;
+            hop.is_warm = status.received + (confirmed / 2).max(WARM_LAG) >= confirmed;
             is_news |=
                 self.find_lost_copies(index, status) | self.find_lost_inputs(now, shared, index, at, fed);
         }
@@ -93,7 +91,8 @@ impl Session {
 
     pub(super) fn on_refused(&mut self, now: Time, index: usize, reason: Refusal) {
         let hop = self.hops.remove(index);
-        self.plans.on_refused(now, &hop);
+        self.moves.on_refused(&hop);
+        self.standbys.on_refused(now, &hop);
         self.search.rebuffs += 1;
         match reason {
             Refusal::Mismatch => self.doubt = self.doubt.or(Some(hop.span.start)),
