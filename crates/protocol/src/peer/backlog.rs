@@ -14,6 +14,10 @@ const BULK_SHARE: f32 = 0.6;
 /// And at least this share of its uplink.
 const LEAST_UPLINK: f32 = 0.2;
 
+/// Prompts pass the rows that nobody waits for, but would starve them. So those deter a newcomer that has other peers
+/// to try, and not one that would wait longer than this.
+const LONGEST_DETERRENT_MS: f32 = 4000.0;
+
 /// The uplink's share is an average over about this long.
 const MEASURED_OVER_S: f32 = 6.0;
 
@@ -63,12 +67,14 @@ impl Backlog {
     }
 
     /// Corrects the estimates by what the uplink has really done, and by the time that it needs for the rows that
-    /// are `unsent`: those that repairs wait behind, and all.
-    pub fn measure(&mut self, now: Time, busy: Duration, unsent: [Duration; 2]) {
+    /// are `unsent`: those that repairs wait behind, those that prompts do, and all.
+    pub fn measure(&mut self, now: Time, busy: Duration, unsent: [Duration; 3]) {
         let (then, busy_then) = std::mem::replace(&mut self.measured, (now, busy));
         let window = MEASURED_OVER_S + (now - then).as_secs_f32();
         self.uplink_share = (self.uplink_share * MEASURED_OVER_S + (busy - busy_then).as_secs_f32()) / window;
-        for (done_at, unsent) in self.done_at.iter_mut().zip([unsent[0], unsent[1], unsent[1]]) {
+        let deterrent = unsent[2].min(from_ms(LONGEST_DETERRENT_MS));
+        for (done_at, unsent) in self.done_at.iter_mut().zip([unsent[0], unsent[1].max(deterrent), unsent[2]])
+        {
             *done_at = (*done_at).max(now + unsent);
         }
     }

@@ -183,7 +183,8 @@ impl Server {
         let stepping = self.hops.values().filter(|hop| !hop.is_standby());
         self.admission.steps_per_s = stepping.map(|hop| hop.steps_per_s(now)).sum();
         let unsent = |urgency| self.hops.values().map(|hop| hop.unsent(now, urgency)).sum::<u32>();
-        let unsent = [Urgency::Replay, Urgency::Lazy].map(|urgency| own.outbox.row_time * unsent(urgency));
+        let unsent = [Urgency::Replay, Urgency::Prompt, Urgency::Lazy]
+            .map(|urgency| own.outbox.row_time * unsent(urgency));
         self.backlog.measure(now, own.outbox.busy, unsent);
         let card = &own.card;
         let is_stale = self.admission.hops != u32::from(card.hops)

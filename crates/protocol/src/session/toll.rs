@@ -8,6 +8,9 @@ use crate::*;
 
 /// A long prompt is better spent on fast links.
 const PROMPT_TOLL: f32 = 1.5;
+/// Each refusal makes a newcomer keener to keep the hops that it has been granted, or it would ask for all anew.
+const REBUFF_MS: f32 = 1.5;
+const MOST_REBUFFS: u32 = 12;
 /// A repair is soon improved on, so its pause is weighed against the pace of this many tokens only.
 const REPAIR_HORIZON: f32 = 30.0;
 /// A move holds up others' steps for about this many times its own computing.
@@ -33,6 +36,8 @@ pub(super) struct Toll {
     herd: f32,
     /// What each ms that a row takes to catch up is worth, in ms a token. A standby has nobody waiting for that.
     row_weight: Option<f32>,
+    /// For any new hop.
+    fixed_ms: f32,
 }
 
 impl Session {
@@ -56,7 +61,14 @@ impl Session {
             }
         };
         let row_weight = weight.map(|weight| weight * rows as f32);
-        Toll { need, position_bytes: config.position_bytes, herd: HERD_SHARE * f32::from(herd), row_weight }
+        let rebuffs = if purpose == Purpose::Start { self.search.rebuffs.min(MOST_REBUFFS) } else { 0 };
+        Toll {
+            need,
+            fixed_ms: REBUFF_MS * rebuffs as f32,
+            position_bytes: config.position_bytes,
+            herd: HERD_SHARE * f32::from(herd),
+            row_weight,
+        }
     }
 }
 
@@ -66,6 +78,7 @@ impl Toll {
     pub fn charge(&self, candidate: &mut Candidate<'_>, ahead: f32) {
         let card = candidate.card;
         let (queue, row_ms) = (1.0 + self.herd * ahead, card.link.up_ms(self.position_bytes));
+        candidate.price.fixed += self.fixed_ms;
         if let Some(weight) = self.row_weight {
             candidate.price.per_block += weight * queue * card.cost.position_ms;
             candidate.onward = weight * (queue + self.herd * RELAY_TOLL) * row_ms;
