@@ -169,6 +169,11 @@ impl Tape {
         if self.holds_tokens { 4 } else { position_bytes }
     }
 
+    /// How many rows wait beyond a gap.
+    pub fn parked(&self) -> u32 {
+        self.parked_rows
+    }
+
     /// How many rows' values it keeps.
     pub fn saved(&self) -> u32 {
         (self.values.len() / self.width) as u32 + self.parked_rows

@@ -9,6 +9,7 @@ mod paths;
 mod placement;
 mod planted_bugs;
 mod reasons;
+mod recovery;
 mod stories;
 mod story;
 

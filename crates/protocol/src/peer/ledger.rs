@@ -181,7 +181,8 @@ impl Hop {
     }
 
     fn is_wasteful(&self) -> bool {
-        let (Meter { received, sent, copied, .. }, rows) = (&self.meter, u64::from(self.inputs.end()) + 64);
+        let Meter { received, sent, copied, .. } = &self.meter;
+        let rows = u64::from(self.inputs.end() + self.inputs.parked()) + 64;
         received + sent > MOST_PASSES * rows || *copied > MOST_COPIES * rows
     }
 }

@@ -91,13 +91,13 @@ impl Session {
         }
     }
 
-    /// Keeps a tape for each boundary that is saved, and for no other inside a hop of the chain.
+    /// Keeps a tape for each boundary that is saved, and drops those that no hop ends at any more.
     pub(super) fn fit_tapes(&mut self, shared: &Shared) {
         let is_inside = |boundary| {
             self.hops.iter().any(|hop| hop.is_main() && hop.span.start < boundary && boundary < hop.span.end)
         };
-        let is_copied = |boundary| self.hops.iter().any(|hop| hop.span.end == boundary && hop.copy.is_some());
-        self.tapes.retain(|&boundary, _| is_copied(boundary) || !is_inside(boundary));
+        let may_return = |boundary| self.hops.iter().any(|hop| hop.span.end == boundary);
+        self.tapes.retain(|&boundary, _| may_return(boundary) || !is_inside(boundary));
         for hop in self.hops.iter().filter(|hop| hop.is_saved()) {
             for boundary in [hop.span.start, hop.span.end] {
                 let empty = || Tape::new(&shared.config.model, boundary, 0..self.request.positions());

@@ -33,14 +33,16 @@ impl Session {
         };
         let before: Vec<u16> =
             self.chain().map(|hop| hop.span.start).filter(|&start| start < span.start).collect();
-        let starts = before[before.len().saturating_sub(MOST_HOPS_BACK)..].iter().copied();
-        let start = starts.max_by(|&a, &b| uplink_into(a).total_cmp(&uplink_into(b))).unwrap_or(0);
-        let span = Span::new(start, span.end);
-        if !self.is_moving(span)
-            && let Ok(choice) = self.choose(shared, span, Purpose::Rescue)
-        {
-            for hop in choice.hops {
-                self.open(now, shared, hop.card, hop.span, Role::Filling(span), Claim::Repair);
+        let mut starts: Vec<u16> = before.into_iter().rev().take(MOST_HOPS_BACK).collect();
+        starts.sort_by(|&a, &b| uplink_into(b).total_cmp(&uplink_into(a)));
+        for span in starts.into_iter().chain([span.start]).map(|start| Span::new(start, span.end)) {
+            if !self.is_moving(span)
+                && let Ok(choice) = self.choose(shared, span, Purpose::Rescue)
+            {
+                for hop in choice.hops {
+                    self.open(now, shared, hop.card, hop.span, Role::Filling(span), Claim::Repair);
+                }
+                return;
             }
         }
     }

@@ -12,6 +12,8 @@ use crate::*;
 
 /// The share of a busy peer's uplink that a replay can count on.
 const SPARE_UPLINK: f32 = 0.6;
+/// Nothing behind the client's part is computed until that is in, so it takes only this much of its even share.
+const FRONT_SHARE: f32 = 0.6;
 /// How long the client may upload to spare an uplink that is only feared to be crowded.
 const LONGEST_EXTRA_UPLOAD_MS: f32 = 1500.0;
 /// How long a split is given to show its speed, and what a new one must promise to save.
@@ -52,8 +54,11 @@ impl Session {
         // fear, and not worth a long upload.
         let crowded = its / (1.0 + f32::from(hop.herd) / 4.0);
         let quick = LONGEST_EXTRA_UPLOAD_MS / shared.config.link.up_ms(shared.config.position_bytes);
-        saved
-            .min(reached + (rows * mine / (mine + crowded)).min(quick).max(rows * mine / (mine + its)) as u32)
+        saved.min(
+            reached
+                + (rows * mine / (mine + crowded)).min(quick).max(FRONT_SHARE * rows * mine / (mine + its))
+                    as u32,
+        )
     }
 
     /// Has a hop wired anew if one of its senders is idle while the other holds it up.

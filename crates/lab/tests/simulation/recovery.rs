@@ -1,0 +1,81 @@
+//! What shortens a pause beyond having a standby: priming it, alarms, a second replay, and going back.
+
+use relay_lab::scenario::Fault;
+use relay_protocol::{Recovery, Strategy};
+
+use crate::story::{Story, TWO_OF_EACH, pause_ms};
+
+/// One boundary's tape takes 4 s to cross a link.
+const LONG: [&str; 2] =
+    ["load.prompt_tokens={ median = 3000, sigma = 0, max = 3000 }", "load.output_tokens=[1000, 1000]"];
+
+fn recovering(recovery: Recovery, races: bool) -> Strategy {
+    Strategy { recovery, races, ..Strategy::default() }
+}
+
+#[test]
+fn a_primed_standby_has_computed_what_would_have_taken_long() {
+    let [staged, primed] = [Recovery::Staged, Recovery::Primed].map(|recovery| {
+        let mut story = Story::following(recovering(recovery, true), TWO_OF_EACH, &LONG);
+        story.run_until_delivered(600);
+        story.strike_server_of(7, Fault::Vanish);
+        pause_ms(&story.ends_well().tokens)
+    });
+    assert!(2 * primed < staged, "staged {staged} ms, primed {primed}");
+}
+
+#[test]
+fn the_next_peer_warns_a_far_client_sooner_than_it_could_ask() {
+    const ROUND_TRIP_MS: i64 = 400;
+    let mut settings = LONG.map(String::from).to_vec();
+    settings.push(format!(
+        "network={{ regions = ['near', 'far'], rtt_ms = [[20, {ROUND_TRIP_MS}], [{ROUND_TRIP_MS}, 20]], jitter = 0 }}"
+    ));
+    settings.extend((0..4).map(|peer| format!("peers.{peer}.regions=[1, 0]")));
+    settings.extend(["clients.0.regions=[0, 1]".into(), "load.output_tokens=[1090, 1090]".into()]);
+    let mut story = Story::with(TWO_OF_EACH, &settings.iter().map(String::as_str).collect::<Vec<_>>());
+    story.run_until_delivered(1000);
+    story.strike_server_of(0, Fault::Vanish);
+    let session = story.ends_well();
+
+    let switched = session.routes.last().unwrap().ms;
+    let last_token = session.tokens.iter().rfind(|token| token.ms <= switched).unwrap().ms;
+    assert!(session.routes.len() > 1 && switched - last_token < ROUND_TRIP_MS, "{last_token}, {switched}");
+}
+
+#[test]
+fn a_replay_behind_a_slow_uplink_is_raced_from_further_upstream() {
+    let pause = |races| {
+        let slow_links = ["peers.1.up_mbit=30", "clients.0.up_mbit=5"];
+        let mut story = Story::following(
+            Strategy { moves: false, ..recovering(Recovery::Striped, races) },
+            &[[0, 2], [2, 4], [4, 8]],
+            &[LONG, slow_links].concat(),
+        );
+        story.run_until_delivered(10);
+        [[2, 4], [4, 8], [4, 8]].into_iter().for_each(|pin| story.add_peer(pin));
+        story.run_until_delivered(900);
+        story.strike_server_of(7, Fault::Crash);
+        pause_ms(&story.judge().0.sessions[0].tokens)
+    };
+    let [alone, raced] = [false, true].map(pause);
+    assert!(alone > 12_000 && raced < 9_500, "{alone} ms alone, {raced} raced");
+}
+
+#[test]
+fn a_session_goes_back_to_a_peer_that_wakes_and_keeps_the_stand_in_ready() {
+    let mut story = Story::with(TWO_OF_EACH, &LONG);
+    story.run_until_delivered(400);
+    let home = story.server_of(7);
+    story.simulation.strike(home, Fault::Freeze { for_s: 5.0 });
+    story.simulation.run_for(4.0);
+    assert_ne!(story.server_of(7), home);
+
+    // Too soon for a whole tape to have crossed a link, either time.
+    story.simulation.run_for(3.0);
+    assert_eq!(story.server_of(7), home);
+    story.simulation.run_for(2.0);
+    story.simulation.strike(home, Fault::Vanish);
+    let pause = pause_ms(&story.ends_well().tokens);
+    assert!(pause < 1000, "it paused for {pause} ms");
+}
