@@ -9,6 +9,8 @@ use crate::{Address, Claim, Contact, Cost, Keys, Link, Need, Place, Signature, S
 /// The share of its uplink that the steps of one lost peer's sessions may take. Their copies, their standbys and all
 /// that those have missed take several times as much.
 const STANDBY_UPLINK: f32 = 0.06;
+/// So much of the headroom is open to sessions that have fallen behind, in percent of the cache.
+const SPARED_FOR_LAGGARDS: u8 = 3;
 /// Faster sessions only slow down where they crowd an uplink, so they count as this many steps a second.
 const FAST_ENOUGH: f32 = 4.0;
 
@@ -121,12 +123,12 @@ impl Card {
 
     /// How many positions a session with this claim must leave free.
     pub(crate) fn kept_from(&self, claim: Claim) -> f32 {
-        let share = match claim {
-            Claim::New => 1.0,
-            Claim::Behind => 0.5,
-            Claim::Repair | Claim::Twin | Claim::Staged => 0.0,
+        let percent = match claim {
+            Claim::New => self.headroom,
+            Claim::Behind => self.headroom.saturating_sub(SPARED_FOR_LAGGARDS),
+            Claim::Repair | Claim::Twin | Claim::Staged => 0,
         };
-        share * f32::from(self.headroom) / 100.0 * self.cache_positions as f32
+        f32::from(percent) / 100.0 * self.cache_positions as f32
     }
 
     /// For how many sessions like `need`, all of one other peer, it could stand by: it would have `free` positions for

@@ -97,7 +97,7 @@ pub struct CatchUp {
 pub enum Claim {
     /// It can do without: it has not begun, or only seeks a better chain.
     New,
-    /// It has fallen behind, and seeks a better chain. It may use half the headroom.
+    /// It has fallen behind, and seeks a better chain. It may use a little of the headroom.
     Behind,
     /// It is under way and has lost a hop, or is about to. It may use the headroom.
     Repair,

@@ -1,30 +1,32 @@
 //! How much of its cache a peer keeps from newcomers, for the sessions of holders that may be lost.
 //!
-//! Such sessions can go to any holder of their blocks. While the others have room, a fast peer is better full.
+//! Such sessions can go to any holder of their blocks. While the others have room, a fast peer is better full. So when
+//! a crowd comes the fast peers are full already, and the rest must keep their share too.
 
 use super::Own;
 
-/// In percent of the cache.
+/// In percent of the cache: at least, and when the holders of its blocks are so full.
 const LEAST: f32 = 4.0;
-const MOST: f32 = 15.0;
-/// It keeps the most once its fellow holders are this full.
+const USUAL: f32 = 15.0;
 const CROWDED: f32 = 0.7;
-/// As many caches as this peer's are taken to be lost already, so that few holders always keep the most.
+/// The most that it keeps beyond that, on behalf of others.
+const MOST_FOR_OTHERS: f32 = 20.0;
+/// As many caches as this peer's are taken to be lost already, so that few holders never keep little.
 const LOST: f32 = 2.0;
 
 pub(super) fn percent(own: &Own) -> u8 {
-    let fellows = own.view.entries().filter(|entry| entry.is_serving()).map(|entry| &entry.card);
-    let mut cache =
-        vec![(own.card.free_positions as f32, own.card.cache_positions as f32); own.card.span.len().into()];
-    for card in fellows.filter(|card| card.span.overlaps(own.card.span)) {
-        for block in card.span.intersect(own.card.span).blocks() {
-            let (free, all) = &mut cache[usize::from(block - own.card.span.start)];
+    let (span, mine) = (own.card.span, own.card.cache_positions as f32);
+    let mut cache = vec![(own.card.free_positions as f32, mine); span.len().into()];
+    for card in own.view.entries().filter(|entry| entry.is_serving()).map(|entry| &entry.card) {
+        for block in card.span.intersect(span).blocks() {
+            let (free, all) = &mut cache[usize::from(block - span.start)];
             (*free, *all) = (*free + card.free_positions as f32, *all + card.cache_positions as f32);
         }
     }
-    let fill = cache
-        .iter()
-        .map(|(free, all)| 1.0 - (free - LOST * own.card.cache_positions as f32) / all.max(1.0))
-        .fold(0.0, f32::max);
-    (MOST * (fill / CROWDED).powi(4)).clamp(LEAST, MOST) as u8
+    let for_block = |&(free, all): &(f32, f32)| {
+        let fill = 1.0 - (free - LOST * mine) / all.max(1.0);
+        (USUAL * (fill / CROWDED).powi(4))
+            .min(USUAL + MOST_FOR_OTHERS * (1.0 - (LOST + 1.0) * mine / all.max(1.0)).max(0.0).powi(4))
+    };
+    cache.iter().map(for_block).fold(LEAST, f32::max) as u8
 }

@@ -36,8 +36,11 @@ pub(super) struct Stripe {
 impl Session {
     /// Where the hop `upstream` is to start, so that it and the client finish together. The hop has `reached` rows.
     pub(super) fn split(&self, shared: &Shared, upstream: &Hop, hop: &Hop, reached: u32) -> u32 {
+        // A second replay has the client's uplink only if the first has no use for it.
+        let is_uploading = || self.chain().any(|it| it.span.start > 0 && it.feed.next < it.feed.until);
+        let is_awaited =
+            hop.is_main() || hop.feed.urgency == Urgency::Stalled && upstream.is_main() && !is_uploading();
         // Where the hop upstream is replaying too, its outputs come at no further cost.
-        let is_awaited = hop.feed.urgency == Urgency::Stalled && upstream.is_main() || hop.is_main();
         if !is_awaited || hop.is_filled || !upstream.is_filled || upstream.peer() == hop.peer() {
             return reached;
         }
