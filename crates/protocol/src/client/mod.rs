@@ -21,6 +21,9 @@ use crate::*;
 /// Waking this late means that the client was held up, and that peers' silence meanwhile proves nothing.
 const OVERSLEPT: Duration = Duration::from_millis(50);
 
+/// More rows than this at once are no steps.
+const BULK_ROWS: u32 = 8;
+
 /// A researcher's node. It says nothing until it is first asked something.
 pub struct Client {
     shared: Shared,
@@ -165,6 +168,10 @@ impl Client {
         };
         if let Message::Refused { card, .. } | Message::Offer { card, .. } = &message {
             shared.view.meet(now, from, card.clone());
+        }
+        // Answers may be waiting behind bulk, which shows as well that its sender is there.
+        if matches!(&message, Message::Outputs { rows, .. } if rows.count() > BULK_ROWS) {
+            shared.view.answered(now, from, None);
         }
         if let Some(session) = self.sessions.get_mut(&session) {
             session.on_message(now, shared, from, message);

@@ -156,9 +156,12 @@ impl Session {
 
     /// Where a long wait is for compute or links: every hop is there and answers, or holders turn the session away.
     fn crawling(&self, now: Time) -> Option<Span> {
+        let is_told = matches!(self.delivery.notice, Some(Stall::Capacity(_)));
         match first_hole(self.all_blocks(), self.granted()) {
             None if now - self.delivery.relieved < RELIEF => None,
-            None if self.chain().any(|hop| hop.answered.is_none_or(|at| now - at >= LATELY)) => None,
+            None if !is_told && self.chain().any(|hop| hop.answered.is_none_or(|at| now - at >= LATELY)) => {
+                None
+            }
             None => {
                 let furthest = self.chain().max_by_key(|hop| hop.received);
                 self.chain().find(|hop| !hop.is_filled).or(furthest).map(|hop| hop.span)

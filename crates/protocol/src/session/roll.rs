@@ -56,7 +56,7 @@ impl Session {
             if !within(&unheard) {
                 *called = None;
             } else if called.is_none() && (!is_new || within(lacking)) {
-                (*called, self.search.next_canvass) = (Some(now), now);
+                (*called, self.search.next_canvass) = (Some(now.max(shared.outbox.free_at())), now);
             }
         }
     }
