@@ -1,20 +1,21 @@
 //! A client: one identity, one view of the swarm, and any number of sessions.
 
+mod agenda;
 mod census;
 mod discovery;
 mod touch;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use rand::SeedableRng;
 
+use self::agenda::Agenda;
 use self::census::Census;
 pub(crate) use self::discovery::Discovery;
 pub(crate) use self::touch::{LATELY, Touch};
 use crate::outbox::Outbox;
-use crate::session::{Panel, Session};
+use crate::session::Panel;
 use crate::view::View;
 use crate::*;
 
@@ -27,7 +28,7 @@ const BULK_ROWS: u32 = 8;
 /// A researcher's node. It says nothing until it is first asked something.
 pub struct Client {
     shared: Shared,
-    sessions: BTreeMap<SessionId, Panel>,
+    sessions: Agenda,
     next_session: u64,
     census: Census,
     companion: Option<NodeId>,
@@ -75,7 +76,7 @@ impl Client {
         };
         Client {
             shared,
-            sessions: BTreeMap::new(),
+            sessions: Agenda::default(),
             next_session: 0,
             census: Census::Over,
             companion: None,
@@ -105,7 +106,7 @@ impl Client {
 
     /// Ends a session without further events, and frees its chain.
     pub fn cancel(&mut self, now: Time, id: SessionId) {
-        if let Some(mut session) = self.sessions.remove(&id) {
+        if let Some(mut session) = self.sessions.remove(id) {
             session.close(now, &mut self.shared);
         }
         self.advance(now);
@@ -113,7 +114,7 @@ impl Client {
 
     /// Holds a session back while its reader lags, or lets it go on. It keeps its chain.
     pub fn hold(&mut self, now: Time, id: SessionId, held: bool) {
-        if let Some(panel) = self.sessions.get_mut(&id) {
+        if let Some(panel) = self.sessions.stir(id) {
             panel.sessions().for_each(|session| session.hold(now, held));
         }
         self.advance(now);
@@ -138,7 +139,7 @@ impl Client {
 
     /// What it keeps in memory.
     pub fn footprint(&self) -> Footprint {
-        self.shared.view.footprint() + self.sessions.values().map(Panel::footprint).sum()
+        self.shared.view.footprint() + self.sessions.iter().map(Panel::footprint).sum()
     }
 
     /// How many cards it keeps, whether or not it believes them.
@@ -161,7 +162,7 @@ impl Client {
                 let asked = Time::from_nanos(*stamp);
                 return self
                     .sessions
-                    .values_mut()
+                    .stir_all()
                     .for_each(|panel| panel.on_answers(now, from, asked, *first, hashes));
             }
             _ => return self.on_news(now, from, message),
@@ -173,7 +174,7 @@ impl Client {
         if matches!(&message, Message::Outputs { rows, .. } if rows.count() > BULK_ROWS) {
             shared.view.answered(now, from, None);
         }
-        if let Some(session) = self.sessions.get_mut(&session) {
+        if let Some(session) = self.sessions.stir(session) {
             session.on_message(now, shared, from, message);
         }
     }
@@ -206,23 +207,19 @@ impl Client {
         }
         self.shared.view.expire(now);
         self.shared.view.locate(&mut self.shared.dice);
-        strands(&mut self.sessions).for_each(|session| session.on_view_changed(now));
+        self.sessions.strands().for_each(|session| session.on_view_changed(now));
     }
 
     fn advance(&mut self, now: Time) {
         let shared = &mut self.shared;
         if shared.advance_discovery(now) {
-            strands(&mut self.sessions).for_each(|session| session.on_view_changed(now));
+            self.sessions.strands().for_each(|session| session.on_view_changed(now));
         }
         self.census.advance(now, shared);
         shared.sessions = self.sessions.len();
-        let mut wake = None;
-        self.sessions.retain(|_, session| {
-            let next = session.advance(now, shared);
-            wake = wake.into_iter().chain(next).min();
-            next.is_some()
-        });
-        self.wake = wake.into_iter().chain(shared.discovery.wake()).chain(self.census.wake()).min();
+        self.sessions.advance(now, |panel| panel.advance(now, shared));
+        self.wake =
+            self.sessions.next().into_iter().chain(shared.discovery.wake()).chain(self.census.wake()).min();
     }
 }
 
@@ -233,37 +230,33 @@ impl Message {
     }
 }
 
-fn strands(sessions: &mut BTreeMap<SessionId, Panel>) -> impl Iterator<Item = &mut Session> {
-    sessions.values_mut().flat_map(Panel::sessions)
-}
-
 impl Machine for Client {
     type Event = (SessionId, SessionEvent);
 
     fn handle(&mut self, now: Time, input: Input) {
         let late = self.wake.map_or(Duration::ZERO, |wake| now - wake);
         if late > OVERSLEPT {
-            strands(&mut self.sessions).for_each(|session| session.excuse(now));
+            self.sessions.strands().for_each(|session| session.excuse(now));
         }
         match input {
             Input::Message { from, message, .. } => self.on_message(now, from, message),
             Input::Lost(id) => {
                 self.shared.view.on_lost(id);
                 self.shared.discovery.on_lost(now, id);
-                strands(&mut self.sessions).for_each(|session| session.on_lost(now, &mut self.shared, id));
+                self.sessions.strands().for_each(|session| session.on_lost(now, &mut self.shared, id));
             }
             Input::Clogged(id) => drop(self.shared.outbox.clogged.insert(id)),
             Input::Cleared(id) => {
                 self.shared.outbox.clogged.remove(&id);
-                strands(&mut self.sessions).for_each(|session| session.on_cleared(now, id));
+                self.sessions.strands().for_each(|session| session.on_cleared(now, id));
             }
             Input::Found { shelf, cards } => {
                 self.shared.discovery.on_found(shelf, cards.as_ref().is_some_and(|cards| !cards.is_empty()));
                 cards.into_iter().flatten().for_each(|card| self.shared.view.read(now, card));
-                strands(&mut self.sessions).for_each(|session| session.on_view_changed(now));
+                self.sessions.strands().for_each(|session| session.on_view_changed(now));
             }
             Input::Computed(Computed::Sampled { session, position, token }) => {
-                if let Some(session) = self.sessions.get_mut(&session) {
+                if let Some(session) = self.sessions.stir(session) {
                     session.on_sampled(now, &mut self.shared, position, token);
                 }
             }
