@@ -2,6 +2,7 @@
 //! stop, every block gets a holder again, and every session must finish with exactly the right tokens.
 
 mod ambush;
+mod distance;
 mod liars;
 mod world;
 
@@ -11,7 +12,7 @@ use std::panic;
 use std::sync::Once;
 
 use rayon::prelude::*;
-use relay_protocol::{Span, Strategy};
+use relay_protocol::{Path, Span, Strategy};
 
 use self::ambush::Ambushes;
 use self::liars::Sleights;
@@ -102,7 +103,7 @@ pub fn trial(seed: u64, options: &Options) -> Result<Trial, ScenarioError> {
 
     // A verified session that lacks a second holder is told `capacity`, and waits for one.
     scenario.expect.capacity_stalls |= options.liars;
-    let problems = judge(&scenario, &history, options.all_promises);
+    let problems = judge(&scenario, &history, sim_options.run.strategy.path, options.all_promises);
     Ok(Trial { scenario, history, problems })
 }
 
@@ -141,7 +142,7 @@ fn restore_coverage(simulation: &mut Simulation, scenario: &Scenario, beyond: us
     }
 }
 
-fn judge(scenario: &Scenario, history: &History, all_promises: bool) -> Vec<String> {
+fn judge(scenario: &Scenario, history: &History, path: Path, all_promises: bool) -> Vec<String> {
     let violations = check(scenario, history).expect("the history is this scenario's");
     let broken = violations
         .iter()
@@ -151,6 +152,9 @@ fn judge(scenario: &Scenario, history: &History, all_promises: bool) -> Vec<Stri
         let how = match session.end {
             End::Done | End::Refused => return None,
             End::Failed => format!("failed ({})", session.error.as_deref().unwrap_or_default()),
+            End::Cancelled if path == Path::Client && distance::is_held_back(scenario, history, session) => {
+                return None;
+            }
             End::Cancelled => format!("is stuck (last told {:?})", session.notices.last()),
         };
         let (got, asked) = (session.tokens.len(), session.max_tokens);
