@@ -13,6 +13,8 @@ use crate::*;
 
 /// A peer that has become this much slower is left.
 const STRAGGLER: f32 = 1.4;
+/// But not over so little time a token, which on a small model is only noise.
+const NEGLIGIBLE_MS: f32 = 1.0;
 /// A detour that has not caught up by then is given up.
 const LONGEST_FILL: Duration = Duration::from_secs(30);
 /// How long a hop that was replaced serves on: once its replacement works, and at most.
@@ -30,8 +32,10 @@ impl Hop {
     /// Whether its peer is going, or has become slow.
     pub(super) fn is_failing(&self, view: &View) -> bool {
         view.get(self.peer()).is_some_and(|entry| {
+            let (step_ms, was_ms) = (entry.card.cost.step_ms, self.card.cost.step_ms);
             entry.card.state != PeerState::Serving
-                || entry.card.cost.step_ms > STRAGGLER * self.card.cost.step_ms
+                || step_ms > STRAGGLER * was_ms
+                    && f32::from(self.span.len()) * (step_ms - was_ms) > NEGLIGIBLE_MS
                 || view.record.has_failed_since(self.peer(), self.since)
         })
     }

@@ -10,6 +10,7 @@ use super::Session;
 use super::hop::{Hop, Inlet};
 use crate::client::Shared;
 use crate::price::Price;
+use crate::route::first_hole;
 use crate::time::{from_ms, to_ms};
 use crate::view::View;
 use crate::*;
@@ -141,12 +142,17 @@ impl Session {
             let took = usual - (its - befores) / 2.0 - self.travel_ms(&shared.view, before, hop);
             let promised = hop.promised_ms(shared);
             if took > TOO_SLOW * promised + SLACK_MS {
-                verdicts.push((hop.peer(), took - promised));
+                verdicts.push((hop.peer(), hop.span, took - promised));
             }
         }
-        for &(peer, drag_ms) in &verdicts {
+        for &(peer, span, drag_ms) in &verdicts {
             let is_most_of_the_wait = 2.0 * drag_ms * self.delivery.steps_per_s() > 1e3;
-            shared.view.record.mark(now, peer, drag_ms, is_most_of_the_wait);
+            // Where all holders are crowded, each is found slow in turn, and sessions would only swing between them.
+            let is_unmarked =
+                |card: &Card| card.contact.id != peer && shared.view.record.drag_ms(card.contact.id) == 0.0;
+            let others = shared.view.live().filter(|card| is_unmarked(card)).map(|card| card.span);
+            let has_better = first_hole(span, others).is_none();
+            shared.view.record.mark(now, peer, drag_ms, is_most_of_the_wait && has_better);
             self.moves.review_soon(now, &mut shared.dice);
         }
         !verdicts.is_empty()
