@@ -192,10 +192,11 @@ impl Mover {
 
     /// Gives up the blocks that it has, if any, for `span`.
     fn take(&mut self, now: Time, own: &mut Own, server: &mut Server, span: Span) {
-        let is_newcomer = own.card.span.is_empty() && own.view.live().any(|card| !card.span.is_empty());
+        let may_be_awaited = own.view.entries().any(|entry| !entry.card.span.is_empty());
         own.revise(now, |card| (card.span, card.state, card.next) = (span, PeerState::Loading, None));
         server.close_all(now, own);
-        if is_newcomer {
+        own.outbox.push(Output::Event(PeerEvent::Loading(span)));
+        if may_be_awaited {
             self.enter(Phase::Expected, now + WAITERS_WAIT);
         } else {
             self.load(own);
@@ -203,7 +204,6 @@ impl Mover {
     }
 
     fn load(&mut self, own: &mut Own) {
-        own.outbox.push(Output::Event(PeerEvent::Loading(own.card.span)));
         own.outbox.push(Output::Work(Work::Load(own.card.span)));
         self.phase = Phase::Loading;
     }

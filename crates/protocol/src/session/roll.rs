@@ -8,6 +8,7 @@ use std::time::Duration;
 use super::Session;
 use crate::client::{LATELY, Shared};
 use crate::route::holes;
+use crate::view::Entry;
 use crate::*;
 
 /// Time for a dial and an answer from across the world. With [`LATELY`], it is within the 5 s that are promised.
@@ -58,6 +59,18 @@ impl Session {
             } else if called.is_none() && (!is_new || within(lacking)) {
                 (*called, self.search.next_canvass) = (Some(now.max(shared.outbox.free_at())), now);
             }
+        }
+        // One that it has only just heard of is called at once, to answer in time.
+        let missing = self.roll.missing();
+        let is_uncalled = |entry: &Entry| {
+            let Card { contact, span, .. } = &*entry.card;
+            entry.is_serving()
+                && missing.iter().any(|missing| missing.overlaps(*span))
+                && !self.search.asked.contains_key(&contact.id)
+                && !self.search.is_dead(contact.id)
+        };
+        if !missing.is_empty() && shared.view.entries().any(is_uncalled) {
+            self.search.next_canvass = now;
         }
     }
 
