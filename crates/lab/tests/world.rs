@@ -88,6 +88,7 @@ fn hosts_share_out_one_world() {
         address: [10, 0, 0, nth].into(),
         region: ["us-east", "us-west", "europe", "asia"][usize::from(nth % 4)].into(),
         runs: if nth < 4 { vec![Kind::Peers] } else { vec![Kind::Peers, Kind::Clients] },
+        weight: if nth == 2 { 3 } else { 1 },
     };
     let hosts = (0..10).map(host).collect();
     let hosts = Hosts { port: 7000, real_delays: Default::default(), real_links: false, hosts };
@@ -108,6 +109,8 @@ fn hosts_share_out_one_world() {
     assert_eq!(parts.iter().map(|part| part.sessions.len()).sum::<usize>(), whole.sessions.len());
     assert_eq!(first_draws(&parts), first_draws(&[whole]));
     assert_eq!(parts.iter().map(|part| downs(part, 180_000).len()).sum::<usize>(), 57);
+    let peers = |nth: usize| parts[nth].peers.iter().filter(|line| line.ms < 0).count() as f64;
+    assert!((peers(2) / peers(6) - 3.0).abs() < 0.1, "europe's hosts have the weights 3 and 1");
     for (part, host) in parts.iter().zip(&hosts.hosts) {
         assert!(part.peers.iter().all(|line| line.region == host.region));
         assert!(part.sessions.iter().all(|session| session.region == host.region));

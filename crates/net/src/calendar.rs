@@ -1,7 +1,7 @@
 //! What time the swarm thinks it is.
 //!
 //! The DHT's entries are dated, so that old ones cannot be replayed. But a volunteer's clock may be a time zone
-//! off, or years. So nodes tell their callers the date, and each goes by the median of what it was told.
+//! off, or years. So nodes tell their callers the date, and each goes by what most have told it.
 
 use std::collections::VecDeque;
 use std::sync::{LazyLock, Mutex, MutexGuard};
@@ -38,18 +38,28 @@ impl Calendar {
         self.0.truncate(MOST_VOICES);
     }
 
-    /// The date to sign with: its own, unless most voices are against that.
+    /// The date to sign with: its own if that leads, and else the leading one that it was told first.
     pub fn date_s(&self, own_s: u64) -> u64 {
-        let told = self.0.iter().map(|(_, date_s, at)| date_s.saturating_add(at.elapsed().as_secs()));
-        let mut dates: Vec<u64> = told.collect();
-        dates.sort_unstable();
-        let against = dates.iter().filter(|&&date_s| !agree(date_s, own_s)).count();
-        if 2 * against > dates.len() { dates[dates.len() / 2] } else { own_s }
+        let leading = self.leading();
+        if leading.iter().any(|&date_s| agree(date_s, own_s)) {
+            own_s
+        } else {
+            *leading.last().unwrap_or(&own_s)
+        }
     }
 
     /// Its own clock always counts, so that liars cannot blind a node whose clock is right.
     pub fn is_current(&self, date_s: u64, own_s: u64) -> bool {
-        agree(date_s, own_s) || agree(date_s, self.date_s(own_s))
+        agree(date_s, own_s) || self.leading().into_iter().any(|other_s| agree(date_s, other_s))
+    }
+
+    /// The dates that most voices agree with. Wrong clocks are wrong in different ways, so a median could be one.
+    fn leading(&self) -> Vec<u64> {
+        let told = self.0.iter().map(|(_, date_s, at)| date_s.saturating_add(at.elapsed().as_secs()));
+        let dates: Vec<u64> = told.collect();
+        let support = |date_s: u64| dates.iter().filter(|&&other_s| agree(date_s, other_s)).count();
+        let most = dates.iter().copied().map(support).max();
+        dates.iter().copied().filter(|&date_s| Some(support(date_s)) == most).collect()
     }
 }
 
@@ -77,6 +87,12 @@ mod tests {
             assert!(agree(calendar.date_s(own_s), NOW) && calendar.is_current(NOW, own_s));
             assert!(!calendar.is_current(NOW - 3600, own_s));
         }
+    }
+
+    #[test]
+    fn a_tie_goes_to_the_node_that_was_joined_by() {
+        let calendar = told(&[(1, NOW), (2, NOW + 3600)]);
+        assert!(agree(calendar.date_s(NOW - DAY), NOW) && calendar.is_current(NOW, NOW + 3600));
     }
 
     #[test]

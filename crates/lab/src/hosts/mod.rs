@@ -55,6 +55,13 @@ pub struct Host {
     pub region: String,
     /// What it runs.
     pub runs: Vec<Kind>,
+    /// Its share beside the other hosts of its region, where machines differ.
+    #[serde(default = "one")]
+    pub weight: u8,
+}
+
+fn one() -> u8 {
+    1
 }
 
 /// What a host may run.
@@ -109,10 +116,11 @@ impl Hosts {
         Ok(hosts)
     }
 
-    /// The indices of those that run `kind`, in one region or in any.
+    /// The indices of those that run `kind`, in one region or in any, each as often as its weight.
     pub(crate) fn running(&self, kind: Kind, region: Option<&str>) -> Vec<usize> {
         let fits = |host: &Host| host.runs.contains(&kind) && region.is_none_or(|name| name == host.region);
-        (0..self.hosts.len()).filter(|&index| fits(&self.hosts[index])).collect()
+        let hosts = self.hosts.iter().enumerate().filter(|(_, host)| fits(host));
+        hosts.flat_map(|(index, host)| std::iter::repeat_n(index, host.weight.into())).collect()
     }
 }
 
