@@ -13,6 +13,7 @@ One file for each decision: the problem, the options with their numbers, and the
 | [recovery](recovery.md) | staged standbys for long sessions; what still breaks |
 | [placement](placement.md) | peers tile the model with their near and equally fast kin |
 | [discovery](discovery.md) | gossip first, the DHT second |
+| [cells](cells.md) | a large swarm splits into cells; 70, 700 and 7,000 peers, and the arithmetic for 100,000 |
 | [liars](liars.md) | verified sessions: two chains with no peer in common, an exam, and caches cut back |
 | [kernels](kernels.md) | our own arithmetic, in one order on every CPU |
 | [checkpoints](checkpoints.md) | real models under the same promise |

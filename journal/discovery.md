@@ -14,7 +14,7 @@ has to be seen, filled and told of within seconds.
 Peers need a view anyway, to place themselves. So they keep it fresh among themselves (`peer/gossip.rs`), and clients
 ask a peer. This was chosen by the arithmetic; a client that reads only the DHT was not run at full size.
 
-The DHT is still written and read. A client reads it when no peer answers in a second, when a block seems to have no
+The DHT is still written and read. A client reads it when two peers in a row do not answer, when a block seems to have no
 holder, and for `relay status`. Peers read a shelf now and then, which joins up halves that have lost each other.
 
 Gossip is about 7,000 of the main job's 135,000 messages a second.
@@ -22,7 +22,7 @@ Gossip is about 7,000 of the main job's 135,000 messages a second.
 ## What it leaves
 
 - **Cards in gossip are not signed**, only those in the DHT. A hostile peer can slander another, or invent some.
-- **A view is the whole swarm**, up to 2,048 cards. That will not do at ten times the size.
+- **A view was the whole swarm**, which would not do at ten times the size. It is now [one cell](cells.md).
 
 ## Wrong guesses
 

@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use rand::RngExt;
 use rand::seq::IteratorRandom;
 
 use super::Shared;
@@ -173,9 +174,13 @@ impl Shared {
             neighbours.choose(&mut self.dice),
             self.view.live().map(|card| &card.contact).choose(&mut self.dice).cloned(),
         ];
-        // Before it says that nobody answers, it must have tried every way in.
-        let ways_in =
-            if self.touch.is_quiet_for(now, ASK_HOLE_EVERY) { self.config.bootstrap.len() } else { 1 };
+        // Before it says that nobody answers, it must have tried every way in. Otherwise all the cells together
+        // trouble the bootstrap nodes no more than one would.
+        let ways_in = match self.view.cell().depth() {
+            _ if self.touch.is_quiet_for(now, ASK_HOLE_EVERY) => self.config.bootstrap.len(),
+            0 => 1,
+            depth => self.dice.random_ratio(1, 1 << depth).into(),
+        };
         for contact in
             asked.iter().flatten().chain(self.config.bootstrap.iter().sample(&mut self.dice, ways_in))
         {
