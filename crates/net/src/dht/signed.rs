@@ -39,7 +39,7 @@ impl Signed {
         Signed::dated(identity, card, calendar().date_s(unix_s()))
     }
 
-    pub(super) fn dated(identity: &Identity, card: Arc<Card>, signed_s: u64) -> Signed {
+    pub fn dated(identity: &Identity, card: Arc<Card>, signed_s: u64) -> Signed {
         let mut bytes = postcard::to_stdvec(&(&*card, signed_s)).expect("cards always encode");
         bytes.extend(identity.0.sign(&[DOMAIN, &bytes].concat()));
         Signed { card, bytes: bytes.into(), host: Host::default() }

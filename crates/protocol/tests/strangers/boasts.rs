@@ -43,3 +43,30 @@ fn a_peer_that_advertises_room_and_refuses_it_is_soon_not_asked() {
     }
     assert_eq!(asked, 1);
 }
+
+#[test]
+fn a_status_beyond_the_end_of_the_session_grants_nothing() {
+    let is_routed = |change: fn(&mut Status)| {
+        let mut bench = Bench::new();
+        let mut client = bench.client();
+        client.ask(Time::ZERO, Request::new(vec![1; 8], 100, Sampling::new(1, 0.0)));
+        while let Some(output) = client.poll_output() {
+            let answers = match output {
+                Output::Event((_, SessionEvent::Route(_))) => return true,
+                Output::Send { message: Message::Inputs { .. }, .. } => continue,
+                Output::Send { message, .. } => bench.say(node(1), message),
+                _ => continue,
+            };
+            for (_, mut message) in answers {
+                if let Message::Status(status) = &mut message {
+                    change(status);
+                }
+                client.handle(Time::ZERO, Input::Message { from: PEER, host: Host(0), message });
+            }
+        }
+        false
+    };
+    assert!(is_routed(|_| {}));
+    assert!(!is_routed(|status| status.received = u32::MAX));
+    assert!(!is_routed(|status| status.computed = u32::MAX));
+}
