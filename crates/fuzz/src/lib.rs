@@ -21,8 +21,8 @@ pub const TARGETS: [Target; 11] = [
     Target { name: "folder", feed: checkpoints::folder, most_mib: 32 },
     Target { name: "manifest", feed: checkpoints::manifest, most_mib: 80 },
     Target { name: "http", feed: http, most_mib: 8 },
-    Target { name: "peer", feed: swarm::attack_peers, most_mib: 4 },
-    Target { name: "client", feed: swarm::attack_client, most_mib: 4 },
+    Target { name: "peer", feed: swarm::attack_peers, most_mib: 2 },
+    Target { name: "client", feed: swarm::attack_client, most_mib: 2 },
 ];
 
 /// Something that takes hostile input.

@@ -77,29 +77,31 @@ fn float(which: u8) -> f32 {
 impl Forgery {
     /// `None` if what it makes is no message.
     fn apply(self, message: &Message) -> Option<Message> {
-        let mut fields = postcard::serialize_with_flavor(message, Fields::default()).ok()?;
-        let at = usize::from(self.field) % fields.len();
-        let number = postcard::from_bytes::<u64>(&fields[at]).unwrap_or_default();
+        let Fields { mut bytes, starts, .. } =
+            postcard::serialize_with_flavor(message, Fields::default()).ok()?;
+        let fields = |first: u16, count: usize| {
+            let first = usize::from(first) % starts.len();
+            starts[first]..starts.get(first + count).copied().unwrap_or(bytes.len())
+        };
+        let field = fields(self.field, 1);
+        let with = |count: u8| fields(self.field, 1 + usize::from(count));
+        let number = postcard::from_bytes::<u64>(&bytes[field.clone()]).unwrap_or_default();
         let encode = |number: u64| postcard::to_stdvec(&number).expect("a number always encodes");
-        let following = |count: u8| at + 1..fields.len().min(at + 1 + usize::from(count));
-        fields[at] = match self.change {
-            Change::Add(step) => encode(number.wrapping_add_signed(step.into())),
-            Change::Ones(bits) => encode(u64::MAX.unbounded_shr(64 - u32::from(bits % 65))),
-            Change::Float(which) => float(which).to_le_bytes().into(),
-            Change::Bytes(bytes) => bytes.into_iter().cycle().take(fields[at].len()).collect(),
-            Change::Copy(other) => fields[usize::from(other) % fields.len()].clone(),
-            Change::Cut(count) => {
-                fields.drain(following(count));
-                encode(number.saturating_sub(1))
-            }
+        let (old, new) = match self.change {
+            Change::Add(step) => (field, encode(number.wrapping_add_signed(step.into()))),
+            Change::Ones(bits) => (field, encode(u64::MAX.unbounded_shr(64 - u32::from(bits % 65)))),
+            Change::Float(which) => (field, float(which).to_le_bytes().into()),
+            Change::Bytes(new) => (field.clone(), new.into_iter().cycle().take(field.len()).collect()),
+            Change::Copy(other) => (field, bytes[fields(other, 1)].into()),
+            Change::Cut(count) => (with(count), encode(number.saturating_sub(1))),
             Change::Repeat(count) => {
-                [encode(number.wrapping_add(1)), fields[following(count)].concat()].concat()
+                let item = &bytes[field.end..with(count).end];
+                (field, [&encode(number.wrapping_add(1)), item].concat())
             }
             Change::Name(node) => {
-                let mut rest = fields.split_off(at).concat();
-                let name = rest.windows(32).position(|bytes| (0..NODES).any(|node| id(node).0 == bytes))?;
-                rest[name..][..32].copy_from_slice(&id(usize::from(node) % (NODES + 2)).0);
-                return postcard::from_bytes(&[fields.concat(), rest].concat()).ok();
+                let is_name = |bytes: &[u8]| (0..NODES).any(|node| id(node).0 == bytes);
+                let name = field.start + bytes[field.start..].windows(32).position(is_name)?;
+                (name..name + 32, id(usize::from(node) % (NODES + 2)).0.into())
             }
             Change::Values(more, last) => {
                 let mut message = message.clone();
@@ -111,38 +113,41 @@ impl Forgery {
                 return Some(message);
             }
         };
-        postcard::from_bytes(&fields.concat()).ok()
+        bytes.splice(old, new);
+        postcard::from_bytes(&bytes).ok()
     }
 }
 
-/// Postcard writes each number, tag and length in a call of its own.
+/// An encoding, and where its fields start. Postcard writes each number, tag and length in a call of its own.
 #[derive(Default)]
 struct Fields {
-    all: Vec<Vec<u8>>,
+    bytes: Vec<u8>,
+    starts: Vec<usize>,
     /// How many of the last are single bytes.
     run: usize,
 }
 
 impl Flavor for Fields {
-    type Output = Vec<Vec<u8>>;
+    type Output = Fields;
 
     fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
-        self.all.push(bytes.into());
+        self.starts.push(self.bytes.len());
+        self.bytes.extend(bytes);
         self.run = 0;
         Ok(())
     }
 
     fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
-        self.all.push(vec![byte]);
-        self.run += 1;
-        if self.run == RUN {
-            let run = self.all.split_off(self.all.len() - RUN).concat();
-            return self.try_extend(&run);
+        self.starts.push(self.bytes.len());
+        self.bytes.push(byte);
+        self.run = (self.run + 1) % RUN;
+        if self.run == 0 {
+            self.starts.truncate(self.starts.len() - (RUN - 1));
         }
         Ok(())
     }
 
-    fn finalize(self) -> postcard::Result<Self::Output> {
-        Ok(self.all)
+    fn finalize(self) -> postcard::Result<Fields> {
+        Ok(self)
     }
 }

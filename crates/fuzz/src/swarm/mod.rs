@@ -19,6 +19,8 @@ use self::nodes::{CLIENT, NODES, Swarm, id, said};
 
 /// What the last act set off has this many steps to go wrong in.
 const LAST_STEPS: u32 = 40;
+/// Sessions are the user's doing and each takes memory, so only with few of them does a limit show a leak.
+const MOST_ASKS: u32 = 6;
 
 #[derive(Arbitrary)]
 enum Act {
@@ -81,7 +83,8 @@ pub fn attack_client(input: &[u8]) {
 
 fn attack(input: &[u8], victims: Range<usize>) {
     let mut input = Unstructured::new(input);
-    let mut attack = Attack { swarm: Swarm::new(input.arbitrary().unwrap_or(0)), victims, heard: Vec::new() };
+    let mut attack =
+        Attack { swarm: Swarm::new(input.arbitrary().unwrap_or(0)), victims, heard: Vec::new(), asks: 0 };
     while !input.is_empty()
         && !attack.swarm.is_spent()
         && let Ok(act) = input.arbitrary()
@@ -97,6 +100,7 @@ struct Attack {
     victims: Range<usize>,
     /// Every honest message that a victim got, with its sender and receiver.
     heard: Vec<(NodeId, usize, Message)>,
+    asks: u32,
 }
 
 impl Attack {
@@ -107,7 +111,9 @@ impl Attack {
         match act {
             Act::Pass(steps) => self.pass(steps.into()),
             Act::Freeze(quarters) => swarm.now += Duration::from_millis(250) * quarters.into(),
+            Act::Ask { .. } if self.asks == MOST_ASKS => {}
             Act::Ask { prompt, max_tokens, caller_chooses, verified } => {
+                self.asks += 1;
                 let request =
                     Request::new((0..prompt.into()).collect(), max_tokens.into(), Sampling::new(7, 0.8));
                 swarm.on_client(|client, now| {
