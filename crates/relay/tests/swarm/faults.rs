@@ -40,7 +40,10 @@ fn a_frozen_peer_is_replaced_and_serves_again_after_waking_with_old_state() {
     session.take_tokens(20);
     back[0].process.kill();
     let killed = Instant::now();
-    session.until_through(&sleeper);
+    // It may have gone back to the sleeper of its own accord.
+    if !session.uses(&sleeper) {
+        session.until_through(&sleeper);
+    }
     assert!(session.take_tokens(1).at.duration_since(killed) <= LONGEST_PAUSE);
     session.finish();
 }
