@@ -7,6 +7,8 @@ use crate::{Rows, Time, Urgency};
 
 /// Lazy rows wait until there are this many. Fewer messages, against more to catch up on in a repair.
 const LAZY_ROWS: u32 = 16;
+/// A stream sends no more than this much of its limit at once, or a dozen together would clog their receiver.
+const LONGEST_BURST_MS: f32 = 100.0;
 
 /// How much of a tape has been sent, and how the rest is to go.
 #[derive(Clone, Copy, Debug)]
@@ -39,10 +41,10 @@ impl Feed {
 
     /// As many of those as there is `room` for.
     pub fn take_bulk(&mut self, now: Time, tape: &Tape, room: u32, position_bytes: u32) -> Option<Rows> {
-        let count = self.backlog(tape).min(room);
+        let row_ms = transfer_ms(tape.row_bytes(position_bytes), self.mbit);
+        let count = self.backlog(tape).min(room).min(((LONGEST_BURST_MS / row_ms) as u32).max(2 * LAZY_ROWS));
         (count > 0 && self.has_bulk(tape) && now >= self.rested).then(|| {
-            self.rested =
-                now + from_ms(count as f32 * transfer_ms(tape.row_bytes(position_bytes), self.mbit));
+            self.rested = now + from_ms(count as f32 * row_ms);
             self.take(tape, count)
         })
     }

@@ -3,6 +3,7 @@
 mod agenda;
 mod census;
 mod discovery;
+mod downlink;
 mod touch;
 
 use std::sync::Arc;
@@ -13,6 +14,7 @@ use rand::SeedableRng;
 use self::agenda::Agenda;
 use self::census::Census;
 pub(crate) use self::discovery::Discovery;
+use self::downlink::Downlink;
 pub(crate) use self::touch::{LATELY, Touch};
 use crate::outbox::Outbox;
 use crate::session::Panel;
@@ -41,6 +43,7 @@ pub(crate) struct Shared {
     pub view: View,
     pub discovery: Discovery,
     pub touch: Touch,
+    pub downlink: Downlink,
     pub outbox: Outbox<(SessionId, SessionEvent)>,
     pub dice: Dice,
     pub seal: Seal,
@@ -71,6 +74,7 @@ impl Client {
             outbox,
             dice,
             seal,
+            downlink: Downlink::default(),
             sessions: 0,
             epoch: 0,
         };
@@ -151,6 +155,13 @@ impl Client {
         let shared = &mut self.shared;
         if message.is_answer() && self.companion != Some(from) {
             shared.touch.on_answer(now);
+        }
+        if matches!(message, Message::Outputs { .. }) {
+            shared.downlink.on_rows(
+                now,
+                shared.config.link,
+                message.charged_bytes(shared.config.position_bytes),
+            );
         }
         let session = match &message {
             Message::Outputs { key, .. } | Message::Refused { key, .. } | Message::Alarm { key, .. } => {

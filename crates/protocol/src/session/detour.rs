@@ -44,8 +44,12 @@ impl Hop {
 impl Session {
     /// Opens the detours that are worth having.
     pub(super) fn plan_detours(&mut self, now: Time, shared: &mut Shared) {
-        if self.delivery.delivered == 0 || !self.is_whole() {
+        if !self.is_whole() {
             return;
+        }
+        // A long prompt is at risk from its first token on, so its standbys fill behind it.
+        if self.delivery.delivered == 0 {
+            return self.add_standbys(now, shared);
         }
         if shared.config.strategy.races {
             self.rescue(now, shared);

@@ -19,10 +19,6 @@ use crate::*;
 
 /// How often the view is looked through while some blocks have no candidate.
 const LOOK_EVERY: Duration = Duration::from_millis(200);
-/// A newcomer that is turned away tries again ever more slowly, or a crowd of them would swamp every peer with asking.
-const PAUSE_A_REBUFF: Duration = Duration::from_millis(15);
-const FREE_REBUFFS: u32 = 8;
-const LONGEST_PAUSE: Duration = Duration::from_millis(600);
 const CANVASS_EVERY: Duration = Duration::from_secs(1);
 /// How many holders of each block a canvass asks, unless a session under way has found none with room.
 const CANVASSED: u16 = 5;
@@ -72,8 +68,7 @@ impl Session {
         let mut lacking = Vec::new();
         if self.delivery.delivered == 0 {
             lacking = self.fill(now, shared, self.all_blocks(), Purpose::Start);
-            self.search.next_look =
-                now + (PAUSE_A_REBUFF * self.search.rebuffs.saturating_sub(FREE_REBUFFS)).min(LONGEST_PAUSE);
+            self.search.next_look = now + self.pause_between_tries();
         } else {
             // What is left of a repair that was partly refused may be planned again, or it would end in slivers.
             let settled = self.chain().filter(|hop| !hop.is_unused_repair()).map(|hop| hop.span);
@@ -100,6 +95,11 @@ impl Session {
             Ok(choice) => choice,
             Err(lacking) => return lacking,
         };
+        self.search.has_only_scraps = !self.delivery.is_routed() && self.is_scraps(shared, &choice);
+        if self.search.has_only_scraps {
+            self.close_where(now, shared, |_| true);
+            return Vec::new();
+        }
         let is_kept = |epoch| choice.hops.iter().any(|hop| hop.epoch == Some(epoch));
         self.close_where(now, shared, |hop| {
             hop.is_main() && span.covers(hop.span) && !is_kept(hop.key.epoch)

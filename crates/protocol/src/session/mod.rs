@@ -11,6 +11,7 @@
 
 mod chain;
 mod choice;
+mod crowd;
 mod delivery;
 mod detour;
 mod home;

@@ -81,7 +81,7 @@ impl Moves {
 }
 
 /// What a token takes the sessions that the peers serve, going by their cards.
-fn usual_token_ms(view: &View) -> Option<f32> {
+pub(super) fn usual_token_ms(view: &View) -> Option<f32> {
     let (hops, steps_per_s) =
         view.live().fold((0.0, 0.0), |sum, card| (sum.0 + f32::from(card.hops), sum.1 + card.steps_per_s));
     (steps_per_s > 0.0).then(|| 1e3 * hops / steps_per_s)

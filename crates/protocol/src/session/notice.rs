@@ -25,10 +25,6 @@ const REFUSAL_WAIT: Duration = Duration::from_secs(3);
 const CRUSH_WAIT: Duration = Duration::from_secs(15);
 /// A session gets its first token or a refusal within 30 s.
 const FIRST_TOKEN_WAIT: Duration = Duration::from_secs(28);
-/// A newcomer that has been refused this many hops gives up, if the share of some block's cache that it may have is
-/// less than this.
-const MOST_REBUFFS: u32 = 12;
-const CROWDED: f32 = 0.04;
 const RETRY_AFTER: Duration = Duration::from_secs(5);
 
 impl Session {
@@ -81,9 +77,8 @@ impl Session {
             is_new && now - delivery.waiting_since >= FIRST_TOKEN_WAIT && delivery.alarm().is_some();
         let busy = |full| GenerateError::Busy { full, retry_after: RETRY_AFTER };
         if !delivery.is_routed()
-            && self.search.rebuffs > MOST_REBUFFS
             && now - delivery.waiting_since >= REFUSAL_WAIT
-            && let Some(full) = self.crowded(shared)
+            && let Some(full) = self.hopeless_block(&shared.view)
         {
             return Some(busy(full));
         }
@@ -101,22 +96,6 @@ impl Session {
             Stall::NoHolder(missing) => GenerateError::NoHolder { missing },
             Stall::Repairing => busy(self.all_blocks()),
         })
-    }
-
-    /// A block whose holders together have next to no room for newcomers.
-    fn crowded(&self, shared: &Shared) -> Option<Span> {
-        let mut spare = vec![0.0; self.blocks.into()];
-        for card in shared.view.entries().filter(|entry| entry.is_serving()).map(|entry| &entry.card) {
-            let free = if card.may_free_up { card.cache_positions } else { card.free_positions };
-            let room = (free as f32 - card.kept_from(Claim::New)).max(0.0);
-            spare[card.span.indices()]
-                .iter_mut()
-                .for_each(|sum| *sum += room - CROWDED * card.cache_positions as f32);
-        }
-        self.all_blocks()
-            .blocks()
-            .find(|&block| spare[usize::from(block)] < 0.0)
-            .map(|block| Span::new(block, block + 1))
     }
 
     /// Whether the holders of `full` have the cache, and only keep newcomers out while they serve repairs or try strangers.

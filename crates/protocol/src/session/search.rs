@@ -34,6 +34,8 @@ pub(super) struct Search {
     pub silences: u32,
     /// How many hops it has been refused in all.
     pub rebuffs: u32,
+    /// The best chain that it last found was not worth taking.
+    pub has_only_scraps: bool,
     refusals: u32,
     /// How many sessions were on the busiest peer that this one has had to leave.
     pub herd: u16,

@@ -62,7 +62,7 @@ impl Session {
             Recovery::Staged | Recovery::Primed => Claim::Staged,
             Recovery::Twin => Claim::Twin,
         };
-        let rows = self.confirmed() as f32;
+        let rows = self.tapes[&0].end() as f32;
         for hop in self.hops.iter_mut().filter(|hop| matches!(hop.role, Role::Standby(_))) {
             hop.is_saved_ahead |=
                 rows * hop.card.link.up_ms(shared.config.position_bytes) > LONGEST_OWED_TAPE_MS;
@@ -94,6 +94,6 @@ impl Session {
         // All of a peer's sessions are lost with it, and queue behind each other at the other holders.
         let herd = 1.0
             + f32::from(shared.view.get(hop.peer()).map_or(0, |entry| entry.card.hops)) / SESSIONS_A_QUEUE;
-        herd * self.confirmed() as f32 * (send_ms + f32::from(hop.span.len()) * hop.card.cost.position_ms)
+        herd * self.tapes[&0].end() as f32 * (send_ms + f32::from(hop.span.len()) * hop.card.cost.position_ms)
     }
 }

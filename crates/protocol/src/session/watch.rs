@@ -80,7 +80,8 @@ impl Session {
                     hop.inlet = Inlet::Nobody;
                 }
             }
-            hop.is_warm = status.received + (confirmed / 2).max(WARM_LAG) >= confirmed;
+            let rows = confirmed.max(self.request.prompt.len() as u32);
+            hop.is_warm = status.received + (rows / 2).max(WARM_LAG) >= rows;
             is_news |=
                 self.find_lost_copies(index, status) | self.find_lost_inputs(now, shared, index, at, fed);
         }
@@ -161,7 +162,7 @@ impl Session {
         for index in (0..self.hops.len()).rev() {
             let hop = &self.hops[index];
             let owed = hop.owes_since.filter(|_| hop.role != Role::Resting);
-            let Some(waited) = owed.map(|since| now - since) else { continue };
+            let Some(waited) = owed.map(|since| now - (since + shared.downlink.lag(now))) else { continue };
             let is_silent =
                 waited >= self.patience(shared, hop) || !hop.is_granted && self.search.is_dead(hop.peer());
             let is_late = may_suspect && hop.is_filled && waited >= self.suspicion(shared, hop);

@@ -18,7 +18,7 @@ const BULK_SLICE: Duration = Duration::from_millis(20);
 const FILLED_LAG: u32 = 4;
 /// How long the client may take to fill its standbys itself.
 const STANDBY_FILL_S: f32 = 20.0;
-/// The share of the client's downlink that all copies together may take.
+/// The share of the client's downlink that the chain's copies together may take. Standbys' get less.
 const COPIES_DOWNLINK: f32 = 0.5;
 /// A peer with no sessions has no steps to hold up, so a stream may take this much more of its downlink.
 const IDLE_DOWNLINK: f32 = 0.4;
@@ -96,7 +96,8 @@ impl Session {
             let (urgency, share) = match is_awaited || self.is_timed(hop) {
                 true => (hop.feed.urgency, hop.feed.urgency.downlink_share()),
                 false => {
-                    (Urgency::Lazy, COPIES_DOWNLINK * f32::from(hop.span.len()) / f32::from(self.blocks))
+                    let share = if hop.is_main() { COPIES_DOWNLINK } else { COPIES_DOWNLINK / 3.0 };
+                    (Urgency::Lazy, share * f32::from(hop.span.len()) / f32::from(self.blocks))
                 }
             };
             outlets.push(Outlet {
@@ -216,7 +217,7 @@ impl Session {
     /// Whether the client's uplink, which a ring leaves idle, could soon fill a standby for every hop.
     fn can_feed_standbys(&self, shared: &Shared) -> bool {
         let row_ms = shared.config.link.up_ms(shared.config.position_bytes) * self.chain().count() as f32;
-        let rows = self.confirmed() as f32 + STANDBY_FILL_S * self.delivery.steps_per_s();
+        let rows = self.tapes[&0].end() as f32 + STANDBY_FILL_S * self.delivery.steps_per_s();
         self.path != Path::Client && shared.sessions as f32 * rows * row_ms < STANDBY_FILL_S * 1e3
     }
 }

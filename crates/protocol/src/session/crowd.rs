@@ -1,0 +1,76 @@
+//! How a newcomer behaves when the swarm is nearly full.
+//!
+//! The last room is scraps: a few blocks each, on slow peers all over the world. A chain of those is twice as slow as
+//! any other, and takes the room that repairs need. And a crowd that kept asking for it would swamp every peer.
+
+use std::time::Duration;
+
+use super::Session;
+use super::choice::Choice;
+use super::moves::usual_token_ms;
+use crate::client::Shared;
+use crate::price::Price;
+use crate::view::View;
+use crate::*;
+
+/// The share of some block's cache that is left for newcomers, once the swarm counts as crowded, and as full.
+const CROWDED: f32 = 0.12;
+const FULL: f32 = 0.04;
+/// In a crowded swarm, a chain that is this much slower than the usual is not taken.
+const SCRAPS: f32 = 1.35;
+/// In a full one a newcomer gives up once it has been refused this many hops.
+const MOST_REBUFFS: u32 = 12;
+/// Beyond the first few, each refusal puts its next try off by this much more.
+const FREE_REBUFFS: u32 = 8;
+const PAUSE_A_REBUFF: Duration = Duration::from_millis(15);
+const LONGEST_PAUSE: Duration = Duration::from_millis(600);
+
+impl Choice {
+    /// What a token should take round these hops.
+    pub fn token_ms(&self, position_bytes: u32) -> f32 {
+        let befores = self.hops.last().into_iter().chain(&self.hops);
+        let links = befores.zip(&self.hops).map(|(before, hop)| {
+            let price = Price::of(&hop.card, hop.card.steps_per_s, position_bytes);
+            let travel = Place::round_trip_ms(before.card.place, hop.card.place) / 2.0;
+            travel + price.fixed + price.per_block * f32::from(hop.span.len())
+        });
+        links.sum()
+    }
+}
+
+impl Session {
+    /// Whether a newcomer does better to come back later than to take this chain.
+    pub(super) fn is_scraps(&self, shared: &Shared, choice: &Choice) -> bool {
+        let is_slow = |usual_ms: f32| choice.token_ms(shared.config.position_bytes) > SCRAPS * usual_ms;
+        usual_token_ms(&shared.view).is_some_and(is_slow)
+            && self.scarce_block(&shared.view, CROWDED).is_some()
+    }
+
+    /// How long a newcomer waits before its next try.
+    pub(super) fn pause_between_tries(&self) -> Duration {
+        let pause = PAUSE_A_REBUFF * self.search.rebuffs.saturating_sub(FREE_REBUFFS);
+        if self.search.has_only_scraps { LONGEST_PAUSE } else { pause.min(LONGEST_PAUSE) }
+    }
+
+    /// The block that shows a newcomer that further tries are in vain.
+    pub(super) fn hopeless_block(&self, view: &View) -> Option<Span> {
+        if self.search.has_only_scraps {
+            return self.scarce_block(view, CROWDED);
+        }
+        (self.search.rebuffs > MOST_REBUFFS).then(|| self.scarce_block(view, FULL))?
+    }
+
+    /// A block whose holders together have less than this `share` of their cache for newcomers.
+    fn scarce_block(&self, view: &View, share: f32) -> Option<Span> {
+        let mut spare = vec![0.0; self.blocks.into()];
+        for card in view.entries().filter(|entry| entry.is_serving()).map(|entry| &entry.card) {
+            let free = if card.may_free_up { card.cache_positions } else { card.free_positions };
+            let room = (free as f32 - card.kept_from(Claim::New)).max(0.0);
+            spare[card.span.indices()]
+                .iter_mut()
+                .for_each(|sum| *sum += room - share * card.cache_positions as f32);
+        }
+        let block = self.all_blocks().blocks().find(|&block| spare[usize::from(block)] < 0.0)?;
+        Some(Span::new(block, block + 1))
+    }
+}
