@@ -16,6 +16,7 @@ use libp2p::swarm::{
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::boxed::Boxed;
 use crate::address::is_circuit;
 use crate::transport::OwnPort;
 
@@ -68,7 +69,7 @@ impl<B> Gate<B> {
 }
 
 impl<B: NetworkBehaviour> NetworkBehaviour for Gate<B> {
-    type ConnectionHandler = Either<THandler<B>, dummy::ConnectionHandler>;
+    type ConnectionHandler = Either<Boxed<THandler<B>>, dummy::ConnectionHandler>;
     type ToSwarm = B::ToSwarm;
 
     fn handle_established_inbound_connection(
@@ -81,7 +82,9 @@ impl<B: NetworkBehaviour> NetworkBehaviour for Gate<B> {
         if !self.admits(connection, local, Endpoint::Listener) {
             return Ok(Either::Right(dummy::ConnectionHandler));
         }
-        self.inner.handle_established_inbound_connection(connection, peer, local, remote).map(Either::Left)
+        self.inner
+            .handle_established_inbound_connection(connection, peer, local, remote)
+            .map(|handler| Either::Left(Boxed(handler.into())))
     }
 
     /// libp2p asks this right before each dial.
@@ -115,7 +118,7 @@ impl<B: NetworkBehaviour> NetworkBehaviour for Gate<B> {
         }
         self.inner
             .handle_established_outbound_connection(connection, peer, address, role, port)
-            .map(Either::Left)
+            .map(|handler| Either::Left(Boxed(handler.into())))
     }
 
     fn on_swarm_event(&mut self, mut event: FromSwarm) {
@@ -158,7 +161,7 @@ impl<B: NetworkBehaviour> NetworkBehaviour for Gate<B> {
         event: THandlerOutEvent<Self>,
     ) {
         let Either::Left(event) = event;
-        self.inner.on_connection_handler_event(peer, connection, event);
+        self.inner.on_connection_handler_event(peer, connection, *event);
     }
 
     fn poll(&mut self, cx: &mut Context<'_>) -> Poll<ToSwarm<B::ToSwarm, THandlerInEvent<Self>>> {
@@ -166,7 +169,7 @@ impl<B: NetworkBehaviour> NetworkBehaviour for Gate<B> {
             if let ToSwarm::Dial { opts } = &action {
                 self.claim(opts.connection_id());
             }
-            action.map_in(Either::Left)
+            action.map_in(|event| Either::Left(event.into()))
         })
     }
 }

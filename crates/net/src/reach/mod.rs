@@ -5,6 +5,7 @@
 //! moves over. A node that meets no guest does none of this.
 
 mod behaviours;
+mod boxed;
 mod gate;
 mod guest;
 mod probe;
