@@ -71,7 +71,7 @@ looks empty, and a lookup that finds nothing asks some 25 nodes.
 
 ## Not done
 
-There is no NAT traversal: a peer must be reachable where it listens, or at a forwarded port. Addresses are IPs,
-not names. The timer for systems without `timerfd` has not been run.
+Addresses are IPs, not names. The timer for systems without `timerfd` has not been run.
 
 Noise and yamux have since become our own, which replaced the pump and the waiting pings: see [cpu.md](cpu.md).
+Peers behind routers came later too: see [routers.md](routers.md).
