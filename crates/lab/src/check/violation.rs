@@ -118,12 +118,13 @@ impl Facts<'_> {
         }
     }
 
-    /// Whatever kept a peer from doing its part while it was in the route in force, during `window`.
+    /// Whatever kept a peer from doing its part while it was in the route in force or its witness, during `window`.
     pub(super) fn mishaps(&self, session: &Session, window: Range<Ms>) -> Vec<(Ms, String)> {
         let mut mishaps = Vec::new();
         for (route, in_force) in session.routes_in(window) {
             let meets = |period: &Range<Ms>| period.start <= in_force.end && in_force.start < period.end;
-            for hop in &route.chain {
+            let witness = session.witnesses.iter().rfind(|witness| witness.ms <= in_force.start);
+            for hop in route.chain.iter().chain(witness.into_iter().flat_map(|witness| &witness.chain)) {
                 let peer = &hop.peer;
                 for (line, _) in self.timeline.states(peer).filter(|(_, period)| meets(period)) {
                     if hop.start < line.served().start || line.served().end < hop.end {

@@ -3,7 +3,7 @@
 use relay_lab::check::Promise::{Covered, Exact, ExistingFirst, Explicit, InOrder, Survives};
 use relay_lab::check::check;
 use relay_lab::history::Reason::{Capacity, NoHolder, Repairing};
-use relay_lab::history::{End, Fault, FaultKind, PeerState};
+use relay_lab::history::{End, Fault, FaultKind, PeerState, Route};
 
 use crate::story::{END, Story};
 
@@ -139,6 +139,19 @@ fn no_holder_needs_a_hole() {
         .told(3_000, Repairing)
         .told(8_000, NoHolder)
         .breaks(Explicit, 8_000);
+}
+
+#[test]
+fn a_witness_that_freezes_makes_repairing_true_but_leaves_the_clock_running() {
+    let witnessed = |ms| {
+        let mut story = waits_until(ms);
+        let chain = vec![("spare".into(), 12, 24).into()];
+        story.with(|session| session.witnesses.push(Route { ms: 0, chain })).told(5_000, Repairing);
+        story
+    };
+    witnessed(9_000).breaks(Explicit, 5_000);
+    witnessed(9_000).change(4_000, "spare", PeerState::Frozen, [12, 24]).keeps_all();
+    witnessed(14_000).change(4_000, "spare", PeerState::Frozen, [12, 24]).breaks(Survives, 11_000);
 }
 
 #[test]
