@@ -8,6 +8,7 @@ use rustc_hash::FxHashSet;
 use crate::client::Shared;
 use crate::session::Session;
 use crate::session::hop::{Hop, Inlet};
+use crate::session::stripe::Stripe;
 use crate::*;
 
 /// How many of the hops that have been in its chain it remembers. The oldest are forgotten.
@@ -165,7 +166,8 @@ impl Session {
         for hop in &mut self.hops {
             let key = shared.next_key(self.id);
             hop.cut = Some(Cut { hop: std::mem::replace(&mut hop.key, key), position });
-            (hop.received, hop.inlet, hop.feed.until) = (hop.received.min(position), Inlet::Nobody, 0);
+            (hop.received, hop.computed) = (hop.received.min(position), hop.computed.min(position));
+            (hop.inlet, hop.feed.until, hop.stripe) = (Inlet::Nobody, 0, Stripe::default());
             (hop.asked, hop.copy, hop.unchecked) = (None, None, None);
         }
         (self.delivery, self.doubt) = (self.delivery.afresh(), None);
