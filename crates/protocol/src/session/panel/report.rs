@@ -48,7 +48,7 @@ impl Panel {
 
     /// The gravest stall of the strands that the next token still waits for.
     fn report_stall(&mut self, now: Time, shared: &mut Shared) {
-        let awaited = self.strands.iter().filter(|strand| strand.vote().is_none());
+        let awaited = self.strands.iter().filter(|strand| !strand.session.delivery.is_sampling);
         let stall =
             awaited.filter_map(|strand| strand.session.delivery.notice).max_by_key(|stall| match stall {
                 Stall::Repairing => 0,
