@@ -25,6 +25,8 @@ pub(crate) struct Panel {
     /// How many strands must agree. There are more only while a dispute is being settled.
     quorum: usize,
     strands: Vec<Strand>,
+    /// A verified session has yet to have all its chains at once.
+    is_gathering: bool,
     /// The strands have agreed, and the token is being picked.
     is_sampling: bool,
     /// The stall that the user was last told of.
@@ -51,6 +53,7 @@ impl Panel {
             id,
             quorum,
             strands: (0..quorum).map(strand).collect(),
+            is_gathering: request.verified,
             is_sampling: false,
             notice: None,
             is_rerouted: false,
@@ -91,6 +94,9 @@ impl Panel {
             self.judge(now, shared);
             self.sample_if_agreed(now, shared);
         }
+        if self.is_gathering {
+            self.gather(now);
+        }
         let mut wake = self.hearing.filter(|&end| end > now);
         for index in 0..self.strands.len() {
             if self.exam.is_some() && now >= self.strands[index].session.tend_at() {
@@ -127,6 +133,18 @@ impl Panel {
     /// All strands have the same tokens, so any can speak for the session.
     fn lead(&self) -> &Session {
         &self.strands[0].session
+    }
+
+    /// Holds the prompt back until every chain is whole, as a session that is refused should cost nobody any work.
+    fn gather(&mut self, now: Time) {
+        let is_gathering = self.sessions().any(|session| !session.is_whole());
+        self.is_gathering = is_gathering;
+        for session in self.sessions() {
+            let is_held = is_gathering && session.is_whole();
+            if std::mem::replace(&mut session.delivery.is_held, is_held) != is_held {
+                session.tend_by(now);
+            }
+        }
     }
 
     /// Asks for the next token to be picked, if enough strands have the same output. The others have had their say.
