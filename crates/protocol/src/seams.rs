@@ -1,18 +1,18 @@
 //! The boundaries at which peers like their spans to begin and end.
 //!
 //! Spans that end where many others begin make chains with no slivers, and a lost hop has holders that take its
-//! place one for one. An even grid would waste up to a cell of every span. Uneven cells give each length some places
+//! place one for one. An even grid would waste up to a whole step of it in every span. Uneven steps give each length some places
 //! where it fits, or misses by one.
 
 use crate::Span;
 
 /// The blocks from each seam to the next, over and over.
-const CELLS: [u16; 6] = [4, 3, 4, 4, 5, 4];
+const STEPS: [u16; 6] = [4, 3, 4, 4, 5, 4];
 
 /// The longest part of `span` that runs from one seam to another, in a model of `blocks`. It may be empty.
 pub(crate) fn core(span: Span, blocks: u16) -> Span {
     let all =
-        CELLS.iter().cycle().scan(0u16, |end, &cell| Some(std::mem::replace(end, end.saturating_add(cell))));
+        STEPS.iter().cycle().scan(0u16, |end, &step| Some(std::mem::replace(end, end.saturating_add(step))));
     let mut seams =
         all.take_while(|&seam| seam < blocks).chain([blocks]).skip_while(|&seam| seam < span.start);
     let start = seams.next().unwrap_or(blocks);

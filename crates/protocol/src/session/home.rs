@@ -13,7 +13,7 @@ use crate::*;
 /// How long a hop is waited for.
 const LONGEST_REST: Duration = Duration::from_secs(90);
 /// For this long a return is likely enough that the stand-ins are given no standbys of their own.
-const SOON_BACK_S: f32 = 8.0;
+const SOON_BACK: Duration = Duration::from_secs(3);
 
 impl Hop {
     /// Keeps a former hop's caches, and asks nothing of it.
@@ -57,7 +57,7 @@ impl Session {
         self.hops.iter().any(|hop| {
             matches!(hop.role, Role::Suspect | Role::Resting)
                 && hop.span.covers(stand_in.span)
-                && (now - hop.since).as_secs_f32() < SOON_BACK_S
+                && now - hop.since < SOON_BACK
         })
     }
 }

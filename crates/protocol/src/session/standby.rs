@@ -12,12 +12,12 @@ use crate::config::transfer_ms;
 use crate::*;
 
 /// A hop gets a standby once replaying into a stranger would take longer than this.
-const LONGEST_COLD_REPLAY_MS: f32 = 500.0;
+const LONGEST_COLD_REPLAY_MS: f32 = 400.0;
 /// For each this many sessions on a lost peer, one is expected to be ahead in line at the replacement.
 const SESSIONS_A_QUEUE: f32 = 32.0;
 /// A standby that is called on owes the client the tapes that it has made, for a whole herd. Those that would take
 /// longer than this to send, it sends ahead.
-const LONGEST_OWED_TAPE_MS: f32 = 1400.0;
+const LONGEST_OWED_TAPE_MS: f32 = 1000.0;
 const LOOK_EVERY_S: f32 = 3.0;
 /// Where many say no, the swarm has none to spare, and asking costs it dials. So the look after a refusal comes this
 /// soon, and that much later for each other that is remembered.
