@@ -10,8 +10,12 @@ One file for each decision: the problem, the options with their numbers, and the
 | [path](path.md) | a ring of peers, rather than a relay or a star through the client |
 | [bursts](bursts.md) | peers refuse catching up that would wait, and repairs spread by the size of their herd |
 | [levers](levers.md) | what each lever of pace is worth, and how it holds in other worlds |
-| [recovery](recovery.md) | staged standbys for long sessions; what still breaks |
+| [pace](pace.md) | sessions that are behind the swarm's usual pace get the fast peers' room |
+| [recovery](recovery.md) | cold, striped, staged, primed or twin; where each scenario of faults stands |
+| [herds](herds.md) | primed standbys on idle peers, alarms, a second replay, and going back |
+| [overload](overload.md) | headroom that follows the crowd, and no chains of scraps |
 | [placement](placement.md) | peers tile the model with their near and equally fast kin |
+| [seams](seams.md) | spans begin and end on an uneven grid |
 | [discovery](discovery.md) | gossip first, the DHT second |
 | [cells](cells.md) | a large swarm splits into cells; 70, 700 and 7,000 peers, and the arithmetic for 100,000 |
 | [liars](liars.md) | verified sessions: two chains with no peer in common, an exam, and caches cut back |

@@ -24,15 +24,6 @@ of which 6 s or more is loading.
   Sixty peers that joined at once had 3 to 7 holders a block after 25 s, and a lower threshold made it worse.
 - **That a larger bonus for tiling would save hops.** From 0.02 to 0.4 it saved a tenth of a hop in eleven.
 
-## What is left
+## What came next
 
-- Chains use about 89% of the spans that they pass through. Perfect tiling would save a hop, some 25 ms.
-- **The last block fills first.** Spans are laid from the front and cannot overhang, so block 95 has the fewest holders.
-  It is what first refuses sessions at 3,000, and it probably caps `overload.toml` too.
-
-## Joiners in a herd
-
-Sixty peers that join at once should have 4 to 6 holders a block after 25 s. On 20 of 60 seeds they had not: those that
-were outbid all chose the same span again, until their five choices ran out. Each now takes a random number of its rivals
-to have picked first, and 3 of 200 seeds miss. One miss was a peer that left a thin span because of others' intents, so a
-move must now pay without those too; the rate stayed 3 of 200.
+Chains used about 89% of the spans that they passed through, and the last block filled first. `seams.md` is about both.
