@@ -20,9 +20,9 @@ const SLOWER: f32 = 1.3;
 const LAPS: u32 = 8;
 /// How soon it is looked at again. That grows fourfold whenever a timing finds nobody to blame.
 const FIRST_PAUSE: Duration = Duration::from_secs(5);
-/// A hop is marked if it usually takes this many times its price, and so many ms more.
-const TOO_SLOW: f32 = 2.0;
-const SLACK_MS: f32 = 40.0;
+/// A hop is marked if it usually takes this many times its price, and so many ms more. A busy honest peer often takes twice.
+const TOO_SLOW: f32 = 3.0;
+const SLACK_MS: f32 = 90.0;
 /// A copy that is further behind is not hurried just to be timed.
 const MOST_LAG: u32 = 64;
 /// After so long a wait on a whole chain, it looks for the hop that holds the token up.
