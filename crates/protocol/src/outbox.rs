@@ -7,6 +7,9 @@ use rustc_hash::FxHashSet;
 
 use crate::{Contact, Link, MAX_FRAME_BYTES, Message, NodeConfig, NodeId, Output, Time};
 
+/// Even without chunking no more is handed over at once, or a node would seem dead while its answers waited.
+const LONGEST_BURST: Duration = Duration::from_secs(1);
+
 /// What a node has asked its driver to do.
 ///
 /// A link sends in order, so whatever is handed to it holds up all that follows. Bulk rows are therefore
@@ -72,9 +75,7 @@ impl<E> Outbox<E> {
 
     /// How many rows can be out by `horizon`. An idle link always takes one.
     pub fn room(&self, now: Time, horizon: Time) -> u32 {
-        if !self.is_chunking {
-            return self.rows_a_frame;
-        }
+        let horizon = if self.is_chunking { horizon } else { now + LONGEST_BURST };
         let rows = (horizon - now.max(self.free_at)).as_nanos() as u64 / self.row_time.as_nanos() as u64;
         (rows.min(self.rows_a_frame.into()) as u32).max(u32::from(self.free_at <= now))
     }

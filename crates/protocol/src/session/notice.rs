@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use super::Session;
 use super::delivery::NOTICE_AFTER;
-use super::hop::Role;
+use super::hop::{Hop, Role};
 use crate::client::{LATELY, Shared};
 use crate::route::first_hole;
 use crate::*;
@@ -125,8 +125,9 @@ impl Session {
         if let Some((stall, _)) = delivery.stall {
             return Some(stall);
         }
+        let is_new_to_it = |hop: &Hop| !hop.is_filled && delivery.waiting_since - hop.since < LATELY;
         let is_mending = delivery.was_mended
-            || self.chain().any(|hop| !hop.is_filled || hop.bypass.0 > delivery.waiting_since);
+            || self.chain().any(|hop| is_new_to_it(hop) || hop.bypass.0 > delivery.waiting_since);
         let crawling =
             self.crawling(now).filter(|_| waited >= if is_mending { LONGEST_REPLAY } else { LONGEST_STEP });
         let is_due = delivery.is_stalled() || waited >= if is_mending { NOTICE_AFTER } else { LONGEST_STEP };
