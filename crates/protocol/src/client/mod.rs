@@ -247,7 +247,7 @@ impl Machine for Client {
     fn handle(&mut self, now: Time, input: Input) {
         let late = self.wake.map_or(Duration::ZERO, |wake| now - wake);
         if late > OVERSLEPT {
-            self.sessions.strands().for_each(|session| session.excuse(now));
+            self.sessions.strands().for_each(|session| session.excuse(now, late));
         }
         match input {
             Input::Message { from, message, .. } => self.on_message(now, from, message),

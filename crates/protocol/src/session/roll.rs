@@ -30,6 +30,11 @@ impl Roll {
         runs(self.called.iter().map(Option::is_some))
     }
 
+    /// A client that is short of CPU is slow to dial and to read, so the time that it ran `late` does not count.
+    pub fn excuse(&mut self, late: Duration) {
+        self.called.iter_mut().flatten().for_each(|called| *called += late);
+    }
+
     /// The first run of blocks for which no holder has answered the call.
     pub fn unheld(&self, now: Time) -> Option<Span> {
         let is_unheld = |called: &Option<Time>| called.is_some_and(|at| now - at >= ANSWER_WAIT);
@@ -86,4 +91,17 @@ impl Session {
 fn runs(marks: impl ExactSizeIterator<Item = bool>) -> Vec<Span> {
     let all = Span::new(0, marks.len() as u16);
     holes(all, (0..).zip(marks).filter(|(_, marked)| !marked).map(|(block, _)| Span::new(block, block + 1)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn holders_get_back_the_time_that_the_client_was_held_up() {
+        let (mut roll, late) = (Roll { called: vec![None, Some(Time::ZERO)], kept: Time::ZERO }, LAPSE / 2);
+        roll.excuse(late);
+        assert_eq!(roll.unheld(Time::ZERO + ANSWER_WAIT), None);
+        assert_eq!(roll.unheld(Time::ZERO + ANSWER_WAIT + late), Some(Span::new(1, 2)));
+    }
 }

@@ -148,8 +148,9 @@ impl Session {
         }
     }
 
-    /// Gives all who owe an answer their full time again, after the client was not listening.
-    pub fn excuse(&mut self, now: Time) {
+    /// Gives all who owe an answer their full time again, after the client was `late` and not listening.
+    pub fn excuse(&mut self, now: Time, late: Duration) {
+        self.roll.excuse(late);
         self.hops.iter_mut().filter_map(|hop| hop.owes_since.as_mut()).for_each(|since| *since = now);
     }
 
