@@ -19,6 +19,7 @@ One file for each decision: the problem, the options with their numbers, and the
 | [discovery](discovery.md) | gossip first, the DHT second |
 | [cells](cells.md) | a large swarm splits into cells; 70, 700 and 7,000 peers, and the arithmetic for 100,000 |
 | [liars](liars.md) | verified sessions: two chains with no peer in common, an exam, and caches cut back |
+| [strangers](strangers.md) | hostile peers and clients: knocks, rent, lazily checked signatures, and a stopwatch |
 | [kernels](kernels.md) | our own arithmetic, in one order on every CPU |
 | [checkpoints](checkpoints.md) | real models under the same promise |
 | [network](network.md) | how libp2p is driven |
