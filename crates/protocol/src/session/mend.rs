@@ -35,7 +35,7 @@ impl Session {
         let lacking = look.unwrap_or_else(|| self.search.canvassed.clone());
         let full =
             lacking.iter().copied().find(|&hole| has_looked && self.search.has_heard_out(&shared.view, hole));
-        if now < self.search.next_canvass {
+        if now < self.search.next_canvass && !self.has_uncalled(shared) {
             return full;
         }
         // A new session has the whole swarm to choose from, unless most of its picks are silent.
@@ -135,9 +135,12 @@ impl Session {
         let within = |spans: &[Span], card: &Card| spans.iter().any(|span| span.overlaps(card.span));
         // A newcomer to a full swarm must cost little, so it asks only where it has found nothing.
         let spans = if is_new && !lacking.is_empty() { &lacking } else { &gaps };
+        // Out of turn it asks nobody again, or each card that a stranger sent would cost a message to every holder.
+        let is_due = now >= self.search.next_canvass;
         let is_wanted = |entry: &&Entry| {
             let has_left = entry.silent && entry.card.state == PeerState::Gone;
-            within(spans, &entry.card) && !has_left || within(&missing, &entry.card)
+            (within(spans, &entry.card) && !has_left || within(&missing, &entry.card))
+                && (is_due || !self.search.was_called(entry.card.contact.id))
         };
         let mut holders: Vec<&Entry> = shared.view.entries().filter(is_wanted).collect();
         holders.shuffle(&mut shared.dice);
@@ -161,7 +164,9 @@ impl Session {
                 shared.outbox.send(now, &card.contact, Message::Seek { session: self.id, need, waiting });
             }
         }
-        self.search.next_canvass = now + CANVASS_EVERY;
+        if is_due {
+            self.search.next_canvass = now + CANVASS_EVERY;
+        }
         if let Some(hole) = hull(&lacking) {
             shared.ask_abroad(now, hole);
         }

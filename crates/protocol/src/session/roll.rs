@@ -65,18 +65,18 @@ impl Session {
                 (*called, self.search.next_canvass) = (Some(now.max(shared.outbox.free_at())), now);
             }
         }
-        // One that it has only just heard of is called at once, to answer in time.
+    }
+
+    /// Whether it has only just heard of a holder of missing blocks. That is called at once, to answer in time.
+    pub(super) fn has_uncalled(&self, shared: &Shared) -> bool {
         let missing = self.roll.missing();
         let is_uncalled = |entry: &Entry| {
             let Card { contact, span, .. } = &*entry.card;
             entry.is_serving()
                 && missing.iter().any(|missing| missing.overlaps(*span))
-                && !self.search.asked.contains_key(&contact.id)
-                && !self.search.is_dead(contact.id)
+                && !self.search.was_called(contact.id)
         };
-        if !missing.is_empty() && shared.view.entries().any(is_uncalled) {
-            self.search.next_canvass = now;
-        }
+        !missing.is_empty() && shared.view.entries().any(is_uncalled)
     }
 
     /// The runs of blocks of which no holder has answered at a time that `counts`.

@@ -179,6 +179,11 @@ impl Search {
         self.dead.contains_key(&peer)
     }
 
+    /// Whether this peer owes an offer, or has just failed to give one.
+    pub fn was_called(&self, peer: NodeId) -> bool {
+        self.asked.contains_key(&peer) || self.is_dead(peer)
+    }
+
     pub fn was_canvassed(&self, hole: Span) -> bool {
         first_hole(hole, self.canvassed.iter().copied()).is_none()
     }

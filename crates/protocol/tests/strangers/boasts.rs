@@ -70,3 +70,39 @@ fn a_status_beyond_the_end_of_the_session_grants_nothing() {
     assert!(!is_routed(|status| status.received = u32::MAX));
     assert!(!is_routed(|status| status.computed = u32::MAX));
 }
+
+#[test]
+fn each_holder_that_a_stalled_client_hears_of_costs_it_one_call() {
+    let (mut bench, mut now) = (Bench::new(), Time::ZERO);
+    let mut client = bench.client();
+    client.ask(now, Request::new(vec![1], 100, Sampling::new(1, 0.0)));
+    // The only peer serves one token, and falls silent.
+    while let Some(output) = client.poll_output() {
+        match output {
+            Output::Event((_, SessionEvent::Token { .. })) => break,
+            Output::Work(Work::Sample { session, position, .. }) => {
+                client.handle(now, Input::Computed(Computed::Sampled { session, position, token: 1 }))
+            }
+            Output::Send { message, .. } => {
+                for (_, message) in bench.say(node(1), message) {
+                    client.handle(now, Input::Message { from: PEER, host: Host(0), message });
+                }
+            }
+            _ => {}
+        }
+    }
+    while now < Time::ZERO + Duration::from_secs(4) {
+        now = client.poll_timeout().unwrap();
+        client.handle(now, Input::Timeout);
+    }
+
+    let mut calls = 0;
+    for id in (10..50).map(node) {
+        let card = Bench::of(id).peer.card().clone();
+        let news = News { card, age_s: 0, silent: false };
+        client.handle(now, Input::Message { from: LIAR, host: Host(0), message: Message::News(vec![news]) });
+        let outputs = std::iter::from_fn(|| client.poll_output());
+        calls += outputs.filter(|output| matches!(output, Output::Send { to, message: Message::Seek { .. }, .. } if *to != PEER)).count();
+    }
+    assert_eq!(calls, 40);
+}
