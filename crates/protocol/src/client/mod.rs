@@ -197,6 +197,7 @@ impl Client {
                 if cursor.is_some() {
                     self.shared.view.set_depth(now, depth);
                 }
+                self.shared.view.on_surveyed(from);
                 self.shared.discovery.on_surveyed(now, from, cursor);
                 news
             }

@@ -4,14 +4,14 @@ use rand::RngExt;
 use rand::seq::{IteratorRandom, SliceRandom};
 
 use super::Own;
+use crate::view::SIGNPOSTS_A_CELL;
 use crate::*;
 
 /// A referral names the peer to ask, and one to spare.
 const REFERRED: usize = 2;
 /// After about so many referrals it asks for other peers to name, or its callers would all land on the same few.
 const REFERRALS_A_VISIT: u32 = 3;
-/// The signposts that go with an answer: of its own cell, for an asker from another, and of other cells.
-const OWN_SIGNPOSTS: usize = 4;
+/// An answer has signposts to this many other cells at most.
 const FAR_SIGNPOSTS: usize = 16;
 /// Another cell is told of this many holders at most, those that serve first.
 const MOST_LENT: usize = 96;
@@ -65,7 +65,9 @@ impl Own {
         news.sort_by_key(|news| (news.silent, news.card.state != PeerState::Serving));
         news.truncate(MOST_LENT);
         let serving = self.view.entries().filter(|entry| entry.is_serving());
-        news.extend(serving.sample(&mut self.dice, OWN_SIGNPOSTS).into_iter().map(|entry| entry.news(now)));
+        news.extend(
+            serving.sample(&mut self.dice, SIGNPOSTS_A_CELL).into_iter().map(|entry| entry.news(now)),
+        );
         news
     }
 }

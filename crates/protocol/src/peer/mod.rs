@@ -209,6 +209,7 @@ impl Peer {
                 if self.gossip.is_partner(from) {
                     self.border.on_depth(now, own, depth, !self.gossip.has_joined());
                 }
+                own.view.on_surveyed(from);
                 // A first survey is all news to this peer, and to nobody else.
                 let pass_on = cursor.is_none_or(|cursor| self.gossip.on_surveyed(from, cursor));
                 news.into_iter().for_each(|news| self.hear(now, news, pass_on));

@@ -6,8 +6,10 @@ use rand::seq::{IteratorRandom, SliceRandom};
 
 use crate::{Card, Cell, Dice, News, NodeId, PeerState, Time};
 
+/// When full, only a peer that comes in person displaces another. Were hearsay to, the few that happened to be copied
+/// most would be copied more, and be sent every newcomer.
+pub(crate) const SIGNPOSTS_A_CELL: usize = 8;
 /// When full, the one that was heard of first makes room.
-const MOST_A_CELL: usize = 8;
 const MOST: usize = 256;
 
 /// In the order in which they were heard of, each with when its card was issued.
@@ -20,7 +22,7 @@ impl Abroad {
     }
 
     /// Takes word of a peer, in a swarm that has been halved `depth` times.
-    pub fn hear(&mut self, card: Arc<Card>, issued: Time, silent: bool, depth: u8) {
+    pub fn hear(&mut self, card: Arc<Card>, issued: Time, silent: bool, is_first_hand: bool, depth: u8) {
         let id = card.contact.id;
         if let Some(at) = self.0.iter().position(|(known, _)| known.contact.id == id) {
             if self.0[at].0.version > card.version {
@@ -36,8 +38,8 @@ impl Abroad {
         let cell = Cell::of(id, depth);
         let mut fellows = (0..self.0.len()).filter(|&at| cell.contains(self.0[at].0.contact.id));
         let first = fellows.next().unwrap_or(0);
-        if fellows.count() >= MOST_A_CELL {
-            self.0.remove(first);
+        if fellows.count() >= SIGNPOSTS_A_CELL {
+            self.0.remove(if is_first_hand { first } else { self.0.len() - 1 });
         } else if self.0.len() > MOST {
             self.0.remove(0);
         }
@@ -45,6 +47,11 @@ impl Abroad {
 
     pub fn forget(&mut self, id: NodeId) {
         self.0.retain(|(card, _)| card.contact.id != id);
+    }
+
+    /// Makes room for the fresh sample that a member of this cell has sent.
+    pub fn forget_cell(&mut self, cell: Cell) {
+        self.0.retain(|(card, _)| !cell.contains(card.contact.id));
     }
 
     pub fn expire(&mut self, now: Time) {

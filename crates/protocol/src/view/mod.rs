@@ -12,6 +12,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 
 use self::abroad::Abroad;
+pub(crate) use self::abroad::SIGNPOSTS_A_CELL;
 use self::notary::Notary;
 pub(crate) use self::notary::VERSION_SLACK_MS;
 use self::record::Record;
@@ -161,7 +162,7 @@ impl View {
         let (silent, is_known) = (silent && !card.is_slandered, self.entries.contains_key(&id));
         let issued = Time::from_nanos(now.as_nanos().saturating_sub(age.as_nanos() as u64));
         if !self.cell.contains(id) {
-            self.abroad.hear(card.clone(), issued, silent, self.cell.depth());
+            self.abroad.hear(card.clone(), issued, silent, is_first_hand, self.cell.depth());
             if !is_known && (silent || !self.wants_guest(now, &card)) {
                 return false;
             }

@@ -42,7 +42,14 @@ impl View {
         let cell = self.cell;
         let is_needed = |entry: &Entry| thin.iter().any(|span| span.overlaps(entry.card.span));
         for (_, entry) in self.entries.extract_if(|&id, entry| !cell.contains(id) && !is_needed(entry)) {
-            self.abroad.hear(entry.card, entry.issued, entry.silent, cell.depth());
+            self.abroad.hear(entry.card, entry.issued, entry.silent, false, cell.depth());
+        }
+    }
+
+    /// Before the cards of an answer are heard. Those of another cell's member replace the signposts to it.
+    pub fn on_surveyed(&mut self, from: NodeId) {
+        if !self.cell.contains(from) {
+            self.abroad.forget_cell(Cell::of(from, self.cell.depth()));
         }
     }
 
