@@ -2,6 +2,7 @@
 
 import argparse
 import collections
+import os
 import pathlib
 import subprocess
 import sys
@@ -10,6 +11,7 @@ import time
 
 import forgeries
 import network
+from probes import Probes
 from promises import CHECKS
 from record import Record, events, now
 from story import Story
@@ -45,10 +47,12 @@ def run(relay, out, seed):
     swarm = Swarm(relay, out, record)
     try:
         Story(swarm, seed).tell()
+        print("load average: {:.0f} on {} cores".format(os.getloadavg()[0], os.cpu_count()))
+        for node in swarm.bootstraps + swarm.peers + swarm.gateways:
+            node.kill()
+        Probes(relay, out / "probes", record).try_all()
     finally:
         record.write(out / "record.jsonl")
-    for node in swarm.bootstraps + swarm.peers + swarm.gateways:
-        node.kill()
 
 
 def watch_lag(record):
@@ -85,6 +89,8 @@ def describe(truth):
         for event in events(session, "token", "done", "stalled", "error", "hung_up")
     )
     print(f"{len(truth.sessions)} sessions:", ", ".join(f"{count} {what}" for what, count in sorted(seen.items())))
+    verified = [s for s in truth.sessions if s["verify"]]
+    print(f"{len(verified)} of them verified, with {sum(len(events(s, 'token')) for s in verified)} tokens")
     print("some block had no holder:", ", ".join(f"{since:.1f} to {until:.1f} s" for since, until in truth.holes[1:]))
     print(f"the audit's own clock was at most {max([0.05] + [lag['late'] for lag in truth.record.all('lag')])} s late")
 

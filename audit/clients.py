@@ -11,6 +11,8 @@ from record import events, now
 from swarm import AUTHORIZATION, HTTP_PORT
 
 CALLERS_OF_EACH_DOOR = 120
+# These come on top, and do not count towards a full load.
+VERIFYING_CALLERS_OF_EACH_DOOR = 8
 RAMP_S = 12
 RETRY_S = 3
 
@@ -23,23 +25,27 @@ class Load:
         self.threads = []
 
     def start(self):
-        for number, gateway in enumerate([None, *self.swarm.gateways] * CALLERS_OF_EACH_DOOR):
-            self.spawn(self.call, random.Random(f"{self.seed} {number}"), gateway)
+        doors = [None, *self.swarm.gateways]
+        for number, gateway in enumerate(doors * CALLERS_OF_EACH_DOOR):
+            self.spawn(self.call, random.Random(f"{self.seed} {number}"), gateway, False)
+        for number, gateway in enumerate(doors * VERIFYING_CALLERS_OF_EACH_DOOR):
+            self.spawn(self.call, random.Random(f"{self.seed} verifying {number}"), gateway, True)
 
     def spawn(self, work, *arguments):
         self.threads.append(threading.Thread(target=work, args=arguments, daemon=True))
         self.threads[-1].start()
 
     def streaming(self):
-        return [s for s in self.swarm.record.all("session") if "ended" not in s and events(s, "token")]
+        ordinary = [s for s in self.swarm.record.all("session") if not s["verify"]]
+        return [s for s in ordinary if "ended" not in s and events(s, "token")]
 
-    def call(self, dice, gateway):
+    def call(self, dice, gateway, verify):
         self.closing.wait(dice.uniform(0, RAMP_S))
         while not self.closing.is_set():
             if gateway:
-                session = self.complete(dice, gateway)
+                session = self.complete(dice, gateway, verify)
             else:
-                session = self.generate(dice, [*self.swarm.entrances(), dice.choice(self.swarm.peers)])
+                session = self.generate(dice, [*self.swarm.entrances(), dice.choice(self.swarm.peers)], verify)
             if not events(session, "token"):
                 self.closing.wait(dice.uniform(0.5, 1.5) * RETRY_S)
 
@@ -54,12 +60,13 @@ class Load:
         }
         return self.swarm.record.add("session", id=next(self.numbers), door=door, request=request, events=[], **fields)
 
-    def generate(self, dice, join):
+    def generate(self, dice, join, verify=False):
         patience = dice.choice([600] * 19 + [6])
-        session = self.begin(dice, "generate", join=[node.name for node in join], patience=patience)
+        session = self.begin(dice, "generate", join=[node.name for node in join], patience=patience, verify=verify)
         request = dict(session["request"])
         flags = ["--ids=" + ",".join(map(str, request.pop("prompt"))), f"--stall-timeout={patience}s"]
         flags += [f"--{name.replace('_', '-')}={value}" for name, value in request.items()]
+        flags += ["--verify"] if verify else []
         command = self.swarm.command(self.swarm.callers, "generate", "--quiet", *flags, join=join)
         with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as process:
             for line in process.stdout:
@@ -67,10 +74,10 @@ class Load:
         session.update(exit=process.returncode, ended=now())
         return session
 
-    def complete(self, dice, gateway):
-        session = self.begin(dice, gateway.name, hang_up_after=dice.choice([None] * 19 + [5]))
+    def complete(self, dice, gateway, verify):
+        session = self.begin(dice, gateway.name, hang_up_after=dice.choice([None] * 19 + [5]), verify=verify)
         connection = http.client.HTTPConnection(gateway.host.ip, HTTP_PORT)
-        body = json.dumps({**session["request"], "stream": True})
+        body = json.dumps({**session["request"], "stream": True, **({"verify": True} if verify else {})})
         try:
             connection.request("POST", "/v1/completions", body, AUTHORIZATION)
             with connection.getresponse() as response:

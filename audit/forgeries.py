@@ -7,13 +7,15 @@ from record import BLOCKS, Record, events
 from truth import Truth
 
 
-def finished(truth, door="generate"):
-    return next(s for s in truth.sessions if s["door"] == door and events(s, "done") and not events(s, "stalled"))
+def finished(truth, door="generate", verify=False):
+    alike = (s for s in truth.sessions if (s["door"], s["verify"]) == (door, verify))
+    return next(s for s in alike if events(s, "done") and (verify or not events(s, "stalled")))
 
 
 def in_the_hole(truth):
     since, until = max(truth.holes[1:], key=lambda hole: hole[1] - hole[0])
-    return next(s for s, start, end in promises.long_waits(truth, 10) if start < since + 1 and end > until)
+    waits = promises.long_waits(truth, 10)
+    return next(s for s, start, end in waits if start < since + 1 and end > until and not s["verify"])
 
 
 def delay(session, first_event, seconds):
@@ -87,6 +89,30 @@ def leaked_session(truth):
     truth.record.all("rest")[0]["still_open"]["gateway0"] += 1
 
 
+def own_witness(truth):
+    session = finished(truth, verify=True)
+    events(session, "witness")[0]["chain"][0][0] = events(session, "route")[0]["chain"][0][0]
+
+
+def unconfirmed_token(truth):
+    since, until = max(truth.thin[1:], key=lambda spell: spell[1] - spell[0])
+    events(finished(truth, verify=True), "token")[-1]["t"] = (since + until) / 2
+
+
+def slander(truth):
+    finished(truth)["events"].append({"event": "liar", "peer": "honest"})
+
+
+def ghost(truth):
+    wiped = next(line["node"] for line in truth.record.all("identity") if line["disk"] == "empty")
+    former = next(line["peer"] for line in truth.record.all("identity") if line["node"] == wiped)
+    truth.record.all("status")[-1]["listed"].append(former)
+
+
+def failed_probe(truth):
+    truth.record.all("probe")[0]["got"] = "something else"
+
+
 def thin_load(truth):
     truth.record.all("act")[0]["open"] = 7
 
@@ -108,6 +134,11 @@ FORGERIES = [
     (long_silence, promises.streams_stay_alive),
     (forgotten_identity, promises.nodes_behave),
     (leaked_session, promises.comes_to_rest),
+    (own_witness, promises.chains_are_apart),
+    (unconfirmed_token, promises.tokens_are_confirmed),
+    (slander, promises.nobody_is_slandered),
+    (ghost, promises.status_forgets_the_dead),
+    (failed_probe, promises.probes_hold),
     (thin_load, promises.audit_was_whole),
 ]
 

@@ -12,6 +12,8 @@ NOTICE_S = 5
 ANSWER_S = 30
 # `waiting` is due after 3 s of silence; the rest is for its way to us.
 SILENCE_S = 4
+# The documents give no figure for how long `status` may list a dead peer.
+FORGET_S = 30
 EXIT_CODES = {"done": 0, "bad_input": 2, "busy": 3, "no_holder": 4}
 
 
@@ -30,9 +32,10 @@ def spells_under(truth, session, reason):
 
 
 def hops(truth, session):
-    """Each peer of each route, and from when until when that route was in force."""
-    routes = events(session, "route") + [{"t": truth.ended(session)}]
-    return [(hop[0], route["t"], after["t"]) for route, after in itertools.pairwise(routes) for hop in route["chain"]]
+    """Each peer of each route or witness, and from when until when that chain was in force."""
+    for kind in ("route", "witness"):
+        for chain, after in itertools.pairwise(events(session, kind) + [{"t": truth.ended(session)}]):
+            yield from ((hop[0], chain["t"], after["t"]) for hop in chain["chain"])
 
 
 def longest_outside(spells, start, end):
@@ -72,7 +75,7 @@ def survives(truth):
 
 def resumes_in_time(truth):
     for session, start, end in long_waits(truth, RESUME_S):
-        excused = truth.holes + truth.spells(session["door"], "paused", "cut")
+        excused = truth.uncovered(session) + truth.spells(session["door"], "paused", "cut")
         excused += [(t, t) for peer, a, b in hops(truth, session) for t in truth.faults[peer] if a <= t <= b]
         if overlaps(spells_under(truth, session, "capacity"), start, end):
             excused += truth.short
@@ -90,10 +93,12 @@ def stalls_are_told(truth):
 
 def holes_are_told(truth):
     for session, start, end in long_waits(truth, RESUME_S):
-        for since, until in truth.holes:
+        reasons = ["no_holder", "capacity"] if session["verify"] else ["no_holder"]
+        told = [spell for reason in reasons for spell in spells_under(truth, session, reason)]
+        for since, until in truth.uncovered(session):
             due = max(start, since) + RESUME_S
-            if due < min(end, until) and not overlaps(spells_under(truth, session, "no_holder"), since, due):
-                yield session, f"had not said no_holder at {due:.1f}, in a hole since {since}"
+            if due < min(end, until) and not overlaps(told, since, due):
+                yield session, f"had not said {' or '.join(reasons)} at {due:.1f}, in a hole since {since}"
 
 
 def reasons_are_true(truth):
@@ -105,7 +110,8 @@ def reasons_are_true(truth):
             since = (t if event["event"] == "stalled" else session["t"]) - NOTICE_S
             if reason == "no_holder":
                 blocks = range(*event.get("blocks", (0, BLOCKS)))
-                true = any(overlaps(truth.holes_at[block], since, t) for block in blocks)
+                holes_at = truth.thin_at if session["verify"] and event["event"] == "error" else truth.holes_at
+                true = any(overlaps(holes_at[block], since, t) for block in blocks)
                 # A stall has no word for being cut off, but a refusal has.
                 true |= event["event"] == "stalled" and overlaps(apart, since, t)
             elif reason in ("busy", "capacity"):
@@ -127,14 +133,16 @@ def answers_in_time(truth):
 
 
 def old_sessions_first(truth):
+    """No refusal could help a verified session while it lacks a second holder."""
     admitted = sorted((s["t"], token["t"], s["id"]) for s in truth.sessions for token in events(s, "token")[:1])
     for session, start, end in long_waits(truth, RESUME_S):
         patience = RESUME_S
+        helpless = truth.thin if session["verify"] else []
         for since, until in spells_under(truth, session, "capacity"):
             if start <= since < end:
                 starving_from, patience = since + patience, max(0, patience - (until - since))
                 later = admitted[bisect.bisect(admitted, (starving_from,)) :]
-                if newcomers := [id for _, first_token, id in later if first_token < until]:
+                if newcomers := [id for t, first, id in later if first < until and not overlaps(helpless, t, t)]:
                     yield session, f"starved from {starving_from:.1f} to {until}, while {newcomers[:5]} were let in"
 
 
@@ -159,7 +167,7 @@ def moves_leave_no_hole(truth):
 
 def interface_holds(truth):
     for session in truth.sessions:
-        for route in events(session, "route"):
+        for route in events(session, "route", "witness"):
             edges = [0, *(edge for hop in route["chain"] for edge in hop[1:]), BLOCKS]
             if edges[::2] != edges[1::2]:
                 yield session, f"a chain that does not tile the model: {route}"
@@ -207,10 +215,59 @@ def comes_to_rest(truth):
             yield rest, f"status lacks {len(missing)} serving peers, such as {missing[0]}"
 
 
+def chains_are_apart(truth):
+    """Only `relay generate` promises to tell of the witness."""
+    for session in truth.sessions:
+        route, witness = ({hop[0] for e in events(session, kind) for hop in e["chain"]} for kind in ("route", "witness"))
+        if route & witness:
+            yield session, f"{sorted(route & witness)} had a part in both chains"
+        if session["verify"] and session["door"] == "generate":
+            kinds = [event["event"] for event in session["events"]]
+            if any(kind == "route" and after != "witness" for kind, after in itertools.pairwise(kinds)):
+                yield session, "a route that no witness follows"
+
+
+def tokens_are_confirmed(truth):
+    """With one holder nobody can confirm. The margins are for tokens on their way, and for a late `serving` event."""
+    alone = [(since + NOTICE_S, until - 1) for since, until in truth.thin]
+    for session in truth.sessions:
+        if session["verify"] and any(overlaps(alone, token["t"], token["t"]) for token in events(session, "token")):
+            yield session, "a token while some block had no second holder"
+
+
+def nobody_is_slandered(truth):
+    for session in truth.sessions:
+        for event in events(session, "liar"):
+            yield session, f"called {event['peer']} a liar, in a swarm that has none"
+
+
+def status_forgets_the_dead(truth):
+    changes = [line for line in truth.record.all("node") if line["state"] != "starting"]
+    answers = [(line, line["asked"], line["listed"]) for line in truth.record.all("status")]
+    for rest in truth.record.all("rest"):
+        answers.append((rest, rest["t"], [peer["peer"] for peer in rest["status"].get("peers", [])]))
+    for line, asked, listed in answers:
+        lately = [c for c in changes if asked - FORGET_S < c["t"] <= line["t"] and c["state"] != "down"]
+        before = {c["peer"]: c for c in changes if c["t"] <= asked - FORGET_S}
+        for peer in set(listed) - {c["peer"] for c in lately}:
+            if peer not in before or before[peer]["state"] == "down":
+                yield line, f"lists {peer}, which has not run for {FORGET_S} s"
+
+
+def probes_hold(truth):
+    for probe in truth.record.all("probe"):
+        if probe["got"] != probe["expected"]:
+            yield probe, "{promise}: got {got}, not {expected}".format(**probe)
+
+
 def audit_was_whole(truth):
     for act in truth.record.all("act"):
         if act["open"] < FULL_LOAD or act["peers"] < 100:
             yield act, f"{act['name']} began with {act['open']} sessions and {act['peers']} peers"
+    verified = [s for s in truth.sessions if s["verify"]]
+    for since, _ in truth.holes[1:2]:
+        if not any(s["t"] < since < truth.ended(s) for s in verified):
+            yield {"type": "hole", "t": since}, "no verified session met it"
 
 
 CHECKS = [
@@ -229,5 +286,10 @@ CHECKS = [
     streams_stay_alive,
     nodes_behave,
     comes_to_rest,
+    chains_are_apart,
+    tokens_are_confirmed,
+    nobody_is_slandered,
+    status_forgets_the_dead,
+    probes_hold,
     audit_was_whole,
 ]

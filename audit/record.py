@@ -18,10 +18,12 @@ class Record:
 
     node      a change of `state`: starting, up, paused, cut, leaving or down; `blocks` is what it serves
     identity  the `peer` that a node became, on a new, an old or an empty `disk`
-    session   a `request`, and the `events` that came back
+    session   a `request`, whether to `verify` it, and the `events` that came back
     act       the start of a part of the story, with the sessions then `open`
     tight     a time `until` which few peers hold some block, so that room may truly be short
     rest      what `relay status` and the metrics said once all sessions had ended
+    status    the peers that `relay status` `listed`, some time after it was `asked`
+    probe     what was `expected` and what was `got`, when a `promise` was tried on a small quiet swarm
     lag       the audit itself woke `late`: the machine was busy
     """
 

@@ -11,6 +11,7 @@ from swarm import Node
 FULL_LOAD = 300
 # Room for about a third of the sessions.
 SMALL_CACHE = 10_000
+STATUS_EVERY_S = 5
 
 
 def wait_until(condition, limit_s):
@@ -30,6 +31,7 @@ class Story:
         self.swarm.start()
         wait_until(lambda: all(peer.blocks for peer in self.swarm.peers), 30)
         self.load.start()
+        self.load.spawn(self.ask_status)
         for act in (self.peers_fail, self.bootstraps_fail, self.gateways_fail, self.block_is_lost, self.hole_is_filled):
             wait_until(lambda: len(self.load.streaming()) >= FULL_LOAD, 40)
             peers = sum(peer.state == "up" and peer.blocks is not None for peer in self.swarm.peers)
@@ -38,6 +40,12 @@ class Story:
             act()
             wait_until(lambda: all(peer.state == "up" and peer.blocks for peer in self.swarm.peers), 10)
         self.come_to_rest()
+
+    def ask_status(self):
+        while not self.load.closing.wait(STATUS_EVERY_S):
+            asked = now()
+            listed = [peer["peer"] for peer in self.swarm.status().get("peers", [])]
+            self.record.add("status", asked=asked, listed=listed)
 
     def busiest(self, count):
         chains = [route["chain"] for session in self.load.streaming() for route in events(session, "route")[-1:]]

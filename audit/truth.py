@@ -31,21 +31,31 @@ class Truth:
         self.end = record.all("rest")[0]["t"]
         self.changes = collections.defaultdict(list)
         self.faults = collections.defaultdict(list)
-        held, unheld = {}, []
+        held, unheld, thin = {}, [], []
         for line in record.all("node"):
+            if line["t"] > self.end:
+                break
             changes = self.changes[line["node"]]
             if line["state"] in ("down", "paused", "cut") and changes[-1][1] != line["state"]:
                 self.faults[line["peer"]].append(line["t"])
             changes.append((line["t"], line["state"]))
             held[line["node"]] = range(*line["blocks"]) if line["blocks"] and line["state"] == "up" else ()
             unheld.append((line["t"], set(range(BLOCKS)).difference(*held.values())))
+            holders = collections.Counter(block for blocks in held.values() for block in blocks)
+            thin.append((line["t"], {block for block in range(BLOCKS) if holders[block] < 2}))
         self.holes = spells_of(unheld)
         self.holes_at = [spells_of((t, block in blocks) for t, blocks in unheld) for block in range(BLOCKS)]
+        # Fewer than the two holders that a verified session needs.
+        self.thin = spells_of(thin)
+        self.thin_at = [spells_of((t, block in blocks) for t, blocks in thin) for block in range(BLOCKS)]
         self.tight = [(line["t"], line["until"]) for line in record.all("tight")]
         self.short = [(line["short_from"], line["until"]) for line in record.all("tight") if "short_from" in line]
 
     def spells(self, node, *states):
         return spells_of((t, state in states) for t, state in self.changes[node])
+
+    def uncovered(self, session):
+        return self.thin if session["verify"] else self.holes
 
     def ended(self, session):
         return session.get("ended", self.end)
