@@ -94,9 +94,13 @@ def own_witness(truth):
     events(session, "witness")[0]["chain"][0][0] = events(session, "route")[0]["chain"][0][0]
 
 
-def unconfirmed_token(truth):
-    since, until = max(truth.thin[1:], key=lambda spell: spell[1] - spell[0])
-    events(finished(truth, verify=True), "token")[-1]["t"] = (since + until) / 2
+def unconfirmed_tokens(truth):
+    """The youngest verified session goes on with the first holder that comes back."""
+    since, until = max(truth.holes[1:], key=lambda hole: hole[1] - hole[0])
+    waiting = [s for s, start, end in promises.long_waits(truth, 10) if s["verify"] and start < since + 1 < end]
+    session = max(waiting, key=lambda s: s["t"])
+    session["events"] = [event for event in session["events"] if event["t"] < until]
+    session["events"] += [{"event": "token", "t": until + 1 + n * 0.7} for n in range(12)]
 
 
 def slander(truth):
@@ -135,7 +139,7 @@ FORGERIES = [
     (forgotten_identity, promises.nodes_behave),
     (leaked_session, promises.comes_to_rest),
     (own_witness, promises.chains_are_apart),
-    (unconfirmed_token, promises.tokens_are_confirmed),
+    (unconfirmed_tokens, promises.tokens_are_confirmed),
     (slander, promises.nobody_is_slandered),
     (ghost, promises.status_forgets_the_dead),
     (failed_probe, promises.probes_hold),

@@ -7,8 +7,11 @@ import os
 import random
 import socket
 import subprocess
+import threading
+import time
 
-from record import BLOCKS, MODEL
+from record import BLOCKS, MODEL, now
+from story import wait_until
 
 PROMPT = "a secret of the deep"
 REQUEST = {"prompt": PROMPT, "max_tokens": 8, "seed": 5, "temperature": 0.8}
@@ -29,8 +32,12 @@ class Probes:
         self.address = self.start(*self.holder, f"--model={MODEL}", until="serving")["listening"]["address"]
         self.member = ["--swarm-key=ours.key", f"--join={self.address}"]
         self.gateway = self.start("gateway", *self.member, "--http=127.0.0.1:0", "--max-sessions=1", until="ready")
-        for group in (self.private_swarm, self.command_line, self.api, self.access, self.second_holder):
-            group()
+        self.private_swarm()
+        self.command_line()
+        self.api()
+        self.access()
+        self.second_holder()
+        self.lost_witness()
         logs = "".join(path.read_text() for path in self.folder.glob("*.log"))
         self.expect("sessions are logged, and prompts are not", [bool(logs), PROMPT in logs], [True, False])
         for process in self.processes:
@@ -41,7 +48,8 @@ class Probes:
         self.expect("a member is served", self.generate(*self.member), self.reference())
         for whose, key in (("no key", []), ("another key", ["--swarm-key=theirs.key"])):
             for command in (GENERATE, ["status"], ["serve", "--span=1"]):
-                self.expect(f"{command[0]} with {whose} is kept out", self.ending(*command, join, *key), [1, "unreachable"])
+                ending = self.ending(*command, join, *key)
+                self.expect(f"{command[0]} with {whose} is kept out", ending, [1, "unreachable"])
         key = (self.folder / "ours.key").read_bytes()
         failed = self.run("key", "ours.key")[0] != 0
         self.expect("a key is not overwritten", [failed, (self.folder / "ours.key").read_bytes() == key], [True, True])
@@ -61,7 +69,8 @@ class Probes:
         messages = [{"role": "user", "content": PROMPT}]
         chat = self.complete("/v1/chat/completions", prompt=None, messages=messages)
         self.expect("so is a chat", chat, self.reference(prompt=messages))
-        for field, value in {"n": 2, "best_of": 2, "presence_penalty": 1, "logit_bias": {"1": 5}, "suffix": "."}.items():
+        refused = {"n": 2, "best_of": 2, "presence_penalty": 1, "logit_bias": {"1": 5}, "suffix": "."}
+        for field, value in refused.items():
             self.expect(f"{field} is refused", self.complete(**{field: value}), [400, "bad_input"])
         self.expect("another model is a 404", self.complete(model="other"), [404, "model_not_found"])
         self.expect("one holder cannot verify for the API", self.complete(verify=True), [503, "no_holder"])
@@ -88,6 +97,35 @@ class Probes:
         self.expect("SIGTERM exits with 0", self.processes[-1].wait(PATIENCE_S), 0)
         self.start(*second, until="serving")
         self.expect("--data needs no --join the next time", self.generate(*verified), self.reference())
+
+    def lost_witness(self):
+        """Each chain is one peer, and they keep the same pace, so neither has much in hand when the other dies."""
+        holder = ["serve", f"--blocks=0..{BLOCKS}", "--step-ms=10", f"--model={MODEL}"]
+        join = "--join=" + self.start(*holder, until="serving")["listening"]["address"]
+        self.start(*holder, join, until="serving")
+        client = self.launch([*GENERATE[:2], "--max-tokens=60", *GENERATE[3:], "--verify", join], subprocess.DEVNULL)
+        said = []
+
+        def listen():
+            for line in client.stdout:
+                said.append({**json.loads(line), "t": now()})
+
+        reader = threading.Thread(target=listen, daemon=True)
+        reader.start()
+        wait_until(lambda: sum(event["event"] == "token" for event in said) >= 5, PATIENCE_S)
+        self.processes[-1].kill()
+        killed = now()
+        time.sleep(12)
+        reasons = [event["reason"] for event in said if event["event"] == "stalled"]
+        self.expect("a verified session with one holder waits under capacity", reasons[-1:], ["capacity"])
+        alone_until = now()
+        self.start(*holder, join, until="serving")
+        back = now()
+        reader.join(PATIENCE_S)
+        tokens = [event for event in said if event["event"] == "token"]
+        self.expect("it gets no token meanwhile", [e for e in tokens if killed + 2 < e["t"] < alone_until], [])
+        self.expect("it resumes within 10 s", any(alone_until < e["t"] < back + 10 for e in tokens), True)
+        self.expect("it is exact", [[e["id"] for e in tokens], said[-1].get("digest")], self.reference(max_tokens=60))
 
     def expect(self, promise, got, expected):
         self.record.add("probe", promise=promise, got=got, expected=expected)

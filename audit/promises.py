@@ -3,7 +3,7 @@
 import bisect
 import itertools
 
-from record import BLOCKS, events
+from record import BLOCKS, STEP_MS, events
 from story import FULL_LOAD
 from truth import overlaps
 
@@ -218,7 +218,7 @@ def comes_to_rest(truth):
 def chains_are_apart(truth):
     """Only `relay generate` promises to tell of the witness."""
     for session in truth.sessions:
-        route, witness = ({hop[0] for e in events(session, kind) for hop in e["chain"]} for kind in ("route", "witness"))
+        route, witness = ({h[0] for e in events(session, kind) for h in e["chain"]} for kind in ("route", "witness"))
         if route & witness:
             yield session, f"{sorted(route & witness)} had a part in both chains"
         if session["verify"] and session["door"] == "generate":
@@ -228,11 +228,20 @@ def chains_are_apart(truth):
 
 
 def tokens_are_confirmed(truth):
-    """With one holder nobody can confirm. The margins are for tokens on their way, and for a late `serving` event."""
+    """While a block has one holder, a token can come only if another computed it before the last fault.
+
+    The margins are for tokens on their way, and for a late `serving` event.
+    """
     alone = [(since + NOTICE_S, until - 1) for since, until in truth.thin]
+    faults = [t for times in truth.faults.values() for t in times]
     for session in truth.sessions:
-        if session["verify"] and any(overlaps(alone, token["t"], token["t"]) for token in events(session, "token")):
-            yield session, "a token while some block had no second holder"
+        for index, token in enumerate(events(session, "token")):
+            if session["verify"] and overlaps(alone, token["t"], token["t"]):
+                asked, lost = session["t"], max(t for t in faults if t <= token["t"])
+                idle = sum(max(0, min(until, lost) - max(since, asked)) for since, until in truth.holes)
+                if (index + 1) * BLOCKS * STEP_MS / 1000 > lost - asked - idle:
+                    yield session, f"token {index} at {token['t']}, which no second holder can have computed"
+                    break
 
 
 def nobody_is_slandered(truth):

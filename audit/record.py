@@ -5,6 +5,7 @@ import time
 
 MODEL = "seeded:24"
 BLOCKS = 24
+STEP_MS = 20
 
 STARTED = time.monotonic()
 

@@ -8,7 +8,7 @@ import subprocess
 import threading
 
 from network import Host
-from record import MODEL
+from record import MODEL, STEP_MS
 
 PINNED_PEERS = 92
 FREE_PEERS = 12
@@ -35,7 +35,7 @@ class Node:
             shutil.rmtree(self.disk)
         command = self.swarm.command(self.host, *self.arguments, "--listen", f"{self.host.ip}:4001", join=join)
         if self.arguments[0] == "serve":
-            command += ["--model", MODEL, "--data", self.disk, "--cache-positions", str(cache), "--step-ms", "20"]
+            command += ["--model", MODEL, "--data", self.disk, "--cache-positions", str(cache), f"--step-ms={STEP_MS}"]
             command += ["--metrics", f"{self.host.ip}:{HTTP_PORT}"]
         else:
             command += ["--http", f"{self.host.ip}:{HTTP_PORT}", "--api-key", API_KEY]

@@ -4,7 +4,7 @@ The lab was written with the protocol, and may share its blind spots. `audit/` w
 `--help` alone, without reading the code, and shares none with the lab.
 
 ```sh
-python3 audit                        # builds, runs for 3 minutes, and exits 1 on any finding
+python3 audit                        # builds, runs for 5 minutes, and exits 1 on any finding
 python3 audit --check runs/audit-…   # judges a record again
 ```
 
@@ -15,7 +15,8 @@ and nothing can leave the machine.
 
 104 peers (92 pinned, 12 free to move), 3 bootstrap nodes and 2 gateways run `seeded:24` with `--step-ms 20`.
 360 callers keep asking: a third through `relay generate --json`, the rest through the streaming API. Each act
-begins with at least 300 sessions streaming.
+begins with at least 300 of their sessions streaming. 24 more callers ask for verified sessions, and `relay status` is
+asked every 5 s.
 
 1. The busiest peers are killed, paused, cut off both ways and one way, told to leave, and restarted at once.
    They come back on old and on empty disks, in turn.
@@ -25,8 +26,10 @@ begins with at least 300 sessions streaming.
    It dies, and another comes back with room for a third of the sessions. Then all return.
 5. Every holder of another block dies, and the free peers must fill the hole.
 
+Afterwards `probes.py` tries 36 things that need no load, on a few nodes on loopback.
+
 What was true comes from the faults dealt and the peers' `serving` events, never from what clients believe.
-To show that the checks can fail, each run ends by forging its own record in 17 ways, at least one a check.
+To show that the checks can fail, each run ends by forging its own record in 22 ways, at least one a check.
 A forgery that goes unnoticed fails the run.
 
 ## The promises
@@ -49,20 +52,34 @@ A forgery that goes unnoticed fails the run.
 | `waiting` after 3 s of silence (we allow 4) | GATEWAY | `streams_stay_alive` |
 | `--data` keeps an identity; no node dies by itself | VOLUNTEERING | `nodes_behave` |
 | An ended or hung-up session frees its chain; `status` lists the holders | GATEWAY, INTERFACE | `comes_to_rest` |
+| All of the above for verified sessions, counting from two holders; with fewer, `no_holder` or `capacity` | VERIFIED | the same checks |
+| No peer ever has a part in both chains; a `witness` follows each `route` | VERIFIED, INTERFACE | `chains_are_apart` |
+| No token without a second holder's word | VERIFIED, `--help` | `tokens_are_confirmed`, and a probe |
+| No honest peer is called a liar | VERIFIED | `nobody_is_slandered` |
+| `status` shows holders, not the dead (we allow 30 s) | INTERFACE | `status_forgets_the_dead` |
+| With no key or another, `generate`, `status` and `serve` are told only `unreachable`; `relay key` overwrites nothing | NETWORKS, SECURITY, `--help` | `probes_hold` |
+| Loopback by default; `RELAY_*` variables; exit codes 2, 3 and 4; `--data` needs no `--join` again; noise on a port does no harm | README, INTERFACE, VOLUNTEERING, SECURITY | `probes_hold` |
+| Chats, unstreamed answers and `logprobs` are exact; refused fields; 400, 401, 403, 404; `--max-sessions`; prompts are never logged | GATEWAY | `probes_hold` |
+| Sessions go on with all bootstrap nodes down; a chain is repaired with no coordinator | OPERATING, README | `survives`, in act 2 |
 
 Checked only loosely: `capacity` and `busy` count as true whenever a block has lost most of its holders, and
-`repairing` always does. A freed chain is looked for at the end of the run, not at each hang-up.
+`repairing` always does. A freed chain is looked for at the end of the run, not at each hang-up. A verified session is
+not held to `old_sessions_first` while it lacks a second holder, which no refusal would give it.
 
-**Not checked here:**
+**Not checked here**, and why:
 
-- README: `up` and its demo, `export`, `completions`, listening on loopback by default, the benchmarks' figures.
-- GATEWAY: chat, unstreamed answers, `stop`, `logprobs`, `echo`, refused fields, statuses 400 to 502, `stopping`,
-  `--max-sessions`, a caller who stops reading, the access rules, the dashboard, most metrics, and that prompts are never logged.
-- CHECKPOINTS: all of it (formats, refusals, identity by contents, the same bits on any CPU).
-- VOLUNTEERING: the memory and bandwidth limits, timing itself, and fetching, resuming and checking weights.
-  `seeded` has none on disk, so an old disk here holds only an identity and remembered peers.
-- INTERFACE: `RELAY_*` variables, exit code 2, a second signal, the terminal display.
-- SCENARIOS: what the lab emulates and scores, slow peers and liars. Links here have no delay and no limit.
+| promises | where | why not |
+| --- | --- | --- |
+| A liar cannot cause a wrong token, is found and dropped; a wrong replay is judged by a fresh chain; the test of arithmetic at loading | VERIFIED, SECURITY | no flag makes `relay serve` compute wrongly. Only the lab has liars |
+| Every other row of "Defended": doors, shares, signed cards and DHT entries, limits on frames, memory and connections; encryption | SECURITY | an attacker must speak the protocol, which only the code describes |
+| Guests, hosts, circuits and punched holes; `--announce`, `--guests` | NETWORKS | this network has no NAT. `tests/test_nat.py` has, but its authors knew the code |
+| Formats, refusals, identity by contents, the same bits on any CPU | CHECKPOINTS | they need checkpoints, and other CPUs |
+| Fetching, resuming and checking weights; the founder may go | VOLUNTEERING | `seeded` has none on disk, so an old disk here holds only an identity and remembered peers |
+| `--memory`, `--bandwidth`, timing itself, moving off a slow peer, carrying for two peers that cannot connect | VOLUNTEERING | could be done, but links here have no delay or limit, and no peer slows down |
+| What the lab emulates and scores, on one machine or several; `--strategy`; cells | SCENARIOS, HOSTS, INTERFACE | the audit leaves the lab alone, and 104 peers make one cell |
+| Speeds, sizing, systemd, the kernel's settings | README, OPERATING | they need a quiet machine, real links or root |
+| `up` and its demo, `export`, `completions`, a second signal, the terminal display | README, INTERFACE | could be done; not written |
+| `stop`, `echo`, the values of `logprobs`, tools, 502, `stopping`, a caller who stops reading, the dashboard, most metrics | GATEWAY | could be done, but for 502; not written |
 
 ## Findings
 
@@ -138,3 +155,22 @@ All 45,616 tokens were exact and in order.
   `no_holder` for 0..6 or 18..24, three of them made after the cut. No session under way got an untrue notice.
 - **7 is gone in this run**, and 1, 4 and 5 stayed away.
 - **6 did not show**: at rest, `status` listed the 104 live peers and no other. One run does not show that it is fixed.
+
+## The fifth round
+
+The audit gained the verifying callers, the questions to `status`, the probes and five checks. The other callers' draws,
+the faults and the limits are as they were. One run at `25a713a`, whose binary's SHA-256 began `8caa01485115`, on 32
+cores that others were using: the load average fell from 51 to 29, and the audit's own clock was never over 0.05 s late.
+**It fails**: `reasons_are_true` 6 times, and `tokens_are_confirmed` 17 times. The other 19 checks hold, and all 22
+forgeries were caught. Of 1,630 sessions, 84 verified, 1,051 finished. All 45,237 tokens were exact and in order.
+
+- **2, 3 and 6 are gone in this run**, and 6 now has a check. 1, 4, 5 and 7 stayed away.
+- **8, new: a verified session is told `capacity` in a swarm with room** (3 of the 6). Within 1.1 s of its gateway's cut
+  ending, two were told so of blocks with over 20 holders. Both had a token within 0.6 s.
+- **9, new: newcomers are refused as `busy` in a swarm with room** (3 of the 6). In the 3 s after that, while the other
+  gateway was paused, every newcomer through `generate` waited up to 3.6 s where 0.8 s is usual. Three were refused, for
+  the same blocks. It may follow from 8.
+- **The 17 were the new check's own mistake.** It forbade any verified token while a block had one holder. But one chain
+  can run ahead on a holder that then dies, and the other confirm its tokens later on a second: two peers still agree.
+  The check now forbids tokens beyond what could have been computed before the fault, and finds none in this record.
+  That bound is loose for old sessions, so a new probe keeps the first rule where it is right: on two peers of equal pace.
