@@ -1,7 +1,7 @@
 //! Wrong arithmetic: in verified sessions, and in the replays of ordinary ones.
 
 use relay_lab::fuzz;
-use relay_lab::history::{End, Session};
+use relay_lab::history::{End, Reason, Session};
 use relay_lab::scenario::Fault;
 use relay_lab::sim::Tap;
 use relay_lab::world::Node;
@@ -94,6 +94,15 @@ fn two_chains_are_found_wherever_every_block_has_two_holders() {
     // The two fast ones make the best chain, and leave block 4 no other holder.
     let pins = [[0, 5], [4, 8], [0, 4], [5, 8]];
     Story::with(&pins, &[VERIFIED[0], "peers.2.step_ms=5", "peers.3.step_ms=5"]).ends_well();
+}
+
+#[test]
+fn the_other_chain_s_peers_are_not_taken_for_full_ones() {
+    let mut story = Story::with(&[[0, 8], [0, 8]], VERIFIED);
+    story.run_until_delivered(50);
+    story.strike_server_of(0, Fault::Freeze { for_s: 2.2 });
+    let reasons: Vec<_> = story.ends_well().notices.iter().filter_map(|notice| notice.reason()).collect();
+    assert_eq!(reasons, [Reason::Repairing]);
 }
 
 #[test]

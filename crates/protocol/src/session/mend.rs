@@ -12,7 +12,7 @@ use super::Session;
 use super::choice::Purpose;
 use super::hop::Role;
 use super::search::longest_wait_ms;
-use crate::client::Shared;
+use crate::client::{LATELY, Shared};
 use crate::route::holes;
 use crate::view::Entry;
 use crate::*;
@@ -33,8 +33,7 @@ impl Session {
         self.keep_roll(now, shared, look.as_deref().unwrap_or_default());
         let has_looked = look.is_some();
         let lacking = look.unwrap_or_else(|| self.search.canvassed.clone());
-        let full =
-            lacking.iter().copied().find(|&hole| has_looked && self.search.has_heard_out(&shared.view, hole));
+        let full = lacking.iter().copied().find(|&hole| has_looked && self.is_full(now, shared, hole));
         if now < self.search.next_canvass && !self.has_uncalled(shared) {
             return full;
         }
@@ -48,6 +47,19 @@ impl Session {
             self.canvass(now, shared, holes(self.all_blocks(), self.granted()), lacking, full.is_some());
         }
         full
+    }
+
+    /// Holders that have room but are shunned say nothing of the others, which may only be slower to answer.
+    fn is_full(&self, now: Time, shared: &Shared, hole: Span) -> bool {
+        let has_room = |peer| {
+            self.search
+                .offers
+                .get(peer)
+                .is_some_and(|(rooms, _)| rooms.iter().any(|room| room.overlaps(hole)))
+        };
+        let is_early = shared.touch.is_recovering(now)
+            || self.search.lacking_since.is_none_or(|since| now - since < LATELY);
+        self.search.has_heard_out(&shared.view, hole) && !(is_early && self.shunned.iter().any(has_room))
     }
 
     /// Looks through the view, if there are gaps and it is time. Returns the blocks that had no candidate.
@@ -131,7 +143,7 @@ impl Session {
             need.catch_up.wait_ms = longest_wait_ms(need.claim);
         }
         let is_new = need.claim == Claim::New;
-        let waiting = !is_new && (is_full || self.delivery.starving(now).is_some());
+        let is_starving = self.delivery.starving(now).is_some();
         let within = |spans: &[Span], card: &Card| spans.iter().any(|span| span.overlaps(card.span));
         // A newcomer to a full swarm must cost little, so it asks only where it has found nothing.
         let spans = if is_new && !lacking.is_empty() { &lacking } else { &gaps };
@@ -161,6 +173,8 @@ impl Session {
             {
                 blocks().for_each(|block| asked[block] += 1);
                 self.search.asked.entry(card.contact.id).or_insert(now.max(shared.outbox.free_at()));
+                // A waiter keeps newcomers out, which is of no use to it at a peer that it shuns.
+                let waiting = !is_new && (is_starving || is_full && !self.shunned.contains(&card.contact.id));
                 shared.outbox.send(now, &card.contact, Message::Seek { session: self.id, need, waiting });
             }
         }
