@@ -31,5 +31,4 @@ Gossip is about 7,000 of the main job's 135,000 messages a second.
 - That a client may say `no_holder` as soon as its view has none. The holder may have joined a second ago. It now
   says `repairing` for 3.5 s while it asks around, and once it has said `no_holder` it keeps to that until a holder
   answers. On 1,000 fuzzed seeds held to all six promises, failures fell from 157 to under 10. Two of those involve a
-  holder slowed 100 times. The rest are notices that are briefly wrong while several
-  faults overlap, and are still open: `relay lab fuzz --seeds 0..1000 --all-promises`.
+  holder slowed 100 times. These rules have since given way to [one](reasons.md).

@@ -42,7 +42,18 @@ second it will bring, which on loopback is hundreds, so a few seemed to fill a p
 they are let. With admission counting at most 10 steps a second for each, all 1,000 are served.
 
 The ring's longest waits are worse than the plain protocol's, and 995 of its streams changed their route though
-nothing failed. Why has not been traced.
+nothing failed. That was traced on a later build, with the same load on a machine twice oversubscribed, so only the
+counts mean much. Six crowded peers look slow and late, and sessions swung between them:
+
+| | seconds | changes of route a stream |
+| --- | --- | --- |
+| before verified sessions and primed standbys | 17 | 0.9 |
+| with them | 172 | 3.9 |
+| advancing only the sessions that an input concerns (`client/agenda.rs`) | 33 to 39 | 13 to 16 |
+| and fleeing only from a cost that rose by 1 ms a token, or to holders not found slow too | 32 | 5.4 |
+
+In the third row 13,700 hops were opened to flee, 3,100 suspected on a peer's alarm and 1,700 for a late answer. Delay in
+a queue is still taken for a fault.
 
 ## What failed
 

@@ -43,8 +43,10 @@ batch, which the runs as processes have no CPU to spare for.
 
 The targets hold where distance is half of a token, since choosing short hops hides the waiting for batches. Without
 distance, that waiting is all there is above the idle chain. In the smallest world the sessions crowd onto two chains of
-rigs, and when one freezes its blocks have six other holders for all of them. The simulator is also very slow with no
-latency, as its shards cannot run ahead of each other.
+rigs, and when one freezes its blocks have six other holders for all of them. With seams and primed standbys two such
+waits are left, of 10.2 and 10.4 s. That rig carried 65 of the 100 sessions, whose inputs at one boundary are 5.2 Gbit,
+and the only other holders of its blocks 65 and 66 were three desktops and a laptop, with 340 Mbit/s of uplink among
+them. The simulator is also very slow with no latency, as its shards cannot run ahead of each other.
 
 ## Load
 

@@ -39,7 +39,9 @@ two runs wrote the same bytes. The price is that a slot asks again up to 10 ms a
   cost. Queries do pay for their dials, round trips and bytes, and meet frozen nodes and cuts.
 - TCP's windows, loss and back-off, and the handshake's bytes. What a cut held arrives the moment it heals.
 - The CPU time of the protocol itself. Only the scenario's costs take time.
-- Of fair play, it asserts the span and the attention cache. It cannot see a peer's saved activations.
+- Of fair play, it asserts the span and the attention cache always, and saved activations five times a second. Runs as
+  processes assert none.
+- A node's `memory` in the scores is counted from its cards, hops, tapes and shelves. A leak elsewhere would not show.
 
 ## The fuzzer
 
@@ -50,5 +52,4 @@ new peer, unless caches are tight, because a newcomer could shake loose a sessio
 
 A session counts as stuck if it is open 300 s after the storm. That also catches the merely slow: of 10,000
 seeds of the plain design, 1537, 3604 and 6442 were still streaming then, and no token of any seed was wrong.
-The limit stays. `--all-promises` adds the timing promises, which a world can make impossible to keep, as when
-a block's only holder turns 100 times slower.
+[reasons.md](reasons.md) has what became of that limit, and which promises a seed is held to.
