@@ -48,7 +48,7 @@ counts mean much. Six crowded peers look slow and late, and sessions swung betwe
 | | seconds | changes of route a stream |
 | --- | --- | --- |
 | before verified sessions and primed standbys | 17 | 0.9 |
-| with them | 172 | 3.9 |
+| with them, and with `--threads 1` (without it the run was stopped after 60 s) | 172 | 3.9 |
 | advancing only the sessions that an input concerns (`client/agenda.rs`) | 33 to 39 | 13 to 16 |
 | and fleeing only from a cost that rose by 1 ms a token, or to holders not found slow too | 32 | 5.4 |
 
