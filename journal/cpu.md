@@ -83,7 +83,65 @@ two rows of the first table.
 10.8 cores with it and 8.9 without, under a protocol that had meanwhile come to compute 40% more rows, so no gain
 was shown. A message costs what it does because it wakes a cold process.
 
-## What is left
+## Second round: short turns, and a miss
 
-Only half of the messages are steps. A quarter are prompts, replays and copies, cut into pieces of about seven
-rows, and peers compute three rows for each step. Sending those in larger pieces is the next lever.
+Eighteen runs on 32 virtual cores with nothing else in the machine, though its host had other tenants. All but one
+were shortened: `relay lab run scenarios/lanternfish.toml --out DIR --settle-s 40 --set warmup_s=60 --set measure_s=50
+--set tail_s=0 --set 'events=[]'`. That opens sessions half as fast again as the main job does. Each row is one run.
+*Stolen* is how long the cores waited for the host's, in a run of 160 s; *mean* is the peers' lateness after the warm-up.
+
+| | stolen, s | mean, ms | `late_p99_ms` | `pace_p50` | CPU a token, ms | GB |
+| --- | --- | --- | --- | --- | --- | --- |
+| **at cbf16bb** | 278 | 0.83 | 8.2 | 337 | 5.3 | 18 |
+| huge pages | 218 | 0.88 | 7.0 | 333 | 4.9 | 36 |
+| turns of 0.2 ms (2 violations, not looked into) | 50 | 0.41 | 4.5 | 341 | 5.2 | 18 |
+| those, and huge pages | 305 | 0.56 | 6.0 | 330 | 5.0 | 40 |
+| turns of 0.6 ms, and work over 0.6 ms on another thread | 208 | 0.63 | 7.2 | 340 | 5.1 | 18 |
+| turns of 0.6 ms, and huge pages that are never given back | 71 | 0.29 | 2.4 | 321 | 4.8 | 45 |
+| **at ba1d8e0, with turns of 0.4 ms** (simulated `pace_p50`: 319) | 14 | 0.40 | 4.6 | 327 | 5.6 | 21 |
+| libp2p's yamux | 277 | 0.48 | 8.4 | 330 | 5.5 | 23 |
+| 25 clients to a process | 26 | 0.67 | 5.2 | 332 | 5.5 | 21 |
+| jemalloc | 182 | 0.71 | 6.0 | 340 | 5.1 | 17 |
+| jemalloc, and one copy of the weights for all processes | 209 | 0.66 | 8.2 | 335 | 5.4 | 17 |
+| jemalloc, huge pages and 25 clients to a process | 33 | 0.79 | 8.7 | 352 | 5.9 | 29 |
+
+**The missing 20 ms are lateness.** A token waits on 22 timers, and each was 0.8 ms late on average. Most of that
+is waiting for a core: 80 threads were in line on average while five cores idled.
+
+**Short turns were kept** (`processes/turns.rs`). Linux lets a thread run for some 3 ms before another that wakes
+gets its core, and a thread may ask for less. Among the runs that had 180 s or more stolen, the mean was 0.83 and
+0.88 ms without, and 0.48 to 0.71 with. Nothing else was kept. The best row nearly fills 48 GB after two minutes.
+
+**The profile has no peak.** A wake-up costs about 130 µs, and there are some 200,000 a second. In a world a fifth
+the size the kernel has 29% of the CPU, the model 19%, the allocator 8%, Noise with its handshakes 5% and yamux 2%.
+Functions of a few instructions take most of a percent each, which points to memory that has gone cold.
+
+**Our yamux still shows no gain in CPU.** libp2p's, behind the 200 lines of glue that it had before, took as much a
+token and 6% more memory. Ours stays for now only because the bound on a connection's unread bytes is built into it.
+
+### With primed standbys it does not fit
+
+| | `late_p99_ms` | violations | CPU a token, ms |
+| --- | --- | --- | --- |
+| at da8d11e | 10,224; 4.9; 40 | 2,628; 0; 0 | 8.8; 5.9; 6.2 |
+| with jemalloc and fewer pieces (below); the first is at full length | 20,972; 9,699; 29 | 14,393; 4,396; 0 | 11.6; 9.6; 6.5 |
+
+Lateness climbs while sessions are being opened. In three of the six runs it then reached seconds and **never came
+down**. The likely loop is that late nodes look dead, and the dials and replays that follow make them later; that
+was not traced. None of the twelve runs above did this.
+
+Counted in the simulator at ff16ba8, a second of the main job has 136,000 messages: 66,000 steps, 32,000 pieces of
+lazy rows (copies and standbys), 14,000 orders and statuses, and 7,000 pieces of prompts, moves and replays. Standbys
+compute 100,000 rows, half as many again as the steps. Surveys between peers carry 160,000 cards.
+
+| simulated, one run each | messages | batches | timeouts | `pace_p50` |
+| --- | --- | --- | --- | --- |
+| as it is | 136,000 | 36,000 | 18,000 | 322 |
+| no piece much smaller than the gap allows | 136,000 | 36,000 | 21,000 | 323 |
+| lazy rows wait for 24, and clients send 50 ms of them at once | 132,000 | 35,000 | 15,000 | 323 |
+| and a standby's rows wait to ride with a step | 131,000 | 33,000 | 16,000 | 322 |
+| and an idle peer sends two gaps' worth | 125,000 | 32,000 | 13,000 | 324 |
+
+**A wrong guess:** that larger pieces were the next lever. A piece is as large as the gap between two batches, which
+on a desktop's uplink is five rows. The changes above showed no gain as processes, and a primed standby then no longer
+halved the pause in its test, so they were left out. What is left is to have fewer standbys, and to shed them when late.
