@@ -38,9 +38,9 @@ Simulated, single runs, on the way to ef878b2 and ff16ba8. "Long" counts the wai
 ## A trade-off: the tape between a standby's two parts
 
 Only the first part has it. If the second fails soon after a takeover, one uplink owes that tape to forty sessions.
-Sending it to the client ahead of time cost 90 KB and one message a token, and shortened `long-prompts.toml`'s
-`pause_p99` from 4.6-5.2 s to 3.9-6.1 over four seeds, with a median of 4.0. So it is sent ahead only once it would
-take a second. Setting `LONGEST_OWED_TAPE_MS` to zero or to infinity gives the two.
+Sending it to the client ahead of time cost 90 KB and one message a token, and did nothing for the main job's pauses.
+In `long-prompts.toml` `pause_p99` was 3.9 to 6.1 s with it (median 4.3, six runs) and 4.6 to 5.2 without (four runs),
+which is weak evidence. So it is sent ahead only once it would take a second. Setting `LONGEST_OWED_TAPE_MS` to zero or to infinity gives the two.
 
 ## Wrong guesses
 
