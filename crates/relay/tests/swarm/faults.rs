@@ -25,6 +25,16 @@ fn every_hop_of_the_chain_is_killed_in_turn() {
 
 #[test]
 fn a_frozen_peer_is_replaced_and_serves_again_after_waking_with_old_state() {
+    kill_the_stand_in_of_a_woken_peer(20);
+}
+
+#[test]
+fn a_session_is_repaired_onto_a_peer_that_has_only_just_woken() {
+    kill_the_stand_in_of_a_woken_peer(0);
+}
+
+/// After some tokens the session may have gone back to the sleeper of its own accord.
+fn kill_the_stand_in_of_a_woken_peer(after_tokens: usize) {
     let mut swarm = Swarm::new();
     let _front = swarm.pinned(&["0..4"]);
     let mut back = swarm.pinned(&["4..8", "4..8"]);
@@ -37,15 +47,17 @@ fn a_frozen_peer_is_replaced_and_serves_again_after_waking_with_old_state() {
     session.take_tokens(20);
 
     sleeper.process.signal(Signal::SIGCONT);
-    session.take_tokens(20);
+    if after_tokens > 0 {
+        session.take_tokens(after_tokens);
+    }
     back[0].process.kill();
     let killed = Instant::now();
-    // It may have gone back to the sleeper of its own accord.
-    if !session.uses(&sleeper) {
+    if after_tokens == 0 {
         session.until_through(&sleeper);
     }
-    assert!(session.take_tokens(1).at.duration_since(killed) <= LONGEST_PAUSE);
-    session.finish();
+    let tokens = session.finish();
+    assert!(session.uses(&sleeper) && tokens[tokens.len() - 1].at > killed);
+    assert!(tokens.windows(2).all(|pair| pair[1].at - pair[0].at.max(killed) <= LONGEST_PAUSE));
 }
 
 #[test]

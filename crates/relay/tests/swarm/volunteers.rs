@@ -161,8 +161,10 @@ fn an_address_is_all_that_a_volunteer_needs_and_memory_decides_its_span() {
     let measured = &offer.json["measured"];
     assert!(measured["step_ms"].as_f64().unwrap() + measured["position_ms"].as_f64().unwrap() > 0.0);
     assert_eq!(&status(&swarm.join)["peers"][0]["cost"], measured);
-    // Only now, since work on a busy machine makes a peer raise its cost.
+    // Work on a busy machine makes a peer raise its cost, but nothing lowers it.
     swarm.generate(20, 5).finish();
+    let cost = &status(&swarm.join)["peers"][0]["cost"];
+    assert!(["step_ms", "position_ms"].iter().all(|it| cost[it].as_f64() >= measured[it].as_f64()), "{cost}");
 
     // A block with 16,384 positions takes 18.3 MB.
     let small = swarm.serve("--memory 40MB");
