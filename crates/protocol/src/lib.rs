@@ -52,6 +52,7 @@ mod route;
 mod seams;
 mod session;
 mod span;
+mod strain;
 mod strategy;
 mod tape;
 mod time;

@@ -75,6 +75,7 @@ impl Client {
             dice,
             seal,
             downlink: Downlink::default(),
+
             sessions: 0,
             epoch: 0,
         };
@@ -247,6 +248,9 @@ impl Machine for Client {
 
     fn handle(&mut self, now: Time, input: Input) {
         let late = self.wake.map_or(Duration::ZERO, |wake| now - wake);
+        if self.wake.is_some_and(|wake| wake <= now) {
+            self.shared.view.strain.on_woken(late);
+        }
         if late > OVERSLEPT {
             self.sessions.strands().for_each(|session| session.excuse(now, late));
         }

@@ -172,7 +172,7 @@ impl Gossip {
             self.mingle(now, own);
         }
         if now >= self.next_survey {
-            self.next_survey = now + SURVEY_EVERY;
+            self.next_survey = now + SURVEY_EVERY.mul_f32(own.view.strain.thrift().sqrt());
             self.survey(now, own);
         }
         if now >= self.next_read {

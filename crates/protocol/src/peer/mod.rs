@@ -307,6 +307,9 @@ impl Machine for Peer {
 
     fn handle(&mut self, now: Time, input: Input) {
         let late = now - self.next_tick;
+        if now >= self.next_tick {
+            self.own.view.strain.on_woken(late);
+        }
         if late > OVERSLEPT {
             self.gossip.excuse();
             self.server.excuse(late);

@@ -51,13 +51,17 @@ impl Session {
         if self.delivery.delivered == 0 {
             return self.add_standbys(now, shared);
         }
-        if shared.config.strategy.races {
+        if shared.config.strategy.races && !shared.view.strain.is_severe() {
             self.rescue(now, shared);
         }
         if shared.config.strategy.moves {
             self.flee(now, shared);
         }
-        if !self.delivery.is_overdue(now) && !self.delivery.is_held && self.chain().all(|hop| hop.is_filled) {
+        if !self.delivery.is_overdue(now)
+            && !self.delivery.is_held
+            && !shared.view.strain.is_severe()
+            && self.chain().all(|hop| hop.is_filled)
+        {
             self.review(now, shared);
             self.add_standbys(now, shared);
         }

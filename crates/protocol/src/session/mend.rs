@@ -159,7 +159,7 @@ impl Session {
         holders.sort_by_key(|entry| {
             (!entry.is_serving(), !entry.card.has_room(entry.card.free_positions, &need))
         });
-        let are_few = !is_new && holders.len() <= FEW_HOLDERS;
+        let are_few = !is_new && !shared.view.strain.is_severe() && holders.len() <= FEW_HOLDERS;
         let mut asked = vec![0; self.blocks.into()];
         for card in holders.into_iter().map(|entry| &entry.card) {
             let blocks = || spans.iter().flat_map(|span| span.intersect(card.span).indices());

@@ -139,7 +139,10 @@ impl Session {
         if standing == Standing::Behind && (was != standing || moves.review.is_none()) {
             moves.review_soon(now, &mut shared.dice);
         }
-        let planned = || now + REVIEW_EVERY.mul_f32(shared.dice.random_range(0.5..1.5));
+        let planned = || {
+            now + REVIEW_EVERY
+                .mul_f32(shared.view.strain.thrift().sqrt() * shared.dice.random_range(0.5..1.5))
+        };
         if now < *moves.review.get_or_insert_with(planned) {
             return;
         }
@@ -173,6 +176,7 @@ impl Session {
             Standing::Level => LEAST_GAIN,
             Standing::Behind => LEAST_GAIN_IF_BEHIND,
         };
+        let least_gain = least_gain * shared.view.strain.thrift().powf(0.25);
         let gains = |choice: &Choice, price_now: f32| choice.price < (1.0 - least_gain) * price_now;
         let choice = self.choose(shared, self.all_blocks(), Purpose::Improve).ok();
         let chosen = choice

@@ -73,7 +73,7 @@ impl Session {
             };
             !self.hops.iter().any(covers)
                 && !self.is_soon_back(now, hop)
-                && self.cold_replay_ms(shared, hop) > LONGEST_COLD_REPLAY_MS
+                && self.cold_replay_ms(shared, hop) > LONGEST_COLD_REPLAY_MS * shared.view.strain.thrift()
         };
         for span in self.chain().filter(is_bare).map(|hop| hop.span).collect::<Vec<_>>() {
             for hop in self.choose(shared, span, Purpose::Standby).map_or(Vec::new(), |choice| choice.hops) {

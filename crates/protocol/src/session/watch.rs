@@ -37,7 +37,7 @@ impl Session {
         self.hops.iter_mut().for_each(|hop| hop.follow(&shared.view));
         for index in 0..self.hops.len() {
             let hop = &self.hops[index];
-            let (duty, every) = (self.duty(now, shared, hop), self.inquire_every(now, hop));
+            let (duty, every) = (self.duty(now, shared, hop), self.inquire_every(now, shared, hop));
             let is_due = |asked: &Asked| {
                 asked.duty != duty || is_renewal || every.is_some_and(|e| now - asked.at >= e)
             };
@@ -45,8 +45,11 @@ impl Session {
                 self.order(now, shared, index, duty);
             }
             let hop = &self.hops[index];
-            let inquiry =
-                hop.asked.as_ref().zip(self.inquire_every(now, hop)).map(|(asked, every)| asked.at + every);
+            let inquiry = hop
+                .asked
+                .as_ref()
+                .zip(self.inquire_every(now, shared, hop))
+                .map(|(asked, every)| asked.at + every);
             let verdicts = [self.suspicion(shared, hop), self.patience(shared, hop)];
             let verdicts = hop.owes_since.into_iter().flat_map(|since| verdicts.map(|wait| since + wait));
             next = verdicts.chain(inquiry).chain([hop.bypass.0]).filter(|&at| at > now).fold(next, Time::min);
@@ -139,6 +142,7 @@ impl Session {
             |hop: &Hop| hop.is_main() && hop.is_filled && hop.span.end == boundary && hop.peer() == feeder;
         let is_heeded = shared.config.strategy.races
             && self.false_alarms < MOST_FALSE_ALARMS
+            && !shared.view.strain.is_severe()
             && self.hops[witness].is_main();
         if let Some(index) = self.hops.iter().position(is_accused).filter(|_| is_heeded) {
             self.order(now, shared, index, self.duty(now, shared, &self.hops[index]));
@@ -163,7 +167,9 @@ impl Session {
         for index in (0..self.hops.len()).rev() {
             let hop = &self.hops[index];
             let owed = hop.owes_since.filter(|_| hop.role != Role::Resting);
-            let Some(waited) = owed.map(|since| now - (since + shared.downlink.lag(now))) else { continue };
+            let Some(waited) = owed.map(|since| now - (since + shared.downlink.lag(now))) else {
+                continue;
+            };
             let is_silent =
                 waited >= self.patience(shared, hop) || !hop.is_granted && self.search.is_dead(hop.peer());
             let is_late = may_suspect && hop.is_filled && waited >= self.suspicion(shared, hop);
@@ -193,11 +199,13 @@ impl Session {
 
     /// Each false alarm makes the session slower to raise the next, which is the budget of races.
     fn suspicion(&self, shared: &Shared, hop: &Hop) -> Duration {
-        shared.view.round_trip(hop.peer()) * 6 / 5 + SUSPICION_SLACK * (1 << self.false_alarms.min(4))
+        shared.view.round_trip(hop.peer()) * 6 / 5
+            + shared.view.strain.slack()
+            + SUSPICION_SLACK * (1 << self.false_alarms.min(4))
     }
 
-    fn inquire_every(&self, now: Time, hop: &Hop) -> Option<Duration> {
-        match hop.role {
+    fn inquire_every(&self, now: Time, shared: &Shared, hop: &Hop) -> Option<Duration> {
+        let every = match hop.role {
             Role::Resting => None,
             _ if hop.owes_since.is_some() => Some(RETRY_EVERY),
             Role::Main | Role::Filling(_) if self.delivery.lacking().is_some() => Some(2 * RETRY_EVERY),
@@ -206,7 +214,8 @@ impl Session {
             Role::Main | Role::Filling(_) if !hop.is_filled && !self.delivery.is_held => Some(INQUIRE_EVERY),
             Role::Standby(_) if !hop.is_warm => Some(3 * RETRY_EVERY),
             _ => None,
-        }
+        };
+        Some(every? + shared.view.strain.slack().min(RETRY_EVERY))
     }
 
     fn order(&mut self, now: Time, shared: &mut Shared, index: usize, duty: Duty) {

@@ -17,6 +17,7 @@ use self::notary::Notary;
 pub(crate) use self::notary::VERSION_SLACK_MS;
 use self::record::Record;
 use crate::compass::Compass;
+use crate::strain::Strain;
 use crate::time::{from_ms, to_ms};
 use crate::{Card, Cell, Contact, Dice, Footprint, News, NodeConfig, NodeId, PeerState, Place, Span, Time};
 
@@ -40,6 +41,8 @@ pub(crate) struct View {
     /// Counts changes, so that a survey can leave out what its asker knows.
     cursor: u64,
     pub compass: Compass,
+    /// How far its own lateness colours what it hears.
+    pub strain: Strain,
     cell: Cell,
     pub abroad: Abroad,
     /// Blocks whose holders are welcome from any cell, and until when.
@@ -92,6 +95,7 @@ impl View {
             entries: FxHashMap::default(),
             cursor: 0,
             compass: Compass::default(),
+            strain: Strain::default(),
             cell: Cell::ALL,
             abroad: Abroad::default(),
             sought: (Span::EMPTY, Time::ZERO),
@@ -270,10 +274,11 @@ impl View {
 
     /// How long to wait for a peer's answer. It may have to be dialled first.
     pub fn patience(&self, id: NodeId) -> Duration {
+        let slack = ANSWER_SLACK + 2 * self.strain.slack();
         match self.get(id).and_then(|entry| entry.card.circuit) {
-            None => self.round_trip(id) * 5 / 2 + ANSWER_SLACK,
+            None => self.round_trip(id) * 5 / 2 + slack,
             // Its host has to be dialled before it.
-            Some(circuit) => (self.round_trip(id) + from_ms(circuit.round_trip_ms.into())) * 8 + ANSWER_SLACK,
+            Some(circuit) => (self.round_trip(id) + from_ms(circuit.round_trip_ms.into())) * 8 + slack,
         }
     }
 
