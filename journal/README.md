@@ -33,4 +33,5 @@ One file for each decision: the problem, the options with their numbers, and the
 | [command-line](command-line.md) | the commands, and the loopback benchmark |
 | [gateway](gateway.md) | the OpenAI API and the dashboard |
 | [volunteers](volunteers.md) | joining with one command, and fetching weights |
+| [decoders](decoders.md) | fuzzing every decoder and both state machines |
 | [audit](audit.md) | the promises, checked from outside |

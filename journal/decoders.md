@@ -1,0 +1,68 @@
+# Fuzzing the decoders and the state machines
+
+**Problem.** Strangers write every byte that a node reads, and a panic ends the process. `relay lab fuzz` tries
+faults among honest nodes, and a few tests fed decoders random bytes, which seldom get past a header.
+
+`scripts/fuzz` runs libFuzzer on each target of `crates/fuzz`, ten million inputs by default, and packs the fewest
+inputs that reach every edge into one archive a target. `cargo test` replays those in a few seconds. An input fails
+if it panics, overflows an integer, takes 10 s, or holds more memory at once than its target's limit.
+
+## What was run
+
+TABLE
+
+## Findings
+
+| target | after | what | now |
+| --- | --- | --- | --- |
+| `folder` | 1,300 inputs | bad JSON within a `tokenizer.json`'s decoder made the `tokenizers` crate panic | the JSON is parsed first |
+| `folder` | 105,000 | so did a `FixedLength` step of length 0 | refused |
+| `client` | 81,000 | a peer's status with `received` near 2³² overflowed a sum. A release build would have wrapped | a status beyond the session's length is ignored |
+
+Reading the code around the first finding gave more, which the fuzzer had not reached: the same crate panics on a
+merge that is longer than every token, on a template that names what it lacks, and on a bad `Precompiled` table.
+And a manifest could make a block far larger than its tensors: 3,929 bytes of it took 126 MB. All are refused now.
+
+Two alarms were the harness's own. `gguf` passed its limit after 8.6 million inputs in one process, as `tokenizers`
+keeps a cache for each tokenizer that ever ran; a node has one, and the script now starts afresh every two million.
+`client` passed 4 MiB when an input had the *user* ask for session after session. An input now asks for six at most,
+and the limit is 2 MiB.
+
+## Choices
+
+- **libFuzzer on stable Rust, without `cargo fuzz`.** Coverage needs only compiler flags. `crates/fuzz/instrument`
+  gives them to our crates and their parsers alone, since libFuzzer clears and reads every counter for each input.
+- **The machines are attacked in a live swarm**: a client and four peers, for 400 steps. Decoded noise would name no
+  open hop. The input forges honest messages, replays them under any name, and freezes, silences and restarts
+  nodes. The attacker can sign as anybody. Besides panics and memory, it checks that tokens come in order, that no
+  job needs a block that is not loaded, and that no node spins.
+- **Forgery goes by postcard's calls**, one for each number, so it needs no list of fields, and a new message is
+  attacked from the day that a node sends it. `Arbitrary` on every type would need upkeep, and would not find a key.
+- **Any bytes are an input**, so a change of format leaves a corpus valid but weaker. A finding in a machine thus
+  also gets a test of its own.
+
+## Would it find a bug?
+
+Six checks were removed, one at a time. The figures are inputs until the first failure, one run each.
+
+| removed | first harness, empty corpus, 60 s | final harness |
+| --- | --- | --- |
+| token ids are in the vocabulary | missed | 8,035, from an empty corpus |
+| rows have the right shape | missed | 26,239, from an empty corpus |
+| a card's span is in the model | 22,616 | missed in 60 s from an empty corpus; 294 from the kept one |
+| an order's span is not empty | missed | missed in 60 s from an empty corpus; 3,023 from the kept one |
+| yamux wakes a blocked writer | 10,239 | |
+| a copied DHT entry gains no lifetime | 2,462 | |
+
+**The wrong guess:** the first harness reached 98% of the machines' lines and found nothing, which looked like
+health. But a forged row broke its own hash, and so was refused before it could do harm. A real liar works the hash
+out, and now the forger does too. It also picks a kind of message, since most are steps. The status bug came in the
+first run after that.
+
+## Not covered
+
+- Four hundred steps fill no table of thousands, so the limits on memory show leaks, and not that each bound holds.
+  [Hostile nodes in the lab](strangers.md) test those.
+- libp2p's own decoders (Kademlia, multistream, the circuit relay) and hyper's HTTP parser.
+- A checkpoint's tokenizer and chat template are programs. The template's fuel allows it some 300 MB, and a chain
+  of `Replace` steps can double a text at each. The fuzzer wrote neither, but a person could.
