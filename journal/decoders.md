@@ -18,15 +18,17 @@ TABLE
 | `folder` | 1,300 inputs | bad JSON within a `tokenizer.json`'s decoder made the `tokenizers` crate panic | the JSON is parsed first |
 | `folder` | 105,000 | so did a `FixedLength` step of length 0 | refused |
 | `client` | 81,000 | a peer's status with `received` near 2³² overflowed a sum. A release build would have wrapped | a status beyond the session's length is ignored |
+| `client` | some millions | a stalled session called *every* holder again for each one that it heard of, so 40 cards from a stranger cost 820 messages. It showed as 4.6 MB of memory | only the new holder is called: 40 |
 
 Reading the code around the first finding gave more, which the fuzzer had not reached: the same crate panics on a
 merge that is longer than every token, on a template that names what it lacks, and on a bad `Precompiled` table.
 And a manifest could make a block far larger than its tensors: 3,929 bytes of it took 126 MB. All are refused now.
 
-Two alarms were the harness's own. `gguf` passed its limit after 8.6 million inputs in one process, as `tokenizers`
-keeps a cache for each tokenizer that ever ran; a node has one, and the script now starts afresh every two million.
-`client` passed 4 MiB when an input had the *user* ask for session after session. An input now asks for six at most,
-and the limit is 2 MiB.
+The last was nearly explained away. When `client` first passed its limit of 4 MiB, the blame went to an input's many
+sessions, which are the user's own doing. They were capped at six and the limit halved, and the alarm came back.
+
+One alarm was the harness's own. `gguf` passed its limit after 8.6 million inputs in one process, as `tokenizers`
+keeps a cache for each tokenizer that ever ran. A node has one, and the script now starts afresh every two million.
 
 ## Choices
 

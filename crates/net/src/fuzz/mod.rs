@@ -10,12 +10,13 @@ pub use self::frames::frames;
 pub use self::noise::noise;
 pub use self::yamux::yamux;
 use crate::JoinAddress;
-use crate::address::dialable;
+use crate::address::{circuit_host, dialable};
 
 /// An address on a card, or one to join by, which must read the same once printed.
 pub fn addresses(input: &[u8]) {
     let text = String::from_utf8_lossy(input);
-    dialable(&relay_protocol::Address(text.as_ref().into()));
+    let on_card = relay_protocol::Address(text.as_ref().into());
+    assert!([dialable(&on_card).is_some(), circuit_host(&on_card).is_some()] != [true; 2]);
     if let Ok(address) = text.parse::<JoinAddress>() {
         assert_eq!(address.to_string().parse::<JoinAddress>().ok(), Some(address));
     }
