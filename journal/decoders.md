@@ -9,7 +9,26 @@ if it panics, overflows an integer, takes 10 s, or holds more memory at once tha
 
 ## What was run
 
-TABLE
+| target | reads | inputs | a second | edges | lines reached | limit |
+| --- | --- | --- | --- | --- | --- | --- |
+| `frames` | frames, and every message | 10 M | 70,000 | 2,227 | 83% of `wire/frame.rs` | 2 MiB |
+| `addresses` | addresses on cards, and to join by | 10 M | 112,000 | 363 | 68% of `address.rs` | 1 MiB |
+| `noise` | handshakes, proofs and records | 10 M | 7,000 | 486 | 86% of `noise/` | 2 MiB |
+| `yamux` | frames, among reads and writes | 10 M | 25,000 | 356 | 97% of `yamux/session/` | 16 MiB |
+| `dht` | answers and entries: signed, damaged, misdated | 10 M | 46,000 | 710 | 46% of `signed.rs` and `store.rs` | 4 MiB |
+| `gguf` | a file, which is then run | 10 M | 8,000 | 7,248 | 97% of `checkpoint/` and text, | 32 MiB |
+| `folder` | safetensors, settings, tokenizer, template | 10 M | 6,000 | 9,961 | by these three | 32 MiB |
+| `manifest` | a founder's manifest, and chunks | 10 M | 54,000 | 641 | together | 80 MiB |
+| `http` | bodies and headers | 10 M | 61,000 | 3,288 | 97% of request, fields and access | 8 MiB |
+| `peer` | a swarm, with the peers attacked | 15.8 M | 3,200 | 11,737 | 97% of `peer/` | 2 MiB |
+| `client` | the same, with the client attacked | 11.3 M | 2,600 | 10,924 | 98% of `client/` and `session/` | 2 MiB |
+
+Each decoder's figure is its last campaign, which was clean, on one core of a busy machine. The machines' inputs
+are summed over the builds of an hour in which the protocol was still changing: 1.9 M for `peer` and 1.6 M for
+`client` ran at 09e2067, and `client` has had 3.6 M clean since its last finding. Lines are those that the kept
+corpora (4,031 inputs in 361 KB) reach under `-Cinstrument-coverage`. What `dht` leaves out is the replica's side:
+Kademlia's store, and who makes way in a full shelf. The checkpoints' and `http`'s corpora began with a few
+well-formed samples.
 
 ## Findings
 
