@@ -64,7 +64,14 @@ impl Session {
     fn scarce_block(&self, view: &View, share: f32) -> Option<Span> {
         let mut spare = vec![0.0; self.blocks.into()];
         for card in view.entries().filter(|entry| entry.is_serving()).map(|entry| &entry.card) {
-            let free = if card.may_free_up { card.cache_positions } else { card.free_positions };
+            let free = match card.free_positions {
+                _ if card.may_free_up => card.cache_positions,
+                // It may only be keeping newcomers out while it serves repairs, which soon passes.
+                0 => card
+                    .cache_positions
+                    .saturating_sub(u32::from(card.hops).saturating_mul(self.request.positions())),
+                free => free,
+            };
             let room = (free as f32 - card.kept_from(Claim::New)).max(0.0);
             spare[card.span.indices()]
                 .iter_mut()
