@@ -57,12 +57,10 @@ impl Session {
         if shared.config.strategy.moves {
             self.flee(now, shared);
         }
-        if !self.delivery.is_overdue(now)
-            && !self.delivery.is_held
-            && !shared.view.strain.is_severe()
-            && self.chain().all(|hop| hop.is_filled)
-        {
-            self.review(now, shared);
+        if !self.delivery.is_overdue(now) && !self.delivery.is_held && self.chain().all(|hop| hop.is_filled) {
+            if !shared.view.strain.is_severe() {
+                self.review(now, shared);
+            }
             self.add_standbys(now, shared);
         }
     }

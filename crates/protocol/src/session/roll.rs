@@ -13,6 +13,8 @@ use crate::*;
 
 /// Time for a dial and an answer from across the world. With [`LATELY`], it is within the 5 s that are promised.
 const ANSWER_WAIT: Duration = Duration::from_millis(1500);
+/// Any more than this, and a hole would be told later than is promised.
+const MOST_EXCUSED: Duration = Duration::from_millis(400);
 /// A roll is kept several times within this. If it was not, the client was not listening.
 const LAPSE: Duration = Duration::from_millis(500);
 
@@ -22,6 +24,8 @@ pub(super) struct Roll {
     /// For each block, since when. Empty while nothing is in doubt.
     called: Vec<Option<Time>>,
     kept: Time,
+    /// How much time holders have been given back in this call.
+    excused: Duration,
 }
 
 impl Roll {
@@ -32,6 +36,11 @@ impl Roll {
 
     /// A client that is short of CPU is slow to dial and to read, so the time that it ran `late` does not count.
     pub fn excuse(&mut self, late: Duration) {
+        if self.called.iter().all(Option::is_none) {
+            return;
+        }
+        let late = late.min(MOST_EXCUSED - self.excused);
+        self.excused += late;
         self.called.iter_mut().flatten().for_each(|called| *called += late);
     }
 
@@ -49,6 +58,7 @@ impl Session {
         let is_new = self.delivery.delivered == 0;
         let since = if is_new { self.search.lacking_since } else { Some(self.delivery.waiting_since) };
         if self.delivery.alarm().is_none() || since.is_none_or(|since| now - since < LATELY) {
+            self.roll.excused = Duration::ZERO;
             return self.roll.called.clear();
         }
         shared.touch.check(now);
@@ -99,9 +109,11 @@ mod tests {
 
     #[test]
     fn holders_get_back_the_time_that_the_client_was_held_up() {
-        let (mut roll, late) = (Roll { called: vec![None, Some(Time::ZERO)], kept: Time::ZERO }, LAPSE / 2);
+        let (mut roll, late) = (Roll { called: vec![None, Some(Time::ZERO)], ..Roll::default() }, LAPSE / 2);
         roll.excuse(late);
         assert_eq!(roll.unheld(Time::ZERO + ANSWER_WAIT), None);
         assert_eq!(roll.unheld(Time::ZERO + ANSWER_WAIT + late), Some(Span::new(1, 2)));
+        roll.excuse(ANSWER_WAIT);
+        assert!(roll.unheld(Time::ZERO + ANSWER_WAIT + MOST_EXCUSED).is_some());
     }
 }

@@ -13,6 +13,8 @@ use crate::*;
 
 /// A hop gets a standby once replaying into a stranger would take longer than this.
 const LONGEST_COLD_REPLAY_MS: f32 = 400.0;
+/// A client that is short of CPU does without more of them, but not without those that the 10 s promise needs.
+const LONGEST_IF_STRAINED_MS: f32 = 2500.0;
 /// For each this many sessions on a lost peer, one is expected to be ahead in line at the replacement.
 const SESSIONS_A_QUEUE: f32 = 32.0;
 /// A standby that is called on owes the client the tapes that it has made, for a whole herd. Those that would take
@@ -67,13 +69,14 @@ impl Session {
             hop.is_saved_ahead |=
                 rows * hop.card.link.up_ms(shared.config.position_bytes) > LONGEST_OWED_TAPE_MS;
         }
+        let longest_ms = (LONGEST_COLD_REPLAY_MS * shared.view.strain.thrift()).min(LONGEST_IF_STRAINED_MS);
         let is_bare = |hop: &&Hop| {
             let covers = |other: &Hop| {
                 other.role.detour().or(other.may_stand_by).is_some_and(|d| d.overlaps(hop.span))
             };
             !self.hops.iter().any(covers)
                 && !self.is_soon_back(now, hop)
-                && self.cold_replay_ms(shared, hop) > LONGEST_COLD_REPLAY_MS * shared.view.strain.thrift()
+                && self.cold_replay_ms(shared, hop) > longest_ms
         };
         for span in self.chain().filter(is_bare).map(|hop| hop.span).collect::<Vec<_>>() {
             for hop in self.choose(shared, span, Purpose::Standby).map_or(Vec::new(), |choice| choice.hops) {
