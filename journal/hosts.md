@@ -48,3 +48,26 @@ Other changes landed between the two sets of runs; the simulator gave 417 and 75
 | BBR | 124 | 124 | 124 | 123 |
 
 No socket option turns that off, so [the guide](../docs/OPERATING.md) gives the kernel's setting.
+
+**What was left.** The crash moves some fifteen sessions to two holders with 50 Mbit/s each. The longest pause was
+8.5 s simulated, and 7.5, 13.9 and 14.8 s in the three runs above: two broke the promise. Replays were granted and then
+refused again. A cause of that was fixed later, but the machines could not be had again, so this run has not been repeated.
+
+## Clocks
+
+Nothing expires by the wall clock, but the DHT's entries are dated against replays, and were refused beyond ten
+minutes. A peer a time zone off could then neither write nor read. Now nodes tell their callers the date
+(`net/src/calendar.rs`). I tested it with `relay serve` on four machines, one an hour fast and one a day slow, and
+counted the cards that each read from the DHT with `relay status --log relay_net=debug`.
+
+- **The median of the dates heard failed**: the slow machine had heard two, took the fast one's, and went missing.
+- **The most common date works.** All four read all four cards in every read. The fast peer was then killed, and its card
+  was gone 103 to 116 s later, within the 120 s that any card lives.
+
+## A cut costs CPU
+
+When a site is cut off, its clients call every holder of the blocks that they lack. On a machine with 250 sessions
+the client processes went from 15% of a core to 60%, and its timers ran 50 ms late. Some sessions of the busiest process
+said `no_holder` for half a second, though holders were in reach: 7 in one run and 4 in another, and none in the
+simulator, where a handshake takes no CPU. A client now gives holders back the time that it ran late. Both runs were
+repeated once after that, and kept every promise.
