@@ -61,8 +61,8 @@ minutes. A peer a time zone off could then neither write nor read. Now nodes tel
 counted the cards that each read from the DHT with `relay status --log relay_net=debug`.
 
 - **The median of the dates heard failed**: the slow machine had heard two, took the fast one's, and went missing.
-- **The most common date works.** All four read all four cards in every read. The fast peer was then killed, and its card
-  was gone 103 to 116 s later, within the 120 s that any card lives.
+- **The most common date works.** Every machine read all four cards each time. The fast peer was killed, and its card
+  was gone 93 to 112 s later, within the 120 s that any card lives.
 
 ## A cut costs CPU
 
@@ -71,3 +71,62 @@ the client processes went from 15% of a core to 60%, and its timers ran 50 ms la
 said `no_holder` for half a second, though holders were in reach: 7 in one run and 4 in another, and none in the
 simulator, where a handshake takes no CPU. A client now gives holders back the time that it ran late. Both runs were
 repeated once after that, and kept every promise.
+
+## Faults on four machines
+
+240 peers and 500 sessions of the main job's kind, in two sites 90 ms apart. One machine's clock was set an hour
+ahead and another's a day back. The first was paused for 15 s, the second lost its power for 30 s, the sites were cut
+apart for 30 s, and 2% of packets were lost for 30 s. A machine is a quarter of the swarm, so `capacity_stalls` was
+set beforehand, and `refused_max` to 0.3. Three runs, as fixes landed, broke 4, 8 and 0 promises, and none had a wrong
+token. In the last (d83b9bb) 8 waits passed 10 s at the pause and 153 at the cut, the longest 25 s, all excused by
+`capacity` or by further losses.
+
+## The main job on thirteen machines
+
+At 09e2067, seed 1, `--settle-s 75`, one run each. The aim was sixteen machines in four sites, and then three times
+the load; only thirteen could be had, in three sites. Each had 8 virtual cores of an AMD EPYC. Europe and the east of
+the US shared a site, so the lab emulated what the real round trips (70, 130 and 200 ms) left of the scenario's.
+
+| without faults | simulated | machines | | 180 peers: simulated | 4 machines |
+| --- | --- | --- | --- | --- | --- |
+| `pace_p50` | 309 | 355 | +15% | 296 | 313 |
+| `pace_p99` | 348 | 402 | +16% | 336 | 345 |
+| `pause_p99` | 2,564 | 2,879 | +12% | 2,200 | 3,082 |
+| `pause_max` | 3,840 | 7,155 | +86% | 3,487 | 4,644 |
+| `first_token_p99` | 6,743 | 8,715 | +29% | 3,868 | 3,919 |
+| `tokens_per_s` | 6,578 | 5,516 | -16% | 1,294 | 1,212 |
+| `late_p99_ms`, worst machine | | 27 | | | 2.6 |
+| broken promises | 0 | 0 | | 0 | 0 |
+
+| machines | run | cores busy, each | cores stolen, each | the lab's memory, GB |
+| --- | --- | --- | --- | --- |
+| 3 | us-east's peers | 3.6, 4.1, 4.1 | 2.4, 1.7, 0.8 | 3.8, 3.6, 3.5 |
+| 4 | europe's peers | 3.4, 3.3, 3.5, 3.3 | 0.8, 1.2, 1.8, 1.2 | 2.9, 2.9, 3.1, 2.8 |
+| 2 | their clients | 2.1, 1.6 | 0.7, 4.5 | 2.4, 2.2 |
+| 2 | us-west: both, and peers | 4.4, 4.2 | 1.4, 2.0 | 4.2, 4.0 |
+| 2 | asia: both, and peers | 2.7, 1.2 | 2.1, 0.3 | 2.8, 1.3 |
+
+By our own rule those scores do not count: timers ran over 5 ms late. Of the 46 ms of pace, 40 are between hops, and
+compute, queues and links are within 7 ms of the prediction. The hypervisor took 21 cores' worth of time beside the 41
+that were used, and the smaller run (at def11a6), whose timers were on time, agrees on pace within 6%. So I put the gap
+down to waiting for a CPU, without having proved it. A real connection also takes two round trips to open where the
+scenario charges one, which may be part of the longer pauses and first tokens. I did not separate the two.
+
+### With faults it collapsed
+
+The same faults as above, to machines of us-west and asia. **No token was wrong, missing or repeated, but 5,113
+promises of time, notice and admission were broken, and this is not fixed.** The pause took an eighth of the peers
+away for 15 s. Throughput fell from 6,000 tokens a second to 1,200, and had regained only 2,400 four minutes later.
+Some sessions never resumed. The later faults fell on a swarm that was already down, and show nothing of their own.
+
+Three of the four machines with clients, about 500 sessions each, ran out of CPU. On asia's, connections rose from
+21,000 to 84,000 and more; on europe's, four packets in five were retransmissions. The fourth had CPU to spare, saw the same rise, and
+recovered within 20 s. That fits a loop, which I have read in the code but not confirmed by experiment:
+
+1. A session that has waited calls every holder of the blocks in doubt, each second (`session/roll.rs`).
+2. Most calls need a dial. Nothing bounds how many run at once, or waits longer after a failure (`net/src/wire`).
+3. Short of CPU, handshakes miss their 5 s, and steps are late too. So more blocks are in doubt.
+
+Hundreds of clients to a machine is the lab's doing, but a busy gateway is much the same. The simulator charges a
+handshake no CPU, and cannot show this. What to try: a bound on a process's dials in flight, a back-off for each peer,
+and a call that widens by steps. Then the same run again.
