@@ -103,6 +103,11 @@ def unconfirmed_tokens(truth):
     session["events"] += [{"event": "token", "t": until + 1 + n * 0.7} for n in range(12)]
 
 
+def lone_token(truth):
+    since, until = truth.lone[-1]
+    events(finished(truth, verify=True), "token")[-1]["t"] = (since + until) / 2
+
+
 def slander(truth):
     finished(truth)["events"].append({"event": "liar", "peer": "honest"})
 
@@ -139,6 +144,7 @@ FORGERIES = [
     (forgotten_identity, promises.nodes_behave),
     (leaked_session, promises.comes_to_rest),
     (own_witness, promises.chains_are_apart),
+    (lone_token, promises.lone_holders_confirm_nothing),
     (unconfirmed_tokens, promises.tokens_are_confirmed),
     (slander, promises.nobody_is_slandered),
     (ghost, promises.status_forgets_the_dead),

@@ -31,11 +31,10 @@ def spells_under(truth, session, reason):
     return [(a["t"], b["t"]) for a, b in itertools.pairwise(changes) if a.get("reason") == reason]
 
 
-def hops(truth, session):
-    """Each peer of each route or witness, and from when until when that chain was in force."""
-    for kind in ("route", "witness"):
-        for chain, after in itertools.pairwise(events(session, kind) + [{"t": truth.ended(session)}]):
-            yield from ((hop[0], chain["t"], after["t"]) for hop in chain["chain"])
+def hops(truth, session, kind="route"):
+    """Each peer of each route, or witness, and from when until when that chain was in force."""
+    chains = events(session, kind) + [{"t": truth.ended(session)}]
+    return [(hop[0], chain["t"], after["t"]) for chain, after in itertools.pairwise(chains) for hop in chain["chain"]]
 
 
 def longest_outside(spells, start, end):
@@ -93,10 +92,11 @@ def stalls_are_told(truth):
 
 def holes_are_told(truth):
     for session, start, end in long_waits(truth, RESUME_S):
-        reasons = ["no_holder", "capacity"] if session["verify"] else ["no_holder"]
-        told = [spell for reason in reasons for spell in spells_under(truth, session, reason)]
-        for since, until in truth.uncovered(session):
+        duties = [(hole, ["no_holder"]) for hole in truth.holes]
+        duties += [(spell, ["no_holder", "capacity"]) for spell in truth.thin if session["verify"]]
+        for (since, until), reasons in duties:
             due = max(start, since) + RESUME_S
+            told = [spell for reason in reasons for spell in spells_under(truth, session, reason)]
             if due < min(end, until) and not overlaps(told, since, due):
                 yield session, f"had not said {' or '.join(reasons)} at {due:.1f}, in a hole since {since}"
 
@@ -152,7 +152,7 @@ def leavers_hand_over(truth):
         if told["state"] == "leaving":
             gone[told["peer"]] = min(t for t in truth.faults[told["peer"]] if t >= told["t"])
     for session in truth.sessions:
-        for peer, since, until in hops(truth, session):
+        for peer, since, until in hops(truth, session) + hops(truth, session, "witness"):
             if peer in gone and since < gone[peer] < until:
                 yield session, f"still on {peer}, which was told to leave, when that exited at {gone[peer]}"
 
@@ -227,6 +227,14 @@ def chains_are_apart(truth):
                 yield session, "a route that no witness follows"
 
 
+def lone_holders_confirm_nothing(truth):
+    """Where a block goes straight from many holders to one, neither chain has had the time to run ahead."""
+    for since, until in truth.lone:
+        for session in truth.sessions:
+            if session["verify"] and any(since + NOTICE_S < e["t"] < until - 1 for e in events(session, "token")):
+                yield session, f"a token while some block had one holder, from {since} to {until}"
+
+
 def tokens_are_confirmed(truth):
     """While a block has one holder, a token can come only if another computed it before the last fault.
 
@@ -274,7 +282,7 @@ def audit_was_whole(truth):
         if act["open"] < FULL_LOAD or act["peers"] < 100:
             yield act, f"{act['name']} began with {act['open']} sessions and {act['peers']} peers"
     verified = [s for s in truth.sessions if s["verify"]]
-    for since, _ in truth.holes[1:2]:
+    for since, _ in truth.holes[1:2] + truth.lone:
         if not any(s["t"] < since < truth.ended(s) for s in verified):
             yield {"type": "hole", "t": since}, "no verified session met it"
 
@@ -296,6 +304,7 @@ CHECKS = [
     nodes_behave,
     comes_to_rest,
     chains_are_apart,
+    lone_holders_confirm_nothing,
     tokens_are_confirmed,
     nobody_is_slandered,
     status_forgets_the_dead,

@@ -32,7 +32,8 @@ class Story:
         wait_until(lambda: all(peer.blocks for peer in self.swarm.peers), 30)
         self.load.start()
         self.load.spawn(self.ask_status)
-        for act in (self.peers_fail, self.bootstraps_fail, self.gateways_fail, self.block_is_lost, self.hole_is_filled):
+        acts = [self.peers_fail, self.bootstraps_fail, self.gateways_fail, self.block_is_lost, self.hole_is_filled]
+        for act in [*acts, self.one_holder_is_left]:
             wait_until(lambda: len(self.load.streaming()) >= FULL_LOAD, 40)
             peers = sum(peer.state == "up" and peer.blocks is not None for peer in self.swarm.peers)
             line = self.record.add("act", name=act.__name__, open=len(self.load.streaming()), peers=peers)
@@ -125,6 +126,18 @@ class Story:
             if peer.holds(20):
                 peer.kill()
         sleep(14)
+        self.restore(self.swarm.peers)
+        tight["until"] = now()
+        # In a verified session that met a hole, one chain may be far ahead. The next act needs none such.
+        verified = [session for session in self.record.all("session") if session["verify"]]
+        wait_until(lambda: all("ended" in session for session in verified), 60)
+
+    def one_holder_is_left(self):
+        """Enough for ordinary sessions, and too few for verified ones. Nobody can move in."""
+        tight = self.record.add("tight")
+        for peer in self.swarm.free + [peer for peer in self.swarm.pinned if peer.holds(3)][1:]:
+            peer.kill()
+        sleep(15)
         self.load.closing.set()
         self.restore(self.swarm.peers)
         tight["until"] = now()

@@ -47,6 +47,7 @@ class Truth:
         self.holes_at = [spells_of((t, block in blocks) for t, blocks in unheld) for block in range(BLOCKS)]
         # Fewer than the two holders that a verified session needs.
         self.thin = spells_of(thin)
+        self.lone = [spell for spell in self.thin if not overlaps(self.holes, *spell)]
         self.thin_at = [spells_of((t, block in blocks) for t, blocks in thin) for block in range(BLOCKS)]
         self.tight = [(line["t"], line["until"]) for line in record.all("tight")]
         self.short = [(line["short_from"], line["until"]) for line in record.all("tight") if "short_from" in line]
