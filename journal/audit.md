@@ -4,7 +4,7 @@ The lab was written with the protocol, and may share its blind spots. `audit/` w
 `--help` alone, without reading the code, and shares none with the lab.
 
 ```sh
-python3 audit                        # builds, runs for 5 minutes, and exits 1 on any finding
+python3 audit                        # builds, runs for 7 minutes, and exits 1 on any finding
 python3 audit --check runs/audit-…   # judges a record again
 ```
 
@@ -25,11 +25,12 @@ asked every 5 s.
 4. Every holder of a block is killed, paused or cut off, and nobody can move in. One comes back on an empty disk.
    It dies, and another comes back with room for a third of the sessions. Then all return.
 5. Every holder of another block dies, and the free peers must fill the hole.
+6. All but one holder of a third block die for 15 s, and nobody can move in.
 
 Afterwards `probes.py` tries 36 things that need no load, on a few nodes on loopback.
 
 What was true comes from the faults dealt and the peers' `serving` events, never from what clients believe.
-To show that the checks can fail, each run ends by forging its own record in 22 ways, at least one a check.
+To show that the checks can fail, each run ends by forging its own record in 23 ways, at least one a check.
 A forgery that goes unnoticed fails the run.
 
 ## The promises
@@ -54,7 +55,7 @@ A forgery that goes unnoticed fails the run.
 | An ended or hung-up session frees its chain; `status` lists the holders | GATEWAY, INTERFACE | `comes_to_rest` |
 | All of the above for verified sessions, counting from two holders; with fewer, `no_holder` or `capacity` | VERIFIED | the same checks |
 | No peer ever has a part in both chains; a `witness` follows each `route` | VERIFIED, INTERFACE | `chains_are_apart` |
-| No token without a second holder's word | VERIFIED, `--help` | `tokens_are_confirmed`, and a probe |
+| No token without a second holder's word | VERIFIED, `--help` | `lone_holders_confirm_nothing`, `tokens_are_confirmed`, and a probe |
 | No honest peer is called a liar | VERIFIED | `nobody_is_slandered` |
 | `status` shows holders, not the dead (we allow 30 s) | INTERFACE | `status_forgets_the_dead` |
 | With no key or another, `generate`, `status` and `serve` are told only `unreachable`; `relay key` overwrites nothing | NETWORKS, SECURITY, `--help` | `probes_hold` |
@@ -64,7 +65,8 @@ A forgery that goes unnoticed fails the run.
 
 Checked only loosely: `capacity` and `busy` count as true whenever a block has lost most of its holders, and
 `repairing` always does. A freed chain is looked for at the end of the run, not at each hang-up. A verified session is
-not held to `old_sessions_first` while it lacks a second holder, which no refusal would give it.
+not held to `old_sessions_first` while it lacks a second holder, which no refusal would give it. That covers nearly all
+of the time in which room is short here, so that promise is in effect untested for verified sessions.
 
 **Not checked here**, and why:
 
@@ -174,3 +176,20 @@ forgeries were caught. Of 1,630 sessions, 84 verified, 1,051 finished. All 45,23
   can run ahead on a holder that then dies, and the other confirm its tokens later on a second: two peers still agree.
   The check now forbids tokens beyond what could have been computed before the fault, and finds none in this record.
   That bound is loose for old sessions, so a new probe keeps the first rule where it is right: on two peers of equal pace.
+
+## The sixth round
+
+A review found the replaced check far weaker under load: for 22 of 24 sessions it allowed more tokens than they had asked
+for. So act 6 was added, in which the first rule is right and holds in full. Also a verified session must now call a true
+hole `no_holder`, and a witness's fault no longer restarts the 10 s. The fifth round's record passes both.
+
+One run at `0bce2f2`, after a fix for finding 8. The binary's SHA-256 began `0d1daf3063c5` before and after. The load
+average fell from 94 to 6, and the audit's clock was at most 0.11 s late. **It fails**: `chains_are_apart` once. The other
+21 checks hold, and all 23 forgeries were caught. Of 2,333 sessions, 122 verified, 1,743 finished. All 73,020 tokens were
+exact and in order.
+
+- **8 and 9 are gone in this run**, and 1 to 7 stayed away.
+- **10, new: two peers had a part in both chains of one session.** In act 6 its witness had the lone holder, and it
+  waited 15 s under `capacity`. It resumed with a wholly new route, and a witness made of that holder, two peers of the
+  former route and one other. No route shared a peer with the witness that followed it. The chains may only have changed
+  names, but VERIFIED says "ever", and from outside one cannot see whose earlier work was still used.
