@@ -130,3 +130,19 @@ recovered within 20 s. That fits a loop, which I have read in the code but not c
 Hundreds of clients to a machine is the lab's doing, but a busy gateway is much the same. The simulator charges a
 handshake no CPU, and cannot show this. What to try: a bound on a process's dials in flight, a back-off for each peer,
 and a call that widens by steps. Then the same run again.
+
+### Two stress scenarios
+
+Unchanged, at 0bce2f2, on eleven such machines in one site, with all delays emulated. One run each.
+
+| | `stragglers.toml` | `overload.toml` |
+| --- | --- | --- |
+| wrong, missing or repeated tokens | 0 | 0 |
+| violations of promises 3, 4 and 5 | 0 | 5,979, 2,072, 2,554 |
+| `pace_p50`, `pace_p99` | 404, 504 | 2,323, 74,405 |
+| `pause_p99` | 3,421 | 216,105 |
+| `tokens_per_s` | 4,872 | 1,602 |
+| `late_p99_ms`, worst machine | 26 | 1,770 |
+
+The flash crowd alone set off the same collapse, with 128,000 connections on one machine. Throughput fell from 6,000
+tokens a second to 140, and was back at 2,200 when the run ended.
