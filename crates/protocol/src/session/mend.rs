@@ -22,8 +22,9 @@ const LOOK_EVERY: Duration = Duration::from_millis(200);
 const CANVASS_EVERY: Duration = Duration::from_secs(1);
 /// How many holders of each block a canvass asks, unless a session under way has found none with room.
 const CANVASSED: u16 = 5;
-/// A repair asks them all where there are no more than this, so that a hole shows in one round.
-const FEW_HOLDERS: usize = 128;
+/// A repair asks them all where there are no more than this. Each is a dial, and a herd that asked a hundred each
+/// would have no CPU left to be repaired with.
+const FEW_HOLDERS: usize = 16;
 
 impl Session {
     /// Opens hops in the chain's gaps. Returns blocks whose holders have all said that they have no room.
