@@ -47,7 +47,8 @@ batch, which the runs as processes have no CPU to spare for.
 The targets hold where distance is half of a token, since choosing short hops hides the waiting for batches. Without
 distance, that waiting is all there is above the idle chain. With slow rigs the desktops are full, and the slowest
 sessions have only rigs left. In the smallest world a block has seven holders. The refusals there came from the rule
-by which a newcomer gives up early (`overload.md`); whether there really was no room was not traced.
+by which a newcomer gives up early (`overload.md`), or so it seemed: with that eased, at 0bce2f2, two were still refused.
+Whether there really was no room was not traced.
 
 ## Load
 

@@ -3,27 +3,50 @@
 `relay lab run scenarios/lanternfish.toml --out DIR [--simulate] --set seed=N`. The idle chain is 293.0 ms, so the
 targets are 322 ms for `pace_p50` and 396 for `pace_p99`; `first_token_p99` is to be 8 s at most, and `pause_p99` 5 s.
 
-## Simulated, at 794a396
+## Simulated, at 0bce2f2
 
-No promise was broken and nobody was refused. Misses are in bold.
+No promise was broken and nobody was refused. Most tuning was done on seeds 1 to 4.
 
 | seed | `pace_p50` | `pace_p99` | `pause_p99` | `first_token_p99` |
 | --- | --- | --- | --- | --- |
-| 1, `tail_s = 450` | 322 | 377 | 4,690 | 5,698 |
-| 2, `tail_s = 450` | 319 | 373 | 4,647 | 5,663 |
-| 3, `tail_s = 450` | 320 | 373 | 4,658 | 5,442 |
-| 1 | 321 | 377 | 3,806 | 5,698 |
-| 2 | 322 | 387 | 4,566 | 5,663 |
-| 3 | 317 | 374 | 4,202 | 5,442 |
-| 4 | **323** | 366 | 4,674 | 5,825 |
-| 5 | **328** | 392 | **5,282** | 5,956 |
-| 6 | 317 | 364 | 4,575 | 5,316 |
-| 7 | **327** | 391 | **5,995** | 6,826 |
-| 8 | 309 | 354 | 4,240 | 5,739 |
+| 1, `tail_s = 450` | 309 | 346 | 2,642 | 6,393 |
+| 2, `tail_s = 450` | 305 | 344 | 2,469 | 6,377 |
+| 3, `tail_s = 450` | 303 | 338 | 2,891 | 5,610 |
+| 1 | 310 | 347 | 2,367 | 6,393 |
+| 2 | 306 | 345 | 2,424 | 6,377 |
+| 3 | 302 | 334 | 2,219 | 5,610 |
+| 11 | 305 | 345 | 2,778 | 5,883 |
+| 12 | 307 | 342 | 2,985 | 5,788 |
 
-Most tuning was done on seeds 1 to 3. `pace_p99` meets its target on all; `pace_p50` sits right on its own.
+At 794a396 the first three rows were 319 to 322, 373 to 377, 4.7 s and 5.4 to 5.7 s.
 
-## As 700 processes
+## As 700 processes, at 0bce2f2
+
+One run, seed 1, with `--settle-s 40`, on an otherwise idle machine with 32 virtual cores. It is the first whose scores
+count, and it meets every target. Seeds 2 and 3 have not been run, nor the baseline in turn with this commit.
+
+| `pace_p50` | `pace_p99` | `pause_p99` | `first_token_p99` | tokens/s | violations | `late_p99_ms` | CPU a token | memory |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 316 | 360 | 2,900 | 6,234 | 6,413 | 0 | 3.1 | 4.7 ms | 36 GB |
+
+Pace is within 2% and 4% of the simulator's. Pauses are a fifth longer, as nodes that run late keep fewer standbys
+(`strain.md`). About 15% of the CPU was idle, which is little slack: see the herd in `recovery.md`.
+
+## In turn with the baseline, at 09e2067
+
+This is the code before `strain.md`, and it shows why that was needed: **two runs of three collapsed**, and the median
+`pace_p99` is worse than the baseline's. Every token was exact. None of its scores count.
+
+| seed | | `pace_p50` | `pace_p99` | `pause_p99` | tokens/s | violations | `late_p99_ms` | CPU a token | memory |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | baseline | 1,895 | 4,239 | 14,823 | 1,249 | 412 | 0.8 | 13.7 ms | 22 GB |
+| | 09e2067 | 333 | 7,249 | 167,247 | 5,025 | 5,149 | 19,923 | 7.3 ms | 35 GB |
+| 2 | baseline | 1,624 | 3,272 | 35,180 | 1,221 | 640 | 1.1 | 13.7 ms | 22 GB |
+| | 09e2067 | 331 | inf | 221,585 | 3,520 | 5,749 | 42,992 | 9.2 ms | 28 GB |
+| 3 | baseline | 1,494 | 3,080 | 18,615 | 1,232 | 738 | 1.4 | 14.3 ms | 22 GB |
+| | 09e2067 | 319 | 358 | 3,205 | 6,419 | 0 | 13.8 | 5.2 ms | 38 GB |
+
+## Earlier, at 8ed4fbb
 
 The baseline and 8ed4fbb in turn, on an otherwise idle machine with 32 virtual cores of an AMD EPYC. Every token was exact.
 
@@ -49,8 +72,5 @@ Two more single runs, with seed 1, on a machine of the same kind:
 
 Every token was exact and in order. Pace at b7e7b67 is within 4% and 6% of the simulator's. But timers ran more than 5 ms
 late in both, so **neither run's scores count**, and the second **broke the 10 s promise**. There the three busiest
-peers, which the scenario makes vanish, held the same ten blocks. That is the herd of `recovery.md`, and the machine
+peers, which the scenario makes vanish, held the same ten blocks. That is the herd of `herds.md`, and the machine
 ran 184 ms late while it lasted.
-
-Both have to be mended before this is done: the herd by a design that needs fewer transfers, and the lateness by fewer
-messages. A quarter of all messages are copies and standbys' rows, six or seven at a time.

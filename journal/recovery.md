@@ -1,69 +1,85 @@
-# Cold, striped, staged or twin
+# Cold, striped, staged, primed or twin
 
 **Problem.** A replay is 16 KB a position. A lost rig has 130 sessions of some 500 positions, which is a gigabyte to
 move and, on desktops, 30 s to compute, all at once.
 
-All four are in the code, as `--strategy recovery=…`. Simulated, seed 1, at 4e4c3aa. "Late" counts waits of over 10 s.
+All five are in the code, as `--strategy recovery=…`. Simulated, seed 1, at 25a713a. "Late" counts waits of over 10 s.
+Cache and rows are what a mean peer holds in `lanternfish.toml`, in thousands of positions. What the swarm can carry is
+its tokens a second in `overload.toml`.
 
-| | lanternfish: p50 / `pace_p99` | `pause_p99` | KB a token | herd: `pause_p99` | late | long prompts: `pause_p99` | late |
-| --- | --- | --- | --- | --- | --- | --- | --- |
-| cold | 318 / 369 | 5.2 s | 611 | 8.0 s | 12 | 23.7 s | 193 |
-| striped | 314 / 364 | 5.0 s | 608 | 7.6 s | 21 | 9.3 s | 7 |
-| **staged** | 321 / 373 | 3.8 s | 826 | 4.8 s | 0 | 7.6 s | 2 |
-| twin | 326 / 381 | 3.7 s | 822 | 10.1 s | 132 | 7.8 s | 1 |
+| | p50 / `pace_p99` | `pause_p99` | KB a token | cache | rows | carries | herd: `pause_p99` | late | long prompts: `pause_p99` | late |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| cold | 302 / 338 | 4.6 s | 564 | 14 | 13 | 8,180 | 6.5 s | 1 | 13.3 s | 66 |
+| striped | 304 / 339 | 4.2 s | 569 | 14 | 13 | 8,069 | 6.5 s | 0 | 9.6 s | 6 |
+| staged | 304 / 348 | 2.9 s | 946 | 20 | 30 | 8,165 | 4.3 s | 0 | 5.6 s | 0 |
+| **primed** | 309 / 349 | 2.4 s | 955 | 25 | 29 | 8,047 | 3.5 s | 0 | 5.5 s | 0 |
+| twin | 311 / 353 | 2.5 s | 968 | 28 | 29 | 8,036 | 3.1 s | 0 | 4.6 s | 0 |
 
-**Staged is the default**, for hops whose cold replay would take over 1.5 s, the herd included. It costs 2% of pace and
-a third more traffic, and keeps the 10 s promise best. Twins compute every row twice, and their poor result in the herd
-was not traced. With a threshold of 3 s or 6 s, traffic fell to 680 and 620 KB, and waits of over 10 s came back in
-`lanternfish.toml` on fresh seeds.
+**Primed is the default**, for hops whose cold replay would take over 0.4 s, the herd included. Against no standbys it
+costs 3% of `pace_p99` and two thirds more traffic. It takes 40% off the pauses, and without standbys long prompts
+break the 10 s promise. Twin is no better in the main job, and takes more cache and compute. `herds.md` has how it came about.
 
-Standbys reserve nothing, so they take no cache from sessions: a twin lives in what others have reserved and not yet
-used, and is dropped when they need it. Staged rows are kept in ordinary memory. Sessions held and memory were not
-measured for each of the four.
-
-A standby is seldom one peer, since few hold all of another's span. All but its last hop must compute along, to make
-the inputs of the next. So "staged" is about half twin.
+Standbys reserve nothing, so the swarm carries as much with them as without: what they compute lives in cache that
+others have reserved and not yet used, and is dropped when that is needed. Their rows are kept in ordinary memory.
 
 The client's tapes are always enough: with no standby and no upstream, a repair starts from the nearest tape, or from
-the token ids. The fuzzer draws all four.
+the token ids. The fuzzer draws all five.
 
 ## Detection
 
 A token is overdue after the session's mean wait, four times its scatter, and 60 ms. Then every hop is asked, and one
-that is 100 ms later than its round trip is raced. Each false alarm doubles that slack. Races are worth little:
-without them `pause_p99` was 4.45 s against 4.22 s.
+that is 100 ms later than its round trip is raced. Each false alarm doubles that slack. Usually the next peer's alarm
+comes sooner. Without races and alarms `pause_p99` is 3.4 s against 2.4.
 
-## Where this stands
+## Where this stands, simulated
 
-At 794a396, simulated, seeds 1, 2 and 3. Multiples are of the idle chain.
+At 0bce2f2, seeds 1, 2 and 3. Multiples are of the idle chain, and misses are in bold. No run broke a promise.
 
-| scenario | target | seed 1 | 2 | 3 | waits of over 10 s |
-| --- | --- | --- | --- | --- | --- |
-| lanternfish | `pause_p99` 2.5 s | 3.8 | 4.6 | 4.2 | none |
-| herd | `pause_p99` 5 s | 7.9 | 8.9 | 6.0 | 4, 110, 0 |
-| | `pace_p99` 1.6x | 1.65 | 1.62 | 1.51 | |
-| stragglers | `pace_p99` 1.6x | 1.93 | 1.96 | 1.62 | 0, 2, 0 |
-| long-prompts | `pause_p99` 5 s | 5.6 | 6.0 | 6.2 | 5, 4, 1 |
-| overload | `pace_p99` 2x | 1.98 | 2.32 | 1.99 | none |
-| | 8,000 tokens/s | 7,686 | 7,874 | 8,053 | |
-| holes | `hole_max` 30 s | 14.7 | 17.4 | 12.6 | none |
-| partitions, return | no promise broken | kept | kept | kept | none |
-| soak | as good late as early | not measured | | | 1 in 14,848 sessions |
+| scenario | target | seed 1 | 2 | 3 |
+| --- | --- | --- | --- | --- |
+| lanternfish | `pause_p99` 2.5 s | 2.4 | 2.4 | 2.2 |
+| the same, `tail_s = 450` | | **2.6** | 2.5 | **2.9** |
+| herd | `pause_p99` 5 s | 3.9 | 3.5 | 3.3 |
+| | `pace_p99` 1.6x | **1.63** | 1.46 | 1.33 |
+| stragglers | `pace_p99` 1.6x | 1.52 | **1.65** | 1.39 |
+| long-prompts | `pause_p99` 5 s | **5.9** | 4.4 | 3.8 |
+| overload | `pace_p99` 2x | **2.02** | **2.18** | **2.06** |
+| | 8,000 tokens/s | 8,030 | 8,411 | 8,284 |
+| holes | `hole_max` 30 s | 14.8 | 16.5 | 15.6 |
+| partitions, return | no promise broken | kept | kept | kept |
+| soak (seed 2 at 25a713a) | `pace_p99` late, against early | +2% | 0% | -1% |
+| | a mean peer's cache, rows and tables | +1% | +1% | +1% |
 
-Refusals were also over their limit in herd's seed 2 (2.6%), long-prompts' seeds 1 and 2 (1.3% and 8.3%) and the soak
-(0.2%). Sessions that lost no peer had a `pace_p50` of 333 to 366 ms in the herd, against 311 on an ordinary day. Of
-these scenarios only `return.toml` has been run as processes.
+At 6f6255e, 17 of those runs were repeated and broke no promise. Herd then gave 1.42, 1.36 and 1.28x, stragglers 1.49 and
+1.45x, and long prompts 4.5, 3.5 and 2.8 s. That commit does little in the simulator, so read the difference as the
+scatter between like runs.
 
-**The 10 s promise is still broken** when several faults meet. The worst is the loss of several rigs that hold the same
-blocks: their 400 sessions all need the same few holders, and are sent from one to the next for 6 s before a replay
-begins. Whether that happens is luck, so herd's seed 2 gave anything from 0 to 186 late sessions on nearly the same
-code. The other cases are a replacement that itself turns slow, and a long prompt that fails before its standby is
-filled.
+In the soak, mean clients hold up to 14% less late than early, and the fullest node's figures move by up to 16% either
+way. In the herd, sessions that lost no peer have a `pace_p50` of 324 to 346 ms, against 298 to 303 on an ordinary day.
+So they do not quite keep their pace: the peers that remain are fuller.
 
-**Splitting a replay anew**, when one of its two senders lags, is a real trade-off. 10d307e is without it. There
-long-prompts had 0, 1 and 0 late sessions, but `lanternfish.toml` had 7 on one seed of ten, behind a slow upstream. With
-it, eight seeds had none. The main job decided it. Keeping only the half in which the client takes over was not tried.
+`relay lab fuzz --seeds 0..100000` fails one seed at both commits, 76280, on an untrue `no_holder`. That mode excuses waits of over
+10 s and holes that are told late, which its worlds can force; `reasons.md` has the count without the excuse.
 
-**`pause_p99` of 2.5 s is far off.** The slow pauses are those of the sessions on the busiest rigs. About 0.8 s is
-detection, and the rest is their queue at the few peers that hold the same blocks. Spans on a grid would make a standby
-one peer, and cheap enough to give to every hop. That is the next thing to try.
+## Where this stands, as processes
+
+One run each. Every token was exact and in order. **Promises of time and notice break once clients run short of CPU**,
+which the simulator cannot show: a session that has lost peers dials many more, and each dial is a handshake.
+
+| scenario | at | machine | `late_p99_ms` | violations | p50 / `pace_p99` | `pause_p99` |
+| --- | --- | --- | --- | --- | --- | --- |
+| lanternfish | 0bce2f2 | 32 cores | 3.1 | 0 | 316 / 360 | 2.9 s |
+| herd | 0bce2f2 | 32 cores | 14 | **84** | 357 / 669 | 25.6 s |
+| herd, `tail_s = 60` | 6f6255e | 32 cores | 4.7 | 0 | 350 / 432 | 4.8 s |
+| stragglers | 0bce2f2 | 11 of 8 cores | 26 | 0 | 404 / 504 | 3.4 s |
+| long-prompts | f213c4d | 32 cores, saturated by others | 10 | **2** | 302 / 372 | 7.1 s |
+| overload | 0bce2f2 | 11 of 8 cores | 1,770 | **10,605** | 2,323 / 74,405 | 216 s |
+| holes | f213c4d | 32 cores, saturated by others | 119 | **315** | 468 / 589 | |
+| holes | 0bce2f2 | 8 cores | 3.8 | 0 | 482 / 605 | |
+| partitions | 0bce2f2 | 8 cores | 655 | **161** | 376 / 534 | 32 s |
+| return | f213c4d | 32 cores | 3.1 | 0 | | |
+
+The causes of the two at f213c4d were changed in 0bce2f2 (`strain.md`); long-prompts was not run again. In the herd, each session
+that had lost peers asked up to 128 holders for room at once. 6f6255e asks five a block, and the herd then kept every
+promise. Overload and partitions have not been run since. If they still break, a bound on a process's dials in flight
+and a back-off for each peer are what to try (`hosts.md`).

@@ -53,3 +53,6 @@ not measured in pairs. As processes (47 peers, three pairs) a token took 1.19 ms
 - **A few seconds of hoarding are harmless.** Newcomers gave up within them, until cards said that room may free up.
 - **Sixteen passes of its rows before a hop is closed.** Prompts waited 24 s behind clients that asked again and again.
 - **Twice its price marks a liar.** Honest busy peers were marked 19 to 220 times a run. It now takes three times.
+
+**Later, at 0bce2f2,** `hostile.toml` (`--simulate --set tail_s=30`, seed 1) refused one honest session of 546 at the
+limit for a first token, which is over its `refused_max`. That was not traced.
