@@ -193,3 +193,23 @@ exact and in order.
   waited 15 s under `capacity`. It resumed with a wholly new route, and a witness made of that holder, two peers of the
   former route and one other. No route shared a peer with the witness that followed it. The chains may only have changed
   names, but VERIFIED says "ever", and from outside one cannot see whose earlier work was still used.
+
+VERIFIED has since gained an exception: where holders are few, both chains may start anew, and a peer may change sides.
+That nothing of its earlier work is used cannot be seen from outside, and the check stays as it was.
+
+## The seventh round
+
+One run of the same audit, unchanged, at `6f6255e`, after a change to how stalled sessions call holders. The binary's
+SHA-256 began `8232c81c4335` before and after. The load average fell from 73 to 3, and the audit's clock was at most 0.13 s
+late. **It fails**: `reasons_are_true` 3 times, `chains_are_apart` 4 times and `lone_holders_confirm_nothing` once. The
+other 19 checks hold, and all 23 forgeries were caught. Of 2,225 sessions, 111 verified, 1,683 finished. All 70,389 tokens
+were exact and in order, no session failed, and no wait broke the 10 s. **None of these findings has been fixed.**
+
+- **8 is back, and not only for verified sessions** (the 3). Within 2.2 s of their gateway's cut ending, one verified and
+  one ordinary session were told `capacity` for blocks with over 20 holders. Each had a token within 0.9 s. Nobody was refused.
+- **10 is still there** (the 4). Two came as act 6 ended, which fits VERIFIED's exception. **Two do not**: they came within
+  0.4 s of the gateway's cut ending, when every block had over 20 holders. No route shared a peer with the witness that followed it.
+- **11, new: a verified token 5.15 s after a block was left with one holder**, where the check allows 5. It was the last of
+  the session's three tokens in that time. Its lost chain had three hops and the other four, so it had probably run ahead,
+  which VERIFIED allows. The record cannot prove that.
+- 1 to 7 and 9 stayed away.
