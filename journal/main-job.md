@@ -23,13 +23,15 @@ At 794a396 the first three rows were 319 to 322, 373 to 377, 4.7 s and 5.4 to 5.
 ## As 700 processes, at 0bce2f2
 
 One run, seed 1, with `--settle-s 40`, on an otherwise idle machine with 32 virtual cores. It is the first whose scores
-count, and it meets every target. Seeds 2 and 3 have not been run, nor the baseline in turn with this commit.
+count, and it meets every target. The second row is seed 2 at 6f6255e, with `--settle-s 35` and `tail_s = 60`. Seed 3
+has not been run, nor the baseline in turn with these commits.
 
 | `pace_p50` | `pace_p99` | `pause_p99` | `first_token_p99` | tokens/s | violations | `late_p99_ms` | CPU a token | memory |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | 316 | 360 | 2,900 | 6,234 | 6,413 | 0 | 3.1 | 4.7 ms | 36 GB |
+| 318 | 364 | 3,213 | 6,755 | 6,475 | 0 | 4.5 | 4.6 ms | 34 GB |
 
-Pace is within 2% and 4% of the simulator's. Pauses are a fifth longer, as nodes that run late keep fewer standbys
+Pace is within 6% of the simulator's. Pauses are a fifth to a third longer, as nodes that run late keep fewer standbys
 (`strain.md`). About 15% of the CPU was idle, which is little slack: see the herd in `recovery.md`.
 
 ## In turn with the baseline, at 09e2067
