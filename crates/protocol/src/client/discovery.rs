@@ -42,6 +42,8 @@ pub(crate) struct Discovery {
     next_hole_ask: Time,
     /// Holes that had to wait. They join the next question, or of two chains in step only one would ever ask.
     unasked: Option<Span>,
+    /// The blocks that it has asked about since a question was last due.
+    asked: Option<Span>,
     next_far_ask: Time,
     next_lookup: Time,
     /// When its first soundings will be in.
@@ -163,12 +165,17 @@ impl Shared {
         if unheld && now >= self.discovery.next_lookup {
             self.look_up(now, hole.end);
         }
-        let hull = |other: Span| Span::new(other.start.min(hole.start), other.end.max(hole.end));
-        let hole = self.discovery.unasked.take().map_or(hole, hull);
-        if now < self.discovery.next_hole_ask {
+        let is_due = now >= self.discovery.next_hole_ask;
+        let asked = self.discovery.asked.filter(|_| !is_due);
+        // Blocks will soon be said to have no holder, so the first question about them does not wait its turn.
+        let is_pressing = unheld && asked.is_none_or(|asked| !asked.covers(hole));
+        let hull = |a: Span, b: Span| Span::new(a.start.min(b.start), a.end.max(b.end));
+        let hole = self.discovery.unasked.take().into_iter().fold(hole, hull);
+        if !is_due && !is_pressing {
             self.discovery.unasked = Some(hole);
             return;
         }
+        self.discovery.asked = Some(asked.into_iter().fold(hole, hull));
         self.discovery.next_hole_ask = now + ASK_HOLE_EVERY;
         let asked = [
             neighbours.choose(&mut self.dice),

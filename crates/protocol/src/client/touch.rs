@@ -14,6 +14,8 @@ pub(crate) struct Touch {
     answered: Option<Time>,
     /// When it was noticed that nobody answers.
     lost: Option<Time>,
+    /// When somebody answered again, and when all will.
+    regained: Option<Time>,
     recovered: Time,
 }
 
@@ -23,6 +25,7 @@ impl Touch {
         // TCP backs off while a cut lasts, so a connection may stay silent for as long again.
         // The cut began before it was noticed, and it may take as long to see that a connection has recovered.
         if let Some(lost) = self.lost.take() {
+            self.regained = Some(now);
             self.recovered = now + (now - lost + 2 * LATELY).min(LONGEST_RECOVERY);
         }
     }
@@ -36,6 +39,11 @@ impl Touch {
 
     pub fn is_quiet_for(&self, now: Time, time: Duration) -> bool {
         self.answered.is_none_or(|at| now - at >= time)
+    }
+
+    /// Whether it has been cut off within the last `time`.
+    pub fn was_lost_within(&self, now: Time, time: Duration) -> bool {
+        self.lost.is_some() || self.regained.is_some_and(|at| now - at < time)
     }
 
     /// Whether some nodes answer again, while others may still be silent through no fault of theirs.

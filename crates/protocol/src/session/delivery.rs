@@ -50,6 +50,8 @@ pub(super) struct Delivery {
     pub stall: Option<(Stall, Time)>,
     /// When the last such finding ceased to hold.
     pub relieved: Time,
+    /// When its replay could last begin: at the end of a hole, or on starting afresh.
+    pub restarted: Time,
     /// The stall that the user was last told of.
     pub notice: Option<Stall>,
 }
@@ -75,15 +77,23 @@ impl Delivery {
             was_mended: false,
             stall: None,
             relieved: now,
+            restarted: now,
             notice: None,
         }
     }
 
     /// For a chain that has to compute the next output anew.
-    pub fn afresh(&self) -> Delivery {
+    pub fn afresh(&self, now: Time) -> Delivery {
         // A chain that has its output in has got past whatever it last said that it was waiting for.
         let notice = self.notice.map(|notice| if self.is_sampling { Stall::Repairing } else { notice });
-        Delivery { forwarded: Vec::new(), is_sampling: false, was_mended: true, notice, ..self.clone() }
+        Delivery {
+            forwarded: Vec::new(),
+            is_sampling: false,
+            was_mended: true,
+            restarted: now,
+            notice,
+            ..self.clone()
+        }
     }
 
     /// Starts the rhythm from what the chain should take.

@@ -35,7 +35,9 @@ impl Session {
         let has_looked = look.is_some();
         let lacking = look.unwrap_or_else(|| self.search.canvassed.clone());
         let full = lacking.iter().copied().find(|&hole| has_looked && self.is_full(now, shared, hole));
-        if now < self.search.next_canvass && !self.has_uncalled(shared) {
+        if self.has_uncalled(shared) {
+            self.roll.wait_for_latecomer(now);
+        } else if now < self.search.next_canvass {
             return full;
         }
         // A new session has the whole swarm to choose from, unless most of its picks are silent.
@@ -50,7 +52,8 @@ impl Session {
         full
     }
 
-    /// Holders that have room but are shunned say nothing of the others, which may only be slower to answer.
+    /// Holders that have room but are shunned say nothing of the others, which may only be slower to answer. Nor do
+    /// the first to be heard after a cut.
     fn is_full(&self, now: Time, shared: &Shared, hole: Span) -> bool {
         let has_room = |peer| {
             self.search
@@ -60,7 +63,13 @@ impl Session {
         };
         let is_early = shared.touch.is_recovering(now)
             || self.search.lacking_since.is_none_or(|since| now - since < LATELY);
-        self.search.has_heard_out(&shared.view, hole) && !(is_early && self.shunned.iter().any(has_room))
+        let may_be_back = |entry: &Entry| {
+            entry.silent && entry.card.state == PeerState::Serving && entry.card.span.overlaps(hole)
+        };
+        let is_just_back = shared.touch.was_lost_within(now, 2 * LATELY);
+        self.search.has_heard_out(&shared.view, hole)
+            && !(is_just_back && shared.view.entries().any(may_be_back))
+            && !(is_early && self.shunned.iter().any(has_room))
     }
 
     /// Looks through the view, if there are gaps and it is time. Returns the blocks that had no candidate.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::Session;
-use super::delivery::NOTICE_AFTER;
+use super::delivery::{Delivery, NOTICE_AFTER};
 use super::hop::{Hop, Role};
 use crate::client::{LATELY, Shared};
 use crate::route::first_hole;
@@ -43,6 +43,9 @@ impl Session {
         let kind = |stall: Stall| discriminant(&stall);
         if self.delivery.stall.is_some_and(|(last, _)| stall.map(kind) != Some(kind(last))) {
             self.delivery.relieved = now;
+        }
+        if let Some((Stall::NoHolder(_), _)) = self.delivery.stall {
+            self.delivery.restarted = now;
         }
         self.delivery.stall = stall.map(|stall| (stall, since));
 
@@ -128,10 +131,19 @@ impl Session {
         let is_new_to_it = |hop: &Hop| !hop.is_filled && delivery.waiting_since - hop.since < LATELY;
         let is_mending = delivery.was_mended
             || self.chain().any(|hop| is_new_to_it(hop) || hop.bypass.0 > delivery.waiting_since);
-        let crawling =
-            self.crawling(now).filter(|_| waited >= if is_mending { LONGEST_REPLAY } else { LONGEST_STEP });
+        let is_long =
+            if is_mending { self.has_replayed_for_long(now, shared) } else { waited >= LONGEST_STEP };
+        let crawling = self.crawling(now).filter(|_| is_long);
         let is_due = delivery.is_stalled() || waited >= if is_mending { NOTICE_AFTER } else { LONGEST_STEP };
         is_due.then(|| crawling.map_or(Stall::Repairing, Stall::Capacity))
+    }
+
+    /// Time in a hole or a cut says nothing of capacity, so only the time since counts, unless holders have said so.
+    fn has_replayed_for_long(&self, now: Time, shared: &Shared) -> bool {
+        let Delivery { waiting_since, restarted, notice, .. } = self.delivery;
+        let is_new_try =
+            now - restarted < LONGEST_REPLAY || shared.touch.was_lost_within(now, LONGEST_REPLAY);
+        now - waiting_since >= LONGEST_REPLAY && (!is_new_try || matches!(notice, Some(Stall::Capacity(_))))
     }
 
     /// Where a long wait is for compute or links: every hop is there and answers, or holders turn the session away.

@@ -44,6 +44,14 @@ impl Roll {
         self.called.iter_mut().flatten().for_each(|called| *called += late);
     }
 
+    /// A holder that is only now heard of and called needs its time to answer too. A verdict that is out stands.
+    pub fn wait_for_latecomer(&mut self, now: Time) {
+        let first = self.called.iter().flatten().min();
+        if let Some(waited) = first.map(|&called| now - called).filter(|&waited| waited < ANSWER_WAIT) {
+            self.excuse(waited);
+        }
+    }
+
     /// The first run of blocks for which no holder has answered the call.
     pub fn unheld(&self, now: Time) -> Option<Span> {
         let is_unheld = |called: &Option<Time>| called.is_some_and(|at| now - at >= ANSWER_WAIT);

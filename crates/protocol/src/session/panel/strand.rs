@@ -49,7 +49,7 @@ impl Strand {
         for &token in tokens.values(copy.end(), tokens.end() - copy.end()) {
             copy.push_token(token as u32);
         }
-        (new.delivery, new.roll, new.ticket) = (old.delivery.afresh(), old.roll.clone(), old.ticket);
+        (new.delivery, new.roll, new.ticket) = (old.delivery.afresh(now), old.roll.clone(), old.ticket);
         // The ring stays open until the next token, or the last hop would pick those that were delivered anew.
         new.delivery.window_end = 0;
         Strand::new(new)
@@ -170,6 +170,6 @@ impl Session {
             (hop.inlet, hop.feed.until, hop.stripe) = (Inlet::Nobody, 0, Stripe::default());
             (hop.asked, hop.copy, hop.unchecked) = (None, None, None);
         }
-        (self.delivery, self.doubt) = (self.delivery.afresh(), None);
+        (self.delivery, self.doubt) = (self.delivery.afresh(now), None);
     }
 }
