@@ -21,7 +21,7 @@ gossip did not change. Up to 1,024 peers there is one cell.
 - **Depth** (`peer/border.rs`). A peer splits its cell above 1,024 members and merges below 384. In between it follows a
   partner, if its own count allows. Nobody needs the size of the swarm, and nothing breaks while peers disagree.
 - **The way home** (`peer/guide.rs`). Each node keeps up to 8 signposts to each other cell, and refers a stranger there.
-- **Guests** (`view/reach.rs`). A cell with under four holders of a block fetches some from others. A session that finds no
+- **Foreigners** (`view/reach.rs`). A cell with under four holders of a block fetches some from others. A session that finds no
   holder asks up to 16 cells each second, and one that finds no room asks one. So a session lives while any holder does.
 - **Shelves** are by cell, so each has as many writers and readers as before.
 
@@ -82,9 +82,9 @@ The DHT has 1,536 shelves of 65 cards, and a walk is one step longer. Ids allow 
 
 ## Wrong guesses
 
-- **That a guest is rare.** While 7,000 peers join in 20 s nobody serves yet, so every block was thin and every foreign card
+- **That a foreigner is rare.** While 7,000 peers join in 20 s nobody serves yet, so every block was thin and every foreign card
   was let in, and then kept fresh for good. The median peer had 1,230 cards and the busiest 2,104, and one peer had 2,423
-  connections, probably as everybody's guest. Guests are now counted against those that load too, and leave when not needed.
+  connections, probably as everybody's foreigner. Foreigners are now counted against those that load too, and leave when not needed.
 - **That a newcomer's cell is there.** When a whole cell had died, newcomers were referred to its dead for ever, and its hole
   stayed. The fuzzer found it. After 4 s a newcomer now joins through any cell.
 - **That the DHT's load is its writes.** It was clients that read all twelve shelves because one peer had not answered.
@@ -96,5 +96,5 @@ The DHT has 1,536 shelves of 65 cards, and a walk is one step longer. Ids allow 
 
 - Gossip is no cheaper than it was: a peer hears each card from three partners, and signatures have since made cards larger.
 - `relay status` and the dashboard show the asker's cell.
-- Each cell's coordinates drift on their own, so the distance to a guest is a guess.
+- Each cell's coordinates drift on their own, so the distance to a foreigner is a guess.
 - Ids are free, so an attacker can aim all of its own at one cell.

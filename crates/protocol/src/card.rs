@@ -12,7 +12,7 @@ const STANDBY_UPLINK: f32 = 0.06;
 /// So much of the headroom is open to sessions that have fallen behind, in percent of the cache.
 const SPARED_FOR_LAGGARDS: u8 = 3;
 /// Faster sessions only slow down where they crowd an uplink, so they count as this many steps a second.
-const FAST_ENOUGH: f32 = 4.0;
+const MOST_STANDBY_STEPS_PER_S: f32 = 4.0;
 
 /// A peer's entry. It is a hint: only the peer's own grant reserves room.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -134,7 +134,8 @@ impl Card {
     /// For how many sessions like `need`, all of one other peer, it could stand by: it would have `free` positions for
     /// them, and a share of its uplink.
     pub(crate) fn standby_room(&self, free: u32, need: &Need, position_bytes: u32) -> f32 {
-        let uplink_each = need.steps_per_s.min(FAST_ENOUGH) * self.link.up_ms(position_bytes) / 1e3;
+        let uplink_each =
+            need.steps_per_s.min(MOST_STANDBY_STEPS_PER_S) * self.link.up_ms(position_bytes) / 1e3;
         (free as f32 / need.positions as f32).min((STANDBY_UPLINK / uplink_each).max(1.0))
     }
 

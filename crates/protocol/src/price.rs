@@ -1,6 +1,6 @@
 //! What a hop through a peer adds to each token, going by its card.
 
-use crate::Card;
+use crate::{Card, Span};
 
 /// Prompts, replays and standbys add about this much to the positions that steps bring.
 const BULK_SHARE: f32 = 1.5;
@@ -37,6 +37,12 @@ impl Price {
             fixed: busy * 1.5 * batch_ms + link_ms + circuit_ms,
             per_block: (1.0 - busy) * card.cost.block_ms(1.0),
         }
+    }
+
+    /// What a card says that a step through `span` takes, at its peer's present load.
+    pub fn promised_ms(card: &Card, span: Span, position_bytes: u32) -> f32 {
+        let price = Price::of(card, card.steps_per_s, position_bytes);
+        price.fixed + price.per_block * f32::from(span.len())
     }
 
     pub fn scaled(self, by: f32) -> Price {

@@ -4,18 +4,10 @@ use relay_lab::history::Ms;
 use relay_lab::scenario::Fault;
 use relay_protocol::{Recovery, Strategy};
 
-use crate::story::{Story, TWO_OF_EACH, pace_ms, pause_ms};
-
-/// One boundary's tape takes 4 s to cross a link.
-const LONG: &[&str] =
-    &["load.prompt_tokens={ median = 3000, sigma = 0, max = 3000 }", "load.output_tokens=[1000, 1000]"];
+use crate::story::{LONG, Story, TWO_OF_EACH, pace_ms, pause_ms, recovering};
 
 fn without_moves() -> Strategy {
     Strategy { moves: false, ..Strategy::default() }
-}
-
-fn recovering(recovery: Recovery) -> Strategy {
-    Strategy { recovery, ..Strategy::default() }
 }
 
 /// A long session's longest pause, when its last hop is struck.

@@ -3,20 +3,12 @@
 use relay_lab::scenario::Fault;
 use relay_protocol::{Recovery, Strategy};
 
-use crate::story::{Story, TWO_OF_EACH, pause_ms};
-
-/// One boundary's tape takes 4 s to cross a link.
-const LONG: [&str; 2] =
-    ["load.prompt_tokens={ median = 3000, sigma = 0, max = 3000 }", "load.output_tokens=[1000, 1000]"];
-
-fn recovering(recovery: Recovery, races: bool) -> Strategy {
-    Strategy { recovery, races, ..Strategy::default() }
-}
+use crate::story::{LONG, Story, TWO_OF_EACH, pause_ms, recovering};
 
 #[test]
 fn a_primed_standby_has_computed_what_would_have_taken_long() {
     let [staged, primed] = [Recovery::Staged, Recovery::Primed].map(|recovery| {
-        let mut story = Story::following(recovering(recovery, true), TWO_OF_EACH, &LONG);
+        let mut story = Story::following(recovering(recovery), TWO_OF_EACH, LONG);
         story.run_until_delivered(600);
         story.strike_server_of(7, Fault::Vanish);
         pause_ms(&story.ends_well().tokens)
@@ -27,7 +19,7 @@ fn a_primed_standby_has_computed_what_would_have_taken_long() {
 #[test]
 fn the_next_peer_warns_a_far_client_sooner_than_it_could_ask() {
     const ROUND_TRIP_MS: i64 = 400;
-    let mut settings = LONG.map(String::from).to_vec();
+    let mut settings = LONG.iter().map(ToString::to_string).collect::<Vec<_>>();
     settings.push(format!(
         "network={{ regions = ['near', 'far'], rtt_ms = [[20, {ROUND_TRIP_MS}], [{ROUND_TRIP_MS}, 20]], jitter = 0 }}"
     ));
@@ -48,9 +40,9 @@ fn a_replay_behind_a_slow_uplink_is_raced_from_further_upstream() {
     let pause = |races| {
         let slow_links = ["peers.1.up_mbit=30", "clients.0.up_mbit=5"];
         let mut story = Story::following(
-            Strategy { moves: false, ..recovering(Recovery::Striped, races) },
+            Strategy { moves: false, races, ..recovering(Recovery::Striped) },
             &[[0, 2], [2, 4], [4, 8]],
-            &[LONG, slow_links].concat(),
+            &[LONG, &slow_links].concat(),
         );
         story.run_until_delivered(10);
         [[2, 4], [4, 8], [4, 8]].into_iter().for_each(|pin| story.add_peer(pin));
@@ -64,7 +56,7 @@ fn a_replay_behind_a_slow_uplink_is_raced_from_further_upstream() {
 
 #[test]
 fn a_session_goes_back_to_a_peer_that_wakes_and_keeps_the_stand_in_ready() {
-    let mut story = Story::with(TWO_OF_EACH, &LONG);
+    let mut story = Story::with(TWO_OF_EACH, LONG);
     story.run_until_delivered(400);
     let home = story.server_of(7);
     story.simulation.strike(home, Fault::Freeze { for_s: 5.0 });

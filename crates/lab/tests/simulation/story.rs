@@ -5,7 +5,7 @@ use relay_lab::history::{self, End, Ms, NoticeKind, Reason};
 use relay_lab::scenario::{Fault, Scenario};
 use relay_lab::sim::{Options, Simulation, Tap};
 use relay_lab::world::{Node, RunOptions, Session};
-use relay_protocol::{Span, Strategy};
+use relay_protocol::{Recovery, Span, Strategy};
 
 /// Eight blocks, and one session of 200 tokens at time 0. The DHT lags too much to help with a repair.
 const WORLD: &str = r#"
@@ -40,6 +40,10 @@ const PEER: &str = "
 ";
 
 pub const TWO_OF_EACH: &[[u16; 2]] = &[[0, 4], [0, 4], [4, 8], [4, 8]];
+
+/// Settings for a session whose tape of one boundary takes 4 s to cross a link.
+pub const LONG: &[&str] =
+    &["load.prompt_tokens={ median = 3000, sigma = 0, max = 3000 }", "load.output_tokens=[1000, 1000]"];
 
 pub struct Story {
     pub scenario: Scenario,
@@ -128,6 +132,10 @@ impl Story {
         assert_eq!(history.sessions[0].end, End::Done);
         history.sessions.swap_remove(0)
     }
+}
+
+pub fn recovering(recovery: Recovery) -> Strategy {
+    Strategy { recovery, ..Strategy::default() }
 }
 
 /// The median wait between two of these tokens.

@@ -146,8 +146,7 @@ impl Shared {
         }
         self.discovery.next_far_ask = now + ASK_HOLE_EVERY;
         self.view.seek(now, hole);
-        let serving = self.view.entries().filter(|entry| entry.is_serving());
-        let unheld = first_hole(hole, serving.map(|entry| entry.card.span));
+        let unheld = first_hole(hole, self.view.serving().map(|card| card.span));
         let signposts = self.view.abroad.one_of_each(now, depth, &mut self.dice);
         for news in signposts.iter().take(if unheld.is_some() { CELLS_ASKED } else { 1 }) {
             self.outbox.send(now, &news.card.contact, Message::Survey(Scope::Blocks(unheld.unwrap_or(hole))));

@@ -10,7 +10,7 @@ const MOST_UPLINK: f32 = 0.8;
 /// A few sessions fill any machine that is their only brake, so up to this many are let in whatever the load.
 const ALWAYS_ADMITTED: u32 = 16;
 /// Sessions go as fast as they are let. Any steps a second beyond this they give up, to let others in.
-const FAST_ENOUGH: f32 = 10.0;
+const OWED_STEPS_PER_S: f32 = 10.0;
 /// A waiter asks again well within this.
 const WAIT_LEASE: Duration = Duration::from_secs(4);
 /// When full, the lowest in rank is forgotten.
@@ -150,7 +150,7 @@ impl Admission {
     }
 
     fn is_overworked(&self, card: &Card) -> bool {
-        let steps_per_ms = self.steps_per_s.min(self.hops as f32 * FAST_ENOUGH) / 1e3;
+        let steps_per_ms = self.steps_per_s.min(self.hops as f32 * OWED_STEPS_PER_S) / 1e3;
         let compute = steps_per_ms * f32::from(card.span.len()) * card.cost.position_ms;
         let uplink = steps_per_ms * 2.0 * card.link.up_ms(self.position_bytes);
         self.hops >= ALWAYS_ADMITTED && (compute > MOST_COMPUTE || uplink > MOST_UPLINK)

@@ -2,7 +2,7 @@
 //!
 //! Each peer counts its cell, and halves or doubles it. Peers that count a little differently follow their partners,
 //! and nothing breaks while they disagree. Where its cell is short of holders, it fetches the cards of some from other
-//! cells, and gossip shows these guests to all.
+//! cells, and gossip shows these foreigners to all.
 
 use std::time::Duration;
 
@@ -19,7 +19,7 @@ const DOUBTFUL_FILL: f32 = 0.44;
 const COUNT_EVERY: Duration = Duration::from_millis(2500);
 /// Time to learn who is in a cell, before it is found too small.
 const SETTLING: Duration = Duration::from_secs(15);
-/// How often another cell is asked, for signposts only or for guests. All members ask, so news is not that slow.
+/// How often another cell is asked, for signposts only or for foreigners. All members ask, so news is not that slow.
 const VISIT_EVERY: Duration = Duration::from_secs(20);
 const SEEK_EVERY: Duration = Duration::from_secs(5);
 
@@ -55,10 +55,10 @@ impl Border {
         if depth != cell.depth() {
             self.settled = now + SETTLING;
             own.view.set_depth(now, depth);
-            own.view.dismiss_guests(&[]);
+            own.view.dismiss_foreigners(&[]);
         } else if cell != Cell::ALL {
             let thin = own.view.thin_blocks();
-            own.view.dismiss_guests(&thin);
+            own.view.dismiss_foreigners(&thin);
             self.visit(now, own, &thin);
         }
         own.view.cell() != cell

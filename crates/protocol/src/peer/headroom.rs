@@ -4,6 +4,7 @@
 //! a crowd comes the fast peers are full already, and the rest must keep their share too.
 
 use super::Own;
+use crate::Card;
 
 /// In percent of the cache: at least, and when the holders of its blocks are so full.
 const LEAST: f32 = 4.0;
@@ -15,18 +16,13 @@ const MOST_FOR_OTHERS: f32 = 20.0;
 const LOST: f32 = 2.0;
 
 pub(super) fn percent(own: &Own) -> u8 {
-    let (span, mine) = (own.card.span, own.card.cache_positions as f32);
-    let mut cache = vec![(own.card.free_positions as f32, mine); span.len().into()];
-    for card in own.view.entries().filter(|entry| entry.is_serving()).map(|entry| &entry.card) {
-        for block in card.span.intersect(span).blocks() {
-            let (free, all) = &mut cache[usize::from(block - span.start)];
-            (*free, *all) = (*free + card.free_positions as f32, *all + card.cache_positions as f32);
-        }
-    }
-    let for_block = |&(free, all): &(f32, f32)| {
+    let cache = |card: &Card| [card.free_positions as f32, card.cache_positions as f32];
+    let mine = own.card.cache_positions as f32;
+    let for_block = |[free, all]: [f32; 2]| {
         let fill = 1.0 - (free - LOST * mine) / all.max(1.0);
         (USUAL * (fill / CROWDED).powi(4))
             .min(USUAL + MOST_FOR_OTHERS * (1.0 - (LOST + 1.0) * mine / all.max(1.0)).max(0.0).powi(4))
     };
-    cache.iter().map(for_block).fold(LEAST, f32::max) as u8
+    let sums = own.view.sum_by_block(own.card.span, cache(&own.card), cache);
+    sums.into_iter().map(for_block).fold(LEAST, f32::max) as u8
 }

@@ -176,8 +176,8 @@ impl Mover {
     /// Its own card already says that it is going, so of two peers that count on each other, one finds out.
     fn confirm(&mut self, now: Time, own: &mut Own, target: Span) {
         let span = own.card.span;
-        let others = own.view.entries().filter(|entry| entry.is_serving() && entry.card.span.overlaps(span));
-        let mut others: Vec<_> = others.map(|entry| entry.card.clone()).collect();
+        let others = own.view.serving().filter(|card| card.span.overlaps(span));
+        let mut others: Vec<_> = others.cloned().collect();
         others.shuffle(&mut own.dice);
         let mut asked = vec![0; span.end.into()];
         for card in others {
@@ -255,7 +255,7 @@ fn choice_among_rivals(own: &mut Own, lost: Span) -> Span {
 
 fn is_worth_moving(own: &Own, server: &Server, coverage: &Coverage, target: Span) -> bool {
     let gain = if server.is_idle() { IDLE_MOVE_GAIN } else { BUSY_MOVE_GAIN };
-    let staying = own.view.entries().filter(|entry| entry.is_serving()).map(|entry| entry.card.span);
+    let staying = own.view.serving().map(|card| card.span);
     coverage.worth(target) > gain * coverage.worth(own.card.span)
         && first_hole(own.card.span, staying).is_none()
 }

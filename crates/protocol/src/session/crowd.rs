@@ -30,9 +30,8 @@ impl Choice {
     pub fn token_ms(&self, position_bytes: u32) -> f32 {
         let befores = self.hops.last().into_iter().chain(&self.hops);
         let links = befores.zip(&self.hops).map(|(before, hop)| {
-            let price = Price::of(&hop.card, hop.card.steps_per_s, position_bytes);
             let travel = Place::round_trip_ms(before.card.place, hop.card.place) / 2.0;
-            travel + price.fixed + price.per_block * f32::from(hop.span.len())
+            travel + Price::promised_ms(&hop.card, hop.span, position_bytes)
         });
         links.sum()
     }
@@ -62,8 +61,7 @@ impl Session {
 
     /// A block whose holders together have less than this `share` of their cache for newcomers.
     fn scarce_block(&self, view: &View, share: f32) -> Option<Span> {
-        let mut spare = vec![0.0; self.blocks.into()];
-        for card in view.entries().filter(|entry| entry.is_serving()).map(|entry| &entry.card) {
+        let spare = view.sum_by_block(self.all_blocks(), [0.0], |card| {
             let free = match card.free_positions {
                 _ if card.may_free_up => card.cache_positions,
                 // It may only be keeping newcomers out while it serves repairs, which soon passes.
@@ -73,11 +71,9 @@ impl Session {
                 free => free,
             };
             let room = (free as f32 - card.kept_from(Claim::New)).max(0.0);
-            spare[card.span.indices()]
-                .iter_mut()
-                .for_each(|sum| *sum += room - share * card.cache_positions as f32);
-        }
-        let block = self.all_blocks().blocks().find(|&block| spare[usize::from(block)] < 0.0)?;
+            [room - share * card.cache_positions as f32]
+        });
+        let block = self.all_blocks().blocks().find(|&block| spare[usize::from(block)][0] < 0.0)?;
         Some(Span::new(block, block + 1))
     }
 }

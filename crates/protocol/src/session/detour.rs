@@ -5,6 +5,7 @@
 use std::time::Duration;
 
 use super::Session;
+use super::choice::Choice;
 use super::hop::{Hop, Role};
 use crate::client::Shared;
 use crate::route::first_hole;
@@ -24,9 +25,8 @@ const FORMER_FOR: Duration = Duration::from_secs(25);
 impl Hop {
     /// Whether other peers are believed to serve all its blocks.
     fn has_rivals(&self, view: &View) -> bool {
-        let others =
-            view.entries().filter(|entry| entry.is_serving() && entry.card.contact.id != self.peer());
-        first_hole(self.span, others.map(|entry| entry.card.span)).is_none()
+        let others = view.serving().filter(|card| card.contact.id != self.peer());
+        first_hole(self.span, others.map(|card| card.span)).is_none()
     }
 
     /// Whether its peer is going, or has become slow.
@@ -62,6 +62,13 @@ impl Session {
                 self.review(now, shared);
             }
             self.add_standbys(now, shared);
+        }
+    }
+
+    /// Opens a detour that takes over `span` as soon as it has caught up, with a repair's right to room.
+    pub(super) fn open_escape(&mut self, now: Time, shared: &mut Shared, span: Span, choice: Choice) {
+        for hop in choice.hops {
+            self.open(now, shared, hop.card, hop.span, Role::Filling(span), Claim::Repair);
         }
     }
 

@@ -113,11 +113,7 @@ impl Session {
             let is_going = shared.view.get(peer).is_none_or(|entry| !entry.is_serving());
             let is_better = |choice: &Choice| choice.hops.iter().all(|hop| hop.card.contact.id != peer);
             match self.choose(shared, span, Purpose::Repair) {
-                Ok(choice) if is_going || is_better(&choice) => {
-                    for hop in choice.hops {
-                        self.open(now, shared, hop.card, hop.span, Role::Filling(span), Claim::Repair);
-                    }
-                }
+                Ok(choice) if is_going || is_better(&choice) => self.open_escape(now, shared, span, choice),
                 _ => shared.ask_about(now, span, self.chain().map(|hop| hop.card.contact.clone()), false),
             }
         }

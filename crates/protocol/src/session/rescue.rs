@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use super::Session;
 use super::choice::Purpose;
-use super::hop::{Hop, Role};
+use super::hop::Hop;
 use crate::client::Shared;
 use crate::time::to_ms;
 use crate::*;
@@ -39,10 +39,7 @@ impl Session {
             if !self.is_moving(span)
                 && let Ok(choice) = self.choose(shared, span, Purpose::Rescue)
             {
-                for hop in choice.hops {
-                    self.open(now, shared, hop.card, hop.span, Role::Filling(span), Claim::Repair);
-                }
-                return;
+                return self.open_escape(now, shared, span, choice);
             }
         }
     }

@@ -207,7 +207,6 @@ impl Hop {
     /// What its peer's card now says that a step takes.
     fn promised_ms(&self, shared: &Shared) -> f32 {
         let card = shared.view.get(self.peer()).map_or(&self.card, |entry| &entry.card);
-        let price = Price::of(card, card.steps_per_s, shared.config.position_bytes);
-        price.fixed + price.per_block * f32::from(self.span.len())
+        Price::promised_ms(card, self.span, shared.config.position_bytes)
     }
 }

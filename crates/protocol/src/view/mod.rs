@@ -32,7 +32,7 @@ const STRANGER_ROUND_TRIP: Duration = Duration::from_millis(300);
 /// Beyond the round trips, for queues at either end.
 const ANSWER_SLACK: Duration = Duration::from_millis(300);
 
-/// The newest card of each peer in this node's cell, and of a few guests from others.
+/// The newest card of each peer in this node's cell, and of a few foreigners from others.
 pub(crate) struct View {
     me: NodeId,
     model: u64,
@@ -117,6 +117,29 @@ impl View {
             .map(|entry| &entry.card)
     }
 
+    /// The peers that are believed to take sessions.
+    pub fn serving(&self) -> impl Iterator<Item = &Arc<Card>> {
+        self.entries().filter(|entry| entry.is_serving()).map(|entry| &entry.card)
+    }
+
+    /// For each block of `span`, `start` plus the `figures` of each peer that serves it.
+    pub fn sum_by_block<const N: usize>(
+        &self,
+        span: Span,
+        start: [f32; N],
+        figures: impl Fn(&Card) -> [f32; N],
+    ) -> Vec<[f32; N]> {
+        let mut sums = vec![start; span.len().into()];
+        for card in self.serving() {
+            let figures = figures(card);
+            for block in card.span.intersect(span).blocks() {
+                let sum = &mut sums[usize::from(block - span.start)];
+                sum.iter_mut().zip(figures).for_each(|(sum, figure)| *sum += figure);
+            }
+        }
+        sums
+    }
+
     pub fn footprint(&self) -> Footprint {
         Footprint::of::<(NodeId, Entry)>(self.entries.capacity())
             + Footprint::of::<Card>(self.cards_kept())
@@ -167,7 +190,7 @@ impl View {
         let issued = Time::from_nanos(now.as_nanos().saturating_sub(age.as_nanos() as u64));
         if !self.cell.contains(id) {
             self.abroad.hear(card.clone(), issued, silent, is_first_hand, self.cell.depth());
-            if !is_known && (silent || !self.wants_guest(now, &card)) {
+            if !is_known && (silent || !self.wants_foreigner(now, &card)) {
                 return false;
             }
         }

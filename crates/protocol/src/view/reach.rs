@@ -1,4 +1,4 @@
-//! How far a view reaches: all of its node's cell, and from other cells guests for the blocks that are short there.
+//! How far a view reaches: all of its node's cell, and foreigners from others for the blocks that are short there.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -38,7 +38,7 @@ impl View {
     }
 
     /// Keeps no more than signposts of the peers outside its cell, unless they hold blocks that are `thin`.
-    pub fn dismiss_guests(&mut self, thin: &[Span]) {
+    pub fn dismiss_foreigners(&mut self, thin: &[Span]) {
         let cell = self.cell;
         let is_needed = |entry: &Entry| thin.iter().any(|span| span.overlaps(entry.card.span));
         for (_, entry) in self.entries.extract_if(|&id, entry| !cell.contains(id) && !is_needed(entry)) {
@@ -53,7 +53,7 @@ impl View {
         }
     }
 
-    /// For a moment, takes as a guest any holder of these blocks.
+    /// For a moment, takes as a foreigner any holder of these blocks.
     pub fn seek(&mut self, now: Time, span: Span) {
         self.sought = (span, now + SOUGHT_FOR);
     }
@@ -65,27 +65,21 @@ impl View {
     }
 
     /// Whether a peer of another cell is worth a place among the entries.
-    pub(super) fn wants_guest(&self, now: Time, guest: &Card) -> bool {
-        if now < self.sought.1 && self.sought.0.overlaps(guest.span) {
+    pub(super) fn wants_foreigner(&self, now: Time, card: &Card) -> bool {
+        if now < self.sought.1 && self.sought.0.overlaps(card.span) {
             return true;
         }
         // While a swarm starts and nobody serves yet, every block is thin, and all who load would be let in.
-        match guest.state {
-            PeerState::Serving => !thin(guest.span, self.serving()).is_empty(),
-            PeerState::Loading | PeerState::Draining => {
-                !thin(guest.span, self.live().map(|card| &**card)).is_empty()
-            }
+        match card.state {
+            PeerState::Serving => !thin(card.span, self.serving()).is_empty(),
+            PeerState::Loading | PeerState::Draining => !thin(card.span, self.live()).is_empty(),
             PeerState::Gone => false,
         }
-    }
-
-    fn serving(&self) -> impl Iterator<Item = &Card> {
-        self.entries().filter(|entry| entry.is_serving()).map(|entry| &*entry.card)
     }
 }
 
 /// The runs of blocks in `within` that too few of `cards` hold. As a rule a few cards show that there are none.
-fn thin<'a>(within: Span, mut cards: impl Iterator<Item = &'a Card>) -> Vec<Span> {
+fn thin<'a>(within: Span, mut cards: impl Iterator<Item = &'a Arc<Card>>) -> Vec<Span> {
     let mut wanted = vec![ENOUGH_HOLDERS; within.end.into()];
     let mut wanted_in_all = u32::from(ENOUGH_HOLDERS) * u32::from(within.len());
     while wanted_in_all > 0 {
