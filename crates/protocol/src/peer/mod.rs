@@ -15,6 +15,7 @@ mod ledger;
 mod lookout;
 mod mover;
 mod outflow;
+mod own;
 mod quiz;
 mod repute;
 mod server;
@@ -27,17 +28,16 @@ mod turnstile;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rand::{RngExt, SeedableRng};
+use rand::RngExt;
 
 use self::border::Border;
 use self::gossip::Gossip;
 use self::mover::Mover;
+use self::own::Own;
 use self::repute::Repute;
 use self::server::Server;
 use self::sounder::Sounder;
 use self::turnstile::Turnstile;
-use crate::outbox::Outbox;
-use crate::view::View;
 use crate::*;
 
 /// How often a peer looks after everything that is not a step.
@@ -61,63 +61,10 @@ pub struct Peer {
     next_heartbeat: Time,
 }
 
-/// What all parts of a peer share.
-struct Own {
-    config: PeerConfig,
-    card: Arc<Card>,
-    view: View,
-    outbox: Outbox<PeerEvent>,
-    dice: Dice,
-}
-
-impl Own {
-    fn news(&self) -> News {
-        News { card: self.card.clone(), age_s: 0, silent: false }
-    }
-
-    fn greet(&mut self, now: Time, to: &Contact) {
-        self.outbox.send(now, to, Message::Hello { stamp: now.as_nanos(), card: Some(self.card.clone()) });
-    }
-
-    /// Issues a new version of its card.
-    fn revise(&mut self, now: Time, change: impl FnOnce(&mut Card)) {
-        let card = Arc::make_mut(&mut self.card);
-        change(card);
-        card.version = (card.version + 1).max(self.config.started_ms + now.as_nanos() / 1_000_000);
-        card.sign(&*self.config.node.keys);
-    }
-}
-
 impl Peer {
     /// A peer that starts to join the swarm.
     pub fn new(now: Time, config: PeerConfig) -> Peer {
-        let node = &config.node;
-        let mut card = Card {
-            contact: Contact { id: node.id, address: config.address.clone() },
-            version: config.started_ms + now.as_nanos() / 1_000_000,
-            model: node.model.id,
-            span: Span::EMPTY,
-            state: PeerState::Loading,
-            next: None,
-            pinned: matches!(config.holding, Holding::Pinned(_)),
-            cost: config.cost,
-            cache_positions: config.cache_positions,
-            free_positions: 0,
-            may_free_up: false,
-            hops: 0,
-            steps_per_s: 0.0,
-            uplink_share: 0.0,
-            headroom: 0,
-            link: node.link,
-            circuit: None,
-            place: None,
-            is_slandered: false,
-            signature: Signature::default(),
-        };
-        card.sign(&*node.keys);
-        let card = Arc::new(card);
-        let (view, outbox) = (View::new(node), Outbox::new(node));
-        let mut own = Own { card, view, outbox, dice: Dice::seed_from_u64(node.seed), config };
+        let mut own = Own::new(now, config);
         let gossip = Gossip::join(now, &mut own);
         let turnstile = Turnstile::new(own.card.link);
         let (server, mover) = (Server::new(&own.config), Mover::new(now));

@@ -16,6 +16,7 @@ mod delivery;
 mod detour;
 mod home;
 mod hop;
+mod losses;
 mod mend;
 mod moves;
 mod notice;
