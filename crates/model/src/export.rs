@@ -1,7 +1,7 @@
 //! Writes a model as a Hugging Face Llama folder, so that others can check it with their own code.
 
 use crate::llama::Config;
-use crate::model::Family;
+use crate::model::Origin;
 use crate::{Model, ModelError, seeded};
 use safetensors::{Dtype, tensor::TensorView};
 use serde_json::json;
@@ -9,7 +9,7 @@ use std::{fs, path::Path};
 
 /// Writes `config.json` and `model.safetensors` into `dir`, creating it if need be.
 pub fn export(model: &Model, dir: &Path) -> Result<(), ModelError> {
-    let Family::Seeded(ends) = &model.family else {
+    let Origin::Seeded(ends) = &model.origin else {
         return Err(ModelError::NoWeights { name: model.info().name.clone() });
     };
     let blocks = model.info().blocks;

@@ -19,11 +19,12 @@ const ARITHMETIC_REVISION: u64 = 1;
 pub struct Model {
     info: ModelInfo,
     kernels: Kernels,
-    pub(crate) family: Family,
+    pub(crate) origin: Origin,
 }
 
+/// Where its weights come from.
 #[derive(Debug)]
-pub(crate) enum Family {
+pub(crate) enum Origin {
     Seeded(Box<Ends>),
     Hashed,
     /// A peer in the middle of the chain never loads the ends.
@@ -38,15 +39,15 @@ impl Model {
 
     /// Opens a model that computes with one instruction set, to show that it makes no difference.
     pub fn open_with(spec: &ModelSpec, kernels: Kernels) -> Result<Model, ModelError> {
-        let (family, blocks) = match *spec {
+        let (origin, blocks) = match *spec {
             ModelSpec::Seeded(blocks) => {
-                (Family::Seeded(Box::new(Ends::load(seeded::CONFIG, kernels, &Seeded))), blocks)
+                (Origin::Seeded(Box::new(Ends::load(seeded::CONFIG, kernels, &Seeded))), blocks)
             }
-            ModelSpec::Hashed(blocks) => (Family::Hashed, blocks),
+            ModelSpec::Hashed(blocks) => (Origin::Hashed, blocks),
             ModelSpec::Path(ref path) => return Ok(Model { kernels, ..Checkpoint::open(path)?.into() }),
         };
-        let (width, vocabulary, context) = match &family {
-            Family::Seeded(ends) => (ends.config.width, ends.config.vocabulary as u32, ends.config.context),
+        let (width, vocabulary, context) = match &origin {
+            Origin::Seeded(ends) => (ends.config.width, ends.config.vocabulary as u32, ends.config.context),
             _ => (hashed::WIDTH, hashed::VOCABULARY, hashed::CONTEXT),
         };
         let name = spec.to_string();
@@ -61,7 +62,7 @@ impl Model {
             context,
             end_tokens: Vec::new(),
         };
-        Ok(Model { info, kernels, family })
+        Ok(Model { info, kernels, origin })
     }
 
     /// The model's identity and outer shape.
@@ -71,8 +72,8 @@ impl Model {
 
     /// Its files, unless its weights come from a seed.
     pub fn checkpoint(&self) -> Option<&Checkpoint> {
-        match &self.family {
-            Family::Checkpoint(checkpoint, _) => Some(checkpoint),
+        match &self.origin {
+            Origin::Checkpoint(checkpoint, _) => Some(checkpoint),
             _ => None,
         }
     }
@@ -80,7 +81,7 @@ impl Model {
     /// Loads a checkpoint's embedding, head and tokenizer, as loading its first or last block also does.
     /// Otherwise the first method to need them loads them, and panics if it cannot.
     pub fn load_ends(&self) -> Result<(), ModelError> {
-        let Family::Checkpoint(checkpoint, loaded) = &self.family else { return Ok(()) };
+        let Origin::Checkpoint(checkpoint, loaded) = &self.origin else { return Ok(()) };
         if loaded.get().is_none() {
             let bytes = checkpoint.read_part(Part::Ends)?;
             let weights = PartWeights::new(&checkpoint.manifest, Part::Ends, &bytes);
@@ -160,10 +161,10 @@ impl Model {
 
     /// A block whose weights are `bytes`, if the model takes any from files.
     pub(crate) fn block_of(&self, index: u16, bytes: &[u8]) -> Block {
-        let layer = match &self.family {
-            Family::Seeded(ends) => Layer::load(ends.config, self.kernels, index, &Seeded),
-            Family::Hashed => return Block(Weights::Hashed { index }),
-            Family::Checkpoint(checkpoint, _) => {
+        let layer = match &self.origin {
+            Origin::Seeded(ends) => Layer::load(ends.config, self.kernels, index, &Seeded),
+            Origin::Hashed => return Block(Weights::Hashed { index }),
+            Origin::Checkpoint(checkpoint, _) => {
                 let weights = PartWeights::new(&checkpoint.manifest, Part::Block(index), bytes);
                 Layer::load(checkpoint.manifest.config, self.kernels, index, &weights)
             }
@@ -173,8 +174,8 @@ impl Model {
 
     /// `None` for `hashed`.
     fn ends(&self) -> Option<&Ends> {
-        match &self.family {
-            Family::Seeded(ends) => Some(ends),
+        match &self.origin {
+            Origin::Seeded(ends) => Some(ends),
             _ => self.checkpoint_ends().map(|(ends, _)| ends),
         }
     }
@@ -185,7 +186,7 @@ impl Model {
     }
 
     fn checkpoint_ends(&self) -> Option<&(Ends, Text)> {
-        let Family::Checkpoint(_, loaded) = &self.family else { return None };
+        let Origin::Checkpoint(_, loaded) = &self.origin else { return None };
         self.load_ends().expect("`load_ends` comes first, where it may fail");
         loaded.get().map(Box::as_ref)
     }
@@ -204,7 +205,7 @@ impl From<Checkpoint> for Model {
             context,
             end_tokens: checkpoint.manifest.end_tokens.clone(),
         };
-        let family = Family::Checkpoint(Box::new(checkpoint), OnceLock::new());
-        Model { info, kernels: Kernels::best(), family }
+        let origin = Origin::Checkpoint(Box::new(checkpoint), OnceLock::new());
+        Model { info, kernels: Kernels::best(), origin }
     }
 }

@@ -1,6 +1,6 @@
 //! What a model needs of a machine, found without any of its weights.
 
-use crate::model::Family;
+use crate::model::Origin;
 use crate::{Block, Lane, Model, Part};
 use relay_kernels::Format;
 use std::time::{Duration, Instant};
@@ -35,9 +35,9 @@ impl Model {
     /// The memory that its pieces take.
     pub fn footprint(&self) -> Footprint {
         let position = |kv_width: usize| (2 * kv_width * size_of::<f32>()) as u64;
-        match &self.family {
-            Family::Hashed => Footprint { block: 1, ends: 0, position: 0 },
-            Family::Seeded(ends) => {
+        match &self.origin {
+            Origin::Hashed => Footprint { block: 1, ends: 0, position: 0 },
+            Origin::Seeded(ends) => {
                 let bytes = |tensors: &[crate::llama::Tensor]| {
                     tensors.iter().map(|tensor| Format::F32.packed_bytes(tensor.weights()) as u64).sum()
                 };
@@ -47,7 +47,7 @@ impl Model {
                     position: position(ends.config.kv_width()),
                 }
             }
-            Family::Checkpoint(checkpoint, _) => {
+            Origin::Checkpoint(checkpoint, _) => {
                 let manifest = &checkpoint.manifest;
                 let blocks = (0..manifest.blocks()).map(|index| manifest.memory(Part::Block(index)));
                 Footprint {

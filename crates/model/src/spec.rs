@@ -20,7 +20,7 @@ impl FromStr for ModelSpec {
     type Err = ModelError;
 
     fn from_str(name: &str) -> Result<Self, ModelError> {
-        match name.split_once(':').map(|(family, blocks)| (family, blocks.parse())) {
+        match name.split_once(':').map(|(origin, blocks)| (origin, blocks.parse())) {
             Some(("seeded", Ok(blocks @ 1..))) => Ok(Self::Seeded(blocks)),
             Some(("hashed", Ok(blocks @ 1..))) => Ok(Self::Hashed(blocks)),
             _ if name.ends_with(".gguf") || Path::new(name).exists() => Ok(Self::Path(name.into())),
