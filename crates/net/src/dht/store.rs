@@ -22,7 +22,7 @@ const MOST_KEPT: usize = 4096;
 const MOST_SHELVES: usize = 48;
 
 /// A larger shelf answers with a random sample, which is plenty to pick a chain from. Addresses take turns in it.
-pub const MOST_SENT: usize = 256;
+const MOST_SENT: usize = 256;
 
 /// The newest card of each peer, and when it expires by this node's clock.
 #[derive(Default)]
