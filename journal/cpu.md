@@ -117,7 +117,7 @@ the size the kernel has 29% of the CPU, the model 19%, the allocator 8%, Noise w
 Functions of a few instructions take most of a percent each, which points to memory that has gone cold.
 
 **Our yamux still shows no gain in CPU.** libp2p's, behind the 200 lines of glue that it had before, took as much a
-token and 6% more memory. Ours stays for now only because the bound on a connection's unread bytes is built into it.
+token and 6% more memory. Ours stays only for its bound on unread bytes: see [yamux.md](yamux.md).
 
 ### With primed standbys it does not fit
 
