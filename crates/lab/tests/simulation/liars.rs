@@ -1,5 +1,7 @@
 //! Wrong arithmetic: in verified sessions, and in the replays of ordinary ones.
 
+use std::collections::BTreeSet;
+
 use relay_lab::fuzz;
 use relay_lab::history::{End, Reason, Session};
 use relay_lab::scenario::Fault;
@@ -77,6 +79,7 @@ fn a_liar_that_passes_the_exam_is_outvoted_by_a_third_chain() {
     story.simulation.run_for(0.1);
     story.add_peer([0, 8]);
     let session = story.ends_well();
+    assert!(turncoats(&session).is_empty());
     let last = [&session.routes, &session.witnesses].map(|routes| &routes.last().unwrap().chain);
     assert!(liars(&session).is_empty() && last.iter().all(|chain| chain.len() == 1), "{last:?}");
 }
@@ -103,6 +106,63 @@ fn the_other_chain_s_peers_are_not_taken_for_full_ones() {
     story.strike_server_of(0, Fault::Freeze { for_s: 2.2 });
     let reasons: Vec<_> = story.ends_well().notices.iter().filter_map(|notice| notice.reason()).collect();
     assert_eq!(reasons, [Reason::Repairing]);
+}
+
+/// The peers that were ever in its route, and also ever in its witness.
+fn turncoats(session: &Session) -> Vec<String> {
+    let [route, witness] = [&session.routes, &session.witnesses].map(|routes| {
+        routes.iter().flat_map(|route| &route.chain).map(|hop| hop.peer.clone()).collect::<BTreeSet<_>>()
+    });
+    route.intersection(&witness).cloned().collect()
+}
+
+/// A verified session whose route has had two holders of block 0, and the third, which is its witness's.
+fn lopsided() -> (Story, Node) {
+    let mut story = Story::with(&[[0, 4], [0, 4], [4, 8], [4, 8]], VERIFIED);
+    story.run_until_delivered(20);
+    let (first, witness) = (story.server_of(0), spares(&story, 0)[0]);
+    story.add_peer([0, 4]);
+    story.simulation.strike(first, Fault::Freeze { for_s: 6.0 });
+    story.simulation.run_for(7.0);
+    assert!(story.session().routes.len() > 1);
+    (story, witness)
+}
+
+#[test]
+fn no_peer_changes_sides_if_another_holder_soon_comes() {
+    let (mut story, witness) = lopsided();
+    // It takes some seconds to start.
+    story.add_peer([0, 4]);
+    story.simulation.run_for(2.0);
+    story.simulation.strike(witness, Fault::Crash);
+    let turncoats = turncoats(&story.ends_well());
+    assert!(turncoats.is_empty(), "{turncoats:?}");
+}
+
+#[test]
+fn a_peer_changes_sides_rather_than_leave_a_session_with_two_holders_stalled() {
+    let (mut story, witness) = lopsided();
+    story.simulation.strike(witness, Fault::Crash);
+    assert!(!turncoats(&story.ends_well()).is_empty());
+}
+
+#[test]
+fn a_chain_that_ran_ahead_confirms_nothing_for_long_once_a_block_of_it_is_lost() {
+    for fault in [Fault::Crash, Fault::Vanish] {
+        let mut story = Story::with(&[[0, 8], [0, 8]], &[VERIFIED[0], "peers.1.step_ms=60"]);
+        story.run_until_delivered(20);
+        let is_fast = |&node: &Node| story.simulation.director().spec(node).class == "peer0";
+        let fast = story.simulation.director().holders_of(0).find(is_fast).unwrap();
+        story.simulation.strike(fast, fault);
+        story.simulation.run_for(4.0);
+        let delivered = story.session().tokens.len();
+        story.simulation.run_for(10.0);
+        assert_eq!(story.session().tokens.len(), delivered);
+        assert_eq!(story.session().notices.last().unwrap().reason(), Some(Reason::Capacity));
+        story.add_peer([0, 8]);
+        story.simulation.run_until(|simulation| simulation.director().holders_of(0).count() == 2);
+        story.expect_token_within(5.0);
+    }
 }
 
 #[test]

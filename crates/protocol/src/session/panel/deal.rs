@@ -2,10 +2,14 @@
 //!
 //! Strands take what peers they like, and a peer stays with the strand that first used it. Where holders are few,
 //! one strand may so come to have all those of some block. Then all start again, each with a chain set aside for it.
+//!
+//! A peer that has been in a chain is dealt only to the same side. It changes sides as a last resort, when that has
+//! for a while been the only way to go on. No token rests on that rule, as nothing that was computed outlasts a deal.
 
 use std::time::Duration;
 
 use rand::seq::SliceRandom;
+use rustc_hash::FxHashMap;
 
 use super::Panel;
 use super::strand::Record;
@@ -18,6 +22,8 @@ const DEAL_EVERY: Duration = Duration::from_millis(250);
 const LOOK_FOR_A_THIRD: Duration = Duration::from_secs(8);
 /// A verified session that cannot go on without a liar lets it sit the exam again after this long.
 const DISGRACE: Duration = Duration::from_secs(5);
+/// Time for holders that come back together to be heard of, which leaves most of the 10 s for the replay.
+const LOYALTY: Duration = Duration::from_secs(4);
 
 impl Panel {
     pub(super) fn deal_if_starved(&mut self, now: Time, shared: &mut Shared) {
@@ -25,6 +31,7 @@ impl Panel {
             return;
         }
         self.next_deal = now + DEAL_EVERY;
+        let cornered = self.cornered.take().unwrap_or(now);
         let Some(starved) = (0..self.strands.len()).find_map(|index| self.starved(shared, index)) else {
             return;
         };
@@ -40,11 +47,20 @@ impl Panel {
         let mut holders: Vec<_> =
             self.holders(shared).filter(|(peer, _)| !self.liars.contains_key(peer)).collect();
         holders.shuffle(&mut shared.dice);
-        let deal = |count| deal(holders.clone(), self.lead().blocks, count);
+        let deal = |count, sides: &_| deal(holders.clone(), sides, self.lead().blocks, count);
+        let deal = |count| deal(count, &self.sides).or_else(|| deal(count, &FxHashMap::default()));
         // With too few for a third strand, two new ones may still do without the liar, or find it reformed.
         let Some(hands) = deal(self.strands.len()).or_else(|| deal(self.quorum)) else {
             return self.pardon(now);
         };
+        let changes_side = |side, peer| self.sides.get(peer).is_some_and(|&old| old != side);
+        if hands.iter().enumerate().any(|(side, hand)| hand.iter().any(|peer| changes_side(side, peer))) {
+            if now - cornered < LOYALTY {
+                self.cornered = Some(cornered);
+                return;
+            }
+            self.sides.clear();
+        }
         self.strands.drain(hands.len()..).for_each(|mut strand| strand.session.close(now, shared));
         for (index, hand) in hands.into_iter().enumerate() {
             self.replace(now, shared, index);
@@ -95,16 +111,40 @@ impl Panel {
 }
 
 /// `count` sets of peers that each hold all blocks, and share no peer. Always extending the set that has come least
-/// far, by the holder that goes furthest, finds them whenever every block has so many holders.
-fn deal(mut holders: Vec<(NodeId, Span)>, blocks: u16, count: usize) -> Option<Vec<Vec<NodeId>>> {
+/// far, by the holder that goes furthest, finds them whenever every block has so many holders and none has a side.
+/// A peer that has one joins only that set, and before any other, since it is of no use to the rest.
+fn deal(
+    mut holders: Vec<(NodeId, Span)>,
+    sides: &FxHashMap<NodeId, usize>,
+    blocks: u16,
+    count: usize,
+) -> Option<Vec<Vec<NodeId>>> {
     let mut hands = vec![(0, Vec::new()); count];
-    while let Some((reach, hand)) =
-        hands.iter_mut().filter(|(reach, _)| *reach < blocks).min_by_key(|hand| hand.0)
+    while let Some((side, (reach, hand))) =
+        hands.iter_mut().enumerate().filter(|(_, hand)| hand.0 < blocks).min_by_key(|(_, hand)| hand.0)
     {
-        let fitting = (0..holders.len()).filter(|&index| holders[index].1.contains(*reach));
-        let (peer, span) = holders.swap_remove(fitting.max_by_key(|&index| holders[index].1.end)?);
+        let fits = |(peer, span): &(NodeId, Span)| {
+            span.contains(*reach) && sides.get(peer).is_none_or(|&its| its == side)
+        };
+        let fitting = holders.iter().enumerate().filter(|(_, holder)| fits(holder));
+        let (best, _) = fitting.max_by_key(|(_, (peer, span))| (sides.contains_key(peer), span.end))?;
+        let (peer, span) = holders.swap_remove(best);
         *reach = span.end;
         hand.push(peer);
     }
     Some(hands.into_iter().map(|(_, hand)| hand).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_peer_is_dealt_only_to_its_own_side() {
+        let [old, older, new] = [1, 2, 3].map(|byte| NodeId([byte; 32]));
+        let sides = FxHashMap::from_iter([(old, 1), (older, 1)]);
+        let holders = vec![(old, Span::new(0, 8)), (older, Span::new(0, 4)), (new, Span::new(0, 8))];
+        assert_eq!(deal(holders.clone(), &sides, 8, 2), Some(vec![vec![new], vec![old]]));
+        assert_eq!(deal(holders[..2].to_vec(), &sides, 4, 2), None);
+    }
 }

@@ -13,7 +13,7 @@ use crate::*;
 
 /// Time for an answer from across the world, and a second opinion. Nothing is mended meanwhile.
 const LONGEST_HEARING: Duration = Duration::from_millis(1500);
-/// With this many that all differ, the oldest makes way for the next.
+/// With this many that all differ, each in turn makes way for a new one.
 const MOST_STRANDS: usize = 3;
 
 impl Panel {
@@ -74,8 +74,8 @@ impl Panel {
                 self.replace(now, shared, index);
             }
             None if self.strands.len() == MOST_STRANDS => {
-                self.strands.rotate_left(1);
-                self.replace(now, shared, MOST_STRANDS - 1);
+                self.replace(now, shared, self.deadlocks % MOST_STRANDS);
+                self.deadlocks += 1;
             }
             None => self.strands.push(self.strands[0].afresh(now, shared)),
         }

@@ -9,6 +9,7 @@
 mod deal;
 mod exam;
 mod hearing;
+mod presence;
 mod report;
 mod strand;
 
@@ -25,6 +26,10 @@ pub(crate) struct Panel {
     /// How many strands must agree. There are more only while a dispute is being settled.
     quorum: usize,
     strands: Vec<Strand>,
+    /// Each peer that the user has seen in a verified session's chain, and the index of that strand.
+    sides: FxHashMap<NodeId, usize>,
+    /// Since when it could go on only if some peer changed sides.
+    cornered: Option<Time>,
     /// A verified session has yet to have all its chains at once.
     is_gathering: bool,
     /// The strands have agreed, and the token is being picked.
@@ -37,6 +42,8 @@ pub(crate) struct Panel {
     exam: Option<Box<Exam>>,
     /// When the hearing under way has waited long enough for answers.
     hearing: Option<Time>,
+    /// How often all of three strands have differed.
+    deadlocks: usize,
     /// Peers that failed the exam, and when.
     liars: FxHashMap<NodeId, Time>,
     /// Peers among which a liar must be, which it uses only for want of others.
@@ -53,12 +60,15 @@ impl Panel {
             id,
             quorum,
             strands: (0..quorum).map(strand).collect(),
+            sides: FxHashMap::default(),
+            cornered: None,
             is_gathering: request.verified,
             is_sampling: false,
             notice: None,
             is_rerouted: false,
             exam: request.verified.then(|| Box::new(Exam::new(shared.config.model.blocks))),
             hearing: None,
+            deadlocks: 0,
             liars: FxHashMap::default(),
             suspects: FxHashSet::default(),
             next_deal: now,
@@ -91,6 +101,9 @@ impl Panel {
     /// Does all that is due, and says when to be called again: never, once the session is over.
     pub fn advance(&mut self, now: Time, shared: &mut Shared) -> Option<Time> {
         if !self.is_sampling && !self.is_over {
+            if self.quorum > 1 {
+                self.strands.iter_mut().for_each(|strand| strand.check_presence(now));
+            }
             self.judge(now, shared);
             self.sample_if_agreed(now, shared);
         }
@@ -150,7 +163,9 @@ impl Panel {
     /// Asks for the next token to be picked, if enough strands have the same output. The others have had their say.
     fn sample_if_agreed(&mut self, now: Time, shared: &mut Shared) {
         let Some(row) = self.agreed().filter(|_| !self.is_over).map(Floats::from_slice) else { return };
-        for mut strand in self.strands.extract_if(.., |strand| !strand.backs(&row)) {
+        while let Some(index) = self.strands.iter().position(|strand| !strand.backs(&row)) {
+            // The third takes the loser's place, so that the winner keeps its side.
+            let mut strand = self.strands.swap_remove(index);
             if strand.vote().is_some() {
                 self.suspects.extend(strand.session.chain().map(|hop| hop.peer()));
             }
@@ -181,6 +196,7 @@ impl Panel {
     fn shunned_by(&self, index: usize) -> FxHashSet<NodeId> {
         let others = self.strands.iter().enumerate().filter(|&(other, _)| other != index);
         let taken = others.flat_map(|(_, strand)| strand.peers());
-        taken.chain(self.liars.keys().chain(&self.suspects).copied()).collect()
+        let sworn = self.sides.iter().filter(|&(_, &side)| side != index).map(|(&peer, _)| peer);
+        taken.chain(sworn).chain(self.liars.keys().chain(&self.suspects).copied()).collect()
     }
 }

@@ -39,6 +39,11 @@ impl Panel {
     fn report_chains(&mut self, shared: &mut Shared) {
         if self.is_rerouted && self.strands[..self.quorum].iter().all(|strand| !strand.route.is_empty()) {
             self.is_rerouted = false;
+            if self.quorum > 1 {
+                for (side, strand) in self.strands[..self.quorum].iter().enumerate() {
+                    self.sides.extend(strand.route.iter().map(|&(peer, _)| (peer, side)));
+                }
+            }
             self.tell(shared, SessionEvent::Route(self.strands[0].route.clone()));
             for witness in &self.strands[1..self.quorum] {
                 self.tell(shared, SessionEvent::Witness(witness.route.clone()));

@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use relay_model::Digest;
 use rustc_hash::FxHashSet;
 
+use super::presence::Presence;
 use crate::client::Shared;
 use crate::session::Session;
 use crate::session::hop::{Hop, Inlet};
@@ -25,6 +26,7 @@ pub(super) struct Strand {
     /// The hops that have been in its chain, newest last, each with the first position that surely passed it.
     members: VecDeque<((NodeId, Span), u32)>,
     pub record: Record,
+    pub presence: Presence,
 }
 
 /// How a strand stands to the tokens that were delivered before it began.
@@ -38,7 +40,14 @@ pub(super) enum Record {
 impl Strand {
     pub fn new(session: Session) -> Strand {
         let record = if session.delivery.delivered == 0 { Record::Reproduced } else { Record::Unchecked };
-        Strand { session, own: FxHashSet::default(), route: Vec::new(), members: VecDeque::new(), record }
+        Strand {
+            session,
+            own: FxHashSet::default(),
+            route: Vec::new(),
+            members: VecDeque::new(),
+            record,
+            presence: Presence::default(),
+        }
     }
 
     /// A strand that has this one's tokens and nothing else, and so computes all again.
