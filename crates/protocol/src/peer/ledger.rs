@@ -43,6 +43,8 @@ const MOST_COPIES: u64 = 3;
 /// For a while its client then counts as in arrears, and each of its streams gets this share of the uplink.
 const TRICKLE: f32 = 0.05;
 const TRICKLE_FOR: Duration = Duration::from_secs(120);
+/// So many rows may have been lost with a connection, and a client can have them again as urgently as it likes.
+const FREE_REPEATS: u64 = 64;
 
 #[derive(Default)]
 pub(super) struct Ledger {
@@ -163,6 +165,15 @@ impl Hop {
         const ON_TRUST: f32 = 10.0;
         let seen = self.computed as f32 / (now - self.admitted).as_secs_f32().max(1.0);
         self.order.need.steps_per_s.min(ON_TRUST + 2.0 * seen)
+    }
+
+    /// How urgent one of its streams is. Rows that its client has had before go behind prompts and replays, since
+    /// many clients that each stay within [`MOST_COPIES`] could take turns at filling the uplink.
+    pub fn urgency_of(&self, outlet: usize) -> Urgency {
+        let feed = &self.feeds[outlet];
+        let is_repeating = self.order.duty.outlets[outlet].to.is_none()
+            && self.meter.copied > u64::from(feed.next) + FREE_REPEATS;
+        if is_repeating { feed.urgency.max(Urgency::Move) } else { feed.urgency }
     }
 
     fn bill(&mut self, bill: &mut Bill, card: &Card, row_ms: f32) {

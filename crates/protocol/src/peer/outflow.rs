@@ -71,8 +71,9 @@ impl Outflow {
             let Some(hop) = hops.get_mut(key) else { return false };
             let before = streams.len();
             let waiting = hop.open_feeds().filter(|(_, feed)| feed.has_bulk(&hop.outputs));
-            streams
-                .extend(waiting.map(|(index, feed)| (feed.urgency, feed.backlog(&hop.outputs), *key, index)));
+            streams.extend(
+                waiting.map(|(index, feed)| (hop.urgency_of(index), feed.backlog(&hop.outputs), *key, index)),
+            );
             hop.is_sending = streams.len() > before;
             hop.is_sending
         });

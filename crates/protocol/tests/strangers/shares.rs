@@ -202,6 +202,25 @@ fn a_client_that_keeps_the_uplink_busy_lets_another_s_replay_go_first() {
 }
 
 #[test]
+fn rows_that_a_client_asks_for_again_go_behind_another_s_longer_replay() {
+    let mut bench = Bench::new();
+    let mut modest = bench.open(MODEST, 2000, Claim::New, 300).unwrap();
+    let mut greedy = bench.open(GREEDY, 2000, Claim::New, 200).unwrap();
+    let stream = |bench: &mut Bench, client, order: &mut Order, urgency| {
+        order.serial += 1;
+        order.duty.outlets = vec![Outlet { serial: order.serial, to: None, from: 0, urgency, mbit: 1e3 }];
+        bench.give(client, order).unwrap();
+    };
+    stream(&mut bench, GREEDY, &mut greedy, Urgency::Stalled);
+    bench.wait(1.0);
+    stream(&mut bench, GREEDY, &mut greedy, Urgency::Stalled);
+    stream(&mut bench, MODEST, &mut modest, Urgency::Replay);
+    let sent = bench.wait(0.3);
+    assert!(rows_to(GREEDY, &sent) == 0 && rows_to(MODEST, &sent) > 150);
+    assert!(rows_to(GREEDY, &bench.wait(1.0)) > 150, "they do come");
+}
+
+#[test]
 fn a_flood_of_surveys_takes_a_tenth_of_the_uplink_and_from_one_address_under_half() {
     for (aliases, most) in [(1, 0.15), (60_000, 0.5)] {
         let mut bench = Bench::new();
