@@ -198,6 +198,12 @@ pub enum GenerateError {
         /// When some is likely to be free.
         retry_after: Duration,
     },
+    /// The client's own machine has no time for another session.
+    #[error("this machine is too short of CPU to start a session; retry in {retry_after:.0?}")]
+    Overwhelmed {
+        /// When it may have caught up.
+        retry_after: Duration,
+    },
     /// Some blocks are nowhere.
     #[error("no peer holds blocks {missing}; host them with `relay serve --blocks {missing}`")]
     NoHolder {
@@ -229,8 +235,15 @@ pub enum GenerateError {
 }
 
 impl GenerateError {
-    /// Whether the swarm said no, rather than something breaking.
+    /// Whether the answer was no, rather than something breaking.
     pub fn is_refusal(&self) -> bool {
-        matches!(self, Self::Busy { .. } | Self::NoHolder { .. } | Self::NoWitness { .. } | Self::Unreachable)
+        matches!(
+            self,
+            Self::Busy { .. }
+                | Self::Overwhelmed { .. }
+                | Self::NoHolder { .. }
+                | Self::NoWitness { .. }
+                | Self::Unreachable
+        )
     }
 }

@@ -5,15 +5,20 @@
 
 use std::time::Duration;
 
+use crate::Time;
 use crate::time::{from_ms, to_ms};
 
 /// An idle machine wakes a process well within this.
 const EASY_MS: f32 = 0.3;
 /// Beyond this, answers come later than a session would wait for them.
 const SEVERE_MS: f32 = 4.0;
+/// Beyond this, work is arriving faster than it is done. Even the coarsest timers are less late.
+const OVERWHELMING_MS: f32 = 20.0;
 /// One stall of the machine must not count for long.
 const MOST_COUNTED_MS: f32 = 100.0;
 const WAKINGS_AVERAGED: f32 = 24.0;
+/// Wakings before so long a sleep say nothing of the present.
+const STALE_AFTER: Duration = Duration::from_secs(10);
 const MOST_THRIFT: f32 = 12.0;
 /// The longest delays on a busy machine are about this many times the mean.
 const TAIL: f32 = 30.0;
@@ -22,12 +27,20 @@ const LONGEST_SLACK: Duration = Duration::from_millis(1500);
 
 #[derive(Default)]
 pub(crate) struct Strain {
+    /// The mean of the last few `wakings`.
     late_ms: f32,
+    wakings: f32,
+    /// The very last one.
+    woken: Time,
+    last_ms: f32,
 }
 
 impl Strain {
-    pub fn on_woken(&mut self, late: Duration) {
-        self.late_ms += (to_ms(late).min(MOST_COUNTED_MS) - self.late_ms) / WAKINGS_AVERAGED;
+    pub fn on_woken(&mut self, now: Time, late: Duration) {
+        let is_stale = now - self.woken > STALE_AFTER + late;
+        self.wakings = if is_stale { 1.0 } else { (self.wakings + 1.0).min(WAKINGS_AVERAGED) };
+        (self.woken, self.last_ms) = (now, to_ms(late).min(MOST_COUNTED_MS));
+        self.late_ms += (self.last_ms - self.late_ms) / self.wakings;
     }
 
     /// How many times more an optional piece of work must be worth than usual. It is 1 at ease.
@@ -38,6 +51,11 @@ impl Strain {
     /// Whether it should do nothing but what its sessions cannot do without.
     pub fn is_severe(&self) -> bool {
         self.late_ms > SEVERE_MS
+    }
+
+    /// Whether it is behind at this moment, or has lately been, so that it should take on nothing new.
+    pub fn is_overwhelming(&self) -> bool {
+        self.late_ms.max(self.last_ms) > OVERWHELMING_MS
     }
 
     /// How much longer an answer may take for that reason alone.

@@ -32,7 +32,7 @@ impl Code {
         if let Some(error) = cause.downcast_ref() {
             return Some(match error {
                 GenerateError::Input(_) => Code::BadInput,
-                GenerateError::Busy { .. } => Code::Busy,
+                GenerateError::Busy { .. } | GenerateError::Overwhelmed { .. } => Code::Busy,
                 GenerateError::NoHolder { .. } | GenerateError::NoWitness { .. } => Code::NoHolder,
                 GenerateError::Unreachable => Code::Unreachable,
                 _ => Code::Failed,

@@ -249,7 +249,7 @@ impl Machine for Client {
     fn handle(&mut self, now: Time, input: Input) {
         let late = self.wake.map_or(Duration::ZERO, |wake| now - wake);
         if self.wake.is_some_and(|wake| wake <= now) {
-            self.shared.view.strain.on_woken(late);
+            self.shared.view.strain.on_woken(now, late);
         }
         if late > OVERSLEPT {
             self.sessions.strands().for_each(|session| session.excuse(now, late));

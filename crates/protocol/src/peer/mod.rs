@@ -255,7 +255,7 @@ impl Machine for Peer {
     fn handle(&mut self, now: Time, input: Input) {
         let late = now - self.next_tick;
         if now >= self.next_tick {
-            self.own.view.strain.on_woken(late);
+            self.own.view.strain.on_woken(now, late);
         }
         if late > OVERSLEPT {
             self.gossip.excuse();

@@ -46,9 +46,10 @@ impl Session {
     }
 
     /// How long a newcomer waits before its next try.
-    pub(super) fn pause_between_tries(&self) -> Duration {
+    pub(super) fn pause_between_tries(&self, view: &View) -> Duration {
         let pause = PAUSE_A_REBUFF * self.search.rebuffs.saturating_sub(FREE_REBUFFS);
-        if self.search.has_only_scraps { LONGEST_PAUSE } else { pause.min(LONGEST_PAUSE) }
+        view.strain.slack().min(LONGEST_PAUSE)
+            + if self.search.has_only_scraps { LONGEST_PAUSE } else { pause.min(LONGEST_PAUSE) }
     }
 
     /// The block that shows a newcomer that further tries are in vain.

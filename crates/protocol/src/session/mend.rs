@@ -35,7 +35,11 @@ impl Session {
         let has_looked = look.is_some();
         let lacking = look.unwrap_or_else(|| self.search.canvassed.clone());
         let full = lacking.iter().copied().find(|&hole| has_looked && self.is_full(now, shared, hole));
-        if self.has_uncalled(shared) {
+        if self.search.dials.is_unfinished() {
+            if self.search.dials.is_waiting(now) {
+                return full;
+            }
+        } else if self.has_uncalled(shared) {
             self.roll.wait_for_latecomer(now);
         } else if now < self.search.next_canvass {
             return full;
@@ -84,13 +88,13 @@ impl Session {
             return None;
         }
         let gaps = self.gaps();
-        if gaps.is_empty() || now < self.search.next_look {
+        if gaps.is_empty() || !self.may_start(now, shared) || now < self.search.next_look {
             return None;
         }
         let mut lacking = Vec::new();
         if self.delivery.delivered == 0 {
             lacking = self.fill(now, shared, self.all_blocks(), Purpose::Start);
-            self.search.next_look = now + self.pause_between_tries();
+            self.search.next_look = now + self.pause_between_tries(&shared.view);
         } else {
             // What is left of a repair that was partly refused may be planned again, or it would end in slivers.
             let settled = self.chain().filter(|hop| !hop.is_unused_repair()).map(|hop| hop.span);
@@ -159,29 +163,35 @@ impl Session {
         let spans = if is_new && !lacking.is_empty() { &lacking } else { &gaps };
         // Out of turn it asks nobody again, or each card that a stranger sent would cost a message to every holder.
         let is_due = now >= self.search.next_canvass;
+        let is_done = |entry: &Entry| !is_due && self.search.has_turned_to(entry.card.contact.id);
         let is_wanted = |entry: &&Entry| {
             let has_left = entry.silent && entry.card.state == PeerState::Gone;
-            (within(spans, &entry.card) && !has_left || within(&missing, &entry.card))
-                && (is_due || !self.search.was_called(entry.card.contact.id))
+            within(spans, &entry.card) && !has_left || within(&missing, &entry.card)
         };
-        let mut holders: Vec<&Entry> = shared.view.entries().filter(is_wanted).collect();
+        let mut holders: Vec<_> =
+            shared.view.entries().filter(is_wanted).map(|entry| (entry, is_done(entry))).collect();
         holders.shuffle(&mut shared.dice);
-        holders.sort_by_key(|entry| {
-            (!entry.is_serving(), !entry.card.has_room(entry.card.free_positions, &need))
+        holders.sort_by_key(|&(entry, is_done)| {
+            (!is_done, !entry.is_serving(), !entry.card.has_room(entry.card.free_positions, &need))
         });
         let are_few = !is_new && !shared.view.strain.is_severe() && holders.len() <= FEW_HOLDERS;
         let mut asked = vec![0; self.blocks.into()];
-        for card in holders.into_iter().map(|entry| &entry.card) {
+        self.search.dials.begin_round();
+        for (entry, is_done) in holders {
+            let card = &entry.card;
             let blocks = || spans.iter().flat_map(|span| span.intersect(card.span).indices());
             let offered =
                 self.search.offers.get(&card.contact.id).is_some_and(|(rooms, _)| !rooms.is_empty());
-            if offered
+            let is_asked = offered
                 || are_few
                 || within(&missing, card)
                 || !is_new && within(&lacking, card)
-                || blocks().any(|block| asked[block] < CANVASSED)
-            {
+                || blocks().any(|block| asked[block] < CANVASSED);
+            let is_dialed = entry.is_connected(now) || self.search.was_called(card.contact.id);
+            if is_asked {
                 blocks().for_each(|block| asked[block] += 1);
+            }
+            if is_asked && !is_done && (is_dialed || self.search.dials.take(now, &shared.view.strain)) {
                 self.search.asked.entry(card.contact.id).or_insert(now.max(shared.outbox.free_at()));
                 // A waiter keeps newcomers out, which is of no use to it at a peer that it shuns.
                 let waiting = !is_new && (is_starving || is_full && !self.shunned.contains(&card.contact.id));

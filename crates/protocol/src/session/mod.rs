@@ -14,6 +14,7 @@ mod choice;
 mod crowd;
 mod delivery;
 mod detour;
+mod dials;
 mod home;
 mod hop;
 mod losses;
@@ -26,8 +27,8 @@ mod roll;
 mod search;
 mod standby;
 mod stopwatch;
-
 mod stripe;
+mod threshold;
 mod toll;
 mod watch;
 mod wiring;
@@ -46,6 +47,7 @@ use self::roll::Roll;
 use self::search::Search;
 use self::standby::Standbys;
 use self::stopwatch::Stopwatch;
+use self::threshold::Threshold;
 use crate::client::Shared;
 use crate::tape::Tape;
 use crate::*;
@@ -68,6 +70,7 @@ pub(crate) struct Session {
     /// The last number given to an order or a stream.
     serial: u32,
     delivery: Delivery,
+    threshold: Threshold,
     search: Search,
     roll: Roll,
     moves: Moves,
@@ -112,6 +115,7 @@ impl Session {
             request,
             hops: Vec::new(),
             serial: 0,
+            threshold: Threshold::default(),
             search: Search::default(),
             roll: Roll::default(),
             moves: Moves::default(),
@@ -216,7 +220,12 @@ impl Session {
             return;
         }
         self.wire(now, shared);
-        let plans = self.moves.plans().chain([self.standbys.next_look]).filter(|&at| at > now);
+        let plans = self
+            .moves
+            .plans()
+            .chain([self.standbys.next_look])
+            .chain(self.search.dials.next_round)
+            .filter(|&at| at > now);
         self.next_tend = plans.fold(now + LONGEST_TICK, Time::min).min(self.send_orders(now, shared));
         if !self.is_whole() || self.delivery.is_overdue(now) {
             self.next_tend = self.next_tend.min(now + TICK);

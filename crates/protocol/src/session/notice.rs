@@ -7,6 +7,7 @@ use std::time::Duration;
 use super::Session;
 use super::delivery::{Delivery, NOTICE_AFTER};
 use super::hop::{Hop, Role};
+use super::threshold::Threshold;
 use crate::client::{LATELY, Shared};
 use crate::route::first_hole;
 use crate::*;
@@ -79,6 +80,9 @@ impl Session {
         let never_started =
             is_new && now - delivery.waiting_since >= FIRST_TOKEN_WAIT && delivery.alarm().is_some();
         let busy = |full| GenerateError::Busy { full, retry_after: RETRY_AFTER };
+        if self.threshold == Threshold::Barred {
+            return Some(GenerateError::Overwhelmed { retry_after: RETRY_AFTER });
+        }
         if !delivery.is_routed()
             && now - delivery.waiting_since >= REFUSAL_WAIT
             && let Some(full) = self.hopeless_block(&shared.view)

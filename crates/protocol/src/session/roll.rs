@@ -81,6 +81,9 @@ impl Session {
                 *called = None;
             } else if called.is_none() && (!is_new || within(lacking)) {
                 (*called, self.search.next_canvass) = (Some(now.max(shared.outbox.free_at())), now);
+            } else if called.is_some_and(|at| now - at < ANSWER_WAIT) && self.search.dials.is_unfinished() {
+                // The wait counts from the last holder's call.
+                *called = Some(now.max(shared.outbox.free_at()));
             }
         }
     }
@@ -92,7 +95,7 @@ impl Session {
             let Card { contact, span, .. } = &*entry.card;
             entry.is_serving()
                 && missing.iter().any(|missing| missing.overlaps(*span))
-                && !self.search.was_called(contact.id)
+                && !self.search.has_turned_to(contact.id)
         };
         !missing.is_empty() && shared.view.entries().any(is_uncalled)
     }

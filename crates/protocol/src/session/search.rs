@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
+use super::dials::Dials;
 use crate::route::first_hole;
 use crate::view::View;
 use crate::*;
@@ -40,6 +41,7 @@ pub(super) struct Search {
     /// How many sessions were on the busiest peer that this one has had to leave.
     pub herd: u16,
     pub next_canvass: Time,
+    pub dials: Dials,
     /// After a fruitless look through the view, the next is not before this.
     pub next_look: Time,
     /// Blocks that had no candidate at the last canvass.
@@ -78,6 +80,7 @@ impl Search {
     /// A token shows that every block was held a moment ago.
     pub fn on_token(&mut self) {
         (self.lacking_since, self.herd, self.silences) = (None, 0, 0);
+        self.dials = Dials::default();
     }
 
     /// Whether every block of `hole` has a holder that has answered the canvass, and no other is still awaited.
@@ -90,6 +93,7 @@ impl Search {
             may_answer && !self.offers.contains_key(&peer) && !self.is_dead(peer)
         };
         self.was_canvassed(hole)
+            && !self.dials.is_unfinished()
             && first_hole(hole, self.offers.keys().filter_map(holder).map(|entry| entry.card.span)).is_none()
             && !self.asked.keys().any(is_awaited)
     }
@@ -182,6 +186,11 @@ impl Search {
     /// Whether this peer owes an offer, or has just failed to give one.
     pub fn was_called(&self, peer: NodeId) -> bool {
         self.asked.contains_key(&peer) || self.is_dead(peer)
+    }
+
+    /// Whether this peer has been called, or has answered, in the present search.
+    pub fn has_turned_to(&self, peer: NodeId) -> bool {
+        self.was_called(peer) || self.offers.contains_key(&peer)
     }
 
     pub fn was_canvassed(&self, hole: Span) -> bool {

@@ -78,6 +78,11 @@ impl Entry {
         self.answered.filter(|_| self.card.state != PeerState::Loading)
     }
 
+    /// Whether a message to it would go without a dial.
+    pub fn is_connected(&self, now: Time) -> bool {
+        self.answered.is_some_and(|at| now - at <= CONNECTED)
+    }
+
     pub fn news(&self, now: Time) -> News {
         let age_s = (now - self.issued).as_secs_f32().ceil() as u8;
         News { card: self.card.clone(), age_s, silent: self.silent }
@@ -244,7 +249,7 @@ impl View {
     /// Notes a sign of life, and when the question was put that it answers.
     pub fn answered(&mut self, now: Time, id: NodeId, asked: Option<Time>) {
         let Some(entry) = self.entries.get_mut(&id) else { return };
-        if entry.answered.is_none_or(|at| now - at > CONNECTED) {
+        if !entry.is_connected(now) {
             entry.connected = now;
         }
         (entry.silent, entry.is_only_read, entry.answered) = (false, false, Some(now));
