@@ -9,3 +9,4 @@ mod doors;
 mod gossip;
 mod quizzes;
 mod shares;
+mod strain;

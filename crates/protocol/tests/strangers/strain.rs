@@ -1,0 +1,43 @@
+//! A client that is short of CPU starts no session.
+
+use std::time::Duration;
+
+use relay_model::Sampling;
+use relay_protocol::*;
+
+use crate::bench::*;
+
+/// When a client first orders a hop, or why it gives up, if until `recovered` it wakes 50 ms late.
+fn start(recovered: Duration) -> Result<Duration, GenerateError> {
+    let (mut bench, mut now) = (Bench::new(), Time::ZERO);
+    let mut client = bench.client();
+    let mut wake = |client: &mut Client| {
+        now = client.poll_timeout().unwrap();
+        now += Duration::from_millis(if now - Time::ZERO < recovered { 50 } else { 0 });
+        client.handle(now, Input::Timeout);
+        now
+    };
+    client.ask(Time::ZERO, Request::new(vec![1], 1, Sampling::new(1, 0.0)));
+    let mut now = wake(&mut client);
+    loop {
+        match client.poll_output() {
+            Some(Output::Send { message: Message::Order(_), .. }) => return Ok(now - Time::ZERO),
+            Some(Output::Send { message, .. }) => {
+                for (_, message) in bench.say(node(1), message) {
+                    client.handle(now, Input::Message { from: PEER, host: Host(0), message });
+                }
+            }
+            Some(Output::Event((_, SessionEvent::Failed(error)))) => return Err(error),
+            Some(_) => {}
+            None => now = wake(&mut client),
+        }
+    }
+}
+
+#[test]
+fn a_newcomer_waits_for_its_client_to_catch_up_and_is_refused_if_that_lasts() {
+    let seconds = Duration::from_secs;
+    assert!(start(Duration::ZERO).unwrap() < seconds(1));
+    assert!((seconds(3)..seconds(10)).contains(&start(seconds(3)).unwrap()));
+    assert!(matches!(start(seconds(60)), Err(GenerateError::Overwhelmed { .. })));
+}
