@@ -15,7 +15,7 @@ const ROUND: Duration = Duration::from_millis(80);
 
 #[derive(Default)]
 pub(super) struct Dials {
-    /// How many rounds have been cut short, and widened, since the last token.
+    /// How often it has widened since the last token.
     widened: u32,
     left: u32,
     /// Set while some holders have not been called.
@@ -23,21 +23,19 @@ pub(super) struct Dials {
 }
 
 impl Dials {
-    pub fn begin_round(&mut self) {
-        (self.left, self.next_round) = (FIRST_WIDTH * WIDENING.pow(self.widened), None);
+    pub fn begin_round(&mut self, strain: &Strain) {
+        self.widened += u32::from(self.next_round.take().is_some() && !strain.is_overwhelming());
+        self.left = FIRST_WIDTH * WIDENING.pow(self.widened);
     }
 
     /// Whether one more may be dialed in this round.
     pub fn take(&mut self, now: Time, strain: &Strain) -> bool {
-        if self.left > 0 {
-            self.left -= 1;
-            return true;
-        }
-        if self.next_round.is_none() {
-            self.widened += u32::from(!strain.is_overwhelming());
+        if self.left == 0 {
             self.next_round = Some(now + ROUND + strain.slack());
+            return false;
         }
-        false
+        self.left -= 1;
+        true
     }
 
     /// Whether the last round left holders out, so that their silence proves nothing.
@@ -58,7 +56,7 @@ mod tests {
     fn widths(strain: &Strain) -> [usize; 3] {
         let mut dials = Dials::default();
         [(); 3].map(|()| {
-            dials.begin_round();
+            dials.begin_round(strain);
             (0..1000).filter(|_| dials.take(Time::ZERO, strain)).count()
         })
     }

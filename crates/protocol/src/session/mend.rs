@@ -22,6 +22,7 @@ const LOOK_EVERY: Duration = Duration::from_millis(200);
 const CANVASS_EVERY: Duration = Duration::from_secs(1);
 /// How many holders of each block a canvass asks, unless a session under way has found none with room.
 const CANVASSED: u16 = 5;
+const CANVASSED_IF_STRAINED: u16 = 2;
 /// A repair asks them all where there are no more than this. Each is a dial, and a herd that asked a hundred each
 /// would have no CPU left to be repaired with.
 const FEW_HOLDERS: usize = 16;
@@ -163,7 +164,11 @@ impl Session {
         let spans = if is_new && !lacking.is_empty() { &lacking } else { &gaps };
         // Out of turn it asks nobody again, or each card that a stranger sent would cost a message to every holder.
         let is_due = now >= self.search.next_canvass;
-        let is_done = |entry: &Entry| !is_due && self.search.has_turned_to(entry.card.contact.id);
+        let is_strained = shared.view.strain.is_severe();
+        let is_done = |entry: &Entry| {
+            let id = entry.card.contact.id;
+            !is_due && self.search.has_turned_to(id) || is_strained && self.search.asked.contains_key(&id)
+        };
         let is_wanted = |entry: &&Entry| {
             let has_left = entry.silent && entry.card.state == PeerState::Gone;
             within(spans, &entry.card) && !has_left || within(&missing, &entry.card)
@@ -172,21 +177,23 @@ impl Session {
             shared.view.entries().filter(is_wanted).map(|entry| (entry, is_done(entry))).collect();
         holders.shuffle(&mut shared.dice);
         holders.sort_by_key(|&(entry, is_done)| {
-            (!is_done, !entry.is_serving(), !entry.card.has_room(entry.card.free_positions, &need))
+            let looks_full = !entry.card.has_room(entry.card.free_positions, &need);
+            (!is_done, !entry.is_serving(), looks_full, is_strained && !entry.is_connected(now))
         });
-        let are_few = !is_new && !shared.view.strain.is_severe() && holders.len() <= FEW_HOLDERS;
+        let enough = if is_strained { CANVASSED_IF_STRAINED } else { CANVASSED };
+        let are_few = !is_new && !is_strained && holders.len() <= FEW_HOLDERS;
         let mut asked = vec![0; self.blocks.into()];
-        self.search.dials.begin_round();
+        self.search.dials.begin_round(&shared.view.strain);
         for (entry, is_done) in holders {
             let card = &entry.card;
             let blocks = || spans.iter().flat_map(|span| span.intersect(card.span).indices());
             let offered =
                 self.search.offers.get(&card.contact.id).is_some_and(|(rooms, _)| !rooms.is_empty());
-            let is_asked = offered
+            let is_asked = offered && !is_strained
                 || are_few
                 || within(&missing, card)
                 || !is_new && within(&lacking, card)
-                || blocks().any(|block| asked[block] < CANVASSED);
+                || blocks().any(|block| asked[block] < enough);
             let is_dialed = entry.is_connected(now) || self.search.was_called(card.contact.id);
             if is_asked {
                 blocks().for_each(|block| asked[block] += 1);
