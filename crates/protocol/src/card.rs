@@ -81,6 +81,17 @@ pub enum PeerState {
     Gone,
 }
 
+impl PeerState {
+    /// What users are shown. To them, a peer that has gone is the same as one that is going.
+    pub fn word(self) -> &'static str {
+        match self {
+            PeerState::Loading => "loading",
+            PeerState::Serving => "serving",
+            PeerState::Draining | PeerState::Gone => "draining",
+        }
+    }
+}
+
 impl Card {
     /// How long a card is believed after it was last heard. Peers announce three times as often.
     pub const LIFETIME: Duration = Duration::from_secs(120);

@@ -68,11 +68,7 @@ impl Status {
         });
         let peers = cards.iter().map(|card| Peer {
             peer: peer_name(card.contact.id),
-            state: match card.state {
-                PeerState::Loading => "loading",
-                PeerState::Serving => "serving",
-                PeerState::Draining | PeerState::Gone => "draining",
-            },
+            state: card.state.word(),
             blocks: ends(card.span),
             free_positions: card.free_positions,
             cost: card.cost,

@@ -9,7 +9,7 @@ use axum::http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE};
 use axum::routing::{delete, get, post};
 use axum::{Json, Router};
 use relay_net::peer_name;
-use relay_protocol::{Card, PeerState};
+use relay_protocol::Card;
 use serde_json::{Value, json};
 use tokio::sync::oneshot;
 
@@ -61,11 +61,7 @@ async fn picture(State(app): State<Arc<App>>) -> Json<Value> {
     let describe = |card: &Arc<Card>| {
         json!({
             "peer": peer_name(card.contact.id),
-            "state": match card.state {
-                PeerState::Loading => "loading",
-                PeerState::Serving => "serving",
-                PeerState::Draining | PeerState::Gone => "draining",
-            },
+            "state": card.state.word(),
             "blocks": [card.span.start, card.span.end],
             "cache_positions": card.cache_positions,
             "free_positions": card.free_positions,
