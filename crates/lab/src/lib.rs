@@ -2,7 +2,7 @@
 //! scored. `docs/SCENARIOS.md` defines all three.
 
 pub mod check;
-pub mod edge;
+mod edge;
 pub mod fuzz;
 pub mod history;
 pub mod hosts;

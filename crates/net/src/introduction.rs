@@ -13,7 +13,8 @@ use relay_model::ModelInfo;
 use relay_protocol::Contact;
 
 use crate::address::{circuit, circuit_host, dialable, peer_id};
-use crate::transport::{self, DIAL_TIMEOUT, Means};
+use crate::settings::DIAL_TIMEOUT;
+use crate::transport::{self, Means};
 use crate::wire::{Frame, Hello, Inbox, Opened, Opener, Outbox, PROTOCOL};
 use crate::{Edge, Identity, JoinAddress, NetError, NodeOptions, SwarmKey};
 

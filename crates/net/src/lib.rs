@@ -60,6 +60,7 @@ mod options;
 mod peer;
 mod reach;
 mod session;
+pub mod settings;
 mod timer;
 mod transport;
 mod wakeups;

@@ -2,6 +2,7 @@
 
 use std::fmt::Debug;
 
+use relay_net::settings;
 use relay_protocol::{Host, Input, Kind, Machine, Message, NodeId, Output, PeerEvent, Request, SessionEvent};
 
 use super::Ground;
@@ -16,9 +17,9 @@ use crate::link::Nanos;
 use crate::world::{Node, Observation, Session};
 
 /// How long the real transport keeps an idle connection that has carried messages.
-const LINGER: Nanos = 60_000_000_000;
+const LINGER: Nanos = settings::IDLE.as_nanos() as Nanos;
 /// And one that only the DHT has used.
-const DHT_LINGER: Nanos = 4_000_000_000;
+const DHT_LINGER: Nanos = settings::IDLE_UNUSED.as_nanos() as Nanos;
 
 /// A machine that asks for this many timeouts with no time passing would spin for ever.
 const MOST_SPINS: u32 = 1000;

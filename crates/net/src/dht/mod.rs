@@ -18,19 +18,14 @@ use relay_protocol::{Card, Host, Input, NodeId, Shelf};
 use signed::Signed;
 use store::{Cards, Duty, Replica, Store};
 pub use table::Kademlia;
-use table::{REPLICAS, Table, finish};
+use table::{Table, finish};
 
 use crate::address::{multiaddr, peer_id};
+use crate::settings::{ANSWERS, GRACE, REPLICAS};
 use crate::{Identity, NodeOptions};
 
 /// A query ends with what it has after so long. Kademlia would wait 10 s for each frozen node.
 const QUERY_TIME: Duration = Duration::from_secs(3);
-
-/// Any one replica may have missed a write, so a lookup unites this many answers...
-const ANSWERS: u8 = 3;
-
-/// ...or those that come this soon after the first.
-const GRACE: Duration = Duration::from_millis(500);
 
 /// Writes beyond so many unfiled ones are dropped. Their owners repeat them.
 const MOST_UNFILED: usize = 16_384;

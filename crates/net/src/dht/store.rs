@@ -14,15 +14,13 @@ use relay_protocol::{Card, Cell, Host, NodeId, Shelf};
 use rustc_hash::FxHashMap;
 
 use super::signed::Signed;
+use crate::settings::MOST_SENT;
 
 /// In a full shelf, the address that wrote the most makes way.
 const MOST_KEPT: usize = 4096;
 
 /// A node is near few shelves, in a swarm of any size. With so many it opens no more until some are empty.
 const MOST_SHELVES: usize = 48;
-
-/// A larger shelf answers with a random sample, which is plenty to pick a chain from. Addresses take turns in it.
-const MOST_SENT: usize = 256;
 
 /// The newest card of each peer, and when it expires by this node's clock.
 #[derive(Default)]

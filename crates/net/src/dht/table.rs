@@ -1,7 +1,6 @@
-//! Kademlia's settings, and who is in its routing table.
+//! How Kademlia is set up, and who is in its routing table.
 
 use std::collections::HashMap;
-use std::num::NonZeroUsize;
 use std::time::{Duration, Instant};
 
 use libp2p::kad::{self, BucketInserts, Caching, KBucketKey, Mode, RecordKey, StoreInserts};
@@ -10,17 +9,9 @@ use relay_protocol::Contact;
 
 use super::store::Store;
 use crate::address::{dialable, peer_id};
+use crate::settings::{BUCKET, PARALLELISM, REPLICAS};
 
 pub type Kademlia = kad::Behaviour<Store>;
-
-/// How many nodes keep each shelf. Searches for nodes must be told too, or they go on until they have 20.
-pub const REPLICAS: NonZeroUsize = NonZeroUsize::new(8).unwrap();
-
-/// Each node asked costs a dial. One more than the answers that a lookup needs lets it pass a dead node.
-const PARALLELISM: NonZeroUsize = NonZeroUsize::new(4).unwrap();
-
-/// Large buckets let a bootstrap node name a key's replicas at once, which saves a round of dials.
-const BUCKET: NonZeroUsize = NonZeroUsize::new(64).unwrap();
 
 /// A node not heard from for so long is dialed, to see if it still lives.
 const DOUBT_AFTER: Duration = Duration::from_secs(600);

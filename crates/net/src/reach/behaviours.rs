@@ -11,7 +11,8 @@ use super::gate::{Admits, Gate};
 use super::queue::Queued;
 use crate::address::multiaddr;
 use crate::node::Behaviour;
-use crate::transport::{DIAL_TIMEOUT, Means};
+use crate::settings::DIAL_TIMEOUT;
+use crate::transport::Means;
 
 /// Circuits beyond these are refused, which their dialers see as a failed dial.
 const MOST_CIRCUITS: usize = 2048;

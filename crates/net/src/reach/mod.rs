@@ -31,7 +31,7 @@ use rustc_hash::FxHashMap;
 use crate::JoinAddress;
 use crate::address::{circuit, dialable, multiaddr, peer_id};
 use crate::node::Behaviour;
-use crate::transport::DIAL_TIMEOUT;
+use crate::settings::DIAL_TIMEOUT;
 use crate::wire::Wire;
 
 /// A guest without a host dials so many peers at once, and asks the first to answer, which is a near one.

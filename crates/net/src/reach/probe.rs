@@ -10,7 +10,8 @@ use libp2p::swarm::SwarmEvent;
 
 use crate::address::{multiaddr, peer_id, socket_of};
 use crate::node::Behaviour;
-use crate::transport::{self, DIAL_TIMEOUT};
+use crate::settings::DIAL_TIMEOUT;
+use crate::transport;
 use crate::{JoinAddress, NodeOptions};
 
 /// Enough to dial a node, and for its dial back to time out, twice.

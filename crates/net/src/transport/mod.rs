@@ -25,11 +25,8 @@ use libp2p::{PeerId, Swarm, Transport, identity, relay};
 use self::direct::Direct;
 pub use self::direct::OwnPort;
 use crate::address::peer_id;
+use crate::settings::DIAL_TIMEOUT;
 use crate::{Edge, Identity, SwarmKey};
-
-/// A frozen or vanished node answers nothing, so only this ends a dial to it. It allows for a slow
-/// handshake between continents.
-pub const DIAL_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// How long a connection outlives its last stream: enough for a DHT write to reuse its lookup's.
 const LINGER: Duration = Duration::from_secs(5);

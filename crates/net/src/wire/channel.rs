@@ -16,14 +16,8 @@ use super::opener::Lease;
 use super::{Frame, Hello, Inbox, Outbox};
 use crate::Edge;
 use crate::calendar::{calendar, unix_s};
+use crate::settings::{IDLE, IDLE_UNUSED};
 use crate::wakeups::Source;
-
-/// Long enough to outlast any pause within a session, and the time between two announcements.
-const IDLE: Duration = Duration::from_secs(60);
-
-/// For a connection that only Kademlia has used. The nodes nearest a key would else hold one for
-/// every reader.
-const IDLE_UNUSED: Duration = Duration::from_secs(4);
 
 /// How much longer a side waits for the bye that is due from the other.
 const PATIENCE: Duration = Duration::from_secs(60);

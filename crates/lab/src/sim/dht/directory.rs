@@ -2,17 +2,13 @@
 
 use std::collections::BTreeSet;
 
+use relay_net::settings::{BUCKET, REPLICAS};
 use relay_protocol::Shelf;
 
 use crate::link::Nanos;
 use crate::sim::identity::Identity;
 use crate::world::Node;
 use crate::world::draw::Key;
-
-/// How many nodes store a shelf.
-pub(super) const REPLICAS: usize = 8;
-/// Each step of a walk narrows the search by about the size of a bucket.
-const BUCKET: usize = 64;
 
 pub(in crate::sim) struct Directory {
     pub(super) key: Key,
@@ -39,7 +35,7 @@ impl Directory {
     /// Removes a peer, and returns who becomes a replica of what in its place.
     pub fn remove(&mut self, node: Node) -> Vec<(Shelf, Node)> {
         let Some(index) = self.members.iter().position(|(_, peer)| peer.node == node) else { return vec![] };
-        let heir = |shelf| Some((shelf, self.nth_nearest(self.place_of(shelf), REPLICAS)?.1.node));
+        let heir = |shelf| Some((shelf, self.nth_nearest(self.place_of(shelf), REPLICAS.get())?.1.node));
         let promoted = self.kept_at(self.members[index].0).filter_map(heir).collect();
         self.members.remove(index);
         promoted
@@ -47,15 +43,15 @@ impl Directory {
 
     /// How many steps a walk takes before it knows a shelf's replicas.
     pub(super) fn walk_length(&self) -> u32 {
-        (libm::log(self.members.len() as f64) / libm::log(BUCKET as f64) - 0.5) as u32
+        (libm::log(self.members.len() as f64) / libm::log(BUCKET.get() as f64) - 0.5) as u32
     }
 
     /// Whom `asker` knows, best first, with so many steps to go. With none to go, the replicas lead.
     pub fn known(&self, asker: Node, shelf: Shelf, steps: u32) -> impl Iterator<Item = Identity> {
         // Each step lands somewhere in a narrower neighbourhood of the key, the same for one asker each time.
-        let neighbourhood = (REPLICAS * BUCKET.pow(steps)).min(self.members.len());
+        let neighbourhood = (REPLICAS.get() * BUCKET.get().pow(steps)).min(self.members.len());
         let lot = self.key.child("walk", asker.0.into()).0 as usize;
-        let (first, place) = (lot % (neighbourhood.saturating_sub(REPLICAS) + 1), self.place_of(shelf));
+        let (first, place) = (lot % (neighbourhood.saturating_sub(REPLICAS.get()) + 1), self.place_of(shelf));
         let ranks = (first..self.members.len()).chain(0..first);
         ranks.filter_map(move |rank| Some(self.nth_nearest(place, rank)?.1))
     }
@@ -68,7 +64,7 @@ impl Directory {
     fn kept_at(&self, place: u64) -> impl Iterator<Item = Shelf> {
         self.shelves.iter().copied().filter(move |&shelf| {
             let key = self.place_of(shelf);
-            self.nth_nearest(key, REPLICAS - 1).is_none_or(|(last, _)| place ^ key <= last ^ key)
+            self.nth_nearest(key, REPLICAS.get() - 1).is_none_or(|(last, _)| place ^ key <= last ^ key)
         })
     }
 

@@ -9,11 +9,11 @@ use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use relay_net::settings::{ANSWERS, GRACE, MOST_SENT, PARALLELISM, REPLICAS};
 use relay_protocol::{Card, Shelf};
 use rustc_hash::FxHashMap;
 
 pub(super) use self::directory::Directory;
-use self::directory::REPLICAS;
 use self::store::{Listing, Store};
 use super::Ground;
 use super::identity::Identity;
@@ -21,15 +21,8 @@ use crate::link::Nanos;
 use crate::scenario::BOOTSTRAP_NODES;
 use crate::world::Node;
 
-/// How many nodes a wave asks at once.
-const PARALLELISM: usize = 4;
-/// A lookup unites this many answers, or those that come within `GRACE` of the first.
-const ANSWERS: usize = 3;
-const GRACE: Nanos = 500_000_000;
 /// A wave that nobody answers in this long is tried once more, among the nodes that can be reached.
 const PATIENCE: Nanos = 1_500_000_000;
-/// A reply holds this many cards at most, as a sample.
-const REPLY_CARDS: usize = 256;
 
 const QUESTION_BYTES: u32 = 80;
 /// The nearer nodes that every reply names.
@@ -111,7 +104,7 @@ impl Dht {
             }
             Packet::Ask(wave, shelf) => {
                 let listing = shelf.map(|shelf| self.stores.entry(shelf).or_default().read(now));
-                let cards = listing.as_ref().map_or(0, |listing| listing.len().min(REPLY_CARDS) as u32);
+                let cards = listing.as_ref().map_or(0, |listing| listing.len().min(MOST_SENT) as u32);
                 let (bytes, packet) = (REFERRAL_BYTES + cards * CARD_BYTES, Packet::Answer(wave, listing));
                 self.errands.push_back(Errand::Send { to: from, bytes, packet });
             }
@@ -139,7 +132,7 @@ impl Dht {
         };
         query.answers.push(listing);
         if query.answers.len() < query.awaited {
-            self.errands.push_back(Errand::Remind { at: now + GRACE, wave });
+            self.errands.push_back(Errand::Remind { at: now + GRACE.as_nanos() as Nanos, wave });
             self.queries.insert(wave, query);
         } else {
             self.finish(ground, now, query);
@@ -149,15 +142,15 @@ impl Dht {
     fn send_wave(&mut self, ground: &Ground, now: Nanos, query: Query) {
         let (shelf, last) = (query.shelf, query.steps_left == Some(0));
         if let Some(card) = query.card.as_ref().filter(|_| last) {
-            for to in self.targets(ground, &query, REPLICAS) {
+            for to in self.targets(ground, &query, REPLICAS.get()) {
                 let (bytes, packet) = (QUESTION_BYTES + CARD_BYTES, Packet::Store(shelf, card.clone()));
                 self.errands.push_back(Errand::Send { to, bytes, packet });
             }
             return;
         }
         self.waves_sent += 1;
-        let (wave, targets) = (Wave(self.waves_sent), self.targets(ground, &query, PARALLELISM));
-        self.queries.insert(wave, Query { awaited: targets.len().min(ANSWERS), ..query });
+        let (wave, targets) = (Wave(self.waves_sent), self.targets(ground, &query, PARALLELISM.get()));
+        self.queries.insert(wave, Query { awaited: targets.len().min(ANSWERS.into()), ..query });
         for to in targets {
             let packet = Packet::Ask(wave, last.then_some(shelf));
             self.errands.push_back(Errand::Send { to, bytes: QUESTION_BYTES, packet });
@@ -184,7 +177,7 @@ impl Dht {
         for (nth, listing) in (0..).zip(&query.answers) {
             let lot = ground.directory.key.child("sample", now).child("answer", nth).0 as usize;
             let (before, after) = listing.split_at(lot % (listing.len() + 1));
-            cards.extend(after.iter().chain(before).take(REPLY_CARDS));
+            cards.extend(after.iter().chain(before).take(MOST_SENT));
         }
         cards.sort_by_key(|card| (card.contact.id, Reverse(card.version)));
         cards.dedup_by_key(|card| card.contact.id);

@@ -20,7 +20,7 @@ use crate::world::{Node, nanos};
 
 const SECOND: Nanos = 1_000_000_000;
 /// The real transport gives up a dial after this long.
-const DIAL_TIMEOUT: Nanos = 5 * SECOND;
+const DIAL_TIMEOUT: Nanos = relay_net::settings::DIAL_TIMEOUT.as_nanos() as Nanos;
 /// TCP repeats an unanswered SYN after this long.
 const DIAL_RETRY: Nanos = SECOND;
 

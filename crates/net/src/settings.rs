@@ -1,0 +1,36 @@
+//! The settings of connections and of the DHT that the lab's simulator follows too, so that the two cannot drift apart.
+
+use std::num::NonZeroUsize;
+use std::time::Duration;
+
+/// A frozen or vanished node answers nothing, so only this ends a dial to it. It allows for a slow
+/// handshake between continents.
+pub const DIAL_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// How long an idle connection is kept: enough to outlast any pause within a session, and the time
+/// between two announcements.
+pub const IDLE: Duration = Duration::from_secs(60);
+
+/// For a connection that only Kademlia has used. The nodes nearest a key would else hold one for
+/// every reader.
+pub const IDLE_UNUSED: Duration = Duration::from_secs(4);
+
+/// How many nodes keep each shelf. Searches for nodes must be told too, or they go on until they have 20.
+pub const REPLICAS: NonZeroUsize = NonZeroUsize::new(8).unwrap();
+
+/// How many nodes are asked at once. Each costs a dial. One more than the answers that a lookup needs lets it
+/// pass a dead node.
+pub const PARALLELISM: NonZeroUsize = NonZeroUsize::new(4).unwrap();
+
+/// Large buckets let a bootstrap node name a key's replicas at once, which saves a round of dials.
+pub const BUCKET: NonZeroUsize = NonZeroUsize::new(64).unwrap();
+
+/// Any one replica may have missed a write, so a lookup unites this many answers...
+pub const ANSWERS: u8 = 3;
+
+/// ...or those that come this soon after the first.
+pub const GRACE: Duration = Duration::from_millis(500);
+
+/// A larger shelf answers with a random sample of so many cards, which is plenty to pick a chain from.
+/// Addresses take turns in it.
+pub const MOST_SENT: usize = 256;
