@@ -20,13 +20,14 @@ if it panics, overflows an integer, takes 10 s, or holds more memory at once tha
 | `folder` | safetensors, settings, tokenizer, template | 10 M | 6,000 | 9,961 | by these three | 32 MiB |
 | `manifest` | a founder's manifest, and chunks | 10 M | 54,000 | 641 | together | 80 MiB |
 | `http` | bodies and headers | 10 M | 61,000 | 3,288 | 97% of request, fields and access | 8 MiB |
-| `peer` | a swarm, with the peers attacked | 15.8 M | 3,200 | 11,737 | 97% of `peer/` | 2 MiB |
+| `peer` | a swarm, with the peers attacked | 10 M | 2,100 | 12,029 | 97% of `peer/` | 2 MiB |
 | `client` | the same, with the client attacked | 11.3 M | 2,600 | 10,924 | 98% of `client/` and `session/` | 2 MiB |
 
-Each decoder's figure is its last campaign, which was clean, on one core of a busy machine. The machines' inputs
-are summed over the builds of an hour in which the protocol was still changing: 1.9 M for `peer` and 1.6 M for
-`client` ran at 09e2067, and `client` has had 3.6 M clean since its last finding. Lines are those that the kept
-corpora (4,031 inputs in 361 KB) reach under `-Cinstrument-coverage`. What `dht` leaves out is the replica's side:
+Each decoder's figure is its last campaign, which was clean, on one core of a busy machine. So was that of `peer`, on one
+build of 4d647ec, in two processes of 5 M that shared a corpus; 15.8 M had run on earlier builds. The inputs of `client`
+are summed over the builds of an hour in which the protocol was still changing: 1.6 M ran at 09e2067, and 3.6 M have
+been clean since its last finding. Lines are those that the corpora of that time (4,031 inputs in 361 KB) reach
+under `-Cinstrument-coverage`. What `dht` leaves out is the replica's side:
 Kademlia's store, and who makes way in a full shelf. The checkpoints' and `http`'s corpora began with a few
 well-formed samples.
 

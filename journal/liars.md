@@ -66,6 +66,26 @@ Ordinary sessions send two more bytes an order. On the main job (simulated, `tai
   for a full swarm and kept newcomers out for 4 s. The audit found that.
 - The checker called `repairing` untrue when it was the witness that had frozen. It now looks at both chains.
 
-At `3adbd5d` one of 8,000 seeds fails: in 4757 a session through the client gets a token each second, and the run ends
-first. Earlier versions also had, about once in 6,000 seeds each, an untrue `no_holder` with `chunking=false` on a slow
+All of seeds 0 to 8,000 pass. Seed 4757 did not, and the fault was the fuzzer's. It excuses a session through the client
+that distance alone keeps from finishing, but measured only the route, which had one far hop. The witness had four, 964 ms
+a token, on the only peers left to it. The same rule now takes the longer chain. Earlier versions also had, about once in 6,000 seeds each, an untrue `no_holder` with `chunking=false` on a slow
 uplink, and a newcomer let in past a session that was waiting for a second honest holder. Neither cause was fixed.
+
+## Keeping to one side
+
+[The audit](audit.md) saw peers in both chains of four sessions, at different times. Each had dealt its holders anew,
+which forgot who had been where. Two did so within 0.4 s of a cut's end, when few of the holders had answered yet, and two
+within 1.3 s of a block getting its second holder back. Each time more holders were a moment away. A third chain
+that outvoted the route also made the witness the route.
+
+- **Never change sides.** Then a session whose route has had both holders that are left stalls for good, which breaks the
+  promise to resume. A freeze and a crash are enough for that, and a test has them.
+- **Deal by sides, and change only after 4 s with no other way.** Chosen. With `--liars --all-promises`, 9 of 1,500 seeds
+  fail both before and after, eight of them the same.
+
+It also saw a token 5.15 s after a block was down to one holder: one chain had run ahead, and the other caught up after
+a repair. The token was sound, but a chain that is ahead waited for nothing, and so told of nothing. Limiting its lead
+would not bound the time. Now it is asked how it is after a second without a sign, and has no say after three.
+
+`liars.toml` as shipped, simulated, then kept every promise on seeds 1 to 3, with `pace_p99` 359, 355 and 369, and
+`pause_p99` 3.2, 3.1 and 3.1 s.
