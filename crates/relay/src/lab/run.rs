@@ -101,6 +101,8 @@ fn simulate(
     options: &sim::Options,
     mut progress: impl FnMut(&dyn Display),
 ) -> anyhow::Result<History> {
+    #[cfg(all(target_os = "linux", target_pointer_width = "64"))]
+    super::heap::grow_in_huge_pages();
     let mut simulation = Simulation::new(scenario, options)?;
     while simulation.run_for(1.0) {
         let (peers, sessions) =
