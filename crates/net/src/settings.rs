@@ -11,8 +11,8 @@ pub const DIAL_TIMEOUT: Duration = Duration::from_secs(5);
 /// between two announcements.
 pub const IDLE: Duration = Duration::from_secs(60);
 
-/// For a connection that only Kademlia has used. The nodes nearest a key would else hold one for
-/// every reader.
+/// For a connection that only Kademlia has used, or whose last message was a parting one. The nodes nearest a key
+/// would else hold one for every reader.
 pub const IDLE_UNUSED: Duration = Duration::from_secs(4);
 
 /// How many nodes keep each shelf. Searches for nodes must be told too, or they go on until they have 20.

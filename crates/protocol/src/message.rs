@@ -201,6 +201,12 @@ impl Message {
         }
     }
 
+    /// Whether it sends its receiver elsewhere, so that their connection need not linger. A bootstrap node would else
+    /// hold one for each newcomer of the last minute, from every cell.
+    pub fn is_parting(&self) -> bool {
+        matches!(self, Message::Referred { .. })
+    }
+
     /// Its size on a link where each activation takes `position_bytes`. All else has its true size.
     pub fn charged_bytes(&self, position_bytes: u32) -> u32 {
         /// No less than the encoding of all that goes with the rows.

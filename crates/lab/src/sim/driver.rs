@@ -18,8 +18,8 @@ use crate::world::{Node, Observation, Session};
 
 /// How long the real transport keeps an idle connection that has carried messages.
 const LINGER: Nanos = settings::IDLE.as_nanos() as Nanos;
-/// And one that only the DHT has used.
-const DHT_LINGER: Nanos = settings::IDLE_UNUSED.as_nanos() as Nanos;
+/// And one that only the DHT has used, or whose last message was a parting one.
+const BRIEF_LINGER: Nanos = settings::IDLE_UNUSED.as_nanos() as Nanos;
 
 /// A machine that asks for this many timeouts with no time passing would spin for ever.
 const MOST_SPINS: u32 = 1000;
@@ -88,6 +88,9 @@ impl Driver<'_> {
         }
         match stimulus {
             Stimulus::Arrival(Arrival::Payload(from, Payload::Protocol(message))) => {
+                if message.is_parting() {
+                    self.network.part(self.node, from, BRIEF_LINGER);
+                }
                 let host = Host(from.node.0.into());
                 self.feed(Input::Message { from: from.id(self.ground.key.0), host, message });
             }
@@ -203,8 +206,12 @@ impl Driver<'_> {
                 return;
             }
         }
+        let is_parting = message.is_parting();
         let parcel = Parcel { payload: Payload::Protocol(message), bytes, dial, linger: LINGER };
         self.network.send(&self.ground.terrain, self.node, to, parcel);
+        if is_parting {
+            self.network.part(self.node, to, BRIEF_LINGER);
+        }
     }
 
     fn count(&mut self, to: Node, kind: Option<Kind>, bytes: u32) {
@@ -230,7 +237,7 @@ impl Driver<'_> {
                 Errand::Send { to, bytes, packet } => {
                     self.count(to.node, None, bytes);
                     let dial = !matches!(packet, Packet::Answer(..));
-                    let parcel = Parcel { payload: Payload::Dht(packet), bytes, dial, linger: DHT_LINGER };
+                    let parcel = Parcel { payload: Payload::Dht(packet), bytes, dial, linger: BRIEF_LINGER };
                     self.network.send(&self.ground.terrain, self.node, to, parcel);
                 }
                 Errand::Remind { at, wave } => self.set_alarm(at, Alarm::Remind(wave)),

@@ -46,7 +46,9 @@ pub struct Channel {
     heard_bye: bool,
     /// Whether it ever carried a message.
     used: bool,
-    /// Whether it is to stay open as if it had.
+    /// Whether the last of them sent its dialer elsewhere.
+    has_parted: bool,
+    /// Whether it is to stay open as if it were in use.
     kept: bool,
     /// Since the first sweep after its last message.
     quiet_since: Option<Instant>,
@@ -73,6 +75,7 @@ impl Channel {
             used: waiting.is_some(),
             outbox: waiting.unwrap_or_default(),
             source,
+            has_parted: false,
             kept: false,
             trusted: false,
             said_bye: false,
@@ -146,7 +149,7 @@ impl Channel {
     }
 
     pub fn send(&mut self, frame: &Frame, weight: Option<u32>, edge: Option<&dyn Edge>) -> io::Result<()> {
-        (self.used, self.quiet_since) = (true, None);
+        (self.used, self.has_parted, self.quiet_since) = (true, false, None);
         self.outbox.push(frame, weight)?;
         if let Some((stream, _)) = &mut self.stream {
             // A stream that cannot be written ends for its reader too, after its last frames.
@@ -178,7 +181,10 @@ impl Channel {
         let frame = ready!(self.inbox.poll_frame(cx, stream, scratch))?;
         self.missed_beats = self.missed_beats.and(Some(0));
         match (&frame, self.trusted) {
-            (Frame::Message(_), true) => (self.used, self.quiet_since) = (true, None),
+            (Frame::Message(message), true) => {
+                (self.used, self.quiet_since) = (true, None);
+                self.has_parted = self.dialed && message.is_parting();
+            }
             // It is for the dialer to say how long the connection is wanted.
             (Frame::Beat(_), true) if !self.dialed => self.keep(),
             (Frame::Beat(_), true) => {}
@@ -194,7 +200,7 @@ impl Channel {
     /// Whether it is time to close it. An error if the other side should long since have.
     pub fn is_idle(&mut self, now: Instant) -> io::Result<bool> {
         let quiet = now - *self.quiet_since.get_or_insert(now);
-        let limit = if self.used || self.kept { IDLE } else { IDLE_UNUSED };
+        let limit = if self.used && !self.has_parted || self.kept { IDLE } else { IDLE_UNUSED };
         if quiet >= limit + PATIENCE {
             return Err(io::ErrorKind::TimedOut.into());
         }

@@ -177,6 +177,13 @@ impl<P, E> Network<P, E> {
         connection.is_some_and(|connection| self.queue.now() <= connection.closes)
     }
 
+    /// Lets `node`'s end of a connection close after `linger`, if nothing more passes.
+    pub fn part(&mut self, node: Node, other: Identity, linger: Nanos) {
+        if let Some(connection) = self.ports[self.layout.seat(node)].connections.get_mut(&other) {
+            connection.closes = connection.closes.min(self.queue.now() + linger);
+        }
+    }
+
     /// After the cuts have changed.
     pub fn release_held(&mut self, terrain: &Terrain) {
         for id in std::mem::take(&mut self.held) {
