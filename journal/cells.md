@@ -62,6 +62,7 @@ promise**: a repair chose a peer that had just turned ten times slower, and one 
 - The busiest replica of the DHT has twice as much, which fits a node that happens to keep more shelves. It is a tenth of a median
   peer's control traffic.
 - At 70 peers 200 sessions are too many: chains cross regions, one peer is a sixth of a block's room, and 148 waits passed 10 s.
+  [Small swarms](small-swarms.md) has the part of that which was our fault.
 - At 2,100 peers, a few commits later, three cells had `pace_p99` 361 and `first_token_p99` 5,656, with no promise broken.
 
 ## At 100,000 peers

@@ -48,7 +48,7 @@ The targets hold where distance is half of a token, since choosing short hops hi
 distance, that waiting is all there is above the idle chain. With slow rigs the desktops are full, and the slowest
 sessions have only rigs left. In the smallest world a block has seven holders. The refusals there came from the rule
 by which a newcomer gives up early (`overload.md`), or so it seemed: with that eased, at 0bce2f2, two were still refused.
-Whether there really was no room was not traced.
+There was room: [small swarms](small-swarms.md) has the cause and the fix.
 
 ## Load
 

@@ -54,6 +54,7 @@ mod session;
 mod span;
 mod strain;
 mod strategy;
+mod supply;
 mod tape;
 mod time;
 mod view;

@@ -27,6 +27,8 @@ pub(crate) struct Coverage {
     holders: Vec<u16>,
     /// The same, each counted by its [`kinship`].
     kin: Vec<f32>,
+    /// What more cache for it would be worth.
+    need: Vec<f32>,
     has_seams: bool,
 }
 
@@ -53,7 +55,12 @@ impl Coverage {
             let core = if has_seams { seams::core(span, blocks) } else { span };
             kin[core.indices()].iter_mut().for_each(|sum| *sum += kinship);
         }
-        Coverage { holders, kin, has_seams }
+        Coverage { holders, kin, need: vec![0.0; blocks.into()], has_seams }
+    }
+
+    /// Adds what more cache would be worth in each block.
+    pub fn with_need(self, need: impl Iterator<Item = f32>) -> Coverage {
+        Coverage { need: need.collect(), ..self }
     }
 
     /// What the swarm gains from one more holder of `span`. The fewer a block has, the more.
@@ -95,6 +102,7 @@ impl Coverage {
             0 => HOLE_WORTH,
             count => {
                 f32::from(count).powi(-2)
+                    + self.need[usize::from(block)]
                     + NEIGHBOURHOOD_WORTH * (self.kin[usize::from(block)] + 0.5).powi(-2)
             }
         }

@@ -10,6 +10,7 @@ mod placement;
 mod planted_bugs;
 mod reasons;
 mod recovery;
+mod room;
 mod stories;
 mod story;
 

@@ -71,3 +71,13 @@ fn a_session_goes_back_to_a_peer_that_wakes_and_keeps_the_stand_in_ready() {
     let pause = pause_ms(&story.ends_well().tokens);
     assert!(pause < 1000, "it paused for {pause} ms");
 }
+
+#[test]
+fn a_replacement_is_not_given_up_for_answers_that_wait_behind_its_own_replay() {
+    let mut story = Story::following(recovering(Recovery::Cold), TWO_OF_EACH, LONG);
+    // The client's copy of the prompt is not in yet, so the hop upstream sends too, and the two overrun the downlink.
+    story.run_until_delivered(80);
+    story.strike_server_of(7, Fault::Crash);
+    // The replay takes 4 s, if it is begun only once.
+    assert!(pause_ms(&story.ends_well().tokens) < 6000);
+}

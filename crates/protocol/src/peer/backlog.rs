@@ -23,8 +23,8 @@ const MEASURED_OVER_S: f32 = 6.0;
 
 #[derive(Default)]
 pub(super) struct Backlog {
-    /// When all will be done that goes before a further repair, newcomer, twin and staged standby.
-    done_at: [Time; 4],
+    /// When all will be done that goes before a further repair, prompt, move, twin and staged standby.
+    done_at: [Time; 5],
     /// The share of the time that the uplink has lately been busy.
     pub uplink_share: f32,
     /// When that was last measured, and for how long in all it had been busy then.
@@ -33,12 +33,18 @@ pub(super) struct Backlog {
 
 /// What one hop added to each of those.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Promise([Duration; 4]);
+pub(super) struct Promise([Duration; 5]);
 
 impl Backlog {
     /// Whether a hop would have to wait longer than it is willing to.
     pub fn is_too_long(&self, now: Time, need: &Need) -> bool {
-        self.done_at[level(need.claim)] - now > Duration::from_millis(need.catch_up.wait_ms.into())
+        let line = |claim| self.done_at[level(claim)] - now;
+        let wait = match need.claim {
+            // A prompt passes copies, so those that earlier replays have left behind count only as a deterrent.
+            Claim::New => line(Claim::Behind).min(from_ms(LONGEST_DETERRENT_MS).max(2 * line(Claim::New))),
+            claim => line(claim),
+        };
+        wait > Duration::from_millis(need.catch_up.wait_ms.into())
     }
 
     /// Takes on a hop's catching up.
@@ -50,15 +56,18 @@ impl Backlog {
         let spare_uplink = (1.0 - 2.0 * row_ms * card.steps_per_s / 1e3).max(LEAST_UPLINK);
         let send = if need.catch_up.passes_on { row_ms / spare_uplink } else { 0.0 };
         let rows = need.catch_up.rows.min(need.positions) as f32;
-        // What is passed on is also copied to the client, which only those of a lower claim wait for.
+        // What is passed on is also copied to the client, which only moves and standbys wait for.
         let time = |copies: f32| from_ms(rows * compute.max(receive).max(copies * send));
         let mut promise = Promise([
+            time(1.0),
             time(1.0),
             time(2.0),
             time(if need.claim.is_standby() { 1.0 } else { 2.0 }),
             from_ms(rows * receive),
         ]);
-        promise.0[..level(need.claim)].fill(Duration::ZERO);
+        // A move's rows are sent after prompts, but hold up their computing.
+        let first = if need.claim == Claim::Behind { Claim::New } else { need.claim };
+        promise.0[..level(first)].fill(Duration::ZERO);
         self.done_at
             .iter_mut()
             .zip(promise.0)
@@ -73,7 +82,8 @@ impl Backlog {
         let window = MEASURED_OVER_S + (now - then).as_secs_f32();
         self.uplink_share = (self.uplink_share * MEASURED_OVER_S + (busy - busy_then).as_secs_f32()) / window;
         let deterrent = unsent[2].min(from_ms(LONGEST_DETERRENT_MS));
-        for (done_at, unsent) in self.done_at.iter_mut().zip([unsent[0], unsent[1].max(deterrent), unsent[2]])
+        for (done_at, unsent) in
+            self.done_at.iter_mut().zip([unsent[0], unsent[1], unsent[1].max(deterrent), unsent[2]])
         {
             *done_at = (*done_at).max(now + unsent);
         }
@@ -90,8 +100,29 @@ impl Backlog {
 fn level(claim: Claim) -> usize {
     match claim {
         Claim::Repair => 0,
-        Claim::New | Claim::Behind => 1,
-        Claim::Twin => 2,
-        Claim::Staged => 3,
+        Claim::New => 1,
+        Claim::Behind => 2,
+        Claim::Twin => 3,
+        Claim::Staged => 4,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{CatchUp, Span};
+
+    #[test]
+    fn a_long_line_of_copies_sends_a_newcomer_on_but_does_not_shut_it_out() {
+        let at = |seconds| Time::ZERO + Duration::from_secs(seconds);
+        let backlog = Backlog { done_at: [0, 1, 20, 20, 0].map(at), ..Backlog::default() };
+        let is_refused = |claim, wait_ms| {
+            let catch_up = CatchUp { rows: 100, passes_on: true, wait_ms, replaces: 0 };
+            let need =
+                Need { span: Span::new(0, 8), positions: 200, steps_per_s: 5.0, catch_up, claim, rank: 0 };
+            backlog.is_too_long(Time::ZERO, &need)
+        };
+        assert!(is_refused(Claim::New, 2000) && !is_refused(Claim::New, 8000));
+        assert!(is_refused(Claim::Behind, 8000));
     }
 }

@@ -4,7 +4,7 @@
 //! a crowd comes the fast peers are full already, and the rest must keep their share too.
 
 use super::Own;
-use crate::Card;
+use crate::supply::{Block, Supply};
 
 /// In percent of the cache: at least, and when the holders of its blocks are so full.
 const LEAST: f32 = 4.0;
@@ -14,15 +14,21 @@ const CROWDED: f32 = 0.7;
 const MOST_FOR_OTHERS: f32 = 20.0;
 /// As many caches as this peer's are taken to be lost already, so that few holders never keep little.
 const LOST: f32 = 2.0;
+/// So many holders together keep room for the sessions of the largest. Fewer would have to stay half empty.
+const HOLDERS_TO_SPARE_ONE: u16 = 3;
 
 pub(super) fn percent(own: &Own) -> u8 {
-    let cache = |card: &Card| [card.free_positions as f32, card.cache_positions as f32];
-    let mine = own.card.cache_positions as f32;
-    let for_block = |[free, all]: [f32; 2]| {
-        let fill = 1.0 - (free - LOST * mine) / all.max(1.0);
-        (USUAL * (fill / CROWDED).powi(4))
-            .min(USUAL + MOST_FOR_OTHERS * (1.0 - (LOST + 1.0) * mine / all.max(1.0)).max(0.0).powi(4))
+    let (span, mine) = (own.card.span, own.card.cache_positions as f32);
+    let holders = own.view.serving().map(|card| &**card).filter(|card| card.span.overlaps(span));
+    let supply = Supply::new(&own.config, holders.chain([&*own.card]).map(|card| (card.span, card)));
+    let for_block = |block: &Block| {
+        let all = block.cache.max(1.0);
+        let fill = 1.0 - (block.free - LOST * mine) / all;
+        let for_crowd = (USUAL * (fill / CROWDED).powi(4))
+            .min(USUAL + MOST_FOR_OTHERS * (1.0 - (LOST + 1.0) * mine / all).max(0.0).powi(4));
+        let for_largest =
+            if block.holders >= HOLDERS_TO_SPARE_ONE { (100.0 * block.largest / all).ceil() } else { 0.0 };
+        for_crowd.max(for_largest.min(USUAL + MOST_FOR_OTHERS))
     };
-    let sums = own.view.sum_by_block(own.card.span, cache(&own.card), cache);
-    sums.into_iter().map(for_block).fold(LEAST, f32::max) as u8
+    supply.of(span).iter().map(for_block).fold(LEAST, f32::max) as u8
 }

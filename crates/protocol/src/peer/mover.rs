@@ -13,6 +13,7 @@ use super::Own;
 use super::server::Server;
 use crate::placement::{Coverage, kinship};
 use crate::route::first_hole;
+use crate::supply::Supply;
 use crate::*;
 
 /// Long enough for an intent to reach most of the swarm.
@@ -36,6 +37,8 @@ const MOST_RIVALS: usize = 12;
 /// A move takes the peer out for a while, and if it has sessions it costs each a replay.
 const IDLE_MOVE_GAIN: f32 = 2.0;
 const BUSY_MOVE_GAIN: f32 = 6.0;
+/// To an idle peer, a block that is short of cache outweighs any gap in its neighbourhood's chains.
+const SHORTAGE_WORTH: f32 = 4.0;
 
 pub(super) struct Mover {
     phase: Phase,
@@ -221,29 +224,36 @@ enum Intents {
 }
 
 /// Where the other peers will be.
-fn whereabouts(own: &Own, intents: Intents) -> impl Iterator<Item = (Span, f32)> {
-    let node = &own.config.node;
-    // A peer with sessions moves only for the whole swarm's sake: its neighbourhood is left to newcomers.
-    let is_regional = node.strategy.place_by_region && own.card.hops == 0;
-    let places = move |card: &Card| {
-        let is_ahead = intents == Intents::LowerIdsWin && card.contact.id < node.id;
+fn whereabouts(own: &Own, intents: Intents) -> impl Iterator<Item = (Span, &Card)> {
+    own.view.live().flat_map(move |card| {
+        let is_ahead = intents == Intents::LowerIdsWin && card.contact.id < own.config.node.id;
         let is_going = card.next.is_some() && (card.state == PeerState::Draining || is_ahead);
         let next = card.next.filter(|_| is_going || intents == Intents::MayComeTrue);
-        let weight = if is_regional { kinship(&own.card, card) } else { 1.0 };
-        next.into_iter().chain((!is_going).then_some(card.span)).map(move |span| (span, weight))
-    };
-    own.view.live().flat_map(move |card| places(card))
+        next.into_iter().chain((!is_going).then_some(card.span)).map(move |span| (span, &**card))
+    })
+}
+
+/// The same, each with its kinship.
+fn kin(own: &Own, intents: Intents) -> impl Iterator<Item = (Span, f32)> {
+    // A peer with sessions moves only for the whole swarm's sake: its neighbourhood is left to newcomers.
+    let is_regional = own.config.node.strategy.place_by_region && own.card.hops == 0;
+    whereabouts(own, intents)
+        .map(move |(span, card)| (span, if is_regional { kinship(&own.card, card) } else { 1.0 }))
 }
 
 fn coverage(own: &Own, intents: Intents) -> Coverage {
-    Coverage::new(own.config.node.model.blocks, whereabouts(own, intents))
+    let supply = Supply::new(&own.config, whereabouts(own, intents));
+    // Each of its own sessions would need a replay, in a swarm that is short already.
+    let weight = SHORTAGE_WORTH / (1.0 + f32::from(own.card.hops));
+    Coverage::new(own.config.node.model.blocks, kin(own, intents))
+        .with_need(supply.shortages().map(|shortage| weight * shortage))
 }
 
 /// The others that were outbid for `lost` are choosing again too, and would all pick the same span. So it takes some
 /// number of them to have picked first.
 fn choice_among_rivals(own: &mut Own, lost: Span) -> Span {
     let rivals = own.view.live().filter(|card| card.next.is_some_and(|next| next.overlaps(lost))).count();
-    let mut taken: Vec<_> = whereabouts(own, Intents::MayComeTrue).collect();
+    let mut taken: Vec<_> = kin(own, Intents::MayComeTrue).collect();
     let mut best = lost;
     for _ in 0..own.dice.random_range(1..=rivals.clamp(1, MOST_RIVALS)) {
         let coverage = Coverage::new(own.config.node.model.blocks, taken.iter().copied());

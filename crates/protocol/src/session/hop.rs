@@ -1,12 +1,16 @@
 //! What a client knows of one hop.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use super::stripe::Stripe;
 use crate::client::Shared;
 use crate::feed::Feed;
 use crate::view::View;
 use crate::*;
+
+/// Leaves time for a second repair, should the first's peer die.
+const LONGEST_REPLAY_LAG: Duration = Duration::from_millis(1500);
 
 pub(super) struct Hop {
     pub key: HopKey,
@@ -50,6 +54,8 @@ pub(super) struct Hop {
     pub asked: Option<Asked>,
     /// When it last said how it is.
     pub answered: Option<Time>,
+    /// How long that answer took.
+    pub took: Duration,
     /// Since when it has owed an answer.
     pub owes_since: Option<Time>,
     /// Its connection broke, and nothing has been heard from it since.
@@ -142,6 +148,7 @@ impl Hop {
             bypass: (Time::ZERO, 0),
             asked: None,
             answered: None,
+            took: Duration::ZERO,
             owes_since: None,
             was_lost: false,
             card,
@@ -179,6 +186,15 @@ impl Hop {
     /// Whether it is part of a repair, and is not known to have begun its replay.
     pub fn is_unused_repair(&self) -> bool {
         self.is_main() && self.claim == Claim::Repair && !self.is_filled && self.received == 0
+    }
+
+    /// How much later than usual its next answer may be. Questions wait behind its own replay, in a line that may grow.
+    pub fn replay_lag(&self) -> Duration {
+        if self.is_filled || self.received == 0 {
+            Duration::ZERO
+        } else {
+            (2 * self.took).min(LONGEST_REPLAY_LAG)
+        }
     }
 
     pub fn take_role(&mut self, now: Time, role: Role) {

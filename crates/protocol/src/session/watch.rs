@@ -59,7 +59,7 @@ impl Session {
         let asked = hop.asked.as_ref().filter(|asked| asked.serial == status.serial);
         let asked = asked.map(|asked| (asked.at, asked.fed, asked.confirmed));
         shared.view.answered(now, hop.peer(), asked.map(|(at, ..)| at));
-        hop.answered = Some(now);
+        (hop.answered, hop.took) = (Some(now), hop.owes_since.map_or(Duration::ZERO, |since| now - since));
         let mut is_news = !std::mem::replace(&mut hop.is_granted, true) | hop.cut.take().is_some();
         (hop.received, hop.was_lost, hop.owes_since) =
             (status.received, false, asked.is_none().then_some(now));
@@ -191,6 +191,7 @@ impl Session {
     fn patience(&self, shared: &Shared, hop: &Hop) -> Duration {
         shared.view.patience(hop.peer())
             * (1 + self.delivery.hops_given_up / self.chain().count().max(4) as u32).min(16)
+            + hop.replay_lag()
     }
 
     /// Each false alarm makes the session slower to raise the next, which is the budget of races.

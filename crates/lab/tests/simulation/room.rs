@@ -1,0 +1,53 @@
+//! A small swarm keeps room for the sessions that it has let in.
+
+use relay_lab::history::{End, Reason, Session};
+use relay_lab::scenario::Fault;
+
+use crate::story::Story;
+
+/// A class of peers, with `holding` as a scenario writes it. A token takes them `step_ms` a block.
+fn class(name: &str, count: u32, holding: &str, cache: u32, step_ms: u32) -> String {
+    format!(
+        "{{ class = '{name}', count = {count}, {holding}, cache_positions = {cache}, step_ms = {step_ms}, \
+         position_ms = 0.05, regions = [1], load_s = 0.2, up_mbit = 100, down_mbit = 100 }}"
+    )
+}
+
+/// These peers, and a crowd that asks over 5 s. Each session needs 231 positions.
+fn crowded(classes: &[String], sessions: u32) -> Story {
+    let peers = format!("peers=[{}]", classes.join(", "));
+    let events = format!("events=[{{ at_s = 0, do = 'surge', sessions = {sessions}, for_s = 5 }}]");
+    Story::with(&[], &[&peers, &events, "expect.refused_max=1"])
+}
+
+#[test]
+fn three_holders_let_in_no_more_than_two_could_carry() {
+    let mut story = crowded(&[class("whole", 3, "pin = [0, 8]", 4096, 20)], 60);
+    story.simulation.run_for(22.0);
+    story.strike_server_of(0, Fault::Crash);
+    let (history, violations) = story.judge();
+    assert_eq!(violations, []);
+
+    let done = history.sessions.iter().filter(|session| session.end == End::Done).count();
+    let was_short =
+        |session: &Session| session.notices.iter().any(|it| it.reason() == Some(Reason::Capacity));
+    assert!((30..=34).contains(&done), "two holders have room for 34, and {done} were let in");
+    assert!(!history.sessions.iter().any(was_short));
+}
+
+#[test]
+fn an_idle_peer_moves_to_the_blocks_that_are_short_of_cache_though_they_have_more_holders() {
+    let classes = [
+        class("small", 3, "pin = [0, 4]", 2048, 20),
+        class("large", 2, "pin = [4, 8]", 16384, 20),
+        class("free", 1, "span = [4, 4]", 2048, 100),
+    ];
+    let mut story = crowded(&classes, 15);
+    story.simulation.run_for(35.0);
+    let (history, violations) = story.judge();
+    assert_eq!(violations, []);
+
+    let served_by =
+        |ms| history.peers.iter().rfind(|line| line.class == "free" && line.ms <= ms).unwrap().served();
+    assert_eq!([served_by(0), served_by(35_000)], [4..8, 0..4]);
+}
