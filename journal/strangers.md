@@ -41,9 +41,20 @@ switched off by a patch.
 | with all | 324.2 | 371.0 | 2475 | 1904 |
 
 That is 0.5% at the median and 2.8% at p99, against a limit of 3%. One seed's p99 moves by up to 2.5% with any small
-change, so four do not settle the second figure, and no single defence was found to cause it. The 700-peer job was
-not measured in pairs. As processes (47 peers, three pairs) a token took 1.19 ms of CPU both with and without; that
+change, so four do not settle the second figure, and no single defence was found to cause it.
+As processes (47 peers, three pairs) a token took 1.19 ms of CPU both with and without; that
 "without" still carried the signatures' 64 bytes.
+
+**The main job** (`lanternfish.toml --simulate --set tail_s=30`), as means of seeds 1 to 4. "Without" has no knocks, rent,
+shares, rationing, stopwatch or checks of cards, and is not charged for the signatures' bytes.
+
+| | `pace_p50` | `pace_p99` | by seed | `pause_p99` | `first_token_p50` |
+| --- | --- | --- | --- | --- | --- |
+| without | 311.6 | 360.1 | 375, 351, 347, 368 | 2396 | 2055 |
+| with | 311.5 | 364.7 | 370, 372, 356, 361 | 2178 | 2134 |
+
+That is 0.0% at the median and +1.3% at p99. Single seeds give -2.1% to +6.1% at p99, and the mean's standard
+error is 1.9 points, so 3% there is not ruled out. The simulator charges no CPU for the defences.
 
 ## Wrong guesses
 
@@ -53,6 +64,13 @@ not measured in pairs. As processes (47 peers, three pairs) a token took 1.19 ms
 - **A few seconds of hoarding are harmless.** Newcomers gave up within them, until cards said that room may free up.
 - **Sixteen passes of its rows before a hop is closed.** Prompts waited 24 s behind clients that asked again and again.
 - **Twice its price marks a liar.** Honest busy peers were marked 19 to 220 times a run. It now takes three times.
+- **Three copies of its rows do no harm.** Seed 1 later refused an honest session at the 28 s limit for a first token. Its
+  first hop had computed the prompt in 2 s, and could not send it for 20. Over a dozen deaf clients took turns at that uplink, each
+  within its allowance, and with a more urgent and shorter stream. Now rows that a client asks for again go behind prompts and
+  replays. That session's first token came after 12.4 s, which was the longest of the run. The scenario as shipped then kept
+  every promise on seeds 1 to 3, with `pace_p99` 390, 371 and 389, and `first_token_p99` 8.7, 7.8 and 8.4 s.
 
-**Later, at 0bce2f2,** `hostile.toml` (`--simulate --set tail_s=30`, seed 1) refused one honest session of 546 at the
-limit for a first token, which is over its `refused_max`. That was not traced.
+## Not done
+
+One node can still gossip peers that do not exist. A quota for each sender would not bound that: it can push to every peer,
+and honest ones pass on what they take. A card would need the word of others that they have reached its address.
