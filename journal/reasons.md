@@ -49,6 +49,9 @@ whose answers all come 3 s late would then say `no_holder` of a sound swarm, whi
 - **A holder was called 0.4 s before the verdict** (seed 76280). The last holders that the client knew had left, and its
   question about their blocks waited a second for its turn. The first question about missing blocks now goes at once,
   and a holder that is heard of late gets up to 0.4 s more.
+- **A race against a late hop was called a repair** (seed 51265). The client's own uplink was a second behind, so each hop in
+  turn was suspected and cleared. While every hop of the reported route still answers, nothing is now said until 4.5 s,
+  and then `capacity`.
 
 ## The fuzzer
 

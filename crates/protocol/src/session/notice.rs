@@ -132,6 +132,9 @@ impl Session {
         if let Some((stall, _)) = delivery.stall {
             return Some(stall);
         }
+        if let Some(span) = self.late_but_sound(now) {
+            return (delivery.is_stalled() || waited >= LONGEST_STEP).then_some(Stall::Capacity(span));
+        }
         let is_new_to_it = |hop: &Hop| !hop.is_filled && delivery.waiting_since - hop.since < LATELY;
         let is_mending = delivery.was_mended
             || self.chain().any(|hop| is_new_to_it(hop) || hop.bypass.0 > delivery.waiting_since);
@@ -140,6 +143,25 @@ impl Session {
         let crawling = self.crawling(now).filter(|_| is_long);
         let is_due = delivery.is_stalled() || waited >= if is_mending { NOTICE_AFTER } else { LONGEST_STEP };
         is_due.then(|| crawling.map_or(Stall::Repairing, Stall::Capacity))
+    }
+
+    /// The blocks of the hop that is furthest on, if a race is the only repair so far and every hop that the user knows
+    /// of still answers. Such a race will probably be called off.
+    fn late_but_sound(&self, now: Time) -> Option<Span> {
+        let Delivery { waiting_since, notice, was_mended, ref route, .. } = self.delivery;
+        let is_sound = |hop: &&Hop| {
+            let answers = hop.answered.is_some_and(|at| at > waiting_since && now - at < LATELY);
+            let has_caught_up = hop.is_filled || hop.computed >= self.confirmed();
+            route.contains(&hop.key.epoch) && has_caught_up && hop.bypass.0 <= waiting_since && answers
+        };
+        let sound = || self.hops.iter().filter(is_sound);
+        if matches!(notice, Some(Stall::Repairing | Stall::NoHolder(_)))
+            || !was_mended
+            || sound().count() < route.len()
+        {
+            return None;
+        }
+        sound().max_by_key(|hop| hop.received).map(|hop| hop.span)
     }
 
     /// Time in a hole or a cut says nothing of capacity, so only the time since counts, unless holders have said so.
