@@ -30,54 +30,56 @@ gossip did not change. Up to 1,024 peers there is one cell.
 ## Measured
 
 `relay lab run scenarios/lanternfish-10x.toml --out DIR --simulate`, and `lanternfish.toml` as it is and at a tenth of its
-counts. Single runs of seed 1, at db67de5 with the change of 7aad6d6. Pairs are the median / the busiest node. Ratios over the
-targets of 1.1 and 1.5 are in bold. `scripts/plot-scale.py` draws [scale.jsonl](scale.jsonl).
+counts (with one peer to vanish). Single runs of seed 1, at 4d647ec. Pairs are the median / the busiest node. Ratios over 1.1 for
+pace and first token, and 1.5 for the rest, are in bold. `scripts/plot-scale.py` draws [scale.jsonl](scale.jsonl).
 
 | peers | 70 | 700 | 7,000 | 7,000 : 700 |
 | --- | --- | --- | --- | --- |
-| `pace`, p50 / p99 | 615 / 858 | 310 / 343 | 307 / 348 | 0.99 / 1.01 |
-| `first_token`, p50 / p99 | 2,674 / 17,229 | 2,371 / 5,812 | 2,502 / 6,230 | 1.06 / 1.07 |
-| `pick_chain`, p50 / p99 | 861 / 16,049 | 865 / 3,068 | 976 / 3,775 | 1.13 / 1.23 |
-| a peer's control traffic, kB/s | 16.4 / 22.8 | 111 / 189 | 138 / 496 | 1.25 / **2.62** |
-| the DHT's part of it, kB/s | 0.1 / 0.4 | 0.4 / 6.6 | 0.3 / 12.3 | 0.84 / **1.85** |
-| a peer's connections | 132 / 161 | 196 / 867 | 215 / 988 | 1.10 / 1.14 |
-| a peer's cards | 76 / 77 | 729 / 742 | 974 / 1,017 | 1.34 / 1.37 |
-| a client's control traffic, kB/s | 0.8 / 7.0 | 4.4 / 17.0 | 5.7 / 23.1 | 1.29 / 1.36 |
-| a client's connections | 49 / 74 | 58 / 478 | 63 / 627 | 1.09 / 1.31 |
-| a client's cards | 77 / 78 | 728 / 740 | 940 / 1,011 | 1.29 / 1.37 |
-| a bootstrap node's control traffic, kB/s | 19.5 / 20.0 | 352 / 394 | 486 / 502 | 1.38 / 1.27 |
-| a bootstrap node's connections | 72 / 74 | 293 / 299 | 3,768 / 3,855 | 12.86 / 12.89 |
+| `pace`, p50 / p99 | 611 / 874 | 308 / 349 | 302 / 346 | 0.98 / 0.99 |
+| `first_token`, p50 / p99 | 2,723 / 17,359 | 2,292 / 6,319 | 2,352 / 6,263 | 1.03 / 0.99 |
+| `pick_chain`, p50 / p99 | 725 / 10,805 | 710 / 2,637 | 734 / 2,996 | 1.03 / 1.14 |
+| a peer's control traffic, kB/s | 15.8 / 22.8 | 109 / 196 | 137 / 251 | 1.25 / 1.28 |
+| the DHT's part of it, kB/s | 0.1 / 0.4 | 0.4 / 5.7 | 0.3 / 10.7 | 0.87 / **1.88** |
+| a peer's connections | 138 / 169 | 199 / 583 | 217 / 813 | 1.09 / 1.39 |
+| a peer's cards | 76 / 77 | 728 / 742 | 973 / 1,017 | 1.34 / 1.37 |
+| a client's control traffic, kB/s | 0.8 / 7.0 | 4.0 / 15.4 | 5.2 / 20.6 | 1.32 / 1.34 |
+| a client's connections | 53 / 73 | 56 / 471 | 55 / 603 | 0.98 / 1.28 |
+| a client's cards | 76 / 78 | 728 / 741 | 933 / 1,016 | 1.28 / 1.37 |
+| a bootstrap node's control traffic, kB/s | 20.2 / 21.8 | 362 / 367 | 476 / 478 | 1.31 / 1.30 |
+| a bootstrap node's connections | 70 / 73 | 279 / 286 | 3,699 / 3,814 | **13.26** / **13.34** |
 
-![Most costs rise by a quarter from 700 peers to 7,000; the busiest peer's traffic and the bootstrap nodes' connections rise more](../docs/scale.svg)
+![Most costs rise by a quarter from 700 peers to 7,000; only the bootstrap nodes' connections rise much more](../docs/scale.svg)
 
-The large run kept every promise for 50,950 sessions and refused none. It took 39 minutes and 34 GB, on the four cores that a
-busy machine left it, with huge pages. Most ratios are near 1.25 because a cell has 875 peers. `pick_chain` is virtual time, so
-it leaves out the client's own computing. An earlier large run, before the seams and with the first wrong guess below, **broke one
-promise**: a repair chose a peer that had just turned ten times slower, and one session waited 11.1 s.
+The large run kept every promise for 51,562 sessions, refused none, and met every target; the bootstrap nodes have none. It took
+32 minutes and 37 GB on six shared cores, with huge pages from its 55th second on. Most ratios are near 1.25 because a cell has 875
+peers. `pick_chain` is virtual time, so it leaves out the client's own computing. The very first large run, before the seams and with
+the first wrong guess below, **broke one promise**: a repair chose a peer that had just turned ten times slower, and one session
+waited 11.1 s.
 
-- **The busiest peer misses its target.** The peer at the 99th percentile has 1.33 times the traffic, but a few have far more, and
-  one of them was the same in both runs. Signposts were copies of copies, so the first peers to serve were probably named to most
-  newcomers. Since 316dd9f they come from a cell's own members. On 2,000 peers in 8 cells, with many short sessions, that
-  took the busiest from 82 to 69 kB/s beside a median of 30. **The large run has not been repeated with it.**
-- The busiest replica of the DHT has twice as much, which fits a node that happens to keep more shelves. It is a tenth of a median
-  peer's control traffic.
-- At 70 peers 200 sessions are too many: chains cross regions, one peer is a sixth of a block's room, and 148 waits passed 10 s.
-  [Small swarms](small-swarms.md) has the part of that which was our fault.
-- At 2,100 peers, a few commits later, three cells had `pace_p99` 361 and `first_token_p99` 5,656, with no promise broken.
+- **The busiest peer once missed its target**, with 496 kB/s against 189, or 2.62 times (db67de5 with the change of 7aad6d6).
+  Signposts were copies of copies, so a few peers were named to most newcomers. Since 316dd9f they come from a cell's own members.
+  That alone took the busiest from 82 to 69 kB/s on 2,000 peers in 8 cells; the large run has all changes since.
+- The DHT's part, taken alone, rises more at the busiest replica, where it is a twelfth of a median peer's control traffic. A shelf's
+  readers and its cards both grow with the cell, which makes 1.25 x 1.25 = 1.56, and some node keeps one shelf more than the others.
+  Those nodes' whole traffic is within the target.
+- At 70 peers 200 sessions are too many, and **promises are broken**: chains cross regions, one peer is a sixth of a block's room,
+  109 waits passed 10 s, and `existing_first` failed once. [Small swarms](small-swarms.md) has the part of that
+  which was our fault, and what was changed after these runs.
+- At 2,100 peers, soon after db67de5, three cells had `pace_p99` 361 and `first_token_p99` 5,656, with no promise broken.
 
 ## At 100,000 peers
 
 That is 14.3 times the above: 128 cells of 781, 430,000 clients and 286,000 sessions. A cell is no larger than at 7,000.
 
-1. **The bootstrap nodes break first.** Each newcomer calls one, and its connection lingers a minute. They had 299 connections at
-   700 peers and 3,855 at 7,000, or 0.56 more for each peer. That reaches a node's limit of 16,384 callers at 29,000 peers, and
-   55,000 at 100,000. Twelve bootstrap nodes would do, as would hanging up after a referral. Their traffic is at most
-   14.3 x 0.5 = 7 MB/s.
+1. **The bootstrap nodes broke first.** Each newcomer calls one, and its connection lingered a minute. They had 286 connections at
+   700 peers and 3,814 at 7,000, or 0.56 more for each peer. That reaches a node's limit of 16,384 callers at 29,000 peers, and
+   55,000 at 100,000. Since 939e671 a caller hangs up soon after a referral, which has not been measured at this size. Their
+   traffic is at most 14.3 x 0.5 = 7 MB/s.
 2. **A block that is rare everywhere.** All 286,000 sessions ask 16 cells every 0.9 s: 5 million questions a second, or 51 for each
    peer, and many need a dial. The first new holder is then called by 200,000 clients or so, twelve times its limit.
 3. **Signposts thin out.** A node keeps 256 for 127 cells, so it has none for e^-2 = 13% of them, and that share of newcomers is
    referred twice. Its cards are 781 x 1.05 + 256 = 1,076, which is 1.47 times those at 700.
-4. **The simulator** would need 14.3 x 34 = 490 GB, and 38 hours of CPU.
+4. **The simulator** would need 14.3 x 37 = 530 GB, and 36 hours of CPU.
 
 The DHT has 1,536 shelves of 65 cards, and a walk is one step longer. Ids allow 65,536 cells.
 
@@ -91,7 +93,8 @@ The DHT has 1,536 shelves of 65 cards, and a walk is one step longer. Ids allow 
 - **That the DHT's load is its writes.** It was clients that read all twelve shelves because one peer had not answered.
   They now ask a second peer first, which took the busiest replica at 700 peers from 17 to 7 kB/s.
 - **That the simulator could be had cheaper.** Its profile is flat. Skipping exits in routing by a lower bound saved nothing.
-  Huge pages saved 18% of its CPU, but cost every peer 4 MB that were touched before `main` could turn them off.
+  Huge pages had saved 18% of its CPU, but cost every peer 4 MB. They matter more at 7,000 peers: turned on in the middle of a run, they
+  took a simulated second from 9 s to 5. So the simulator alone now grows its heap in them (`relay/src/lab/heap.rs`).
 
 ## What it leaves
 
