@@ -76,6 +76,9 @@ it raced a hop that was only late. No token of any seed was wrong, and no sessio
 Of the first 300 seeds, 141 have a slow peer, 129 one that leaves, 187 a cut, 107 a `no_holder`, 27 a `capacity` and 31
 a `busy`. Each of the five recoveries gets 55 to 68.
 
+With the fixes above for seeds 76280 and 51265, `0..100000` failed none. That was the change of 7b7d39f on top of 26aafbf.
+`--all-promises` is no better: the first of the two fixes left the same 14 of 6,000 seeds failing.
+
 **Its limit of 300 s was wrong for `path=client`.** Seeds 63605 and 97309 have four hops 205 ms from the client, with
 jitter of 100% and no nearer chain. A token's round trips take 1.23 s, and they ask for over 260. A session that is
 open at the limit now passes only on that path, with no stall or change of chain for 100 tokens, and with 90% of that

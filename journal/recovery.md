@@ -59,7 +59,7 @@ way. In the herd, sessions that lost no peer have a `pace_p50` of 324 to 346 ms,
 So they do not quite keep their pace: the peers that remain are fuller.
 
 `relay lab fuzz --seeds 0..100000` fails one seed at both commits, 76280, on an untrue `no_holder`. That mode excuses waits of over
-10 s and holes that are told late, which its worlds can force; `reasons.md` has the count without the excuse.
+10 s and holes that are told late, which its worlds can force; `reasons.md` has the count without the excuse, and the fix.
 
 ## Where this stands, as processes
 
