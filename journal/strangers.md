@@ -45,16 +45,16 @@ change, so four do not settle the second figure, and no single defence was found
 As processes (47 peers, three pairs) a token took 1.19 ms of CPU both with and without; that
 "without" still carried the signatures' 64 bytes.
 
-**The main job** (`lanternfish.toml --simulate --set tail_s=30`), as means of seeds 1 to 4. "Without" has no knocks, rent,
+**The main job** (`lanternfish.toml --simulate --set tail_s=30`), as means of seeds 1 to 6. "Without" has no knocks, rent,
 shares, rationing, stopwatch or checks of cards, and is not charged for the signatures' bytes.
 
 | | `pace_p50` | `pace_p99` | by seed | `pause_p99` | `first_token_p50` |
 | --- | --- | --- | --- | --- | --- |
-| without | 311.6 | 360.1 | 375, 351, 347, 368 | 2396 | 2055 |
-| with | 311.5 | 364.7 | 370, 372, 356, 361 | 2178 | 2134 |
+| without | 311.0 | 358.7 | 375, 351, 347, 368, 368, 344 | 2362 | 2065 |
+| with | 309.8 | 363.4 | 370, 372, 356, 361, 379, 343 | 2255 | 2108 |
 
-That is 0.0% at the median and +1.3% at p99. Single seeds give -2.1% to +6.1% at p99, and the mean's standard
-error is 1.9 points, so 3% there is not ruled out. The simulator charges no CPU for the defences.
+That is -0.4% at the median and +1.3% at p99. Single seeds give -2.1% to +6.1% at p99, and the mean's standard
+error is 1.3 points, so 3% there is not ruled out. The simulator charges no CPU for the defences.
 
 ## Wrong guesses
 
