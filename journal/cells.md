@@ -56,6 +56,8 @@ peers. `pick_chain` is virtual time, so it leaves out the client's own computing
 the first wrong guess below, **broke one promise**: a repair chose a peer that had just turned ten times slower, and one session
 waited 11.1 s.
 
+- A second large run, at 5a3371d with the change of 939e671, also kept every promise: `pace_p99` 346, `first_token_p99` 6,451, and
+  253 kB/s and 736 connections at the busiest peer.
 - **The busiest peer once missed its target**, with 496 kB/s against 189, or 2.62 times (db67de5 with the change of 7aad6d6).
   Signposts were copies of copies, so a few peers were named to most newcomers. Since 316dd9f they come from a cell's own members.
   That alone took the busiest from 82 to 69 kB/s on 2,000 peers in 8 cells; the large run has all changes since.
@@ -71,10 +73,10 @@ waited 11.1 s.
 
 That is 14.3 times the above: 128 cells of 781, 430,000 clients and 286,000 sessions. A cell is no larger than at 7,000.
 
-1. **The bootstrap nodes broke first.** Each newcomer calls one, and its connection lingered a minute. They had 286 connections at
-   700 peers and 3,814 at 7,000, or 0.56 more for each peer. That reaches a node's limit of 16,384 callers at 29,000 peers, and
-   55,000 at 100,000. Since 939e671 a caller hangs up soon after a referral, which has not been measured at this size. Their
-   traffic is at most 14.3 x 0.5 = 7 MB/s.
+1. **The bootstrap nodes break first.** Each newcomer calls one, and its connection lingered a minute: they had 286 connections at
+   700 peers and 3,814 at 7,000. Since 939e671 a caller hangs up soon after a referral, which left 1,765, or 0.23 more for each peer.
+   If all of that grows on, it reaches a node's limit of 16,384 callers at 69,000 peers (it was 29,000), and 24,000 at 100,000. Five
+   bootstrap nodes would do. Their traffic is at most 14.3 x 0.5 = 7 MB/s.
 2. **A block that is rare everywhere.** All 286,000 sessions ask 16 cells every 0.9 s: 5 million questions a second, or 51 for each
    peer, and many need a dial. The first new holder is then called by 200,000 clients or so, twelve times its limit.
 3. **Signposts thin out.** A node keeps 256 for 127 cells, so it has none for e^-2 = 13% of them, and that share of newcomers is
