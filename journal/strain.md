@@ -1,0 +1,44 @@
+# Nodes that are short of CPU
+
+**Problem.** The simulator charges nothing for a message or a handshake, and kept every promise. As processes the same
+scenarios collapsed and stayed down: two of three runs of the main job (`main-job.md`), and the flash crowd and the
+faults on several machines (`hosts.md`). A late node takes healthy peers for dead, and each repair makes it later.
+
+## First: do without what can wait (f213c4d)
+
+A node measures how late its own timers fire (`strain.rs`). With that it suspects less, keeps fewer standbys, and moves
+and gossips less. The main job then held. The first version excused any lateness and dropped any standby, which told
+holes too late and let long prompts wait over 10 s, so both have bounds (0bce2f2). `overload.toml` still collapsed.
+
+## Second: find out what the storm is made of
+
+I counted messages and dials by kind, and read each process's time in the run queue. The worlds were cut down to fit a
+part of a busy machine, and are harsher than the scenarios that they come from. Each row is one run.
+
+| a third of `overload.toml`, on 12 cores | `late_p99_ms` | violations | refused | p50 / `pace_p99` | `pause_p99` |
+| --- | --- | --- | --- | --- | --- |
+| at 4d647ec | 3,604 | 357 | 76% | 499 / 1,166 | 31 s |
+| newcomers wait while their client is behind (5a3371d) | 58 | 40 | 82% | 443 / 697 | 13 s |
+| simulated | | 0 | 82% | 451 / 713 | 5.7 s |
+
+**A wrong guess:** that the storm was the roll call, and that `net` needed a bound on its dials. It was the newcomers.
+They opened 2,500 hops a second, half with a dial, before the first seek was sent. A bound in `net` cannot tell a
+newcomer's dial from a repair's, and so would have made the repairs wait. Nor was the machine full: a process of a hundred
+clients gets the scheduler's share of one peer, and spent 80% of its time in line.
+
+So a client that wakes over 20 ms late starts no session (`session/threshold.rs`). The newcomer looks again at ever
+longer intervals, and after 10 s is refused as busy. That is the fifth promise, applied to the client's own machine.
+The 40 violations that were left all came when two of 252 peers vanished from a full swarm, and waited for room.
+
+| the faults of `partitions.toml` in 115 s, on 8 cores | seeks a second, at most | of them dials | violations |
+| --- | --- | --- | --- |
+| searches widen by rounds (`session/dials.rs`) | 4,600 | 2,100 | 156 |
+| and a strained client calls two holders a block, connected ones first (aa19c02) | 1,700 | 1,000 | 85 |
+| and 25 clients to a process, while the host took a tenth of the machine | 3,000 | 1,500 | 310 |
+
+The whole scenario on those cores broke 161 promises at 0bce2f2, and 516 with the first row's code while the other
+cores were busy. So the noise is larger than any effect here but that on seeks. Eight cores are 80% busy before the first
+fault, and simulated, the longest pause of this world is already 9.2 s. **A machine that is too small still breaks the
+promises of time.** `recovery.md` has the scenarios at their real size.
+
+Running the peers at `nice 8` halved the clients' time in line and added as much to the peers'. It was left out.
