@@ -53,9 +53,19 @@ impl Strain {
         self.late_ms > SEVERE_MS
     }
 
-    /// Whether it is behind at this moment, or has lately been, so that it should take on nothing new.
+    /// Whether it has for some time been so far behind that it should take on nothing new.
     pub fn is_overwhelming(&self) -> bool {
-        self.late_ms.max(self.last_ms) > OVERWHELMING_MS
+        self.late_ms > OVERWHELMING_MS
+    }
+
+    /// The same, or it is so at this moment. A burst of dials shows here long before it does in the mean.
+    pub fn is_behind(&self) -> bool {
+        self.is_overwhelming() || self.last_ms > OVERWHELMING_MS
+    }
+
+    /// How late it usually wakes.
+    pub fn lateness(&self) -> Duration {
+        from_ms(self.late_ms)
     }
 
     /// How much longer an answer may take for that reason alone.

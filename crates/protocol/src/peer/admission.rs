@@ -31,6 +31,8 @@ pub(super) struct Admission {
     /// The reserving hops, and the steps that they bring.
     pub hops: u32,
     pub steps_per_s: f32,
+    /// The machine is short of CPU, whatever its card says of its speed.
+    pub is_strained: bool,
     waiters: Vec<Waiter>,
 }
 
@@ -51,6 +53,7 @@ impl Admission {
             reserved_rows: 0,
             hops: 0,
             steps_per_s: 0.0,
+            is_strained: false,
             waiters: Vec::new(),
         }
     }
@@ -153,6 +156,6 @@ impl Admission {
         let steps_per_ms = self.steps_per_s.min(self.hops as f32 * OWED_STEPS_PER_S) / 1e3;
         let compute = steps_per_ms * f32::from(card.span.len()) * card.cost.position_ms;
         let uplink = steps_per_ms * 2.0 * card.link.up_ms(self.position_bytes);
-        self.hops >= ALWAYS_ADMITTED && (compute > MOST_COMPUTE || uplink > MOST_UPLINK)
+        self.hops >= ALWAYS_ADMITTED && (self.is_strained || compute > MOST_COMPUTE || uplink > MOST_UPLINK)
     }
 }

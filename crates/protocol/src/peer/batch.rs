@@ -92,7 +92,9 @@ impl Server {
 
     pub fn on_computed(&mut self, now: Time, own: &mut Own, jobs: Vec<Job>) {
         let Running { keys, began, nominal, .. } = self.running.take().expect("a batch was under way");
-        self.speed.record(now, now - began, nominal);
+        // Lateness comes in bursts that strike all the peers of a machine. If it passed for slowness, their sessions would
+        // all move at once, at the worst moment.
+        self.speed.record(now, (now - began).saturating_sub(own.view.strain.lateness()), nominal);
         self.quiz.on_computed(now, own, now - began, &jobs);
         for (key, job) in keys.into_iter().zip(&jobs) {
             let Some(hop) = self.hops.get_mut(&key).filter(|hop| hop.slot == job.slot) else { continue };

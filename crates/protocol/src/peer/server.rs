@@ -161,6 +161,7 @@ impl Server {
 
     pub fn tick(&mut self, now: Time, own: &mut Own) {
         self.admission.expire(now);
+        self.admission.is_strained = own.view.strain.is_overwhelming();
         for key in self.keys_where(|hop| hop.lease_ends <= now) {
             self.evict(now, own, key, Refusal::Unknown);
         }

@@ -24,7 +24,7 @@ pub(super) struct Dials {
 
 impl Dials {
     pub fn begin_round(&mut self, strain: &Strain) {
-        self.widened += u32::from(self.next_round.take().is_some() && !strain.is_overwhelming());
+        self.widened += u32::from(self.next_round.take().is_some() && !strain.is_behind());
         self.left = FIRST_WIDTH * WIDENING.pow(self.widened);
     }
 

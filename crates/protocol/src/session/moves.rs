@@ -97,7 +97,7 @@ impl Session {
         for (span, peer) in
             self.chain().filter(is_exposed).map(|hop| (hop.span, hop.peer())).collect::<Vec<_>>()
         {
-            self.moves.flee = now + FLEE_EVERY;
+            self.moves.flee = now + FLEE_EVERY + 2 * shared.view.strain.slack();
             self.moves.review_soon(now, &mut shared.dice);
             let covering = |hop: &Hop| {
                 hop.role.detour().filter(|detour| detour.covers(span) && !self.is_moving(*detour))

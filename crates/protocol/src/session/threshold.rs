@@ -32,7 +32,7 @@ impl Session {
     pub(super) fn may_start(&mut self, now: Time, shared: &mut Shared) -> bool {
         if self.threshold == Threshold::Before && now >= self.search.next_look {
             let waited = now - self.delivery.waiting_since;
-            if self.delivery.delivered > 0 || !shared.view.strain.is_overwhelming() {
+            if self.delivery.delivered > 0 || !shared.view.strain.is_behind() {
                 self.threshold = Threshold::Crossed;
             } else if waited >= REFUSED_AFTER {
                 self.threshold = Threshold::Barred;

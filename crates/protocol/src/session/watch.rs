@@ -206,7 +206,8 @@ impl Session {
             Role::Resting => None,
             _ if hop.owes_since.is_some() => Some(RETRY_EVERY),
             Role::Main | Role::Filling(_) if self.delivery.lacking().is_some() => Some(2 * RETRY_EVERY),
-            Role::Main if self.delivery.delivered == 0 => Some(RETRY_EVERY),
+            // A crowd's prompts take many seconds, and a strained client has better things to do than ask after them.
+            Role::Main if self.delivery.delivered == 0 => Some(RETRY_EVERY + 2 * shared.view.strain.slack()),
             Role::Main if self.delivery.is_overdue(now) => Some(INQUIRE_EVERY),
             Role::Main | Role::Filling(_) if !hop.is_filled && !self.delivery.is_held => Some(INQUIRE_EVERY),
             Role::Standby(_) if !hop.is_warm => Some(3 * RETRY_EVERY),
