@@ -52,6 +52,8 @@ pub(super) struct Delivery {
     pub relieved: Time,
     /// When its replay could last begin: at the end of a hole, or on starting afresh.
     pub restarted: Time,
+    /// How much of this wait the user has been told is for want of capacity, and when that was last added to.
+    pub short_for: (Duration, Time),
     /// The stall that the user was last told of.
     pub notice: Option<Stall>,
 }
@@ -78,6 +80,7 @@ impl Delivery {
             stall: None,
             relieved: now,
             restarted: now,
+            short_for: (Duration::ZERO, now),
             notice: None,
         }
     }
@@ -201,6 +204,7 @@ impl Session {
             || self.tiles(self.all_blocks(), |hop| hop.is_main() && hop.is_filled);
         let delivery = &mut self.delivery;
         let wait_ms = to_ms(now - delivery.waiting_since);
+        delivery.short_for.0 = Duration::ZERO;
         let spent = if std::mem::take(&mut delivery.was_mended) {
             Spent { repair_ms: wait_ms, ..Spent::default() }
         } else {

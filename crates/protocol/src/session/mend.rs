@@ -183,6 +183,8 @@ impl Session {
         let enough = if is_strained { CANVASSED_IF_STRAINED } else { CANVASSED };
         let are_few = !is_new && !is_strained && holders.len() <= FEW_HOLDERS;
         let mut asked = vec![0; self.blocks.into()];
+        // One silent holder is enough to show that a cut has healed, at which moment all the dials into it get through.
+        let mut probed = vec![false; self.blocks.into()];
         self.search.dials.begin_round(&shared.view.strain);
         for (entry, is_done) in holders {
             let card = &entry.card;
@@ -192,11 +194,16 @@ impl Session {
             let is_asked = offered && !is_strained
                 || are_few
                 || within(&missing, card)
-                || !is_new && within(&lacking, card)
-                || blocks().any(|block| asked[block] < enough);
+                || !is_new
+                    && within(&lacking, card)
+                    && (!entry.silent || blocks().any(|block| !probed[block]))
+                || blocks().any(|block| asked[block] < enough && !(entry.silent && probed[block]));
             let is_dialed = entry.is_connected(now) || self.search.was_called(card.contact.id);
             if is_asked {
-                blocks().for_each(|block| asked[block] += 1);
+                for block in blocks() {
+                    asked[block] += 1;
+                    probed[block] |= entry.silent;
+                }
             }
             if is_asked && !is_done && (is_dialed || self.search.dials.take(now, &shared.view.strain)) {
                 self.search.asked.entry(card.contact.id).or_insert(now.max(shared.outbox.free_at()));

@@ -20,6 +20,8 @@ const LONGEST_STEP: Duration = Duration::from_millis(4500);
 const ECHO: Duration = Duration::from_millis(200);
 /// A session that has just been given room is no longer short of it, unless its replay takes longer than this.
 const RELIEF: Duration = Duration::from_secs(2);
+/// But with this much of a wait put down to repairs, one that was short of room before has been so all along.
+const MOST_REPAIRING: Duration = Duration::from_millis(8500);
 /// How long a new session goes on looking after it first finds no room.
 const REFUSAL_WAIT: Duration = Duration::from_secs(3);
 /// The same, where room is only lacking for the moment.
@@ -49,6 +51,12 @@ impl Session {
             self.delivery.restarted = now;
         }
         self.delivery.stall = stall.map(|stall| (stall, since));
+
+        let (short_for, counted) = &mut self.delivery.short_for;
+        let since = std::mem::replace(counted, now);
+        if matches!(self.delivery.notice, Some(Stall::Capacity(_))) {
+            *short_for += now - since;
+        }
 
         if let Some(error) = self.reason_to_give_up(now, shared) {
             self.fail(now, shared, error);
@@ -140,7 +148,7 @@ impl Session {
             || self.chain().any(|hop| is_new_to_it(hop) || hop.bypass.0 > delivery.waiting_since);
         let is_long =
             if is_mending { self.has_replayed_for_long(now, shared) } else { waited >= LONGEST_STEP };
-        let crawling = self.crawling(now).filter(|_| is_long);
+        let crawling = self.crawling(now).filter(|_| is_long).or_else(|| self.still_short(now, shared));
         let is_due = delivery.is_stalled() || waited >= if is_mending { NOTICE_AFTER } else { LONGEST_STEP };
         is_due.then(|| crawling.map_or(Stall::Repairing, Stall::Capacity))
     }
@@ -170,6 +178,16 @@ impl Session {
         let is_new_try =
             now - restarted < LONGEST_REPLAY || shared.touch.was_lost_within(now, LONGEST_REPLAY);
         now - waiting_since >= LONGEST_REPLAY && (!is_new_try || matches!(notice, Some(Stall::Capacity(_))))
+    }
+
+    /// Where it is held up, if room that it was given after a shortage has not ended the wait.
+    fn still_short(&self, now: Time, shared: &Shared) -> Option<Span> {
+        let Delivery { waiting_since, restarted, short_for: (short_for, _), .. } = self.delivery;
+        let was_short = !short_for.is_zero()
+            || self.search.was_turned_away() && !shared.touch.was_lost_within(now, MOST_REPAIRING);
+        let behind = || self.chain().find(|hop| !hop.is_filled).map(|hop| hop.span);
+        (was_short && now - waiting_since.max(restarted) >= MOST_REPAIRING + short_for)
+            .then(|| first_hole(self.all_blocks(), self.granted()).or_else(behind))?
     }
 
     /// Where a long wait is for compute or links: every hop is there and answers, or holders turn the session away.
