@@ -13,17 +13,19 @@ const EASY_MS: f32 = 0.3;
 /// Beyond this, answers come later than a session would wait for them.
 const SEVERE_MS: f32 = 4.0;
 /// Beyond this, work is arriving faster than it is done. Even the coarsest timers are less late.
+const SATURATED_MS: f32 = 8.0;
+/// Sessions then slow down, and by this they go as slowly as they will.
 const OVERWHELMING_MS: f32 = 20.0;
 /// One stall of the machine must not count for long.
 const MOST_COUNTED_MS: f32 = 100.0;
 const WAKINGS_AVERAGED: f32 = 24.0;
-/// Wakings before so long a sleep say nothing of the present.
-const STALE_AFTER: Duration = Duration::from_secs(10);
+/// But none from longer ago than about this. A client whose sessions flow may wake only once in seconds.
+const TIME_AVERAGED: Duration = Duration::from_secs(6);
 const MOST_THRIFT: f32 = 12.0;
 /// The longest delays on a busy machine are about this many times the mean.
 const TAIL: f32 = 30.0;
 /// Leaves time to find a dead peer and replace it within the 10 s that are promised.
-const LONGEST_SLACK: Duration = Duration::from_millis(1500);
+const LONGEST_SLACK: Duration = Duration::from_millis(1000);
 
 #[derive(Default)]
 pub(crate) struct Strain {
@@ -37,8 +39,8 @@ pub(crate) struct Strain {
 
 impl Strain {
     pub fn on_woken(&mut self, now: Time, late: Duration) {
-        let is_stale = now - self.woken > STALE_AFTER + late;
-        self.wakings = if is_stale { 1.0 } else { (self.wakings + 1.0).min(WAKINGS_AVERAGED) };
+        let most = TIME_AVERAGED.div_duration_f32(now - self.woken).clamp(1.0, WAKINGS_AVERAGED);
+        self.wakings = (self.wakings + 1.0).min(most);
         (self.woken, self.last_ms) = (now, to_ms(late).min(MOST_COUNTED_MS));
         self.late_ms += (self.last_ms - self.late_ms) / self.wakings;
     }
@@ -51,6 +53,11 @@ impl Strain {
     /// Whether it should do nothing but what its sessions cannot do without.
     pub fn is_severe(&self) -> bool {
         self.late_ms > SEVERE_MS
+    }
+
+    /// How hard it should brake its sessions, from 0 to 1.
+    pub fn brake(&self) -> f32 {
+        ((self.late_ms - SATURATED_MS) / (OVERWHELMING_MS - SATURATED_MS)).clamp(0.0, 1.0)
     }
 
     /// Whether it has for some time been so far behind that it should take on nothing new.

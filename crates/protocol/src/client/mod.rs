@@ -248,11 +248,12 @@ impl Machine for Client {
 
     fn handle(&mut self, now: Time, input: Input) {
         let late = self.wake.map_or(Duration::ZERO, |wake| now - wake);
+        let is_usual = late < self.shared.view.strain.slack();
         if self.wake.is_some_and(|wake| wake <= now) {
             self.shared.view.strain.on_woken(now, late);
         }
         if late > OVERSLEPT {
-            self.sessions.strands().for_each(|session| session.excuse(now, late));
+            self.sessions.strands().for_each(|session| session.excuse(now, late, is_usual));
         }
         match input {
             Input::Message { from, message, .. } => self.on_message(now, from, message),

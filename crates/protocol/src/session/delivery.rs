@@ -5,6 +5,7 @@ use std::time::Duration;
 use relay_model::Digest;
 
 use super::Session;
+use super::window::{WINDOW, Window};
 use crate::client::Shared;
 use crate::time::{from_ms, to_ms};
 use crate::*;
@@ -17,16 +18,13 @@ const OVERDUE_SLACK: Duration = Duration::from_millis(60);
 const STARVING: Duration = Duration::from_secs(11);
 /// A prompt that has taken this long no longer gives way to replays.
 const PROMPT_PATIENCE: Duration = Duration::from_secs(3);
-/// How many tokens a ring may run ahead of the client. It is extended when half is used.
-const WINDOW: u32 = 32;
 
 #[derive(Clone)]
 pub(super) struct Delivery {
     pub delivered: u32,
     /// The epochs of the chain that was last reported.
     pub route: Vec<u32>,
-    /// The ring may send tokens for positions before this.
-    pub window_end: u32,
+    pub window: Window,
     /// Tokens that went round the ring, and that the client has yet to pick for itself.
     forwarded: Vec<Forwarded>,
     /// Where the newest row's time has gone so far.
@@ -44,6 +42,8 @@ pub(super) struct Delivery {
     /// The usual wait for a token, and how far waits stray from it.
     rhythm_ms: f32,
     scatter_ms: f32,
+    /// What the client's own lateness may add.
+    slack: Duration,
     /// Whether the chain had to be mended during this wait.
     pub was_mended: bool,
     /// The last sure finding of a search that has not succeeded, and since when there has been one.
@@ -63,19 +63,18 @@ impl Delivery {
         Delivery {
             delivered: 0,
             route: Vec::new(),
-            window_end: prompt + WINDOW,
+            window: Window::new(prompt),
             forwarded: Vec::new(),
             spent: Spent::default(),
             is_held: false,
-
             asked: now,
-
             digest: Digest::default(),
             hops_given_up: 0,
             is_sampling: false,
             waiting_since: now,
             rhythm_ms: NOTICE_AFTER.as_secs_f32() * 1e3,
             scatter_ms: 0.0,
+            slack: Duration::ZERO,
             was_mended: false,
             stall: None,
             relieved: now,
@@ -137,7 +136,7 @@ impl Delivery {
 
     /// When the next token becomes overdue, if it is the chain that it waits for.
     pub fn alarm(&self) -> Option<Time> {
-        let wait = from_ms(self.rhythm_ms + 4.0 * self.scatter_ms) + OVERDUE_SLACK;
+        let wait = from_ms(self.rhythm_ms + 4.0 * self.scatter_ms) + OVERDUE_SLACK + self.slack;
         (!self.is_held && !self.is_sampling).then(|| self.waiting_since + wait.min(NOTICE_AFTER))
     }
 
@@ -204,7 +203,7 @@ impl Session {
             || self.tiles(self.all_blocks(), |hop| hop.is_main() && hop.is_filled);
         let delivery = &mut self.delivery;
         let wait_ms = to_ms(now - delivery.waiting_since);
-        delivery.short_for.0 = Duration::ZERO;
+        (delivery.short_for.0, delivery.slack) = (Duration::ZERO, shared.view.strain.slack() / 3);
         let spent = if std::mem::take(&mut delivery.was_mended) {
             Spent { repair_ms: wait_ms, ..Spent::default() }
         } else {
@@ -248,9 +247,8 @@ impl Session {
             self.tend_by(now);
         } else if self.path == Path::Ring
             && !self.delivery.is_held
-            && position + WINDOW / 2 >= self.delivery.window_end
+            && self.delivery.window.advance(now, shared, position, from_ms(self.delivery.rhythm_ms))
         {
-            self.delivery.window_end = position + WINDOW;
             self.tend_by(now);
         }
     }

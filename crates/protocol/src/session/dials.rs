@@ -24,7 +24,8 @@ pub(super) struct Dials {
 
 impl Dials {
     pub fn begin_round(&mut self, strain: &Strain) {
-        self.widened += u32::from(self.next_round.take().is_some() && !strain.is_behind());
+        let was_cut_short = self.next_round.take().is_some();
+        self.widened = if strain.is_behind() { 0 } else { self.widened + u32::from(was_cut_short) };
         self.left = FIRST_WIDTH * WIDENING.pow(self.widened);
     }
 

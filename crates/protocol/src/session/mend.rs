@@ -198,14 +198,16 @@ impl Session {
                     && within(&lacking, card)
                     && (!entry.silent || blocks().any(|block| !probed[block]))
                 || blocks().any(|block| asked[block] < enough && !(entry.silent && probed[block]));
-            let is_dialed = entry.is_connected(now) || self.search.was_called(card.contact.id);
+            // To a client that is behind, even an answer over an open connection is dear.
+            let is_free = !shared.view.strain.is_behind()
+                && (entry.is_connected(now) || self.search.was_called(card.contact.id));
             if is_asked {
                 for block in blocks() {
                     asked[block] += 1;
                     probed[block] |= entry.silent;
                 }
             }
-            if is_asked && !is_done && (is_dialed || self.search.dials.take(now, &shared.view.strain)) {
+            if is_asked && !is_done && (is_free || self.search.dials.take(now, &shared.view.strain)) {
                 self.search.asked.entry(card.contact.id).or_insert(now.max(shared.outbox.free_at()));
                 // A waiter keeps newcomers out, which is of no use to it at a peer that it shuns.
                 let waiting = !is_new && (is_starving || is_full && !self.shunned.contains(&card.contact.id));
@@ -213,7 +215,7 @@ impl Session {
             }
         }
         if is_due {
-            self.search.next_canvass = now + CANVASS_EVERY;
+            self.search.next_canvass = now + CANVASS_EVERY + shared.view.strain.slack();
         }
         if let Some(hole) = hull(&lacking) {
             shared.ask_abroad(now, hole);

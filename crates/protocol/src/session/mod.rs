@@ -31,6 +31,7 @@ mod stripe;
 mod threshold;
 mod toll;
 mod watch;
+mod window;
 mod wiring;
 
 use std::collections::BTreeMap;

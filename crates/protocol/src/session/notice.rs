@@ -127,6 +127,7 @@ impl Session {
     fn notice(&self, now: Time, shared: &Shared) -> Option<Stall> {
         let delivery = &self.delivery;
         let waited = now - delivery.waiting_since;
+        let longest_step = LONGEST_STEP - shared.view.strain.slack();
         if delivery.delivered == 0 || delivery.alarm().is_none() {
             return None;
         }
@@ -141,15 +142,15 @@ impl Session {
             return Some(stall);
         }
         if let Some(span) = self.late_but_sound(now) {
-            return (delivery.is_stalled() || waited >= LONGEST_STEP).then_some(Stall::Capacity(span));
+            return (delivery.is_stalled() || waited >= longest_step).then_some(Stall::Capacity(span));
         }
         let is_new_to_it = |hop: &Hop| !hop.is_filled && delivery.waiting_since - hop.since < LATELY;
         let is_mending = delivery.was_mended
             || self.chain().any(|hop| is_new_to_it(hop) || hop.bypass.0 > delivery.waiting_since);
         let is_long =
-            if is_mending { self.has_replayed_for_long(now, shared) } else { waited >= LONGEST_STEP };
+            if is_mending { self.has_replayed_for_long(now, shared) } else { waited >= longest_step };
         let crawling = self.crawling(now).filter(|_| is_long).or_else(|| self.still_short(now, shared));
-        let is_due = delivery.is_stalled() || waited >= if is_mending { NOTICE_AFTER } else { LONGEST_STEP };
+        let is_due = delivery.is_stalled() || waited >= if is_mending { NOTICE_AFTER } else { longest_step };
         is_due.then(|| crawling.map_or(Stall::Repairing, Stall::Capacity))
     }
 

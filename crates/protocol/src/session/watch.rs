@@ -138,7 +138,7 @@ impl Session {
             |hop: &Hop| hop.is_main() && hop.is_filled && hop.span.end == boundary && hop.peer() == feeder;
         let is_heeded = shared.config.strategy.races
             && self.false_alarms < MOST_FALSE_ALARMS
-            && !shared.view.strain.is_severe()
+            && (!shared.view.strain.is_severe() || self.delivery.is_overdue(now))
             && self.hops[witness].is_main();
         if let Some(index) = self.hops.iter().position(is_accused).filter(|_| is_heeded) {
             self.order(now, shared, index, self.duty(now, shared, &self.hops[index]));
@@ -148,10 +148,12 @@ impl Session {
         }
     }
 
-    /// Gives all who owe an answer their full time again, after the client was `late` and not listening.
-    pub fn excuse(&mut self, now: Time, late: Duration) {
+    /// The client was `late` and not listening. Unless that is usual, all who owe an answer get their full time again.
+    pub fn excuse(&mut self, now: Time, late: Duration, is_usual: bool) {
         self.roll.excuse(late);
-        self.hops.iter_mut().filter_map(|hop| hop.owes_since.as_mut()).for_each(|since| *since = now);
+        if !is_usual {
+            self.hops.iter_mut().filter_map(|hop| hop.owes_since.as_mut()).for_each(|since| *since = now);
+        }
     }
 
     /// Takes hops that do not answer out of the chain.

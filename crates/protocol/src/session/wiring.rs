@@ -114,7 +114,7 @@ impl Session {
             .next()
             .filter(closes_ring)
             .filter(|_| is_last && hop.is_main() && self.path == Path::Ring);
-        let until = self.delivery.window_end.min(self.request.positions());
+        let until = self.delivery.window.end.min(self.request.positions());
         let ring = first.map(|first| Ring {
             first: first.target(shared, hop),
             sampling: self.request.sampling,
@@ -128,6 +128,9 @@ impl Session {
         // A prompt waits for a whole chain, as a session that is refused should cost nobody any work.
         if !self.delivery.is_routed() || self.delivery.is_held {
             return None;
+        }
+        if now < self.delivery.window.rested && self.chain().all(|hop| hop.is_filled) {
+            return Some(self.delivery.window.rested);
         }
         let mut more: Option<Time> = None;
         // Standbys get only what room the chain leaves.

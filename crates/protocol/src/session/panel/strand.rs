@@ -60,7 +60,7 @@ impl Strand {
         }
         (new.delivery, new.roll, new.ticket) = (old.delivery.afresh(now), old.roll.clone(), old.ticket);
         // The ring stays open until the next token, or the last hop would pick those that were delivered anew.
-        new.delivery.window_end = 0;
+        new.delivery.window.end = 0;
         Strand::new(new)
     }
 
