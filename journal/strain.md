@@ -27,7 +27,7 @@ newcomer's dial from a repair's, and so would have made the repairs wait. Nor wa
 clients gets the scheduler's share of one peer, and spent 80% of its time in line.
 
 So a client that wakes over 20 ms late starts no session (`session/threshold.rs`). The newcomer looks again at ever
-longer intervals, and after 10 s is refused as busy. That is the fifth promise, applied to the client's own machine.
+longer intervals, and after 16 s (at first 10) is refused as busy. That is the fifth promise, applied to the client's own machine.
 The 40 violations that were left all came when two of 252 peers vanished from a full swarm, and waited for room.
 
 | the faults of `partitions.toml` in 115 s, on 8 cores | seeks a second, at most | of them dials | violations |

@@ -39,7 +39,8 @@ pub(crate) struct Strain {
 
 impl Strain {
     pub fn on_woken(&mut self, now: Time, late: Duration) {
-        let most = TIME_AVERAGED.div_duration_f32(now - self.woken).clamp(1.0, WAKINGS_AVERAGED);
+        let slept = (now - self.woken).saturating_sub(late);
+        let most = TIME_AVERAGED.div_duration_f32(slept).clamp(1.0, WAKINGS_AVERAGED);
         self.wakings = (self.wakings + 1.0).min(most);
         (self.woken, self.last_ms) = (now, to_ms(late).min(MOST_COUNTED_MS));
         self.late_ms += (self.last_ms - self.late_ms) / self.wakings;

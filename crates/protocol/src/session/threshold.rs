@@ -14,9 +14,9 @@ use crate::*;
 /// The wait before the first look again. Each further one is about as long as all before it, and a matter of chance,
 /// or all who wait would start together.
 const SHORTEST_HOLD: Duration = Duration::from_millis(300);
-const LONGEST_HOLD: Duration = Duration::from_secs(4);
+const LONGEST_HOLD: Duration = Duration::from_secs(2);
 /// It is refused at its first look after this, which leaves time for a chain and a prompt within the 30 s promised.
-const REFUSED_AFTER: Duration = Duration::from_secs(10);
+const REFUSED_AFTER: Duration = Duration::from_secs(16);
 
 /// How a new session stands with its own client.
 #[derive(Clone, Copy, Default, PartialEq)]
