@@ -41,4 +41,35 @@ cores were busy. So the noise is larger than any effect here but that on seeks. 
 fault, and simulated, the longest pause of this world is already 9.2 s. **A machine that is too small still breaks the
 promises of time.** `recovery.md` has the scenarios at their real size.
 
-Running the peers at `nice 8` halved the clients' time in line and added as much to the peers'. It was left out.
+## Third: the ring ran away from its client
+
+The main job in turn with the baseline, at 5a3371d, **collapsed on all three seeds** (`main-job.md`). That machine was slower: the
+baseline's tokens cost 36% more CPU than before. Timers ran 12 to 19 s late, which is just 32 tokens: the ring's window. Peers took
+what CPU there was, and went on sending rows to clients that could not read them.
+
+So a client that wakes over 8 ms late shuts the window, passes each token on itself, and rests before it does, for up to
+60% of the token's time (`session/window.rs`). Its sessions slow down until the machine has room for a repair.
+
+Three eighths of the main job, for 150 s, with the busiest peer vanishing. It needs 10 cores, and was given fewer. Four
+runs shared the machine, whose host took up to a quarter of it. Violations are of promises 3 and 4; most runs also refused a few sessions.
+
+| | cores | violations | `late_p99_ms` | `pace_p50` | longest pause |
+| --- | --- | --- | --- | --- | --- |
+| the ring runs on (4f24433) | 8 | 37, 89, 79 | 209, 524, 655 | 434, 447, 420 | 11, 15, 11 s |
+| | 7 | 886 | 4,850 | 566 | 40 s |
+| the window shuts at 20 ms | 8 | 27 | 279 | 499 | 13 s |
+| | 7 | 153 | 516 | 590 | 13 s |
+| the same, with 25 clients to a process | 8; 7 | 82; 583 | 168; 3,604 | 577; 730 | 12; 40 s |
+| it shuts at 8 ms and rests; lateness that is usual excuses nobody | 8 | 251 | 1,802 | 637 | 41 s |
+| | 7 | 240, 988 | 459, 5,898 | 543, 678 | 36, 41 s |
+| **and a client that is behind sends 16 seeks a round, dialed or not** | 8 | **0** | 88 | 549 | 7 s |
+| the same, without the rest | 8 | 8 | 250 | 475 | 11 s |
+| the same, with peers at `nice 12`: with the brake, and without | 8 | 717, 499 | 1,212, 950 | 2,916, 1,821 | 33, 37 s |
+
+The brake alone looked worse than nothing, because a second loop then ran: sessions that waited asked every holder
+again each second, 6,900 seeks a second, over connections that were open and so counted as free.
+
+**A wrong guess, twice:** that the lab should give its clients more of the CPU, by more processes or by `nice`. Both were
+worse. A client knows only its own lateness. When the peers are late and it is not, it takes them all for dead, and
+opens 2,000 repairs a second. **That loop is not fixed.** It needs most peers to be short of CPU at once, which happens
+where they share a machine. Such a peer now keeps newcomers out, but does not tell its clients to be patient.

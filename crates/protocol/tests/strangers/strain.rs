@@ -1,4 +1,4 @@
-//! A client that is short of CPU starts no session.
+//! A client that is short of CPU starts no session, and slows down those that it has.
 
 use std::time::Duration;
 
@@ -40,4 +40,39 @@ fn a_newcomer_waits_for_its_client_to_catch_up_and_is_refused_if_that_lasts() {
     assert!(start(Duration::ZERO).unwrap() < seconds(1));
     assert!((seconds(3)..seconds(10)).contains(&start(seconds(3)).unwrap()));
     assert!(matches!(start(seconds(60)), Err(GenerateError::Overwhelmed { .. })));
+}
+
+/// How far the ring may run ahead after twenty tokens, if from the first on its client wakes so `late`.
+fn lead(late: Duration) -> u32 {
+    let (mut bench, mut now) = (Bench::new(), Time::ZERO);
+    let (mut client, mut end) = (bench.client(), 0);
+    client.ask(now, Request::new(vec![1], 100, Sampling::new(1, 0.0)));
+    let mut sampled = None;
+    loop {
+        match client.poll_output() {
+            Some(Output::Send { message, .. }) => {
+                if let Message::Order(order) = &message {
+                    end = order.duty.ring.as_ref().map_or(end, |ring| ring.until);
+                }
+                for (_, message) in bench.say(node(1), message).into_iter().filter(|(to, _)| *to == node(1)) {
+                    client.handle(now, Input::Message { from: PEER, host: Host(0), message });
+                }
+            }
+            Some(Output::Work(Work::Sample { position: 20, .. })) => return end.saturating_sub(20),
+            Some(Output::Work(Work::Sample { session, position, .. })) => {
+                sampled = Some(Computed::Sampled { session, position, token: 1 });
+            }
+            Some(_) => {}
+            None => {
+                now = client.poll_timeout().unwrap() + late;
+                client.handle(now, sampled.take().map_or(Input::Timeout, Input::Computed));
+            }
+        }
+    }
+}
+
+#[test]
+fn a_ring_does_not_run_ahead_of_a_client_that_cannot_follow() {
+    assert!(lead(Duration::ZERO) >= 16);
+    assert_eq!(lead(Duration::from_millis(30)), 0);
 }
