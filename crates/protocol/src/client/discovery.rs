@@ -52,6 +52,7 @@ pub(crate) struct Discovery {
 
 /// A refresh under way.
 struct Survey {
+    began: Time,
     due: Time,
     /// The one peer asked so far; `None` once more have been.
     only: Option<NodeId>,
@@ -110,14 +111,19 @@ impl Shared {
             .or_else(|| self.view.members().map(|card| &card.contact).choose(&mut self.dice))
             .or_else(|| self.config.bootstrap.iter().choose(&mut self.dice))
             .cloned();
-        self.discovery.survey =
-            Some(Survey { due: now + FIRST_WAIT, only: contact.as_ref().map(|c| c.id), is_second });
+        self.discovery.survey = Some(Survey {
+            began: now,
+            due: now + FIRST_WAIT,
+            only: contact.as_ref().map(|c| c.id),
+            is_second,
+        });
         contact.iter().for_each(|contact| self.ask_view(now, contact));
     }
 
     /// Asks several peers, the bootstrap nodes and the DHT.
     pub(crate) fn survey_everything(&mut self, now: Time) {
-        self.discovery.survey = Some(Survey { due: now + LAST_WAIT, only: None, is_second: true });
+        self.discovery.survey =
+            Some(Survey { began: now, due: now + LAST_WAIT, only: None, is_second: true });
         let known =
             self.view.entries().map(|entry| entry.card.contact.clone()).sample(&mut self.dice, SECOND_ASKED);
         for contact in self.config.bootstrap.clone().iter().chain(&known) {
@@ -220,6 +226,15 @@ impl Shared {
     /// True if a refresh has just been given up.
     pub(super) fn advance_discovery(&mut self, now: Time) -> bool {
         match self.discovery.survey.take_if(|survey| survey.due <= now) {
+            // The answer is probably waiting to be read, and asking everybody would put it further back.
+            Some(survey)
+                if survey.only.is_some()
+                    && self.view.strain.is_behind()
+                    && now - survey.began < LAST_WAIT =>
+            {
+                self.discovery.survey = Some(Survey { due: now + FIRST_WAIT, ..survey });
+                false
+            }
             Some(Survey { only: Some(silent), is_second, .. }) => {
                 self.view.silence(silent);
                 // One silent peer is everyday churn, and asking everybody costs ten times as much as asking another.

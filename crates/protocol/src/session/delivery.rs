@@ -136,7 +136,9 @@ impl Delivery {
 
     /// When the next token becomes overdue, if it is the chain that it waits for.
     pub fn alarm(&self) -> Option<Time> {
-        let wait = from_ms(self.rhythm_ms + 4.0 * self.scatter_ms) + OVERDUE_SLACK + self.slack;
+        let wait = from_ms(self.rhythm_ms + 4.0 * self.scatter_ms)
+            + OVERDUE_SLACK
+            + self.slack.max(self.window.rested - self.waiting_since);
         (!self.is_held && !self.is_sampling).then(|| self.waiting_since + wait.min(NOTICE_AFTER))
     }
 

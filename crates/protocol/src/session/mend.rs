@@ -165,9 +165,11 @@ impl Session {
         // Out of turn it asks nobody again, or each card that a stranger sent would cost a message to every holder.
         let is_due = now >= self.search.next_canvass;
         let is_strained = shared.view.strain.is_severe();
+        let is_sweeping = self.search.dials.is_unfinished();
         let is_done = |entry: &Entry| {
             let id = entry.card.contact.id;
-            !is_due && self.search.has_turned_to(id) || is_strained && self.search.asked.contains_key(&id)
+            (!is_due || is_sweeping) && self.search.has_turned_to(id)
+                || is_strained && self.search.asked.contains_key(&id)
         };
         let is_wanted = |entry: &&Entry| {
             let has_left = entry.silent && entry.card.state == PeerState::Gone;

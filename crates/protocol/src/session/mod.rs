@@ -116,7 +116,7 @@ impl Session {
             request,
             hops: Vec::new(),
             serial: 0,
-            threshold: Threshold::default(),
+            threshold: Threshold::Before(1),
             search: Search::default(),
             roll: Roll::default(),
             moves: Moves::default(),
@@ -228,7 +228,10 @@ impl Session {
             .chain(self.search.dials.next_round)
             .filter(|&at| at > now);
         self.next_tend = plans.fold(now + LONGEST_TICK, Time::min).min(self.send_orders(now, shared));
-        if !self.is_whole() || self.delivery.is_overdue(now) {
+        if let Some(until) = self.held_until(now) {
+            // Thousands may be waiting, and each waking costs what their client lacks.
+            self.next_tend = until;
+        } else if !self.is_whole() || self.delivery.is_overdue(now) {
             self.next_tend = self.next_tend.min(now + TICK);
         }
     }

@@ -151,6 +151,8 @@ impl Session {
             if is_mending { self.has_replayed_for_long(now, shared) } else { waited >= longest_step };
         let crawling = self.crawling(now).filter(|_| is_long).or_else(|| self.still_short(now, shared));
         let is_due = delivery.is_stalled() || waited >= if is_mending { NOTICE_AFTER } else { longest_step };
+        // Whatever else is amiss, the client's own machine is short of compute. Its suspects are probably only late.
+        let crawling = crawling.or(shared.view.strain.is_overwhelming().then(|| self.all_blocks()));
         is_due.then(|| crawling.map_or(Stall::Repairing, Stall::Capacity))
     }
 
@@ -186,9 +188,10 @@ impl Session {
         let Delivery { waiting_since, restarted, short_for: (short_for, _), .. } = self.delivery;
         let was_short = !short_for.is_zero()
             || self.search.was_turned_away() && !shared.touch.was_lost_within(now, MOST_REPAIRING);
-        let behind = || self.chain().find(|hop| !hop.is_filled).map(|hop| hop.span);
+        let is_replaying = |hop: &&Hop| !hop.is_filled && hop.answered.is_some_and(|at| now - at < LATELY);
+        let gap = first_hole(self.all_blocks(), self.granted()).filter(|_| self.search.was_turned_away());
         (was_short && now - waiting_since.max(restarted) >= MOST_REPAIRING + short_for)
-            .then(|| first_hole(self.all_blocks(), self.granted()).or_else(behind))?
+            .then(|| gap.or_else(|| self.chain().find(is_replaying).map(|hop| hop.span)))?
     }
 
     /// Where a long wait is for compute or links: every hop is there and answers, or holders turn the session away.

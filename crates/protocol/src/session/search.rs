@@ -20,6 +20,7 @@ const STANDBY_WAIT_MS: u32 = 6000;
 const WAIT_GROWTH: f32 = 1.7;
 /// How long an answer is acted on.
 const ANSWER_LIFE: Duration = Duration::from_secs(3);
+const SWEEP_LIFE: Duration = Duration::from_secs(20);
 
 #[derive(Default)]
 pub(super) struct Search {
@@ -139,15 +140,18 @@ impl Search {
         view.silence(peer);
     }
 
-    pub fn on_lost(&mut self, view: &mut View, peer: NodeId) {
+    pub fn on_lost(&mut self, now: Time, view: &mut View, peer: NodeId) {
         if self.asked.remove(&peer).is_some() {
             view.silence(peer);
+            self.dead.insert(peer, now);
         }
     }
 
     pub fn expire(&mut self, now: Time, view: &mut View) {
-        self.offers.retain(|_, &mut (_, at)| now - at < ANSWER_LIFE);
-        self.dead.retain(|_, &mut at| now - at < ANSWER_LIFE);
+        // A slow sweep of many holders would never end, if it forgot the first before it reached the last.
+        let life = if self.dials.is_unfinished() { SWEEP_LIFE } else { ANSWER_LIFE };
+        self.offers.retain(|_, &mut (_, at)| now - at < life);
+        self.dead.retain(|_, &mut at| now - at < life);
         self.swamped.retain(|_, &mut at| now - at < ANSWER_LIFE);
         self.asked.retain(|&peer, &mut at| {
             let is_overdue = now - at >= view.patience(peer);

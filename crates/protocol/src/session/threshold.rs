@@ -18,11 +18,15 @@ const LONGEST_HOLD: Duration = Duration::from_secs(2);
 /// It is refused at its first look after this, which leaves time for a chain and a prompt within the 30 s promised.
 const REFUSED_AFTER: Duration = Duration::from_secs(16);
 
+/// One that was held must find its client keeping up at so many looks in a row. With thousands looking, a few are lucky.
+const GOOD_LOOKS: u8 = 4;
+const GOOD_LOOK_EVERY: Duration = Duration::from_millis(120);
+
 /// How a new session stands with its own client.
-#[derive(Clone, Copy, Default, PartialEq)]
+#[derive(Clone, Copy, PartialEq)]
 pub(super) enum Threshold {
-    #[default]
-    Before,
+    /// It may start after this many more good looks.
+    Before(u8),
     Crossed,
     Barred,
 }
@@ -30,17 +34,27 @@ pub(super) enum Threshold {
 impl Session {
     /// Whether it may ask peers for hops. If not, it looks again later.
     pub(super) fn may_start(&mut self, now: Time, shared: &mut Shared) -> bool {
-        if self.threshold == Threshold::Before && now >= self.search.next_look {
+        if let Threshold::Before(looks) = self.threshold
+            && now >= self.search.next_look
+        {
             let waited = now - self.delivery.waiting_since;
-            if self.delivery.delivered > 0 || !shared.view.strain.is_behind() {
-                self.threshold = Threshold::Crossed;
-            } else if waited >= REFUSED_AFTER {
-                self.threshold = Threshold::Barred;
-            } else {
-                let hold = waited.clamp(SHORTEST_HOLD, LONGEST_HOLD);
-                self.search.next_look = now + hold.mul_f32(shared.dice.random_range(0.5..1.0));
-            }
+            let is_behind = self.delivery.delivered == 0 && shared.view.strain.is_behind();
+            let (threshold, hold) = match is_behind {
+                false if looks == 1 => (Threshold::Crossed, Duration::ZERO),
+                false => (Threshold::Before(looks - 1), GOOD_LOOK_EVERY),
+                true if waited >= REFUSED_AFTER => (Threshold::Barred, Duration::ZERO),
+                true => {
+                    let hold = waited.clamp(SHORTEST_HOLD, LONGEST_HOLD);
+                    (Threshold::Before(GOOD_LOOKS), hold.mul_f32(shared.dice.random_range(0.5..1.0)))
+                }
+            };
+            (self.threshold, self.search.next_look) = (threshold, now + hold);
         }
         self.threshold == Threshold::Crossed
+    }
+
+    /// Until when it is held, with nothing else to do.
+    pub(super) fn held_until(&self, now: Time) -> Option<Time> {
+        Some(self.search.next_look).filter(|&at| matches!(self.threshold, Threshold::Before(_)) && at > now)
     }
 }

@@ -112,7 +112,7 @@ impl Session {
 
     /// A broken connection may be only that, so its hops get one more dial.
     pub fn on_lost(&mut self, now: Time, shared: &mut Shared, peer: NodeId) {
-        self.search.on_lost(&mut shared.view, peer);
+        self.search.on_lost(now, &mut shared.view, peer);
         let on_peer = || self.hops.iter().filter(|hop| hop.peer() == peer);
         if on_peer().next().is_none() {
             return;
