@@ -73,3 +73,20 @@ again each second, 6,900 seeks a second, over connections that were open and so 
 worse. A client knows only its own lateness. When the peers are late and it is not, it takes them all for dead, and
 opens 2,000 repairs a second. **That loop is not fixed.** It needs most peers to be short of CPU at once, which happens
 where they share a machine. Such a peer now keeps newcomers out, but does not tell its clients to be patient.
+
+## What is left: the flash crowd on 32 cores
+
+`overload.toml` as it stands, on one machine whose host took up to a third of it. Its 8,000 tokens a second would take 38
+cores, at the main job's 4.7 ms each.
+
+| at | tokens/s in the surge | timers, at worst | violations of promises 3, 4 and 5 |
+| --- | --- | --- | --- |
+| a94a049 | 1,100 to 2,000 | 5.1 s | stopped after 200 s |
+| f0f8276: held newcomers sleep, and look four times | 3,000 to 5,500 | 1.0 s in the surge, 8.1 s after it | **1,979, 1,628, 892** |
+
+The surge itself is now borne, with some 70 waits of over 10 s. But the brake makes room for newcomers, so 3,700 sessions
+are let in where the machine can carry 2,000, and then five rigs vanish. All 609 waits of over a minute were in five of the
+thirty client processes. I read that as a third loop: a stalled session's questions go by the clock and not by its tokens, so
+the brake does not slow them, and 130 such sessions fill a process's share of the CPU. Two things to try: ask a hop that
+has answered far less often while behind; and hold newcomers as soon as the brake is on, at the price of refusals in the
+main job on a slow machine.
