@@ -50,11 +50,12 @@ fn lead(late: Duration) -> u32 {
     let mut sampled = None;
     loop {
         match client.poll_output() {
-            Some(Output::Send { message, .. }) => {
-                if let Message::Order(order) = &message {
-                    end = order.duty.ring.as_ref().map_or(end, |ring| ring.until);
+            Some(Output::Send { mut message, .. }) => {
+                // The peer is not told of the ring, so that the test picks every token.
+                if let Message::Order(order) = &mut message {
+                    end = order.duty.ring.take().map_or(end, |ring| ring.until);
                 }
-                for (_, message) in bench.say(node(1), message).into_iter().filter(|(to, _)| *to == node(1)) {
+                for (_, message) in bench.say(node(1), message) {
                     client.handle(now, Input::Message { from: PEER, host: Host(0), message });
                 }
             }
