@@ -115,7 +115,7 @@ scenario charges one, which may be part of the longer pauses and first tokens. I
 ### With faults it collapsed
 
 The same faults as above, to machines of us-west and asia. **No token was wrong, missing or repeated, but 5,113
-promises of time, notice and admission were broken, and this is not fixed.** The pause took an eighth of the peers
+promises of time, notice and admission were broken, at that commit.** The pause took an eighth of the peers
 away for 15 s. Throughput fell from 6,000 tokens a second to 1,200, and had regained only 2,400 four minutes later.
 Some sessions never resumed. The later faults fell on a swarm that was already down, and show nothing of their own.
 
@@ -128,8 +128,7 @@ recovered within 20 s. That fits a loop, which I have read in the code but not c
 3. Short of CPU, handshakes miss their 5 s, and steps are late too. So more blocks are in doubt.
 
 Hundreds of clients to a machine is the lab's doing, but a busy gateway is much the same. The simulator charges a
-handshake no CPU, and cannot show this. What to try: a bound on a process's dials in flight, a back-off for each peer,
-and a call that widens by steps. Then the same run again.
+handshake no CPU, and cannot show this. `strain.md` has what it turned out to be, and the next run is below.
 
 ### Two stress scenarios
 
@@ -146,3 +145,28 @@ Unchanged, at 0bce2f2, on eleven such machines in one site, with all delays emul
 
 The flash crowd alone set off the same collapse, with 128,000 connections on one machine. Throughput fell from 6,000
 tokens a second to 140, and was back at 2,200 when the run ended.
+
+## The main job on sixteen machines in four sites, with faults
+
+Twelve machines of 5 to 7 virtual cores for the peers, and four of 6 for the clients, with the scenario's round trips between
+the sites. As before, `capacity_stalls` was set, and `refused_max` to 0.3. One clock was set an hour ahead and one a day back.
+At aa19c02, one run. **No token was wrong, missing or repeated**, and nothing collapsed.
+
+| at | fault | waits of over 5 s, and over 10 | promises broken |
+| --- | --- | --- | --- |
+| 126 s | two machines, with a sixth of the peers, paused for 15 s | 239, 9 | 0 |
+| 166 s | one, with a tenth, without power for 30 s | 81, 0 | 0 |
+| 216 s | asia cut off for 30 s | 517, 494; the longest 75 s | **235, 39 and 408** of promises 3, 4 and 5 |
+| 276 s | 2% of packets lost for 30 s | while asia was still recovering | none outside asia |
+
+**Asia cannot carry its own sessions.** It has a quarter of the clients and 15% of the peers, with 15 Gbit/s of uplink in all.
+Its 518 sessions each need about 350 rows of 16 KB replayed through twelve hops, and copied back: 18 s for the replays alone,
+and 36 with the copies. So the simulator too has 492 waits of over 10 s at such a cut, and it showed three more things.
+
+- Each grant turned a session's notice back to `repairing`, until those spells passed 10 s. Fixed in 4f24433: 13 violations became 0.
+- **Promise 5 breaks at the heal** (157 simulated). A newcomer anywhere that asked a second before it, and has its first token a second
+  after, has passed every session that still starves in asia. Only having none left by then would keep it.
+- All the replays crawl together, where by the arithmetic half could be done in 18 s. Serving them in order of rank was not tried.
+
+On the machines, each session had also been dialing every holder beyond the cut. At the heal they all got through, and
+asia's clients had 91,000 connections. 4f24433 probes with one silent holder a block.

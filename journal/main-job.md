@@ -3,9 +3,19 @@
 `relay lab run scenarios/lanternfish.toml --out DIR [--simulate] --set seed=N`. The idle chain is 293.0 ms, so the
 targets are 322 ms for `pace_p50` and 396 for `pace_p99`; `first_token_p99` is to be 8 s at most, and `pause_p99` 5 s.
 
-## Simulated, at 0bce2f2
+## Simulated, at a94a049
 
 No promise was broken and nobody was refused. Most tuning was done on seeds 1 to 4.
+
+| seed, with `tail_s = 450` | `pace_p50` | `pace_p99` | `pause_p99` | `first_token_p99` |
+| --- | --- | --- | --- | --- |
+| 1 | 308 | 350 | 2,564 | 6,583 |
+| 2 | 303 | 341 | 2,651 | 7,456 |
+| 3 | 306 | 344 | 2,992 | 6,387 |
+
+First tokens are 0.2 to 1.1 s later than at 0bce2f2, below. I suspect `small-swarms.md`'s change to the line of prompts, but did not separate it.
+
+## Simulated, at 0bce2f2
 
 | seed | `pace_p50` | `pace_p99` | `pause_p99` | `first_token_p99` |
 | --- | --- | --- | --- | --- |
@@ -33,6 +43,20 @@ has not been run, nor the baseline in turn with these commits.
 
 Pace is within 6% of the simulator's. Pauses are a fifth to a third longer, as nodes that run late keep fewer standbys
 (`strain.md`). About 15% of the CPU was idle, which is little slack: see the herd in `recovery.md`.
+
+## In turn with the baseline, at 5a3371d
+
+On a slower machine: the baseline's tokens cost 36% more CPU than below. **All three runs collapsed**, since the ring outran
+its clients (`strain.md`). Every token was exact. None of its scores count.
+
+| seed | | `pace_p50` | `pace_p99` | `pause_p99` | tokens/s | violations | `late_p99_ms` | CPU a token |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | baseline | 1,912 | 4,012 | 13,511 | 1,295 | 521 | 2.9 | 18.7 ms |
+| | 5a3371d | 403 | 3,652 | 191,555 | 3,540 | 5,352 | 19,399 | 9.5 ms |
+| 2 | baseline | 1,647 | 3,417 | 39,734 | 1,225 | 1,885 | 2.2 | 18.7 ms |
+| | 5a3371d | 412 | 3,873 | 204,642 | 3,474 | 4,776 | 15,991 | 9.2 ms |
+| 3 | baseline | 1,513 | 2,885 | 13,327 | 1,217 | 909 | 1.8 | 18.6 ms |
+| | 5a3371d | 406 | 8,945 | 179,956 | 4,526 | 4,819 | 11,796 | 7.9 ms |
 
 ## In turn with the baseline, at 09e2067
 

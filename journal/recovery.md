@@ -33,33 +33,32 @@ comes sooner. Without races and alarms `pause_p99` is 3.4 s against 2.4.
 
 ## Where this stands, simulated
 
-At 0bce2f2, seeds 1, 2 and 3. Multiples are of the idle chain, and misses are in bold. No run broke a promise.
+At a94a049, seeds 1, 2 and 3. Multiples are of the idle chain, and misses are in bold. No run broke a promise.
 
 | scenario | target | seed 1 | 2 | 3 |
 | --- | --- | --- | --- | --- |
-| lanternfish | `pause_p99` 2.5 s | 2.4 | 2.4 | 2.2 |
-| the same, `tail_s = 450` | | **2.6** | 2.5 | **2.9** |
-| herd | `pause_p99` 5 s | 3.9 | 3.5 | 3.3 |
-| | `pace_p99` 1.6x | **1.63** | 1.46 | 1.33 |
-| stragglers | `pace_p99` 1.6x | 1.52 | **1.65** | 1.39 |
-| long-prompts | `pause_p99` 5 s | **5.9** | 4.4 | 3.8 |
-| overload | `pace_p99` 2x | **2.02** | **2.18** | **2.06** |
-| | 8,000 tokens/s | 8,030 | 8,411 | 8,284 |
-| holes | `hole_max` 30 s | 14.8 | 16.5 | 15.6 |
+| lanternfish | `pause_p99` 2.5 s | 2.3 | **2.6** | 2.5 |
+| the same, `tail_s = 450` | | **2.6** | **2.7** | **3.0** |
+| herd | `pause_p99` 5 s | 3.1 | 4.1 | 3.5 |
+| | `pace_p99` 1.6x | 1.50 | 1.39 | 1.32 |
+| stragglers | `pace_p99` 1.6x | 1.52 | 1.60 | 1.40 |
+| long-prompts | `pause_p99` 5 s | **5.05** | 4.0 | **5.05** |
+| overload | `pace_p99` 2x | **2.13** | **2.22** | **2.09** |
+| | 8,000 tokens/s | 8,169 | 8,534 | 8,333 |
+| holes | `hole_max` 30 s | 14.8 | 16.0 | 15.0 |
 | partitions, return | no promise broken | kept | kept | kept |
-| soak (seed 2 at 25a713a) | `pace_p99` late, against early | +2% | 0% | -1% |
-| | a mean peer's cache, rows and tables | +1% | +1% | +1% |
+| soak | `pace_p99` late, against early | 0% | -3% | -2% |
+| | a mean peer's cache, rows and tables | within 1% | within 1% | within 2% |
 
-At 6f6255e, 17 of those runs were repeated and broke no promise. Herd then gave 1.42, 1.36 and 1.28x, stragglers 1.49 and
-1.45x, and long prompts 4.5, 3.5 and 2.8 s. That commit does little in the simulator, so read the difference as the
-scatter between like runs.
+Like runs scatter widely. With almost the same code, herd's first seed has given 1.42 to 1.63x, and long prompts' 4.5 to 5.9 s.
 
-In the soak, mean clients hold up to 14% less late than early, and the fullest node's figures move by up to 16% either
-way. In the herd, sessions that lost no peer have a `pace_p50` of 324 to 346 ms, against 298 to 303 on an ordinary day.
-So they do not quite keep their pace: the peers that remain are fuller.
+In the soak, mean clients hold up to **15%** less late than early, and the fullest node's figures move by up to **23%**, either
+way. In the herd, at 0bce2f2, sessions that lost no peer had a `pace_p50` of 324 to 346 ms, against 298 to 303 on an ordinary day.
+So they do not quite keep their pace: the peers that remain are fuller. In `partitions.toml` the longest pauses are 12 to 15 s,
+which that scenario excuses as waits for capacity, or which follow a second loss.
 
-`relay lab fuzz --seeds 0..100000` fails one seed at both commits, 76280, on an untrue `no_holder`. That mode excuses waits of over
-10 s and holes that are told late, which its worlds can force; `reasons.md` has the count without the excuse, and the fix.
+`relay lab fuzz --seeds 0..100000` fails no seed. That mode excuses waits of over
+10 s and holes that are told late, which its worlds can force; `reasons.md` has the count without the excuse.
 
 ## Where this stands, as processes
 
