@@ -51,7 +51,9 @@ No socket option turns that off, so [the guide](../docs/OPERATING.md) gives the 
 
 **What was left.** The crash moves some fifteen sessions to two holders with 50 Mbit/s each. The longest pause was
 8.5 s simulated, and 7.5, 13.9 and 14.8 s in the three runs above: two broke the promise. Replays were granted and then
-refused again. A cause of that was fixed later, but the machines could not be had again, so this run has not been repeated.
+refused again. At a94a049 three more runs, on machines of two cores, **kept every promise**: the longest pauses were 5.4, 8.9 and
+4.7 s (simulated 6.9), and the mean gaps 436, 439 and 441 ms (436). The slowest first tokens took 10 to 13.5 s against the
+simulator's 6.5, which I have not explained.
 
 ## Clocks
 
@@ -168,5 +170,22 @@ and 36 with the copies. So the simulator too has 492 waits of over 10 s at such 
   after, has passed every session that still starves in asia. Only having none left by then would keep it.
 - All the replays crawl together, where by the arithmetic half could be done in 18 s. Serving them in order of rank was not tried.
 
-On the machines, each session had also been dialing every holder beyond the cut. At the heal they all got through, and
-asia's clients had 91,000 connections. 4f24433 probes with one silent holder a block.
+At the heal, asia's clients had 100,000 connections. I took that for dials to every holder beyond the cut getting through at
+once, so 4f24433 probes with one silent holder a block. **That was not it, or not all:** the next run had 94,000.
+
+### Again, at a94a049
+
+The same machines and faults, one run. **It still breaks promises: 66, 16 and 356**, all for asia's clients and from the cut on.
+Of the 356, 345 name a newcomer elsewhere that asked in the last 4 s of the cut. Asia's sessions waited up to 73 s, where the
+simulator's wait 40, and a minute after the heal had half their former pace. Their machine ran 70 ms late, against 999 before.
+The pause and the loss of power again broke nothing. Before the first fault the swarm gave 6,000 tokens a second, against 6,600 simulated.
+
+| machines | cores | busy | stolen | the lab's memory, GB | `late_p99_ms` |
+| --- | --- | --- | --- | --- | --- |
+| us-east's peers | 5 | 3.7, 3.6, 3.5, 3.6 | 0.1 to 0.4 | 2.7 to 3.1 | 12, 10, 18, 16 |
+| us-west's | 7 | 4.3, 3.7 | 0.4 | 3.3, 3.2 | 7, 5 |
+| europe's | 6 | 3.1, 3.6, 3.8, 2.9 | 0.1 to 1.5 | 2.7 to 3.0 | 3, 2, 8, 10 |
+| asia's | 5 | 2.1, 2.3 | 0.1, 0.5 | 1.9 | 9, 15 |
+| the four sites' clients | 6 | 2.9, 1.9, 2.2, 3.3 | 0.1 to 0.2 | 1.8 to 3.3 | 3, 1, 1, 70 |
+
+The run at three times the size has not been made.
