@@ -213,3 +213,30 @@ were exact and in order, no session failed, and no wait broke the 10 s. **None o
   the session's three tokens in that time. Its lost chain had three hops and the other four, so it had probably run ahead,
   which VERIFIED allows. The record cannot prove that.
 - 1 to 7 and 9 stayed away.
+
+## The eighth round
+
+One run of the same audit, unchanged, at `f0f8276`, the round's last fix. The binary's SHA-256 began `9e62c6fefa22` before
+and after. **It passes**: all 22 checks hold, and all 23 forgeries were caught. Of 2,234 sessions, 113 verified, 1,658
+finished; 254 were refused or ran out of patience in a hole, and the rest hung up or lost their gateway. All 69,558 tokens
+were exact and in order. The longest wait that counts against the 10 s was 6.8 s.
+
+The machine was far quieter than in the last three rounds: the load average fell from 4 to 1 on 32 cores, and the audit's
+clock was at most 0.05 s late. 8 and 10 are races, and 8 has missed a run before, so one run does not show that they are fixed.
+
+- **8 is gone in this run.** Nobody was told `capacity` or `busy` after the gateway's cut. README still lists it as a limit.
+- **10 is gone in this run.** In none of the 100 sessions that told of a witness did a peer have a part in both chains. So
+  VERIFIED's exception was not seen either. The check still allows none, and is stricter than the promise.
+- **11 is gone in this run.** 24 verified sessions were open when a block was left with one holder, and the last token came
+  2.5 s later. That is within VERIFIED's new 3 s, but was read from the record: the check still allows 5.
+- 1 to 7 and 9 stayed away.
+
+The documents have gained promises that are **not checked here**:
+
+- A session waits 4 s before both chains start anew, and uses nothing that was computed before (VERIFIED).
+- A gateway that has been short of CPU for 16 s refuses with `busy` (GATEWAY), and a client that is short of it says
+  `capacity` for all blocks (INTERFACE). No act starves a client of CPU, and no such stall came. Outside the times when
+  holders are few, `reasons_are_true` would call either untrue.
+- Rows that are asked for again go behind prompts and replays; a connection may have 64 KiB unread besides the shared limit
+  (SECURITY).
+- What a fresh clone needs, and how long it takes (README); the recipes, and one history for one seed (CHANGING).
