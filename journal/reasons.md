@@ -45,7 +45,7 @@ whose answers all come 3 s late would then say `no_holder` of a sound swarm, whi
 - **The time in a cut counted as time of replay.** A replay is called `capacity` once the wait is 7 s old, so after a cut
   of 8 s any replay of over 2 s was. That fits the audit's seventh round, whose notices came 2.0 s after a whole route, or
   with a chain that started afresh. The 7 s now count from the end of the cut or hole. And for 5 s after a cut, one full
-  holder proves nothing while others are still silent. A simulation test holds the first; the audit is to show the rest.
+  holder proves nothing while others are still silent. A simulation test holds the first; the audit's eighth round saw neither.
 - **A holder was called 0.4 s before the verdict** (seed 76280). The last holders that the client knew had left, and its
   question about their blocks waited a second for its turn. The first question about missing blocks now goes at once,
   and a holder that is heard of late gets up to 0.4 s more.

@@ -1,6 +1,6 @@
 //! How many strangers a session may call at once.
 //!
-//! Each is a handshake, which costs as much CPU as a hundred messages, and the sessions of a lost peer all search at
+//! Each is a handshake, which costs far more CPU than a message, and the sessions of a lost peer all search at
 //! the same moment. So a search widens by rounds, for as long as it has found nothing and its client keeps up.
 
 use std::time::Duration;

@@ -1,6 +1,6 @@
 //! Keeping a new session from starting while its client cannot keep up with those that it has.
 //!
-//! Opening a chain costs dozens of dials, far more than a minute of its tokens. A machine that is behind and lets
+//! Opening a chain costs a dozen dials or more, and then a prompt. A machine that is behind and lets
 //! newcomers in falls further behind, until healthy peers look dead to every session on it.
 
 use std::time::Duration;
@@ -11,7 +11,7 @@ use super::Session;
 use crate::client::Shared;
 use crate::*;
 
-/// The wait before the first look again. Each further one is about as long as all before it, and a matter of chance,
+/// The bounds of a wait before it looks again. Each is about as long as all before it, and a matter of chance,
 /// or all who wait would start together.
 const SHORTEST_HOLD: Duration = Duration::from_millis(300);
 const LONGEST_HOLD: Duration = Duration::from_secs(2);
