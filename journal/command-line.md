@@ -15,8 +15,10 @@ The plain protocol (every hop through the client) was taken at 0523765, on 32 AM
 | plain, a peer is killed halfway | 3.29 (2.77 to 3.52) | 2.76 (2.22 to 2.92) | 211 |
 | ring, nothing fails | 1.89 (1.72 to 2.24) | 2.00 (1.82 to 2.34) | 3.9 |
 | ring, a peer is killed halfway | 2.17 (1.72 to 2.58) | 2.28 (1.72 to 2.70) | 68 (9 to 72) |
+| at f0f8276 on 32 idle cores, nothing fails | 1.15 (1.04 to 1.33) | 1.16 (1.02 to 1.36) | 4.1 |
+| the same, a peer is killed halfway | 1.43 (1.25 to 1.82) | 1.32 (1.26 to 1.68) | 67 (66 to 70) |
 
-The largest idle peer holds 12.8 MB when plain and 17.3 in a ring, against a target of 30.
+The largest idle peer holds 12.8 MB when plain and 17.3 in a ring (19.1 at f0f8276), against a target of 30.
 At a load average of 90, an earlier plain commit took 5.0 ms and 4.5 ms of CPU a token, so compare only runs on a
 like machine. That commit paused 13 ms for the kill; why it later took 211 ms has not been traced.
 
