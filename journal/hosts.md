@@ -148,6 +148,9 @@ Unchanged, at 0bce2f2, on eleven such machines in one site, with all delays emul
 The flash crowd alone set off the same collapse, with 128,000 connections on one machine. Throughput fell from 6,000
 tokens a second to 140, and was back at 2,200 when the run ended.
 
+**At f0f8276 the same run kept every promise** (`strain.md`). It gave 6,220 tokens a second at 529 / 855 ms, with a `pause_p99` of
+5.5 s, and refused 77%. It kept 58 of the 88 cores busy, and timers ran 43 ms late, so those scores do not count.
+
 ## The main job on sixteen machines in four sites, with faults
 
 Twelve machines of 5 to 7 virtual cores for the peers, and four of 6 for the clients, with the scenario's round trips between

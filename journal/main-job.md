@@ -15,6 +15,29 @@ No promise was broken and nobody was refused. Most tuning was done on seeds 1 to
 
 First tokens are 0.2 to 1.1 s later than at 0bce2f2, below. I suspect `small-swarms.md`'s change to the line of prompts, but did not separate it.
 
+## As 700 processes, in turn with the baseline, at a94a049
+
+On an otherwise idle machine with 32 virtual cores of an AMD EPYC. Every token was exact. Misses are in bold.
+
+| seed | | `pace_p50` | `pace_p99` | `pause_p99` | `first_token_p99` | tokens/s | violations | `late_p99_ms` | CPU a token | memory |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | baseline | 1,884 | 4,298 | 15,621 | 25,784 | 1,242 | 1,308 | 0.7 | 14.1 ms | 22 GB |
+| | a94a049 | **328** | 374 | 3,189 | **8,443** | 6,185 | 0 | **5.9** | 5.3 ms | 34 GB |
+| 2 | baseline | 1,631 | 3,200 | 29,314 | 21,570 | 1,198 | 1,015 | 0.6 | 13.3 ms | 22 GB |
+| | a94a049 | **332** | 380 | 4,326 | **8,307** | 6,187 | 0 | **9.0** | 5.4 ms | 33 GB |
+| 3 | baseline | 1,383 | 2,969 | 7,840 | 22,604 | 1,229 | 457 | 0.6 | 13.4 ms | 22 GB |
+| | a94a049 | **329** | 379 | 4,932 | 7,897 | 6,137 | 0 | **7.7** | 5.3 ms | 30 GB |
+
+The median `pace_p99` falls from 3,200 to 379 ms, which is 1.29 times the idle chain. **Timers ran over 5 ms late, so by the
+lab's rule these scores do not count**, though the promises do. With the same tail the simulator gives 308 / 346, 305 / 344 and
+305 / 339: `pace_p50` is 6 to 9% apart, and `pace_p99` 8 to 12%.
+
+The misses have one likely cause. A token is some 21 messages, and each wakes a process whose memory has gone cold (`cpu.md`). That comes
+to about 30 of the 32 cores, and a token waits on 22 timers that are each a millisecond late. Clients that late also keep fewer
+standbys, so pauses are longer. Neither another allocator, nor larger pieces, nor another way of sharing out the CPU changed that
+(`cpu.md`, `strain.md`). Two runs on a quieter host, below, met every target. This machine was no slower than usual, so these runs
+do not show that the collapse at 5a3371d is cured; `strain.md` has the smaller experiment that suggests it.
+
 ## Simulated, at 0bce2f2
 
 | seed | `pace_p50` | `pace_p99` | `pause_p99` | `first_token_p99` |
@@ -34,7 +57,7 @@ At 794a396 the first three rows were 319 to 322, 373 to 377, 4.7 s and 5.4 to 5.
 
 One run, seed 1, with `--settle-s 40`, on an otherwise idle machine with 32 virtual cores. It is the first whose scores
 count, and it meets every target. The second row is seed 2 at 6f6255e, with `--settle-s 35` and `tail_s = 60`. Seed 3
-has not been run, nor the baseline in turn with these commits.
+was not run.
 
 | `pace_p50` | `pace_p99` | `pause_p99` | `first_token_p99` | tokens/s | violations | `late_p99_ms` | CPU a token | memory |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |

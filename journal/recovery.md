@@ -62,8 +62,26 @@ which that scenario excuses as waits for capacity, or which follow a second loss
 
 ## Where this stands, as processes
 
-One run each. Every token was exact and in order. **Promises of time and notice break once clients run short of CPU**,
-which the simulator cannot show: a session that has lost peers dials many more, and each dial is a handshake.
+One run each. Every token was exact and in order.
+
+| scenario | at | machine | `late_p99_ms` | violations | p50 / `pace_p99` | `pause_p99` |
+| --- | --- | --- | --- | --- | --- | --- |
+| lanternfish, seeds 1 to 3 | a94a049 | 32 cores | 5.9 to 9.0 | 0 | 328 to 332 / 374 to 380 | 3.2 to 4.9 s |
+| herd | f0f8276 | 32 cores | 8.4 | 0 | 356 / 431 | 5.3 s |
+| stragglers | f0f8276 | 32 cores | 7.2 | 0 | 369 / 459 | 3.4 s |
+| long-prompts | f0f8276 | 32 cores | 4.7 | 0 | 281 / 330 | 5.0 s |
+| overload | f0f8276 | 11 of 8 cores | 43 | 0 | 529 / 855 | 5.5 s |
+| the same | f0f8276 | 32 cores | 4,456 | **4,499** | 796 / 4,954 | 153 s |
+| holes | a94a049 | 8 cores | 4.1 | 0 | 435 / 532 | |
+| partitions | f0f8276 | 32 cores | 2.9 | 0 | 344 / 449 | 6.8 s |
+| return | a94a049 | 8 cores | 0.2 | 0 | | |
+
+**Overload does not fit 32 cores, and breaks the promises of time and notice there.** The main job's 6,400 tokens a second take
+30 of them; the flash crowd asks for 8,000 and for 100 newcomers a second, and took 58 where it had them. `strain.md` has how it fails.
+
+### Before
+
+Promises of time and notice broke whenever clients ran short of CPU, which the simulator cannot show.
 
 | scenario | at | machine | `late_p99_ms` | violations | p50 / `pace_p99` | `pause_p99` |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -80,5 +98,4 @@ which the simulator cannot show: a session that has lost peers dials many more, 
 
 The causes of the two at f213c4d were changed in 0bce2f2 (`strain.md`); long-prompts was not run again. In the herd, each session
 that had lost peers asked up to 128 holders for room at once. 6f6255e asks five a block, and the herd then kept every
-promise. Overload and partitions have not been run since. If they still break, a bound on a process's dials in flight
-and a back-off for each peer are what to try (`hosts.md`).
+promise. `strain.md` has the rest.

@@ -76,7 +76,9 @@ where they share a machine. Such a peer now keeps newcomers out, but does not te
 
 ## What is left: the flash crowd on 32 cores
 
-`overload.toml` as it stands, on one machine whose host took up to a third of it. Its 8,000 tokens a second would take 38
+On the eleven machines where it had broken 10,605 promises, `overload.toml` now breaks none (`hosts.md`), and keeps 58 cores busy.
+
+It was also run on one machine of 32, whose host took up to a third of it. Its 8,000 tokens a second would take 38
 cores, at the main job's 4.7 ms each.
 
 | at | tokens/s in the surge | timers, at worst | violations of promises 3, 4 and 5 |
