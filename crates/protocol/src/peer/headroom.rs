@@ -21,10 +21,12 @@ pub(super) fn percent(own: &Own) -> u8 {
     let (span, mine) = (own.card.span, own.card.cache_positions as f32);
     let holders = own.view.serving().map(|card| &**card).filter(|card| card.span.overlaps(span));
     let supply = Supply::new(&own.config, holders.chain([&*own.card]).map(|card| (card.span, card)));
+    // Where CPU is short each try takes longer, so a repair must find room in fewer.
+    let caution = own.view.strain.thrift().powf(0.25);
     let for_block = |block: &Block| {
         let all = block.cache.max(1.0);
         let fill = 1.0 - (block.free - LOST * mine) / all;
-        let for_crowd = (USUAL * (fill / CROWDED).powi(4))
+        let for_crowd = (USUAL * caution * (fill / CROWDED).powi(4))
             .min(USUAL + MOST_FOR_OTHERS * (1.0 - (LOST + 1.0) * mine / all).max(0.0).powi(4));
         let for_largest =
             if block.holders >= HOLDERS_TO_SPARE_ONE { (100.0 * block.largest / all).ceil() } else { 0.0 };

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use super::Session;
 use super::choice::Choice;
+use super::hop::Hop;
 use super::moves::usual_token_ms;
 use crate::client::Shared;
 use crate::price::Price;
@@ -21,9 +22,11 @@ const SCRAPS: f32 = 1.35;
 /// In a full one a newcomer gives up once it has been refused this many hops.
 const MOST_REBUFFS: u32 = 12;
 /// Beyond the first few, each refusal puts its next try off by this much more.
-const FREE_REBUFFS: u32 = 8;
+pub(super) const FREE_REBUFFS: u32 = 8;
 const PAUSE_A_REBUFF: Duration = Duration::from_millis(15);
 const LONGEST_PAUSE: Duration = Duration::from_millis(600);
+/// From this many on it tries in rounds.
+const REBUFFS_BEFORE_ROUNDS: u32 = 2;
 
 impl Choice {
     /// What a token should take round these hops.
@@ -43,6 +46,13 @@ impl Session {
         let is_slow = |usual_ms: f32| choice.token_ms(shared.config.position_bytes) > SCRAPS * usual_ms;
         usual_token_ms(&shared.view).is_some_and(is_slow)
             && self.scarce_block(&shared.view, CROWDED).is_some()
+    }
+
+    /// Whether a newcomer hears all its hops out before it plans again. A new plan for each refusal would drop hops that
+    /// are still being dialed, and dial others.
+    pub(super) fn is_in_a_round(&self) -> bool {
+        let is_awaited = |hop: &Hop| !hop.is_granted;
+        self.search.rebuffs >= REBUFFS_BEFORE_ROUNDS && self.chain().any(is_awaited)
     }
 
     /// How long a newcomer waits before its next try.

@@ -24,6 +24,8 @@ pub(super) struct Delivery {
     pub delivered: u32,
     /// The epochs of the chain that was last reported.
     pub route: Vec<u32>,
+    /// When that was.
+    pub routed: Time,
     pub window: Window,
     /// Tokens that went round the ring, and that the client has yet to pick for itself.
     forwarded: Vec<Forwarded>,
@@ -63,6 +65,7 @@ impl Delivery {
         Delivery {
             delivered: 0,
             route: Vec::new(),
+            routed: now,
             window: Window::new(prompt),
             forwarded: Vec::new(),
             spent: Spent::default(),

@@ -89,7 +89,10 @@ impl Session {
             return None;
         }
         let gaps = self.gaps();
-        if gaps.is_empty() || !self.may_start(now, shared) || now < self.search.next_look {
+        if gaps.is_empty() || is_starting && self.is_in_a_round() {
+            return None;
+        }
+        if !self.may_start(now, shared) || now < self.search.next_look {
             return None;
         }
         let mut lacking = Vec::new();

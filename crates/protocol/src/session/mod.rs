@@ -232,7 +232,7 @@ impl Session {
             // Thousands may be waiting, and each waking costs what their client lacks.
             self.next_tend = until;
         } else if !self.is_whole() || self.delivery.is_overdue(now) {
-            self.next_tend = self.next_tend.min(now + TICK);
+            self.next_tend = self.next_tend.min(now + TICK + shared.view.strain.slack() / 5);
         }
     }
 

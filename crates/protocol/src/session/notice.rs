@@ -35,7 +35,7 @@ impl Session {
     pub(super) fn report(&mut self, now: Time, shared: &mut Shared, full: Option<Span>) {
         let epochs: Vec<u32> = self.chain().map(|hop| hop.key.epoch).collect();
         if self.is_whole() && epochs != self.delivery.route {
-            self.delivery.route = epochs;
+            (self.delivery.route, self.delivery.routed) = (epochs, now);
             self.emit(SessionEvent::Route(self.chain().map(|hop| (hop.peer(), hop.span)).collect()));
         }
         self.delivery.was_mended |=
@@ -151,9 +151,14 @@ impl Session {
             if is_mending { self.has_replayed_for_long(now, shared) } else { waited >= longest_step };
         let crawling = self.crawling(now).filter(|_| is_long).or_else(|| self.still_short(now, shared));
         let is_due = delivery.is_stalled() || waited >= if is_mending { NOTICE_AFTER } else { longest_step };
-        // Whatever else is amiss, the client's own machine is short of compute. Its suspects are probably only late.
-        let crawling = crawling.or(shared.view.strain.is_overwhelming().then(|| self.all_blocks()));
+        let crawling = crawling.or(self.is_own_fault(shared).then(|| self.all_blocks()));
         is_due.then(|| crawling.map_or(Stall::Repairing, Stall::Capacity))
+    }
+
+    /// Whether the client's own machine is short of compute, whatever else is amiss. Its suspects may only be late.
+    fn is_own_fault(&self, shared: &Shared) -> bool {
+        let is_rerouted = self.delivery.routed > self.delivery.waiting_since;
+        shared.view.strain.is_overwhelming() || shared.view.strain.brake() > 0.0 && !is_rerouted
     }
 
     /// The blocks of the hop that is furthest on, if a race is the only repair so far and every hop that the user knows

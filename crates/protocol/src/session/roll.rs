@@ -70,7 +70,11 @@ impl Session {
             return self.roll.called.clear();
         }
         shared.touch.check(now);
-        let unheard = self.unheard(shared, |answered| now - answered < LATELY);
+        let mut unheard = self.unheard(shared, |answered| now - answered < LATELY);
+        if shared.view.strain.is_overwhelming() {
+            // Its questions are rarer then, and slower, so a hop stands for its blocks until it is suspected.
+            unheard = unheard.into_iter().flat_map(|span| holes(span, self.granted())).collect();
+        }
         if now - std::mem::replace(&mut self.roll.kept, now) > LAPSE {
             self.roll.called.clear();
         }

@@ -6,6 +6,7 @@ use rustc_hash::FxHashMap;
 
 use super::dials::Dials;
 use crate::route::first_hole;
+use crate::time::to_ms;
 use crate::view::View;
 use crate::*;
 
@@ -31,6 +32,8 @@ pub(super) struct Search {
     /// Peers that had too much to do, and when; and how many such answers the search has had.
     swamped: FxHashMap<NodeId, Time>,
     put_off: u32,
+    /// When a repair was first turned away in this wait, and when last.
+    turned_away: Option<(Time, Time)>,
     /// Peers that it found silent itself, and when. Cards from before their end may still be going round.
     dead: FxHashMap<NodeId, Time>,
     pub silences: u32,
@@ -81,7 +84,7 @@ impl Search {
     /// A token shows that every block was held a moment ago.
     pub fn on_token(&mut self) {
         (self.lacking_since, self.herd, self.silences) = (None, 0, 0);
-        self.dials = Dials::default();
+        (self.dials, self.turned_away) = (Dials::default(), None);
     }
 
     /// Whether every block of `hole` has a holder that has answered the canvass, and no other is still awaited.
@@ -110,6 +113,7 @@ impl Search {
 
     pub fn on_refusal(&mut self, now: Time, from: NodeId, is_repair: bool) {
         self.refusals += u32::from(is_repair);
+        self.note_turning_away(now, is_repair);
         self.offers.insert(from, (Vec::new(), now));
     }
 
@@ -118,13 +122,22 @@ impl Search {
             self.on_refusal(now, from, is_needed);
         }
         self.put_off += u32::from(is_needed);
+        self.note_turning_away(now, is_needed && claim == Claim::Repair);
         self.swamped.insert(from, now);
     }
 
-    /// How long the session would wait its turn at a peer. The more often it is sent on, the longer.
+    fn note_turning_away(&mut self, now: Time, is_repair: bool) {
+        if is_repair {
+            self.turned_away.get_or_insert((now, now)).1 = now;
+        }
+    }
+
+    /// How long the session would wait its turn at a peer. The more often it is sent on, the longer, and longer
+    /// than it has already spent on that.
     pub fn wait_ms(&self, claim: Claim) -> u32 {
         let first = if claim == Claim::Repair { FIRST_WAIT_MS } else { FIRST_CHOICE_WAIT_MS };
-        let grown = (first * WAIT_GROWTH.powi(self.put_off.min(8) as i32)) as u32;
+        let spent = self.turned_away.map_or(0.0, |(first, last)| to_ms(last - first));
+        let grown = (first * WAIT_GROWTH.powi(self.put_off.min(8) as i32)).max(first + spent) as u32;
         if claim.is_standby() { STANDBY_WAIT_MS } else { grown.min(longest_wait_ms(claim)) }
     }
 

@@ -204,12 +204,17 @@ impl Session {
     }
 
     fn inquire_every(&self, now: Time, shared: &Shared, hop: &Hop) -> Option<Duration> {
+        // These questions go by the clock, so the brake would not slow them.
+        let is_spared = shared.view.strain.brake() > 0.0
+            && hop.is_filled
+            && hop.answered.is_some_and(|at| at > self.delivery.waiting_since);
         let every = match hop.role {
             Role::Resting => None,
             _ if hop.owes_since.is_some() => Some(RETRY_EVERY),
             Role::Main | Role::Filling(_) if self.delivery.lacking().is_some() => Some(2 * RETRY_EVERY),
             // A crowd's prompts take many seconds, and a strained client has better things to do than ask after them.
             Role::Main if self.delivery.delivered == 0 => Some(RETRY_EVERY + 2 * shared.view.strain.slack()),
+            Role::Main if self.delivery.is_overdue(now) && is_spared => Some(RETRY_EVERY),
             Role::Main if self.delivery.is_overdue(now) => Some(INQUIRE_EVERY),
             Role::Main | Role::Filling(_) if !hop.is_filled && !self.delivery.is_held => Some(INQUIRE_EVERY),
             Role::Standby(_) if !hop.is_warm => Some(3 * RETRY_EVERY),

@@ -132,14 +132,15 @@ impl Session {
         if now < self.delivery.window.rested && self.chain().all(|hop| hop.is_filled) {
             return Some(self.delivery.window.rested);
         }
+        // A client that wakes late has to leave its link enough to do until then.
+        let horizon = now + BULK_SLICE + shared.view.strain.slack() / 5;
         let mut more: Option<Time> = None;
         // Standbys get only what room the chain leaves.
         for is_lazy in [false, true] {
             let has_turn = |feed: &Feed| feed.next < feed.until && (feed.urgency == Urgency::Lazy) == is_lazy;
             for hop in self.hops.iter_mut().filter(|hop| has_turn(&hop.feed)) {
                 let Some(tape) = self.tapes.get(&hop.span.start) else { continue };
-                let (room, position_bytes) =
-                    (shared.outbox.room(now, now + BULK_SLICE), shared.config.position_bytes);
+                let (room, position_bytes) = (shared.outbox.room(now, horizon), shared.config.position_bytes);
                 let is_clogged = shared.outbox.clogged.contains(&hop.card.contact.id);
                 let must_yield = is_lazy && more.is_some_and(|more| more <= shared.outbox.free_at());
                 let room = if is_clogged || must_yield { 0 } else { room };
