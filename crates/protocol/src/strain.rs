@@ -76,6 +76,11 @@ impl Strain {
         from_ms(self.late_ms)
     }
 
+    /// How long it may be before it gets round to something, when that is longer than usual.
+    pub fn lag(&self) -> Duration {
+        self.slack() / 5
+    }
+
     /// How much longer an answer may take for that reason alone.
     pub fn slack(&self) -> Duration {
         from_ms(TAIL * (self.late_ms - EASY_MS).max(0.0)).min(LONGEST_SLACK)

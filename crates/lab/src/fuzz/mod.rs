@@ -33,6 +33,8 @@ pub struct Options {
     pub all_promises: bool,
     /// Have all sessions verified, and add liars to the storm.
     pub liars: bool,
+    /// See [`sim::Options::late`].
+    pub late: bool,
     /// `KEY=VALUE` settings that override each seed's random strategy.
     pub strategy: Vec<String>,
     /// See [`sim::Options::trace`].
@@ -64,9 +66,10 @@ impl Options {
     fn replay(&self, seed: u64) -> String {
         let promises = if self.all_promises { " --all-promises" } else { "" };
         let liars = if self.liars { " --liars" } else { "" };
+        let late = if self.late { " --late" } else { "" };
         let settings: String =
             self.strategy.iter().map(|setting| format!(" --strategy '{setting}'")).collect();
-        format!("relay lab fuzz --seeds {seed}{promises}{liars}{settings}")
+        format!("relay lab fuzz --seeds {seed}{promises}{liars}{late}{settings}")
     }
 }
 
@@ -95,7 +98,7 @@ pub fn trial(seed: u64, options: &Options) -> Result<Trial, ScenarioError> {
         liars::infiltrate(&mut scenario, &mut key.child("liars", 0).draws());
     }
     let run = RunOptions { strategy, settle_s: None };
-    let sim_options = sim::Options { run, seeded: false, trace: options.trace.clone() };
+    let sim_options = sim::Options { run, seeded: false, late: options.late, trace: options.trace.clone() };
 
     name_replay_on_panic(Some(options.replay(seed)));
     let history = weather(&scenario, &sim_options, key);

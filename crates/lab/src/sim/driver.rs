@@ -8,6 +8,7 @@ use relay_protocol::{Host, Input, Kind, Machine, Message, NodeId, Output, PeerEv
 use super::Ground;
 use super::dht::{Errand, Packet};
 use super::identity::Identity;
+use super::lateness::lateness;
 use super::meter::Meter;
 use super::network::{Arrival, Network, Parcel, Wake};
 use super::process::{Alarm, Payload, Process, Software, Stimulus};
@@ -74,7 +75,9 @@ impl Driver<'_> {
         let deadline = self.process.deadline().max(self.now);
         if deadline < self.process.armed {
             self.process.armed = deadline;
-            self.set_alarm(deadline, Alarm::Timer(deadline));
+            let late =
+                if self.ground.has_late_timers { lateness(self.ground.key, self.node, deadline) } else { 0 };
+            self.set_alarm(deadline + late, Alarm::Timer(deadline));
         }
     }
 

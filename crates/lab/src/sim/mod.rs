@@ -14,6 +14,7 @@ mod commands;
 mod dht;
 mod driver;
 mod identity;
+mod lateness;
 mod meter;
 mod network;
 mod process;
@@ -56,6 +57,8 @@ pub struct Options {
     pub run: RunOptions,
     /// Compute `seeded:N` in place of `hashed:N`. It takes far longer, and the times come out the same.
     pub seeded: bool,
+    /// Have each node's timers fire late, in spells.
+    pub late: bool,
     /// Nodes and sessions, named as in the history, whose messages and events are printed to stderr.
     pub trace: Vec<String>,
 }
@@ -84,6 +87,7 @@ struct Ground {
     /// Of all that the software and the network draw. The world's draws are the director's.
     key: Key,
     trace: Option<Trace>,
+    has_late_timers: bool,
     /// Whether the scored window is under way.
     is_scored: bool,
 }
@@ -109,6 +113,7 @@ impl Simulation {
             swarm,
             key,
             trace: Trace::of(&options.trace, key.0),
+            has_late_timers: options.late,
             is_scored: false,
         };
         let layout = Layout::for_peers(scenario.peers.iter().map(|class| class.count).sum());

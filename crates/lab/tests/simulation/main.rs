@@ -40,6 +40,12 @@ fn one_seed_gives_one_history_on_any_number_of_cores() {
 }
 
 #[test]
+fn every_session_outlives_storms_on_machines_that_run_late() {
+    let failures = fuzz::run(0..100, &fuzz::Options { late: true, ..fuzz::Options::default() }).unwrap();
+    assert!(failures.is_empty(), "{failures:#?}");
+}
+
+#[test]
 fn every_session_outlives_a_few_hundred_random_storms() {
     let failures = fuzz::run(0..300, &fuzz::Options::default()).unwrap();
     assert!(failures.is_empty(), "{failures:#?}");

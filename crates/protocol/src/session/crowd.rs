@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use super::Session;
 use super::choice::Choice;
-use super::hop::Hop;
 use super::moves::usual_token_ms;
 use crate::client::Shared;
 use crate::price::Price;
@@ -51,8 +50,7 @@ impl Session {
     /// Whether a newcomer hears all its hops out before it plans again. A new plan for each refusal would drop hops that
     /// are still being dialed, and dial others.
     pub(super) fn is_in_a_round(&self) -> bool {
-        let is_awaited = |hop: &Hop| !hop.is_granted;
-        self.search.rebuffs >= REBUFFS_BEFORE_ROUNDS && self.chain().any(is_awaited)
+        self.search.rebuffs >= REBUFFS_BEFORE_ROUNDS && self.chain().any(|hop| !hop.is_granted)
     }
 
     /// How long a newcomer waits before its next try.
@@ -72,7 +70,8 @@ impl Session {
 
     /// A block whose holders together have less than this `share` of their cache for newcomers.
     fn scarce_block(&self, view: &View, share: f32) -> Option<Span> {
-        let spare = view.sum_by_block(self.all_blocks(), [0.0], |card| {
+        let mut spare = vec![0.0; self.blocks.into()];
+        for card in view.serving() {
             let free = match card.free_positions {
                 _ if card.may_free_up => card.cache_positions,
                 // It may only be keeping newcomers out while it serves repairs, which soon passes.
@@ -82,9 +81,10 @@ impl Session {
                 free => free,
             };
             let room = (free as f32 - card.kept_from(Claim::New)).max(0.0);
-            [room - share * card.cache_positions as f32]
-        });
-        let block = self.all_blocks().blocks().find(|&block| spare[usize::from(block)][0] < 0.0)?;
+            let beyond_share = room - share * card.cache_positions as f32;
+            spare[card.span.indices()].iter_mut().for_each(|sum| *sum += beyond_share);
+        }
+        let block = spare.iter().position(|&sum| sum < 0.0)? as u16;
         Some(Span::new(block, block + 1))
     }
 }

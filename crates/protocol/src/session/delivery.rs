@@ -244,6 +244,7 @@ impl Session {
                 hop.feed.next += 1;
             }
         }
+        let (brake, rhythm) = (shared.view.strain.brake(), from_ms(self.delivery.rhythm_ms));
         if is_astray {
             // All that ran ahead follows from a wrong token. Nothing of it was delivered, so start the chain anew.
             self.close_where(now, shared, |_| true);
@@ -252,7 +253,7 @@ impl Session {
             self.tend_by(now);
         } else if self.path == Path::Ring
             && !self.delivery.is_held
-            && self.delivery.window.advance(now, shared, position, from_ms(self.delivery.rhythm_ms))
+            && self.delivery.window.advance(now, brake, &mut shared.dice, position, rhythm)
         {
             self.tend_by(now);
         }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::stripe::Stripe;
-use crate::client::Shared;
+use crate::client::{LATELY, Shared};
 use crate::feed::Feed;
 use crate::view::View;
 use crate::*;
@@ -186,6 +186,11 @@ impl Hop {
     /// Whether it is part of a repair, and is not known to have begun its replay.
     pub fn is_unused_repair(&self) -> bool {
         self.is_main() && self.claim == Claim::Repair && !self.is_filled && self.received == 0
+    }
+
+    /// Whether it has said how it is as recently as a hop of a waiting session does.
+    pub fn has_answered_lately(&self, now: Time) -> bool {
+        self.answered.is_some_and(|at| now - at < LATELY)
     }
 
     /// How much later than usual its next answer may be. Questions wait behind its own replay, in a line that may grow.

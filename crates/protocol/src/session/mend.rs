@@ -1,17 +1,13 @@
 //! Finding hops for the gaps in a chain.
 //!
-//! A session first trusts its view and just opens hops. When that fails, it canvasses: it asks many holders at
-//! once whether they have room, and then prefers those that said yes. Only when every holder that it asked has
-//! answered does it say that there is no room.
+//! A session first trusts its view and just opens hops. When that fails it holds a `canvass`, and then prefers those
+//! that said yes. Only when every holder that it asked has answered does it say that there is no room.
 
 use std::time::Duration;
-
-use rand::seq::SliceRandom;
 
 use super::Session;
 use super::choice::Purpose;
 use super::hop::Role;
-use super::search::longest_wait_ms;
 use crate::client::{LATELY, Shared};
 use crate::route::holes;
 use crate::view::Entry;
@@ -19,13 +15,6 @@ use crate::*;
 
 /// How often the view is looked through while some blocks have no candidate.
 const LOOK_EVERY: Duration = Duration::from_millis(200);
-const CANVASS_EVERY: Duration = Duration::from_secs(1);
-/// How many holders of each block a canvass asks, unless a session under way has found none with room.
-const CANVASSED: u16 = 5;
-const CANVASSED_IF_STRAINED: u16 = 2;
-/// A repair asks them all where there are no more than this. Each is a dial, and a herd that asked a hundred each
-/// would have no CPU left to be repaired with.
-const FEW_HOLDERS: usize = 16;
 
 impl Session {
     /// Opens hops in the chain's gaps. Returns blocks whose holders have all said that they have no room.
@@ -141,92 +130,5 @@ impl Session {
             self.open(now, shared, hop.card, hop.span, Role::Main, self.claim(purpose));
         }
         Vec::new()
-    }
-
-    /// Asks holders of the `gaps` for room, silent ones too, and asks around for more holders. Of the blocks that
-    /// are missing from the roll it calls every holder.
-    fn canvass(
-        &mut self,
-        now: Time,
-        shared: &mut Shared,
-        gaps: Vec<Span>,
-        lacking: Vec<Span>,
-        is_full: bool,
-    ) {
-        let missing = self.roll.missing();
-        let hull = |spans: &[Span]| Some(Span::new(spans.first()?.start, spans.last()?.end));
-        let Some(whole) = hull(&gaps).or(hull(&missing)) else { return };
-        let mut need = self.need(hull(&lacking).unwrap_or(whole), self.claim(Purpose::Repair));
-        if !lacking.is_empty() {
-            need.catch_up.wait_ms = longest_wait_ms(need.claim);
-        }
-        let is_new = need.claim == Claim::New;
-        let is_starving = self.delivery.starving(now).is_some();
-        let within = |spans: &[Span], card: &Card| spans.iter().any(|span| span.overlaps(card.span));
-        // A newcomer to a full swarm must cost little, so it asks only where it has found nothing.
-        let spans = if is_new && !lacking.is_empty() { &lacking } else { &gaps };
-        // Out of turn it asks nobody again, or each card that a stranger sent would cost a message to every holder.
-        let is_due = now >= self.search.next_canvass;
-        let is_strained = shared.view.strain.is_severe();
-        let is_sweeping = self.search.dials.is_unfinished();
-        let is_done = |entry: &Entry| {
-            let id = entry.card.contact.id;
-            (!is_due || is_sweeping) && self.search.has_turned_to(id)
-                || is_strained && self.search.asked.contains_key(&id)
-        };
-        let is_wanted = |entry: &&Entry| {
-            let has_left = entry.silent && entry.card.state == PeerState::Gone;
-            within(spans, &entry.card) && !has_left || within(&missing, &entry.card)
-        };
-        let mut holders: Vec<_> =
-            shared.view.entries().filter(is_wanted).map(|entry| (entry, is_done(entry))).collect();
-        holders.shuffle(&mut shared.dice);
-        holders.sort_by_key(|&(entry, is_done)| {
-            let looks_full = !entry.card.has_room(entry.card.free_positions, &need);
-            (!is_done, !entry.is_serving(), looks_full, is_strained && !entry.is_connected(now))
-        });
-        let enough = if is_strained { CANVASSED_IF_STRAINED } else { CANVASSED };
-        let are_few = !is_new && !is_strained && holders.len() <= FEW_HOLDERS;
-        let mut asked = vec![0; self.blocks.into()];
-        // One silent holder is enough to show that a cut has healed, at which moment all the dials into it get through.
-        let mut probed = vec![false; self.blocks.into()];
-        self.search.dials.begin_round(&shared.view.strain);
-        for (entry, is_done) in holders {
-            let card = &entry.card;
-            let blocks = || spans.iter().flat_map(|span| span.intersect(card.span).indices());
-            let offered =
-                self.search.offers.get(&card.contact.id).is_some_and(|(rooms, _)| !rooms.is_empty());
-            let is_asked = offered && !is_strained
-                || are_few
-                || within(&missing, card)
-                || !is_new
-                    && within(&lacking, card)
-                    && (!entry.silent || blocks().any(|block| !probed[block]))
-                || blocks().any(|block| asked[block] < enough && !(entry.silent && probed[block]));
-            // To a client that is behind, even an answer over an open connection is dear.
-            let is_free = !shared.view.strain.is_behind()
-                && (entry.is_connected(now) || self.search.was_called(card.contact.id));
-            if is_asked {
-                for block in blocks() {
-                    asked[block] += 1;
-                    probed[block] |= entry.silent;
-                }
-            }
-            if is_asked && !is_done && (is_free || self.search.dials.take(now, &shared.view.strain)) {
-                self.search.asked.entry(card.contact.id).or_insert(now.max(shared.outbox.free_at()));
-                // A waiter keeps newcomers out, which is of no use to it at a peer that it shuns.
-                let waiting = !is_new && (is_starving || is_full && !self.shunned.contains(&card.contact.id));
-                shared.outbox.send(now, &card.contact, Message::Seek { session: self.id, need, waiting });
-            }
-        }
-        if is_due {
-            self.search.next_canvass = now + CANVASS_EVERY + shared.view.strain.slack();
-        }
-        if let Some(hole) = hull(&lacking) {
-            shared.ask_abroad(now, hole);
-        }
-        self.search.canvassed = lacking;
-        let neighbours = self.chain().filter(|hop| hop.is_granted).map(|hop| hop.card.contact.clone());
-        shared.ask_about(now, hull(&missing).unwrap_or(need.span), neighbours, !missing.is_empty());
     }
 }

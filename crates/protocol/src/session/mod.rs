@@ -9,6 +9,7 @@
 //!
 //! A session trusts its peers' arithmetic. Its user talks to a `panel`, which may hold several against each other.
 
+mod canvass;
 mod chain;
 mod choice;
 mod crowd;
@@ -232,7 +233,7 @@ impl Session {
             // Thousands may be waiting, and each waking costs what their client lacks.
             self.next_tend = until;
         } else if !self.is_whole() || self.delivery.is_overdue(now) {
-            self.next_tend = self.next_tend.min(now + TICK + shared.view.strain.slack() / 5);
+            self.next_tend = self.next_tend.min(now + TICK + shared.view.strain.lag());
         }
     }
 

@@ -166,7 +166,7 @@ impl Session {
     fn late_but_sound(&self, now: Time) -> Option<Span> {
         let Delivery { waiting_since, notice, was_mended, ref route, .. } = self.delivery;
         let is_sound = |hop: &&Hop| {
-            let answers = hop.answered.is_some_and(|at| at > waiting_since && now - at < LATELY);
+            let answers = hop.has_answered_lately(now) && hop.answered > Some(waiting_since);
             let has_caught_up = hop.is_filled || hop.computed >= self.confirmed();
             route.contains(&hop.key.epoch) && has_caught_up && hop.bypass.0 <= waiting_since && answers
         };
@@ -193,7 +193,7 @@ impl Session {
         let Delivery { waiting_since, restarted, short_for: (short_for, _), .. } = self.delivery;
         let was_short = !short_for.is_zero()
             || self.search.was_turned_away() && !shared.touch.was_lost_within(now, MOST_REPAIRING);
-        let is_replaying = |hop: &&Hop| !hop.is_filled && hop.answered.is_some_and(|at| now - at < LATELY);
+        let is_replaying = |hop: &&Hop| !hop.is_filled && hop.has_answered_lately(now);
         let gap = first_hole(self.all_blocks(), self.granted()).filter(|_| self.search.was_turned_away());
         (was_short && now - waiting_since.max(restarted) >= MOST_REPAIRING + short_for)
             .then(|| gap.or_else(|| self.chain().find(is_replaying).map(|hop| hop.span)))?
@@ -204,9 +204,7 @@ impl Session {
         let is_told = matches!(self.delivery.notice, Some(Stall::Capacity(_)));
         match first_hole(self.all_blocks(), self.granted()) {
             None if now - self.delivery.relieved < RELIEF => None,
-            None if !is_told && self.chain().any(|hop| hop.answered.is_none_or(|at| now - at >= LATELY)) => {
-                None
-            }
+            None if !is_told && !self.chain().all(|hop| hop.has_answered_lately(now)) => None,
             None => {
                 let furthest = self.chain().max_by_key(|hop| hop.received);
                 self.chain().find(|hop| !hop.is_filled).or(furthest).map(|hop| hop.span)

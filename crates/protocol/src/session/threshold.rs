@@ -35,11 +35,11 @@ pub(super) enum Threshold {
 impl Session {
     /// Whether it may ask peers for hops. If not, it looks again later.
     pub(super) fn may_start(&mut self, now: Time, shared: &mut Shared) -> bool {
-        let waited = now - self.delivery.waiting_since;
+        let (is_new, waited) = (self.delivery.delivered == 0, now - self.delivery.waiting_since);
         // Only one that has waited may add to the load of a client that is braking, and the longer the more.
         let is_braking = shared.view.strain.brake() > waited.div_duration_f32(REFUSED_AFTER);
         // In a crowd it would go on to dial dozens, so it starts over once its client has caught up.
-        let is_dear = !self.delivery.is_routed() && self.search.rebuffs > FREE_REBUFFS;
+        let is_dear = is_new && !self.delivery.is_routed() && self.search.rebuffs > FREE_REBUFFS;
         if self.threshold == Threshold::Crossed && is_dear && shared.view.strain.is_overwhelming() {
             self.close_where(now, shared, |_| true);
             self.threshold = Threshold::Before(1);
@@ -47,7 +47,7 @@ impl Session {
         if let Threshold::Before(looks) = self.threshold
             && now >= self.search.next_look
         {
-            let is_behind = self.delivery.delivered == 0 && (is_braking || shared.view.strain.is_behind());
+            let is_behind = is_new && (is_braking || shared.view.strain.is_behind());
             let (threshold, hold) = match is_behind {
                 false if looks == 1 => (Threshold::Crossed, Duration::ZERO),
                 false => (Threshold::Before(looks - 1), GOOD_LOOK_EVERY),

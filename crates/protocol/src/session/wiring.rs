@@ -133,7 +133,7 @@ impl Session {
             return Some(self.delivery.window.rested);
         }
         // A client that wakes late has to leave its link enough to do until then.
-        let horizon = now + BULK_SLICE + shared.view.strain.slack() / 5;
+        let horizon = now + BULK_SLICE + shared.view.strain.lag();
         let mut more: Option<Time> = None;
         // Standbys get only what room the chain leaves.
         for is_lazy in [false, true] {

@@ -127,24 +127,6 @@ impl View {
         self.entries().filter(|entry| entry.is_serving()).map(|entry| &entry.card)
     }
 
-    /// For each block of `span`, `start` plus the `figures` of each peer that serves it.
-    pub fn sum_by_block<const N: usize>(
-        &self,
-        span: Span,
-        start: [f32; N],
-        figures: impl Fn(&Card) -> [f32; N],
-    ) -> Vec<[f32; N]> {
-        let mut sums = vec![start; span.len().into()];
-        for card in self.serving() {
-            let figures = figures(card);
-            for block in card.span.intersect(span).blocks() {
-                let sum = &mut sums[usize::from(block - span.start)];
-                sum.iter_mut().zip(figures).for_each(|(sum, figure)| *sum += figure);
-            }
-        }
-        sums
-    }
-
     pub fn footprint(&self) -> Footprint {
         Footprint::of::<(NodeId, Entry)>(self.entries.capacity())
             + Footprint::of::<Card>(self.cards_kept())

@@ -29,6 +29,9 @@ pub struct Args {
     /// Have all sessions verified, and add peers that lie
     #[arg(long)]
     liars: bool,
+    /// Have timers fire late in spells, as on machines that are short of CPU
+    #[arg(long)]
+    late: bool,
     /// Fix a design that each seed would otherwise draw; may repeat
     #[arg(long, value_name = "KEY=VALUE", env = "RELAY_STRATEGY")]
     strategy: Vec<String>,
@@ -41,10 +44,10 @@ pub struct Args {
 }
 
 pub fn run(
-    Args { seeds, all_promises, liars, strategy, trace, out }: Args,
+    Args { seeds, all_promises, liars, late, strategy, trace, out }: Args,
     output: Output,
 ) -> anyhow::Result<bool> {
-    let options = Options { all_promises, liars, strategy, trace };
+    let options = Options { all_promises, liars, late, strategy, trace };
     if let Some(dir) = out {
         keep(seeds.start, &options, &dir, output)?;
     }

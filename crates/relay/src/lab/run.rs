@@ -88,7 +88,11 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<bool> {
         return Ok(true);
     }
     let history = if args.simulate {
-        simulate(&scenario, &sim::Options { run: options, seeded: args.seeded, trace: args.trace }, progress)?
+        simulate(
+            &scenario,
+            &sim::Options { run: options, seeded: args.seeded, late: false, trace: args.trace },
+            progress,
+        )?
     } else {
         processes::run(&scenario, &options, &args.out, |status| progress(status))?
     };
