@@ -150,7 +150,9 @@ impl Session {
         let is_long =
             if is_mending { self.has_replayed_for_long(now, shared) } else { waited >= longest_step };
         let crawling = self.crawling(now).filter(|_| is_long).or_else(|| self.still_short(now, shared));
-        let is_due = delivery.is_stalled() || waited >= if is_mending { NOTICE_AFTER } else { longest_step };
+        // A client that is far behind may not get another turn in time.
+        let is_soon = is_mending || shared.view.strain.is_overwhelming();
+        let is_due = delivery.is_stalled() || waited >= if is_soon { NOTICE_AFTER } else { longest_step };
         let crawling = crawling.or(self.is_own_fault(shared).then(|| self.all_blocks()));
         is_due.then(|| crawling.map_or(Stall::Repairing, Stall::Capacity))
     }

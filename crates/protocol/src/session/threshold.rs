@@ -36,8 +36,6 @@ impl Session {
     /// Whether it may ask peers for hops. If not, it looks again later.
     pub(super) fn may_start(&mut self, now: Time, shared: &mut Shared) -> bool {
         let (is_new, waited) = (self.delivery.delivered == 0, now - self.delivery.waiting_since);
-        // Only one that has waited may add to the load of a client that is braking, and the longer the more.
-        let is_braking = shared.view.strain.brake() > waited.div_duration_f32(REFUSED_AFTER);
         // In a crowd it would go on to dial dozens, so it starts over once its client has caught up.
         let is_dear = is_new && !self.delivery.is_routed() && self.search.rebuffs > FREE_REBUFFS;
         if self.threshold == Threshold::Crossed && is_dear && shared.view.strain.is_overwhelming() {
@@ -47,6 +45,8 @@ impl Session {
         if let Threshold::Before(looks) = self.threshold
             && now >= self.search.next_look
         {
+            // The harder a client brakes, the longer a newcomer must have waited to add to its load.
+            let is_braking = shared.view.strain.brake() > waited.div_duration_f32(REFUSED_AFTER);
             let is_behind = is_new && (is_braking || shared.view.strain.is_behind());
             let (threshold, hold) = match is_behind {
                 false if looks == 1 => (Threshold::Crossed, Duration::ZERO),
