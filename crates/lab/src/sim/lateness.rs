@@ -6,7 +6,7 @@ use crate::world::{Node, nanos};
 
 const SPELL: Nanos = 8_000_000_000;
 /// The mean of each kind of spell, in seconds: on time, and beyond each of the protocol's marks.
-const MEANS_S: [f64; 6] = [0.0, 0.0, 0.002, 0.006, 0.014, 0.04];
+const MEANS_S: [f64; 7] = [0.0, 0.0, 0.002, 0.006, 0.014, 0.04, 0.1];
 
 /// How late the timer fires that `node` sets for `deadline`.
 pub(super) fn lateness(key: Key, node: Node, deadline: Nanos) -> Nanos {

@@ -41,8 +41,16 @@ fn one_seed_gives_one_history_on_any_number_of_cores() {
 
 #[test]
 fn every_session_outlives_storms_on_machines_that_run_late() {
-    let failures = fuzz::run(0..100, &fuzz::Options { late: true, ..fuzz::Options::default() }).unwrap();
-    assert!(failures.is_empty(), "{failures:#?}");
+    let options = |late, liars| fuzz::Options { late, liars, ..fuzz::Options::default() };
+    let first_token_ms = |late| {
+        let sessions = fuzz::trial(0, &options(late, false)).unwrap().history.sessions;
+        sessions.iter().filter_map(|session| session.tokens.first()).map(|token| token.ms).collect::<Vec<_>>()
+    };
+    assert_ne!(first_token_ms(true), first_token_ms(false));
+    for liars in [false, true] {
+        let failures = fuzz::run(0..60, &options(true, liars)).unwrap();
+        assert!(failures.is_empty(), "{failures:#?}");
+    }
 }
 
 #[test]

@@ -58,7 +58,10 @@ impl Session {
             shared.outbox.send(now, &contact, Message::Seek { session: self.id, need, waiting });
         }
         if now >= self.search.next_canvass {
-            self.search.next_canvass = now + CANVASS_EVERY + shared.view.strain.slack();
+            // A call may fail on a connection that was stale, so each holder gets two before a verdict.
+            let is_verdict_due = !missing.is_empty() && self.roll.unheld(now).is_none();
+            let slack = if is_verdict_due { Duration::ZERO } else { shared.view.strain.slack() };
+            self.search.next_canvass = now + CANVASS_EVERY + slack;
         }
         if let Some(hole) = hull(&lacking) {
             shared.ask_abroad(now, hole);

@@ -22,6 +22,8 @@ const ECHO: Duration = Duration::from_millis(200);
 const RELIEF: Duration = Duration::from_secs(2);
 /// But with this much of a wait put down to repairs, one that was short of room before has been so all along.
 const MOST_REPAIRING: Duration = Duration::from_millis(8500);
+/// A client that brakes harder than this is more likely to be late than its hop is to be dead.
+const HARD_BRAKE: f32 = 0.5;
 /// How long a new session goes on looking after it first finds no room.
 const REFUSAL_WAIT: Duration = Duration::from_secs(3);
 /// The same, where room is only lacking for the moment.
@@ -160,7 +162,7 @@ impl Session {
     /// Whether the client's own machine is short of compute, whatever else is amiss. Its suspects may only be late.
     fn is_own_fault(&self, shared: &Shared) -> bool {
         let is_rerouted = self.delivery.routed > self.delivery.waiting_since;
-        shared.view.strain.is_overwhelming() || shared.view.strain.brake() > 0.0 && !is_rerouted
+        shared.view.strain.is_overwhelming() || shared.view.strain.brake() > HARD_BRAKE && !is_rerouted
     }
 
     /// The blocks of the hop that is furthest on, if a race is the only repair so far and every hop that the user knows

@@ -70,12 +70,10 @@ impl Session {
             return self.roll.called.clear();
         }
         shared.touch.check(now);
-        let mut unheard = self.unheard(shared, |answered| now - answered < LATELY);
-        if shared.view.strain.is_overwhelming() {
-            // Its questions are rarer then, and slower, so a hop stands for its blocks until it is suspected.
-            unheard = unheard.into_iter().flat_map(|span| holes(span, self.granted())).collect();
-        }
-        if now - std::mem::replace(&mut self.roll.kept, now) > LAPSE {
+        // A client that is behind asks less often, and reads the answers later.
+        let lag = shared.view.strain.lag();
+        let unheard = self.unheard(shared, |answered| now - answered < LATELY + lag);
+        if now - std::mem::replace(&mut self.roll.kept, now) > LAPSE + 2 * lag {
             self.roll.called.clear();
         }
         self.roll.called.resize(self.blocks.into(), None);

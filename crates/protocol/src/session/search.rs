@@ -32,7 +32,7 @@ pub(super) struct Search {
     /// Peers that had too much to do, and when; and how many such answers the search has had.
     swamped: FxHashMap<NodeId, Time>,
     put_off: u32,
-    /// When a repair was first turned away in this wait, and when last.
+    /// When a repair was first and last turned away, in its present run of tries.
     turned_away: Option<(Time, Time)>,
     /// Peers that it found silent itself, and when. Cards from before their end may still be going round.
     dead: FxHashMap<NodeId, Time>,
@@ -128,7 +128,8 @@ impl Search {
 
     fn note_turning_away(&mut self, now: Time, is_repair: bool) {
         if is_repair {
-            self.turned_away.get_or_insert((now, now)).1 = now;
+            let run = self.turned_away.filter(|&(_, last)| now - last < ANSWER_LIFE);
+            self.turned_away = Some((run.map_or(now, |(first, _)| first), now));
         }
     }
 

@@ -211,7 +211,10 @@ impl Session {
         let every = match hop.role {
             Role::Resting => None,
             _ if hop.owes_since.is_some() => Some(RETRY_EVERY),
-            Role::Main | Role::Filling(_) if self.delivery.lacking().is_some() => Some(2 * RETRY_EVERY),
+            // Any less often, and its blocks would drop off the roll.
+            Role::Main | Role::Filling(_) if self.delivery.lacking().is_some() => {
+                return Some(2 * RETRY_EVERY);
+            }
             // A crowd's prompts take many seconds, and a strained client has better things to do than ask after them.
             Role::Main if self.delivery.delivered == 0 => Some(RETRY_EVERY + 2 * shared.view.strain.slack()),
             Role::Main if self.delivery.is_overdue(now) && is_spared => Some(RETRY_EVERY),
