@@ -126,6 +126,10 @@ def thin_load(truth):
     truth.record.all("act")[0]["open"] = 7
 
 
+def no_lone_holder(truth):
+    truth.lone.clear()
+
+
 FORGERIES = [
     (wrong_token, promises.exact),
     (wrong_digest, promises.exact),
@@ -150,6 +154,7 @@ FORGERIES = [
     (ghost, promises.status_forgets_the_dead),
     (failed_probe, promises.probes_hold),
     (thin_load, promises.audit_was_whole),
+    (no_lone_holder, promises.audit_was_whole),
 ]
 
 

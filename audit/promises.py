@@ -278,6 +278,7 @@ def probes_hold(truth):
 
 
 def audit_was_whole(truth):
+    """A check that had nothing to look at would hold, and say nothing."""
     for act in truth.record.all("act"):
         if act["open"] < FULL_LOAD or act["peers"] < 100:
             yield act, f"{act['name']} began with {act['open']} sessions and {act['peers']} peers"
@@ -285,6 +286,20 @@ def audit_was_whole(truth):
     for since, _ in truth.holes[1:2] + truth.lone:
         if not any(s["t"] < since < truth.ended(s) for s in verified):
             yield {"type": "hole", "t": since}, "no verified session met it"
+    needed = {
+        "block without a holder": truth.holes[1:],
+        "block left with one holder": truth.lone,
+        "stall for capacity": [s for s in truth.sessions if not s["verify"] and spells_under(truth, s, "capacity")],
+        "witness": [s for s in verified if events(s, "witness")],
+        "peer that was told to leave": [line for line in truth.record.all("node") if line["state"] == "leaving"],
+        "return on an old disk": [line for line in truth.record.all("identity") if line["disk"] == "old"],
+        "return on an empty disk": [line for line in truth.record.all("identity") if line["disk"] == "empty"],
+        "peer listed by status under load": [line for line in truth.record.all("status") if line["listed"]],
+        "probe": truth.record.all("probe"),
+    }
+    for what, found in needed.items():
+        if not found:
+            yield truth.record.all("rest")[0], f"the record has no {what}"
 
 
 CHECKS = [

@@ -30,7 +30,7 @@ asked every 5 s.
 Afterwards `probes.py` tries 36 things that need no load, on a few nodes on loopback.
 
 What was true comes from the faults dealt and the peers' `serving` events, never from what clients believe.
-To show that the checks can fail, each run ends by forging its own record in 23 ways, at least one a check.
+To show that the checks can fail, each run ends by forging its own record in 24 ways, at least one a check.
 A forgery that goes unnoticed fails the run.
 
 ## The promises
@@ -240,3 +240,31 @@ The documents have gained promises that are **not checked here**:
 - Rows that are asked for again go behind prompts and replays; a connection may have 64 KiB unread besides the shared limit
   (SECURITY).
 - What a fresh clone needs, and how long it takes (README); the recipes, and one history for one seed (CHANGING).
+
+## The ninth round
+
+`audit_was_whole` now also fails if a check had nothing to look at: no hole, lone holder, `capacity` stall, witness, leaver,
+old or empty disk, answer from `status`, or probe. It has one more forgery. Faults, load, limits and seed are as they were.
+
+One run at `cef64d8`, the round's last fix. The binary's SHA-256 began `fb3d909e33ac` before and after. **It passes**: all 22
+checks hold, and all 24 forgeries were caught. Nodes were killed 109 times, cut off 17, paused 14 and told to leave 4. Of 2,438
+sessions, 127 verified, 1,852 finished; 240 were refused, 13 ran out of patience in a hole, and the rest hung up or lost their
+gateway. All 77,585 tokens were exact and in order. The longest wait that counts against the 10 s was 6.6 s.
+
+It had 14 of 32 cores, beside other work. The machine's host took 26% of the CPU time on average, and 55% in the worst 10 s.
+The audit's clock was at most 0.29 s late.
+
+- **1 to 11 stayed away.** 24 verified sessions were open when a block was left with one holder, and the last token came 1.9 s later.
+- **`busy` and `capacity` outlast a shortage**, within the 10 s that `reasons_are_true` allows. For 6.2 s after act 4's holders
+  had returned, 81 requests were refused as `busy`, though every block had at least 18 holders. Old sessions going first may explain
+  that. As acts 4 and 5 ended, 7 `capacity` stalls named blocks with 18 to 26 holders; each had a token within 2.3 s. The record
+  cannot show whether those holders were short of compute.
+
+All that was listed above as not checked is still so. In particular, a node that returns is held only to exact tokens and its
+identity: `seeded` has no weights on disk to catch up on. README has gained claims that are **not checked here** either:
+
+- A client that wakes late slows its sessions and refuses new ones, and one far short of CPU still gives exact tokens. No act
+  starves a client of CPU, and no stall named all blocks. So this run shows that the round's fixes for that broke nothing
+  here, and not that they work.
+- The figures for the scenarios of faults, for the main job as processes and beside Petals; the limits of a region that is cut
+  off, and of a swarm of 70 peers.
