@@ -16,6 +16,8 @@ const SEVERE_MS: f32 = 4.0;
 const SATURATED_MS: f32 = 8.0;
 /// Sessions then slow down, and by this they go as slowly as they will.
 const OVERWHELMING_MS: f32 = 20.0;
+/// Beyond this, many wakings are later than is counted, and answers later than any slack allows for.
+const DROWNING_MS: f32 = 60.0;
 /// One stall of the machine must not count for long.
 const MOST_COUNTED_MS: f32 = 100.0;
 const WAKINGS_AVERAGED: f32 = 24.0;
@@ -61,6 +63,11 @@ impl Strain {
         ((self.late_ms - SATURATED_MS) / (OVERWHELMING_MS - SATURATED_MS)).clamp(0.0, 1.0)
     }
 
+    /// The same, unless it has just woken on time. For one that seldom wakes, the mean is slow to show a recovery.
+    pub fn present_brake(&self) -> f32 {
+        if self.last_ms > SEVERE_MS { self.brake() } else { 0.0 }
+    }
+
     /// Whether it has for some time been so far behind that it should take on nothing new.
     pub fn is_overwhelming(&self) -> bool {
         self.late_ms > OVERWHELMING_MS
@@ -69,6 +76,11 @@ impl Strain {
     /// The same, or it is so at this moment. A burst of dials shows here long before it does in the mean.
     pub fn is_behind(&self) -> bool {
         self.is_overwhelming() || self.last_ms > OVERWHELMING_MS
+    }
+
+    /// Whether it is so far behind that it can hardly tell a dead peer from a live one, and its dials time out.
+    pub fn is_drowning(&self) -> bool {
+        self.late_ms > DROWNING_MS
     }
 
     /// How late it usually wakes.

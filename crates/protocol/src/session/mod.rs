@@ -57,6 +57,9 @@ use crate::*;
 /// How often a session that is not flowing is looked after, and one that is.
 const TICK: Duration = Duration::from_millis(100);
 const LONGEST_TICK: Duration = Duration::from_secs(3);
+/// How often a client that is drowning asks after hops, judges them and replaces them. In between, a session that
+/// waits costs it nothing, so it catches up.
+const DROWNING_TICK: Duration = Duration::from_secs(5);
 
 pub(crate) struct Session {
     id: SessionId,
@@ -90,6 +93,8 @@ pub(crate) struct Session {
     false_alarms: u32,
     next_renewal: Time,
     tended: Time,
+    /// When its hops were last judged.
+    last_effort: Time,
     next_tend: Time,
     /// When it next has something to do, unless something happens first.
     due: Time,
@@ -130,6 +135,7 @@ impl Session {
             false_alarms: 0,
             next_renewal: now,
             tended: now,
+            last_effort: now,
             next_tend: now,
             due: now,
             is_over: false,
@@ -211,10 +217,16 @@ impl Session {
 
     fn tend(&mut self, now: Time, shared: &mut Shared) {
         self.tended = now;
-        self.judge_silence(now, shared);
+        let makes_effort = !shared.view.strain.is_drowning() || now - self.last_effort >= DROWNING_TICK;
+        if makes_effort {
+            self.last_effort = now;
+            self.judge_silence(now, shared);
+        } else {
+            self.roll = Roll::default();
+        }
         self.time_hops(now, shared);
         self.take_detours(now, shared);
-        let full = self.mend(now, shared);
+        let full = if makes_effort || self.delivery.delivered == 0 { self.mend(now, shared) } else { None };
         self.plan_detours(now, shared);
         self.fit_tapes(shared);
         self.report(now, shared, full);

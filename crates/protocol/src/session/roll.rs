@@ -65,7 +65,8 @@ impl Session {
     pub(super) fn keep_roll(&mut self, now: Time, shared: &mut Shared, lacking: &[Span]) {
         let is_new = self.delivery.delivered == 0;
         let since = if is_new { self.search.lacking_since } else { Some(self.delivery.waiting_since) };
-        if self.delivery.alarm().is_none() || since.is_none_or(|since| now - since < LATELY) {
+        let can_tell = self.delivery.alarm().is_some() && !shared.view.strain.is_drowning();
+        if !can_tell || since.is_none_or(|since| now - since < LATELY) {
             self.roll.excused = Duration::ZERO;
             return self.roll.called.clear();
         }

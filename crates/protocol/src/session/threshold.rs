@@ -46,7 +46,7 @@ impl Session {
             && now >= self.search.next_look
         {
             // The harder a client brakes, the longer a newcomer must have waited to add to its load.
-            let is_braking = shared.view.strain.brake() > waited.div_duration_f32(REFUSED_AFTER);
+            let is_braking = shared.view.strain.present_brake() > waited.div_duration_f32(REFUSED_AFTER);
             let is_behind = is_new && (is_braking || shared.view.strain.is_behind());
             let (threshold, hold) = match is_behind {
                 false if looks == 1 => (Threshold::Crossed, Duration::ZERO),

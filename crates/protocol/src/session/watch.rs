@@ -5,8 +5,8 @@
 
 use std::time::Duration;
 
-use super::Session;
 use super::hop::{Asked, Hop, Inlet, Role};
+use super::{DROWNING_TICK, Session};
 use crate::client::Shared;
 use crate::*;
 
@@ -138,6 +138,7 @@ impl Session {
             |hop: &Hop| hop.is_main() && hop.is_filled && hop.span.end == boundary && hop.peer() == feeder;
         let is_heeded = shared.config.strategy.races
             && self.false_alarms < MOST_FALSE_ALARMS
+            && !shared.view.strain.is_drowning()
             && (!shared.view.strain.is_severe() || self.delivery.is_overdue(now))
             && self.hops[witness].is_main();
         if let Some(index) = self.hops.iter().position(is_accused).filter(|_| is_heeded) {
@@ -204,26 +205,27 @@ impl Session {
     }
 
     fn inquire_every(&self, now: Time, shared: &Shared, hop: &Hop) -> Option<Duration> {
+        let strain = &shared.view.strain;
+        let slack = strain.slack();
         // These questions go by the clock, so the brake would not slow them.
-        let is_spared = shared.view.strain.brake() > 0.0
-            && hop.is_filled
-            && hop.answered.is_some_and(|at| at > self.delivery.waiting_since);
+        let is_spared =
+            strain.brake() > 0.0 && hop.is_filled && hop.answered > Some(self.delivery.waiting_since);
         let every = match hop.role {
-            Role::Resting => None,
-            _ if hop.owes_since.is_some() => Some(RETRY_EVERY),
+            Role::Resting => return None,
+            _ if hop.owes_since.is_some() => RETRY_EVERY + slack,
             // Any less often, and its blocks would drop off the roll.
-            Role::Main | Role::Filling(_) if self.delivery.lacking().is_some() => {
-                return Some(2 * RETRY_EVERY);
-            }
+            Role::Main | Role::Filling(_) if self.delivery.lacking().is_some() => 2 * RETRY_EVERY,
             // A crowd's prompts take many seconds, and a strained client has better things to do than ask after them.
-            Role::Main if self.delivery.delivered == 0 => Some(RETRY_EVERY + 2 * shared.view.strain.slack()),
-            Role::Main if self.delivery.is_overdue(now) && is_spared => Some(RETRY_EVERY),
-            Role::Main if self.delivery.is_overdue(now) => Some(INQUIRE_EVERY),
-            Role::Main | Role::Filling(_) if !hop.is_filled && !self.delivery.is_held => Some(INQUIRE_EVERY),
-            Role::Standby(_) if !hop.is_warm => Some(3 * RETRY_EVERY),
-            _ => None,
+            Role::Main if self.delivery.delivered == 0 => RETRY_EVERY + 3 * slack,
+            Role::Main if self.delivery.is_overdue(now) && is_spared => RETRY_EVERY + slack,
+            Role::Main if self.delivery.is_overdue(now) => INQUIRE_EVERY + slack,
+            Role::Main | Role::Filling(_) if !hop.is_filled && !self.delivery.is_held => {
+                INQUIRE_EVERY + slack
+            }
+            Role::Standby(_) if !hop.is_warm => 3 * RETRY_EVERY + slack,
+            _ => return None,
         };
-        Some(every? + shared.view.strain.slack().min(RETRY_EVERY))
+        Some(if strain.is_drowning() { DROWNING_TICK } else { every })
     }
 
     fn order(&mut self, now: Time, shared: &mut Shared, index: usize, duty: Duty) {

@@ -77,3 +77,46 @@ fn a_ring_does_not_run_ahead_of_a_client_that_cannot_follow() {
     assert!(lead(Duration::ZERO) >= 16);
     assert_eq!(lead(Duration::from_millis(30)), 0);
 }
+
+/// How many orders a client sends to a peer that is silent for a minute, if after five tokens it always wakes so `late`.
+/// The peer then comes back empty, and the session must finish.
+fn orders_to_the_silent(late: Duration) -> u32 {
+    let (mut bench, mut now) = (Bench::new(), Time::ZERO);
+    let mut client = bench.client();
+    client.ask(now, Request::new(vec![1], 10, Sampling::new(1, 0.0)));
+    let (mut back_at, mut orders) = (None, 0);
+    loop {
+        assert!(now - Time::ZERO < Duration::from_secs(90), "the session is stuck");
+        match client.poll_output() {
+            Some(Output::Send { message, .. }) if back_at.is_some_and(|at| now < at) => {
+                orders += u32::from(matches!(message, Message::Order(_) | Message::Seek { .. }));
+            }
+            Some(Output::Send { mut message, .. }) => {
+                if let Message::Order(order) = &mut message {
+                    order.duty.ring = None;
+                }
+                for (_, message) in bench.say(node(1), message) {
+                    client.handle(now, Input::Message { from: PEER, host: Host(0), message });
+                }
+            }
+            Some(Output::Work(Work::Sample { session, position, .. })) => {
+                if position == 5 {
+                    (bench, back_at) = (Bench::new(), Some(now + Duration::from_secs(60)));
+                }
+                client.handle(now, Input::Computed(Computed::Sampled { session, position, token: 1 }));
+            }
+            Some(Output::Event((_, SessionEvent::Done(_)))) => return orders,
+            Some(_) => {}
+            None => {
+                now = client.poll_timeout().unwrap() + back_at.map_or(Duration::ZERO, |_| late);
+                client.handle(now, Input::Timeout);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_client_that_is_drowning_asks_far_less_and_still_repairs() {
+    let [on_time, drowning] = [0, 150].map(Duration::from_millis).map(orders_to_the_silent);
+    assert!(2 * drowning < on_time, "{drowning} questions against {on_time}");
+}
