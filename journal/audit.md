@@ -268,3 +268,10 @@ identity: `seeded` has no weights on disk to catch up on. README has gained clai
   here, and not that they work.
 - The figures for the scenarios of faults, for the main job as processes and beside Petals; the limits of a region that is cut
   off, and of a swarm of 70 peers.
+
+## The tenth round
+
+One run of the same audit, unchanged, at `11eb400` (SHA-256 `be0a7133ad75`), on 12 of 32 cores; the host took 24% of the CPU time.
+**It passes**: all 22 checks hold, and all 24 forgeries were caught. Of 2,297 sessions, 119 verified, 1,767 finished. All 73,805 tokens
+were exact and in order, and the longest wait that counts was 6.4 s. In act 4, 107 `capacity` stalls named all blocks, which means a
+gateway short of CPU; each gave way within 1.2 s. No check can tell if they were true, and no act starves a client to try the last fix.
