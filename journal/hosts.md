@@ -191,4 +191,12 @@ The pause and the loss of power again broke nothing. Before the first fault the 
 | asia's | 5 | 2.1, 2.3 | 0.1, 0.5 | 1.9 | 9, 15 |
 | the four sites' clients | 6 | 2.9, 1.9, 2.2, 3.3 | 0.1 to 0.2 | 1.8 to 3.3 | 3, 1, 1, 70 |
 
-The run at three times the size has not been made.
+### What is left
+
+- **The run at three times the size has not been made.** It needs some 130 cores at once.
+- **Going home after the heal was designed, and not built.** Asia's sessions still had their old hops' caches abroad until their leases ran
+  out, 20 to 30 s into the cut. With those they would need no replay. It takes three changes. A peer must keep an expired hop as a standby.
+  `session/home.rs` must take back a run of hops, since the stand-ins end at other boundaries. And the client must remember a hop through
+  failed dials: a real connection ends 8 s into a cut, where a simulated one lasts, so the simulator could not judge it. It would shorten
+  the waits, and would not keep promise 5 at the moment of the heal.
+- Simulated again with the changes of `strain.md`, the cut alone still breaks 180 promises, and the longest wait is 42 s.

@@ -24,6 +24,6 @@ The slowest sessions were then those that took the very last room: fifteen hops 
 token. A newcomer now turns down a chain that is 35% slower than the usual, but only while some block has under 12% of
 its cache left. So a swarm that is merely uneven refuses nobody.
 
-**What is left.** Pace against throughput is a real trade, and the two targets lie on opposite sides of it. Newcomers
+**What is left.** Pace against throughput is a real trade, and only one seed of three meets both targets (`recovery.md`). Newcomers
 that are let in during the surge can wait 27 s for their first token. Opening the scarcest hop first, and the rest only
 when that is granted, was not tried.

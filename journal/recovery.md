@@ -31,6 +31,9 @@ A token is overdue after the session's mean wait, four times its scatter, and 60
 that is 100 ms later than its round trip is raced. Each false alarm doubles that slack. Usually the next peer's alarm
 comes sooner. Without races and alarms `pause_p99` is 3.4 s against 2.4.
 
+Three tries at a faster repair after a cut gained nothing: waiting longer at peers that had answered, less patience with silent ones, and
+more doubt of those not yet asked. The median pause was 4.7 to 5.2 s, against 4.7 without them.
+
 ## Where this stands, simulated
 
 At a94a049, seeds 1, 2 and 3. Multiples are of the idle chain, and misses are in bold. No run broke a promise.

@@ -74,7 +74,7 @@ worse. A client knows only its own lateness. When the peers are late and it is n
 opens 2,000 repairs a second. **That loop is not fixed.** It needs most peers to be short of CPU at once, which happens
 where they share a machine. Such a peer now keeps newcomers out, but does not tell its clients to be patient.
 
-## What is left: the flash crowd on 32 cores
+## Fourth: the flash crowd on 32 cores
 
 On the eleven machines where it had broken 10,605 promises, `overload.toml` now breaks none (`hosts.md`), and keeps 58 cores busy.
 
@@ -86,9 +86,52 @@ cores, at the main job's 4.7 ms each.
 | a94a049 | 1,100 to 2,000 | 5.1 s | stopped after 200 s |
 | f0f8276: held newcomers sleep, and look four times | 3,000 to 5,500 | 1.0 s in the surge, 8.1 s after it | **1,979, 1,628, 892** |
 
-The surge itself is now borne, with some 70 waits of over 10 s. But the brake makes room for newcomers, so 3,700 sessions
-are let in where the machine can carry 2,000, and then five rigs vanish. All 609 waits of over a minute were in five of the
-thirty client processes. I read that as a third loop: a stalled session's questions go by the clock and not by its tokens, so
-the brake does not slow them, and 130 such sessions fill a process's share of the CPU. Two things to try: ask a hop that
-has answered far less often while behind; and hold newcomers as soon as the brake is on, at the price of refusals in the
-main job on a slow machine.
+The surge itself was borne, with some 70 waits of over 10 s. But 3,700 sessions were let in, and then five rigs vanished. All 609
+waits of over a minute were in five of the thirty client processes.
+
+**A wrong guess:** that the machine could carry only 2,000 sessions. With its host taking nothing, the same code carried 3,500 at 9,000
+tokens a second, and broke 20 promises, all during the surge. So there were two problems: the crowd's dials, and a machine that
+loses half its CPU. I logged each session that had waited 3 s, and counted messages. Each row is one run, of seed 1.
+
+| | the host took, in the surge | newcomers' dials a second | waits of 6 s or more | violations |
+| --- | --- | --- | --- | --- |
+| f0f8276 | 0 to 1% | 2,000 to 4,900 | 254 | 20 |
+| newcomers try in rounds, and go back behind the threshold; fewer questions (the surge only) | 1 to 6% | 800 to 4,100 | 99 | 3 |
+| and a client that brakes holds newcomers, the harder the longer | 0 to 4% | 1,200 to 3,000 | 158 | 7 |
+| **and more headroom where CPU is short; a repair waits as long as it has searched** (754fcb0, `tail_s = 20`) | 0 to 2% | | 23 | **0** |
+
+- **A newcomer planned anew at each refusal**, and closed hops that it was still dialing. It now hears a round out. That alone
+  gained little, since most opens are refusals and cards are too stale to avoid them. A line's length on the card would be as stale.
+- **Passing the threshold committed a client to some fifty dials.** One that has been refused eight hops now starts over if its client
+  falls behind. Giving up would be cheaper, but newcomers in the main job are refused as many, and must not be turned away.
+- **In the third row the waits had moved** from the surge to the five rigs. Their sessions' clients were on time, and were refused ten
+  hops in a row by a full swarm, at half a second a try. So a peer that runs late keeps up to 1.9 times the headroom, and 3,420
+  sessions were in when the rigs vanished, against 3,600.
+
+The price is refusals where the main job does not fit. At 3744f0e, with `tail_s = 0`, it broke nothing and refused nobody on 23
+cores. On 19, of which the host then took up to a third, it refused 14% and broke 51 other promises.
+
+## Fifth: a client that is drowning
+
+Then the host began to take half the machine, for seconds at a time. Timers ran up to 11 s late, and the slack is 1 s at most, so every
+hop looked dead, and each dial timed out and was made again. No promise of time can be kept then, but the swarm should not stay down.
+
+So beyond 60 ms of mean lateness a session asks, judges and mends only every 5 s, and keeps no roll. One that waits costs nothing.
+
+| `overload.toml` | at | the host took | timers, p99 | tokens/s | longest pause | violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| a third of it, on 5 cores | cef64d8 | 0 to 1% | 7.2 s | 437 | 93 s | 2,117 |
+| | a draft that never mended while drowning | 2 to 7% | 2.3 s | 836 | 40 s | 564 |
+| seed 2, `tail_s = 20`, on 32 | 3744f0e | 22%, at worst 54 | 0.9 s | 2,831 | 33 s | 722 |
+| seed 1, on 32 | cef64d8 | 29%, at worst 56 | 7.7 s | 1,677 | 212 s | 16,623 |
+| | 11eb400 | 36%, at worst 60 | 3.0 s | 1,344 | 49 s | **3,195** |
+
+The draft would have left a client that is always late stuck for good. In the last two rows promises broke by the 82nd second, before the
+surge, so they measure the machine and not the crowd. In the last, throughput was back at 5,100 within 30 s when the host let go.
+Every token was exact.
+
+## The fuzzer, with late timers
+
+`relay lab fuzz --late` gives each node spells in which its timers fire 2 to 100 ms late on average. It charges no CPU, so it tests
+what the rules say and not whether they relieve a machine. It found `no_holder` told after one call, which had failed on a stale
+connection; each holder now gets two. LATEFUZZ
