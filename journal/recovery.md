@@ -36,28 +36,29 @@ more doubt of those not yet asked. The median pause was 4.7 to 5.2 s, against 4.
 
 ## Where this stands, simulated
 
-At a94a049, seeds 1, 2 and 3. Multiples are of the idle chain, and misses are in bold. No run broke a promise.
+Seeds 1, 2 and 3, at cef64d8; what has changed since acts only on nodes that wake late, as simulated ones never do. Multiples are of
+the idle chain, and misses are in bold. No run broke a promise.
 
 | scenario | target | seed 1 | 2 | 3 |
 | --- | --- | --- | --- | --- |
-| lanternfish | `pause_p99` 2.5 s | 2.3 | **2.6** | 2.5 |
-| the same, `tail_s = 450` | | **2.6** | **2.7** | **3.0** |
-| herd | `pause_p99` 5 s | 3.1 | 4.1 | 3.5 |
-| | `pace_p99` 1.6x | 1.50 | 1.39 | 1.32 |
-| stragglers | `pace_p99` 1.6x | 1.52 | 1.60 | 1.40 |
-| long-prompts | `pause_p99` 5 s | **5.05** | 4.0 | **5.05** |
-| overload | `pace_p99` 2x | **2.13** | **2.22** | **2.09** |
-| | 8,000 tokens/s | 8,169 | 8,534 | 8,333 |
-| holes | `hole_max` 30 s | 14.8 | 16.0 | 15.0 |
+| lanternfish | `pause_p99` 2.5 s | 2.3 | 2.49 | 2.2 |
+| the same, `tail_s = 450`, at a94a049 | | **2.6** | **2.7** | **3.0** |
+| herd | `pause_p99` 5 s | 3.5 | 4.1 | 3.7 |
+| | `pace_p99` 1.6x | **1.61** | 1.40 | 1.30 |
+| stragglers | `pace_p99` 1.6x | 1.51 | 1.50 | 1.36 |
+| long-prompts | `pause_p99` 5 s | **5.3** | 3.4 | 4.4 |
+| overload | `pace_p99` 2x | 1.93 | **2.25** | **2.08** |
+| | 8,000 tokens/s | 8,132 | 8,512 | 8,413 |
+| holes | `hole_max` 30 s | 15.0 | 16.0 | 15.0 |
 | partitions, return | no promise broken | kept | kept | kept |
-| soak | `pace_p99` late, against early | 0% | -3% | -2% |
-| | a mean peer's cache, rows and tables | within 1% | within 1% | within 2% |
+| soak | `pace_p99` late, against early | +1% | -2% | +1% |
+| | a mean peer's cache, rows and tables | within 1% | within 2% | within 2% |
 
 Like runs scatter widely. With almost the same code, herd's first seed has given 1.42 to 1.63x, and long prompts' 4.5 to 5.9 s.
 
-In the soak, mean clients hold up to **15%** less late than early, and the fullest node's figures move by up to **23%**, either
-way. In the herd, at 0bce2f2, sessions that lost no peer had a `pace_p50` of 324 to 346 ms, against 298 to 303 on an ordinary day.
-So they do not quite keep their pace: the peers that remain are fuller. In `partitions.toml` the longest pauses are 12 to 15 s,
+In the soak, mean clients hold up to **14%** less late than early, and the fullest node's figures move by up to **19%**, either
+way. In the herd, sessions that lost no peer had a `pace_p50` of 314 to 333 ms, against 298 to 301 on an ordinary day.
+So they do not quite keep their pace: the peers that remain are fuller. In `partitions.toml` the longest pauses are 11 to 13 s,
 which that scenario excuses as waits for capacity, or which follow a second loss.
 
 `relay lab fuzz --seeds 0..100000` fails no seed. That mode excuses waits of over
@@ -74,13 +75,15 @@ One run each. Every token was exact and in order.
 | stragglers | f0f8276 | 32 cores | 7.2 | 0 | 369 / 459 | 3.4 s |
 | long-prompts | f0f8276 | 32 cores | 4.7 | 0 | 281 / 330 | 5.0 s |
 | overload | f0f8276 | 11 of 8 cores | 43 | 0 | 529 / 855 | 5.5 s |
-| the same | f0f8276 | 32 cores | 4,456 | **4,499** | 796 / 4,954 | 153 s |
+| the same, `tail_s = 20` | 754fcb0 | 32 cores | 55 | 0 | 494 / 747 | 4.9 s |
+| the same | 11eb400 | 6 of 8 cores | 98 | **94** | 738 / 1,463 | 8.6 s |
+| the same | 11eb400 | 32 cores, of which the host took 36% | 3,015 | **3,195** | 1,511 / 2,524 | 37 s |
 | holes | a94a049 | 8 cores | 4.1 | 0 | 435 / 532 | |
 | partitions | f0f8276 | 32 cores | 2.9 | 0 | 344 / 449 | 6.8 s |
 | return | a94a049 | 8 cores | 0.2 | 0 | | |
 
-**Overload does not fit 32 cores, and breaks the promises of time and notice there.** The main job's 6,400 tokens a second take
-30 of them; the flash crowd asks for 8,000 and for 100 newcomers a second, and took 58 where it had them. `strain.md` has how it fails.
+**Overload still breaks the promises of time where CPU is short.** The main job's 6,400 tokens a second take 25 to 30 cores, and the
+flash crowd took 58 where it had them. `strain.md` has every run, and what is left to try.
 
 ### Before
 

@@ -134,4 +134,20 @@ Every token was exact.
 
 `relay lab fuzz --late` gives each node spells in which its timers fire 2 to 100 ms late on average. It charges no CPU, so it tests
 what the rules say and not whether they relieve a machine. It found `no_holder` told after one call, which had failed on a stale
-connection; each holder now gets two. LATEFUZZ
+connection; each holder now gets two.
+
+At 11eb400, 2 of 100,000 seeds fail (3340 and 6928), both on promise 5: a newcomer got in while a session had been told
+`capacity` for 10 s. I take those for drowning clients, which ask too seldom to keep newcomers out, but did not trace them. At cef64d8
+one failed (13388), which said `repairing` of a race that was called off. With `--all-promises`, 28 of 5,000 failed there, against
+12 with timers on time; those that I read were holes told late.
+
+## What is left
+
+**`overload.toml` still breaks promises where machines are short of CPU.** At 11eb400 on six machines of 8 cores, whose hosts took little,
+it broke 84 of promise 3 and 10 of promise 5, with waits of up to 21 s, and gave 4,120 tokens a second. Of the 96 waits of over 10 s, 79
+were of one machine's clients. That had a fifth of the swarm on a sixth of the cores, and ran 98 ms late. In 56 the session had named blocks
+without room within 6 s, so it is not CPU alone: 3,510 sessions were in. The run that kept every promise was of an earlier commit with a short
+tail, and I did not get a quiet machine again.
+
+To try next: a repair in a full swarm asks for its hops one after another, and could ask two holders at once; and a standby that has caught
+up is refused when it is called on, if newcomers have since taken the room.
