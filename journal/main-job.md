@@ -3,6 +3,23 @@
 `relay lab run scenarios/lanternfish.toml --out DIR [--simulate] --set seed=N`. The idle chain is 293.0 ms, so the
 targets are 322 ms for `pace_p50` and 396 for `pace_p99`; `first_token_p99` is to be 8 s at most, and `pause_p99` 5 s.
 
+## On a machine whose host took a third of it, at 11eb400
+
+As processes, in turn with the baseline, with `--settle-s 30 --set tail_s=60`. Every token was exact and in order. Timers ran far too
+late for any score to count, so this shows only how the two bear a shortage. The figures for a quiet machine, below, are of a94a049.
+
+| seed | | the host took | `pace_p50` | `pace_p99` | `pause_p99` | `first_token_p99` | refused | violations | `late_p99_ms` |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | baseline | 42% | 2,332 | 5,055 | 9,274 | 24,906 | 2.9% | 2,434 | 188 |
+| | 11eb400 | 34% | 693 | 1,200 | 12,242 | 18,319 | 3.0% | **54** | 279 |
+| 2 | baseline | 37% | 1,731 | 3,311 | 18,481 | 25,739 | 6.7% | 1,096 | 70 |
+| | 11eb400 | 17% | 335 | 389 | 3,774 | 6,784 | 0 | 0 | 15 |
+| 3 | baseline | 27% | 1,550 | 3,230 | 8,923 | 22,399 | 1.3% | 264 | 22 |
+| | 11eb400 | 32% | 680 | 1,068 | 7,022 | 18,214 | 2.6% | **2** | 139 |
+
+The longest pause of 11eb400 was 16 s, where at 5a3371d a slow machine gave a `pause_p99` of three minutes. Simulated, with the scenario's own tail,
+it gives 307 / 344, 302 / 343 and 303 / 337, with first tokens at 6.7, 6.0 and 6.0 s.
+
 ## Simulated, at a94a049
 
 No promise was broken and nobody was refused. Most tuning was done on seeds 1 to 4.
