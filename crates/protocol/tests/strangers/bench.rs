@@ -106,6 +106,13 @@ impl Bench {
         Client::new(config)
     }
 
+    /// Gives the peer a message of that client's, and the client all that the peer then sends.
+    pub fn answer(&mut self, client: &mut Client, now: Time, message: Message) {
+        for (_, message) in self.say(node(1), message) {
+            client.handle(now, Input::Message { from: PEER, host: Host(0), message });
+        }
+    }
+
     /// A prompt of `count` tokens for a hop, as a real client sends it.
     pub fn prompt(&self, key: HopKey, count: u32) -> Message {
         let mut swarm = Bench::new();
@@ -116,11 +123,7 @@ impl Bench {
                 Output::Send { message: Message::Inputs { rows, spent, .. }, .. } => {
                     return Message::Inputs { key, rows, spent };
                 }
-                Output::Send { message, .. } => {
-                    for (_, message) in swarm.say(node(1), message) {
-                        client.handle(Time::ZERO, Input::Message { from: PEER, host: Host(0), message });
-                    }
-                }
+                Output::Send { message, .. } => swarm.answer(&mut client, Time::ZERO, message),
                 _ => {}
             }
         }

@@ -23,9 +23,7 @@ fn start(recovered: Duration) -> Result<Duration, GenerateError> {
         match client.poll_output() {
             Some(Output::Send { message: Message::Order(_), .. }) => return Ok(now - Time::ZERO),
             Some(Output::Send { message, .. }) => {
-                for (_, message) in bench.say(node(1), message) {
-                    client.handle(now, Input::Message { from: PEER, host: Host(0), message });
-                }
+                bench.answer(&mut client, now, message);
             }
             Some(Output::Event((_, SessionEvent::Failed(error)))) => return Err(error),
             Some(_) => {}
@@ -55,9 +53,7 @@ fn lead(late: Duration) -> u32 {
                 if let Message::Order(order) = &mut message {
                     end = order.duty.ring.take().map_or(end, |ring| ring.until);
                 }
-                for (_, message) in bench.say(node(1), message) {
-                    client.handle(now, Input::Message { from: PEER, host: Host(0), message });
-                }
+                bench.answer(&mut client, now, message);
             }
             Some(Output::Work(Work::Sample { position: 20, .. })) => return end.saturating_sub(20),
             Some(Output::Work(Work::Sample { session, position, .. })) => {
@@ -78,8 +74,8 @@ fn a_ring_does_not_run_ahead_of_a_client_that_cannot_follow() {
     assert_eq!(lead(Duration::from_millis(30)), 0);
 }
 
-/// How many orders a client sends to a peer that is silent for a minute, if after five tokens it always wakes so `late`.
-/// The peer then comes back empty, and the session must finish.
+/// How many orders and seeks a client sends to a peer that is silent for a minute, if after five tokens it always wakes
+/// so `late`. The peer then comes back empty, and the session must finish.
 fn orders_to_the_silent(late: Duration) -> u32 {
     let (mut bench, mut now) = (Bench::new(), Time::ZERO);
     let mut client = bench.client();
@@ -95,9 +91,7 @@ fn orders_to_the_silent(late: Duration) -> u32 {
                 if let Message::Order(order) = &mut message {
                     order.duty.ring = None;
                 }
-                for (_, message) in bench.say(node(1), message) {
-                    client.handle(now, Input::Message { from: PEER, host: Host(0), message });
-                }
+                bench.answer(&mut client, now, message);
             }
             Some(Output::Work(Work::Sample { session, position, .. })) => {
                 if position == 5 {
