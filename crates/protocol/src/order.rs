@@ -99,7 +99,8 @@ pub enum Claim {
     New,
     /// It has fallen behind, and seeks a better chain. It may use a little of the headroom.
     Behind,
-    /// It is under way and has lost a hop, or is about to. It may use the headroom.
+    /// It is under way and has lost a hop, or is about to. It may use the headroom, and borrow what others have
+    /// reserved and not yet used.
     Repair,
     /// A standby that computes along, in cache that nobody else is using yet.
     Twin,

@@ -60,31 +60,34 @@ impl Admission {
 
     /// Whether `block` has room for `need`, once `reclaimed` positions are taken from others.
     pub fn fits(&self, card: &Card, block: u16, need: &Need, reclaimed: u64) -> bool {
-        let (block, positions) = (usize::from(block), u64::from(need.positions));
-        let reserved = self.reserved[block] - reclaimed;
+        let positions = u64::from(need.positions);
+        let reserved = self.reserved[usize::from(block)] - reclaimed;
         let rows_fit = self.reserved_rows - reclaimed + positions <= self.most_rows();
         let is_open = self.waiters.is_empty() && !self.is_overworked(card);
         match need.claim {
             Claim::New | Claim::Behind => {
-                is_open && rows_fit && card.has_room((self.capacity - reserved) as u32, need)
+                is_open && rows_fit && card.has_room(self.capacity.saturating_sub(reserved) as u32, need)
             }
-            Claim::Repair => {
-                let is_ahead = |waiter: &&Waiter| {
-                    waiter.need.rank > need.rank && waiter.need.span.indices().contains(&block)
-                };
-                let ahead: u64 =
-                    self.waiters.iter().filter(is_ahead).map(|w| u64::from(w.need.positions)).sum();
-                rows_fit && reserved + positions + ahead <= self.capacity
+            Claim::Repair => rows_fit && reserved + positions + self.ahead(block, need) <= self.capacity,
+            Claim::Twin => {
+                is_open && self.cached[usize::from(block)].max(reserved) + positions <= self.capacity
             }
-            Claim::Twin => is_open && self.cached[block].max(reserved) + positions <= self.capacity,
             Claim::Staged => is_open && reserved + positions <= self.capacity,
         }
+    }
+
+    /// Whether `need` may have room that others have reserved, given the `peak` that all would come to.
+    pub fn can_lend(&self, block: u16, need: &Need, peak: impl FnOnce() -> u64) -> bool {
+        need.claim == Claim::Repair
+            && self.reserved_rows + u64::from(need.positions) <= self.most_rows()
+            && peak() + self.ahead(block, need) <= self.capacity
     }
 
     /// The positions that are not reserved in any block of the card's span; none if newcomers are kept out.
     pub fn free(&self, card: &Card) -> u32 {
         let most = self.reserved[card.span.indices()].iter().max().unwrap_or(&0);
-        if self.waiters.is_empty() && !self.is_overworked(card) { (self.capacity - most) as u32 } else { 0 }
+        let is_open = self.waiters.is_empty() && !self.is_overworked(card);
+        if is_open { self.capacity.saturating_sub(*most) as u32 } else { 0 }
     }
 
     /// How many activations it may keep in ordinary memory.
@@ -122,7 +125,7 @@ impl Admission {
         self.cached[span.indices()].iter_mut().for_each(|sum| *sum -= u64::from(positions));
     }
 
-    /// A block of `span` that holds more than it may, so that a twin has to go.
+    /// A block of `span` that holds more than it may, so that a twin or a borrower has to go.
     pub fn overflow(&self, span: Span) -> Option<u16> {
         span.blocks().find(|&block| self.cached[usize::from(block)] > self.capacity)
     }
@@ -150,6 +153,13 @@ impl Admission {
     /// Lengthens the waiters' leases by a time in which they could not be renewed.
     pub fn excuse(&mut self, asleep: Duration) {
         self.waiters.iter_mut().for_each(|waiter| waiter.until += asleep);
+    }
+
+    /// The positions in `block` that older sessions than that of `need` are waiting for.
+    fn ahead(&self, block: u16, need: &Need) -> u64 {
+        let waiting = self.waiters.iter().map(|waiter| &waiter.need);
+        let older = waiting.filter(|other| other.rank > need.rank && other.span.contains(block));
+        older.map(|other| u64::from(other.positions)).sum()
     }
 
     fn is_overworked(&self, card: &Card) -> bool {

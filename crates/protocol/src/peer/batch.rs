@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::Own;
+use super::hop::Hop;
 use super::server::Server;
 use crate::*;
 
@@ -58,9 +59,7 @@ impl Server {
         }
         self.ready.retain(|key| batch.iter().all(|(begun, _)| begun != key));
         while let Some(block) = self.admission.overflow(own.card.span) {
-            let twins =
-                self.hops.values().filter(|hop| hop.is_standby() && hop.order.need.span.contains(block));
-            let key = twins.max_by_key(|hop| hop.begun).expect("all else is reserved").order.key;
+            let key = self.first_to_go(block);
             self.evict(now, own, key, Refusal::Full);
             batch.retain(|&(begun, _)| begun != key);
         }
@@ -105,6 +104,15 @@ impl Server {
             }
             self.outflow.send_steps(now, own, hop, job.token);
         }
+    }
+
+    /// Who leaves a block that overflows: the longest twin, or else the last to be admitted, which only borrowed its room.
+    fn first_to_go(&self, block: u16) -> HopKey {
+        let within = || self.hops.values().filter(|hop| hop.order.need.span.contains(block));
+        let twin = within().filter(|hop| hop.is_standby() && hop.begun > 0).max_by_key(|hop| hop.begun);
+        let turn = |hop: &Hop| (hop.admitted, hop.order.need.claim == Claim::Repair, hop.slot);
+        let borrower = || within().filter(|hop| !hop.is_standby()).max_by_key(|hop| turn(hop));
+        twin.or_else(borrower).expect("somebody fills it").order.key
     }
 
     /// The hops of the next batch, and how many positions of each.

@@ -3,6 +3,7 @@
 use super::Own;
 use super::admission::Asker;
 use super::backlog::Promise;
+use super::forecast::{self, Growth};
 use super::hop::Hop;
 use super::server::Server;
 use crate::route::holes;
@@ -10,6 +11,8 @@ use crate::*;
 
 /// Further hops are refused as full.
 const MOST_HOPS: usize = 8192;
+/// A peer with more lends nothing, or each question would cost it far more than the asker.
+const MOST_FORECAST: u32 = 512;
 
 impl Server {
     pub fn on_seek(&mut self, now: Time, own: &mut Own, asker: Asker, host: Host, need: Need, waiting: bool) {
@@ -48,7 +51,7 @@ impl Server {
         }
         // A hoarder displaces nobody.
         let need = &Need { rank: if self.ledger.has_defaulted(from) { 0 } else { need.rank }, ..*need };
-        let promise = self.admit(now, own, (from, order.key.session), need)?;
+        let promise = self.admit(now, own, (from, order.key.session), need, 0)?;
         self.last_slot += 1;
         let hop = Hop::new(now, &own.config.node.model, from, Slot(self.last_slot), order, promise);
         self.hops.insert(order.key, Box::new(hop));
@@ -60,16 +63,23 @@ impl Server {
         let hop = &self.hops[&order.key];
         let Need { span, positions, .. } = hop.order.need;
         // It has its inputs, so no stranger would be quicker.
-        let rows = positions.min(order.need.catch_up.rows).saturating_sub(hop.begun);
-        let catch_up = CatchUp { rows, passes_on: false, wait_ms: u32::MAX, replaces: 0 };
+        let catch_up = CatchUp { passes_on: false, wait_ms: u32::MAX, replaces: 0, ..order.need.catch_up };
         let need = Need { span, positions, catch_up, ..order.need };
-        self.admit(now, own, (hop.client, order.key.session), &need)?;
+        self.admit(now, own, (hop.client, order.key.session), &need, hop.begun)?;
         let hop = self.hops.get_mut(&order.key).expect("standbys do not yield");
         (hop.order.need, hop.admitted) = (need, now);
         Ok(())
     }
 
-    fn admit(&mut self, now: Time, own: &mut Own, asker: Asker, need: &Need) -> Result<Promise, Refusal> {
+    /// Finds room for a hop that has `begun` so many positions already.
+    fn admit(
+        &mut self,
+        now: Time,
+        own: &mut Own,
+        asker: Asker,
+        need: &Need,
+        begun: u32,
+    ) -> Result<Promise, Refusal> {
         if own.card.state != PeerState::Serving {
             return Err(Refusal::NotHeld);
         }
@@ -82,22 +92,36 @@ impl Server {
         if self.backlog.is_too_long(now, need) {
             return Err(Refusal::Swamped);
         }
-        while let Some(block) =
-            need.span.blocks().find(|&block| !self.admission.fits(&own.card, block, need, 0))
+        // Loans are settled first, as a forecast may come out otherwise once others have gone.
+        let short: Vec<u16> =
+            need.span.blocks().filter(|&block| !self.fits_beside_all(own, block, need)).collect();
+        while let Some(&block) = short.iter().find(|&&block| !self.admission.fits(&own.card, block, need, 0))
         {
             let youngest = self.yielding(block, need).min_by_key(|hop| hop.order.need.rank);
             self.evict(now, own, youngest.expect("it fits once they have gone").order.key, Refusal::Full);
         }
         self.admission.reserve(asker, need);
-        Ok(self.backlog.take_on(now, &own.card, own.config.node.position_bytes, need))
+        let rows = need.catch_up.rows.min(need.positions).saturating_sub(begun);
+        let undone = Need { catch_up: CatchUp { rows, ..need.catch_up }, ..*need };
+        Ok(self.backlog.take_on(now, &own.card, own.config.node.position_bytes, &undone))
     }
 
     fn fits(&self, own: &Own, block: u16, need: &Need) -> bool {
         let reclaimed = || self.yielding(block, need).map(|hop| u64::from(hop.order.need.positions)).sum();
         own.card.state == PeerState::Serving
             && self.hops.len() < MOST_HOPS
-            && (self.admission.fits(&own.card, block, need, 0)
+            && (self.fits_beside_all(own, block, need)
                 || self.admission.fits(&own.card, block, need, reclaimed()))
+    }
+
+    fn fits_beside_all(&self, own: &Own, block: u16, need: &Need) -> bool {
+        let peak = || {
+            let hops =
+                self.hops.values().filter(|hop| !hop.is_standby() && hop.order.need.span.contains(block));
+            forecast::peak(&hops.map(|hop| Growth::of(hop)).chain([Growth::new(need, 0)]).collect::<Vec<_>>())
+        };
+        self.admission.fits(&own.card, block, need, 0)
+            || self.admission.hops <= MOST_FORECAST && self.admission.can_lend(block, need, peak)
     }
 
     /// The hops that give way to `need`: those of younger sessions that are stalled themselves. Otherwise

@@ -6,6 +6,7 @@ mod batch;
 mod border;
 mod cut;
 mod door;
+mod forecast;
 mod gossip;
 mod grant;
 mod guide;

@@ -99,6 +99,16 @@ impl Bench {
         })
     }
 
+    /// Opens a hop, and pays for it if there are `rows`.
+    pub fn open(&mut self, client: NodeId, positions: u32, claim: Claim, rows: u32) -> Option<Order> {
+        let order = self.order(positions, claim);
+        self.give(client, &order)?;
+        if rows > 0 {
+            self.say(client, self.prompt(order.key, rows));
+        }
+        Some(Order { open: None, ..order })
+    }
+
     /// A real client, which knows of no blocks but the peer's and sends a prompt in one piece.
     pub fn client(&self) -> Client {
         let mut config = node_config(&self.model, node(1), vec![contact(PEER)]);
@@ -108,23 +118,44 @@ impl Bench {
 
     /// Gives the peer a message of that client's, and the client all that the peer then sends.
     pub fn answer(&mut self, client: &mut Client, now: Time, message: Message) {
+        let from = self.peer.card().contact.id;
         for (_, message) in self.say(node(1), message) {
-            client.handle(now, Input::Message { from: PEER, host: Host(0), message });
+            client.handle(now, Input::Message { from, host: Host(0), message });
         }
     }
 
-    /// A prompt of `count` tokens for a hop, as a real client sends it.
+    /// The first piece of a prompt of `count` tokens for a hop, which is all of a short one.
     pub fn prompt(&self, key: HopKey, count: u32) -> Message {
-        let mut swarm = Bench::new();
-        let mut client = self.client();
-        client.ask(Time::ZERO, Request::new(vec![1; count as usize], 1, Sampling::new(1, 0.0)));
+        self.pieces(key, count).swap_remove(0)
+    }
+
+    /// Sends a hop all of such a prompt.
+    pub fn fill(&mut self, client: NodeId, key: HopKey, count: u32) {
+        for piece in self.pieces(key, count) {
+            self.say(client, piece);
+        }
+    }
+
+    /// A prompt as a real client sends it.
+    fn pieces(&self, key: HopKey, count: u32) -> Vec<Message> {
+        let (mut swarm, mut client) = (Bench::new(), self.client());
+        let (mut now, mut pieces) = (Time::ZERO, Vec::new());
+        client.ask(now, Request::new(vec![1; count as usize], 1, Sampling::new(1, 0.0)));
         loop {
-            match client.poll_output().expect("the client sends its prompt at once") {
-                Output::Send { message: Message::Inputs { rows, spent, .. }, .. } => {
-                    return Message::Inputs { key, rows, spent };
+            match client.poll_output() {
+                Some(Output::Send { message: Message::Inputs { rows, spent, .. }, .. }) => {
+                    let is_last = rows.end() == count;
+                    pieces.push(Message::Inputs { key, rows, spent });
+                    if is_last {
+                        return pieces;
+                    }
                 }
-                Output::Send { message, .. } => swarm.answer(&mut client, Time::ZERO, message),
-                _ => {}
+                Some(Output::Send { message, .. }) => swarm.answer(&mut client, now, message),
+                Some(_) => {}
+                None => {
+                    now = client.poll_timeout().expect("the client sends its prompt");
+                    client.handle(now, Input::Timeout);
+                }
             }
         }
     }

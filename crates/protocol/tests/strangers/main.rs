@@ -7,6 +7,7 @@ mod circuits;
 mod cuts;
 mod doors;
 mod gossip;
+mod loans;
 mod quizzes;
 mod shares;
 mod strain;

@@ -8,16 +8,6 @@ const GREEDY: NodeId = node(1);
 const MODEST: NodeId = node(2);
 
 impl Bench {
-    /// Opens a hop, and pays for it if there are `rows`.
-    fn open(&mut self, client: NodeId, positions: u32, claim: Claim, rows: u32) -> Option<Order> {
-        let order = self.order(positions, claim);
-        self.give(client, &order)?;
-        if rows > 0 {
-            self.say(client, self.prompt(order.key, rows));
-        }
-        Some(Order { open: None, ..order })
-    }
-
     fn has_room_for(&mut self, client: NodeId) -> bool {
         let order = self.open(client, 500, Claim::New, 0);
         order.map(|order| self.say(client, Message::Close(order.key))).is_some()
