@@ -53,7 +53,7 @@ impl Strain {
         (self.late_ms / EASY_MS).powi(3).clamp(1.0, MOST_THRIFT)
     }
 
-    /// Whether it should do nothing but what its sessions cannot do without.
+    /// Whether it should do nothing but what keeps its sessions going.
     pub fn is_severe(&self) -> bool {
         self.late_ms > SEVERE_MS
     }

@@ -9,7 +9,7 @@ use super::hop::{Hop, Role};
 use super::moves::Standing;
 use crate::client::Shared;
 use crate::price::Price;
-use crate::route::{Candidate, Route, holes, ring, route};
+use crate::route::{Candidate, Route, first_hole, holes, ring, route};
 use crate::view::View;
 use crate::*;
 
@@ -74,6 +74,13 @@ impl Session {
         let lacking = holes(span, candidates.iter().map(|candidate| candidate.span));
         if !lacking.is_empty() {
             return Err(lacking);
+        }
+        // Cards are stale in a herd, and each try that fails adds to a wait that is long already.
+        let is_sure =
+            |it: &Candidate<'_>| it.epoch.is_some() || self.search.has_offered(view, it.card.contact.id);
+        let sure = candidates.iter().filter(|it| is_sure(it)).map(|it| it.span);
+        if purpose == Purpose::Repair && self.delivery.is_stalled() && first_hole(span, sure).is_none() {
+            candidates.retain(is_sure);
         }
         let Route { hops, price } = self.route(view, config, span, &candidates).ok_or_else(|| self.gaps())?;
         let chosen = |(index, span): (usize, Span)| Chosen {

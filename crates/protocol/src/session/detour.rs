@@ -51,7 +51,7 @@ impl Session {
         if self.delivery.delivered == 0 {
             return self.add_standbys(now, shared);
         }
-        if shared.config.strategy.races && !shared.view.strain.is_severe() {
+        if shared.config.strategy.races && !shared.view.strain.is_overwhelming() {
             self.rescue(now, shared);
         }
         if shared.config.strategy.moves {

@@ -1,6 +1,6 @@
 //! Finding hops for the gaps in a chain.
 //!
-//! A session first trusts its view and just opens hops. When that fails it holds a `canvass`, and then prefers those
+//! A session first trusts its view and just opens hops. When that fails or takes long it holds a `canvass`, and then prefers those
 //! that said yes. Only when every holder that it asked has answered does it say that there is no room.
 
 use std::time::Duration;
@@ -35,8 +35,9 @@ impl Session {
             return full;
         }
         // A new session has the whole swarm to choose from, unless most of its picks are silent.
-        let is_in_doubt = self.search.is_wary()
-            && (self.delivery.is_routed() || self.search.silences > self.chain().count() as u32 / 2);
+        let is_in_doubt = self.delivery.is_stalled()
+            || self.search.is_wary()
+                && (self.delivery.is_routed() || self.search.silences > self.chain().count() as u32 / 2);
         if let Some(span) = self.delivery.starving(now).filter(|_| self.is_whole()) {
             self.canvass(now, shared, vec![span], vec![span], true);
         } else if has_looked && (!lacking.is_empty() || is_in_doubt) || !self.roll.missing().is_empty() {

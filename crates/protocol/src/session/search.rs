@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::dials::Dials;
 use crate::route::first_hole;
 use crate::time::to_ms;
-use crate::view::View;
+use crate::view::{Entry, View};
 use crate::*;
 
 /// After this many silent peers, or full ones, the view is no longer trusted.
@@ -194,6 +194,26 @@ impl Search {
                 Some((std::slice::from_ref(&card.span), if looks_full || is_swamped { 1.0 } else { doubt }))
             }
         }
+    }
+
+    /// Whether this peer has just said that it has room and time, and nothing is known against it.
+    pub fn has_offered(&self, view: &View, peer: NodeId) -> bool {
+        self.offers.get(&peer).is_some_and(|(rooms, _)| !rooms.is_empty())
+            && !self.swamped.contains_key(&peer)
+            && view.get(peer).is_some_and(Entry::is_serving)
+            && view.record.drag_ms(peer) == 0.0
+    }
+
+    /// Whether such peers have room for all of `span` between them, not counting the `shunned`.
+    pub fn is_on_offer(&self, view: &View, span: Span, shunned: &FxHashSet<NodeId>) -> bool {
+        let offers =
+            self.offers.iter().filter(|&(&peer, _)| self.has_offered(view, peer) && !shunned.contains(&peer));
+        first_hole(span, offers.flat_map(|(_, (rooms, _))| rooms.iter().copied())).is_none()
+    }
+
+    /// Makes a peer that was too slow to answer a last resort for a while.
+    pub fn pass_over(&mut self, now: Time, peer: NodeId) {
+        self.swamped.insert(peer, now);
     }
 
     /// Whether this peer has just failed to answer a canvass.

@@ -186,8 +186,22 @@ impl Session {
             } else if is_silent && hop.role != Role::Suspect {
                 self.delivery.hops_given_up += 1;
                 self.hops.remove(index).close(now, shared);
+            } else if self.is_outbid(shared, hop, waited) {
+                self.search.pass_over(now, hop.peer());
+                self.hops.remove(index).close(now, shared);
             }
         }
+    }
+
+    /// Whether a repair has `waited` long enough for a stranger's first answer, given that others have offered room.
+    /// A client that runs late is slow to call that silence, but it need not wait to find out.
+    fn is_outbid(&self, shared: &Shared, hop: &Hop, waited: Duration) -> bool {
+        self.delivery.is_stalled()
+            && hop.is_main()
+            && !hop.is_granted
+            && waited + 2 * shared.view.strain.slack() >= self.patience(shared, hop)
+            && !self.search.has_offered(&shared.view, hop.peer())
+            && self.search.is_on_offer(&shared.view, hop.span, &self.shunned)
     }
 
     /// The more peers seem silent, the likelier that it is the network which is slow.

@@ -114,3 +114,51 @@ fn a_client_that_is_drowning_asks_far_less_and_still_repairs() {
     let [on_time, drowning] = [0, 150].map(Duration::from_millis).map(orders_to_the_silent);
     assert!(2 * drowning < on_time, "{drowning} questions against {on_time}");
 }
+
+#[test]
+fn a_late_client_does_not_wait_out_a_silent_stranger_when_another_has_offered_room() {
+    let mut benches = [PEER, node(2), node(3)].map(Bench::of);
+    let (mut client, mut now) = (benches[0].client(), Time::ZERO);
+    client.ask(now, Request::new(vec![1], 100, Sampling::new(1, 0.0)));
+    // The peer falls silent at the fiftieth token, and so does the first that is ordered to replace it.
+    let mut silent: Vec<(NodeId, Time)> = Vec::new();
+    loop {
+        let mut inputs = Vec::new();
+        match client.poll_output() {
+            Some(Output::Send { to, .. }) if silent.iter().any(|&(id, _)| id == to) => {}
+            Some(Output::Send { to, message: Message::Order(order), .. })
+                if order.need.claim == Claim::Repair =>
+            {
+                silent.push((to, now));
+                if let [_, (_, first), _] = silent[..] {
+                    return assert!(now - first < Duration::from_millis(1500), "{:?}", now - first);
+                }
+            }
+            Some(Output::Send { to, mut message, .. }) => {
+                if let Message::Order(order) = &mut message {
+                    order.duty.ring = None;
+                }
+                let bench = benches.iter_mut().find(|bench| bench.peer.card().contact.id == to).unwrap();
+                bench.answer(&mut client, now, message);
+            }
+            Some(Output::Work(Work::Sample { session, position, .. })) => {
+                if position == 50 {
+                    silent.push((PEER, now));
+                    let news =
+                        |bench: &Bench| News { card: bench.peer.card().clone(), age_s: 0, silent: false };
+                    let message = Message::News(benches[1..].iter().map(news).collect());
+                    inputs.push(Input::Message { from: PEER, host: Host(0), message });
+                }
+                inputs.push(Input::Computed(Computed::Sampled { session, position, token: 1 }));
+            }
+            Some(_) => {}
+            None => {
+                now = client.poll_timeout().unwrap()
+                    + Duration::from_millis(if silent.is_empty() { 0 } else { 40 });
+                assert!(now - Time::ZERO < Duration::from_secs(90), "the session is stuck");
+                inputs.push(Input::Timeout);
+            }
+        }
+        inputs.into_iter().for_each(|input| client.handle(now, input));
+    }
+}
