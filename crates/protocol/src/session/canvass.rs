@@ -50,7 +50,7 @@ impl Session {
         // A newcomer to a full swarm must cost little, so it asks only where it has found nothing.
         let wanted = if is_new && !lacking.is_empty() { &lacking } else { &gaps };
         let question = Question { need, wanted, lacking: &lacking, missing: &missing };
-        let is_starving = self.delivery.starving(now).is_some();
+        let is_starving = self.delivery.starving(now).is_some() || self.delivery.has_starved();
         for contact in self.whom_to_ask(now, shared, &question) {
             self.search.asked.entry(contact.id).or_insert(now.max(shared.outbox.free_at()));
             // A waiter keeps newcomers out, which is of no use to it at a peer that it shuns.

@@ -157,6 +157,11 @@ impl Delivery {
         }
     }
 
+    /// Whether it would be starving again the moment that it found no room, whatever it is told at present.
+    pub fn has_starved(&self) -> bool {
+        self.short_for.0 >= STARVING - NOTICE_AFTER
+    }
+
     /// The blocks for want of which it is stalled.
     pub fn lacking(&self) -> Option<Span> {
         match self.stall? {
