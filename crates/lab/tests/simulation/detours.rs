@@ -85,3 +85,16 @@ fn a_replacement_may_fail_in_mid_replay() {
         }
     }
 }
+
+#[test]
+fn a_replay_that_slows_down_every_peer_that_takes_it_is_not_begun_again_for_ever() {
+    let pins = [vec![[0, 4]], vec![[4, 8]; 40]].concat();
+    let mut story = Story::following(recovering(Recovery::Cold), &pins, LONG);
+    story.run_until_delivered(20);
+    story.strike_server_of(7, Fault::Crash);
+    for _ in 0..30 {
+        story.simulation.run_for(0.5);
+        story.strike_server_of(7, Fault::Slow { factor: 3.0, for_s: 1.5 });
+    }
+    assert!(story.session().tokens.len() > 25, "no token came in {} routes", story.session().routes.len());
+}

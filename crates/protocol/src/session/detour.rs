@@ -16,6 +16,8 @@ use crate::*;
 const STRAGGLER: f32 = 1.4;
 /// But not over so little time a token, which on a small model is only noise.
 const NEGLIGIBLE_MS: f32 = 1.0;
+/// It may be the replay itself that slows each peer down. So after this many tries in one wait, a slow one is kept.
+const MOST_FRESH_STARTS: u32 = 3;
 /// A detour that has not caught up by then is given up.
 const LONGEST_FILL: Duration = Duration::from_secs(30);
 /// How long a hop that was replaced serves on: once its replacement works, and at most.
@@ -31,12 +33,20 @@ impl Hop {
 
     /// Whether its peer is going, or has become slow.
     pub(super) fn is_failing(&self, view: &View) -> bool {
+        self.is_forsaken(view) || self.has_slowed(view)
+    }
+
+    /// Whether its peer is going, or has been found to get nowhere.
+    fn is_forsaken(&self, view: &View) -> bool {
+        view.get(self.peer()).is_some_and(|entry| {
+            entry.card.state != PeerState::Serving || view.record.has_failed_since(self.peer(), self.since)
+        })
+    }
+
+    fn has_slowed(&self, view: &View) -> bool {
         view.get(self.peer()).is_some_and(|entry| {
             let (step_ms, was_ms) = (entry.card.cost.step_ms, self.card.cost.step_ms);
-            entry.card.state != PeerState::Serving
-                || step_ms > STRAGGLER * was_ms
-                    && f32::from(self.span.len()) * (step_ms - was_ms) > NEGLIGIBLE_MS
-                || view.record.has_failed_since(self.peer(), self.since)
+            step_ms > STRAGGLER * was_ms && f32::from(self.span.len()) * (step_ms - was_ms) > NEGLIGIBLE_MS
         })
     }
 }
@@ -75,11 +85,7 @@ impl Session {
     /// Switches to the detours that are ready or needed, and closes what is of no more use.
     pub(super) fn take_detours(&mut self, now: Time, shared: &mut Shared) {
         if shared.config.strategy.moves && (self.delivery.delivered == 0 || self.delivery.is_stalled()) {
-            // A hop that has not caught up keeps no tokens coming, so if it fails it is simply dropped for another.
-            let is_useless =
-                |hop: &&Hop| !hop.is_filled && hop.is_failing(&shared.view) && hop.has_rivals(&shared.view);
-            let failing: Vec<_> = self.chain().filter(is_useless).map(|hop| hop.key).collect();
-            self.close_where(now, shared, |hop| failing.contains(&hop.key));
+            self.drop_failing_replays(now, shared);
         }
         self.replan_move(now, shared);
         self.dismiss_formers(now, shared);
@@ -128,6 +134,19 @@ impl Session {
         };
         let done: Vec<HopKey> = self.hops.iter().filter(is_done).map(|hop| hop.key).collect();
         self.close_where(now, shared, |hop| done.contains(&hop.key));
+    }
+
+    /// A hop that has not caught up keeps no tokens coming, so if it fails it is simply dropped for another.
+    fn drop_failing_replays(&mut self, now: Time, shared: &mut Shared) {
+        let (view, is_choosy) = (&shared.view, self.search.fresh_starts < MOST_FRESH_STARTS);
+        let is_useless = |hop: &&Hop| {
+            !hop.is_filled
+                && (hop.is_forsaken(view) || is_choosy && hop.has_slowed(view))
+                && hop.has_rivals(view)
+        };
+        let failing: Vec<_> = self.chain().filter(is_useless).map(|hop| hop.key).collect();
+        self.search.fresh_starts += u32::from(!failing.is_empty());
+        self.close_where(now, shared, |hop| failing.contains(&hop.key));
     }
 
     /// Ends the service of hops that were replaced.

@@ -39,6 +39,8 @@ pub(super) struct Search {
     pub silences: u32,
     /// How many hops it has been refused in all.
     pub rebuffs: u32,
+    /// How often since the last token it has dropped a replay for another.
+    pub fresh_starts: u32,
     /// The best chain that it last found was not worth taking.
     pub has_only_scraps: bool,
     refusals: u32,
@@ -83,7 +85,7 @@ impl Search {
 
     /// A token shows that every block was held a moment ago.
     pub fn on_token(&mut self) {
-        (self.lacking_since, self.herd, self.silences) = (None, 0, 0);
+        (self.lacking_since, self.herd, self.silences, self.fresh_starts) = (None, 0, 0, 0);
         (self.dials, self.turned_away) = (Dials::default(), None);
     }
 
