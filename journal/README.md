@@ -14,6 +14,7 @@ One file for each decision: the problem, the options with their numbers, and the
 | [recovery](recovery.md) | cold, striped, staged, primed or twin; where each scenario of faults stands |
 | [herds](herds.md) | primed standbys on idle peers, alarms, a second replay, and going back |
 | [overload](overload.md) | headroom that follows the crowd, and no chains of scraps |
+| [loans](loans.md) | a repair borrows cache that is reserved and not yet used, and takes offers rather than trying strangers |
 | [small swarms](small-swarms.md) | placement by cache, and room for the loss of the largest holder |
 | [reasons](reasons.md) | one rule for `no_holder`; TCP after a cut; what the fuzzer still finds |
 | [placement](placement.md) | peers tile the model with their near and equally fast kin |
