@@ -28,7 +28,7 @@ One file for each decision: the problem, the options with their numbers, and the
 | [network](network.md) | how libp2p is driven |
 | [cpu](cpu.md) | fitting 700 processes on one machine; our own Noise and yamux |
 | [yamux](yamux.md) | ours stays, since libp2p's cannot bound what all connections leave unread |
-| [strain](strain.md) | a node that wakes late does less: it slows its rings, holds newcomers, keeps more headroom, and at worst only waits |
+| [strain](strain.md) | a node that wakes late does less: it slows its rings, holds newcomers, keeps more headroom, and at worst only waits; a slow replay is seen through |
 | [routers](routers.md) | peers behind NAT, private swarms, and what libp2p's relay got wrong |
 | [simulator](simulator.md) | the protocol in virtual time |
 | [processes](processes.md) | the lab's runs with real processes |

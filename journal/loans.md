@@ -36,7 +36,8 @@ As processes on 32 cores, seed 1, one run each. The two were built together, so 
 | strangers that had no cache for a repair | | 1,770 | 38 |
 | standbys refused when called on | | 440 | 246 |
 
-RESULTS
+The whole scenario at 4fbe95b then **kept every promise**: 15 waits of 6 s or more, the longest 7.4 s, against 146 and 11.4 s.
+It gave 6,145 tokens a second, against 5,475, with as many sessions in. It was not run again on the six slow machines of `strain.md`.
 
 **What it costs.** Simulated on seeds 1 to 6, the main job's `pace_p99` went from a mean of 340 ms to 342, and its `pause_p99` stayed at
 2.46 s. Seeds differ by more than that. A loan is the one grant that a peer may take back from a session that pays.

@@ -3,10 +3,30 @@
 `relay lab run scenarios/lanternfish.toml --out DIR [--simulate] --set seed=N`. The idle chain is 293.0 ms, so the
 targets are 322 ms for `pace_p50` and 396 for `pace_p99`; `first_token_p99` is to be 8 s at most, and `pause_p99` 5 s.
 
+## As 700 processes, in turn with the baseline, at 4fbe95b
+
+On an otherwise idle machine with 32 virtual cores of an AMD EPYC, with `--settle-s 30 --set tail_s=60`. Every token was exact and in order.
+One change has been made since (959e60d), which acts only after three replays have been dropped in one wait. Misses are in bold.
+
+| seed | | `pace_p50` | `pace_p99` | `pause_p99` | `first_token_p99` | tokens/s | violations | `late_p99_ms` | CPU a token | memory |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | baseline | 2,134 | 4,011 | 12,502 | 24,963 | 1,258 | 173 | 0.7 | 15.3 ms | 21 GB |
+| | 4fbe95b | **330** | 379 | 2,624 | **8,408** | 6,118 | 0 | **19** | 4.6 ms | 36 GB |
+| 2 | baseline | 1,572 | 4,940 | 9,193 | 26,048 | 1,233 | 788 | 0.6 | 15.1 ms | 21 GB |
+| | 4fbe95b | **327** | 374 | 2,550 | 7,013 | 6,215 | 0 | **19** | 4.6 ms | 35 GB |
+| 3 | baseline | 1,505 | 2,731 | 10,734 | 19,738 | 1,235 | 249 | 0.4 | 14.1 ms | 21 GB |
+| | 4fbe95b | **325** | 362 | 2,755 | 6,990 | 6,252 | 0 | **17** | 4.6 ms | 34 GB |
+
+The median `pace_p99` falls from 4,011 to 374 ms, which is 1.28 times the idle chain. **By the lab's rule these scores do not count**, since
+timers ran over 5 ms late. They did so from 1,000 sessions on, with half of the CPU idle, and so did those of 11eb400 on this machine. A sleeper
+pinned to a core was held up for 20 to 80 ms every few seconds, on one core at a time. I suspect the host backing fresh memory, and did not prove it.
+
+SIMULATED
+
 ## On a machine whose host took a third of it, at 11eb400
 
 As processes, in turn with the baseline, with `--settle-s 30 --set tail_s=60`. Every token was exact and in order. Timers ran far too
-late for any score to count, so this shows only how the two bear a shortage. The figures for a quiet machine, below, are of a94a049.
+late for any score to count, so this shows only how the two bear a shortage.
 
 | seed | | the host took | `pace_p50` | `pace_p99` | `pause_p99` | `first_token_p99` | refused | violations | `late_p99_ms` |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |

@@ -68,22 +68,21 @@ which that scenario excuses as waits for capacity, or which follow a second loss
 
 One run each. Every token was exact and in order.
 
-| scenario | at | machine | `late_p99_ms` | violations | p50 / `pace_p99` | `pause_p99` |
+| scenario | at | cores | `late_p99_ms` | violations | p50 / `pace_p99` | `pause_p99` |
 | --- | --- | --- | --- | --- | --- | --- |
-| lanternfish, seeds 1 to 3 | a94a049 | 32 cores | 5.9 to 9.0 | 0 | 328 to 332 / 374 to 380 | 3.2 to 4.9 s |
-| herd | f0f8276 | 32 cores | 8.4 | 0 | 356 / 431 | 5.3 s |
-| stragglers | f0f8276 | 32 cores | 7.2 | 0 | 369 / 459 | 3.4 s |
-| long-prompts | f0f8276 | 32 cores | 4.7 | 0 | 281 / 330 | 5.0 s |
-| overload | f0f8276 | 11 of 8 cores | 43 | 0 | 529 / 855 | 5.5 s |
-| the same, `tail_s = 20` | 754fcb0 | 32 cores | 55 | 0 | 494 / 747 | 4.9 s |
-| the same | 11eb400 | 6 of 8 cores | 98 | **94** | 738 / 1,463 | 8.6 s |
-| the same | 11eb400 | 32 cores, of which the host took 36% | 3,015 | **3,195** | 1,511 / 2,524 | 37 s |
-| holes | a94a049 | 8 cores | 4.1 | 0 | 435 / 532 | |
-| partitions | f0f8276 | 32 cores | 2.9 | 0 | 344 / 449 | 6.8 s |
-| return | a94a049 | 8 cores | 0.2 | 0 | | |
+| lanternfish, seeds 1 to 3, `tail_s = 60` | 4fbe95b | 32 | 17 to 19 | 0 | 325 to 330 / 362 to 379 | **2.6 to 2.8 s** |
+| herd | 4fbe95b | 32 | 17 | 0 | 364 / 436 | 4.9 s |
+| stragglers | 4fbe95b | 32 | 14 | 0 | 381 / **514** | 4.1 s |
+| long-prompts | 4fbe95b | 32 | 2.8 | 0 | 280 / 324 | 4.0 s |
+| overload, at **6,145** tokens/s | 4fbe95b | 32 | 53 | 0 | 509 / **823** | 5.3 s |
+| holes, which last 15 s at most | 959e60d | 12 | 11 | 0 | 430 / 487 | |
+| partitions | 4fbe95b | 12 | 26 | 0 | 365 / 514 | 9.1 s |
+| return | 959e60d | RETURN | | |
 
-**Overload still breaks the promises of time where CPU is short.** The main job's 6,400 tokens a second take 25 to 30 cores, and the
-flash crowd took 58 where it had them. `strain.md` has every run, and what is left to try.
+All had `--settle-s 30`. Missed targets are in bold, but only long-prompts' timers were punctual enough for its scores to count. Overload's
+8,000 tokens a second would take 40 cores, at the 5.1 ms that each cost.
+
+**With too few cores, two of them broke promises** at 4fbe95b: long-prompts 58 on 14, and holes 3 on 6. `strain.md` has those runs.
 
 ### Before
 
@@ -97,6 +96,10 @@ Promises of time and notice broke whenever clients ran short of CPU, which the s
 | stragglers | 0bce2f2 | 11 of 8 cores | 26 | 0 | 404 / 504 | 3.4 s |
 | long-prompts | f213c4d | 32 cores, saturated by others | 10 | **2** | 302 / 372 | 7.1 s |
 | overload | 0bce2f2 | 11 of 8 cores | 1,770 | **10,605** | 2,323 / 74,405 | 216 s |
+| overload | f0f8276 | 11 of 8 cores | 43 | 0 | 529 / 855 | 5.5 s |
+| overload | 11eb400 | 6 of 8 cores | 98 | **94** | 738 / 1,463 | 8.6 s |
+| overload | 11eb400 | 32 cores, of which the host took 36% | 3,015 | **3,195** | 1,511 / 2,524 | 37 s |
+| overload | 11eb400 | 32 cores | 86 | **10** | 576 / 970 | 8.4 s |
 | holes | f213c4d | 32 cores, saturated by others | 119 | **315** | 468 / 589 | |
 | holes | 0bce2f2 | 8 cores | 3.8 | 0 | 482 / 605 | |
 | partitions | 0bce2f2 | 8 cores | 655 | **161** | 376 / 534 | 32 s |

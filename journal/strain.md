@@ -136,18 +136,37 @@ Every token was exact.
 what the rules say and not whether they relieve a machine. It found `no_holder` told after one call, which had failed on a stale
 connection; each holder now gets two.
 
-At 11eb400, 2 of 100,000 seeds fail (3340 and 6928), both on promise 5: a newcomer got in while a session had been told
-`capacity` for 10 s. I take those for drowning clients, which ask too seldom to keep newcomers out, but did not trace them. At cef64d8
+At 11eb400 and since, 2 of 100,000 seeds fail (3340 and 6928), both on promise 5: a newcomer got in while a session had been told
+`capacity` for 10 s. In the first a drowning client asks every 5.5 s, and its place in a line lasts 4. I did not trace the second. At cef64d8
 one failed (13388), which said `repairing` of a race that was called off. With `--all-promises`, 28 of 5,000 failed there, against
 12 with timers on time; those that I read were holes told late.
 
+## Sixth: it was room, and not only CPU
+
+At 11eb400 `overload.toml` broke 94 promises on six slow machines of 8 cores, with waits of up to 21 s, and 10 on 32 quiet cores. In 56 of the
+first run's 96 long waits the session had named blocks without room. That was the cause, and `loans.md` has the cure.
+
+## Seventh: a replay that slowed down each peer that took it
+
+`long-prompts.toml` takes 22 cores: 1,750 tokens a second, at 12.7 ms each. I gave it 14, and two sessions waited 150 and 218 s. They had
+some 4,000 positions to replay, and got a new first hop every second. Such a replay takes a busy peer longer than its card says, so the peer
+reports that it has slowed; the client drops it; and the replay begins again on the next. I read that from the routes, and a
+simulated story then showed the same. Any model whose attention outgrows its nominal cost could do it.
+
+So after three fresh starts in one wait, a slow replay is seen through (959e60d). One run each; all had refusals beyond `refused_max`.
+
+| | | violations | longest wait | tokens/s |
+| --- | --- | --- | --- | --- |
+| all of it, on 14 cores | 4fbe95b | 58 | 218 s | 575 |
+| the same, with `tail_s = 30` | 959e60d | **303** | 42 s | 330 |
+| a third of it for 180 s, on 6 cores, side by side | 11eb400 | 14 | 20 s | 245 |
+| | 4fbe95b | 13 | 40 s | 230 |
+| | 959e60d | 7 | 20 s | 280 |
+| | and no move away from such a replay either (left out) | 17 | 23 s | 178 |
+
+The endless waits are gone. Whether the rule costs or gains otherwise, these runs cannot tell: the two worlds point in opposite directions.
+
 ## What is left
 
-**`overload.toml` still breaks promises where machines are short of CPU.** At 11eb400 on six machines of 8 cores, whose hosts took little,
-it broke 84 of promise 3 and 10 of promise 5, with waits of up to 21 s, and gave 4,120 tokens a second. Of the 96 waits of over 10 s, 79
-were of one machine's clients. That had a fifth of the swarm on a sixth of the cores, and ran 98 ms late. In 56 the session had named blocks
-without room within 6 s, so it is not CPU alone: 3,510 sessions were in. The run that kept every promise was of an earlier commit with a short
-tail, and I did not get a quiet machine again.
-
-To try next: a repair in a full swarm asks for its hops one after another, and could ask two holders at once; and a standby that has caught
-up is refused when it is called on, if newcomers have since taken the room.
+**A machine with two thirds of the CPU that its load needs still breaks the promises of time and notice.** So did `holes.toml` on 6 cores,
+where three sessions were still told `capacity` 5 s into a hole. On 12 it broke none. `recovery.md` has each scenario with the CPU that it needs.
