@@ -12,7 +12,7 @@ const ALWAYS_ADMITTED: u32 = 16;
 /// Sessions go as fast as they are let. Any steps a second beyond this they give up, to let others in.
 const OWED_STEPS_PER_S: f32 = 10.0;
 /// A waiter asks again well within this.
-const WAIT_LEASE: Duration = Duration::from_secs(4);
+pub(crate) const WAIT_LEASE: Duration = Duration::from_secs(4);
 /// When full, the lowest in rank is forgotten.
 const MOST_WAITERS: usize = 256;
 

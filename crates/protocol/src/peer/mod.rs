@@ -31,6 +31,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 
+pub(crate) use self::admission::WAIT_LEASE;
 use self::border::Border;
 use self::gossip::Gossip;
 use self::mover::Mover;

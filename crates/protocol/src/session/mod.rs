@@ -16,6 +16,7 @@ mod crowd;
 mod delivery;
 mod detour;
 mod dials;
+mod drowning;
 mod home;
 mod hop;
 mod losses;
@@ -57,9 +58,6 @@ use crate::*;
 /// How often a session that is not flowing is looked after, and one that is.
 const TICK: Duration = Duration::from_millis(100);
 const LONGEST_TICK: Duration = Duration::from_secs(3);
-/// How often a client that is drowning asks after hops, judges them and replaces them. In between, a session that
-/// waits costs it nothing, so it catches up.
-const DROWNING_TICK: Duration = Duration::from_secs(5);
 
 pub(crate) struct Session {
     id: SessionId,
@@ -217,9 +215,8 @@ impl Session {
 
     fn tend(&mut self, now: Time, shared: &mut Shared) {
         self.tended = now;
-        let makes_effort = !shared.view.strain.is_drowning() || now - self.last_effort >= DROWNING_TICK;
+        let makes_effort = self.make_effort(now, shared);
         if makes_effort {
-            self.last_effort = now;
             self.judge_silence(now, shared);
         } else {
             self.roll = Roll::default();

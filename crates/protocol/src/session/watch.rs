@@ -5,8 +5,9 @@
 
 use std::time::Duration;
 
+use super::Session;
+use super::drowning::DROWNING_TICK;
 use super::hop::{Asked, Hop, Inlet, Role};
-use super::{DROWNING_TICK, Session};
 use crate::client::Shared;
 use crate::*;
 

@@ -116,6 +116,45 @@ fn a_client_that_is_drowning_asks_far_less_and_still_repairs() {
 }
 
 #[test]
+fn a_session_that_starves_keeps_its_place_in_line_though_its_client_is_drowning() {
+    let (mut bench, mut now) = (Bench::new(), Time::ZERO);
+    let mut client = bench.client();
+    client.ask(now, Request::new(vec![1], 10, Sampling::new(1, 0.0)));
+    // After five tokens the peer has forgotten the session, and is full.
+    let (mut full_at, mut in_line) = (None, Vec::new());
+    while now - Time::ZERO < Duration::from_secs(40) {
+        match client.poll_output() {
+            Some(Output::Send { mut message, .. }) => {
+                match &mut message {
+                    Message::Order(order) => order.duty.ring = None,
+                    Message::Seek { waiting: true, .. } => in_line.push(now),
+                    _ => {}
+                }
+                bench.answer(&mut client, now, message);
+            }
+            Some(Output::Work(Work::Sample { session, position, .. })) => {
+                if position == 5 {
+                    (bench, full_at) = (Bench::new(), Some(now));
+                    let hoard = bench.open(node(2), CACHE, Claim::Repair, 0).unwrap();
+                    bench.fill(node(2), hoard.key, CACHE);
+                }
+                client.handle(now, Input::Computed(Computed::Sampled { session, position, token: 1 }));
+            }
+            Some(_) => {}
+            None => {
+                now = client.poll_timeout().unwrap() + Duration::from_millis(full_at.map_or(0, |_| 150));
+                client.handle(now, Input::Timeout);
+            }
+        }
+    }
+    let starved_at = full_at.unwrap() + Duration::from_secs(12);
+    in_line.push(now);
+    assert!(in_line[0] < starved_at, "{in_line:?}");
+    let lapses = |pair: &[Time]| pair[1] > starved_at && pair[1] - pair[0] >= Duration::from_secs(4);
+    assert!(!in_line.windows(2).any(lapses), "{in_line:?}");
+}
+
+#[test]
 fn a_late_client_does_not_wait_out_a_silent_stranger_when_another_has_offered_room() {
     let mut benches = [PEER, node(2), node(3)].map(Bench::of);
     let (mut client, mut now) = (benches[0].client(), Time::ZERO);
