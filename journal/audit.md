@@ -275,3 +275,34 @@ One run of the same audit, unchanged, at `11eb400` (SHA-256 `be0a7133ad75`), on 
 **It passes**: all 22 checks hold, and all 24 forgeries were caught. Of 2,297 sessions, 119 verified, 1,767 finished. All 73,805 tokens
 were exact and in order, and the longest wait that counts was 6.4 s. In act 4, 107 `capacity` stalls named all blocks, which means a
 gateway short of CPU; each gave way within 1.2 s. No check can tell if they were true, and no act starves a client to try the last fix.
+
+## The eleventh round
+
+One earlier run for this round, at `959e60d`, was cut off when its machine went down, and left no record.
+
+One run of the same audit, unchanged, at `276262b`, on 12 of 32 cores beside other work. The binary's SHA-256 began `87471e94a322` before
+and after, and the audit's clock was at most 0.11 s late. **It passes**: all 22 checks hold, and all 24 forgeries were caught. Of 2,313
+sessions, 116 verified, 1,704 finished; 270 were refused, 13 ran out of patience in a hole, and the rest hung up or lost their gateway.
+All 71,306 tokens were exact and in order. The longest wait that counts against the 10 s was 6.4 s. While act 4's only holder lacked the
+cache, 126 sessions waited longer, up to 16.7 s, having been told `capacity`.
+
+These were read from the record, and no check counts them:
+
+- **12, new: `capacity` for the wrong blocks.** About 5 s into act 6, 24 ordinary sessions were told `capacity` 35 times for blocks with
+  13 to 26 holders. All had just moved to the lone holder of 0..6, the likely cause of their wait. Each had a token within 0.8 s, on the
+  same route. `reasons_are_true` takes any `capacity` as true in that act. Earlier records were not searched for this.
+- **1 is back in a form that SCENARIOS allows.** When act 4's holders returned, two requests made over 10 s into the shortage got a first
+  token up to 0.9 s before 72 sessions that had starved. Those were by then told `repairing`, where `old_sessions_first` stops looking.
+  No newcomer got a token while room was short.
+- **11 is back, within the check's 5 s.** Three verified sessions got a token 3.2 to 3.3 s after a block was left with one holder. VERIFIED
+  allows 3 s from when the lost chain was last seen whole, which the record does not show.
+- **`busy` still outlasts a shortage**: 63 refusals in the 3.1 s after act 4, and one 4.1 s after act 6. No stall said `capacity` of all blocks.
+
+The documents have gained promises that are **not checked here**:
+
+- A repair may borrow reserved cache (OPERATING), and when a cache runs out the last to be admitted goes (SECURITY). No event tells of a
+  loan. On act 4's holder of 10,000 positions, the sessions that streamed used about 8,400, and none that had resumed waited 3 s again.
+  So there is no sign that a loan was ever taken back.
+- A stalled repair takes offers, and a starved session stays in line while it is repaired ([loans.md](loans.md)). Only the waits show from
+  outside. No act starves a client of CPU, so the last fix, which keeps such a client's session in line, was not tried.
+- A stranger's word keeps newcomers out for 10 s at most; the new figures, and the limits on 6 to 32 cores (README); `lab fuzz --late`.

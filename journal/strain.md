@@ -136,8 +136,10 @@ Every token was exact.
 what the rules say and not whether they relieve a machine. It found `no_holder` told after one call, which had failed on a stale
 connection; each holder now gets two.
 
-At 11eb400 and since, 2 of 100,000 seeds fail (3340 and 6928), both on promise 5: a newcomer got in while a session had been told
-`capacity` for 10 s. In the first a drowning client asks every 5.5 s, and its place in a line lasts 4. I did not trace the second. At cef64d8
+At 959e60d, 4 of 300,000 seeds failed. In three, a newcomer got in while a drowning client's session had been told `capacity` for 10 s:
+it asked every 5.5 s, and its place in a line lasts 4. Such a session now gets in line at once and asks twice as often (276262b), and
+**two seeds still fail**. In 3340 the client has asked three holders when a newcomer finds a fourth. In 113659 it says `repairing` of a
+race that is called off, since answers reach it over a second late. At cef64d8
 one failed (13388), which said `repairing` of a race that was called off. With `--all-promises`, 28 of 5,000 failed there, against
 12 with timers on time; those that I read were holes told late.
 

@@ -1,6 +1,6 @@
 //! What a user is told of a wait or a refusal is what is so.
 
-use relay_lab::history::{End, Reason, Session};
+use relay_lab::history::{End, NoticeKind, Reason, Session};
 use relay_lab::scenario::Fault;
 use relay_protocol::{Recovery, Strategy};
 
@@ -28,6 +28,18 @@ fn a_sound_chain_that_crawls_is_short_of_capacity_and_is_not_being_repaired() {
     story.run_until_delivered(20);
     story.strike_server_of(0, STUCK);
     assert_eq!(reasons(&story.ends_well()), [Reason::Capacity]);
+}
+
+#[test]
+fn a_stall_names_the_blocks_that_held_the_step_up_and_not_those_that_it_passes_next() {
+    let mut story = Story::with(ONE_OF_EACH, &["expect.capacity_stalls=true"]);
+    story.run_until_delivered(20);
+    story.strike_server_of(0, STUCK);
+    story.simulation.run_for(11.5);
+    story.strike_server_of(4, Fault::Slow { factor: 400.0, for_s: 2.0 });
+    let told: Vec<_> = story.ends_well().notices.iter().map(|notice| notice.kind).collect();
+    let stalled = NoticeKind::Stalled { reason: Reason::Capacity, blocks: Some([0, 4]) };
+    assert_eq!(told, [stalled, NoticeKind::Resumed]);
 }
 
 #[test]

@@ -5,6 +5,7 @@ use std::time::Duration;
 use relay_model::Digest;
 
 use super::Session;
+use super::holdup::Holdup;
 use super::window::{WINDOW, Window};
 use crate::client::Shared;
 use crate::time::{from_ms, to_ms};
@@ -48,6 +49,7 @@ pub(super) struct Delivery {
     slack: Duration,
     /// Whether the chain had to be mended during this wait.
     pub was_mended: bool,
+    pub holdup: Holdup,
     /// The last sure finding of a search that has not succeeded, and since when there has been one.
     pub stall: Option<(Stall, Time)>,
     /// When the last such finding ceased to hold.
@@ -79,6 +81,7 @@ impl Delivery {
             scatter_ms: 0.0,
             slack: Duration::ZERO,
             was_mended: false,
+            holdup: Holdup::default(),
             stall: None,
             relieved: now,
             restarted: now,
@@ -214,6 +217,7 @@ impl Session {
         let delivery = &mut self.delivery;
         let wait_ms = to_ms(now - delivery.waiting_since);
         (delivery.short_for.0, delivery.slack) = (Duration::ZERO, shared.view.strain.slack() / 3);
+        delivery.holdup = Holdup::default();
         let spent = if std::mem::take(&mut delivery.was_mended) {
             Spent { repair_ms: wait_ms, ..Spent::default() }
         } else {

@@ -17,6 +17,7 @@ mod delivery;
 mod detour;
 mod dials;
 mod drowning;
+mod holdup;
 mod home;
 mod hop;
 mod losses;

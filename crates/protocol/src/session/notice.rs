@@ -42,6 +42,7 @@ impl Session {
         }
         self.delivery.was_mended |=
             !self.is_whole() || self.hops.iter().any(|hop| hop.role == Role::Suspect && hop.since == now);
+        self.follow_late_step(now);
 
         let stall = self.unheld(now, shared).map(Stall::NoHolder).or(self.full(full).map(Stall::Capacity));
         let since = self.delivery.stall.map_or(now, |(_, since)| since);
@@ -165,23 +166,19 @@ impl Session {
         shared.view.strain.is_overwhelming() || shared.view.strain.brake() > HARD_BRAKE && !is_rerouted
     }
 
-    /// The blocks of the hop that is furthest on, if a race is the only repair so far and every hop that the user knows
+    /// The blocks that have held the step up, if a race is the only repair so far and every hop that the user knows
     /// of still answers. Such a race will probably be called off.
     fn late_but_sound(&self, now: Time) -> Option<Span> {
-        let Delivery { waiting_since, notice, was_mended, ref route, .. } = self.delivery;
+        let Delivery { waiting_since, notice, was_mended, holdup, ref route, .. } = self.delivery;
         let is_sound = |hop: &&Hop| {
             let answers = hop.has_answered_lately(now) && hop.answered > Some(waiting_since);
             let has_caught_up = hop.is_filled || hop.computed >= self.confirmed();
             route.contains(&hop.key.epoch) && has_caught_up && hop.bypass.0 <= waiting_since && answers
         };
-        let sound = || self.hops.iter().filter(is_sound);
-        if matches!(notice, Some(Stall::Repairing | Stall::NoHolder(_)))
-            || !was_mended
-            || sound().count() < route.len()
-        {
-            return None;
-        }
-        sound().max_by_key(|hop| hop.received).map(|hop| hop.span)
+        let is_only_a_race = was_mended
+            && !matches!(notice, Some(Stall::Repairing | Stall::NoHolder(_)))
+            && self.hops.iter().filter(is_sound).count() >= route.len();
+        holdup.worst.filter(|_| is_only_a_race)
     }
 
     /// Time in a hole or a cut says nothing of capacity, so only the time since counts, unless holders have said so.
@@ -210,8 +207,7 @@ impl Session {
             None if now - self.delivery.relieved < RELIEF => None,
             None if !is_told && !self.chain().all(|hop| hop.has_answered_lately(now)) => None,
             None => {
-                let furthest = self.chain().max_by_key(|hop| hop.received);
-                self.chain().find(|hop| !hop.is_filled).or(furthest).map(|hop| hop.span)
+                self.chain().find(|hop| !hop.is_filled).map(|hop| hop.span).or(self.delivery.holdup.worst)
             }
             gap => gap.filter(|_| self.search.was_turned_away()),
         }
