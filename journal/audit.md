@@ -306,3 +306,28 @@ The documents have gained promises that are **not checked here**:
 - A stalled repair takes offers, and a starved session stays in line while it is repaired ([loans.md](loans.md)). Only the waits show from
   outside. No act starves a client of CPU, so the last fix, which keeps such a client's session in line, was not tried.
 - A stranger's word keeps newcomers out for 10 s at most; the new figures, and the limits on 6 to 32 cores (README); `lab fuzz --late`.
+
+## The twelfth round
+
+One run of the same audit, unchanged, at `fafe70d`, the round's last fix, on 12 of 32 cores beside other work. The binary's SHA-256 began
+`9fd10136287f` before and after, and the audit's clock was at most 0.05 s late. **It passes**: all 22 checks hold, and all 24 forgeries were
+caught. Of 2,249 sessions, 119 verified, 1,660 finished; 244 were refused, 15 ran out of patience in a hole, and the rest hung up or lost
+their gateway. All 70,092 tokens were exact and in order. The longest wait that counts against the 10 s was 6.3 s. While act 4's only holder
+lacked the cache, 130 sessions waited longer, up to 16.3 s, having been told `capacity`.
+
+These were read from the record, and no check counts them:
+
+- **12 is gone in this run.** About 5 s into act 6, 24 ordinary sessions were again told `capacity`, but once each, and all for 0..6, the
+  lone holder's blocks. Of the run's 267 such stalls, 266 named blocks with one or two holders. The other named 8..16, 0.4 s after act 4's
+  shortage of 8..12 had ended. `reasons_are_true` is as loose as before, and would not notice if 12 came back.
+- **1 is still there, in forms that the documents allow.** When act 4's holders returned, two requests made over 10 s into the shortage got
+  a first token up to 0.7 s before 90 ordinary and 6 verified sessions that had starved. All but two of those were by then told `repairing`.
+  **The two, both verified, were still under `capacity`**, and were passed by 0.1 and 0.2 s, some 0.6 s after a second holder had returned.
+  That is against the letter of SCENARIOS' fifth promise, but within README's limit on verified sessions that wait for a second chain.
+  `old_sessions_first` excuses it because the newcomer asked while they lacked one. No newcomer got a token while act 4's room was short.
+- **11 is gone in this run.** 24 verified sessions were open when a block was left with one holder, and the last token came 2.8 s later.
+  The fix was not aimed at it, and the last round had 3.3 s, so this may be chance.
+- **`busy` still outlasts a shortage**: 18 refusals in the 3.2 s after act 4, and one 4.7 s after act 6. That one said that every holder of
+  0..6 was full, 1.9 s after a second had returned. No stall said `capacity` of all blocks.
+
+README, SECURITY and `docs/` have not changed since the last round, and all that was listed above as not checked is still so.
