@@ -53,6 +53,12 @@ whose answers all come 3 s late would then say `no_holder` of a sound swarm, whi
   turn was suspected and cleared. While every hop of the reported route still answers, nothing is now said until 4.5 s,
   and then `capacity`.
 
+## Which blocks a stall names
+
+A sound chain that crawls was told `capacity` for the hop that had the step at that moment. The audit found 35 stalls that so blamed healthy
+peers: the step had sat for 4 s at a crowded one, and was on its way again. Saying nothing of a hop that has only just got the step would
+leave such waits without a true reason. So a session now follows a late step, and names where it stayed longest (fafe70d). The next audit found none.
+
 ## The fuzzer
 
 It now holds every seed to all six promises, but for two limits that a world can force: waits of over 10 s, and a hole
