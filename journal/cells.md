@@ -61,6 +61,8 @@ waited 11.1 s.
 - A third, at cef64d8, kept every promise too: `pace_p99` 340 against 344 at 700 peers, and `first_token_p99` 6,553 against 6,729. Its
   busiest peer had 278 kB/s, which is **1.52** times the small run's, and the DHT's part was **2.6** times. The rest stayed within 1.4.
   It took 47 minutes on a shared machine.
+- A fourth, at fafe70d, kept every promise: `pace_p99` 341 against 348. Its busiest peer had 1.47 times the small run's traffic, and
+  **2.1** times in the DHT.
 - **The busiest peer once missed its target**, with 496 kB/s against 189, or 2.62 times (db67de5 with the change of 7aad6d6).
   Signposts were copies of copies, so a few peers were named to most newcomers. Since 316dd9f they come from a cell's own members.
   That alone took the busiest from 82 to 69 kB/s on 2,000 peers in 8 cells; the large run has all changes since.

@@ -17,8 +17,10 @@ The plain protocol (every hop through the client) was taken at 0523765, on 32 AM
 | ring, a peer is killed halfway | 2.17 (1.72 to 2.58) | 2.28 (1.72 to 2.70) | 68 (9 to 72) |
 | at f0f8276 on 32 idle cores, nothing fails | 1.15 (1.04 to 1.33) | 1.16 (1.02 to 1.36) | 4.1 |
 | the same, a peer is killed halfway | 1.43 (1.25 to 1.82) | 1.32 (1.26 to 1.68) | 67 (66 to 70) |
+| at fafe70d on 32 idle cores, nothing fails | 1.35 (1.18 to 1.51) | 1.30 (1.24 to 1.48) | 2.6 |
+| the same, a peer is killed halfway | 1.62 (1.54 to 1.67) | 1.48 (1.40 to 1.52) | 69 (67 to 70) |
 
-The largest idle peer holds 12.8 MB when plain and 17.3 in a ring (19.1 at f0f8276), against a target of 30.
+The largest idle peer holds 12.8 MB when plain and 17.3 in a ring (19.1 at f0f8276 and at fafe70d), against a target of 30.
 At a load average of 90, an earlier plain commit took 5.0 ms and 4.5 ms of CPU a token, so compare only runs on a
 like machine. That commit paused 13 ms for the kill; why it later took 211 ms has not been traced.
 

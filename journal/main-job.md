@@ -3,10 +3,37 @@
 `relay lab run scenarios/lanternfish.toml --out DIR [--simulate] --set seed=N`. The idle chain is 293.0 ms, so the
 targets are 322 ms for `pace_p50` and 396 for `pace_p99`; `first_token_p99` is to be 8 s at most, and `pause_p99` 5 s.
 
+## As 700 processes, in turn with the baseline, at fafe70d
+
+On an otherwise idle machine with 32 virtual cores, with `--settle-s 30 --set tail_s=60`. Every token was exact and in order, and timers
+were punctual enough for all scores to count.
+
+| seed | | `pace_p50` | `pace_p99` | `pause_p99` | `first_token_p99` | tokens/s | violations | `late_p99_ms` | CPU a token | memory |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | baseline | 2,181 | 6,794 | 12,224 | 20,815 | 1,276 | 152 | 0.3 | 11.8 ms | 21 GB |
+| | fafe70d | 317 | 362 | 3,210 | 6,054 | 6,460 | 0 | 2.3 | 4.7 ms | 36 GB |
+| 2 | baseline | 1,870 | 4,167 | 17,616 | 26,495 | 1,243 | 524 | 0.3 | 11.9 ms | 21 GB |
+| | fafe70d | 313 | 351 | 2,329 | 6,180 | 6,556 | 0 | 2.6 | 4.6 ms | 36 GB |
+| 3 | baseline | 1,446 | 3,469 | 19,529 | 22,997 | 1,260 | 290 | 0.3 | 11.4 ms | 21 GB |
+| | fafe70d | 310 | 345 | 2,491 | 5,706 | 6,565 | 0 | 2.5 | 4.6 ms | 36 GB |
+
+The median `pace_p99` falls from 4,167 to 351 ms, which is 1.20 times the idle chain. The targets above are all met. The stricter 2.5 s
+for `pause_p99` (`recovery.md`) is **missed on seed 1**.
+
+## Simulated, at fafe70d
+
+No promise was broken and nobody was refused. With `tail_s = 450`, and in brackets with the scenario's own 120:
+
+| seed | `pace_p50` | `pace_p99` | `pause_p99` | `first_token_p99` |
+| --- | --- | --- | --- | --- |
+| 1 | 308 (309) | 346 (348) | 3,193 (2,888) | 7,344 |
+| 2 | 302 (304) | 342 (345) | 2,444 (2,317) | 6,317 |
+| 3 | 304 (304) | 341 (341) | 2,719 (2,175) | 5,806 |
+
 ## As 700 processes, in turn with the baseline, at 4fbe95b
 
-On an otherwise idle machine with 32 virtual cores of an AMD EPYC, with `--settle-s 30 --set tail_s=60`. Every token was exact and in order.
-One change has been made since (959e60d), which acts only after three replays have been dropped in one wait. Misses are in bold.
+As above, on another start of the machine. Nothing that has changed since should make a token faster, so I put the difference down to
+the late timers. Misses are in bold.
 
 | seed | | `pace_p50` | `pace_p99` | `pause_p99` | `first_token_p99` | tokens/s | violations | `late_p99_ms` | CPU a token | memory |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -20,8 +47,6 @@ One change has been made since (959e60d), which acts only after three replays ha
 The median `pace_p99` falls from 4,011 to 374 ms, which is 1.28 times the idle chain. **By the lab's rule these scores do not count**, since
 timers ran over 5 ms late. They did so from 1,000 sessions on, with half of the CPU idle, and so did those of 11eb400 on this machine. A sleeper
 pinned to a core was held up for 20 to 80 ms every few seconds, on one core at a time. I suspect the host backing fresh memory, and did not prove it.
-
-SIMULATED
 
 ## On a machine whose host took a third of it, at 11eb400
 

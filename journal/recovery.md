@@ -36,28 +36,31 @@ more doubt of those not yet asked. The median pause was 4.7 to 5.2 s, against 4.
 
 ## Where this stands, simulated
 
-Seeds 1, 2 and 3, at cef64d8; what has changed since acts only on nodes that wake late, as simulated ones never do. Multiples are of
-the idle chain, and misses are in bold. No run broke a promise.
+Seeds 1, 2 and 3, at fafe70d. Multiples are of the idle chain, and misses are in bold. No run broke a promise.
 
 | scenario | target | seed 1 | 2 | 3 |
 | --- | --- | --- | --- | --- |
-| lanternfish | `pause_p99` 2.5 s | 2.3 | 2.49 | 2.2 |
-| the same, `tail_s = 450`, at a94a049 | | **2.6** | **2.7** | **3.0** |
-| herd | `pause_p99` 5 s | 3.5 | 4.1 | 3.7 |
-| | `pace_p99` 1.6x | **1.61** | 1.40 | 1.30 |
-| stragglers | `pace_p99` 1.6x | 1.51 | 1.50 | 1.36 |
-| long-prompts | `pause_p99` 5 s | **5.3** | 3.4 | 4.4 |
-| overload | `pace_p99` 2x | 1.93 | **2.25** | **2.08** |
-| | 8,000 tokens/s | 8,132 | 8,512 | 8,413 |
+| lanternfish | `pause_p99` 2.5 s | **2.9** | 2.3 | 2.2 |
+| the same, `tail_s = 450` | | **3.2** | 2.4 | **2.7** |
+| herd | `pause_p99` 5 s | 3.6 | 3.3 | 3.1 |
+| | `pace_p99` 1.6x | 1.45 | 1.37 | 1.31 |
+| stragglers | `pace_p99` 1.6x | 1.46 | 1.53 | 1.37 |
+| long-prompts | `pause_p99` 5 s | 4.1 | 4.3 | 3.5 |
+| overload | `pace_p99` 2x | 1.88 | **2.14** | **2.20** |
+| | 8,000 tokens/s | 8,178 | 8,566 | 8,433 |
 | holes | `hole_max` 30 s | 15.0 | 16.0 | 15.0 |
 | partitions, return | no promise broken | kept | kept | kept |
-| soak | `pace_p99` late, against early | +1% | -2% | +1% |
-| | a mean peer's cache, rows and tables | within 1% | within 2% | within 2% |
+| soak | `pace_p99` late, against early | -2% | -3% | 0% |
+| | a mean peer's cache, rows and tables | within 2% | within 1% | within 1% |
+| | a mean client's rows | **-14%** | **-11%** | **-13%** |
+| | the most that any node held | within 6% | within 5% | within 9% |
 
-Like runs scatter widely. With almost the same code, herd's first seed has given 1.42 to 1.63x, and long prompts' 4.5 to 5.9 s.
+Like runs scatter widely. With almost the same code, herd's first seed has given 1.42 to 1.63x, and long prompts' 4.1 to 5.9 s.
 
-In the soak, mean clients hold up to **14%** less late than early, and the fullest node's figures move by up to **19%**, either
-way. In the herd, sessions that lost no peer had a `pace_p50` of 314 to 333 ms, against 298 to 301 on an ordinary day.
+The soak counts what nodes keep, not what their processes take. So I also ran `smoke.toml` as processes for 30 minutes, with a median uptime
+of 15. Twenty processes lasted throughout. From minutes 5 to 10 until the last five, none grew by more than 3%: peers stayed at 18 to 21 MB.
+
+In the herd, sessions that lost no peer had a `pace_p50` of 317 to 342 ms, against 298 to 306 on an ordinary day.
 So they do not quite keep their pace: the peers that remain are fuller. In `partitions.toml` the longest pauses are 11 to 13 s,
 which that scenario excuses as waits for capacity, or which follow a second loss.
 
