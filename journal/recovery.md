@@ -69,21 +69,22 @@ which that scenario excuses as waits for capacity, or which follow a second loss
 
 ## Where this stands, as processes
 
-One run each. Every token was exact and in order.
+One run each, at fafe70d, with `--settle-s 30`. Every token was exact and in order, and no promise was broken. Missed targets are in bold.
 
-| scenario | at | cores | `late_p99_ms` | violations | p50 / `pace_p99` | `pause_p99` |
-| --- | --- | --- | --- | --- | --- | --- |
-| lanternfish, seeds 1 to 3, `tail_s = 60` | 4fbe95b | 32 | 17 to 19 | 0 | 325 to 330 / 362 to 379 | **2.6 to 2.8 s** |
-| herd | 4fbe95b | 32 | 17 | 0 | 364 / 436 | 4.9 s |
-| stragglers | 4fbe95b | 32 | 14 | 0 | 381 / **514** | 4.1 s |
-| long-prompts | 4fbe95b | 32 | 2.8 | 0 | 280 / 324 | 4.0 s |
-| overload, at **6,145** tokens/s | 4fbe95b | 32 | 53 | 0 | 509 / **823** | 5.3 s |
-| holes, which last 15 s at most | 959e60d | 12 | 11 | 0 | 430 / 487 | |
-| partitions | 4fbe95b | 12 | 26 | 0 | 365 / 514 | 9.1 s |
-| return | 959e60d | RETURN | | |
+| scenario | cores | `late_p99_ms` | p50 / `pace_p99` | in idle chains | `pause_p99` |
+| --- | --- | --- | --- | --- | --- |
+| lanternfish, seeds 1 to 3, `tail_s = 60` | 32 | 2.3 to 2.6 | 310 to 317 / 345 to 362 | 1.18 to 1.24 | **3.2**, 2.3 and 2.49 s |
+| herd | 32 | 4.0 | 349 / 470 | **1.603** | 4.0 s |
+| stragglers | 32 | 3.4 | 357 / 431 | 1.47 | 2.7 s |
+| long-prompts | 32 | 1.7 | 277 / 333 | 1.14 | 4.0 s |
+| overload, at **7,093** tokens/s | 32 | 26 | 427 / 595 | **2.03** | 4.2 s |
+| the same, seed 2, at **6,882** | 32 | 44 | 470 / 775 | **2.64** | 5.7 s |
+| holes, which last 16 s at most | 12 | 0.8 | 464 / 555 | 1.94 | 38 s |
+| partitions | 12 | 2.2 | 346 / 470 | 1.60 | 8.9 s |
+| return | 8 | 0.2 | | | |
 
-All had `--settle-s 30`. Missed targets are in bold, but only long-prompts' timers were punctual enough for its scores to count. Overload's
-8,000 tokens a second would take 40 cores, at the 5.1 ms that each cost.
+Overload's timers ran too late for its scores to count: 8,000 tokens a second would take 38 cores, at the 4.7 ms that each cost.
+At 4fbe95b, with timers 14 to 53 ms late, no promise was broken either. Then herd had a `pace_p99` of 436, stragglers **514** and overload **823**.
 
 **With too few cores, two of them broke promises** at 4fbe95b: long-prompts 58 on 14, and holes 3 on 6. `strain.md` has those runs.
 
