@@ -170,5 +170,6 @@ The endless waits are gone. Whether the rule costs or gains otherwise, these run
 
 ## What is left
 
-**A machine with two thirds of the CPU that its load needs still breaks the promises of time and notice.** So did `holes.toml` on 6 cores,
-where three sessions were still told `capacity` 5 s into a hole. On 12 it broke none. `recovery.md` has each scenario with the CPU that it needs.
+**A machine with two thirds of the CPU that its load needs still breaks the promises of time and notice.** So did `holes.toml` on 6 cores at
+4fbe95b, where three sessions were still told `capacity` 5 s into a hole. A run on 6 at fafe70d broke none, though no change was aimed at that.
+`recovery.md` has each scenario on a machine that is large enough.
