@@ -74,6 +74,14 @@ fn a_ring_does_not_run_ahead_of_a_client_that_cannot_follow() {
     assert_eq!(lead(Duration::from_millis(30)), 0);
 }
 
+/// A peer that is not told of the ring leaves every token for the test to pick.
+fn without_ring(mut message: Message) -> Message {
+    if let Message::Order(order) = &mut message {
+        order.duty.ring = None;
+    }
+    message
+}
+
 /// How many orders and seeks a client sends to a peer that is silent for a minute, if after five tokens it always wakes
 /// so `late`. The peer then comes back empty, and the session must finish.
 fn orders_to_the_silent(late: Duration) -> u32 {
@@ -87,12 +95,7 @@ fn orders_to_the_silent(late: Duration) -> u32 {
             Some(Output::Send { message, .. }) if back_at.is_some_and(|at| now < at) => {
                 orders += u32::from(matches!(message, Message::Order(_) | Message::Seek { .. }));
             }
-            Some(Output::Send { mut message, .. }) => {
-                if let Message::Order(order) = &mut message {
-                    order.duty.ring = None;
-                }
-                bench.answer(&mut client, now, message);
-            }
+            Some(Output::Send { message, .. }) => bench.answer(&mut client, now, without_ring(message)),
             Some(Output::Work(Work::Sample { session, position, .. })) => {
                 if position == 5 {
                     (bench, back_at) = (Bench::new(), Some(now + Duration::from_secs(60)));
@@ -124,13 +127,11 @@ fn a_session_that_starves_keeps_its_place_in_line_though_its_client_is_drowning(
     let (mut full_at, mut in_line) = (None, Vec::new());
     while now - Time::ZERO < Duration::from_secs(40) {
         match client.poll_output() {
-            Some(Output::Send { mut message, .. }) => {
-                match &mut message {
-                    Message::Order(order) => order.duty.ring = None,
-                    Message::Seek { waiting: true, .. } => in_line.push(now),
-                    _ => {}
+            Some(Output::Send { message, .. }) => {
+                if matches!(message, Message::Seek { waiting: true, .. }) {
+                    in_line.push(now);
                 }
-                bench.answer(&mut client, now, message);
+                bench.answer(&mut client, now, without_ring(message));
             }
             Some(Output::Work(Work::Sample { session, position, .. })) => {
                 if position == 5 {
@@ -173,12 +174,9 @@ fn a_late_client_does_not_wait_out_a_silent_stranger_when_another_has_offered_ro
                     return assert!(now - first < Duration::from_millis(1500), "{:?}", now - first);
                 }
             }
-            Some(Output::Send { to, mut message, .. }) => {
-                if let Message::Order(order) = &mut message {
-                    order.duty.ring = None;
-                }
+            Some(Output::Send { to, message, .. }) => {
                 let bench = benches.iter_mut().find(|bench| bench.peer.card().contact.id == to).unwrap();
-                bench.answer(&mut client, now, message);
+                bench.answer(&mut client, now, without_ring(message));
             }
             Some(Output::Work(Work::Sample { session, position, .. })) => {
                 if position == 50 {
