@@ -143,10 +143,14 @@ race that is called off, since answers reach it over a second late. At cef64d8
 one failed (13388), which said `repairing` of a race that was called off. With `--all-promises`, 28 of 5,000 failed there, against
 12 with timers on time; those that I read were holes told late.
 
+A longer place in line was not built: it would keep newcomers out for longer after every waiter, on healthy machines too. I first guessed that
+an extra turn at the moment of starving was enough. But a turn may fall between two canvasses and ask nobody (231747), so it now forces one.
+
 ## Sixth: it was room, and not only CPU
 
 At 11eb400 `overload.toml` broke 94 promises on six slow machines of 8 cores, with waits of up to 21 s, and 10 on 32 quiet cores. In 56 of the
-first run's 96 long waits the session had named blocks without room. That was the cause, and `loans.md` has the cure.
+first run's 96 long waits the session had named blocks without room. Room was the cause on the 32 cores, and `loans.md` has the cure.
+That it cures the six machines too is only a guess, since they were not run again.
 
 ## Seventh: a replay that slowed down each peer that took it
 
