@@ -58,7 +58,7 @@ fn recorded_rows() -> Vec<(Format, Vec<u8>, Vec<f32>)> {
 
 #[test]
 fn every_format_is_read_as_gguf_reads_it() {
-    assert_eq!(recorded_rows().len(), 8);
+    assert_eq!(recorded_rows().len(), 9);
     for (format, bytes, expected) in recorded_rows() {
         let mut weights = vec![0.0; expected.len()];
         Linear::new(&[Rows { format, rows: vec![&bytes] }], expected.len()).row(0, &mut weights);

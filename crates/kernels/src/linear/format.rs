@@ -16,6 +16,7 @@ pub enum Format {
     Q4_1,
     Q4_K,
     Q6_K,
+    Q5_K,
 }
 
 impl Format {
@@ -39,6 +40,7 @@ impl Format {
             Format::Q4_0 => (GROUP, 18),
             Format::Q4_1 => (GROUP, 20),
             Format::Q4_K => (8 * GROUP, 144),
+            Format::Q5_K => (8 * GROUP, 176),
             Format::Q6_K => (8 * GROUP, 210),
         }
     }
@@ -49,7 +51,7 @@ impl Format {
             Format::F32 => 32,
             Format::F16 | Format::BF16 => 16,
             Format::Q8_0 => 8 + 1,
-            Format::Q6_K => 8 + 2,
+            Format::Q5_K | Format::Q6_K => 8 + 2,
             Format::Q4_0 | Format::Q4_1 => 4 + 1,
             Format::Q4_K => 4 + 2,
         }
@@ -75,15 +77,20 @@ impl Format {
             }
             Format::Q4_1 => fill::<4>(words, |i| nibble(4, i), &[halves(half(0), half(2))]),
             // Two halves, eight scales and eight offsets of six bits each, and the codes.
-            Format::Q4_K => {
+            // Q5_K has the codes' fifth bits before their low four.
+            Format::Q4_K | Format::Q5_K => {
                 let six_bits = |at: usize, shift: usize| match part {
                     ..4 => unit[at + part] & 63,
                     _ => unit[8 + part] >> shift & 15 | unit[at + part - 4] >> 6 << 4,
                 };
                 let scale = half(0).to_f32() * f32::from(six_bits(4, 0));
                 let offset = -half(2).to_f32() * f32::from(six_bits(8, 4));
-                let code = |i: usize| unit[16 + part / 2 * 32 + i] >> (part % 2 * 4) & 15;
-                fill::<4>(words, code, &[scale.to_bits(), offset.to_bits()]);
+                let low = |i: usize| unit[bytes - 128 + part / 2 * 32 + i] >> (part % 2 * 4) & 15;
+                let factors = [scale.to_bits(), offset.to_bits()];
+                match self {
+                    Format::Q4_K => fill::<4>(words, low, &factors),
+                    _ => fill::<8>(words, |i| low(i) | (unit[16 + i] >> part & 1) << 4, &factors),
+                }
             }
             // The codes' low four bits, their high two, a signed scale for every 16, and a half.
             Format::Q6_K => {
@@ -113,6 +120,7 @@ impl Format {
             Format::Q6_K => float(8 + i / 16) * f32::from(code(8) as i8),
             Format::Q4_0 | Format::Q4_1 => half(4, 0) * f32::from(code(4)) + half(4, 1),
             Format::Q4_K => float(4) * f32::from(code(4)) + float(5),
+            Format::Q5_K => float(8) * f32::from(code(8)) + float(9),
         }
     }
 }

@@ -68,6 +68,7 @@ impl Slab {
             Format::Q6_K => multiply::<SignedBytes<2>>,
             Format::Q4_0 | Format::Q4_1 => multiply::<Nibbles<1>>,
             Format::Q4_K => multiply::<Nibbles<2>>,
+            Format::Q5_K => multiply::<OffsetBytes>,
         };
         run(kernels, &self.lines, inputs, outputs);
     }
@@ -169,6 +170,21 @@ impl<const SCALES: usize> Layout for SignedBytes<SCALES> {
                 dot(codes >> 8, rows, 2 * word + 1, &mut dots);
             }
             scale(lines[8 + run].floats(simd), dots, rows, sums);
+        }
+    }
+}
+
+/// Bytes with a scale and an offset.
+struct OffsetBytes;
+
+impl Layout for OffsetBytes {
+    const WORDS: usize = Format::Q5_K.words();
+
+    #[inline(always)]
+    fn add<S: Simd, const N: usize>(simd: S, lines: &[Words], rows: [&Group; N], sums: &mut [f32x16<S>; N]) {
+        SignedBytes::<1>::add(simd, lines, rows, sums);
+        for (sum, row) in sums.iter_mut().zip(rows) {
+            *sum = lines[9].floats(simd).mul_add_precise(row.sum, *sum);
         }
     }
 }

@@ -110,6 +110,7 @@ fn format(kind: GGUFTensorType) -> Result<Format, String> {
         GGUFTensorType::Q4_0 => Format::Q4_0,
         GGUFTensorType::Q4_1 => Format::Q4_1,
         GGUFTensorType::Q4_K => Format::Q4_K,
+        GGUFTensorType::Q5_K => Format::Q5_K,
         GGUFTensorType::Q6_K => Format::Q6_K,
         other => return Err(format!("{other:?}")),
     })

@@ -73,7 +73,7 @@ impl Contents {
             let format = format.map_err(|format| {
                 format!(
                     "`{name}` is stored as {format}; use a checkpoint with only F32, F16, BF16, Q8_0, Q4_0, \
-                     Q4_1, Q4_K and Q6_K"
+                     Q4_1, Q4_K, Q5_K and Q6_K"
                 )
             })?;
             let bytes = tensor.stored_bytes(format).filter(|_| shape == tensor.shape).ok_or_else(|| {

@@ -121,3 +121,16 @@ fn a_file_that_changes_after_it_was_opened_is_not_computed_with() {
     assert!(model.load_block(0).is_ok());
     assert!(matches!(model.load_block(1), Err(ModelError::Damaged { .. })));
 }
+
+/// llama.cpp's `Q4_K_M` of a 70B stores some value projections so.
+#[test]
+fn a_checkpoint_with_q5_k_among_its_formats_runs() {
+    let (dir, mut gguf) = (tempdir().unwrap(), Gguf::tiny(1));
+    let as_q4_k = run(open(&gguf.write(dir.path(), "q4.gguf")));
+    // With fifth bits of zero, the weights are the same.
+    let query = gguf.tensors.get_mut("blk.0.attn_q.weight").unwrap();
+    query.bytes =
+        query.bytes.chunks(144).flat_map(|unit| [&unit[..16], &[0; 32], &unit[16..]].concat()).collect();
+    query.kind = 13;
+    assert_eq!(run(open(&gguf.write(dir.path(), "q5.gguf"))), as_q4_k);
+}
