@@ -22,10 +22,10 @@ def percentiles(score):
 PANELS = [
     ("a peer's control traffic, kB/s", upkeep("peer", "control_bytes_per_s", 1000)),
     ("a peer's connections", upkeep("peer", "connections")),
-    ("a peer's cards", upkeep("peer", "cards")),
+    ("a peer's adverts", upkeep("peer", "adverts")),
     ("a client's control traffic, kB/s", upkeep("client", "control_bytes_per_s", 1000)),
     ("a client's connections", upkeep("client", "connections")),
-    ("a client's cards", upkeep("client", "cards")),
+    ("a client's adverts", upkeep("client", "adverts")),
     ("ms to pick a chain (p50, p99)", percentiles("pick_chain")),
     ("ms a token (p50, p99)", percentiles("pace")),
     ("a bootstrap node's connections", upkeep("bootstrap", "connections")),

@@ -22,16 +22,16 @@ pub async fn serve_peer_metrics(listener: TcpListener, peer: Monitor) -> io::Res
 }
 
 async fn scrape(State(peer): State<Monitor>) -> Result<Response, StatusCode> {
-    let Report { card, tally, given_bytes, .. } =
+    let Report { advert, tally, given_bytes, .. } =
         peer.report().await.ok_or(StatusCode::SERVICE_UNAVAILABLE)?;
     let mut registry = Registry::with_prefix("relay_peer");
     let gauges: [(_, _, i64); _] = [
-        ("serving", "1 while it takes sessions", (card.state == PeerState::Serving).into()),
-        ("first_block", "Where its span starts", card.span.start.into()),
-        ("blocks", "The length of its span", card.span.len().into()),
-        ("hops", "Hops of sessions that it serves, as last announced", card.hops.into()),
-        ("cache_positions", "Its cache, in each block", card.cache_positions.into()),
-        ("free_positions", "What a new session may reserve, as last announced", card.free_positions.into()),
+        ("serving", "1 while it takes sessions", (advert.state == PeerState::Serving).into()),
+        ("first_block", "Where its span starts", advert.span.start.into()),
+        ("blocks", "The length of its span", advert.span.len().into()),
+        ("hops", "Hops of sessions that it serves, as last announced", advert.hops.into()),
+        ("cache_positions", "Its cache, in each block", advert.cache_positions.into()),
+        ("free_positions", "What a new session may reserve, as last announced", advert.free_positions.into()),
     ];
     let counters = [
         ("batches", "Batches computed", tally.batches),

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use relay_net::Client;
-use relay_protocol::{Card, PeerState};
+use relay_protocol::{Advert, PeerState};
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 
@@ -15,15 +15,15 @@ const REST_A_PEER: Duration = Duration::from_millis(5);
 const UNWATCHED_REST: Duration = Duration::from_secs(30);
 
 pub struct Surveyor {
-    cards: watch::Receiver<Vec<Arc<Card>>>,
+    adverts: watch::Receiver<Vec<Arc<Advert>>>,
     looked: Arc<Notify>,
 }
 
 impl Surveyor {
     /// Returns after the first survey.
     pub async fn start(client: Client) -> Surveyor {
-        let (latest, cards) = watch::channel(client.survey().await);
-        let surveyor = Surveyor { cards, looked: Arc::default() };
+        let (latest, adverts) = watch::channel(client.survey().await);
+        let surveyor = Surveyor { adverts, looked: Arc::default() };
         let looked = surveyor.looked.clone();
         tokio::spawn(async move {
             while !latest.is_closed() {
@@ -37,17 +37,17 @@ impl Surveyor {
     }
 
     /// The peers that hold or load blocks, in order of those, as last seen.
-    pub fn peers(&self) -> Vec<Arc<Card>> {
+    pub fn peers(&self) -> Vec<Arc<Advert>> {
         self.looked.notify_one();
-        let mut cards = self.cards.borrow().clone();
-        cards.retain(|card| !card.span.is_empty());
-        cards.sort_by_key(|card| (card.span, card.contact.id));
-        cards
+        let mut adverts = self.adverts.borrow().clone();
+        adverts.retain(|advert| !advert.span.is_empty());
+        adverts.sort_by_key(|advert| (advert.span, advert.contact.id));
+        adverts
     }
 }
 
 /// How many of `peers` serve each block.
-pub fn holders(peers: &[Arc<Card>], blocks: u16) -> Vec<usize> {
-    let serving = peers.iter().filter(|card| card.state == PeerState::Serving);
-    (0..blocks).map(|block| serving.clone().filter(|card| card.span.contains(block)).count()).collect()
+pub fn holders(peers: &[Arc<Advert>], blocks: u16) -> Vec<usize> {
+    let serving = peers.iter().filter(|advert| advert.state == PeerState::Serving);
+    (0..blocks).map(|block| serving.clone().filter(|advert| advert.span.contains(block)).count()).collect()
 }

@@ -6,7 +6,7 @@ use std::str::FromStr;
 
 use libp2p::multiaddr::Protocol;
 use libp2p::{Multiaddr, PeerId};
-use relay_protocol::{Address, Contact, Host, NodeId};
+use relay_protocol::{Address, Contact, NodeId, SourceIp};
 
 use crate::NetError;
 
@@ -102,8 +102,8 @@ pub(crate) fn socket_of(address: &Multiaddr) -> Option<SocketAddr> {
 }
 
 /// An IPv4 address, or the 64 bits of an IPv6 address that a household is given. All others count as one.
-pub(crate) fn host_of(address: &Multiaddr) -> Host {
-    Host(match socket_of(address).map(|socket| socket.ip().to_canonical()) {
+pub(crate) fn source_of(address: &Multiaddr) -> SourceIp {
+    SourceIp(match socket_of(address).map(|socket| socket.ip().to_canonical()) {
         Some(IpAddr::V4(ip)) => ip.to_bits().into(),
         Some(IpAddr::V6(ip)) => (ip.to_bits() >> 64) as u64,
         None => 0,

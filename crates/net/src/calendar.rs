@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::sync::{LazyLock, Mutex, MutexGuard};
 use std::time::{Instant, SystemTime};
 
-use relay_protocol::Host;
+use relay_protocol::SourceIp;
 
 /// Two dates further apart than this disagree.
 const MOST_SKEW_S: u64 = 600;
@@ -29,12 +29,12 @@ pub fn unix_s() -> u64 {
 
 /// What each address said, and when. Only those that this node chose to dial have a voice.
 #[derive(Default)]
-pub struct Calendar(VecDeque<(Host, u64, Instant)>);
+pub struct Calendar(VecDeque<(SourceIp, u64, Instant)>);
 
 impl Calendar {
-    pub fn hear(&mut self, host: Host, date_s: u64) {
-        self.0.retain(|&(other, ..)| other != host);
-        self.0.push_front((host, date_s, Instant::now()));
+    pub fn hear(&mut self, source: SourceIp, date_s: u64) {
+        self.0.retain(|&(other, ..)| other != source);
+        self.0.push_front((source, date_s, Instant::now()));
         self.0.truncate(MOST_VOICES);
     }
 
@@ -76,7 +76,7 @@ mod tests {
 
     fn told(voices: &[(u64, u64)]) -> Calendar {
         let mut calendar = Calendar::default();
-        voices.iter().for_each(|&(host, date_s)| calendar.hear(Host(host), date_s));
+        voices.iter().for_each(|&(source, date_s)| calendar.hear(SourceIp(source), date_s));
         calendar
     }
 

@@ -7,7 +7,7 @@ use std::task::{Context, Poll};
 
 use libp2p::kad::Mode;
 use relay_model::Model;
-use relay_protocol::{Card, Computed, Input, NodeId, Request, SessionEvent, SessionId};
+use relay_protocol::{Advert, Computed, Input, NodeId, Request, SessionEvent, SessionId};
 use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc, oneshot, watch};
 
@@ -47,7 +47,7 @@ pub(crate) enum Order {
         token: u32,
     },
     Cancel(Ticket),
-    Survey(oneshot::Sender<Vec<Arc<Card>>>),
+    Survey(oneshot::Sender<Vec<Arc<Advert>>>),
 }
 
 impl Client {
@@ -107,11 +107,11 @@ impl Client {
         self.ask(Request { caller_chooses: true, ..request })
     }
 
-    /// Looks at the swarm afresh, and returns the cards of all the peers that it finds.
-    pub async fn survey(&self) -> Vec<Arc<Card>> {
-        let (answer, cards) = oneshot::channel();
+    /// Looks at the swarm afresh, and returns the adverts of all the peers that it finds.
+    pub async fn survey(&self) -> Vec<Arc<Advert>> {
+        let (answer, adverts) = oneshot::channel();
         let _ = self.orders.send(Order::Survey(answer));
-        cards.await.unwrap_or_default()
+        adverts.await.unwrap_or_default()
     }
 
     /// Gives up this handle, and waits a moment for the peers to hear of the sessions that have ended, so that
@@ -137,7 +137,7 @@ struct Task {
     orders: mpsc::WeakUnboundedSender<Order>,
     sessions: FxHashMap<Ticket, SessionId>,
     readers: FxHashMap<SessionId, Reader>,
-    surveys: Vec<oneshot::Sender<Vec<Arc<Card>>>>,
+    surveys: Vec<oneshot::Sender<Vec<Arc<Advert>>>>,
 }
 
 struct Reader {
@@ -161,7 +161,7 @@ impl Task {
         }
         if !self.surveys.is_empty() && !self.node.machine.surveying() {
             for survey in self.surveys.drain(..) {
-                let _ = survey.send(self.node.machine.view().cloned().collect());
+                let _ = survey.send(self.node.machine.adverts().cloned().collect());
             }
         }
         if abandoned && self.node.wind_down() { Poll::Ready(()) } else { Poll::Pending }

@@ -14,10 +14,10 @@ use libp2p::swarm::{
     CloseConnection, ConnectionDenied, ConnectionId, FromSwarm, NetworkBehaviour, ToSwarm, dummy,
 };
 use nix::sys::resource::{Resource, getrlimit};
-use relay_protocol::Host;
+use relay_protocol::SourceIp;
 use rustc_hash::FxHashMap;
 
-use crate::address::host_of;
+use crate::address::source_of;
 
 /// They fit a bootstrap node's crowd.
 const MOST_CALLERS: usize = 16_384;
@@ -34,25 +34,25 @@ pub struct Doorman {
 
 #[derive(Default)]
 struct Crowd {
-    callers: FxHashMap<ConnectionId, (Host, Option<PeerId>)>,
-    counts: FxHashMap<Host, usize>,
+    callers: FxHashMap<ConnectionId, (SourceIp, Option<PeerId>)>,
+    counts: FxHashMap<SourceIp, usize>,
 }
 
 impl Crowd {
-    fn count(&self, host: Host) -> usize {
-        self.counts.get(&host).copied().unwrap_or(0)
+    fn count(&self, source: SourceIp) -> usize {
+        self.counts.get(&source).copied().unwrap_or(0)
     }
 
-    fn add(&mut self, connection: ConnectionId, host: Host, peer: Option<PeerId>) {
-        self.callers.insert(connection, (host, peer));
-        *self.counts.entry(host).or_default() += 1;
+    fn add(&mut self, connection: ConnectionId, source: SourceIp, peer: Option<PeerId>) {
+        self.callers.insert(connection, (source, peer));
+        *self.counts.entry(source).or_default() += 1;
     }
 
     fn remove(&mut self, connection: ConnectionId) {
-        let Some((host, _)) = self.callers.remove(&connection) else { return };
-        match self.count(host) {
-            1 => self.counts.remove(&host),
-            count => self.counts.insert(host, count - 1),
+        let Some((source, _)) = self.callers.remove(&connection) else { return };
+        match self.count(source) {
+            1 => self.counts.remove(&source),
+            count => self.counts.insert(source, count - 1),
         };
     }
 }
@@ -68,30 +68,30 @@ impl Doorman {
         Doorman { most, shaking: Crowd::default(), inside: Crowd::default(), to_leave: VecDeque::new() }
     }
 
-    fn greet(&mut self, connection: ConnectionId, host: Host) -> bool {
+    fn greet(&mut self, connection: ConnectionId, source: SourceIp) -> bool {
         let (most, count) = (self.most / CALLERS_A_HANDSHAKE, self.shaking.callers.len());
-        let has_room = count < most || count < 2 * most && self.shaking.count(host) < FEW_HANDSHAKES;
+        let has_room = count < most || count < 2 * most && self.shaking.count(source) < FEW_HANDSHAKES;
         if has_room {
-            self.shaking.add(connection, host, None);
+            self.shaking.add(connection, source, None);
         }
         has_room
     }
 
-    fn let_in(&mut self, connection: ConnectionId, host: Host, peer: PeerId) -> bool {
+    fn let_in(&mut self, connection: ConnectionId, source: SourceIp, peer: PeerId) -> bool {
         self.shaking.remove(connection);
         if self.inside.callers.len() >= self.most {
             let biggest = self.inside.counts.iter().max_by_key(|(_, count)| **count);
-            let Some((&biggest, _)) = biggest.filter(|(_, count)| **count > self.inside.count(host) + 1)
+            let Some((&biggest, _)) = biggest.filter(|(_, count)| **count > self.inside.count(source) + 1)
             else {
                 return false;
             };
-            let its = self.inside.callers.iter().filter(|(_, (host, _))| *host == biggest);
+            let its = self.inside.callers.iter().filter(|(_, (source, _))| *source == biggest);
             let (newest, peer) =
                 its.filter_map(|(&id, &(_, peer))| Some((id, peer?))).max().expect("it has some");
             self.inside.remove(newest);
             self.to_leave.push_back((peer, newest));
         }
-        self.inside.add(connection, host, Some(peer));
+        self.inside.add(connection, source, Some(peer));
         true
     }
 }
@@ -110,7 +110,7 @@ impl NetworkBehaviour for Doorman {
         _: &Multiaddr,
         remote: &Multiaddr,
     ) -> Result<(), ConnectionDenied> {
-        allow(self.greet(connection, host_of(remote)))
+        allow(self.greet(connection, source_of(remote)))
     }
 
     fn handle_established_inbound_connection(
@@ -120,7 +120,7 @@ impl NetworkBehaviour for Doorman {
         _: &Multiaddr,
         remote: &Multiaddr,
     ) -> Result<dummy::ConnectionHandler, ConnectionDenied> {
-        allow(self.let_in(connection, host_of(remote), peer)).map(|()| dummy::ConnectionHandler)
+        allow(self.let_in(connection, source_of(remote), peer)).map(|()| dummy::ConnectionHandler)
     }
 
     fn handle_established_outbound_connection(
@@ -159,14 +159,15 @@ impl NetworkBehaviour for Doorman {
 mod tests {
     use super::*;
 
-    const GREEDY: Host = Host(1);
-    const MODEST: Host = Host(2);
+    const GREEDY: SourceIp = SourceIp(1);
+    const MODEST: SourceIp = SourceIp(2);
 
     #[test]
     fn one_address_may_have_every_place_until_another_wants_its_half() {
         let (mut doorman, mut ids) = (Doorman::for_at_most(64), (0..).map(ConnectionId::new_unchecked));
-        let mut call =
-            |host| (0..100).filter(|_| doorman.let_in(ids.next().unwrap(), host, PeerId::random())).count();
+        let mut call = |source| {
+            (0..100).filter(|_| doorman.let_in(ids.next().unwrap(), source, PeerId::random())).count()
+        };
         assert_eq!([GREEDY, MODEST, GREEDY].map(&mut call), [64, 32, 0]);
         assert_eq!(doorman.to_leave.len(), 32);
     }
@@ -174,7 +175,7 @@ mod tests {
     #[test]
     fn one_address_s_endless_handshakes_leave_room_for_another_s() {
         let (mut doorman, mut ids) = (Doorman::for_at_most(64), (0..).map(ConnectionId::new_unchecked));
-        let mut call = |host| (0..100).filter(|_| doorman.greet(ids.next().unwrap(), host)).count();
+        let mut call = |source| (0..100).filter(|_| doorman.greet(ids.next().unwrap(), source)).count();
         assert_eq!([GREEDY, MODEST].map(&mut call), [8, FEW_HANDSHAKES]);
     }
 }

@@ -28,7 +28,7 @@ pub trait Edge: Send + Sync {
     /// The very next write to a stream is one whole message of this weight.
     fn charge(&self, _bytes: u32) {}
 
-    /// How long a card waits before this node shows it to readers of the DHT.
+    /// How long an advert waits before this node shows it to readers of the DHT.
     fn dht_lag(&self) -> Duration {
         Duration::ZERO
     }

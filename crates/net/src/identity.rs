@@ -10,7 +10,7 @@ use relay_protocol::{Keys, NodeId, Signature};
 
 use crate::NetError;
 
-/// The key that a node proves itself and signs its cards with.
+/// The key that a node proves itself and signs its adverts with.
 #[derive(Clone, Debug)]
 pub struct Identity(pub(crate) Keypair);
 

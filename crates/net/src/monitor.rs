@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use relay_protocol::{Card, Computed, Input};
+use relay_protocol::{Advert, Computed, Input};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::JoinAddress;
@@ -23,7 +23,7 @@ impl Monitor {
 /// A peer at one moment.
 pub struct Report {
     /// What it tells the swarm.
-    pub card: Arc<Card>,
+    pub advert: Arc<Advert>,
     /// What it has done.
     pub tally: Tally,
     /// Of weights, to other nodes.

@@ -96,7 +96,7 @@ pub struct PeerOptions {
     pub holding: Holding,
     /// Positions of attention cache that it has room for, in each block.
     pub cache_positions: u32,
-    /// What its machine really takes, if that was measured. Its card gives this or the emulated cost, if more.
+    /// What its machine really takes, if that was measured. Its advert gives this or the emulated cost, if more.
     pub measured: Cost,
     /// Emulated: a batch takes at least this long.
     pub cost: Cost,

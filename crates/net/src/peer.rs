@@ -127,7 +127,7 @@ async fn run(
         }
         while let Poll::Ready(Some(answer)) = questions.poll_recv(cx) {
             let _ = answer.send(Report {
-                card: node.machine.card().clone(),
+                advert: node.machine.advert().clone(),
                 tally: node.tally,
                 given_bytes: node.giver.given_bytes(),
                 acquaintances: node.acquaintances.iter().cloned().collect(),

@@ -15,7 +15,7 @@ pub const IDLE: Duration = Duration::from_secs(60);
 /// would else hold one for every reader.
 pub const IDLE_UNUSED: Duration = Duration::from_secs(4);
 
-/// How many nodes keep each shelf. Searches for nodes must be told too, or they go on until they have 20.
+/// How many nodes keep each DHT key. Searches for nodes must be told too, or they go on until they have 20.
 pub const REPLICAS: NonZeroUsize = NonZeroUsize::new(8).unwrap();
 
 /// How many nodes are asked at once. Each costs a dial. One more than the answers that a lookup needs lets it
@@ -31,6 +31,6 @@ pub const ANSWERS: u8 = 3;
 /// ...or those that come this soon after the first.
 pub const GRACE: Duration = Duration::from_millis(500);
 
-/// A larger shelf answers with a random sample of so many cards, which is plenty to pick a chain from.
+/// A larger DHT key answers with a random sample of so many adverts, which is plenty to pick a chain from.
 /// Addresses take turns in it.
 pub const MOST_SENT: usize = 256;

@@ -40,7 +40,8 @@ impl Swarm {
     async fn client(&self) -> Client {
         let client = Client::connect(self.options()).await.unwrap();
         let sees_all = async {
-            while client.survey().await.iter().filter(|card| !card.span.is_empty()).count() < self.peers.len()
+            while client.survey().await.iter().filter(|advert| !advert.span.is_empty()).count()
+                < self.peers.len()
             {
                 tokio::time::sleep(Duration::from_millis(20)).await;
             }

@@ -43,7 +43,7 @@ pub struct PeerConfig {
     pub cache_positions: u32,
     /// Its nominal compute cost. Zero if unknown.
     pub cost: Cost,
-    /// The wall clock at [`Time::ZERO`](crate::Time::ZERO), in ms. It only orders this peer's own cards.
+    /// The wall clock at [`Time::ZERO`](crate::Time::ZERO), in ms. It only orders this peer's own adverts.
     pub started_ms: u64,
 }
 

@@ -2,7 +2,7 @@
 
 use std::array::from_fn;
 
-use crate::Place;
+use crate::Coordinates;
 
 const LANES: usize = 8;
 
@@ -23,7 +23,7 @@ struct Group {
 
 impl Exits {
     /// Replaces them with these: the price of each so far, and where it is.
-    pub fn set(&mut self, exits: impl Iterator<Item = (f32, Option<Place>)>) {
+    pub fn set(&mut self, exits: impl Iterator<Item = (f32, Option<Coordinates>)>) {
         self.groups.clear();
         self.count = 0;
         for (price, place) in exits {
@@ -31,7 +31,8 @@ impl Exits {
             if lane == 0 {
                 self.groups.push(Group { prices: [f32::INFINITY; LANES], ..Group::default() });
             }
-            let Place { point, height } = place.unwrap_or(Place { height: -1.0, ..Place::default() });
+            let Coordinates { point, height } =
+                place.unwrap_or(Coordinates { height: -1.0, ..Coordinates::default() });
             let group = &mut self.groups[group];
             (group.prices[lane], group.heights[lane]) = (price, height);
             (0..3).for_each(|axis| group.points[axis][lane] = point[axis]);
@@ -40,7 +41,7 @@ impl Exits {
     }
 
     /// The first of the cheapest from which to get to `to` and pay `toll` there, if it costs less than `bar`.
-    pub fn cheapest(&self, to: Option<Place>, toll: f32, mut bar: f32) -> Option<(usize, f32)> {
+    pub fn cheapest(&self, to: Option<Coordinates>, toll: f32, mut bar: f32) -> Option<(usize, f32)> {
         let mut best = None;
         for (index, group) in self.groups.iter().enumerate() {
             let trips = group.round_trips(to);
@@ -58,14 +59,14 @@ impl Exits {
 }
 
 impl Group {
-    /// [`Place::round_trip_ms`] for each.
-    fn round_trips(&self, to: Option<Place>) -> [f32; LANES] {
-        let unknown = Place::round_trip_ms(None, None);
+    /// [`Coordinates::round_trip_ms`] for each.
+    fn round_trips(&self, to: Option<Coordinates>) -> [f32; LANES] {
+        let unknown = Coordinates::round_trip_ms(None, None);
         let Some(to) = to else { return [unknown; LANES] };
         let mut trips = [0.0; LANES];
         for (lane, trip) in trips.iter_mut().enumerate() {
             let [x, y, z] = &self.points;
-            let from = Place { point: [x[lane], y[lane], z[lane]], height: self.heights[lane] };
+            let from = Coordinates { point: [x[lane], y[lane], z[lane]], height: self.heights[lane] };
             let known = from.apart(&to) + from.height + to.height;
             *trip = if from.height < 0.0 { unknown } else { known };
         }

@@ -8,7 +8,7 @@ use std::ops::Add;
 pub struct Footprint {
     /// Saved activations, which are as large as the model makes them.
     pub activations: u64,
-    /// All that grows with the swarm or with sessions: cards, hops, the hashes of rows.
+    /// All that grows with the swarm or with sessions: adverts, hops, the hashes of rows.
     pub table_bytes: u64,
 }
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 use relay_model::{Digest, InputError, Sampling};
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, Card, Computed, Host, Message, NodeId, Shelf, Span, Time, Work};
+use crate::{Address, Advert, Computed, DhtKey, Message, NodeId, SourceIp, Span, Time, Work};
 
 /// A [`Peer`](crate::Peer) or a [`Client`](crate::Client).
 pub trait Machine {
@@ -34,7 +34,7 @@ pub enum Input {
         /// The sender, as the transport proved it.
         from: NodeId,
         /// Where its connection comes from.
-        host: Host,
+        source: SourceIp,
         /// What it said.
         message: Message,
     },
@@ -47,9 +47,9 @@ pub enum Input {
     /// An [`Output::Lookup`] ended, within a few seconds.
     Found {
         /// What was asked for.
-        shelf: Shelf,
-        /// The live cards there, signatures checked. `None` if no node of the DHT answered.
-        cards: Option<Vec<Arc<Card>>>,
+        dht_key: DhtKey,
+        /// The live adverts there, signatures checked. `None` if no node of the DHT answered.
+        adverts: Option<Vec<Arc<Advert>>>,
     },
     /// An [`Output::Work`] ended.
     Computed(Computed),
@@ -69,15 +69,15 @@ pub enum Output<E> {
         /// What to say.
         message: Message,
     },
-    /// Sign this peer's card, and file it in the DHT.
+    /// Sign this peer's advert, and file it in the DHT.
     Announce {
         /// Where.
-        shelf: Shelf,
-        /// It replaces the peer's older card on that shelf.
-        card: Arc<Card>,
+        dht_key: DhtKey,
+        /// It replaces the peer's older advert under that DHT key.
+        advert: Arc<Advert>,
     },
-    /// Read a shelf of the DHT, and answer with [`Input::Found`].
-    Lookup(Shelf),
+    /// Read a DHT key of the DHT, and answer with [`Input::Found`].
+    Lookup(DhtKey),
     /// Give this to the node's [`Worker`](crate::Worker), in order, one piece at a time.
     Work(Work),
     /// Tell the node's owner.

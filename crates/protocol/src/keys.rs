@@ -41,7 +41,7 @@ impl Keys for ToyKeys {
 pub struct Seal(pub [u8; 16]);
 
 impl Seal {
-    /// A node's own. Its dice would not do, since their rolls give their state away.
+    /// A node's own. Its RNG would not do, since their rolls give their state away.
     pub(crate) fn of_node(config: &NodeConfig) -> Seal {
         let signature = config.keys.sign(&[b"relay-chain seal\0", &config.seed.to_le_bytes()[..]].concat());
         Seal::default().derive(signature.0.as_flattened())

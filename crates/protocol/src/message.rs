@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Card, Forwarded, HopKey, Need, NodeId, Order, Refusal, Rows, SessionId, Span, Spent, Status};
+use crate::{Advert, Forwarded, HopKey, Need, NodeId, Order, Refusal, Rows, SessionId, Span, Spent, Status};
 
 /// No honest message is longer than this, encoded.
 pub const MAX_FRAME_BYTES: usize = 1 << 20;
@@ -12,40 +12,40 @@ pub const MAX_FRAME_BYTES: usize = 1 << 20;
 /// One message. Any may be lost or repeated, so each says how things are, not what has changed.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Message {
-    /// Are you there? Answered by [`Message::Welcome`].
-    Hello {
+    /// Are you there? Answered by [`Message::Pong`].
+    Ping {
         /// The asker's clock, to be echoed.
         stamp: u64,
-        /// The asker's card, if it is a peer.
-        card: Option<Arc<Card>>,
+        /// The asker's advert, if it is a peer.
+        advert: Option<Arc<Advert>>,
     },
     /// I am.
-    Welcome {
+    Pong {
         /// From the greeting.
         stamp: u64,
-        /// The answerer's card, as of now.
-        card: Arc<Card>,
+        /// The answerer's advert, as of now.
+        advert: Arc<Advert>,
     },
-    /// Whom do you know? Answered by [`Message::Surveyed`] or [`Message::Referred`].
-    Survey(Scope),
+    /// Whom do you know? Answered by [`Message::SyncReply`] or [`Message::Redirect`].
+    Sync(Scope),
     /// These.
-    Surveyed {
-        /// Of the answerer's [`Cell`](crate::Cell).
+    SyncReply {
+        /// Of the answerer's [`Shard`](crate::Shard).
         depth: u8,
         /// For the next survey; `None` if this one was of some blocks only.
         cursor: Option<u64>,
-        /// The answerer's own card comes first, and signposts to other cells last.
-        news: Vec<News>,
+        /// The answerer's own advert comes first, and signposts to other shards last.
+        entries: Vec<GossipEntry>,
     },
-    /// You belong to another cell.
-    Referred {
+    /// You belong to another shard.
+    Redirect {
         /// Of the answerer's.
         depth: u8,
         /// Peers that are in yours, or nearer to it.
-        news: Vec<News>,
+        entries: Vec<GossipEntry>,
     },
     /// News that cannot wait for a survey.
-    News(Vec<News>),
+    Gossip(Vec<GossipEntry>),
     /// Client to peer: would you have room? Answered by [`Message::Offer`].
     Seek {
         /// Who asks.
@@ -61,8 +61,8 @@ pub enum Message {
         session: SessionId,
         /// In all of the answerer's span.
         rooms: Vec<Span>,
-        /// The answerer's card, as of now.
-        card: Arc<Card>,
+        /// The answerer's advert, as of now.
+        advert: Arc<Advert>,
     },
     /// Client to peer: how a hop should be. Answered by [`Message::Status`] or [`Message::Refused`].
     Order(Box<Order>),
@@ -74,8 +74,8 @@ pub enum Message {
         key: HopKey,
         /// Why.
         reason: Refusal,
-        /// The answerer's card, as of now.
-        card: Arc<Card>,
+        /// The answerer's advert, as of now.
+        advert: Arc<Advert>,
     },
     /// Peer to client: the peer that feeds a hop has stopped, and does not answer.
     Alarm {
@@ -141,13 +141,13 @@ pub enum Message {
 /// What a survey asks for.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Scope {
-    /// The asker's cell, or the way to it.
+    /// The asker's shard, or the way to it.
     Home {
         /// Leave out what was known at this cursor of an earlier answer.
         since: u64,
     },
-    /// The answerer's cell.
-    Cell {
+    /// The answerer's shard.
+    Shard {
         /// As above.
         since: u64,
     },
@@ -155,11 +155,11 @@ pub enum Scope {
     Blocks(Span),
 }
 
-/// A card, as one node passes it to another.
+/// An advert, as one node passes it to another.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct News {
-    /// The card.
-    pub card: Arc<Card>,
+pub struct GossipEntry {
+    /// The advert.
+    pub advert: Arc<Advert>,
     /// How long ago it was issued. Ages need no common clock.
     pub age_s: u8,
     /// Somebody has since found its peer silent.
@@ -188,7 +188,7 @@ impl Message {
     pub fn kind(&self) -> Kind {
         use Message::*;
         match self {
-            Hello { .. } | Welcome { .. } | Survey(_) | Surveyed { .. } | Referred { .. } | News(_) => {
+            Ping { .. } | Pong { .. } | Sync(_) | SyncReply { .. } | Redirect { .. } | Gossip(_) => {
                 Kind::Discovery
             }
             Order(order) if order.open.is_some() => Kind::Admission,
@@ -202,9 +202,9 @@ impl Message {
     }
 
     /// Whether it sends its receiver elsewhere, so that their connection need not linger. A bootstrap node would else
-    /// hold one for each newcomer of the last minute, from every cell.
+    /// hold one for each newcomer of the last minute, from every shard.
     pub fn is_parting(&self) -> bool {
-        matches!(self, Message::Referred { .. })
+        matches!(self, Message::Redirect { .. })
     }
 
     /// Its size on a link where each activation takes `position_bytes`. All else has its true size.

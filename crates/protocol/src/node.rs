@@ -37,14 +37,14 @@ impl fmt::Debug for NodeId {
 
 /// The network address that a connection comes from. Identities are free, and these are not.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Host(pub u64);
+pub struct SourceIp(pub u64);
 
 /// Where a node listens. Only the driver can dial it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Address(pub Arc<str>);
 
 impl Address {
-    /// Several times the longest real one, so that a view of any cards fits a frame.
+    /// Several times the longest real one, so that a view of any adverts fits a frame.
     pub(crate) const MOST_BYTES: usize = 160;
 
     /// Without the port, and without the name of a peer that it goes through.

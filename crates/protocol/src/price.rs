@@ -1,6 +1,6 @@
-//! What a hop through a peer adds to each token, going by its card.
+//! What a hop through a peer adds to each token, going by its advert.
 
-use crate::{Card, Span};
+use crate::{Advert, Span};
 
 /// Prompts, replays and standbys add about this much to the positions that steps bring.
 const BULK_SHARE: f32 = 1.5;
@@ -21,27 +21,27 @@ impl Price {
     ///
     /// A step that finds the peer idle passes its own blocks at once. Otherwise it waits for half a batch and
     /// then rides a whole one, however few of the blocks it needs.
-    pub fn of(card: &Card, steps_per_s: f32, position_bytes: u32) -> Price {
-        let (blocks, steps_per_ms) = (f32::from(card.span.len()), steps_per_s / 1e3);
-        let position_share = (steps_per_ms * blocks * card.cost.position_ms * BULK_SHARE).min(MOST_BUSY);
-        let batch_ms = blocks * card.cost.block_ms(1.0) / (1.0 - position_share);
+    pub fn of(advert: &Advert, steps_per_s: f32, position_bytes: u32) -> Price {
+        let (blocks, steps_per_ms) = (f32::from(advert.span.len()), steps_per_s / 1e3);
+        let position_share = (steps_per_ms * blocks * advert.cost.position_ms * BULK_SHARE).min(MOST_BUSY);
+        let batch_ms = blocks * advert.cost.block_ms(1.0) / (1.0 - position_share);
         let busy = (steps_per_ms * batch_ms).min(1.0);
-        let row_ms = card.link.up_ms(position_bytes);
+        let row_ms = advert.link.up_ms(position_bytes);
         let link_share = (steps_per_ms * row_ms * COPIES).min(MOST_BUSY);
         let link_ms = row_ms * (steps_per_ms * batch_ms / 2.0 + 1.0 / (1.0 - link_share * link_share));
         // A host sends each row once more, on a link that is taken to be like its guest's.
-        let circuit_ms = card.circuit.map_or(0.0, |circuit| {
+        let circuit_ms = advert.circuit.map_or(0.0, |circuit| {
             (f32::from(circuit.round_trip_ms) + link_ms) * f32::from(circuit.relayed_percent) / 100.0
         });
         Price {
             fixed: busy * 1.5 * batch_ms + link_ms + circuit_ms,
-            per_block: (1.0 - busy) * card.cost.block_ms(1.0),
+            per_block: (1.0 - busy) * advert.cost.block_ms(1.0),
         }
     }
 
-    /// What a card says that a step through `span` takes, at its peer's present load.
-    pub fn promised_ms(card: &Card, span: Span, position_bytes: u32) -> f32 {
-        let price = Price::of(card, card.steps_per_s, position_bytes);
+    /// What an advert says that a step through `span` takes, at its peer's present load.
+    pub fn promised_ms(advert: &Advert, span: Span, position_bytes: u32) -> f32 {
+        let price = Price::of(advert, advert.steps_per_s, position_bytes);
         price.fixed + price.per_block * f32::from(span.len())
     }
 

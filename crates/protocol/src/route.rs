@@ -4,15 +4,15 @@ use std::sync::Arc;
 
 use crate::exits::Exits;
 use crate::price::Price;
-use crate::{Card, Place, Span};
+use crate::{Advert, Coordinates, Span};
 
 /// A peer that may serve some blocks.
 #[derive(Clone, Copy)]
 pub(crate) struct Candidate<'a> {
-    pub card: &'a Arc<Card>,
+    pub advert: &'a Arc<Advert>,
     pub span: Span,
     /// `None` where the distance between peers is not to count.
-    pub place: Option<Place>,
+    pub place: Option<Coordinates>,
     pub price: Price,
 
     /// What it costs besides if it is not the last hop.
@@ -42,8 +42,12 @@ struct Way {
 }
 
 /// The cheapest hops through `gap`, for steps that come from one of the `ends` and go on to the other.
-pub(crate) fn route(gap: Span, candidates: &[Candidate<'_>], ends: [Option<Place>; 2]) -> Option<Route> {
-    let leg = |a, b| Place::round_trip_ms(a, b) / 2.0;
+pub(crate) fn route(
+    gap: Span,
+    candidates: &[Candidate<'_>],
+    ends: [Option<Coordinates>; 2],
+) -> Option<Route> {
+    let leg = |a, b| Coordinates::round_trip_ms(a, b) / 2.0;
     let span = |index: usize| candidates[index].span.intersect(gap);
     let mut waiting: Vec<usize> = (0..candidates.len()).filter(|&index| !span(index).is_empty()).collect();
     waiting.sort_by_key(|&index| std::cmp::Reverse(span(index).start));
@@ -100,23 +104,23 @@ pub(crate) fn route(gap: Span, candidates: &[Candidate<'_>], ends: [Option<Place
 /// The cheapest chain whose last hop feeds its first. It tries a few far-flung places for that to happen.
 pub(crate) fn ring(all: Span, candidates: &[Candidate<'_>]) -> Option<Route> {
     const MOST_ANCHORS: usize = 6;
-    let firsts: Vec<Place> =
+    let firsts: Vec<Coordinates> =
         candidates.iter().filter(|c| c.span.start == 0).filter_map(|c| c.place).collect();
-    let mut anchors: Vec<Place> = firsts.first().copied().into_iter().collect();
+    let mut anchors: Vec<Coordinates> = firsts.first().copied().into_iter().collect();
     while anchors.len() < MOST_ANCHORS {
         let remoteness =
-            |place: &Place| anchors.iter().map(|anchor| anchor.apart(place)).fold(f32::MAX, f32::min);
+            |place: &Coordinates| anchors.iter().map(|anchor| anchor.apart(place)).fold(f32::MAX, f32::min);
         let farthest = firsts.iter().max_by(|a, b| remoteness(a).total_cmp(&remoteness(b)));
         let Some(&next) = farthest.filter(|place| remoteness(place) > place.height) else { break };
         anchors.push(next);
     }
     // The farthest of a cluster is at its edge, so the ring is closed at the middle of those around it.
-    let middle = |anchor: &Place| {
+    let middle = |anchor: &Coordinates| {
         let near: Vec<_> = firsts.iter().filter(|first| first.apart(anchor) <= 2.0 * anchor.height).collect();
         let mean = |axis| near.iter().map(|first| first.point[axis]).sum::<f32>() / near.len() as f32;
-        Place { point: std::array::from_fn(mean), height: 0.0 }
+        Coordinates { point: std::array::from_fn(mean), height: 0.0 }
     };
-    let through = |anchor: &Place| route(all, candidates, [Some(middle(anchor)); 2]);
+    let through = |anchor: &Coordinates| route(all, candidates, [Some(middle(anchor)); 2]);
     let best = anchors.iter().filter_map(through).min_by(|a, b| a.price.total_cmp(&b.price));
     best.or_else(|| route(all, candidates, [None; 2]))
 }

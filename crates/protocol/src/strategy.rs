@@ -26,8 +26,8 @@ pub struct Strategy {
     pub moves: bool,
     /// A late hop is raced by its replacement before it is given up.
     pub races: bool,
-    /// A [`Cell`](crate::Cell) with more peers splits. The halves must have whole chains in each part of the world.
-    pub cell_size: u32,
+    /// A [`Shard`](crate::Shard) with more peers splits. The halves must have whole chains in each part of the world.
+    pub shard_size: u32,
 }
 
 /// How a step gets from one hop to the next.
@@ -70,7 +70,7 @@ impl Default for Strategy {
             place_by_region: true,
             moves: true,
             races: true,
-            cell_size: 1024,
+            shard_size: 1024,
         }
     }
 }

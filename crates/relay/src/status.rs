@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use relay_model::ModelInfo;
 use relay_net::{Client, circuit_host, peer_name};
-use relay_protocol::{Card, Circuit, Cost, PeerState, Span};
+use relay_protocol::{Advert, Circuit, Cost, PeerState, Span};
 use serde::Serialize;
 
 use crate::flags;
@@ -26,7 +26,7 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// What the peers' cards say of a swarm.
+/// What the peers' adverts say of a swarm.
 #[derive(Serialize)]
 #[serde(tag = "event", rename = "status")]
 pub struct Status {
@@ -57,23 +57,24 @@ struct Peer {
 }
 
 impl Status {
-    pub fn of(model: &ModelInfo, mut cards: Vec<Arc<Card>>) -> Status {
-        cards.retain(|card| card.state != PeerState::Gone && !card.span.is_empty());
-        cards.sort_by_key(|card| (card.span, card.contact.id));
+    pub fn of(model: &ModelInfo, mut adverts: Vec<Arc<Advert>>) -> Status {
+        adverts.retain(|advert| advert.state != PeerState::Gone && !advert.span.is_empty());
+        adverts.sort_by_key(|advert| (advert.span, advert.contact.id));
         let blocks = (0..model.blocks).map(|block| {
-            let holders =
-                cards.iter().filter(|card| card.state == PeerState::Serving && card.span.contains(block));
-            let free_positions = holders.clone().map(|card| u64::from(card.free_positions)).sum();
+            let holders = adverts
+                .iter()
+                .filter(|advert| advert.state == PeerState::Serving && advert.span.contains(block));
+            let free_positions = holders.clone().map(|advert| u64::from(advert.free_positions)).sum();
             Block { block, holders: holders.count(), free_positions }
         });
-        let peers = cards.iter().map(|card| Peer {
-            peer: peer_name(card.contact.id),
-            state: card.state.word(),
-            blocks: ends(card.span),
-            free_positions: card.free_positions,
-            cost: card.cost,
-            host: circuit_host(&card.contact.address).map(|host| peer_name(host.0.id)),
-            circuit: card.circuit,
+        let peers = adverts.iter().map(|advert| Peer {
+            peer: peer_name(advert.contact.id),
+            state: advert.state.word(),
+            blocks: ends(advert.span),
+            free_positions: advert.free_positions,
+            cost: advert.cost,
+            host: circuit_host(&advert.contact.address).map(|host| peer_name(host.0.id)),
+            circuit: advert.circuit,
         });
         Status { model: model.name.clone(), blocks: blocks.collect(), peers: peers.collect() }
     }

@@ -40,7 +40,7 @@ pub fn id(node: usize) -> NodeId {
 
 /// Two nodes share each host.
 pub fn said(from: NodeId, message: Message) -> Input {
-    Input::Message { from, host: Host((from.0[0] / 2).into()), message }
+    Input::Message { from, source: SourceIp((from.0[0] / 2).into()), message }
 }
 
 /// The attacker can sign anything as anyone, so a signature fails only if it was itself changed.
@@ -67,7 +67,7 @@ pub struct Swarm {
     client: Client,
     peers: Vec<Peer>,
     blocks: [Blocks; NODES],
-    shelves: BTreeMap<(Shelf, usize), Arc<Card>>,
+    dht_keys: BTreeMap<(DhtKey, usize), Arc<Advert>>,
     /// How many tokens each session has delivered.
     delivered: BTreeMap<SessionId, u32>,
     steps_left: u32,
@@ -88,13 +88,13 @@ impl Swarm {
             client: Client::new(config(CLIENT, &strategy, Time::ZERO)),
             peers: (1..NODES).map(|node| peer(node, &strategy, Time::ZERO)).collect(),
             blocks: Default::default(),
-            shelves: BTreeMap::new(),
+            dht_keys: BTreeMap::new(),
             delivered: BTreeMap::new(),
             steps_left: MOST_STEPS,
             strategy,
         };
         (1..NODES).for_each(|node| swarm.carry_out(node));
-        while swarm.peers[..3].iter().any(|peer| peer.card().state != PeerState::Serving) {
+        while swarm.peers[..3].iter().any(|peer| peer.advert().state != PeerState::Serving) {
             let (to, input) = swarm.next().expect("pinned peers soon serve");
             swarm.feed(to, input);
         }
@@ -203,13 +203,17 @@ impl Swarm {
                 Some(to) => Some((to, said(id(node), message))),
                 None => Some((node, Input::Lost(to))),
             },
-            Output::Announce { shelf, card } => {
-                self.shelves.insert((shelf, node), card);
+            Output::Announce { dht_key, advert } => {
+                self.dht_keys.insert((dht_key, node), advert);
                 None
             }
-            Output::Lookup(shelf) => {
-                let cards = self.shelves.range((shelf, 0)..(shelf, NODES)).map(|(_, card)| card.clone());
-                Some((node, Input::Found { shelf, cards: (!self.is_silent[node]).then(|| cards.collect()) }))
+            Output::Lookup(dht_key) => {
+                let adverts =
+                    self.dht_keys.range((dht_key, 0)..(dht_key, NODES)).map(|(_, advert)| advert.clone());
+                Some((
+                    node,
+                    Input::Found { dht_key, adverts: (!self.is_silent[node]).then(|| adverts.collect()) },
+                ))
             }
             Output::Work(work) => {
                 self.blocks[node].run(work).map(|computed| (node, Input::Computed(computed)))

@@ -9,7 +9,7 @@ use axum::http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE};
 use axum::routing::{delete, get, post};
 use axum::{Json, Router};
 use relay_net::peer_name;
-use relay_protocol::Card;
+use relay_protocol::Advert;
 use serde_json::{Value, json};
 use tokio::sync::oneshot;
 
@@ -58,15 +58,15 @@ pub fn routes() -> Router<Arc<App>> {
 
 async fn picture(State(app): State<Arc<App>>) -> Json<Value> {
     let (model, activity) = (app.client.model().info(), app.activity.summary());
-    let describe = |card: &Arc<Card>| {
+    let describe = |advert: &Arc<Advert>| {
         json!({
-            "peer": peer_name(card.contact.id),
-            "state": card.state.word(),
-            "blocks": [card.span.start, card.span.end],
-            "cache_positions": card.cache_positions,
-            "free_positions": card.free_positions,
-            "hops": card.hops,
-            "our_sessions": activity.passing.get(&card.contact.id).unwrap_or(&0),
+            "peer": peer_name(advert.contact.id),
+            "state": advert.state.word(),
+            "blocks": [advert.span.start, advert.span.end],
+            "cache_positions": advert.cache_positions,
+            "free_positions": advert.free_positions,
+            "hops": advert.hops,
+            "our_sessions": activity.passing.get(&advert.contact.id).unwrap_or(&0),
         })
     };
     Json(json!({

@@ -13,7 +13,7 @@ pub struct Stock {
     pub peer_cache_positions: Kept,
     /// Saved beside the caches.
     pub peer_activations: Kept,
-    /// A peer's tables, and its shelves of the DHT.
+    /// A peer's tables, and its DHT keys of the DHT.
     pub peer_table_bytes: Kept,
     /// Saved for replay.
     pub client_activations: Kept,

@@ -16,7 +16,7 @@ pub struct Upkeep {
     /// The most that it had open.
     pub connections: u32,
     /// The most that it kept of other nodes.
-    pub cards: u32,
+    pub adverts: u32,
 }
 
 /// What a node is there for.
@@ -33,6 +33,6 @@ pub enum Role {
 
 impl Upkeep {
     pub(crate) fn new(node: String, role: Role) -> Upkeep {
-        Upkeep { node, role, control_bytes: 0, dht_bytes: 0, connections: 0, cards: 0 }
+        Upkeep { node, role, control_bytes: 0, dht_bytes: 0, connections: 0, adverts: 0 }
     }
 }

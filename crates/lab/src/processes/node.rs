@@ -122,7 +122,7 @@ impl Host {
             && !self.setup.network.hosts.is_empty()
             && let Some(report) = peer.monitor().report().await
         {
-            reporter.count_hops(*node, report.card.hops);
+            reporter.count_hops(*node, report.advert.hops);
         }
     }
 

@@ -16,17 +16,17 @@ const QUESTIONS: usize = 5;
 impl Rogue {
     pub(super) fn flood(&mut self) {
         if self.every(30) || self.victims.len() <= 1 {
-            let mut cards: Vec<_> = self.cards.values().collect();
-            cards.sort_by_key(|card| Reverse(card.hops));
-            let busiest = cards.iter().take(cards.len().div_ceil(4)).map(|card| card.contact.clone());
-            self.victims = busiest.sample(&mut self.dice, VICTIMS);
-            self.victims.extend(self.config.bootstrap.iter().choose(&mut self.dice).cloned());
+            let mut adverts: Vec<_> = self.adverts.values().collect();
+            adverts.sort_by_key(|advert| Reverse(advert.hops));
+            let busiest = adverts.iter().take(adverts.len().div_ceil(4)).map(|advert| advert.contact.clone());
+            self.victims = busiest.sample(&mut self.rng, VICTIMS);
+            self.victims.extend(self.config.bootstrap.iter().choose(&mut self.rng).cloned());
         }
         for victim in self.victims.clone() {
             for _ in 0..QUESTIONS {
-                let key = HopKey { session: SessionId(1), epoch: 1, secret: self.dice.random() };
+                let key = HopKey { session: SessionId(1), epoch: 1, secret: self.rng.random() };
                 for question in
-                    [survey(), Message::Hello { stamp: 0, card: None }, Message::Knock { key, pass: 0 }]
+                    [survey(), Message::Ping { stamp: 0, advert: None }, Message::Knock { key, pass: 0 }]
                 {
                     self.send(&victim, question);
                 }

@@ -14,13 +14,13 @@ const PARTS: [u32; 3] = [2, 8, 32];
 impl Rogue {
     pub(super) fn hoard(&mut self) {
         let (round, turn) = (self.ticks / ROUND_TICKS, self.ticks % ROUND_TICKS);
-        let due = self.cards.values().filter(|card| card.contact.id.short() % ROUND_TICKS == turn);
-        for card in due.cloned().collect::<Vec<_>>() {
+        let due = self.adverts.values().filter(|advert| advert.contact.id.short() % ROUND_TICKS == turn);
+        for advert in due.cloned().collect::<Vec<_>>() {
             let need = |part: u32| {
-                let positions = (card.cache_positions / part).clamp(1, self.config.model.context);
+                let positions = (advert.cache_positions / part).clamp(1, self.config.model.context);
                 let catch_up = CatchUp { rows: positions, passes_on: true, wait_ms: u32::MAX, replaces: 0 };
                 Need {
-                    span: card.span,
+                    span: advert.span,
                     positions,
                     steps_per_s: 1e3,
                     catch_up,
@@ -51,7 +51,7 @@ impl Rogue {
                     duty: Duty { urgency: Urgency::Stalled, outlets: Vec::new(), ring: None, lacking: None },
                 })));
             }
-            messages.into_iter().for_each(|message| self.send(&card.contact, message));
+            messages.into_iter().for_each(|message| self.send(&advert.contact, message));
         }
     }
 }

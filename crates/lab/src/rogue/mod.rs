@@ -27,11 +27,11 @@ pub(crate) struct Rogue {
     vice: Vice,
     config: NodeConfig,
     /// The serving peers that it has heard of.
-    cards: BTreeMap<NodeId, Arc<Card>>,
+    adverts: BTreeMap<NodeId, Arc<Advert>>,
     victims: Vec<Contact>,
     deaf: Option<Deaf>,
     outputs: VecDeque<Output<StopsReading>>,
-    dice: Pcg64Mcg,
+    rng: Pcg64Mcg,
     ticks: u64,
     next_tick: Time,
 }
@@ -40,11 +40,11 @@ impl Rogue {
     pub fn new(vice: Vice, config: NodeConfig) -> Rogue {
         Rogue {
             vice,
-            cards: BTreeMap::new(),
+            adverts: BTreeMap::new(),
             victims: Vec::new(),
             deaf: (vice == Vice::Deaf).then(|| Deaf::new(config.clone())),
             outputs: VecDeque::new(),
-            dice: Pcg64Mcg::seed_from_u64(config.seed),
+            rng: Pcg64Mcg::seed_from_u64(config.seed),
             config,
             ticks: 0,
             next_tick: Time::ZERO,
@@ -53,7 +53,7 @@ impl Rogue {
 
     fn tick(&mut self) {
         if self.every(10)
-            && let Some(node) = self.config.bootstrap.iter().choose(&mut self.dice).cloned()
+            && let Some(node) = self.config.bootstrap.iter().choose(&mut self.rng).cloned()
         {
             self.send(&node, survey());
         }
@@ -76,7 +76,7 @@ impl Rogue {
 }
 
 fn survey() -> Message {
-    Message::Survey(Scope::Cell { since: 0 })
+    Message::Sync(Scope::Shard { since: 0 })
 }
 
 impl Machine for Rogue {
@@ -85,9 +85,9 @@ impl Machine for Rogue {
     fn handle(&mut self, now: Time, input: Input) {
         if let Some(deaf) = &mut self.deaf {
             deaf.handle(now, input, &mut self.outputs);
-        } else if let Input::Message { message: Message::Surveyed { news, .. }, .. } = input {
-            let serving = news.into_iter().filter(|news| !news.card.span.is_empty());
-            self.cards.extend(serving.map(|news| (news.card.contact.id, news.card)));
+        } else if let Input::Message { message: Message::SyncReply { entries: news, .. }, .. } = input {
+            let serving = news.into_iter().filter(|news| !news.advert.span.is_empty());
+            self.adverts.extend(serving.map(|news| (news.advert.contact.id, news.advert)));
         }
         if now >= self.next_tick {
             self.next_tick = now + Duration::from_secs(1) / TICKS_A_SECOND as u32;

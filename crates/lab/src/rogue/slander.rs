@@ -17,26 +17,26 @@ impl Rogue {
         if !self.every(1) {
             return;
         }
-        let subjects = self.cards.values().sample(&mut self.dice, SUBJECTS);
-        let news: Vec<News> =
-            subjects.into_iter().map(|card| falsify(card, self.dice.random_range(0..4))).collect();
+        let subjects = self.adverts.values().sample(&mut self.rng, SUBJECTS);
+        let news: Vec<GossipEntry> =
+            subjects.into_iter().map(|advert| falsify(advert, self.rng.random_range(0..4))).collect();
         let listeners =
-            self.cards.values().map(|card| card.contact.clone()).sample(&mut self.dice, LISTENERS);
+            self.adverts.values().map(|advert| advert.contact.clone()).sample(&mut self.rng, LISTENERS);
         for listener in &listeners {
-            self.send(listener, Message::News(news.clone()));
+            self.send(listener, Message::Gossip(news.clone()));
         }
-        // Only a rumour about the newest card is believed.
+        // Only a rumour about the newest advert is believed.
         listeners.first().into_iter().for_each(|listener| self.send(listener, survey()));
     }
 }
 
-fn falsify(card: &Arc<Card>, how: u8) -> News {
-    let (version, true_card) = (card.version.saturating_add(5000), Card::clone(card));
-    let card = match how {
-        0 => return News { card: card.clone(), age_s: 0, silent: true },
-        1 => Card { version, state: PeerState::Gone, ..true_card },
-        2 => Card { version, free_positions: 0, steps_per_s: 1e4, ..true_card },
-        _ => Card { version: u64::MAX, free_positions: 0, ..true_card },
+fn falsify(advert: &Arc<Advert>, how: u8) -> GossipEntry {
+    let (version, true_advert) = (advert.version.saturating_add(5000), Advert::clone(advert));
+    let advert = match how {
+        0 => return GossipEntry { advert: advert.clone(), age_s: 0, silent: true },
+        1 => Advert { version, state: PeerState::Gone, ..true_advert },
+        2 => Advert { version, free_positions: 0, steps_per_s: 1e4, ..true_advert },
+        _ => Advert { version: u64::MAX, free_positions: 0, ..true_advert },
     };
-    News { card: Arc::new(card), age_s: 0, silent: false }
+    GossipEntry { advert: Arc::new(advert), age_s: 0, silent: false }
 }

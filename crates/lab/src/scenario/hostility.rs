@@ -22,6 +22,6 @@ pub enum Vice {
     Hoard,
     /// Starts long sessions, asks for their rows again and again, and reads nothing.
     Deaf,
-    /// Forges peers' cards, and says that they are silent.
+    /// Forges peers' adverts, and says that they are silent.
     Slander,
 }

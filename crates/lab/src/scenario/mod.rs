@@ -158,7 +158,7 @@ pub struct PeerClass {
     pub up_mbit: f64,
     /// Its downlink.
     pub down_mbit: f64,
-    /// Its card says that it computes in no time.
+    /// Its advert says that it computes in no time.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub boasts: bool,
 }

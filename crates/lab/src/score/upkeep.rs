@@ -16,8 +16,8 @@ pub struct Costs {
     pub dht_bytes_per_s: Spread,
     /// The most that a node had open.
     pub connections: Spread,
-    /// The most cards that a node kept.
-    pub cards: Spread,
+    /// The most adverts that a node kept.
+    pub adverts: Spread,
 }
 
 /// One figure, across nodes.
@@ -48,7 +48,7 @@ impl Costs {
             control_bytes_per_s: spread(&|line| (line.control_bytes as f64 / seconds).round()),
             dht_bytes_per_s: spread(&|line| (line.dht_bytes as f64 / seconds).round()),
             connections: spread(&|line| line.connections.into()),
-            cards: spread(&|line| line.cards.into()),
+            adverts: spread(&|line| line.adverts.into()),
         }
     }
 }

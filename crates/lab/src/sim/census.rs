@@ -40,13 +40,13 @@ impl Simulation {
         for ((node, spec), line) in self.ground.director.nodes().zip(&mut self.census.lines) {
             let shard = &self.shards[self.layout.shard(node)];
             let Some(process) = &shard.processes[self.layout.seat(node)] else { continue };
-            let cards = match &process.software {
-                Software::Peer(peer) => peer.cards_kept(),
-                Software::Client(client, _) => client.cards_kept(),
+            let adverts = match &process.software {
+                Software::Peer(peer) => peer.adverts_kept(),
+                Software::Client(client, _) => client.adverts_kept(),
                 Software::Rogue(_) => continue,
             };
             let line = line.get_or_insert_with(|| Upkeep::new(spec.name.clone(), role(spec)));
-            line.cards = line.cards.max(cards as u32);
+            line.adverts = line.adverts.max(adverts as u32);
             line.connections = line.connections.max(shard.network.open_connections(node) as u32);
         }
     }

@@ -1,6 +1,6 @@
 //! What happens between windows: the shards' reports are taken up, and the director's commands carried out.
 
-use relay_protocol::{Client, Peer, PeerEvent, Shelf, Time};
+use relay_protocol::{Client, DhtKey, Peer, PeerEvent, Time};
 
 use super::driver::Driver;
 use super::network::{Arrival, Presence};
@@ -36,7 +36,7 @@ impl Simulation {
                         let promoted = self.ground.directory.add(self.ground.terrain.identity(node));
                         self.catch_up(promoted);
                     }
-                    Report::Opened(shelf) => drop(self.ground.directory.shelves.insert(shelf)),
+                    Report::Opened(dht_key) => drop(self.ground.directory.dht_keys.insert(dht_key)),
                     Report::Observed(at, observation) => self.observe(at, observation),
                 }
             }
@@ -148,22 +148,22 @@ impl Simulation {
         self.catch_up(promoted);
     }
 
-    /// A node that becomes a replica first copies the shelf from the nearest one that it can reach.
-    fn catch_up(&mut self, promoted: Vec<(Shelf, Node)>) {
-        for (shelf, node) in promoted {
+    /// A node that becomes a replica first copies the DHT key from the nearest one that it can reach.
+    fn catch_up(&mut self, promoted: Vec<(DhtKey, Node)>) {
+        for (dht_key, node) in promoted {
             let store_of = |other: Node| {
                 let process =
                     self.shards[self.layout.shard(other)].processes[self.layout.seat(other)].as_ref()?;
                 process
                     .dht
                     .stores
-                    .get(&shelf)
+                    .get(&dht_key)
                     .filter(|_| other != node && self.ground.terrain.connects(node, other))
             };
             let copy =
-                self.ground.directory.known(node, shelf, 0).find_map(|other| store_of(other.node)).cloned();
+                self.ground.directory.known(node, dht_key, 0).find_map(|other| store_of(other.node)).cloned();
             if let (Some(copy), Some(process)) = (copy, self.process(node)) {
-                process.dht.stores.insert(shelf, copy);
+                process.dht.stores.insert(dht_key, copy);
             }
         }
     }

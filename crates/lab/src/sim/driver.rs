@@ -3,7 +3,9 @@
 use std::fmt::Debug;
 
 use relay_net::settings;
-use relay_protocol::{Host, Input, Kind, Machine, Message, NodeId, Output, PeerEvent, Request, SessionEvent};
+use relay_protocol::{
+    Input, Kind, Machine, Message, NodeId, Output, PeerEvent, Request, SessionEvent, SourceIp,
+};
 
 use super::Ground;
 use super::dht::{Errand, Packet};
@@ -94,8 +96,8 @@ impl Driver<'_> {
                 if message.is_parting() {
                     self.network.part(self.node, from, BRIEF_LINGER);
                 }
-                let host = Host(from.node.0.into());
-                self.feed(Input::Message { from: from.id(self.ground.key.0), host, message });
+                let source = SourceIp(from.node.0.into());
+                self.feed(Input::Message { from: from.id(self.ground.key.0), source, message });
             }
             Stimulus::Arrival(Arrival::Payload(from, Payload::Dht(packet))) => {
                 process.dht.receive(self.ground, now, from, packet);
@@ -181,13 +183,13 @@ impl Driver<'_> {
         }
         match output {
             Output::Send { to, address, message } => self.send(&to, address.is_some(), message),
-            Output::Announce { shelf, card } => {
-                if !self.ground.directory.shelves.contains(&shelf) {
-                    self.reports.push(Report::Opened(shelf));
+            Output::Announce { dht_key, advert } => {
+                if !self.ground.directory.dht_keys.contains(&dht_key) {
+                    self.reports.push(Report::Opened(dht_key));
                 }
-                self.process.dht.query(self.ground, self.now, shelf, Some(card))
+                self.process.dht.query(self.ground, self.now, dht_key, Some(advert))
             }
-            Output::Lookup(shelf) => self.process.dht.query(self.ground, self.now, shelf, None),
+            Output::Lookup(dht_key) => self.process.dht.query(self.ground, self.now, dht_key, None),
             Output::Work(mut work) => {
                 if let Some(tapping) = &mut self.tapping {
                     tapping.tap.work(&mut work);
@@ -244,7 +246,7 @@ impl Driver<'_> {
                     self.network.send(&self.ground.terrain, self.node, to, parcel);
                 }
                 Errand::Remind { at, wave } => self.set_alarm(at, Alarm::Remind(wave)),
-                Errand::Found { shelf, cards } => return Some(Input::Found { shelf, cards }),
+                Errand::Found { dht_key, adverts } => return Some(Input::Found { dht_key, adverts }),
                 Errand::Joined if matches!(self.process.software, Software::Peer(_)) => {
                     self.reports.push(Report::Joined(self.node));
                 }

@@ -3,7 +3,7 @@
 //! No message takes less than half the shortest round trip. So within a window of that length nothing that
 //! one shard does can reach another, and all may run at once, on as many cores as there are.
 
-use relay_protocol::Shelf;
+use relay_protocol::DhtKey;
 
 use super::Ground;
 use super::driver::Driver;
@@ -60,8 +60,8 @@ pub(super) enum Report {
     Observed(Nanos, Observation),
     /// A peer has found the DHT.
     Joined(Node),
-    /// A shelf is written to for the first time.
-    Opened(Shelf),
+    /// A DHT key is written to for the first time.
+    Opened(DhtKey),
 }
 
 impl Shard {

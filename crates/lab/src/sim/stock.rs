@@ -1,6 +1,6 @@
 //! Taking stock of what the nodes keep in memory.
 
-use relay_protocol::{Card, Footprint};
+use relay_protocol::{Advert, Footprint};
 
 use super::Simulation;
 use super::process::{Process, Software};
@@ -19,7 +19,7 @@ impl Simulation {
         for process in processes {
             match process.software {
                 Software::Client(..) => clients.push(process.footprint()),
-                Software::Peer(ref peer) if !peer.card().span.is_empty() => {
+                Software::Peer(ref peer) if !peer.advert().span.is_empty() => {
                     peers.push(process.footprint());
                     cached.push(process.processor.cached_positions().into());
                 }
@@ -39,7 +39,7 @@ impl Simulation {
 
 impl Process {
     fn footprint(&self) -> Footprint {
-        let shelved = Footprint::of::<Card>(self.dht.stores.values().map(|store| store.cards()).sum());
+        let shelved = Footprint::of::<Advert>(self.dht.stores.values().map(|store| store.adverts()).sum());
         match &self.software {
             Software::Peer(peer) => peer.footprint() + shelved,
             Software::Client(client, _) => client.footprint() + shelved,

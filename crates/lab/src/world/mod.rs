@@ -40,7 +40,7 @@ const JOIN_GAP_S: f64 = 0.03;
 const JOIN_MOST_S: f64 = 20.0;
 /// The bootstrap nodes' head start.
 const FOUNDING_S: f64 = 0.5;
-/// After the last peer has loaded, its card needs this long to reach the DHT, besides the DHT's lag.
+/// After the last peer has loaded, its advert needs this long to reach the DHT, besides the DHT's lag.
 const ANNOUNCING_S: f64 = 2.0;
 /// The longest that peers may settle for.
 const SETTLE_MOST_S: f64 = 120.0;

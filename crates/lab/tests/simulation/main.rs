@@ -1,6 +1,5 @@
 //! The protocol in the simulator, and the simulator itself.
 
-mod cells;
 mod charges;
 mod detours;
 mod hostile;
@@ -11,6 +10,7 @@ mod planted_bugs;
 mod reasons;
 mod recovery;
 mod room;
+mod shards;
 mod stories;
 mod story;
 

@@ -1,4 +1,4 @@
-//! Filing and finding cards, with Kademlia.
+//! Filing and finding adverts, with Kademlia.
 
 pub mod signed;
 pub mod store;
@@ -14,9 +14,9 @@ use libp2p::kad::{
     Event, GetRecordOk, InboundRequest, Mode, PeerRecord, QueryId, QueryResult, QueryStats, Quorum, Record,
 };
 use relay_model::ModelInfo;
-use relay_protocol::{Card, Host, Input, NodeId, Shelf};
+use relay_protocol::{Advert, DhtKey, Input, NodeId, SourceIp};
 use signed::Signed;
-use store::{Cards, Duty, Replica, Store};
+use store::{Adverts, Duty, Replica, Store};
 pub use table::Kademlia;
 use table::{Table, finish};
 
@@ -53,8 +53,8 @@ pub struct Dht {
     queries: HashMap<QueryId, Query>,
     lag: Duration,
     /// Writes, each with the time at which it is to show.
-    unfiled: VecDeque<(Instant, Shelf, Signed)>,
-    /// Whether it keeps shelves, which it does once it knows its neighbours.
+    unfiled: VecDeque<(Instant, DhtKey, Signed)>,
+    /// Whether it keeps DHT keys, which it does once it knows its neighbours.
     joined: bool,
 }
 
@@ -67,16 +67,16 @@ struct Query {
 enum Purpose {
     /// Meet the nodes nearest to our own id, so that lookups can find us.
     Join,
-    /// Read a shelf, for the state machine if `asked`, and else to catch up on it.
+    /// Read a DHT key, for the state machine if `asked`, and else to catch up on it.
     Read {
-        shelf: Shelf,
+        dht_key: DhtKey,
         asked: bool,
-        cards: Cards,
+        adverts: Adverts,
         answers: u8,
     },
-    /// Find a shelf's replicas, to write this card to them.
+    /// Find a DHT key's replicas, to write this advert to them.
     Locate {
-        shelf: Shelf,
+        dht_key: DhtKey,
         signed: Signed,
     },
     Write,
@@ -101,26 +101,26 @@ impl Dht {
         dht
     }
 
-    pub fn lookup(&mut self, kademlia: &mut Kademlia, shelf: Shelf) {
-        self.read(kademlia, shelf, true);
+    pub fn lookup(&mut self, kademlia: &mut Kademlia, dht_key: DhtKey) {
+        self.read(kademlia, dht_key, true);
     }
 
     /// The replicas are located afresh each time, since they change as peers come and go.
-    pub fn announce(&mut self, kademlia: &mut Kademlia, shelf: Shelf, card: Arc<Card>) {
-        let card = Signed::new(&self.identity, card);
-        if shelf.cell.contains(self.identity.id()) {
-            self.file(kademlia, shelf, card.clone());
+    pub fn announce(&mut self, kademlia: &mut Kademlia, dht_key: DhtKey, advert: Arc<Advert>) {
+        let advert = Signed::new(&self.identity, advert);
+        if dht_key.shard.contains(self.identity.id()) {
+            self.file(kademlia, dht_key, advert.clone());
         }
         for query in self.queries.values_mut() {
-            if let Purpose::Locate { shelf: located, signed } = &mut query.purpose
-                && *located == shelf
+            if let Purpose::Locate { dht_key: located, signed } = &mut query.purpose
+                && *located == dht_key
             {
-                *signed = card;
+                *signed = advert;
                 return;
             }
         }
-        let key = kademlia.store_mut().key(shelf).to_vec();
-        self.track(kademlia.get_n_closest_peers(key, REPLICAS), Purpose::Locate { shelf, signed: card });
+        let key = kademlia.store_mut().key(dht_key).to_vec();
+        self.track(kademlia.get_n_closest_peers(key, REPLICAS), Purpose::Locate { dht_key, signed: advert });
     }
 
     pub fn is_announcing(&self) -> bool {
@@ -144,18 +144,22 @@ impl Dht {
         &mut self,
         kademlia: &mut Kademlia,
         event: Event,
-        host_of: impl Fn(NodeId) -> Host,
+        source_of: impl Fn(NodeId) -> SourceIp,
     ) -> Option<Input> {
         match event {
             Event::InboundRequest {
                 request: InboundRequest::PutRecord { source, record: Some(record), .. },
             } => {
-                // Only its owner may write a card, or others could keep a dead peer's alive.
+                // Only its owner may write an advert, or others could keep a dead peer's alive.
                 let signed = Signed::check(&record.value).filter(|signed| {
-                    peer_id(signed.card.contact.id) == source && signed.card.model == self.model.id
+                    peer_id(signed.advert.contact.id) == source && signed.advert.model == self.model.id
                 })?;
-                let shelf = kademlia.store_mut().shelf_of(&record.key, signed.card.contact.id)?;
-                self.file(kademlia, shelf, Signed { host: host_of(signed.card.contact.id), ..signed });
+                let dht_key = kademlia.store_mut().dht_key_of(&record.key, signed.advert.contact.id)?;
+                self.file(
+                    kademlia,
+                    dht_key,
+                    Signed { source: source_of(signed.advert.contact.id), ..signed },
+                );
             }
             Event::OutboundQueryProgressed { id, result, stats, step } => match result {
                 // A bootstrap goes on to a further query for each bucket; see `Table::add`.
@@ -200,30 +204,30 @@ impl Dht {
         self.queries.insert(id, Query { deadline: Some(Instant::now() + QUERY_TIME), purpose });
     }
 
-    fn read(&mut self, kademlia: &mut Kademlia, shelf: Shelf, asked: bool) {
-        let key = kademlia.store_mut().key(shelf);
+    fn read(&mut self, kademlia: &mut Kademlia, dht_key: DhtKey, asked: bool) {
+        let key = kademlia.store_mut().key(dht_key);
         self.track(
             kademlia.get_record(key),
-            Purpose::Read { shelf, asked, cards: Cards::default(), answers: 0 },
+            Purpose::Read { dht_key, asked, adverts: Adverts::default(), answers: 0 },
         );
     }
 
-    fn file(&mut self, kademlia: &mut Kademlia, shelf: Shelf, signed: Signed) {
+    fn file(&mut self, kademlia: &mut Kademlia, dht_key: DhtKey, signed: Signed) {
         let now = Instant::now();
         if self.unfiled.len() < MOST_UNFILED {
-            self.unfiled.push_back((now + self.lag, shelf, signed));
+            self.unfiled.push_back((now + self.lag, dht_key, signed));
         }
         self.file_due(kademlia, now);
     }
 
     fn file_due(&mut self, kademlia: &mut Kademlia, now: Instant) {
-        while let Some((due, shelf, signed)) = self.unfiled.pop_front_if(|write| write.0 <= now) {
-            let (key, is_new) = (kademlia.store_mut().key(shelf), !kademlia.store_mut().keeps(shelf));
-            // Or a stranger could fill the store with shelves that are others' to keep.
+        while let Some((due, dht_key, signed)) = self.unfiled.pop_front_if(|write| write.0 <= now) {
+            let (key, is_new) = (kademlia.store_mut().key(dht_key), !kademlia.store_mut().keeps(dht_key));
+            // Or a stranger could fill the store with DHT keys that are others' to keep.
             if (!is_new || self.table.is_near(kademlia, &key))
-                && let Some(replica) = kademlia.store_mut().open(shelf)
+                && let Some(replica) = kademlia.store_mut().open(dht_key)
             {
-                replica.cards.insert(signed, due + Card::LIFETIME);
+                replica.adverts.insert(signed, due + Advert::LIFETIME);
                 if is_new && self.joined {
                     self.review_duties(kademlia);
                 }
@@ -232,27 +236,27 @@ impl Dht {
     }
 
     fn review_duties(&mut self, kademlia: &mut Kademlia) {
-        for shelf in kademlia.store_mut().shelves() {
-            let key = kademlia.store_mut().key(shelf);
+        for dht_key in kademlia.store_mut().dht_keys() {
+            let key = kademlia.store_mut().key(dht_key);
             let is_near = self.table.is_near(kademlia, &key);
-            let Some(Replica { duty, .. }) = kademlia.store_mut().open(shelf) else { continue };
+            let Some(Replica { duty, .. }) = kademlia.store_mut().open(dht_key) else { continue };
             if !is_near {
                 *duty = Duty::None;
             } else if *duty == Duty::None {
                 *duty = Duty::CatchingUp;
-                self.read(kademlia, shelf, false);
+                self.read(kademlia, dht_key, false);
             }
         }
     }
 
     fn on_answer(&mut self, kademlia: &mut Kademlia, id: QueryId, answer: PeerRecord) {
-        let Some(Query { deadline, purpose: Purpose::Read { cards, answers, .. } }) =
+        let Some(Query { deadline, purpose: Purpose::Read { adverts, answers, .. } }) =
             self.queries.get_mut(&id)
         else {
             return;
         };
         let now = Instant::now();
-        cards.merge(now, &answer.record.value, self.model.id);
+        adverts.merge(now, &answer.record.value, self.model.id);
         if answer.peer.is_some() {
             *answers = answers.saturating_add(1);
             *deadline = deadline.map(|deadline| deadline.min(now + GRACE));
@@ -274,23 +278,23 @@ impl Dht {
                 self.joined = true;
                 self.review_duties(kademlia);
             }
-            (Purpose::Locate { shelf, signed }, QueryResult::GetClosestPeers(Ok(found))) => {
-                let record = Record::new(kademlia.store_mut().key(shelf), signed.bytes.to_vec());
+            (Purpose::Locate { dht_key, signed }, QueryResult::GetClosestPeers(Ok(found))) => {
+                let record = Record::new(kademlia.store_mut().key(dht_key), signed.bytes.to_vec());
                 let replicas = found.peers.into_iter().map(|replica| replica.peer_id);
                 self.track(kademlia.put_record_to(record, replicas, Quorum::All), Purpose::Write);
             }
-            (Purpose::Read { shelf, asked: true, cards, answers }, _) => {
-                let cards: Vec<_> =
-                    cards.live(Instant::now()).map(|(signed, _)| signed.card.clone()).collect();
+            (Purpose::Read { dht_key, asked: true, adverts, answers }, _) => {
+                let adverts: Vec<_> =
+                    adverts.live(Instant::now()).map(|(signed, _)| signed.advert.clone()).collect();
                 let alone = kademlia.mode() == Mode::Server && self.table.is_empty();
                 let answered = alone || answers > 0 || stats.num_successes() > 0;
-                tracing::debug!(?shelf, answers, cards = cards.len(), "read a shelf");
-                return Some(Input::Found { shelf, cards: answered.then_some(cards) });
+                tracing::debug!(?dht_key, answers, adverts = adverts.len(), "read a DHT key");
+                return Some(Input::Found { dht_key, adverts: answered.then_some(adverts) });
             }
-            (Purpose::Read { shelf, asked: false, cards, .. }, _) => {
-                let replica = kademlia.store_mut().open(shelf)?;
-                for (signed, expires) in cards.live(Instant::now()) {
-                    replica.cards.insert(signed.clone(), *expires);
+            (Purpose::Read { dht_key, asked: false, adverts, .. }, _) => {
+                let replica = kademlia.store_mut().open(dht_key)?;
+                for (signed, expires) in adverts.live(Instant::now()) {
+                    replica.adverts.insert(signed.clone(), *expires);
                 }
                 replica.duty = Duty::Answering;
             }

@@ -12,11 +12,11 @@ pub use self::yamux::yamux;
 use crate::JoinAddress;
 use crate::address::{circuit_host, dialable};
 
-/// An address on a card, or one to join by, which must read the same once printed.
+/// An address on an advert, or one to join by, which must read the same once printed.
 pub fn addresses(input: &[u8]) {
     let text = String::from_utf8_lossy(input);
-    let on_card = relay_protocol::Address(text.as_ref().into());
-    assert!([dialable(&on_card).is_some(), circuit_host(&on_card).is_some()] != [true; 2]);
+    let on_advert = relay_protocol::Address(text.as_ref().into());
+    assert!([dialable(&on_advert).is_some(), circuit_host(&on_advert).is_some()] != [true; 2]);
     if let Ok(address) = text.parse::<JoinAddress>() {
         assert_eq!(address.to_string().parse::<JoinAddress>().ok(), Some(address));
     }

@@ -9,7 +9,7 @@ use libp2p::swarm::ConnectionId;
 use relay_protocol::{Contact, Machine, Message, NodeId};
 
 use super::Node;
-use crate::address::{host_of, peer_id, socket_of};
+use crate::address::{peer_id, socket_of, source_of};
 use crate::reach::{CircuitsEvent, Reach};
 use crate::wire::BEAT_EVERY;
 
@@ -19,7 +19,7 @@ impl<M: Machine> Node<M> {
         let dialed =
             matches!(endpoint, ConnectedPoint::Dialer { role_override, .. } if role_override.is_dialer());
         let remote = endpoint.get_remote_address();
-        self.wire.on_connected(node, host_of(remote), connection, dialed, socket_of(remote));
+        self.wire.on_connected(node, source_of(remote), connection, dialed, socket_of(remote));
         self.reach.on_connected(connection);
         if self.reach.is_host(connection) {
             self.wire.watch(connection);

@@ -31,7 +31,7 @@ use crate::{Alarm, JoinAddress, NetError, NodeOptions, Tally, Timer, transport};
 /// How long a node that is done waits for its last words to arrive.
 pub const FAREWELL: Duration = Duration::from_secs(1);
 
-/// How often idle connections and old cards are looked for.
+/// How often idle connections and old adverts are looked for.
 const SWEEP_EVERY: Duration = Duration::from_secs(5);
 
 /// After so many inputs of one kind it lets the runtime's other tasks have a turn.
@@ -122,7 +122,7 @@ impl<M: Machine> Node<M> {
         // A peer asks itself who holds what, since those that it joined by may be gone.
         let own = listens.map(|socket| JoinAddress::new(options.identity.id(), socket));
         let fetcher = Fetcher::new(&options, own);
-        // A guest must stay out of others' tables, and so keeps no shelves.
+        // A guest must stay out of others' tables, and so keeps no DHT keys.
         let listens = listens.filter(|_| matches!(standing, Standing::Reachable));
         swarm.behaviour_mut().kademlia.set_mode(Some(listens.map_or(Mode::Client, |_| Mode::Server)));
         Ok(Node {
@@ -186,7 +186,7 @@ impl<M: Machine> Node<M> {
         Ok(())
     }
 
-    /// Says goodbye on every connection, and whether its last messages and cards have all arrived.
+    /// Says goodbye on every connection, and whether its last messages and adverts have all arrived.
     pub fn wind_down(&mut self) -> bool {
         self.wire.close_all();
         self.wire.is_closed() && !self.dht.is_announcing()
@@ -201,8 +201,10 @@ impl<M: Machine> Node<M> {
                         self.swarm_source.wake();
                     }
                 }
-                Output::Announce { shelf, card } => self.with_dht(|dht, kad| dht.announce(kad, shelf, card)),
-                Output::Lookup(shelf) => self.with_dht(|dht, kad| dht.lookup(kad, shelf)),
+                Output::Announce { dht_key, advert } => {
+                    self.with_dht(|dht, kad| dht.announce(kad, dht_key, advert))
+                }
+                Output::Lookup(dht_key) => self.with_dht(|dht, kad| dht.lookup(kad, dht_key)),
                 Output::Work(Work::Sample { session, position, activation, .. })
                     if self.steered.contains(&session) =>
                 {
@@ -217,9 +219,9 @@ impl<M: Machine> Node<M> {
     fn hear(&mut self) {
         while let Some(heard) = self.wire.next_heard() {
             match heard {
-                Heard::Message(from, host, message) => {
+                Heard::Message(from, source, message) => {
                     self.note_way(from, &message);
-                    self.feed(Input::Message { from, host, message });
+                    self.feed(Input::Message { from, source, message });
                 }
                 Heard::Lost(node) => self.feed(Input::Lost(node)),
                 Heard::Clogged(node) => self.feed(Input::Clogged(node)),
@@ -295,7 +297,7 @@ impl<M: Machine> Node<M> {
             }
             SwarmEvent::Behaviour(BehaviourEvent::Kademlia(event)) => {
                 dht::regulars(&event).iter().filter_map(node_id).for_each(|node| self.wire.keep(node));
-                if let Some(input) = self.dht.on_event(kademlia, event, |node| self.wire.host(node)) {
+                if let Some(input) = self.dht.on_event(kademlia, event, |node| self.wire.source(node)) {
                     self.feed(input);
                 }
             }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use futures::{AsyncReadExt, AsyncWriteExt, FutureExt};
 use libp2p::swarm::dial_opts::DialOpts;
 use relay_model::{Model, ModelSpec};
-use relay_protocol::{Card, Cell, Holding, Message, NodeId, PeerConfig, Shelf, Span};
+use relay_protocol::{Advert, DhtKey, Holding, Message, NodeId, PeerConfig, Shard, Span};
 
 use super::*;
 use crate::address::{dialable, peer_id};
@@ -55,10 +55,10 @@ impl Edge for Lag {
 #[derive(Default)]
 struct Theatre {
     nodes: Vec<Option<Node<Puppet>>>,
-    cards: Vec<Card>,
+    adverts: Vec<Advert>,
     lag: Duration,
-    /// The cell whose shelf is written and read, if not the whole swarm.
-    cell: Option<Cell>,
+    /// The shard whose DHT key is written and read, if not the whole swarm.
+    shard: Option<Shard>,
 }
 
 impl Theatre {
@@ -68,7 +68,7 @@ impl Theatre {
 
     async fn add_as(&mut self, standing: Standing) -> usize {
         let first = self.nodes.iter().position(Option::is_some);
-        let join = first.map(|first| JoinAddress(self.cards[first].contact.clone()));
+        let join = first.map(|first| JoinAddress(self.adverts[first].contact.clone()));
         let model = Arc::new(Model::open(&ModelSpec::Hashed(8)).unwrap());
         let mut options = NodeOptions::new(model, join.into_iter().collect());
         options.edge = Some(Arc::new(Lag(self.lag)));
@@ -82,7 +82,7 @@ impl Theatre {
             cost: Default::default(),
             started_ms: 0,
         };
-        self.cards.push(Card::clone(relay_protocol::Peer::new(Time::ZERO, config).card()));
+        self.adverts.push(Advert::clone(relay_protocol::Peer::new(Time::ZERO, config).advert()));
         self.nodes.push(Some(
             Node::new(Puppet::default(), swarm, options, Some(socket), standing, Delays::default()).unwrap(),
         ));
@@ -98,8 +98,8 @@ impl Theatre {
         theatre
     }
 
-    fn shelf(&self) -> Shelf {
-        Shelf { cell: self.cell.unwrap_or(Cell::ALL), number: 0 }
+    fn dht_key(&self) -> DhtKey {
+        DhtKey { shard: self.shard.unwrap_or(Shard::ALL), number: 0 }
     }
 
     fn node(&mut self, node: usize) -> &mut Node<Puppet> {
@@ -107,7 +107,7 @@ impl Theatre {
     }
 
     fn id(&self, node: usize) -> NodeId {
-        self.cards[node].contact.id
+        self.adverts[node].contact.id
     }
 
     async fn until<T>(&mut self, mut done: impl FnMut(&mut Theatre, &mut Context<'_>) -> Option<T>) -> T {
@@ -123,32 +123,32 @@ impl Theatre {
     }
 
     fn send(&mut self, from: usize, to: usize, stamp: u64) {
-        let (to, address) = (self.id(to), Some(self.cards[to].contact.address.clone()));
-        let message = Message::Hello { stamp, card: None };
+        let (to, address) = (self.id(to), Some(self.adverts[to].contact.address.clone()));
+        let message = Message::Ping { stamp, advert: None };
         self.node(from).machine.outputs.push_back(Output::Send { to, address, message });
     }
 
     async fn receive(&mut self, node: usize) -> u64 {
         match self.input(node).await {
-            Input::Message { message: Message::Hello { stamp, .. }, .. } => stamp,
+            Input::Message { message: Message::Ping { stamp, .. }, .. } => stamp,
             other => panic!("{other:?}"),
         }
     }
 
-    /// `node` signs and files the card of `owner`.
+    /// `node` signs and files the advert of `owner`.
     async fn announce(&mut self, node: usize, owner: usize, version: u64) {
-        let card = Arc::new(Card { version, ..self.cards[owner].clone() });
-        let shelf = self.shelf();
-        self.node(node).machine.outputs.push_back(Output::Announce { shelf, card });
+        let advert = Arc::new(Advert { version, ..self.adverts[owner].clone() });
+        let dht_key = self.dht_key();
+        self.node(node).machine.outputs.push_back(Output::Announce { dht_key, advert });
         self.until(|theatre, _| (!theatre.node(node).dht.is_announcing()).then_some(())).await;
     }
 
-    /// The versions of the cards that `node` finds, in order.
+    /// The versions of the adverts that `node` finds, in order.
     async fn lookup(&mut self, node: usize) -> Vec<u64> {
-        let shelf = self.shelf();
-        self.node(node).machine.outputs.push_back(Output::Lookup(shelf));
-        let Input::Found { cards: Some(cards), .. } = self.input(node).await else { panic!("no answer") };
-        let mut versions: Vec<u64> = cards.iter().map(|card| card.version).collect();
+        let dht_key = self.dht_key();
+        self.node(node).machine.outputs.push_back(Output::Lookup(dht_key));
+        let Input::Found { adverts: Some(adverts), .. } = self.input(node).await else { panic!("no answer") };
+        let mut versions: Vec<u64> = adverts.iter().map(|advert| advert.version).collect();
         versions.sort();
         versions
     }
@@ -217,11 +217,11 @@ async fn a_bad_frame_costs_only_its_own_connection() {
     let mut theatre = Theatre::of(2, Duration::ZERO).await;
     let mut unintroduced = Vec::new();
     let mut outbox = Outbox::default();
-    outbox.push(&crate::wire::Frame::Message(Message::Hello { stamp: 9, card: None }), None).unwrap();
+    outbox.push(&crate::wire::Frame::Message(Message::Ping { stamp: 9, advert: None }), None).unwrap();
     poll_fn(|cx| outbox.poll_write(cx, &mut unintroduced, None)).await.unwrap();
 
     for bytes in [vec![3, 0, 0, 0, 0xff, 0xff, 0xff], vec![0xff; 4], unintroduced] {
-        let contact = theatre.cards[0].contact.clone();
+        let contact = theatre.adverts[0].contact.clone();
         let mut vandal = Box::pin(async move {
             let mut swarm = transport::swarm(&Identity::random(), None, None, Opener::new(crate::PROTOCOL));
             let addresses = dialable(&contact.address).into_iter().collect();
@@ -241,7 +241,7 @@ async fn a_bad_frame_costs_only_its_own_connection() {
 }
 
 #[tokio::test]
-async fn a_shelf_merges_the_newest_card_of_each_writer_and_no_forgery() {
+async fn a_dht_key_merges_the_newest_advert_of_each_writer_and_no_forgery() {
     let mut theatre = Theatre::of(30, Duration::ZERO).await;
     for (node, owner, version) in [(1, 1, 10), (2, 2, 21), (2, 2, 20), (1, 1, 11), (3, 4, 99)] {
         theatre.announce(node, owner, version).await;
@@ -252,21 +252,21 @@ async fn a_shelf_merges_the_newest_card_of_each_writer_and_no_forgery() {
 }
 
 #[tokio::test]
-async fn a_cell_has_shelves_of_its_own_on_which_no_outsider_can_write() {
+async fn a_shard_has_dht_keys_of_its_own_on_which_no_outsider_can_write() {
     let mut theatre = Theatre::of(4, Duration::ZERO).await;
     theatre.announce(1, 1, 1).await;
-    let cell = Cell::of(theatre.id(2), 16);
-    theatre.cell = Some(cell);
-    let outsider = [0, 1].into_iter().find(|&node| !cell.contains(theatre.id(node))).unwrap();
+    let shard = Shard::of(theatre.id(2), 16);
+    theatre.shard = Some(shard);
+    let outsider = [0, 1].into_iter().find(|&node| !shard.contains(theatre.id(node))).unwrap();
     theatre.announce(outsider, outsider, 9).await;
     theatre.announce(2, 2, 2).await;
     theatre.until_found(3, &[2]).await;
-    theatre.cell = None;
+    theatre.shard = None;
     assert_eq!(theatre.lookup(3).await, [1]);
 }
 
 #[tokio::test]
-async fn a_new_replica_catches_up_so_that_cards_outlive_the_old_ones() {
+async fn a_new_replica_catches_up_so_that_adverts_outlive_the_old_ones() {
     let mut theatre = Theatre::of(2, Duration::ZERO).await;
     theatre.announce(1, 1, 5).await;
     let heir = theatre.add().await;
@@ -278,7 +278,7 @@ async fn a_new_replica_catches_up_so_that_cards_outlive_the_old_ones() {
 }
 
 #[tokio::test]
-async fn a_lagging_write_shows_late_and_the_old_card_until_then() {
+async fn a_lagging_write_shows_late_and_the_old_advert_until_then() {
     let lag = Duration::from_millis(500);
     let mut theatre = Theatre::of(3, lag).await;
     theatre.announce(1, 1, 1).await;
@@ -299,8 +299,9 @@ async fn readers_that_stop_are_dropped_once_too_much_waits_for_them_all() {
         theatre.receive(0).await;
     }
     let deaf = [2, 3, 4].map(|reader| (theatre.id(reader), theatre.nodes[reader].take()));
-    let news = relay_protocol::News { card: Arc::new(theatre.cards[0].clone()), age_s: 0, silent: false };
-    let message = Message::News(vec![news; 3000]);
+    let news =
+        relay_protocol::GossipEntry { advert: Arc::new(theatre.adverts[0].clone()), age_s: 0, silent: false };
+    let message = Message::Gossip(vec![news; 3000]);
     // Each is sent less than one connection may hold.
     for _ in 0..(56 << 20) / message.charged_bytes(0) {
         for (to, _) in &deaf {

@@ -1,4 +1,4 @@
-//! A peer that cannot be dialed: which host it lodges with, and what its card says of that.
+//! A peer that cannot be dialed: which host it lodges with, and what its advert says of that.
 
 use std::time::{Duration, Instant};
 
@@ -10,7 +10,7 @@ use crate::address::through;
 
 /// How many of the latest deliveries of rows make up the share that came through the host.
 const MEMORY: f32 = 200.0;
-/// Its card is issued again once that share is off by this much.
+/// Its advert is issued again once that share is off by this much.
 const NOTABLE_PERCENT: u8 = 20;
 
 pub struct Guest {
@@ -45,7 +45,7 @@ impl Guest {
         self.relayed_share += (f32::from(are_relayed) - self.relayed_share) / MEMORY;
     }
 
-    /// What its card should now say, if that has changed.
+    /// What its advert should now say, if that has changed.
     pub fn news(&mut self) -> Option<(Address, Circuit)> {
         let Lodging { host, round_trip, .. } = self.lodging.as_ref()?;
         let round_trip_ms = u16::try_from((*round_trip)?.as_millis()).unwrap_or(u16::MAX);
@@ -67,7 +67,7 @@ mod tests {
     use crate::{Identity, JoinAddress};
 
     #[test]
-    fn its_card_follows_how_its_rows_come_but_not_every_wobble() {
+    fn its_advert_follows_how_its_rows_come_but_not_every_wobble() {
         let host = JoinAddress::new(Identity::random().id(), "127.0.0.1:4001".parse().unwrap()).0;
         let (connection, listener) = (ConnectionId::new_unchecked(1), ListenerId::next());
         let lodging = Lodging { host, connection, listener, asked: Instant::now(), round_trip: None };

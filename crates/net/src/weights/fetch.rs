@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, stream};
 use rand::seq::SliceRandom;
 use relay_model::{CHUNK_BYTES, Checkpoint, Chunk, ModelError, Part};
-use relay_protocol::{Card, Contact, PeerState, Span};
+use relay_protocol::{Advert, Contact, PeerState, Span};
 use tokio::task::spawn_blocking;
 
 use super::{Ask, WEIGHTS_PROTOCOL, ask};
@@ -111,16 +111,17 @@ impl Fetcher {
     /// in a whole file or from an earlier span; most likely one that was given the model to seed it.
     async fn sources(&self, wanted: &Mutex<Wanted>) -> Result<Vec<Contact>, NetError> {
         let scout = Client::start(NodeOptions { identity: Identity::random(), ..self.0.clone() })?;
-        let mut cards = scout.survey().await;
+        let mut adverts = scout.survey().await;
         let mut parts: Vec<Part> = lock(wanted).chunks.iter().map(|chunk| chunk.part).collect();
         parts.dedup();
-        let holds = |card: &Card| {
-            let held = self.checkpoint().parts_for(card.span.start..card.span.end);
-            card.state != PeerState::Loading && held.iter().any(|part| parts.contains(part))
+        let holds = |advert: &Advert| {
+            let held = self.checkpoint().parts_for(advert.span.start..advert.span.end);
+            advert.state != PeerState::Loading && held.iter().any(|part| parts.contains(part))
         };
-        cards.shuffle(&mut rand::rng());
-        cards.sort_by_cached_key(|card| (!holds(card), !card.span.is_empty()));
-        let mut sources: Vec<_> = cards.iter().take(MOST_TRIED).map(|card| card.contact.clone()).collect();
+        adverts.shuffle(&mut rand::rng());
+        adverts.sort_by_cached_key(|advert| (!holds(advert), !advert.span.is_empty()));
+        let mut sources: Vec<_> =
+            adverts.iter().take(MOST_TRIED).map(|advert| advert.contact.clone()).collect();
         for address in &self.0.join {
             if !sources.contains(&address.0) {
                 sources.push(address.0.clone());

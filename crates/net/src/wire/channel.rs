@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use futures::AsyncWrite;
 use libp2p::Stream;
 use libp2p::swarm::ConnectionId;
-use relay_protocol::{Host, NodeId};
+use relay_protocol::{NodeId, SourceIp};
 
 use super::frame::invalid;
 use super::opener::Lease;
@@ -27,7 +27,7 @@ const MOST_MISSED_BEATS: u8 = 4;
 
 pub struct Channel {
     pub node: NodeId,
-    pub host: Host,
+    pub source_ip: SourceIp,
     /// Only the dialer closes an idle channel, since it alone is sure to be able to dial again.
     dialed: bool,
     /// Where the other side is. `None` for a circuit.
@@ -57,7 +57,7 @@ pub struct Channel {
 impl Channel {
     pub fn new(
         node: NodeId,
-        host: Host,
+        source_ip: SourceIp,
         dialed: bool,
         remote: Option<SocketAddr>,
         waiting: Option<Outbox>,
@@ -65,7 +65,7 @@ impl Channel {
     ) -> Channel {
         Channel {
             node,
-            host,
+            source_ip,
             dialed,
             remote,
             missed_beats: None,
@@ -188,7 +188,7 @@ impl Channel {
             // It is for the dialer to say how long the connection is wanted.
             (Frame::Beat(_), true) if !self.dialed => self.keep(),
             (Frame::Beat(_), true) => {}
-            (&Frame::Date(date_s), true) if self.dialed => calendar().hear(self.host, date_s),
+            (&Frame::Date(date_s), true) if self.dialed => calendar().hear(self.source_ip, date_s),
             (Frame::Date(_), false) if self.dialed => {}
             (Frame::Bye, _) => self.heard_bye = true,
             (Frame::Hello(_), false) => {}

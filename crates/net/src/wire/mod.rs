@@ -22,7 +22,7 @@ use libp2p::Swarm;
 use libp2p::swarm::dial_opts::{DialOpts, PeerCondition};
 use libp2p::swarm::{ConnectionId, DialError, NetworkBehaviour};
 pub use opener::{Opened, Opener, PROTOCOL};
-use relay_protocol::{Address, Contact, Host, Message, NodeId};
+use relay_protocol::{Address, Contact, Message, NodeId, SourceIp};
 use rustc_hash::FxHashMap;
 
 use crate::address::{circuit_host, dialable, peer_id};
@@ -36,7 +36,7 @@ const FRAMES_A_TURN: usize = 64;
 pub enum Heard {
     /// A peer of this swarm said where it listens.
     Listens(NodeId, SocketAddr),
-    Message(NodeId, Host, Message),
+    Message(NodeId, SourceIp, Message),
     Lost(NodeId),
     /// Messages wait for a guest, which has to be dialed through this host.
     Wanted(NodeId, Contact),
@@ -138,14 +138,14 @@ impl Wire {
     pub fn on_connected(
         &mut self,
         node: NodeId,
-        host: Host,
+        source: SourceIp,
         connection: ConnectionId,
         dialed: bool,
         remote: Option<SocketAddr>,
     ) {
         let channel = Channel::new(
             node,
-            host,
+            source,
             dialed,
             remote,
             self.dialing.remove(&node),
@@ -236,7 +236,7 @@ impl Wire {
     fn poll_channel(&mut self, connection: ConnectionId) -> io::Result<()> {
         for _ in 0..FRAMES_A_TURN {
             let Some(channel) = self.channels.get_mut(&connection) else { return Ok(()) };
-            let (node, host) = (channel.node, channel.host);
+            let (node, source) = (channel.node, channel.source_ip);
             match channel.poll(&mut self.scratch, self.edge.as_deref())? {
                 Poll::Pending => return Ok(()),
                 Poll::Ready(None) => {
@@ -247,7 +247,7 @@ impl Wire {
                     self.channels.remove(&connection);
                 }
                 Poll::Ready(Some(Frame::Message(message))) => {
-                    self.heard.push_back(Heard::Message(node, host, message))
+                    self.heard.push_back(Heard::Message(node, source, message))
                 }
                 Poll::Ready(Some(Frame::Beat(seen))) => {
                     self.heard.push_back(Heard::Seen(connection, seen));

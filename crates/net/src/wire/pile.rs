@@ -2,7 +2,7 @@
 
 use std::io;
 
-use relay_protocol::{Host, NodeId};
+use relay_protocol::{NodeId, SourceIp};
 use rustc_hash::FxHashMap;
 
 use super::Wire;
@@ -14,18 +14,21 @@ pub(super) const COUNT_EVERY_BYTES: usize = 8 << 20;
 
 impl Wire {
     /// Where the connection to `node` comes from.
-    pub fn host(&self, node: NodeId) -> Host {
+    pub fn source(&self, node: NodeId) -> SourceIp {
         let connection = self.open.get(&node).and_then(|open| open.first());
-        connection.map_or(Host::default(), |connection| self.channels[connection].host)
+        connection.map_or(SourceIp::default(), |connection| self.channels[connection].source_ip)
     }
 
     pub(super) fn shed_pile(&mut self) {
         self.piled_since_count = 0;
         let mut total: usize = self.channels.values().map(|channel| channel.piled_bytes()).sum();
         while total > MOST_PILED_BYTES {
-            let mut by_host = FxHashMap::<Host, usize>::default();
-            self.channels.values().for_each(|it| *by_host.entry(it.host).or_default() += it.piled_bytes());
-            let ranked = self.channels.iter().map(|(&id, it)| (by_host[&it.host], it.piled_bytes(), id));
+            let mut by_source = FxHashMap::<SourceIp, usize>::default();
+            self.channels
+                .values()
+                .for_each(|it| *by_source.entry(it.source_ip).or_default() += it.piled_bytes());
+            let ranked =
+                self.channels.iter().map(|(&id, it)| (by_source[&it.source_ip], it.piled_bytes(), id));
             let (_, bytes, connection) = ranked.max().expect("some channel holds the bytes");
             total -= bytes;
             self.fail(connection, &io::Error::other("too much waits for it"));

@@ -1,8 +1,6 @@
 //! A client: one identity, one view of the swarm, and any number of sessions.
 
 mod agenda;
-mod census;
-mod discovery;
 mod downlink;
 mod touch;
 
@@ -12,13 +10,11 @@ use std::time::Duration;
 use rand::SeedableRng;
 
 use self::agenda::Agenda;
-use self::census::Census;
-pub(crate) use self::discovery::Discovery;
 use self::downlink::Downlink;
 pub(crate) use self::touch::{LATELY, Touch};
+use crate::membership::{Census, Discovery, Membership};
 use crate::outbox::Outbox;
 use crate::session::Panel;
-use crate::view::View;
 use crate::*;
 
 /// Waking this late means that the client was held up, and that peers' silence meanwhile proves nothing.
@@ -40,12 +36,12 @@ pub struct Client {
 /// What a client's sessions have in common.
 pub(crate) struct Shared {
     pub config: NodeConfig,
-    pub view: View,
+    pub membership: Membership,
     pub discovery: Discovery,
     pub touch: Touch,
     pub downlink: Downlink,
     pub outbox: Outbox<(SessionId, SessionEvent)>,
-    pub dice: Dice,
+    pub rng: Rng,
     pub seal: Seal,
     /// How many sessions share its link.
     pub sessions: usize,
@@ -64,15 +60,15 @@ impl Shared {
 impl Client {
     /// A client that knows only its bootstrap nodes.
     pub fn new(config: NodeConfig) -> Client {
-        let (view, outbox) = (View::new(&config), Outbox::new(&config));
-        let (dice, seal) = (Dice::seed_from_u64(config.seed), Seal::of_node(&config));
+        let (membership, outbox) = (Membership::new(&config), Outbox::new(&config));
+        let (rng, seal) = (Rng::seed_from_u64(config.seed), Seal::of_node(&config));
         let shared = Shared {
             config,
-            view,
+            membership,
             discovery: Discovery::default(),
             touch: Touch::default(),
             outbox,
-            dice,
+            rng,
             seal,
             downlink: Downlink::default(),
 
@@ -100,7 +96,7 @@ impl Client {
         let id = SessionId(self.next_session);
         match self.shared.config.model.check_prompt(&request.prompt, request.max_tokens) {
             Ok(()) => {
-                self.shared.refresh_view(now);
+                self.shared.refresh_membership(now);
                 self.sessions.insert(id, Panel::new(now, &mut self.shared, id, request));
             }
             Err(error) => self.shared.outbox.push(Output::Event((id, SessionEvent::Failed(error.into())))),
@@ -138,18 +134,18 @@ impl Client {
     }
 
     /// The peers that it believes to be there.
-    pub fn view(&self) -> impl Iterator<Item = &Arc<Card>> {
-        self.shared.view.live()
+    pub fn adverts(&self) -> impl Iterator<Item = &Arc<Advert>> {
+        self.shared.membership.live()
     }
 
     /// What it keeps in memory.
     pub fn footprint(&self) -> Footprint {
-        self.shared.view.footprint() + self.sessions.iter().map(Panel::footprint).sum()
+        self.shared.membership.footprint() + self.sessions.iter().map(Panel::footprint).sum()
     }
 
-    /// How many cards it keeps, whether or not it believes them.
-    pub fn cards_kept(&self) -> usize {
-        self.shared.view.cards_kept()
+    /// How many adverts it keeps, whether or not it believes them.
+    pub fn adverts_kept(&self) -> usize {
+        self.shared.membership.adverts_kept()
     }
 
     fn on_message(&mut self, now: Time, from: NodeId, message: Message) {
@@ -179,12 +175,12 @@ impl Client {
             }
             _ => return self.on_news(now, from, message),
         };
-        if let Message::Refused { card, .. } | Message::Offer { card, .. } = &message {
-            shared.view.meet(now, from, card.clone());
+        if let Message::Refused { advert, .. } | Message::Offer { advert, .. } = &message {
+            shared.membership.meet(now, from, advert.clone());
         }
         // Answers may be waiting behind bulk, which shows as well that its sender is there.
         if matches!(&message, Message::Outputs { rows, .. } if rows.count() > BULK_ROWS) {
-            shared.view.answered(now, from, None);
+            shared.membership.answered(now, from, None);
         }
         if let Some(session) = self.sessions.stir(session) {
             session.on_message(now, shared, from, message);
@@ -194,39 +190,39 @@ impl Client {
     fn on_news(&mut self, now: Time, from: NodeId, message: Message) {
         let is_answer = message.is_answer();
         let news = match message {
-            Message::Surveyed { depth, cursor, news } => {
+            Message::SyncReply { depth, cursor, entries: news } => {
                 if cursor.is_some() {
-                    self.shared.view.set_depth(now, depth);
+                    self.shared.membership.set_depth(now, depth);
                 }
-                self.shared.view.on_surveyed(from);
+                self.shared.membership.on_surveyed(from);
                 self.shared.discovery.on_surveyed(now, from, cursor);
                 news
             }
-            Message::Referred { depth, news } => {
-                self.shared.on_referred(now, from, depth, news.first().map(|news| &news.card.contact));
+            Message::Redirect { depth, entries: news } => {
+                self.shared.on_referred(now, from, depth, news.first().map(|news| &news.advert.contact));
                 news
             }
-            Message::News(news) => news,
-            Message::Welcome { stamp, .. } => {
+            Message::Gossip(news) => news,
+            Message::Pong { stamp, .. } => {
                 return self.shared.on_welcome(now, from, Time::from_nanos(stamp));
             }
             _ => return,
         };
         for news in news {
-            self.shared.view.hear(now, news);
+            self.shared.membership.hear(now, news);
         }
         if is_answer {
-            self.shared.view.answered(now, from, None);
+            self.shared.membership.answered(now, from, None);
         }
-        self.shared.view.expire(now);
-        self.shared.view.locate(&mut self.shared.dice);
-        self.sessions.strands().for_each(|session| session.on_view_changed(now));
+        self.shared.membership.expire(now);
+        self.shared.membership.locate(&mut self.shared.rng);
+        self.sessions.strands().for_each(|session| session.on_membership_changed(now));
     }
 
     fn advance(&mut self, now: Time) {
         let shared = &mut self.shared;
         if shared.advance_discovery(now) {
-            self.sessions.strands().for_each(|session| session.on_view_changed(now));
+            self.sessions.strands().for_each(|session| session.on_membership_changed(now));
         }
         self.census.advance(now, shared);
         shared.sessions = self.sessions.len();
@@ -239,7 +235,7 @@ impl Client {
 impl Message {
     /// Whether it shows that its sender hears the client. Across a one-way cut, the others still arrive.
     fn is_answer(&self) -> bool {
-        !matches!(self, Message::Outputs { .. } | Message::News(_))
+        !matches!(self, Message::Outputs { .. } | Message::Gossip(_))
     }
 }
 
@@ -248,9 +244,9 @@ impl Machine for Client {
 
     fn handle(&mut self, now: Time, input: Input) {
         let late = self.wake.map_or(Duration::ZERO, |wake| now - wake);
-        let is_usual = late < self.shared.view.strain.slack();
+        let is_usual = late < self.shared.membership.strain.slack();
         if self.wake.is_some_and(|wake| wake <= now) {
-            self.shared.view.strain.on_woken(now, late);
+            self.shared.membership.strain.on_woken(now, late);
         }
         if late > OVERSLEPT {
             self.sessions.strands().for_each(|session| session.excuse(now, late, is_usual));
@@ -258,7 +254,7 @@ impl Machine for Client {
         match input {
             Input::Message { from, message, .. } => self.on_message(now, from, message),
             Input::Lost(id) => {
-                self.shared.view.on_lost(id);
+                self.shared.membership.on_lost(id);
                 self.shared.discovery.on_lost(now, id);
                 self.sessions.strands().for_each(|session| session.on_lost(now, &mut self.shared, id));
             }
@@ -267,10 +263,12 @@ impl Machine for Client {
                 self.shared.outbox.clogged.remove(&id);
                 self.sessions.strands().for_each(|session| session.on_cleared(now, id));
             }
-            Input::Found { shelf, cards } => {
-                self.shared.discovery.on_found(shelf, cards.as_ref().is_some_and(|cards| !cards.is_empty()));
-                cards.into_iter().flatten().for_each(|card| self.shared.view.read(now, card));
-                self.sessions.strands().for_each(|session| session.on_view_changed(now));
+            Input::Found { dht_key, adverts } => {
+                self.shared
+                    .discovery
+                    .on_found(dht_key, adverts.as_ref().is_some_and(|adverts| !adverts.is_empty()));
+                adverts.into_iter().flatten().for_each(|advert| self.shared.membership.read(now, advert));
+                self.sessions.strands().for_each(|session| session.on_membership_changed(now));
             }
             Input::Computed(Computed::Sampled { session, position, token }) => {
                 if let Some(session) = self.sessions.stir(session) {

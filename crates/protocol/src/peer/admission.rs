@@ -31,7 +31,7 @@ pub(super) struct Admission {
     /// The reserving hops, and the steps that they bring.
     pub hops: u32,
     pub steps_per_s: f32,
-    /// The machine is short of CPU, whatever its card says of its speed.
+    /// The machine is short of CPU, whatever its advert says of its speed.
     pub is_strained: bool,
     waiters: Vec<Waiter>,
 }
@@ -59,14 +59,14 @@ impl Admission {
     }
 
     /// Whether `block` has room for `need`, once `reclaimed` positions are taken from others.
-    pub fn fits(&self, card: &Card, block: u16, need: &Need, reclaimed: u64) -> bool {
+    pub fn fits(&self, advert: &Advert, block: u16, need: &Need, reclaimed: u64) -> bool {
         let positions = u64::from(need.positions);
         let reserved = self.reserved[usize::from(block)] - reclaimed;
         let rows_fit = self.reserved_rows - reclaimed + positions <= self.most_rows();
-        let is_open = self.waiters.is_empty() && !self.is_overworked(card);
+        let is_open = self.waiters.is_empty() && !self.is_overworked(advert);
         match need.claim {
             Claim::New | Claim::Behind => {
-                is_open && rows_fit && card.has_room(self.capacity.saturating_sub(reserved) as u32, need)
+                is_open && rows_fit && advert.has_room(self.capacity.saturating_sub(reserved) as u32, need)
             }
             Claim::Repair => rows_fit && reserved + positions + self.ahead(block, need) <= self.capacity,
             Claim::Twin => {
@@ -83,10 +83,10 @@ impl Admission {
             && peak() + self.ahead(block, need) <= self.capacity
     }
 
-    /// The positions that are not reserved in any block of the card's span; none if newcomers are kept out.
-    pub fn free(&self, card: &Card) -> u32 {
-        let most = self.reserved[card.span.indices()].iter().max().unwrap_or(&0);
-        let is_open = self.waiters.is_empty() && !self.is_overworked(card);
+    /// The positions that are not reserved in any block of the advert's span; none if newcomers are kept out.
+    pub fn free(&self, advert: &Advert) -> u32 {
+        let most = self.reserved[advert.span.indices()].iter().max().unwrap_or(&0);
+        let is_open = self.waiters.is_empty() && !self.is_overworked(advert);
         if is_open { self.capacity.saturating_sub(*most) as u32 } else { 0 }
     }
 
@@ -162,10 +162,10 @@ impl Admission {
         older.map(|other| u64::from(other.positions)).sum()
     }
 
-    fn is_overworked(&self, card: &Card) -> bool {
+    fn is_overworked(&self, advert: &Advert) -> bool {
         let steps_per_ms = self.steps_per_s.min(self.hops as f32 * OWED_STEPS_PER_S) / 1e3;
-        let compute = steps_per_ms * f32::from(card.span.len()) * card.cost.position_ms;
-        let uplink = steps_per_ms * 2.0 * card.link.up_ms(self.position_bytes);
+        let compute = steps_per_ms * f32::from(advert.span.len()) * advert.cost.position_ms;
+        let uplink = steps_per_ms * 2.0 * advert.link.up_ms(self.position_bytes);
         self.hops >= ALWAYS_ADMITTED && (self.is_strained || compute > MOST_COMPUTE || uplink > MOST_UPLINK)
     }
 }

@@ -1,13 +1,13 @@
 //! The catching up that a peer has taken on.
 //!
-//! Cards are seconds old, so many sessions may pick one peer at once, each bringing a prompt or a replay. Room in
+//! Adverts are seconds old, so many sessions may pick one peer at once, each bringing a prompt or a replay. Room in
 //! the cache says nothing of how long the last of them would wait. This does, and lets the peer send them on.
 
 use std::time::Duration;
 
 use crate::config::transfer_ms;
 use crate::time::from_ms;
-use crate::{Card, Claim, Need, Time};
+use crate::{Advert, Claim, Need, Time};
 
 /// Bulk gets about this share of a busy peer's compute and downlink.
 const BULK_SHARE: f32 = 0.6;
@@ -48,12 +48,12 @@ impl Backlog {
     }
 
     /// Takes on a hop's catching up.
-    pub fn take_on(&mut self, now: Time, card: &Card, position_bytes: u32, need: &Need) -> Promise {
+    pub fn take_on(&mut self, now: Time, advert: &Advert, position_bytes: u32, need: &Need) -> Promise {
         let blocks = if need.claim == Claim::Staged { 0 } else { need.span.len() };
-        let compute = f32::from(blocks) * card.cost.position_ms / BULK_SHARE;
-        let receive = transfer_ms(position_bytes, card.link.down_mbit) / BULK_SHARE;
-        let row_ms = card.link.up_ms(position_bytes);
-        let spare_uplink = (1.0 - 2.0 * row_ms * card.steps_per_s / 1e3).max(LEAST_UPLINK);
+        let compute = f32::from(blocks) * advert.cost.position_ms / BULK_SHARE;
+        let receive = transfer_ms(position_bytes, advert.link.down_mbit) / BULK_SHARE;
+        let row_ms = advert.link.up_ms(position_bytes);
+        let spare_uplink = (1.0 - 2.0 * row_ms * advert.steps_per_s / 1e3).max(LEAST_UPLINK);
         let send = if need.catch_up.passes_on { row_ms / spare_uplink } else { 0.0 };
         let rows = need.catch_up.rows.min(need.positions) as f32;
         // What is passed on is also copied to the client, which only moves and standbys wait for.

@@ -58,7 +58,7 @@ impl Server {
             batch.push((key, hop.begin(now, positions)));
         }
         self.ready.retain(|key| batch.iter().all(|(begun, _)| begun != key));
-        while let Some(block) = self.admission.overflow(own.card.span) {
+        while let Some(block) = self.admission.overflow(own.advert.span) {
             let key = self.first_to_go(block);
             self.evict(now, own, key, Refusal::Full);
             batch.retain(|&(begun, _)| begun != key);
@@ -69,8 +69,10 @@ impl Server {
 
     /// Times a step of nobody's, which needs one position of free cache.
     pub(super) fn start_trial(&mut self, now: Time, own: &mut Own) {
-        let span = own.card.span;
-        if self.running.is_none() && own.card.state == PeerState::Serving && self.admission.has_spare(span, 1)
+        let span = own.advert.span;
+        if self.running.is_none()
+            && own.advert.state == PeerState::Serving
+            && self.admission.has_spare(span, 1)
         {
             let values =
                 Floats::from_elem(0.0, if span.start == 0 { 1 } else { own.config.node.model.width });
@@ -93,7 +95,7 @@ impl Server {
         let Running { keys, began, nominal, .. } = self.running.take().expect("a batch was under way");
         // Lateness comes in bursts that strike all the peers of a machine. If it passed for slowness, their sessions would
         // all move at once, at the worst moment.
-        self.speed.record(now, (now - began).saturating_sub(own.view.strain.lateness()), nominal);
+        self.speed.record(now, (now - began).saturating_sub(own.membership.strain.lateness()), nominal);
         self.quiz.on_computed(now, own, now - began, &jobs);
         for (key, job) in keys.into_iter().zip(&jobs) {
             let Some(hop) = self.hops.get_mut(&key).filter(|hop| hop.slot == job.slot) else { continue };

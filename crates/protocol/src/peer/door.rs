@@ -61,7 +61,7 @@ impl Hop {
 impl Server {
     /// Knocks at each door of a hop that is still shut. Only an order makes it try again, and that is the longer.
     pub(super) fn knock(&mut self, now: Time, own: &mut Own, key: HopKey) {
-        let (hop, me) = (self.hops.get_mut(&key).expect("only open hops knock"), own.card.contact.id);
+        let (hop, me) = (self.hops.get_mut(&key).expect("only open hops knock"), own.advert.contact.id);
         let shut = |to: &Target| Door { to: (to.contact.id, to.key), shut_since: Some(now) };
         hop.doors.ahead = hop.targets().map(|to| hop.doors.of(to).unwrap_or(shut(to))).collect();
         for to in hop.targets().filter(|to| !hop.may_feed(Some(to))).cloned().collect::<Vec<_>>() {

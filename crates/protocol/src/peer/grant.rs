@@ -15,8 +15,16 @@ const MOST_HOPS: usize = 8192;
 const MOST_FORECAST: u32 = 512;
 
 impl Server {
-    pub fn on_seek(&mut self, now: Time, own: &mut Own, asker: Asker, host: Host, need: Need, waiting: bool) {
-        let span = own.card.span;
+    pub fn on_seek(
+        &mut self,
+        now: Time,
+        own: &mut Own,
+        asker: Asker,
+        source: SourceIp,
+        need: Need,
+        waiting: bool,
+    ) {
+        let span = own.advert.span;
         if waiting
             && span.overlaps(need.span)
             && let Some(need) = self.vet_waiter(now, own, asker.0, need)
@@ -24,13 +32,17 @@ impl Server {
             self.admission.wait(now, asker, need);
         }
         let is_shut =
-            self.backlog.is_too_long(now, &need) || self.is_over_share(now, own, asker.0, host, &need);
+            self.backlog.is_too_long(now, &need) || self.is_over_share(now, own, asker.0, source, &need);
         let full = span.blocks().filter(|&block| is_shut || !self.fits(own, block, &need));
         let rooms = holes(span, full.map(|block| Span::new(block, block + 1)));
         if rooms.is_empty() && !span.is_empty() {
-            self.turn_away(now, asker.0, host);
+            self.turn_away(now, asker.0, source);
         }
-        own.outbox.reply(now, asker.0, Message::Offer { session: asker.1, rooms, card: own.card.clone() });
+        own.outbox.reply(
+            now,
+            asker.0,
+            Message::Offer { session: asker.1, rooms, advert: own.advert.clone() },
+        );
     }
 
     pub(super) fn open(
@@ -41,7 +53,7 @@ impl Server {
         order: &Order,
     ) -> Result<(), Refusal> {
         let (need, model) = (&order.need, &own.config.node.model);
-        let is_held = order.open.ok_or(Refusal::Unknown)? == model.id && own.card.span.covers(need.span);
+        let is_held = order.open.ok_or(Refusal::Unknown)? == model.id && own.advert.span.covers(need.span);
         if !is_held
             || need.span.is_empty()
             || order.outputs_from >= need.positions
@@ -80,7 +92,7 @@ impl Server {
         need: &Need,
         begun: u32,
     ) -> Result<Promise, Refusal> {
-        if own.card.state != PeerState::Serving {
+        if own.advert.state != PeerState::Serving {
             return Err(Refusal::NotHeld);
         }
         if !need.span.blocks().all(|block| self.fits(own, block, need)) {
@@ -95,7 +107,8 @@ impl Server {
         // Loans are settled first, as a forecast may come out otherwise once others have gone.
         let short: Vec<u16> =
             need.span.blocks().filter(|&block| !self.fits_beside_all(own, block, need)).collect();
-        while let Some(&block) = short.iter().find(|&&block| !self.admission.fits(&own.card, block, need, 0))
+        while let Some(&block) =
+            short.iter().find(|&&block| !self.admission.fits(&own.advert, block, need, 0))
         {
             let youngest = self.yielding(block, need).min_by_key(|hop| hop.order.need.rank);
             self.evict(now, own, youngest.expect("it fits once they have gone").order.key, Refusal::Full);
@@ -103,15 +116,15 @@ impl Server {
         self.admission.reserve(asker, need);
         let rows = need.catch_up.rows.min(need.positions).saturating_sub(begun);
         let undone = Need { catch_up: CatchUp { rows, ..need.catch_up }, ..*need };
-        Ok(self.backlog.take_on(now, &own.card, own.config.node.position_bytes, &undone))
+        Ok(self.backlog.take_on(now, &own.advert, own.config.node.position_bytes, &undone))
     }
 
     fn fits(&self, own: &Own, block: u16, need: &Need) -> bool {
         let reclaimed = || self.yielding(block, need).map(|hop| u64::from(hop.order.need.positions)).sum();
-        own.card.state == PeerState::Serving
+        own.advert.state == PeerState::Serving
             && self.hops.len() < MOST_HOPS
             && (self.fits_beside_all(own, block, need)
-                || self.admission.fits(&own.card, block, need, reclaimed()))
+                || self.admission.fits(&own.advert, block, need, reclaimed()))
     }
 
     fn fits_beside_all(&self, own: &Own, block: u16, need: &Need) -> bool {
@@ -120,7 +133,7 @@ impl Server {
                 self.hops.values().filter(|hop| !hop.is_standby() && hop.order.need.span.contains(block));
             forecast::peak(&hops.map(|hop| Growth::of(hop)).chain([Growth::new(need, 0)]).collect::<Vec<_>>())
         };
-        self.admission.fits(&own.card, block, need, 0)
+        self.admission.fits(&own.advert, block, need, 0)
             || self.admission.hops <= MOST_FORECAST && self.admission.can_lend(block, need, peak)
     }
 

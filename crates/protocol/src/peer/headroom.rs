@@ -4,7 +4,7 @@
 //! a crowd comes the fast peers are full already, and the rest must keep their share too.
 
 use super::Own;
-use crate::supply::{Block, Supply};
+use crate::placement::{Block, Supply};
 
 /// In percent of the cache: at least, and when the holders of its blocks are so full.
 const LEAST: f32 = 4.0;
@@ -18,11 +18,12 @@ const LOST: f32 = 2.0;
 const HOLDERS_TO_SPARE_ONE: u16 = 3;
 
 pub(super) fn percent(own: &Own) -> u8 {
-    let (span, mine) = (own.card.span, own.card.cache_positions as f32);
-    let holders = own.view.serving().map(|card| &**card).filter(|card| card.span.overlaps(span));
-    let supply = Supply::new(&own.config, holders.chain([&*own.card]).map(|card| (card.span, card)));
+    let (span, mine) = (own.advert.span, own.advert.cache_positions as f32);
+    let holders =
+        own.membership.serving().map(|advert| &**advert).filter(|advert| advert.span.overlaps(span));
+    let supply = Supply::new(&own.config, holders.chain([&*own.advert]).map(|advert| (advert.span, advert)));
     // Where CPU is short each try takes longer, so a repair must find room in fewer.
-    let caution = own.view.strain.thrift().powf(0.25);
+    let caution = own.membership.strain.thrift().powf(0.25);
     let for_block = |block: &Block| {
         let all = block.cache.max(1.0);
         let fill = 1.0 - (block.free - LOST * mine) / all;

@@ -57,7 +57,7 @@ pub(super) struct Ledger {
 
 #[derive(Default)]
 struct Account {
-    host: Host,
+    source: SourceIp,
     /// In rows.
     credit: f32,
     /// How much of its grace it has used since it last had credit.
@@ -107,8 +107,8 @@ impl Ledger {
         self.accounts.get(&client).is_some_and(|account| account.credit > 0.0)
     }
 
-    pub fn host(&self, client: NodeId) -> Option<Host> {
-        self.accounts.get(&client).map(|account| account.host)
+    pub fn source(&self, client: NodeId) -> Option<SourceIp> {
+        self.accounts.get(&client).map(|account| account.source)
     }
 
     pub fn footprint(&self) -> Footprint {
@@ -116,13 +116,13 @@ impl Ledger {
     }
 
     /// Opens an account, in arrears if others from its address have used up their grace.
-    pub fn enrol(&mut self, now: Time, client: NodeId, host: Host) {
+    pub fn enrol(&mut self, now: Time, client: NodeId, source: SourceIp) {
         if !self.accounts.contains_key(&client) {
-            let neighbours = self.accounts.values().filter(|account| account.host == host);
+            let neighbours = self.accounts.values().filter(|account| account.source == source);
             let owed =
                 |other: &Account| if other.credit > 0.0 { -HOST_GRACE_A_PAYER_S } else { other.owed_s };
             let owed_s = if neighbours.map(owed).sum::<f32>() > HOST_GRACE_S { GRACE_S } else { 0.0 };
-            self.accounts.insert(client, Account { host, owed_s, last_hop: now, ..Account::default() });
+            self.accounts.insert(client, Account { source, owed_s, last_hop: now, ..Account::default() });
         }
     }
 
@@ -176,11 +176,11 @@ impl Hop {
         if is_repeating { feed.urgency.max(Urgency::Move) } else { feed.urgency }
     }
 
-    fn bill(&mut self, bill: &mut Bill, card: &Card, row_ms: f32) {
+    fn bill(&mut self, bill: &mut Bill, advert: &Advert, row_ms: f32) {
         let (computed, sent) = std::mem::replace(&mut self.meter.billed, (self.computed, self.meter.sent));
         let (rows, need) = (self.computed.saturating_sub(computed) as f32, &self.order.need);
         bill.rows += rows;
-        let compute_ms = rows * f32::from(need.span.len()) * card.cost.position_ms;
+        let compute_ms = rows * f32::from(need.span.len()) * advert.cost.position_ms;
         bill.busy_ms += compute_ms.max((self.meter.sent - sent) as f32 * row_ms);
         if !self.is_standby() || self.meter.was_demoted {
             bill.reserved += need.positions as f32;
@@ -203,10 +203,10 @@ impl Server {
         let mut bills = FxHashMap::<NodeId, Bill>::default();
         let row_ms = crate::time::to_ms(own.outbox.row_time);
         for hop in self.hops.values_mut() {
-            hop.bill(bills.entry(hop.client).or_default(), &own.card, row_ms);
+            hop.bill(bills.entry(hop.client).or_default(), &own.advert, row_ms);
         }
         let had_hoarders = self.ledger.has_hoarders;
-        self.ledger.settle(now, &bills, own.card.cache_positions.max(1) as f32);
+        self.ledger.settle(now, &bills, own.advert.cache_positions.max(1) as f32);
         if self.ledger.has_hoarders && !had_hoarders {
             // The hoarders may be in it. The rest ask again within a second.
             self.admission.expire(Time::from_nanos(u64::MAX));
@@ -236,7 +236,7 @@ impl Server {
         }
         let account = &self.ledger.accounts[&hop.client];
         let (urgency, mbit) = match self.is_shared {
-            true if now < account.trickles_until => (Urgency::Move, TRICKLE * own.card.link.up_mbit),
+            true if now < account.trickles_until => (Urgency::Move, TRICKLE * own.advert.link.up_mbit),
             true if account.load > GREEDY_SHARE => (Urgency::Prompt, f32::INFINITY),
             _ => return,
         };

@@ -74,15 +74,17 @@ impl Lookout {
             let quiet = now - feeder.last_step;
             let must_ask = match feeder.state {
                 State::Stepping => {
-                    to_ms(quiet) > QUIET_GAPS * feeder.gap_ms + QUIET_SLACK_MS * own.view.strain.thrift()
+                    to_ms(quiet)
+                        > QUIET_GAPS * feeder.gap_ms + QUIET_SLACK_MS * own.membership.strain.thrift()
                 }
                 State::Asked { due } => now - due > HELD_UP,
                 State::Settled => false,
             };
             if must_ask {
-                own.outbox.reply(now, id, Message::Hello { stamp: now.as_nanos(), card: None });
-                let wait =
-                    own.view.round_trip(id) * 6 / 5 + from_ms(ANSWER_SLACK_MS) + own.view.strain.slack();
+                own.outbox.reply(now, id, Message::Ping { stamp: now.as_nanos(), advert: None });
+                let wait = own.membership.round_trip(id) * 6 / 5
+                    + from_ms(ANSWER_SLACK_MS)
+                    + own.membership.strain.slack();
                 feeder.state = State::Asked { due: own.outbox.free_at() + wait };
             }
             match feeder.state {

@@ -3,25 +3,19 @@
 mod admission;
 mod backlog;
 mod batch;
-mod border;
 mod cut;
 mod door;
 mod forecast;
-mod gossip;
 mod grant;
-mod guide;
 mod headroom;
 mod hop;
 mod ledger;
 mod lookout;
-mod mover;
 mod outflow;
 mod own;
 mod quiz;
-mod repute;
 mod server;
 mod share;
-mod sounder;
 mod speed;
 mod standby;
 mod turnstile;
@@ -32,20 +26,17 @@ use std::time::Duration;
 use rand::RngExt;
 
 pub(crate) use self::admission::WAIT_LEASE;
-use self::border::Border;
-use self::gossip::Gossip;
-use self::mover::Mover;
-use self::own::Own;
-use self::repute::Repute;
-use self::server::Server;
-use self::sounder::Sounder;
+pub(crate) use self::own::Own;
+pub(crate) use self::server::Server;
 use self::turnstile::Turnstile;
+use crate::membership::{Border, Gossip, Repute, Sounder};
+use crate::placement::Mover;
 use crate::*;
 
 /// How often a peer looks after everything that is not a step.
 const TICK: Duration = Duration::from_millis(250);
-/// How often it issues its card although nothing has changed.
-const HEARTBEAT: Duration = Duration::from_secs(Card::LIFETIME.as_secs() / 3);
+/// How often it issues its advert although nothing has changed.
+const HEARTBEAT: Duration = Duration::from_secs(Advert::LIFETIME.as_secs() / 3);
 /// Waking this late means that it was frozen, and that others' silence meanwhile proves nothing.
 const OVERSLEPT: Duration = Duration::from_millis(500);
 
@@ -68,7 +59,7 @@ impl Peer {
     pub fn new(now: Time, config: PeerConfig) -> Peer {
         let mut own = Own::new(now, config);
         let gossip = Gossip::join(now, &mut own);
-        let turnstile = Turnstile::new(own.card.link);
+        let turnstile = Turnstile::new(own.advert.link);
         let (server, mover) = (Server::new(&own.config), Mover::new(now));
         Peer {
             own,
@@ -86,7 +77,7 @@ impl Peer {
 
     /// Withdraws from the swarm. It serves on until its clients have moved, then reports [`PeerEvent::Left`].
     pub fn leave(&mut self, now: Time) {
-        let before = self.own.card.clone();
+        let before = self.own.advert.clone();
         self.mover.leave(now, &mut self.own);
         self.publish_if_changed(now, &before);
         self.next_tick = now;
@@ -95,11 +86,11 @@ impl Peer {
     /// From now on it is reached at `address`, through a host.
     pub fn lodge(&mut self, now: Time, address: Address, circuit: Circuit) {
         let own = &mut self.own;
-        let has_moved = address != own.card.contact.address;
-        own.revise(now, |card| (card.contact.address, card.circuit) = (address, Some(circuit)));
+        let has_moved = address != own.advert.contact.address;
+        own.revise(now, |advert| (advert.contact.address, advert.circuit) = (address, Some(circuit)));
         if has_moved {
             // Its clients may have lost it with its old host, and hear of it from its neighbours.
-            self.gossip.spread(own.card.contact.id);
+            self.gossip.spread(own.advert.contact.id);
             self.gossip.greet_neighbours(now, own);
             self.server.tell_clients(now, own);
             self.announce(now);
@@ -107,70 +98,70 @@ impl Peer {
     }
 
     /// What it now says of itself.
-    pub fn card(&self) -> &Arc<Card> {
-        &self.own.card
+    pub fn advert(&self) -> &Arc<Advert> {
+        &self.own.advert
     }
 
     /// What it keeps in memory.
     pub fn footprint(&self) -> Footprint {
         let tapes = self.server.hops.values().map(|hop| hop.inputs.footprint() + hop.outputs.footprint());
-        self.own.view.footprint()
+        self.own.membership.footprint()
             + Footprint::of::<hop::Hop>(self.server.hops.len())
             + tapes.sum()
             + self.server.ledger.footprint()
     }
 
-    /// How many cards of others it keeps.
-    pub fn cards_kept(&self) -> usize {
-        self.own.view.cards_kept()
+    /// How many adverts of others it keeps.
+    pub fn adverts_kept(&self) -> usize {
+        self.own.membership.adverts_kept()
     }
 
-    fn on_message(&mut self, now: Time, from: NodeId, host: Host, message: Message) {
+    fn on_message(&mut self, now: Time, from: NodeId, source: SourceIp, message: Message) {
         let own = &mut self.own;
         match message {
             Message::Inputs { key, rows, spent } => self.server.on_inputs(now, own, from, key, rows, spent),
             Message::Knock { key, pass } => self.server.on_knock(now, own, from, key, pass),
             Message::Door { key, is_open } => self.server.on_door(now, own, from, key, is_open),
-            Message::Order(order) => self.server.on_order(now, own, from, host, &order),
+            Message::Order(order) => self.server.on_order(now, own, from, source, &order),
             Message::Close(key) => self.server.on_close(own, from, key),
             Message::Seek { session, need, waiting } => {
-                self.server.on_seek(now, own, (from, session), host, need, waiting)
+                self.server.on_seek(now, own, (from, session), source, need, waiting)
             }
             Message::Quiz { stamp } => self.server.quiz.on_asked(from, stamp),
-            Message::Hello { stamp, card } => {
-                own.outbox.reply(now, from, Message::Welcome { stamp, card: own.card.clone() });
-                if let Some(card) = card {
-                    self.meet(now, from, card);
+            Message::Ping { stamp, advert } => {
+                own.outbox.reply(now, from, Message::Pong { stamp, advert: own.advert.clone() });
+                if let Some(advert) = advert {
+                    self.meet(now, from, advert);
                 }
             }
-            Message::Welcome { stamp, card } => {
+            Message::Pong { stamp, advert } => {
                 let asked = Time::from_nanos(stamp);
-                self.mover.on_welcome(asked, from, &card);
+                self.mover.on_welcome(asked, from, &advert);
                 self.server.lookout.on_answer(from);
-                self.meet(now, from, card);
-                self.own.view.answered(now, from, Some(asked));
-                if let Some(contact) = self.own.view.unsounded(now, from) {
-                    self.own.greet(now, &contact);
+                self.meet(now, from, advert);
+                self.own.membership.answered(now, from, Some(asked));
+                if let Some(contact) = self.own.membership.unsounded(now, from) {
+                    self.own.ping(now, &contact);
                 }
             }
-            Message::Survey(scope) => own.on_survey(now, from, scope),
-            Message::Surveyed { depth, cursor, news } => {
+            Message::Sync(scope) => own.on_survey(now, from, scope),
+            Message::SyncReply { depth, cursor, entries: news } => {
                 if self.gossip.is_partner(from) {
                     self.border.on_depth(now, own, depth, !self.gossip.has_joined());
                 }
-                own.view.on_surveyed(from);
+                own.membership.on_surveyed(from);
                 // A first survey is all news to this peer, and to nobody else.
                 let pass_on = cursor.is_none_or(|cursor| self.gossip.on_surveyed(from, cursor));
                 news.into_iter().for_each(|news| self.hear(now, news, pass_on));
             }
-            Message::Referred { depth, news } if self.gossip.is_partner(from) => {
+            Message::Redirect { depth, entries: news } if self.gossip.is_partner(from) => {
                 self.border.on_depth(now, own, depth, !self.gossip.has_joined());
-                let next = news.first().map(|news| news.card.contact.clone());
+                let next = news.first().map(|news| news.advert.contact.clone());
                 news.into_iter().for_each(|news| self.hear(now, news, false));
                 self.gossip.on_referred(now, &mut self.own, from, next);
             }
-            Message::News(news) => news.into_iter().for_each(|news| self.hear(now, news, true)),
-            Message::Referred { .. }
+            Message::Gossip(news) => news.into_iter().for_each(|news| self.hear(now, news, true)),
+            Message::Redirect { .. }
             | Message::Offer { .. }
             | Message::Alarm { .. }
             | Message::Status(_)
@@ -180,20 +171,20 @@ impl Peer {
         }
     }
 
-    fn meet(&mut self, now: Time, from: NodeId, card: Arc<Card>) {
+    fn meet(&mut self, now: Time, from: NodeId, advert: Arc<Advert>) {
         self.gossip.on_answer(from);
-        if self.own.view.meet(now, from, card) {
+        if self.own.membership.meet(now, from, advert) {
             self.pass_on(now, from);
         }
     }
 
-    fn hear(&mut self, now: Time, news: News, pass_on: bool) {
-        let id = news.card.contact.id;
-        if id == self.own.card.contact.id {
+    fn hear(&mut self, now: Time, news: GossipEntry, pass_on: bool) {
+        let id = news.advert.contact.id;
+        if id == self.own.advert.contact.id {
             if self.repute.outbid(now, &mut self.own, &news) {
                 self.gossip.spread(id);
             }
-        } else if self.own.view.hear(now, news) && pass_on {
+        } else if self.own.membership.hear(now, news) && pass_on {
             self.pass_on(now, id);
         }
     }
@@ -204,7 +195,7 @@ impl Peer {
     }
 
     fn tick(&mut self, now: Time) {
-        let before = self.own.card.clone();
+        let before = self.own.advert.clone();
         self.next_tick = now + TICK;
         self.turnstile.tick(now);
         self.server.tick(now, &mut self.own);
@@ -214,39 +205,41 @@ impl Peer {
         self.mover.tick(now, &mut self.own, &mut self.server, self.sounder.has_bearings());
         self.publish_if_changed(now, &before);
         if self.border.tick(now, &mut self.own) {
-            self.gossip.on_new_cell(&self.own);
+            self.gossip.on_new_shard(&self.own);
         }
         if now >= self.next_heartbeat {
-            self.own.view.expire(now);
-            self.own.revise(now, |card| card.is_slandered = self.repute.is_slandered(now));
+            self.own.membership.expire(now);
+            self.own.revise(now, |advert| advert.is_slandered = self.repute.is_slandered(now));
             self.announce(now);
         }
         self.gossip.tick(now, &mut self.own);
     }
 
     /// Tells all who should know that its part in the swarm has changed.
-    fn publish_if_changed(&mut self, now: Time, before: &Card) {
-        let card = self.own.card.clone();
-        if (before.span, before.state, before.next) == (card.span, card.state, card.next) {
+    fn publish_if_changed(&mut self, now: Time, before: &Advert) {
+        let advert = self.own.advert.clone();
+        if (before.span, before.state, before.next) == (advert.span, advert.state, advert.next) {
             return;
         }
-        self.gossip.spread(card.contact.id);
-        if (before.span, before.state) != (card.span, card.state) {
+        self.gossip.spread(advert.contact.id);
+        if (before.span, before.state) != (advert.span, advert.state) {
             self.announce(now);
             self.server.tell_clients(now, &mut self.own);
         }
-        if before.span != card.span || (before.state, card.state) == (PeerState::Loading, PeerState::Serving)
+        if before.span != advert.span
+            || (before.state, advert.state) == (PeerState::Loading, PeerState::Serving)
         {
             self.gossip.greet_neighbours(now, &mut self.own);
         }
     }
 
     fn announce(&mut self, now: Time) {
-        self.next_heartbeat = now + HEARTBEAT.mul_f32(self.own.dice.random_range(0.7..1.0));
-        let card = self.own.card.clone();
-        if !card.span.is_empty() {
-            let shelf = Shelf::of(self.own.view.cell(), card.span.start, self.own.config.node.model.blocks);
-            self.own.outbox.push(Output::Announce { shelf, card });
+        self.next_heartbeat = now + HEARTBEAT.mul_f32(self.own.rng.random_range(0.7..1.0));
+        let advert = self.own.advert.clone();
+        if !advert.span.is_empty() {
+            let dht_key =
+                DhtKey::of(self.own.membership.shard(), advert.span.start, self.own.config.node.model.blocks);
+            self.own.outbox.push(Output::Announce { dht_key, advert });
         }
     }
 }
@@ -257,21 +250,21 @@ impl Machine for Peer {
     fn handle(&mut self, now: Time, input: Input) {
         let late = now - self.next_tick;
         if now >= self.next_tick {
-            self.own.view.strain.on_woken(now, late);
+            self.own.membership.strain.on_woken(now, late);
         }
         if late > OVERSLEPT {
             self.gossip.excuse();
             self.server.excuse(late);
             self.own.revise(now, |_| {});
-            self.gossip.spread(self.own.card.contact.id);
+            self.gossip.spread(self.own.advert.contact.id);
             self.next_tick = now;
         }
         let is_lull = matches!(input, Input::Computed(_) | Input::Cleared(_) | Input::Timeout);
         match input {
-            Input::Message { from, host, message } => {
-                if let Some(ticket) = self.turnstile.admit(from, host, &message) {
+            Input::Message { from, source, message } => {
+                if let Some(ticket) = self.turnstile.admit(from, source, &message) {
                     let busy = self.own.outbox.busy;
-                    self.on_message(now, from, host, message);
+                    self.on_message(now, from, source, message);
                     self.turnstile.charge(ticket, self.own.outbox.busy - busy);
                 }
             }
@@ -281,12 +274,12 @@ impl Machine for Peer {
             }
             Input::Clogged(id) => drop(self.own.outbox.clogged.insert(id)),
             Input::Cleared(id) => drop(self.own.outbox.clogged.remove(&id)),
-            Input::Found { cards, .. } => {
-                cards.into_iter().flatten().for_each(|card| self.own.view.read(now, card));
+            Input::Found { adverts, .. } => {
+                adverts.into_iter().flatten().for_each(|advert| self.own.membership.read(now, advert));
             }
             Input::Computed(Computed::Batch(jobs)) => self.server.on_computed(now, &mut self.own, jobs),
             Input::Computed(Computed::Loaded(span)) => {
-                let before = self.own.card.clone();
+                let before = self.own.advert.clone();
                 self.mover.on_loaded(now, &mut self.own, &mut self.server, span);
                 self.publish_if_changed(now, &before);
             }

@@ -63,7 +63,7 @@ impl Outflow {
         if self.line.is_empty() {
             return;
         }
-        let lone_step = || crate::time::from_ms(f32::from(own.card.span.len()) * own.card.cost.step_ms);
+        let lone_step = || crate::time::from_ms(f32::from(own.advert.span.len()) * own.advert.cost.step_ms);
         let horizon =
             now + batch_ends.map_or_else(lone_step, |ends| ends - now).clamp(*GAP.start(), *GAP.end());
         let mut streams = Vec::new();
@@ -121,7 +121,7 @@ impl Outflow {
     }
 
     fn pass(&mut self, now: Time, own: &mut Own, to: &Target, rows: Rows, spent: Spent) {
-        if to.contact.id == own.card.contact.id {
+        if to.contact.id == own.advert.contact.id {
             self.local.push((to.key, rows, spent));
         } else {
             own.outbox.send(now, &to.contact, Message::Inputs { key: to.key, rows, spent });

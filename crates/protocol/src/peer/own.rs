@@ -1,25 +1,25 @@
-//! What all parts of a peer share: its card, its view, and the way out.
+//! What all parts of a peer share: its advert, its view, and the way out.
 
 use std::sync::Arc;
 
 use rand::SeedableRng;
 
+use crate::membership::Membership;
 use crate::outbox::Outbox;
-use crate::view::View;
 use crate::*;
 
-pub(super) struct Own {
+pub(crate) struct Own {
     pub config: PeerConfig,
-    pub card: Arc<Card>,
-    pub view: View,
+    pub advert: Arc<Advert>,
+    pub membership: Membership,
     pub outbox: Outbox<PeerEvent>,
-    pub dice: Dice,
+    pub rng: Rng,
 }
 
 impl Own {
     pub fn new(now: Time, config: PeerConfig) -> Own {
         let node = &config.node;
-        let mut card = Card {
+        let mut advert = Advert {
             contact: Contact { id: node.id, address: config.address.clone() },
             version: config.started_ms + now.as_nanos() / 1_000_000,
             model: node.model.id,
@@ -37,29 +37,29 @@ impl Own {
             headroom: 0,
             link: node.link,
             circuit: None,
-            place: None,
+            coordinates: None,
             is_slandered: false,
             signature: Signature::default(),
         };
-        card.sign(&*node.keys);
-        let card = Arc::new(card);
-        let (view, outbox) = (View::new(node), Outbox::new(node));
-        Own { card, view, outbox, dice: Dice::seed_from_u64(node.seed), config }
+        advert.sign(&*node.keys);
+        let advert = Arc::new(advert);
+        let (membership, outbox) = (Membership::new(node), Outbox::new(node));
+        Own { advert, membership, outbox, rng: Rng::seed_from_u64(node.seed), config }
     }
 
-    pub fn news(&self) -> News {
-        News { card: self.card.clone(), age_s: 0, silent: false }
+    pub fn news(&self) -> GossipEntry {
+        GossipEntry { advert: self.advert.clone(), age_s: 0, silent: false }
     }
 
-    pub fn greet(&mut self, now: Time, to: &Contact) {
-        self.outbox.send(now, to, Message::Hello { stamp: now.as_nanos(), card: Some(self.card.clone()) });
+    pub fn ping(&mut self, now: Time, to: &Contact) {
+        self.outbox.send(now, to, Message::Ping { stamp: now.as_nanos(), advert: Some(self.advert.clone()) });
     }
 
-    /// Issues a new version of its card.
-    pub fn revise(&mut self, now: Time, change: impl FnOnce(&mut Card)) {
-        let card = Arc::make_mut(&mut self.card);
-        change(card);
-        card.version = (card.version + 1).max(self.config.started_ms + now.as_nanos() / 1_000_000);
-        card.sign(&*self.config.node.keys);
+    /// Issues a new version of its advert.
+    pub fn revise(&mut self, now: Time, change: impl FnOnce(&mut Advert)) {
+        let advert = Arc::make_mut(&mut self.advert);
+        change(advert);
+        advert.version = (advert.version + 1).max(self.config.started_ms + now.as_nanos() / 1_000_000);
+        advert.sign(&*self.config.node.keys);
     }
 }

@@ -59,8 +59,8 @@ impl Server {
         if self.quiz.waiting.is_empty() || self.running.is_some() || now < self.quiz.rested {
             return;
         }
-        let (span, askers) = (own.card.span, std::mem::take(&mut self.quiz.waiting));
-        let has_blocks = !span.is_empty() && own.card.state != PeerState::Loading;
+        let (span, askers) = (own.advert.span, std::mem::take(&mut self.quiz.waiting));
+        let has_blocks = !span.is_empty() && own.advert.state != PeerState::Loading;
         if !has_blocks || !self.admission.has_spare(span, POSITIONS) {
             return;
         }

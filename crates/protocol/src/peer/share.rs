@@ -19,19 +19,19 @@ const WAITERS_PATIENCE_MS: u32 = 3000;
 #[derive(Default)]
 pub(super) struct Shares {
     /// The last client that found no room, and another before it: from another address, if there was one.
-    turned_away: [Option<(NodeId, Host, Time)>; 2],
+    turned_away: [Option<(NodeId, SourceIp, Time)>; 2],
     /// How much credulity is used up, and when it was last called on.
     believed: (Duration, Time),
 }
 
 impl Server {
-    pub(super) fn turn_away(&mut self, now: Time, client: NodeId, host: Host) {
+    pub(super) fn turn_away(&mut self, now: Time, client: NodeId, source: SourceIp) {
         let away = &mut self.shares.turned_away;
         let is_from_elsewhere =
-            |&(_, other, at): &(NodeId, Host, Time)| other != host && now - at < WANTED_FOR;
+            |&(_, other, at): &(NodeId, SourceIp, Time)| other != source && now - at < WANTED_FOR;
         let other = away[0].filter(|&(last, ..)| last != client).or(away[1]);
         away[1] = away.iter().flatten().copied().find(is_from_elsewhere).or(other);
-        away[0] = Some((client, host, now));
+        away[0] = Some((client, source, now));
     }
 
     /// Whether a client, or its address, has half the cache while another goes without. Its repairs are still served.
@@ -40,18 +40,22 @@ impl Server {
         now: Time,
         own: &Own,
         client: NodeId,
-        host: Host,
+        source: SourceIp,
         need: &Need,
     ) -> bool {
-        let is_rival = |&(rival, rivals_host, at): &(NodeId, Host, Time)| {
+        let is_rival = |&(rival, rivals_source, at): &(NodeId, SourceIp, Time)| {
             let is_own = |holder| {
-                if rivals_host == host { holder == client } else { self.ledger.host(holder) == Some(host) }
+                if rivals_source == source {
+                    holder == client
+                } else {
+                    self.ledger.source(holder) == Some(source)
+                }
             };
             let held = self.hops.values().filter(|hop| !hop.is_standby() && is_own(hop.client));
             let held = held.map(|hop| u64::from(hop.order.need.positions));
             rival != client
                 && now - at < WANTED_FOR
-                && 2 * held.sum::<u64>() >= own.card.cache_positions.into()
+                && 2 * held.sum::<u64>() >= own.advert.cache_positions.into()
         };
         need.claim != Claim::Repair && self.shares.turned_away.iter().flatten().any(is_rival)
     }
@@ -64,8 +68,8 @@ impl Server {
             .filter(|hop| !hop.is_standby() && hop.computed == 0 && !self.ledger.has_credit(hop.client));
         let (_, last) = self.shares.believed;
         4 * unpaid.map(|hop| u64::from(hop.order.need.positions)).sum::<u64>()
-            > own.card.cache_positions.into()
-            || self.admission.free(&own.card) == 0 && now - last < 3 * ASKS_EVERY
+            > own.advert.cache_positions.into()
+            || self.admission.free(&own.advert) == 0 && now - last < 3 * ASKS_EVERY
     }
 
     /// What to put in line for a session that says that it starves, if anything. The line keeps all newcomers out.
@@ -78,9 +82,9 @@ impl Server {
         }
         let catch_up = CatchUp { wait_ms: WAITERS_PATIENCE_MS, ..need.catch_up };
         let first = Need { claim: Claim::Repair, rank: u64::MAX, catch_up, ..need };
-        let fits = |block| self.admission.fits(&own.card, block, &first, 0);
+        let fits = |block| self.admission.fits(&own.advert, block, &first, 0);
         let is_short =
-            self.backlog.is_too_long(now, &first) || !need.span.intersect(own.card.span).blocks().all(fits);
+            self.backlog.is_too_long(now, &first) || !need.span.intersect(own.advert.span).blocks().all(fits);
         if !is_short {
             let (used, last) = self.shares.believed;
             let quiet = (now - last).saturating_sub(ASKS_EVERY);
@@ -89,7 +93,7 @@ impl Server {
         }
         // A stranger holds up others' repairs only for a little room, and only where that is short.
         let positions =
-            if is_short && need.positions <= own.card.cache_positions / 4 { need.positions } else { 0 };
+            if is_short && need.positions <= own.advert.cache_positions / 4 { need.positions } else { 0 };
         let is_believed = is_short || !self.ledger.has_hoarders && self.shares.believed.0 < CREDULITY;
         is_believed.then_some(Need { positions, ..need })
     }

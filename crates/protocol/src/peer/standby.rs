@@ -35,8 +35,8 @@ impl Server {
         let sessions =
             fellows().map(|hop| hop.order.need.positions as f32).sum::<f32>() / need.positions as f32;
         let room =
-            own.card.standby_room(self.admission.free(&own.card), need, own.config.node.position_bytes);
-        let undone_ms = fellows().map(|hop| undone(hop) as f32).sum::<f32>() * own.card.cost.position_ms;
+            own.advert.standby_room(self.admission.free(&own.advert), need, own.config.node.position_bytes);
+        let undone_ms = fellows().map(|hop| undone(hop) as f32).sum::<f32>() * own.advert.cost.position_ms;
         sessions + 1.0 <= room && undone_ms <= MOST_UNDONE_MS
     }
 

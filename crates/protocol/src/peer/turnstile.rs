@@ -14,9 +14,9 @@ const LATELY_S: f32 = 10.0;
 /// The load from which identities are held to their shares, and from which addresses are too.
 const BUSY: f32 = 0.1;
 const OVERRUN: f32 = 0.4;
-/// Beside its answer, for taking in a message and for each card that is pushed.
+/// Beside its answer, for taking in a message and for each advert that is pushed.
 const MESSAGE_TIME: Duration = Duration::from_micros(2);
-const CARD_TIME: Duration = Duration::from_micros(20);
+const ADVERT_TIME: Duration = Duration::from_micros(20);
 /// No answer but a survey's is longer. What goes out beyond that is rows, which the ledger sees to.
 const ANSWER_BYTES: u32 = 512;
 /// Lighter loads are forgotten. An idle peer notes none, and nor does a full table.
@@ -37,12 +37,12 @@ struct Loads {
     share: f32,
     total: f32,
     nodes: FxHashMap<NodeId, f32>,
-    hosts: FxHashMap<Host, f32>,
+    sources: FxHashMap<SourceIp, f32>,
 }
 
 /// A message that was let through, until it is paid for.
 pub(super) struct Ticket {
-    from: (NodeId, Host),
+    from: (NodeId, SourceIp),
     is_survey: bool,
     time: Duration,
 }
@@ -58,15 +58,17 @@ impl Turnstile {
         }
     }
 
-    pub fn admit(&self, from: NodeId, host: Host, message: &Message) -> Option<Ticket> {
-        let is_survey = matches!(message, Message::Survey(_));
+    pub fn admit(&self, from: NodeId, source: SourceIp, message: &Message) -> Option<Ticket> {
+        let is_survey = matches!(message, Message::Sync(_));
         let time = match message {
             Message::Inputs { .. } => Duration::ZERO,
-            Message::News(news) | Message::Surveyed { news, .. } => CARD_TIME * news.len().min(256) as u32,
+            Message::Gossip(news) | Message::SyncReply { entries: news, .. } => {
+                ADVERT_TIME * news.len().min(256) as u32
+            }
             _ => MESSAGE_TIME,
         };
         let loads = if is_survey { &self.surveys } else { &self.others };
-        (!loads.is_over_share(from, host)).then_some(Ticket { from: (from, host), is_survey, time })
+        (!loads.is_over_share(from, source)).then_some(Ticket { from: (from, source), is_survey, time })
     }
 
     /// Notes that a message kept the uplink busy for `answering`.
@@ -74,7 +76,7 @@ impl Turnstile {
         let answering = if ticket.is_survey { answering } else { answering.min(self.longest_answer) };
         let load = (ticket.time + answering).as_secs_f32() / LATELY_S;
         if load > 0.0 {
-            let (loads, (from, host)) =
+            let (loads, (from, source)) =
                 (if ticket.is_survey { &mut self.surveys } else { &mut self.others }, ticket.from);
             loads.total += load;
             if loads.total > BUSY / 4.0
@@ -83,9 +85,9 @@ impl Turnstile {
                 *loads.nodes.entry(from).or_default() += load;
             }
             if loads.total > BUSY / 4.0
-                && (loads.hosts.len() < MOST_ASKERS || loads.hosts.contains_key(&host))
+                && (loads.sources.len() < MOST_ASKERS || loads.sources.contains_key(&source))
             {
-                *loads.hosts.entry(host).or_default() += load;
+                *loads.sources.entry(source).or_default() += load;
             }
         }
     }
@@ -99,15 +101,15 @@ impl Turnstile {
         for loads in [&mut self.surveys, &mut self.others] {
             loads.total *= kept;
             loads.nodes.retain(|_, load| ease(load));
-            loads.hosts.retain(|_, load| ease(load));
+            loads.sources.retain(|_, load| ease(load));
         }
     }
 }
 
 impl Loads {
-    fn is_over_share(&self, from: NodeId, host: Host) -> bool {
+    fn is_over_share(&self, from: NodeId, source: SourceIp) -> bool {
         self.total > BUSY
             && (self.nodes.get(&from).is_some_and(|&load| load > self.share * BUSY)
-                || self.total > OVERRUN && self.hosts.get(&host).is_some_and(|&load| load > BUSY))
+                || self.total > OVERRUN && self.sources.get(&source).is_some_and(|&load| load > BUSY))
     }
 }

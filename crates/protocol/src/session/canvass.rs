@@ -8,7 +8,7 @@ use super::Session;
 use super::choice::Purpose;
 use super::search::longest_wait_ms;
 use crate::client::Shared;
-use crate::view::{Entry, View};
+use crate::membership::{Entry, Membership};
 use crate::*;
 
 const CANVASS_EVERY: Duration = Duration::from_secs(1);
@@ -60,21 +60,21 @@ impl Session {
         if now >= self.search.next_canvass {
             // A call may fail on a connection that was stale, so each holder gets two before a verdict.
             let is_verdict_due = !missing.is_empty() && self.roll.unheld(now).is_none();
-            let slack = if is_verdict_due { Duration::ZERO } else { shared.view.strain.slack() };
+            let slack = if is_verdict_due { Duration::ZERO } else { shared.membership.strain.slack() };
             self.search.next_canvass = now + CANVASS_EVERY + slack;
         }
         if let Some(hole) = hull(&lacking) {
-            shared.ask_abroad(now, hole);
+            shared.ask_other_shards(now, hole);
         }
         self.search.canvassed = lacking;
-        let neighbours = self.chain().filter(|hop| hop.is_granted).map(|hop| hop.card.contact.clone());
+        let neighbours = self.chain().filter(|hop| hop.is_granted).map(|hop| hop.advert.contact.clone());
         shared.ask_about(now, hull(&missing).unwrap_or(need.span), neighbours, !missing.is_empty());
     }
 
     /// Enough holders of each block, and all where that matters, as far as this round's dials allow.
     fn whom_to_ask(&mut self, now: Time, shared: &mut Shared, question: &Question<'_>) -> Vec<Contact> {
-        let (strain, is_new) = (&shared.view.strain, question.need.claim == Claim::New);
-        let holders = self.line_up(now, &shared.view, &mut shared.dice, question);
+        let (strain, is_new) = (&shared.membership.strain, question.need.claim == Claim::New);
+        let holders = self.line_up(now, &shared.membership, &mut shared.rng, question);
         let enough = if strain.is_severe() { CANVASSED_IF_STRAINED } else { CANVASSED };
         let are_few = !is_new && holders.len() <= FEW_HOLDERS;
         let mut asked = vec![0; self.blocks.into()];
@@ -83,7 +83,7 @@ impl Session {
         let mut chosen = Vec::new();
         self.search.dials.begin_round(strain);
         for (entry, is_done) in holders {
-            let Card { contact, span, .. } = &*entry.card;
+            let Advert { contact, span, .. } = &*entry.advert;
             let blocks = || question.wanted.iter().flat_map(|wanted| wanted.intersect(*span).indices());
             let has_offered = self.search.offers.get(&contact.id).is_some_and(|(rooms, _)| !rooms.is_empty());
             let asks_all = !is_new && touches(question.lacking, entry);
@@ -112,26 +112,29 @@ impl Session {
     fn line_up<'a>(
         &self,
         now: Time,
-        view: &'a View,
-        dice: &mut Dice,
+        membership: &'a Membership,
+        rng: &mut Rng,
         question: &Question<'_>,
     ) -> Vec<(&'a Entry, bool)> {
-        // Out of turn it asks nobody again, or each card that a stranger sent would cost a message to every holder.
+        // Out of turn it asks nobody again, or each advert that a stranger sent would cost a message to every holder.
         let is_out_of_turn = now < self.search.next_canvass || self.search.dials.is_unfinished();
-        let is_strained = view.strain.is_severe();
+        let is_strained = membership.strain.is_severe();
         let is_done = |id| {
             is_out_of_turn && self.search.has_turned_to(id)
                 || is_strained && self.search.asked.contains_key(&id)
         };
         let is_wanted = |entry: &&Entry| {
-            let has_left = entry.silent && entry.card.state == PeerState::Gone;
+            let has_left = entry.silent && entry.advert.state == PeerState::Gone;
             touches(question.wanted, entry) && !has_left || touches(question.missing, entry)
         };
-        let mut holders: Vec<_> =
-            view.entries().filter(is_wanted).map(|entry| (entry, is_done(entry.card.contact.id))).collect();
-        holders.shuffle(dice);
+        let mut holders: Vec<_> = membership
+            .entries()
+            .filter(is_wanted)
+            .map(|entry| (entry, is_done(entry.advert.contact.id)))
+            .collect();
+        holders.shuffle(rng);
         holders.sort_by_key(|&(entry, is_done)| {
-            let looks_full = !entry.card.has_room(entry.card.free_positions, &question.need);
+            let looks_full = !entry.advert.has_room(entry.advert.free_positions, &question.need);
             (!is_done, !entry.is_serving(), looks_full, is_strained && !entry.is_connected(now))
         });
         holders
@@ -143,5 +146,5 @@ fn hull(spans: &[Span]) -> Option<Span> {
 }
 
 fn touches(spans: &[Span], entry: &Entry) -> bool {
-    spans.iter().any(|span| span.overlaps(entry.card.span))
+    spans.iter().any(|span| span.overlaps(entry.advert.span))
 }

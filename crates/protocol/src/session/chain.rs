@@ -51,7 +51,7 @@ impl Session {
         &mut self,
         now: Time,
         shared: &mut Shared,
-        card: Arc<Card>,
+        advert: Arc<Advert>,
         span: Span,
         role: Role,
         claim: Claim,
@@ -59,7 +59,7 @@ impl Session {
         let key = shared.next_key(self.id);
         let place = self.hops.partition_point(|hop| hop.span <= span);
         self.hops
-            .insert(place, Hop { herd: self.search.herd, ..Hop::new(now, key, card, span, role, claim) });
+            .insert(place, Hop { herd: self.search.herd, ..Hop::new(now, key, advert, span, role, claim) });
     }
 
     pub(super) fn close_where(&mut self, now: Time, shared: &mut Shared, test: impl Fn(&Hop) -> bool) {

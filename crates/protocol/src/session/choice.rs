@@ -8,9 +8,9 @@ use super::Session;
 use super::hop::{Hop, Role};
 use super::moves::Standing;
 use crate::client::Shared;
+use crate::membership::Membership;
 use crate::price::Price;
 use crate::route::{Candidate, Route, first_hole, holes, ring, route};
-use crate::view::View;
 use crate::*;
 
 /// How much dearer a full peer is than an empty one. The fast peers would otherwise all go to the sessions that
@@ -48,7 +48,7 @@ pub(super) struct Choice {
 }
 
 pub(super) struct Chosen {
-    pub card: Arc<Card>,
+    pub advert: Arc<Advert>,
     pub span: Span,
     /// Set if the session has this hop already.
     pub epoch: Option<u32>,
@@ -63,28 +63,30 @@ impl Session {
         span: Span,
         purpose: Purpose,
     ) -> Result<Choice, Vec<Span>> {
-        let Shared { view, config, dice, .. } = shared;
-        let mut candidates = self.candidates(view, config, dice, span, purpose);
+        let Shared { membership, config, rng, .. } = shared;
+        let mut candidates = self.candidates(membership, config, rng, span, purpose);
         let is_held = |hop: &&Hop| match purpose {
             Purpose::Start | Purpose::Improve => hop.is_main() || hop.is_improvement(),
             Purpose::Repair => hop.is_unused_repair() && span.covers(hop.span),
             Purpose::Rescue | Purpose::Standby => false,
         };
-        candidates.extend(self.hops.iter().filter(is_held).map(|hop| self.kept(view, config, hop)));
+        candidates.extend(self.hops.iter().filter(is_held).map(|hop| self.kept(membership, config, hop)));
         let lacking = holes(span, candidates.iter().map(|candidate| candidate.span));
         if !lacking.is_empty() {
             return Err(lacking);
         }
-        // Cards are stale in a herd, and each try that fails adds to a wait that is long already.
-        let is_sure =
-            |it: &Candidate<'_>| it.epoch.is_some() || self.search.has_offered(view, it.card.contact.id);
+        // Adverts are stale in a herd, and each try that fails adds to a wait that is long already.
+        let is_sure = |it: &Candidate<'_>| {
+            it.epoch.is_some() || self.search.has_offered(membership, it.advert.contact.id)
+        };
         let sure = candidates.iter().filter(|it| is_sure(it)).map(|it| it.span);
         if purpose == Purpose::Repair && self.delivery.is_stalled() && first_hole(span, sure).is_none() {
             candidates.retain(is_sure);
         }
-        let Route { hops, price } = self.route(view, config, span, &candidates).ok_or_else(|| self.gaps())?;
+        let Route { hops, price } =
+            self.route(membership, config, span, &candidates).ok_or_else(|| self.gaps())?;
         let chosen = |(index, span): (usize, Span)| Chosen {
-            card: candidates[index].card.clone(),
+            advert: candidates[index].advert.clone(),
             span,
             epoch: candidates[index].epoch,
         };
@@ -93,8 +95,9 @@ impl Session {
 
     /// What the chain now costs, by the same measure.
     pub(super) fn price_now(&self, shared: &Shared) -> f32 {
-        let kept: Vec<_> = self.chain().map(|hop| self.kept(&shared.view, &shared.config, hop)).collect();
-        self.route(&shared.view, &shared.config, self.all_blocks(), &kept)
+        let kept: Vec<_> =
+            self.chain().map(|hop| self.kept(&shared.membership, &shared.config, hop)).collect();
+        self.route(&shared.membership, &shared.config, self.all_blocks(), &kept)
             .map_or(f32::INFINITY, |route| route.price)
     }
 
@@ -110,9 +113,9 @@ impl Session {
 
     fn candidates<'a>(
         &self,
-        view: &'a View,
+        membership: &'a Membership,
         config: &NodeConfig,
-        dice: &mut Dice,
+        rng: &mut Rng,
         span: Span,
         purpose: Purpose,
     ) -> Vec<Candidate<'a>> {
@@ -123,67 +126,74 @@ impl Session {
             _ => hop.role == Role::Suspect || hop.role == Role::Resting && hop.owes_since.is_some(),
         };
         let avoided: Vec<NodeId> = self.hops.iter().filter(is_avoided).map(Hop::peer).collect();
-        let toll = self.toll(view, config, need, purpose, &avoided);
+        let toll = self.toll(membership, config, need, purpose, &avoided);
         let chance = if purpose == Purpose::Standby { STANDBY_CHANCE } else { CHANCE };
         let granted = self.chain().filter(|hop| hop.is_granted).count();
         let mut candidates = Vec::new();
-        for entry in view.entries().filter(|entry| entry.is_serving() && entry.card.span.overlaps(span)) {
-            let card = &entry.card;
-            let Some((rooms, doubt)) = self.search.rooms(card, &need, granted) else { continue };
-            if avoided.contains(&card.contact.id)
-                || self.shunned.contains(&card.contact.id)
-                || purpose == Purpose::Standby && self.standbys.has_declined(card.contact.id)
+        for entry in
+            membership.entries().filter(|entry| entry.is_serving() && entry.advert.span.overlaps(span))
+        {
+            let advert = &entry.advert;
+            let Some((rooms, doubt)) = self.search.rooms(advert, &need, granted) else { continue };
+            if avoided.contains(&advert.contact.id)
+                || self.shunned.contains(&advert.contact.id)
+                || purpose == Purpose::Standby && self.standbys.has_declined(advert.contact.id)
             {
                 continue;
             }
-            let bias = (1.0 + DOUBT * doubt) * (1.0 + chance * dice.random::<f32>());
-            let mut candidate = self.priced(view, config, card, need.steps_per_s, bias);
-            toll.charge(&mut candidate, dice.random());
-            candidates
-                .extend(rooms.iter().map(|room| Candidate { span: room.intersect(card.span), ..candidate }));
+            let bias = (1.0 + DOUBT * doubt) * (1.0 + chance * rng.random::<f32>());
+            let mut candidate = self.priced(membership, config, advert, need.steps_per_s, bias);
+            toll.charge(&mut candidate, rng.random());
+            candidates.extend(
+                rooms.iter().map(|room| Candidate { span: room.intersect(advert.span), ..candidate }),
+            );
         }
         candidates
     }
 
-    fn kept<'a>(&'a self, view: &'a View, config: &NodeConfig, hop: &'a Hop) -> Candidate<'a> {
-        let card = view.get(hop.peer()).map_or(&hop.card, |entry| &entry.card);
-        Candidate { span: hop.span, epoch: Some(hop.key.epoch), ..self.priced(view, config, card, 0.0, 1.0) }
+    fn kept<'a>(&'a self, membership: &'a Membership, config: &NodeConfig, hop: &'a Hop) -> Candidate<'a> {
+        let advert = membership.get(hop.peer()).map_or(&hop.advert, |entry| &entry.advert);
+        Candidate {
+            span: hop.span,
+            epoch: Some(hop.key.epoch),
+            ..self.priced(membership, config, advert, 0.0, 1.0)
+        }
     }
 
     /// A peer's price with `more_steps` a second, raised by `bias`.
     fn priced<'a>(
         &self,
-        view: &View,
+        membership: &Membership,
         config: &NodeConfig,
-        card: &'a Arc<Card>,
+        advert: &'a Arc<Advert>,
         more_steps: f32,
         bias: f32,
     ) -> Candidate<'a> {
         let Strategy { route_by_distance, route_by_load, .. } = config.strategy;
         let (steps_per_s, fill) = if route_by_load {
-            (card.steps_per_s + more_steps, card.fill().max(card.uplink_share))
+            (advert.steps_per_s + more_steps, advert.fill().max(advert.uplink_share))
         } else {
             (0.0, 0.0)
         };
         let scarcity = if self.moves.standing == Standing::Behind { SCARCITY_IF_BEHIND } else { SCARCITY };
         let bias = bias * (1.0 + scarcity * fill * fill);
-        let mut price = Price::of(card, steps_per_s, config.position_bytes).scaled(bias);
-        let place = card.place.filter(|_| route_by_distance);
+        let mut price = Price::of(advert, steps_per_s, config.position_bytes).scaled(bias);
+        let place = advert.coordinates.filter(|_| route_by_distance);
         // Half a round trip to a neighbour is part of what a hop costs, so the bias applies to that too.
-        price.fixed += (bias - 1.0) * (1.0 + Place::round_trip_ms(place, place) / 2.0);
-        price.fixed += FAR_TOLL * Place::round_trip_ms(place, place) / 2.0;
+        price.fixed += (bias - 1.0) * (1.0 + Coordinates::round_trip_ms(place, place) / 2.0);
+        price.fixed += FAR_TOLL * Coordinates::round_trip_ms(place, place) / 2.0;
         if self.path == Path::Client {
-            price.fixed += Place::round_trip_ms(view.compass.place, place);
+            price.fixed += Coordinates::round_trip_ms(membership.locator.coordinates, place);
         }
-        price.fixed += view.record.drag_ms(card.contact.id);
+        price.fixed += membership.record.drag_ms(advert.contact.id);
         // Through the client, the distance between peers is nothing to a step.
-        let place = if self.path == Path::Client { Some(Place::default()) } else { place };
-        Candidate { card, span: card.span, place, price, onward: 0.0, epoch: None }
+        let place = if self.path == Path::Client { Some(Coordinates::default()) } else { place };
+        Candidate { advert, span: advert.span, place, price, onward: 0.0, epoch: None }
     }
 
     fn route(
         &self,
-        view: &View,
+        membership: &Membership,
         config: &NodeConfig,
         span: Span,
         candidates: &[Candidate<'_>],
@@ -191,18 +201,18 @@ impl Session {
         if self.path == Path::Ring && span == self.all_blocks() {
             ring(span, candidates)
         } else {
-            route(span, candidates, self.ends(view, config, span))
+            route(span, candidates, self.ends(membership, config, span))
         }
     }
 
     /// Where steps come from before `span`, and go to after it.
-    fn ends(&self, view: &View, config: &NodeConfig, span: Span) -> [Option<Place>; 2] {
-        let place = |hop: &Hop| self.kept(view, config, hop).place;
+    fn ends(&self, membership: &Membership, config: &NodeConfig, span: Span) -> [Option<Coordinates>; 2] {
+        let place = |hop: &Hop| self.kept(membership, config, hop).place;
         let before = self.chain().filter(|hop| hop.span.end <= span.start).last();
         let after = self.chain().find(|hop| hop.span.start >= span.end);
         match self.path {
-            Path::Client => [Some(Place::default()); 2],
-            Path::Relay => [before, after].map(|hop| hop.map_or(view.compass.place, place)),
+            Path::Client => [Some(Coordinates::default()); 2],
+            Path::Relay => [before, after].map(|hop| hop.map_or(membership.locator.coordinates, place)),
             Path::Ring => {
                 [before.or(self.chain().last()), after.or(self.chain().next())].map(|hop| place(hop?))
             }

@@ -216,7 +216,7 @@ impl Session {
             || self.tiles(self.all_blocks(), |hop| hop.is_main() && hop.is_filled);
         let delivery = &mut self.delivery;
         let wait_ms = to_ms(now - delivery.waiting_since);
-        (delivery.short_for.0, delivery.slack) = (Duration::ZERO, shared.view.strain.slack() / 3);
+        (delivery.short_for.0, delivery.slack) = (Duration::ZERO, shared.membership.strain.slack() / 3);
         delivery.holdup = Holdup::default();
         let spent = if std::mem::take(&mut delivery.was_mended) {
             Spent { repair_ms: wait_ms, ..Spent::default() }
@@ -253,7 +253,7 @@ impl Session {
                 hop.feed.next += 1;
             }
         }
-        let (brake, rhythm) = (shared.view.strain.brake(), from_ms(self.delivery.rhythm_ms));
+        let (brake, rhythm) = (shared.membership.strain.brake(), from_ms(self.delivery.rhythm_ms));
         if is_astray {
             // All that ran ahead follows from a wrong token. Nothing of it was delivered, so start the chain anew.
             self.close_where(now, shared, |_| true);
@@ -262,7 +262,7 @@ impl Session {
             self.tend_by(now);
         } else if self.path == Path::Ring
             && !self.delivery.is_held
-            && self.delivery.window.advance(now, brake, &mut shared.dice, position, rhythm)
+            && self.delivery.window.advance(now, brake, &mut shared.rng, position, rhythm)
         {
             self.tend_by(now);
         }

@@ -8,8 +8,8 @@ use super::Session;
 use super::choice::Choice;
 use super::hop::{Hop, Role};
 use crate::client::Shared;
+use crate::membership::Membership;
 use crate::route::first_hole;
-use crate::view::View;
 use crate::*;
 
 /// A peer that has become this much slower is left.
@@ -26,26 +26,27 @@ const FORMER_FOR: Duration = Duration::from_secs(25);
 
 impl Hop {
     /// Whether other peers are believed to serve all its blocks.
-    fn has_rivals(&self, view: &View) -> bool {
-        let others = view.serving().filter(|card| card.contact.id != self.peer());
-        first_hole(self.span, others.map(|card| card.span)).is_none()
+    fn has_rivals(&self, membership: &Membership) -> bool {
+        let others = membership.serving().filter(|advert| advert.contact.id != self.peer());
+        first_hole(self.span, others.map(|advert| advert.span)).is_none()
     }
 
     /// Whether its peer is going, or has become slow.
-    pub(super) fn is_failing(&self, view: &View) -> bool {
-        self.is_forsaken(view) || self.has_slowed(view)
+    pub(super) fn is_failing(&self, membership: &Membership) -> bool {
+        self.is_forsaken(membership) || self.has_slowed(membership)
     }
 
     /// Whether its peer is going, or has been found to get nowhere.
-    fn is_forsaken(&self, view: &View) -> bool {
-        view.get(self.peer()).is_some_and(|entry| {
-            entry.card.state != PeerState::Serving || view.record.has_failed_since(self.peer(), self.since)
+    fn is_forsaken(&self, membership: &Membership) -> bool {
+        membership.get(self.peer()).is_some_and(|entry| {
+            entry.advert.state != PeerState::Serving
+                || membership.record.has_failed_since(self.peer(), self.since)
         })
     }
 
-    fn has_slowed(&self, view: &View) -> bool {
-        view.get(self.peer()).is_some_and(|entry| {
-            let (step_ms, was_ms) = (entry.card.cost.step_ms, self.card.cost.step_ms);
+    fn has_slowed(&self, membership: &Membership) -> bool {
+        membership.get(self.peer()).is_some_and(|entry| {
+            let (step_ms, was_ms) = (entry.advert.cost.step_ms, self.advert.cost.step_ms);
             step_ms > STRAGGLER * was_ms && f32::from(self.span.len()) * (step_ms - was_ms) > NEGLIGIBLE_MS
         })
     }
@@ -61,14 +62,14 @@ impl Session {
         if self.delivery.delivered == 0 {
             return self.add_standbys(now, shared);
         }
-        if shared.config.strategy.races && !shared.view.strain.is_overwhelming() {
+        if shared.config.strategy.races && !shared.membership.strain.is_overwhelming() {
             self.rescue(now, shared);
         }
         if shared.config.strategy.moves {
             self.flee(now, shared);
         }
         if !self.delivery.is_overdue(now) && !self.delivery.is_held && self.chain().all(|hop| hop.is_filled) {
-            if !shared.view.strain.is_severe() {
+            if !shared.membership.strain.is_severe() {
                 self.review(now, shared);
             }
             self.add_standbys(now, shared);
@@ -78,7 +79,7 @@ impl Session {
     /// Opens a detour that takes over `span` as soon as it has caught up, with a repair's right to room.
     pub(super) fn open_escape(&mut self, now: Time, shared: &mut Shared, span: Span, choice: Choice) {
         for hop in choice.hops {
-            self.open(now, shared, hop.card, hop.span, Role::Filling(span), Claim::Repair);
+            self.open(now, shared, hop.advert, hop.span, Role::Filling(span), Claim::Repair);
         }
     }
 
@@ -89,7 +90,7 @@ impl Session {
         }
         self.replan_move(now, shared);
         self.dismiss_formers(now, shared);
-        self.call_home(now, &shared.view);
+        self.call_home(now, &shared.membership);
         let mut detours: Vec<(Role, Span)> = Vec::new();
         for hop in &self.hops {
             detours.extend(
@@ -102,9 +103,9 @@ impl Session {
             let all = |test: &dyn Fn(&Hop) -> bool| self.tiles(span, |hop| hop.role == role && test(hop));
             let is_stale =
                 |hop: &Hop| (role == Role::Filling(span) || !hop.is_warm) && now - hop.since > LONGEST_FILL;
-            if !self.can_replace(span) || !all(&|hop| !hop.is_failing(&shared.view) && !is_stale(hop)) {
+            if !self.can_replace(span) || !all(&|hop| !hop.is_failing(&shared.membership) && !is_stale(hop)) {
                 if role == Role::Filling(span) {
-                    self.moves.review_soon(now, &mut shared.dice);
+                    self.moves.review_soon(now, &mut shared.rng);
                 }
                 continue;
             }
@@ -117,7 +118,7 @@ impl Session {
                 self.promote(now, role, span);
                 self.moves.on_switched();
                 if is_needed {
-                    self.moves.review_soon(now, &mut shared.dice);
+                    self.moves.review_soon(now, &mut shared.rng);
                 }
             } else {
                 kept.push(role);
@@ -125,7 +126,7 @@ impl Session {
         }
         let is_done = |hop: &&Hop| match hop.role {
             Role::Main | Role::Suspect | Role::Retired => false,
-            Role::Resting => !self.can_replace(hop.span) || !hop.may_return(now, &shared.view),
+            Role::Resting => !self.can_replace(hop.span) || !hop.may_return(now, &shared.membership),
             Role::Filling(_) => !kept.contains(&hop.role),
             Role::Standby(_) => {
                 let stands_by_itself = |main: &Hop| main.peer() == hop.peer() && main.span.overlaps(hop.span);
@@ -138,11 +139,11 @@ impl Session {
 
     /// A hop that has not caught up keeps no tokens coming, so if it fails it is simply dropped for another.
     fn drop_failing_replays(&mut self, now: Time, shared: &mut Shared) {
-        let (view, is_choosy) = (&shared.view, self.search.fresh_starts < MOST_FRESH_STARTS);
+        let (membership, is_choosy) = (&shared.membership, self.search.fresh_starts < MOST_FRESH_STARTS);
         let is_useless = |hop: &&Hop| {
             !hop.is_filled
-                && (hop.is_forsaken(view) || is_choosy && hop.has_slowed(view))
-                && hop.has_rivals(view)
+                && (hop.is_forsaken(membership) || is_choosy && hop.has_slowed(membership))
+                && hop.has_rivals(membership)
         };
         let failing: Vec<_> = self.chain().filter(is_useless).map(|hop| hop.key).collect();
         self.search.fresh_starts += u32::from(!failing.is_empty());
@@ -160,7 +161,7 @@ impl Session {
             {
                 continue;
             }
-            let has_failed = hop.role == Role::Suspect || hop.is_failing(&shared.view);
+            let has_failed = hop.role == Role::Suspect || hop.is_failing(&shared.membership);
             match hop.may_stand_by {
                 _ if has_failed && shared.config.strategy.moves => self.hops[index].rest(now),
                 Some(span) if keeps_standbys && !has_failed && !self.has_detour(span, hop.span) => {

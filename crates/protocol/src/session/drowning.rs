@@ -14,7 +14,7 @@ pub(super) const DROWNING_TICK: Duration = Duration::from_secs(5);
 impl Session {
     /// Whether it is time to judge hops and mend the chain. A session that starves gets in line at once, and keeps its place.
     pub(super) fn make_effort(&mut self, now: Time, shared: &Shared) -> bool {
-        if shared.view.strain.is_drowning() {
+        if shared.membership.strain.is_drowning() {
             let rested = now - self.last_effort;
             match [self.last_effort, now].map(|at| self.delivery.starving(at).is_some()) {
                 [false, true] => self.search.next_canvass = now,

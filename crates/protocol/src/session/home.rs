@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use super::Session;
 use super::hop::{Hop, Inlet, Role};
-use crate::view::View;
+use crate::membership::Membership;
 use crate::*;
 
 /// How long a hop is waited for.
@@ -31,19 +31,20 @@ impl Hop {
     }
 
     /// Whether its peer may yet recover, and in time to be of use.
-    pub(super) fn may_return(&self, now: Time, view: &View) -> bool {
-        let is_staying = view.get(self.peer()).is_none_or(|entry| entry.card.state == PeerState::Serving);
+    pub(super) fn may_return(&self, now: Time, membership: &Membership) -> bool {
+        let is_staying =
+            membership.get(self.peer()).is_none_or(|entry| entry.advert.state == PeerState::Serving);
         is_staying && now - self.since < LONGEST_REST
     }
 }
 
 impl Session {
     /// Starts to fill the resting hops that have recovered.
-    pub(super) fn call_home(&mut self, now: Time, view: &View) {
+    pub(super) fn call_home(&mut self, now: Time, membership: &Membership) {
         for index in 0..self.hops.len() {
             let hop = &self.hops[index];
             let has_recovered =
-                hop.role == Role::Resting && hop.owes_since.is_none() && !hop.is_failing(view);
+                hop.role == Role::Resting && hop.owes_since.is_none() && !hop.is_failing(membership);
             if has_recovered && self.can_replace(hop.span) && !self.is_moving(hop.span) {
                 let hop = &mut self.hops[index];
                 hop.take_role(now, Role::Filling(hop.span));

@@ -6,7 +6,7 @@ use std::time::Duration;
 use super::stripe::Stripe;
 use crate::client::{LATELY, Shared};
 use crate::feed::Feed;
-use crate::view::View;
+use crate::membership::Membership;
 use crate::*;
 
 /// Leaves time for a second repair, should the first's peer die.
@@ -14,8 +14,8 @@ const LONGEST_REPLAY_LAG: Duration = Duration::from_millis(1500);
 
 pub(super) struct Hop {
     pub key: HopKey,
-    /// Its peer's card when it was opened.
-    pub card: Arc<Card>,
+    /// Its peer's advert when it was opened.
+    pub advert: Arc<Advert>,
     pub span: Span,
     pub role: Role,
     /// When it took that role.
@@ -123,7 +123,7 @@ pub(super) struct Asked {
 }
 
 impl Hop {
-    pub fn new(now: Time, key: HopKey, card: Arc<Card>, span: Span, role: Role, claim: Claim) -> Hop {
+    pub fn new(now: Time, key: HopKey, advert: Arc<Advert>, span: Span, role: Role, claim: Claim) -> Hop {
         Hop {
             key,
             span,
@@ -141,7 +141,7 @@ impl Hop {
             received: 0,
             computed: 0,
             inlet: Inlet::Nobody,
-            feed: Feed { until: 0, ..Feed::new(0, Urgency::Lazy, card.link.down_mbit) },
+            feed: Feed { until: 0, ..Feed::new(0, Urgency::Lazy, advert.link.down_mbit) },
             stripe: Stripe::default(),
             copy: None,
             unchecked: None,
@@ -151,21 +151,22 @@ impl Hop {
             took: Duration::ZERO,
             owes_since: None,
             was_lost: false,
-            card,
+            advert,
         }
     }
 
     /// A peer that is reached through a host may have moved to another.
-    pub fn follow(&mut self, view: &View) {
-        if self.card.circuit.is_some()
-            && let Some(entry) = view.get(self.peer()).filter(|entry| entry.card.contact != self.card.contact)
+    pub fn follow(&mut self, membership: &Membership) {
+        if self.advert.circuit.is_some()
+            && let Some(entry) =
+                membership.get(self.peer()).filter(|entry| entry.advert.contact != self.advert.contact)
         {
-            self.card = entry.card.clone();
+            self.advert = entry.advert.clone();
         }
     }
 
     pub fn peer(&self) -> NodeId {
-        self.card.contact.id
+        self.advert.contact.id
     }
 
     pub fn is_main(&self) -> bool {
@@ -209,12 +210,12 @@ impl Hop {
     /// What `feeder` needs to write to it.
     pub fn target(&self, shared: &Shared, feeder: &Hop) -> Target {
         let pass = shared.seal.of_hop(self.key).pass(feeder.peer());
-        Target { contact: self.card.contact.clone(), key: self.key, pass }
+        Target { contact: self.advert.contact.clone(), key: self.key, pass }
     }
 
     pub fn close(self, now: Time, shared: &mut Shared) {
         if !self.was_lost {
-            shared.outbox.send(now, &self.card.contact, Message::Close(self.key));
+            shared.outbox.send(now, &self.advert.contact, Message::Close(self.key));
         }
     }
 }

@@ -9,8 +9,8 @@ use super::Session;
 use super::choice::Purpose;
 use super::hop::Role;
 use crate::client::{LATELY, Shared};
+use crate::membership::Entry;
 use crate::route::holes;
-use crate::view::Entry;
 use crate::*;
 
 /// How often the view is looked through while some blocks have no candidate.
@@ -19,7 +19,7 @@ const LOOK_EVERY: Duration = Duration::from_millis(200);
 impl Session {
     /// Opens hops in the chain's gaps. Returns blocks whose holders have all said that they have no room.
     pub(super) fn mend(&mut self, now: Time, shared: &mut Shared) -> Option<Span> {
-        self.search.expire(now, &mut shared.view);
+        self.search.expire(now, &mut shared.membership);
         let look = self.fill_gaps(now, shared);
         self.keep_roll(now, shared, look.as_deref().unwrap_or_default());
         let has_looked = look.is_some();
@@ -59,11 +59,11 @@ impl Session {
         let is_early = shared.touch.is_recovering(now)
             || self.search.lacking_since.is_none_or(|since| now - since < LATELY);
         let may_be_back = |entry: &Entry| {
-            entry.silent && entry.card.state == PeerState::Serving && entry.card.span.overlaps(hole)
+            entry.silent && entry.advert.state == PeerState::Serving && entry.advert.span.overlaps(hole)
         };
         let is_just_back = shared.touch.was_lost_within(now, 2 * LATELY);
-        self.search.has_heard_out(&shared.view, hole)
-            && !(is_just_back && shared.view.entries().any(may_be_back))
+        self.search.has_heard_out(&shared.membership, hole)
+            && !(is_just_back && shared.membership.entries().any(may_be_back))
             && !(is_early && self.shunned.iter().any(has_room))
     }
 
@@ -88,7 +88,7 @@ impl Session {
         let mut lacking = Vec::new();
         if self.delivery.delivered == 0 {
             lacking = self.fill(now, shared, self.all_blocks(), Purpose::Start);
-            self.search.next_look = now + self.pause_between_tries(&shared.view);
+            self.search.next_look = now + self.pause_between_tries(&shared.membership);
         } else {
             // What is left of a repair that was partly refused may be planned again, or it would end in slivers.
             let settled = self.chain().filter(|hop| !hop.is_unused_repair()).map(|hop| hop.span);
@@ -97,7 +97,7 @@ impl Session {
                     lacking.extend(self.fill(now, shared, span, Purpose::Repair));
                 }
             }
-            self.moves.review_soon(now, &mut shared.dice);
+            self.moves.review_soon(now, &mut shared.rng);
         }
         if !lacking.is_empty() {
             self.search.lacking_since.get_or_insert(now);
@@ -128,7 +128,7 @@ impl Session {
             self.delivery.expect(choice.price);
         }
         for hop in choice.hops.into_iter().filter(|hop| hop.epoch.is_none()) {
-            self.open(now, shared, hop.card, hop.span, Role::Main, self.claim(purpose));
+            self.open(now, shared, hop.advert, hop.span, Role::Main, self.claim(purpose));
         }
         Vec::new()
     }

@@ -115,7 +115,7 @@ impl Session {
             id,
             blocks: model.blocks,
             path,
-            ticket: shared.dice.random(),
+            ticket: shared.rng.random(),
             delivery: Delivery::new(now, tokens.end()),
             tapes: BTreeMap::from([(0, tokens), (model.blocks, outputs)]),
             request,
@@ -159,7 +159,7 @@ impl Session {
                     self.stopwatch.on_status(&status);
                     self.on_status(now, shared, index, &status);
                 }
-                None => shared.view.answered(now, from, None),
+                None => shared.membership.answered(now, from, None),
             },
             Message::Alarm { key, feeder } => {
                 if let Some(index) = find(key) {
@@ -168,17 +168,17 @@ impl Session {
             }
             Message::Refused { key, reason, .. } => {
                 if let Some(index) = find(key) {
-                    self.check_refusal(now, &mut shared.view, &self.hops[index], reason);
+                    self.check_refusal(now, &mut shared.membership, &self.hops[index], reason);
                     self.on_refused(now, index, reason);
                 }
             }
             // Offers come by the dozen, and are weighed together at the next tick.
-            Message::Offer { rooms, .. } => self.search.on_offer(now, &mut shared.view, from, rooms),
+            Message::Offer { rooms, .. } => self.search.on_offer(now, &mut shared.membership, from, rooms),
             _ => {}
         }
     }
 
-    pub fn on_view_changed(&mut self, now: Time) {
+    pub fn on_membership_changed(&mut self, now: Time) {
         self.tend_by(if self.hops.is_empty() { now } else { now + TICK });
     }
 
@@ -243,7 +243,7 @@ impl Session {
             // Thousands may be waiting, and each waking costs what their client lacks.
             self.next_tend = until;
         } else if !self.is_whole() || self.delivery.is_overdue(now) {
-            self.next_tend = self.next_tend.min(now + TICK + shared.view.strain.lag());
+            self.next_tend = self.next_tend.min(now + TICK + shared.membership.strain.lag());
         }
     }
 

@@ -11,7 +11,7 @@ use super::Session;
 use super::choice::{Choice, Purpose};
 use super::hop::{Hop, Role};
 use crate::client::Shared;
-use crate::view::View;
+use crate::membership::Membership;
 use crate::*;
 
 /// How often the chain is held against the best that the swarm offers, and how soon if that is pressing.
@@ -73,17 +73,18 @@ impl Moves {
     }
 
     /// A chain that was mended in haste, or that is too slow, is soon looked at again.
-    pub fn review_soon(&mut self, now: Time, dice: &mut Dice) {
+    pub fn review_soon(&mut self, now: Time, rng: &mut Rng) {
         let wait = REVIEW_SOON + (BACKOFF * self.refusals).min(LONGEST_BACKOFF);
-        let soon = now + wait.mul_f32(dice.random_range(0.5..2.0));
+        let soon = now + wait.mul_f32(rng.random_range(0.5..2.0));
         self.review = Some(self.review.map_or(soon, |planned| planned.min(soon)));
     }
 }
 
-/// What a token takes the sessions that the peers serve, going by their cards.
-pub(super) fn usual_token_ms(view: &View) -> Option<f32> {
-    let (hops, steps_per_s) =
-        view.live().fold((0.0, 0.0), |sum, card| (sum.0 + f32::from(card.hops), sum.1 + card.steps_per_s));
+/// What a token takes the sessions that the peers serve, going by their adverts.
+pub(super) fn usual_token_ms(membership: &Membership) -> Option<f32> {
+    let (hops, steps_per_s) = membership
+        .live()
+        .fold((0.0, 0.0), |sum, advert| (sum.0 + f32::from(advert.hops), sum.1 + advert.steps_per_s));
     (steps_per_s > 0.0).then(|| 1e3 * hops / steps_per_s)
 }
 
@@ -93,12 +94,12 @@ impl Session {
         if now < self.moves.flee {
             return;
         }
-        let is_exposed = |hop: &&Hop| hop.is_failing(&shared.view) && !self.is_moving(hop.span);
+        let is_exposed = |hop: &&Hop| hop.is_failing(&shared.membership) && !self.is_moving(hop.span);
         for (span, peer) in
             self.chain().filter(is_exposed).map(|hop| (hop.span, hop.peer())).collect::<Vec<_>>()
         {
-            self.moves.flee = now + FLEE_EVERY + 2 * shared.view.strain.slack();
-            self.moves.review_soon(now, &mut shared.dice);
+            self.moves.flee = now + FLEE_EVERY + 2 * shared.membership.strain.slack();
+            self.moves.review_soon(now, &mut shared.rng);
             let covering = |hop: &Hop| {
                 hop.role.detour().filter(|detour| detour.covers(span) && !self.is_moving(*detour))
             };
@@ -109,12 +110,12 @@ impl Session {
                 }
                 continue;
             }
-            self.search.note_herd(&shared.view, peer);
-            let is_going = shared.view.get(peer).is_none_or(|entry| !entry.is_serving());
-            let is_better = |choice: &Choice| choice.hops.iter().all(|hop| hop.card.contact.id != peer);
+            self.search.note_herd(&shared.membership, peer);
+            let is_going = shared.membership.get(peer).is_none_or(|entry| !entry.is_serving());
+            let is_better = |choice: &Choice| choice.hops.iter().all(|hop| hop.advert.contact.id != peer);
             match self.choose(shared, span, Purpose::Repair) {
                 Ok(choice) if is_going || is_better(&choice) => self.open_escape(now, shared, span, choice),
-                _ => shared.ask_about(now, span, self.chain().map(|hop| hop.card.contact.clone()), false),
+                _ => shared.ask_about(now, span, self.chain().map(|hop| hop.advert.contact.clone()), false),
             }
         }
     }
@@ -123,7 +124,7 @@ impl Session {
     pub(super) fn review(&mut self, now: Time, shared: &mut Shared) {
         let moves = &mut self.moves;
         if moves.review.is_none() {
-            moves.usual_ms = usual_token_ms(&shared.view);
+            moves.usual_ms = usual_token_ms(&shared.membership);
         }
         let pace_ms = self.delivery.pace_ms(now, self.request.max_tokens);
         let standing = match moves.usual_ms.filter(|_| self.delivery.delivered >= TOKENS_TO_TELL) {
@@ -133,17 +134,17 @@ impl Session {
         };
         let was = std::mem::replace(&mut moves.standing, standing);
         if standing == Standing::Behind && (was != standing || moves.review.is_none()) {
-            moves.review_soon(now, &mut shared.dice);
+            moves.review_soon(now, &mut shared.rng);
         }
         let planned = || {
             now + REVIEW_EVERY
-                .mul_f32(shared.view.strain.thrift().sqrt() * shared.dice.random_range(0.5..1.5))
+                .mul_f32(shared.membership.strain.thrift().sqrt() * shared.rng.random_range(0.5..1.5))
         };
         if now < *moves.review.get_or_insert_with(planned) {
             return;
         }
         if !std::mem::replace(&mut moves.is_surveying, true) {
-            shared.refresh_view(now);
+            shared.refresh_membership(now);
         }
         if !shared.discovery.is_refreshing() {
             (moves.review, moves.is_surveying) = (None, false);
@@ -172,7 +173,7 @@ impl Session {
             Standing::Level => LEAST_GAIN,
             Standing::Behind => LEAST_GAIN_IF_BEHIND,
         };
-        let least_gain = least_gain * shared.view.strain.thrift().powf(0.25);
+        let least_gain = least_gain * shared.membership.strain.thrift().powf(0.25);
         let gains = |choice: &Choice, price_now: f32| choice.price < (1.0 - least_gain) * price_now;
         let choice = self.choose(shared, self.all_blocks(), Purpose::Improve).ok();
         let chosen = choice
@@ -188,7 +189,7 @@ impl Session {
             for chosen in run {
                 match self.hops.iter_mut().find(|hop| chosen.epoch == Some(hop.key.epoch)) {
                     Some(hop) => hop.role = detour,
-                    None => self.open(now, shared, chosen.card.clone(), chosen.span, detour, claim),
+                    None => self.open(now, shared, chosen.advert.clone(), chosen.span, detour, claim),
                 }
             }
         }

@@ -96,7 +96,7 @@ impl Session {
         }
         if !delivery.is_routed()
             && now - delivery.waiting_since >= REFUSAL_WAIT
-            && let Some(full) = self.hopeless_block(&shared.view)
+            && let Some(full) = self.hopeless_block(&shared.membership)
         {
             return Some(busy(full));
         }
@@ -118,19 +118,19 @@ impl Session {
 
     /// Whether the holders of `full` have the cache, and only keep newcomers out while they serve repairs or try strangers.
     fn is_passing_crush(&self, shared: &Shared, full: Span) -> bool {
-        let has_cache = |card: &&Arc<Card>| {
-            let is_far_from_full =
-                2 * u64::from(card.hops) * u64::from(self.request.positions()) < card.cache_positions.into();
-            card.span.overlaps(full) && (is_far_from_full || card.may_free_up)
+        let has_cache = |advert: &&Arc<Advert>| {
+            let is_far_from_full = 2 * u64::from(advert.hops) * u64::from(self.request.positions())
+                < advert.cache_positions.into();
+            advert.span.overlaps(full) && (is_far_from_full || advert.may_free_up)
         };
-        first_hole(full, shared.view.live().filter(has_cache).map(|card| card.span)).is_none()
+        first_hole(full, shared.membership.live().filter(has_cache).map(|advert| advert.span)).is_none()
     }
 
     /// Why the next token is held up, if the user should know by now.
     fn notice(&self, now: Time, shared: &Shared) -> Option<Stall> {
         let delivery = &self.delivery;
         let waited = now - delivery.waiting_since;
-        let longest_step = LONGEST_STEP - shared.view.strain.slack();
+        let longest_step = LONGEST_STEP - shared.membership.strain.slack();
         if delivery.delivered == 0 || delivery.alarm().is_none() {
             return None;
         }
@@ -154,7 +154,7 @@ impl Session {
             if is_mending { self.has_replayed_for_long(now, shared) } else { waited >= longest_step };
         let crawling = self.crawling(now).filter(|_| is_long).or_else(|| self.still_short(now, shared));
         // A client that is far behind may not get another turn in time.
-        let is_soon = is_mending || shared.view.strain.is_overwhelming();
+        let is_soon = is_mending || shared.membership.strain.is_overwhelming();
         let is_due = delivery.is_stalled() || waited >= if is_soon { NOTICE_AFTER } else { longest_step };
         let crawling = crawling.or(self.is_own_fault(shared).then(|| self.all_blocks()));
         is_due.then(|| crawling.map_or(Stall::Repairing, Stall::Capacity))
@@ -163,7 +163,8 @@ impl Session {
     /// Whether the client's own machine is short of compute, whatever else is amiss. Its suspects may only be late.
     fn is_own_fault(&self, shared: &Shared) -> bool {
         let is_rerouted = self.delivery.routed > self.delivery.waiting_since;
-        shared.view.strain.is_overwhelming() || shared.view.strain.brake() > HARD_BRAKE && !is_rerouted
+        shared.membership.strain.is_overwhelming()
+            || shared.membership.strain.brake() > HARD_BRAKE && !is_rerouted
     }
 
     /// The blocks that have held the step up, if a race is the only repair so far and every hop that the user knows

@@ -29,7 +29,7 @@ impl Session {
         };
         self.next_rescue = now + RESCUE_EVERY;
         let uplink_into = |start: u16| {
-            self.chain().find(|up| up.span.end == start).map_or(f32::INFINITY, |up| up.card.link.up_mbit)
+            self.chain().find(|up| up.span.end == start).map_or(f32::INFINITY, |up| up.advert.link.up_mbit)
         };
         let before: Vec<u16> =
             self.chain().map(|hop| hop.span.start).filter(|&start| start < span.start).collect();

@@ -1,14 +1,14 @@
 //! Whether every block still has a holder.
 //!
-//! Cards and rumours prove nothing either way, so there is one rule: a block is held if a holder of it has lately
+//! Adverts and rumours prove nothing either way, so there is one rule: a block is held if a holder of it has lately
 //! answered. When none has, all that are known are called, and if none answers that either, it has no holder.
 
 use std::time::Duration;
 
 use super::Session;
 use crate::client::{LATELY, Shared};
+use crate::membership::Entry;
 use crate::route::holes;
-use crate::view::Entry;
 use crate::*;
 
 /// Time for a dial and an answer from across the world. With [`LATELY`], it is within the 5 s that are promised.
@@ -65,14 +65,14 @@ impl Session {
     pub(super) fn keep_roll(&mut self, now: Time, shared: &mut Shared, lacking: &[Span]) {
         let is_new = self.delivery.delivered == 0;
         let since = if is_new { self.search.lacking_since } else { Some(self.delivery.waiting_since) };
-        let can_tell = self.delivery.alarm().is_some() && !shared.view.strain.is_drowning();
+        let can_tell = self.delivery.alarm().is_some() && !shared.membership.strain.is_drowning();
         if !can_tell || since.is_none_or(|since| now - since < LATELY) {
             self.roll.excused = Duration::ZERO;
             return self.roll.called.clear();
         }
         shared.touch.check(now);
         // A client that is behind asks less often, and reads the answers later.
-        let lag = shared.view.strain.lag();
+        let lag = shared.membership.strain.lag();
         let unheard = self.unheard(shared, |answered| now - answered < LATELY + lag);
         if now - std::mem::replace(&mut self.roll.kept, now) > LAPSE + 2 * lag {
             self.roll.called.clear();
@@ -95,19 +95,20 @@ impl Session {
     pub(super) fn has_uncalled(&self, shared: &Shared) -> bool {
         let missing = self.roll.missing();
         let is_uncalled = |entry: &Entry| {
-            let Card { contact, span, .. } = &*entry.card;
+            let Advert { contact, span, .. } = &*entry.advert;
             entry.is_serving()
                 && missing.iter().any(|missing| missing.overlaps(*span))
                 && !self.search.has_turned_to(contact.id)
         };
-        !missing.is_empty() && shared.view.entries().any(is_uncalled)
+        !missing.is_empty() && shared.membership.entries().any(is_uncalled)
     }
 
     /// The runs of blocks of which no holder has answered at a time that `counts`.
     pub(super) fn unheard(&self, shared: &Shared, counts: impl Fn(Time) -> bool) -> Vec<Span> {
         let hops = self.hops.iter().filter(|hop| hop.answered.is_some_and(&counts)).map(|hop| hop.span);
-        let others = shared.view.entries().filter(|entry| entry.answered_as_holder().is_some_and(&counts));
-        holes(self.all_blocks(), hops.chain(others.map(|entry| entry.card.span)))
+        let others =
+            shared.membership.entries().filter(|entry| entry.answered_as_holder().is_some_and(&counts));
+        holes(self.all_blocks(), hops.chain(others.map(|entry| entry.advert.span)))
     }
 }
 

@@ -5,9 +5,9 @@ use std::time::Duration;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::dials::Dials;
+use crate::membership::{Entry, Membership};
 use crate::route::first_hole;
 use crate::time::to_ms;
-use crate::view::{Entry, View};
 use crate::*;
 
 /// After this many silent peers, or full ones, the view is no longer trusted.
@@ -34,7 +34,7 @@ pub(super) struct Search {
     put_off: u32,
     /// When a repair was first and last turned away, in its present run of tries.
     turned_away: Option<(Time, Time)>,
-    /// Peers that it found silent itself, and when. Cards from before their end may still be going round.
+    /// Peers that it found silent itself, and when. Adverts from before their end may still be going round.
     dead: FxHashMap<NodeId, Time>,
     pub silences: u32,
     /// How many hops it has been refused in all.
@@ -63,10 +63,10 @@ pub(super) fn longest_wait_ms(claim: Claim) -> u32 {
 }
 
 impl Search {
-    pub fn on_offer(&mut self, now: Time, view: &mut View, from: NodeId, rooms: Vec<Span>) {
+    pub fn on_offer(&mut self, now: Time, membership: &mut Membership, from: NodeId, rooms: Vec<Span>) {
         self.dead.remove(&from);
-        view.answered(now, from, self.asked.remove(&from));
-        if view.get(from).is_some_and(|entry| entry.answered_as_holder().is_some()) {
+        membership.answered(now, from, self.asked.remove(&from));
+        if membership.get(from).is_some_and(|entry| entry.answered_as_holder().is_some()) {
             if !rooms.is_empty() && self.asked.is_empty() {
                 self.next_look = now;
             }
@@ -90,17 +90,20 @@ impl Search {
     }
 
     /// Whether every block of `hole` has a holder that has answered the canvass, and no other is still awaited.
-    pub fn has_heard_out(&self, view: &View, hole: Span) -> bool {
-        let holder =
-            |&peer| view.get(peer).filter(|entry| !entry.silent && entry.answered_as_holder().is_some());
+    pub fn has_heard_out(&self, membership: &Membership, hole: Span) -> bool {
+        let holder = |&peer| {
+            membership.get(peer).filter(|entry| !entry.silent && entry.answered_as_holder().is_some())
+        };
         let is_awaited = |&peer: &NodeId| {
-            let may_answer =
-                view.get(peer).is_some_and(|entry| entry.is_serving() && entry.card.span.overlaps(hole));
+            let may_answer = membership
+                .get(peer)
+                .is_some_and(|entry| entry.is_serving() && entry.advert.span.overlaps(hole));
             may_answer && !self.offers.contains_key(&peer) && !self.is_dead(peer)
         };
         self.was_canvassed(hole)
             && !self.dials.is_unfinished()
-            && first_hole(hole, self.offers.keys().filter_map(holder).map(|entry| entry.card.span)).is_none()
+            && first_hole(hole, self.offers.keys().filter_map(holder).map(|entry| entry.advert.span))
+                .is_none()
             && !self.asked.keys().any(is_awaited)
     }
 
@@ -109,8 +112,8 @@ impl Search {
         self.refusals + self.put_off > 0
     }
 
-    pub fn note_herd(&mut self, view: &View, peer: NodeId) {
-        self.herd = self.herd.max(view.get(peer).map_or(0, |entry| entry.card.hops));
+    pub fn note_herd(&mut self, membership: &Membership, peer: NodeId) {
+        self.herd = self.herd.max(membership.get(peer).map_or(0, |entry| entry.advert.hops));
     }
 
     pub fn on_refusal(&mut self, now: Time, from: NodeId, is_repair: bool) {
@@ -144,35 +147,35 @@ impl Search {
         if claim.is_standby() { STANDBY_WAIT_MS } else { grown.min(longest_wait_ms(claim)) }
     }
 
-    pub fn on_suspicion(&mut self, view: &View, peer: NodeId) {
+    pub fn on_suspicion(&mut self, membership: &Membership, peer: NodeId) {
         self.silences += 1;
-        self.note_herd(view, peer);
+        self.note_herd(membership, peer);
     }
 
-    pub fn on_silence(&mut self, view: &mut View, peer: NodeId, leaves_gap: bool) {
+    pub fn on_silence(&mut self, membership: &mut Membership, peer: NodeId, leaves_gap: bool) {
         if leaves_gap {
-            self.on_suspicion(view, peer);
+            self.on_suspicion(membership, peer);
         }
-        view.silence(peer);
+        membership.silence(peer);
     }
 
-    pub fn on_lost(&mut self, now: Time, view: &mut View, peer: NodeId) {
+    pub fn on_lost(&mut self, now: Time, membership: &mut Membership, peer: NodeId) {
         if self.asked.remove(&peer).is_some() {
-            view.silence(peer);
+            membership.silence(peer);
             self.dead.insert(peer, now);
         }
     }
 
-    pub fn expire(&mut self, now: Time, view: &mut View) {
+    pub fn expire(&mut self, now: Time, membership: &mut Membership) {
         // A slow sweep of many holders would never end, if it forgot the first before it reached the last.
         let life = if self.dials.is_unfinished() { SWEEP_LIFE } else { ANSWER_LIFE };
         self.offers.retain(|_, &mut (_, at)| now - at < life);
         self.dead.retain(|_, &mut at| now - at < life);
         self.swamped.retain(|_, &mut at| now - at < ANSWER_LIFE);
         self.asked.retain(|&peer, &mut at| {
-            let is_overdue = now - at >= view.patience(peer);
+            let is_overdue = now - at >= membership.patience(peer);
             if is_overdue {
-                self.silences += u32::from(view.silence(peer));
+                self.silences += u32::from(membership.silence(peer));
                 self.dead.insert(peer, now);
             }
             !is_overdue
@@ -181,35 +184,37 @@ impl Search {
 
     /// Where a peer may have room for `need`, and how far that is in doubt, from 0 to 1.
     /// The session's `granted` hops count as peers that answered.
-    pub fn rooms<'a>(&'a self, card: &'a Card, need: &Need, granted: usize) -> Option<(&'a [Span], f32)> {
-        let looks_full = !card.has_room(card.free_positions, need);
-        let is_swamped = self.swamped.contains_key(&card.contact.id);
+    pub fn rooms<'a>(&'a self, advert: &'a Advert, need: &Need, granted: usize) -> Option<(&'a [Span], f32)> {
+        let looks_full = !advert.has_room(advert.free_positions, need);
+        let is_swamped = self.swamped.contains_key(&advert.contact.id);
         // Where many peers turn out to be silent, so may be any that has not answered.
         let unanswered = (self.silences as usize + self.asked.len()) as f32;
         let silent_share = unanswered / (1.0 + unanswered + (self.offers.len() + granted) as f32);
         let doubt = if self.is_wary() { silent_share.powi(2) } else { 0.0 };
-        match self.offers.get(&card.contact.id) {
+        match self.offers.get(&advert.contact.id) {
             Some((rooms, _)) => Some((rooms, f32::from(is_swamped))),
-            None if card.cache_positions < need.positions || self.is_dead(card.contact.id) => None,
+            None if advert.cache_positions < need.positions || self.is_dead(advert.contact.id) => None,
             None if looks_full && (need.claim != Claim::Repair || self.is_wary()) => None,
             None => {
-                Some((std::slice::from_ref(&card.span), if looks_full || is_swamped { 1.0 } else { doubt }))
+                Some((std::slice::from_ref(&advert.span), if looks_full || is_swamped { 1.0 } else { doubt }))
             }
         }
     }
 
     /// Whether this peer has just said that it has room and time, and nothing is known against it.
-    pub fn has_offered(&self, view: &View, peer: NodeId) -> bool {
+    pub fn has_offered(&self, membership: &Membership, peer: NodeId) -> bool {
         self.offers.get(&peer).is_some_and(|(rooms, _)| !rooms.is_empty())
             && !self.swamped.contains_key(&peer)
-            && view.get(peer).is_some_and(Entry::is_serving)
-            && view.record.drag_ms(peer) == 0.0
+            && membership.get(peer).is_some_and(Entry::is_serving)
+            && membership.record.drag_ms(peer) == 0.0
     }
 
     /// Whether such peers have room for all of `span` between them, not counting the `shunned`.
-    pub fn is_on_offer(&self, view: &View, span: Span, shunned: &FxHashSet<NodeId>) -> bool {
-        let offers =
-            self.offers.iter().filter(|&(&peer, _)| self.has_offered(view, peer) && !shunned.contains(&peer));
+    pub fn is_on_offer(&self, membership: &Membership, span: Span, shunned: &FxHashSet<NodeId>) -> bool {
+        let offers = self
+            .offers
+            .iter()
+            .filter(|&(&peer, _)| self.has_offered(membership, peer) && !shunned.contains(&peer));
         first_hole(span, offers.flat_map(|(_, (rooms, _))| rooms.iter().copied())).is_none()
     }
 

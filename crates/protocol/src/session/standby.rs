@@ -57,7 +57,7 @@ impl Session {
             return;
         }
         self.standbys.next_look =
-            now + Duration::from_secs_f32(LOOK_EVERY_S * shared.dice.random_range(0.5..1.5));
+            now + Duration::from_secs_f32(LOOK_EVERY_S * shared.rng.random_range(0.5..1.5));
         self.standbys.declined.retain(|&(_, at)| now - at < REMEMBERED_FOR);
         let last_claim = match shared.config.strategy.recovery {
             Recovery::Cold | Recovery::Striped => return,
@@ -67,9 +67,10 @@ impl Session {
         let rows = self.tapes[&0].end() as f32;
         for hop in self.hops.iter_mut().filter(|hop| matches!(hop.role, Role::Standby(_))) {
             hop.is_saved_ahead |=
-                rows * hop.card.link.up_ms(shared.config.position_bytes) > LONGEST_OWED_TAPE_MS;
+                rows * hop.advert.link.up_ms(shared.config.position_bytes) > LONGEST_OWED_TAPE_MS;
         }
-        let longest_ms = (LONGEST_COLD_REPLAY_MS * shared.view.strain.thrift()).min(LONGEST_IF_STRAINED_MS);
+        let longest_ms =
+            (LONGEST_COLD_REPLAY_MS * shared.membership.strain.thrift()).min(LONGEST_IF_STRAINED_MS);
         let is_bare = |hop: &&Hop| {
             let covers = |other: &Hop| {
                 other.role.detour().or(other.may_stand_by).is_some_and(|d| d.overlaps(hop.span))
@@ -82,7 +83,7 @@ impl Session {
             for hop in self.choose(shared, span, Purpose::Standby).map_or(Vec::new(), |choice| choice.hops) {
                 // Only the last hop of a detour can leave its inputs be: the others must make the next one's.
                 let claim = if hop.span.end == span.end { last_claim } else { Claim::Twin };
-                self.open(now, shared, hop.card, hop.span, Role::Standby(span), claim);
+                self.open(now, shared, hop.advert, hop.span, Role::Standby(span), claim);
             }
         }
     }
@@ -90,13 +91,15 @@ impl Session {
     /// About how long it would take to send and compute all that a replacement of `hop` would lack.
     fn cold_replay_ms(&self, shared: &Shared, hop: &Hop) -> f32 {
         let upstream = self.chain().find(|up| up.span.end == hop.span.start);
-        let mbit =
-            shared.config.link.up_mbit.min(hop.card.link.up_mbit) + upstream.unwrap_or(hop).card.link.up_mbit;
+        let mbit = shared.config.link.up_mbit.min(hop.advert.link.up_mbit)
+            + upstream.unwrap_or(hop).advert.link.up_mbit;
         // Token ids cost nothing to send, but a replacement in two parts has the same rows to pass on.
-        let send_ms = transfer_ms(shared.config.position_bytes, mbit.min(hop.card.link.down_mbit));
+        let send_ms = transfer_ms(shared.config.position_bytes, mbit.min(hop.advert.link.down_mbit));
         // All of a peer's sessions are lost with it, and queue behind each other at the other holders.
         let herd = 1.0
-            + f32::from(shared.view.get(hop.peer()).map_or(0, |entry| entry.card.hops)) / SESSIONS_A_QUEUE;
-        herd * self.tapes[&0].end() as f32 * (send_ms + f32::from(hop.span.len()) * hop.card.cost.position_ms)
+            + f32::from(shared.membership.get(hop.peer()).map_or(0, |entry| entry.advert.hops))
+                / SESSIONS_A_QUEUE;
+        herd * self.tapes[&0].end() as f32
+            * (send_ms + f32::from(hop.span.len()) * hop.advert.cost.position_ms)
     }
 }

@@ -1,6 +1,6 @@
-//! Holding peers to their cards.
+//! Holding peers to their adverts.
 //!
-//! A client gets a copy of every hop's outputs, but lazily. When tokens come much more slowly than the cards promise,
+//! A client gets a copy of every hop's outputs, but lazily. When tokens come much more slowly than the adverts promise,
 //! or not at all, it asks for the copies at once for a moment. Their arrivals show where the time goes, whatever
 //! the peers say.
 
@@ -9,13 +9,13 @@ use std::time::Duration;
 use super::Session;
 use super::hop::{Hop, Inlet};
 use crate::client::Shared;
+use crate::membership::Membership;
 use crate::price::Price;
 use crate::route::first_hole;
 use crate::time::{from_ms, to_ms};
-use crate::view::View;
 use crate::*;
 
-/// A chain is timed if it is this much slower than its cards, for so many tokens.
+/// A chain is timed if it is this much slower than its adverts, for so many tokens.
 const SLOWER: f32 = 1.3;
 const LAPS: u32 = 8;
 /// How soon it is looked at again. That grows fourfold whenever a timing finds nobody to blame.
@@ -31,9 +31,9 @@ const STUCK_AFTER: Duration = Duration::from_secs(3);
 const FED_FOR: Duration = Duration::from_secs(8);
 const STEP_PATIENCE: Duration = Duration::from_millis(2500);
 const BULK_PATIENCE: Duration = Duration::from_secs(9);
-/// And beside that, the time that its card gives for a batch of so many positions.
+/// And beside that, the time that its advert gives for a batch of so many positions.
 const LONGEST_BATCH: f32 = 1024.0;
-/// What it costs a peer to refuse room that its card, in the same breath, says that it has.
+/// What it costs a peer to refuse room that its advert, in the same breath, says that it has.
 const FALSE_ROOM_MS: f32 = 100.0;
 
 #[derive(Default)]
@@ -101,8 +101,8 @@ impl Session {
             self.stopwatch.next_run = now + FIRST_PAUSE;
             let promised = |(before, hop): (&Hop, &Hop)| {
                 hop.promised_ms(shared)
-                    + shared.view.record.drag_ms(hop.peer())
-                    + self.travel_ms(&shared.view, before, hop)
+                    + shared.membership.record.drag_ms(hop.peer())
+                    + self.travel_ms(&shared.membership, before, hop)
             };
             let promised_ms: f32 = self.links().map(promised).sum();
             if 1e3 / self.delivery.steps_per_s() > SLOWER * promised_ms + SLACK_MS {
@@ -111,16 +111,22 @@ impl Session {
         }
     }
 
-    /// Marks a peer that says no to a hop although its card, which comes with the answer, says yes.
-    pub(super) fn check_refusal(&self, now: Time, view: &mut View, hop: &Hop, reason: Refusal) {
-        let Some(card) = view.get(hop.peer()).filter(|entry| entry.is_serving()).map(|entry| &entry.card)
+    /// Marks a peer that says no to a hop although its advert, which comes with the answer, says yes.
+    pub(super) fn check_refusal(&self, now: Time, membership: &mut Membership, hop: &Hop, reason: Refusal) {
+        let Some(advert) =
+            membership.get(hop.peer()).filter(|entry| entry.is_serving()).map(|entry| &entry.advert)
         else {
             return;
         };
-        let has_room =
-            card.span.covers(hop.span) && card.has_room(card.free_positions, &self.need(hop.span, hop.claim));
+        let has_room = advert.span.covers(hop.span)
+            && advert.has_room(advert.free_positions, &self.need(hop.span, hop.claim));
         if has_room && !hop.claim.is_standby() && matches!(reason, Refusal::Full | Refusal::NotHeld) {
-            view.record.mark(now, hop.peer(), view.record.drag_ms(hop.peer()) + FALSE_ROOM_MS, false);
+            membership.record.mark(
+                now,
+                hop.peer(),
+                membership.record.drag_ms(hop.peer()) + FALSE_ROOM_MS,
+                false,
+            );
         }
     }
 
@@ -138,8 +144,8 @@ impl Session {
             let Some(usual) = laps.get(laps.len() / 2).filter(|_| laps.len() >= LAPS as usize / 2) else {
                 continue;
             };
-            let [its, befores] = [hop, before].map(|hop| to_ms(shared.view.round_trip(hop.peer())));
-            let took = usual - (its - befores) / 2.0 - self.travel_ms(&shared.view, before, hop);
+            let [its, befores] = [hop, before].map(|hop| to_ms(shared.membership.round_trip(hop.peer())));
+            let took = usual - (its - befores) / 2.0 - self.travel_ms(&shared.membership, before, hop);
             let promised = hop.promised_ms(shared);
             if took > TOO_SLOW * promised + SLACK_MS {
                 verdicts.push((hop.peer(), hop.span, took - promised));
@@ -148,12 +154,14 @@ impl Session {
         for &(peer, span, drag_ms) in &verdicts {
             let is_most_of_the_wait = 2.0 * drag_ms * self.delivery.steps_per_s() > 1e3;
             // Where all holders are crowded, each is found slow in turn, and sessions would only swing between them.
-            let is_unmarked =
-                |card: &Card| card.contact.id != peer && shared.view.record.drag_ms(card.contact.id) == 0.0;
-            let others = shared.view.live().filter(|card| is_unmarked(card)).map(|card| card.span);
+            let is_unmarked = |advert: &Advert| {
+                advert.contact.id != peer && shared.membership.record.drag_ms(advert.contact.id) == 0.0
+            };
+            let others =
+                shared.membership.live().filter(|advert| is_unmarked(advert)).map(|advert| advert.span);
             let has_better = first_hole(span, others).is_none();
-            shared.view.record.mark(now, peer, drag_ms, is_most_of_the_wait && has_better);
-            self.moves.review_soon(now, &mut shared.dice);
+            shared.membership.record.mark(now, peer, drag_ms, is_most_of_the_wait && has_better);
+            self.moves.review_soon(now, &mut shared.rng);
         }
         !verdicts.is_empty()
     }
@@ -168,13 +176,13 @@ impl Session {
         };
         let is_behind = |hop: &&Hop| (is_stepping || !hop.is_filled) && progress(hop) < self.saved(0);
         let Some(hop) = self.chain().find(is_behind) else { return };
-        let (state, peer, cost) = ((hop.key.epoch, progress(hop)), hop.peer(), hop.card.cost);
+        let (state, peer, cost) = ((hop.key.epoch, progress(hop)), hop.peer(), hop.advert.cost);
         let lacks_input = hop.span.start > 0 && hop.received < self.saved(hop.span.start);
-        let batch = from_ms(f32::from(hop.card.span.len()) * cost.block_ms(LONGEST_BATCH));
+        let batch = from_ms(f32::from(hop.advert.span.len()) * cost.block_ms(LONGEST_BATCH));
         let since = self.stopwatch.holdup.filter(|&(was, _)| was == state).map_or(now, |(_, since)| since);
         (self.stopwatch.holdup, self.stopwatch.wants_all) = (Some((state, since)), is_stepping);
         if now - since >= batch + if is_stepping { STEP_PATIENCE } else { BULK_PATIENCE } {
-            shared.view.record.mark(now, peer, to_ms(now - self.delivery.waiting_since), true);
+            shared.membership.record.mark(now, peer, to_ms(now - self.delivery.waiting_since), true);
             self.stopwatch.holdup = Some((state, now));
         } else if lacks_input && is_stepping && now - since >= STEP_PATIENCE / 2 {
             let hop = self.hops.iter_mut().find(|hop| hop.key.epoch == state.0).expect("just found");
@@ -188,12 +196,12 @@ impl Session {
     }
 
     /// How long a step is on its way between them.
-    fn travel_ms(&self, view: &View, before: &Hop, hop: &Hop) -> f32 {
+    fn travel_ms(&self, membership: &Membership, before: &Hop, hop: &Hop) -> f32 {
         let closes_ring = hop.span.start == 0 && self.path == Path::Ring;
         if hop.inlet == Inlet::Client && !closes_ring {
-            to_ms(view.round_trip(before.peer()) + view.round_trip(hop.peer())) / 2.0
+            to_ms(membership.round_trip(before.peer()) + membership.round_trip(hop.peer())) / 2.0
         } else {
-            Place::round_trip_ms(before.card.place, hop.card.place) / 2.0
+            Coordinates::round_trip_ms(before.advert.coordinates, hop.advert.coordinates) / 2.0
         }
     }
 
@@ -204,9 +212,9 @@ impl Session {
 }
 
 impl Hop {
-    /// What its peer's card now says that a step takes.
+    /// What its peer's advert now says that a step takes.
     fn promised_ms(&self, shared: &Shared) -> f32 {
-        let card = shared.view.get(self.peer()).map_or(&self.card, |entry| &entry.card);
-        Price::promised_ms(card, self.span, shared.config.position_bytes)
+        let advert = shared.membership.get(self.peer()).map_or(&self.advert, |entry| &entry.advert);
+        Price::promised_ms(advert, self.span, shared.config.position_bytes)
     }
 }

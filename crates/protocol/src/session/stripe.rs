@@ -52,7 +52,7 @@ impl Session {
             return wanted.clamp(reached, saved);
         }
         let rows = self.confirmed().saturating_sub(reached) as f32;
-        let (mine, its) = (shared.config.link.up_mbit, SPARE_UPLINK * upstream.card.link.up_mbit);
+        let (mine, its) = (shared.config.link.up_mbit, SPARE_UPLINK * upstream.advert.link.up_mbit);
         // Chains line up, so many of the lost peer's other sessions may draw on the same uplink. That is only a
         // fear, and not worth a long upload.
         let crowded = its / (1.0 + f32::from(hop.herd) / 4.0);
@@ -82,7 +82,7 @@ impl Session {
         let is_clients_turn = hop.received < hop.feed.until;
         let (until, client_ms, source_ms) = match is_clients_turn {
             true if source_reached < end => return false,
-            true => (hop.feed.until, measured_ms(had), row_ms(source.card.link) / SPARE_UPLINK),
+            true => (hop.feed.until, measured_ms(had), row_ms(source.advert.link) / SPARE_UPLINK),
             false => (end, row_ms(shared.config.link), measured_ms(stream.from)),
         };
         let left = until.saturating_sub(hop.received) as f32;

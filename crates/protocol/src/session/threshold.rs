@@ -38,7 +38,7 @@ impl Session {
         let (is_new, waited) = (self.delivery.delivered == 0, now - self.delivery.waiting_since);
         // In a crowd it would go on to dial dozens, so it starts over once its client has caught up.
         let is_dear = is_new && !self.delivery.is_routed() && self.search.rebuffs > FREE_REBUFFS;
-        if self.threshold == Threshold::Crossed && is_dear && shared.view.strain.is_overwhelming() {
+        if self.threshold == Threshold::Crossed && is_dear && shared.membership.strain.is_overwhelming() {
             self.close_where(now, shared, |_| true);
             self.threshold = Threshold::Before(1);
         }
@@ -46,15 +46,16 @@ impl Session {
             && now >= self.search.next_look
         {
             // The harder a client brakes, the longer a newcomer must have waited to add to its load.
-            let is_braking = shared.view.strain.present_brake() > waited.div_duration_f32(REFUSED_AFTER);
-            let is_behind = is_new && (is_braking || shared.view.strain.is_behind());
+            let is_braking =
+                shared.membership.strain.present_brake() > waited.div_duration_f32(REFUSED_AFTER);
+            let is_behind = is_new && (is_braking || shared.membership.strain.is_behind());
             let (threshold, hold) = match is_behind {
                 false if looks == 1 => (Threshold::Crossed, Duration::ZERO),
                 false => (Threshold::Before(looks - 1), GOOD_LOOK_EVERY),
                 true if waited >= REFUSED_AFTER => (Threshold::Barred, Duration::ZERO),
                 true => {
                     let hold = waited.clamp(SHORTEST_HOLD, LONGEST_HOLD);
-                    (Threshold::Before(GOOD_LOOKS), hold.mul_f32(shared.dice.random_range(0.5..1.0)))
+                    (Threshold::Before(GOOD_LOOKS), hold.mul_f32(shared.rng.random_range(0.5..1.0)))
                 }
             };
             (self.threshold, self.search.next_look) = (threshold, now + hold);

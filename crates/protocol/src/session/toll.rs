@@ -2,8 +2,8 @@
 
 use super::Session;
 use super::choice::Purpose;
+use crate::membership::Membership;
 use crate::route::Candidate;
-use crate::view::View;
 use crate::*;
 
 /// A long prompt is better spent on fast links.
@@ -44,7 +44,7 @@ impl Session {
     /// A standby would replace the `avoided` peers.
     pub(super) fn toll(
         &self,
-        view: &View,
+        membership: &Membership,
         config: &NodeConfig,
         need: Need,
         purpose: Purpose,
@@ -56,8 +56,8 @@ impl Session {
             Purpose::Repair | Purpose::Rescue => (self.search.herd, Some(1.0 / REPAIR_HORIZON)),
             Purpose::Improve => (0, Some(MOVE_TOLL / (max_tokens - self.delivery.delivered) as f32)),
             Purpose::Standby => {
-                let replaced = avoided.iter().filter_map(|&peer| view.get(peer));
-                (replaced.map(|entry| entry.card.hops).fold(0, u16::saturating_add), None)
+                let replaced = avoided.iter().filter_map(|&peer| membership.get(peer));
+                (replaced.map(|entry| entry.advert.hops).fold(0, u16::saturating_add), None)
             }
         };
         let row_weight = weight.map(|weight| weight * rows as f32);
@@ -76,18 +76,18 @@ impl Toll {
     /// The other sessions of a lost peer are choosing too. Each takes a random share of them to be `ahead` of it at
     /// each holder, and so they spread about as thinly as is worth while.
     pub fn charge(&self, candidate: &mut Candidate<'_>, ahead: f32) {
-        let card = candidate.card;
-        let (queue, row_ms) = (1.0 + self.herd * ahead, card.link.up_ms(self.position_bytes));
+        let advert = candidate.advert;
+        let (queue, row_ms) = (1.0 + self.herd * ahead, advert.link.up_ms(self.position_bytes));
         candidate.price.fixed += self.fixed_ms;
         if let Some(weight) = self.row_weight {
-            candidate.price.per_block += weight * queue * card.cost.position_ms;
+            candidate.price.per_block += weight * queue * advert.cost.position_ms;
             candidate.onward = weight * (queue + self.herd * RELAY_TOLL) * row_ms;
         } else {
-            let room = card.standby_room(card.free_positions, &self.need, self.position_bytes).max(0.1);
+            let room = advert.standby_room(advert.free_positions, &self.need, self.position_bytes).max(0.1);
             candidate.price.fixed += STANDBY_HOP_MS + STANDBY_CROWD_MS * queue / room;
-            candidate.price.per_block += STANDBY_TOLL * card.cost.position_ms * card.steps_per_s;
+            candidate.price.per_block += STANDBY_TOLL * advert.cost.position_ms * advert.steps_per_s;
             candidate.onward =
-                STANDBY_UPLINK_TOLL * self.need.positions as f32 * row_ms * (0.2 + card.uplink_share);
+                STANDBY_UPLINK_TOLL * self.need.positions as f32 * row_ms * (0.2 + advert.uplink_share);
         }
     }
 }

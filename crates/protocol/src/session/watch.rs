@@ -31,7 +31,7 @@ impl Session {
             self.next_renewal = now + RENEW_EVERY;
         }
         let mut next = self.next_renewal;
-        self.hops.iter_mut().for_each(|hop| hop.follow(&shared.view));
+        self.hops.iter_mut().for_each(|hop| hop.follow(&shared.membership));
         for index in 0..self.hops.len() {
             let hop = &self.hops[index];
             let (duty, every) = (self.duty(now, shared, hop), self.inquire_every(now, shared, hop));
@@ -59,7 +59,7 @@ impl Session {
         let hop = &mut self.hops[index];
         let asked = hop.asked.as_ref().filter(|asked| asked.serial == status.serial);
         let asked = asked.map(|asked| (asked.at, asked.fed, asked.confirmed));
-        shared.view.answered(now, hop.peer(), asked.map(|(at, ..)| at));
+        shared.membership.answered(now, hop.peer(), asked.map(|(at, ..)| at));
         (hop.answered, hop.took) = (Some(now), hop.owes_since.map_or(Duration::ZERO, |since| now - since));
         let mut is_news = !std::mem::replace(&mut hop.is_granted, true) | hop.cut.take().is_some();
         (hop.received, hop.was_lost, hop.owes_since) =
@@ -113,13 +113,13 @@ impl Session {
 
     /// A broken connection may be only that, so its hops get one more dial.
     pub fn on_lost(&mut self, now: Time, shared: &mut Shared, peer: NodeId) {
-        self.search.on_lost(now, &mut shared.view, peer);
+        self.search.on_lost(now, &mut shared.membership, peer);
         let on_peer = || self.hops.iter().filter(|hop| hop.peer() == peer);
         if on_peer().next().is_none() {
             return;
         }
         if on_peer().any(|hop| hop.was_lost || !hop.is_granted) {
-            self.search.on_silence(&mut shared.view, peer, on_peer().any(Hop::is_main));
+            self.search.on_silence(&mut shared.membership, peer, on_peer().any(Hop::is_main));
             self.hops.retain(|hop| hop.peer() != peer);
         }
         for index in 0..self.hops.len() {
@@ -139,12 +139,12 @@ impl Session {
             |hop: &Hop| hop.is_main() && hop.is_filled && hop.span.end == boundary && hop.peer() == feeder;
         let is_heeded = shared.config.strategy.races
             && self.false_alarms < MOST_FALSE_ALARMS
-            && !shared.view.strain.is_drowning()
-            && (!shared.view.strain.is_severe() || self.delivery.is_overdue(now))
+            && !shared.membership.strain.is_drowning()
+            && (!shared.membership.strain.is_severe() || self.delivery.is_overdue(now))
             && self.hops[witness].is_main();
         if let Some(index) = self.hops.iter().position(is_accused).filter(|_| is_heeded) {
             self.order(now, shared, index, self.duty(now, shared, &self.hops[index]));
-            self.search.on_suspicion(&shared.view, feeder);
+            self.search.on_suspicion(&shared.membership, feeder);
             self.hops[index].take_role(now, Role::Suspect);
             self.tend_by(now);
         }
@@ -177,11 +177,11 @@ impl Session {
                 // A new session has the whole swarm to choose from, so one dead peer is no reason to doubt it.
                 let is_serious =
                     hop.is_main() && (self.delivery.delivered > 0 || self.delivery.hops_given_up > 1);
-                self.search.on_silence(&mut shared.view, hop.peer(), is_serious);
+                self.search.on_silence(&mut shared.membership, hop.peer(), is_serious);
             }
             if races && hop.is_main() && hop.is_filled && (is_silent || is_late || hop.was_lost) {
                 if !is_silent {
-                    self.search.on_suspicion(&shared.view, hop.peer());
+                    self.search.on_suspicion(&shared.membership, hop.peer());
                 }
                 self.hops[index].take_role(now, Role::Suspect);
             } else if is_silent && hop.role != Role::Suspect {
@@ -200,27 +200,27 @@ impl Session {
         self.delivery.is_stalled()
             && hop.is_main()
             && !hop.is_granted
-            && waited + 2 * shared.view.strain.slack() >= self.patience(shared, hop)
-            && !self.search.has_offered(&shared.view, hop.peer())
-            && self.search.is_on_offer(&shared.view, hop.span, &self.shunned)
+            && waited + 2 * shared.membership.strain.slack() >= self.patience(shared, hop)
+            && !self.search.has_offered(&shared.membership, hop.peer())
+            && self.search.is_on_offer(&shared.membership, hop.span, &self.shunned)
     }
 
     /// The more peers seem silent, the likelier that it is the network which is slow.
     fn patience(&self, shared: &Shared, hop: &Hop) -> Duration {
-        shared.view.patience(hop.peer())
+        shared.membership.patience(hop.peer())
             * (1 + self.delivery.hops_given_up / self.chain().count().max(4) as u32).min(16)
             + hop.replay_lag()
     }
 
     /// Each false alarm makes the session slower to raise the next, which is the budget of races.
     fn suspicion(&self, shared: &Shared, hop: &Hop) -> Duration {
-        shared.view.round_trip(hop.peer()) * 6 / 5
-            + shared.view.strain.slack()
+        shared.membership.round_trip(hop.peer()) * 6 / 5
+            + shared.membership.strain.slack()
             + SUSPICION_SLACK * (1 << self.false_alarms.min(4))
     }
 
     fn inquire_every(&self, now: Time, shared: &Shared, hop: &Hop) -> Option<Duration> {
-        let strain = &shared.view.strain;
+        let strain = &shared.membership.strain;
         let slack = strain.slack();
         // These questions go by the clock, so the brake would not slow them.
         let is_spared =
@@ -264,7 +264,7 @@ impl Session {
             revocable: self.request.verified,
             cut: hop.cut,
         };
-        shared.outbox.send(now, &hop.card.contact, Message::Order(Box::new(order)));
+        shared.outbox.send(now, &hop.advert.contact, Message::Order(Box::new(order)));
         let hop = &mut self.hops[index];
         hop.asked = Some(Asked { serial, at: now, duty, fed: hop.feed.next, confirmed });
         hop.owes_since.get_or_insert(shared.outbox.free_at());

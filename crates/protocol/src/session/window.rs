@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 
-use crate::{Dice, Time};
+use crate::{Rng, Time};
 
 /// In tokens. It is moved on when half is used.
 pub(super) const WINDOW: u32 = 32;
@@ -35,17 +35,10 @@ impl Window {
     }
 
     /// The client has picked the token for `position`, as it does once a `rhythm`. True if the end has moved.
-    pub fn advance(
-        &mut self,
-        now: Time,
-        brake: f32,
-        dice: &mut Dice,
-        position: u32,
-        rhythm: Duration,
-    ) -> bool {
+    pub fn advance(&mut self, now: Time, brake: f32, rng: &mut Rng, position: u32, rhythm: Duration) -> bool {
         let before = self.end;
         if brake > 0.0 {
-            (self.end, self.shut_until) = (self.end.min(position), position + dice.random_range(SHUT_FOR));
+            (self.end, self.shut_until) = (self.end.min(position), position + rng.random_range(SHUT_FOR));
             self.rested = now + rhythm.mul_f32(brake * MOST_REST).min(LONGEST_REST);
         } else if position >= self.shut_until && position + WINDOW / 2 >= self.end {
             self.end = position + WINDOW;
@@ -62,14 +55,14 @@ mod tests {
 
     #[test]
     fn a_client_that_is_behind_rests_and_opens_the_window_again_once_it_has_caught_up() {
-        let (rhythm, dice) = (Duration::from_millis(500), &mut Dice::seed_from_u64(1));
+        let (rhythm, rng) = (Duration::from_millis(500), &mut Rng::seed_from_u64(1));
         let mut window = Window::new(10);
-        window.advance(Time::ZERO, 1.0, dice, 11, rhythm);
+        window.advance(Time::ZERO, 1.0, rng, 11, rhythm);
         assert_eq!(window.end, 11);
         assert!((rhythm / 2..rhythm).contains(&(window.rested - Time::ZERO)));
 
         let rested = window.rested;
-        let opened = (12..100).find(|&position| window.advance(rested, 0.0, dice, position, rhythm)).unwrap();
+        let opened = (12..100).find(|&position| window.advance(rested, 0.0, rng, position, rhythm)).unwrap();
         assert!(SHUT_FOR.contains(&(opened - 11)));
         assert_eq!((window.end, window.rested), (opened + WINDOW, rested));
     }

@@ -43,9 +43,9 @@ impl Session {
             let hop = &mut self.hops[index];
             // A replay into the chain comes from two senders at once, unless recovery is cold.
             let is_sole_sender = !hop.is_main() || shared.config.strategy.recovery == Recovery::Cold;
-            let idleness = if is_sole_sender { (1.0 + f32::from(hop.card.hops)).powi(-2) } else { 0.0 };
+            let idleness = if is_sole_sender { (1.0 + f32::from(hop.advert.hops)).powi(-2) } else { 0.0 };
             let share = urgency.downlink_share() + idleness * IDLE_DOWNLINK;
-            (hop.feed.urgency, hop.feed.mbit) = (urgency, share * hop.card.link.down_mbit);
+            (hop.feed.urgency, hop.feed.mbit) = (urgency, share * hop.advert.link.down_mbit);
             if hop.is_saved() && hop.copy.is_none() {
                 self.restart_copy(index);
             }
@@ -133,7 +133,7 @@ impl Session {
             return Some(self.delivery.window.rested);
         }
         // A client that wakes late has to leave its link enough to do until then.
-        let horizon = now + BULK_SLICE + shared.view.strain.lag();
+        let horizon = now + BULK_SLICE + shared.membership.strain.lag();
         let mut more: Option<Time> = None;
         // Standbys get only what room the chain leaves.
         for is_lazy in [false, true] {
@@ -141,7 +141,7 @@ impl Session {
             for hop in self.hops.iter_mut().filter(|hop| has_turn(&hop.feed)) {
                 let Some(tape) = self.tapes.get(&hop.span.start) else { continue };
                 let (room, position_bytes) = (shared.outbox.room(now, horizon), shared.config.position_bytes);
-                let is_clogged = shared.outbox.clogged.contains(&hop.card.contact.id);
+                let is_clogged = shared.outbox.clogged.contains(&hop.advert.contact.id);
                 let must_yield = is_lazy && more.is_some_and(|more| more <= shared.outbox.free_at());
                 let room = if is_clogged || must_yield { 0 } else { room };
                 if let Some(rows) =
@@ -149,7 +149,11 @@ impl Session {
                 {
                     let mut spent = if hop.span.start == 0 { Spent::default() } else { self.delivery.spent };
                     spent.link_ms += if hop.span.start == 0 { 0.0 } else { shared.outbox.wait_ms(now) };
-                    shared.outbox.send(now, &hop.card.contact, Message::Inputs { key: hop.key, rows, spent });
+                    shared.outbox.send(
+                        now,
+                        &hop.advert.contact,
+                        Message::Inputs { key: hop.key, rows, spent },
+                    );
                 }
                 if hop.feed.has_bulk(tape) && !is_clogged {
                     more = Some(more.map_or(hop.feed.rested, |more| more.min(hop.feed.rested)));
@@ -161,7 +165,7 @@ impl Session {
 
     /// The connection to `id` can take bulk again.
     pub fn on_cleared(&mut self, now: Time, id: NodeId) {
-        if self.hops.iter().any(|hop| hop.card.contact.id == id) {
+        if self.hops.iter().any(|hop| hop.advert.contact.id == id) {
             self.due = self.due.min(now);
         }
     }

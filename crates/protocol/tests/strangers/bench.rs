@@ -24,7 +24,7 @@ pub struct Bench {
     pub peer: Peer,
     pub now: Time,
     /// Everybody has an address of their own, unless this is set.
-    pub host: Option<Host>,
+    pub source: Option<SourceIp>,
     model: Arc<Model>,
     worker: Worker,
     sent: Vec<(NodeId, Message)>,
@@ -48,8 +48,8 @@ impl Bench {
         };
         let (peer, worker) = (Peer::new(Time::ZERO, config), Worker::new(model.clone()));
         let mut bench =
-            Bench { peer, now: Time::ZERO, host: None, model, worker, sent: Vec::new(), serial: 0 };
-        while bench.peer.card().state != PeerState::Serving || bench.peer.card().free_positions == 0 {
+            Bench { peer, now: Time::ZERO, source: None, model, worker, sent: Vec::new(), serial: 0 };
+        while bench.peer.advert().state != PeerState::Serving || bench.peer.advert().free_positions == 0 {
             bench.wait(1.0);
         }
         bench
@@ -57,7 +57,7 @@ impl Bench {
 
     /// Returns what the peer then sends, and to whom.
     pub fn say(&mut self, from: NodeId, message: Message) -> Vec<(NodeId, Message)> {
-        self.feed(Input::Message { from, host: self.host.unwrap_or(Host(from.short())), message })
+        self.feed(Input::Message { from, source: self.source.unwrap_or(SourceIp(from.short())), message })
     }
 
     pub fn feed(&mut self, input: Input) -> Vec<(NodeId, Message)> {
@@ -118,9 +118,9 @@ impl Bench {
 
     /// Gives the peer a message of that client's, and the client all that the peer then sends.
     pub fn answer(&mut self, client: &mut Client, now: Time, message: Message) {
-        let from = self.peer.card().contact.id;
+        let from = self.peer.advert().contact.id;
         for (_, message) in self.say(node(1), message) {
-            client.handle(now, Input::Message { from, host: Host(0), message });
+            client.handle(now, Input::Message { from, source: SourceIp(0), message });
         }
     }
 

@@ -1,4 +1,4 @@
-//! What a client makes of a card that its peer does not live up to.
+//! What a client makes of an advert that its peer does not live up to.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,9 +13,12 @@ const LIAR: NodeId = node(2);
 #[test]
 fn a_peer_that_advertises_room_and_refuses_it_is_soon_not_asked() {
     let mut bench = Bench::new();
-    let rosy =
-        Arc::new(Card { contact: contact(LIAR), cost: Cost::default(), ..Card::clone(bench.peer.card()) });
-    bench.say(LIAR, Message::Hello { stamp: 0, card: Some(rosy.clone()) });
+    let rosy = Arc::new(Advert {
+        contact: contact(LIAR),
+        cost: Cost::default(),
+        ..Advert::clone(bench.peer.advert())
+    });
+    bench.say(LIAR, Message::Ping { stamp: 0, advert: Some(rosy.clone()) });
     let (mut client, mut asked) = (bench.client(), 0);
     for nth in 0..20 {
         let now = Time::ZERO + Duration::from_millis(nth);
@@ -28,7 +31,7 @@ fn a_peer_that_advertises_room_and_refuses_it_is_soon_not_asked() {
                         LIAR,
                         vec![(
                             node(1),
-                            Message::Refused { key: order.key, reason: Refusal::Full, card: rosy.clone() },
+                            Message::Refused { key: order.key, reason: Refusal::Full, advert: rosy.clone() },
                         )],
                     )
                 }
@@ -36,7 +39,7 @@ fn a_peer_that_advertises_room_and_refuses_it_is_soon_not_asked() {
                 _ => continue,
             };
             for (_, message) in answers {
-                client.handle(now, Input::Message { from, host: Host(0), message });
+                client.handle(now, Input::Message { from, source: SourceIp(0), message });
             }
         }
         client.cancel(now, session);
@@ -61,7 +64,7 @@ fn a_status_beyond_the_end_of_the_session_grants_nothing() {
                 if let Message::Status(status) = &mut message {
                     change(status);
                 }
-                client.handle(Time::ZERO, Input::Message { from: PEER, host: Host(0), message });
+                client.handle(Time::ZERO, Input::Message { from: PEER, source: SourceIp(0), message });
             }
         }
         false
@@ -85,7 +88,7 @@ fn each_holder_that_a_stalled_client_hears_of_costs_it_one_call() {
             }
             Output::Send { message, .. } => {
                 for (_, message) in bench.say(node(1), message) {
-                    client.handle(now, Input::Message { from: PEER, host: Host(0), message });
+                    client.handle(now, Input::Message { from: PEER, source: SourceIp(0), message });
                 }
             }
             _ => {}
@@ -98,9 +101,12 @@ fn each_holder_that_a_stalled_client_hears_of_costs_it_one_call() {
 
     let mut calls = 0;
     for id in (10..50).map(node) {
-        let card = Bench::of(id).peer.card().clone();
-        let news = News { card, age_s: 0, silent: false };
-        client.handle(now, Input::Message { from: LIAR, host: Host(0), message: Message::News(vec![news]) });
+        let advert = Bench::of(id).peer.advert().clone();
+        let news = GossipEntry { advert, age_s: 0, silent: false };
+        client.handle(
+            now,
+            Input::Message { from: LIAR, source: SourceIp(0), message: Message::Gossip(vec![news]) },
+        );
         let outputs = std::iter::from_fn(|| client.poll_output());
         calls += outputs.filter(|output| matches!(output, Output::Send { to, message: Message::Seek { .. }, .. } if *to != PEER)).count();
     }

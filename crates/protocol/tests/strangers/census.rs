@@ -6,22 +6,22 @@ use relay_protocol::*;
 use crate::bench::{Bench, PEER, contact, node, node_config};
 
 #[test]
-fn a_card_that_only_the_dht_has_is_listed_if_its_peer_answers() {
+fn an_advert_that_only_the_dht_has_is_listed_if_its_peer_answers() {
     let mut peers = [PEER, node(1)].map(Bench::of);
-    let shelved = [&peers[1], &Bench::of(node(2))].map(|bench| bench.peer.card().clone());
+    let shelved = [&peers[1], &Bench::of(node(2))].map(|bench| bench.peer.advert().clone());
     let model = Model::open(&ModelSpec::Hashed(8)).unwrap();
     let (mut client, mut now) = (Client::new(node_config(&model, node(9), vec![contact(PEER)])), Time::ZERO);
     client.survey(now);
     while client.surveying() {
         match client.poll_output() {
             Some(Output::Send { to, message, .. }) => {
-                let peer = peers.iter_mut().find(|bench| bench.peer.card().contact.id == to);
+                let peer = peers.iter_mut().find(|bench| bench.peer.advert().contact.id == to);
                 for (_, message) in peer.map_or(Vec::new(), |bench| bench.say(node(9), message)) {
-                    client.handle(now, Input::Message { from: to, host: Host(0), message });
+                    client.handle(now, Input::Message { from: to, source: SourceIp(0), message });
                 }
             }
-            Some(Output::Lookup(shelf)) => {
-                client.handle(now, Input::Found { shelf, cards: Some(shelved.to_vec()) })
+            Some(Output::Lookup(dht_key)) => {
+                client.handle(now, Input::Found { dht_key, adverts: Some(shelved.to_vec()) })
             }
             Some(_) => {}
             None => {
@@ -30,7 +30,7 @@ fn a_card_that_only_the_dht_has_is_listed_if_its_peer_answers() {
             }
         }
     }
-    let mut listed: Vec<_> = client.view().map(|card| card.contact.id).collect();
+    let mut listed: Vec<_> = client.adverts().map(|advert| advert.contact.id).collect();
     listed.sort();
     assert_eq!(listed, [PEER, node(1)]);
 }

@@ -21,7 +21,7 @@ fn choosing_the_guest(relayed_percent: u8) -> usize {
         Address("through a host".into()),
         Circuit { round_trip_ms: 60, relayed_percent },
     );
-    direct.say(node(1), Message::Hello { stamp: 0, card: Some(guest.peer.card().clone()) });
+    direct.say(node(1), Message::Ping { stamp: 0, advert: Some(guest.peer.advert().clone()) });
 
     let model = Model::open(&ModelSpec::Hashed(8)).unwrap();
     let first_choice = |id| {
@@ -35,7 +35,7 @@ fn choosing_the_guest(relayed_percent: u8) -> usize {
                 Output::Send { to, message, .. } => {
                     let bench = if to == PEER { &mut direct } else { &mut guest };
                     for (_, message) in bench.say(id, message).into_iter().filter(|sent| sent.0 == id) {
-                        client.handle(Time::ZERO, Input::Message { from: to, host: Host(0), message });
+                        client.handle(Time::ZERO, Input::Message { from: to, source: SourceIp(0), message });
                     }
                 }
                 _ => {}

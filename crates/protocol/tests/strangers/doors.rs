@@ -77,7 +77,7 @@ fn rows_go_to_another_peer_only_while_it_wants_them() {
         rows_to(NAMED, &sent.concat())
     };
     let door =
-        |from, is_open| Input::Message { from, host: Host(1), message: Message::Door { key, is_open } };
+        |from, is_open| Input::Message { from, source: SourceIp(1), message: Message::Door { key, is_open } };
 
     assert_eq!(rows_after(Input::Timeout), 0);
     assert_eq!(rows_after(door(CLIENT, true)), 0, "only the receiver can agree");

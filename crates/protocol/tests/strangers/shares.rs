@@ -19,7 +19,7 @@ impl Bench {
     }
 
     fn answers_survey(&mut self, from: NodeId) -> bool {
-        self.say(from, Message::Survey(Scope::Cell { since: 0 })).iter().any(|(to, _)| *to == from)
+        self.say(from, Message::Sync(Scope::Shard { since: 0 })).iter().any(|(to, _)| *to == from)
     }
 }
 
@@ -33,7 +33,7 @@ fn room_that_is_used_is_kept_and_room_that_is_hoarded_is_not() {
             bench.wait(5.0);
             bench.give(GREEDY, &order).expect("a hop that is in nobody's way stays");
         }
-        assert_eq!(bench.peer.card().free_positions, if is_kept { 0 } else { CACHE });
+        assert_eq!(bench.peer.advert().free_positions, if is_kept { 0 } else { CACHE });
         assert_eq!(bench.has_room_for(MODEST), !is_kept);
     }
 }
@@ -87,10 +87,10 @@ fn new_identities_at_one_address_soon_hoard_nothing() {
     let mut bench = Bench::new();
     let mut kept_out = 0;
     for alias in 100..300 {
-        bench.host = Some(Host(1));
+        bench.source = Some(SourceIp(1));
         let order = bench.open(node(alias), CACHE, Claim::Repair, 0).unwrap();
         bench.wait(1.0);
-        bench.host = None;
+        bench.source = None;
         kept_out += u32::from(!bench.has_room_for(MODEST));
         bench.say(node(alias), Message::Close(order.key));
     }
@@ -104,12 +104,12 @@ fn the_biggest_holder_makes_way_as_its_sessions_end_but_only_if_another_wants_in
         let mut bench = Bench::new();
         let (mut held, mut opened) = (Vec::new(), 0);
         let mut fill = |bench: &mut Bench, held: &mut Vec<(NodeId, HopKey)>| {
-            bench.host = Some(Host(1));
+            bench.source = Some(SourceIp(1));
             while let Some(order) = bench.open(node(100 + opened % aliases), 500, Claim::New, 100) {
                 held.push((node(100 + opened % aliases), order.key));
                 opened += 1;
             }
-            bench.host = None;
+            bench.source = None;
         };
         let mut renew = |bench: &mut Bench, held: &mut Vec<(NodeId, HopKey)>| {
             held.pop().map(|(client, key)| bench.say(client, Message::Close(key)));
@@ -148,7 +148,7 @@ fn a_claim_of_many_steps_does_not_price_a_peer_out() {
     order.need.steps_per_s = 9000.0;
     bench.give(GREEDY, &order).unwrap();
     bench.wait(1.0);
-    assert!(bench.peer.card().steps_per_s <= 10.0);
+    assert!(bench.peer.advert().steps_per_s <= 10.0);
 }
 
 #[test]
@@ -215,19 +215,19 @@ fn a_flood_of_surveys_takes_a_tenth_of_the_uplink_and_from_one_address_under_hal
     for (aliases, most) in [(1, 0.15), (60_000, 0.5)] {
         let mut bench = Bench::new();
         for other in 1000..1100 {
-            let card = Bench::of(node(other)).peer.card().clone();
-            bench.say(node(other), Message::Hello { stamp: 0, card: Some(card) });
+            let advert = Bench::of(node(other)).peer.advert().clone();
+            bench.say(node(other), Message::Ping { stamp: 0, advert: Some(advert) });
         }
         let (mut bytes, mut alias) = (0, 0);
         for tenth in 0..400 {
-            bench.host = Some(Host(1));
+            bench.source = Some(SourceIp(1));
             for _ in 0..100 {
                 alias = (alias + 1) % aliases;
-                let answers = bench.say(node(2000 + alias), Message::Survey(Scope::Cell { since: 0 }));
+                let answers = bench.say(node(2000 + alias), Message::Sync(Scope::Shard { since: 0 }));
                 let answered: u32 = answers.iter().map(|(_, answer)| answer.charged_bytes(0)).sum();
                 bytes += if tenth < 200 { 0 } else { answered };
             }
-            bench.host = None;
+            bench.source = None;
             assert!(tenth % 50 > 0 || bench.answers_survey(MODEST));
             bench.wait(0.1);
         }

@@ -175,16 +175,19 @@ fn a_late_client_does_not_wait_out_a_silent_stranger_when_another_has_offered_ro
                 }
             }
             Some(Output::Send { to, message, .. }) => {
-                let bench = benches.iter_mut().find(|bench| bench.peer.card().contact.id == to).unwrap();
+                let bench = benches.iter_mut().find(|bench| bench.peer.advert().contact.id == to).unwrap();
                 bench.answer(&mut client, now, without_ring(message));
             }
             Some(Output::Work(Work::Sample { session, position, .. })) => {
                 if position == 50 {
                     silent.push((PEER, now));
-                    let news =
-                        |bench: &Bench| News { card: bench.peer.card().clone(), age_s: 0, silent: false };
-                    let message = Message::News(benches[1..].iter().map(news).collect());
-                    inputs.push(Input::Message { from: PEER, host: Host(0), message });
+                    let news = |bench: &Bench| GossipEntry {
+                        advert: bench.peer.advert().clone(),
+                        age_s: 0,
+                        silent: false,
+                    };
+                    let message = Message::Gossip(benches[1..].iter().map(news).collect());
+                    inputs.push(Input::Message { from: PEER, source: SourceIp(0), message });
                 }
                 inputs.push(Input::Computed(Computed::Sampled { session, position, token: 1 }));
             }

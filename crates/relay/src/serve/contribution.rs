@@ -30,17 +30,17 @@ impl Contribution {
 
     /// Tells of `report` if it is time to. A peer that is still joining or loading has nothing to tell.
     pub fn update(&mut self, report: Report) -> io::Result<()> {
-        let has_begun = report.card.state != PeerState::Loading;
+        let has_begun = report.advert.state != PeerState::Loading;
         self.note(report);
         if has_begun && self.told.elapsed() >= self.every { self.tell() } else { Ok(()) }
     }
 
     pub fn tell(&mut self) -> io::Result<()> {
-        let Some(Report { card, tally, given_bytes, .. }) = &self.latest else { return Ok(()) };
+        let Some(Report { advert, tally, given_bytes, .. }) = &self.latest else { return Ok(()) };
         self.told = Instant::now();
-        let now = match card.span {
+        let now = match advert.span {
             span if span.is_empty() => String::new(),
-            span => format!("blocks {span}, {} sessions now; ", card.hops),
+            span => format!("blocks {span}, {} sessions now; ", advert.hops),
         };
         self.output.note(format_args!(
             "{now}in {}, passed a token through a block {} times and shared {} of weights",
@@ -49,8 +49,8 @@ impl Contribution {
             ByteSize(*given_bytes).display().si(),
         ));
         self.output.event(&Event::Contribution {
-            blocks: ends(card.span),
-            hops: card.hops,
+            blocks: ends(advert.span),
+            hops: advert.hops,
             block_positions: tally.block_positions,
             given_bytes: *given_bytes,
         })

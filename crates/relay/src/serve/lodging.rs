@@ -3,7 +3,7 @@
 use std::io;
 
 use relay_net::{circuit_host, peer_name};
-use relay_protocol::{Card, NodeId};
+use relay_protocol::{Advert, NodeId};
 
 use crate::output::{Event, Output, short_name};
 
@@ -13,8 +13,8 @@ pub struct Lodging {
 }
 
 impl Lodging {
-    pub fn update(&mut self, card: &Card, output: Output) -> io::Result<()> {
-        let Some(host) = circuit_host(&card.contact.address).map(|host| host.0.id) else { return Ok(()) };
+    pub fn update(&mut self, advert: &Advert, output: Output) -> io::Result<()> {
+        let Some(host) = circuit_host(&advert.contact.address).map(|host| host.0.id) else { return Ok(()) };
         match self.host.replace(host) {
             Some(old) if old == host => return Ok(()),
             Some(_) => output.note(format_args!("now reached through {}", short_name(host))),

@@ -125,7 +125,7 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
             _ = reviews.tick() => {
                 let Some(report) = peer.monitor().report().await else { continue };
                 acquaintances.update(&report.acquaintances);
-                lodging.update(&report.card, output)?;
+                lodging.update(&report.advert, output)?;
                 contribution.update(report)?;
             }
             () = signals.next() => {

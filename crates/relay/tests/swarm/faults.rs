@@ -225,7 +225,7 @@ fn a_frozen_client_loses_its_room_when_its_lease_ends_and_goes_on_after_waking()
 }
 
 #[test]
-fn dead_and_frozen_peers_behind_stale_cards_do_not_keep_a_new_session_out() {
+fn dead_and_frozen_peers_behind_stale_adverts_do_not_keep_a_new_session_out() {
     let mut swarm = Swarm::new();
     let peers = swarm.pinned(&["0..8", "0..8", "0..8", "0..8", "0..4", "4..8"]);
     for (peer, signal) in peers.iter().zip([Signal::SIGKILL, Signal::SIGSTOP].repeat(2)) {

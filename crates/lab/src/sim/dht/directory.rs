@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use relay_net::settings::{BUCKET, REPLICAS};
-use relay_protocol::Shelf;
+use relay_protocol::DhtKey;
 
 use crate::link::Nanos;
 use crate::sim::identity::Identity;
@@ -17,53 +17,55 @@ pub(in crate::sim) struct Directory {
     /// The running peers that have found the swarm, by their place among the keys.
     members: Vec<(u64, Identity)>,
     /// Those that have been written to.
-    pub shelves: BTreeSet<Shelf>,
+    pub dht_keys: BTreeSet<DhtKey>,
 }
 
 impl Directory {
     pub fn new(key: Key, lag: Nanos) -> Directory {
-        Directory { key, lag, members: Vec::new(), shelves: BTreeSet::new() }
+        Directory { key, lag, members: Vec::new(), dht_keys: BTreeSet::new() }
     }
 
-    /// Adds a peer, and returns the shelves of which that makes it a replica.
-    pub fn add(&mut self, peer: Identity) -> Vec<(Shelf, Node)> {
+    /// Adds a peer, and returns the DHT keys of which that makes it a replica.
+    pub fn add(&mut self, peer: Identity) -> Vec<(DhtKey, Node)> {
         let place = self.key.child("node", peer.node.0.into()).child("disk", peer.disk.into()).0;
         self.members.insert(self.members.partition_point(|&(other, _)| other < place), (place, peer));
-        self.kept_at(place).map(|shelf| (shelf, peer.node)).collect()
+        self.kept_at(place).map(|dht_key| (dht_key, peer.node)).collect()
     }
 
     /// Removes a peer, and returns who becomes a replica of what in its place.
-    pub fn remove(&mut self, node: Node) -> Vec<(Shelf, Node)> {
+    pub fn remove(&mut self, node: Node) -> Vec<(DhtKey, Node)> {
         let Some(index) = self.members.iter().position(|(_, peer)| peer.node == node) else { return vec![] };
-        let heir = |shelf| Some((shelf, self.nth_nearest(self.place_of(shelf), REPLICAS.get())?.1.node));
+        let heir =
+            |dht_key| Some((dht_key, self.nth_nearest(self.place_of(dht_key), REPLICAS.get())?.1.node));
         let promoted = self.kept_at(self.members[index].0).filter_map(heir).collect();
         self.members.remove(index);
         promoted
     }
 
-    /// How many steps a walk takes before it knows a shelf's replicas.
+    /// How many steps a walk takes before it knows a DHT key's replicas.
     pub(super) fn walk_length(&self) -> u32 {
         (libm::log(self.members.len() as f64) / libm::log(BUCKET.get() as f64) - 0.5) as u32
     }
 
     /// Whom `asker` knows, best first, with so many steps to go. With none to go, the replicas lead.
-    pub fn known(&self, asker: Node, shelf: Shelf, steps: u32) -> impl Iterator<Item = Identity> {
+    pub fn known(&self, asker: Node, dht_key: DhtKey, steps: u32) -> impl Iterator<Item = Identity> {
         // Each step lands somewhere in a narrower neighbourhood of the key, the same for one asker each time.
         let neighbourhood = (REPLICAS.get() * BUCKET.get().pow(steps)).min(self.members.len());
         let lot = self.key.child("walk", asker.0.into()).0 as usize;
-        let (first, place) = (lot % (neighbourhood.saturating_sub(REPLICAS.get()) + 1), self.place_of(shelf));
+        let (first, place) =
+            (lot % (neighbourhood.saturating_sub(REPLICAS.get()) + 1), self.place_of(dht_key));
         let ranks = (first..self.members.len()).chain(0..first);
         ranks.filter_map(move |rank| Some(self.nth_nearest(place, rank)?.1))
     }
 
-    fn place_of(&self, shelf: Shelf) -> u64 {
-        self.key.child(&shelf.to_string(), 0).0
+    fn place_of(&self, dht_key: DhtKey) -> u64 {
+        self.key.child(&dht_key.to_string(), 0).0
     }
 
-    /// The shelves of which the member at `place` is a replica.
-    fn kept_at(&self, place: u64) -> impl Iterator<Item = Shelf> {
-        self.shelves.iter().copied().filter(move |&shelf| {
-            let key = self.place_of(shelf);
+    /// The DHT keys of which the member at `place` is a replica.
+    fn kept_at(&self, place: u64) -> impl Iterator<Item = DhtKey> {
+        self.dht_keys.iter().copied().filter(move |&dht_key| {
+            let key = self.place_of(dht_key);
             self.nth_nearest(key, REPLICAS.get() - 1).is_none_or(|(last, _)| place ^ key <= last ^ key)
         })
     }

@@ -1,5 +1,5 @@
 //! A stand-in for Kademlia. It leaves out the routing tables, and keeps what they cost: a query is waves of
-//! packets over the simulated links, ending at the nodes nearest the key, which alone store the cards.
+//! packets over the simulated links, ending at the nodes nearest the key, which alone store the adverts.
 //! The figures follow the settings of the real one, in `relay_net`.
 
 mod directory;
@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use relay_net::settings::{ANSWERS, GRACE, MOST_SENT, PARALLELISM, REPLICAS};
-use relay_protocol::{Card, Shelf};
+use relay_protocol::{Advert, DhtKey};
 use rustc_hash::FxHashMap;
 
 pub(super) use self::directory::Directory;
@@ -28,14 +28,14 @@ const QUESTION_BYTES: u32 = 80;
 /// The nearer nodes that every reply names.
 const REFERRAL_BYTES: u32 = 500;
 /// With its key and signature.
-const CARD_BYTES: u32 = 180;
+const ADVERT_BYTES: u32 = 180;
 
 /// One node's part in the DHT.
 pub(super) struct Dht {
     node: Node,
     /// It has had an answer, and so no longer depends on the bootstrap nodes.
     joined: bool,
-    pub stores: FxHashMap<Shelf, Store>,
+    pub stores: FxHashMap<DhtKey, Store>,
     /// By the wave that each waits on.
     queries: FxHashMap<Wave, Query>,
     waves_sent: u32,
@@ -47,24 +47,24 @@ pub(super) struct Dht {
 pub(super) struct Wave(u32);
 
 pub(super) enum Packet {
-    /// Asks for a shelf's cards, or only for nearer nodes.
-    Ask(Wave, Option<Shelf>),
+    /// Asks for a DHT key's adverts, or only for nearer nodes.
+    Ask(Wave, Option<DhtKey>),
     Answer(Wave, Option<Listing>),
-    Store(Shelf, Arc<Card>),
+    Store(DhtKey, Arc<Advert>),
 }
 
 /// What the driver must do for the DHT.
 pub(super) enum Errand {
     Send { to: Identity, bytes: u32, packet: Packet },
     Remind { at: Nanos, wave: Wave },
-    Found { shelf: Shelf, cards: Option<Vec<Arc<Card>>> },
+    Found { dht_key: DhtKey, adverts: Option<Vec<Arc<Advert>>> },
     Joined,
 }
 
 struct Query {
-    shelf: Shelf,
+    dht_key: DhtKey,
     /// What to store at the end. Without it, this is a lookup.
-    card: Option<Arc<Card>>,
+    advert: Option<Arc<Advert>>,
     /// How many waves come before the one to the replicas. None, while it asks the bootstrap nodes.
     steps_left: Option<u32>,
     /// Whether a wave has gone unanswered, after which it passes over those that it cannot reach.
@@ -87,25 +87,26 @@ impl Dht {
         }
     }
 
-    /// Looks a shelf up, or files `card` on it.
-    pub fn query(&mut self, ground: &Ground, now: Nanos, shelf: Shelf, card: Option<Arc<Card>>) {
+    /// Looks a DHT key up, or files `advert` on it.
+    pub fn query(&mut self, ground: &Ground, now: Nanos, dht_key: DhtKey, advert: Option<Arc<Advert>>) {
         let steps_left = self.joined.then(|| ground.directory.walk_length());
         self.send_wave(
             ground,
             now,
-            Query { shelf, card, steps_left, wary: false, awaited: 0, answers: vec![] },
+            Query { dht_key, advert, steps_left, wary: false, awaited: 0, answers: vec![] },
         );
     }
 
     pub fn receive(&mut self, ground: &Ground, now: Nanos, from: Identity, packet: Packet) {
         match packet {
-            Packet::Store(shelf, card) => {
-                self.stores.entry(shelf).or_default().write(now, now + ground.directory.lag, card);
+            Packet::Store(dht_key, advert) => {
+                self.stores.entry(dht_key).or_default().write(now, now + ground.directory.lag, advert);
             }
-            Packet::Ask(wave, shelf) => {
-                let listing = shelf.map(|shelf| self.stores.entry(shelf).or_default().read(now));
-                let cards = listing.as_ref().map_or(0, |listing| listing.len().min(MOST_SENT) as u32);
-                let (bytes, packet) = (REFERRAL_BYTES + cards * CARD_BYTES, Packet::Answer(wave, listing));
+            Packet::Ask(wave, dht_key) => {
+                let listing = dht_key.map(|dht_key| self.stores.entry(dht_key).or_default().read(now));
+                let adverts = listing.as_ref().map_or(0, |listing| listing.len().min(MOST_SENT) as u32);
+                let (bytes, packet) =
+                    (REFERRAL_BYTES + adverts * ADVERT_BYTES, Packet::Answer(wave, listing));
                 self.errands.push_back(Errand::Send { to: from, bytes, packet });
             }
             Packet::Answer(wave, listing) => self.on_answer(ground, now, wave, listing),
@@ -140,10 +141,10 @@ impl Dht {
     }
 
     fn send_wave(&mut self, ground: &Ground, now: Nanos, query: Query) {
-        let (shelf, last) = (query.shelf, query.steps_left == Some(0));
-        if let Some(card) = query.card.as_ref().filter(|_| last) {
+        let (dht_key, last) = (query.dht_key, query.steps_left == Some(0));
+        if let Some(advert) = query.advert.as_ref().filter(|_| last) {
             for to in self.targets(ground, &query, REPLICAS.get()) {
-                let (bytes, packet) = (QUESTION_BYTES + CARD_BYTES, Packet::Store(shelf, card.clone()));
+                let (bytes, packet) = (QUESTION_BYTES + ADVERT_BYTES, Packet::Store(dht_key, advert.clone()));
                 self.errands.push_back(Errand::Send { to, bytes, packet });
             }
             return;
@@ -152,7 +153,7 @@ impl Dht {
         let (wave, targets) = (Wave(self.waves_sent), self.targets(ground, &query, PARALLELISM.get()));
         self.queries.insert(wave, Query { awaited: targets.len().min(ANSWERS.into()), ..query });
         for to in targets {
-            let packet = Packet::Ask(wave, last.then_some(shelf));
+            let packet = Packet::Ask(wave, last.then_some(dht_key));
             self.errands.push_back(Errand::Send { to, bytes: QUESTION_BYTES, packet });
         }
         self.errands.push_back(Errand::Remind { at: now + PATIENCE, wave });
@@ -162,7 +163,7 @@ impl Dht {
         let Some(steps) = query.steps_left else {
             return (0..BOOTSTRAP_NODES).map(|nth| Identity { node: Node(nth), disk: 0 }).collect();
         };
-        let known = ground.directory.known(self.node, query.shelf, steps);
+        let known = ground.directory.known(self.node, query.dht_key, steps);
         known
             .filter(|peer| !query.wary || ground.terrain.connects(self.node, peer.node))
             .take(count)
@@ -170,18 +171,18 @@ impl Dht {
     }
 
     fn finish(&mut self, ground: &Ground, now: Nanos, query: Query) {
-        if query.card.is_some() {
+        if query.advert.is_some() {
             return;
         }
-        let mut cards = Vec::new();
+        let mut adverts = Vec::new();
         for (nth, listing) in (0..).zip(&query.answers) {
             let lot = ground.directory.key.child("sample", now).child("answer", nth).0 as usize;
             let (before, after) = listing.split_at(lot % (listing.len() + 1));
-            cards.extend(after.iter().chain(before).take(MOST_SENT));
+            adverts.extend(after.iter().chain(before).take(MOST_SENT));
         }
-        cards.sort_by_key(|card| (card.contact.id, Reverse(card.version)));
-        cards.dedup_by_key(|card| card.contact.id);
-        let cards = (!query.answers.is_empty()).then(|| cards.into_iter().cloned().collect());
-        self.errands.push_back(Errand::Found { shelf: query.shelf, cards });
+        adverts.sort_by_key(|advert| (advert.contact.id, Reverse(advert.version)));
+        adverts.dedup_by_key(|advert| advert.contact.id);
+        let adverts = (!query.answers.is_empty()).then(|| adverts.into_iter().cloned().collect());
+        self.errands.push_back(Errand::Found { dht_key: query.dht_key, adverts });
     }
 }

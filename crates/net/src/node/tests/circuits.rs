@@ -7,14 +7,14 @@ impl Theatre {
     /// Its first node takes guests.
     async fn with_host() -> Theatre {
         let mut theatre = Theatre::of(1, Duration::ZERO).await;
-        let socket = theatre.cards[0].contact.address.0.parse().unwrap();
+        let socket = theatre.adverts[0].contact.address.0.parse().unwrap();
         start_hosting(&mut theatre.node(0).swarm, socket, 64);
         theatre
     }
 
     async fn add_guest(&mut self) -> usize {
         let guest = self.add_as(Standing::Guest(Guest::new())).await;
-        self.cards[guest].contact.address =
+        self.adverts[guest].contact.address =
             self.until(|theatre, _| theatre.node(guest).reach.guest()?.news()).await.0;
         guest
     }

@@ -9,9 +9,9 @@ impl Theatre {
         theatre.add_as(Standing::Client { has_port: false }).await;
         theatre.send(1, 0, 1);
         assert_eq!(theatre.receive(0).await, 1);
-        let (to, message) = (theatre.id(1), Message::Referred { depth: 1, news: Vec::new() });
+        let (to, message) = (theatre.id(1), Message::Redirect { depth: 1, entries: Vec::new() });
         theatre.node(0).machine.outputs.push_back(Output::Send { to, address: None, message });
-        assert!(matches!(theatre.input(1).await, Input::Message { message: Message::Referred { .. }, .. }));
+        assert!(matches!(theatre.input(1).await, Input::Message { message: Message::Redirect { .. }, .. }));
         theatre
     }
 

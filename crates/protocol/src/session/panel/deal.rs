@@ -46,7 +46,7 @@ impl Panel {
         }
         let mut holders: Vec<_> =
             self.holders(shared).filter(|(peer, _)| !self.liars.contains_key(peer)).collect();
-        holders.shuffle(&mut shared.dice);
+        holders.shuffle(&mut shared.rng);
         let deal = |count, sides: &_| deal(holders.clone(), sides, self.lead().blocks, count);
         let deal = |count| deal(count, &self.sides).or_else(|| deal(count, &FxHashMap::default()));
         // With too few for a third strand, two new ones may still do without the liar, or find it reformed.
@@ -104,9 +104,10 @@ impl Panel {
     }
 
     fn holders(&self, shared: &Shared) -> impl Iterator<Item = (NodeId, Span)> {
-        let cards = shared.view.entries().filter(|entry| entry.is_serving()).map(|entry| &entry.card);
-        let large_enough = cards.filter(|card| card.cache_positions >= self.lead().request.positions());
-        large_enough.map(|card| (card.contact.id, card.span))
+        let adverts =
+            shared.membership.entries().filter(|entry| entry.is_serving()).map(|entry| &entry.advert);
+        let large_enough = adverts.filter(|advert| advert.cache_positions >= self.lead().request.positions());
+        large_enough.map(|advert| (advert.contact.id, advert.span))
     }
 }
 

@@ -107,20 +107,23 @@ impl Exam {
                 .get(&hop.peer())
                 .is_none_or(|sheet| !sheet.is_in && now - sheet.asked >= 2 * LOOK_EVERY)
             {
-                self.hand_out(now, shared, &hop.card);
+                self.hand_out(now, shared, &hop.advert);
             }
         }
         if now >= self.next_look {
             self.next_look = now + LOOK_EVERY;
             for block in 0..self.blocks.len() as u16 {
                 if self.wants_opinion(now, block) {
-                    let is_fit = |card: &&Card| {
-                        card.span.contains(block) && !self.sheets.contains_key(&card.contact.id)
+                    let is_fit = |advert: &&Advert| {
+                        advert.span.contains(block) && !self.sheets.contains_key(&advert.contact.id)
                     };
-                    let serving =
-                        shared.view.entries().filter(|entry| entry.is_serving()).map(|entry| &*entry.card);
-                    if let Some(card) = serving.filter(is_fit).choose(&mut shared.dice).cloned() {
-                        self.hand_out(now, shared, &card);
+                    let serving = shared
+                        .membership
+                        .entries()
+                        .filter(|entry| entry.is_serving())
+                        .map(|entry| &*entry.advert);
+                    if let Some(advert) = serving.filter(is_fit).choose(&mut shared.rng).cloned() {
+                        self.hand_out(now, shared, &advert);
                     }
                 }
             }
@@ -135,8 +138,8 @@ impl Exam {
             && !self.sheets.values().any(is_coming)
     }
 
-    fn hand_out(&mut self, now: Time, shared: &mut Shared, card: &Card) {
-        self.sheets.insert(card.contact.id, Sheet { asked: now, span: card.span, is_in: false });
-        shared.outbox.send(now, &card.contact, Message::Quiz { stamp: now.as_nanos() });
+    fn hand_out(&mut self, now: Time, shared: &mut Shared, advert: &Advert) {
+        self.sheets.insert(advert.contact.id, Sheet { asked: now, span: advert.span, is_in: false });
+        shared.outbox.send(now, &advert.contact, Message::Quiz { stamp: now.as_nanos() });
     }
 }

@@ -131,7 +131,7 @@ impl Strand {
             session.tapes.range_mut(span.start..span.end).for_each(|(_, tape)| tape.truncate(0));
         }
         if has_served {
-            session.search.note_herd(&shared.view, liar);
+            session.search.note_herd(&shared.membership, liar);
             session.cut_back(now, shared);
             if self.record != Record::Reproduced {
                 session.tapes.get_mut(&session.blocks).expect("the outputs stay").truncate(0);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rand::seq::IteratorRandom;
 
-use super::Own;
+use crate::peer::Own;
 use crate::*;
 
 /// Enough to tell a handful of regions apart, before it chooses its blocks.
@@ -13,12 +13,12 @@ const FIRST_SOUNDINGS: usize = 12;
 const FIRST_WAIT: Duration = Duration::from_millis(1250);
 /// The pause between soundings grows by half each time, up to this.
 const LONGEST_PAUSE: Duration = Duration::from_secs(30);
-/// Its card is issued again once it is off by this many ms.
+/// Its advert is issued again once it is off by this many ms.
 const NOTABLE_MOVE_MS: f32 = 3.0;
 /// Its nearest of this many random peers is likely to be in its own region.
 const NEAR_CHOICES: usize = 24;
 
-pub(super) struct Sounder {
+pub(crate) struct Sounder {
     rounds: u32,
     pause: Duration,
     due: Time,
@@ -38,23 +38,26 @@ impl Sounder {
         if now < self.due {
             return;
         }
-        own.view.locate(&mut own.dice);
+        own.membership.locate(&mut own.rng);
         if self.rounds > 0 {
             // With nobody placed to go by, somebody has to be the origin.
-            let place = *own.view.compass.place.get_or_insert_default();
-            let is_off = |old: Place| old.apart(&place) + (old.height - place.height).abs() > NOTABLE_MOVE_MS;
-            if own.card.place.is_none_or(is_off) {
-                own.revise(now, |card| card.place = Some(place));
+            let place = *own.membership.locator.coordinates.get_or_insert_default();
+            let is_off =
+                |old: Coordinates| old.apart(&place) + (old.height - place.height).abs() > NOTABLE_MOVE_MS;
+            if own.advert.coordinates.is_none_or(is_off) {
+                own.revise(now, |advert| advert.coordinates = Some(place));
             }
         }
-        let strangers = || own.view.live().filter(|card| !own.view.compass.has_sounded(card.contact.id));
+        let strangers =
+            || own.membership.live().filter(|advert| !own.membership.locator.has_sounded(advert.contact.id));
         let mut sounded =
-            strangers().sample(&mut own.dice, if self.rounds == 0 { FIRST_SOUNDINGS } else { 1 });
-        let distance = |card: &Card| Place::round_trip_ms(own.card.place, card.place);
-        let near = strangers().sample(&mut own.dice, NEAR_CHOICES).into_iter();
+            strangers().sample(&mut own.rng, if self.rounds == 0 { FIRST_SOUNDINGS } else { 1 });
+        let distance =
+            |advert: &Advert| Coordinates::round_trip_ms(own.advert.coordinates, advert.coordinates);
+        let near = strangers().sample(&mut own.rng, NEAR_CHOICES).into_iter();
         sounded.extend(near.min_by(|a, b| distance(a).total_cmp(&distance(b))));
-        for contact in sounded.into_iter().map(|card| card.contact.clone()).collect::<Vec<_>>() {
-            own.greet(now, &contact);
+        for contact in sounded.into_iter().map(|advert| advert.contact.clone()).collect::<Vec<_>>() {
+            own.ping(now, &contact);
         }
         self.rounds += 1;
         self.due = now + self.pause;

@@ -3,7 +3,7 @@
 //! Where a block has a handful of holders, one of them may have half its cache. The sessions outlive that peer only
 //! if they fit in the rest.
 
-use crate::{Card, PeerConfig, Span};
+use crate::{Advert, PeerConfig, Span};
 
 /// A block is short once its sessions would fill this share of what its largest holder would leave.
 const TIGHT: f32 = 0.55;
@@ -11,7 +11,7 @@ const TIGHT: f32 = 0.55;
 const NOTABLE_SHARE: f32 = 0.15;
 /// At least this share of a block's cache is counted on, or one session would make a lone holder short.
 const LEAST_LEFT: f32 = 0.25;
-/// No card counts for more than this many of the counting peer's own cache, so that a boast cannot herd the swarm.
+/// No advert counts for more than this many of the counting peer's own cache, so that a boast cannot herd the swarm.
 const MOST_BELIEVED: f32 = 8.0;
 
 pub(crate) struct Supply {
@@ -29,12 +29,12 @@ pub(crate) struct Block {
 }
 
 impl Supply {
-    /// As the peer of `config` sees it, from each holder's card and the span that it is counted in.
-    pub fn new<'a>(config: &PeerConfig, peers: impl Iterator<Item = (Span, &'a Card)>) -> Supply {
+    /// As the peer of `config` sees it, from each holder's advert and the span that it is counted in.
+    pub fn new<'a>(config: &PeerConfig, peers: impl Iterator<Item = (Span, &'a Advert)>) -> Supply {
         let mut blocks = vec![Block::default(); config.node.model.blocks.into()];
-        for (span, card) in peers {
-            let cache = (card.cache_positions as f32).min(MOST_BELIEVED * config.cache_positions as f32);
-            let free = if card.hops == 0 { cache } else { cache * (1.0 - card.fill()) };
+        for (span, advert) in peers {
+            let cache = (advert.cache_positions as f32).min(MOST_BELIEVED * config.cache_positions as f32);
+            let free = if advert.hops == 0 { cache } else { cache * (1.0 - advert.fill()) };
             for block in &mut blocks[span.indices()] {
                 block.holders += 1;
                 (block.cache, block.free) = (block.cache + cache, block.free + free);
@@ -50,7 +50,7 @@ impl Supply {
 
     /// For each block, how far it is from doing without its largest holder: 0 if it easily could, and under 4.
     pub fn shortages(&self) -> impl Iterator<Item = f32> {
-        // Every session passes every block, so they all have the same demand. Cards overstate it, each by its fullest.
+        // Every session passes every block, so they all have the same demand. Adverts overstate it, each by its fullest.
         let mut taken: Vec<f32> = self.blocks.iter().map(|block| block.cache - block.free).collect();
         let demand = *taken.select_nth_unstable_by(self.blocks.len() / 4, f32::total_cmp).1;
         self.blocks.iter().map(move |block| {

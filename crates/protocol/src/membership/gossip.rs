@@ -9,7 +9,7 @@ use std::time::Duration;
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 
-use super::Own;
+use crate::peer::Own;
 use crate::*;
 
 const PARTNERS: usize = 3;
@@ -22,14 +22,14 @@ const WATCH_SLACK: Duration = Duration::from_secs(1);
 /// How often it swaps a partner and tries a lost peer again. After a cut heals, this mends the gossip.
 const MINGLE_EVERY: Duration = Duration::from_secs(20);
 const READ_DHT_EVERY: Duration = Duration::from_secs(300);
-/// A newcomer that has not reached its own cell by then joins through any, since its own may have died out.
+/// A newcomer that has not reached its own shard by then joins through any, since its own may have died out.
 const HOMELESS_AFTER: Duration = Duration::from_secs(4);
 /// How many holders on each side a new holder greets. The rest hear of it from them.
 const GREETED: usize = 4;
 /// Further news waits for a survey.
 const MOST_PUSHED: usize = 256;
 
-pub(super) struct Gossip {
+pub(crate) struct Gossip {
     partners: Vec<Partner>,
     turn: usize,
     stage: Stage,
@@ -45,7 +45,7 @@ pub(super) struct Gossip {
 
 #[derive(Clone, Copy, PartialEq)]
 enum Stage {
-    /// It follows referrals to its own cell until then.
+    /// It follows referrals to its own shard until then.
     Joining(Time),
     Joined,
 }
@@ -69,12 +69,12 @@ impl Gossip {
             partners,
             turn: 0,
             stage,
-            pending: vec![own.card.contact.id],
+            pending: vec![own.advert.contact.id],
             probes: Vec::new(),
             next_survey: now + SURVEY_EVERY,
             next_watch: now + WATCH_EVERY,
-            next_mingle: now + MINGLE_EVERY.mul_f32(own.dice.random()),
-            next_read: now + READ_DHT_EVERY.mul_f32(own.dice.random()),
+            next_mingle: now + MINGLE_EVERY.mul_f32(own.rng.random()),
+            next_read: now + READ_DHT_EVERY.mul_f32(own.rng.random()),
         };
         gossip.partners.iter_mut().for_each(|partner| partner.survey(now, own, stage));
         gossip
@@ -96,10 +96,10 @@ impl Gossip {
         self.partners.iter().any(|partner| partner.contact.id == id)
     }
 
-    /// Takes the peer that a partner of another cell names in its place.
+    /// Takes the peer that a partner of another shard names in its place.
     pub fn on_referred(&mut self, now: Time, own: &mut Own, from: NodeId, next: Option<Contact>) {
         self.partners.retain(|partner| partner.contact.id != from);
-        let me = own.card.contact.id;
+        let me = own.advert.contact.id;
         // Each step must lead nearer, so that nobody can send it round in circles.
         let is_nearer = |next: &Contact| next.id != me && next.id.is_nearer_to(me, from);
         if let Some(contact) = next.filter(|next| is_nearer(next) && !self.is_partner(next.id)) {
@@ -110,8 +110,8 @@ impl Gossip {
     }
 
     /// Its partners may be outside it, or have told of peers that it did not keep then.
-    pub fn on_new_cell(&mut self, own: &Own) {
-        self.partners.retain(|partner| own.view.cell().contains(partner.contact.id));
+    pub fn on_new_shard(&mut self, own: &Own) {
+        self.partners.retain(|partner| own.membership.shard().contains(partner.contact.id));
         self.partners.iter_mut().for_each(|partner| partner.cursor = 0);
     }
 
@@ -131,9 +131,9 @@ impl Gossip {
 
     /// A broken connection may be only that, so the peer gets one more dial.
     pub fn on_lost(&mut self, now: Time, own: &mut Own, id: NodeId) {
-        own.view.abroad.forget(id);
-        if let Some(entry) = own.view.get(id).filter(|entry| !entry.silent) {
-            self.probe(now, own, &entry.card.contact.clone());
+        own.membership.shard_contacts.forget(id);
+        if let Some(entry) = own.membership.get(id).filter(|entry| !entry.silent) {
+            self.probe(now, own, &entry.advert.contact.clone());
         }
     }
 
@@ -145,21 +145,21 @@ impl Gossip {
 
     /// Tells the holders of the blocks on either side, whose clients may be stalled for want of this peer.
     pub fn greet_neighbours(&mut self, now: Time, own: &mut Own) {
-        if own.view.cell() != Cell::ALL {
-            own.call_abroad(now);
+        if own.membership.shard() != Shard::ALL {
+            own.ping_other_shard(now);
         }
-        let span = own.card.span;
+        let span = own.advert.span;
         for block in [span.start.wrapping_sub(1), span.end] {
-            let holders = own.view.live().filter(|card| card.span.contains(block));
-            for contact in holders.map(|card| card.contact.clone()).sample(&mut own.dice, GREETED) {
-                own.greet(now, &contact);
+            let holders = own.membership.live().filter(|advert| advert.span.contains(block));
+            for contact in holders.map(|advert| advert.contact.clone()).sample(&mut own.rng, GREETED) {
+                own.ping(now, &contact);
             }
         }
     }
 
     pub fn tick(&mut self, now: Time, own: &mut Own) {
         for (id, _) in self.probes.extract_if(.., |&mut (_, due)| due <= now).collect::<Vec<_>>() {
-            if own.view.silence(id) {
+            if own.membership.silence(id) {
                 self.spread(id);
             }
         }
@@ -172,40 +172,44 @@ impl Gossip {
             self.mingle(now, own);
         }
         if now >= self.next_survey {
-            self.next_survey = now + SURVEY_EVERY.mul_f32(own.view.strain.thrift().sqrt());
+            self.next_survey = now + SURVEY_EVERY.mul_f32(own.membership.strain.thrift().sqrt());
             self.survey(now, own);
         }
         if now >= self.next_read {
             self.next_read = now + READ_DHT_EVERY;
-            let shelf = Shelf::all(own.view.cell(), own.config.node.model.blocks).choose(&mut own.dice);
-            shelf.into_iter().for_each(|shelf| own.outbox.push(Output::Lookup(shelf)));
+            let dht_key =
+                DhtKey::all(own.membership.shard(), own.config.node.model.blocks).choose(&mut own.rng);
+            dht_key.into_iter().for_each(|dht_key| own.outbox.push(Output::Lookup(dht_key)));
         }
         self.push(now, own);
     }
 
     fn probe(&mut self, now: Time, own: &mut Own, contact: &Contact) {
         if self.probes.iter().all(|&(id, _)| id != contact.id) {
-            self.probes.push((contact.id, now + own.view.patience(contact.id) + WATCH_SLACK));
-            own.greet(now, contact);
+            self.probes.push((contact.id, now + own.membership.patience(contact.id) + WATCH_SLACK));
+            own.ping(now, contact);
         }
     }
 
     /// Greets the peers that follow this one, and the silent ones among them, which may be back.
     fn watch(&mut self, now: Time, own: &mut Own) {
-        let me = own.card.contact.id.short();
-        let followers =
-            || own.view.entries_of(own.view.cell()).map(|(id, entry)| (id.short().wrapping_sub(me), entry));
+        let me = own.advert.contact.id.short();
+        let followers = || {
+            own.membership
+                .entries_of(own.membership.shard())
+                .map(|(id, entry)| (id.short().wrapping_sub(me), entry))
+        };
         let mut reach = [u64::MAX; WATCHED];
         for (distance, entry) in followers() {
-            if distance < reach[WATCHED - 1] && !entry.silent && entry.card.state != PeerState::Gone {
+            if distance < reach[WATCHED - 1] && !entry.silent && entry.advert.state != PeerState::Gone {
                 reach[WATCHED - 1] = distance;
                 reach.sort_unstable();
             }
         }
         let within = followers().filter(|(distance, entry)| {
-            *distance <= reach[WATCHED - 1] && entry.card.state != PeerState::Gone
+            *distance <= reach[WATCHED - 1] && entry.advert.state != PeerState::Gone
         });
-        for contact in within.map(|(_, entry)| entry.card.contact.clone()).sample(&mut own.dice, 2 * WATCHED)
+        for contact in within.map(|(_, entry)| entry.advert.contact.clone()).sample(&mut own.rng, 2 * WATCHED)
         {
             self.probe(now, own, &contact);
         }
@@ -216,13 +220,17 @@ impl Gossip {
             self.partners.remove(0);
         }
         // A bootstrap node that came back knows nobody until it is greeted.
-        let lost =
-            own.config.node.bootstrap.iter().filter(|node| own.view.get(node.id).is_none_or(|e| e.silent));
-        let (lost, cell) = (lost.choose(&mut own.dice).cloned(), own.view.cell());
-        // One of another cell always seems lost, so all the cells together greet it as often as its own would.
-        let is_turn = |node: &Contact| cell.contains(node.id) || own.dice.random_ratio(1, 1 << cell.depth());
+        let lost = own
+            .config
+            .node
+            .bootstrap
+            .iter()
+            .filter(|node| own.membership.get(node.id).is_none_or(|e| e.silent));
+        let (lost, shard) = (lost.choose(&mut own.rng).cloned(), own.membership.shard());
+        // One of another shard always seems lost, so all the shards together greet it as often as its own would.
+        let is_turn = |node: &Contact| shard.contains(node.id) || own.rng.random_ratio(1, 1 << shard.depth());
         if let Some(contact) = lost.filter(is_turn) {
-            own.greet(now, &contact);
+            own.ping(now, &contact);
         }
     }
 
@@ -238,7 +246,8 @@ impl Gossip {
         while self.partners.len() < PARTNERS {
             let is_new =
                 |contact: &&Contact| self.partners.iter().all(|partner| partner.contact.id != contact.id);
-            let live = own.view.members().map(|card| &card.contact).filter(is_new).choose(&mut own.dice);
+            let live =
+                own.membership.members().map(|advert| &advert.contact).filter(is_new).choose(&mut own.rng);
             let bootstrap = || own.config.node.bootstrap.iter().find(is_new);
             let Some(contact) = live.or_else(bootstrap) else { break };
             let mut partner = Partner::new(contact.clone());
@@ -251,10 +260,10 @@ impl Gossip {
         if self.pending.is_empty() || !self.has_joined() {
             return;
         }
-        let news_of = |id| own.view.get(id).map_or_else(|| own.news(), |entry| entry.news(now));
-        let news: Vec<News> = self.pending.drain(..).map(news_of).collect();
+        let news_of = |id| own.membership.get(id).map_or_else(|| own.news(), |entry| entry.news(now));
+        let news: Vec<GossipEntry> = self.pending.drain(..).map(news_of).collect();
         for partner in &self.partners {
-            own.outbox.send(now, &partner.contact, Message::News(news.clone()));
+            own.outbox.send(now, &partner.contact, Message::Gossip(news.clone()));
         }
     }
 }
@@ -266,13 +275,13 @@ impl Partner {
 
     fn survey(&mut self, now: Time, own: &mut Own, stage: Stage) {
         self.owes_answer = true;
-        let wants_its_cell = match stage {
+        let wants_its_shard = match stage {
             Stage::Joining(until) => now >= until,
-            Stage::Joined => own.view.cell().contains(self.contact.id),
+            Stage::Joined => own.membership.shard().contains(self.contact.id),
         };
         let since = self.cursor;
-        let scope = if wants_its_cell { Scope::Cell { since } } else { Scope::Home { since } };
-        own.outbox.send(now, &self.contact, Message::News(vec![own.news()]));
-        own.outbox.send(now, &self.contact, Message::Survey(scope));
+        let scope = if wants_its_shard { Scope::Shard { since } } else { Scope::Home { since } };
+        own.outbox.send(now, &self.contact, Message::Gossip(vec![own.news()]));
+        own.outbox.send(now, &self.contact, Message::Sync(scope));
     }
 }

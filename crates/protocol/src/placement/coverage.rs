@@ -2,7 +2,8 @@
 
 use rand::RngExt;
 
-use crate::{Card, Dice, Span, seams};
+use super::seams;
+use crate::{Advert, Rng, Span};
 
 /// A block without a holder outweighs any number of thin ones.
 const HOLE_WORTH: f32 = 1000.0;
@@ -34,8 +35,8 @@ pub(crate) struct Coverage {
 
 /// How far two peers belong in the same chains, from 0 to 1: they are near each other, and about as fast. A full
 /// one counts for less, so that peers follow demand.
-pub(crate) fn kinship(me: &Card, other: &Card) -> f32 {
-    let Some((mine, its)) = me.place.zip(other.place) else { return 0.0 };
+pub(crate) fn kinship(me: &Advert, other: &Advert) -> f32 {
+    let Some((mine, its)) = me.coordinates.zip(other.coordinates) else { return 0.0 };
     let nearness = 1.0 / (1.0 + (mine.apart(&its) / (mine.height + its.height + 5.0)).powi(4));
     let (a, b) = (me.cost.block_ms(1.0) + 1e-3, other.cost.block_ms(1.0) + 1e-3);
     let fill = if other.hops == 0 { 0.0 } else { other.fill() };
@@ -72,7 +73,7 @@ impl Coverage {
 
     /// The span of `len` blocks that is worth most. Ties fall at random, so that peers who choose at the
     /// same moment spread out.
-    pub fn best(&self, len: u16, dice: &mut Dice) -> Span {
+    pub fn best(&self, len: u16, rng: &mut Rng) -> Span {
         let len = len.min(self.blocks());
         let mean =
             (0..self.blocks()).map(|block| self.worth_of(block)).sum::<f32>() / f32::from(self.blocks());
@@ -85,7 +86,7 @@ impl Coverage {
             }
             let span = Span::new(start, start + len);
             let fit = if self.has_seams { self.mending(span, mean) } else { self.tiling(span, step) };
-            let score = self.worth(span) * (fit + TILING_BONUS * dice.random::<f32>() / 2.0);
+            let score = self.worth(span) * (fit + TILING_BONUS * rng.random::<f32>() / 2.0);
             if score > best.0 {
                 best = (score, span);
             }
@@ -142,9 +143,9 @@ mod tests {
     #[test]
     fn just_enough_peers_tile_the_model() {
         for seed in 0..50 {
-            let (mut dice, mut spans) = (Dice::seed_from_u64(seed), Vec::new());
+            let (mut rng, mut spans) = (Rng::seed_from_u64(seed), Vec::new());
             for _ in 0..24 {
-                spans.push((Coverage::new(96, spans.iter().copied()).best(8, &mut dice), 1.0));
+                spans.push((Coverage::new(96, spans.iter().copied()).best(8, &mut rng), 1.0));
             }
             assert_eq!(Coverage::new(96, spans[..12].iter().copied()).holders, [1; 96]);
             assert_eq!(Coverage::new(96, spans.into_iter()).holders, [2; 96]);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, Claim, Contact, Cost, Keys, Link, Need, Place, Signature, Span};
+use crate::{Address, Claim, Contact, Coordinates, Cost, Keys, Link, Need, Signature, Span};
 
 /// The share of its uplink that the steps of one lost peer's sessions may take. Their copies, their standbys and all
 /// that those have missed take several times as much.
@@ -16,10 +16,10 @@ const MOST_STANDBY_STEPS_PER_S: f32 = 4.0;
 
 /// A peer's entry. It is a hint: only the peer's own grant reserves room.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Card {
+pub struct Advert {
     /// Whose it is.
     pub contact: Contact,
-    /// Of two cards of one peer the higher wins. It keeps rising across restarts.
+    /// Of two adverts of one peer the higher wins. It keeps rising across restarts.
     pub version: u64,
     /// The identity of the model that it runs.
     pub model: u64,
@@ -38,7 +38,7 @@ pub struct Card {
     /// Set if it cannot be dialed, and is reached through a host.
     pub circuit: Option<Circuit>,
     /// Where it is, once it knows.
-    pub place: Option<Place>,
+    pub coordinates: Option<Coordinates>,
     /// Positions of cache that it has in each block.
     pub cache_positions: u32,
     /// Positions that are not reserved, in its fullest block. Zero while it keeps newcomers out.
@@ -92,22 +92,22 @@ impl PeerState {
     }
 }
 
-impl Card {
-    /// How long a card is believed after it was last heard. Peers announce three times as often.
-    pub const LIFETIME: Duration = Duration::from_secs(120);
+impl Advert {
+    /// How long an advert is believed after it was last heard. Peers announce three times as often.
+    pub const LIFETIME: Duration = crate::limits::ADVERT_LIFETIME;
 
     pub(crate) fn sign(&mut self, keys: &dyn Keys) {
         self.signature = keys.sign(&self.text());
     }
 
-    /// Whether it is as its peer signed it. That is too slow to ask of every card.
+    /// Whether it is as its peer signed it. That is too slow to ask of every advert.
     pub(crate) fn is_genuine(&self, keys: &dyn Keys) -> bool {
         keys.check(self.contact.id, &self.text(), &self.signature)
     }
 
     fn text(&self) -> Vec<u8> {
         let mut text =
-            postcard::to_extend(self, b"relay-chain gossip\0".to_vec()).expect("cards always encode");
+            postcard::to_extend(self, b"relay-chain gossip\0".to_vec()).expect("adverts always encode");
         text.truncate(text.len() - size_of::<Signature>());
         text
     }
@@ -122,7 +122,7 @@ impl Card {
             && self.next.is_none_or(fits)
             && figures.iter().all(|figure| (0.0..1e9).contains(figure))
             && speeds.iter().all(|speed| (1e-3..1e9).contains(speed))
-            && self.place.as_ref().is_none_or(Place::is_sane)
+            && self.coordinates.as_ref().is_none_or(Coordinates::is_sane)
     }
 
     /// Whether `free` positions of its cache are enough for `need`.

@@ -1,10 +1,10 @@
-//! Where a client has found peers to be worse than their cards.
+//! Where a client has found peers to be worse than their adverts.
 
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
-use super::MOST_ENTRIES;
+use super::table::MOST_ENTRIES;
 use crate::{NodeId, Time};
 
 /// Long enough that a liar is seldom tried, and short enough that a peer lives down a bad spell.

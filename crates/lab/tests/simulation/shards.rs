@@ -1,4 +1,4 @@
-//! A swarm that has split into cells.
+//! A swarm that has split into shards.
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex};
@@ -13,15 +13,15 @@ use relay_protocol::{Message, Strategy};
 
 use crate::story::Story;
 
-/// A crowd that holds the first half of the model and splits into about eight cells, and two that hold the second.
+/// A crowd that holds the first half of the model and splits into about eight shards, and two that hold the second.
 fn two_holders_beside(crowd: u32, seed: u64) -> Story {
-    let strategy = Strategy { cell_size: crowd / 5, ..Strategy::default() };
+    let strategy = Strategy { shard_size: crowd / 5, ..Strategy::default() };
     let settings = [format!("seed={seed}"), format!("peers.0.count={crowd}")];
     Story::following(strategy, &[[0, 4], [4, 8], [4, 8]], &settings.each_ref().map(String::as_str))
 }
 
 #[test]
-fn a_session_finds_the_last_holder_and_then_a_new_one_in_whichever_cell() {
+fn a_session_finds_the_last_holder_and_then_a_new_one_in_whichever_shard() {
     for seed in 1..=6 {
         let mut story = two_holders_beside(100, seed);
         story.run_until_delivered(20);
@@ -41,16 +41,16 @@ fn no_node_keeps_the_whole_swarm() {
     let (history, violations) = story.judge();
     assert_eq!(violations, []);
     assert!(history.upkeep.iter().any(|node| node.role == Role::Client));
-    assert!(history.upkeep.iter().all(|node| node.cards < 200), "{:?}", history.upkeep);
+    assert!(history.upkeep.iter().all(|node| node.adverts < 200), "{:?}", history.upkeep);
 }
 
-/// Notes the depths of the cells that answer surveys.
+/// Notes the depths of the shards that answer surveys.
 #[derive(Clone, Default)]
 struct Depths(Arc<Mutex<BTreeSet<u8>>>);
 
 impl Tap for Depths {
     fn send(&mut self, _: Node, _: Node, message: &Message) -> Option<(Nanos, Mischief)> {
-        if let Message::Surveyed { depth, .. } = message {
+        if let Message::SyncReply { depth, .. } = message {
             self.0.lock().unwrap().insert(*depth);
         }
         None
@@ -66,9 +66,9 @@ fn depths(story: &mut Story) -> Vec<u8> {
 }
 
 #[test]
-fn cells_merge_again_when_the_swarm_shrinks_and_a_session_lives_through_it() {
+fn shards_merge_again_when_the_swarm_shrinks_and_a_session_lives_through_it() {
     let settings = ["peers.0.count=200", "load.output_tokens=[4000, 4000]"];
-    let strategy = Strategy { cell_size: 80, ..Strategy::default() };
+    let strategy = Strategy { shard_size: 80, ..Strategy::default() };
     let mut story = Story::following(strategy, &[[0, 4], [4, 8], [4, 8]], &settings);
     assert_eq!(depths(&mut story), [2]);
     let crowd: Vec<Node> = story.simulation.director().holders_of(0).skip(20).collect();
@@ -79,8 +79,8 @@ fn cells_merge_again_when_the_swarm_shrinks_and_a_session_lives_through_it() {
 }
 
 #[test]
-fn every_session_outlives_random_storms_in_tiny_cells() {
-    let options = fuzz::Options { strategy: vec!["cell_size=4".into()], ..fuzz::Options::default() };
+fn every_session_outlives_random_storms_in_tiny_shards() {
+    let options = fuzz::Options { strategy: vec!["shard_size=4".into()], ..fuzz::Options::default() };
     let failures = fuzz::run(0..100, &options).unwrap();
     assert!(failures.is_empty(), "{failures:#?}");
 }

@@ -1,18 +1,18 @@
 //! Looking at the whole swarm, for a user who wants to see it.
 //!
-//! The DHT keeps a dead peer's last card, which gossip may never have carried. So a peer that is known only from
+//! The DHT keeps a dead peer's last advert, which gossip may never have carried. So a peer that is known only from
 //! there is asked whether it lives.
 
 use std::time::Duration;
 
-use super::Shared;
+use crate::client::Shared;
 use crate::{Contact, Time};
 
 /// For a dial and an answer from across the world.
 const ANSWER_WAIT: Duration = Duration::from_millis(1500);
 
 #[derive(Clone, Copy, PartialEq)]
-pub(super) enum Census {
+pub(crate) enum Census {
     Over,
     Reading,
     /// Until then at most.
@@ -24,15 +24,15 @@ impl Census {
         if *self == Census::Over || *self == Census::Reading && shared.discovery.is_busy() {
             return;
         }
-        let unconfirmed: Vec<Contact> = shared.view.only_read().cloned().collect();
+        let unconfirmed: Vec<Contact> = shared.membership.only_read().cloned().collect();
         match *self {
             Census::Checking(due) if now >= due || unconfirmed.is_empty() => {
-                unconfirmed.iter().for_each(|contact| _ = shared.view.silence(contact.id));
+                unconfirmed.iter().for_each(|contact| _ = shared.membership.silence(contact.id));
                 *self = Census::Over;
             }
             Census::Reading if unconfirmed.is_empty() => *self = Census::Over,
             Census::Reading => {
-                unconfirmed.iter().for_each(|contact| shared.greet(now, contact));
+                unconfirmed.iter().for_each(|contact| shared.ping(now, contact));
                 *self = Census::Checking(now + ANSWER_WAIT);
             }
             _ => {}

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
-use crate::{Dice, NodeId};
+use crate::{NodeId, Rng};
 
 /// For a node that has no place yet: a round trip across a continent.
 const UNKNOWN_ROUND_TRIP_MS: f32 = 100.0;
@@ -15,23 +15,23 @@ const DESCENT_STEPS: usize = 40;
 
 /// Where a node is, in ms of round trip.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Place {
+pub struct Coordinates {
     /// In the core of the network.
     pub point: [f32; 3],
     /// From there to the node: what it pays even to reach its neighbours.
     pub height: f32,
 }
 
-impl Place {
+impl Coordinates {
     /// The round trip between two nodes.
     #[inline]
-    pub(crate) fn round_trip_ms(a: Option<Place>, b: Option<Place>) -> f32 {
+    pub(crate) fn round_trip_ms(a: Option<Coordinates>, b: Option<Coordinates>) -> f32 {
         a.zip(b).map_or(UNKNOWN_ROUND_TRIP_MS, |(a, b)| a.apart(&b) + a.height + b.height)
     }
 
     /// The part of the round trip that is spent in the core.
     #[inline]
-    pub(crate) fn apart(&self, other: &Place) -> f32 {
+    pub(crate) fn apart(&self, other: &Coordinates) -> f32 {
         let [x, y, z] = self.offset(other);
         (x * x + y * y + z * z).sqrt()
     }
@@ -40,19 +40,19 @@ impl Place {
         self.point.iter().all(|axis| axis.abs() < 1e6) && (0.0..1e6).contains(&self.height)
     }
 
-    fn offset(&self, from: &Place) -> [f32; 3] {
+    fn offset(&self, from: &Coordinates) -> [f32; 3] {
         std::array::from_fn(|axis| self.point[axis] - from.point[axis])
     }
 }
 
 /// A node's own place, and the round trips that it was worked out from.
 #[derive(Default)]
-pub(crate) struct Compass {
-    pub place: Option<Place>,
+pub(crate) struct Locator {
+    pub coordinates: Option<Coordinates>,
     soundings: VecDeque<(NodeId, f32)>,
 }
 
-impl Compass {
+impl Locator {
     pub fn soundings(&self) -> usize {
         self.soundings.len()
     }
@@ -75,15 +75,15 @@ impl Compass {
     }
 
     /// Moves to the place that best fits the soundings, given where the others say that they are.
-    pub fn settle(&mut self, place_of: impl Fn(NodeId) -> Option<Place>, dice: &mut Dice) {
-        let marks: Vec<(Place, f32)> =
+    pub fn settle(&mut self, place_of: impl Fn(NodeId) -> Option<Coordinates>, rng: &mut Rng) {
+        let marks: Vec<(Coordinates, f32)> =
             self.soundings.iter().filter_map(|&(id, ms)| Some((place_of(id)?, ms))).collect();
         let Some(&(nearest, ms)) = marks.iter().min_by(|a, b| a.1.total_cmp(&b.1)) else { return };
         // Starting afresh beside the nearest node gets a node out of a mirror image of its true place.
-        let point = nearest.point.map(|axis| axis + ms * dice.random_range(-0.05..0.05));
-        let afresh = descend(Place { point, height: ms / 2.0 }, &marks);
-        let onward = self.place.map(|place| descend(place, &marks));
-        self.place =
+        let point = nearest.point.map(|axis| axis + ms * rng.random_range(-0.05..0.05));
+        let afresh = descend(Coordinates { point, height: ms / 2.0 }, &marks);
+        let onward = self.coordinates.map(|place| descend(place, &marks));
+        self.coordinates =
             onward.filter(|&onward| strain(onward, &marks) < 1.2 * strain(afresh, &marks)).or(Some(afresh));
     }
 }
@@ -93,14 +93,14 @@ fn weight(ms: f32) -> f32 {
     1.0 / (ms + 1.0)
 }
 
-fn strain(place: Place, marks: &[(Place, f32)]) -> f32 {
+fn strain(place: Coordinates, marks: &[(Coordinates, f32)]) -> f32 {
     marks
         .iter()
-        .map(|&(mark, ms)| weight(ms) * (ms - Place::round_trip_ms(Some(place), Some(mark))).powi(2))
+        .map(|&(mark, ms)| weight(ms) * (ms - Coordinates::round_trip_ms(Some(place), Some(mark))).powi(2))
         .sum()
 }
 
-fn descend(mut place: Place, marks: &[(Place, f32)]) -> Place {
+fn descend(mut place: Coordinates, marks: &[(Coordinates, f32)]) -> Coordinates {
     let total: f32 = marks.iter().map(|&(_, ms)| weight(ms)).sum();
     // A node's own share of its shortest round trip is about half. Without the bounds, whole regions drift
     // into being all height or none.
@@ -115,7 +115,7 @@ fn descend(mut place: Place, marks: &[(Place, f32)]) -> Place {
             }
             next.height += push / 2.0;
         }
-        place = Place { height: next.height.clamp(0.4 * shortest, 0.6 * shortest), ..next };
+        place = Coordinates { height: next.height.clamp(0.4 * shortest, 0.6 * shortest), ..next };
     }
     place
 }
@@ -130,17 +130,17 @@ mod tests {
     fn nodes_that_never_met_know_how_far_apart_they_are() {
         const ROUND_TRIPS: [[f32; 3]; 3] = [[10.0, 80.0, 150.0], [80.0, 30.0, 120.0], [150.0, 120.0, 20.0]];
         let truth = |a: usize, b: usize| ROUND_TRIPS[a % 3][b % 3];
-        let mut dice = Dice::seed_from_u64(1);
-        let mut nodes: Vec<Compass> = (0..90).map(|_| Compass::default()).collect();
-        nodes[0].place = Some(Place::default());
+        let mut rng = Rng::seed_from_u64(1);
+        let mut nodes: Vec<Locator> = (0..90).map(|_| Locator::default()).collect();
+        nodes[0].coordinates = Some(Coordinates::default());
         for me in (0..20).flat_map(|_| 0..90) {
-            let other = (me + dice.random_range(1..90)) % 90;
+            let other = (me + rng.random_range(1..90)) % 90;
             nodes[me].sound(NodeId([other as u8; 32]), truth(me, other));
-            let places: Vec<_> = nodes.iter().map(|node| node.place).collect();
-            nodes[me].settle(|id| places[usize::from(id.0[0])], &mut dice);
+            let places: Vec<_> = nodes.iter().map(|node| node.coordinates).collect();
+            nodes[me].settle(|id| places[usize::from(id.0[0])], &mut rng);
         }
         for (a, b) in (0..90).flat_map(|a| (0..a).map(move |b| (a, b))) {
-            let guess = Place::round_trip_ms(nodes[a].place, nodes[b].place);
+            let guess = Coordinates::round_trip_ms(nodes[a].coordinates, nodes[b].coordinates);
             assert!((guess - truth(a, b)).abs() < 8.0 + 0.1 * truth(a, b), "{a} to {b}: {guess}");
         }
     }

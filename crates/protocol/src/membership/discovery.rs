@@ -2,14 +2,14 @@
 //!
 //! Any peer's view is fresher than the DHT and takes one round trip to read, so a client asks a peer first.
 //! It reads the DHT when peers do not answer, or know no holder of some block. Its view is of its own
-//! cell; it asks the others only about blocks for which it finds no holder or no room there.
+//! shard; it asks the others only about blocks for which it finds no holder or no room there.
 
 use std::time::Duration;
 
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 
-use super::Shared;
+use crate::client::Shared;
 use crate::route::first_hole;
 use crate::*;
 
@@ -25,8 +25,8 @@ const SECOND_ASKED: usize = 4;
 const ASK_HOLE_EVERY: Duration = Duration::from_millis(900);
 const LOOK_UP_EVERY: Duration = Duration::from_secs(20);
 
-/// How many other cells are asked at once about blocks that seem to have no holder. For room it is one.
-const CELLS_ASKED: usize = 16;
+/// How many other shards are asked at once about blocks that seem to have no holder. For room it is one.
+const SHARDS_ASKED: usize = 16;
 
 /// How many peers a client times to find its own place, and how long it waits for them.
 const SOUNDED: usize = 10;
@@ -38,7 +38,7 @@ pub(crate) struct Discovery {
     /// The last peer that answered, and its cursor.
     source: Option<(NodeId, u64)>,
     refreshed: Option<Time>,
-    lookups: Vec<Shelf>,
+    lookups: Vec<DhtKey>,
     next_hole_ask: Time,
     /// Holes that had to wait. They join the next question, or of two chains in step only one would ever ask.
     unasked: Option<Span>,
@@ -80,8 +80,8 @@ impl Discovery {
         }
     }
 
-    pub fn on_found(&mut self, shelf: Shelf, answered: bool) {
-        self.lookups.retain(|&other| other != shelf);
+    pub fn on_found(&mut self, dht_key: DhtKey, answered: bool) {
+        self.lookups.retain(|&other| other != dht_key);
         if answered && self.lookups.is_empty() {
             self.survey.take_if(|survey| survey.only.is_none());
         }
@@ -96,7 +96,7 @@ impl Discovery {
 
 impl Shared {
     /// Starts to refresh the view, unless it is fresh.
-    pub(crate) fn refresh_view(&mut self, now: Time) {
+    pub(crate) fn refresh_membership(&mut self, now: Time) {
         if self.discovery.is_refreshing() || self.discovery.refreshed.is_some_and(|at| now - at < FRESH) {
             return;
         }
@@ -104,58 +104,65 @@ impl Shared {
     }
 
     fn survey_one(&mut self, now: Time, is_second: bool) {
-        let source =
-            self.discovery.source.and_then(|(id, _)| self.view.get(id)).filter(|entry| entry.is_serving());
+        let source = self
+            .discovery
+            .source
+            .and_then(|(id, _)| self.membership.get(id))
+            .filter(|entry| entry.is_serving());
         // Bootstrap nodes are for strangers: a client that knows peers spares them.
-        let contact = (source.filter(|entry| !entry.card.span.is_empty()).map(|entry| &entry.card.contact))
-            .or_else(|| self.view.members().map(|card| &card.contact).choose(&mut self.dice))
-            .or_else(|| self.config.bootstrap.iter().choose(&mut self.dice))
-            .cloned();
+        let contact =
+            (source.filter(|entry| !entry.advert.span.is_empty()).map(|entry| &entry.advert.contact))
+                .or_else(|| self.membership.members().map(|advert| &advert.contact).choose(&mut self.rng))
+                .or_else(|| self.config.bootstrap.iter().choose(&mut self.rng))
+                .cloned();
         self.discovery.survey = Some(Survey {
             began: now,
             due: now + FIRST_WAIT,
             only: contact.as_ref().map(|c| c.id),
             is_second,
         });
-        contact.iter().for_each(|contact| self.ask_view(now, contact));
+        contact.iter().for_each(|contact| self.ask_membership(now, contact));
     }
 
     /// Asks several peers, the bootstrap nodes and the DHT.
     pub(crate) fn survey_everything(&mut self, now: Time) {
         self.discovery.survey =
             Some(Survey { began: now, due: now + LAST_WAIT, only: None, is_second: true });
-        let known =
-            self.view.entries().map(|entry| entry.card.contact.clone()).sample(&mut self.dice, SECOND_ASKED);
+        let known = self
+            .membership
+            .entries()
+            .map(|entry| entry.advert.contact.clone())
+            .sample(&mut self.rng, SECOND_ASKED);
         for contact in self.config.bootstrap.clone().iter().chain(&known) {
-            self.ask_view(now, contact);
+            self.ask_membership(now, contact);
         }
         self.look_up(now, self.config.model.blocks);
     }
 
-    /// Goes on to the peer that `from` names, if that is a step towards its own cell.
-    pub(super) fn on_referred(&mut self, now: Time, from: NodeId, depth: u8, next: Option<&Contact>) {
+    /// Goes on to the peer that `from` names, if that is a step towards its own shard.
+    pub(crate) fn on_referred(&mut self, now: Time, from: NodeId, depth: u8, next: Option<&Contact>) {
         let is_asked = |survey: &&mut Survey| survey.only.is_none_or(|id| id == from);
         let Some(survey) = self.discovery.survey.as_mut().filter(is_asked) else { return };
         let Some(next) = next.filter(|next| next.id.is_nearer_to(self.config.id, from)) else { return };
         if survey.only.is_some() {
             (survey.due, survey.only) = (now + FIRST_WAIT, Some(next.id));
         }
-        self.view.set_depth(now, depth);
-        self.ask_view(now, next);
+        self.membership.set_depth(now, depth);
+        self.ask_membership(now, next);
     }
 
-    /// Asks other cells who holds `hole`, for which its own has no candidate.
-    pub(crate) fn ask_abroad(&mut self, now: Time, hole: Span) {
-        let depth = self.view.cell().depth();
+    /// Asks other shards who holds `hole`, for which its own has no candidate.
+    pub(crate) fn ask_other_shards(&mut self, now: Time, hole: Span) {
+        let depth = self.membership.shard().depth();
         if depth == 0 || now < self.discovery.next_far_ask {
             return;
         }
         self.discovery.next_far_ask = now + ASK_HOLE_EVERY;
-        self.view.seek(now, hole);
-        let unheld = first_hole(hole, self.view.serving().map(|card| card.span));
-        let signposts = self.view.abroad.one_of_each(now, depth, &mut self.dice);
-        for news in signposts.iter().take(if unheld.is_some() { CELLS_ASKED } else { 1 }) {
-            self.outbox.send(now, &news.card.contact, Message::Survey(Scope::Blocks(unheld.unwrap_or(hole))));
+        self.membership.seek(now, hole);
+        let unheld = first_hole(hole, self.membership.serving().map(|advert| advert.span));
+        let signposts = self.membership.shard_contacts.one_of_each(now, depth, &mut self.rng);
+        for news in signposts.iter().take(if unheld.is_some() { SHARDS_ASKED } else { 1 }) {
+            self.outbox.send(now, &news.advert.contact, Message::Sync(Scope::Blocks(unheld.unwrap_or(hole))));
         }
     }
 
@@ -183,62 +190,64 @@ impl Shared {
         self.discovery.asked = Some(asked.into_iter().fold(hole, hull));
         self.discovery.next_hole_ask = now + ASK_HOLE_EVERY;
         let asked = [
-            neighbours.choose(&mut self.dice),
-            self.view.live().map(|card| &card.contact).choose(&mut self.dice).cloned(),
+            neighbours.choose(&mut self.rng),
+            self.membership.live().map(|advert| &advert.contact).choose(&mut self.rng).cloned(),
         ];
-        // Before it says that nobody answers, it must have tried every way in. Otherwise all the cells together
+        // Before it says that nobody answers, it must have tried every way in. Otherwise all the shards together
         // trouble the bootstrap nodes no more than one would.
-        let ways_in = match self.view.cell().depth() {
+        let ways_in = match self.membership.shard().depth() {
             _ if self.touch.is_quiet_for(now, ASK_HOLE_EVERY) => self.config.bootstrap.len(),
             0 => 1,
-            depth => self.dice.random_ratio(1, 1 << depth).into(),
+            depth => self.rng.random_ratio(1, 1 << depth).into(),
         };
         for contact in
-            asked.iter().flatten().chain(self.config.bootstrap.iter().sample(&mut self.dice, ways_in))
+            asked.iter().flatten().chain(self.config.bootstrap.iter().sample(&mut self.rng, ways_in))
         {
-            self.outbox.send(now, contact, Message::Survey(Scope::Blocks(hole)));
+            self.outbox.send(now, contact, Message::Sync(Scope::Blocks(hole)));
         }
     }
 
     /// Finds the client's own place, which matters where steps pass through it. True while that is under way.
     pub(crate) fn locate(&mut self, now: Time) -> bool {
         if self.discovery.located.is_none() {
-            let sounded = self.view.live().map(|card| card.contact.clone()).sample(&mut self.dice, SOUNDED);
-            sounded.iter().for_each(|contact| self.greet(now, contact));
+            let sounded =
+                self.membership.live().map(|advert| advert.contact.clone()).sample(&mut self.rng, SOUNDED);
+            sounded.iter().for_each(|contact| self.ping(now, contact));
             self.discovery.located = Some(now + SOUNDING_WAIT);
         }
-        let wanted = SOUNDED.min(self.view.live().count());
-        self.discovery.located.is_some_and(|located| now < located) && self.view.compass.soundings() < wanted
+        let wanted = SOUNDED.min(self.membership.live().count());
+        self.discovery.located.is_some_and(|located| now < located)
+            && self.membership.locator.soundings() < wanted
     }
 
-    pub(super) fn on_welcome(&mut self, now: Time, from: NodeId, asked: Time) {
-        self.view.answered(now, from, Some(asked));
-        self.view.locate(&mut self.dice);
-        if let Some(contact) = self.view.unsounded(now, from) {
-            self.greet(now, &contact);
+    pub(crate) fn on_welcome(&mut self, now: Time, from: NodeId, asked: Time) {
+        self.membership.answered(now, from, Some(asked));
+        self.membership.locate(&mut self.rng);
+        if let Some(contact) = self.membership.unsounded(now, from) {
+            self.ping(now, &contact);
         }
     }
 
-    pub(super) fn greet(&mut self, now: Time, contact: &Contact) {
-        self.outbox.send(now, contact, Message::Hello { stamp: now.as_nanos(), card: None });
+    pub(crate) fn ping(&mut self, now: Time, contact: &Contact) {
+        self.outbox.send(now, contact, Message::Ping { stamp: now.as_nanos(), advert: None });
     }
 
     /// True if a refresh has just been given up.
-    pub(super) fn advance_discovery(&mut self, now: Time) -> bool {
+    pub(crate) fn advance_discovery(&mut self, now: Time) -> bool {
         match self.discovery.survey.take_if(|survey| survey.due <= now) {
             // The answer is probably waiting to be read, and asking everybody would put it further back.
             Some(survey)
                 if survey.only.is_some()
-                    && self.view.strain.is_behind()
+                    && self.membership.strain.is_behind()
                     && now - survey.began < LAST_WAIT =>
             {
                 self.discovery.survey = Some(Survey { due: now + FIRST_WAIT, ..survey });
                 false
             }
             Some(Survey { only: Some(silent), is_second, .. }) => {
-                self.view.silence(silent);
+                self.membership.silence(silent);
                 // One silent peer is everyday churn, and asking everybody costs ten times as much as asking another.
-                if is_second || self.view.members().next().is_none() {
+                if is_second || self.membership.members().next().is_none() {
                     self.survey_everything(now);
                 } else {
                     self.survey_one(now, true);
@@ -249,19 +258,21 @@ impl Shared {
         }
     }
 
-    fn ask_view(&mut self, now: Time, contact: &Contact) {
+    fn ask_membership(&mut self, now: Time, contact: &Contact) {
         let since = self.discovery.source.filter(|&(id, _)| id == contact.id).map_or(0, |(_, cursor)| cursor);
-        self.outbox.send(now, contact, Message::Survey(Scope::Home { since }));
+        self.outbox.send(now, contact, Message::Sync(Scope::Home { since }));
     }
 
-    /// Reads the shelves of all spans that start before `end`.
+    /// Reads the DHT keys of all spans that start before `end`.
     fn look_up(&mut self, now: Time, end: u16) {
         self.discovery.next_lookup = now + LOOK_UP_EVERY;
-        let (cell, blocks) = (self.view.cell(), self.config.model.blocks);
-        for shelf in Shelf::all(cell, blocks).filter(|&shelf| shelf <= Shelf::of(cell, end - 1, blocks)) {
-            if !self.discovery.lookups.contains(&shelf) {
-                self.discovery.lookups.push(shelf);
-                self.outbox.push(Output::Lookup(shelf));
+        let (shard, blocks) = (self.membership.shard(), self.config.model.blocks);
+        for dht_key in
+            DhtKey::all(shard, blocks).filter(|&dht_key| dht_key <= DhtKey::of(shard, end - 1, blocks))
+        {
+            if !self.discovery.lookups.contains(&dht_key) {
+                self.discovery.lookups.push(dht_key);
+                self.outbox.push(Output::Lookup(dht_key));
             }
         }
     }

@@ -9,11 +9,11 @@ use std::time::Duration;
 use rand::RngExt;
 use rand::seq::SliceRandom;
 
-use super::Own;
-use super::server::Server;
-use crate::placement::{Coverage, kinship};
+use super::coverage::{Coverage, kinship};
+use super::supply::Supply;
+use crate::peer::Own;
+use crate::peer::Server;
 use crate::route::first_hole;
-use crate::supply::Supply;
 use crate::*;
 
 /// Long enough for an intent to reach most of the swarm.
@@ -40,7 +40,7 @@ const BUSY_MOVE_GAIN: f32 = 6.0;
 /// To an idle peer, a block that is short of cache outweighs any gap in its neighbourhood's chains.
 const SHORTAGE_WORTH: f32 = 4.0;
 
-pub(super) struct Mover {
+pub(crate) struct Mover {
     phase: Phase,
     /// When the phase is next looked at, or times out.
     due: Time,
@@ -56,7 +56,7 @@ enum Phase {
         asked: Time,
         staying: Vec<Span>,
     },
-    /// Its card names its span, so that sessions which wait for those blocks get in line before any newcomer.
+    /// Its advert names its span, so that sessions which wait for those blocks get in line before any newcomer.
     Expected,
     Loading,
     Settled,
@@ -72,8 +72,10 @@ impl Mover {
     pub fn leave(&mut self, now: Time, own: &mut Own) {
         if !matches!(self.phase, Phase::Leaving | Phase::Left) {
             // One that is going is still taken for a holder of its span, which a loading peer is not.
-            let span = if own.card.state == PeerState::Loading { Span::EMPTY } else { own.card.span };
-            own.revise(now, |card| (card.span, card.state, card.next) = (span, PeerState::Gone, None));
+            let span = if own.advert.state == PeerState::Loading { Span::EMPTY } else { own.advert.span };
+            own.revise(now, |advert| {
+                (advert.span, advert.state, advert.next) = (span, PeerState::Gone, None)
+            });
             self.enter(Phase::Leaving, now + LEAVE_WAIT);
         }
     }
@@ -86,14 +88,14 @@ impl Mover {
         }
     }
 
-    pub fn on_welcome(&mut self, asked_at: Time, from: NodeId, card: &Card) {
+    pub fn on_welcome(&mut self, asked_at: Time, from: NodeId, advert: &Advert) {
         if let Phase::Confirming { asked, staying, .. } = &mut self.phase
             && asked_at == *asked
-            && card.contact.id == from
-            && card.state == PeerState::Serving
+            && advert.contact.id == from
+            && advert.state == PeerState::Serving
             && staying.len() < 256
         {
-            staying.push(card.span);
+            staying.push(advert.span);
         }
     }
 
@@ -103,7 +105,7 @@ impl Mover {
             Phase::Joining if joined => match own.config.holding {
                 Holding::Any(0) => self.settle(now, own),
                 Holding::Any(len) => {
-                    let span = coverage(own, Intents::MayComeTrue).best(len, &mut own.dice);
+                    let span = coverage(own, Intents::MayComeTrue).best(len, &mut own.rng);
                     self.intend(now, own, span);
                 }
                 Holding::Pinned(span) => self.take(now, own, server, span),
@@ -112,7 +114,7 @@ impl Mover {
             Phase::Draining(target) if is_due || server.is_idle() => self.confirm(now, own, target),
             Phase::Confirming { .. } if is_due => self.settle(now, own),
             Phase::Confirming { target, ref staying, .. }
-                if first_hole(own.card.span, staying.iter().copied()).is_none() =>
+                if first_hole(own.advert.span, staying.iter().copied()).is_none() =>
             {
                 self.take(now, own, server, target);
             }
@@ -132,17 +134,17 @@ impl Mover {
     }
 
     fn settle(&mut self, now: Time, own: &mut Own) {
-        if (own.card.state, own.card.next) != (PeerState::Serving, None) {
-            own.revise(now, |card| (card.state, card.next) = (PeerState::Serving, None));
+        if (own.advert.state, own.advert.next) != (PeerState::Serving, None) {
+            own.revise(now, |advert| (advert.state, advert.next) = (PeerState::Serving, None));
         }
-        self.enter(Phase::Settled, now + REVIEW_EVERY.mul_f32(own.dice.random_range(0.5..1.5)));
+        self.enter(Phase::Settled, now + REVIEW_EVERY.mul_f32(own.rng.random_range(0.5..1.5)));
     }
 
     fn review(&mut self, now: Time, own: &mut Own, server: &Server) {
         self.settle(now, own);
-        if !own.card.pinned && !own.card.span.is_empty() {
+        if !own.advert.pinned && !own.advert.span.is_empty() {
             let coverage = coverage(own, Intents::MayComeTrue);
-            let best = coverage.best(own.card.span.len(), &mut own.dice);
+            let best = coverage.best(own.advert.span.len(), &mut own.rng);
             if is_worth_moving(own, server, &coverage, best) {
                 self.intend(now, own, best);
             }
@@ -150,14 +152,14 @@ impl Mover {
     }
 
     fn intend(&mut self, now: Time, own: &mut Own, span: Span) {
-        own.revise(now, |card| card.next = Some(span));
-        self.enter(Phase::Intending(span), now + INTENT_WAIT.mul_f32(own.dice.random_range(1.0..1.5)));
+        own.revise(now, |advert| advert.next = Some(span));
+        self.enter(Phase::Intending(span), now + INTENT_WAIT.mul_f32(own.rng.random_range(1.0..1.5)));
     }
 
     fn decide(&mut self, now: Time, own: &mut Own, server: &mut Server, target: Span) {
         let ahead = coverage(own, Intents::LowerIdsWin);
-        if own.card.span.is_empty() {
-            let best = coverage(own, Intents::MayComeTrue).best(target.len(), &mut own.dice);
+        if own.advert.span.is_empty() {
+            let best = coverage(own, Intents::MayComeTrue).best(target.len(), &mut own.rng);
             self.rechosen += 1;
             if self.rechosen <= MOST_RECHOICES && ahead.worth(best) > RECHOOSE_GAIN * ahead.worth(target) {
                 let span = choice_among_rivals(own, target);
@@ -169,25 +171,25 @@ impl Mover {
             .iter()
             .all(|it| is_worth_moving(own, server, it, target))
         {
-            own.revise(now, |card| card.state = PeerState::Draining);
+            own.revise(now, |advert| advert.state = PeerState::Draining);
             self.enter(Phase::Draining(target), now + DRAIN_WAIT);
         } else {
             self.settle(now, own);
         }
     }
 
-    /// Its own card already says that it is going, so of two peers that count on each other, one finds out.
+    /// Its own advert already says that it is going, so of two peers that count on each other, one finds out.
     fn confirm(&mut self, now: Time, own: &mut Own, target: Span) {
-        let span = own.card.span;
-        let others = own.view.serving().filter(|card| card.span.overlaps(span));
+        let span = own.advert.span;
+        let others = own.membership.serving().filter(|advert| advert.span.overlaps(span));
         let mut others: Vec<_> = others.cloned().collect();
-        others.shuffle(&mut own.dice);
+        others.shuffle(&mut own.rng);
         let mut asked = vec![0; span.end.into()];
-        for card in others {
-            let shared = &mut asked[card.span.intersect(span).indices()];
+        for advert in others {
+            let shared = &mut asked[advert.span.intersect(span).indices()];
             if shared.iter().any(|&count| count < WITNESSES) {
                 shared.iter_mut().for_each(|count| *count += 1);
-                own.greet(now, &card.contact);
+                own.ping(now, &advert.contact);
             }
         }
         self.enter(Phase::Confirming { target, asked: now, staying: Vec::new() }, now + CONFIRM_WAIT);
@@ -195,8 +197,8 @@ impl Mover {
 
     /// Gives up the blocks that it has, if any, for `span`.
     fn take(&mut self, now: Time, own: &mut Own, server: &mut Server, span: Span) {
-        let may_be_awaited = own.view.entries().any(|entry| !entry.card.span.is_empty());
-        own.revise(now, |card| (card.span, card.state, card.next) = (span, PeerState::Loading, None));
+        let may_be_awaited = own.membership.entries().any(|entry| !entry.advert.span.is_empty());
+        own.revise(now, |advert| (advert.span, advert.state, advert.next) = (span, PeerState::Loading, None));
         server.close_all(now, own);
         own.outbox.push(Output::Event(PeerEvent::Loading(span)));
         if may_be_awaited {
@@ -207,7 +209,7 @@ impl Mover {
     }
 
     fn load(&mut self, own: &mut Own) {
-        own.outbox.push(Output::Work(Work::Load(own.card.span)));
+        own.outbox.push(Output::Work(Work::Load(own.advert.span)));
         self.phase = Phase::Loading;
     }
 }
@@ -224,27 +226,27 @@ enum Intents {
 }
 
 /// Where the other peers will be.
-fn whereabouts(own: &Own, intents: Intents) -> impl Iterator<Item = (Span, &Card)> {
-    own.view.live().flat_map(move |card| {
-        let is_ahead = intents == Intents::LowerIdsWin && card.contact.id < own.config.node.id;
-        let is_going = card.next.is_some() && (card.state == PeerState::Draining || is_ahead);
-        let next = card.next.filter(|_| is_going || intents == Intents::MayComeTrue);
-        next.into_iter().chain((!is_going).then_some(card.span)).map(move |span| (span, &**card))
+fn whereabouts(own: &Own, intents: Intents) -> impl Iterator<Item = (Span, &Advert)> {
+    own.membership.live().flat_map(move |advert| {
+        let is_ahead = intents == Intents::LowerIdsWin && advert.contact.id < own.config.node.id;
+        let is_going = advert.next.is_some() && (advert.state == PeerState::Draining || is_ahead);
+        let next = advert.next.filter(|_| is_going || intents == Intents::MayComeTrue);
+        next.into_iter().chain((!is_going).then_some(advert.span)).map(move |span| (span, &**advert))
     })
 }
 
 /// The same, each with its kinship.
 fn kin(own: &Own, intents: Intents) -> impl Iterator<Item = (Span, f32)> {
     // A peer with sessions moves only for the whole swarm's sake: its neighbourhood is left to newcomers.
-    let is_regional = own.config.node.strategy.place_by_region && own.card.hops == 0;
+    let is_regional = own.config.node.strategy.place_by_region && own.advert.hops == 0;
     whereabouts(own, intents)
-        .map(move |(span, card)| (span, if is_regional { kinship(&own.card, card) } else { 1.0 }))
+        .map(move |(span, advert)| (span, if is_regional { kinship(&own.advert, advert) } else { 1.0 }))
 }
 
 fn coverage(own: &Own, intents: Intents) -> Coverage {
     let supply = Supply::new(&own.config, whereabouts(own, intents));
     // Each of its own sessions would need a replay, in a swarm that is short already.
-    let weight = SHORTAGE_WORTH / (1.0 + f32::from(own.card.hops));
+    let weight = SHORTAGE_WORTH / (1.0 + f32::from(own.advert.hops));
     Coverage::new(own.config.node.model.blocks, kin(own, intents))
         .with_need(supply.shortages().map(|shortage| weight * shortage))
 }
@@ -252,12 +254,13 @@ fn coverage(own: &Own, intents: Intents) -> Coverage {
 /// The others that were outbid for `lost` are choosing again too, and would all pick the same span. So it takes some
 /// number of them to have picked first.
 fn choice_among_rivals(own: &mut Own, lost: Span) -> Span {
-    let rivals = own.view.live().filter(|card| card.next.is_some_and(|next| next.overlaps(lost))).count();
+    let rivals =
+        own.membership.live().filter(|advert| advert.next.is_some_and(|next| next.overlaps(lost))).count();
     let mut taken: Vec<_> = kin(own, Intents::MayComeTrue).collect();
     let mut best = lost;
-    for _ in 0..own.dice.random_range(1..=rivals.clamp(1, MOST_RIVALS)) {
+    for _ in 0..own.rng.random_range(1..=rivals.clamp(1, MOST_RIVALS)) {
         let coverage = Coverage::new(own.config.node.model.blocks, taken.iter().copied());
-        best = coverage.best(lost.len(), &mut own.dice);
+        best = coverage.best(lost.len(), &mut own.rng);
         taken.push((best, 1.0));
     }
     best
@@ -265,7 +268,7 @@ fn choice_among_rivals(own: &mut Own, lost: Span) -> Span {
 
 fn is_worth_moving(own: &Own, server: &Server, coverage: &Coverage, target: Span) -> bool {
     let gain = if server.is_idle() { IDLE_MOVE_GAIN } else { BUSY_MOVE_GAIN };
-    let staying = own.view.serving().map(|card| card.span);
-    coverage.worth(target) > gain * coverage.worth(own.card.span)
-        && first_hole(own.card.span, staying).is_none()
+    let staying = own.membership.serving().map(|advert| advert.span);
+    coverage.worth(target) > gain * coverage.worth(own.advert.span)
+        && first_hole(own.advert.span, staying).is_none()
 }

@@ -1,0 +1,97 @@
+//! How a large swarm divides itself, so that no node has to know it all.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::NodeId;
+
+/// The nodes whose ids begin with the same bits. They gossip with each other, place their blocks together and serve
+/// each other's sessions. Ids are random, so each shard is a fair sample of the swarm, and can be a whole one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Shard {
+    depth: u8,
+    /// Its bits lead, and the rest are zero.
+    prefix: u16,
+}
+
+impl Shard {
+    /// The one shard of a small swarm.
+    pub const ALL: Shard = Shard { depth: 0, prefix: 0 };
+    /// Enough for 60 million peers.
+    const DEEPEST: u8 = 16;
+
+    /// The shard of `id` in a swarm that has been halved `depth` times.
+    pub fn of(id: NodeId, depth: u8) -> Shard {
+        let depth = depth.min(Self::DEEPEST);
+        let mask = !(u32::from(u16::MAX) >> depth) as u16;
+        Shard { depth, prefix: u16::from_be_bytes([id.0[0], id.0[1]]) & mask }
+    }
+
+    /// How often the swarm was halved to make it.
+    pub fn depth(self) -> u8 {
+        self.depth
+    }
+
+    /// Whether this node belongs to it.
+    pub fn contains(self, id: NodeId) -> bool {
+        Shard::of(id, self.depth) == self
+    }
+}
+
+/// Its bits, as in `010*`.
+impl fmt::Display for Shard {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:.depth$}*", format!("{:016b}", self.prefix), depth = self.depth.into())
+    }
+}
+
+/// One of the DHT keys that adverts are filed under, by their shard and their first block. A key for each block would
+/// cost many times more to read and to write.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct DhtKey {
+    /// Whose adverts it has. A DHT key thus has as many writers and readers in a large swarm as in a small one.
+    pub shard: Shard,
+    /// Counts from the first block.
+    pub number: u16,
+}
+
+impl DhtKey {
+    const MOST: u16 = 12;
+    const LEAST_BLOCKS: u16 = 8;
+
+    /// The DHT key for spans that start at `block`, in a model of `blocks`.
+    pub fn of(shard: Shard, block: u16, blocks: u16) -> DhtKey {
+        DhtKey { shard, number: block / blocks.div_ceil(Self::MOST).max(Self::LEAST_BLOCKS) }
+    }
+
+    /// Every DHT key of one shard, in a model of `blocks`.
+    pub fn all(shard: Shard, blocks: u16) -> impl Iterator<Item = DhtKey> {
+        (0..=DhtKey::of(shard, blocks.saturating_sub(1), blocks).number)
+            .map(move |number| DhtKey { shard, number })
+    }
+
+    /// Every DHT key on which this peer may file its advert.
+    pub fn open_to(id: NodeId, blocks: u16) -> impl Iterator<Item = DhtKey> {
+        (0..=Shard::DEEPEST).flat_map(move |depth| DhtKey::all(Shard::of(id, depth), blocks))
+    }
+}
+
+impl fmt::Display for DhtKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}/{}", self.shard, self.number)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_shard_is_a_prefix_of_its_members() {
+        let (id, other) = (NodeId([0b0101_1111; 32]), NodeId([0b0100_0000; 32]));
+        let shards = [0, 3, 4, 200].map(|depth| Shard::of(id, depth));
+        assert_eq!(shards.map(|shard| shard.to_string()), ["*", "010*", "0101*", "0101111101011111*"]);
+        assert_eq!(shards.map(|shard| shard.contains(other)), [true, true, false, false]);
+    }
+}
