@@ -169,7 +169,7 @@ impl Record {
             SessionEvent::Liar(peer) => {
                 tracing::warn!(parent: &self.log, peer = relay_net::peer_name(peer), "dropped for wrong arithmetic")
             }
-            SessionEvent::Resumed => self.change(|open| open.stall = None),
+            SessionEvent::Resumed | SessionEvent::Progress { .. } => self.change(|open| open.stall = None),
             _ => {}
         }
     }

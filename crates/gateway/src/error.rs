@@ -70,6 +70,9 @@ impl From<GenerateError> for ApiError {
     fn from(error: GenerateError) -> ApiError {
         match error {
             GenerateError::Input(_) => ApiError::new(StatusCode::BAD_REQUEST, "bad_input", error),
+            GenerateError::TooLarge { .. } => {
+                ApiError::new(StatusCode::BAD_REQUEST, "context_length_exceeded", error)
+            }
             GenerateError::Busy { retry_after, .. } | GenerateError::Overwhelmed { retry_after } => {
                 ApiError { retry_after: Some(retry_after), ..ApiError::unavailable("busy", error) }
             }

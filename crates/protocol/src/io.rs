@@ -139,6 +139,14 @@ pub enum SessionEvent {
     Witness(Vec<(NodeId, Span)>),
     /// Two other peers have outvoted this one, and the session has dropped it.
     Liar(NodeId),
+    /// The prompt is being prefilled. A first token that takes long is preceded by one of these every few seconds,
+    /// unless the session is `Stalled`. Like a token, it ends a stall.
+    Progress {
+        /// How many of the prompt's positions have passed every block. It never falls.
+        done: u32,
+        /// The prompt's length.
+        total: u32,
+    },
     /// The next token.
     Token {
         /// Counts from 0.
@@ -190,6 +198,19 @@ pub enum GenerateError {
     /// The request is at fault.
     #[error(transparent)]
     Input(#[from] InputError),
+    /// No holder of some blocks has a KV cache this large, so waiting for room cannot help.
+    #[error(
+        "this request needs {positions} positions of KV cache, and the largest holder of blocks {blocks} can give it \
+         {most_positions}; keep the prompt and max_tokens within {most_positions} tokens together"
+    )]
+    TooLarge {
+        /// What the request needs in every block.
+        positions: u32,
+        /// The most that an idle swarm would admit.
+        most_positions: u32,
+        /// The blocks that set that limit.
+        blocks: Span,
+    },
     /// There is no room.
     #[error("every holder of blocks {full} is full; retry in {retry_after:.0?}")]
     Busy {
@@ -240,6 +261,7 @@ impl GenerateError {
         matches!(
             self,
             Self::Busy { .. }
+                | Self::TooLarge { .. }
                 | Self::Overwhelmed { .. }
                 | Self::NoHolder { .. }
                 | Self::NoWitness { .. }

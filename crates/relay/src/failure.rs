@@ -31,7 +31,7 @@ impl Code {
     fn of(cause: &(dyn Error + 'static)) -> Option<Code> {
         if let Some(error) = cause.downcast_ref() {
             return Some(match error {
-                GenerateError::Input(_) => Code::BadInput,
+                GenerateError::Input(_) | GenerateError::TooLarge { .. } => Code::BadInput,
                 GenerateError::Busy { .. } | GenerateError::Overwhelmed { .. } => Code::Busy,
                 GenerateError::NoHolder { .. } | GenerateError::NoWitness { .. } => Code::NoHolder,
                 GenerateError::Unreachable => Code::Unreachable,

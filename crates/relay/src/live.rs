@@ -24,6 +24,8 @@ pub struct Live {
     repairs: u32,
     notes: Vec<String>,
     stall: Option<String>,
+    /// How far the prompt has come, which is shown until there is a pace.
+    prefill: Option<String>,
     tokens: u32,
     /// When the first token came, and the latest.
     times: Option<(Instant, Instant)>,
@@ -49,6 +51,7 @@ impl Live {
             repairs: 0,
             notes: Vec::new(),
             stall: None,
+            prefill: None,
             tokens: 0,
             times: None,
         })
@@ -89,6 +92,11 @@ impl Live {
         self.redraw();
     }
 
+    pub fn prefill(&mut self, progress: String) {
+        (self.prefill, self.stall) = (Some(progress), None);
+        self.redraw();
+    }
+
     pub fn note(&mut self, text: String) {
         self.notes.push(text);
         self.redraw();
@@ -114,7 +122,7 @@ impl Live {
     fn redraw(&self) {
         let state = match &self.stall {
             Some(advice) => style(format!("stalled: {advice}")).yellow().for_stderr().to_string(),
-            None => self.pace(),
+            None => self.prefill.clone().filter(|_| self.tokens == 0).unwrap_or_else(|| self.pace()),
         };
         let plural = if self.repairs == 1 { "" } else { "s" };
         self.screen.set_prefix(format!("{}\n\n{}", self.line, self.details(NOTES_SHOWN)));

@@ -88,6 +88,11 @@ pub enum Event {
     Liar {
         peer: String,
     },
+    /// So many of a long prompt's positions have passed every block.
+    Progress {
+        done: u32,
+        total: u32,
+    },
     Token {
         index: u32,
         id: u32,

@@ -87,6 +87,14 @@ impl Transcript {
                 self.output.event(&Event::Liar { peer: peer_name(peer) })?;
                 self.note(format_args!("dropped {}: its arithmetic is wrong", short_name(peer)))?;
             }
+            SessionEvent::Progress { done, total } => {
+                self.output.event(&Event::Progress { done, total })?;
+                let text = format!("prefill: {done} of {total} prompt tokens");
+                match &mut self.live {
+                    Some(live) => live.prefill(text),
+                    None => self.note(text)?,
+                }
+            }
             SessionEvent::Token { index, id, .. } => self.on_token(index, id)?,
             SessionEvent::Stalled(stall) => self.on_stall(stall)?,
             SessionEvent::Resumed => {

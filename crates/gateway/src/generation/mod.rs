@@ -58,6 +58,8 @@ pub enum Step {
     Piece(Piece),
     /// A route, a liar, a stall or its end, as `relay generate --json` tells them.
     Notice(Value),
+    /// How far a long prefill has come, as `relay generate --json` tells it.
+    Progress(Value),
 }
 
 /// Some of the answer. The text may lag behind the tokens.
@@ -145,6 +147,9 @@ impl Generation {
                     notice["blocks"] = json!([span.start, span.end]);
                 }
                 Step::Notice(notice)
+            }
+            SessionEvent::Progress { done, total } => {
+                Step::Progress(json!({"event": "progress", "done": done, "total": total}))
             }
             SessionEvent::Resumed => Step::Notice(json!({"event": "resumed"})),
         })

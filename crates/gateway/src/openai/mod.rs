@@ -84,13 +84,14 @@ struct Streamer {
 }
 
 impl Streamer {
-    /// The status waits for the first token, since a session may be refused up to then.
+    /// The status waits for the first token, since a session may be refused up to then, or for the first progress of a
+    /// long prefill, which must not pass in silence. A refusal after that is an error event in the stream.
     async fn respond(mut self) -> Result<Response, ApiError> {
         let mut notices = Vec::new();
         let first = loop {
             match self.generation.next().await? {
                 Step::Notice(notice) => notices.push(comment(&notice)),
-                piece => break piece,
+                step => break step,
             }
         };
         let (first, streamer) = self.render(Ok(first));
@@ -108,7 +109,7 @@ impl Streamer {
     fn render(mut self, step: Result<Step, ApiError>) -> (Vec<Event>, Option<Streamer>) {
         let piece = match step {
             Ok(Step::Piece(piece)) => piece,
-            Ok(Step::Notice(notice)) => return (vec![comment(&notice)], Some(self)),
+            Ok(Step::Notice(notice) | Step::Progress(notice)) => return (vec![comment(&notice)], Some(self)),
             Err(error) => return (vec![data(&error.envelope())], None),
         };
         let mut events = vec![data(&self.reply.chunk(&piece))];

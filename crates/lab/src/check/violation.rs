@@ -164,6 +164,7 @@ fn seen_by_user(session: &Session, window: Range<Ms>) -> impl Iterator<Item = (M
             NoticeKind::Stalled { reason: Reason::NoHolder, .. } => "no_holder",
             NoticeKind::Stalled { reason: Reason::Capacity, .. } => "capacity",
             NoticeKind::Resumed => "resumed",
+            NoticeKind::Progress { .. } => "progress",
         };
         (notice.ms, format!("told {what}"))
     });

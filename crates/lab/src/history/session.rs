@@ -101,6 +101,13 @@ pub enum NoticeKind {
     },
     /// The stall is over.
     Resumed,
+    /// The prompt is being prefilled.
+    Progress {
+        /// How many of its positions have passed every block.
+        done: u32,
+        /// Its length.
+        total: u32,
+    },
 }
 
 /// Why a session is stalled.

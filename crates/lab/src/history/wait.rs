@@ -69,7 +69,7 @@ impl Notice {
     pub fn reason(&self) -> Option<Reason> {
         match self.kind {
             NoticeKind::Stalled { reason, .. } => Some(reason),
-            NoticeKind::Resumed => None,
+            NoticeKind::Resumed | NoticeKind::Progress { .. } => None,
         }
     }
 }

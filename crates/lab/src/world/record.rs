@@ -167,6 +167,9 @@ impl Director {
             Progress::Route(route) => line.routes.push(enter(route, true)),
             Progress::Witness(route) => line.witnesses.push(enter(route, false)),
             Progress::Liar(peer) => line.liars.push((name(&peer), ms)),
+            Progress::Prefill { done, total } => {
+                line.notices.push(Notice { ms, kind: NoticeKind::Progress { done, total } })
+            }
             Progress::Token { index, id, digest, spent } => {
                 line.tokens.push(Token { index, id, ms });
                 asked.digest = digest;
