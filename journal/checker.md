@@ -13,7 +13,9 @@ swarm. Each is pinned, just kept and just broken, in `crates/lab/tests/histories
 | time under a notice | until the next notice or the next token | until `resumed`, which a client could withhold |
 | its reason is true: `no_holder` | some block had no reachable serving holder in the 5 s before, and since the last token. Checked in short waits too. A holder that the client has not heard of, or that is leaving, still counts | any hole during the wait |
 | … the other reasons | after 5 s in a hole, only `no_holder` is true. In a long wait, `repairing` needs a new route, or a peer of the route down, frozen, cut off, moved, slow or lying | `repairing` is always true |
-| a session that can reach the same peers | on the same side of every cut when it asks, or when it gets its token | at both instants |
+| a session that can reach the same peers | as the page now says: no cut between their regions at any time from asking to that token | |
+| from 30 s, no 5 s pass without a notice | a new `progress` or `stalled` notice every 5 s, from 30 s on | one `stalled` notice, which lasts, covers the whole wait |
+| `progress` is true | `total` is the prompt's length, `done` is no more and never falls, and none follows the first token. A history cannot show more, since any position may have been cached | |
 | another of its holders went down or froze | one that was serving until then | a frozen holder's later death excuses a move too |
 | the longest time in which some block had no holder | overlapping holes of different blocks are one hole | the longest of any one block |
 

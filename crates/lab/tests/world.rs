@@ -52,6 +52,11 @@ fn run_part(part: Option<&Part>, settings: &[&str], session_s: u64, end: Progres
                 Command::Ask { session, .. } => {
                     let route = vec![(NodeId([session.0 as u8 % 3; 32]), Span::new(0, 96))];
                     director.observe(due, Observation::Session(session, Progress::Route(route)));
+                    if matches!(end, Progress::Done(_)) {
+                        let (digest, spent) = Default::default();
+                        let token = Progress::Token { index: 0, id: 7, digest, spent };
+                        director.observe(due, Observation::Session(session, token));
+                    }
                     endings.insert((due + session_s * SECOND, session));
                 }
                 _ => {}
@@ -133,6 +138,38 @@ fn slots_open_evenly_and_ask_again() {
     let history = run(&["load.open_sessions=1"], 150, busy);
     assert_eq!((history.sessions[0].end, history.sessions[2].end), (End::Refused, End::Cancelled));
     assert_eq!(times(history), [0, 155_000, 310_000]);
+}
+
+const TURNS: [&str; 3] = [
+    "load.open_sessions=1",
+    "load.turns={ count = [3, 3], think_s = [5, 5] }",
+    "load.prefixes={ count = 1, tokens = 2000, zipf = 1 }",
+];
+
+#[test]
+fn each_turn_continues_the_one_before_on_the_same_client() {
+    let sessions = run_well(&TURNS, 50).sessions;
+    let asked: Vec<_> = sessions.iter().map(|s| (s.asked_ms / 1000, s.turn.unwrap())).take(5).collect();
+    assert_eq!(asked, [(0, 0), (55, 1), (110, 2), (160, 0), (215, 1)]);
+    for pair in sessions[..3].windows(2) {
+        assert_eq!((&pair[0].client, &pair[0].conversation), (&pair[1].client, &pair[1].conversation));
+        let added = pair[1].prompt.strip_prefix(&[&pair[0].prompt[..], &[7]].concat()[..]).unwrap();
+        assert!((1..=1024).contains(&added.len()), "a follow-up has no new prefix");
+    }
+    assert_ne!(sessions[3].conversation, sessions[0].conversation);
+    assert_eq!(sessions[3].prompt[..2000], sessions[0].prompt[..2000]);
+}
+
+#[test]
+fn a_refused_turn_is_asked_again_as_it_was() {
+    let sessions = run(&TURNS, 100, Progress::Failed { refusal: true, error: "busy".into() }).sessions;
+    let [first, again] = [0, 1].map(|nth| &sessions[nth]);
+    assert_eq!((again.asked_ms, again.turn), (105_000, Some(0)));
+    assert_eq!(
+        (&again.client, &again.prompt, &again.conversation),
+        (&first.client, &first.prompt, &first.conversation)
+    );
+    assert_ne!(again.seed, first.seed);
 }
 
 #[test]

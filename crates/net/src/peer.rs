@@ -71,6 +71,7 @@ impl Peer {
             cost: Cost {
                 step_ms: options.measured.step_ms.max(options.cost.step_ms),
                 position_ms: options.measured.position_ms.max(options.cost.position_ms),
+                context_ms: options.measured.context_ms.max(options.cost.context_ms),
             },
             started_ms: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
         };

@@ -63,6 +63,8 @@ pub struct Cost {
     pub step_ms: f32,
     /// For each position in it.
     pub position_ms: f32,
+    /// For each position in it, for every 1,000 positions before it in its session: the cost of attention.
+    pub context_ms: f32,
 }
 
 impl Cost {

@@ -90,7 +90,14 @@ impl Cost {
         let heads = jobs.iter().filter(|job| job.sampling.is_some()).count();
         let positions: u32 = jobs.iter().map(|job| job.positions * u32::from(job.span.len())).sum();
         let steps = blocks + usize::from(heads > 0);
-        from_ms(steps as f32 * self.step_ms + (positions as usize + heads) as f32 * self.position_ms)
+        let attended = |job: &Job| {
+            let (start, positions) = (job.start as f32, job.positions as f32);
+            positions * (start + (positions - 1.0) / 2.0) * f32::from(job.span.len())
+        };
+        let context_ms = jobs.iter().map(attended).sum::<f32>() / 1000.0 * self.context_ms;
+        from_ms(
+            steps as f32 * self.step_ms + (positions as usize + heads) as f32 * self.position_ms + context_ms,
+        )
     }
 }
 

@@ -22,7 +22,7 @@ const HOLDINGS: [Holding; 4] = [
     Holding::Any(2),
 ];
 /// Slow and small, so that a few hundred steps see standbys, full peers and ended leases.
-const COST: Cost = Cost { step_ms: 5.0, position_ms: 2.0 };
+const COST: Cost = Cost { step_ms: 5.0, position_ms: 2.0, context_ms: 0.0 };
 const CACHE_POSITIONS: u32 = 1024;
 const LINK: Link = Link { up_mbit: 20.0, down_mbit: 100.0 };
 const STEP: Duration = Duration::from_millis(5);

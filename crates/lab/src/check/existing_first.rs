@@ -2,12 +2,13 @@
 
 use super::violation::Seconds;
 use super::{Facts, Promise, Violation};
-use crate::history::{End, Ms, Periods, Reason, Session, Wait};
+use crate::history::{End, Ms, Periods, Reason, Wait};
 
 const STARVES_AFTER: Ms = 10_000;
 
 pub(super) fn check(facts: &Facts) -> Vec<Violation> {
-    let waits = facts.history.sessions.iter().flat_map(Session::waits);
+    let waits =
+        facts.history.sessions.iter().flat_map(|session| session.waits().chain([session.first_wait()]));
     let long_waits = waits.filter(|wait| wait.length() > STARVES_AFTER);
     long_waits.filter_map(|wait| overtaken(facts, wait)).chain(refusals(facts)).collect()
 }
@@ -38,7 +39,7 @@ fn overtaken(facts: &Facts, wait: Wait) -> Option<Violation> {
         let instants = [other.asked_ms, other.tokens.first()?.ms];
         let overtook = instants.iter().all(|&ms| starving.contains(ms)) && {
             let apart = facts.timeline.apart(&wait.session.region, &other.region);
-            !instants.iter().all(|&ms| apart.contains(ms))
+            apart.within(instants[0]..instants[1] + 1).next().is_none()
         };
         overtook.then_some((other, instants[1]))
     })?;

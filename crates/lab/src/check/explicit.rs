@@ -2,12 +2,14 @@
 
 use super::violation::Seconds;
 use super::{Facts, Promise, Violation};
-use crate::history::{Ms, Reason, Session, Wait};
+use crate::history::{End, Ms, NoticeKind, Reason, Session, Wait};
+use crate::scenario::to_ms;
 
 /// How long a user may be kept in the dark. So it is also how stale the truth of a notice may be.
 const NOTICE_WITHIN: Ms = 5_000;
 
-const ANSWER_WITHIN: Ms = 30_000;
+/// A refusal comes this soon or never. A session that waits longer is kept informed.
+const REFUSAL_WITHIN: Ms = 30_000;
 
 type Problem = (Ms, String);
 
@@ -18,18 +20,59 @@ pub(super) fn check(facts: &Facts, session: &Session) -> Vec<Violation> {
         let hidden_hole = || hidden_hole(facts, wait).map(broken).map(Violation::maybe_forced);
         silence(wait).map(broken).or_else(hidden_hole).or_else(|| false_repair(facts, wait).map(broken))
     });
-    unanswered(session)
+    [unanswered(facts, session), silent_prefill(session), false_progress(session), false_hole(facts, session)]
         .into_iter()
-        .chain(false_hole(facts, session))
+        .flatten()
         .map(broken)
         .chain(of_long_waits)
         .collect()
 }
 
-fn unanswered(session: &Session) -> Option<Problem> {
-    let waited = session.tokens.first().map_or(session.ended_ms, |first| first.ms) - session.asked_ms;
-    let problem = || format!("it had neither a first token nor a refusal for {}", Seconds(waited));
-    (waited > ANSWER_WITHIN).then(|| (session.asked_ms + ANSWER_WITHIN, problem()))
+/// Neither a first token within `first_token_s`, nor a refusal within 30 s.
+fn unanswered(facts: &Facts, session: &Session) -> Option<Problem> {
+    let (waited, first_token_within) =
+        (session.first_wait().length(), to_ms(facts.scenario.expect.first_token_s));
+    let (limit, what) = match session.end {
+        _ if !session.tokens.is_empty() => (first_token_within, "its first token came after"),
+        End::Refused => (REFUSAL_WITHIN, "it was refused after"),
+        _ => (first_token_within.max(REFUSAL_WITHIN), "it had neither a first token nor a refusal for"),
+    };
+    (waited > limit).then(|| (session.asked_ms + limit, format!("{what} {}", Seconds(waited))))
+}
+
+/// From 30 s until the first token, 5 s with no new `progress` or `stalled` notice.
+fn silent_prefill(session: &Session) -> Option<Problem> {
+    let wait = session.first_wait();
+    let mut last = wait.start + REFUSAL_WITHIN;
+    let told = wait.notices().filter(|notice| notice.kind != NoticeKind::Resumed).map(|notice| notice.ms);
+    for ms in told.chain([wait.end]) {
+        if ms - last > NOTICE_WITHIN {
+            let problem =
+                format!("it had no notice for {} while it waited for its first token", Seconds(ms - last));
+            return Some((last + NOTICE_WITHIN, problem));
+        }
+        last = last.max(ms);
+    }
+    None
+}
+
+/// A `progress` notice that cannot be true, that falls, or that follows the first token.
+fn false_progress(session: &Session) -> Option<Problem> {
+    let mut reached = 0;
+    session.notices.iter().find_map(|notice| {
+        let NoticeKind::Progress { done, total } = notice.kind else { return None };
+        let before = std::mem::replace(&mut reached, done);
+        let fault = if total as usize != session.prompt.len() || done > total {
+            format!("its prompt has {} positions", session.prompt.len())
+        } else if done < before {
+            format!("it had been told of {before} already")
+        } else if notice.ms > session.first_wait().end {
+            "it already had a token".into()
+        } else {
+            return None;
+        };
+        Some((notice.ms, format!("it was told that {done} of {total} positions were done, but {fault}")))
+    })
 }
 
 fn silence(wait: Wait) -> Option<Problem> {

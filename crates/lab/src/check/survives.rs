@@ -1,18 +1,18 @@
-//! Promise 3: no session fails, or waits over 10 s without an excuse.
+//! Promise 3: no session fails, or waits over `resume_s` without an excuse.
 
 use super::violation::Seconds;
 use super::{Facts, Promise, Violation};
 use crate::history::{End, Ms, Periods, Reason, Session, Wait};
-
-const LONGEST_WAIT: Ms = 10_000;
+use crate::scenario::to_ms;
 
 pub(super) fn check(facts: &Facts, session: &Session) -> Vec<Violation> {
     let broken = |(ms, problem)| facts.broken(Promise::Survives, session, ms, problem);
     let failure = failure(facts, session).map(|problem| broken((session.ended_ms, problem)));
-    let long_waits = session.waits().filter(|wait| wait.length() > LONGEST_WAIT);
+    let limit = to_ms(facts.scenario.expect.resume_s);
+    let long_waits = session.waits().filter(|wait| wait.length() > limit);
     // A block's only holder may be too slow, or a link too thin for the replays.
     long_waits
-        .filter_map(|wait| overrun(facts, wait))
+        .filter_map(|wait| overrun(facts, wait, limit))
         .map(broken)
         .map(Violation::maybe_forced)
         .chain(failure)
@@ -32,7 +32,7 @@ fn failure(facts: &Facts, session: &Session) -> Option<String> {
 }
 
 /// When the clock ran out, if it did. It stands still in a hole, and starts again after it and at each loss.
-fn overrun(facts: &Facts, wait: Wait) -> Option<(Ms, String)> {
+fn overrun(facts: &Facts, wait: Wait, limit: Ms) -> Option<(Ms, String)> {
     let excused =
         if facts.scenario.expect.capacity_stalls { wait.under(Reason::Capacity) } else { Periods::default() };
     let mut losses = facts.timeline.losses(wait.session, wait.period());
@@ -42,11 +42,13 @@ fn overrun(facts: &Facts, wait: Wait) -> Option<(Ms, String)> {
         let restarts = losses.iter().copied().filter(|ms| covered.contains(ms));
         let starts = std::iter::once(covered.start).chain(restarts.clone());
         for (start, end) in starts.zip(restarts.chain([covered.end])) {
-            let mut left = LONGEST_WAIT;
+            let mut left = limit;
             for counted in excused.gaps(start..end) {
                 if counted.end - counted.start > left {
                     let (length, index, start) = (Seconds(wait.length()), wait.index, Seconds(start));
-                    let problem = format!("it waited {length} for token {index}, over 10 s from {start} on");
+                    let limit_s = facts.scenario.expect.resume_s;
+                    let problem =
+                        format!("it waited {length} for token {index}, over {limit_s} s from {start} on");
                     return Some((counted.start + left, problem));
                 }
                 left -= counted.end - counted.start;

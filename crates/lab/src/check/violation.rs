@@ -39,7 +39,7 @@ pub enum Promise {
     Exact = 1,
     /// No gap or repeat.
     InOrder,
-    /// No failure, and no wait of over 10 s that the world does not excuse.
+    /// No failure, and no wait of over `resume_s` that the world does not excuse.
     Survives,
     /// Long waits are announced, truthfully.
     Explicit,
@@ -164,7 +164,7 @@ fn seen_by_user(session: &Session, window: Range<Ms>) -> impl Iterator<Item = (M
             NoticeKind::Stalled { reason: Reason::NoHolder, .. } => "no_holder",
             NoticeKind::Stalled { reason: Reason::Capacity, .. } => "capacity",
             NoticeKind::Resumed => "resumed",
-            NoticeKind::Progress { .. } => "progress",
+            NoticeKind::Progress { done, total } => &format!("{done} of {total}"),
         };
         (notice.ms, format!("told {what}"))
     });

@@ -179,7 +179,8 @@ async fn a_one_way_cut_is_silent_outwards_until_it_heals() {
 #[tokio::test]
 async fn tokens_pay_for_compute_and_for_charged_positions() {
     let mut world = World::new(0.0, Duration::ZERO);
-    let (_peer, edge, client) = world.swarm(Cost { step_ms: 2.0, position_ms: 3.0 }, 1e3).await;
+    let (_peer, edge, client) =
+        world.swarm(Cost { step_ms: 2.0, position_ms: 3.0, context_ms: 0.0 }, 1e3).await;
     edge.set_slow(5.0);
     let start = Instant::now();
     assert_eq!(generate(&client, 4).await.0.len(), 4);

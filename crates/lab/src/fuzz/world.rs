@@ -51,7 +51,7 @@ pub(super) fn draw(seed: u64, draws: &mut Draws) -> Scenario {
         clients: vec![clients],
         load,
         events: Vec::new(),
-        expect: Expect { refused_max: 1.0, capacity_stalls: is_tight, verified: false },
+        expect: Expect { refused_max: 1.0, capacity_stalls: is_tight, ..Expect::default() },
     };
     scenario.events = (0..draws.whole([0, 6])).map(|_| draw_event(draws, &scenario)).collect();
     scenario.validate().expect("the fuzzer draws only possible worlds");
@@ -77,6 +77,7 @@ fn draw_load(draws: &mut Draws) -> Load {
         output_tokens: pick(draws, &[[1, 8], [10, 60], [100, 300]]),
         temperature: pick(draws, &[0.0, 0.8]),
         prefixes: (draws.unit() < 0.2).then_some(Prefixes { count: 2, tokens: 40, zipf: 1.0 }),
+        turns: None,
     }
 }
 
@@ -92,6 +93,7 @@ fn draw_peers(draws: &mut Draws, blocks: u16, regions: &[f64], cache_positions: 
             pin,
             step_ms,
             position_ms: step_ms / 20.0,
+            context_ms: 0.0,
             cache_positions,
             load_s: pick(draws, &[0.0, 0.05, 0.4]),
             up_mbit: pick(draws, &[40.0, 100.0, 500.0]),

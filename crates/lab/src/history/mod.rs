@@ -111,6 +111,9 @@ pub struct Run {
     /// What was sent, by kind of message.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub traffic: BTreeMap<String, Traffic>,
+    /// In a simulation, the bytes that all nodes sent in the scored window.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub scored_bytes: Option<u64>,
 }
 
 /// How a scenario was run.

@@ -13,6 +13,12 @@ pub struct Session {
     pub client: String,
     /// Where the client is.
     pub region: String,
+    /// With `turns`, the conversation that it belongs to.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub conversation: Option<String>,
+    /// With `turns`, its place in that conversation, from 0.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub turn: Option<u32>,
     /// Token ids.
     pub prompt: Vec<u32>,
     /// The sampling seed.
@@ -101,11 +107,11 @@ pub enum NoticeKind {
     },
     /// The stall is over.
     Resumed,
-    /// The prompt is being prefilled.
+    /// Before the first token: how far the prefill has come.
     Progress {
-        /// How many of its positions have passed every block.
+        /// Positions of the prompt that have passed every block, or were cached.
         done: u32,
-        /// Its length.
+        /// The prompt's length.
         total: u32,
     },
 }

@@ -122,7 +122,8 @@ impl Holes {
 }
 
 impl Cut {
-    fn holds(&self, region: &str) -> bool {
+    /// Whether the clients of `region` are inside.
+    pub(crate) fn holds(&self, region: &str) -> bool {
         self.regions.iter().any(|name| name == region)
     }
 }

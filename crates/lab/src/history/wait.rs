@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use super::{End, Ms, Notice, NoticeKind, Periods, Reason, Route, Session};
 
-/// From one token to the next, or to the end of a session that never got it.
+/// From asking or from one token to the next token, or to the end of a session that never got it.
 #[derive(Clone, Copy)]
 pub(crate) struct Wait<'a> {
     pub session: &'a Session,
@@ -15,6 +15,12 @@ pub(crate) struct Wait<'a> {
 }
 
 impl Session {
+    /// Its wait from asking to the first token, or to its end if it had none.
+    pub(crate) fn first_wait(&self) -> Wait<'_> {
+        let end = self.tokens.first().map_or(self.ended_ms, |first| first.ms);
+        Wait { session: self, index: 0, start: self.asked_ms, end }
+    }
+
     /// Its waits from the first token on.
     pub(crate) fn waits(&self) -> impl Iterator<Item = Wait<'_>> {
         let unfinished = self.end != End::Done && self.tokens.len() < self.max_tokens as usize;

@@ -97,14 +97,18 @@ impl Scenario {
 
     /// Sessions asked in this period, in ms from time 0, are scored.
     pub fn scored_ms(&self) -> std::ops::Range<i64> {
-        let ms = |seconds: f64| (seconds * 1e3).round() as i64;
-        ms(self.warmup_s)..ms(self.warmup_s + self.measure_s)
+        to_ms(self.warmup_s)..to_ms(self.warmup_s + self.measure_s)
     }
 
     /// When open sessions are cancelled, in seconds from time 0.
     pub fn end_s(&self) -> f64 {
         self.warmup_s + self.measure_s + self.tail_s
     }
+}
+
+/// Rounds a scenario's seconds to a history's milliseconds.
+pub(crate) fn to_ms(seconds: f64) -> i64 {
+    (seconds * 1e3).round() as i64
 }
 
 /// The `[model]` table.
@@ -150,7 +154,10 @@ pub struct PeerClass {
     pub step_ms: f64,
     /// The cost of each position of a batch in one block.
     pub position_ms: f64,
-    /// Positions of attention cache in each block.
+    /// What each position also costs in one block, for every 1,000 positions before it in its session.
+    #[serde(default)]
+    pub context_ms: f64,
+    /// Positions of KV cache in each block.
     pub cache_positions: u32,
     /// Time to load one block.
     pub load_s: f64,
@@ -247,6 +254,18 @@ pub struct Load {
     pub temperature: f64,
     /// Shared beginnings of prompts.
     pub prefixes: Option<Prefixes>,
+    /// Makes each slot hold conversations, in place of unrelated sessions.
+    pub turns: Option<Turns>,
+}
+
+/// The shape of a conversation. Each turn is a session whose prompt continues the turn before.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Turns {
+    /// How many turns a conversation has, ends included.
+    pub count: [u32; 2],
+    /// The range of waits between two turns.
+    pub think_s: [f64; 2],
 }
 
 /// A log-normal distribution, clipped to `[1, max]`.
@@ -274,7 +293,7 @@ pub struct Prefixes {
 }
 
 /// The `[expect]` table.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Expect {
     /// The largest share of scored sessions that may be refused.
@@ -283,6 +302,22 @@ pub struct Expect {
     pub capacity_stalls: bool,
     /// Whether clients ask for every token to be confirmed by independent peers.
     pub verified: bool,
+    /// The limit on the wait for a first token. The software is not told it.
+    pub first_token_s: f64,
+    /// The limit on the wait for any later token. The software is not told it.
+    pub resume_s: f64,
+}
+
+impl Default for Expect {
+    fn default() -> Expect {
+        Expect {
+            refused_max: 0.0,
+            capacity_stalls: false,
+            verified: false,
+            first_token_s: 30.0,
+            resume_s: 10.0,
+        }
+    }
 }
 
 /// How many nodes hold no blocks and are the bootstrap addresses.

@@ -49,6 +49,10 @@ impl At {
         self.require(field, low <= high, "must be [lo, hi] with lo <= hi")
     }
 
+    fn counts(&self, field: &str, [low, high]: [u32; 2]) -> Verdict {
+        self.require(field, 1 <= low && low <= high, "must be [lo, hi] with 1 <= lo <= hi")
+    }
+
     fn weights(&self, field: &str, weights: &[f64]) -> Verdict {
         weights.iter().try_for_each(|&weight| self.non_negative(field, weight))?;
         self.require(field, weights.iter().sum::<f64>() > 0.0, "needs a weight above 0")
@@ -70,6 +74,11 @@ impl Scenario {
         top.time("tail_s", self.tail_s)?;
         top.positive("model.blocks", self.model.blocks.into())?;
         top.within("expect.refused_max", self.expect.refused_max, [0.0, 1.0])?;
+        for (field, limit_s) in
+            [("expect.first_token_s", self.expect.first_token_s), ("expect.resume_s", self.expect.resume_s)]
+        {
+            top.positive(field, limit_s).and(top.time(field, limit_s))?;
+        }
         top.require("peers", !self.peers.is_empty(), "needs at least one class")?;
         self.validate_network()?;
         self.peers.iter().enumerate().try_for_each(|(index, class)| self.validate_peers(index, class))?;
@@ -110,11 +119,11 @@ impl Scenario {
         let (at, blocks) = (At::item("peers", index), self.model.blocks);
         at.require("class", self.peers[..index].iter().all(|other| other.class != class.class), "is taken")?;
         at.require("span", class.span.is_some() != class.pin.is_some(), "give either `span` or `pin`")?;
-        let ordered = class.span.is_none_or(|[low, high]| 1 <= low && low <= high);
-        at.require("span", ordered, "must be [lo, hi] with 1 <= lo <= hi")?;
+        class.span.map_or(Ok(()), |span| at.counts("span", span.map(u32::from)))?;
         at.pin(class.pin, blocks)?;
         at.time("step_ms", class.step_ms)?;
         at.time("position_ms", class.position_ms)?;
+        at.time("context_ms", class.context_ms)?;
         at.positive("cache_positions", class.cache_positions.into())?;
         at.time("load_s", class.load_s)?;
         self.validate_site(&at, &class.regions, class.up_mbit, class.down_mbit)
@@ -142,8 +151,11 @@ impl Scenario {
         at.positive("prompt_tokens.median", load.prompt_tokens.median)?;
         at.non_negative("prompt_tokens.sigma", load.prompt_tokens.sigma)?;
         at.positive("prompt_tokens.max", load.prompt_tokens.max.into())?;
-        let [low, high] = load.output_tokens;
-        at.require("output_tokens", 1 <= low && low <= high, "must be [lo, hi] with 1 <= lo <= hi")?;
+        at.counts("output_tokens", load.output_tokens)?;
+        if let Some(turns) = &load.turns {
+            at.counts("turns.count", turns.count)?;
+            at.times("turns.think_s", turns.think_s)?;
+        }
         at.non_negative("temperature", load.temperature)?;
         load.prefixes.iter().try_for_each(|prefixes| {
             at.positive("prefixes.count", prefixes.count.into())?;

@@ -1,6 +1,7 @@
 //! A run's scores, as `docs/SCENARIOS.md` defines them, and a few that help to explain those.
 
 mod figure;
+mod heal;
 mod idle_chain;
 mod session;
 mod upkeep;
@@ -51,6 +52,15 @@ pub struct Scores {
     pub first_token_p50: Figure,
     /// Its 99th percentile.
     pub first_token_p99: Figure,
+    /// The median of the same, for sessions whose `turn` is over 0.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub follow_up_p50: Option<Figure>,
+    /// Its 99th percentile.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub follow_up_p99: Option<Figure>,
+    /// The longest that a session which a cut held up still had to wait after the cut.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub heal_max: Option<Figure>,
     /// The median time from asking to a whole chain, granted.
     pub pick_chain_p50: Figure,
     /// Its 99th percentile.
@@ -92,7 +102,7 @@ pub struct Scores {
     /// Messages of all nodes, over all tokens.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub messages_per_token: Option<Figure>,
-    /// What those were charged.
+    /// What all simulated nodes sent in the scored window, over its tokens.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub bytes_per_token: Option<Figure>,
     /// What belonging to the swarm costs each kind of node.
@@ -117,6 +127,10 @@ impl Scores {
         let pace: Ranked = scored.iter().map(|it| it.pace).collect();
         let pause: Ranked = scored.iter().filter_map(|it| it.pause).collect();
         let first_token: Ranked = scored.iter().map(|it| it.first_token).collect();
+        let follow_up: Option<Ranked> =
+            scenario.load.turns.as_ref().map(|_| {
+                scored.iter().filter(|it| it.session.turn > Some(0)).map(|it| it.first_token).collect()
+            });
         let picked = |session: &Session| Some((session.routes.first()?.ms - session.asked_ms) as f64);
         let pick_chain: Ranked = scored.iter().filter_map(|it| picked(it.session)).collect();
         let lost_none =
@@ -142,6 +156,9 @@ impl Scores {
             pause_max: pause.percentile(100),
             first_token_p50: first_token.percentile(50),
             first_token_p99: first_token.percentile(99),
+            follow_up_p50: follow_up.as_ref().map(|waits| waits.percentile(50)),
+            follow_up_p99: follow_up.as_ref().map(|waits| waits.percentile(99)),
+            heal_max: heal::heal_max(history).map(|ms| Figure(ms as f64)),
             pick_chain_p50: pick_chain.percentile(50),
             pick_chain_p99: pick_chain.percentile(99),
             hole_max: Figure(
@@ -165,10 +182,8 @@ impl Scores {
             scores_count: run.late_p99_ms <= LATE_P99_MAX_MS,
             cpu_ms_per_token: run.cpu_s.map(|seconds| per_token(seconds * 1e3)),
             peak_memory_mb: run.peak_memory_bytes.map(|bytes| Figure(bytes as f64 / 1e6)),
-            messages_per_token: traffic
-                .clone()
-                .map(|kinds| per_token(kinds.map(|it| it.messages as f64).sum())),
-            bytes_per_token: traffic.map(|kinds| per_token(kinds.map(|it| it.bytes as f64).sum())),
+            messages_per_token: traffic.map(|kinds| per_token(kinds.map(|it| it.messages as f64).sum())),
+            bytes_per_token: run.scored_bytes.map(|bytes| Figure(bytes as f64 / in_window as f64)),
             upkeep: Costs::by_role(history, scenario.measure_s),
         }
     }

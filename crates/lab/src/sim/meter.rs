@@ -14,6 +14,8 @@ pub(super) struct Meter {
     kinds: Vec<(Option<Kind>, Traffic)>,
     /// Bytes of control traffic to and from each node: all, and the DHT's.
     control: FxHashMap<Node, (u64, u64)>,
+    /// All that was sent in the scored window.
+    pub scored_bytes: u64,
 }
 
 impl Meter {
@@ -26,8 +28,9 @@ impl Meter {
         self.kinds[index].1.bytes += u64::from(bytes);
     }
 
-    /// Charges both ends, if this is control traffic.
+    /// Counts what is sent in the scored window. Control traffic is charged to both ends.
     pub fn charge(&mut self, ends: [Node; 2], kind: Option<Kind>, bytes: u32) {
+        self.scored_bytes += u64::from(bytes);
         if let None | Some(Kind::Discovery | Kind::Admission) = kind {
             for node in ends {
                 let (all, dht) = self.control.entry(node).or_default();

@@ -178,6 +178,7 @@ impl Simulation {
         let upkeep = self.upkeep();
         let mut history = History { upkeep, ..self.ground.director.into_history(Mode::Simulated) };
         self.shards.iter().for_each(|shard| shard.meter.add_to(&mut history.run.traffic));
+        history.run.scored_bytes = Some(self.shards.iter().map(|shard| shard.meter.scored_bytes).sum());
         History { stocks: self.stocks, ..history }
     }
 

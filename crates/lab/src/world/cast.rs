@@ -130,7 +130,11 @@ impl Director {
                 Holding::Any(room.min(self.scenario.model.blocks))
             }
         };
-        let cost = Cost { step_ms: class.step_ms as f32, position_ms: class.position_ms as f32 };
+        let cost = Cost {
+            step_ms: class.step_ms as f32,
+            position_ms: class.position_ms as f32,
+            context_ms: class.context_ms as f32,
+        };
         let spec = NodeSpec {
             name: format!("p{}", self.members.len() as u32 - self.first_peer),
             class: class.class.clone(),

@@ -16,13 +16,44 @@ const RETRY_S: f64 = 5.0;
 /// Who asks a session, which names the stream that it is drawn from.
 #[derive(Clone, Copy)]
 pub(super) enum Asker {
-    Slot { slot: u32, nth: u64 },
+    Slot(Turn),
     Surge(Key),
+}
+
+/// Where a slot is in its conversations. Without `turns`, each has one turn, and that has one attempt.
+#[derive(Clone, Copy)]
+pub(super) struct Turn {
+    slot: u32,
+    /// Counts the slot's conversations.
+    conversation: u64,
+    /// Counts the conversation's turns.
+    number: u32,
+    /// How often this turn has been refused.
+    refusals: u64,
+    /// The session of the turn before.
+    follows: Option<Session>,
+}
+
+impl Turn {
+    fn opening(slot: u32, conversation: u64) -> Turn {
+        Turn { slot, conversation, number: 0, refusals: 0, follows: None }
+    }
+
+    fn conversation_key(self, root: Key) -> Key {
+        root.child("slot", self.slot.into()).child("session", self.conversation)
+    }
+
+    /// The same for every attempt, so that a refused turn is asked again with the same prompt.
+    fn key(self, root: Key) -> Key {
+        let conversation = self.conversation_key(root);
+        if self.number == 0 { conversation } else { conversation.child("turn", self.number.into()) }
+    }
 }
 
 /// A session, open or over.
 pub(super) struct Asked {
     asker: Asker,
+    client: Node,
     pub open: bool,
     /// Who is in its route.
     pub chain: Vec<Node>,
@@ -36,7 +67,7 @@ impl Director {
         let slots = self.scenario.load.open_sessions;
         let gap_s = self.scenario.warmup_s * 2.0 / 3.0 / f64::from(slots);
         for slot in 0..slots {
-            self.plan_in(f64::from(slot) * gap_s, Due::Ask(Asker::Slot { slot, nth: 0 }));
+            self.plan_in(f64::from(slot) * gap_s, Due::Ask(Asker::Slot(Turn::opening(slot, 0))));
         }
     }
 
@@ -59,30 +90,53 @@ impl Director {
     }
 
     pub(super) fn ask(&mut self, asker: Asker) {
-        let mut draws = match asker {
-            Asker::Slot { slot, nth } => self.root.child("slot", slot.into()).child("session", nth).draws(),
-            Asker::Surge(key) => key.draws(),
+        let (key, turn) = match asker {
+            Asker::Slot(turn) => (turn.key(self.root), Some(turn)),
+            Asker::Surge(key) => (key, None),
         };
-        let mut client = self.client(&mut draws);
+        let mut draws = key.draws();
+        let before = turn.and_then(|turn| turn.follows).map(|session| &self.sessions[session.0 as usize]);
+        let mut client = before.map_or_else(|| self.client(&mut draws), |before| before.client);
         // A slot belongs to the host of its first client, and stays there.
         while !self.is_mine(client) {
-            let Asker::Slot { nth: 1.., .. } = asker else { return };
+            let Some(Turn { conversation: 1.., .. }) = turn else { return };
             client = self.client(&mut draws);
         }
+        let refusals = turn.map_or(0, |turn| turn.refusals);
         let mut max_tokens = draws.whole(self.scenario.load.output_tokens);
-        if let Asker::Slot { nth: 0, .. } = asker {
-            max_tokens = (f64::from(max_tokens) * draws.unit()).ceil() as u32;
+        if let Some(Turn { conversation: 0, number: 0, .. }) = turn {
+            let shortened = (f64::from(max_tokens) * draws.unit()).ceil() as u32;
+            max_tokens = if refusals == 0 { shortened } else { max_tokens };
         }
-        // Any JSON reader takes a seed of 32 bits exactly.
-        let sampling = Sampling::new(draws.0.random::<u32>().into(), self.scenario.load.temperature as f32);
-        let mut request = Request::new(self.prompt(&mut draws), max_tokens, sampling);
+        // Any JSON reader takes a seed of 32 bits exactly. Each attempt is a session, with a seed of its own.
+        let seed = draws.0.random::<u32>().wrapping_add(refusals as u32);
+        let sampling = Sampling::new(seed.into(), self.scenario.load.temperature as f32);
+        let mut prompt = match before {
+            Some(Asked { line, .. }) => {
+                line.prompt.iter().copied().chain(line.tokens.iter().map(|token| token.id)).collect()
+            }
+            None => self.prefix(&mut draws),
+        };
+        prompt.extend(self.new_tokens(&mut draws));
+        let mut request = Request::new(prompt, max_tokens, sampling);
         request.verified = self.scenario.expect.verified;
         // These users wait for as long as the run lasts.
         request.stall_timeout += std::time::Duration::from_secs_f64(self.scenario.end_s());
 
         let session = Session(self.sessions.len() as u32);
-        let line = self.session_line(session, client, &request);
-        self.sessions.push(Asked { asker, open: true, chain: Vec::new(), digest: Default::default(), line });
+        let mut line = self.session_line(session, client, &request);
+        if let Some(turn) = turn.filter(|_| self.scenario.load.turns.is_some()) {
+            line.conversation = Some(format!("t{}.{}", turn.slot, turn.conversation));
+            line.turn = Some(turn.number);
+        }
+        self.sessions.push(Asked {
+            asker,
+            client,
+            open: true,
+            chain: Vec::new(),
+            digest: Default::default(),
+            line,
+        });
         self.open_sessions += 1;
         self.commands.push_back(Command::Ask { client, session, request });
     }
@@ -92,18 +146,40 @@ impl Director {
         Node(draws.whole([class.start, class.end - 1]))
     }
 
-    fn prompt(&self, draws: &mut Draws) -> Vec<u32> {
-        let (load, ids) = (&self.scenario.load, [0, self.model.vocabulary - 1]);
-        let mut prompt = Vec::new();
-        if let Some(prefixes) = &load.prefixes {
-            let weights = (1..=prefixes.count).map(|rank| libm::pow(rank.into(), -prefixes.zipf));
-            let mut prefix = self.root.child("prefix", draws.weighted(weights) as u64).draws();
-            prompt.extend((0..prefixes.tokens).map(|_| prefix.whole(ids)));
-        }
-        let lengths = &load.prompt_tokens;
+    /// One of the shared prefixes, or nothing if the scenario has none.
+    fn prefix(&self, draws: &mut Draws) -> Vec<u32> {
+        let Some(prefixes) = &self.scenario.load.prefixes else { return Vec::new() };
+        let weights = (1..=prefixes.count).map(|rank| libm::pow(rank.into(), -prefixes.zipf));
+        let mut prefix = self.root.child("prefix", draws.weighted(weights) as u64).draws();
+        self.token_ids(&mut prefix, prefixes.tokens)
+    }
+
+    /// One draw of `prompt_tokens`.
+    fn new_tokens(&self, draws: &mut Draws) -> Vec<u32> {
+        let lengths = &self.scenario.load.prompt_tokens;
         let length = (draws.log_normal(lengths.median, lengths.sigma).round() as u32).clamp(1, lengths.max);
-        prompt.extend((0..length).map(|_| draws.whole(ids)));
-        prompt
+        self.token_ids(draws, length)
+    }
+
+    fn token_ids(&self, draws: &mut Draws, count: u32) -> Vec<u32> {
+        (0..count).map(|_| draws.whole([0, self.model.vocabulary - 1])).collect()
+    }
+
+    /// How long a slot waits after `session`, which was its `turn`, and what it asks then.
+    fn next_turn(&self, turn: Turn, session: Session, was_answered: bool) -> (f64, Turn) {
+        let another = Turn::opening(turn.slot, turn.conversation + 1);
+        let Some(turns) = &self.scenario.load.turns else {
+            return (if was_answered { 0.0 } else { RETRY_S }, another);
+        };
+        let count = turn.conversation_key(self.root).child("turns", 0).draws().whole(turns.count);
+        if !was_answered {
+            (RETRY_S, Turn { refusals: turn.refusals + 1, ..turn })
+        } else if turn.number + 1 < count {
+            let think_s = turn.key(self.root).child("think", 0).draws().between(turns.think_s);
+            (think_s, Turn { number: turn.number + 1, refusals: 0, follows: Some(session), ..turn })
+        } else {
+            (0.0, another)
+        }
     }
 
     pub(super) fn on_progress(&mut self, at: Nanos, session: Session, progress: Progress) {
@@ -111,10 +187,11 @@ impl Director {
         let asked = &mut self.sessions[session.0 as usize];
         assert!(std::mem::take(&mut asked.open), "session {} ended twice", asked.line.id);
         self.open_sessions -= 1;
-        if let Asker::Slot { slot, nth } = asked.asker {
-            // A session that failed at once would otherwise be asked again for ever, with no time passing.
-            let wait_s = if end == End::Done || !asked.line.tokens.is_empty() { 0.0 } else { RETRY_S };
-            self.plan(at + nanos(wait_s), Due::Ask(Asker::Slot { slot, nth: nth + 1 }));
+        if let Asker::Slot(turn) = asked.asker {
+            // A session that failed at once counts as refused, or it would be asked again with no time passing.
+            let was_answered = end == End::Done || !asked.line.tokens.is_empty();
+            let (wait_s, next) = self.next_turn(turn, session, was_answered);
+            self.plan(at + nanos(wait_s), Due::Ask(Asker::Slot(next)));
         }
         if self.calm && self.open_sessions == 0 {
             self.end(at);

@@ -283,13 +283,16 @@ impl Director {
         if member.life == Life::Off {
             (member.life, member.started) = (Life::Up, now);
             self.commands.push_back(Command::Start { node, wipe });
+            self.record_state(now, node);
             self.recover(node);
         }
     }
 
     fn on_holding(&mut self, at: Nanos, node: Node, blocks: Span) {
         let member = self.member_mut(node);
-        member.blocks = blocks;
+        if std::mem::replace(&mut member.blocks, blocks) == blocks {
+            return;
+        }
         let first_time = !blocks.is_empty() && !std::mem::replace(&mut member.has_served, true);
         self.record_state(at, node);
         if first_time && self.zero.is_none() {

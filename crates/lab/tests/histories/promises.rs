@@ -67,6 +67,17 @@ fn a_wait_may_last_ten_seconds() {
 }
 
 #[test]
+fn resume_s_sets_the_limit_on_a_wait() {
+    let resumes_at = |ms| {
+        let mut story = waits_until(ms);
+        story.told(2_000, Capacity).scenario.expect.resume_s = 25.0;
+        story
+    };
+    resumes_at(26_000).keeps_all();
+    resumes_at(26_001).breaks(Survives, 26_000);
+}
+
+#[test]
 fn the_wait_that_the_end_of_the_run_cuts_short_counts() {
     three_tokens().told(2_000, Capacity).ends(END, End::Cancelled).breaks(Survives, 10_300);
 }
@@ -184,6 +195,40 @@ fn an_answer_comes_within_thirty_seconds() {
     Story::new().session(29_999, &[]).ends(END, End::Cancelled).breaks(Explicit, 59_999);
 }
 
+/// A session of a world that allows 42 s for a first token.
+fn slow_prefill(tokens: &[i64]) -> Story {
+    let mut story = Story::new();
+    (story.scenario.expect.first_token_s, story.scenario.expect.refused_max) = (42.0, 1.0);
+    story.session(0, tokens);
+    story
+}
+
+#[test]
+fn first_token_s_allows_a_later_token_but_no_later_refusal() {
+    slow_prefill(&[42_000]).progress(35_000, 1, 3).progress(40_000, 1, 3).keeps_all();
+    slow_prefill(&[42_001]).progress(35_000, 1, 3).progress(40_000, 1, 3).breaks(Explicit, 42_000);
+    slow_prefill(&[]).ends(30_000, End::Refused).keeps_all();
+    slow_prefill(&[]).ends(30_001, End::Refused).breaks(Explicit, 30_000);
+}
+
+#[test]
+fn from_thirty_seconds_to_the_first_token_a_notice_comes_every_five() {
+    slow_prefill(&[35_000]).keeps_all();
+    slow_prefill(&[35_001]).progress(29_000, 1, 3).breaks(Explicit, 35_000);
+    slow_prefill(&[38_000]).told(33_000, Capacity).keeps_all();
+    slow_prefill(&[38_001]).told(33_000, Capacity).breaks(Explicit, 38_000);
+    slow_prefill(&[38_000]).resumed(33_000).breaks(Explicit, 35_000);
+}
+
+#[test]
+fn progress_is_of_the_prompt_never_falls_and_ends_with_the_first_token() {
+    slow_prefill(&[900]).progress(100, 2, 3).progress(200, 2, 3).progress(900, 3, 3).keeps_all();
+    slow_prefill(&[900]).progress(100, 2, 3).progress(200, 1, 3).breaks(Explicit, 200);
+    slow_prefill(&[900]).progress(100, 2, 4).breaks(Explicit, 100);
+    slow_prefill(&[900]).progress(100, 4, 3).breaks(Explicit, 100);
+    slow_prefill(&[900, 950]).progress(901, 3, 3).breaks(Explicit, 901);
+}
+
 #[test]
 fn refusals_of_scored_sessions_stay_within_the_limit() {
     let mut story = three_tokens();
@@ -208,7 +253,20 @@ fn nobody_is_admitted_past_a_starving_session() {
     let mut abroad = starving();
     abroad.session(14_000, &[15_000]).with(|session| session.region = "west".into());
     abroad.breaks(ExistingFirst, 15_000);
-    abroad.cut(10_000, 20_000, &[], &["west"]).keeps_all();
+    abroad.cut(15_001, 20_000, &[], &["west"]).breaks(ExistingFirst, 15_000);
+    abroad.cut(14_400, 14_500, &[], &["west"]).keeps_all();
+}
+
+#[test]
+fn a_session_can_starve_before_its_first_token() {
+    let starving = || {
+        let mut story = slow_prefill(&[20_000]);
+        story.told(2_000, Capacity);
+        story
+    };
+    starving().session(12_000, &[13_000]).breaks(ExistingFirst, 13_000);
+    starving().session(11_999, &[13_000]).keeps_all();
+    starving().progress(12_500, 1, 3).session(12_000, &[13_000]).keeps_all();
 }
 
 #[test]

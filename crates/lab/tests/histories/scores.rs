@@ -1,7 +1,7 @@
 //! Scores against sums done by hand.
 
 use relay_lab::history::{End, Kept, Spent, Stock};
-use relay_lab::scenario::Scenario;
+use relay_lab::scenario::{Scenario, Turns};
 use relay_lab::score::{Figure, idle_chain_ms};
 use serde_json::json;
 
@@ -62,6 +62,42 @@ fn a_hole_lasts_while_some_block_has_no_holder_and_counts_from_time_0() {
     assert_eq!(story.scores().hole_max, Figure(3_000.0));
     story.crashes(2_000, "back").crashes(2_500, "spare").serves(7_000, "heir", [12, 24]);
     assert_eq!(story.scores().hole_max, Figure(7_000.0));
+}
+
+#[test]
+fn follow_ups_are_the_turns_after_the_first() {
+    let mut story = Story::new();
+    for (turn, first_token) in [(0, 9_000), (1, 300), (2, 500)] {
+        story.session(0, &[first_token]).with(|session| session.turn = Some(turn));
+    }
+    assert_eq!(story.scores().follow_up_p50, None);
+    story.scenario.load.turns = Some(Turns { count: [3, 3], think_s: [0.0, 0.0] });
+    let scores = story.scores();
+    assert_eq!([scores.follow_up_p50, scores.follow_up_p99], [300.0, 500.0].map(|ms| Some(Figure(ms))));
+}
+
+#[test]
+fn a_heal_is_the_longest_wait_after_a_cut_of_a_session_that_it_held_up() {
+    let heal = |tokens: &[i64]| {
+        Story::new().cut(5_000, 20_000, &[], &["east"]).session(0, tokens).scores().heal_max.unwrap().0
+    };
+    assert_eq!(heal(&[4_000, 23_000, 24_000]), 3_000.0, "counted from the cut's end");
+    assert_eq!(heal(&[19_000, 23_000, 29_999, 45_000]), 15_001.0, "a wait that begins within 10 s");
+    assert_eq!(heal(&[19_000, 23_000, 30_000, 45_000]), 7_000.0);
+    assert_eq!(heal(&[19_001, 29_000]), 0.0, "it had not waited 1 s");
+    assert_eq!(heal(&[29_000]), 0.0, "it had had no token");
+
+    let mut story = Story::new();
+    assert_eq!(story.session(0, &[4_000, 31_000]).scores().heal_max, None);
+    story.cut(5_000, 20_000, &[], &["west"]).cut(5_000, 30_000, &[], &["east"]);
+    assert_eq!(story.scores().heal_max, Some(Figure(1_000.0)), "its own region was still cut off at 20 s");
+}
+
+#[test]
+fn bytes_per_token_are_those_of_the_scored_window() {
+    let mut story = Story::new();
+    story.session(49_000, &[49_500, 49_900, 50_000]).history.run.scored_bytes = Some(3_000);
+    assert_eq!(story.scores().bytes_per_token, Some(Figure(1_500.0)));
 }
 
 #[test]

@@ -85,7 +85,7 @@ impl Story {
         self.routed(asked_ms, "back")
     }
 
-    /// Changes the last session, as do the next four.
+    /// Changes the last session, as do the next five.
     pub fn with(&mut self, change: impl FnOnce(&mut Session)) -> &mut Story {
         change(self.history.sessions.last_mut().unwrap());
         self
@@ -104,6 +104,10 @@ impl Story {
 
     pub fn resumed(&mut self, ms: Ms) -> &mut Story {
         self.with(|session| session.notices.push(Notice { ms, kind: NoticeKind::Resumed }))
+    }
+
+    pub fn progress(&mut self, ms: Ms, done: u32, total: u32) -> &mut Story {
+        self.with(|session| session.notices.push(Notice { ms, kind: NoticeKind::Progress { done, total } }))
     }
 
     /// It had asked for ten tokens.

@@ -31,6 +31,15 @@ fn each_block_takes_its_step_and_each_position_its_share() {
 }
 
 #[test]
+fn each_position_pays_for_the_context_before_it() {
+    let session = story(&["peers.0.context_ms=250"]).ends_well();
+    // Four blocks at 0.25 ms make 1 ms for each earlier position. Token 100 follows from position 131.
+    let wait = session.tokens[100].ms - session.tokens[99].ms;
+    assert!((131..=132).contains(&wait), "{wait} ms");
+    assert!(session.tokens[0].ms >= (0..32).sum(), "the prompt's positions pay for each other");
+}
+
+#[test]
 fn a_slow_spell_multiplies_compute_and_ends() {
     let mut story = story(&["peers.0.step_ms=10"]);
     story.run_until_delivered(1);
@@ -57,9 +66,13 @@ fn an_activation_is_charged_its_position_bytes() {
 
 #[test]
 fn blocks_are_served_only_once_loaded() {
-    let (history, _) = story(&["peers.0.load_s=2.5"]).judge();
-    let when = |state| history.peers.iter().find(|line| line.peer == "p0" && line.state == state).unwrap().ms;
-    assert_eq!(when(PeerState::Serving) - when(PeerState::Loading), 4 * 2500);
+    let start_to_serving = |load_s| {
+        let (history, _) = story(&[load_s]).judge();
+        let when =
+            |state| history.peers.iter().find(|line| line.peer == "p0" && line.state == state).unwrap().ms;
+        when(PeerState::Serving) - when(PeerState::Loading)
+    };
+    assert_eq!(start_to_serving("peers.0.load_s=2.5") - start_to_serving("peers.0.load_s=0"), 4 * 2500);
 }
 
 #[test]

@@ -115,7 +115,13 @@ impl Advert {
     /// Whether its figures are fit to compute with, for a model of `blocks`.
     pub(crate) fn is_sane(&self, blocks: u16) -> bool {
         let fits = |span: Span| span.start <= span.end && span.end <= blocks;
-        let figures = [self.cost.step_ms, self.cost.position_ms, self.steps_per_s, self.uplink_share];
+        let figures = [
+            self.cost.step_ms,
+            self.cost.position_ms,
+            self.cost.context_ms,
+            self.steps_per_s,
+            self.uplink_share,
+        ];
         let speeds = [self.link.up_mbit, self.link.down_mbit];
         fits(self.span)
             && self.contact.address.0.len() <= Address::MOST_BYTES

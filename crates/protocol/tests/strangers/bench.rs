@@ -43,7 +43,7 @@ impl Bench {
             address: contact(id).address,
             holding: Holding::Pinned(BLOCKS),
             cache_positions: CACHE,
-            cost: Cost { step_ms: 1.0, position_ms: 0.05 },
+            cost: Cost { step_ms: 1.0, position_ms: 0.05, context_ms: 0.0 },
             started_ms: 1_000_000,
         };
         let (peer, worker) = (Peer::new(Time::ZERO, config), Worker::new(model.clone()));

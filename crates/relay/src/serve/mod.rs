@@ -182,7 +182,7 @@ impl Args {
             guests: self.guests,
             cache_positions,
             measured: offer::measure(&node.model, holding),
-            cost: Cost { step_ms, position_ms },
+            cost: Cost { step_ms, position_ms, context_ms: 0.0 },
             ..PeerOptions::new(node, holding)
         })
     }

@@ -41,5 +41,5 @@ impl Offer {
 pub fn measure(model: &Model, holding: Holding) -> Cost {
     let blocks @ 1.. = length(holding) else { return Cost::default() };
     let Speed { step, position } = model.measure(blocks);
-    Cost { step_ms: step.as_secs_f32() * 1e3, position_ms: position.as_secs_f32() * 1e3 }
+    Cost { step_ms: step.as_secs_f32() * 1e3, position_ms: position.as_secs_f32() * 1e3, context_ms: 0.0 }
 }
