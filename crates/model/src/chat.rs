@@ -16,6 +16,13 @@ pub struct ChatMessage {
     pub content: String,
 }
 
+impl ChatMessage {
+    /// A turn that is only text.
+    pub fn new(role: impl Into<String>, content: impl Into<String>) -> ChatMessage {
+        ChatMessage { role: role.into(), content: content.into() }
+    }
+}
+
 /// For models without a template: a script whose next line is the assistant's.
 pub fn plain(messages: &[ChatMessage]) -> String {
     let turns = messages.iter().map(|ChatMessage { role, content }| format!("{role}: {content}\n"));

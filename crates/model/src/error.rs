@@ -50,6 +50,10 @@ pub enum InputError {
     TooLong { prompt: usize, max_tokens: u32, context: u32 },
     #[error("token id {token} is outside the vocabulary; use ids below {vocabulary}")]
     UnknownToken { token: u32, vocabulary: u32 },
+    #[error("logit_bias names too many tokens; give at most {most}")]
+    TooManyBiases { most: usize },
+    #[error("there is no boundary {boundary}; use 1 to {blocks}")]
+    NoSuchBoundary { boundary: u16, blocks: u16 },
     #[error("the model cannot follow this conversation: {reason}")]
     Chat { reason: String },
 }

@@ -4,7 +4,7 @@
 //! So blocks driven by hand, anywhere, give what [`Reference`] gives:
 //!
 //! ```
-//! use relay_model::{Lane, Model, Reference, Sampling};
+//! use relay_model::{History, Lane, Model, Reference, Sampling};
 //! use std::sync::Arc;
 //!
 //! let model = Arc::new(Model::open(&"seeded:4".parse()?)?);
@@ -16,7 +16,7 @@
 //!     let block = model.load_block(index)?;
 //!     block.forward(&mut [Lane { cache: &mut block.new_cache(), rows: &mut activation }]);
 //! }
-//! let token = model.sample(&activation, &sampling, 0);
+//! let token = model.sample(&activation, &sampling, 0, &History::default());
 //!
 //! assert_eq!(Reference::new(model)?.run(&[42], &sampling, 1).tokens, [token]);
 //! # Ok::<(), relay_model::ModelError>(())
@@ -55,6 +55,6 @@ pub use model::Model;
 pub use needs::{Footprint, Speed};
 pub use reference::{Generated, Reference};
 pub use relay_kernels::Kernels;
-pub use sampling::Sampling;
+pub use sampling::{History, Sampling};
 pub use spec::ModelSpec;
 pub use utf8::Utf8Stream;

@@ -5,7 +5,7 @@ use crate::checkpoint::PartWeights;
 use crate::llama::{Config, Ends, Layer};
 use crate::seeded::Seeded;
 use crate::text::Text;
-use crate::{Block, ChatMessage, Checkpoint, InputError, Kernels, ModelError, ModelInfo, ModelSpec};
+use crate::{Block, ChatMessage, Checkpoint, History, InputError, Kernels, ModelError, ModelInfo, ModelSpec};
 use crate::{Part, Sampling, hashed, known_answer, seeded};
 use std::sync::{LazyLock, OnceLock};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -126,26 +126,37 @@ impl Model {
         }
     }
 
-    /// Applies the final norm and the head to one output of the last block.
-    pub fn logits(&self, activation: &[f32]) -> Vec<f32> {
+    /// Applies the final norm to outputs of the last block, `[positions][width]`.
+    pub fn final_norm(&self, activations: &[f32]) -> Vec<f32> {
+        self.ends().map_or_else(|| activations.to_vec(), |ends| ends.final_norm(activations))
+    }
+
+    /// Applies the final norm and the head to outputs of the last block, giving `[positions][vocabulary]`.
+    pub fn logits(&self, activations: &[f32]) -> Vec<f32> {
         match self.ends() {
-            Some(ends) => ends.logits(activation),
-            None => hashed::logits(activation),
+            Some(ends) => ends.logits(activations),
+            None => activations.chunks(hashed::WIDTH).flat_map(hashed::logits).collect(),
         }
     }
 
     /// The token that follows the last block's output at `position`.
-    pub fn sample(&self, activation: &[f32], sampling: &Sampling, position: u32) -> u32 {
-        match self.ends() {
-            Some(ends) => sampling.pick(&ends.logits(activation), position),
-            None => hashed::sample(activation, sampling, position),
+    pub fn sample(&self, activation: &[f32], sampling: &Sampling, position: u32, history: &History) -> u32 {
+        // The hashed model's shortcut knows nothing of biases and penalties.
+        if self.ends().is_none() && sampling.logit_bias.is_empty() && !sampling.needs_history() {
+            return hashed::sample(activation, sampling, position);
         }
+        sampling.pick(&self.logits(activation), position, history)
     }
 
     /// Turns text into tokens, after the token that the model starts texts with, if it has one.
     /// Without a checkpoint's tokenizer, each byte is a token.
     pub fn encode(&self, text: &str) -> Vec<u32> {
         self.text().encode(text)
+    }
+
+    /// Turns text into tokens, and adds none of its own.
+    pub fn encode_bare(&self, text: &str) -> Vec<u32> {
+        self.text().tokens(text, false)
     }
 
     /// The tokens after which the model gives the assistant's next turn.
@@ -157,6 +168,12 @@ impl Model {
     /// around it, so a stream never takes text back. Empty for control tokens and outside the vocabulary.
     pub fn token_bytes(&self, token: u32) -> Vec<u8> {
         self.text().token_bytes(token)
+    }
+
+    /// A token as it is written in a prompt. Unlike [`token_bytes`](Self::token_bytes) it spells out control
+    /// tokens, such as `<|im_end|>`.
+    pub fn token_spelling(&self, token: u32) -> Vec<u8> {
+        self.text().token_spelling(token)
     }
 
     /// A block whose weights are `bytes`, if the model takes any from files.
@@ -180,7 +197,7 @@ impl Model {
         }
     }
 
-    fn text(&self) -> &Text {
+    pub(crate) fn text(&self) -> &Text {
         static BYTES: LazyLock<Text> = LazyLock::new(Text::default);
         self.checkpoint_ends().map_or(&BYTES, |(_, text)| text)
     }

@@ -1,6 +1,6 @@
 //! The single-machine run, which every swarm must equal.
 
-use crate::{Block, Cache, Digest, Lane, Model, ModelError, Sampling};
+use crate::{Block, Cache, Digest, History, Lane, Model, ModelError, Sampling};
 use serde::{Deserialize, Serialize};
 use std::{ops::ControlFlow, sync::Arc};
 
@@ -44,14 +44,14 @@ impl Reference {
     fn generate(&self, prompt: &[u32], sampling: &Sampling, max_tokens: u32) -> Generated {
         let mut caches: Vec<Cache> = self.blocks.iter().map(Block::new_cache).collect();
         let mut rows = Vec::new();
-        let mut generated = Generated::default();
+        let (mut generated, mut history) = (Generated::default(), History::of_prompt(prompt));
         for position in (last_position(prompt)..).take(max_tokens as usize) {
             self.embed(generated.tokens.last().map_or(prompt, std::slice::from_ref), &mut rows);
             for (block, cache) in self.blocks.iter().zip(&mut caches) {
                 block.forward(&mut [Lane { cache, rows: &mut rows }]);
             }
             let activation = &rows[rows.len() - self.model.info().width..];
-            if self.deliver(&mut generated, activation, sampling, position).is_break() {
+            if self.deliver(&mut generated, &mut history, activation, sampling, position).is_break() {
                 break;
             }
         }
@@ -73,11 +73,11 @@ impl Reference {
         let inputs = [prompt, claimed.split_last()?.1].concat();
         info.check_prompt(&inputs, 1).ok()?;
         let rows = self.outputs(&inputs);
-        let mut generated = Generated::default();
+        let (mut generated, mut history) = (Generated::default(), History::of_prompt(prompt));
         for (position, activation) in
             (0..).zip(rows.chunks_exact(info.width)).skip(last_position(prompt) as usize)
         {
-            if self.deliver(&mut generated, activation, sampling, position).is_break() {
+            if self.deliver(&mut generated, &mut history, activation, sampling, position).is_break() {
                 break;
             }
         }
@@ -86,9 +86,14 @@ impl Reference {
 
     /// The last block's output at each position.
     fn outputs(&self, tokens: &[u32]) -> Vec<f32> {
+        self.activations(tokens, self.model.info().blocks)
+    }
+
+    /// The activations of `tokens` after blocks `0..boundary`, as `[positions][width]`.
+    pub fn activations(&self, tokens: &[u32], boundary: u16) -> Vec<f32> {
         let mut rows = Vec::new();
         self.embed(tokens, &mut rows);
-        for block in &self.blocks {
+        for block in &self.blocks[..boundary.into()] {
             block.forward(&mut [Lane { cache: &mut block.new_cache(), rows: &mut rows }]);
         }
         rows
@@ -106,11 +111,13 @@ impl Reference {
     fn deliver(
         &self,
         generated: &mut Generated,
+        history: &mut History,
         activation: &[f32],
         sampling: &Sampling,
         position: u32,
     ) -> ControlFlow<()> {
-        let token = self.model.sample(activation, sampling, position);
+        let token = self.model.sample(activation, sampling, position, history);
+        history.tokens.push(token);
         generated.digest.update(activation);
         generated.tokens.push(token);
         if self.model.info().end_tokens.contains(&token) {

@@ -64,8 +64,14 @@ impl Text {
         }
     }
 
+    pub fn token_spelling(&self, token: u32) -> Vec<u8> {
+        let bytes = self.token_bytes(token);
+        let name = || self.tokenizer.as_ref()?.0.id_to_token(token);
+        if bytes.is_empty() { name().unwrap_or_default().into() } else { bytes }
+    }
+
     /// Text that the tokenizer cannot take gives no tokens, which no session accepts.
-    fn tokens(&self, text: &str, with_start: bool) -> Vec<u32> {
+    pub fn tokens(&self, text: &str, with_start: bool) -> Vec<u32> {
         let Some((tokenizer, _)) = &self.tokenizer else { return text.bytes().map(u32::from).collect() };
         tokenizer
             .encode_fast(text, with_start)

@@ -145,7 +145,12 @@ fn a_hostile_float_gives_the_same_bits_everywhere_and_spares_its_batch() {
                 assert_eq!(digest(&honest), digest(&alone));
                 (
                     digest(&rows),
-                    model.sample(&rows[rows.len() - model.info().width..], &Sampling::new(1, 0.8), 69),
+                    model.sample(
+                        &rows[rows.len() - model.info().width..],
+                        &Sampling::new(1, 0.8),
+                        69,
+                        &Default::default(),
+                    ),
                 )
             };
             let best = outputs(Kernels::best());

@@ -1,15 +1,21 @@
 //! The sampler draws from the right distribution, and survives any input.
 
-use relay_model::{Model, Sampling};
+use relay_model::{History, InputError, Model, Sampling};
 
+const NO_HISTORY: &History = &History { tokens: Vec::new(), prompt_len: 0 };
 const PROBABILITIES: [f32; 4] = [0.1, 0.4, 0.2, 0.3];
 
 #[track_caller]
 fn assert_draws(sampling: Sampling, weights: [f32; 4]) {
+    assert_draws_after(NO_HISTORY, sampling, weights);
+}
+
+#[track_caller]
+fn assert_draws_after(history: &History, sampling: Sampling, weights: [f32; 4]) {
     const DRAWS: u32 = 40_000;
     let mut counts = [0u32; 4];
     for position in 0..DRAWS {
-        counts[sampling.pick(&PROBABILITIES.map(f32::ln), position) as usize] += 1;
+        counts[sampling.pick(&PROBABILITIES.map(f32::ln), position, history) as usize] += 1;
     }
     for (count, weight) in counts.into_iter().zip(weights) {
         let error = count as f32 / DRAWS as f32 - weight / weights.iter().sum::<f32>();
@@ -35,10 +41,48 @@ fn top_k_cuts_first_and_top_p_cuts_what_is_left() {
 }
 
 #[test]
+fn min_p_is_a_share_of_the_likeliest_token_after_temperature() {
+    assert_draws(Sampling { min_p: 0.4, ..Sampling::new(4, 1.0) }, [0.0, 0.4, 0.2, 0.3]);
+    assert_draws(Sampling { min_p: 0.4, ..Sampling::new(4, 0.5) }, [0.0, 0.16, 0.0, 0.09]);
+    assert_draws(Sampling { min_p: 1.0, ..Sampling::new(4, 1.0) }, [0.0, 1.0, 0.0, 0.0]);
+}
+
+#[test]
+fn a_bias_is_added_to_its_tokens_logit() {
+    let logit_bias = vec![(0, 2f32.ln()), (3, f32::NEG_INFINITY)];
+    assert_draws(Sampling { logit_bias, ..Sampling::new(5, 1.0) }, [0.2, 0.4, 0.2, 0.0]);
+}
+
+#[test]
+fn only_the_repetition_penalty_counts_the_prompt() {
+    let history = History { tokens: vec![0, 1, 1, 2], prompt_len: 1 };
+    let plain = Sampling::new(6, 1.0);
+    let presence = Sampling { presence_penalty: 2f32.ln(), ..plain.clone() };
+    assert_draws_after(&history, presence, [0.1, 0.2, 0.1, 0.3]);
+    let frequency = Sampling { frequency_penalty: 2f32.ln(), ..plain.clone() };
+    assert_draws_after(&history, frequency, [0.1, 0.1, 0.1, 0.3]);
+    assert_draws_after(&history, Sampling { repetition_penalty: 2.0, ..plain }, [0.01, 0.16, 0.04, 0.3]);
+
+    let greedy = Sampling { repetition_penalty: 2.0, ..Sampling::default() };
+    assert_eq!(greedy.pick(&[3.0, 0.0, 0.0, 2.0], 0, &history), 3);
+}
+
+#[test]
+fn a_bias_must_be_short_and_within_the_vocabulary() {
+    let check = |logit_bias| Sampling { logit_bias, ..Sampling::default() }.check(10);
+    assert_eq!(check(vec![(9, 1.0); Sampling::MOST_BIASES]), Ok(()));
+    assert!(matches!(
+        check(vec![(9, 1.0); Sampling::MOST_BIASES + 1]),
+        Err(InputError::TooManyBiases { .. })
+    ));
+    assert!(matches!(check(vec![(10, 1.0)]), Err(InputError::UnknownToken { .. })));
+}
+
+#[test]
 fn the_lowest_id_wins_a_tie() {
     let logits = [1.0, 3.0, 3.0];
-    assert_eq!(Sampling::default().pick(&logits, 0), 1);
-    assert_eq!(Sampling { top_k: 1, ..Sampling::new(0, 1.0) }.pick(&logits, 0), 1);
+    assert_eq!(Sampling::default().pick(&logits, 0, NO_HISTORY), 1);
+    assert_eq!(Sampling { top_k: 1, ..Sampling::new(0, 1.0) }.pick(&logits, 0, NO_HISTORY), 1);
 }
 
 #[test]
@@ -47,8 +91,18 @@ fn no_float_makes_it_leave_the_vocabulary() {
     for logit in floats {
         for temperature in floats {
             for top_p in floats {
-                let sampling = Sampling { seed: 3, temperature, top_k: 0, top_p };
-                assert!(sampling.pick(&[logit, 1.0, logit], 0) < 3 && sampling.pick(&[logit; 3], 0) < 3);
+                let sampling = Sampling {
+                    top_p,
+                    min_p: top_p,
+                    logit_bias: vec![(1, top_p), (9, 1.0)],
+                    repetition_penalty: top_p,
+                    frequency_penalty: temperature,
+                    ..Sampling::new(3, temperature)
+                };
+                let history = History { tokens: vec![0, 9, 2], prompt_len: 1 };
+                for logits in [[logit, 1.0, logit], [logit; 3]] {
+                    assert!(sampling.pick(&logits, 0, &history) < 3);
+                }
             }
         }
     }
@@ -61,12 +115,16 @@ fn both_models_sample_by_seed_temperature_and_position() {
         let mut activation = vec![0.0; model.info().width];
         model.embed(5, &mut activation);
         let draws = |seed, temperature, first: u32| -> Vec<u32> {
-            let sample = |position| model.sample(&activation, &Sampling::new(seed, temperature), position);
+            let sample =
+                |position| model.sample(&activation, &Sampling::new(seed, temperature), position, NO_HISTORY);
             (first..first + 50).map(sample).collect()
         };
         assert_ne!(draws(1, 0.8, 0), draws(2, 0.8, 0));
         assert_ne!(draws(1, 0.8, 0), draws(1, 1.5, 0));
         assert_ne!(draws(1, 0.8, 0), draws(1, 0.8, 1));
-        assert_eq!(draws(1, 0.0, 0), [Sampling::default().pick(&model.logits(&activation), 0); 50]);
+        assert_eq!(
+            draws(1, 0.0, 0),
+            [Sampling::default().pick(&model.logits(&activation), 0, NO_HISTORY); 50]
+        );
     }
 }

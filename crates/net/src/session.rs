@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use futures::{Stream, StreamExt};
-use relay_model::{InputError, Model, Sampling};
+use relay_model::{History, InputError, Model, Sampling};
 use relay_protocol::{Floats, SessionEvent, SessionId};
 use tokio::sync::mpsc;
 
@@ -94,8 +94,8 @@ impl Choice {
     }
 
     /// The token that a session with this `sampling` would have picked by itself. It too runs the head.
-    pub fn sample(&self, sampling: &Sampling) -> u32 {
-        self.model.sample(&self.activation, sampling, self.position)
+    pub fn sample(&self, sampling: &Sampling, history: &History) -> u32 {
+        self.model.sample(&self.activation, sampling, self.position, history)
     }
 
     /// Lets the session go on with `token`. After an error it still waits; after a success it ignores more.

@@ -119,12 +119,53 @@ async fn a_caller_can_choose_each_token_from_the_logits() {
         match event {
             SteeredEvent::Choose(choice) => {
                 assert!(choice.pick(u32::MAX).is_err());
-                choice.pick(wanted.sampling.pick(&choice.logits(), choice.position())).unwrap();
+                choice
+                    .pick(wanted.sampling.pick(&choice.logits(), choice.position(), &Default::default()))
+                    .unwrap();
             }
             SteeredEvent::Session(event) => events.push(event),
         }
     }
     assert_eq!(generated(events), swarm.reference(&wanted));
+}
+
+#[tokio::test]
+async fn penalties_and_biases_give_the_single_machine_run() {
+    let swarm = Swarm::new(4, [(0, 2), (2, 4)]).await;
+    let (client, plain) = (swarm.client().await, request(60).sampling);
+    for sampling in [
+        Sampling { logit_bias: vec![(3, 4.0)], min_p: 0.1, ..plain.clone() },
+        Sampling { presence_penalty: 1.0, frequency_penalty: 0.5, repetition_penalty: 1.5, ..plain },
+    ] {
+        let wanted = Request { sampling, ..request(60) };
+        assert_ne!(swarm.reference(&wanted), swarm.reference(&request(60)));
+        assert_eq!(
+            generated(client.generate(wanted.clone()).collect::<Vec<_>>().await),
+            swarm.reference(&wanted)
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_tap_gives_the_prompts_activations_at_any_boundary() {
+    let swarm = Swarm::new(4, [(0, 2), (2, 4), (0, 2), (2, 4)]).await;
+    let (client, reference) = (swarm.client().await, Reference::new(swarm.model.clone()).unwrap());
+    let prompt: Vec<u32> = (0..200).collect();
+    for (boundary, verified) in [(1, false), (2, false), (3, true), (4, false), (4, true)] {
+        let mut session = client.generate(Request { verified, ..Request::tap(prompt.clone(), boundary) });
+        let mut tapped = Vec::new();
+        while let Some(event) = session.next().await {
+            match event {
+                SessionEvent::Activations { start, values } => {
+                    assert_eq!(start as usize * swarm.model.info().width, tapped.len());
+                    tapped.extend(values);
+                }
+                SessionEvent::Token { .. } | SessionEvent::Failed(_) => panic!("{event:?}"),
+                _ => {}
+            }
+        }
+        assert!(tapped == reference.activations(&prompt, boundary), "boundary {boundary}");
+    }
 }
 
 #[tokio::test]

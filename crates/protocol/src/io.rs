@@ -6,10 +6,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use relay_model::{Digest, InputError, Sampling};
+use relay_model::{Digest, InputError, ModelInfo, Sampling};
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, Advert, Computed, DhtKey, Message, NodeId, SourceIp, Span, Time, Work};
+use crate::{Address, Advert, Computed, DhtKey, Floats, Message, NodeId, SourceIp, Span, Time, Work};
 
 /// A [`Peer`](crate::Peer) or a [`Client`](crate::Client).
 pub trait Machine {
@@ -108,6 +108,13 @@ pub struct Request {
     pub max_tokens: u32,
     /// How to pick each.
     pub sampling: Sampling,
+    /// The model's end tokens do not end the session.
+    pub ignore_eos: bool,
+    /// Sessions of one client share KV cache only if they have the same scope.
+    pub cache_scope: u64,
+    /// With a tap at boundary `b`, from 1 to the number of blocks, the session generates nothing. It prefills the
+    /// prompt through blocks `0..b`, and delivers their output as [`SessionEvent::Activations`].
+    pub tap: Option<u16>,
     /// The driver answers [`Work::Sample`] with tokens of its caller's choice, so no peer may run ahead.
     pub caller_chooses: bool,
     /// Two chains with no peer in common compute it, and a token is delivered only once they agree.
@@ -123,10 +130,27 @@ impl Request {
             prompt,
             max_tokens,
             sampling,
+            ignore_eos: false,
+            cache_scope: 0,
+            tap: None,
             caller_chooses: false,
             verified: false,
             stall_timeout: Duration::from_secs(600),
         }
+    }
+
+    /// A request for the activations of `prompt` at `boundary`.
+    pub fn tap(prompt: Vec<u32>, boundary: u16) -> Request {
+        Request { tap: Some(boundary), ..Request::new(prompt, 1, Sampling::default()) }
+    }
+
+    /// Checks that the model can run it.
+    pub fn check(&self, model: &ModelInfo) -> Result<(), InputError> {
+        if let Some(boundary) = self.tap.filter(|boundary| !(1..=model.blocks).contains(boundary)) {
+            return Err(InputError::NoSuchBoundary { boundary, blocks: model.blocks });
+        }
+        self.sampling.check(model.vocabulary)?;
+        model.check_prompt(&self.prompt, self.max_tokens)
     }
 }
 
@@ -146,6 +170,18 @@ pub enum SessionEvent {
         done: u32,
         /// The prompt's length.
         total: u32,
+    },
+    /// Before the first token: the KV cache of this many of the prompt's positions was reused.
+    Cached {
+        /// How many.
+        positions: u32,
+    },
+    /// In a session with a [`tap`](Request::tap): the next of the prompt's activations, each once and in order.
+    Activations {
+        /// The first one's position.
+        start: u32,
+        /// `[positions][width]`.
+        values: Floats,
     },
     /// The next token.
     Token {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use relay_model::{Block, Cache, Lane, Model, ModelError, Sampling};
+use relay_model::{Block, Cache, History, Lane, Model, ModelError, Sampling};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
@@ -39,6 +39,8 @@ pub enum Work {
         activation: Floats,
         /// How to pick.
         sampling: Sampling,
+        /// The session's tokens, if `sampling` needs them.
+        history: History,
     },
 }
 
@@ -140,8 +142,8 @@ impl Worker {
                 caches.for_each(|cache| cache.truncate(positions));
                 None
             }
-            Work::Sample { session, position, activation, sampling } => {
-                let token = self.model.sample(&activation, &sampling, position);
+            Work::Sample { session, position, activation, sampling, history } => {
+                let token = self.model.sample(&activation, &sampling, position, &history);
                 Some(Computed::Sampled { session, position, token })
             }
         })
@@ -193,7 +195,10 @@ impl Worker {
         }
         for (job, caches) in jobs.iter_mut().zip(taken) {
             let last = &job.values[job.values.len() - width..];
-            job.token = job.sampling.map(|how| self.model.sample(last, &how, job.start + job.positions - 1));
+            job.token = job
+                .sampling
+                .as_ref()
+                .map(|how| self.model.sample(last, how, job.start + job.positions - 1, &History::default()));
             self.caches.insert(job.slot, caches);
         }
     }

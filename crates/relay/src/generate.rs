@@ -57,12 +57,12 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     let client = Client::start(swarm.client_options(output).await?)?;
     let (prompt, show) = match text {
         Some(content) if chat => {
-            (client.model().chat_prompt(&[ChatMessage { role: "user".into(), content }])?, Show::Text)
+            (client.model().chat_prompt(&[ChatMessage::new("user", content)])?, Show::Text)
         }
         Some(text) => (client.model().encode(&text), Show::Text),
         None => (ids, Show::Ids),
     };
-    let sampling = Sampling { seed, temperature, top_k, top_p };
+    let sampling = Sampling { top_k, top_p, ..Sampling::new(seed, temperature) };
     let request = Request { verified: verify, stall_timeout, ..Request::new(prompt, max_tokens, sampling) };
 
     let result = Transcript::start(&client, request, show, output).finish().await;

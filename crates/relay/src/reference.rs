@@ -122,7 +122,7 @@ impl Question {
 
     fn answer(&self, prompt: Vec<u32>, model: &Model, reference: &Reference) -> Answer {
         let Question { seed, temperature, top_k, top_p, .. } = *self;
-        let sampling = Sampling { seed, temperature, top_k, top_p: top_p.unwrap_or(1.0) };
+        let sampling = Sampling { top_k, top_p: top_p.unwrap_or(1.0), ..Sampling::new(seed, temperature) };
         let Generated { tokens, digest } = reference.run(&prompt, &sampling, self.max_tokens);
         let logits = self.logits.then(|| reference.logits(&prompt));
         let words = (!matches!(self.prompt, Prompt::Ids(_))).then(|| {

@@ -96,6 +96,7 @@ impl Transcript {
                 }
             }
             SessionEvent::Token { index, id, .. } => self.on_token(index, id)?,
+            SessionEvent::Cached { .. } | SessionEvent::Activations { .. } => {}
             SessionEvent::Stalled(stall) => self.on_stall(stall)?,
             SessionEvent::Resumed => {
                 self.output.event(&Event::Resumed)?;

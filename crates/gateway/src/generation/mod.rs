@@ -151,6 +151,10 @@ impl Generation {
             SessionEvent::Progress { done, total } => {
                 Step::Progress(json!({"event": "progress", "done": done, "total": total}))
             }
+            SessionEvent::Cached { positions } => {
+                Step::Notice(json!({"event": "cached", "positions": positions}))
+            }
+            SessionEvent::Activations { .. } => unreachable!("a generation has no tap"),
             SessionEvent::Resumed => Step::Notice(json!({"event": "resumed"})),
         })
     }

@@ -28,7 +28,7 @@ pub struct Scored {
 impl Source {
     /// A session whose tokens come with their odds and their `top` rivals, beginning with the `forced` ones.
     pub fn scored(client: &Client, request: Request, top: usize, forced: Vec<u32>) -> Source {
-        let sampling = request.sampling;
+        let sampling = request.sampling.clone();
         Source::Scored(Scored {
             session: client.steer(request),
             sampling,
@@ -57,10 +57,10 @@ impl Scored {
                 SteeredEvent::Session(event) => return Some((event, None)),
                 SteeredEvent::Choose(choice) => choice,
             };
-            let (forced, sampling, top) = (self.forced.next(), self.sampling, self.top);
+            let (forced, sampling, top) = (self.forced.next(), self.sampling.clone(), self.top);
             // A real model's head takes milliseconds, which other streams must not wait for.
             let score = move || {
-                let token = forced.unwrap_or_else(|| choice.sample(&sampling));
+                let token = forced.unwrap_or_else(|| choice.sample(&sampling, &Default::default()));
                 choice.pick(token).expect("the token was sampled, or checked with the prompt");
                 Odds::of(token, &choice.logits(), top)
             };

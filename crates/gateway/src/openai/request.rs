@@ -182,6 +182,7 @@ fn sampling(fields: &mut Fields) -> Result<Sampling, ApiError> {
         temperature: fields.within("temperature", 0.0..=2.0)?.unwrap_or(1.0),
         top_k: fields.take("top_k")?.unwrap_or(0),
         top_p: fields.within("top_p", 0.0..=1.0)?.unwrap_or(1.0),
+        ..Sampling::default()
     })
 }
 

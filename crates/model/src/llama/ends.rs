@@ -32,11 +32,16 @@ impl Ends {
         self.embedding.row(token as usize, out);
     }
 
-    pub fn logits(&self, activation: &[f32]) -> Vec<f32> {
-        let mut normed = vec![0.0; self.config.width];
-        let mut logits = vec![0.0; self.config.vocabulary];
-        self.kernels.rms_norm(&self.norm, self.config.norm_epsilon, activation, &mut normed);
-        self.kernels.linear(self.head.as_ref().unwrap_or(&self.embedding), &normed, &mut logits);
+    pub fn final_norm(&self, activations: &[f32]) -> Vec<f32> {
+        let mut normed = vec![0.0; activations.len()];
+        self.kernels.rms_norm(&self.norm, self.config.norm_epsilon, activations, &mut normed);
+        normed
+    }
+
+    pub fn logits(&self, activations: &[f32]) -> Vec<f32> {
+        let mut logits = vec![0.0; activations.len() / self.config.width * self.config.vocabulary];
+        let head = self.head.as_ref().unwrap_or(&self.embedding);
+        self.kernels.linear(head, &self.final_norm(activations), &mut logits);
         logits
     }
 }

@@ -94,7 +94,7 @@ impl Client {
     pub fn ask(&mut self, now: Time, request: Request) -> SessionId {
         self.next_session += 1;
         let id = SessionId(self.next_session);
-        match self.shared.config.model.check_prompt(&request.prompt, request.max_tokens) {
+        match request.check(&self.shared.config.model) {
             Ok(()) => {
                 self.shared.refresh_membership(now);
                 self.sessions.insert(id, Panel::new(now, &mut self.shared, id, request));

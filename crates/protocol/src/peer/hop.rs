@@ -159,6 +159,6 @@ impl Hop {
     fn sampling(&self) -> Option<relay_model::Sampling> {
         let ring = self.order.duty.ring.as_ref()?;
         let is_wanted = self.feeds.first().is_some_and(|feed| self.begun > feed.next);
-        (is_wanted && self.backlog() == 0 && self.begun < ring.until).then_some(ring.sampling)
+        (is_wanted && self.backlog() == 0 && self.begun < ring.until).then(|| ring.sampling.clone())
     }
 }

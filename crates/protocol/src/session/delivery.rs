@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use relay_model::Digest;
+use relay_model::{Digest, History};
 
 use super::Session;
 use super::holdup::Holdup;
@@ -187,6 +187,17 @@ impl Session {
         self.tapes[&0].end() - 1
     }
 
+    /// The tokens so far, if the sampling needs them.
+    pub(super) fn history(&self) -> History {
+        let count = if self.request.sampling.needs_history() {
+            self.tapes[&0].end()
+        } else {
+            return History::default();
+        };
+        let tokens = self.tapes[&0].values(0, count).iter().map(|&token| token as u32).collect();
+        History { tokens, prompt_len: self.request.prompt.len() as u32 }
+    }
+
     /// Offers the awaited output to the panel, if it is in.
     pub(super) fn offer_next(&mut self) {
         let (tokens, outputs, position) = (&self.tapes[&0], &self.tapes[&self.blocks], self.awaited());
@@ -206,8 +217,8 @@ impl Session {
         if let Err(error) = model.check_prompt(&[token], 1) {
             return self.fail(now, shared, error.into());
         }
-        let is_last =
-            self.delivery.delivered + 1 == self.request.max_tokens || model.end_tokens.contains(&token);
+        let is_end = model.end_tokens.contains(&token) && !self.request.ignore_eos;
+        let is_last = self.delivery.delivered + 1 == self.request.max_tokens || is_end;
         self.delivery.digest.update(self.tapes[&model.blocks].values(position, 1));
         if self.delivery.notice.take().is_some() {
             self.tend_by(now);

@@ -106,18 +106,19 @@ impl Session {
         let positions = request.positions();
         let mut tokens = Tape::new(model, 0, 0..positions);
         request.prompt.iter().for_each(|&token| tokens.push_token(token));
-        let outputs = Tape::new(model, model.blocks, tokens.end() - 1..positions);
+        let (blocks, outputs_from) = request.tap.map_or((model.blocks, tokens.end() - 1), |tap| (tap, 0));
+        let outputs = Tape::new(model, blocks, outputs_from..positions);
         let path = match shared.config.strategy.path {
-            Path::Ring if request.caller_chooses => Path::Relay,
+            Path::Ring if request.caller_chooses || request.sampling.needs_history() => Path::Relay,
             path => path,
         };
         Session {
             id,
-            blocks: model.blocks,
+            blocks,
             path,
             ticket: shared.rng.random(),
             delivery: Delivery::new(now, tokens.end()),
-            tapes: BTreeMap::from([(0, tokens), (model.blocks, outputs)]),
+            tapes: BTreeMap::from([(0, tokens), (blocks, outputs)]),
             request,
             hops: Vec::new(),
             serial: 0,

@@ -117,7 +117,7 @@ impl Session {
         let until = self.delivery.window.end.min(self.request.positions());
         let ring = first.map(|first| Ring {
             first: first.target(shared, hop),
-            sampling: self.request.sampling,
+            sampling: self.request.sampling.clone(),
             until,
         });
         Duty { urgency: hop.feed.urgency, outlets, ring, lacking: self.delivery.lacking() }

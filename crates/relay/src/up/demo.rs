@@ -19,7 +19,7 @@ pub async fn run(client: &Client, peers: &mut Peers, output: Output) -> anyhow::
         None => (Show::Ids, ", as ids (random weights write no prose)"),
     };
     output.note(format_args!("\n{TOKENS} tokens after \"{PROMPT}\"{how}:"));
-    let request = Request::new(prompt.clone(), TOKENS, sampling);
+    let request = Request::new(prompt.clone(), TOKENS, sampling.clone());
     let mut transcript = Transcript::start(client, request, show, output);
 
     let chain = transcript.until_token(TOKENS as usize / 2).await?;

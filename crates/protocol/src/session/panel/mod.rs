@@ -178,12 +178,18 @@ impl Panel {
         }
         self.is_sampling = true;
         self.report(now, shared);
-        let (position, sampling) = (self.lead().awaited(), self.lead().request.sampling);
+        if self.lead().request.tap.is_some() {
+            self.close(now, shared);
+            self.tell(shared, SessionEvent::Activations { start: 0, values: row });
+            return self.tell(shared, SessionEvent::Done(self.lead().delivery.digest));
+        }
+        let (position, sampling) = (self.lead().awaited(), self.lead().request.sampling.clone());
         shared.outbox.push(Output::Work(Work::Sample {
             session: self.id,
             position,
             activation: row,
             sampling,
+            history: self.lead().history(),
         }));
     }
 

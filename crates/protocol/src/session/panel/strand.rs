@@ -102,7 +102,8 @@ impl Strand {
         let session = &self.session;
         let has_say =
             session.delivery.is_sampling && session.doubt.is_none() && self.record == Record::Reproduced;
-        has_say.then(|| session.tapes[&session.blocks].values(session.awaited(), 1))
+        let first = if session.request.tap.is_some() { 0 } else { session.awaited() };
+        has_say.then(|| session.tapes[&session.blocks].values(first, session.awaited() + 1 - first))
     }
 
     /// Whether it votes for exactly these bits.
