@@ -7,6 +7,15 @@ use std::time::Duration;
 /// handshake between continents.
 pub const DIAL_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// A connection ends once something that it sent has gone unacknowledged for this long. TCP waits twice as long before
+/// each retransmission, so after a cut a connection may stay silent for as long as the cut lasted, where a new dial
+/// gets through at once.
+pub const USER_TIMEOUT: Duration = Duration::from_secs(8);
+
+/// How much a connection takes beyond what TCP has sent, before the state machine is told that it is clogged. The
+/// kernel, Noise and yamux each hold about a third.
+pub const BUFFERED_BYTES: usize = 96 << 10;
+
 /// How long an idle connection is kept: enough to outlast any pause within a session, and the time
 /// between two announcements.
 pub const IDLE: Duration = Duration::from_secs(60);

@@ -53,6 +53,16 @@ fn an_unknown_field_is_named_before_anything_runs() {
 }
 
 #[test]
+fn real_transport_is_refused_as_processes_and_loss_without_it() {
+    let dir = tempfile::tempdir().unwrap();
+    for (setting, field) in [("network.real_transport=true", "real_transport"), ("network.loss=0.1", "loss")]
+    {
+        let run = lab(dir.path(), &["run", SMOKE, "--out", "run", "--set", setting]);
+        assert_eq!((run.code, run.stderr.contains(field)), (2, true), "{}", run.stderr);
+    }
+}
+
+#[test]
 fn a_fuzzed_seed_can_be_kept_and_checked() {
     let dir = tempfile::tempdir().unwrap();
     let fuzz = lab(dir.path(), &["fuzz", "--seeds", "3", "--out", "seed"]);

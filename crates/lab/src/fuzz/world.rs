@@ -66,6 +66,8 @@ fn draw_network(draws: &mut Draws) -> Network {
         rtt_ms: (0..count).map(|a| (0..count).map(|b| if a == b { near } else { far }).collect()).collect(),
         jitter: pick(draws, &[0.0, 0.1, 1.0]),
         dht_lag_s: pick(draws, &[0.0, 3.0, 30.0]),
+        real_transport: false,
+        loss: 0.0,
     }
 }
 

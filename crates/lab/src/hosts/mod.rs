@@ -113,6 +113,9 @@ impl Hosts {
         let mut actions = scenario.events.iter().map(|event| &event.action);
         let cuts = actions.any(|action| matches!(action, Action::Strike { fault: Fault::Cut { .. }, .. }));
         require(!cuts, || "hosts cannot stage a `cut`; cut the network, and tell `lab merge --cut`".into())?;
+        require(scenario.network.loss == 0.0, || {
+            "hosts cannot stage `loss`; have the network drop packets".into()
+        })?;
         Ok(hosts)
     }
 

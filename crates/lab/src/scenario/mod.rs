@@ -134,6 +134,12 @@ pub struct Network {
     /// How much later a write to the DHT shows to readers.
     #[serde(default)]
     pub dht_lag_s: f64,
+    /// Whether the simulator also charges what the real transport costs.
+    #[serde(default)]
+    pub real_transport: bool,
+    /// With `real_transport`, the share of packets lost between regions.
+    #[serde(default)]
+    pub loss: f64,
 }
 
 /// A kind of volunteer.

@@ -104,6 +104,9 @@ impl Scenario {
             }
         }
         at.non_negative("jitter", network.jitter)?;
+        let problem = format!("must be 0 or more and less than 1, not {}", network.loss);
+        at.require("loss", (0.0..1.0).contains(&network.loss), problem)?;
+        at.require("loss", network.loss == 0.0 || network.real_transport, "needs real_transport = true")?;
         at.time("dht_lag_s", network.dht_lag_s)
     }
 

@@ -3,7 +3,7 @@
 use relay_protocol::{Client, DhtKey, Peer, PeerEvent, Time};
 
 use super::driver::Driver;
-use super::network::{Arrival, Presence};
+use super::network::{Arrival, Notice, Presence};
 use super::process::{Process, Software, Stimulus};
 use super::shard::{Report, Shard};
 use super::{Mischief, Simulation};
@@ -45,6 +45,7 @@ impl Simulation {
 
     fn observe(&mut self, at: Nanos, observation: Observation) {
         if let Observation::Peer(node, PeerEvent::Left) = observation {
+            self.shards[self.layout.shard(node)].network.flush(&self.ground.terrain, node);
             let drained_at = self.shard(node).network.drained_at(node);
             self.stop(node, Presence::Empty, drained_at);
         }
@@ -56,7 +57,7 @@ impl Simulation {
 
     fn obey(&mut self, command: Command) {
         for (node, spec) in self.ground.director.nodes().skip(self.ground.terrain.site_count()) {
-            self.ground.terrain.add_site(spec.region);
+            self.ground.terrain.add_site(spec.region, spec.link);
             let shard = &mut self.shards[self.layout.shard(node)];
             shard.network.add_port(spec.link);
             shard.processes.push(None);
@@ -92,7 +93,7 @@ impl Simulation {
                     if self.shard(node).network.disconnect(node, other)
                         && let Some(driver) = self.driver(node)
                     {
-                        driver.stimulate(Stimulus::Arrival(Arrival::Lost(other)));
+                        driver.stimulate(Stimulus::Arrival(Arrival::Notice(other, Notice::Lost)));
                     }
                 }
             }

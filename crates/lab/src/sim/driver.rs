@@ -12,7 +12,7 @@ use super::dht::{Errand, Packet};
 use super::identity::Identity;
 use super::lateness::lateness;
 use super::meter::Meter;
-use super::network::{Arrival, Network, Parcel, Wake};
+use super::network::{Arrival, Network, Notice, Parcel, Wake};
 use super::process::{Alarm, Payload, Process, Software, Stimulus};
 use super::shard::Report;
 use super::tap::Tapping;
@@ -102,7 +102,14 @@ impl Driver<'_> {
             Stimulus::Arrival(Arrival::Payload(from, Payload::Dht(packet))) => {
                 process.dht.receive(self.ground, now, from, packet);
             }
-            Stimulus::Arrival(Arrival::Lost(other)) => self.feed(Input::Lost(other.id(self.ground.key.0))),
+            Stimulus::Arrival(Arrival::Notice(other, notice)) => {
+                let other = other.id(self.ground.key.0);
+                self.feed(match notice {
+                    Notice::Lost => Input::Lost(other),
+                    Notice::Clogged => Input::Clogged(other),
+                    Notice::Cleared => Input::Cleared(other),
+                });
+            }
             Stimulus::Arrival(Arrival::Owner(alarm)) => match alarm {
                 Alarm::Timer(deadline) if deadline == process.armed => self.time_out(),
                 Alarm::Computed(started) if started == process.started => self.finish_work(),
@@ -212,7 +219,8 @@ impl Driver<'_> {
             }
         }
         let is_parting = message.is_parting();
-        let parcel = Parcel { payload: Payload::Protocol(message), bytes, dial, linger: LINGER };
+        let parcel =
+            Parcel { payload: Payload::Protocol(message), bytes, dial, is_message: true, linger: LINGER };
         self.network.send(&self.ground.terrain, self.node, to, parcel);
         if is_parting {
             self.network.part(self.node, to, BRIEF_LINGER);
@@ -242,7 +250,13 @@ impl Driver<'_> {
                 Errand::Send { to, bytes, packet } => {
                     self.count(to.node, None, bytes);
                     let dial = !matches!(packet, Packet::Answer(..));
-                    let parcel = Parcel { payload: Payload::Dht(packet), bytes, dial, linger: BRIEF_LINGER };
+                    let parcel = Parcel {
+                        payload: Payload::Dht(packet),
+                        bytes,
+                        dial,
+                        is_message: false,
+                        linger: BRIEF_LINGER,
+                    };
                     self.network.send(&self.ground.terrain, self.node, to, parcel);
                 }
                 Errand::Remind { at, wave } => self.set_alarm(at, Alarm::Remind(wave)),

@@ -214,6 +214,10 @@ impl Simulation {
             self.shards.par_iter_mut().with_max_len(1).for_each(|shard| shard.run(ground, None, limit));
         }
         self.now = limit;
+        for (node, free_at) in self.shards.iter_mut().flat_map(|shard| shard.network.busy_downlinks.drain(..))
+        {
+            self.ground.terrain.set_downlink_free_at(node, free_at);
+        }
         self.settle();
         self.take_stock();
         self.take_census();
@@ -223,7 +227,7 @@ impl Simulation {
     fn window_end(&self) -> Nanos {
         let longest = if self.tapping.is_some() { TAPPED_WINDOW } else { LONGEST_WINDOW };
         let next_events =
-            self.shards.iter().map(|shard| shard.network.queue.earliest().min(shard.network.first_mail));
+            self.shards.iter().map(|shard| shard.network.queue.earliest().min(shard.network.mail.first));
         let start = next_events.fold(Nanos::MAX, Nanos::min).max(self.now);
         let planned =
             self.director().poll_timeout().into_iter().chain(self.tapping.as_ref().and_then(Tapping::next));
@@ -234,7 +238,7 @@ impl Simulation {
         for high in 1..self.shards.len() {
             let (lower, higher) = self.shards.split_at_mut(high);
             for (low, shard) in lower.iter_mut().enumerate() {
-                std::mem::swap(&mut shard.network.mail[high], &mut higher[0].network.mail[low]);
+                std::mem::swap(&mut shard.network.mail.bags[high], &mut higher[0].network.mail.bags[low]);
             }
         }
     }

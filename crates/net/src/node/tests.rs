@@ -1,6 +1,7 @@
 //! What the driver owes any state machine, shown with one that only does as it is told.
 
 mod circuits;
+mod costs;
 mod parting;
 
 use std::future::poll_fn;

@@ -73,6 +73,11 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<bool> {
         .map_err(|error| BadInput(format!("--strategy: {error}")))?;
     let options = RunOptions { strategy, settle_s: args.settle_s.map(f64::from) };
     let part = args.part(&scenario)?;
+    if scenario.network.real_transport && !args.simulate && part.is_none() {
+        let problem =
+            "network.real_transport: loopback has none of its costs; add --simulate, or use --hosts";
+        return Err(BadInput(problem.into()).into());
+    }
     let folder = Folder::begin(&args.out, &scenario)?;
 
     let mut shown = Instant::now();

@@ -1,16 +1,25 @@
-//! Connections between simulated machines. They behave as TCP does: a dial takes a round trip, a dead
-//! process resets, a dead machine says nothing, and what a cut stops is sent again when it heals.
+//! Connections between simulated machines: a dead process resets them, and a dead machine says nothing.
+//!
+//! By default they are ideal. A dial takes one round trip, a message waits only for the links, and what a cut stops
+//! arrives when it heals. Under `real_transport` they behave as those of `relay_net` do over Linux's TCP: see
+//! [`real`], [`sender`] and [`congestion`].
 
+mod congestion;
+mod real;
+mod sender;
 mod terrain;
 #[cfg(test)]
 mod tests;
 
 use rand::{RngExt, SeedableRng};
 use rand_pcg::Pcg64Mcg;
+use relay_net::settings;
 use relay_protocol::Link;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use slab::Slab;
 
+use self::real::{Core, HANDSHAKE_CPU, MESSAGE_CPU};
+use self::sender::Sender;
 pub(super) use self::terrain::{Presence, Terrain};
 use super::identity::Identity;
 use super::queue::Queue;
@@ -20,9 +29,11 @@ use crate::world::{Node, nanos};
 
 const SECOND: Nanos = 1_000_000_000;
 /// The real transport gives up a dial after this long.
-const DIAL_TIMEOUT: Nanos = relay_net::settings::DIAL_TIMEOUT.as_nanos() as Nanos;
+const DIAL_TIMEOUT: Nanos = settings::DIAL_TIMEOUT.as_nanos() as Nanos;
 /// TCP repeats an unanswered SYN after this long.
 const DIAL_RETRY: Nanos = SECOND;
+/// By this long after one end of a connection timed out, the other has closed it for idleness.
+const LONGEST_HALF_OPEN: Nanos = 2 * settings::IDLE.as_nanos() as Nanos;
 
 /// One shard's machines, as the network sees them. It carries payloads `P`, and keeps the shard's clock, on
 /// which its owner may put events `E` of its own.
@@ -35,28 +46,60 @@ pub(super) struct Network<P, E> {
     flights: Slab<Flight<P>>,
     /// Those of them that a cut stopped, in order.
     held: Vec<usize>,
+    pub mail: Mail<P>,
+    /// Downlinks that had a queue in this window, each with when it will be empty.
+    pub busy_downlinks: Vec<(Node, Nanos)>,
+}
+
+/// Flights that pass between shards.
+pub(super) struct Mail<P> {
+    layout: Layout,
     /// Flights for each shard. Between windows they change hands, and are then flights from each.
-    pub mail: Vec<Vec<Flight<P>>>,
+    pub bags: Vec<Vec<Flight<P>>>,
     /// When the first flight that was mailed in this window arrives.
-    pub first_mail: Nanos,
+    pub first: Nanos,
+}
+
+impl<P> Mail<P> {
+    fn post(&mut self, flight: Flight<P>) {
+        self.first = self.first.min(flight.arrival.first);
+        self.bags[self.layout.shard(flight.to.node)].push(flight);
+    }
 }
 
 pub(super) enum Wake<E> {
     /// A flight's first byte reaches the downlink.
     Arrive(u32),
-    /// Its last byte has passed it.
+    /// Its last byte has passed it, and it waits for the receiver's core.
+    Land(u32),
+    /// It is handed to the receiver.
     Deliver(u32),
     /// A dial would now be answered.
     Dialed(Node, Identity),
+    /// A connection that had to wait can send again.
+    Resume(Node, Identity),
+    Notice(Node, Identity, Notice),
     Owner(Node, E),
+    /// The same, after it has waited for the node's core.
+    Delayed(Node, E),
 }
 
 /// What the network has for a node.
 pub(super) enum Arrival<P, E> {
     Payload(Identity, P),
-    /// A connection broke, or a dial failed.
-    Lost(Identity),
+    Notice(Identity, Notice),
     Owner(E),
+}
+
+/// News of the connection to another node.
+#[derive(Clone, Copy)]
+pub(super) enum Notice {
+    /// It broke, or the dial failed.
+    Lost,
+    /// It carries less than it is given.
+    Clogged,
+    /// It has caught up, or ended.
+    Cleared,
 }
 
 /// What is sent.
@@ -66,6 +109,8 @@ pub(super) struct Parcel<P> {
     pub bytes: u32,
     /// Whether to dial if there is no connection. Otherwise it is then dropped.
     pub dial: bool,
+    /// Whether it is the protocol's, and not the DHT's.
+    pub is_message: bool,
     /// How long its connection stays open after it, if nothing else passes.
     pub linger: Nanos,
 }
@@ -73,23 +118,43 @@ pub(super) struct Parcel<P> {
 struct Port<P> {
     up: Uplink,
     down: Downlink,
-    connections: FxHashMap<Identity, Connection>,
+    connections: FxHashMap<Identity, Connection<P>>,
     dials: FxHashMap<Identity, Dial<P>>,
+    core: Core,
+    /// Connections, by caller and time of opening, whose handshakes wait for the core.
+    accepting: FxHashSet<(Identity, Nanos)>,
+    /// Connections that this end gave up without a word, and when.
+    timed_out: FxHashMap<(Identity, Nanos), Nanos>,
 }
 
 /// One end's view of it.
-struct Connection {
+struct Connection<P> {
     path: Path,
     /// When it will have closed for idleness.
     closes: Nanos,
     /// Of the process at the other end.
     life: u32,
+    /// Only under `real_transport`.
+    sender: Option<Box<Sender<P>>>,
+}
+
+impl<P> Connection<P> {
+    fn is_open(&self, now: Nanos) -> bool {
+        now <= self.closes || self.sender.as_ref().is_some_and(|sender| sender.has_waiting())
+    }
+
+    /// Ideal connections need not be told apart.
+    fn opened(&self) -> Nanos {
+        self.sender.as_ref().map_or(0, |sender| sender.opened)
+    }
 }
 
 struct Dial<P> {
     /// When it next hears, which tells its own wake from that of an earlier dial.
     due: Nanos,
     deadline: Nanos,
+    /// TCP has connected, and the Noise handshake has yet to end.
+    is_securing: bool,
     waiting: Vec<Parcel<P>>,
 }
 
@@ -98,12 +163,21 @@ pub(super) struct Flight<P> {
     to: Identity,
     /// Of sender and receiver.
     lives: [u32; 2],
+    /// When its connection was opened.
+    opened: Nanos,
     /// When it was handed to the uplink, and when it had left it.
     sent: Nanos,
     left: Nanos,
     arrival: Passage,
-    /// Without one, it is a reset.
-    parcel: Option<Parcel<P>>,
+    cargo: Cargo<P>,
+}
+
+enum Cargo<P> {
+    /// A parcel, or the end of one.
+    Parcel(Parcel<P>),
+    /// So many bytes of a parcel that did not fit the congestion window.
+    Fragment(u32),
+    Reset,
 }
 
 impl<P> Flight<P> {
@@ -124,22 +198,33 @@ impl<P, E> Network<P, E> {
             ports: Vec::new(),
             flights: Slab::new(),
             held: Vec::new(),
-            mail: (0..layout.shards()).map(|_| Vec::new()).collect(),
-            first_mail: Nanos::MAX,
+            mail: Mail {
+                layout,
+                bags: (0..layout.shards()).map(|_| Vec::new()).collect(),
+                first: Nanos::MAX,
+            },
+            busy_downlinks: Vec::new(),
         }
     }
 
     /// Adds this shard's next machine.
     pub fn add_port(&mut self, link: Link) {
-        let (up, down) = (Uplink::new(link.up_mbit.into()), Downlink::new(link.down_mbit.into()));
-        self.ports.push(Port { up, down, connections: FxHashMap::default(), dials: FxHashMap::default() });
+        self.ports.push(Port {
+            up: Uplink::new(link.up_mbit.into()),
+            down: Downlink::new(link.down_mbit.into()),
+            connections: FxHashMap::default(),
+            dials: FxHashMap::default(),
+            core: Core::default(),
+            accepting: FxHashSet::default(),
+            timed_out: FxHashMap::default(),
+        });
     }
 
     pub fn collect_mail(&mut self) {
-        for flight in self.mail.iter_mut().flat_map(|bag| bag.drain(..)) {
+        for flight in self.mail.bags.iter_mut().flat_map(|bag| bag.drain(..)) {
             self.queue.push(flight.arrival.first, Wake::Arrive(self.flights.insert(flight) as u32));
         }
-        self.first_mail = Nanos::MAX;
+        self.mail.first = Nanos::MAX;
     }
 
     /// When all that `node` has sent will have left.
@@ -149,32 +234,33 @@ impl<P, E> Network<P, E> {
 
     pub fn open_connections(&self, node: Node) -> usize {
         let connections = self.ports[self.layout.seat(node)].connections.values();
-        connections.filter(|open| self.queue.now() <= open.closes).count()
+        connections.filter(|connection| connection.is_open(self.queue.now())).count()
     }
 
     /// Forgets a process's connections, and unless it goes in silence resets them at `reset_at`.
     pub fn close(&mut self, terrain: &Terrain, node: Node, reset_at: Option<Nanos>) {
         let (now, port) = (self.queue.now(), &mut self.ports[self.layout.seat(node)]);
         port.up.clear();
-        port.dials.clear();
-        let mut open: Vec<_> = port.connections.drain().filter(|(_, open)| now <= open.closes).collect();
+        (port.dials, port.timed_out, port.core) = Default::default();
+        let connections = std::mem::take(&mut port.connections);
+        let mut open: Vec<_> = connections.into_iter().filter(|(_, open)| open.is_open(now)).collect();
         open.sort_by_key(|(other, _)| (other.node, other.disk));
         let Some(at) = reset_at else { return };
         for (other, connection) in open {
-            self.reset(
-                terrain,
-                at,
-                terrain.identity(node),
-                other,
-                [terrain.site(node).life, connection.life],
-            );
+            let lives = [terrain.site(node).life, connection.life];
+            self.reset(terrain, at, [terrain.identity(node), other], lives, None);
         }
     }
 
     /// Drops `node`'s end of a connection, and says whether it was open.
     pub fn disconnect(&mut self, node: Node, other: Identity) -> bool {
-        let connection = self.ports[self.layout.seat(node)].connections.remove(&other);
-        connection.is_some_and(|connection| self.queue.now() <= connection.closes)
+        let Some(connection) = self.ports[self.layout.seat(node)].connections.remove(&other) else {
+            return false;
+        };
+        if connection.sender.as_ref().is_some_and(|sender| sender.is_clogged()) {
+            self.queue.push(self.queue.now(), Wake::Notice(node, other, Notice::Cleared));
+        }
+        connection.is_open(self.queue.now())
     }
 
     /// Lets `node`'s end of a connection close after `linger`, if nothing more passes.
@@ -196,25 +282,25 @@ impl<P, E> Network<P, E> {
     pub fn send(&mut self, terrain: &Terrain, from: Node, to: Identity, parcel: Parcel<P>) {
         let (now, port) = (self.queue.now(), &mut self.ports[self.layout.seat(from)]);
         let stretch = terrain.jitter * self.rng.random::<f64>();
-        if let Some(connection) = port.connections.get_mut(&to).filter(|open| now <= open.closes) {
+        if let Some(connection) = port.connections.get_mut(&to).filter(|open| open.is_open(now)) {
+            if let Some(sender) = &mut connection.sender {
+                sender.push(parcel);
+                return self.transmit(terrain, from, to, false);
+            }
             let leaving = port.up.send(now, parcel.bytes.into());
             let arrival = connection.path.fly(leaving, stretch);
             connection.closes = connection.closes.max(arrival.last + parcel.linger);
             let (lives, from) = ([terrain.site(from).life, connection.life], terrain.identity(from));
-            self.launch(Flight {
-                from,
-                to,
-                lives,
-                sent: now,
-                left: leaving.last,
-                arrival,
-                parcel: Some(parcel),
-            });
+            let (left, cargo) = (leaving.last, Cargo::Parcel(parcel));
+            self.mail.post(Flight { from, to, lives, opened: 0, sent: now, left, arrival, cargo });
         } else if let Some(under_way) = port.dials.get_mut(&to) {
             under_way.waiting.push(parcel);
         } else if parcel.dial {
-            let due = now + nanos(terrain.rtt_ms(from, to.node) * (1.0 + stretch) / 1e3);
-            port.dials.insert(to, Dial { due, deadline: now + DIAL_TIMEOUT, waiting: vec![parcel] });
+            // Opening a socket is taken to cost what a message does, whether or not anyone answers.
+            let begun = if terrain.is_real { port.core.work(now, MESSAGE_CPU) } else { now };
+            let due = begun + nanos(terrain.rtt_ms(from, to.node) * (1.0 + stretch) / 1e3);
+            let deadline = begun + DIAL_TIMEOUT;
+            port.dials.insert(to, Dial { due, deadline, is_securing: false, waiting: vec![parcel] });
             self.queue.push(due, Wake::Dialed(from, to));
         }
     }
@@ -222,96 +308,170 @@ impl<P, E> Network<P, E> {
     /// Moves time on to the next thing for a node, if that comes before `limit`.
     pub fn next(&mut self, terrain: &Terrain, limit: Nanos) -> Option<(Node, Arrival<P, E>)> {
         loop {
-            let found = match self.queue.pop_before(limit)? {
-                Wake::Arrive(id) => {
-                    self.arrive(terrain, id as usize);
-                    None
+            match self.queue.pop_before(limit)? {
+                Wake::Arrive(id) => self.arrive(terrain, id as usize),
+                Wake::Land(id) => {
+                    let at = self.receive_on_core(self.queue.now(), id as usize);
+                    self.queue.push(at, Wake::Deliver(id));
                 }
-                Wake::Deliver(id) => self.deliver(terrain, id as usize),
+                Wake::Deliver(id) => {
+                    if let Some(found) = self.deliver(terrain, id as usize) {
+                        return Some(found);
+                    }
+                }
                 Wake::Dialed(from, to) => {
-                    self.dial_fails(terrain, from, to).then_some((from, Arrival::Lost(to)))
+                    if self.dial_fails(terrain, from, to) {
+                        return Some((from, Arrival::Notice(to, Notice::Lost)));
+                    }
                 }
-                Wake::Owner(node, event) => Some((node, Arrival::Owner(event))),
-            };
-            if found.is_some() {
-                return found;
+                Wake::Resume(from, to) => self.transmit(terrain, from, to, true),
+                Wake::Notice(node, other, notice) => return Some((node, Arrival::Notice(other, notice))),
+                Wake::Owner(node, event) if terrain.is_real => {
+                    if let Some(found) = self.wait_for_core(node, event) {
+                        return Some(found);
+                    }
+                }
+                Wake::Owner(node, event) | Wake::Delayed(node, event) => {
+                    return Some((node, Arrival::Owner(event)));
+                }
             }
         }
     }
 
-    /// The reset takes the longest way, so that it overtakes nothing that left before it.
-    fn reset(&mut self, terrain: &Terrain, at: Nanos, from: Identity, to: Identity, lives: [u32; 2]) {
+    /// Resets the connection that was `opened` then, or any. The reset takes the longest way, so that it overtakes
+    /// nothing that left before it.
+    fn reset(
+        &mut self,
+        terrain: &Terrain,
+        at: Nanos,
+        ends: [Identity; 2],
+        lives: [u32; 2],
+        opened: Option<Nanos>,
+    ) {
+        let [from, to] = ends;
         let mut path = Path::new(terrain.rtt_ms(from.node, to.node));
         let arrival = path.fly(Passage { first: at, last: at }, terrain.jitter);
-        self.launch(Flight { from, to, lives, sent: at, left: 0, arrival, parcel: None });
-    }
-
-    fn launch(&mut self, flight: Flight<P>) {
-        self.first_mail = self.first_mail.min(flight.arrival.first);
-        self.mail[self.layout.shard(flight.to.node)].push(flight);
+        let opened = opened.unwrap_or(Nanos::MAX);
+        self.mail.post(Flight { from, to, lives, opened, sent: at, left: 0, arrival, cargo: Cargo::Reset });
     }
 
     fn arrive(&mut self, terrain: &Terrain, id: usize) {
         let flight = &self.flights[id];
-        if flight.is_lost(terrain) {
+        let is_cut = terrain.is_cut(flight.from.node, flight.to.node);
+        // A real sender meets a cut as it sends. Only a reset is lost here, since nobody sends that again.
+        if flight.is_lost(terrain) || (terrain.is_real && is_cut && matches!(flight.cargo, Cargo::Reset)) {
             return drop(self.flights.remove(id));
         }
-        if terrain.is_cut(flight.from.node, flight.to.node) {
+        if is_cut && !terrain.is_real {
             return self.held.push(id);
         }
-        let bytes = flight.parcel.as_ref().map_or(0, |parcel| parcel.bytes);
-        let at = self.ports[self.layout.seat(flight.to.node)].down.receive(flight.arrival, bytes.into());
-        self.queue.push(at, Wake::Deliver(id as u32));
+        let (bytes, is_fragment) = match &flight.cargo {
+            Cargo::Parcel(parcel) => (parcel.bytes, false),
+            Cargo::Fragment(bytes) => (*bytes, true),
+            Cargo::Reset => (0, false),
+        };
+        let (to, arrival) = (flight.to.node, flight.arrival);
+        let at = self.ports[self.layout.seat(to)].down.receive(arrival, bytes.into());
+        if !terrain.is_real {
+            return self.queue.push(at, Wake::Deliver(id as u32));
+        }
+        self.note_downlink(to, arrival, at);
+        if is_fragment {
+            self.flights.remove(id);
+        } else {
+            self.queue.push(at, Wake::Land(id as u32));
+        }
     }
 
     fn deliver(&mut self, terrain: &Terrain, id: usize) -> Option<(Node, Arrival<P, E>)> {
-        let flight = Some(self.flights.remove(id)).filter(|flight| !flight.is_lost(terrain));
-        let Flight { from, to, lives, parcel, .. } = flight?;
-        let (now, receiver) = (self.queue.now(), terrain.site(to.node));
-        if receiver.life != lives[1] {
-            if parcel.is_some() && receiver.presence != Presence::Vanished {
-                self.reset(terrain, now, to, from, [lives[1], lives[0]]);
+        let flight = self.flights.remove(id);
+        let (now, port) = (self.queue.now(), &mut self.ports[self.layout.seat(flight.to.node)]);
+        if !port.accepting.is_empty() {
+            port.accepting.remove(&(flight.from, flight.opened));
+        }
+        let Flight { from, to, lives, opened, cargo, .. } = Some(flight).filter(|it| !it.is_lost(terrain))?;
+        let receiver = terrain.site(to.node);
+        if receiver.life != lives[1] || port.timed_out.contains_key(&(from, opened)) {
+            if !matches!(cargo, Cargo::Reset) && receiver.presence != Presence::Vanished {
+                self.reset(terrain, now, [to, from], [lives[1], lives[0]], Some(opened));
             }
             return None;
         }
-        let connection = self.ports[self.layout.seat(to.node)].connections.get_mut(&from);
-        let Some(Parcel { payload, linger, .. }) = parcel else {
-            let is_meant = connection.is_some_and(|connection| connection.life == lives[0]);
-            return (is_meant && self.disconnect(to.node, from)).then_some((to.node, Arrival::Lost(from)));
+        let connection = port.connections.get_mut(&from);
+        let Cargo::Parcel(Parcel { payload, linger, is_message, .. }) = cargo else {
+            let is_meant = |open: &mut Connection<P>| {
+                open.life == lives[0] && (opened == Nanos::MAX || opened == open.opened())
+            };
+            let is_missed = connection.is_some_and(is_meant) && self.break_off(terrain, to.node, from);
+            return is_missed.then_some((to.node, Arrival::Notice(from, Notice::Lost)));
         };
-        match connection.filter(|open| now <= open.closes && open.life >= lives[0]) {
-            Some(connection) => connection.closes = connection.closes.max(now + linger),
-            None => self.connect(terrain, to.node, from, lives[0], now + linger),
+        let connection = match connection.filter(|open| open.is_open(now) && open.life >= lives[0]) {
+            Some(connection) => connection,
+            None => self.connect(terrain, to.node, from, lives[0], opened, now),
+        };
+        connection.closes = connection.closes.max(now + linger);
+        if let Some(sender) = &mut connection.sender {
+            sender.is_used |= is_message;
+            sender.successor = sender.successor.max(Some(opened).filter(|&opened| opened > sender.opened));
         }
         Some((to.node, Arrival::Payload(from, payload)))
     }
 
+    /// Takes a dial one step further, and says whether its process is to be told that it has failed.
     fn dial_fails(&mut self, terrain: &Terrain, from: Node, to: Identity) -> bool {
         let (now, callee) = (self.queue.now(), terrain.site(to.node));
-        let dials = &mut self.ports[self.layout.seat(from)].dials;
-        let Some(dial) = dials.get_mut(&to).filter(|dial| dial.due == now) else { return false };
-        match if terrain.connects(from, to.node) { callee.presence } else { Presence::Vanished } {
-            Presence::Running if callee.disk == to.disk => self.connect(terrain, from, to, callee.life, now),
-            Presence::Frozen | Presence::Vanished if now < dial.deadline => {
-                dial.due = (now + DIAL_RETRY).min(dial.deadline);
-                self.queue.push(dial.due, Wake::Dialed(from, to));
+        let port = &mut self.ports[self.layout.seat(from)];
+        let Some(dial) = port.dials.get_mut(&to).filter(|dial| dial.due == now) else { return false };
+        let loss = terrain.loss_between(from, to.node);
+        let is_packet_lost = loss > 0.0 && !self.rng.random_bool((1.0 - loss) * (1.0 - loss));
+        let is_heard = terrain.connects(from, to.node) && !is_packet_lost;
+        let next = match if is_heard { callee.presence } else { Presence::Vanished } {
+            Presence::Running if terrain.is_real && !dial.is_securing && now < dial.deadline => {
+                dial.is_securing = true;
+                let stretch = 1.0 + terrain.jitter * self.rng.random::<f64>();
+                now + nanos(terrain.rtt_ms(from, to.node) * stretch / 1e3)
             }
-            _ => return dials.remove(&to).is_some(),
-        }
+            Presence::Running if callee.disk == to.disk && (now < dial.deadline || !terrain.is_real) => {
+                if terrain.is_real {
+                    port.core.work(now, HANDSHAKE_CPU);
+                }
+                self.connect(terrain, from, to, callee.life, now, now);
+                return false;
+            }
+            Presence::Frozen | Presence::Vanished if now < dial.deadline => now + DIAL_RETRY,
+            _ => {
+                let is_missed = !terrain.is_real || dial.waiting.iter().any(|parcel| parcel.is_message);
+                port.dials.remove(&to);
+                return is_missed;
+            }
+        };
+        dial.due = next.min(dial.deadline);
+        self.queue.push(dial.due, Wake::Dialed(from, to));
         false
     }
 
     /// Two nodes that dial each other share the connection that is ready first.
-    fn connect(&mut self, terrain: &Terrain, node: Node, other: Identity, life: u32, closes: Nanos) {
+    fn connect(
+        &mut self,
+        terrain: &Terrain,
+        node: Node,
+        other: Identity,
+        life: u32,
+        opened: Nanos,
+        closes: Nanos,
+    ) -> &mut Connection<P> {
+        self.disconnect(node, other);
         let (now, port) = (self.queue.now(), &mut self.ports[self.layout.seat(node)]);
         if port.connections.len() == port.connections.capacity() {
-            port.connections.retain(|_, open| now <= open.closes);
+            port.connections.retain(|_, connection| connection.is_open(now));
             port.connections.reserve(port.connections.len() / 2);
         }
-        let path = Path::new(terrain.rtt_ms(node, other.node));
-        port.connections.insert(other, Connection { path, closes, life });
+        let rtt_ms = terrain.rtt_ms(node, other.node);
+        let sender = terrain.is_real.then(|| Box::new(Sender::new(now, opened, nanos(rtt_ms / 1e3))));
+        port.connections.insert(other, Connection { path: Path::new(rtt_ms), closes, life, sender });
         for parcel in port.dials.remove(&other).into_iter().flat_map(|dial| dial.waiting) {
             self.send(terrain, node, other, parcel);
         }
+        self.ports[self.layout.seat(node)].connections.get_mut(&other).expect("it has just been made")
     }
 }

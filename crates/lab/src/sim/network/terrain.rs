@@ -1,6 +1,8 @@
 //! What lies between the machines, and which of them answer. It changes only between windows, so all shards
 //! may read it at once.
 
+use relay_protocol::Link;
+
 use crate::link::Nanos;
 use crate::scenario;
 use crate::sim::identity::Identity;
@@ -9,6 +11,9 @@ use crate::world::{Cut, Node};
 pub(in crate::sim) struct Terrain {
     rtt_ms: Vec<Vec<f64>>,
     pub(super) jitter: f64,
+    /// The scenario's `real_transport`.
+    pub(super) is_real: bool,
+    loss: f64,
     sites: Vec<Site>,
     pub cuts: Vec<Cut>,
     /// Connections broken between live nodes, and when. Only the fuzzer does that.
@@ -18,6 +23,9 @@ pub(in crate::sim) struct Terrain {
 /// One machine.
 pub(super) struct Site {
     region: usize,
+    pub link: Link,
+    /// When its downlink will have no queue, as of the last window.
+    pub downlink_free_at: Nanos,
     pub presence: Presence,
     /// Counts the processes that have ended here. A connection is to one process only.
     pub life: u32,
@@ -39,12 +47,28 @@ pub(in crate::sim) enum Presence {
 impl Terrain {
     pub fn new(network: &scenario::Network) -> Terrain {
         let (rtt_ms, jitter) = (network.rtt_ms.clone(), network.jitter);
-        Terrain { rtt_ms, jitter, sites: Vec::new(), cuts: Vec::new(), breaks: Vec::new() }
+        Terrain {
+            rtt_ms,
+            jitter,
+            is_real: network.real_transport,
+            loss: network.loss,
+            sites: Vec::new(),
+            cuts: Vec::new(),
+            breaks: Vec::new(),
+        }
     }
 
     /// Adds the machine with the next number.
-    pub fn add_site(&mut self, region: usize) {
-        self.sites.push(Site { region, presence: Presence::Empty, life: 0, silenced: 0, disk: 0 });
+    pub fn add_site(&mut self, region: usize, link: Link) {
+        self.sites.push(Site {
+            region,
+            link,
+            downlink_free_at: 0,
+            presence: Presence::Empty,
+            life: 0,
+            silenced: 0,
+            disk: 0,
+        });
     }
 
     pub fn site_count(&self) -> usize {
@@ -70,6 +94,10 @@ impl Terrain {
         self.sites[node.index()].presence = presence;
     }
 
+    pub fn set_downlink_free_at(&mut self, node: Node, free_at: Nanos) {
+        self.sites[node.index()].downlink_free_at = free_at;
+    }
+
     /// A process has ended. What had not left its uplink by `silenced` is lost.
     pub fn stop(&mut self, node: Node, presence: Presence, silenced: Nanos) {
         let site = &mut self.sites[node.index()];
@@ -92,6 +120,11 @@ impl Terrain {
 
     pub(super) fn site(&self, node: Node) -> &Site {
         &self.sites[node.index()]
+    }
+
+    /// The share of packets that are lost between two nodes.
+    pub(super) fn loss_between(&self, a: Node, b: Node) -> f64 {
+        if self.site(a).region == self.site(b).region { 0.0 } else { self.loss }
     }
 
     pub(super) fn rtt_ms(&self, a: Node, b: Node) -> f64 {

@@ -1,5 +1,7 @@
 //! The network charges what `docs/SCENARIOS.md` says, and fails as it says.
 
+mod real;
+
 use super::*;
 use crate::scenario;
 use crate::world::Cut;
@@ -8,9 +10,22 @@ const MS: Nanos = 1_000_000;
 /// Takes 10 ms at 100 Mbit/s.
 const BYTES: u32 = 125_000;
 const IDLE: Nanos = 60 * SECOND;
+const LINK: Link = Link { up_mbit: 100.0, down_mbit: 100.0 };
 const A: Node = Node(0);
 const B: Node = Node(1);
 const C: Node = Node(2);
+
+fn ideal() -> scenario::Network {
+    let rtt_ms = vec![vec![10.0, 60.0], vec![60.0, 10.0]];
+    scenario::Network {
+        regions: vec![],
+        rtt_ms,
+        jitter: 0.0,
+        dht_lag_s: 0.0,
+        real_transport: false,
+        loss: 0.0,
+    }
+}
 
 /// `A` and `B` are 10 ms apart, and `C` is 60 ms from both. Every link carries 100 Mbit/s.
 struct Bench {
@@ -20,14 +35,16 @@ struct Bench {
 
 impl Bench {
     fn new(jitter: f64) -> Bench {
-        let rtt_ms = vec![vec![10.0, 60.0], vec![60.0, 10.0]];
-        let mut terrain =
-            Terrain::new(&scenario::Network { regions: vec![], rtt_ms, jitter, dht_lag_s: 0.0 });
+        Bench::on(&scenario::Network { jitter, ..ideal() })
+    }
+
+    fn on(network: &scenario::Network) -> Bench {
+        let mut terrain = Terrain::new(network);
         let mut network = Network::new(Layout::for_peers(3), 1);
         for (node, region) in [(A, 0), (B, 0), (C, 1)] {
-            terrain.add_site(region);
+            terrain.add_site(region, LINK);
             terrain.start(node, false);
-            network.add_port(Link { up_mbit: 100.0, down_mbit: 100.0 });
+            network.add_port(LINK);
         }
         Bench { terrain, network }
     }
@@ -40,7 +57,7 @@ impl Bench {
     }
 
     fn send(&mut self, from: Node, to: Node, bytes: u32, payload: char) {
-        let parcel = Parcel { payload, bytes, dial: true, linger: IDLE };
+        let parcel = Parcel { payload, bytes, dial: true, is_message: true, linger: IDLE };
         self.network.send(&self.terrain, from, Identity { node: to, disk: 0 }, parcel);
     }
 
@@ -55,15 +72,33 @@ impl Bench {
         self.network.release_held(&self.terrain);
     }
 
-    /// Runs until nothing is left. Says who gets what, how many ms from now; a loss is `!`.
+    /// Runs until nothing is left. Says who gets what, how many ms from now. A loss is `!`, a clog `+`, its end `-`,
+    /// and a timer `@`.
     fn run(&mut self) -> Vec<(Node, char, u64)> {
+        self.run_until(Nanos::MAX).into_iter().map(|(to, payload, after)| (to, payload, after / MS)).collect()
+    }
+
+    /// The same in ns, and only as far as `end`.
+    fn run_until(&mut self, end: Nanos) -> Vec<(Node, char, Nanos)> {
         let (start, mut deliveries) = (self.network.queue.now(), Vec::new());
         loop {
             self.network.collect_mail();
-            let Some(limit) = self.network.queue.earliest().checked_add(1) else { return deliveries };
+            for (node, free_at) in self.network.busy_downlinks.drain(..) {
+                self.terrain.set_downlink_free_at(node, free_at);
+            }
+            let limit = self.network.queue.earliest().saturating_add(1).min(end);
+            if limit == Nanos::MAX || self.network.queue.now() == end {
+                return deliveries;
+            }
             if let Some((to, arrival)) = self.network.next(&self.terrain, limit) {
-                let payload = if let Arrival::Payload(_, payload) = arrival { payload } else { '!' };
-                deliveries.push((to, payload, (self.network.queue.now() - start) / MS));
+                let payload = match arrival {
+                    Arrival::Payload(_, payload) => payload,
+                    Arrival::Notice(_, Notice::Lost) => '!',
+                    Arrival::Notice(_, Notice::Clogged) => '+',
+                    Arrival::Notice(_, Notice::Cleared) => '-',
+                    Arrival::Owner(()) => '@',
+                };
+                deliveries.push((to, payload, self.network.queue.now() - start));
             }
         }
     }

@@ -11,6 +11,7 @@ use std::task::{Poll, Waker};
 use rustc_hash::FxHashMap;
 
 pub use self::unread::Unread;
+use crate::settings::BUFFERED_BYTES;
 use crate::transport::queue::Queue;
 
 const HEADER_BYTES: usize = 12;
@@ -33,7 +34,7 @@ const MOST_FRAME: usize = 1 << 20;
 /// Further streams that the other side opens are reset.
 const MOST_STREAMS: usize = 256;
 /// Writers wait while this much is unsent, so that one stream cannot hold up the others for long.
-const FULL: usize = 32 << 10;
+const FULL: usize = BUFFERED_BYTES / 3;
 /// Only answers to a side that asks and never reads can pile up this far.
 const MOST_UNSENT: usize = 1 << 20;
 

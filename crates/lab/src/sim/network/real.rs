@@ -1,0 +1,158 @@
+//! What `real_transport` adds to the network: each connection's [`Sender`], and each node's one core.
+
+use super::sender::{Receiver, Sender, Step, Way};
+use super::{Arrival, Cargo, Flight, Network, Notice, Presence, Terrain, Wake};
+use crate::link::{Nanos, Passage};
+use crate::sim::identity::Identity;
+use crate::world::Node;
+
+/// The CPU time that sending a message takes, and again receiving it. See journal/real-transport.md for both figures.
+pub(super) const MESSAGE_CPU: Nanos = 75_000;
+/// The CPU time that a connection takes at each end, from its handshake to its close.
+pub(super) const HANDSHAKE_CPU: Nanos = 650_000;
+
+/// A core that does one thing at a time, in the order given.
+#[derive(Default)]
+pub(super) struct Core {
+    free_at: Nanos,
+}
+
+impl Core {
+    /// Says when the work will be done.
+    pub fn work(&mut self, now: Nanos, time: Nanos) -> Nanos {
+        self.free_at = self.free_at.max(now) + time;
+        self.free_at
+    }
+}
+
+impl<P, E> Network<P, E> {
+    /// Sends what the window of `from`'s connection to `to` has room for. `is_resumed` if it had been waiting.
+    pub(super) fn transmit(&mut self, terrain: &Terrain, from: Node, to: Identity, is_resumed: bool) {
+        let (now, port) = (self.queue.now(), &mut self.ports[self.layout.seat(from)]);
+        let Some(connection) = port.connections.get_mut(&to) else { return };
+        let Some(sender) = connection.sender.as_deref_mut() else { return };
+        if is_resumed && sender.resumes.take_if(|at| *at == now).is_none() {
+            return;
+        }
+        let (here, there) = (terrain.site(from), terrain.site(to.node));
+        let receiver = match there.presence {
+            _ if !terrain.connects(from, to.node) => Receiver::Silent,
+            Presence::Vanished => Receiver::Silent,
+            Presence::Frozen => Receiver::Frozen,
+            Presence::Running | Presence::Empty => Receiver::Reading,
+        };
+        let mut way = Way {
+            now,
+            // The kernel sends what has waited, however busy the process is.
+            ready: if is_resumed { now } else { port.core.work(now, MESSAGE_CPU) },
+            uplink: &mut port.up,
+            path: &mut connection.path,
+            receiver,
+            downlink_free_at: there.downlink_free_at,
+            slower_link_mbit: here.link.up_mbit.min(there.link.down_mbit),
+            jitter: terrain.jitter,
+            loss: terrain.loss_between(from, to.node),
+            rng: &mut self.rng,
+        };
+        while sender.resumes.is_none() {
+            match sender.step(&mut way, is_resumed) {
+                Step::Launch { cargo, left, arrival } => {
+                    if let Cargo::Parcel(parcel) = &cargo {
+                        connection.closes = connection.closes.max(arrival.last + parcel.linger);
+                    }
+                    let (lives, opened) = ([here.life, connection.life], sender.opened);
+                    let from = terrain.identity(from);
+                    self.mail.post(Flight { from, to, lives, opened, sent: now, left, arrival, cargo });
+                }
+                Step::WaitUntil(at) => {
+                    sender.resumes = Some(at);
+                    self.queue.push(at, Wake::Resume(from, to));
+                }
+                Step::TimedOut => return self.time_out(terrain, from, to),
+                Step::Idle => break,
+            }
+        }
+        if let Some(is_clogged) = sender.clog_change() {
+            let notice = if is_clogged { Notice::Clogged } else { Notice::Cleared };
+            self.queue.push(now, Wake::Notice(from, to, notice));
+        }
+    }
+
+    /// A process that leaves in good order first waits for its connections to send all that they hold.
+    pub fn flush(&mut self, terrain: &Terrain, node: Node) {
+        let (now, port) = (self.queue.now(), &mut self.ports[self.layout.seat(node)]);
+        let mut connections: Vec<_> =
+            port.connections.iter_mut().filter(|(to, _)| terrain.connects(node, to.node)).collect();
+        connections.sort_by_key(|(to, _)| (to.node, to.disk));
+        for (&to, connection) in connections {
+            let Some(sender) = &mut connection.sender else { continue };
+            for parcel in sender.take_waiting() {
+                let leaving = port.up.send(now, parcel.bytes.into());
+                self.mail.post(Flight {
+                    from: terrain.identity(node),
+                    to,
+                    lives: [terrain.site(node).life, connection.life],
+                    opened: sender.opened,
+                    sent: now,
+                    left: leaving.last,
+                    arrival: connection.path.fly(leaving, 0.0),
+                    cargo: Cargo::Parcel(parcel),
+                });
+            }
+        }
+    }
+
+    /// The other end is not told, and finds out from the reset that answers its next packet.
+    fn time_out(&mut self, terrain: &Terrain, node: Node, other: Identity) {
+        let (now, port) = (self.queue.now(), &mut self.ports[self.layout.seat(node)]);
+        if port.timed_out.len() == port.timed_out.capacity() {
+            port.timed_out.retain(|_, at| now - *at < super::LONGEST_HALF_OPEN);
+        }
+        port.timed_out.insert((other, port.connections[&other].opened()), now);
+        if self.break_off(terrain, node, other) {
+            self.queue.push(now, Wake::Notice(node, other, Notice::Lost));
+        }
+    }
+
+    /// Ends `node`'s side of a connection that has failed, and says whether its process is to be told.
+    pub(super) fn break_off(&mut self, terrain: &Terrain, node: Node, other: Identity) -> bool {
+        let connection = &self.ports[self.layout.seat(node)].connections[&other];
+        let (life, closes, sender) = (connection.life, connection.closes, connection.sender.as_deref());
+        let is_missed = sender.is_none_or(|sender| sender.is_used);
+        let successor = sender.and_then(|sender| sender.successor);
+        let was_open = self.disconnect(node, other);
+        if let Some(opened) = successor {
+            self.connect(terrain, node, other, life, opened, closes);
+        }
+        was_open && is_missed
+    }
+
+    /// When a flight that has passed the downlink at `now` is handed to its process.
+    pub(super) fn receive_on_core(&mut self, now: Nanos, id: usize) -> Nanos {
+        let flight = &self.flights[id];
+        let port = &mut self.ports[self.layout.seat(flight.to.node)];
+        let sender = port.connections.get_mut(&flight.from).and_then(|open| open.sender.as_deref_mut());
+        let is_known = |sender: &mut Sender<P>| flight.opened <= sender.successor.unwrap_or(sender.opened);
+        let is_new = !sender.is_some_and(is_known) && port.accepting.insert((flight.from, flight.opened));
+        port.core.work(now, MESSAGE_CPU + if is_new { HANDSHAKE_CPU } else { 0 })
+    }
+
+    /// An event of the owner's waits for the work that the core has been given.
+    pub(super) fn wait_for_core(&mut self, node: Node, event: E) -> Option<(Node, Arrival<P, E>)> {
+        let now = self.queue.now();
+        match self.ports[self.layout.seat(node)].core.work(now, 0) {
+            free_at if free_at > now => {
+                self.queue.push(free_at, Wake::Delayed(node, event));
+                None
+            }
+            _ => Some((node, Arrival::Owner(event))),
+        }
+    }
+
+    /// Senders see a queue on a downlink as a longer round trip. They learn of it when the window ends.
+    pub(super) fn note_downlink(&mut self, node: Node, arrival: Passage, free_at: Nanos) {
+        if free_at > arrival.last {
+            self.busy_downlinks.push((node, free_at));
+        }
+    }
+}
