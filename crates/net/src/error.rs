@@ -10,8 +10,17 @@ use relay_model::{ModelError, Part};
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages explain each variant and field")]
 pub enum NetError {
-    #[error("`{0}` is not a node's address; copy one that a node printed, like /ip4/HOST/tcp/PORT/p2p/ID")]
+    #[error(
+        "`{0}` is not a node's address; copy one that a node printed, like /ip4/HOST/tcp/PORT/p2p/ID, or write HOST:PORT"
+    )]
     BadAddress(String),
+    #[error("cannot look up the host of {0}; check its spelling, and that this machine is online")]
+    UnknownHost(String),
+    #[error(
+        "the node at {address} speaks another version of the protocol, {theirs}, and this build speaks {ours}; \
+         run the same release on both"
+    )]
+    OtherVersion { address: String, ours: String, theirs: String },
     #[error(
         "no node answers at {0}; check that it is running, that this is the address it printed, \
          and that both have the same --swarm-key or none"
@@ -38,4 +47,11 @@ pub enum NetError {
     Model(#[from] ModelError),
     #[error("the node has stopped")]
     Stopped,
+}
+
+impl NetError {
+    /// Whether no node answered at all, so that trying later or elsewhere may help.
+    pub fn is_silence(&self) -> bool {
+        matches!(self, NetError::Unreachable(_) | NetError::UnknownHost(_))
+    }
 }

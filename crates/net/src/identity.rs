@@ -10,6 +10,8 @@ use relay_protocol::{Keys, NodeId, Signature};
 
 use crate::NetError;
 
+const FILE: &str = "identity.key";
+
 /// The key that a node proves itself and signs its adverts with.
 #[derive(Clone, Debug)]
 pub struct Identity(pub(crate) Keypair);
@@ -25,9 +27,22 @@ impl Identity {
         Identity(SecretKey::try_from_bytes(secret).expect("any 32 bytes are a key").into())
     }
 
+    /// Whether `dir` keeps an identity already.
+    pub fn is_kept_in(dir: &Path) -> bool {
+        dir.join(FILE).exists()
+    }
+
+    /// Keeps a new identity in `dir`. The old key stays beside it, since it may be a bootstrap node's only backup.
+    pub fn renew(dir: &Path) -> Result<Identity, NetError> {
+        let path = dir.join(FILE);
+        let renewed =
+            fs::rename(&path, path.with_extension("old")).and_then(|()| Identity::create(dir, &path));
+        renewed.map_err(|source| NetError::Identity { path, source })
+    }
+
     /// The identity kept in `dir`, made on first use.
     pub fn load_or_create(dir: &Path) -> Result<Identity, NetError> {
-        let path = dir.join("identity.key");
+        let path = dir.join(FILE);
         let identity = match fs::read(&path) {
             Ok(secret) => {
                 SecretKey::try_from_bytes(secret).map(|key| Identity(key.into())).map_err(io::Error::other)

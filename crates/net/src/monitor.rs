@@ -5,7 +5,7 @@ use std::sync::Arc;
 use relay_protocol::{Advert, Computed, Input};
 use tokio::sync::{mpsc, oneshot};
 
-use crate::JoinAddress;
+use crate::{About, JoinAddress};
 
 /// Asks a [`Peer`](crate::Peer) how it is doing, from any task.
 #[derive(Clone)]
@@ -24,6 +24,8 @@ impl Monitor {
 pub struct Report {
     /// What it tells the swarm.
     pub advert: Arc<Advert>,
+    /// What it tells whoever asks.
+    pub about: About,
     /// What it has done.
     pub tally: Tally,
     /// Of weights, to other nodes.

@@ -15,6 +15,8 @@ use crate::{Bandwidth, Edge, FetchEvent, Identity, JoinAddress, SwarmKey, Timer}
 pub struct NodeOptions {
     /// Who it is.
     pub identity: Identity,
+    /// What its owner calls it, for whoever asks.
+    pub name: Option<String>,
     /// The swarm's model.
     pub model: Arc<Model>,
     /// Any nodes of the swarm. A peer without them founds one.
@@ -44,6 +46,7 @@ impl NodeOptions {
     pub fn new(model: Arc<Model>, join: Vec<JoinAddress>) -> NodeOptions {
         NodeOptions {
             identity: Identity::random(),
+            name: None,
             position_bytes: (model.info().width * size_of::<f32>()) as u32,
             model,
             join,

@@ -43,7 +43,7 @@ impl Code {
                 NetError::OtherModel { .. } | NetError::BadKey { .. } | NetError::NewKey { .. } => {
                     Code::BadInput
                 }
-                NetError::Unreachable(_) => Code::Unreachable,
+                NetError::Unreachable(_) | NetError::UnknownHost(_) => Code::Unreachable,
                 NetError::NoWeights(_) => Code::NoHolder,
                 _ => Code::Failed,
             });

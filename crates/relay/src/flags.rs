@@ -1,37 +1,13 @@
 //! Flags that several commands share, and parsers for their values.
 
+use std::env;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::time::Duration;
-use std::{env, slice};
 
-use anyhow::{Context, bail};
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
-use relay_model::{Model, ModelInfo, ModelSpec};
-use relay_net::{JoinAddress, NetError, NodeOptions, SwarmKey, fetch_ends, fetch_model, swarm_model};
-
-use crate::fetches::Fetches;
-use crate::output::Output;
+use relay_net::{About, NetError, SwarmKey};
 
 pub const DEFAULT_MODEL: &str = "seeded:96";
-
-/// Which swarm to be part of.
-#[derive(clap::Args)]
-pub struct Swarm {
-    /// An address that a node of the swarm printed; may repeat
-    #[arg(long, env = "RELAY_JOIN", value_name = "ADDRESS", value_delimiter = ',')]
-    pub join: Vec<JoinAddress>,
-    /// A .gguf file, a Hugging Face folder, seeded:N or hashed:N [default: the joined swarm's, else seeded:96]
-    #[arg(long, env = "RELAY_MODEL")]
-    model: Option<ModelSpec>,
-    /// Keep weights that were fetched from the swarm here [default: in --data, else in ~/.cache/relay]
-    #[arg(long, env = "RELAY_WEIGHTS", value_name = "DIR")]
-    pub weights: Option<PathBuf>,
-    #[command(flatten)]
-    private: Private,
-}
 
 /// What keeps strangers out.
 #[derive(clap::Args)]
@@ -44,66 +20,6 @@ pub struct Private {
 impl Private {
     pub fn key(&self) -> Result<Option<SwarmKey>, NetError> {
         self.swarm_key.as_deref().map(SwarmKey::load).transpose()
-    }
-}
-
-impl Swarm {
-    /// Asks the swarm for its model, and opens it, without fetching any weights. With no swarm to join,
-    /// the choice is ours. If nobody at `--join` answers, it tries the peers that it `remembers`.
-    pub async fn node_options(self, remembers: &[JoinAddress]) -> anyhow::Result<NodeOptions> {
-        let ours = self.model.as_ref().map(Model::open).transpose()?;
-        let (mut join, key) = (self.join, self.private.key()?);
-        let theirs = match swarm_model(&join, key).await {
-            Ok(theirs) => Some(theirs),
-            Err(error) => match find_swarm(remembers, key, ours.as_ref().map(Model::info)).await {
-                Some((found, theirs)) => {
-                    join.insert(0, found);
-                    Some(theirs)
-                }
-                None if join.is_empty() => None,
-                None => return Err(error).context("cannot --join"),
-            },
-        };
-        let model = match (ours, &theirs) {
-            (Some(ours), _) => ours,
-            (None, Some(ModelInfo { name, manifest: Some(hash), .. })) => {
-                let dir = self.weights.unwrap_or_else(|| cache_dir().join("weights"));
-                fetch_model(&join, key, name, *hash, &dir).await?
-            }
-            (None, theirs) => match theirs.as_ref().map_or(DEFAULT_MODEL, |model| &model.name).parse()? {
-                ModelSpec::Path(name) => bail!("the swarm names a file of ours, {name:?}, as its model"),
-                spec => Model::open(&spec)?,
-            },
-        };
-        if let Some(theirs) = theirs.filter(|theirs| theirs.id != model.info().id) {
-            return Err(NetError::OtherModel { ours: model.info().name.clone(), theirs: theirs.name }.into());
-        }
-        Ok(NodeOptions { key, ..NodeOptions::new(Arc::new(model), join) })
-    }
-
-    /// The same for one who runs sessions, and so needs the embedding, head and tokenizer.
-    pub async fn client_options(self, output: Output) -> anyhow::Result<NodeOptions> {
-        let mut options = self.node_options(&[]).await?;
-        let mut fetches = Fetches::of(&mut options, output);
-        fetches.show_during(fetch_ends(&options)).await??;
-        Ok(options)
-    }
-}
-
-/// The first of `peers` to answer, with its model, which must be `ours` if we have one.
-async fn find_swarm(
-    peers: &[JoinAddress],
-    key: Option<SwarmKey>,
-    ours: Option<&ModelInfo>,
-) -> Option<(JoinAddress, ModelInfo)> {
-    let ask =
-        async |peer: &JoinAddress| Some((peer.clone(), swarm_model(slice::from_ref(peer), key).await.ok()?));
-    let mut answers: FuturesUnordered<_> = peers.iter().map(ask).collect();
-    loop {
-        let answer = answers.next().await?.filter(|(_, theirs)| ours.is_none_or(|ours| ours.id == theirs.id));
-        if answer.is_some() {
-            return answer;
-        }
     }
 }
 
@@ -131,6 +47,12 @@ pub struct Capacity {
 fn delay_ms(text: &str) -> Result<f32, &'static str> {
     let valid = |ms: &f32| (0.0..=60_000.0).contains(ms);
     text.parse().ok().filter(valid).ok_or("give milliseconds, 0 or more and at most 60000")
+}
+
+pub fn name(text: &str) -> Result<String, String> {
+    let fits =
+        (1..=About::MOST_NAME_CHARS).contains(&text.chars().count()) && !text.contains(char::is_control);
+    fits.then(|| text.into()).ok_or(format!("give 1 to {} printable characters", About::MOST_NAME_CHARS))
 }
 
 pub fn temperature(text: &str) -> Result<f32, &'static str> {

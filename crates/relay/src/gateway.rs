@@ -15,7 +15,8 @@ use tokio::net::TcpListener;
 use crate::flags;
 use crate::output::{Event, Output};
 use crate::runtime::StopSignals;
-use crate::serve::default_socket;
+use crate::serve::{REVIEW_EVERY, default_socket};
+use crate::swarm::Swarm;
 
 const DEFAULT_PORT: u16 = 8080;
 
@@ -23,7 +24,7 @@ const DEFAULT_PORT: u16 = 8080;
 #[command(mut_arg("join", |join| join.required(true)))]
 pub struct Args {
     #[command(flatten)]
-    swarm: flags::Swarm,
+    swarm: Swarm,
     /// Where to listen for other nodes, which can join the swarm through it [default: as for `serve`]
     #[arg(long, env = "RELAY_LISTEN", value_name = "HOST:PORT", value_parser = flags::socket)]
     listen: Option<SocketAddr>,
@@ -53,8 +54,10 @@ pub struct Http {
 
 pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     let (listener, url) = args.http.listen(output)?;
-    let listen = args.listen.unwrap_or_else(|| default_socket(&args.swarm.join));
-    let mut node = args.swarm.client_options(output).await?;
+    let mut memory = args.swarm.cached_memory();
+    let mut node = args.swarm.client_options(&memory, output).await?;
+    memory.pin(&args.swarm, &node)?;
+    let listen = args.listen.unwrap_or_else(|| default_socket(&node.join));
     let mut signals = StopSignals::catch()?;
 
     // As a member that holds nothing, it keeps in touch with the swarm even if those it joined by go.
@@ -69,7 +72,17 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     output.event(&Event::Ready { http: url })?;
     output.text(usage)?;
 
-    signals.next().await;
+    let remember_peers = async {
+        while let Some(report) = member.monitor().report().await {
+            memory.remember(&report.acquaintances);
+            tokio::time::sleep(REVIEW_EVERY).await;
+        }
+        std::future::pending().await
+    };
+    tokio::select! {
+        () = remember_peers => {}
+        () = signals.next() => {}
+    }
     gateway.stop().await;
     Ok(())
 }

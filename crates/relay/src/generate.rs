@@ -10,6 +10,7 @@ use relay_protocol::Request;
 
 use crate::flags;
 use crate::output::Output;
+use crate::swarm::Swarm;
 use crate::transcript::{Show, Transcript};
 
 #[derive(clap::Args)]
@@ -17,7 +18,7 @@ use crate::transcript::{Show, Transcript};
 #[command(group(ArgGroup::new("prompt").args(["text", "ids"]).required(true)))]
 pub struct Args {
     #[command(flatten)]
-    swarm: flags::Swarm,
+    swarm: Swarm,
     /// The prompt
     text: Option<String>,
     /// Take the prompt as a user's message, and give the assistant's answer
@@ -54,7 +55,7 @@ pub struct Args {
 pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     let Args { swarm, text, chat, ids, max_tokens, seed, temperature, top_k, top_p, verify, stall_timeout } =
         args;
-    let client = Client::start(swarm.client_options(output).await?)?;
+    let client = Client::start(swarm.client_options(&swarm.cached_memory(), output).await?)?;
     let (prompt, show) = match text {
         Some(content) if chat => {
             (client.model().chat_prompt(&[ChatMessage::new("user", content)])?, Show::Text)

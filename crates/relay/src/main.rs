@@ -15,6 +15,7 @@ mod reference;
 mod runtime;
 mod serve;
 mod status;
+mod swarm;
 mod transcript;
 mod up;
 

@@ -130,6 +130,11 @@ impl Output {
         if self.json { Ok(()) } else { write_at_once(text) }
     }
 
+    /// Tells of something that the user should mend, even under `--quiet`.
+    pub fn warn(self, text: impl Display) {
+        let _ = writeln!(io::stderr(), "warning: {text}");
+    }
+
     /// Tells of progress. That nobody listens is no reason to stop.
     pub fn note(self, text: impl Display) {
         if !self.quiet {

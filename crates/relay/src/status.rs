@@ -8,18 +8,18 @@ use relay_net::{Client, circuit_host, peer_name};
 use relay_protocol::{Advert, Circuit, Cost, PeerState, Span};
 use serde::Serialize;
 
-use crate::flags;
 use crate::output::{Output, ends, json_line};
+use crate::swarm::Swarm;
 
 #[derive(clap::Args)]
 #[command(mut_arg("join", |join| join.required(true)))]
 pub struct Args {
     #[command(flatten)]
-    swarm: flags::Swarm,
+    swarm: Swarm,
 }
 
 pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
-    let client = Client::start(args.swarm.node_options(&[]).await?)?;
+    let client = Client::start(args.swarm.node_options(&args.swarm.cached_memory(), output).await?)?;
     let status = Status::of(client.model().info(), client.survey().await);
     if output.json { json_line(&status) } else { output.text(&status) }?;
     client.close().await;

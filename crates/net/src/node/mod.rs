@@ -18,6 +18,7 @@ use libp2p::swarm::{NetworkBehaviour, SwarmEvent};
 use relay_protocol::{Floats, Input, Machine, Output, SessionId, Time, Work};
 use rustc_hash::FxHashSet;
 
+use crate::about::ABOUT_PROTOCOL;
 use crate::address::{node_id, peer_id};
 use crate::compute::{Compute, Delays};
 use crate::dht::{self, Dht, Kademlia};
@@ -26,7 +27,7 @@ use crate::reach::{Circuits, Gate, Hosting, Reach, Standing};
 use crate::wakeups::{Source, Wakeups};
 use crate::weights::{Fetcher, Giver, WEIGHTS_PROTOCOL};
 use crate::wire::{Heard, Hello, Opener, PROTOCOL, Wire};
-use crate::{Alarm, JoinAddress, NetError, NodeOptions, Tally, Timer, transport};
+use crate::{About, Alarm, JoinAddress, NetError, NodeOptions, Tally, Timer, transport};
 
 /// How long a node that is done waits for its last words to arrive.
 pub const FAREWELL: Duration = Duration::from_secs(1);
@@ -46,6 +47,7 @@ pub struct Behaviour {
     limits: connection_limits::Behaviour,
     doorman: Doorman,
     opener: Opener,
+    about: Opener,
     /// Only for a checkpoint: other models have no weights to pass on.
     weights: Toggle<Opener>,
     kademlia: Kademlia,
@@ -64,6 +66,7 @@ pub fn swarm(options: &NodeOptions, mode: Mode) -> Swarm<Behaviour> {
         limits: connection_limits::Behaviour::new(limits),
         doorman: Doorman::new(),
         opener: Opener::new(PROTOCOL),
+        about: Opener::answering(ABOUT_PROTOCOL),
         weights: options.model.checkpoint().map(|_| Opener::answering(WEIGHTS_PROTOCOL)).into(),
         kademlia: dht::kademlia(options, mode),
         circuits: Circuits::gated(peer_id(options.identity.id()), means),
@@ -93,6 +96,7 @@ pub struct Node<M: Machine> {
     /// The latest first.
     pub acquaintances: VecDeque<JoinAddress>,
     pub reach: Reach,
+    about: About,
     joined_by: Vec<JoinAddress>,
     swarm: Swarm<Behaviour>,
     /// Polling the swarm costs more than a message does, so it is done only when there is cause.
@@ -133,6 +137,7 @@ impl<M: Machine> Node<M> {
             giver: Giver::new(&options),
             acquaintances: VecDeque::new(),
             reach: Reach::new(standing),
+            about: About::starting(options.name.clone()),
             joined_by: options.join.clone(),
             dht: Dht::new(&mut swarm.behaviour_mut().kademlia, &options),
             swarm,
@@ -152,6 +157,11 @@ impl<M: Machine> Node<M> {
 
     pub fn now(&self) -> Time {
         Time::ZERO + self.started.elapsed()
+    }
+
+    pub fn about(&self) -> About {
+        let (block_positions, given_bytes) = (self.tally.block_positions, self.giver.given_bytes());
+        About { block_positions, given_bytes, ..self.about.clone() }
     }
 
     pub fn feed(&mut self, input: Input) {
@@ -291,6 +301,10 @@ impl<M: Machine> Node<M> {
         let kademlia = &mut self.swarm.behaviour_mut().kademlia;
         match event {
             SwarmEvent::Behaviour(BehaviourEvent::Opener(opened)) => self.wire.on_opened(opened),
+            SwarmEvent::Behaviour(BehaviourEvent::About(opened)) => {
+                self.wire.disown(opened.connection);
+                self.about().answer(opened);
+            }
             SwarmEvent::Behaviour(BehaviourEvent::Weights(opened)) => {
                 self.wire.disown(opened.connection);
                 self.giver.on_opened(opened);

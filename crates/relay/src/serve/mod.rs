@@ -1,24 +1,25 @@
 //! `relay serve`: volunteers this machine.
 
-mod acquaintances;
 mod budget;
 mod contribution;
+mod data;
 mod lodging;
 mod offer;
 
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener};
 use std::path::PathBuf;
+use std::pin::pin;
 use std::time::Duration;
 use std::{io, process, thread};
 
 use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
-use relay_net::{Identity, JoinAddress, Peer, PeerOptions, peer_name};
+use relay_net::{JoinAddress, Peer, PeerOptions};
 use relay_protocol::{Cost, Holding, PeerEvent, Span};
 
-use self::acquaintances::Acquaintances;
 use self::budget::Budget;
 use self::contribution::Contribution;
+use self::data::Data;
 use self::lodging::Lodging;
 use self::offer::Offer;
 use crate::failure::BadInput;
@@ -26,15 +27,19 @@ use crate::fetches::Fetches;
 use crate::flags::{self, Capacity};
 use crate::output::{Event, Output, ends};
 use crate::runtime::StopSignals;
+use crate::swarm::{Memory, Swarm};
 
 /// How often the peer is asked what it has done and whom it knows.
-const REVIEW_EVERY: Duration = Duration::from_secs(1);
+pub const REVIEW_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
-    swarm: flags::Swarm,
-    /// Where to listen [default: a free port, on loopback unless the swarm is on other machines]
+    swarm: Swarm,
+    /// What to call this peer on dashboards and in `relay status`
+    #[arg(long, env = "RELAY_NAME", value_parser = flags::name)]
+    name: Option<String>,
+    /// Where to listen [default: its last port or a free one, on loopback unless the swarm is on other machines]
     #[arg(long, env = "RELAY_LISTEN", value_name = "HOST:PORT", value_parser = flags::socket)]
     listen: Option<SocketAddr>,
     /// Where others should dial, if not where it listens: a router's forwarded port, say [default: found out]
@@ -57,7 +62,7 @@ pub struct Args {
     blocks: Option<Span>,
     #[command(flatten)]
     capacity: Capacity,
-    /// Keep this peer's identity, weights and known peers here [default: a new identity at each start]
+    /// Keep this peer's identity, swarm, model and weights here, to come back with [default: a new identity at each start]
     #[arg(long, env = "RELAY_DATA", value_name = "DIR")]
     data: Option<PathBuf>,
     /// How often to say what it contributes
@@ -72,7 +77,7 @@ pub struct Args {
     die_with_parent: bool,
 }
 
-pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
+pub async fn run(mut args: Args, output: Output) -> anyhow::Result<()> {
     if args.die_with_parent {
         thread::spawn(|| {
             let _ = io::copy(&mut io::stdin(), &mut io::sink());
@@ -81,14 +86,26 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     }
     let metrics = args.metrics.map(relay_gateway::listen).transpose();
     let metrics = metrics.context("cannot serve metrics there; choose another place with --metrics")?;
-    let mut acquaintances = args.acquaintances();
+    let data = args.data.as_deref().map(Data::lock).transpose()?;
+    let mut memory = match &args.data {
+        Some(dir) => Memory::binding(dir.clone()),
+        None if args.die_with_parent => Memory::default(),
+        None => args.swarm.cached_memory(),
+    };
+    args.swarm.weights = args.swarm.weights.or(args.data.as_ref().map(|dir| dir.join("weights")));
     let mut lodging = Lodging::default();
     let mut contribution = Contribution::new(args.report_every, output);
-    let mut options = args.peer_options(&acquaintances.recall(), output).await?;
+    let mut options = args.peer_options(&memory, output).await?;
+    if let Some(data) = &data {
+        options.node.identity = data.identity(&options.node, output).await?;
+    }
+    memory.pin(&args.swarm, &options.node)?;
+    let node = options.node.clone();
     let mut fetches = Fetches::of(&mut options.node, output);
     let (model, offer) = (options.node.model.info().name.clone(), Offer::of(&options));
     let key = if options.node.key.is_some() { " --swarm-key FILE" } else { "" };
     let mut peer = Peer::start(options).await?;
+    memory.pin_place(&peer)?;
     let mut signals = StopSignals::catch()?;
 
     let address = peer.join_address();
@@ -105,6 +122,13 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
         tokio::spawn(relay_gateway::serve_peer_metrics(listener, peer.monitor()));
     }
 
+    let monitor = peer.monitor();
+    let mut twin = pin!(async {
+        match &data {
+            Some(data) => data.until_twin(node, monitor).await,
+            None => std::future::pending().await,
+        }
+    });
     let (mut leaving, mut reviews) = (false, tokio::time::interval(REVIEW_EVERY));
     loop {
         tokio::select! {
@@ -124,10 +148,11 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
             },
             _ = reviews.tick() => {
                 let Some(report) = peer.monitor().report().await else { continue };
-                acquaintances.update(&report.acquaintances);
+                memory.remember(&report.acquaintances);
                 lodging.update(&report.advert, output)?;
                 contribution.update(report)?;
             }
+            error = &mut twin => return Err(error),
             () = signals.next() => {
                 if std::mem::replace(&mut leaving, true) {
                     bail!("stopped before all sessions were handed over");
@@ -144,23 +169,13 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
 }
 
 impl Args {
-    /// Without `--data` they are kept by the node that was joined, so that the same command finds them again.
-    fn acquaintances(&self) -> Acquaintances {
-        let joined = self.swarm.join.first().filter(|_| !self.die_with_parent);
-        let by_joined = || Some(flags::cache_dir().join("peers").join(peer_name(joined?.0.id)));
-        Acquaintances::new(self.data.as_ref().map(|dir| dir.join("peers")).or_else(by_joined))
-    }
-
-    async fn peer_options(mut self, known: &[JoinAddress], output: Output) -> anyhow::Result<PeerOptions> {
-        self.swarm.weights = self.swarm.weights.or(self.data.as_ref().map(|dir| dir.join("weights")));
-        let given = self.swarm.join.len();
-        let mut node = self.swarm.node_options(known).await?;
-        if node.join.len() > given {
-            output.note(format_args!("rejoining through a peer that it remembers, {}", node.join[0]));
-        }
-        if let Some(dir) = &self.data {
-            node.identity = Identity::load_or_create(dir)?;
-        }
+    async fn peer_options(&self, memory: &Memory, output: Output) -> anyhow::Result<PeerOptions> {
+        // If all peers waited for another to answer, none would come back from a power cut. But only one that
+        // knows where it is dialed can start alone: the others must ask the swarm.
+        let own_ip = memory.own_ip();
+        let may_start_alone = own_ip.is_some() || self.announce.is_some();
+        let (mut node, is_alone) = self.swarm.find(memory, may_start_alone, output).await?;
+        node.name = self.name.clone();
         if let Some(mbit) = self.bandwidth {
             node.limit_bandwidth(mbit);
         }
@@ -177,8 +192,8 @@ impl Args {
         let (holding, cache_positions) =
             budget.size(self.blocks.map(Holding::Pinned).or(self.span.map(Holding::Any)), cache_positions)?;
         Ok(PeerOptions {
-            listen: self.listen.unwrap_or_else(|| default_socket(&node.join)),
-            announce: self.announce,
+            listen: self.listen.unwrap_or_else(|| socket_for(&node.join, memory)),
+            announce: self.announce.or(own_ip.filter(|_| is_alone).map(|ip| (ip, 0).into())),
             guests: self.guests,
             cache_positions,
             measured: offer::measure(&node.model, holding),
@@ -186,6 +201,13 @@ impl Args {
             ..PeerOptions::new(node, holding)
         })
     }
+}
+
+/// The port of the last run if it is free, so that the peers who remember this one find it again.
+fn socket_for(join: &[JoinAddress], memory: &Memory) -> SocketAddr {
+    let socket = default_socket(join);
+    let last = memory.port().map(|port| SocketAddr::new(socket.ip(), port));
+    last.filter(|last| TcpListener::bind(last).is_ok()).unwrap_or(socket)
 }
 
 /// Nothing is opened to the network unless the swarm is out there, and must be able to dial back.

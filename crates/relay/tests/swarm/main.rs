@@ -7,6 +7,7 @@ mod harness;
 mod hostile;
 mod liars;
 mod private;
+mod restarts;
 #[path = "../../../model/tests/checkpoints/tiny.rs"]
 mod tiny;
 mod volunteers;

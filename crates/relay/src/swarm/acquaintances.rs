@@ -1,4 +1,4 @@
-//! The peers that a volunteer remembers, so that it can come back when those that it joined by are gone.
+//! The peers that a node remembers, so that it can come back when those that it joined by are gone.
 
 use std::cmp::Reverse;
 use std::path::{Path, PathBuf};
@@ -11,14 +11,15 @@ const MOST: usize = 64;
 
 /// A folder with a file for each peer, so that volunteers who share it add to each other's memory and never
 /// overwrite it. It is only a hint: a file that is lost or torn costs no more.
+#[derive(Default)]
 pub struct Acquaintances {
     folder: Option<PathBuf>,
     saved: Vec<JoinAddress>,
 }
 
 impl Acquaintances {
-    pub fn new(folder: Option<PathBuf>) -> Acquaintances {
-        Acquaintances { folder, saved: Vec::new() }
+    pub fn new(folder: PathBuf) -> Acquaintances {
+        Acquaintances { folder: Some(folder), saved: Vec::new() }
     }
 
     /// The latest first.
@@ -73,7 +74,7 @@ mod tests {
     #[test]
     fn volunteers_on_one_machine_do_not_erase_each_other() {
         let folder = tempfile::tempdir().unwrap();
-        let open = || Acquaintances::new(Some(folder.path().join("peers")));
+        let open = || Acquaintances::new(folder.path().join("peers"));
         let (mut first, mut second, met) = (open(), open(), [someone(), someone()]);
         first.update(&met[..1]);
         second.update(&met[1..]);

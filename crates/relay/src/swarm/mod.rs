@@ -1,0 +1,199 @@
+//! From `--join`, `--model` and what an earlier run remembers, to a swarm and its model.
+//!
+//! Only the user, or a node that the user named, ever chooses the model. Remembered peers are strangers: they
+//! are asked only whether they still run the model that is already known.
+
+mod acquaintances;
+mod memory;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use relay_model::{Model, ModelInfo, ModelSpec};
+use relay_net::{
+    JoinAddress, JoinTarget, NetError, NodeOptions, SwarmKey, fetch_ends, fetch_model, find_swarm, peer_name,
+};
+
+pub use self::memory::Memory;
+use crate::failure::BadInput;
+use crate::fetches::Fetches;
+use crate::flags::{self, Private};
+use crate::output::Output;
+
+/// The pause between tries, for a peer that waits for its swarm.
+const RETRY_EVERY: Duration = Duration::from_secs(2);
+
+/// A peer that starts alone keeps calling so many remembered peers. Dead ones slow its DHT lookups for good.
+const MOST_CALLED: usize = 8;
+
+/// Which swarm to be part of.
+#[derive(clap::Args)]
+pub struct Swarm {
+    /// An address that a node of the swarm printed, or its HOST:PORT; may repeat
+    #[arg(long, env = "RELAY_JOIN", value_name = "ADDRESS", value_delimiter = ',')]
+    join: Vec<JoinTarget>,
+    /// A .gguf file, a Hugging Face folder, seeded:N or hashed:N [default: the joined swarm's, else seeded:96]
+    #[arg(long, env = "RELAY_MODEL")]
+    model: Option<ModelSpec>,
+    /// Keep weights that were fetched from the swarm here [default: in --data, else in ~/.cache/relay]
+    #[arg(long, env = "RELAY_WEIGHTS", value_name = "DIR")]
+    pub weights: Option<PathBuf>,
+    #[command(flatten)]
+    private: Private,
+}
+
+impl Swarm {
+    /// What this machine remembers of the first node at `--join`, so that the same command works once it is gone.
+    pub fn cached_memory(&self) -> Memory {
+        let Some(first) = self.join.first() else { return Memory::default() };
+        let as_file_name = || first.to_string().replace(|c: char| !c.is_ascii_alphanumeric(), "-");
+        Memory::cached(
+            flags::cache_dir().join("swarms").join(first.id().map_or_else(as_file_name, peer_name)),
+        )
+    }
+
+    /// Finds the swarm and opens its model, without fetching any weights.
+    pub async fn node_options(&self, memory: &Memory, output: Output) -> anyhow::Result<NodeOptions> {
+        Ok(self.find(memory, false, output).await?.0)
+    }
+
+    /// The same for one who runs sessions, and so needs the head and the tokenizer.
+    pub async fn client_options(&self, memory: &Memory, output: Output) -> anyhow::Result<NodeOptions> {
+        let mut options = self.node_options(memory, output).await?;
+        let mut fetches = Fetches::of(&mut options, output);
+        fetches.show_during(fetch_ends(&options)).await??;
+        Ok(options)
+    }
+
+    /// As [`node_options`](Self::node_options), and says whether the node is alone in a swarm that it did not found.
+    ///
+    /// A peer that its `--data` binds to a swarm never gives up on it. It starts alone if it may, and else waits.
+    pub async fn find(
+        &self,
+        memory: &Memory,
+        may_start_alone: bool,
+        output: Output,
+    ) -> anyhow::Result<(NodeOptions, bool)> {
+        let key = self.private.key()?;
+        memory.check_key(key)?;
+        let ours = match &self.model {
+            Some(spec) => Some(Model::open(spec)?),
+            None if memory.is_binding() => memory.open_model(&self.weights_dir())?,
+            None => None,
+        };
+        let named = self.named_nodes(memory, ours.as_ref().map(Model::info));
+        let options = |model, join| NodeOptions { key, ..NodeOptions::new(Arc::new(model), join) };
+
+        let silence = match find_swarm(&named, key, ours.as_ref().map(Model::info)).await {
+            Ok((found, theirs)) => {
+                let join = with_resolved(vec![found], &named).await;
+                let model = match ours {
+                    Some(ours) => ours,
+                    None => self.open_theirs(&theirs, &join, key).await?,
+                };
+                return Ok((options(model, join), false));
+            }
+            Err(NetError::OtherModel { theirs, .. }) if self.model.is_none() => {
+                bail!(memory.mismatch(&theirs))
+            }
+            Err(error) if error.is_silence() => error,
+            Err(error) => return Err(error).context("cannot --join"),
+        };
+
+        let model = match ours.map_or_else(|| memory.open_model(&self.weights_dir()), |it| Ok(Some(it)))? {
+            Some(model) => model,
+            None if named.is_empty() => return Ok((options(default_model(memory)?, Vec::new()), false)),
+            None => return Err(silence).context("cannot --join"),
+        };
+        let peers = memory.peers_running(model.info());
+        let mut candidates: Vec<_> = peers.iter().map(JoinTarget::from).collect();
+        for attempt in 0.. {
+            if let Ok((found, _)) = find_swarm(&candidates, key, Some(model.info())).await {
+                output.note(format_args!("rejoining through a peer that it remembers, {found}"));
+                return Ok((options(model, with_resolved(vec![found], &named).await), false));
+            }
+            if named.is_empty() {
+                break;
+            }
+            if !memory.binds_to(model.info()) {
+                return Err(silence).context("cannot --join");
+            }
+            if attempt == 0 {
+                let name = &model.info().name;
+                output.note(format_args!(
+                    "no node of its swarm, which runs {name}, answers yet; it keeps trying"
+                ));
+                candidates.extend(named.iter().cloned());
+            }
+            if may_start_alone {
+                let latest = peers.into_iter().take(MOST_CALLED).collect();
+                return Ok((options(model, with_resolved(latest, &named).await), true));
+            }
+            tokio::time::sleep(RETRY_EVERY).await;
+        }
+        Ok((options(model, Vec::new()), false))
+    }
+
+    /// The nodes that the user named, now or when `--data` was last used.
+    fn named_nodes(&self, memory: &Memory, model: Option<&ModelInfo>) -> Vec<JoinTarget> {
+        match &self.join[..] {
+            [] => model.map(|model| memory.joined_by(model)).unwrap_or_default(),
+            join => join.to_vec(),
+        }
+    }
+
+    fn weights_dir(&self) -> PathBuf {
+        self.weights.clone().unwrap_or_else(|| flags::cache_dir().join("weights"))
+    }
+
+    async fn open_theirs(
+        &self,
+        theirs: &ModelInfo,
+        join: &[JoinAddress],
+        key: Option<SwarmKey>,
+    ) -> anyhow::Result<Model> {
+        let model = match theirs.manifest {
+            Some(hash) => fetch_model(join, key, &theirs.name, hash, &self.weights_dir()).await?,
+            None => open_built_in(&theirs.name)?,
+        };
+        let ours = model.info();
+        ensure!(
+            ours.id == theirs.id,
+            NetError::OtherModel { ours: ours.name.clone(), theirs: theirs.name.clone() }
+        );
+        Ok(model)
+    }
+}
+
+/// A swarm for trying things out needs no flags. One that is meant to last must name its model, or else a peer
+/// that lost its disk would found a swarm of its own.
+fn default_model(memory: &Memory) -> anyhow::Result<Model> {
+    ensure!(
+        !memory.is_binding(),
+        BadInput(
+            "--data names no swarm yet; give --join ADDRESS to join one, or --model to found one".into()
+        )
+    );
+    open_built_in(flags::DEFAULT_MODEL)
+}
+
+/// A name that came from another node must not be taken for a file of ours.
+fn open_built_in(name: &str) -> anyhow::Result<Model> {
+    match name.parse()? {
+        spec @ (ModelSpec::Seeded(_) | ModelSpec::Hashed(_)) => Ok(Model::open(&spec)?),
+        _ => bail!("the swarm names a file of ours, {name:?}, as its model"),
+    }
+}
+
+/// `join`, and the other `named` nodes, which the node keeps calling in case they come back.
+async fn with_resolved(mut join: Vec<JoinAddress>, named: &[JoinTarget]) -> Vec<JoinAddress> {
+    for target in named {
+        if let Some(id) = target.id().filter(|&id| join.iter().all(|known| known.0.id != id)) {
+            let socket = target.resolve().await.ok().and_then(|sockets| sockets.first().copied());
+            join.extend(socket.map(|socket| JoinAddress::new(id, socket)));
+        }
+    }
+    join
+}
