@@ -34,6 +34,7 @@ One file for each decision: the problem, the options with their numbers, and the
 | [simulator](simulator.md) | the protocol in virtual time |
 | [processes](processes.md) | the lab's runs with real processes |
 | [hosts](hosts.md) | the lab on several machines; what real networks showed, and a site that cannot carry its own sessions |
+| [prices](prices.md) | the lab prices messages and batches, and counts KV caches, by itself |
 | [checker](checker.md) | how strictly the promises are read |
 | [command-line](command-line.md) | the commands, and the loopback benchmark |
 | [gateway](gateway.md) | the OpenAI API and the dashboard |

@@ -39,8 +39,8 @@ two runs wrote the same bytes. The price is that a slot asks again up to 10 ms a
   cost. Queries do pay for their dials, round trips and bytes, and meet frozen nodes and cuts.
 - TCP's windows, loss and back-off, and the handshake's bytes. What a cut held arrives the moment it heals.
 - The CPU time of the protocol itself. Only the scenario's costs take time.
-- Of fair play, it asserts the span and the attention cache always, and saved activations five times a second. Runs as
-  processes assert none.
+- Of fair play, it asserts saved activations only five times a second, and by the peer's own count. Runs as processes
+  do not assert them. The span and the KV cache are counted by the lab in both modes ([prices](prices.md)).
 - A node's `memory` in the scores is counted from its cards, hops, tapes and shelves. A leak elsewhere would not show.
 
 ## The fuzzer

@@ -7,6 +7,7 @@ pub mod fuzz;
 pub mod history;
 pub mod hosts;
 pub mod link;
+pub mod prices;
 pub mod processes;
 pub mod report;
 mod rogue;

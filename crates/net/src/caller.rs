@@ -6,7 +6,6 @@ use std::task::Poll;
 use libp2p::kad::Mode;
 use relay_protocol::{Machine, NodeConfig};
 
-use crate::compute::Delays;
 use crate::node::{self, News, Node};
 use crate::reach::Standing;
 use crate::{NetError, NodeOptions};
@@ -19,7 +18,7 @@ pub async fn drive<M: Machine>(
 ) -> Result<(), NetError> {
     let (machine, swarm) = (make(options.config()), node::swarm(&options, Mode::Client));
     let mut node =
-        Node::new(machine, swarm, options, None, Standing::Client { has_port: false }, Delays::default())?;
+        Node::new(machine, swarm, options, None, Standing::Client { has_port: false }, Default::default())?;
     poll_fn(|cx| {
         node.drive(cx)?;
         while let Some(News::Event(event)) = node.news.pop_front() {

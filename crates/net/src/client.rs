@@ -11,7 +11,6 @@ use relay_protocol::{Advert, Computed, Input, NodeId, Request, SessionEvent, Ses
 use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc, oneshot, watch};
 
-use crate::compute::Delays;
 use crate::introduction::check_swarm;
 use crate::node::{self, FAREWELL, News, Node};
 use crate::reach::Standing;
@@ -67,7 +66,7 @@ impl Client {
             options,
             None,
             Standing::Client { has_port: false },
-            Delays::default(),
+            Default::default(),
         )?;
         let (orders, inbox) = mpsc::unbounded_channel();
         let (runs, running) = watch::channel(());

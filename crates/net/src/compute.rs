@@ -18,13 +18,6 @@ use crate::{Alarm, Edge, NetError};
 /// two wake-ups, which is more than a step of a small model.
 const INLINE: Duration = Duration::from_millis(2);
 
-/// The least time that work is to take.
-#[derive(Clone, Copy, Default)]
-pub struct Delays {
-    pub batch: Cost,
-    pub block_load: Duration,
-}
-
 pub struct Compute {
     model: Arc<Model>,
     fetcher: Option<Fetcher>,
@@ -33,7 +26,8 @@ pub struct Compute {
     /// `None` while another thread has it.
     worker: Option<Box<Worker>>,
     stage: Stage,
-    delays: Delays,
+    /// A batch takes at least this long.
+    emulated: Cost,
     /// What one position takes in one block, by recent work.
     unit_time: Duration,
     edge: Option<Arc<dyn Edge>>,
@@ -64,7 +58,7 @@ impl Compute {
     pub fn new(
         model: Arc<Model>,
         fetcher: Option<Fetcher>,
-        delays: Delays,
+        emulated: Cost,
         edge: Option<Arc<dyn Edge>>,
         alarm: Alarm,
     ) -> Compute {
@@ -75,7 +69,7 @@ impl Compute {
             queue: VecDeque::new(),
             worker,
             stage: Stage::Idle,
-            delays,
+            emulated,
             unit_time: INLINE,
             edge,
             alarm,
@@ -118,14 +112,14 @@ impl Compute {
     fn begin(&mut self, work: Work) -> Result<(), ModelError> {
         let mut worker = self.worker.take().expect("an idle stage has the worker");
         let (units, delay) = match &work {
-            Work::Load(span) => (0, self.delays.block_load * worker.missing(*span) as u32),
             Work::Batch(jobs) => {
                 let units = jobs.iter().map(|job| job.positions * u32::from(job.span.len())).sum();
-                (units, self.delays.batch.of_batch(jobs))
+                (units, self.emulated.of_batch(jobs))
             }
             Work::Sample { .. } => (1, Duration::ZERO),
-            Work::Free(_) | Work::Cut(..) => (0, Duration::ZERO),
+            Work::Load(_) | Work::Free(_) | Work::Cut(..) => (0, Duration::ZERO),
         };
+        let delay = self.edge.as_ref().map_or(delay, |edge| edge.work(&work, delay));
         let inline = !matches!(work, Work::Load(_)) && self.unit_time * units < INLINE;
         let began = Instant::now();
         let run = move || {
@@ -147,11 +141,10 @@ impl Compute {
         self.unit_time = outcome.unit_time.map_or(self.unit_time, |took| took.min(2 * self.unit_time));
         self.stage = Stage::Idle;
         if let Some(mut computed) = outcome.result? {
-            let delay = match (&mut computed, &self.edge) {
-                (Computed::Batch(jobs), Some(edge)) => edge.batch(jobs, outcome.delay),
-                _ => outcome.delay,
-            };
-            self.stage = Stage::Held { computed, due: outcome.began + delay };
+            if let (Computed::Batch(jobs), Some(edge)) = (&mut computed, &self.edge) {
+                edge.batch(jobs);
+            }
+            self.stage = Stage::Held { computed, due: outcome.began + outcome.delay };
         }
         Ok(())
     }

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use futures::future::BoxFuture;
 /// One ordered byte stream within a connection.
 pub use libp2p::core::muxing::SubstreamBox as Substream;
-use relay_protocol::{Job, Message};
+use relay_protocol::{Job, Message, Work};
 
 /// Stands between a node and the real network and hardware, to make them seem worse.
 ///
@@ -33,10 +33,13 @@ pub trait Edge: Send + Sync {
         Duration::ZERO
     }
 
-    /// Sees a batch's outputs, and says how long it takes instead of `nominal`.
-    fn batch(&self, _jobs: &mut [Job], nominal: Duration) -> Duration {
+    /// Sees each piece of work before it is done, and says how long it takes instead of `nominal`.
+    fn work(&self, _work: &Work, nominal: Duration) -> Duration {
         nominal
     }
+
+    /// Sees a batch's outputs, and may change them.
+    fn batch(&self, _jobs: &mut [Job]) {}
 
     /// A batch that was to end at `due` has just been handed over.
     fn batch_ended(&self, _due: Instant) {}

@@ -2,7 +2,6 @@
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
-use std::time::Duration;
 
 use relay_model::Model;
 use relay_protocol::{Cost, Holding, Link, NodeConfig, NodeId, Strategy};
@@ -103,8 +102,6 @@ pub struct PeerOptions {
     pub measured: Cost,
     /// Emulated: a batch takes at least this long.
     pub cost: Cost,
-    /// Emulated: loading one block takes at least this long.
-    pub load_time: Duration,
 }
 
 impl PeerOptions {
@@ -122,7 +119,6 @@ impl PeerOptions {
             cache_positions: 65_536,
             measured: Cost::default(),
             cost: Cost::default(),
-            load_time: Duration::ZERO,
         }
     }
 }

@@ -15,7 +15,6 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
 
 use crate::address::{multiaddr, socket_of};
-use crate::compute::Delays;
 use crate::introduction::check_swarm;
 use crate::node::{self, Behaviour, FAREWELL, News, Node};
 use crate::reach::{Guest, Standing, probe, start_hosting};
@@ -75,9 +74,8 @@ impl Peer {
             },
             started_ms: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
         };
-        let delays = Delays { batch: options.cost, block_load: options.load_time };
         let machine = relay_protocol::Peer::new(Time::ZERO, config);
-        let node = Node::new(machine, swarm, options.node, Some(socket), standing, delays)?;
+        let node = Node::new(machine, swarm, options.node, Some(socket), standing, options.cost)?;
 
         let (leave, orders) = mpsc::channel(1);
         let (monitor, questions) = mpsc::channel(1);

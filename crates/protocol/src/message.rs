@@ -207,7 +207,7 @@ impl Message {
         matches!(self, Message::Redirect { .. })
     }
 
-    /// Its size on a link where each activation takes `position_bytes`. All else has its true size.
+    /// What its sender expects it to take on a link, for pacing. The lab has prices of its own.
     pub fn charged_bytes(&self, position_bytes: u32) -> u32 {
         /// No less than the encoding of all that goes with the rows.
         const HEADER_BYTES: u32 = 96;

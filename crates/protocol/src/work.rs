@@ -84,7 +84,7 @@ pub struct Job {
 }
 
 impl Cost {
-    /// How long a batch takes at this cost. The head counts as one more block.
+    /// How long a node expects a batch to take at this cost. The head counts as one more block.
     pub fn of_batch(self, jobs: &[Job]) -> Duration {
         let first = jobs.iter().map(|job| job.span.start).min().unwrap_or(0);
         let end = jobs.iter().map(|job| job.span.end).max().unwrap_or(0);
@@ -149,20 +149,6 @@ impl Worker {
         })
     }
 
-    /// How many blocks [`Work::Load`] of this span would have to load.
-    pub fn missing(&self, span: Span) -> usize {
-        span.blocks().filter(|block| !self.blocks.contains_key(block)).count()
-    }
-
-    /// The positions cached in the fullest block.
-    pub fn cached_positions(&self) -> u32 {
-        let in_block = |block: u16| {
-            let holding = self.caches.values().filter(|caches| caches.span.contains(block));
-            holding.map(|caches| caches.blocks[usize::from(block - caches.span.start)].positions()).sum()
-        };
-        self.blocks.keys().copied().map(in_block).max().unwrap_or(0)
-    }
-
     fn load(&mut self, span: Span) -> Result<(), ModelError> {
         self.model.check_arithmetic()?;
         self.blocks.retain(|&block, _| span.contains(block));
@@ -194,6 +180,7 @@ impl Worker {
             block.forward(&mut lanes);
         }
         for (job, caches) in jobs.iter_mut().zip(taken) {
+            assert_eq!(caches.span, job.span, "a slot keeps its blocks");
             let last = &job.values[job.values.len() - width..];
             job.token = job
                 .sampling

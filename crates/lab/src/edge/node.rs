@@ -2,21 +2,23 @@
 
 use std::net::SocketAddr;
 use std::sync::atomic::Ordering;
-use std::sync::{Arc, Mutex, OnceLock};
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use relay_model::Model;
 use relay_net::{Edge, Substream};
-use relay_protocol::{Cost, Job, Message};
+use relay_protocol::{Job, Message, Work};
+use tokio::sync::watch;
 
 use super::arrivals::Arrivals;
 use super::packet::{Framing, Header};
 use super::stream::EdgeStream;
 use super::{Place, Stage, is_cut, lock, now};
 use crate::link::Uplink;
-use crate::world::{Cut, skew};
+use crate::prices::{Foul, Hardware, Tariff};
+use crate::world::{Cut, Offer, skew};
 
 /// One node's link and hardware.
 pub struct NodeEdge {
@@ -25,9 +27,11 @@ pub struct NodeEdge {
     model: Arc<Model>,
     departures: Arc<Departures>,
     arrivals: Arc<Arrivals>,
-    slowness: Mutex<f64>,
+    tariff: Tariff,
+    hardware: Mutex<Hardware>,
+    /// The first work that broke the rules of fair play.
+    foul: watch::Sender<Option<Foul>>,
     lie: Mutex<Option<u32>>,
-    true_cost: OnceLock<Cost>,
 }
 
 impl NodeEdge {
@@ -45,25 +49,33 @@ impl NodeEdge {
             charge: Mutex::default(),
         });
         NodeEdge {
+            tariff: Tariff::new(model.info(), stage.0.network.position_bytes),
+            hardware: Mutex::new(Hardware::new(None, model.info().blocks)),
+            foul: watch::Sender::default(),
             stage,
             place,
             model,
             departures,
             arrivals,
-            slowness: Mutex::new(1.0),
             lie: Mutex::default(),
-            true_cost: OnceLock::new(),
         }
     }
 
     /// Its batches now take `factor` times their nominal cost.
     pub fn set_slow(&self, factor: f64) {
-        *lock(&self.slowness) = factor;
+        lock(&self.hardware).slowdown = factor;
     }
 
-    /// Its batches take this long, whatever its software believes.
-    pub fn set_true_cost(&self, cost: Cost) {
-        self.true_cost.get_or_init(|| cost);
+    /// Gives a peer that has yet to start its machine. The costs and limits hold whatever its software believes.
+    pub fn set_offer(&self, offer: Offer) {
+        *lock(&self.hardware) = Hardware::new(Some(offer), self.model.info().blocks);
+    }
+
+    /// Ends once the node has broken the rules of fair play.
+    pub async fn foul(&self) -> Foul {
+        let mut fouls = self.foul.subscribe();
+        let foul = fouls.wait_for(Option::is_some).await.expect("the edge holds the sender");
+        foul.clone().expect("it was waited for")
     }
 
     /// From now on, what is sent to it piles up at the senders.
@@ -99,7 +111,7 @@ impl Edge for NodeEdge {
     }
 
     fn weigh(&self, message: &Message) -> u32 {
-        message.charged_bytes(self.stage.0.network.position_bytes)
+        self.tariff.bytes(message)
     }
 
     fn charge(&self, bytes: u32) {
@@ -110,11 +122,17 @@ impl Edge for NodeEdge {
         self.stage.0.network.dht_lag
     }
 
-    fn batch(&self, jobs: &mut [Job], nominal: Duration) -> Duration {
+    fn work(&self, work: &Work, _nominal: Duration) -> Duration {
+        lock(&self.hardware).charge(work).unwrap_or_else(|foul| {
+            self.foul.send_modify(|first| _ = first.get_or_insert(foul));
+            Duration::ZERO
+        })
+    }
+
+    fn batch(&self, jobs: &mut [Job]) {
         if let Some(salt) = *lock(&self.lie) {
             jobs.iter_mut().for_each(|job| skew(job, salt, &self.model));
         }
-        self.true_cost.get().map_or(nominal, |cost| cost.of_batch(jobs)).mul_f64(*lock(&self.slowness))
     }
 
     fn batch_ended(&self, due: Instant) {

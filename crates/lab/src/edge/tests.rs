@@ -10,7 +10,9 @@ use relay_protocol::{Cost, Holding, Link, PeerEvent, Request, SessionEvent, Span
 use tokio_util::compat::TokioAsyncReadCompatExt;
 
 use super::*;
+use crate::world::Offer;
 
+const CACHE_POSITIONS: u32 = 100;
 /// Takes 100 ms at 10 Mbit/s.
 const BYTES: u32 = 125_000;
 
@@ -42,11 +44,13 @@ impl World {
         self.attach(region, up_mbit, down_mbit).0
     }
 
-    /// A peer with the whole model, and a client beside it.
+    /// A peer with the whole model, and a client beside it. The peer is told neither its cost nor how small its cache is.
     async fn swarm(&mut self, cost: Cost, up_mbit: f32) -> (Peer, Arc<NodeEdge>, Client) {
         let (edge, node, place) = self.attach(0, up_mbit, 1e3);
-        let mut options = PeerOptions::new(node, Holding::Pinned(Span::new(0, 4)));
-        (options.listen, options.cost) = ((place.ip(), 0).into(), cost);
+        let holding = Holding::Pinned(Span::new(0, 4));
+        edge.set_offer(Offer { holding, cache_positions: CACHE_POSITIONS, cost, load_s: 0.0, boasts: false });
+        let mut options = PeerOptions::new(node, holding);
+        options.listen = (place.ip(), 0).into();
         let mut peer = Peer::start(options).await.unwrap();
         while !matches!(peer.next_event().await.unwrap(), PeerEvent::Serving(_)) {}
         let (_, mut options, _) = self.attach(0, 1e3, 1e3);
@@ -190,6 +194,16 @@ async fn tokens_pay_for_compute_and_for_charged_positions() {
     let start = Instant::now();
     assert_eq!(generate(&client, 6).await.0.len(), 6);
     assert!(elapsed_ms(start) >= 6.0 * 100.0);
+}
+
+#[tokio::test]
+async fn a_peer_that_caches_more_than_it_has_room_for_is_caught() {
+    let mut world = World::new(0.0, Duration::ZERO);
+    let (_peer, edge, client) = world.swarm(Cost::default(), 1e3).await;
+    generate(&client, CACHE_POSITIONS / 2).await;
+    assert_eq!(edge.foul().now_or_never(), None);
+    generate(&client, 2 * CACHE_POSITIONS).await;
+    assert!(edge.foul().now_or_never().unwrap().to_string().contains("with room for 100"));
 }
 
 #[tokio::test]

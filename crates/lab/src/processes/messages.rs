@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::edge::{Lateness, Network};
 use crate::link::Nanos;
+use crate::prices::Foul;
 use crate::scenario::Vice;
 use crate::world::{Cut, Node, NodeSpec, Observation, Session};
 
@@ -69,6 +70,8 @@ pub(super) enum Report {
     Seen(Vec<(Nanos, Observation)>),
     /// How many hops a peer serves. Only sent where there are several hosts.
     Hops(Node, u16),
+    /// A peer held more than its machine has room for.
+    Foul(Node, Foul),
     /// How late its delays have fired since it last said. Sent as it goes, since it may be killed.
     Lateness(Lateness),
 }

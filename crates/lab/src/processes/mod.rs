@@ -42,6 +42,7 @@ use crate::edge::{self, Lateness};
 use crate::history::{History, Mode};
 use crate::hosts::{Entry, Part, Recorder};
 use crate::link::Nanos;
+use crate::prices::Foul;
 use crate::scenario::Scenario;
 use crate::world::{Director, Observation, Progress, RunOptions, key_name};
 
@@ -88,6 +89,14 @@ pub enum Error {
     /// The same.
     #[error("a process that runs clients did not report within {LAST_WORDS:?} of the end")]
     ClientsStuck,
+    /// The software held more than its machine has room for, so the run proves nothing.
+    #[error("{peer} broke the rules of {foul}")]
+    Foul {
+        /// Its name in the history.
+        peer: String,
+        /// How.
+        foul: Foul,
+    },
     /// The user asked.
     #[error("interrupted; every process of the run has been stopped")]
     Interrupted,
@@ -218,7 +227,7 @@ impl Run<'_> {
             let Some(due) = self.director.poll_timeout() else { break };
             tokio::select! {
                 () = sleep(Duration::from_nanos(due.saturating_sub(self.now()))) => {}
-                news = self.fleet.news() => self.hear(news?),
+                news = self.fleet.news() => self.hear(news?)?,
                 _ = pulses.tick(), if self.recorder.is_some() => self.record(),
                 _ = seconds.tick() => {
                     self.memory.watch(self.fleet.process_ids());
@@ -230,7 +239,7 @@ impl Run<'_> {
         let deadline = Instant::now() + LAST_WORDS;
         while self.fleet.has_clients() {
             let news = timeout_at(deadline, self.fleet.news()).await.map_err(|_| Error::ClientsStuck)?;
-            self.hear(news?);
+            self.hear(news?)?;
         }
         if self.recorder.is_some() {
             sleep(part::LINGER).await;
@@ -252,7 +261,7 @@ impl Run<'_> {
         }
     }
 
-    fn hear(&mut self, news: News) {
+    fn hear(&mut self, news: News) -> Result<(), Error> {
         match news {
             News::Report(Report::Identity(node, id)) => {
                 self.director.identify(node, id);
@@ -277,8 +286,12 @@ impl Run<'_> {
                 }
             }
             News::Exited(node) => self.director.observe(self.now(), Observation::Exited(node)),
+            News::Report(Report::Foul(node, foul)) => {
+                return Err(Error::Foul { peer: self.director.spec(node).name.clone(), foul });
+            }
             News::Finished => {}
         }
+        Ok(())
     }
 
     fn status(&mut self, scenario: &Scenario) -> Status {

@@ -18,6 +18,7 @@ use super::messages::{Order, Setup};
 use super::reporter::Reporter;
 use super::{Error, child, runtime};
 use crate::edge::{NodeEdge, Place, Stage};
+use crate::prices::Foul;
 use crate::rogue::{Rogue, StopsReading};
 use crate::world::{Node, NodeSpec, Observation, Session};
 
@@ -40,6 +41,10 @@ pub fn node_main() -> Result<(), Error> {
                 Some(observation) = host.sessions.next() => reporter.see(observation),
                 event = next_event(&mut host.served) => {
                     let (node, event) = event?;
+                    let event = match event {
+                        Ok(event) => event,
+                        Err(foul) => break reporter.foul(node, foul),
+                    };
                     reporter.see(Observation::Peer(node, event));
                     if event == PeerEvent::Left {
                         break;
@@ -79,9 +84,13 @@ struct Served {
     edge: Arc<NodeEdge>,
 }
 
-async fn next_event(served: &mut Option<Served>) -> Result<(Node, PeerEvent), NetError> {
-    let Some(Served { node, peer, .. }) = served else { return pending().await };
-    Ok((*node, peer.next_event().await?))
+/// What the peer next tells its owner, unless it first breaks the rules of fair play.
+async fn next_event(served: &mut Option<Served>) -> Result<(Node, Result<PeerEvent, Foul>), NetError> {
+    let Some(Served { node, peer, edge }) = served else { return pending().await };
+    tokio::select! {
+        event = peer.next_event() => Ok((*node, Ok(event?))),
+        foul = edge.foul() => Ok((*node, Err(foul))),
+    }
 }
 
 impl Host {
@@ -139,16 +148,13 @@ impl Host {
     ) -> Result<(), Error> {
         let offer = spec.offer.expect("only peers are started");
         let (options, edge) = self.equip(node, spec, identity);
-        if offer.boasts {
-            edge.set_true_cost(offer.cost);
-        }
+        edge.set_offer(offer);
         let options = PeerOptions {
             listen,
             // A scenario has no routers, and may start a peer while it is cut off.
             announce: Some(listen),
             cache_positions: offer.cache_positions,
             cost: offer.claimed_cost(),
-            load_time: Duration::from_secs_f64(offer.load_s),
             ..PeerOptions::new(options, offer.holding)
         };
         self.served = Some(Served { node, peer: Peer::start(options).await?, edge });

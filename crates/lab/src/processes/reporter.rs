@@ -6,6 +6,7 @@ use super::channel::Sender;
 use super::messages::Report;
 use crate::edge::{self, Lateness};
 use crate::link::Nanos;
+use crate::prices::Foul;
 use crate::world::{Node, Observation, Progress};
 
 /// Short enough for the lab's count of tokens a second to be steady.
@@ -27,6 +28,10 @@ impl Reporter {
 
     pub fn count_hops(&self, node: Node, hops: u16) {
         self.lab.send(Report::Hops(node, hops));
+    }
+
+    pub fn foul(&self, node: Node, foul: Foul) {
+        self.lab.send(Report::Foul(node, foul));
     }
 
     /// Notes the time. The director acts on everything but tokens, so only those may wait.

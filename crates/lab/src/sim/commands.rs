@@ -127,7 +127,7 @@ impl Simulation {
             Signal::Kill => self.stop(node, Presence::Empty, self.now),
             Signal::Vanish => self.stop(node, Presence::Vanished, self.now),
             Signal::Terminate => driver.stimulate(Stimulus::Terminate),
-            Signal::Slow(factor) => driver.process.processor.slow = factor,
+            Signal::Slow(factor) => driver.process.processor.hardware.slowdown = factor,
             Signal::Lie(salt) => driver.process.processor.lie = salt,
             Signal::Stop => {
                 driver.process.frozen = Some(Vec::new());

@@ -210,7 +210,7 @@ impl Driver<'_> {
 
     fn send(&mut self, to: &NodeId, dial: bool, message: Message) {
         let to = Identity::of(to);
-        let bytes = message.charged_bytes(self.ground.swarm.position_bytes);
+        let bytes = self.ground.tariff.bytes(&message);
         self.count(to.node, Some(message.kind()), bytes);
         if let Some(tapping) = &mut self.tapping {
             tapping.send(self.now, self.node, to.node, &message);

@@ -41,6 +41,7 @@ pub use self::tap::{Mischief, Tap};
 use self::trace::Trace;
 use crate::history::{History, Mode, Stock};
 use crate::link::Nanos;
+use crate::prices::Tariff;
 use crate::scenario::{BOOTSTRAP_NODES, Fault, Scenario};
 use crate::world::draw::Key;
 use crate::world::{Director, Node, RunOptions, Swarm, nanos};
@@ -84,6 +85,7 @@ struct Ground {
     directory: Directory,
     model: Arc<Model>,
     swarm: Swarm,
+    tariff: Tariff,
     /// Of all that the software and the network draw. The world's draws are the director's.
     key: Key,
     trace: Option<Trace>,
@@ -109,6 +111,7 @@ impl Simulation {
             director: Director::new(scenario, model.info(), &options.run),
             terrain: Terrain::new(&scenario.network),
             directory: Directory::new(key.child("dht", 0), nanos(scenario.network.dht_lag_s)),
+            tariff: Tariff::new(model.info(), scenario.model.position_bytes),
             model,
             swarm,
             key,

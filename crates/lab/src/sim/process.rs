@@ -4,16 +4,15 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use relay_model::Model;
-use relay_protocol::{
-    Client, Computed, Holding, Input, Machine, Message, Peer, SessionId, Span, Time, Work, Worker,
-};
+use relay_protocol::{Client, Computed, Input, Machine, Message, Peer, SessionId, Time, Work, Worker};
 use rustc_hash::FxHashMap;
 
 use super::dht::{Dht, Packet, Wave};
 use super::network::Arrival;
 use crate::link::Nanos;
+use crate::prices::Hardware;
 use crate::rogue::Rogue;
-use crate::world::{Node, Offer, Session, nanos, skew};
+use crate::world::{Node, Offer, Session, skew};
 
 /// Counting a peer's saved activations is too slow to do at every input.
 const COUNT_SAVED_EVERY: Nanos = 200_000_000;
@@ -85,10 +84,9 @@ impl Process {
             worker: Worker::new(model.clone()),
             waiting: VecDeque::new(),
             running: None,
-            offer,
-            slow: 1.0,
+            hardware: Hardware::new(offer, model.info().blocks),
+            saved_room: offer.map_or(0, |offer| 2 * u64::from(offer.cache_positions)),
             lie: None,
-            cached_at_most: 0,
         };
         Process {
             started: now,
@@ -140,11 +138,10 @@ pub(super) struct Processor {
     pub waiting: VecDeque<Work>,
     /// The answer to the piece under way, kept until its time is up.
     pub running: Option<Computed>,
-    offer: Option<Offer>,
-    pub slow: f64,
+    pub hardware: Hardware,
+    /// How many activations it may keep beside its KV caches.
+    saved_room: u64,
     pub lie: Option<u32>,
-    /// A bound on the fullest block's cache. Counting is slow, so it waits until this passes the limit.
-    cached_at_most: u32,
 }
 
 impl Processor {
@@ -152,69 +149,20 @@ impl Processor {
     pub fn start_next(&mut self, model: &Model) -> Option<Nanos> {
         while self.running.is_none() {
             let work = self.waiting.pop_front()?;
-            let duration = self.price(&work);
+            let duration = self.hardware.charge(&work).unwrap_or_else(|foul| panic!("{foul}"));
             self.running = self.worker.run(work).expect("the lab's models always load");
-            if let Some(Computed::Batch(jobs)) = &mut self.running {
-                self.cached_at_most += jobs.iter().map(|job| job.positions).sum::<u32>();
-                if let Some(salt) = self.lie {
-                    jobs.iter_mut().for_each(|job| skew(job, salt, model));
-                }
-                self.check_cache();
+            if let (Some(Computed::Batch(jobs)), Some(salt)) = (&mut self.running, self.lie) {
+                jobs.iter_mut().for_each(|job| skew(job, salt, model));
             }
             if self.running.is_some() {
-                return Some(duration);
+                return Some(duration.as_nanos() as Nanos);
             }
         }
         None
     }
 
-    /// In the fullest block.
-    pub fn cached_positions(&self) -> u32 {
-        self.worker.cached_positions()
-    }
-
-    fn offer(&self) -> &Offer {
-        self.offer.as_ref().expect("fair play: only peers hold blocks")
-    }
-
-    fn price(&self, work: &Work) -> Nanos {
-        match work {
-            Work::Batch(jobs) => (self.offer().cost.of_batch(jobs).as_nanos() as f64 * self.slow) as Nanos,
-            Work::Load(span) => {
-                self.check_span(*span);
-                nanos(self.worker.missing(*span) as f64 * self.offer().load_s)
-            }
-            Work::Sample { .. } => {
-                assert!(self.offer.is_none(), "fair play: the head is free only on a client");
-                0
-            }
-            Work::Free(_) | Work::Cut(..) => 0,
-        }
-    }
-
-    fn check_span(&self, span: Span) {
-        let holding = self.offer().holding;
-        let fits = match holding {
-            Holding::Any(room) => span.len() <= room,
-            Holding::Pinned(pin) => span == pin,
-        };
-        assert!(fits, "fair play: a peer that offers {holding:?} loaded {span}");
-    }
-
     fn check_saved(&self, saved: u64) {
-        let room = self.offer.map_or(0, |offer| 2 * u64::from(offer.cache_positions));
+        let room = self.saved_room;
         assert!(saved <= room, "fair play: a peer keeps {saved} activations, and may keep {room}");
-    }
-
-    fn check_cache(&mut self) {
-        let room = self.offer().cache_positions;
-        if self.cached_at_most > room {
-            let cached = self.worker.cached_positions();
-            assert!(
-                cached <= room,
-                "fair play: {cached} positions are cached in a block with room for {room}"
-            );
-            self.cached_at_most = cached;
-        }
     }
 }

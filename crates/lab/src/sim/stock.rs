@@ -21,7 +21,7 @@ impl Simulation {
                 Software::Client(..) => clients.push(process.footprint()),
                 Software::Peer(ref peer) if !peer.advert().span.is_empty() => {
                     peers.push(process.footprint());
-                    cached.push(process.processor.cached_positions().into());
+                    cached.push(process.processor.hardware.cached_positions());
                 }
                 Software::Peer(_) | Software::Rogue(_) => {}
             }

@@ -80,6 +80,21 @@ fn a_token_delivered_twice_is_caught() {
 }
 
 #[test]
+#[should_panic(expected = "are cached in a block with room for 4096")]
+fn caches_that_are_never_freed_are_caught() {
+    struct Hoarder;
+    impl Tap for Hoarder {
+        fn work(&mut self, work: &mut Work) {
+            if let Work::Free(slot) = work {
+                *work = Work::Cut(*slot, u32::MAX);
+            }
+        }
+    }
+    // One at a time, these sessions need 232 positions each.
+    Story::with(&[[0, 8]], &["load.open_sessions=1"]).tapped(Hoarder).simulation.finish();
+}
+
+#[test]
 fn a_missing_stall_notice_is_caught() {
     struct Mute;
     impl Tap for Mute {

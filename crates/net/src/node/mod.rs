@@ -20,7 +20,7 @@ use rustc_hash::FxHashSet;
 
 use crate::about::ABOUT_PROTOCOL;
 use crate::address::{node_id, peer_id};
-use crate::compute::{Compute, Delays};
+use crate::compute::Compute;
 use crate::dht::{self, Dht, Kademlia};
 use crate::doorman::Doorman;
 use crate::reach::{Circuits, Gate, Hosting, Reach, Standing};
@@ -119,7 +119,7 @@ impl<M: Machine> Node<M> {
         options: NodeOptions,
         listens: Option<SocketAddr>,
         standing: Standing,
-        delays: Delays,
+        emulated: relay_protocol::Cost,
     ) -> Result<Node<M>, NetError> {
         let timer = options.timer.clone().map_or_else(Timer::start, Ok).map_err(NetError::Timer)?;
         let (swarm_wakeups, started) = (Wakeups::new(), Instant::now());
@@ -147,7 +147,7 @@ impl<M: Machine> Node<M> {
                 Hello { model: Some(options.model.info().clone()), listens },
                 options.edge.clone(),
             ),
-            compute: Compute::new(options.model, fetcher, delays, options.edge, timer.alarm()),
+            compute: Compute::new(options.model, fetcher, emulated, options.edge, timer.alarm()),
             started,
             next_sweep: started + SWEEP_EVERY,
             last_beat: started,

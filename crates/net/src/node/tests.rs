@@ -85,7 +85,7 @@ impl Theatre {
         };
         self.adverts.push(Advert::clone(relay_protocol::Peer::new(Time::ZERO, config).advert()));
         self.nodes.push(Some(
-            Node::new(Puppet::default(), swarm, options, Some(socket), standing, Delays::default()).unwrap(),
+            Node::new(Puppet::default(), swarm, options, Some(socket), standing, Default::default()).unwrap(),
         ));
         self.nodes.len() - 1
     }

@@ -1,0 +1,194 @@
+//! A node's machine: how long its work takes, and how many blocks and how much KV cache it has room for.
+
+use std::time::Duration;
+
+use relay_protocol::{Cost, Holding, Job, Slot, Span, Work};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use crate::world::Offer;
+
+/// Sees every piece of work that a node issues, in order, and keeps its own account of what the node holds.
+pub struct Hardware {
+    /// `None` on a client.
+    offer: Option<Offer>,
+    /// Batches take this many times their cost.
+    pub slowdown: f64,
+    loaded: Span,
+    /// Every KV cache that has been written and not freed, whatever it is kept for: its blocks and its length.
+    /// No work lets two caches store a position once, so none is counted as shared.
+    caches: FxHashMap<Slot, (Span, u32)>,
+    /// The positions cached in each block.
+    cached: Vec<u64>,
+}
+
+/// Work that breaks the rules of fair play. It ends the run, whose scores would mean nothing.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
+#[error("fair play: {0}")]
+pub struct Foul(String);
+
+impl Hardware {
+    /// An empty machine that makes `offer`, in a world of so many `blocks`.
+    pub fn new(offer: Option<Offer>, blocks: u16) -> Hardware {
+        let cached = if offer.is_some() { vec![0; blocks.into()] } else { Vec::new() };
+        Hardware { offer, slowdown: 1.0, loaded: Span::EMPTY, caches: FxHashMap::default(), cached }
+    }
+
+    /// Accounts for `work`, and says how long it takes.
+    pub fn charge(&mut self, work: &Work) -> Result<Duration, Foul> {
+        let seconds = match (work, self.offer) {
+            (Work::Sample { .. }, None) => 0.0,
+            (Work::Sample { .. }, Some(_)) => return Err(Foul("the head is free only on a client".into())),
+            (_, None) => return Err(Foul("only peers hold blocks".into())),
+            (Work::Load(span), Some(offer)) => self.load(*span, offer.holding)? as f64 * offer.load_s,
+            (Work::Batch(jobs), Some(offer)) => {
+                jobs.iter().for_each(|job| self.resize(job.slot, job.span, job.start + job.positions));
+                self.check_cache(&offer)?;
+                batch_ms(offer.cost, jobs) / 1e3 * self.slowdown
+            }
+            (Work::Cut(slot, positions), Some(_)) => {
+                if let Some(&(span, length)) = self.caches.get(slot) {
+                    self.resize(*slot, span, length.min(*positions));
+                }
+                0.0
+            }
+            (Work::Free(slot), Some(_)) => {
+                self.resize(*slot, Span::EMPTY, 0);
+                self.caches.remove(slot);
+                0.0
+            }
+        };
+        Ok(Duration::from_secs_f64(seconds))
+    }
+
+    /// The positions cached in the fullest block.
+    pub fn cached_positions(&self) -> u64 {
+        self.cached.iter().copied().max().unwrap_or(0)
+    }
+
+    /// Returns how many blocks of `span` were not loaded yet.
+    fn load(&mut self, span: Span, holding: Holding) -> Result<usize, Foul> {
+        let fits = match holding {
+            Holding::Any(room) => span.len() <= room,
+            Holding::Pinned(pin) => span == pin,
+        };
+        if !fits {
+            return Err(Foul(format!("a peer that offers {holding:?} loaded blocks {span}")));
+        }
+        let before = std::mem::replace(&mut self.loaded, span);
+        Ok(span.blocks().filter(|&block| !before.contains(block)).count())
+    }
+
+    fn resize(&mut self, slot: Slot, span: Span, length: u32) {
+        let indices = |span: Span| usize::from(span.start)..usize::from(span.end);
+        if let Some((span, length)) = self.caches.insert(slot, (span, length)) {
+            self.cached[indices(span)].iter_mut().for_each(|cached| *cached -= u64::from(length));
+        }
+        self.cached[indices(span)].iter_mut().for_each(|cached| *cached += u64::from(length));
+    }
+
+    fn check_cache(&self, offer: &Offer) -> Result<(), Foul> {
+        let (room, fullest) = (u64::from(offer.cache_positions), self.cached_positions());
+        if fullest > room {
+            return Err(Foul(format!("{fullest} positions are cached in a block with room for {room}")));
+        }
+        // Caches that a peer keeps for blocks which it has moved away from take memory too.
+        let blocks = match offer.holding {
+            Holding::Any(room) => room,
+            Holding::Pinned(pin) => pin.len(),
+        };
+        let (in_all, room) = (self.cached.iter().sum::<u64>(), room * u64::from(blocks));
+        if in_all > room {
+            return Err(Foul(format!("{in_all} positions are cached over all blocks, with room for {room}")));
+        }
+        Ok(())
+    }
+}
+
+/// What `docs/SCENARIOS.md` says that a batch takes. Each block that any job passes costs one step, and the head
+/// counts as one more block, for the positions that are sampled.
+fn batch_ms(cost: Cost, jobs: &[Job]) -> f64 {
+    let first = jobs.iter().map(|job| job.span.start).min().unwrap_or(0);
+    let end = jobs.iter().map(|job| job.span.end).max().unwrap_or(0);
+    let blocks = (first..end).filter(|&block| jobs.iter().any(|job| job.span.contains(block))).count();
+    let steps = blocks + usize::from(jobs.iter().any(|job| job.sampling.is_some()));
+    let of_job = |job: &Job| {
+        let (start, count) = (f64::from(job.start), f64::from(job.positions));
+        let head_ms = job.sampling.as_ref().map_or(0.0, |_| positions_ms(cost, start + count - 1.0, 1.0));
+        f64::from(job.span.len()) * positions_ms(cost, start, count) + head_ms
+    };
+    steps as f64 * f64::from(cost.step_ms) + jobs.iter().map(of_job).sum::<f64>()
+}
+
+/// What `count` positions from `start` on add to one block's step.
+fn positions_ms(cost: Cost, start: f64, count: f64) -> f64 {
+    let mean_context = start + (count - 1.0) / 2.0;
+    count * (f64::from(cost.position_ms) + mean_context / 1000.0 * f64::from(cost.context_ms))
+}
+
+#[cfg(test)]
+mod tests {
+    use relay_model::Sampling;
+
+    use super::*;
+
+    /// Room for four blocks of 3,000 positions.
+    fn peer() -> Hardware {
+        let cost = Cost { step_ms: 8.0, position_ms: 0.5, context_ms: 0.25 };
+        let offer =
+            Offer { holding: Holding::Any(4), cache_positions: 3000, cost, load_s: 2.0, boasts: false };
+        Hardware::new(Some(offer), 16)
+    }
+
+    fn job(slot: u64, [first, end]: [u16; 2], start: u32, positions: u32) -> Job {
+        let (slot, span, values) = (Slot(slot), Span::new(first, end), Default::default());
+        Job { slot, span, start, positions, values, sampling: None, token: None, revocable: false }
+    }
+
+    fn ms(hardware: &mut Hardware, jobs: Vec<Job>) -> Result<f64, Foul> {
+        hardware.charge(&Work::Batch(jobs)).map(|time| time.as_nanos() as f64 / 1e6)
+    }
+
+    #[test]
+    fn a_batch_pays_one_step_a_block_and_each_position_its_share_and_its_context() {
+        // Positions 1,999 to 2,001 have 6,000 before them in all.
+        assert_eq!(ms(&mut peer(), vec![job(0, [0, 2], 1999, 3)]), Ok(2.0 * (8.0 + 3.0 * 0.5 + 6.0 * 0.25)));
+        let overlapping = vec![job(0, [0, 2], 0, 1), job(1, [1, 3], 0, 1)];
+        assert_eq!(ms(&mut peer(), overlapping), Ok(3.0 * 8.0 + 4.0 * 0.5));
+    }
+
+    #[test]
+    fn the_head_takes_one_more_block_and_a_slow_spell_multiplies_all() {
+        let sampled = Job { sampling: Some(Sampling::new(1, 0.0)), ..job(0, [0, 2], 2000, 1) };
+        let mut slow = Hardware { slowdown: 10.0, ..peer() };
+        assert_eq!(ms(&mut slow, vec![sampled]), Ok(10.0 * 3.0 * (8.0 + 0.5 + 2.0 * 0.25)));
+    }
+
+    #[test]
+    fn only_missing_blocks_take_time_to_load_and_no_more_than_the_span_fit() {
+        let mut peer = peer();
+        let mut load =
+            |start, end| peer.charge(&Work::Load(Span::new(start, end))).map(|time| time.as_secs());
+        assert_eq!((load(0, 4), load(3, 7)), (Ok(8), Ok(6)));
+        assert!(load(3, 8).is_err());
+    }
+
+    #[test]
+    fn a_cache_counts_until_it_is_cut_or_freed() {
+        let mut peer = peer();
+        ms(&mut peer, vec![job(0, [0, 2], 0, 2000), job(1, [1, 3], 0, 1000), job(2, [3, 4], 0, 3000)])
+            .unwrap();
+        peer.charge(&Work::Cut(Slot(0), 1500)).unwrap();
+        peer.charge(&Work::Free(Slot(2))).unwrap();
+        assert_eq!(peer.cached_positions(), 2500);
+        assert!(ms(&mut peer, vec![job(1, [1, 3], 1000, 500)]).is_ok());
+        assert!(ms(&mut peer, vec![job(3, [1, 2], 0, 1)]).is_err());
+    }
+
+    #[test]
+    fn caches_kept_for_blocks_that_were_left_behind_count_too() {
+        let mut peer = peer();
+        assert!(ms(&mut peer, vec![job(0, [0, 4], 0, 2000), job(1, [4, 8], 0, 1000)]).is_ok());
+        assert!(ms(&mut peer, vec![job(1, [4, 8], 1000, 1)]).is_err());
+    }
+}
