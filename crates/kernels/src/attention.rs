@@ -1,20 +1,36 @@
-//! Attention of one position's query heads over the cache that they share.
+//! Attention of one position's query heads over the KV cache that they share.
 
 use crate::Kernels;
 use crate::exp::exp2;
-use crate::kv_cache::{HEAD_STRIDE, KvCache, PAGE_LINES, PAGE_POSITIONS, Strip};
-use crate::line::{LANES, Line, prefetch};
+use crate::kv_cache::{KvCache, PAGE_POSITIONS, PAGE_VECTORS, Page, Precision, bounded};
+use crate::line::{LANES, Line, is_wide, prefetch};
 use fearless_simd::{dispatch, f32x16, prelude::*};
 use std::f32::consts::LOG2_E;
+use std::{ops::Range, sync::Arc};
 
 /// How far ahead of the arithmetic pages are fetched.
 const PAGES_AHEAD: usize = 2;
 
+/// How one position attends.
+#[derive(Clone, Copy, Debug)]
+pub struct Attention<'a> {
+    /// The position of the queries. It sees itself and no later one, so a cache may be filled first, and
+    /// then read by many threads.
+    pub position: usize,
+    /// What each product of a query and a key is multiplied by: usually one over the root of their width.
+    pub scale: f32,
+    /// A sliding window: how many positions it sees, itself included.
+    pub window: Option<usize>,
+    /// For each query head, a logit that takes part in the softmax but has no value. Empty if there are none.
+    pub sinks: &'a [f32],
+}
+
 /// Memory that [`Kernels::attend`] reuses, so as not to allocate. It carries nothing between calls.
 #[derive(Debug, Default)]
 pub struct AttentionScratch {
-    softmaxes: Vec<Softmax>,
-    /// `[query heads][head_width]`: each head's weighted values so far, lane by lane.
+    /// `[key width][heads]`
+    queries: Vec<f32>,
+    /// `[value width][heads]`: each head's weighted values so far, lane by lane.
     sums: Vec<Line>,
 }
 
@@ -22,194 +38,269 @@ impl Kernels {
     /// Starts to fetch the first pages of a cache that will soon be attended to.
     pub fn prefetch(self, cache: &KvCache) {
         dispatch!(self.0, simd => {
-            for page in cache.pages.iter().take(PAGES_AHEAD) {
-                Lookahead { strips: page.iter(), share: page.len() }.advance(simd);
+            for page in &cache.pages {
+                prefetch(simd, Arc::as_ptr(page).cast());
+            }
+            for line in cache.pages.iter().take(PAGES_AHEAD).flat_map(|page| &page.0) {
+                prefetch(simd, line);
             }
         })
     }
 
-    /// Attends with `queries[query heads][head_width]` to every position in `cache`.
+    /// Attends with `queries[heads][key width]` into `outputs[heads][value width]`.
     ///
-    /// The cache is read once, page by page. Lane `l` runs its own softmax over positions `l`, `l + 16`, …
-    /// in order, rescaling at each page; the lanes are then added by halves. All of that is fixed by
-    /// absolute positions, so it does not matter in which chunks they came.
+    /// Lane `l` runs its own softmax over positions `l`, `l + 16`, … in order, rescaling at each page; the
+    /// lanes are then added by halves. All of that is fixed by absolute positions, so it does not matter
+    /// in which chunks they came, nor which heads are passed together.
     pub fn attend(
         self,
         cache: &KvCache,
+        attention: Attention<'_>,
         queries: &[f32],
         scratch: &mut AttentionScratch,
         outputs: &mut [f32],
     ) {
-        assert!(cache.positions > 0, "there is nothing to attend to");
-        assert!(queries.len().is_multiple_of(cache.head_width) && queries.len() == outputs.len());
-        let AttentionScratch { softmaxes, sums } = scratch;
-        softmaxes.resize_with(queries.len() / cache.head_width, Softmax::default);
-        sums.resize_with(queries.len(), Line::default);
-        dispatch!(self.0, simd => attend(simd, cache, queries, softmaxes, sums, outputs))
+        let (key_width, value_width) = (cache.shape.key_width, cache.shape.value_width);
+        let heads = queries.len() / key_width;
+        assert!(
+            attention.position < cache.positions && attention.window != Some(0),
+            "a position sees itself"
+        );
+        assert!(queries.len() == heads * key_width && outputs.len() == heads * value_width);
+        assert!(attention.sinks.is_empty() || attention.sinks.len() == heads);
+        let mut first = 0;
+        while first < heads {
+            // Four heads share each read of the cache. Their scores fill half of AVX-512's registers.
+            let count = (heads - first).min(4);
+            let run = match (cache.shape.precision, count) {
+                (Precision::Full, 1) => attend::<1, false>,
+                (Precision::Full, 2) => attend::<2, false>,
+                (Precision::Full, 3) => attend::<3, false>,
+                (Precision::Full, _) => attend::<4, false>,
+                (Precision::Half, 1) => attend::<1, true>,
+                (Precision::Half, 2) => attend::<2, true>,
+                (Precision::Half, 3) => attend::<3, true>,
+                (Precision::Half, _) => attend::<4, true>,
+            };
+            let sinks = attention.sinks.get(first..).unwrap_or_default();
+            let queries = &queries[first * key_width..][..count * key_width];
+            let outputs = &mut outputs[first * value_width..][..count * value_width];
+            run(self, cache, Attention { sinks, ..attention }, queries, scratch, outputs);
+            first += count;
+        }
     }
 }
 
-#[inline(always)]
-fn attend<S: Simd>(
-    simd: S,
+/// A float for each position of a page.
+type Strip<S> = [f32x16<S>; PAGE_VECTORS];
+
+fn attend<const HEADS: usize, const HALF: bool>(
+    kernels: Kernels,
     cache: &KvCache,
+    attention: Attention<'_>,
     queries: &[f32],
-    softmaxes: &mut [Softmax],
-    sums: &mut [Line],
+    scratch: &mut AttentionScratch,
     outputs: &mut [f32],
 ) {
-    let width = cache.head_width;
-    let scale = LOG2_E / (width as f32).sqrt();
-    // Each head advances the lookahead twice a page.
-    let share = width.div_ceil(softmaxes.len());
-    for softmax in softmaxes.iter_mut() {
-        softmax.reset(simd);
-    }
-    for sum in sums.iter_mut() {
-        sum.store(f32x16::splat(simd, 0.0));
-    }
+    let shape = cache.shape;
+    let end = attention.position + 1;
+    let visible = attention.window.map_or(0, |window| end.saturating_sub(window))..end;
+    let pages = &cache.pages[..end.div_ceil(PAGE_POSITIONS)];
+    scratch.queries.resize(queries.len(), 0.0);
+    scratch.sums.resize(outputs.len(), Line::default());
+    let columns = scratch.queries.as_chunks_mut::<HEADS>().0;
+    let sums = scratch.sums.as_chunks_mut::<HEADS>().0;
 
-    for (index, page) in cache.pages.iter().enumerate() {
-        let filled = cache.positions - index * PAGE_POSITIONS;
-        let upcoming = cache.pages.get(index + PAGES_AHEAD).map_or(&[][..], |page| page);
-        let mut lookahead = Lookahead { strips: upcoming.iter(), share };
-        let (keys, values) = page.split_at(width);
-        // Each stage is a long chain of dependent operations. Taking all heads through one stage
-        // before the next lets the CPU overlap them.
-        for (head, softmax) in softmaxes.iter_mut().enumerate() {
-            lookahead.advance(simd);
-            softmax.raise_peak(simd, scores(simd, &queries[head * width..][..width], keys, scale, filled));
-        }
-        for softmax in softmaxes.iter_mut() {
-            softmax.exponentiate(simd);
-        }
-        for (head, softmax) in softmaxes.iter_mut().enumerate() {
-            lookahead.advance(simd);
-            softmax.weigh(simd, &values[..width], &mut sums[head * width..][..width]);
-        }
-    }
-
-    for (head, softmax) in softmaxes.iter().enumerate() {
-        softmax.finish(simd, &sums[head * width..][..width], &mut outputs[head * width..][..width]);
-    }
-}
-
-/// Pages lie anywhere in memory, so the CPU cannot guess them. This fetches them ahead of their use,
-/// a little at a time: a burst would stall the arithmetic that it is meant to hide behind.
-struct Lookahead<'a> {
-    strips: std::slice::Iter<'a, Strip>,
-    share: usize,
-}
-
-impl Lookahead<'_> {
-    #[inline(always)]
-    fn advance<S: Simd>(&mut self, simd: S) {
-        for strip in self.strips.by_ref().take(self.share) {
-            for line in strip {
-                prefetch(simd, line);
+    dispatch!(kernels.0, simd => {
+        for (head, query) in queries.chunks_exact(shape.key_width).enumerate() {
+            for (column, &float) in columns.iter_mut().zip(query) {
+                column[head] = bounded(float);
             }
         }
-    }
-}
-
-/// One page's scores, as powers of two; minus infinity from position `filled` of the page on.
-#[inline(always)]
-fn scores<S: Simd>(
-    simd: S,
-    query: &[f32],
-    keys: &[Strip],
-    scale: f32,
-    filled: usize,
-) -> [f32x16<S>; PAGE_LINES] {
-    let mut scores = [f32x16::splat(simd, 0.0); PAGE_LINES];
-    for (query, keys) in query.as_chunks::<HEAD_STRIDE>().0.iter().zip(keys.as_chunks::<HEAD_STRIDE>().0) {
-        for (&query, keys) in query.iter().zip(keys) {
-            for (score, keys) in scores.iter_mut().zip(keys) {
-                *score = keys.load(simd).mul_add_precise(query, *score);
+        for sum in sums.as_flattened_mut() {
+            sum.store(f32x16::splat(simd, 0.0));
+        }
+        let mut softmaxes = [Softmax::new(simd); HEADS];
+        for (index, page) in pages.iter().enumerate().skip(visible.start / PAGE_POSITIONS) {
+            let first = index * PAGE_POSITIONS;
+            let slots = visible.start.saturating_sub(first)..visible.end - first;
+            let upcoming = pages.get(index + PAGES_AHEAD).unwrap_or(page);
+            let keys = Strips::<HALF>::new(page, upcoming, 0);
+            let values = Strips::<HALF>::new(page, upcoming, shape.value_start());
+            let mut weights = keys.scores(simd, columns);
+            let decays = weigh(&mut softmaxes, &mut weights, attention.scale * LOG2_E, slots);
+            values.accumulate(simd, &weights, &decays, sums);
+        }
+        for (head, outputs) in outputs.chunks_exact_mut(shape.value_width).enumerate() {
+            let shares = softmaxes[head].shares(attention.sinks.get(head).copied());
+            for (output, sums) in outputs.iter_mut().zip(&*sums) {
+                // Hidden positions add zeros of either sign. Adding zero leaves only the positive one.
+                *output = (sums[head].load(simd) * shares).reduce_sum() + 0.0;
             }
         }
-    }
-    for (line, score) in scores.iter_mut().enumerate() {
-        *score *= scale;
-        if filled < PAGE_POSITIONS {
-            let slots = f32x16::from_fn(simd, |lane| (line * LANES + lane) as f32);
-            *score = slots.simd_lt(filled as f32).select(*score, f32x16::splat(simd, f32::NEG_INFINITY));
-        }
-    }
-    scores
+    })
 }
 
-/// One head's running softmax, lane by lane. Its weights, total and sums are in units of `2^peak`.
-#[derive(Debug, Default)]
-struct Softmax {
-    peak: Line,
-    total: Line,
-    /// The weights of this page's positions, and of all earlier ones together.
-    /// Until `exponentiate`, their base-2 logarithms.
-    weights: Strip,
-    decay: Line,
+/// The keys or the values of one page, a dimension at a time.
+struct Strips<'a, const HALF: bool> {
+    lines: &'a [Line],
+    /// The same part of a later page. Pages lie anywhere in memory, so the CPU cannot guess them. They are
+    /// fetched a line at a time: a burst would stall the arithmetic that it is meant to hide behind.
+    upcoming: *const Line,
 }
 
-impl Softmax {
-    #[inline(always)]
-    fn reset<S: Simd>(&mut self, simd: S) {
-        // Finite, so that subtracting it gives no NaN in a lane that has no position yet.
-        self.peak.store(f32x16::splat(simd, f32::MIN));
-        self.total.store(f32x16::splat(simd, 0.0));
-    }
+impl<'a, const HALF: bool> Strips<'a, HALF> {
+    const LINES: usize = if HALF { Precision::Half } else { Precision::Full }.strip_lines();
 
     #[inline(always)]
-    fn raise_peak<S: Simd>(&mut self, simd: S, scores: [f32x16<S>; PAGE_LINES]) {
-        let old_peak = self.peak.load(simd);
-        let mut peak = old_peak;
-        for score in scores {
-            peak = peak.max(score);
-        }
-        self.peak.store(peak);
-        self.decay.store(old_peak - peak);
-        for (weight, score) in self.weights.iter_mut().zip(scores) {
-            weight.store(score - peak);
-        }
+    fn new(page: &'a Page, upcoming: &Page, first_dimension: usize) -> Self {
+        let first = first_dimension * Self::LINES;
+        Self { lines: &page.0[first..], upcoming: upcoming.0[first..].as_ptr() }
     }
 
+    /// One vector of the strip of `dimension`.
     #[inline(always)]
-    fn exponentiate<S: Simd>(&mut self, simd: S) {
-        self.decay.store(exp2(self.decay.load(simd)));
-        for weight in &mut self.weights {
-            weight.store(exp2(weight.load(simd)));
+    fn load<S: Simd>(&self, simd: S, dimension: usize, strip: &[Line], vector: usize) -> f32x16<S> {
+        let per_line = PAGE_VECTORS / Self::LINES;
+        if vector.is_multiple_of(per_line) {
+            prefetch(simd, self.upcoming.wrapping_add(dimension * Self::LINES + vector / per_line));
         }
+        if HALF { strip[vector / 2].load_halves(simd, vector % 2) } else { strip[vector].load(simd) }
     }
 
-    /// Adds the page's weights to the total, and its weighted values to `sums`.
+    /// The products of each head's query with these keys: one chain of fused multiply-adds each.
     #[inline(always)]
-    fn weigh<S: Simd>(&mut self, simd: S, values: &[Strip], sums: &mut [Line]) {
-        let decay = self.decay.load(simd);
-        let mut total = self.total.load(simd) * decay;
-        for weight in &self.weights {
-            total += weight.load(simd);
-        }
-        self.total.store(total);
-        for (sums, values) in
-            sums.as_chunks_mut::<HEAD_STRIDE>().0.iter_mut().zip(values.as_chunks::<HEAD_STRIDE>().0)
-        {
-            for (stored, values) in sums.iter_mut().zip(values) {
-                let mut sum = stored.load(simd) * decay;
-                for (weight, values) in self.weights.iter().zip(values) {
-                    sum = weight.load(simd).mul_add_precise(values.load(simd), sum);
+    fn scores<S: Simd, const HEADS: usize>(&self, simd: S, queries: &[[f32; HEADS]]) -> [Strip<S>; HEADS] {
+        let mut scores = [[f32x16::splat(simd, 0.0); PAGE_VECTORS]; HEADS];
+        // As many vectors go together as the registers hold.
+        let together = if is_wide::<S>() || HEADS == 1 { PAGE_VECTORS } else { 1 };
+        for first in (0..PAGE_VECTORS).step_by(together) {
+            let mut sums = [[f32x16::splat(simd, 0.0); PAGE_VECTORS]; HEADS];
+            for (dimension, (queries, strip)) in
+                queries.iter().zip(self.lines.chunks_exact(Self::LINES)).enumerate()
+            {
+                for vector in 0..together {
+                    let keys = self.load(simd, dimension, strip, first + vector);
+                    for (sums, &query) in sums.iter_mut().zip(queries) {
+                        sums[vector] = keys.mul_add_precise(query, sums[vector]);
+                    }
                 }
+            }
+            for (scores, sums) in scores.iter_mut().zip(sums) {
+                scores[first..][..together].copy_from_slice(&sums[..together]);
+            }
+        }
+        scores
+    }
+
+    /// Rescales `sums` by `decays`, and adds these values by their `weights`.
+    #[inline(always)]
+    fn accumulate<S: Simd, const HEADS: usize>(
+        &self,
+        simd: S,
+        weights: &[Strip<S>; HEADS],
+        decays: &[f32x16<S>; HEADS],
+        sums: &mut [[Line; HEADS]],
+    ) {
+        for (dimension, (stored, strip)) in
+            sums.iter_mut().zip(self.lines.chunks_exact(Self::LINES)).enumerate()
+        {
+            let mut sums = *decays;
+            for (sum, stored) in sums.iter_mut().zip(&*stored) {
+                *sum *= stored.load(simd);
+            }
+            for vector in 0..PAGE_VECTORS {
+                let values = self.load(simd, dimension, strip, vector);
+                for (sum, weights) in sums.iter_mut().zip(weights) {
+                    *sum = weights[vector].mul_add_precise(values, *sum);
+                }
+            }
+            for (sum, stored) in sums.into_iter().zip(stored) {
                 stored.store(sum);
             }
         }
     }
+}
 
-    /// Brings the lanes to one peak and adds them up.
-    #[inline(always)]
-    fn finish<S: Simd>(&self, simd: S, sums: &[Line], outputs: &mut [f32]) {
-        let peaks = self.peak.load(simd);
-        let decay = exp2(peaks - peaks.reduce_max());
-        let shares = decay / (self.total.load(simd) * decay).reduce_sum();
-        for (output, sum) in outputs.iter_mut().zip(sums) {
-            *output = (sum.load(simd) * shares).reduce_sum();
+/// One head's running softmax, lane by lane. Its weights, total and sums are in units of `2^peak`.
+#[derive(Clone, Copy)]
+struct Softmax<S: Simd> {
+    peak: f32x16<S>,
+    total: f32x16<S>,
+}
+
+/// Turns one page's `scores` into weights, which are zero outside `slots`. Returns what the weights of all
+/// earlier pages must be multiplied by.
+///
+/// Each stage is a long chain of dependent operations. Taking all heads through one stage before the next
+/// lets the CPU overlap them.
+#[inline(always)]
+fn weigh<S: Simd, const HEADS: usize>(
+    softmaxes: &mut [Softmax<S>; HEADS],
+    scores: &mut [Strip<S>; HEADS],
+    scale: f32,
+    slots: Range<usize>,
+) -> [f32x16<S>; HEADS] {
+    for score in scores.as_flattened_mut() {
+        *score *= scale;
+    }
+    hide(scores, &slots, f32::NEG_INFINITY);
+    let mut decays = [softmaxes[0].peak; HEADS];
+    for ((softmax, scores), decay) in softmaxes.iter_mut().zip(&*scores).zip(&mut decays) {
+        let old_peak = softmax.peak;
+        for &score in scores {
+            softmax.peak = softmax.peak.max(score);
         }
+        *decay = exp2(old_peak - softmax.peak);
+    }
+    for (softmax, scores) in softmaxes.iter().zip(&mut *scores) {
+        for score in scores {
+            *score = exp2(*score - softmax.peak);
+        }
+    }
+    hide(scores, &slots, 0.0);
+    for ((softmax, weights), &decay) in softmaxes.iter_mut().zip(&*scores).zip(&decays) {
+        softmax.total *= decay;
+        for &weight in weights {
+            softmax.total += weight;
+        }
+    }
+    decays
+}
+
+/// Replaces what lies outside `slots` with `filler`.
+#[inline(always)]
+fn hide<S: Simd, const HEADS: usize>(strips: &mut [Strip<S>; HEADS], slots: &Range<usize>, filler: f32) {
+    if slots.start == 0 && slots.end >= PAGE_POSITIONS {
+        return;
+    }
+    let simd = strips[0][0].simd;
+    for vector in 0..PAGE_VECTORS {
+        let slot = f32x16::from_fn(simd, |lane| (vector * LANES + lane) as f32);
+        let is_visible = slot.simd_ge(slots.start as f32) & slot.simd_lt(slots.end as f32);
+        for strip in &mut *strips {
+            strip[vector] = is_visible.select(strip[vector], f32x16::splat(simd, filler));
+        }
+    }
+}
+
+impl<S: Simd> Softmax<S> {
+    #[inline(always)]
+    fn new(simd: S) -> Self {
+        // Finite, so that subtracting it gives no NaN in a lane that has no position yet.
+        Self { peak: f32x16::splat(simd, f32::MIN), total: f32x16::splat(simd, 0.0) }
+    }
+
+    /// What each lane's sums are multiplied by, to bring them to one peak and a total weight of one.
+    #[inline(always)]
+    fn shares(&self, sink: Option<f32>) -> f32x16<S> {
+        let sink = sink.map(|sink| bounded(sink) * LOG2_E);
+        let peak = self.peak.reduce_max().max(sink.unwrap_or(f32::MIN));
+        let decay = exp2(self.peak - peak);
+        let mut total = (self.total * decay).reduce_sum();
+        if let Some(sink) = sink {
+            total += exp2(f32x16::splat(decay.simd, sink - peak))[0];
+        }
+        decay / total
     }
 }

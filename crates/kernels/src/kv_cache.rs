@@ -1,30 +1,94 @@
-//! One session's keys and values in one head of one block.
+//! The KV cache of one session in one key-value head of one block.
 
 use crate::line::{LANES, Line};
+use half::f16;
+use std::sync::Arc;
 
-/// Lines of positions to a page: enough independent sums to keep a core busy.
-pub const PAGE_LINES: usize = 4;
-pub const PAGE_POSITIONS: usize = PAGE_LINES * LANES;
-/// Loops over a head are unrolled this far.
-pub const HEAD_STRIDE: usize = 8;
+/// Vectors of positions to a page: enough independent sums to keep a core busy.
+pub const PAGE_VECTORS: usize = 4;
+pub const PAGE_POSITIONS: usize = PAGE_VECTORS * LANES;
 
-/// One dimension of the keys or values of one page: a float for each position.
-pub type Strip = [Line; PAGE_LINES];
+/// How many bits a model keeps of each key and value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Precision {
+    /// 32 bits.
+    Full,
+    /// 16 bits. Keys and values are IEEE half floats, and saturate at 65,504.
+    Half,
+}
+
+impl Precision {
+    /// The size of one value.
+    pub const fn bytes(self) -> usize {
+        match self {
+            Precision::Full => 4,
+            Precision::Half => 2,
+        }
+    }
+
+    /// The lines that one dimension of a page takes.
+    pub(crate) const fn strip_lines(self) -> usize {
+        PAGE_POSITIONS * self.bytes() / size_of::<Line>()
+    }
+}
+
+/// What a [`KvCache`] holds for each position.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct KvShape {
+    /// The width of a key, and of a query.
+    pub key_width: usize,
+    /// The width of a value, and of a head's output.
+    pub value_width: usize,
+    /// Whether the value is the start of the key, as in DeepSeek's latent attention. It is then stored once.
+    pub value_is_in_key: bool,
+    /// How keys and values are stored.
+    pub precision: Precision,
+}
+
+impl KvShape {
+    /// Separate keys and values of the same width.
+    pub fn new(width: usize, precision: Precision) -> KvShape {
+        KvShape { key_width: width, value_width: width, value_is_in_key: false, precision }
+    }
+
+    /// The memory that one position takes.
+    pub fn position_bytes(self) -> usize {
+        self.dimensions() * self.precision.bytes()
+    }
+
+    /// The dimension of a page at which the values begin.
+    pub(crate) fn value_start(self) -> usize {
+        if self.value_is_in_key { 0 } else { self.key_width }
+    }
+
+    fn dimensions(self) -> usize {
+        self.key_width.max(self.value_start() + self.value_width)
+    }
+}
 
 /// Keys and values in pages of 64 positions, so that memory follows the length and nothing is ever moved.
+///
+/// A clone shares every page with the original, and whichever of them writes to a page first copies it.
+/// So a clone followed by [`truncate`](Self::truncate) reuses a prefix for the price of one page.
 #[derive(Clone, Debug)]
 pub struct KvCache {
-    pub(crate) head_width: usize,
+    pub(crate) shape: KvShape,
     pub(crate) positions: usize,
-    /// Each is `[keys, values][head_width]`, and zero where no position has come yet.
-    pub(crate) pages: Vec<Box<[Strip]>>,
+    /// Slots from `positions` on hold leftovers, to which attention gives a weight of exactly zero.
+    pub(crate) pages: Vec<Arc<Page>>,
 }
+
+/// `[key's dimensions, value's][64 positions]`. It is allocated apart from its reference count, which
+/// would push a page of a power of two bytes into the allocator's next size, a quarter larger.
+#[derive(Clone, Debug)]
+pub struct Page(pub Box<[Line]>);
 
 impl KvCache {
     /// An empty cache. It allocates nothing yet.
-    pub fn new(head_width: usize) -> Self {
-        assert!(head_width.is_multiple_of(HEAD_STRIDE), "heads are a multiple of {HEAD_STRIDE} wide");
-        Self { head_width, positions: 0, pages: Vec::new() }
+    pub fn new(shape: KvShape) -> Self {
+        assert!(shape.key_width > 0 && shape.value_width > 0, "heads are not empty");
+        assert!(!shape.value_is_in_key || shape.value_width <= shape.key_width, "the value fits in the key");
+        Self { shape, positions: 0, pages: Vec::new() }
     }
 
     /// How many positions it holds.
@@ -32,16 +96,23 @@ impl KvCache {
         self.positions
     }
 
-    /// Appends one position.
+    /// Appends one position. `value` is ignored if it [is in the key](KvShape::value_is_in_key).
     pub fn push(&mut self, key: &[f32], value: &[f32]) {
-        assert!(key.len() == self.head_width && value.len() == self.head_width);
+        let shape = self.shape;
+        assert!(key.len() == shape.key_width && (shape.value_is_in_key || value.len() == shape.value_width));
         let (page, slot) = (self.positions / PAGE_POSITIONS, self.positions % PAGE_POSITIONS);
+        let strip_lines = shape.precision.strip_lines();
         if slot == 0 {
-            self.pages.push(vec![Strip::default(); 2 * self.head_width].into());
+            self.pages.push(Arc::new(Page(vec![Line::default(); shape.dimensions() * strip_lines].into())));
         }
-        for (strips, floats) in self.pages[page].chunks_exact_mut(self.head_width).zip([key, value]) {
-            for (strip, &float) in strips.iter_mut().zip(floats) {
-                strip[slot / LANES].0[slot % LANES] = float;
+        let strips = Arc::make_mut(&mut self.pages[page]).0.chunks_exact_mut(strip_lines);
+        for (strip, &float) in strips.zip(key.iter().chain(value)) {
+            match shape.precision {
+                Precision::Full => strip[slot / LANES].0[slot % LANES] = bounded(float),
+                Precision::Half => {
+                    let half = f16::from_f32(bounded(float).clamp(f16::MIN.to_f32(), f16::MAX.to_f32()));
+                    strip[slot / (2 * LANES)].halves_mut()[slot % (2 * LANES)] = half.to_bits();
+                }
             }
         }
         self.positions += 1;
@@ -51,9 +122,29 @@ impl KvCache {
     pub fn truncate(&mut self, positions: usize) {
         self.positions = self.positions.min(positions);
         self.pages.truncate(self.positions.div_ceil(PAGE_POSITIONS));
-        for strip in self.pages.get_mut(self.positions / PAGE_POSITIONS).into_iter().flatten() {
-            (self.positions % PAGE_POSITIONS..PAGE_POSITIONS)
-                .for_each(|slot| strip[slot / LANES].0[slot % LANES] = 0.0);
-        }
+    }
+}
+
+/// Attention takes in only numbers whose products cannot overflow, so it never makes a NaN. CPUs disagree
+/// on the maximum of a NaN, and a weight of zero would not hide one.
+#[inline(always)]
+pub fn bounded(float: f32) -> f32 {
+    const MOST: f32 = (1u64 << 40) as f32;
+    if float.is_nan() { 0.0 } else { float.clamp(-MOST, MOST) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_truncated_clone_shares_its_full_pages() {
+        let mut original = KvCache::new(KvShape::new(1, Precision::Half));
+        (0..200).for_each(|position| original.push(&[position as f32], &[0.0]));
+        let mut clone = original.clone();
+        clone.truncate(130);
+        clone.push(&[-1.0], &[0.0]);
+        let shared = clone.pages.iter().zip(&original.pages).map(|(a, b)| Arc::ptr_eq(a, b));
+        assert_eq!(Vec::from_iter(shared), [true, true, false]);
     }
 }

@@ -26,8 +26,8 @@ mod linear;
 mod matmul;
 mod norm;
 
-pub use attention::AttentionScratch;
-pub use kv_cache::KvCache;
+pub use attention::{Attention, AttentionScratch};
+pub use kv_cache::{KvCache, KvShape, Precision};
 pub use linear::{Format, Linear, Rows};
 pub use matmul::Matrix;
 

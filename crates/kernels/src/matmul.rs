@@ -1,7 +1,7 @@
 //! Rows times a matrix of weights.
 
 use crate::Kernels;
-use crate::line::{LANES, Line};
+use crate::line::{LANES, Line, is_wide};
 use fearless_simd::{dispatch, f32x16, prelude::*};
 
 /// A linear layer's weights, laid out so that a vector's lanes are 16 outputs, never parts of one sum.
@@ -44,7 +44,7 @@ impl Matrix {
         mut outputs: &mut [f32],
     ) {
         // Only with 16 lanes to a register do the sums of four rows fit in the registers.
-        while S::f32s::LEN == LANES && inputs.len() >= 4 * self.inputs {
+        while is_wide::<S>() && inputs.len() >= 4 * self.inputs {
             self.tile::<S, 4, PANELS>(simd, first, inputs, outputs);
             (inputs, outputs) = (&inputs[4 * self.inputs..], &mut outputs[4 * self.outputs..]);
         }

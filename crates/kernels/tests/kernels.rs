@@ -1,7 +1,9 @@
 //! Each kernel against its plain definition, on every instruction set, in more shapes than the
 //! seeded model has.
 
-use relay_kernels::{AttentionScratch, Format, Kernels, KvCache, Linear, Matrix, Rows};
+use half::f16;
+use relay_kernels::{Attention, AttentionScratch, KvCache, KvShape, Precision};
+use relay_kernels::{Format, Kernels, Linear, Matrix, Rows};
 
 /// Scattered over `[-2, 2)`.
 fn values(seed: u32, count: usize) -> Vec<f32> {
@@ -124,31 +126,96 @@ fn rms_norm_is_accurate() {
     check(&expected, |_| 1e-6, |kernels, outputs| kernels.rms_norm(&weights, 0.25, &inputs, outputs));
 }
 
+/// A key and a value for each of 200 positions, which 16 bits hold exactly.
+fn entries(shape: KvShape) -> Vec<(Vec<f32>, Vec<f32>)> {
+    let halves = |seed, count| Vec::from_iter(values(seed, count).iter().map(|&x| f16::from_f32(x).to_f32()));
+    let entry = |position: u32| {
+        let value_seed = if shape.value_is_in_key { 7 } else { 1000 };
+        (halves(7 + position, shape.key_width), halves(value_seed + position, shape.value_width))
+    };
+    (0..200).map(entry).collect()
+}
+
+fn cache_of(shape: KvShape, entries: &[(Vec<f32>, Vec<f32>)]) -> KvCache {
+    let mut cache = KvCache::new(shape);
+    entries.iter().for_each(|(key, value)| cache.push(key, value));
+    cache
+}
+
+fn attend(cache: &KvCache, attention: Attention<'_>, queries: &[f32]) -> Vec<u32> {
+    let mut outputs = vec![0.0; queries.len()];
+    Kernels::best().attend(cache, attention, queries, &mut AttentionScratch::default(), &mut outputs);
+    outputs.into_iter().map(f32::to_bits).collect()
+}
+
 #[test]
-fn attention_is_a_softmax_over_every_position() {
-    for (heads, width) in [(4, 8), (3, 64), (1, 24)] {
-        let queries = values(6, heads * width);
-        let entries: Vec<_> = (0..200).map(|position| values(7 + position, 2 * width)).collect();
-        for positions in [1, 2, 16, 17, 63, 64, 65, 200] {
-            let entries = &entries[..positions];
-            let mut expected = Vec::new();
-            for query in queries.chunks(width) {
-                let weight = |entry: &[f32]| (dot(query, entry) / (width as f64).sqrt()).exp();
-                let total: f64 = entries.iter().map(|entry| weight(entry)).sum();
-                let mean = |value: usize| {
-                    entries.iter().map(|entry| weight(entry) / total * f64::from(entry[value])).sum::<f64>()
-                };
-                expected.extend((width..2 * width).map(mean));
+fn attention_is_a_softmax_over_the_window_and_the_sink() {
+    for precision in [Precision::Full, Precision::Half] {
+        let plain = |width| KvShape::new(width, precision);
+        for (heads, shape, window, has_sinks) in [
+            (4, plain(8), None, false),
+            (3, plain(64), Some(1), true),
+            (1, plain(24), Some(70), false),
+            (6, KvShape { value_width: 16, ..plain(24) }, Some(16), true),
+            (9, KvShape { value_width: 32, value_is_in_key: true, ..plain(40) }, None, false),
+        ] {
+            let (queries, sinks) =
+                (values(6, heads * shape.key_width), values(5, heads * usize::from(has_sinks)));
+            let (entries, scale) = (entries(shape), 0.2);
+            let cache = cache_of(shape, &entries);
+            for end in [1usize, 2, 16, 17, 63, 64, 65, 134, 200] {
+                let seen = &entries[end.saturating_sub(window.unwrap_or(end))..end];
+                let mut expected = Vec::new();
+                for (head, query) in queries.chunks(shape.key_width).enumerate() {
+                    let weights = Vec::from_iter(seen.iter().map(|(key, _)| (dot(query, key) * 0.2).exp()));
+                    let sink = sinks.get(head).map_or(0.0, |&sink| f64::from(sink).exp());
+                    let total = sink + weights.iter().sum::<f64>();
+                    expected.extend((0..shape.value_width).map(|at| {
+                        let terms = seen.iter().zip(&weights).map(|((_, value), w)| w * f64::from(value[at]));
+                        terms.sum::<f64>() / total
+                    }));
+                }
+                let attention = Attention { position: end - 1, scale, window, sinks: &sinks };
+                check(
+                    &expected,
+                    |_| 1e-5,
+                    |kernels, outputs| {
+                        kernels.attend(&cache, attention, &queries, &mut AttentionScratch::default(), outputs)
+                    },
+                );
             }
-            let mut cache = KvCache::new(width);
-            entries.iter().for_each(|entry| cache.push(&entry[..width], &entry[width..]));
-            check(
-                &expected,
-                |_| 1e-5,
-                |kernels, outputs| {
-                    kernels.attend(&cache, &queries, &mut AttentionScratch::default(), outputs)
-                },
-            );
         }
     }
+}
+
+#[test]
+fn later_positions_and_other_heads_change_no_bit_of_attention() {
+    for shape in [Precision::Full, Precision::Half].map(|precision| KvShape::new(8, precision)) {
+        let (entries, queries) = (entries(shape), values(6, 5 * 8));
+        let attention = Attention { position: 69, scale: 0.3, window: Some(40), sinks: &[] };
+        let mut cache = cache_of(shape, &entries[..70]);
+        let singly = Vec::from_iter(queries.chunks(8).flat_map(|query| attend(&cache, attention, query)));
+        let hostile = [f32::NAN, f32::INFINITY, f32::MIN, -1e5].repeat(2);
+        (0..70).for_each(|_| cache.push(&hostile, &hostile));
+        assert_eq!(attend(&cache, attention, &queries), singly);
+    }
+}
+
+#[test]
+fn a_clone_that_is_cut_back_and_continued_leaves_the_original_alone() {
+    let shape = KvShape::new(8, Precision::Half);
+    let (entries, queries) = (entries(shape), values(6, 8));
+    let last = |cache: &KvCache| {
+        attend(
+            cache,
+            Attention { position: cache.positions() - 1, scale: 0.3, window: None, sinks: &[] },
+            &queries,
+        )
+    };
+    let original = cache_of(shape, &entries);
+    let mut clone = original.clone();
+    clone.truncate(100);
+    entries[..5].iter().for_each(|(key, value)| clone.push(key, value));
+    assert_eq!(last(&clone), last(&cache_of(shape, &[&entries[..100], &entries[..5]].concat())));
+    assert_eq!(last(&original), last(&cache_of(shape, &entries)));
 }

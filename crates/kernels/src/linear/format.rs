@@ -20,6 +20,12 @@ pub enum Format {
 }
 
 impl Format {
+    /// Every format. Their `Debug` names are ggml's.
+    pub const ALL: [Format; 9] = {
+        use Format::*;
+        [F32, F16, BF16, Q8_0, Q4_0, Q4_1, Q4_K, Q6_K, Q5_K]
+    };
+
     /// The bytes of a stored row of `inputs` weights, if the format allows such a row.
     pub fn row_bytes(self, inputs: usize) -> Option<usize> {
         let (weights, bytes) = self.unit();

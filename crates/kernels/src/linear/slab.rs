@@ -3,7 +3,7 @@
 use super::Format;
 use super::group::{GROUP, Group};
 use crate::Kernels;
-use crate::line::{LANES, prefetch};
+use crate::line::{LANES, prefetch, widen};
 use fearless_simd::{dispatch, f32x16, i16x32, i32x16, prelude::*, u16x32, u32x16};
 
 const PANELS: usize = 4;
@@ -257,14 +257,4 @@ impl Words {
     fn halves<S: Simd>(&self, simd: S) -> [f32x16<S>; 2] {
         [widen(self.load(simd) << 16), widen(self.load(simd))]
     }
-}
-
-/// The finite `f16` in each word's upper half, without passing through subnormals, on which some CPUs crawl.
-#[inline(always)]
-fn widen<S: Simd>(words: u32x16<S>) -> f32x16<S> {
-    const LEAST_NORMAL: f32 = 1.0 / (1 << 14) as f32;
-    let as_normal = f32x16::from_bits((words >> 3 & 0x0fff_e000) + ((127 - 15) << 23));
-    // A subnormal has no leading one. Taking that away makes it smaller, and any other number larger.
-    let magnitude = as_normal.min(as_normal + as_normal - LEAST_NORMAL);
-    f32x16::from_bits(magnitude.to_bits() | words & 0x8000_0000)
 }

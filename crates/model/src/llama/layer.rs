@@ -3,7 +3,7 @@
 use super::{Config, Rope, Source};
 use crate::Lane;
 use rayon::prelude::*;
-use relay_kernels::{AttentionScratch, Kernels, KvCache, Linear};
+use relay_kernels::{Attention, AttentionScratch, Kernels, KvCache, KvShape, Linear, Precision};
 use std::cell::Cell;
 
 /// The most rows that pass together: enough to share each read of the weights, few enough that the
@@ -66,7 +66,7 @@ impl Layer {
     }
 
     pub fn new_caches(&self) -> impl Iterator<Item = KvCache> {
-        (0..self.config.kv_heads).map(|_| KvCache::new(self.config.head_width))
+        (0..self.config.kv_heads).map(|_| KvCache::new(KvShape::new(self.config.head_width, Precision::Full)))
     }
 
     pub fn forward(&self, lanes: &mut [Lane<'_>]) {
@@ -184,7 +184,9 @@ impl Layer {
         let width = self.config.head_width;
         let key = self.config.query_width() + head * width;
         cache.push(&row[key..][..width], &row[key + self.config.kv_width()..][..width]);
-        self.kernels.attend(cache, &row[head * output.len()..][..output.len()], scratch, output);
+        let scale = 1.0 / (width as f32).sqrt();
+        let attention = Attention { position: cache.positions() - 1, scale, window: None, sinks: &[] };
+        self.kernels.attend(cache, attention, &row[head * output.len()..][..output.len()], scratch, output);
     }
 
     fn feed_forward(&self, scratch: &mut Scratch) {
