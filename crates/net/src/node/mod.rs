@@ -306,8 +306,9 @@ impl<M: Machine> Node<M> {
                 self.about().answer(opened);
             }
             SwarmEvent::Behaviour(BehaviourEvent::Weights(opened)) => {
-                self.wire.disown(opened.connection);
-                self.giver.on_opened(opened);
+                if let Some(source_ip) = self.wire.disown(opened.connection) {
+                    self.giver.on_opened(source_ip, opened);
+                }
             }
             SwarmEvent::Behaviour(BehaviourEvent::Kademlia(event)) => {
                 dht::regulars(&event).iter().filter_map(node_id).for_each(|node| self.wire.keep(node));

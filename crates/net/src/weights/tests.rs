@@ -5,11 +5,21 @@ use futures::StreamExt;
 use libp2p::swarm::SwarmEvent;
 use relay_model::{ModelError, ModelSpec, Part, export};
 use relay_protocol::Holding;
+use tokio::net::{TcpListener, TcpSocket};
 
 use super::*;
-use crate::address::{multiaddr, socket_of};
+use crate::address::{dialable, multiaddr, socket_of};
 use crate::wire::{Opened, Opener};
 use crate::{Identity, NodeOptions, Peer, PeerOptions, transport};
+
+fn whole_model(dir: &Path) -> Arc<Model> {
+    export(&Model::open(&ModelSpec::Seeded(2)).unwrap(), dir).unwrap();
+    Arc::new(Model::open(&ModelSpec::Path(dir.into())).unwrap())
+}
+
+async fn giver(model: Arc<Model>) -> Peer {
+    Peer::start(PeerOptions::new(NodeOptions::new(model, Vec::new()), Holding::Any(0))).await.unwrap()
+}
 
 /// A node that gives every answer with its last bit flipped, and counts them.
 async fn liar(model: Arc<Model>, lies: Arc<AtomicU32>) -> JoinAddress {
@@ -40,12 +50,10 @@ async fn liar(model: Arc<Model>, lies: Arc<AtomicU32>) -> JoinAddress {
 #[tokio::test]
 async fn nothing_that_a_liar_gives_is_kept() {
     let (files, disk) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
-    export(&Model::open(&ModelSpec::Seeded(2)).unwrap(), files.path()).unwrap();
-    let whole = Arc::new(Model::open(&ModelSpec::Path(files.path().into())).unwrap());
+    let whole = whole_model(files.path());
     let (hash, lies) = (whole.info().manifest.unwrap(), Arc::new(AtomicU32::new(0)));
     let liar = liar(whole.clone(), lies.clone()).await;
-    let honest =
-        Peer::start(PeerOptions::new(NodeOptions::new(whole, Vec::new()), Holding::Any(0))).await.unwrap();
+    let honest = giver(whole).await;
     let both = [liar, honest.address().clone()];
 
     let refused = fetch_model(&both[..1], None, "it", hash, disk.path()).await;
@@ -57,4 +65,40 @@ async fn nothing_that_a_liar_gives_is_kept() {
     assert!(matches!(refused, Err(NetError::NoWeights(Part::Ends))));
     assert!(lies.load(Ordering::Relaxed) > before && !model.checkpoint().unwrap().has_begun(Part::Ends));
     fetch_ends(&NodeOptions::new(model, both.into())).await.unwrap();
+}
+
+/// A way to `to`, at which every caller seems to come from 127.0.0.2.
+async fn from_another_address(to: &JoinAddress) -> JoinAddress {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let way = JoinAddress::new(to.0.id, listener.local_addr().unwrap());
+    let target = socket_of(&dialable(&to.0.address).unwrap()).unwrap();
+    tokio::spawn(async move {
+        while let Ok((mut caller, _)) = listener.accept().await {
+            let socket = TcpSocket::new_v4().unwrap();
+            socket.bind(([127, 0, 0, 2], 0).into()).unwrap();
+            let mut onward = socket.connect(target).await.unwrap();
+            tokio::spawn(async move { tokio::io::copy_bidirectional(&mut caller, &mut onward).await });
+        }
+    });
+    way
+}
+
+#[tokio::test]
+async fn an_address_that_holds_every_place_makes_way_for_another() {
+    let files = tempfile::tempdir().unwrap();
+    let giver = giver(whole_model(files.path())).await;
+    let squatter = from_another_address(giver.address()).await;
+    let place = async |address: &JoinAddress| {
+        let mut call = Call::make(&address.0, WEIGHTS_PROTOCOL, None, None).await.ok()?;
+        ask(call.stream(), &Ask::Manifest, MOST_MANIFEST_BYTES).await.ok().map(|_| call)
+    };
+    let places = async |address| {
+        let calls = futures::future::join_all((0..=give::MOST_ASKERS).map(|_| place(address))).await;
+        calls.into_iter().flatten().collect::<Vec<_>>()
+    };
+
+    let squatted = places(&squatter).await;
+    let honest = places(giver.address()).await;
+    let taken_back = places(&squatter).await;
+    assert_eq!([squatted.len(), honest.len(), taken_back.len()], [64, 32, 0]);
 }

@@ -163,14 +163,15 @@ impl Wire {
         }
     }
 
-    /// Forgets a connection that was made for another protocol.
-    pub fn disown(&mut self, connection: ConnectionId) {
-        if let Entry::Occupied(channel) = self.channels.entry(connection)
-            && !channel.get().has_stream()
-        {
+    /// Forgets a connection that was made for another protocol, and says where it came from.
+    pub fn disown(&mut self, connection: ConnectionId) -> Option<SourceIp> {
+        let Entry::Occupied(channel) = self.channels.entry(connection) else { return None };
+        let source_ip = channel.get().source_ip;
+        if !channel.get().has_stream() {
             let node = channel.remove().node;
             self.forget(node, connection);
         }
+        Some(source_ip)
     }
 
     pub fn on_dial_failed(&mut self, node: NodeId) {
