@@ -4,6 +4,7 @@
 pub mod check;
 mod edge;
 pub mod fuzz;
+pub mod gate;
 pub mod history;
 pub mod hosts;
 pub mod link;

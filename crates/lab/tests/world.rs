@@ -220,3 +220,13 @@ fn churn_replaces_each_exit_with_a_peer_of_its_class() {
         assert!(pairs.iter().all(|&(exit, arrival)| (0..=30_000).contains(&(arrival - exit))));
     }
 }
+
+#[test]
+fn a_peer_has_a_line_from_its_start_however_long_it_takes_to_choose_its_blocks() {
+    let scenario = Scenario::parse(LANTERNFISH, &[]).unwrap();
+    let model = Model::open(&ModelSpec::Hashed(96)).unwrap();
+    let mut director = Director::new(&scenario, model.info(), &RunOptions::default());
+    director.advance(60 * SECOND);
+    let lines = director.into_history(Mode::Simulated).peers;
+    assert_eq!(lines.iter().filter(|line| line.state == PeerState::Loading).count(), 700);
+}

@@ -69,3 +69,27 @@ fn a_fuzzed_seed_can_be_kept_and_checked() {
     assert_eq!((fuzz.code, &fuzz.last_line["seeds"]), (0, &1.into()), "{}", fuzz.stderr);
     assert_eq!(lab(dir.path(), &["check", "seed"]).last_line["violations_by_promise"]["exact"], 0);
 }
+
+#[test]
+fn the_gate_merges_slices_and_fails_on_a_worse_score_or_a_lost_slice() {
+    let dir = tempfile::tempdir().unwrap();
+    let dir = dir.path();
+    fs::create_dir(dir.join("scenarios")).unwrap();
+    let brief = fs::read_to_string(SMOKE).unwrap().replace("measure_s = 36", "measure_s = 2");
+    fs::write(dir.join("scenarios/brief.toml"), &brief).unwrap();
+    let gate = |args: &str| {
+        let args = format!("gate brief:ideal --recorded scores {args}");
+        lab(dir, &args.split_whitespace().collect::<Vec<_>>())
+    };
+    let slices = [gate("--part 0/2 --out a"), gate("--part 1/2 --out b")];
+    assert_eq!(slices.map(|slice| slice.last_line["jobs"].as_u64()), [Some(3), Some(2)]);
+    assert_eq!(gate("--merge a b --record").code, 0);
+    assert_eq!(gate("--merge a").code, 1);
+
+    let same = gate("");
+    assert_eq!((same.code, &same.last_line["unrecorded"]), (0, &0.into()), "{}", same.stderr);
+    fs::write(dir.join("scenarios/brief.toml"), brief.replace("step_ms = 1.0", "step_ms = 4.0")).unwrap();
+    let slower = gate("");
+    assert_eq!(slower.code, 1);
+    assert!(slower.last_line["worse"].as_array().unwrap().contains(&"brief:ideal pace_p50".into()));
+}

@@ -7,6 +7,7 @@ mod exact;
 mod existing_first;
 mod explicit;
 mod in_order;
+mod routes;
 mod survives;
 mod violation;
 
@@ -60,6 +61,13 @@ pub fn check(scenario: &Scenario, history: &History) -> Result<Vec<Violation>, C
     violations.extend(covered::check(&facts));
     violations.sort_by_key(|violation| (violation.ms, violation.promise));
     Ok(violations)
+}
+
+/// For each session whose `route` lines do not name the peers that its tokens came through, the first sign of that.
+/// The page demands true routes, but not as one of its six promises, so these are counted apart.
+pub fn false_routes(scenario: &Scenario, history: &History) -> Vec<Violation> {
+    let facts = Facts::new(scenario, history);
+    history.sessions.par_iter().filter_map(|session| routes::check(&facts, session)).collect()
 }
 
 /// What sessions are judged against.

@@ -20,6 +20,11 @@ impl Periods {
         self.within(ms..ms + 1).next().is_some()
     }
 
+    /// The first instant from `ms` on that lies inside.
+    pub fn next_inside(&self, ms: Ms) -> Option<Ms> {
+        self.within(ms..ALWAYS.end).next().map(|part| part.start)
+    }
+
     /// The parts that lie in `window`.
     pub fn within(&self, window: Range<Ms>) -> impl Iterator<Item = Range<Ms>> {
         self.0[self.0.partition_point(|period| period.end <= window.start)..]

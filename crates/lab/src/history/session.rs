@@ -138,7 +138,7 @@ pub struct Route {
 }
 
 /// One peer's part in a chain. Written as `[peer, start, end]`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(from = "(String, u16, u16)", into = "(String, u16, u16)")]
 pub struct Hop {
     /// Its name.

@@ -63,12 +63,14 @@ impl<'a> Timeline<'a> {
 
     /// When a client in `region` could not talk with `peer`. A one-way cut counts: talk takes both ways.
     pub fn cut_off(&self, peer: &str, region: &str) -> Periods {
-        let home = self.lines(peer).first().map(|line| line.region.as_str());
-        self.cuts(|cut| {
-            let is_in = |names: &[String]| names.iter().any(|name| name == peer);
-            let inside = is_in(&cut.peers) || (home.is_some_and(|it| cut.holds(it)) && !is_in(&cut.spared));
-            inside != cut.holds(region)
-        })
+        self.cuts(|cut| self.is_inside(cut, peer) != cut.holds(region))
+    }
+
+    /// Whether `peer` is among those that `cut` leaves to each other.
+    pub fn is_inside(&self, cut: &Cut, peer: &str) -> bool {
+        let is_in = |names: &[String]| names.iter().any(|name| name == peer);
+        let is_at_home = self.lines(peer).first().is_some_and(|line| cut.holds(&line.region));
+        is_in(&cut.peers) || (is_at_home && !is_in(&cut.spared))
     }
 
     /// When clients in two regions reached different peers.

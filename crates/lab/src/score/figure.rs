@@ -1,6 +1,7 @@
 //! Numbers that may be infinite, and percentiles of them.
 
-use serde::{Serialize, Serializer};
+use serde::de::Error;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 /// A score. It is written to three decimals, and infinity as `"inf"`.
 #[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
@@ -13,6 +14,14 @@ impl Serialize for Figure {
         } else {
             serializer.serialize_str("inf")
         }
+    }
+}
+
+impl<'de> Deserialize<'de> for Figure {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Figure, D::Error> {
+        let value = serde_json::Value::deserialize(deserializer)?;
+        let number = value.as_f64().or((value == "inf").then_some(f64::INFINITY));
+        number.map(Figure).ok_or_else(|| D::Error::custom(format!("{value} is neither a number nor \"inf\"")))
     }
 }
 

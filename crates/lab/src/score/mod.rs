@@ -11,11 +11,11 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 
-use crate::check::{Promise, Violation};
+use crate::check::{Promise, Violation, false_routes};
 use crate::history::{End, History, Role, Session, Timeline};
 use crate::scenario::Scenario;
 pub use figure::Figure;
-use figure::Ranked;
+pub(crate) use figure::Ranked;
 pub use idle_chain::idle_chain_ms;
 pub use session::Parts;
 pub(crate) use session::{Scored, slowest};
@@ -30,6 +30,8 @@ const LATE_P99_MAX_MS: f64 = 5.0;
 pub struct Scores {
     /// How often a promise was broken.
     pub violations: usize,
+    /// How many sessions had a route that did not name the peers which their tokens came through.
+    pub false_routes: usize,
     /// How many were asked in the scored window.
     pub sessions: usize,
     /// The share of those that was refused.
@@ -145,6 +147,7 @@ impl Scores {
 
         Scores {
             violations: violations.len(),
+            false_routes: false_routes(scenario, history).len(),
             sessions,
             refused_share: refused as f64 / sessions.max(1) as f64,
             tokens_per_s: Figure(in_window as f64 / scenario.measure_s),

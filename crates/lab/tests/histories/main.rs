@@ -2,5 +2,6 @@
 
 mod promises;
 mod report;
+mod routes;
 mod scores;
 mod story;

@@ -1,12 +1,12 @@
 //! The lab can fail. Each bug is planted between the machines and their driver, into a story that passes
 //! without it.
 
-use relay_lab::check::Promise;
+use relay_lab::check::{Promise, false_routes};
 use relay_lab::scenario::Fault;
 use relay_lab::sim::Tap;
 use relay_protocol::{Floats, Job, SessionEvent, Work};
 
-use crate::story::Story;
+use crate::story::{Story, TWO_OF_EACH};
 
 /// The last hop freezes for long enough to owe a notice, then crashes and is replayed on its return.
 fn broken_promises(bug: impl Tap + 'static) -> Vec<Promise> {
@@ -92,6 +92,30 @@ fn caches_that_are_never_freed_are_caught() {
     }
     // One at a time, these sessions need 232 positions each.
     Story::with(&[[0, 8]], &["load.open_sessions=1"]).tapped(Hoarder).simulation.finish();
+}
+
+#[test]
+fn a_repair_that_is_never_shown_as_a_route_is_caught() {
+    /// Shows only so many routes.
+    struct Secretive(usize);
+    impl Tap for Secretive {
+        fn event(&mut self, event: SessionEvent) -> Vec<SessionEvent> {
+            match (&event, self.0) {
+                (SessionEvent::Route(_), 0) => return vec![],
+                (SessionEvent::Route(_), _) => self.0 -= 1,
+                _ => {}
+            }
+            vec![event]
+        }
+    }
+    let caught = |shown| {
+        let mut story = Story::new(TWO_OF_EACH);
+        story.run_until_delivered(20);
+        let mut story = story.tapped(Secretive(shown));
+        story.strike_server_of(7, Fault::Crash);
+        false_routes(&story.scenario.clone(), &story.judge().0).len()
+    };
+    assert_eq!((caught(usize::MAX), caught(0)), (0, 1));
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use relay_lab::check::{Promise, Violation, check};
+use relay_lab::check::{Promise, Violation, check, false_routes};
 use relay_lab::history::History;
 use relay_lab::report;
 use relay_lab::scenario::Scenario;
@@ -45,6 +45,10 @@ pub fn judge(
     let violations = check(scenario, history)?;
     let scores = Scores::of(scenario, history, &violations);
     list(&violations, shown, output);
+    if scores.false_routes > 0 {
+        output.note(format_args!("{} sessions had a route that was not true:", scores.false_routes));
+        false_routes(scenario, history).iter().take(shown).for_each(|route| output.note(route));
+    }
     if !scores.scores_count {
         let late = history.run.late_p99_ms;
         output.note(format_args!(

@@ -62,6 +62,6 @@ pub fn read_hosts(path: &Path, scenario: &Scenario) -> Result<Hosts, BadInput> {
     Hosts::parse(&text, scenario).map_err(|error| bad_file(path, error))
 }
 
-fn bad_file(path: &Path, error: impl Into<anyhow::Error>) -> BadInput {
+pub fn bad_file(path: &Path, error: impl Into<anyhow::Error>) -> BadInput {
     BadInput(format!("{}: {:#}", path.display(), error.into()))
 }

@@ -24,9 +24,9 @@ const PROGRESS_EVERY: Duration = Duration::from_secs(5);
 pub struct Args {
     /// A TOML file, as docs/SCENARIOS.md describes
     scenario: PathBuf,
-    /// Where to write scenario.toml, history.jsonl and report.html
+    /// Where to write scenario.toml, history.jsonl and report.html. A simulation can do without
     #[arg(long, value_name = "DIR", env = "RELAY_OUT")]
-    out: PathBuf,
+    out: Option<PathBuf>,
     /// Run in virtual time, not as processes
     #[arg(long, env = "RELAY_SIMULATE", value_parser = clap::builder::BoolishValueParser::new())]
     simulate: bool,
@@ -78,7 +78,8 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<bool> {
             "network.real_transport: loopback has none of its costs; add --simulate, or use --hosts";
         return Err(BadInput(problem.into()).into());
     }
-    let folder = Folder::begin(&args.out, &scenario)?;
+    let folder = args.out.as_ref().map(|out| Folder::begin(out, &scenario)).transpose()?;
+    let out = || args.out.as_deref().ok_or(BadInput("a run as processes needs --out DIR".into()));
 
     let mut shown = Instant::now();
     let mut progress = |line: &dyn Display| {
@@ -88,8 +89,8 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<bool> {
         }
     };
     if let Some(part) = part {
-        processes::run_part(&scenario, &options, &part, &args.out, |status| progress(status))?;
-        output.note(format_args!("give {} and the other hosts' to `relay lab merge`", args.out.display()));
+        processes::run_part(&scenario, &options, &part, out()?, |status| progress(status))?;
+        output.note(format_args!("give {} and the other hosts' to `relay lab merge`", out()?.display()));
         return Ok(true);
     }
     let history = if args.simulate {
@@ -99,10 +100,10 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<bool> {
             progress,
         )?
     } else {
-        processes::run(&scenario, &options, &args.out, |status| progress(status))?
+        processes::run(&scenario, &options, out()?, |status| progress(status))?
     };
-    folder.write_history(&history)?;
-    judge(&scenario, &history, Some(&folder), SHOWN_OF_EACH_PROMISE, output)
+    folder.iter().try_for_each(|folder| folder.write_history(&history).map(drop))?;
+    judge(&scenario, &history, folder.as_ref(), SHOWN_OF_EACH_PROMISE, output)
 }
 
 fn simulate(

@@ -1,0 +1,216 @@
+//! A `route` line names the peers whose results are used.
+//!
+//! A history does not say who computed a token, but it does bound how soon the named peers could have: each token
+//! is one pass through all blocks, which begins after the pass before, and which waits for any peer that is down,
+//! frozen, slow or cut off. A token that comes sooner than that came through other peers.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use super::violation::Seconds;
+use super::{Facts, Promise, Violation};
+use crate::history::{Cut, FaultKind, Hop, Mode, Ms, Periods, Run, Session};
+use crate::scenario::Scenario;
+
+/// How many tokens a chain may have computed that its user has yet to get. This is twice what a ring may run ahead.
+const MOST_AHEAD: usize = 64;
+
+/// How far out the times of a history may be: by rounding in a simulation, and otherwise by a process that waits
+/// for a core, or a clock that is skewed.
+fn clock_error_ms(run: &Run) -> f64 {
+    match run.mode {
+        Mode::Simulated => 2.0,
+        Mode::Processes => 100.0 + run.late_p99_ms,
+    }
+}
+
+/// The first route that leaves out a block, or else the first token that the named peers could not have given.
+pub(super) fn check(facts: &Facts, session: &Session) -> Option<Violation> {
+    let (ms, problem) = gap(facts.scenario, session).or_else(|| outrun(facts, session))?;
+    Some(facts.broken(Promise::Explicit, session, ms, problem))
+}
+
+fn gap(scenario: &Scenario, session: &Session) -> Option<(Ms, String)> {
+    let is_whole = |chain: &[Hop]| {
+        let end =
+            chain.iter().try_fold(0, |next, hop| (hop.start == next && next < hop.end).then_some(hop.end));
+        end == Some(scenario.model.blocks)
+    };
+    let route = session.routes.iter().find(|route| !is_whole(&route.chain))?;
+    Some((route.ms, "its route does not pass each block once".into()))
+}
+
+fn outrun(facts: &Facts, session: &Session) -> Option<(Ms, String)> {
+    let client = Site::new(facts, &session.region, |cut| cut.holds(&session.region));
+    let mut stages = BTreeMap::new();
+    for hop in session.routes.iter().flat_map(|route| &route.chain) {
+        stages.entry(hop).or_insert_with(|| Stage::new(facts, hop));
+    }
+    let chains: Vec<Vec<&Stage>> =
+        session.routes.iter().map(|route| route.chain.iter().map(|hop| &stages[hop]).collect()).collect();
+    let clock_error = clock_error_ms(&facts.history.run);
+    let lag = clock_error + delivery_lag_ms(facts.scenario, chains.iter().map(Vec::len).max().unwrap_or(0));
+    let race = Race { facts, client };
+
+    // When the pass before could have ended, and when the token before was delivered.
+    let (mut passed, mut delivered) = (session.asked_ms as f64, session.asked_ms as f64);
+    // The last wait that was long enough for the chain to run ahead of the user: its start, and the token after it.
+    let mut backlog: Option<(f64, usize)> = None;
+    let mut named = Vec::new();
+    for (index, token) in session.tokens.iter().enumerate() {
+        let since =
+            backlog.filter(|&(_, first)| index <= first + MOST_AHEAD).map_or(delivered, |(since, _)| since);
+        let start = passed.max(since - lag);
+        // A token that is under way when the route changes may have passed peers of either.
+        let first = session.routes.partition_point(|route| (route.ms as f64) < start).saturating_sub(1);
+        let routes = first..session.routes.partition_point(|route| route.ms <= token.ms);
+        named.clear();
+        named.extend(chains[routes].iter().flatten());
+        named.sort_by_key(|stage: &&Stage| (stage.hop.start, stage.hop));
+        named.dedup_by_key(|stage| stage.hop);
+        let (end, arrival) = race.fastest_pass(&named, start);
+        if arrival > token.ms as f64 + clock_error {
+            let when = if arrival < facts.history.run.end_ms as f64 {
+                format!("before {}", Seconds(arrival as Ms))
+            } else {
+                "at all".into()
+            };
+            return Some((
+                token.ms,
+                format!("the peers that its route names could not have given token {index} {when}"),
+            ));
+        }
+        if token.ms as f64 - delivered > lag {
+            backlog = Some((since, index));
+        }
+        (passed, delivered) = (end, token.ms as f64);
+    }
+    None
+}
+
+/// How long a computed token may take to reach its user while nothing fails: a round trip, and the time that the
+/// thinnest link needs for every hop's activations of all the tokens ahead of it.
+fn delivery_lag_ms(scenario: &Scenario, hops: usize) -> f64 {
+    let network = &scenario.network;
+    let round_trip = network.rtt_ms.iter().flatten().copied().fold(0.0, f64::max) * (1.0 + network.jitter);
+    let links = scenario
+        .peers
+        .iter()
+        .map(|class| class.up_mbit)
+        .chain(scenario.clients.iter().map(|class| class.down_mbit));
+    let activation_ms = f64::from(scenario.model.position_bytes) * 8e-3 / links.fold(f64::INFINITY, f64::min);
+    round_trip + (MOST_AHEAD * hops) as f64 * activation_ms
+}
+
+/// Where a node is.
+struct Site {
+    /// An index into the scenario's regions, if the history names one of them.
+    region: Option<usize>,
+    /// For each cut of the history, whether the node is inside.
+    inside: Vec<bool>,
+}
+
+impl Site {
+    fn new(facts: &Facts, region: &str, is_inside: impl Fn(&Cut) -> bool) -> Site {
+        let region = facts.scenario.network.regions.iter().position(|name| name == region);
+        Site { region, inside: facts.history.cuts.iter().map(is_inside).collect() }
+    }
+}
+
+/// One hop, with all that limits how soon it can compute a position.
+struct Stage<'a> {
+    hop: &'a Hop,
+    site: Site,
+    /// When its peer served all its blocks.
+    served: Periods,
+    /// For one position, at the peer's best.
+    compute_ms: f64,
+    /// When the peer was slow, and by what factor.
+    slow_spells: Vec<(Range<f64>, f64)>,
+}
+
+impl<'a> Stage<'a> {
+    fn new(facts: &Facts, hop: &'a Hop) -> Stage<'a> {
+        let states = facts.timeline.states(&hop.peer);
+        let served =
+            states.filter(|(line, _)| line.served().start <= hop.start && hop.end <= line.served().end);
+        let first_line = facts.timeline.lines(&hop.peer).first();
+        let (class, region) =
+            (first_line.map(|line| &line.class), first_line.map_or("", |line| &line.region));
+        let class = facts.scenario.peers.iter().find(|peers| Some(&peers.class) == class);
+        let block_ms = class.map_or(0.0, |class| class.step_ms + class.position_ms);
+        let faults = facts.history.faults.iter().filter(|fault| fault.peer == hop.peer);
+        let slow_spells: Vec<_> = faults
+            .filter_map(|fault| match fault.kind {
+                FaultKind::Slow { factor } => Some((fault.ms as f64..fault.until_ms as f64, factor)),
+                FaultKind::Lie => None,
+            })
+            .collect();
+        // A factor below 1 makes a peer faster.
+        let best = slow_spells.iter().map(|&(_, factor)| factor).fold(1.0, f64::min);
+        Stage {
+            hop,
+            site: Site::new(facts, region, |cut| facts.timeline.is_inside(cut, &hop.peer)),
+            served: served.map(|(_, period)| period).collect(),
+            compute_ms: f64::from(hop.end - hop.start) * block_ms * best,
+            slow_spells,
+        }
+    }
+
+    /// The soonest that it could have computed a position whose input it had at `ready`.
+    fn done(&self, ready: f64) -> f64 {
+        let start = self.served.next_inside(ready as Ms).map_or(f64::INFINITY, |ms| ready.max(ms as f64));
+        // A slow peer may do better to begin once its spell is over.
+        let spells = self.slow_spells.iter().filter(|(spell, _)| spell.contains(&start));
+        let slowed =
+            spells.map(|(spell, factor)| (start + self.compute_ms * factor).min(spell.end + self.compute_ms));
+        slowed.fold(start + self.compute_ms, f64::max)
+    }
+}
+
+/// Sends a token through the named peers as fast as the world allows.
+struct Race<'a> {
+    facts: &'a Facts<'a>,
+    client: Site,
+}
+
+impl Race<'_> {
+    /// For a pass that may begin at `start` and use any of `stages`, which are in order: the soonest that it could end, and the soonest
+    /// that its result could reach the client.
+    fn fastest_pass(&self, stages: &[&Stage], start: f64) -> (f64, f64) {
+        let mut done: Vec<(&Stage, f64)> = Vec::with_capacity(stages.len());
+        let sent_to = |to: &Site, peer: Option<&str>, boundary: u16, done: &[(&Stage, f64)]| {
+            let feeders = done.iter().filter(|(feeder, _)| feeder.hop.end == boundary);
+            let arrival = |&(feeder, ms): &(&Stage, f64)| {
+                if Some(feeder.hop.peer.as_str()) == peer { ms } else { self.arrival(&feeder.site, to, ms) }
+            };
+            feeders.map(arrival).fold(f64::INFINITY, f64::min)
+        };
+        for stage in stages {
+            let ready = if stage.hop.start == 0 {
+                start
+            } else {
+                sent_to(&stage.site, Some(&stage.hop.peer), stage.hop.start, &done)
+            };
+            done.push((stage, if ready.is_finite() { stage.done(ready) } else { ready }));
+        }
+        let blocks = self.facts.scenario.model.blocks;
+        let ends = done.iter().filter(|(stage, _)| stage.hop.end == blocks).map(|&(_, ms)| ms);
+        (ends.fold(f64::INFINITY, f64::min), sent_to(&self.client, None, blocks, &done))
+    }
+
+    /// A message waits out any cut that stops it, and then flies straight or by way of the client.
+    fn arrival(&self, from: &Site, to: &Site, sent: f64) -> f64 {
+        let cuts = self.facts.history.cuts.iter().zip(from.inside.iter().zip(&to.inside));
+        let stopping = cuts.filter(|&(cut, (&from, &to))| {
+            from != to && (from || !cut.one_way) && (cut.ms as f64..cut.until_ms as f64).contains(&sent)
+        });
+        let flight = |from: &Site, to: &Site| {
+            from.region
+                .zip(to.region)
+                .map_or(0.0, |(from, to)| self.facts.scenario.network.rtt_ms[from][to] / 2.0)
+        };
+        let by_client = flight(from, &self.client) + flight(&self.client, to);
+        stopping.map(|(cut, _)| cut.until_ms as f64).fold(sent, f64::max) + flight(from, to).min(by_client)
+    }
+}
