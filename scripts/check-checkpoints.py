@@ -7,7 +7,7 @@
 
 It makes a small random Llama, has llama.cpp quantise it, and compares prompts' ids and logits. The same
 weights as a Hugging Face folder must give the logits of the GGUF. `--write` records anew what
-`cargo test` is held to: a row of each format, and the logits of the file that those tests leave in target/tmp.
+`cargo test` is held to: the logits of the file that those tests leave in target/tmp.
 """
 
 import ctypes
@@ -24,9 +24,7 @@ import numpy as np
 import checking
 from checking import ROOT
 
-ROWS = ROOT / "crates/kernels/tests/fixtures/formats.jsonl"
 LOGITS = ROOT / "crates/model/tests/fixtures/llama-cpp.json"
-Type = gguf.GGMLQuantizationType
 WIDTH, INNER, HEADS, KV_HEADS, BLOCKS, THETA = 256, 512, 4, 2, 3, 500_000.0
 HEAD = WIDTH // HEADS
 STRETCH = {"rope_type": "llama3", "factor": 8.0, "low_freq_factor": 1.0, "high_freq_factor": 4.0,
@@ -162,19 +160,6 @@ def quantise(source, target, kind):
     assert llama_cpp.llama_model_quantize(bytes(source), bytes(target), ctypes.byref(params)) == 0
 
 
-def write_rows(files):
-    tensors = {tensor.tensor_type: tensor for path in files for tensor in gguf.GGUFReader(path).tensors
-               if len(tensor.shape) == 2}
-    with ROWS.open("w") as out:
-        for kind, tensor in sorted(tensors.items()):
-            stored = np.array(tensor.data[:2]).view(np.uint8).reshape(-1)
-            stored = stored[: max(2, 64 // gguf.GGML_QUANT_SIZES[kind][0]) * gguf.GGML_QUANT_SIZES[kind][1]].copy()
-            if kind == Type.F16:
-                stored.view(np.float16)[:6] = [0, -6e-8, 6.1e-5, 6e-5, -3e-5, 2]  # Subnormals, and their edge.
-            weights = [float(str(weight)) for weight in gguf.dequantize(stored, kind)]
-            print(json.dumps([kind.name, stored.tolist(), weights], separators=(",", ":")), file=out)
-
-
 def write_logits(folder):
     """As F32, where llama.cpp rounds no activation."""
     quantise(ROOT / "target/tmp/tiny.gguf", folder / "tiny.gguf", "ALL_F32")
@@ -204,7 +189,6 @@ def main():
         print(f"as a Hugging Face folder: logits within {distance:.1e} of the GGUF's")
         assert distance < 1e-4
         if args.write:
-            write_rows(folder / f"{kind}.gguf" for kind in KINDS)
             write_logits(folder)
 
 

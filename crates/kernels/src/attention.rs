@@ -1,9 +1,9 @@
 //! Attention of one position's query heads over the KV cache that they share.
 
-use crate::Kernels;
 use crate::exp::exp2;
-use crate::kv_cache::{KvCache, PAGE_POSITIONS, PAGE_VECTORS, Page, Precision, bounded};
+use crate::kv_cache::{KvCache, PAGE_POSITIONS, PAGE_VECTORS, Page, bounded, strip_lines};
 use crate::line::{LANES, Line, is_wide, prefetch};
+use crate::{Kernels, Precision};
 use fearless_simd::{dispatch, f32x16, prelude::*};
 use std::f32::consts::LOG2_E;
 use std::{ops::Range, sync::Arc};
@@ -150,7 +150,7 @@ struct Strips<'a, const HALF: bool> {
 }
 
 impl<'a, const HALF: bool> Strips<'a, HALF> {
-    const LINES: usize = if HALF { Precision::Half } else { Precision::Full }.strip_lines();
+    const LINES: usize = strip_lines(if HALF { Precision::Half } else { Precision::Full });
 
     #[inline(always)]
     fn new(page: &'a Page, upcoming: &Page, first_dimension: usize) -> Self {
@@ -173,7 +173,7 @@ impl<'a, const HALF: bool> Strips<'a, HALF> {
     fn scores<S: Simd, const HEADS: usize>(&self, simd: S, queries: &[[f32; HEADS]]) -> [Strip<S>; HEADS] {
         let mut scores = [[f32x16::splat(simd, 0.0); PAGE_VECTORS]; HEADS];
         // As many vectors go together as the registers hold.
-        let together = if is_wide::<S>() || HEADS == 1 { PAGE_VECTORS } else { 1 };
+        let together = if is_wide(simd) || HEADS == 1 { PAGE_VECTORS } else { 1 };
         for first in (0..PAGE_VECTORS).step_by(together) {
             let mut sums = [[f32x16::splat(simd, 0.0); PAGE_VECTORS]; HEADS];
             for (dimension, (queries, strip)) in

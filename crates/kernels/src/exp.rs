@@ -2,6 +2,7 @@
 
 use crate::Kernels;
 use crate::line::LANES;
+use crate::threads::by_rows;
 use fearless_simd::{dispatch, f32x16, prelude::*};
 use std::f32::consts::LOG2_E;
 
@@ -27,16 +28,18 @@ impl Kernels {
     /// `outputs[row] = silu(gate) * up`, where `inputs` is `[rows][gate, up][width]`.
     pub fn swiglu(self, width: usize, inputs: &[f32], outputs: &mut [f32]) {
         assert!(width.is_multiple_of(LANES) && inputs.len() == 2 * outputs.len());
-        dispatch!(self.0, simd => {
-            for (input, output) in inputs.chunks_exact(2 * width).zip(outputs.chunks_exact_mut(width)) {
-                let (gate, up) = input.split_at(width);
-                let pairs = gate.as_chunks().0.iter().zip(up.as_chunks().0);
-                for ((gate, up), output) in pairs.zip(output.as_chunks_mut().0) {
-                    let gate = f32x16::load_array_ref(simd, gate);
-                    let exponent = (gate * -LOG2_E).min(GREATEST_EXPONENT);
-                    (gate / (exp2(exponent) + 1.0) * f32x16::load_array_ref(simd, up)).store_array(output);
+        by_rows((inputs, 2 * width), (outputs, width), |inputs, outputs| {
+            dispatch!(self.0, simd => {
+                for (input, output) in inputs.chunks_exact(2 * width).zip(outputs.chunks_exact_mut(width)) {
+                    let (gate, up) = input.split_at(width);
+                    let pairs = gate.as_chunks().0.iter().zip(up.as_chunks().0);
+                    for ((gate, up), output) in pairs.zip(output.as_chunks_mut().0) {
+                        let gate = f32x16::load_array_ref(simd, gate);
+                        let exponent = (gate * -LOG2_E).min(GREATEST_EXPONENT);
+                        (gate / (exp2(exponent) + 1.0) * f32x16::load_array_ref(simd, up)).store_array(output);
+                    }
                 }
-            }
+            })
         })
     }
 }

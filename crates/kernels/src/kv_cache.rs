@@ -1,5 +1,6 @@
 //! The KV cache of one session in one key-value head of one block.
 
+use crate::Precision;
 use crate::line::{LANES, Line};
 use half::f16;
 use std::sync::Arc;
@@ -8,28 +9,9 @@ use std::sync::Arc;
 pub const PAGE_VECTORS: usize = 4;
 pub const PAGE_POSITIONS: usize = PAGE_VECTORS * LANES;
 
-/// How many bits a model keeps of each key and value.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Precision {
-    /// 32 bits.
-    Full,
-    /// 16 bits. Keys and values are IEEE half floats, and saturate at 65,504.
-    Half,
-}
-
-impl Precision {
-    /// The size of one value.
-    pub const fn bytes(self) -> usize {
-        match self {
-            Precision::Full => 4,
-            Precision::Half => 2,
-        }
-    }
-
-    /// The lines that one dimension of a page takes.
-    pub(crate) const fn strip_lines(self) -> usize {
-        PAGE_POSITIONS * self.bytes() / size_of::<Line>()
-    }
+/// The lines that one dimension of a page takes.
+pub const fn strip_lines(precision: Precision) -> usize {
+    PAGE_POSITIONS * precision.bytes() / size_of::<Line>()
 }
 
 /// What a [`KvCache`] holds for each position.
@@ -101,7 +83,7 @@ impl KvCache {
         let shape = self.shape;
         assert!(key.len() == shape.key_width && (shape.value_is_in_key || value.len() == shape.value_width));
         let (page, slot) = (self.positions / PAGE_POSITIONS, self.positions % PAGE_POSITIONS);
-        let strip_lines = shape.precision.strip_lines();
+        let strip_lines = strip_lines(shape.precision);
         if slot == 0 {
             self.pages.push(Arc::new(Page(vec![Line::default(); shape.dimensions() * strip_lines].into())));
         }

@@ -25,11 +25,14 @@ mod line;
 mod linear;
 mod matmul;
 mod norm;
+mod precision;
+mod threads;
 
 pub use attention::{Attention, AttentionScratch};
-pub use kv_cache::{KvCache, KvShape, Precision};
+pub use kv_cache::{KvCache, KvShape};
 pub use linear::{Format, Linear, Rows};
 pub use matmul::Matrix;
+pub use precision::{Precision, ShortFloat};
 
 use fearless_simd::Level;
 

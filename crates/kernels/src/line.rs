@@ -20,6 +20,12 @@ impl Line {
         vector.store_array(&mut self.0);
     }
 
+    /// The line as 16 words.
+    #[inline(always)]
+    pub fn load_words<S: Simd>(&self, simd: S) -> u32x16<S> {
+        self.load(simd).to_bits()
+    }
+
     /// The line as the bits of 32 half floats.
     pub fn halves_mut(&mut self) -> &mut [u16; 2 * LANES] {
         bytemuck::cast_mut(&mut self.0)
@@ -42,7 +48,8 @@ impl Line {
 }
 
 /// Whether a vector is one register, of which there are then 32. Kernels size their tiles by it.
-pub const fn is_wide<S: Simd>() -> bool {
+#[inline(always)]
+pub fn is_wide<S: Simd>(_: S) -> bool {
     S::f32s::LEN == LANES
 }
 

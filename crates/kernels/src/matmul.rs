@@ -44,7 +44,7 @@ impl Matrix {
         mut outputs: &mut [f32],
     ) {
         // Only with 16 lanes to a register do the sums of four rows fit in the registers.
-        while is_wide::<S>() && inputs.len() >= 4 * self.inputs {
+        while is_wide(simd) && inputs.len() >= 4 * self.inputs {
             self.tile::<S, 4, PANELS>(simd, first, inputs, outputs);
             (inputs, outputs) = (&inputs[4 * self.inputs..], &mut outputs[4 * self.outputs..]);
         }

@@ -51,17 +51,16 @@ fn matmul_is_exactly_the_scalar_loop() {
     }
 }
 
-/// One stored row of each format, and its weights as the `gguf` Python package reads them.
-/// `scripts/check-checkpoints.py --write` records it.
+/// One stored row of each format, and its weights as llama.cpp reads them: see `scripts/record-formats.py`.
 fn recorded_rows() -> Vec<(Format, Vec<u8>, Vec<f32>)> {
     let rows = include_str!("fixtures/formats.jsonl").lines().map(|line| serde_json::from_str(line).unwrap());
     rows.collect()
 }
 
 #[test]
-fn every_format_is_read_as_gguf_reads_it() {
-    assert_eq!(recorded_rows().len(), 9);
-    for (format, bytes, expected) in recorded_rows() {
+fn every_format_is_read_as_llama_cpp_reads_it() {
+    for format in Format::ALL {
+        let (_, bytes, expected) = recorded_rows().into_iter().find(|row| row.0 == format).unwrap();
         let mut weights = vec![0.0; expected.len()];
         Linear::new(&[Rows { format, rows: vec![&bytes] }], expected.len()).row(0, &mut weights);
         assert_eq!(weights, expected, "{format:?}");
@@ -69,23 +68,69 @@ fn every_format_is_read_as_gguf_reads_it() {
 }
 
 #[test]
-fn a_linear_layer_multiplies_by_those_weights_in_every_format() {
-    for (format, bytes, weights) in recorded_rows() {
-        // Each half of the recorded row is a row too. Two tensors, neither of whole slabs.
-        let (depth, halves) = (weights.len() / 2, Vec::from_iter(bytes.chunks(bytes.len() / 2)));
-        let picks = Vec::from_iter((0..70 + 19).map(|output: usize| output.count_ones() as usize % 2));
-        let rows = |picks: &[usize]| Rows { format, rows: picks.iter().map(|&pick| halves[pick]).collect() };
-        let layer = Linear::new(&[rows(&picks[..70]), rows(&picks[70..])], depth);
-        // Each input is rounded by at most 2⁻¹⁵.
-        let tolerance = weights.iter().map(|&weight| f64::from(weight).powi(2)).sum::<f64>().sqrt() * 1e-4;
-        for count in [0, 1, 4, 6] {
-            let inputs = values(8, count * depth);
-            let product =
-                |row| picks.iter().map(|pick| dot(row, &weights[pick * depth..])).collect::<Vec<_>>();
-            let expected: Vec<f64> = inputs.chunks(depth).flat_map(product).collect();
-            check(&expected, |_| tolerance, |kernels, outputs| kernels.linear(&layer, &inputs, outputs));
+fn no_format_takes_much_more_memory_than_its_file() {
+    for format in Format::ALL {
+        for inputs in [256, 576, 2880, 8192] {
+            let Some(stored) = format.row_bytes(inputs) else { continue };
+            assert!(format.packed_bytes(inputs) * 100 <= stored * 103, "{format:?}");
         }
     }
+}
+
+#[test]
+fn a_linear_layer_multiplies_by_those_weights_in_every_format() {
+    for (format, bytes, weights) in recorded_rows() {
+        // Rows are pieced together from the recorded blocks, and end in part of a superblock if they can.
+        let (unit, depth) = if format.row_bytes(32).is_some() { (32, 352) } else { (256, 768) };
+        let blocks = Vec::from_iter(bytes.chunks(format.row_bytes(unit).unwrap()).zip(weights.chunks(unit)));
+        let row = |output: usize| -> (Vec<u8>, Vec<f32>) {
+            let picks = (0..depth / unit).map(|at| blocks[((output >> at) + at * output) % blocks.len()]);
+            (
+                picks.clone().flat_map(|pick| pick.0).copied().collect(),
+                picks.flat_map(|pick| pick.1).copied().collect(),
+            )
+        };
+        // Two tensors, neither of whole slabs.
+        let rows = Vec::from_iter((0..70 + 19).map(row));
+        let stored = Vec::from_iter(rows.iter().map(|row| &row.0[..]));
+        let layer = Linear::new(
+            &[&stored[..70], &stored[70..]].map(|rows| Rows { format, rows: rows.into() }),
+            depth,
+        );
+
+        // Rounding to 12 bits leaves these inputs as they are, so the tolerance can be tight.
+        let mut inputs = Vec::from_iter(values(8, 15 * depth).iter().map(|x| (x * 1000.0).round() / 1024.0));
+        inputs.iter_mut().step_by(32).for_each(|input| *input = 2047.0 / 1024.0);
+        let expected =
+            Vec::from_iter(inputs.chunks(depth).flat_map(|input| rows.iter().map(|row| dot(input, &row.1))));
+        let tolerance = rows.iter().map(|row| dot(&row.1, &row.1).sqrt()).fold(0.0, f64::max) * 1e-5;
+        check(&expected, |_| tolerance, |kernels, outputs| kernels.linear(&layer, &inputs, outputs));
+
+        // Fifteen rows went in tiles of every size. One at a time, they give the same bits.
+        let mut together = vec![0.0; expected.len()];
+        Kernels::best().linear(&layer, &inputs, &mut together);
+        check(
+            &Vec::from_iter(together.into_iter().map(f64::from)),
+            |_| 0.0,
+            |kernels, outputs| {
+                let rows = inputs.chunks(depth).zip(outputs.chunks_mut(layer.outputs()));
+                rows.for_each(|(inputs, outputs)| kernels.linear(&layer, inputs, outputs));
+            },
+        );
+        Kernels::best().linear(&layer, &[], &mut []);
+    }
+}
+
+#[test]
+fn inputs_are_rounded_to_twelve_bits_and_the_largest_products_do_not_overflow() {
+    // Every weight is -32 times -128, under a half float of 1.
+    let block = [&[0; 192][..], &[0x80; 16], &[0, 0x3c]].concat();
+    let layer = Linear::new(&[Rows { format: Format::Q6_K, rows: vec![&block] }], 256);
+    let mut uneven = [0.0; 256];
+    uneven[..5].copy_from_slice(&[-2047.0, 0.49, 0.51, 2.5, 3.5]);
+    let inputs = [[2047.0; 256], [-2047.0; 256], uneven].concat();
+    let expected = [256.0 * 2047.0, -256.0 * 2047.0, -2047.0 + 1.0 + 2.0 + 4.0].map(|sum| sum * 4096.0);
+    check(&expected, |_| 0.0, |kernels, outputs| kernels.linear(&layer, &inputs, outputs));
 }
 
 #[test]

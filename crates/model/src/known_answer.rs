@@ -9,7 +9,7 @@ use crate::{Block, Digest, Kernels, Lane, ModelError, block::Weights, random};
 use relay_kernels::{Format, Linear, Rows};
 
 const LAYER_ANSWER: &str = "a025c805d85780b3";
-const FORMATS_ANSWER: &str = "5eff41492c8e8b1d";
+const FORMATS_ANSWER: &str = "8156c39bc908dc39";
 /// More than a page of the cache.
 const POSITIONS: usize = 80;
 /// A row that every format can store, and more than one slab of them.
@@ -42,19 +42,22 @@ fn layer(kernels: Kernels) -> Vec<f32> {
 }
 
 fn formats(kernels: Kernels) -> Vec<f32> {
-    use Format::*;
     let inputs: Vec<f32> = question(3 * INPUTS).collect();
     let product = |format: Format| {
         let row_bytes = format.row_bytes(INPUTS).expect("every format stores such a row");
-        // With the top bit of its exponent clear, any float is finite.
+        // With the top bit of its exponent clear, any float is finite. MXFP4's exponent is a whole byte.
+        let mask = if format == Format::MXFP4 { 0x7f } else { 0xbf };
         let bytes: Vec<u8> =
-            (0..OUTPUTS * row_bytes).map(|at| random::bits(4, at as u64) as u8 & 0xbf).collect();
+            (0..OUTPUTS * row_bytes).map(|at| random::bits(4, at as u64) as u8 & mask).collect();
         let layer = Linear::new(&[Rows { format, rows: bytes.chunks(row_bytes).collect() }], INPUTS);
+        // Two of the three rows go together, and the last by a path of its own.
         let mut outputs = vec![0.0; 3 * OUTPUTS];
-        kernels.linear(&layer, &inputs, &mut outputs);
+        for (inputs, outputs) in inputs.chunks(2 * INPUTS).zip(outputs.chunks_mut(2 * OUTPUTS)) {
+            kernels.linear(&layer, inputs, outputs);
+        }
         outputs
     };
-    [F32, F16, BF16, Q8_0, Q4_0, Q4_1, Q4_K, Q6_K].into_iter().flat_map(product).collect()
+    Format::ALL.into_iter().flat_map(product).collect()
 }
 
 #[cfg(test)]

@@ -10,9 +10,11 @@ use crate::{Part, Sampling, hashed, known_answer, seeded};
 use std::sync::{LazyLock, OnceLock};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-/// Part of every model's id. Raise it whenever the golden digests change, so that peers whose bits
+/// Part of every checkpoint's id. Raise it whenever the golden digests change, so that peers whose bits
 /// differ never share a swarm.
-const ARITHMETIC_REVISION: u64 = 1;
+const ARITHMETIC_REVISION: u64 = 2;
+/// The same for `seeded` and `hashed`, whose bits revision 2 left as they were.
+const BUILT_IN_REVISION: u64 = 1;
 
 /// An open model: its embedding, head and tokenizer. Blocks are loaded one by one, by who needs them.
 #[derive(Debug)]
@@ -51,7 +53,7 @@ impl Model {
             _ => (hashed::WIDTH, hashed::VOCABULARY, hashed::CONTEXT),
         };
         let name = spec.to_string();
-        let id = xxh3_64_with_seed(name.as_bytes(), ARITHMETIC_REVISION);
+        let id = xxh3_64_with_seed(name.as_bytes(), BUILT_IN_REVISION);
         let info = ModelInfo {
             name,
             id,

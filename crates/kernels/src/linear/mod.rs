@@ -1,19 +1,39 @@
 //! Linear layers of any size and format.
 
+mod floats;
 mod format;
-mod group;
-mod slab;
+mod inputs;
+mod layout;
+mod quantised;
+mod stored;
+mod tile;
 
 pub use format::Format;
 
+use crate::line::{LANES, Line, prefetch};
+use crate::threads::share;
 use crate::{Kernels, Matrix};
-use fearless_simd::dispatch;
-use group::{GROUP, Group};
+use fearless_simd::prelude::*;
+use layout::Layout;
+use quantised::QuantisedSlab;
 use rayon::prelude::*;
-use slab::{SLAB, Slab};
+use std::cell::RefCell;
+use tile::Tile;
 
-/// Less than this is not worth handing to another thread: it takes a few microseconds to read.
-const LEAST_SHARE_BYTES: usize = 64 << 10;
+/// A *panel* is 16 outputs, one to a lane, and a *slab* is the panels that one thread computes at a time.
+const PANELS: usize = 2;
+const SLAB: usize = PANELS * LANES;
+
+/// How far ahead of the arithmetic weights are fetched. The CPU's own guesses stop at each page's end.
+const BYTES_AHEAD: usize = 4096;
+
+/// A word or a float for each output of a slab.
+type Panels = [Line; PANELS];
+
+thread_local! {
+    /// Kept so that a slab allocates nothing. They carry nothing between slabs.
+    static SCRATCH: RefCell<(Box<Tile>, Vec<Panels>)> = RefCell::default();
+}
 
 /// A linear layer's weights.
 #[derive(Debug)]
@@ -23,10 +43,9 @@ pub struct Linear(Weights);
 enum Weights {
     /// For layers so small that a step takes microseconds: no thread and no allocation.
     Small(Matrix),
-    Slabs {
+    Tensors {
         inputs: usize,
-        outputs: usize,
-        slabs: Vec<Slab>,
+        tensors: Vec<Tensor>,
     },
 }
 
@@ -39,6 +58,23 @@ pub struct Rows<'a> {
     pub rows: Vec<&'a [u8]>,
 }
 
+#[derive(Debug)]
+struct Tensor {
+    format: Format,
+    outputs: usize,
+    slab_words: usize,
+    /// Slab after slab. The last is padded with outputs that nothing reads.
+    words: Box<[Panels]>,
+}
+
+/// A view of one slab of a tensor.
+#[derive(Clone, Copy)]
+struct Slab<'a> {
+    format: Format,
+    outputs: usize,
+    words: &'a [Panels],
+}
+
 impl From<Matrix> for Linear {
     fn from(matrix: Matrix) -> Linear {
         Linear(Weights::Small(matrix))
@@ -48,12 +84,10 @@ impl From<Matrix> for Linear {
 impl Linear {
     /// Packs tensors that take the same inputs, so that their outputs follow each other.
     pub fn new(tensors: &[Rows<'_>], inputs: usize) -> Linear {
-        let mut slabs = Vec::new();
-        for Rows { format, rows } in tensors {
-            assert!(rows.iter().all(|row| Some(row.len()) == format.row_bytes(inputs)), "rows are whole");
-            slabs.par_extend(rows.par_chunks(SLAB).map(|rows| Slab::new(*format, rows, inputs)));
-        }
-        Linear(Weights::Slabs { inputs, outputs: slabs.iter().map(|slab: &Slab| slab.outputs).sum(), slabs })
+        Linear(Weights::Tensors {
+            inputs,
+            tensors: tensors.iter().map(|rows| Tensor::new(rows, inputs)).collect(),
+        })
     }
 
     /// The width of a product's row.
@@ -61,58 +95,117 @@ impl Linear {
     pub fn outputs(&self) -> usize {
         match &self.0 {
             Weights::Small(matrix) => matrix.outputs(),
-            Weights::Slabs { outputs, .. } => *outputs,
+            Weights::Tensors { tensors, .. } => tensors.iter().map(|tensor| tensor.outputs).sum(),
         }
     }
 
     /// Writes the weights of one output, which must be of the first tensor.
     pub fn row(&self, output: usize, weights: &mut [f32]) {
-        match &self.0 {
-            Weights::Small(matrix) => matrix.row(output, weights),
-            Weights::Slabs { slabs, .. } => slabs[output / SLAB].row(output % SLAB, weights),
+        let (inputs, tensor) = match &self.0 {
+            Weights::Small(matrix) => return matrix.row(output, weights),
+            Weights::Tensors { inputs, tensors } => (*inputs, &tensors[0]),
+        };
+        let Slab { format, words, .. } = tensor.slab(output / SLAB);
+        let (kernels, output) = (Kernels::best(), output % SLAB);
+        match QuantisedSlab::new(format, words, inputs) {
+            Some(slab) => SCRATCH.with_borrow_mut(|(tile, _)| slab.row(kernels, tile, output, weights)),
+            None => floats::row(kernels, format, words.as_flattened(), output, weights),
         }
+    }
+}
+
+impl Tensor {
+    fn new(&Rows { format, ref rows }: &Rows<'_>, inputs: usize) -> Tensor {
+        assert!(rows.iter().all(|row| Some(row.len()) == format.row_bytes(inputs)), "rows are whole");
+        let slab_words = format.packed_bytes(inputs) / size_of::<u32>();
+        let zeros = rayon::iter::repeat_n(Panels::default(), rows.len().div_ceil(SLAB) * slab_words);
+        let mut words: Vec<Panels> = zeros.with_min_len(share(size_of::<Panels>())).collect();
+        let pack = if Layout::of(format).is_some() { quantised::pack } else { floats::pack };
+        let slabs = rows.par_chunks(SLAB).zip(words.par_chunks_mut(slab_words));
+        slabs.for_each(|(rows, words)| pack(format, rows, words));
+        Tensor { format, outputs: rows.len(), slab_words, words: words.into() }
+    }
+
+    fn is_quantised(&self) -> bool {
+        Layout::of(self.format).is_some()
+    }
+
+    fn slab(&self, index: usize) -> Slab<'_> {
+        let words = &self.words[index * self.slab_words..][..self.slab_words];
+        Slab { format: self.format, outputs: SLAB.min(self.outputs - index * SLAB), words }
+    }
+
+    fn slabs(&self) -> impl Iterator<Item = Slab<'_>> {
+        (0..self.outputs.div_ceil(SLAB)).map(|index| self.slab(index))
     }
 }
 
 impl Kernels {
     /// Multiplies `inputs[rows][layer inputs]` into `outputs[rows][layer outputs]`, on rayon's threads.
-    ///
-    /// With floats for weights, the sums are those of [`matmul`](Self::matmul). With codes, each 32 inputs
-    /// are rounded to 16-bit integers and summed exactly, and these sums are then scaled and added in order.
     /// No sum is ever split between threads.
+    ///
+    /// With floats for weights, the sums are those of [`matmul`](Self::matmul).
+    ///
+    /// For quantised weights, each 256 inputs are rounded to 12-bit integers under one scale. A *run* is the
+    /// weights that share a float for a scale: 256 in the K-quants and IQ4_XS, and otherwise 32. Within a
+    /// run, products are summed exactly as integers, and so are those of the offsets. The two sums are
+    /// multiplied by their floats, added, and multiplied by the inputs' scale. These terms are added in
+    /// order, from zero. Each operation is rounded by itself, so no fused multiply-add is needed.
     #[inline]
     pub fn linear(self, layer: &Linear, inputs: &[f32], outputs: &mut [f32]) {
         match &layer.0 {
             Weights::Small(matrix) => self.matmul(matrix, inputs, outputs),
-            Weights::Slabs { inputs: depth, outputs: width, slabs } => {
-                assert_eq!(inputs.len() * width, outputs.len() * depth);
-                self.by_slabs(slabs, *width, inputs, outputs);
+            Weights::Tensors { inputs: depth, tensors } => {
+                assert_eq!(inputs.len() * layer.outputs(), outputs.len() * depth);
+                self.by_slabs(tensors, *depth, inputs, outputs);
             }
         }
     }
 
-    fn by_slabs(self, slabs: &[Slab], width: usize, inputs: &[f32], outputs: &mut [f32]) {
-        let rows @ 1.. = outputs.len() / width else { return };
-        let mut groups = vec![Group::default(); inputs.len() / GROUP];
-        dispatch!(self.0, _simd => {
-            for (group, floats) in groups.iter_mut().zip(inputs.as_chunks().0) {
-                group.set(floats);
-            }
-        });
+    fn by_slabs(self, tensors: &[Tensor], depth: usize, inputs: &[f32], outputs: &mut [f32]) {
+        let rows @ 1.. = inputs.len() / depth else { return };
+        let is_quantised = tensors.iter().any(Tensor::is_quantised);
+        let rounded = if is_quantised { inputs::round(self, inputs, depth) } else { Vec::new() };
+        let slabs = Vec::from_iter(tensors.iter().flat_map(Tensor::slabs));
 
-        // [slabs][rows]
-        let mut products = vec![[0.0; SLAB]; slabs.len() * rows];
-        let shares = slabs.par_iter().zip(products.par_chunks_exact_mut(rows));
-        shares
-            .with_min_len(LEAST_SHARE_BYTES.div_ceil(slabs[0].bytes() * rows))
-            .for_each(|(slab, products)| slab.multiply(self, &groups, products));
-
-        let mut first = 0;
-        for (slab, products) in slabs.iter().zip(products.chunks_exact(rows)) {
-            for (output, product) in outputs.chunks_exact_mut(width).zip(products) {
-                output[first..][..slab.outputs].copy_from_slice(&product[..slab.outputs]);
-            }
-            first += slab.outputs;
+        // [slabs][rows]: each slab's columns, for its thread to write to.
+        let mut columns = Vec::with_capacity(slabs.len() * rows);
+        let mut output_rows = Vec::from_iter(outputs.chunks_exact_mut(outputs.len() / rows));
+        for slab in &slabs {
+            columns.extend(
+                output_rows.iter_mut().map(|row| row.split_off_mut(..slab.outputs).expect("it fits")),
+            );
         }
+
+        let share = share(size_of_val(slabs[0].words) * rows);
+        // Shares are kept small, so that no thread is left with much to do when the others have finished.
+        let tasks = slabs.par_iter().zip(columns.par_chunks_exact_mut(rows));
+        tasks.with_min_len(share).with_max_len(share).for_each(|(&Slab { format, words, .. }, columns)| {
+            SCRATCH.with_borrow_mut(|(tile, sums)| {
+                sums.clear();
+                sums.resize(rows, Panels::default());
+                match QuantisedSlab::new(format, words, depth) {
+                    Some(slab) => slab.multiply(self, tile, &rounded, sums),
+                    None => floats::multiply(self, format, words.as_flattened(), inputs, sums),
+                }
+                for (column, sums) in columns.iter_mut().zip(sums) {
+                    let sums = sums.map(|line| line.0);
+                    column.copy_from_slice(&sums.as_flattened()[..column.len()]);
+                }
+            });
+        });
+    }
+}
+
+/// How many rows' sums fit in the registers, beside a slab's weights.
+const fn most_rows<S: Simd>() -> usize {
+    if S::f32s::LEN == LANES { 8 } else { 2 }
+}
+
+/// Starts to fetch the weights that will be needed some time after these.
+#[inline(always)]
+fn fetch_ahead<S: Simd, T>(simd: S, weights: &[T]) {
+    for offset in (0..size_of_val(weights)).step_by(size_of::<Line>()) {
+        prefetch(simd, weights.as_ptr().wrapping_byte_add(BYTES_AHEAD + offset).cast());
     }
 }

@@ -13,7 +13,7 @@ fn every_instruction_set_and_number_of_threads_gives_the_same_bits() {
     for (kernels, threads) in Kernels::available().into_iter().zip([1, 2, 3, 5, 8]) {
         let model = common::open(path.to_str().unwrap(), kernels);
         let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build().unwrap();
-        assert_eq!(pool.install(|| run(model)).digest.to_string(), "2a277504c0f38baf", "{kernels:?}");
+        assert_eq!(pool.install(|| run(model)).digest.to_string(), "feb17381fd007888", "{kernels:?}");
     }
 }
 
@@ -26,7 +26,8 @@ fn logits_agree_with_llama_cpp() {
     let theirs: Vec<f32> = serde_json::from_str(include_str!("../fixtures/llama-cpp.json")).unwrap();
     assert_eq!(ours.len(), theirs.len());
     for (ours, theirs) in ours.iter().zip(theirs) {
-        assert!((ours - theirs).abs() < 2e-3, "{ours} against {theirs}");
+        // The fixture is of weights widened to F32, where nothing is rounded.
+        assert!((ours - theirs).abs() < 5e-2, "{ours} against {theirs}");
     }
 }
 

@@ -1,0 +1,228 @@
+//! Quantised weights times rounded inputs.
+//!
+//! One superblock of a slab at a time is unpacked into 16-bit integers, which stay in the first-level
+//! cache while every row of the batch is multiplied by them. A single row is multiplied as they are unpacked.
+
+use super::format::specialise;
+use super::inputs::Rounded;
+use super::layout::{GROUP, GROUPS, Layout, PAIRS, SUPERBLOCK};
+use super::stored::Fields;
+use super::tile::{Tile, for_each_pair};
+use super::{Format, PANELS, Panels, most_rows};
+use crate::Kernels;
+use crate::line::{LANES, is_wide};
+use fearless_simd::{dispatch, f32x16, i16x32, i32x16, prelude::*, u32x16};
+
+/// Packs the stored `rows` of one slab, a row to a lane.
+pub fn pack(format: Format, rows: &[&[u8]], words: &mut [Panels]) {
+    specialise!(format, pack_as(rows, words))
+}
+
+fn pack_as<const FORMAT: usize>(rows: &[&[u8]], words: &mut [Panels]) {
+    let (format, layout) = const { (Format::ALL[FORMAT], Layout::at(FORMAT)) };
+    let superblock_bytes = const { SUPERBLOCK / Format::ALL[FORMAT].unit().0 * Format::ALL[FORMAT].unit().1 };
+    let mut packed = vec![0; layout.words(GROUPS)];
+    for (index, words) in words.chunks_mut(layout.words(GROUPS)).enumerate() {
+        for (output, row) in rows.iter().enumerate() {
+            let bytes = &row[index * superblock_bytes..row.len().min((index + 1) * superblock_bytes)];
+            layout.pack(&Fields::read(format, bytes), bytes.len() * GROUPS / superblock_bytes, &mut packed);
+            for (panels, &word) in words.iter_mut().zip(&packed) {
+                panels[output / LANES].0[output % LANES] = f32::from_bits(word);
+            }
+        }
+    }
+}
+
+/// The weights of 32 outputs.
+#[derive(Clone, Copy)]
+pub struct QuantisedSlab<'a> {
+    format: Format,
+    layout: Layout,
+    words: &'a [Panels],
+    depth: usize,
+}
+
+impl<'a> QuantisedSlab<'a> {
+    /// `None` if the format is one of floats.
+    pub fn new(format: Format, words: &'a [Panels], depth: usize) -> Option<Self> {
+        Some(QuantisedSlab { format, layout: Layout::of(format)?, words, depth })
+    }
+
+    /// Adds the products with `inputs[superblocks][rows]` to `sums[rows]`.
+    pub fn multiply(self, kernels: Kernels, tile: &mut Tile, inputs: &[Rounded], sums: &mut [Panels]) {
+        if let [sums] = sums {
+            return specialise!(self.format, multiply_one(kernels, self, tile, inputs, sums));
+        }
+        let multiply = match (self.layout.is_nested(), self.layout.has_offsets) {
+            (true, true) => multiply::<GROUPS, true>,
+            (true, false) => multiply::<GROUPS, false>,
+            (false, true) => multiply::<1, true>,
+            (false, false) => multiply::<1, false>,
+        };
+        for ((groups, words), inputs) in self.superblocks().zip(inputs.chunks_exact(sums.len())) {
+            tile.unpack(kernels, self.format, groups, words);
+            multiply(kernels, tile, groups, inputs, sums);
+        }
+    }
+
+    /// Writes the weights of one output.
+    pub fn row(self, kernels: Kernels, tile: &mut Tile, output: usize, weights: &mut [f32]) {
+        let float = |panels: &Panels| panels[output / LANES].0[output % LANES];
+        for ((groups, words), weights) in self.superblocks().zip(weights.chunks_mut(SUPERBLOCK)) {
+            tile.unpack(kernels, self.format, groups, words);
+            for (at, weight) in weights.iter_mut().enumerate() {
+                let (group, side) = (at / GROUP, at % GROUP / PAIRS);
+                let integer = |panels| f32::from((float(panels).to_bits() >> (16 * side)) as i16);
+                let run = if self.layout.is_nested() { 0 } else { group };
+                *weight = integer(&tile.weights[group][at % PAIRS]) * float(&tile.scales[run]);
+                if self.layout.has_offsets {
+                    *weight += integer(&tile.minimums[group]) * float(&tile.offsets[run]);
+                }
+            }
+        }
+    }
+
+    /// Each one's number of groups, and its words.
+    #[inline(always)]
+    fn superblocks(self) -> impl Iterator<Item = (usize, &'a [Panels])> {
+        let groups = (0..).map(move |index| (self.depth / GROUP - index * GROUPS).min(GROUPS));
+        self.words.chunks(self.layout.words(GROUPS)).zip(groups).map(|(words, groups)| (groups, words))
+    }
+}
+
+/// The exact sums of a run's products, `[rows][panels]`.
+type Dots<S, const ROWS: usize> = [[i32x16<S>; PANELS]; ROWS];
+
+/// A single row gains nothing from keeping the unpacked weights, and storing them would halve its speed.
+fn multiply_one<const FORMAT: usize>(
+    kernels: Kernels,
+    slab: QuantisedSlab<'_>,
+    tile: &mut Tile,
+    inputs: &[Rounded],
+    sums: &mut Panels,
+) {
+    dispatch!(kernels.0, simd => {
+        let layout = const { Layout::at(FORMAT) };
+        let run_groups = if layout.is_nested() { GROUPS } else { 1 };
+        let zero = i32x16::splat(simd, 0);
+        for ((groups, words), inputs) in slab.superblocks().zip(inputs) {
+            let codes = tile.unpack_scales::<_, FORMAT>(simd, groups, words);
+            // Each addition waits for the last to the same sum, so the pairs take turns at several.
+            let mut dots = [[zero; PANELS]; 4];
+            for (group, codes) in codes.chunks_exact(layout.codes.words()).take(GROUPS).enumerate() {
+                let sets = if is_wide(simd) { layout.codes.planes()[0].words.min(4) } else { 1 };
+                for_each_pair::<_, FORMAT>(simd, codes, &tile.multipliers[group], #[inline(always)] |pair, word, panel, weights| {
+                    dots[word % sets][panel] += products(weights, inputs.pairs[group][pair]);
+                });
+                if (group + 1).is_multiple_of(run_groups) {
+                    let total = |panel: usize| dots[0][panel] + dots[1][panel] + dots[2][panel] + dots[3][panel];
+                    let run = Run { index: group / run_groups, groups: run_groups, has_offsets: layout.has_offsets };
+                    run.add(tile, [[total(0), total(1)]], std::array::from_ref(inputs), std::array::from_mut(sums));
+                    dots = [[zero; PANELS]; 4];
+                }
+            }
+        }
+    })
+}
+
+/// Multiplies as many rows at a time as leave their sums in registers.
+fn multiply<const RUN: usize, const OFFSETS: bool>(
+    kernels: Kernels,
+    tile: &Tile,
+    groups: usize,
+    mut inputs: &[Rounded],
+    mut sums: &mut [Panels],
+) {
+    let runs = groups.min(GROUPS) / RUN;
+    dispatch!(kernels.0, simd => {
+        add_rows::<_, RUN, OFFSETS, 8>(simd, tile, runs, &mut inputs, &mut sums);
+        add_rows::<_, RUN, OFFSETS, 4>(simd, tile, runs, &mut inputs, &mut sums);
+        add_rows::<_, RUN, OFFSETS, 2>(simd, tile, runs, &mut inputs, &mut sums);
+        add_rows::<_, RUN, OFFSETS, 1>(simd, tile, runs, &mut inputs, &mut sums);
+    })
+}
+
+/// Takes `ROWS` rows at a time off the front of `inputs` and `sums`, while there are so many.
+#[inline(always)]
+fn add_rows<S: Simd, const RUN: usize, const OFFSETS: bool, const ROWS: usize>(
+    simd: S,
+    tile: &Tile,
+    runs: usize,
+    inputs: &mut &[Rounded],
+    sums: &mut &mut [Panels],
+) {
+    if const { ROWS > most_rows::<S>() } {
+        return;
+    }
+    let (input_sets, sum_sets);
+    (input_sets, *inputs) = inputs.as_chunks::<ROWS>();
+    (sum_sets, *sums) = std::mem::take(sums).as_chunks_mut::<ROWS>();
+    for (inputs, sums) in input_sets.iter().zip(sum_sets) {
+        for index in 0..runs {
+            let mut dots = [[i32x16::splat(simd, 0); PANELS]; ROWS];
+            for group in index * RUN..(index + 1) * RUN {
+                for (pair, weights) in tile.weights[group].iter().enumerate() {
+                    add_products(&mut dots, weights, |row| inputs[row].pairs[group][pair]);
+                }
+            }
+            Run { index, groups: RUN, has_offsets: OFFSETS }.add(tile, dots, inputs, sums);
+        }
+    }
+}
+
+/// The groups of a superblock that share a float for a scale.
+struct Run {
+    index: usize,
+    groups: usize,
+    has_offsets: bool,
+}
+
+impl Run {
+    /// Scales the run's `dots`, and adds them and its offsets to `sums`. Only here is anything rounded.
+    #[inline(always)]
+    fn add<S: Simd, const ROWS: usize>(
+        self,
+        tile: &Tile,
+        dots: Dots<S, ROWS>,
+        inputs: &[Rounded; ROWS],
+        sums: &mut [Panels; ROWS],
+    ) {
+        let simd = dots[0][0].simd;
+        for ((dots, inputs), sums) in dots.into_iter().zip(inputs).zip(sums) {
+            let mut offset_dots = [[i32x16::splat(simd, 0); PANELS]];
+            if self.has_offsets {
+                for group in self.index * self.groups..(self.index + 1) * self.groups {
+                    add_products(&mut offset_dots, &tile.minimums[group], |_| inputs.sums[group]);
+                }
+            }
+            for (panel, sum) in sums.iter_mut().enumerate() {
+                let mut term =
+                    dots[panel].to_float::<f32x16<S>>() * tile.scales[self.index][panel].load(simd);
+                if self.has_offsets {
+                    term += offset_dots[0][panel].to_float::<f32x16<S>>()
+                        * tile.offsets[self.index][panel].load(simd);
+                }
+                sum.store(sum.load(simd) + term * inputs.scale);
+            }
+        }
+    }
+}
+
+#[inline(always)]
+fn add_products<S: Simd, const ROWS: usize>(
+    dots: &mut Dots<S, ROWS>,
+    weights: &Panels,
+    pair: impl Fn(usize) -> u32,
+) {
+    for (row, dots) in dots.iter_mut().enumerate() {
+        for (dot, weights) in dots.iter_mut().zip(weights) {
+            *dot += products(weights.load(dot.simd).bitcast::<i16x32<S>>(), pair(row));
+        }
+    }
+}
+
+/// Each lane's pair of weights times one pair of inputs.
+#[inline(always)]
+fn products<S: Simd>(weights: i16x32<S>, inputs: u32) -> i32x16<S> {
+    weights.pairwise_dot_product(u32x16::splat(weights.simd, inputs).bitcast::<i16x32<S>>())
+}

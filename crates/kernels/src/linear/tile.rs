@@ -1,0 +1,157 @@
+//! Unpacks one superblock of a slab. This is the only arithmetic that depends on the format.
+
+use super::format::specialise;
+use super::layout::{GROUPS, Layout, PAIRS, Plane, Scales};
+use super::{Format, PANELS, Panels, fetch_ahead};
+use crate::Kernels;
+use crate::line::widen;
+use fearless_simd::{dispatch, i16x32, i32x16, prelude::*, u8x64, u32x16};
+
+/// One superblock of a slab. A weight is `weights * scales + minimums * offsets`, where a *run* of groups
+/// shares the two floats: the whole superblock if its scales are nested, and otherwise each group.
+#[derive(Default)]
+pub struct Tile {
+    /// Pairs of 16-bit integers: a level, times its multiplier.
+    pub weights: [[Panels; PAIRS]; GROUPS],
+    /// Pairs of 16-bit integers, for a group's first and second 16 weights.
+    pub multipliers: [Panels; GROUPS],
+    pub minimums: [Panels; GROUPS],
+    /// Floats, for each run.
+    pub scales: [Panels; GROUPS],
+    pub offsets: [Panels; GROUPS],
+}
+
+impl Tile {
+    pub fn unpack(&mut self, kernels: Kernels, format: Format, groups: usize, words: &[Panels]) {
+        specialise!(format, unpack(kernels, self, groups, words))
+    }
+
+    /// Fills in all but the weights, and returns the words of the codes.
+    ///
+    /// Here and below, `if const` keeps the compiler from spending minutes on other formats' branches.
+    #[inline(always)]
+    pub fn unpack_scales<'a, S: Simd, const FORMAT: usize>(
+        &mut self,
+        simd: S,
+        groups: usize,
+        words: &'a [Panels],
+    ) -> &'a [Panels] {
+        let (head, codes) = words.split_at(const { Layout::at(FORMAT) }.scale_words(groups));
+        fetch_ahead(simd, head);
+        for panel in 0..PANELS {
+            if const { Layout::at(FORMAT).is_nested() } {
+                self.unpack_nested::<S, FORMAT>(simd, head, panel);
+            } else if const { matches!(Layout::at(FORMAT).scales, Scales::Exponents) } {
+                for (group, scales) in self.scales.iter_mut().take(groups).enumerate() {
+                    let bytes = head[group / 4][panel].load_words(simd);
+                    let exponent: i32x16<S> = (bytes >> (group as u32 % 4 * 8) & 0xff).bitcast();
+                    // 2 to the power of the exponent less 128. The two smallest are subnormal.
+                    scales[panel].store(((exponent - 1) << 23).max((exponent + 1) << 21).bitcast());
+                }
+            } else if const { Layout::at(FORMAT).has_offsets } {
+                for (group, halves) in head.iter().take(GROUPS).enumerate() {
+                    self.scales[group][panel].store(widen(halves[panel].load_words(simd) << 16));
+                    self.offsets[group][panel].store(widen(halves[panel].load_words(simd)));
+                    self.minimums[group][panel].store(i16x32::splat(simd, 1).bitcast());
+                }
+            } else {
+                for (scales, halves) in self.scales.as_chunks_mut::<2>().0.iter_mut().zip(head) {
+                    scales[0][panel].store(widen(halves[panel].load_words(simd) << 16));
+                    scales[1][panel].store(widen(halves[panel].load_words(simd)));
+                }
+            }
+        }
+        codes
+    }
+
+    #[inline(always)]
+    fn unpack_nested<S: Simd, const FORMAT: usize>(&mut self, simd: S, head: &[Panels], panel: usize) {
+        let layout = const { Layout::at(FORMAT) };
+        let Scales::Nested { parts, zero, .. } = layout.scales else { return };
+        let (halves, integers) = (head[0][panel].load_words(simd), &head[1..][..layout.nested().words()]);
+        self.scales[0][panel].store(widen(halves << 16));
+        self.offsets[0][panel].store(-widen(halves));
+        let [low, high] = layout.nested().planes();
+        // The multipliers, and then the minimums.
+        for (kind, groups) in [&mut self.multipliers, &mut self.minimums].into_iter().enumerate() {
+            for pair in 0..if kind == 0 || layout.has_offsets { parts / 2 } else { 0 } {
+                let at = kind * parts / 2 + pair;
+                let fields = piece(simd, low, integers, panel, at) | piece(simd, high, integers, panel, at);
+                let fields: u32x16<S> = (fields.bitcast::<i16x32<S>>() - zero).bitcast();
+                if parts == GROUPS {
+                    groups[2 * pair][panel].store((fields & 0xffff | fields << 16).bitcast());
+                    groups[2 * pair + 1][panel].store((fields & 0xffff_0000 | fields >> 16).bitcast());
+                } else {
+                    groups[pair][panel].store(fields.bitcast());
+                }
+            }
+        }
+    }
+}
+
+/// One pair's pieces in `plane`, at their place in their fields.
+#[inline(always)]
+fn piece<S: Simd>(simd: S, plane: Plane, words: &[Panels], panel: usize, pair: usize) -> u32x16<S> {
+    let Some(turn) = pair.checked_div(plane.words) else { return u32x16::splat(simd, 0) };
+    let word = words[plane.first_word + pair % plane.words][panel].load_words(simd);
+    (word >> (turn as u32 * plane.bits) & plane.mask()) << plane.significance
+}
+
+fn unpack<const FORMAT: usize>(kernels: Kernels, tile: &mut Tile, groups: usize, words: &[Panels]) {
+    dispatch!(kernels.0, simd => {
+        let codes = tile.unpack_scales::<_, FORMAT>(simd, groups, words);
+        let codes = codes.chunks_exact(const { Layout::at(FORMAT).codes.words() });
+        for ((codes, multipliers), stored) in codes.zip(&tile.multipliers).zip(&mut tile.weights) {
+            for_each_pair::<_, FORMAT>(simd, codes, multipliers, #[inline(always)] |pair, _, panel, weights| {
+                stored[pair][panel].store(weights.bitcast());
+            });
+        }
+    })
+}
+
+/// Calls `visit(pair, word, panel, weights)` with the integer weights of one group. `word` is which word
+/// held their low pieces.
+#[inline(always)]
+pub fn for_each_pair<S: Simd, const FORMAT: usize>(
+    simd: S,
+    codes: &[Panels],
+    multipliers: &Panels,
+    mut visit: impl FnMut(usize, usize, usize, i16x32<S>),
+) {
+    let [low, high] = const { Layout::at(FORMAT).codes.planes() };
+    fetch_ahead(simd, codes);
+    for (panel, multiplier) in multipliers.iter().enumerate() {
+        let multiplier: i16x32<S> = multiplier.load(simd).bitcast();
+        // Each word is shifted down as its pieces are used up.
+        let mut words = [u32x16::splat(simd, 0); 8];
+        for at in 0..low.words + high.words {
+            words[at] = codes[at][panel].load_words(simd);
+        }
+        for turn in 0..PAIRS / low.words {
+            for word in 0..low.words {
+                let mut fields = words[word] & low.mask();
+                words[word] >>= low.bits;
+                if const { Layout::at(FORMAT).codes.planes()[1].bits > 0 } {
+                    let word = high.first_word + word % high.words;
+                    fields |= words[word] << high.significance & high.mask() << high.significance;
+                    words[word] >>= high.bits;
+                }
+                let mut weights = levels::<S, FORMAT>(fields);
+                if const { Layout::at(FORMAT).is_nested() } {
+                    weights *= multiplier;
+                }
+                visit(turn * low.words + word, word, panel, weights);
+            }
+        }
+    }
+}
+
+#[inline(always)]
+fn levels<S: Simd, const FORMAT: usize>(codes: u32x16<S>) -> i16x32<S> {
+    if const { Layout::at(FORMAT).table.is_none() } {
+        return codes.bitcast::<i16x32<S>>() - const { Layout::at(FORMAT).zero };
+    }
+    let table = const { Layout::at(FORMAT).table }.unwrap_or_default();
+    let table = u8x64::load_array(codes.simd, bytemuck::cast([table; 4]));
+    table.swizzle_dyn_within_blocks(codes.bitcast::<u8x64<S>>()).bitcast::<i16x32<S>>() << 8 >> 8
+}

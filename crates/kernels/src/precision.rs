@@ -1,0 +1,96 @@
+//! How many bits a model keeps of what it stores and sends.
+
+use serde::{Deserialize, Serialize};
+
+/// The size of a model's cached keys and values, and of the activations between its blocks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Precision {
+    /// 32 bits.
+    Full,
+    /// 16 bits. Keys and values are IEEE half floats, and saturate at 65,504. Activations are [`ShortFloat`]s.
+    Half,
+}
+
+impl Precision {
+    /// The size of one value.
+    pub const fn bytes(self) -> usize {
+        match self {
+            Precision::Full => 4,
+            Precision::Half => 2,
+        }
+    }
+
+    /// Copies a block's `activations` to `outputs` in this precision. CPUs differ in which NaN they produce,
+    /// so all become the same one.
+    #[inline]
+    pub fn round(self, activations: &[f32], outputs: &mut [f32]) {
+        for (output, &value) in outputs.iter_mut().zip(activations) {
+            let rounded = if self == Precision::Half { ShortFloat::nearest(value).into() } else { value };
+            *output = if value.is_nan() { f32::NAN } else { rounded };
+        }
+    }
+}
+
+/// The bits of a 16-bit float with a sign, six bits of exponent and nine of fraction, from 2⁻³² to 2³².
+///
+/// A real model's residual stream has a few values so large that IEEE's half float, which ends at 65,504, has
+/// little or no room to spare. bfloat16 has the range, but four times the rounding error.
+///
+/// ```
+/// use relay_kernels::ShortFloat;
+///
+/// assert_eq!(f32::from(ShortFloat::nearest(1_000_001.0)), 1_000_448.0);
+/// assert_eq!(ShortFloat::exactly(1_000_001.0), None);
+/// ```
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ShortFloat(pub u16);
+
+/// The bits of an `f32`'s fraction that are dropped.
+const DROPPED: u32 = 14;
+/// What an `f32`'s remaining bits exceed ours by, since its exponent has a larger bias.
+const BIAS: u32 = (127 - 32) << 9;
+const MAGNITUDE: u32 = 0x7fff;
+
+impl ShortFloat {
+    /// Ties go to the even one. What is too small becomes zero; what is too large, or a NaN, the largest.
+    #[inline]
+    pub fn nearest(value: f32) -> ShortFloat {
+        let bits = value.abs().to_bits();
+        let rounded = (bits + (1 << (DROPPED - 1)) - 1 + (bits >> DROPPED & 1)) >> DROPPED;
+        ShortFloat((value.to_bits() >> 31 << 15 | rounded.saturating_sub(BIAS).min(MAGNITUDE)) as u16)
+    }
+
+    /// `None` unless every bit of `value` survives.
+    #[inline]
+    pub fn exactly(value: f32) -> Option<ShortFloat> {
+        Some(ShortFloat::nearest(value)).filter(|&short| f32::from(short).to_bits() == value.to_bits())
+    }
+}
+
+impl From<ShortFloat> for f32 {
+    #[inline]
+    fn from(short: ShortFloat) -> f32 {
+        let (sign, magnitude) = (u32::from(short.0) >> 15 << 31, u32::from(short.0) & MAGNITUDE);
+        f32::from_bits(sign | if magnitude == 0 { 0 } else { (magnitude + BIAS) << DROPPED })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_short_float_survives_the_trip_through_f32() {
+        assert!((0..=u16::MAX).map(ShortFloat).all(|short| ShortFloat::exactly(short.into()) == Some(short)));
+    }
+
+    #[test]
+    fn rounding_goes_to_the_nearest_and_saturates() {
+        let largest = 1023.0 * (1 << 22) as f32;
+        let mut rounded = [0.0; 8];
+        Precision::Half
+            .round(&[1025.0, 1027.0, -1025.1, 1e-12, 0.0, 1e12, f32::NEG_INFINITY, -f32::NAN], &mut rounded);
+        let expected = [1024.0, 1028.0, -1026.0, 0.0, 0.0, largest, -largest, f32::NAN];
+        assert_eq!(rounded.map(f32::to_bits), expected.map(f32::to_bits));
+    }
+}
