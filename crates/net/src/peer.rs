@@ -135,7 +135,7 @@ async fn run(
         }
         node.drive(cx)?;
         if let Some((address, circuit)) = node.reach.guest().and_then(Guest::news) {
-            node.machine.lodge(node.now(), address, circuit);
+            node.machine.set_address(node.now(), address, Some(circuit));
             cx.waker().wake_by_ref();
         }
         while let Some(News::Event(event)) = node.news.pop_front() {

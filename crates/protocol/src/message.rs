@@ -1,10 +1,14 @@
 //! All that nodes say to each other.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Advert, Forwarded, HopKey, Need, NodeId, Order, Refusal, Rows, SessionId, Span, Spent, Status};
+use crate::{
+    Advert, AdvertFilter, Coordinates, Forwarded, HopKey, Need, NodeId, Order, Refusal, Rows, SessionId,
+    Span, Spent, Status,
+};
 
 /// No honest message is longer than this, encoded.
 pub const MAX_FRAME_BYTES: usize = 1 << 20;
@@ -16,35 +20,45 @@ pub enum Message {
     Ping {
         /// The asker's clock, to be echoed.
         stamp: u64,
-        /// The asker's advert, if it is a peer.
+        /// The asker's advert, if it is a peer that introduces itself.
         advert: Option<Arc<Advert>>,
     },
     /// I am.
     Pong {
-        /// From the greeting.
+        /// From the ping.
         stamp: u64,
-        /// The answerer's advert, as of now.
+        /// Of the answerer's [`Shard`](crate::Shard).
+        depth: u8,
+        /// The answerer's advert. Its span and state are those of this moment.
         advert: Arc<Advert>,
     },
-    /// Whom do you know? Answered by [`Message::SyncReply`] or [`Message::Redirect`].
-    Sync(Scope),
+    /// Which adverts do you have that I lack? Answered by [`Message::SyncReply`] or [`Message::Redirect`], unless the
+    /// receiver has gossip turned off.
+    Sync {
+        /// Of which peers.
+        scope: Scope,
+        /// The adverts to leave out.
+        known: AdvertFilter,
+        /// Where the asker is. Of peers in other shards, it is told of near ones first.
+        near: Option<Coordinates>,
+    },
     /// These.
     SyncReply {
         /// Of the answerer's [`Shard`](crate::Shard).
         depth: u8,
-        /// For the next survey; `None` if this one was of some blocks only.
-        cursor: Option<u64>,
-        /// The answerer's own advert comes first, and signposts to other shards last.
+        /// Whether it covers a whole shard, and not only some blocks.
+        is_complete: bool,
+        /// The adverts, and after them some contacts in other shards.
         entries: Vec<GossipEntry>,
     },
     /// You belong to another shard.
     Redirect {
-        /// Of the answerer's.
+        /// Of the answerer's shard.
         depth: u8,
         /// Peers that are in yours, or nearer to it.
         entries: Vec<GossipEntry>,
     },
-    /// News that cannot wait for a survey.
+    /// Changes that cannot wait for a sync.
     Gossip(Vec<GossipEntry>),
     /// Client to peer: would you have room? Answered by [`Message::Offer`].
     Seek {
@@ -138,32 +152,54 @@ pub enum Message {
     },
 }
 
-/// What a survey asks for.
+/// Which peers a [`Message::Sync`] asks about.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Scope {
-    /// The asker's shard, or the way to it.
-    Home {
-        /// Leave out what was known at this cursor of an earlier answer.
-        since: u64,
-    },
-    /// The answerer's shard.
-    Shard {
-        /// As above.
-        since: u64,
-    },
-    /// The peers of these blocks.
+    /// Those of the asker's shard. A peer of another shard answers with a [`Message::Redirect`].
+    Home,
+    /// Those of the answerer's shard.
+    Shard,
+    /// Those that hold some of these blocks.
     Blocks(Span),
 }
 
-/// An advert, as one node passes it to another.
+impl Scope {
+    pub(crate) fn blocks(self) -> Option<Span> {
+        if let Scope::Blocks(span) = self { Some(span) } else { None }
+    }
+}
+
+/// An advert, as one node passes it to another. Times are ages, which need no common clock.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct GossipEntry {
     /// The advert.
     pub advert: Arc<Advert>,
-    /// How long ago it was issued. Ages need no common clock.
+    /// How long ago it was issued.
     pub age_s: u8,
-    /// Somebody has since found its peer silent.
-    pub silent: bool,
+    /// If the peer has since failed to answer a probe, how long ago that was.
+    pub down_for_ms: Option<u32>,
+}
+
+impl GossipEntry {
+    /// An advert that has just been issued.
+    pub fn new(advert: Arc<Advert>) -> GossipEntry {
+        GossipEntry::aged(advert, Duration::ZERO)
+    }
+
+    /// The age is rounded up, so that passing an advert on never prolongs its life.
+    pub(crate) fn aged(advert: Arc<Advert>, age: Duration) -> GossipEntry {
+        GossipEntry { advert, age_s: age.as_secs_f32().ceil() as u8, down_for_ms: None }
+    }
+
+    /// Whether the peer is reported down.
+    pub fn is_down(&self) -> bool {
+        self.down_for_ms.is_some()
+    }
+
+    /// Whether a node that has this entry would keep it when it hears `advert` of the same peer.
+    pub(crate) fn outranks(&self, advert: &Advert) -> bool {
+        (self.advert.version, self.is_down()) > (advert.version, false)
+    }
 }
 
 /// What a message is for, to count traffic and to aim faults.
@@ -188,7 +224,7 @@ impl Message {
     pub fn kind(&self) -> Kind {
         use Message::*;
         match self {
-            Ping { .. } | Pong { .. } | Sync(_) | SyncReply { .. } | Redirect { .. } | Gossip(_) => {
+            Ping { .. } | Pong { .. } | Sync { .. } | SyncReply { .. } | Redirect { .. } | Gossip(_) => {
                 Kind::Discovery
             }
             Order(order) if order.open.is_some() => Kind::Admission,

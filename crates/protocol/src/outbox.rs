@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashSet;
 
+use crate::membership::Action;
 use crate::{Contact, Link, MAX_FRAME_BYTES, Message, NodeConfig, NodeId, Output, Time};
 
 /// Even without chunking no more is handed over at once, or a node would seem dead while its answers waited.
@@ -46,6 +47,17 @@ impl<E> Outbox<E> {
 
     pub fn push(&mut self, output: Output<E>) {
         self.outputs.push_back(output);
+    }
+
+    pub fn carry_out(&mut self, now: Time, action: Action) {
+        match action {
+            Action::Send { to, address, message } => {
+                self.charge(now, &message);
+                self.push(Output::Send { to, address, message });
+            }
+            Action::Announce { dht_key, advert } => self.push(Output::Announce { dht_key, advert }),
+            Action::Lookup(dht_key) => self.push(Output::Lookup(dht_key)),
+        }
     }
 
     pub fn pop(&mut self) -> Option<Output<E>> {

@@ -55,6 +55,11 @@ impl Span {
         Span::new(start, self.end.min(other.end).max(start))
     }
 
+    /// The shortest span that covers both.
+    pub fn hull(self, other: Span) -> Span {
+        Span::new(self.start.min(other.start), self.end.max(other.end))
+    }
+
     /// Whether some block is in both.
     pub fn overlaps(self, other: Span) -> bool {
         !self.intersect(other).is_empty()

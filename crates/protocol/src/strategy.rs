@@ -28,6 +28,8 @@ pub struct Strategy {
     pub races: bool,
     /// A [`Shard`](crate::Shard) with more peers splits. The halves must have whole chains in each part of the world.
     pub shard_size: u32,
+    /// Adverts spread by gossip as well as through the DHT. Without it, a node learns of others from the DHT alone.
+    pub gossip: bool,
 }
 
 /// How a step gets from one hop to the next.
@@ -71,6 +73,7 @@ impl Default for Strategy {
             moves: true,
             races: true,
             shard_size: 1024,
+            gossip: true,
         }
     }
 }

@@ -76,7 +76,7 @@ impl Rogue {
 }
 
 fn survey() -> Message {
-    Message::Sync(Scope::Shard { since: 0 })
+    Message::Sync { scope: Scope::Shard, known: Default::default(), near: None }
 }
 
 impl Machine for Rogue {

@@ -58,7 +58,10 @@ fn a_stale_cache_that_is_accepted_is_caught() {
     struct Stale(Option<Floats>);
     impl Tap for Stale {
         fn work(&mut self, work: &mut Work) {
-            for (width, job) in bulk_jobs(work).filter(|(_, job)| job.start == 0) {
+            // A cache's first job may hold any number of positions.
+            let Work::Batch(jobs) = work else { return };
+            for job in jobs.iter_mut().filter(|job| job.span.end == 8 && job.start == 0) {
+                let width = job.values.len() / job.positions as usize;
                 let stale = self.0.get_or_insert_with(|| job.values[..width].into());
                 job.values[..width].copy_from_slice(stale);
             }

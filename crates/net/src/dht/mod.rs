@@ -14,7 +14,7 @@ use libp2p::kad::{
     Event, GetRecordOk, InboundRequest, Mode, PeerRecord, QueryId, QueryResult, QueryStats, Quorum, Record,
 };
 use relay_model::ModelInfo;
-use relay_protocol::{Advert, DhtKey, Input, NodeId, SourceIp};
+use relay_protocol::{Advert, DHT_LIFETIME, DhtKey, Input, NodeId, SourceIp};
 use signed::Signed;
 use store::{Adverts, Duty, Replica, Store};
 pub use table::Kademlia;
@@ -227,7 +227,7 @@ impl Dht {
             if (!is_new || self.table.is_near(kademlia, &key))
                 && let Some(replica) = kademlia.store_mut().open(dht_key)
             {
-                replica.adverts.insert(signed, due + Advert::LIFETIME);
+                replica.adverts.insert(signed, due + DHT_LIFETIME);
                 if is_new && self.joined {
                     self.review_duties(kademlia);
                 }

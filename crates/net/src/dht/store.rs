@@ -10,7 +10,7 @@ use libp2p::kad::store::{Error, RecordStore, Result};
 use libp2p::kad::{ProviderRecord, Record, RecordKey};
 use rand::seq::SliceRandom;
 use relay_model::ModelInfo;
-use relay_protocol::{Advert, DhtKey, NodeId, Shard, SourceIp};
+use relay_protocol::{DHT_LIFETIME, DhtKey, NodeId, Shard, SourceIp};
 use rustc_hash::FxHashMap;
 
 use super::signed::Signed;
@@ -63,7 +63,7 @@ impl Adverts {
         let entries: Vec<(u64, &[u8])> = postcard::from_bytes(answer).unwrap_or_default();
         for (seconds, bytes) in entries.into_iter().take(MOST_SENT) {
             if let Some(signed) = Signed::check(bytes).filter(|signed| signed.advert.model == model) {
-                self.insert(signed, now + Duration::from_secs(seconds).min(Advert::LIFETIME));
+                self.insert(signed, now + Duration::from_secs(seconds).min(DHT_LIFETIME));
             }
         }
     }
@@ -181,6 +181,8 @@ impl RecordStore for Store {
 
 #[cfg(test)]
 mod tests {
+    use relay_protocol::Advert;
+
     use std::sync::Arc;
 
     use relay_model::{Model, ModelSpec};
@@ -225,10 +227,7 @@ mod tests {
             let (now, signed, mut adverts) = (Instant::now(), signed_at(signed_s), Adverts::default());
             let answer = postcard::to_stdvec(&vec![(u64::MAX, &signed.bytes[..])]).unwrap();
             adverts.merge(now, &answer, signed.advert.model);
-            assert_eq!(
-                [now, now + Advert::LIFETIME].map(|at| adverts.live(at).count()),
-                [is_taken.into(), 0]
-            );
+            assert_eq!([now, now + DHT_LIFETIME].map(|at| adverts.live(at).count()), [is_taken.into(), 0]);
         }
     }
 
@@ -251,10 +250,10 @@ mod tests {
             advert.contact.id.0[..8].copy_from_slice(&(alias as u64).to_be_bytes());
             dht_key.insert(
                 Signed { advert: Arc::new(advert), source: SourceIp(1), ..filler.clone() },
-                now + Advert::LIFETIME,
+                now + DHT_LIFETIME,
             );
             if alias == MOST_KEPT {
-                honest.iter().for_each(|signed| dht_key.insert(signed.clone(), now + Advert::LIFETIME));
+                honest.iter().for_each(|signed| dht_key.insert(signed.clone(), now + DHT_LIFETIME));
             }
         }
         let mut read = Adverts::default();

@@ -65,5 +65,5 @@ pub fn dht(input: &[u8]) {
     }
     let (later, mut copy) = (now + Duration::from_secs(1), Adverts::default());
     copy.merge(later, &adverts.encode(later).unwrap_or_default(), model);
-    assert_eq!(copy.live(now + Advert::LIFETIME).count(), 0);
+    assert_eq!(copy.live(now + relay_protocol::DHT_LIFETIME).count(), 0);
 }

@@ -300,8 +300,11 @@ async fn readers_that_stop_are_dropped_once_too_much_waits_for_them_all() {
         theatre.receive(0).await;
     }
     let deaf = [2, 3, 4].map(|reader| (theatre.id(reader), theatre.nodes[reader].take()));
-    let news =
-        relay_protocol::GossipEntry { advert: Arc::new(theatre.adverts[0].clone()), age_s: 0, silent: false };
+    let news = relay_protocol::GossipEntry {
+        advert: Arc::new(theatre.adverts[0].clone()),
+        age_s: 0,
+        down_for_ms: None,
+    };
     let message = Message::Gossip(vec![news; 3000]);
     // Each is sent less than one connection may hold.
     for _ in 0..(56 << 20) / message.charged_bytes(0) {

@@ -12,7 +12,7 @@ use rand::SeedableRng;
 use self::agenda::Agenda;
 use self::downlink::Downlink;
 pub(crate) use self::touch::{LATELY, Touch};
-use crate::membership::{Census, Discovery, Membership};
+use crate::membership::Discovery;
 use crate::outbox::Outbox;
 use crate::session::Panel;
 use crate::*;
@@ -28,7 +28,6 @@ pub struct Client {
     shared: Shared,
     sessions: Agenda,
     next_session: u64,
-    census: Census,
     companion: Option<NodeId>,
     wake: Option<Time>,
 }
@@ -36,8 +35,7 @@ pub struct Client {
 /// What a client's sessions have in common.
 pub(crate) struct Shared {
     pub config: NodeConfig,
-    pub membership: Membership,
-    pub discovery: Discovery,
+    pub membership: Discovery,
     pub touch: Touch,
     pub downlink: Downlink,
     pub outbox: Outbox<(SessionId, SessionEvent)>,
@@ -60,12 +58,11 @@ impl Shared {
 impl Client {
     /// A client that knows only its bootstrap nodes.
     pub fn new(config: NodeConfig) -> Client {
-        let (membership, outbox) = (Membership::new(&config), Outbox::new(&config));
+        let (membership, outbox) = (Discovery::new(&config), Outbox::new(&config));
         let (rng, seal) = (Rng::seed_from_u64(config.seed), Seal::of_node(&config));
         let shared = Shared {
             config,
             membership,
-            discovery: Discovery::default(),
             touch: Touch::default(),
             outbox,
             rng,
@@ -75,14 +72,7 @@ impl Client {
             sessions: 0,
             epoch: 0,
         };
-        Client {
-            shared,
-            sessions: Agenda::default(),
-            next_session: 0,
-            census: Census::Over,
-            companion: None,
-            wake: None,
-        }
+        Client { shared, sessions: Agenda::default(), next_session: 0, companion: None, wake: None }
     }
 
     /// Names a node on its own machine, which answers even while that is cut off from the swarm.
@@ -96,7 +86,7 @@ impl Client {
         let id = SessionId(self.next_session);
         match request.check(&self.shared.config.model) {
             Ok(()) => {
-                self.shared.refresh_membership(now);
+                self.shared.membership.refresh(now);
                 self.sessions.insert(id, Panel::new(now, &mut self.shared, id, request));
             }
             Err(error) => self.shared.outbox.push(Output::Event((id, SessionEvent::Failed(error.into())))),
@@ -123,19 +113,18 @@ impl Client {
 
     /// Asks the swarm and the DHT who holds what.
     pub fn survey(&mut self, now: Time) {
-        self.shared.survey_everything(now);
-        self.census = Census::Reading;
+        self.shared.membership.survey(now);
         self.advance(now);
     }
 
     /// Whether answers to [`Client::survey`] are still to come.
     pub fn surveying(&self) -> bool {
-        self.census != Census::Over
+        self.shared.membership.is_surveying()
     }
 
     /// The peers that it believes to be there.
     pub fn adverts(&self) -> impl Iterator<Item = &Arc<Advert>> {
-        self.shared.membership.live()
+        self.shared.membership.membership().live()
     }
 
     /// What it keeps in memory.
@@ -173,10 +162,10 @@ impl Client {
                     .stir_all()
                     .for_each(|panel| panel.on_answers(now, from, asked, *first, hashes));
             }
-            _ => return self.on_news(now, from, message),
+            _ => return shared.membership.handle_message(now, from, message),
         };
         if let Message::Refused { advert, .. } | Message::Offer { advert, .. } = &message {
-            shared.membership.meet(now, from, advert.clone());
+            shared.membership.observe_advert(now, from, advert.clone());
         }
         // Answers may be waiting behind bulk, which shows as well that its sender is there.
         if matches!(&message, Message::Outputs { rows, .. } if rows.count() > BULK_ROWS) {
@@ -187,48 +176,21 @@ impl Client {
         }
     }
 
-    fn on_news(&mut self, now: Time, from: NodeId, message: Message) {
-        let is_answer = message.is_answer();
-        let news = match message {
-            Message::SyncReply { depth, cursor, entries: news } => {
-                if cursor.is_some() {
-                    self.shared.membership.set_depth(now, depth);
-                }
-                self.shared.membership.on_surveyed(from);
-                self.shared.discovery.on_surveyed(now, from, cursor);
-                news
-            }
-            Message::Redirect { depth, entries: news } => {
-                self.shared.on_referred(now, from, depth, news.first().map(|news| &news.advert.contact));
-                news
-            }
-            Message::Gossip(news) => news,
-            Message::Pong { stamp, .. } => {
-                return self.shared.on_welcome(now, from, Time::from_nanos(stamp));
-            }
-            _ => return,
-        };
-        for news in news {
-            self.shared.membership.hear(now, news);
-        }
-        if is_answer {
-            self.shared.membership.answered(now, from, None);
-        }
-        self.shared.membership.expire(now);
-        self.shared.membership.locate(&mut self.shared.rng);
-        self.sessions.strands().for_each(|session| session.on_membership_changed(now));
-    }
-
     fn advance(&mut self, now: Time) {
         let shared = &mut self.shared;
-        if shared.advance_discovery(now) {
+        let lag = shared.membership.strain.slack();
+        shared.membership.set_lag(lag);
+        shared.membership.set_now(now);
+        shared.membership.handle_timeout(now);
+        if shared.membership.take_changed() {
             self.sessions.strands().for_each(|session| session.on_membership_changed(now));
         }
-        self.census.advance(now, shared);
         shared.sessions = self.sessions.len();
         self.sessions.advance(now, |panel| panel.advance(now, shared));
-        self.wake =
-            self.sessions.next().into_iter().chain(shared.discovery.wake()).chain(self.census.wake()).min();
+        while let Some(action) = shared.membership.poll_action() {
+            shared.outbox.carry_out(now, action);
+        }
+        self.wake = self.sessions.next().into_iter().chain(shared.membership.poll_timeout()).min();
     }
 }
 
@@ -251,11 +213,12 @@ impl Machine for Client {
         if late > OVERSLEPT {
             self.sessions.strands().for_each(|session| session.excuse(now, late, is_usual));
         }
+        self.shared.membership.set_now(now);
         match input {
             Input::Message { from, message, .. } => self.on_message(now, from, message),
             Input::Lost(id) => {
-                self.shared.membership.on_lost(id);
-                self.shared.discovery.on_lost(now, id);
+                self.shared.membership.disconnected(id);
+                self.shared.membership.on_lost(now, id);
                 self.sessions.strands().for_each(|session| session.on_lost(now, &mut self.shared, id));
             }
             Input::Clogged(id) => drop(self.shared.outbox.clogged.insert(id)),
@@ -263,13 +226,7 @@ impl Machine for Client {
                 self.shared.outbox.clogged.remove(&id);
                 self.sessions.strands().for_each(|session| session.on_cleared(now, id));
             }
-            Input::Found { dht_key, adverts } => {
-                self.shared
-                    .discovery
-                    .on_found(dht_key, adverts.as_ref().is_some_and(|adverts| !adverts.is_empty()));
-                adverts.into_iter().flatten().for_each(|advert| self.shared.membership.read(now, advert));
-                self.sessions.strands().for_each(|session| session.on_membership_changed(now));
-            }
+            Input::Found { dht_key, adverts } => self.shared.membership.on_lookup(now, dht_key, adverts),
             Input::Computed(Computed::Sampled { session, position, token }) => {
                 if let Some(session) = self.sessions.stir(session) {
                     session.on_sampled(now, &mut self.shared, position, token);

@@ -1,10 +1,10 @@
 //! What a peer says of itself, in the DHT and to whoever asks.
 
-use std::time::Duration;
-
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, Claim, Contact, Coordinates, Cost, Keys, Link, Need, Signature, Span};
+use crate::{
+    Address, Claim, Contact, Coordinates, Cost, Holding, Keys, Link, Need, PeerConfig, Signature, Span,
+};
 
 /// The share of its uplink that the steps of one lost peer's sessions may take. Their copies, their standbys and all
 /// that those have missed take several times as much.
@@ -93,8 +93,57 @@ impl PeerState {
 }
 
 impl Advert {
-    /// How long an advert is believed after it was last heard. Peers announce three times as often.
-    pub const LIFETIME: Duration = crate::limits::ADVERT_LIFETIME;
+    /// The unsigned advert of a peer that has yet to choose its blocks.
+    pub(crate) fn new(config: &PeerConfig, version: u64) -> Advert {
+        Advert {
+            contact: Contact { id: config.node.id, address: config.address.clone() },
+            version,
+            model: config.node.model.id,
+            span: Span::EMPTY,
+            state: PeerState::Loading,
+            next: None,
+            pinned: matches!(config.holding, Holding::Pinned(_)),
+            cost: config.cost,
+            link: config.node.link,
+            circuit: None,
+            coordinates: None,
+            cache_positions: config.cache_positions,
+            free_positions: 0,
+            headroom: 0,
+            may_free_up: false,
+            hops: 0,
+            steps_per_s: 0.0,
+            uplink_share: 0.0,
+            is_slandered: false,
+            signature: Signature::default(),
+        }
+    }
+
+    /// Whether both give the same address, span, state and intent. A change in any of those is urgent.
+    pub(crate) fn has_same_role(&self, other: &Advert) -> bool {
+        (self.span, self.state, self.next, &self.contact)
+            == (other.span, other.state, other.next, &other.contact)
+    }
+
+    /// How far the figures have moved since the `old` advert of the same peer: from 0 for not at all, to 1 for as far
+    /// as matters. The larger it is, the sooner the advert is published again.
+    pub(crate) fn drift(&self, old: &Advert) -> f32 {
+        /// A move of the coordinates by this much is like a move to another region.
+        const FAR_MS: f32 = 30.0;
+        let relative = |new: f32, old: f32| (new - old).abs() / new.max(old).max(f32::MIN_POSITIVE);
+        let moved = match (self.coordinates, old.coordinates) {
+            (Some(new), Some(old)) => (new.apart(&old) + (new.height - old.height).abs()) / FAR_MS,
+            (new, old) => f32::from(new != old),
+        };
+        let drifts = [
+            moved,
+            f32::from(self.circuit != old.circuit) / 2.0,
+            relative(self.cost.block_ms(1.0), old.cost.block_ms(1.0)),
+            (self.fill() - old.fill()).abs(),
+            (self.uplink_share - old.uplink_share).abs() / 2.0,
+        ];
+        drifts.into_iter().fold(0.0, f32::max).min(1.0)
+    }
 
     pub(crate) fn sign(&mut self, keys: &dyn Keys) {
         self.signature = keys.sign(&self.text());

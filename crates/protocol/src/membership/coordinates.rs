@@ -1,24 +1,26 @@
-//! Network coordinates: a client cannot measure the distance between two peers, but it can compute it.
+//! Network coordinates, as in Vivaldi: a client cannot measure the round trip between two peers, but it can compute it.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
+use crate::time::from_ms;
 use crate::{NodeId, Rng};
 
-/// For a node that has no place yet: a round trip across a continent.
-const UNKNOWN_ROUND_TRIP_MS: f32 = 100.0;
-/// When full, the oldest sounding is dropped.
-const MOST_SOUNDINGS: usize = 32;
+/// Assumed between two nodes of which one has no coordinates yet: a round trip across a continent.
+const DEFAULT_ROUND_TRIP_MS: f32 = 100.0;
+/// Beyond this many samples, the one that was measured longest ago is dropped.
+const MAX_SAMPLES: usize = 32;
 const DESCENT_STEPS: usize = 40;
 
 /// Where a node is, in ms of round trip.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Coordinates {
-    /// In the core of the network.
+    /// Its position in the core of the network.
     pub point: [f32; 3],
-    /// From there to the node: what it pays even to reach its neighbours.
+    /// Its access link: what it pays even to reach its neighbours.
     pub height: f32,
 }
 
@@ -26,7 +28,11 @@ impl Coordinates {
     /// The round trip between two nodes.
     #[inline]
     pub(crate) fn round_trip_ms(a: Option<Coordinates>, b: Option<Coordinates>) -> f32 {
-        a.zip(b).map_or(UNKNOWN_ROUND_TRIP_MS, |(a, b)| a.apart(&b) + a.height + b.height)
+        a.zip(b).map_or(DEFAULT_ROUND_TRIP_MS, |(a, b)| a.apart(&b) + a.height + b.height)
+    }
+
+    pub(crate) fn round_trip(self, other: &Coordinates) -> Duration {
+        from_ms(Coordinates::round_trip_ms(Some(self), Some(*other)))
     }
 
     /// The part of the round trip that is spent in the core.
@@ -45,79 +51,112 @@ impl Coordinates {
     }
 }
 
-/// A node's own place, and the round trips that it was worked out from.
+/// A node's own coordinates, and the round trips that they were fitted to.
 #[derive(Default)]
-pub(crate) struct Locator {
+pub(super) struct Locator {
     pub coordinates: Option<Coordinates>,
-    soundings: VecDeque<(NodeId, f32)>,
+    samples: VecDeque<Sample>,
+    /// Peers that have answered one ping, which may have waited for a dial.
+    pinged_once: VecDeque<NodeId>,
+}
+
+struct Sample {
+    peer: NodeId,
+    ms: f32,
+    /// As the peer gave them in its pong. They stand in for a peer that is not in the table, such as one of another
+    /// shard. Samples of those keep all shards in one frame of reference.
+    coordinates: Option<Coordinates>,
 }
 
 impl Locator {
-    pub fn soundings(&self) -> usize {
-        self.soundings.len()
+    pub fn samples(&self) -> usize {
+        self.samples.len()
     }
 
-    pub fn has_sounded(&self, id: NodeId) -> bool {
-        self.soundings.iter().any(|&(other, _)| other == id)
+    pub fn has_sample(&self, peer: NodeId) -> bool {
+        self.samples.iter().any(|sample| sample.peer == peer)
+    }
+
+    /// Zero while there are no samples.
+    pub fn median_round_trip(&self) -> Duration {
+        let mut all = [0.0; MAX_SAMPLES];
+        all.iter_mut().zip(&self.samples).for_each(|(ms, sample)| *ms = sample.ms);
+        let count = self.samples.len();
+        from_ms(*all[..count.max(1)].select_nth_unstable_by(count / 2, f32::total_cmp).1)
     }
 
     /// Notes a round trip. Queues only ever add to one, so a longer one counts for little.
-    pub fn sound(&mut self, id: NodeId, ms: f32) {
-        let old = self
-            .soundings
-            .iter()
-            .position(|&(other, _)| other == id)
-            .and_then(|at| self.soundings.remove(at));
-        if self.soundings.len() == MOST_SOUNDINGS {
-            self.soundings.pop_front();
+    pub fn record(&mut self, peer: NodeId, ms: f32, coordinates: Option<Coordinates>) {
+        let old =
+            self.samples.iter().position(|sample| sample.peer == peer).and_then(|at| self.samples.remove(at));
+        if self.samples.len() == MAX_SAMPLES {
+            self.samples.pop_front();
         }
-        self.soundings.push_back((id, old.map_or(ms, |(_, old)| ms.min(old * 1.02))));
+        self.samples.push_back(Sample { peer, ms: old.map_or(ms, |old| ms.min(old.ms * 1.02)), coordinates });
     }
 
-    /// Moves to the place that best fits the soundings, given where the others say that they are.
-    pub fn settle(&mut self, place_of: impl Fn(NodeId) -> Option<Coordinates>, rng: &mut Rng) {
-        let marks: Vec<(Coordinates, f32)> =
-            self.soundings.iter().filter_map(|&(id, ms)| Some((place_of(id)?, ms))).collect();
-        let Some(&(nearest, ms)) = marks.iter().min_by(|a, b| a.1.total_cmp(&b.1)) else { return };
-        // Starting afresh beside the nearest node gets a node out of a mirror image of its true place.
+    /// Notes the round trip of a ping, unless it was the first to this peer. True if a second ping is needed.
+    pub fn record_ping(&mut self, peer: NodeId, ms: f32, coordinates: Option<Coordinates>) -> bool {
+        let first = self.pinged_once.iter().position(|&other| other == peer);
+        if first.and_then(|at| self.pinged_once.remove(at)).is_some() || self.has_sample(peer) {
+            self.record(peer, ms, coordinates);
+            return false;
+        }
+        // Nobody is pinged again while the queue is full, so that a burst of pongs cannot feed itself.
+        let has_room = self.pinged_once.len() < MAX_SAMPLES;
+        if !has_room {
+            self.pinged_once.drain(..MAX_SAMPLES / 2);
+        }
+        self.pinged_once.push_back(peer);
+        has_room
+    }
+
+    /// Moves to the coordinates that best fit the samples, given where the sampled peers now say that they are.
+    pub fn fit(&mut self, coordinates_of: impl Fn(NodeId) -> Option<Coordinates>, rng: &mut Rng) {
+        let landmark =
+            |sample: &Sample| Some((coordinates_of(sample.peer).or(sample.coordinates)?, sample.ms));
+        let landmarks: Vec<(Coordinates, f32)> = self.samples.iter().filter_map(landmark).collect();
+        let Some(&(nearest, ms)) = landmarks.iter().min_by(|a, b| a.1.total_cmp(&b.1)) else { return };
+        // A second descent, from beside the nearest peer, gets a node out of a mirror image of its true position.
         let point = nearest.point.map(|axis| axis + ms * rng.random_range(-0.05..0.05));
-        let afresh = descend(Coordinates { point, height: ms / 2.0 }, &marks);
-        let onward = self.coordinates.map(|place| descend(place, &marks));
-        self.coordinates =
-            onward.filter(|&onward| strain(onward, &marks) < 1.2 * strain(afresh, &marks)).or(Some(afresh));
+        let restarted = descend(Coordinates { point, height: ms / 2.0 }, &landmarks);
+        let continued = self.coordinates.map(|current| descend(current, &landmarks));
+        let is_good =
+            |&continued: &Coordinates| error(continued, &landmarks) < 1.2 * error(restarted, &landmarks);
+        self.coordinates = continued.filter(is_good).or(Some(restarted)).filter(Coordinates::is_sane);
     }
 }
 
-/// Short round trips count most, since those are the ones that chains are made of.
+/// Short round trips count most, since chains are made of those.
 fn weight(ms: f32) -> f32 {
     1.0 / (ms + 1.0)
 }
 
-fn strain(place: Coordinates, marks: &[(Coordinates, f32)]) -> f32 {
-    marks
-        .iter()
-        .map(|&(mark, ms)| weight(ms) * (ms - Coordinates::round_trip_ms(Some(place), Some(mark))).powi(2))
-        .sum()
+/// The weighted squared error of the round trips that `own` predicts.
+fn error(own: Coordinates, landmarks: &[(Coordinates, f32)]) -> f32 {
+    let miss = |landmark, ms: f32| ms - Coordinates::round_trip_ms(Some(own), Some(landmark));
+    landmarks.iter().map(|&(landmark, ms)| weight(ms) * miss(landmark, ms).powi(2)).sum()
 }
 
-fn descend(mut place: Coordinates, marks: &[(Coordinates, f32)]) -> Coordinates {
-    let total: f32 = marks.iter().map(|&(_, ms)| weight(ms)).sum();
-    // A node's own share of its shortest round trip is about half. Without the bounds, whole regions drift
-    // into being all height or none.
-    let shortest = marks.iter().map(|&(_, ms)| ms).fold(f32::INFINITY, f32::min);
+/// Gradient descent on [`error`].
+fn descend(mut own: Coordinates, landmarks: &[(Coordinates, f32)]) -> Coordinates {
+    let total_weight: f32 = landmarks.iter().map(|&(_, ms)| weight(ms)).sum();
+    // A node's height is about half of its shortest round trip. Without these bounds, whole regions drift into
+    // being all height or none.
+    let shortest = landmarks.iter().map(|&(_, ms)| ms).fold(f32::INFINITY, f32::min);
     for _ in 0..DESCENT_STEPS {
-        let mut next = place;
-        for (mark, ms) in marks {
-            let apart = place.apart(mark);
-            let push = weight(*ms) / total * (ms - apart - place.height - mark.height);
-            for (axis, offset) in next.point.iter_mut().zip(place.offset(mark)) {
+        let mut next = own;
+        for (landmark, ms) in landmarks {
+            let apart = own.apart(landmark);
+            let push = weight(*ms) / total_weight * (ms - apart - own.height - landmark.height);
+            for (axis, offset) in next.point.iter_mut().zip(own.offset(landmark)) {
                 *axis += push * offset / (apart + 1.0);
             }
             next.height += push / 2.0;
         }
-        place = Coordinates { height: next.height.clamp(0.4 * shortest, 0.6 * shortest), ..next };
+        own = Coordinates { height: next.height.clamp(0.4 * shortest, 0.6 * shortest), ..next };
     }
-    place
+    own
 }
 
 #[cfg(test)]
@@ -135,13 +174,22 @@ mod tests {
         nodes[0].coordinates = Some(Coordinates::default());
         for me in (0..20).flat_map(|_| 0..90) {
             let other = (me + rng.random_range(1..90)) % 90;
-            nodes[me].sound(NodeId([other as u8; 32]), truth(me, other));
+            nodes[me].record(NodeId([other as u8; 32]), truth(me, other), None);
             let places: Vec<_> = nodes.iter().map(|node| node.coordinates).collect();
-            nodes[me].settle(|id| places[usize::from(id.0[0])], &mut rng);
+            nodes[me].fit(|id| places[usize::from(id.0[0])], &mut rng);
         }
         for (a, b) in (0..90).flat_map(|a| (0..a).map(move |b| (a, b))) {
             let guess = Coordinates::round_trip_ms(nodes[a].coordinates, nodes[b].coordinates);
             assert!((guess - truth(a, b)).abs() < 8.0 + 0.1 * truth(a, b), "{a} to {b}: {guess}");
         }
+    }
+
+    #[test]
+    fn the_first_ping_waits_for_a_dial_so_only_the_second_counts() {
+        let (mut locator, peer) = (Locator::default(), NodeId([1; 32]));
+        assert!(locator.record_ping(peer, 90.0, None));
+        assert_eq!(locator.samples(), 0);
+        assert!(!locator.record_ping(peer, 30.0, None));
+        assert_eq!(locator.median_round_trip(), Duration::from_millis(30));
     }
 }

@@ -1,29 +1,37 @@
-//! Who is in the swarm, what each peer holds, and how far apart nodes are.
+//! Who is in the swarm, which blocks each peer holds, and how far apart nodes are.
+//!
+//! Every peer describes itself in a signed [`Advert`]. Adverts travel in two ways:
+//!
+//! - **The DHT** has every peer's advert, and a swarm works from it alone. It is slow to show a change, and keeps a
+//!   dead peer's advert for two minutes.
+//! - **Gossip** makes the same knowledge fresher: joins, moves and failures reach every peer within seconds.
+//!
+//! Each node collects what it hears in a [`Membership`] table. A peer fills its table through [`Member`], which also
+//! publishes the peer's own advert. A client fills its table through [`Discovery`]. Both are state machines without
+//! I/O, and queue [`Action`]s for their owner to carry out.
+//!
+//! A large swarm splits into [`Shard`]s, and a table then holds one shard and a few contacts in each of the others.
 
+mod actions;
 mod advert;
-mod census;
 mod coordinates;
 mod discovery;
-mod eviction;
-mod gossip;
-mod reach;
-mod record;
-mod refutation;
-mod resharding;
-mod sampler;
+mod filter;
+mod legacy;
+mod lookups;
+mod member;
 mod shard;
 mod shard_contacts;
 mod signatures;
-mod sync;
 mod table;
+#[cfg(test)]
+pub(crate) mod testing;
 
+pub(crate) use self::actions::Action;
 pub use self::advert::{Advert, Circuit, PeerState};
-pub(crate) use self::census::Census;
 pub use self::coordinates::Coordinates;
 pub(crate) use self::discovery::Discovery;
-pub(crate) use self::gossip::Gossip;
-pub(crate) use self::refutation::Repute;
-pub(crate) use self::resharding::Border;
-pub(crate) use self::sampler::Sounder;
+pub use self::filter::AdvertFilter;
+pub(crate) use self::member::{Change, Member};
 pub use self::shard::{DhtKey, Shard};
 pub(crate) use self::table::{Entry, Membership};

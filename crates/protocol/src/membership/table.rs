@@ -1,105 +1,201 @@
-//! What one node believes of the others.
+//! The membership table: the newest advert that a node has of each peer, and which peers are reported down.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use rand::RngExt;
+use rand::seq::IteratorRandom;
 use rustc_hash::FxHashMap;
 
 use super::coordinates::Locator;
-use super::record::Record;
+use super::filter::Fingerprint;
+use super::legacy::Legacy;
 use super::shard_contacts::ShardContacts;
-use super::signatures::Notary;
-use crate::strain::Strain;
+use super::signatures::SignatureChecks;
+use crate::limits::*;
+use crate::placement::blocks_with_fewer;
 use crate::time::{from_ms, to_ms};
-use crate::{
-    Advert, Contact, Coordinates, Footprint, GossipEntry, NodeConfig, NodeId, PeerState, Rng, Shard, Span,
-    Time,
-};
+use crate::*;
 
-/// When it is full, see [`Membership::make_room`]. All of it fits one frame.
-pub(super) const MOST_ENTRIES: usize = 2048;
-/// An answer this recent outweighs a rumour of silence.
-const FIRST_HAND: Duration = Duration::from_secs(3);
-/// A peer that answered this recently is taken to be connected still.
-const CONNECTED: Duration = Duration::from_secs(40);
-/// For a peer that is neither measured nor placed: a round trip across the world.
-const STRANGER_ROUND_TRIP: Duration = Duration::from_millis(300);
-/// Beyond the round trips, for queues at either end.
-const ANSWER_SLACK: Duration = Duration::from_millis(300);
+/// The table's bound, at which it still fits one frame. See [`Membership::make_room`] for what happens when it is full.
+pub(super) const MAX_ENTRIES: usize = 2048;
+/// A block with fewer holders is *thin*: one fault may leave it with no holder, or with no room.
+const ENOUGH_HOLDERS: u16 = 4;
 
-/// The newest advert of each peer in this node's shard, and of a few foreigners from others.
+/// What one node knows of the peers in its shard, and of a few peers outside it.
 pub(crate) struct Membership {
-    pub(super) me: NodeId,
-    pub(super) model: u64,
-    pub(super) blocks: u16,
+    me: NodeId,
+    model: u64,
+    blocks: u16,
+    shard: Shard,
     pub(super) entries: FxHashMap<NodeId, Entry>,
-    /// Counts changes, so that a survey can leave out what its asker knows.
-    cursor: u64,
-    pub locator: Locator,
-    /// How far its own lateness colours what it hears.
-    pub strain: Strain,
-    pub(super) shard: Shard,
-    pub shard_contacts: ShardContacts,
-    /// Blocks whose holders are welcome from any shard, and until when.
-    pub(super) sought: (Span, Time),
-    pub(super) notary: Notary,
-    pub record: Record,
+    /// The last adverts of peers that expired while down or gone. They stop a replayed advert from reviving a dead
+    /// peer. When the map is full it is emptied.
+    tombstones: FxHashMap<NodeId, Arc<Advert>>,
+    pub(super) shard_contacts: ShardContacts,
+    /// Blocks whose holders are taken in from any shard, and until when.
+    sought: (Span, Time),
+    /// Clients take any report of a failure. Peers take only recent ones: see [`Membership::believes_report`].
+    takes_old_reports: bool,
+    signatures: SignatureChecks,
+    /// The earliest time of the next [`Update::AskPeer`].
+    next_question: Time,
+    pub(super) locator: Locator,
+    /// How late this node's own timers fire.
+    pub(super) lag: Duration,
+    pub(super) legacy: Legacy,
 }
 
+/// What is known of one peer.
 pub(crate) struct Entry {
     pub advert: Arc<Advert>,
-    /// It did not answer, here or elsewhere, since it issued this advert.
-    pub silent: bool,
-    /// The advert came from its peer, or its signature was checked.
-    pub(super) is_checked: bool,
-    /// Its advert came from the DHT, and it has not answered since.
-    is_only_read: bool,
-    pub(super) issued: Time,
-    changed: u64,
-    pub(super) answered: Option<Time>,
-    /// The first answer of the present run of them.
-    connected: Time,
-    round_trip: Option<Duration>,
+    issued: Time,
+    /// The version that `advert` replaced, which others may still be passing on.
+    previous_version: u64,
+    /// When a probe of the peer failed, here or elsewhere. A newer advert or any word from the peer clears it.
+    down_since: Option<Time>,
+    /// The advert came from the peer itself, or its signature was checked.
+    is_verified: bool,
+    /// The advert came from the DHT, and the peer has not been heard from since.
+    is_from_dht: bool,
+    /// When the peer itself last sent something.
+    pub(super) heard: Option<Time>,
+    /// When the latest ping that the peer has answered was sent.
+    answered_ping: Option<Time>,
+    pub(super) round_trip: Option<Duration>,
+}
+
+/// Where an advert comes from.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Origin {
+    /// From its own peer, over an authenticated connection.
+    FirstHand,
+    /// From any other node.
+    Gossip,
+    /// From the DHT, which has checked its signature.
+    Dht,
+}
+
+/// What an advert did to the table.
+#[derive(Clone, Debug, PartialEq)]
+pub(super) enum Update {
+    /// Nothing that others need to hear at once.
+    Minor,
+    /// The peer is new, has another span, state or address, or has gone down or come back.
+    Major,
+    /// The advert is older than the last one of a peer that was thought dead. Either it is a replay, or the peer is
+    /// back with its clock set back. Only the peer can tell which, so it should be pinged.
+    AskPeer(Contact),
 }
 
 impl Entry {
-    /// Whether it is believed to take sessions.
+    pub fn is_down(&self) -> bool {
+        self.down_since.is_some()
+    }
+
+    /// Whether the peer is believed to be in the swarm.
+    pub fn is_live(&self) -> bool {
+        !self.is_down() && self.advert.state != PeerState::Gone
+    }
+
+    /// Whether the peer is believed to take sessions.
     pub fn is_serving(&self) -> bool {
-        !self.silent && self.advert.state == PeerState::Serving
+        !self.is_down() && self.advert.state == PeerState::Serving
     }
 
-    /// When it last answered, if it has its blocks still, even as it is about to go.
-    pub fn answered_as_holder(&self) -> Option<Time> {
-        self.answered.filter(|_| self.advert.state != PeerState::Loading)
+    pub(super) fn to_gossip(&self, now: Time) -> GossipEntry {
+        let down_for_ms = self.down_since.map(|since| (now - since).as_millis() as u32);
+        GossipEntry { down_for_ms, ..GossipEntry::aged(self.advert.clone(), now - self.issued) }
     }
 
-    /// Whether a message to it would go without a dial.
-    pub fn is_connected(&self, now: Time) -> bool {
-        self.answered.is_some_and(|at| now - at <= CONNECTED)
+    pub(super) fn is_in(&self, filter: &AdvertFilter) -> bool {
+        filter.contains(Fingerprint::new(self.advert.contact.id, self.advert.version, self.is_down()))
     }
 
-    pub fn news(&self, now: Time) -> GossipEntry {
-        let age_s = (now - self.issued).as_secs_f32().ceil() as u8;
-        GossipEntry { advert: self.advert.clone(), age_s, silent: self.silent }
+    fn is_fresh(&self, now: Time) -> bool {
+        now - self.issued < ADVERT_LIFETIME
     }
 }
 
+/// Reading the table.
 impl Membership {
-    pub fn new(config: &NodeConfig) -> Membership {
-        Membership {
-            me: config.id,
-            model: config.model.id,
-            blocks: config.model.blocks,
-            notary: Notary::new(config),
-            record: Record::default(),
-            entries: FxHashMap::default(),
-            cursor: 0,
-            locator: Locator::default(),
-            strain: Strain::default(),
-            shard: Shard::ALL,
-            shard_contacts: ShardContacts::default(),
-            sought: (Span::EMPTY, Time::ZERO),
+    pub fn advert(&self, id: NodeId) -> Option<&Arc<Advert>> {
+        self.get(id).map(|entry| &entry.advert)
+    }
+
+    /// The peers that are believed to be in the swarm.
+    pub fn live(&self) -> impl Iterator<Item = &Arc<Advert>> {
+        self.entries().filter(|entry| entry.is_live()).map(|entry| &entry.advert)
+    }
+
+    /// The peers that are believed to take sessions.
+    pub fn serving(&self) -> impl Iterator<Item = &Arc<Advert>> {
+        self.entries().filter(|entry| entry.is_serving()).map(|entry| &entry.advert)
+    }
+
+    /// The serving peers that hold some of `span`.
+    pub fn holders(&self, span: Span) -> impl Iterator<Item = &Arc<Advert>> {
+        self.serving().filter(move |advert| advert.span.overlaps(span))
+    }
+
+    /// Every peer whose advert names some of `span`, also if it is loading, leaving or reported down.
+    pub fn possible_holders(&self, span: Span) -> impl Iterator<Item = &Arc<Advert>> {
+        self.entries().map(|entry| &entry.advert).filter(move |advert| advert.span.overlaps(span))
+    }
+
+    pub fn is_reported_down(&self, id: NodeId) -> bool {
+        self.get(id).is_some_and(Entry::is_down)
+    }
+
+    /// Whether the peer has answered a ping that was sent at `sent` or later. Its advert is then at least that recent.
+    pub fn has_answered_ping(&self, id: NodeId, sent: Time) -> bool {
+        self.get(id).is_some_and(|entry| entry.answered_ping >= Some(sent))
+    }
+
+    /// This node's own network coordinates, once it has measured some round trips.
+    pub fn coordinates(&self) -> Option<Coordinates> {
+        self.locator.coordinates
+    }
+
+    /// The estimated round trip between two nodes, either of which may be this one.
+    pub fn round_trip_between(&self, a: NodeId, b: NodeId) -> Duration {
+        let coordinates = |id| self.advert(id).and_then(|advert| advert.coordinates);
+        match (a == self.me, b == self.me) {
+            _ if a == b => Duration::ZERO,
+            (true, _) => self.round_trip(b),
+            (_, true) => self.round_trip(a),
+            _ => from_ms(Coordinates::round_trip_ms(coordinates(a), coordinates(b))),
         }
+    }
+
+    /// The round trip from this node to a peer: measured, or else computed from coordinates, or else a long one.
+    pub fn round_trip(&self, id: NodeId) -> Duration {
+        let computed = |entry: &Entry| Some(self.coordinates()?.round_trip(&entry.advert.coordinates?));
+        let known = self.get(id).and_then(|entry| entry.round_trip.or_else(|| computed(entry)));
+        known.unwrap_or_else(|| UNKNOWN_ROUND_TRIP.max(self.locator.median_round_trip()))
+    }
+
+    /// How long to wait for a peer's answer, allowing for a dial.
+    pub fn answer_timeout(&self, id: NodeId) -> Duration {
+        self.dial_and_answer_time(id) + ANSWER_SLACK + 2 * self.lag
+    }
+
+    pub(super) fn dial_and_answer_time(&self, id: NodeId) -> Duration {
+        match self.advert(id).and_then(|advert| advert.circuit) {
+            None => self.round_trip(id) * 5 / 2,
+            // The relay has to be dialed first, and then the peer through it.
+            Some(circuit) => (self.round_trip(id) + from_ms(circuit.round_trip_ms.into())) * 8,
+        }
+    }
+
+    pub fn footprint(&self) -> Footprint {
+        Footprint::of::<(NodeId, Entry)>(self.entries.capacity())
+            + Footprint::of::<Advert>(self.adverts_kept())
+            + Footprint::of::<(NodeId, Advert)>(self.tombstones.len())
+    }
+
+    pub fn adverts_kept(&self) -> usize {
+        self.entries.len() + self.shard_contacts.len()
     }
 
     pub fn get(&self, id: NodeId) -> Option<&Entry> {
@@ -110,212 +206,395 @@ impl Membership {
         self.entries.values()
     }
 
-    /// The peers that are believed to be there.
-    pub fn live(&self) -> impl Iterator<Item = &Arc<Advert>> {
+    /// The live peers that only the DHT vouches for.
+    pub(super) fn only_in_dht(&self) -> impl Iterator<Item = &Contact> {
         self.entries()
-            .filter(|entry| !entry.silent && entry.advert.state != PeerState::Gone)
-            .map(|entry| &entry.advert)
+            .filter(|entry| entry.is_from_dht && !entry.is_down())
+            .map(|entry| &entry.advert.contact)
     }
 
-    /// The peers that are believed to take sessions.
-    pub fn serving(&self) -> impl Iterator<Item = &Arc<Advert>> {
-        self.entries().filter(|entry| entry.is_serving()).map(|entry| &entry.advert)
-    }
-
-    pub fn footprint(&self) -> Footprint {
-        Footprint::of::<(NodeId, Entry)>(self.entries.capacity())
-            + Footprint::of::<Advert>(self.adverts_kept())
-            + self.notary.footprint()
-    }
-
-    pub fn adverts_kept(&self) -> usize {
-        self.entries.len() + self.shard_contacts.len()
-    }
-
-    pub fn cursor(&self) -> u64 {
-        self.cursor
-    }
-
-    /// Takes hearsay. True if it changes who holds what, which is worth passing on at once.
-    pub fn hear(&mut self, now: Time, news: GossipEntry) -> bool {
-        self.take(now, news, false)
-    }
-
-    fn take(&mut self, now: Time, news: GossipEntry, is_first_hand: bool) -> bool {
-        let GossipEntry { mut advert, age_s, silent } = news;
-        let (id, age) = (advert.contact.id, Duration::from_secs(age_s.into()));
-        let mut is_checked = is_first_hand;
-        match self.entries.get(&id) {
-            Some(entry) if advert.version < entry.advert.version => {
-                self.challenge(now, &advert, is_first_hand);
-                if self.entries.contains_key(&id) {
-                    return false;
+    /// A filter of what the table has: of the holders of `within`, or of all peers.
+    pub(super) fn filter(
+        &self,
+        now: Time,
+        within: Option<Span>,
+        own: Option<&Advert>,
+        rng: &mut Rng,
+    ) -> AdvertFilter {
+        let mut items = Vec::with_capacity(2 * self.entries.len());
+        items.extend(own.map(|own| Fingerprint::new(self.me, own.version, false)));
+        for (&id, entry) in &self.entries {
+            if within.is_none_or(|span| span.overlaps(entry.advert.span)) && entry.is_fresh(now) {
+                items.push(Fingerprint::new(id, entry.advert.version, false));
+                // What this entry supersedes is listed too, or a partner that is behind would send it.
+                if entry.is_down() {
+                    items.push(Fingerprint::new(id, entry.advert.version, true));
+                }
+                if now - entry.issued < GOSSIP_ROTATION_PERIOD + GOSSIP_TIMEOUT {
+                    items.push(Fingerprint::new(id, entry.previous_version, false));
                 }
             }
-            Some(entry)
-                if advert.version == entry.advert.version && (!is_first_hand || advert == entry.advert) =>
-            {
-                let is_rumour = silent && !entry.silent && !entry.advert.is_slandered;
-                if !is_rumour || entry.answered.is_some_and(|at| now - at <= FIRST_HAND) {
-                    return false;
-                }
-                (advert, is_checked) = (entry.advert.clone(), entry.is_checked);
-            }
-            _ => {}
         }
+        AdvertFilter::new(&items, rng.random())
+    }
+}
+
+/// Taking in adverts and signs of life.
+impl Membership {
+    pub(super) fn new(config: &NodeConfig, takes_old_reports: bool) -> Membership {
+        Membership {
+            me: config.id,
+            model: config.model.id,
+            blocks: config.model.blocks,
+            shard: Shard::ALL,
+            entries: FxHashMap::default(),
+            tombstones: FxHashMap::default(),
+            shard_contacts: ShardContacts::default(),
+            sought: (Span::EMPTY, Time::ZERO),
+            takes_old_reports,
+            signatures: SignatureChecks::new(config),
+            next_question: Time::ZERO,
+            locator: Locator::default(),
+            lag: Duration::ZERO,
+            legacy: Legacy::default(),
+        }
+    }
+
+    /// Merges one advert into the table. Of two adverts of one peer the higher version wins, and at the same version a
+    /// report that the peer is down wins.
+    pub(super) fn merge(&mut self, now: Time, gossip: GossipEntry, origin: Origin) -> Update {
+        let GossipEntry { advert, age_s, down_for_ms } = gossip;
+        let (id, age) = (advert.contact.id, Duration::from_secs(age_s.into()));
         if id == self.me
             || advert.model != self.model
             || !advert.is_sane(self.blocks)
-            || age >= Advert::LIFETIME
+            || age >= ADVERT_LIFETIME
         {
-            return false;
+            return Update::Minor;
         }
-        if !is_checked {
-            let Some(was_checked) = self.vet(now, &advert) else { return false };
-            is_checked = was_checked;
+        let down_since = down_for_ms.map(|ms| now.saturating_sub(Duration::from_millis(ms.into())));
+        if let Some(known) = self.entries.get(&id)
+            && advert.version == known.advert.version
+            && (origin != Origin::FirstHand || advert == known.advert)
+        {
+            return self.merge_same_version(now, id, down_since, origin);
         }
-        let (silent, is_known) = (silent && !advert.is_slandered, self.entries.contains_key(&id));
-        let issued = Time::from_nanos(now.as_nanos().saturating_sub(age.as_nanos() as u64));
-        if !self.shard.contains(id) {
-            self.shard_contacts.hear(advert.clone(), issued, silent, is_first_hand, self.shard.depth());
-            if !is_known && (silent || !self.wants_foreigner(now, &advert)) {
-                return false;
+
+        self.verify_if_contradicted(now, &advert, origin);
+        let last_known = match self.entries.get(&id) {
+            Some(known) => {
+                Some((known.advert.version, known.is_live())).filter(|last| last.0 > advert.version)
             }
-        }
-        if !is_known && !self.make_room(&advert, is_first_hand) {
-            return false;
-        }
-        let known = self.entries.get(&id);
-        let role = |advert: &Advert| (advert.span, advert.state, advert.next);
-        let matters = known.is_none_or(|entry| {
-            entry.silent != silent
-                || role(&entry.advert) != role(&advert)
-                || entry.advert.contact != advert.contact
-        });
-        let (answered, connected, round_trip) =
-            known.map_or((None, now, None), |entry| (entry.answered, entry.connected, entry.round_trip));
-        self.cursor += 1;
-        self.entries.insert(
-            id,
-            Entry {
-                advert,
-                silent,
-                is_checked,
-                is_only_read: false,
-                issued,
-                changed: self.cursor,
-                answered,
-                connected,
-                round_trip,
-            },
-        );
-        matters
-    }
-
-    /// Takes an advert from the DHT, which does not say how old it is.
-    pub fn read(&mut self, now: Time, advert: Arc<Advert>) {
-        let (id, before) = (advert.contact.id, self.cursor);
-        self.hear(now, GossipEntry { advert, age_s: (Advert::LIFETIME / 2).as_secs() as u8, silent: false });
-        self.entries.entry(id).and_modify(|entry| entry.is_only_read |= entry.changed > before);
-    }
-
-    /// The peers that are believed to be there on the DHT's word alone.
-    pub fn only_read(&self) -> impl Iterator<Item = &Contact> {
-        self.entries().filter(|entry| entry.is_only_read && !entry.silent).map(|entry| &entry.advert.contact)
-    }
-
-    /// Takes an advert from the hand of `from`. True as for [`Membership::hear`].
-    pub fn meet(&mut self, now: Time, from: NodeId, advert: Arc<Advert>) -> bool {
-        let matters = advert.contact.id == from
-            && self.take(now, GossipEntry { advert, age_s: 0, silent: false }, true);
-        self.answered(now, from, None);
-        matters
-    }
-
-    /// Notes a sign of life, and when the question was put that it answers.
-    pub fn answered(&mut self, now: Time, id: NodeId, asked: Option<Time>) {
-        let Some(entry) = self.entries.get_mut(&id) else { return };
-        if !entry.is_connected(now) {
-            entry.connected = now;
-        }
-        (entry.silent, entry.is_only_read, entry.answered) = (false, false, Some(now));
-        if let Some(asked) = asked {
-            let took = now - asked;
-            entry.round_trip = Some(entry.round_trip.map_or(took, |old| took.min((old * 3 + took) / 4)));
-            // A question that had to wait for a dial says little of the distance.
-            if asked >= entry.connected {
-                self.locator.sound(id, to_ms(took));
-            }
-        }
-    }
-
-    /// A peer whose first answer has just come. That waited for a dial, so only a second will show the distance.
-    pub fn unsounded(&self, now: Time, id: NodeId) -> Option<Contact> {
-        let entry = self.get(id).filter(|entry| entry.connected == now && !self.locator.has_sounded(id))?;
-        Some(entry.advert.contact.clone())
-    }
-
-    /// Works out this node's place afresh.
-    pub fn locate(&mut self, rng: &mut Rng) {
-        self.locator.settle(|id| self.entries.get(&id)?.advert.coordinates, rng);
-    }
-
-    /// Notes that a peer did not answer. True if that is news.
-    pub fn silence(&mut self, id: NodeId) -> bool {
-        self.shard_contacts.forget(id);
-        let Some(entry) = self.entries.get_mut(&id).filter(|entry| !entry.silent) else { return false };
-        self.cursor += 1;
-        entry.silent = true;
-        entry.changed = self.cursor;
-        true
-    }
-
-    /// Notes that the connection to a peer broke, which may have been its end.
-    pub fn on_lost(&mut self, id: NodeId) {
-        self.entries.entry(id).and_modify(|entry| entry.answered = None);
-    }
-
-    /// The round trip to a peer, measured or else computed.
-    pub fn round_trip(&self, id: NodeId) -> Duration {
-        let computed = |entry: &Entry| {
-            let places = self.locator.coordinates.zip(entry.advert.coordinates);
-            places.map(|(mine, its)| from_ms(Coordinates::round_trip_ms(Some(mine), Some(its))))
+            None => self
+                .tombstones
+                .get(&id)
+                .map(|last| (last.version, false))
+                .filter(|last| last.0 >= advert.version),
         };
-        self.get(id)
-            .and_then(|entry| entry.round_trip.or_else(|| computed(entry)))
-            .unwrap_or(STRANGER_ROUND_TRIP)
+        match last_known {
+            // A peer that was thought dead is believed in person, whatever its version.
+            Some((_, false)) if origin == Origin::FirstHand => {}
+            Some((_, false)) if down_since.is_none() && self.may_be_back(now, &advert, age) => {
+                self.next_question = now + PEER_TICK;
+                return Update::AskPeer(advert.contact.clone());
+            }
+            Some(_) => return Update::Minor,
+            None => {}
+        }
+
+        let known = self.entries.get(&id).map(|known| (&*known.advert, known.issued));
+        let needs_check = origin == Origin::Gossip && self.signatures.is_due(now, &advert, known);
+        if needs_check && !self.verify(now, &advert) {
+            return Update::Minor;
+        }
+        let entry = Entry {
+            issued: now.saturating_sub(age),
+            previous_version: advert.version,
+            down_since: down_since.filter(|_| !advert.is_slandered),
+            is_verified: needs_check || origin != Origin::Gossip,
+            is_from_dht: origin == Origin::Dht,
+            heard: None,
+            answered_ping: None,
+            round_trip: None,
+            advert,
+        };
+        self.insert(now, entry, origin)
     }
 
-    /// How long to wait for a peer's answer. It may have to be dialled first.
-    pub fn patience(&self, id: NodeId) -> Duration {
-        let slack = ANSWER_SLACK + 2 * self.strain.slack();
-        match self.get(id).and_then(|entry| entry.advert.circuit) {
-            None => self.round_trip(id) * 5 / 2 + slack,
-            // Its host has to be dialled before it.
-            Some(circuit) => (self.round_trip(id) + from_ms(circuit.round_trip_ms.into())) * 8 + slack,
+    /// Merges an advert that a DHT lookup returned.
+    pub(super) fn merge_from_dht(&mut self, now: Time, advert: Arc<Advert>) -> Update {
+        self.merge(now, GossipEntry::aged(advert, ADVERT_LIFETIME - DHT_ADVERT_TRUST), Origin::Dht)
+    }
+
+    /// Merges an advert that `from` has sent as its own. It also shows that `from` is alive.
+    pub(super) fn merge_first_hand(&mut self, now: Time, from: NodeId, gossip: GossipEntry) -> Update {
+        if gossip.advert.contact.id != from {
+            return Update::Minor;
+        }
+        let was_down = self.is_reported_down(from);
+        let update = self.merge(now, GossipEntry { down_for_ms: None, ..gossip }, Origin::FirstHand);
+        self.mark_heard(now, from);
+        if was_down { Update::Major } else { update }
+    }
+
+    /// What this node holds against a peer that has just sent `advert`: a report that it is down, or a higher version
+    /// from before it died. Other nodes may hold the same, so the peer should be told and issue a newer advert.
+    pub(super) fn obstacle_to(&self, now: Time, advert: &Advert) -> Option<GossipEntry> {
+        let obstacle = match self.get(advert.contact.id) {
+            Some(known) => Some(known).filter(|known| !known.is_live())?.to_gossip(now),
+            None => GossipEntry::aged(self.tombstones.get(&advert.contact.id)?.clone(), ADVERT_LIFETIME),
+        };
+        obstacle.outranks(advert).then_some(obstacle)
+    }
+
+    /// Notes that the peer itself has sent something.
+    pub(super) fn mark_heard(&mut self, now: Time, id: NodeId) {
+        if let Some(entry) = self.entries.get_mut(&id) {
+            (entry.down_since, entry.is_from_dht, entry.heard) = (None, false, Some(now));
         }
     }
 
-    /// What has changed since a cursor, among the peers of some blocks or of all.
-    pub fn changes(&self, now: Time, since: u64, within: Option<Span>) -> impl Iterator<Item = GossipEntry> {
-        // A cursor from the future was given out before a restart.
-        let since = if since > self.cursor { 0 } else { since };
-        self.entries()
-            .filter(move |entry| {
-                entry.changed > since && within.is_none_or(|span| span.overlaps(entry.advert.span))
-            })
-            .map(move |entry| entry.news(now))
+    /// Notes that a peer has failed to answer this node. True if it was not yet reported down.
+    pub(super) fn mark_down(&mut self, now: Time, id: NodeId) -> bool {
+        self.shard_contacts.forget(id);
+        let entry = self.entries.get_mut(&id).filter(|entry| !entry.is_down());
+        entry.map(|entry| entry.down_since = Some(now)).is_some()
     }
 
-    /// Forgets adverts that have outlived their time. One that is cut off from all keeps them, to find its way back.
-    pub fn expire(&mut self, now: Time) {
-        self.record.expire(now);
-        let is_fresh = |entry: &Entry| now - entry.issued < Advert::LIFETIME;
-        if self.entries().any(is_fresh) {
-            self.entries
-                .extract_if(|_, entry| !is_fresh(entry))
-                .for_each(|(_, entry)| self.notary.bury(&entry));
-            self.shard_contacts.expire(now);
+    /// Notes the answer to a ping. True if a second ping is needed to measure the round trip without a dial.
+    pub(super) fn record_pong(&mut self, now: Time, advert: &Advert, sent: Time) -> bool {
+        let id = advert.contact.id;
+        if sent > now || !advert.is_sane(self.blocks) {
+            return false;
+        }
+        if let Some(entry) = self.entries.get_mut(&id) {
+            entry.answered_ping = entry.answered_ping.max(Some(sent));
+        }
+        self.smooth_round_trip(id, now - sent);
+        self.locator.record_ping(id, to_ms(now - sent), advert.coordinates)
+    }
+
+    /// Notes a round trip that included neither a dial nor work.
+    pub(super) fn record_round_trip(&mut self, id: NodeId, took: Duration) {
+        self.smooth_round_trip(id, took);
+        self.locator.record(id, to_ms(took), None);
+    }
+
+    /// Fits this node's coordinates to the round trips that it has measured.
+    pub(super) fn update_coordinates(&mut self, rng: &mut Rng) {
+        self.locator.fit(|id| self.entries.get(&id)?.advert.coordinates, rng);
+    }
+
+    /// Forgets adverts that are too old. A node that has no fresh advert at all is cut off, and keeps the old ones to
+    /// find its way back.
+    pub(super) fn expire(&mut self, now: Time) {
+        self.legacy.record.expire(now);
+        if !self.entries().any(|entry| entry.is_fresh(now)) {
+            return;
+        }
+        for (id, entry) in self.entries.extract_if(|_, entry| !entry.is_fresh(now)) {
+            if !entry.is_live() {
+                if self.tombstones.len() == MAX_ENTRIES {
+                    self.tombstones.clear();
+                }
+                self.tombstones.insert(id, entry.advert);
+            }
+        }
+        self.shard_contacts.expire(now);
+    }
+
+    /// Checks an advert's signature. The first forgery also drops every other forgery from the table.
+    pub(super) fn verify(&mut self, now: Time, advert: &Advert) -> bool {
+        let is_genuine = self.signatures.is_genuine(advert);
+        if !is_genuine && self.signatures.on_forgery(now) {
+            self.entries.retain(|_, entry| {
+                std::mem::replace(&mut entry.is_verified, true) || self.signatures.is_genuine(&entry.advert)
+            });
+        }
+        is_genuine
+    }
+
+    fn merge_same_version(
+        &mut self,
+        now: Time,
+        id: NodeId,
+        down_since: Option<Time>,
+        origin: Origin,
+    ) -> Update {
+        let down_since = down_since.filter(|&since| self.believes_report(now, &self.entries[&id], since));
+        let entry = self.entries.get_mut(&id).expect("the version was compared with this entry's");
+        if origin == Origin::Dht {
+            entry.issued = entry.issued.max(now.saturating_sub(ADVERT_LIFETIME - DHT_ADVERT_TRUST));
+        }
+        entry.down_since = entry.down_since.or(down_since);
+        if down_since.is_some() { Update::Major } else { Update::Minor }
+    }
+
+    /// Whether to believe another node's report that a probe of this peer failed at `since`.
+    ///
+    /// A true report reaches every peer within seconds. One that arrives later was held up behind a network cut, where
+    /// each side reports the whole other side down. Peers ignore it, or at the heal everybody would be down everywhere.
+    fn believes_report(&self, now: Time, entry: &Entry, since: Time) -> bool {
+        let was_heard_since = entry.heard.is_some_and(|heard| heard + GOSSIP_PERIOD >= since);
+        let is_recent = self.takes_old_reports || now - since <= GOSSIP_SPREAD_TIME;
+        is_recent && !entry.is_down() && !entry.advert.is_slandered && !was_heard_since
+    }
+
+    /// Whether an advert with an outdated version claims to have been issued since its peer was last seen.
+    fn may_be_back(&self, now: Time, advert: &Advert, age: Duration) -> bool {
+        let is_later = |known: &Entry| now.saturating_sub(age) > known.issued + GOSSIP_TIMEOUT;
+        now >= self.next_question
+            && advert.state != PeerState::Gone
+            && self.get(advert.contact.id).is_none_or(is_later)
+    }
+
+    /// Checks the signature of a stored advert when one with a lower version casts doubt on it, and drops a forgery.
+    fn verify_if_contradicted(&mut self, now: Time, lower: &Advert, origin: Origin) {
+        let id = lower.contact.id;
+        let Some(known) = self.entries.get_mut(&id).filter(|known| !known.is_verified) else { return };
+        let Some(lead_ms) = known.advert.version.checked_sub(lower.version) else { return };
+        let is_doubtful = origin == Origin::FirstHand
+            || lead_ms > ADVERT_LIFETIME.as_millis() as u64
+            || known.advert.state != PeerState::Serving && lower.state == PeerState::Serving;
+        if is_doubtful {
+            known.is_verified = true;
+            let advert = known.advert.clone();
+            if !self.verify(now, &advert) {
+                self.entries.remove(&id);
+            }
+        }
+    }
+
+    fn insert(&mut self, now: Time, new: Entry, origin: Origin) -> Update {
+        let id = new.advert.contact.id;
+        self.tombstones.remove(&id);
+        if !self.shard.contains(id) {
+            self.shard_contacts.offer(&new.advert, new.issued, new.is_serving(), origin, self.shard.depth());
+        }
+        if let Some(known) = self.entries.get_mut(&id) {
+            let is_major = known.is_down() != new.is_down() || !known.advert.has_same_role(&new.advert);
+            let Entry { heard, answered_ping, round_trip, .. } = *known;
+            *known =
+                Entry { previous_version: known.advert.version, heard, answered_ping, round_trip, ..new };
+            return if is_major { Update::Major } else { Update::Minor };
+        }
+        let is_wanted = self.shard.contains(id) || !new.is_down() && self.needs_outsider(now, &new.advert);
+        if !is_wanted || !self.make_room(&new.advert, origin) {
+            return Update::Minor;
+        }
+        self.entries.insert(id, new);
+        Update::Major
+    }
+
+    /// In a full table, drops an entry that deserves its place less than `newcomer`: one that is down, one of the
+    /// machine with the most identities, or, for a peer that has come in person, one that has never been heard from.
+    fn make_room(&mut self, newcomer: &Advert, origin: Origin) -> bool {
+        if self.entries.len() < MAX_ENTRIES {
+            return true;
+        }
+        let mut identities = FxHashMap::<&str, usize>::default();
+        for entry in self.entries() {
+            *identities.entry(entry.advert.contact.address.machine()).or_default() += 1;
+        }
+        let identities =
+            |advert: &Advert| identities.get(advert.contact.address.machine()).copied().unwrap_or(0);
+        let rank = |entry: &Entry| (entry.is_down(), identities(&entry.advert), entry.heard.is_none());
+        let worst = self.entries.iter().map(|(&id, entry)| (rank(entry), id)).max();
+        let newcomers_rank = (false, identities(newcomer) + 1, origin != Origin::FirstHand);
+        worst.is_some_and(|(rank, id)| rank > newcomers_rank && self.entries.remove(&id).is_some())
+    }
+
+    /// Queues only ever lengthen a round trip, so the estimate falls at once and rises slowly.
+    pub(super) fn smooth_round_trip(&mut self, id: NodeId, took: Duration) {
+        if let Some(entry) = self.entries.get_mut(&id) {
+            entry.round_trip = Some(entry.round_trip.map_or(took, |old| took.min((old * 3 + took) / 4)));
+        }
+    }
+}
+
+/// Shards. The table holds all of this node's shard, and *outsiders* from other shards for blocks that are short there.
+impl Membership {
+    pub(super) fn shard(&self) -> Shard {
+        self.shard
+    }
+
+    /// The live peers of this node's own shard.
+    pub(super) fn members(&self) -> impl Iterator<Item = &Arc<Advert>> {
+        self.entries_of(self.shard).filter(|(_, entry)| entry.is_live()).map(|(_, entry)| &entry.advert)
+    }
+
+    /// The nearest of `choices` random members that pass `test`.
+    pub(super) fn near_member(
+        &self,
+        choices: usize,
+        test: impl Fn(&Advert) -> bool,
+        rng: &mut Rng,
+    ) -> Option<&Arc<Advert>> {
+        let sample = self.members().filter(|advert| test(advert)).sample(rng, choices);
+        // Noise breaks ties, since a sample of a small swarm always comes in the same order.
+        let distance =
+            |advert: &Advert| self.round_trip(advert.contact.id).mul_f32(rng.random_range(1.0..1.5));
+        let distances: Vec<_> = sample.iter().map(|advert| &***advert).map(distance).collect();
+        sample.into_iter().zip(distances).min_by_key(|&(_, distance)| distance).map(|(advert, _)| advert)
+    }
+
+    pub(super) fn entries_of(&self, shard: Shard) -> impl Iterator<Item = (&NodeId, &Entry)> {
+        self.entries.iter().filter(move |&(&id, _)| shard.contains(id))
+    }
+
+    /// How many peers `shard` has, counting those that have only just gone.
+    pub(super) fn size_of(&self, now: Time, shard: Shard) -> usize {
+        let counts =
+            |entry: &Entry| entry.is_live() || now - entry.down_since.unwrap_or(entry.issued) < SHARD_GRACE;
+        self.entries_of(shard).filter(|(_, entry)| counts(entry)).count()
+    }
+
+    /// Makes this node's shard the one it has in a swarm that was halved `depth` times.
+    pub(super) fn set_depth(&mut self, now: Time, depth: u8) {
+        if depth != self.shard.depth() {
+            self.shard = Shard::of(self.me, depth);
+            for gossip in self.shard_contacts.take(now, self.shard) {
+                self.merge(now, gossip, Origin::Gossip);
+            }
+        }
+    }
+
+    /// Drops the outsiders that hold none of the blocks in `thin`. Some remain as contacts in their shards.
+    pub(super) fn drop_outsiders(&mut self, thin: &[Span]) {
+        let shard = self.shard;
+        let is_needed = |entry: &Entry| thin.iter().any(|span| span.overlaps(entry.advert.span));
+        for (_, entry) in self.entries.extract_if(|&id, entry| !shard.contains(id) && !is_needed(entry)) {
+            self.shard_contacts.offer(
+                &entry.advert,
+                entry.issued,
+                entry.is_serving(),
+                Origin::Gossip,
+                shard.depth(),
+            );
+        }
+    }
+
+    /// Takes in any outsider that holds some of `span`, for as long as other shards may take to answer.
+    pub(super) fn seek_outsiders(&mut self, now: Time, span: Span) {
+        self.sought = (span, now + GOSSIP_SPREAD_TIME);
+    }
+
+    /// The runs of blocks that are thin in this node's own shard.
+    pub(super) fn thin_blocks(&self) -> Vec<Span> {
+        let serving = self.members().filter(|advert| advert.state == PeerState::Serving);
+        blocks_with_fewer(ENOUGH_HOLDERS, Span::new(0, self.blocks), serving.map(|advert| advert.span))
+    }
+
+    fn needs_outsider(&self, now: Time, advert: &Advert) -> bool {
+        let is_thin_among = |holders: &mut dyn Iterator<Item = &Arc<Advert>>| {
+            !blocks_with_fewer(ENOUGH_HOLDERS, advert.span, holders.map(|holder| holder.span)).is_empty()
+        };
+        match advert.state {
+            _ if now < self.sought.1 && self.sought.0.overlaps(advert.span) => true,
+            PeerState::Serving => is_thin_among(&mut self.serving()),
+            // While a swarm starts nobody serves yet, so a loading peer is compared with the others that load.
+            PeerState::Loading | PeerState::Draining => is_thin_among(&mut self.live()),
+            PeerState::Gone => false,
         }
     }
 }

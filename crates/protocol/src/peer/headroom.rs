@@ -21,7 +21,11 @@ pub(super) fn percent(own: &Own) -> u8 {
     let (span, mine) = (own.advert.span, own.advert.cache_positions as f32);
     let holders =
         own.membership.serving().map(|advert| &**advert).filter(|advert| advert.span.overlaps(span));
-    let supply = Supply::new(&own.config, holders.chain([&*own.advert]).map(|advert| (advert.span, advert)));
+    let supply = Supply::new(
+        own.config.node.model.blocks,
+        own.config.cache_positions,
+        holders.chain([&*own.advert]).map(|advert| (advert.span, advert)),
+    );
     // Where CPU is short each try takes longer, so a repair must find room in fewer.
     let caution = own.membership.strain.thrift().powf(0.25);
     let for_block = |block: &Block| {

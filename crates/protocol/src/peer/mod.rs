@@ -23,20 +23,14 @@ mod turnstile;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rand::RngExt;
-
 pub(crate) use self::admission::WAIT_LEASE;
 pub(crate) use self::own::Own;
 pub(crate) use self::server::Server;
 use self::turnstile::Turnstile;
-use crate::membership::{Border, Gossip, Repute, Sounder};
-use crate::placement::Mover;
+use crate::membership::Change;
+use crate::placement::{Directive, Placement};
 use crate::*;
 
-/// How often a peer looks after everything that is not a step.
-const TICK: Duration = Duration::from_millis(250);
-/// How often it issues its advert although nothing has changed.
-const HEARTBEAT: Duration = Duration::from_secs(Advert::LIFETIME.as_secs() / 3);
 /// Waking this late means that it was frozen, and that others' silence meanwhile proves nothing.
 const OVERSLEPT: Duration = Duration::from_millis(500);
 
@@ -44,57 +38,32 @@ const OVERSLEPT: Duration = Duration::from_millis(500);
 pub struct Peer {
     own: Own,
     server: Server,
-    gossip: Gossip,
-    border: Border,
-    mover: Mover,
-    sounder: Sounder,
+    placement: Placement,
     turnstile: Turnstile,
-    repute: Repute,
     next_tick: Time,
-    next_heartbeat: Time,
 }
 
 impl Peer {
     /// A peer that starts to join the swarm.
     pub fn new(now: Time, config: PeerConfig) -> Peer {
         let mut own = Own::new(now, config);
-        let gossip = Gossip::join(now, &mut own);
+        own.flush(now);
         let turnstile = Turnstile::new(own.advert.link);
-        let (server, mover) = (Server::new(&own.config), Mover::new(now));
-        Peer {
-            own,
-            server,
-            gossip,
-            border: Border::new(now),
-            mover,
-            sounder: Sounder::new(now),
-            turnstile,
-            repute: Repute::default(),
-            next_tick: now,
-            next_heartbeat: now,
-        }
+        let (server, placement) = (Server::new(&own.config), Placement::new(now, &own.config));
+        Peer { own, server, placement, turnstile, next_tick: now }
     }
 
     /// Withdraws from the swarm. It serves on until its clients have moved, then reports [`PeerEvent::Left`].
     pub fn leave(&mut self, now: Time) {
-        let before = self.own.advert.clone();
-        self.mover.leave(now, &mut self.own);
-        self.publish_if_changed(now, &before);
+        self.placement.leave(now, &mut self.own.membership);
+        self.follow_up(now);
         self.next_tick = now;
     }
 
-    /// From now on it is reached at `address`, through a host.
-    pub fn lodge(&mut self, now: Time, address: Address, circuit: Circuit) {
-        let own = &mut self.own;
-        let has_moved = address != own.advert.contact.address;
-        own.revise(now, |advert| (advert.contact.address, advert.circuit) = (address, Some(circuit)));
-        if has_moved {
-            // Its clients may have lost it with its old host, and hear of it from its neighbours.
-            self.gossip.spread(own.advert.contact.id);
-            self.gossip.greet_neighbours(now, own);
-            self.server.tell_clients(now, own);
-            self.announce(now);
-        }
+    /// From now on it is reached at `address`, through a relay if `circuit` is set.
+    pub fn set_address(&mut self, now: Time, address: Address, circuit: Option<Circuit>) {
+        self.own.membership.set_address(now, address, circuit);
+        self.follow_up(now);
     }
 
     /// What it now says of itself.
@@ -128,41 +97,19 @@ impl Peer {
                 self.server.on_seek(now, own, (from, session), source, need, waiting)
             }
             Message::Quiz { stamp } => self.server.quiz.on_asked(from, stamp),
-            Message::Ping { stamp, advert } => {
-                own.outbox.reply(now, from, Message::Pong { stamp, advert: own.advert.clone() });
-                if let Some(advert) = advert {
-                    self.meet(now, from, advert);
+            Message::Ping { .. }
+            | Message::Pong { .. }
+            | Message::Sync { .. }
+            | Message::SyncReply { .. }
+            | Message::Redirect { .. }
+            | Message::Gossip(_) => {
+                if matches!(message, Message::Pong { .. }) {
+                    self.server.lookout.on_answer(from);
                 }
+                own.membership.handle_message(now, from, message);
+                self.follow_up(now);
             }
-            Message::Pong { stamp, advert } => {
-                let asked = Time::from_nanos(stamp);
-                self.mover.on_welcome(asked, from, &advert);
-                self.server.lookout.on_answer(from);
-                self.meet(now, from, advert);
-                self.own.membership.answered(now, from, Some(asked));
-                if let Some(contact) = self.own.membership.unsounded(now, from) {
-                    self.own.ping(now, &contact);
-                }
-            }
-            Message::Sync(scope) => own.on_survey(now, from, scope),
-            Message::SyncReply { depth, cursor, entries: news } => {
-                if self.gossip.is_partner(from) {
-                    self.border.on_depth(now, own, depth, !self.gossip.has_joined());
-                }
-                own.membership.on_surveyed(from);
-                // A first survey is all news to this peer, and to nobody else.
-                let pass_on = cursor.is_none_or(|cursor| self.gossip.on_surveyed(from, cursor));
-                news.into_iter().for_each(|news| self.hear(now, news, pass_on));
-            }
-            Message::Redirect { depth, entries: news } if self.gossip.is_partner(from) => {
-                self.border.on_depth(now, own, depth, !self.gossip.has_joined());
-                let next = news.first().map(|news| news.advert.contact.clone());
-                news.into_iter().for_each(|news| self.hear(now, news, false));
-                self.gossip.on_referred(now, &mut self.own, from, next);
-            }
-            Message::Gossip(news) => news.into_iter().for_each(|news| self.hear(now, news, true)),
-            Message::Redirect { .. }
-            | Message::Offer { .. }
+            Message::Offer { .. }
             | Message::Alarm { .. }
             | Message::Status(_)
             | Message::Answers { .. }
@@ -171,75 +118,33 @@ impl Peer {
         }
     }
 
-    fn meet(&mut self, now: Time, from: NodeId, advert: Arc<Advert>) {
-        self.gossip.on_answer(from);
-        if self.own.membership.meet(now, from, advert) {
-            self.pass_on(now, from);
-        }
-    }
-
-    fn hear(&mut self, now: Time, news: GossipEntry, pass_on: bool) {
-        let id = news.advert.contact.id;
-        if id == self.own.advert.contact.id {
-            if self.repute.outbid(now, &mut self.own, &news) {
-                self.gossip.spread(id);
-            }
-        } else if self.own.membership.hear(now, news) && pass_on {
-            self.pass_on(now, id);
-        }
-    }
-
-    fn pass_on(&mut self, now: Time, id: NodeId) {
-        self.gossip.spread(id);
-        self.server.tell_stalled(now, &mut self.own, id);
-    }
-
     fn tick(&mut self, now: Time) {
-        let before = self.own.advert.clone();
-        self.next_tick = now + TICK;
+        self.next_tick = now + limits::PEER_TICK;
         self.turnstile.tick(now);
         self.server.tick(now, &mut self.own);
-        if self.gossip.has_joined() {
-            self.sounder.tick(now, &mut self.own);
-        }
-        self.mover.tick(now, &mut self.own, &mut self.server, self.sounder.has_bearings());
-        self.publish_if_changed(now, &before);
-        if self.border.tick(now, &mut self.own) {
-            self.gossip.on_new_shard(&self.own);
-        }
-        if now >= self.next_heartbeat {
-            self.own.membership.expire(now);
-            self.own.revise(now, |advert| advert.is_slandered = self.repute.is_slandered(now));
-            self.announce(now);
-        }
-        self.gossip.tick(now, &mut self.own);
+        let member = &mut self.own.membership;
+        member.set_lag(member.strain.slack());
+        self.placement.tick(now, member, self.server.admission.hops as usize);
+        member.tick(now);
+        self.follow_up(now);
     }
 
-    /// Tells all who should know that its part in the swarm has changed.
-    fn publish_if_changed(&mut self, now: Time, before: &Advert) {
-        let advert = self.own.advert.clone();
-        if (before.span, before.state, before.next) == (advert.span, advert.state, advert.next) {
-            return;
+    /// Carries out what membership and placement have decided.
+    fn follow_up(&mut self, now: Time) {
+        let own = &mut self.own;
+        own.flush(now);
+        while let Some(directive) = self.placement.poll_directive() {
+            match directive {
+                Directive::EvictAll => self.server.close_all(now, own),
+                Directive::Load(span) => own.outbox.push(Output::Work(Work::Load(span))),
+                Directive::Report(event) => own.outbox.push(Output::Event(event)),
+            }
         }
-        self.gossip.spread(advert.contact.id);
-        if (before.span, before.state) != (advert.span, advert.state) {
-            self.announce(now);
-            self.server.tell_clients(now, &mut self.own);
-        }
-        if before.span != advert.span
-            || (before.state, advert.state) == (PeerState::Loading, PeerState::Serving)
-        {
-            self.gossip.greet_neighbours(now, &mut self.own);
-        }
-    }
-
-    fn announce(&mut self, now: Time) {
-        self.next_heartbeat = now + HEARTBEAT.mul_f32(self.own.rng.random_range(0.7..1.0));
-        let advert = self.own.advert.clone();
-        if !advert.span.is_empty() {
-            let dht_key =
-                DhtKey::of(self.own.membership.shard(), advert.span.start, self.own.config.node.model.blocks);
-            self.own.outbox.push(Output::Announce { dht_key, advert });
+        while let Some(change) = own.membership.poll_change() {
+            match change {
+                Change::Own(entry) => self.server.tell(now, own, entry, |_| true),
+                Change::Other(entry) => self.server.tell_stalled(now, own, entry),
+            }
         }
     }
 }
@@ -253,10 +158,7 @@ impl Machine for Peer {
             self.own.membership.strain.on_woken(now, late);
         }
         if late > OVERSLEPT {
-            self.gossip.excuse();
             self.server.excuse(late);
-            self.own.revise(now, |_| {});
-            self.gossip.spread(self.own.advert.contact.id);
             self.next_tick = now;
         }
         let is_lull = matches!(input, Input::Computed(_) | Input::Cleared(_) | Input::Timeout);
@@ -270,18 +172,20 @@ impl Machine for Peer {
             }
             Input::Lost(id) => {
                 self.server.on_lost(now, &mut self.own, id);
-                self.gossip.on_lost(now, &mut self.own, id);
+                self.own.membership.on_lost(now, id);
+                self.follow_up(now);
             }
             Input::Clogged(id) => drop(self.own.outbox.clogged.insert(id)),
             Input::Cleared(id) => drop(self.own.outbox.clogged.remove(&id)),
-            Input::Found { adverts, .. } => {
-                adverts.into_iter().flatten().for_each(|advert| self.own.membership.read(now, advert));
+            Input::Found { dht_key, adverts } => {
+                self.own.membership.on_lookup(now, dht_key, adverts);
+                self.follow_up(now);
             }
             Input::Computed(Computed::Batch(jobs)) => self.server.on_computed(now, &mut self.own, jobs),
             Input::Computed(Computed::Loaded(span)) => {
-                let before = self.own.advert.clone();
-                self.mover.on_loaded(now, &mut self.own, &mut self.server, span);
-                self.publish_if_changed(now, &before);
+                self.server.report_load(now, &mut self.own);
+                self.placement.on_loaded(now, &mut self.own.membership, span);
+                self.follow_up(now);
             }
             Input::Computed(Computed::Sampled { .. }) | Input::Timeout => {}
         }

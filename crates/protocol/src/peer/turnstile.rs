@@ -59,7 +59,7 @@ impl Turnstile {
     }
 
     pub fn admit(&self, from: NodeId, source: SourceIp, message: &Message) -> Option<Ticket> {
-        let is_survey = matches!(message, Message::Sync(_));
+        let is_survey = matches!(message, Message::Sync { .. });
         let time = match message {
             Message::Inputs { .. } => Duration::ZERO,
             Message::Gossip(news) | Message::SyncReply { entries: news, .. } => {

@@ -43,6 +43,29 @@ pub(crate) fn kinship(me: &Advert, other: &Advert) -> f32 {
     nearness * (a.min(b) / a.max(b)).powi(8) * (1.0 - fill / 4.0)
 }
 
+/// The runs of blocks in `within` that fewer than `enough` of `spans` hold. It stops reading `spans` once there are none.
+pub(crate) fn blocks_with_fewer(enough: u16, within: Span, spans: impl Iterator<Item = Span>) -> Vec<Span> {
+    let mut lacking = vec![enough; within.end.into()];
+    let mut lacking_in_all = u32::from(enough) * u32::from(within.len());
+    for span in spans {
+        for block in span.intersect(within).blocks().map(usize::from) {
+            lacking_in_all -= u32::from(lacking[block] > 0);
+            lacking[block] = lacking[block].saturating_sub(1);
+        }
+        if lacking_in_all == 0 {
+            break;
+        }
+    }
+    let mut runs: Vec<Span> = Vec::new();
+    for block in within.blocks().filter(|&block| lacking[usize::from(block)] > 0) {
+        match runs.last_mut().filter(|run| run.end == block) {
+            Some(run) => run.end += 1,
+            None => runs.push(Span::new(block, block + 1)),
+        }
+    }
+    runs
+}
+
 impl Coverage {
     /// From each other peer's span and kinship.
     pub fn new(blocks: u16, peers: impl Iterator<Item = (Span, f32)>) -> Coverage {

@@ -1,9 +1,297 @@
-//! Which blocks a peer holds, and how it moves to others.
+//! Which blocks a peer holds: how it takes a span, gives it up for a better one, and leaves.
+//!
+//! There is no coordinator, and every peer sees the same gaps. So a peer first announces its *intent* and waits. Of the
+//! peers that want the same span, only those with the lowest ids go. A peer that has blocks then drains its sessions, and
+//! just before it drops a block it pings the block's other holders to make sure that one of them stays.
+//!
+//! [`choice`] decides where to go, as a pure function of the membership table. This module carries the move out.
 
+mod choice;
 mod coverage;
-mod mover;
 mod seams;
+mod slide;
 mod supply;
+#[cfg(test)]
+mod tests;
 
-pub(crate) use self::mover::Mover;
+use std::collections::VecDeque;
+
+use rand::seq::SliceRandom;
+use rand::{RngExt, SeedableRng};
+
+use self::choice::Situation;
+pub(crate) use self::coverage::blocks_with_fewer;
 pub(crate) use self::supply::{Block, Supply};
+use crate::limits::*;
+use crate::membership::Member;
+use crate::*;
+
+/// How many other holders of each block are asked whether they stay.
+const HOLDERS_ASKED: u16 = 4;
+/// Any span is better than none, so a joining peer changes its mind only this often.
+const MAX_RECHOICES: u32 = 5;
+
+/// A peer's choice of blocks. It acts on the swarm through the peer's advert, and on the peer through [`Directive`]s.
+pub(crate) struct Placement {
+    holding: Holding,
+    blocks: u16,
+    is_regional: bool,
+    phase: Phase,
+    /// When the phase times out, or is next looked at.
+    due: Time,
+    rechoices: u32,
+    directives: VecDeque<Directive>,
+    rng: Rng,
+}
+
+/// What the serving side of the peer must do, in order.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Directive {
+    /// Close every replica, and tell its client.
+    EvictAll,
+    /// Issue [`Work::Load`], and call [`Placement::on_loaded`] when it is done.
+    Load(Span),
+    /// Tell the peer's owner.
+    Report(PeerEvent),
+}
+
+#[derive(Debug)]
+enum Phase {
+    /// Waits to see the swarm.
+    Joining,
+    /// Has announced `target` at `since`, and waits for rivals to do the same. `is_visible` once others can see it.
+    Intending {
+        target: Span,
+        since: Time,
+        is_visible: bool,
+    },
+    /// Waits for its sessions to migrate.
+    Draining(Span),
+    /// Has pinged the other holders of the blocks that it is about to drop.
+    Confirming {
+        target: Span,
+        pinged: Time,
+    },
+    /// Its advert names its new span. Sessions that wait for those blocks get in line before any newcomer can.
+    Announced,
+    Loading,
+    /// Serves the blocks that its old span shares with `target`, and loads the others one by one between batches.
+    Sliding {
+        target: Span,
+    },
+    Settled,
+    Leaving,
+    Left,
+}
+
+impl Placement {
+    pub fn new(now: Time, config: &PeerConfig) -> Placement {
+        Placement {
+            holding: config.holding,
+            blocks: config.node.model.blocks,
+            is_regional: config.node.strategy.place_by_region,
+            phase: Phase::Joining,
+            due: now,
+            rechoices: 0,
+            directives: VecDeque::new(),
+            rng: Rng::seed_from_u64(config.node.seed.rotate_left(32)),
+        }
+    }
+
+    /// Call it every [`PEER_TICK`]. `active_replicas` is how many replicas sessions now depend on here.
+    pub fn tick(&mut self, now: Time, member: &mut Member, active_replicas: usize) {
+        let (is_due, is_idle) = (now >= self.due, active_replicas == 0);
+        match self.phase {
+            Phase::Joining if member.is_oriented() => self.join(now, member),
+            // A peer without blocks does not wait for a slow DHT: any span is better than none.
+            Phase::Intending { target, since, is_visible: false } if !member.advert().span.is_empty() => {
+                if member.is_visible(now) {
+                    // A rival may have announced just before it could see this intent, and takes as long to show.
+                    self.enter(
+                        Phase::Intending { target, since, is_visible: true },
+                        self.due.max(now + (now - since)),
+                    );
+                } else if now - since >= DHT_LIFETIME {
+                    self.settle(now, member);
+                }
+            }
+            Phase::Intending { target, .. } if is_due => self.decide(now, member, active_replicas, target),
+            Phase::Draining(target) if is_due || is_idle => self.confirm(now, member, target),
+            Phase::Confirming { target, pinged } => self.move_if_confirmed(now, member, target, pinged),
+            Phase::Announced if is_due => self.load(member.advert().span),
+            Phase::Settled if is_due => self.review(now, member, active_replicas),
+            Phase::Leaving if is_due || is_idle => {
+                self.directives.extend([Directive::EvictAll, Directive::Report(PeerEvent::Left)]);
+                self.phase = Phase::Left;
+            }
+            _ => {}
+        }
+    }
+
+    /// Takes the answer to a [`Directive::Load`]. The advert should already show the load of an empty peer, since it
+    /// is published now.
+    pub fn on_loaded(&mut self, now: Time, member: &mut Member, loaded: Span) {
+        match self.phase {
+            Phase::Sliding { target } if loaded != target => self.load_next(loaded, target),
+            Phase::Loading | Phase::Sliding { .. } => {
+                member.update(now, |advert| {
+                    (advert.span, advert.state, advert.next) = (loaded, PeerState::Serving, None)
+                });
+                self.directives.push_back(Directive::Report(PeerEvent::Serving(loaded)));
+                self.settle(now, member);
+            }
+            _ => {}
+        }
+    }
+
+    /// Withdraws from the swarm. The peer serves on until its sessions have migrated, or for [`LEAVE_TIMEOUT`].
+    pub fn leave(&mut self, now: Time, member: &mut Member) {
+        if !matches!(self.phase, Phase::Leaving | Phase::Left) {
+            member.update(now, |advert| {
+                // A peer that is going is still taken for a holder of its span, which a loading peer is not.
+                let span = if advert.state == PeerState::Loading { Span::EMPTY } else { advert.span };
+                (advert.span, advert.state, advert.next) = (span, PeerState::Gone, None);
+            });
+            self.enter(Phase::Leaving, now + LEAVE_TIMEOUT);
+        }
+    }
+
+    pub fn poll_directive(&mut self) -> Option<Directive> {
+        self.directives.pop_front()
+    }
+
+    fn enter(&mut self, phase: Phase, due: Time) {
+        (self.phase, self.due) = (phase, due);
+    }
+
+    fn situation<'a>(&self, now: Time, member: &'a Member, replicas: usize) -> Situation<'a> {
+        Situation {
+            me: member.advert(),
+            others: member.membership().live().map(|advert| &**advert).collect(),
+            blocks: self.blocks,
+            replicas,
+            is_regional: self.is_regional,
+            is_stale: !member.is_gossiping(now),
+        }
+    }
+
+    fn join(&mut self, now: Time, member: &mut Member) {
+        match self.holding {
+            Holding::Any(0) => self.settle(now, member),
+            Holding::Any(len) => {
+                let span = self.situation(now, member, 0).first_span(len, &mut self.rng);
+                self.intend(now, member, span);
+            }
+            Holding::Pinned(span) => self.take(now, member, span),
+        }
+    }
+
+    fn settle(&mut self, now: Time, member: &mut Member) {
+        if (member.advert().state, member.advert().next) != (PeerState::Serving, None) {
+            member.update(now, |advert| (advert.state, advert.next) = (PeerState::Serving, None));
+        }
+        let pause = PLACEMENT_PERIOD.mul_f32(self.rng.random_range(0.5..1.5));
+        self.enter(Phase::Settled, now + pause);
+    }
+
+    fn review(&mut self, now: Time, member: &mut Member, replicas: usize) {
+        self.settle(now, member);
+        if matches!(self.holding, Holding::Any(1..))
+            && let Some(target) = self.situation(now, member, replicas).better_span(&mut self.rng)
+        {
+            self.intend(now, member, target);
+        }
+    }
+
+    fn intend(&mut self, now: Time, member: &mut Member, target: Span) {
+        member.update(now, |advert| advert.next = Some(target));
+        let wait = INTENT_WAIT.mul_f32(self.rng.random_range(1.0..1.5));
+        self.enter(Phase::Intending { target, since: now, is_visible: false }, now + wait);
+    }
+
+    /// Goes ahead with an intent, unless rivals have made it pointless.
+    fn decide(&mut self, now: Time, member: &mut Member, replicas: usize, target: Span) {
+        let situation = self.situation(now, member, replicas);
+        if situation.me.span.is_empty() {
+            self.rechoices += 1;
+            match situation.rechoose(target, &mut self.rng).filter(|_| self.rechoices <= MAX_RECHOICES) {
+                Some(other) => self.intend(now, member, other),
+                None => self.take(now, member, target),
+            }
+        } else if situation.is_still_better(target) {
+            member.update(now, |advert| advert.state = PeerState::Draining);
+            self.enter(Phase::Draining(target), now + DRAIN_TIMEOUT);
+        } else {
+            self.settle(now, member);
+        }
+    }
+
+    /// This peer's advert already says that it is draining. So of two peers that count on each other, at least one
+    /// learns from a pong that the other is going.
+    fn confirm(&mut self, now: Time, member: &mut Member, target: Span) {
+        let span = member.advert().span;
+        let mut holders: Vec<_> = member.membership().holders(span).cloned().collect();
+        holders.shuffle(&mut self.rng);
+        let (mut asked, mut wait) = (vec![0; span.end.into()], INTENT_WAIT);
+        for holder in holders {
+            let shared = &mut asked[holder.span.intersect(span).indices()];
+            if shared.iter().any(|&count| count < HOLDERS_ASKED) {
+                shared.iter_mut().for_each(|count| *count += 1);
+                wait = wait.max(member.membership().answer_timeout(holder.contact.id));
+                member.ping(now, &holder.contact);
+            }
+        }
+        self.enter(Phase::Confirming { target, pinged: now }, now + wait);
+    }
+
+    fn move_if_confirmed(&mut self, now: Time, member: &mut Member, target: Span, pinged: Time) {
+        let (span, table) = (member.advert().span, member.membership());
+        let staying =
+            || table.holders(span).filter(|holder| table.has_answered_ping(holder.contact.id, pinged));
+        let unheld = blocks_with_fewer(1, span, staying().map(|holder| holder.span));
+        let kept = span.intersect(target);
+        if now >= self.due {
+            self.settle(now, member);
+        } else if unheld.is_empty() {
+            self.take(now, member, target);
+        } else if unheld.iter().all(|&blocks| kept.covers(blocks)) && self.is_slide(now, member, target) {
+            member.update(now, |advert| (advert.span, advert.state) = (kept, PeerState::Serving));
+            self.directives.extend([Directive::EvictAll, Directive::Report(PeerEvent::Serving(kept))]);
+            self.load_next(kept, target);
+        }
+    }
+
+    /// Whether this peer is the only holder of some blocks, and so must keep serving them while it moves.
+    fn is_slide(&self, now: Time, member: &Member, target: Span) -> bool {
+        target.overlaps(member.advert().span) && !self.situation(now, member, 0).is_redundant()
+    }
+
+    /// Gives up the blocks that the peer has, if any, for `span`.
+    fn take(&mut self, now: Time, member: &mut Member, span: Span) {
+        let may_be_awaited = member.membership().possible_holders(Span::new(0, self.blocks)).next().is_some();
+        member.update(now, |advert| {
+            (advert.span, advert.state, advert.next) = (span, PeerState::Loading, None)
+        });
+        self.directives.extend([Directive::EvictAll, Directive::Report(PeerEvent::Loading(span))]);
+        if may_be_awaited {
+            self.enter(Phase::Announced, now + INTENT_WAIT);
+        } else {
+            self.load(span);
+        }
+    }
+
+    fn load(&mut self, span: Span) {
+        self.directives.push_back(Directive::Load(span));
+        self.phase = Phase::Loading;
+    }
+
+    fn load_next(&mut self, loaded: Span, target: Span) {
+        let span = if loaded.end < target.end {
+            Span::new(loaded.start, loaded.end + 1)
+        } else {
+            Span::new(loaded.start - 1, loaded.end)
+        };
+        self.directives.push_back(Directive::Load(span));
+        self.phase = Phase::Sliding { target };
+    }
+}

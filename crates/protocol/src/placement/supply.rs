@@ -3,7 +3,7 @@
 //! Where a block has a handful of holders, one of them may have half its cache. The sessions outlive that peer only
 //! if they fit in the rest.
 
-use crate::{Advert, PeerConfig, Span};
+use crate::{Advert, Span};
 
 /// A block is short once its sessions would fill this share of what its largest holder would leave.
 const TIGHT: f32 = 0.55;
@@ -29,11 +29,11 @@ pub(crate) struct Block {
 }
 
 impl Supply {
-    /// As the peer of `config` sees it, from each holder's advert and the span that it is counted in.
-    pub fn new<'a>(config: &PeerConfig, peers: impl Iterator<Item = (Span, &'a Advert)>) -> Supply {
-        let mut blocks = vec![Block::default(); config.node.model.blocks.into()];
+    /// As a peer with `own_cache` positions sees it, from each holder's advert and the span that it is counted in.
+    pub fn new<'a>(blocks: u16, own_cache: u32, peers: impl Iterator<Item = (Span, &'a Advert)>) -> Supply {
+        let mut blocks = vec![Block::default(); blocks.into()];
         for (span, advert) in peers {
-            let cache = (advert.cache_positions as f32).min(MOST_BELIEVED * config.cache_positions as f32);
+            let cache = (advert.cache_positions as f32).min(MOST_BELIEVED * own_cache as f32);
             let free = if advert.hops == 0 { cache } else { cache * (1.0 - advert.fill()) };
             for block in &mut blocks[span.indices()] {
                 block.holders += 1;

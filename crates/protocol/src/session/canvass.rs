@@ -63,12 +63,11 @@ impl Session {
             let slack = if is_verdict_due { Duration::ZERO } else { shared.membership.strain.slack() };
             self.search.next_canvass = now + CANVASS_EVERY + slack;
         }
-        if let Some(hole) = hull(&lacking) {
-            shared.ask_other_shards(now, hole);
+        match hull(&missing) {
+            Some(hole) => shared.membership.find_holders(now, hole),
+            None => shared.membership.find_room(now, hull(&lacking).unwrap_or(need.span)),
         }
         self.search.canvassed = lacking;
-        let neighbours = self.chain().filter(|hop| hop.is_granted).map(|hop| hop.advert.contact.clone());
-        shared.ask_about(now, hull(&missing).unwrap_or(need.span), neighbours, !missing.is_empty());
     }
 
     /// Enough holders of each block, and all where that matters, as far as this round's dials allow.
@@ -87,7 +86,8 @@ impl Session {
             let blocks = || question.wanted.iter().flat_map(|wanted| wanted.intersect(*span).indices());
             let has_offered = self.search.offers.get(&contact.id).is_some_and(|(rooms, _)| !rooms.is_empty());
             let asks_all = !is_new && touches(question.lacking, entry);
-            let adds = |block: usize| (asks_all || asked[block] < enough) && !(entry.silent && probed[block]);
+            let adds =
+                |block: usize| (asks_all || asked[block] < enough) && !(entry.is_down() && probed[block]);
             let is_asked = touches(question.missing, entry)
                 || (has_offered || are_few) && !strain.is_severe()
                 || blocks().any(adds);
@@ -96,7 +96,7 @@ impl Session {
             }
             for block in blocks() {
                 asked[block] += 1;
-                probed[block] |= entry.silent;
+                probed[block] |= entry.is_down();
             }
             // To a client that is behind, even an answer over an open connection is dear.
             let is_free =
@@ -124,7 +124,7 @@ impl Session {
                 || is_strained && self.search.asked.contains_key(&id)
         };
         let is_wanted = |entry: &&Entry| {
-            let has_left = entry.silent && entry.advert.state == PeerState::Gone;
+            let has_left = entry.is_down() && entry.advert.state == PeerState::Gone;
             touches(question.wanted, entry) && !has_left || touches(question.missing, entry)
         };
         let mut holders: Vec<_> = membership

@@ -183,7 +183,7 @@ impl Session {
         price.fixed += (bias - 1.0) * (1.0 + Coordinates::round_trip_ms(place, place) / 2.0);
         price.fixed += FAR_TOLL * Coordinates::round_trip_ms(place, place) / 2.0;
         if self.path == Path::Client {
-            price.fixed += Coordinates::round_trip_ms(membership.locator.coordinates, place);
+            price.fixed += Coordinates::round_trip_ms(membership.coordinates(), place);
         }
         price.fixed += membership.record.drag_ms(advert.contact.id);
         // Through the client, the distance between peers is nothing to a step.
@@ -212,7 +212,7 @@ impl Session {
         let after = self.chain().find(|hop| hop.span.start >= span.end);
         match self.path {
             Path::Client => [Some(Coordinates::default()); 2],
-            Path::Relay => [before, after].map(|hop| hop.map_or(membership.locator.coordinates, place)),
+            Path::Relay => [before, after].map(|hop| hop.map_or(membership.coordinates(), place)),
             Path::Ring => {
                 [before.or(self.chain().last()), after.or(self.chain().next())].map(|hop| place(hop?))
             }

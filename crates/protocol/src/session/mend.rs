@@ -59,7 +59,7 @@ impl Session {
         let is_early = shared.touch.is_recovering(now)
             || self.search.lacking_since.is_none_or(|since| now - since < LATELY);
         let may_be_back = |entry: &Entry| {
-            entry.silent && entry.advert.state == PeerState::Serving && entry.advert.span.overlaps(hole)
+            entry.is_down() && entry.advert.state == PeerState::Serving && entry.advert.span.overlaps(hole)
         };
         let is_just_back = shared.touch.was_lost_within(now, 2 * LATELY);
         self.search.has_heard_out(&shared.membership, hole)
@@ -74,7 +74,12 @@ impl Session {
             return None;
         }
         let is_starting = !self.delivery.is_routed();
-        if is_starting && (shared.discovery.is_refreshing() || self.path != Path::Ring && shared.locate(now))
+        if is_starting
+            && (shared.membership.is_refreshing()
+                || self.path != Path::Ring && {
+                    shared.membership.locate(now);
+                    shared.membership.is_locating()
+                })
         {
             return None;
         }

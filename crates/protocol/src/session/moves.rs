@@ -115,7 +115,7 @@ impl Session {
             let is_better = |choice: &Choice| choice.hops.iter().all(|hop| hop.advert.contact.id != peer);
             match self.choose(shared, span, Purpose::Repair) {
                 Ok(choice) if is_going || is_better(&choice) => self.open_escape(now, shared, span, choice),
-                _ => shared.ask_about(now, span, self.chain().map(|hop| hop.advert.contact.clone()), false),
+                _ => shared.membership.find_room(now, span),
             }
         }
     }
@@ -144,9 +144,9 @@ impl Session {
             return;
         }
         if !std::mem::replace(&mut moves.is_surveying, true) {
-            shared.refresh_membership(now);
+            shared.membership.refresh(now);
         }
-        if !shared.discovery.is_refreshing() {
+        if !shared.membership.is_refreshing() {
             (moves.review, moves.is_surveying) = (None, false);
             if shared.config.strategy.moves && !self.is_moving(self.all_blocks()) {
                 self.moves.replans = 0;

@@ -172,7 +172,9 @@ impl Session {
     fn late_but_sound(&self, now: Time) -> Option<Span> {
         let Delivery { waiting_since, notice, was_mended, holdup, ref route, .. } = self.delivery;
         let is_sound = |hop: &&Hop| {
-            let answers = hop.has_answered_lately(now) && hop.answered > Some(waiting_since);
+            // An answer that was already on its way when the hop froze proves nothing.
+            let is_overdue = hop.owes_since.is_some_and(|since| now - since >= NOTICE_AFTER / 2);
+            let answers = hop.has_answered_lately(now) && hop.answered > Some(waiting_since) && !is_overdue;
             let has_caught_up = hop.is_filled || hop.computed >= self.confirmed();
             route.contains(&hop.key.epoch) && has_caught_up && hop.bypass.0 <= waiting_since && answers
         };

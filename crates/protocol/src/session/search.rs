@@ -92,7 +92,7 @@ impl Search {
     /// Whether every block of `hole` has a holder that has answered the canvass, and no other is still awaited.
     pub fn has_heard_out(&self, membership: &Membership, hole: Span) -> bool {
         let holder = |&peer| {
-            membership.get(peer).filter(|entry| !entry.silent && entry.answered_as_holder().is_some())
+            membership.get(peer).filter(|entry| !entry.is_down() && entry.answered_as_holder().is_some())
         };
         let is_awaited = |&peer: &NodeId| {
             let may_answer = membership

@@ -121,12 +121,8 @@ impl Session {
         let has_room = advert.span.covers(hop.span)
             && advert.has_room(advert.free_positions, &self.need(hop.span, hop.claim));
         if has_room && !hop.claim.is_standby() && matches!(reason, Refusal::Full | Refusal::NotHeld) {
-            membership.record.mark(
-                now,
-                hop.peer(),
-                membership.record.drag_ms(hop.peer()) + FALSE_ROOM_MS,
-                false,
-            );
+            let drag_ms = membership.record.drag_ms(hop.peer()) + FALSE_ROOM_MS;
+            membership.record.mark(now, hop.peer(), drag_ms, false);
         }
     }
 

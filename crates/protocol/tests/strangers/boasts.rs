@@ -102,7 +102,7 @@ fn each_holder_that_a_stalled_client_hears_of_costs_it_one_call() {
     let mut calls = 0;
     for id in (10..50).map(node) {
         let advert = Bench::of(id).peer.advert().clone();
-        let news = GossipEntry { advert, age_s: 0, silent: false };
+        let news = GossipEntry { advert, age_s: 0, down_for_ms: None };
         client.handle(
             now,
             Input::Message { from: LIAR, source: SourceIp(0), message: Message::Gossip(vec![news]) },

@@ -16,10 +16,10 @@ fn a_guest_is_passed_over_only_while_its_rows_take_the_long_way() {
 /// How many clients take a guest over a peer that is otherwise the same.
 fn choosing_the_guest(relayed_percent: u8) -> usize {
     let (mut direct, mut guest) = (Bench::new(), Bench::of(node(1)));
-    guest.peer.lodge(
+    guest.peer.set_address(
         guest.now,
         Address("through a host".into()),
-        Circuit { round_trip_ms: 60, relayed_percent },
+        Some(Circuit { round_trip_ms: 60, relayed_percent }),
     );
     direct.say(node(1), Message::Ping { stamp: 0, advert: Some(guest.peer.advert().clone()) });
 

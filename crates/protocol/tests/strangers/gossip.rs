@@ -11,7 +11,14 @@ const LIAR: NodeId = node(2);
 
 impl Bench {
     fn tell(&mut self, advert: &Arc<Advert>, silent: bool) {
-        self.say(LIAR, Message::Gossip(vec![GossipEntry { advert: advert.clone(), age_s: 0, silent }]));
+        self.say(
+            LIAR,
+            Message::Gossip(vec![GossipEntry {
+                advert: advert.clone(),
+                age_s: 0,
+                down_for_ms: silent.then_some(0),
+            }]),
+        );
     }
 
     fn meet(&mut self, advert: &Arc<Advert>) {
@@ -20,7 +27,9 @@ impl Bench {
 
     /// What it would tell a client of `id`.
     fn word_of(&mut self, id: NodeId) -> Option<GossipEntry> {
-        let answer = self.say(node(3), Message::Sync(Scope::Shard { since: 0 })).pop();
+        let answer = self
+            .say(node(3), Message::Sync { scope: Scope::Shard, known: Default::default(), near: None })
+            .pop();
         let Some((_, Message::SyncReply { entries: news, .. })) = answer else { panic!("{answer:?}") };
         news.into_iter().find(|news| news.advert.contact.id == id)
     }
@@ -103,13 +112,15 @@ fn an_old_advert_does_not_bring_back_a_dead_peer_but_a_new_one_does() {
     let (mut bench, mut dead, mut alive) = (Bench::new(), Bench::of(HONEST), Bench::of(node(4)));
     let old = dead.peer.advert().clone();
     bench.tell(&old, false);
-    for _ in 0..4 {
+    // The replay is tried all through the advert's lifetime, and after it has expired.
+    for _ in 0..6 {
         bench.meet(alive.peer.advert());
         for swarm in [&mut bench, &mut dead, &mut alive] {
             swarm.wait(50.0);
         }
+        bench.tell(&old, false);
+        assert!(bench.word_of(HONEST).is_none_or(|entry| entry.is_down()));
     }
-    bench.tell(&old, false);
     assert_eq!(bench.word_of(HONEST), None);
     bench.tell(dead.peer.advert(), false);
     assert!(bench.word_of(HONEST).is_some());
@@ -123,7 +134,7 @@ fn a_peer_can_be_called_silent_only_twice() {
         bench.tell(&advert, false);
         bench.tell(&advert, true);
         subject.tell(&advert, true);
-        bench.word_of(HONEST).unwrap().silent
+        bench.word_of(HONEST).unwrap().is_down()
     };
     assert_eq!([(); 4].map(|()| is_believed()), [true, true, false, false]);
 }

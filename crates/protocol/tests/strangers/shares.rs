@@ -19,7 +19,9 @@ impl Bench {
     }
 
     fn answers_survey(&mut self, from: NodeId) -> bool {
-        self.say(from, Message::Sync(Scope::Shard { since: 0 })).iter().any(|(to, _)| *to == from)
+        self.say(from, Message::Sync { scope: Scope::Shard, known: Default::default(), near: None })
+            .iter()
+            .any(|(to, _)| *to == from)
     }
 }
 
@@ -223,7 +225,10 @@ fn a_flood_of_surveys_takes_a_tenth_of_the_uplink_and_from_one_address_under_hal
             bench.source = Some(SourceIp(1));
             for _ in 0..100 {
                 alias = (alias + 1) % aliases;
-                let answers = bench.say(node(2000 + alias), Message::Sync(Scope::Shard { since: 0 }));
+                let answers = bench.say(
+                    node(2000 + alias),
+                    Message::Sync { scope: Scope::Shard, known: Default::default(), near: None },
+                );
                 let answered: u32 = answers.iter().map(|(_, answer)| answer.charged_bytes(0)).sum();
                 bytes += if tenth < 200 { 0 } else { answered };
             }

@@ -184,7 +184,7 @@ fn a_late_client_does_not_wait_out_a_silent_stranger_when_another_has_offered_ro
                     let news = |bench: &Bench| GossipEntry {
                         advert: bench.peer.advert().clone(),
                         age_s: 0,
-                        silent: false,
+                        down_for_ms: None,
                     };
                     let message = Message::Gossip(benches[1..].iter().map(news).collect());
                     inputs.push(Input::Message { from: PEER, source: SourceIp(0), message });

@@ -44,7 +44,10 @@ impl Store {
     fn catch_up(&mut self, now: Nanos) {
         while let Some((shows, advert)) = self.lagging.pop_front_if(|(shows, _)| *shows <= now) {
             if self.shown.get(&advert.contact.id).is_none_or(|(_, old)| old.version <= advert.version) {
-                self.shown.insert(advert.contact.id, (shows + Advert::LIFETIME.as_nanos() as Nanos, advert));
+                self.shown.insert(
+                    advert.contact.id,
+                    (shows + relay_protocol::DHT_LIFETIME.as_nanos() as Nanos, advert),
+                );
                 self.listing = None;
             }
         }

@@ -1,0 +1,49 @@
+//! The DHT lookups that a node has under way.
+
+use std::time::Duration;
+
+use super::actions::{Action, Actions};
+use crate::{DhtKey, Time};
+
+/// Lookups that overlap in time form one *read* of the DHT.
+#[derive(Default)]
+pub(super) struct Lookups {
+    pending: Vec<DhtKey>,
+    started: Option<Time>,
+    /// Whether some lookup of the present read, or else of the last one, has succeeded.
+    has_succeeded: bool,
+}
+
+impl Lookups {
+    /// Looks up those of `keys` that are not being looked up already.
+    pub fn start(&mut self, now: Time, keys: impl Iterator<Item = DhtKey>, actions: &mut Actions) {
+        self.has_succeeded &= self.is_busy();
+        self.started = Some(now);
+        for key in keys {
+            if !self.pending.contains(&key) {
+                self.pending.push(key);
+                actions.push(Action::Lookup(key));
+            }
+        }
+    }
+
+    /// True if this result ends a read in which some lookup succeeded.
+    pub fn on_result(&mut self, key: DhtKey, is_success: bool) -> bool {
+        self.pending.retain(|&other| other != key);
+        self.has_succeeded |= is_success;
+        self.has_succeeded && !self.is_busy()
+    }
+
+    pub fn is_busy(&self) -> bool {
+        !self.pending.is_empty()
+    }
+
+    pub fn has_failed(&self) -> bool {
+        !self.has_succeeded && !self.is_busy()
+    }
+
+    /// Whether no lookup has begun within the last `period`.
+    pub fn is_rested(&self, now: Time, period: Duration) -> bool {
+        self.started.is_none_or(|started| now - started >= period)
+    }
+}

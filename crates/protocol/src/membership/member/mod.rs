@@ -1,0 +1,393 @@
+//! A peer's part in membership: it publishes the peer's advert, keeps its table fresh, and answers other nodes.
+//!
+//! | part | job |
+//! | --- | --- |
+//! | [`own_advert`] | decides when a change of the advert is worth publishing, and refutes false reports |
+//! | [`dht`] | writes the advert to the DHT, and reads the DHT when gossip is off or fails |
+//! | [`gossip`] | syncs with a few partners, and pushes urgent changes to them |
+//! | [`probes`] | pings a few peers, so that every failure is noticed by somebody |
+//! | [`sampler`] | measures round trips for the peer's network coordinates |
+//! | [`resharding`] | splits and merges the peer's shard, and keeps in touch with other shards |
+//! | [`answers`] | answers syncs |
+
+mod answers;
+mod dht;
+mod gossip;
+mod own_advert;
+mod probes;
+mod resharding;
+mod sampler;
+#[cfg(test)]
+mod tests;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::SeedableRng;
+use rand::seq::IteratorRandom;
+
+use self::dht::Dht;
+use self::gossip::Gossip;
+use self::own_advert::OwnAdvert;
+use self::probes::Probes;
+use self::resharding::Resharding;
+use self::sampler::Sampler;
+use super::actions::{Action, Actions};
+use super::table::{Membership, Origin, Update};
+use crate::limits::PEER_TICK;
+use crate::*;
+
+/// How many holders on each side of its span a peer tells in person that it has new blocks.
+const NEIGHBOURS_TOLD: usize = 4;
+
+/// A peer's membership table and its own advert.
+pub(crate) struct Member {
+    pub(super) local: Local,
+    dht: Dht,
+    /// `None` if gossip is off.
+    gossip: Option<Gossip>,
+    probes: Probes,
+    sampler: Sampler,
+    resharding: Resharding,
+    changes: VecDeque<Change>,
+    last_tick: Time,
+}
+
+/// A change that the peer's clients should hear of without asking.
+#[derive(Debug)]
+pub(crate) enum Change {
+    /// This peer has another span, state or address. It concerns all its clients.
+    Own(GossipEntry),
+    /// Another peer has appeared, come back or moved. It concerns the clients that lack its blocks.
+    Other(GossipEntry),
+}
+
+/// What the parts of a [`Member`] work on.
+pub(super) struct Local {
+    id: NodeId,
+    blocks: u16,
+    bootstrap: Vec<Contact>,
+    own: OwnAdvert,
+    pub(super) table: Membership,
+    actions: Actions,
+    rng: Rng,
+}
+
+impl Local {
+    /// Sends a ping that carries this peer's advert.
+    fn introduce(&mut self, now: Time, to: &Contact) {
+        let advert = Some(self.own.published().clone());
+        self.actions.send(to, Message::Ping { stamp: now.as_nanos(), advert });
+    }
+
+    fn sync(&mut self, now: Time, to: &Contact, scope: Scope) {
+        let known = self.table.filter(now, scope.blocks(), Some(self.own.published()), &mut self.rng);
+        self.actions.send(to, Message::Sync { scope, known, near: self.table.coordinates() });
+    }
+}
+
+impl Member {
+    /// Starts to join the swarm through the bootstrap nodes.
+    pub fn new(now: Time, config: &PeerConfig) -> Member {
+        let node = &config.node;
+        let mut local = Local {
+            id: node.id,
+            blocks: node.model.blocks,
+            bootstrap: node.bootstrap.clone(),
+            own: OwnAdvert::new(now, config),
+            table: Membership::new(node, false),
+            actions: Actions::default(),
+            rng: Rng::seed_from_u64(!node.seed),
+        };
+        Member {
+            gossip: node.strategy.gossip.then(|| Gossip::join(now, &mut local)),
+            dht: Dht::new(now, &mut local),
+            probes: Probes::new(now, &mut local),
+            sampler: Sampler::new(now),
+            resharding: Resharding::new(now, node.strategy.shard_size),
+            changes: VecDeque::new(),
+            last_tick: now,
+            local,
+        }
+    }
+
+    pub fn membership(&self) -> &Membership {
+        &self.local.table
+    }
+
+    /// This peer's advert as of now. Gossip and the DHT may have an older one.
+    pub fn advert(&self) -> &Arc<Advert> {
+        self.local.own.current()
+    }
+
+    /// Changes the advert. A new span, state, intent or address is published at once, and anything else when it has
+    /// drifted far enough from what was last published.
+    pub fn update(&mut self, now: Time, change: impl FnOnce(&mut Advert)) {
+        let before = self.advert().clone();
+        self.local.own.update(now, change);
+        let after = self.advert().clone();
+        if before.has_same_role(&after) {
+            return;
+        }
+        self.publish_urgently(now);
+        let has_moved = (before.span, &before.contact) != (after.span, &after.contact);
+        let has_changed = has_moved || before.state != after.state;
+        if has_changed || !self.is_gossiping(now) {
+            self.dht.announce(now, &mut self.local);
+        }
+        if has_changed {
+            self.changes.push_back(Change::Own(self.local.own.to_gossip(now)));
+        }
+        if has_moved || (before.state, after.state) == (PeerState::Loading, PeerState::Serving) {
+            self.tell_neighbours(now);
+        }
+    }
+
+    /// From now on the peer is reached at `address`, through a relay if `circuit` is set.
+    pub fn set_address(&mut self, now: Time, address: Address, circuit: Option<Circuit>) {
+        self.update(now, |advert| (advert.contact.address, advert.circuit) = (address, circuit));
+    }
+
+    /// Pings a peer. [`Membership::has_answered_ping`] tells the result.
+    pub fn ping(&mut self, now: Time, to: &Contact) {
+        self.local.introduce(now, to);
+    }
+
+    /// Sets how late the peer's own timers fire. Every wait for an answer grows by it.
+    pub fn set_lag(&mut self, lag: Duration) {
+        self.local.table.lag = lag;
+    }
+
+    /// Whether the peer has seen the swarm and has first coordinates, so that it can choose its blocks.
+    pub fn is_oriented(&self) -> bool {
+        self.sampler.has_coordinates()
+    }
+
+    /// Whether the table is being kept fresh by gossip, and not only by the DHT.
+    pub fn is_gossiping(&self, now: Time) -> bool {
+        self.gossip.as_ref().is_some_and(|gossip| gossip.is_working(now))
+    }
+
+    /// Whether other peers can see this peer's present span, state and intent, given a moment for gossip. The DHT may
+    /// take much longer, so without gossip this holds only once the peer has read its own advert back.
+    pub fn is_visible(&self, now: Time) -> bool {
+        self.is_gossiping(now) || self.dht.shows(self.advert())
+    }
+
+    /// Takes a message of [`Kind::Discovery`], and ignores any other.
+    pub fn handle_message(&mut self, now: Time, from: NodeId, message: Message) {
+        match message {
+            Message::Ping { stamp, advert } => self.on_ping(now, from, stamp, advert),
+            Message::Pong { stamp, depth, advert } if advert.contact.id == from => {
+                self.on_pong(now, Time::from_nanos(stamp), depth, advert);
+            }
+            Message::Sync { scope, known, near } if self.gossip.is_some() => {
+                answers::answer_sync(now, &mut self.local, from, scope, &known, near);
+            }
+            Message::SyncReply { depth, is_complete, entries } => {
+                self.on_sync_reply(now, from, depth, is_complete, entries);
+            }
+            Message::Redirect { depth, entries } if self.is_partner(from) => {
+                self.resharding.on_depth(now, depth, !self.has_joined(), &mut self.local.table);
+                let next = entries.first().map(|entry| entry.advert.contact.clone());
+                entries.into_iter().for_each(|entry| self.merge(now, from, entry, false));
+                self.gossip
+                    .iter_mut()
+                    .for_each(|gossip| gossip.on_redirect(now, &mut self.local, from, next.as_ref()));
+            }
+            Message::Gossip(entries) => {
+                entries.into_iter().for_each(|entry| self.merge(now, from, entry, true))
+            }
+            _ => {}
+        }
+    }
+
+    /// Takes the result of an [`Action::Lookup`]: `None` if no node of the DHT answered.
+    pub fn on_lookup(&mut self, now: Time, dht_key: DhtKey, adverts: Option<Vec<Arc<Advert>>>) {
+        self.dht.on_lookup(dht_key, adverts.is_some());
+        for advert in adverts.into_iter().flatten() {
+            let id = advert.contact.id;
+            if id == self.local.id {
+                self.refute(now, &GossipEntry::new(advert.clone()));
+                self.dht.on_own_advert(advert);
+            } else {
+                let update = self.local.table.merge_from_dht(now, advert);
+                self.on_update(now, id, update, false);
+            }
+        }
+    }
+
+    /// A dial to `id` has failed, or its connection has broken.
+    pub fn on_lost(&mut self, now: Time, id: NodeId) {
+        self.local.table.shard_contacts.forget(id);
+        if self.gossip.is_some() {
+            self.probes.on_lost(now, &mut self.local, id);
+        }
+    }
+
+    /// Runs the periodic work. Call it every [`PEER_TICK`].
+    pub fn tick(&mut self, now: Time) {
+        // Answers may be waiting unread after a late tick, so the delay is not held against anybody.
+        let late = (now - std::mem::replace(&mut self.last_tick, now)).saturating_sub(PEER_TICK);
+        let (has_joined, is_gossiping) = (self.has_joined(), self.is_gossiping(now));
+        let local = &mut self.local;
+        if has_joined {
+            self.sampler.tick(now, local);
+        }
+        let has_new_shard = self.resharding.tick(now, local, self.gossip.is_some());
+        if has_new_shard {
+            self.dht.announce(now, local);
+        }
+        self.dht.tick(now, local, is_gossiping);
+        if let Some(gossip) = &mut self.gossip {
+            for id in self.probes.tick(now, late, local) {
+                gossip.push(id);
+            }
+            if has_new_shard {
+                gossip.on_new_shard(local);
+            }
+            if local.own.publish_if_due(now, local.table.adverts_kept()) {
+                gossip.push(local.id);
+            }
+            gossip.tick(now, late, local);
+        }
+    }
+
+    pub fn poll_action(&mut self) -> Option<Action> {
+        self.local.actions.pop()
+    }
+
+    pub fn poll_change(&mut self) -> Option<Change> {
+        self.changes.pop_front()
+    }
+
+    fn has_joined(&self) -> bool {
+        self.local.bootstrap.is_empty()
+            || self.dht.has_read()
+            || self.gossip.as_ref().is_some_and(Gossip::has_synced)
+    }
+
+    fn is_partner(&self, id: NodeId) -> bool {
+        self.gossip.as_ref().is_some_and(|gossip| gossip.is_partner(id))
+    }
+
+    fn on_ping(&mut self, now: Time, from: NodeId, stamp: u64, advert: Option<Arc<Advert>>) {
+        // A peer would gossip whatever it is given, so only clients get the unpublished advert.
+        let is_peer = advert.is_some() || self.local.table.get(from).is_some();
+        let own = if is_peer { self.local.own.published() } else { self.local.own.current() }.clone();
+        let depth = self.local.table.shard().depth();
+        self.local.actions.reply(from, Message::Pong { stamp, depth, advert: own });
+        if let Some(advert) = advert {
+            self.merge_first_hand(now, from, GossipEntry::new(advert), true);
+        }
+    }
+
+    fn on_pong(&mut self, now: Time, sent: Time, depth: u8, advert: Arc<Advert>) {
+        let from = advert.contact.id;
+        let is_bootstrap = self.local.bootstrap.iter().any(|node| node.id == from);
+        if is_bootstrap && !self.has_joined() {
+            self.resharding.on_depth(now, depth, true, &mut self.local.table);
+            self.dht.on_depth_known();
+        }
+        let was_lost = self.local.table.get(from).is_none_or(|entry| entry.is_down());
+        self.merge_first_hand(now, from, GossipEntry::new(advert.clone()), true);
+        if self.local.table.record_pong(now, &advert, sent) {
+            self.local.actions.ping(now, &advert.contact);
+        }
+        if self.probes.on_pong(now, &mut self.local, from, was_lost)
+            && let Some(gossip) = &mut self.gossip
+        {
+            gossip.adopt(now, &mut self.local, advert.contact.clone());
+        }
+    }
+
+    fn on_sync_reply(
+        &mut self,
+        now: Time,
+        from: NodeId,
+        depth: u8,
+        is_complete: bool,
+        entries: Vec<GossipEntry>,
+    ) {
+        // All of the first sync is new to this peer, and none of it to anybody else.
+        let has_joined = self.has_joined();
+        if let Some(gossip) = self.gossip.as_mut().filter(|gossip| is_complete && gossip.is_partner(from)) {
+            gossip.on_reply(now, from);
+            self.resharding.on_depth(now, depth, !has_joined, &mut self.local.table);
+        }
+        let table = &mut self.local.table;
+        if !table.shard().contains(from) {
+            table.shard_contacts.forget_shard(Shard::of(from, table.shard().depth()));
+        }
+        entries.into_iter().for_each(|entry| self.merge(now, from, entry, has_joined));
+    }
+
+    /// Merges an entry that `from` has sent. If it is urgent and `pass_on` is set, it is pushed to the partners.
+    fn merge(&mut self, now: Time, from: NodeId, entry: GossipEntry, pass_on: bool) {
+        let id = entry.advert.contact.id;
+        if id == self.local.id {
+            self.refute(now, &entry);
+        } else if id == from {
+            self.merge_first_hand(now, from, entry, pass_on);
+        } else {
+            let update = self.local.table.merge(now, entry, Origin::Gossip);
+            self.on_update(now, id, update, pass_on);
+        }
+    }
+
+    fn merge_first_hand(&mut self, now: Time, from: NodeId, entry: GossipEntry, pass_on: bool) {
+        if let Some(obstacle) = self.local.table.obstacle_to(now, &entry.advert) {
+            self.local.actions.reply(from, Message::Gossip(vec![obstacle]));
+        }
+        let update = self.local.table.merge_first_hand(now, from, entry);
+        self.on_update(now, from, update, pass_on);
+    }
+
+    fn on_update(&mut self, now: Time, id: NodeId, update: Update, pass_on: bool) {
+        match update {
+            Update::Minor => {}
+            Update::AskPeer(contact) => self.local.introduce(now, &contact),
+            Update::Major => {
+                self.gossip.iter_mut().filter(|_| pass_on).for_each(|gossip| gossip.push(id));
+                let entry = self.local.table.get(id).filter(|entry| entry.is_live());
+                self.changes.extend(entry.map(|entry| Change::Other(entry.to_gossip(now))));
+            }
+        }
+    }
+
+    /// Publishes a newer advert if others hold something about this peer that outranks its own.
+    fn refute(&mut self, now: Time, entry: &GossipEntry) {
+        let Local { own, table, .. } = &mut self.local;
+        let was_outbid = entry.advert.version > own.current().version;
+        if own.refute(now, entry, |advert| table.verify(now, advert)) {
+            self.publish_urgently(now);
+            if was_outbid {
+                self.dht.announce(now, &mut self.local);
+            }
+        }
+    }
+
+    fn publish_urgently(&mut self, now: Time) {
+        self.local.own.publish(now);
+        self.gossip.iter_mut().for_each(|gossip| gossip.push(self.local.id));
+    }
+
+    /// Tells some holders of the blocks on either side of this peer's span. Sessions that are stalled for want of its
+    /// blocks have hops there, so they hear of it at once, with or without gossip.
+    fn tell_neighbours(&mut self, now: Time) {
+        let local = &mut self.local;
+        if local.table.shard() != Shard::ALL {
+            resharding::ping_other_shard(now, local, None);
+        }
+        let span = local.own.current().span;
+        for block in [span.start.wrapping_sub(1), span.end] {
+            let holders = local.table.live().filter(|advert| advert.span.contains(block));
+            for contact in
+                holders.map(|advert| advert.contact.clone()).sample(&mut local.rng, NEIGHBOURS_TOLD)
+            {
+                local.introduce(now, &contact);
+            }
+        }
+    }
+}

@@ -1,0 +1,145 @@
+//! Where a peer should be, as a pure function of what it knows of the others.
+
+use rand::RngExt;
+
+use super::coverage::{Coverage, blocks_with_fewer, kinship};
+use super::slide;
+use super::supply::Supply;
+use crate::*;
+
+/// A joining peer keeps its choice unless another span has become this many times better.
+const RECHOOSE_GAIN: f32 = 1.2;
+/// Enough to spread a herd over all of a model.
+const MAX_RIVALS: usize = 12;
+/// A move takes the peer out of service for a while, and costs each of its sessions a replay. So the new span must be
+/// worth this many times the old one.
+const IDLE_MOVE_GAIN: f32 = 2.0;
+const BUSY_MOVE_GAIN: f32 = 6.0;
+/// To an idle peer, a block that is short of KV cache outweighs any gap in its neighbourhood's chains.
+const SHORTAGE_WORTH: f32 = 4.0;
+/// About one peer in this many has joined too recently for the DHT to show it.
+const UNSEEN_ONE_IN: usize = 100;
+
+/// What a peer knows when it chooses.
+pub(super) struct Situation<'a> {
+    pub me: &'a Advert,
+    /// The live peers.
+    pub others: Vec<&'a Advert>,
+    pub blocks: u16,
+    /// How many replicas sessions depend on here.
+    pub replicas: usize,
+    /// Whether to aim for whole chains in the peer's own region.
+    pub is_regional: bool,
+    /// Whether `others` comes from the DHT alone, and so lacks the latest choices.
+    pub is_stale: bool,
+}
+
+/// What to make of other peers' intents.
+#[derive(Clone, Copy, PartialEq)]
+enum Intents {
+    /// A peer counts in both places. Otherwise others would rush to fill gaps that it never leaves.
+    MayComeTrue,
+    /// Those of peers with lower ids come true, and the rest do not.
+    LowerIdsWin,
+    /// Any intent may yet be dropped, so nobody gives up blocks on the strength of intents alone.
+    Ignored,
+}
+
+impl<'a> Situation<'a> {
+    /// The span of `len` blocks that a joining peer should announce.
+    pub fn first_span(&self, len: u16, rng: &mut Rng) -> Span {
+        if !self.is_stale {
+            return self.coverage(Intents::MayComeTrue).best(len, rng);
+        }
+        // A DHT that shows no holders may be hiding a whole swarm that is starting.
+        let is_blind = self.others.iter().all(|other| other.span.is_empty() && other.next.is_none());
+        let unseen =
+            if is_blind { self.blocks.div_ceil(len).into() } else { self.others.len() / UNSEEN_ONE_IN };
+        self.best_after_rivals(len, unseen, rng)
+    }
+
+    /// Another span for a joining peer that has announced `target`, if peers with lower ids have taken that.
+    pub fn rechoose(&self, target: Span, rng: &mut Rng) -> Option<Span> {
+        let ahead = self.coverage(Intents::LowerIdsWin);
+        let best = self.coverage(Intents::MayComeTrue).best(target.len(), rng);
+        let rivals = self.others.iter().filter(|other| other.next.is_some_and(|next| next.overlaps(target)));
+        (!self.is_stale && ahead.worth(best) > RECHOOSE_GAIN * ahead.worth(target))
+            .then(|| self.best_after_rivals(target.len(), rivals.count().min(MAX_RIVALS), rng))
+    }
+
+    /// A span that is worth moving to, for a peer that serves.
+    pub fn better_span(&self, rng: &mut Rng) -> Option<Span> {
+        if !self.is_redundant() {
+            return self.slide(Intents::MayComeTrue);
+        }
+        let coverage = self.coverage(Intents::MayComeTrue);
+        Some(coverage.best(self.me.span.len(), rng)).filter(|&best| self.is_worth_moving(&coverage, best))
+    }
+
+    /// Whether an announced move is still worth making, now that the rivals' intents are known.
+    pub fn is_still_better(&self, target: Span) -> bool {
+        if !self.is_redundant() {
+            return self.slide(Intents::LowerIdsWin) == Some(target);
+        }
+        [Intents::LowerIdsWin, Intents::Ignored]
+            .iter()
+            .all(|&it| self.is_worth_moving(&self.coverage(it), target))
+    }
+
+    /// Whether each of this peer's blocks has another serving holder.
+    pub fn is_redundant(&self) -> bool {
+        let serving = self.others.iter().filter(|other| other.state == PeerState::Serving);
+        blocks_with_fewer(1, self.me.span, serving.map(|other| other.span)).is_empty()
+    }
+
+    fn is_worth_moving(&self, coverage: &Coverage, target: Span) -> bool {
+        let gain = if self.replicas == 0 { IDLE_MOVE_GAIN } else { BUSY_MOVE_GAIN };
+        coverage.worth(target) > gain * coverage.worth(self.me.span)
+    }
+
+    fn slide(&self, intents: Intents) -> Option<Span> {
+        let planned = self.whereabouts(intents).map(|(span, _)| span).chain([self.me.span]);
+        let holes = blocks_with_fewer(1, Span::new(0, self.blocks), planned);
+        slide::towards_hole(self.me.span, &self.others, &holes, self.blocks)
+    }
+
+    /// Up to `rivals` peers are choosing at the same moment from the same facts, and would all pick the same span. So
+    /// each supposes that a random number of the others have picked first.
+    fn best_after_rivals(&self, len: u16, rivals: usize, rng: &mut Rng) -> Span {
+        let mut taken: Vec<_> = self.with_kinship(Intents::MayComeTrue).collect();
+        for _ in 0..rng.random_range(1..=rivals.max(1)) {
+            taken.push((Coverage::new(self.blocks, taken.iter().copied()).best(len, rng), 1.0));
+        }
+        taken.last().expect("at least one span was picked").0
+    }
+
+    /// Where the other peers will be.
+    fn whereabouts(&self, intents: Intents) -> impl Iterator<Item = (Span, &'a Advert)> {
+        self.others.iter().flat_map(move |&other| {
+            let is_ahead = intents == Intents::LowerIdsWin && other.contact.id < self.me.contact.id;
+            // A serving peer whose intent is longer than its span is in the middle of a slide.
+            let is_under_way = |next: Span| match other.state {
+                PeerState::Serving => next.len() > other.span.len(),
+                state => state == PeerState::Draining,
+            };
+            let is_going = other.next.is_some_and(|next| is_ahead || is_under_way(next));
+            let next = other.next.filter(|_| is_going || intents == Intents::MayComeTrue);
+            next.into_iter().chain((!is_going).then_some(other.span)).map(move |span| (span, other))
+        })
+    }
+
+    fn with_kinship(&self, intents: Intents) -> impl Iterator<Item = (Span, f32)> {
+        // A peer with sessions moves only for the whole swarm's sake, and leaves its neighbourhood to newcomers.
+        let is_regional = self.is_regional && self.replicas == 0;
+        self.whereabouts(intents)
+            .map(move |(span, other)| (span, if is_regional { kinship(self.me, other) } else { 1.0 }))
+    }
+
+    fn coverage(&self, intents: Intents) -> Coverage {
+        let supply = Supply::new(self.blocks, self.me.cache_positions, self.whereabouts(intents));
+        // Each of its own sessions would need a replay, in a swarm that is short already.
+        let weight = SHORTAGE_WORTH / (1.0 + self.replicas as f32);
+        Coverage::new(self.blocks, self.with_kinship(intents))
+            .with_need(supply.shortages().map(|it| weight * it))
+    }
+}
