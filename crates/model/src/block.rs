@@ -1,6 +1,6 @@
 //! The unit that peers serve.
 
-use crate::{hashed::RunningHash, llama::Layer};
+use crate::{decoder::Layer, hashed::RunningHash};
 use relay_kernels::KvCache;
 use smallvec::SmallVec;
 
@@ -10,7 +10,7 @@ pub struct Block(pub(crate) Weights);
 
 #[derive(Debug)]
 pub(crate) enum Weights {
-    Llama(Box<Layer>),
+    Decoder(Box<Layer>),
     Hashed { index: u16 },
 }
 
@@ -21,7 +21,7 @@ pub struct Cache(Memory);
 #[derive(Clone, Debug)]
 enum Memory {
     /// For each key-value head.
-    Llama(SmallVec<[KvCache; 1]>),
+    Decoder(SmallVec<[KvCache; 1]>),
     Hashed(RunningHash),
 }
 
@@ -38,7 +38,7 @@ impl Block {
     /// The cache of a session that has not begun.
     pub fn new_cache(&self) -> Cache {
         Cache(match &self.0 {
-            Weights::Llama(layer) => Memory::Llama(layer.new_caches().collect()),
+            Weights::Decoder(layer) => Memory::Decoder(layer.new_caches().collect()),
             Weights::Hashed { index } => Memory::Hashed(RunningHash::new(*index)),
         })
     }
@@ -51,7 +51,7 @@ impl Block {
     #[inline]
     pub fn forward(&self, lanes: &mut [Lane<'_>]) {
         match &self.0 {
-            Weights::Llama(layer) => layer.forward(lanes),
+            Weights::Decoder(layer) => layer.forward(lanes),
             Weights::Hashed { .. } => {
                 lanes.iter_mut().for_each(|lane| lane.cache.running_hash().forward(lane.rows))
             }
@@ -64,7 +64,7 @@ impl Cache {
     #[inline]
     pub fn positions(&self) -> u32 {
         match &self.0 {
-            Memory::Llama(heads) => heads[0].positions() as u32,
+            Memory::Decoder(heads) => heads[0].positions() as u32,
             Memory::Hashed(hash) => hash.positions,
         }
     }
@@ -85,14 +85,20 @@ impl Cache {
     pub fn truncate(&mut self, positions: u32) {
         if self.positions() > positions {
             match &mut self.0 {
-                Memory::Llama(heads) => heads.iter_mut().for_each(|head| head.truncate(positions as usize)),
+                Memory::Decoder(heads) => heads.iter_mut().for_each(|head| head.truncate(positions as usize)),
                 Memory::Hashed(hash) => hash.truncate(positions),
             }
         }
     }
 
-    pub(crate) fn keys_and_values(&mut self) -> &mut [KvCache] {
-        let Memory::Llama(heads) = &mut self.0 else { panic!("the cache is another model's") };
+    /// The KV cache of each key-value head.
+    pub(crate) fn kv_heads(&self) -> &[KvCache] {
+        let Memory::Decoder(heads) = &self.0 else { panic!("the cache is another model's") };
+        heads
+    }
+
+    pub(crate) fn kv_heads_mut(&mut self) -> &mut [KvCache] {
+        let Memory::Decoder(heads) = &mut self.0 else { panic!("the cache is another model's") };
         heads
     }
 

@@ -8,8 +8,8 @@ use std::{io, path::PathBuf};
 #[allow(missing_docs, reason = "the messages explain each variant and field")]
 pub enum ModelError {
     #[error(
-        "unknown model `{name}`; use a .gguf file, a Hugging Face folder, or `seeded:N` or `hashed:N` \
-         with N from 1 to 65535"
+        "unknown model `{name}`; use a .gguf file or a Hugging Face folder, by its path or its URL, a Hugging \
+         Face name such as OWNER/REPOSITORY, or `seeded:N` or `hashed:N` with N from 1 to 65535"
     )]
     Unknown { name: String },
     #[error("cannot use {}: {problem}", path.display())]

@@ -3,7 +3,7 @@
 //! Weights are checked by their hashes as they are read. This checks what hashes cannot: that this build, on this
 //! CPU and with its present rounding, makes the same bits of them as everybody else.
 
-use crate::llama::Layer;
+use crate::decoder::Layer;
 use crate::seeded::{self, Seeded};
 use crate::{Block, Digest, Kernels, Lane, ModelError, block::Weights, random};
 use relay_kernels::{Format, Linear, Rows};
@@ -35,8 +35,10 @@ fn expect(sum: &'static str, outputs: Vec<f32>, known: &'static str) -> Result<(
 }
 
 fn layer(kernels: Kernels) -> Vec<f32> {
-    let block = Block(Weights::Llama(Box::new(Layer::load(seeded::CONFIG, kernels, 0, &Seeded))));
-    let mut rows: Vec<f32> = question(POSITIONS * seeded::CONFIG.width).collect();
+    let config = seeded::config(1);
+    let block =
+        Block(Weights::Decoder(Box::new(Layer::load(&config, kernels, 0, &Seeded::block(&config, 0)))));
+    let mut rows: Vec<f32> = question(POSITIONS * config.width).collect();
     block.forward(&mut [Lane { cache: &mut block.new_cache(), rows: &mut rows }]);
     rows
 }

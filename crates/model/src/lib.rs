@@ -25,13 +25,14 @@
 mod block;
 mod chat;
 mod checkpoint;
+mod decoder;
 mod digest;
 mod error;
 mod export;
+mod family;
 mod hashed;
 mod info;
 mod known_answer;
-mod llama;
 mod model;
 mod needs;
 mod random;
@@ -45,7 +46,7 @@ mod utf8;
 
 pub use block::{Block, Cache, Lane};
 pub use chat::ChatMessage;
-pub use checkpoint::{CHUNK_BYTES, Checkpoint, Chunk, Part};
+pub use checkpoint::{CHUNK_BYTES, Checkpoint, Chunk, Outline, PARALLEL_REQUESTS, Part};
 pub use digest::Digest;
 pub use error::{InputError, ModelError};
 pub use export::export;

@@ -2,11 +2,11 @@
 
 use crate::block::Weights;
 use crate::checkpoint::PartWeights;
-use crate::llama::{Config, Ends, Layer};
+use crate::decoder::{Config, Embedding, Head, Layer};
 use crate::seeded::Seeded;
 use crate::text::Text;
 use crate::{Block, ChatMessage, Checkpoint, History, InputError, Kernels, ModelError, ModelInfo, ModelSpec};
-use crate::{Part, Sampling, hashed, known_answer, seeded};
+use crate::{Outline, Part, Sampling, hashed, known_answer, seeded};
 use std::sync::{LazyLock, OnceLock};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -22,19 +22,21 @@ pub struct Model {
     info: ModelInfo,
     kernels: Kernels,
     pub(crate) origin: Origin,
+    /// Each is loaded when it is first needed, so a peer in the middle of the chain has neither.
+    embedding: OnceLock<Embedding>,
+    ends: OnceLock<Box<(Head, Text)>>,
 }
 
 /// Where its weights come from.
 #[derive(Debug)]
 pub(crate) enum Origin {
-    Seeded(Box<Ends>),
+    Seeded(Config),
     Hashed,
-    /// A peer in the middle of the chain never loads the ends.
-    Checkpoint(Box<Checkpoint>, OnceLock<Box<(Ends, Text)>>),
+    Checkpoint(Box<Checkpoint>),
 }
 
 impl Model {
-    /// Opens a model without loading any block.
+    /// Opens a model without loading any block. A checkpoint is read through once, to [hash](Outline::hash) it.
     pub fn open(spec: &ModelSpec) -> Result<Model, ModelError> {
         Self::open_with(spec, Kernels::best())
     }
@@ -42,14 +44,12 @@ impl Model {
     /// Opens a model that computes with one instruction set, to show that it makes no difference.
     pub fn open_with(spec: &ModelSpec, kernels: Kernels) -> Result<Model, ModelError> {
         let (origin, blocks) = match *spec {
-            ModelSpec::Seeded(blocks) => {
-                (Origin::Seeded(Box::new(Ends::load(seeded::CONFIG, kernels, &Seeded))), blocks)
-            }
+            ModelSpec::Seeded(blocks) => (Origin::Seeded(seeded::config(blocks)), blocks),
             ModelSpec::Hashed(blocks) => (Origin::Hashed, blocks),
-            ModelSpec::Path(ref path) => return Ok(Model { kernels, ..Checkpoint::open(path)?.into() }),
+            _ => return Ok(Model { kernels, ..Outline::read(spec)?.hash(None, |_, _| {})?.into() }),
         };
         let (width, vocabulary, context) = match &origin {
-            Origin::Seeded(ends) => (ends.config.width, ends.config.vocabulary as u32, ends.config.context),
+            Origin::Seeded(config) => (config.width, config.vocabulary as u32, config.context),
             _ => (hashed::WIDTH, hashed::VOCABULARY, hashed::CONTEXT),
         };
         let name = spec.to_string();
@@ -64,7 +64,17 @@ impl Model {
             context,
             end_tokens: Vec::new(),
         };
-        Ok(Model { info, kernels, origin })
+        Ok(Model { info, kernels, origin, embedding: OnceLock::new(), ends: OnceLock::new() })
+    }
+
+    /// Lets a model whose manifest came from a swarm take its weights from these files on the web too. That they
+    /// have its shape is checked now, and that they have its bytes as each chunk is read.
+    pub fn with_origin(mut self, files: Outline) -> Result<Model, ModelError> {
+        let Origin::Checkpoint(checkpoint) = &mut self.origin else {
+            return Err(files.mismatch(&self.info.name));
+        };
+        checkpoint.set_origin(files)?;
+        Ok(self)
     }
 
     /// The model's identity and outer shape.
@@ -75,25 +85,43 @@ impl Model {
     /// Its files, unless its weights come from a seed.
     pub fn checkpoint(&self) -> Option<&Checkpoint> {
         match &self.origin {
-            Origin::Checkpoint(checkpoint, _) => Some(checkpoint),
+            Origin::Checkpoint(checkpoint) => Some(checkpoint),
             _ => None,
         }
     }
 
-    /// Loads a checkpoint's embedding, head and tokenizer, as loading its first or last block also does.
-    /// Otherwise the first method to need them loads them, and panics if it cannot.
+    /// Loads the head and the tokenizer, as loading the last block also does. Otherwise the first method to
+    /// need them loads them, and panics if it cannot.
     pub fn load_ends(&self) -> Result<(), ModelError> {
-        let Origin::Checkpoint(checkpoint, loaded) = &self.origin else { return Ok(()) };
-        if loaded.get().is_none() {
-            let bytes = checkpoint.read_part(Part::Ends)?;
-            let weights = PartWeights::new(&checkpoint.manifest, Part::Ends, &bytes);
-            let text = postcard::from_bytes(weights.rest).map_err(Into::into);
-            let text = text.and_then(|text| Text::new(text, self.info.vocabulary));
-            let text = text.map_err(|error| ModelError::Tokenizer { problem: error.to_string() })?;
-            let _ =
-                loaded.set(Box::new((Ends::load(checkpoint.manifest.config, self.kernels, &weights), text)));
-        }
+        let (Some(config), None) = (self.config(), self.ends.get()) else { return Ok(()) };
+        let tied = config.tied_head.then(|| self.load_embedding(config)).transpose()?;
+        let ends = match self.checkpoint() {
+            None => (Head::load(config, self.kernels, &Seeded::ends(config), tied), Text::default()),
+            Some(checkpoint) => {
+                let bytes = checkpoint.read_part(Part::Ends)?;
+                let weights = PartWeights::new(&checkpoint.manifest, Part::Ends, &bytes);
+                let text = postcard::from_bytes(weights.rest).map_err(Into::into);
+                let text = text.and_then(|text| Text::new(text, self.info.vocabulary));
+                let text = text.map_err(|error| ModelError::Tokenizer { problem: error.to_string() })?;
+                (Head::load(config, self.kernels, &weights, tied), text)
+            }
+        };
+        let _ = self.ends.set(Box::new(ends));
         Ok(())
+    }
+
+    fn load_embedding(&self, config: &Config) -> Result<&Embedding, ModelError> {
+        if let Some(embedding) = self.embedding.get() {
+            return Ok(embedding);
+        }
+        let embedding = match self.checkpoint() {
+            None => Embedding::load(config, &Seeded::ends(config)),
+            Some(checkpoint) => {
+                let bytes = checkpoint.read_part(Part::Embedding)?;
+                Embedding::load(config, &PartWeights::new(&checkpoint.manifest, Part::Embedding, &bytes))
+            }
+        };
+        Ok(self.embedding.get_or_init(|| embedding))
     }
 
     /// Whether this machine gets the known answers to a few sums, in a millisecond or so.
@@ -106,7 +134,10 @@ impl Model {
         if index >= self.info.blocks {
             return Err(ModelError::NoSuchBlock { index, blocks: self.info.blocks });
         }
-        if index == 0 || index + 1 == self.info.blocks {
+        if let (0, Some(config)) = (index, self.config()) {
+            self.load_embedding(config)?;
+        }
+        if index + 1 == self.info.blocks {
             self.load_ends()?;
         }
         let bytes = self.checkpoint().map(|checkpoint| checkpoint.read_part(Part::Block(index)));
@@ -119,24 +150,25 @@ impl Model {
         if self.checkpoint().is_some() { rayon::scope(|_| work()) } else { work() }
     }
 
-    /// Writes the first block's input for `token`, which must be in the vocabulary.
+    /// Writes the first block's input for `token`, which must be in the vocabulary. Only a holder of the
+    /// first block can count on having the embedding: it panics if that cannot be loaded.
     pub fn embed(&self, token: u32, out: &mut [f32]) {
         assert!(token < self.info.vocabulary, "token {token} is outside the vocabulary");
-        match self.ends() {
-            Some(ends) => ends.embed(token, out),
+        match self.config() {
+            Some(config) => self.load_embedding(config).expect("block 0 is loaded first").embed(token, out),
             None => out.copy_from_slice(&hashed::embed(token)),
         }
     }
 
     /// Applies the final norm to outputs of the last block, `[positions][width]`.
     pub fn final_norm(&self, activations: &[f32]) -> Vec<f32> {
-        self.ends().map_or_else(|| activations.to_vec(), |ends| ends.final_norm(activations))
+        self.head().map_or_else(|| activations.to_vec(), |head| head.final_norm(activations))
     }
 
     /// Applies the final norm and the head to outputs of the last block, giving `[positions][vocabulary]`.
     pub fn logits(&self, activations: &[f32]) -> Vec<f32> {
-        match self.ends() {
-            Some(ends) => ends.logits(activations),
+        match self.head() {
+            Some(head) => head.logits(activations),
             None => activations.chunks(hashed::WIDTH).flat_map(hashed::logits).collect(),
         }
     }
@@ -144,7 +176,7 @@ impl Model {
     /// The token that follows the last block's output at `position`.
     pub fn sample(&self, activation: &[f32], sampling: &Sampling, position: u32, history: &History) -> u32 {
         // The hashed model's shortcut knows nothing of biases and penalties.
-        if self.ends().is_none() && sampling.logit_bias.is_empty() && !sampling.needs_history() {
+        if self.head().is_none() && sampling.logit_bias.is_empty() && !sampling.needs_history() {
             return hashed::sample(activation, sampling, position);
         }
         sampling.pick(&self.logits(activation), position, history)
@@ -181,33 +213,38 @@ impl Model {
     /// A block whose weights are `bytes`, if the model takes any from files.
     pub(crate) fn block_of(&self, index: u16, bytes: &[u8]) -> Block {
         let layer = match &self.origin {
-            Origin::Seeded(ends) => Layer::load(ends.config, self.kernels, index, &Seeded),
+            Origin::Seeded(config) => Layer::load(config, self.kernels, index, &Seeded::block(config, index)),
             Origin::Hashed => return Block(Weights::Hashed { index }),
-            Origin::Checkpoint(checkpoint, _) => {
+            Origin::Checkpoint(checkpoint) => {
                 let weights = PartWeights::new(&checkpoint.manifest, Part::Block(index), bytes);
-                Layer::load(checkpoint.manifest.config, self.kernels, index, &weights)
+                Layer::load(&checkpoint.manifest.config, self.kernels, index, &weights)
             }
         };
-        Block(Weights::Llama(Box::new(layer)))
+        Block(Weights::Decoder(Box::new(layer)))
     }
 
     /// `None` for `hashed`.
-    fn ends(&self) -> Option<&Ends> {
+    fn config(&self) -> Option<&Config> {
         match &self.origin {
-            Origin::Seeded(ends) => Some(ends),
-            _ => self.checkpoint_ends().map(|(ends, _)| ends),
+            Origin::Seeded(config) => Some(config),
+            Origin::Hashed => None,
+            Origin::Checkpoint(checkpoint) => Some(&checkpoint.manifest.config),
         }
+    }
+
+    /// `None` for `hashed`.
+    fn head(&self) -> Option<&Head> {
+        self.ends().map(|(head, _)| head)
     }
 
     pub(crate) fn text(&self) -> &Text {
         static BYTES: LazyLock<Text> = LazyLock::new(Text::default);
-        self.checkpoint_ends().map_or(&BYTES, |(_, text)| text)
+        self.ends().map_or(&BYTES, |(_, text)| text)
     }
 
-    fn checkpoint_ends(&self) -> Option<&(Ends, Text)> {
-        let Origin::Checkpoint(_, loaded) = &self.origin else { return None };
+    fn ends(&self) -> Option<&(Head, Text)> {
         self.load_ends().expect("`load_ends` comes first, where it may fail");
-        loaded.get().map(Box::as_ref)
+        self.ends.get().map(Box::as_ref)
     }
 }
 
@@ -218,13 +255,13 @@ impl From<Checkpoint> for Model {
             name: checkpoint.name.clone(),
             id: xxh3_64_with_seed(&checkpoint.hash(), ARITHMETIC_REVISION),
             manifest: Some(checkpoint.hash()),
-            blocks: checkpoint.manifest.blocks(),
+            blocks: checkpoint.manifest.config.blocks(),
             width,
             vocabulary: vocabulary as u32,
             context,
             end_tokens: checkpoint.manifest.end_tokens.clone(),
         };
-        let origin = Origin::Checkpoint(Box::new(checkpoint), OnceLock::new());
-        Model { info, kernels: Kernels::best(), origin }
+        let origin = Origin::Checkpoint(Box::new(checkpoint));
+        Model { info, kernels: Kernels::best(), origin, embedding: OnceLock::new(), ends: OnceLock::new() }
     }
 }

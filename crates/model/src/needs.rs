@@ -1,5 +1,6 @@
 //! What a model needs of a machine, found without any of its weights.
 
+use crate::decoder::{Config, Tensor};
 use crate::model::Origin;
 use crate::{Block, Lane, Model, Part};
 use relay_kernels::Format;
@@ -34,38 +35,56 @@ pub struct Speed {
 impl Model {
     /// The memory that its pieces take.
     pub fn footprint(&self) -> Footprint {
-        let position = |kv_width: usize| (2 * kv_width * size_of::<f32>()) as u64;
+        let position = |config: &Config| {
+            config
+                .layers
+                .iter()
+                .map(|layer| layer.attention.position_bytes() as u64)
+                .max()
+                .expect("it has blocks")
+        };
         match &self.origin {
             Origin::Hashed => Footprint { block: 1, ends: 0, position: 0 },
-            Origin::Seeded(ends) => {
-                let bytes = |tensors: &[crate::llama::Tensor]| {
-                    tensors.iter().map(|tensor| Format::F32.packed_bytes(tensor.weights()) as u64).sum()
+            Origin::Seeded(config) => {
+                let bytes = |tensors: Vec<Tensor>| {
+                    tensors
+                        .iter()
+                        .map(|tensor| Format::F32.packed_bytes(tensor.weights()) as u64)
+                        .sum::<u64>()
                 };
                 Footprint {
-                    block: bytes(&ends.config.layer_tensors(0)),
-                    ends: bytes(&ends.config.end_tensors()),
-                    position: position(ends.config.kv_width()),
+                    block: bytes(config.layer_tensors(0)),
+                    ends: bytes(config.embedding_tensors()) + bytes(config.head_tensors()),
+                    position: position(config),
                 }
             }
-            Origin::Checkpoint(checkpoint, _) => {
+            Origin::Checkpoint(checkpoint) => {
                 let manifest = &checkpoint.manifest;
-                let blocks = (0..manifest.blocks()).map(|index| manifest.memory(Part::Block(index)));
                 Footprint {
-                    block: blocks.max().expect("a model has blocks"),
-                    ends: manifest.memory(Part::Ends),
-                    position: position(manifest.config.kv_width()),
+                    block: manifest.memory(Part::Block(self.largest_block())),
+                    ends: manifest.memory(Part::Embedding) + manifest.memory(Part::Ends),
+                    position: position(&manifest.config),
                 }
             }
         }
+    }
+
+    fn largest_block(&self) -> u16 {
+        let Some(checkpoint) = self.checkpoint() else { return 0 };
+        (0..self.info().blocks)
+            .max_by_key(|&index| checkpoint.manifest.memory(Part::Block(index)))
+            .expect("it has blocks")
     }
 
     /// Times this machine as a holder of `blocks` blocks, at the start of a session. Zeros stand in for a
     /// checkpoint's weights, since they take as long and need not be fetched first.
     pub fn measure(&self, blocks: u16) -> Speed {
         let timed = u64::from(blocks).min(TIMED_BYTES / self.footprint().block).max(1) as u32;
-        let bytes = self.checkpoint().map_or(0, |checkpoint| checkpoint.manifest.part(Part::Block(0)).bytes);
+        let index = self.largest_block();
+        let bytes =
+            self.checkpoint().map_or(0, |checkpoint| checkpoint.manifest.part(Part::Block(index)).bytes);
         let zeros = vec![0; bytes as usize];
-        let blocks: Vec<Block> = (0..timed).map(|_| self.block_of(0, &zeros)).collect();
+        let blocks: Vec<Block> = (0..timed).map(|_| self.block_of(index, &zeros)).collect();
         let time = |batch| {
             let mut times = [(); ROUNDS].map(|()| self.on_threads(|| self.time(&blocks, batch)));
             times.sort();

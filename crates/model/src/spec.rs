@@ -14,6 +14,35 @@ pub enum ModelSpec {
     Hashed(u16),
     /// A `.gguf` file, or a Hugging Face folder.
     Path(PathBuf),
+    /// The same, on a web server that takes range requests.
+    Url(String),
+    /// `OWNER/REPOSITORY` on the Hugging Face Hub, perhaps with `@REVISION`, and then perhaps with `/FILE.gguf` or
+    /// `:QUANTISATION`. `HF_ENDPOINT` names another server, and `HF_TOKEN` is sent if it is set.
+    Hub(String),
+}
+
+impl ModelSpec {
+    /// Whether its files are read over HTTP.
+    pub fn is_remote(&self) -> bool {
+        matches!(self, Self::Url(_) | Self::Hub(_))
+    }
+}
+
+/// Whether `name` has the form of [`ModelSpec::Hub`]. It is still a path if a local folder has the owner's name.
+fn is_hub_name(name: &str) -> bool {
+    let is_word = |word: &str| {
+        word.starts_with(char::is_alphanumeric)
+            && word.chars().all(|c| c.is_alphanumeric() || "-_.@:".contains(c))
+    };
+    match name.splitn(3, '/').collect::<Vec<_>>()[..] {
+        [owner, repository, ref file @ ..] => {
+            is_word(owner)
+                && !owner.contains(':')
+                && is_word(repository)
+                && file.is_empty() != name.ends_with(".gguf")
+        }
+        _ => false,
+    }
 }
 
 impl FromStr for ModelSpec {
@@ -23,6 +52,13 @@ impl FromStr for ModelSpec {
         match name.split_once(':').map(|(origin, blocks)| (origin, blocks.parse())) {
             Some(("seeded", Ok(blocks @ 1..))) => Ok(Self::Seeded(blocks)),
             Some(("hashed", Ok(blocks @ 1..))) => Ok(Self::Hashed(blocks)),
+            Some(("http" | "https", _)) => Ok(Self::Url(name.into())),
+            Some(("hf", _)) if is_hub_name(&name[3..]) => Ok(Self::Hub(name[3..].into())),
+            _ if is_hub_name(name)
+                && !name.split('/').next().is_some_and(|owner| Path::new(owner).exists()) =>
+            {
+                Ok(Self::Hub(name.into()))
+            }
             _ if name.ends_with(".gguf") || Path::new(name).exists() => Ok(Self::Path(name.into())),
             _ => Err(ModelError::Unknown { name: name.to_owned() }),
         }
@@ -35,6 +71,8 @@ impl fmt::Display for ModelSpec {
             Self::Seeded(blocks) => write!(f, "seeded:{blocks}"),
             Self::Hashed(blocks) => write!(f, "hashed:{blocks}"),
             Self::Path(path) => path.display().fmt(f),
+            Self::Url(url) => url.fmt(f),
+            Self::Hub(name) => write!(f, "hf:{name}"),
         }
     }
 }

@@ -47,6 +47,16 @@ impl Bandwidth {
             sleep_until(self.up.clear_at()).await;
         }
     }
+
+    /// Counts bytes that came past the node's streams, and waits as long as they would have taken behind them.
+    pub(crate) async fn pay_for_download(&self, bytes: usize) {
+        for _ in 0..bytes.div_ceil(TURN_BYTES) {
+            while self.down.clear_at() > Instant::now() {
+                sleep_until(self.down.clear_at()).await;
+            }
+            self.down.charge(TURN_BYTES);
+        }
+    }
 }
 
 impl Meter {

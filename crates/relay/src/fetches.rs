@@ -63,10 +63,7 @@ impl Fetches {
             FetchEvent::Progress { bytes, total_bytes } => {
                 if bytes == 0 {
                     output.note(format_args!("fetching {} of weights", ByteSize(total_bytes).display().si()));
-                    let layout = ProgressStyle::with_template(LAYOUT).expect("it is well formed");
-                    self.bar =
-                        if output.quiet { ProgressBar::hidden() } else { ProgressBar::new(total_bytes) };
-                    self.bar.set_style(layout);
+                    self.bar = bar(total_bytes, output);
                 }
                 self.bar.set_position(bytes);
                 if bytes == total_bytes {
@@ -76,4 +73,10 @@ impl Fetches {
             }
         }
     }
+}
+
+/// A progress bar for so many bytes.
+pub fn bar(total_bytes: u64, output: Output) -> ProgressBar {
+    let bar = if output.quiet { ProgressBar::hidden() } else { ProgressBar::new(total_bytes) };
+    bar.with_style(ProgressStyle::with_template(LAYOUT).expect("it is well formed"))
 }

@@ -1,7 +1,7 @@
 //! From a GGUF file's vocabulary to the `tokenizer.json` that it was made from.
 
+use super::pre_tokenizers::{PreTokenizer, byte_level};
 use crate::text::TextSettings;
-use gguf_rs_lib::prelude::{Metadata, MetadataValue};
 use serde_json::{Value, json};
 use std::collections::BTreeMap;
 
@@ -12,22 +12,20 @@ const CONTROL: i64 = 3;
 const USER_DEFINED: i64 = 4;
 
 /// Chat models end their turn with one of these, which their files often fail to say.
-const TURN_ENDS: [&str; 4] = ["<|eot_id|>", "<|eom_id|>", "<|im_end|>", "<|end_of_text|>"];
-
-/// Where Llama 3 cuts text into words.
-const LLAMA_3_WORDS: &str = r"(?i:'s|'t|'re|'ve|'m|'ll|'d)|[^\r\n\p{L}\p{N}]?\p{L}+|\p{N}{1,3}| ?[^\s\p{L}\p{N}]+[\r\n]*|\s*[\r\n]+|\s+(?!\S)|\s+";
+const TURN_ENDS: [&str; 7] =
+    ["<|eot_id|>", "<|eom_id|>", "<|im_end|>", "<|end_of_text|>", "<|endoftext|>", "<|return|>", "<|call|>"];
 
 pub struct Vocabulary<'a> {
-    metadata: &'a Metadata,
+    metadata: &'a Value,
     /// Each with its kind.
     tokens: Vec<(&'a str, i64)>,
     ids: BTreeMap<&'a str, usize>,
 }
 
 impl<'a> Vocabulary<'a> {
-    pub fn read(metadata: &'a Metadata) -> Result<Self, String> {
-        let kinds = list(metadata, "token_type").iter().filter_map(MetadataValue::as_i64);
-        let texts = list(metadata, "tokens").iter().filter_map(MetadataValue::as_str);
+    pub fn read(metadata: &'a Value) -> Result<Self, String> {
+        let kinds = list(metadata, "token_type").iter().filter_map(Value::as_i64);
+        let texts = list(metadata, "tokens").iter().filter_map(Value::as_str);
         let tokens: Vec<_> = texts.zip(kinds.chain(std::iter::repeat(NORMAL))).collect();
         if tokens.is_empty() {
             return Err("it has no vocabulary".into());
@@ -76,7 +74,7 @@ impl<'a> Vocabulary<'a> {
         let text = |role| self.special(role).map(|(_, text)| text.to_owned()).unwrap_or_default();
         Ok(TextSettings {
             tokenizer: Some(tokenizer.to_string()),
-            chat_template: self.metadata.get_string("tokenizer.chat_template").map(str::to_owned),
+            chat_template: self.metadata["tokenizer.chat_template"].as_str().map(str::to_owned),
             bos_token: text("bos"),
             eos_token: text("eos"),
         })
@@ -84,31 +82,22 @@ impl<'a> Vocabulary<'a> {
 
     /// GPT-2's kind, and whether such a model expects a first token of its own.
     fn byte_level(&self) -> Result<(Value, bool), String> {
-        let bytes = |words: bool| json!({"type": "ByteLevel", "add_prefix_space": false, "trim_offsets": false, "use_regex": words});
-        let (steps, is_llama_3) = match self.string("pre") {
-            "gpt-2" => (json!([bytes(true)]), false),
-            "smollm" => (json!([{"type": "Digits", "individual_digits": true}, bytes(true)]), false),
-            "llama3" | "llama-v3" | "llama-bpe" => {
-                let pattern = json!({"Regex": LLAMA_3_WORDS});
-                let words =
-                    json!({"type": "Split", "pattern": pattern, "behavior": "Isolated", "invert": false});
-                (json!([words, bytes(false)]), true)
-            }
-            other => return Err(format!("its way to cut text into words, `{other}`, is not supported")),
-        };
-        let merges: Vec<_> = list(self.metadata, "merges").iter().filter_map(MetadataValue::as_str).collect();
+        let PreTokenizer { steps, normalizer, ignores_merges, starts_with_bos } =
+            PreTokenizer::named(self.string("pre"))?;
+        let merges: Vec<_> = list(self.metadata, "merges").iter().filter_map(Value::as_str).collect();
         let tokenizer = json!({
+            "normalizer": normalizer,
             "pre_tokenizer": {"type": "Sequence", "pretokenizers": steps},
-            "model": {"type": "BPE", "vocab": self.ids, "merges": merges, "ignore_merges": is_llama_3},
-            "decoder": bytes(true),
+            "model": {"type": "BPE", "vocab": self.ids, "merges": merges, "ignore_merges": ignores_merges},
+            "decoder": byte_level(true),
         });
-        Ok((tokenizer, is_llama_3))
+        Ok((tokenizer, starts_with_bos))
     }
 
     /// Llama 2's kind. It has scores in place of merges: of all neighbours, those merge first whose
     /// result scores highest.
     fn sentence_piece(&self) -> Value {
-        let scores = list(self.metadata, "scores").iter().filter_map(MetadataValue::as_f64);
+        let scores = list(self.metadata, "scores").iter().map(|score| score.as_f64().unwrap_or(f64::MIN));
         let mut scored: Vec<_> =
             self.tokens.iter().zip(scores).filter(|((_, kind), _)| *kind == NORMAL).collect();
         scored.sort_by(|a, b| b.1.total_cmp(&a.1));
@@ -128,22 +117,19 @@ impl<'a> Vocabulary<'a> {
     }
 
     fn special(&self, role: &str) -> Option<(usize, &'a str)> {
-        let id = self.metadata.get_u64(&format!("tokenizer.ggml.{role}_token_id"))? as usize;
+        let id = self.metadata[format!("tokenizer.ggml.{role}_token_id")].as_u64()? as usize;
         Some((id, self.tokens.get(id)?.0))
     }
 
     fn string(&self, key: &str) -> &'a str {
-        self.metadata.get_string(&format!("tokenizer.ggml.{key}")).unwrap_or("unnamed")
+        self.metadata[format!("tokenizer.ggml.{key}")].as_str().unwrap_or("unnamed")
     }
 
     fn flag(&self, key: &str, default: bool) -> bool {
-        self.metadata.get_bool(&format!("tokenizer.ggml.{key}")).unwrap_or(default)
+        self.metadata[format!("tokenizer.ggml.{key}")].as_bool().unwrap_or(default)
     }
 }
 
-fn list<'a>(metadata: &'a Metadata, key: &str) -> &'a [MetadataValue] {
-    match metadata.get(&format!("tokenizer.ggml.{key}")) {
-        Some(MetadataValue::Array(array)) => &array.values,
-        _ => &[],
-    }
+fn list<'a>(metadata: &'a Value, key: &str) -> &'a [Value] {
+    metadata[format!("tokenizer.ggml.{key}")].as_array().map_or(&[], Vec::as_slice)
 }

@@ -1,101 +1,161 @@
-//! From what a file says of itself to a manifest.
+//! From what a checkpoint's files say of themselves to where each part's bytes lie in them.
 
-use super::manifest::{CHUNK_BYTES, Listing, Manifest, Part};
-use super::store::{self, Extent, Store};
-use crate::llama::Config;
+use super::encoding::{self, Encoding, MXFP4_GROUP};
+use super::files::{Extent, File};
+use super::manifest::{Listing, Manifest, Part};
+use super::names::{EXPERT, block_prefix, stored_names};
+use crate::decoder::{Config, Tensor};
+use crate::family::Dialect;
 use crate::text::TextSettings;
-use rayon::prelude::*;
 use relay_kernels::Format;
-use std::{collections::BTreeMap, fs::File, path::PathBuf, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc};
 
-/// The tensor that a checkpoint leaves out if its head is its embedding.
-pub const HEAD: &str = "lm_head.weight";
-
-/// A checkpoint in the user's files, as either kind of file describes it.
+/// A checkpoint in its own files, as either kind of file describes it.
 pub struct Contents {
-    pub path: PathBuf,
     pub config: Config,
-    pub blocks: u16,
-    pub rope_divisors: Vec<f32>,
-    pub rope_turns_neighbours: bool,
+    /// See [`Settings::draft_blocks`](crate::family::Settings::draft_blocks).
+    pub draft_blocks: usize,
     pub end_tokens: Vec<u32>,
     pub text: TextSettings,
-    /// By their Hugging Face names.
-    pub tensors: BTreeMap<String, Stored>,
+    pub tensors: Tensors,
+}
+
+pub struct Tensors {
+    pub dialect: Dialect,
+    /// By the files' own names.
+    pub stored: BTreeMap<String, Stored>,
+    /// The outputs and inputs that share a scale, if matrices are in FP8.
+    pub fp8_block: Option<[u16; 2]>,
 }
 
 /// A tensor in a file.
 pub struct Stored {
-    /// Or the name of a format that we lack.
-    pub format: Result<Format, String>,
+    /// The name of its format, which we may lack.
+    pub kind: String,
     pub shape: Vec<usize>,
     pub file: Arc<File>,
-    pub file_bytes: u64,
     pub offset: u64,
 }
 
 impl Contents {
-    pub fn import(mut self) -> Result<(Manifest, Store), String> {
-        self.config.check()?;
-        let (formats, mut ends) = self.take(Part::Ends)?;
-        ends.push(Extent::Memory(postcard::to_stdvec(&self.text).expect("the settings are plain data")));
-        let layers = (0..self.blocks).map(|index| self.take(Part::Block(index)));
-        let (layer_formats, layers): (Vec<_>, Vec<_>) = layers.collect::<Result<_, _>>()?;
-        // Running without a bias or an expert would give wrong text and no error.
-        if let Some(name) = self.tensors.keys().next() {
-            return Err(format!("it has a tensor `{name}`, which a plain Llama has not"));
-        }
-
-        let listings =
-            layer_formats.into_par_iter().zip(&layers).map(|(formats, layer)| list(formats, layer));
-        let manifest = Manifest {
-            config: self.config,
-            rope_divisors: self.rope_divisors,
-            rope_turns_neighbours: self.rope_turns_neighbours,
-            end_tokens: self.end_tokens,
-            ends: list(formats, &ends)?,
-            layers: listings.collect::<Result<_, _>>()?,
-        };
-        manifest.check()?;
-        Ok((manifest, Store::Files { path: self.path, ends, layers }))
-    }
-
-    /// Removes a part's tensors, and says how and where they are stored.
-    fn take(&mut self, part: Part) -> Result<(Vec<Format>, Vec<Extent>), String> {
-        let mut found = (Vec::new(), Vec::new());
-        for tensor in part.tensors(&self.config) {
-            let name = &tensor.name;
-            let Stored { format, shape, file, file_bytes, offset } = match self.tensors.remove(name) {
-                Some(stored) => stored,
-                None if name == HEAD => continue,
-                None => return Err(format!("it lacks the tensor `{name}`")),
-            };
-            let format = format.map_err(|format| {
-                format!(
-                    "`{name}` is stored as {format}; use a checkpoint with only F32, F16, BF16, Q8_0, Q4_0, \
-                     Q4_1, Q4_K, Q5_K and Q6_K"
-                )
-            })?;
-            let bytes = tensor.stored_bytes(format).filter(|_| shape == tensor.shape).ok_or_else(|| {
-                format!("`{name}` is {shape:?} of {format:?}, where its settings make it {:?}", tensor.shape)
-            })? as u64;
-            if offset.saturating_add(bytes) > file_bytes {
-                return Err(format!("it is cut short, before the end of `{name}`; download it again"));
+    /// A manifest that still lacks its hashes, and the bytes of each of its [`parts`](Manifest::parts).
+    pub fn import(self) -> Result<(Manifest, Vec<Vec<Extent>>), String> {
+        let Contents { config, draft_blocks, end_tokens, text, mut tensors } = self;
+        let mut manifest = Manifest { config, end_tokens, listings: Vec::new() };
+        let mut parts = Vec::new();
+        for part in manifest.parts() {
+            let (mut encodings, mut extents) = (Vec::new(), Vec::new());
+            for tensor in part.tensors(&manifest.config) {
+                encodings.push(tensors.take(part, &tensor, &mut extents)?);
             }
-            found.0.push(format);
-            found.1.push(Extent::File { file, offset, bytes });
+            if part == Part::Ends {
+                extents
+                    .push(Extent::Memory(postcard::to_stdvec(&text).expect("the settings are plain data")));
+            }
+            let bytes = extents.iter().map(Extent::length).sum();
+            manifest.listings.push(Listing { encodings, bytes, hashes: Vec::new() });
+            parts.push(extents);
         }
-        Ok(found)
+        // Running without a bias or an expert would give wrong text and no error.
+        let drafts = (manifest.config.layers.len()..).take(draft_blocks.min(u8::MAX.into()));
+        let drafts: Vec<String> = drafts.map(|block| block_prefix(tensors.dialect, block)).collect();
+        match tensors.stored.keys().find(|name| !drafts.iter().any(|prefix| name.starts_with(prefix))) {
+            Some(name) => Err(format!("it has a tensor `{name}`, for which its architecture has no use")),
+            None => Ok((manifest, parts)),
+        }
     }
 }
 
-fn list(formats: Vec<Format>, extents: &[Extent]) -> Result<Listing, String> {
-    let bytes: u64 = extents.iter().map(Extent::len).sum();
-    let hash = |offset: usize| {
-        let mut chunk = vec![0; (bytes as usize - offset).min(CHUNK_BYTES)];
-        store::gather(extents, offset as u64, &mut chunk).map_err(|error| error.to_string())?;
-        Ok(blake3::hash(&chunk).into())
-    };
-    let hashes = (0..bytes as usize).into_par_iter().step_by(CHUNK_BYTES).map(hash);
-    Ok(Listing { formats, bytes, hashes: hashes.collect::<Result<_, String>>()? })
+impl Tensors {
+    /// Whether a block has the tensor that we call `name`.
+    pub fn exists(&self, block: usize, name: &str) -> bool {
+        stored_names(self.dialect, Some(block), name).iter().any(|name| self.has(name))
+    }
+
+    fn has(&self, name: &str) -> bool {
+        self.stored.contains_key(&name.replace(EXPERT, "0"))
+            || self.stored.contains_key(&format!("{name}_blocks"))
+    }
+
+    /// Removes what the files hold of `tensor`, adds its bytes to `extents`, and says how they are encoded.
+    fn take(&mut self, part: Part, tensor: &Tensor, extents: &mut Vec<Extent>) -> Result<Encoding, String> {
+        let block = if let Part::Block(index) = part { Some(index.into()) } else { None };
+        let names = stored_names(self.dialect, block, &tensor.name);
+        let name = names.iter().find(|name| self.has(name)).unwrap_or(&names[0]);
+        if !name.contains(EXPERT) {
+            return self.take_named(name, tensor, extents);
+        }
+        let one = Tensor { shape: tensor.shape[1..].into(), ..tensor.clone() };
+        let take = |expert: usize| self.take_named(&name.replace(EXPERT, &expert.to_string()), &one, extents);
+        let mut encodings = (0..tensor.shape[0]).map(take).collect::<Result<Vec<_>, _>>()?;
+        encodings.dedup();
+        match encodings[..] {
+            [encoding @ (Encoding::Rows(_) | Encoding::Fp8 { .. })] => Ok(encoding),
+            _ => Err(format!("its tensors `{name}` are not all stored alike")),
+        }
+    }
+
+    fn take_named(
+        &mut self,
+        name: &str,
+        tensor: &Tensor,
+        extents: &mut Vec<Extent>,
+    ) -> Result<Encoding, String> {
+        let (weights, mut shape) = (tensor.weights(), tensor.shape.clone());
+        let last = shape.len() - 1;
+        if !self.stored.contains_key(name) && self.has(name) && tensor.is_matrix {
+            shape[last] /= MXFP4_GROUP;
+            let codes_shape = [&shape[..], &[MXFP4_GROUP / 2]].concat();
+            extents.push(self.extent(&format!("{name}_blocks"), "U8", &codes_shape, weights / 2)?);
+            extents.push(self.extent(&format!("{name}_scales"), "U8", &shape, weights / MXFP4_GROUP)?);
+            return Ok(Encoding::SplitMxfp4);
+        }
+        let kind = self.stored.get(name).ok_or_else(|| lacks(name))?.kind.clone();
+        if let ("F8_E4M3", Some(tile), [_, _]) = (kind.as_str(), self.fp8_block, &shape[..]) {
+            let tiles = encoding::tiles(tensor, tile);
+            extents.push(self.extent(name, &kind, &shape, weights)?);
+            let scale_bytes = tiles[0] * tiles[1] * size_of::<f32>();
+            extents.push(self.extent(&format!("{name}_scale_inv"), "F32", &tiles, scale_bytes)?);
+            return Ok(Encoding::Fp8 { tile });
+        }
+        let Some(&format) = Format::ALL.iter().find(|format| format!("{format:?}") == kind) else {
+            return Err(format!(
+                "`{name}` is stored as {kind}, and only these are supported: {:?}",
+                Format::ALL
+            ));
+        };
+        let encoding = if self.dialect == Dialect::HuggingFace && tensor.is_matrix && shape.len() == 3 {
+            shape.swap(1, 2);
+            Encoding::Columns(format)
+        } else {
+            Encoding::Rows(format)
+        };
+        let bytes = encoding.stored_bytes(tensor);
+        let bytes =
+            bytes.ok_or_else(|| format!("`{name}` is stored as {kind}, which cannot hold {shape:?}"))?;
+        extents.push(self.extent(name, &kind, &shape, bytes)?);
+        Ok(encoding)
+    }
+
+    /// Removes a stored tensor, which must be of this kind and shape and take so many bytes.
+    fn extent(&mut self, name: &str, kind: &str, shape: &[usize], bytes: usize) -> Result<Extent, String> {
+        let stored = self.stored.remove(name).ok_or_else(|| lacks(name))?;
+        // GGUF leaves out dimensions of 1.
+        let dimensions =
+            |shape: &[usize]| Vec::from_iter(shape.iter().copied().filter(|&length| length != 1));
+        if stored.kind != kind || dimensions(&stored.shape) != dimensions(shape) {
+            let Stored { shape: found, kind: found_kind, .. } = stored;
+            return Err(format!(
+                "`{name}` is {found:?} of {found_kind}, where its settings make it {shape:?} of {kind}"
+            ));
+        }
+        if stored.offset.saturating_add(bytes as u64) > stored.file.length() {
+            return Err(format!("it is cut short, before the end of `{name}`; download it again"));
+        }
+        Ok(Extent::File { file: stored.file, offset: stored.offset, length: bytes as u64 })
+    }
+}
+
+fn lacks(name: &str) -> String {
+    format!("it lacks the tensor `{name}`")
 }

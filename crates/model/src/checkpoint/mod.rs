@@ -1,22 +1,35 @@
 //! Real weights. Whatever files they came in, a checkpoint is a small manifest and the *parts* that it
-//! lists: each block, and the ends. A part is cut into chunks, and no chunk is used, kept or passed on
-//! unless it has the hash that the manifest gives.
+//! lists: each block, the embedding, and the ends. A part is cut into chunks, and no chunk is used, kept or
+//! passed on unless it has the hash that the manifest gives.
 
+mod encoding;
+mod files;
 mod gguf;
+mod gguf_header;
 mod gguf_tokenizer;
 mod hugging_face;
 mod import;
+mod location;
 mod manifest;
+mod names;
+mod outline;
+mod pre_tokenizers;
 mod store;
+mod web;
 mod weights;
 
 pub(crate) use manifest::Manifest;
 pub use manifest::{CHUNK_BYTES, Chunk, Part};
+pub(crate) use names::stored_names;
+pub use outline::Outline;
+pub use web::PARALLEL_REQUESTS;
 pub(crate) use weights::PartWeights;
 
 use crate::ModelError;
+use outline::Origin;
 use rayon::prelude::*;
-use std::path::{Path, PathBuf};
+use std::ops::Range;
+use std::path::Path;
 use store::Store;
 
 /// A checkpoint, of which this machine may have all, some or nothing.
@@ -26,22 +39,13 @@ pub struct Checkpoint {
     pub(crate) manifest: Manifest,
     manifest_bytes: Vec<u8>,
     hash: [u8; 32],
-    store: Store,
+    /// Where fetched chunks are kept. A checkpoint that is all in the user's files needs none.
+    store: Option<Store>,
+    /// Its own files, if the user named them.
+    origin: Option<Origin>,
 }
 
 impl Checkpoint {
-    /// Opens a GGUF file or a Hugging Face folder. It reads all of it once, to hash it, and keeps none.
-    pub(crate) fn open(path: &Path) -> Result<Checkpoint, ModelError> {
-        let unusable = |problem| ModelError::Unusable { path: path.into(), problem };
-        let contents = if path.is_dir() { hugging_face::read(path) } else { gguf::read(path) };
-        let (manifest, store) = contents.and_then(import::Contents::import).map_err(unusable)?;
-        let manifest_bytes = postcard::to_stdvec(&manifest).expect("a manifest is plain data");
-        let whole = path.canonicalize().unwrap_or_else(|_| path.into());
-        let name = whole.file_name().unwrap_or_default().to_string_lossy();
-        let name = name.trim_end_matches(".gguf").to_owned();
-        Ok(Checkpoint { name, hash: blake3::hash(&manifest_bytes).into(), manifest, manifest_bytes, store })
-    }
-
     /// The checkpoint whose manifest has this hash, with its parts kept in a folder of its own in `dir`.
     pub fn fetched(name: &str, hash: [u8; 32], bytes: Vec<u8>, dir: &Path) -> Result<Checkpoint, ModelError> {
         let bad = |problem| ModelError::BadManifest { problem };
@@ -50,14 +54,19 @@ impl Checkpoint {
         }
         let manifest: Manifest = postcard::from_bytes(&bytes).map_err(|error| bad(error.to_string()))?;
         manifest.check().map_err(bad)?;
-        let folder: PathBuf = dir.join(&blake3::Hash::from(hash).to_hex()[..16]);
-        Ok(Checkpoint {
-            name: name.into(),
-            hash,
-            manifest,
-            manifest_bytes: bytes,
-            store: Store::Folder(folder),
-        })
+        let store = Some(Store::new(dir, hash));
+        Ok(Checkpoint { name: name.into(), hash, manifest, manifest_bytes: bytes, store, origin: None })
+    }
+
+    /// See [`Model::with_origin`](crate::Model::with_origin).
+    pub(crate) fn set_origin(&mut self, files: Outline) -> Result<(), ModelError> {
+        if !self.manifest.has_shape_of(&files.manifest) {
+            return Err(files.mismatch(&self.name));
+        }
+        self.origin = Some(files.origin);
+        // A fine-tune has the same shape. Better to say so now than to refuse each of its chunks later.
+        self.download_chunk(Chunk { part: Part::Block(self.manifest.config.blocks() - 1), index: 0 })
+            .map(drop)
     }
 
     /// The BLAKE3 hash of the manifest, and so of every weight and setting.
@@ -70,15 +79,30 @@ impl Checkpoint {
         &self.manifest_bytes
     }
 
-    /// Whether it takes chunks from others. A user's own files are never written to.
+    /// Whether it keeps chunks that come from elsewhere. A user's own files are never written to.
     pub fn is_fetched(&self) -> bool {
-        matches!(self.store, Store::Folder(_))
+        self.store.is_some()
     }
 
-    /// The parts that a holder of `blocks` computes with.
-    pub fn parts_for(&self, blocks: std::ops::Range<u16>) -> Vec<Part> {
-        let has_an_end = !blocks.is_empty() && (blocks.start == 0 || blocks.end == self.manifest.blocks());
-        blocks.map(Part::Block).chain(has_an_end.then_some(Part::Ends)).collect()
+    /// Whether its own files are on a web server that the user named.
+    pub fn is_on_the_web(&self) -> bool {
+        self.origin.as_ref().is_some_and(|origin| origin.is_remote)
+    }
+
+    /// The parts that a holder of `blocks` computes with. The last block's holder samples, as a client does.
+    pub fn parts_for(&self, blocks: Range<u16>) -> Vec<Part> {
+        let samples = blocks.contains(&(self.manifest.config.blocks() - 1));
+        let mut parts = if samples { self.parts_for_client() } else { Vec::new() };
+        if blocks.contains(&0) && !parts.contains(&Part::Embedding) {
+            parts.push(Part::Embedding);
+        }
+        parts.extend(blocks.map(Part::Block));
+        parts
+    }
+
+    /// The parts that a client computes with.
+    pub fn parts_for_client(&self) -> Vec<Part> {
+        [Part::Ends].into_iter().chain(self.manifest.config.tied_head.then_some(Part::Embedding)).collect()
     }
 
     /// A chunk's length, if there is such a chunk.
@@ -91,38 +115,65 @@ impl Checkpoint {
         self.manifest.chunks(part).into_par_iter().filter(|&chunk| self.read_chunk(chunk).is_none()).collect()
     }
 
-    /// Whether there is a file for `part`, whatever it holds.
+    /// Whether a fetch has left a file for `part`, whatever it holds.
     pub fn has_begun(&self, part: Part) -> bool {
-        self.store.path(part).exists()
+        self.store.as_ref().is_some_and(|store| store.path(part).exists())
     }
 
     /// A chunk, if this machine has it undamaged.
     pub fn read_chunk(&self, chunk: Chunk) -> Option<Vec<u8>> {
         let mut bytes = vec![0; self.chunk_bytes(chunk)?];
-        self.read_into(chunk, &mut bytes).then_some(bytes)
+        self.read_from_disk(chunk, &mut bytes).then_some(bytes)
     }
 
-    /// Keeps a chunk that came from elsewhere, if it is the right one.
+    /// A chunk, from the web server that has its files. It is checked, and not kept.
+    pub fn download_chunk(&self, chunk: Chunk) -> Result<Vec<u8>, ModelError> {
+        let mut bytes = vec![0; self.chunk_bytes(chunk).ok_or(ModelError::WrongChunk { part: chunk.part })?];
+        self.download(chunk, &mut bytes).map(|()| bytes)
+    }
+
+    /// Keeps a chunk that came from elsewhere, if it is the right one and the checkpoint [keeps any](Self::is_fetched).
     pub fn write_chunk(&self, chunk: Chunk, bytes: &[u8]) -> Result<(), ModelError> {
         if !self.matches(chunk, bytes) {
             return Err(ModelError::WrongChunk { part: chunk.part });
         }
-        let written = self.store.write(chunk, bytes);
-        written.map_err(|source| ModelError::Write { path: self.store.path(chunk.part), source })
+        let Some(store) = &self.store else { return Ok(()) };
+        store.write(chunk, bytes).map_err(|source| ModelError::Write { path: store.path(chunk.part), source })
     }
 
     /// Checks the very bytes that it returns, so a file that changes meanwhile cannot slip through.
     pub(crate) fn read_part(&self, part: Part) -> Result<Vec<u8>, ModelError> {
         let mut bytes = vec![0; self.manifest.part(part).bytes as usize];
         let chunks = self.manifest.chunks(part).into_par_iter().zip(bytes.par_chunks_mut(CHUNK_BYTES));
-        if !chunks.all(|(chunk, bytes)| self.read_into(chunk, bytes)) {
-            return Err(ModelError::Damaged { part, path: self.store.path(part) });
-        }
-        Ok(bytes)
+        let read = |(chunk, bytes): (Chunk, &mut [u8])| match self.read_from_disk(chunk, bytes) {
+            true => Ok(()),
+            false => self.download(chunk, bytes),
+        };
+        chunks.try_for_each(read).map(|()| bytes)
     }
 
-    fn read_into(&self, chunk: Chunk, bytes: &mut [u8]) -> bool {
-        self.store.read(chunk, bytes).is_ok() && self.matches(chunk, bytes)
+    fn read_from_disk(&self, chunk: Chunk, bytes: &mut [u8]) -> bool {
+        let read = match (&self.origin, &self.store) {
+            (Some(files @ Origin { is_remote: false, .. }), _) => files.read(chunk, bytes),
+            (_, Some(store)) => store.read(chunk, bytes),
+            _ => return false,
+        };
+        read.is_ok() && self.matches(chunk, bytes)
+    }
+
+    fn download(&self, chunk: Chunk, bytes: &mut [u8]) -> Result<(), ModelError> {
+        let part = chunk.part;
+        let Some(origin @ Origin { is_remote: true, .. }) = &self.origin else {
+            let own = self.origin.as_ref().map(|origin| origin.path.clone());
+            let path = own.or_else(|| self.store.as_ref().map(|store| store.path(part))).unwrap_or_default();
+            return Err(ModelError::Damaged { part, path });
+        };
+        let problem = match origin.read(chunk, bytes) {
+            Ok(()) if self.matches(chunk, bytes) => return Ok(()),
+            Ok(()) => format!("its copy of {part} does not have the hashes of the swarm's model"),
+            Err(error) => format!("cannot read {part}: {error}"),
+        };
+        Err(ModelError::Unusable { path: origin.path.clone(), problem })
     }
 
     fn matches(&self, chunk: Chunk, bytes: &[u8]) -> bool {

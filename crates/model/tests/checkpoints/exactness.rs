@@ -13,7 +13,7 @@ fn every_instruction_set_and_number_of_threads_gives_the_same_bits() {
     for (kernels, threads) in Kernels::available().into_iter().zip([1, 2, 3, 5, 8]) {
         let model = common::open(path.to_str().unwrap(), kernels);
         let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build().unwrap();
-        assert_eq!(pool.install(|| run(model)).digest.to_string(), "feb17381fd007888", "{kernels:?}");
+        assert_eq!(pool.install(|| run(model)).digest.to_string(), "4962974da1a3ed66", "{kernels:?}");
     }
 }
 

@@ -4,6 +4,7 @@
 #[path = "../common/mod.rs"]
 mod common;
 mod exactness;
+mod families;
 mod refusals;
 mod text;
 mod tiny;

@@ -18,16 +18,14 @@ fn an_unsupported_gguf_says_what_is_wrong() {
         assert_refused(&gguf.write(dir.path(), "bad.gguf"), words);
     };
     check("architecture is `gemma`", |gguf| gguf.metadata.extend([("general.architecture", text("gemma"))]));
-    check("`yarn`", |gguf| gguf.metadata.extend([("llama.rope.scaling.type", text("yarn"))]));
-    check("`tekken`", |gguf| gguf.metadata.extend([("tokenizer.ggml.pre", text("tekken"))]));
+    check("`longrope`", |gguf| gguf.metadata.extend([("llama.rope.scaling.type", text("longrope"))]));
+    check("`falcon`", |gguf| gguf.metadata.extend([("tokenizer.ggml.pre", text("falcon"))]));
     check("key-value heads is 0", |gguf| {
         gguf.metadata.extend([("llama.attention.head_count_kv", number(0))])
     });
     check("make it [512, 256]", |gguf| gguf.metadata.extend([("llama.feed_forward_length", number(512))]));
-    check("lacks the tensor `model.layers.1.", |gguf| {
-        gguf.metadata.extend([("llama.block_count", number(2))])
-    });
-    check("stored as Q5_0", |gguf| gguf.tensors.get_mut("blk.0.ffn_down.weight").unwrap().kind = 6);
+    check("lacks the tensor `blk.1.", |gguf| gguf.metadata.extend([("llama.block_count", number(2))]));
+    check("stored as IQ2_XXS", |gguf| gguf.tensors.get_mut("blk.0.ffn_down.weight").unwrap().kind = 16);
     check("`blk.0.attn_q.bias`", |gguf| {
         gguf.tensors
             .insert("blk.0.attn_q.bias".into(), Tensor { kind: 0, shape: vec![256], bytes: vec![0; 1024] });
@@ -59,6 +57,6 @@ fn a_broken_folder_says_what_is_wrong() {
         fs::write(&weights, &whole[..length]).unwrap();
         assert_refused(dir.path(), "cut short");
     }
-    fs::write(&config, fs::read_to_string(&config).unwrap().replace("\"llama\"", "\"qwen2\"")).unwrap();
-    assert_refused(dir.path(), "architecture is `qwen2`");
+    fs::write(&config, fs::read_to_string(&config).unwrap().replace("\"llama\"", "\"gemma\"")).unwrap();
+    assert_refused(dir.path(), "architecture is `gemma`");
 }

@@ -1,17 +1,18 @@
-//! Brings the parts that this machine lacks from those that have them.
+//! Brings the parts that this machine lacks: from the web server that its user named, or else from other nodes.
 
 use std::collections::VecDeque;
 use std::io;
 use std::sync::{Mutex, MutexGuard};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use rand::seq::SliceRandom;
-use relay_model::{CHUNK_BYTES, Checkpoint, Chunk, ModelError, Part};
+use relay_model::{CHUNK_BYTES, Checkpoint, Chunk, ModelError, PARALLEL_REQUESTS, Part};
 use relay_protocol::{Advert, Contact, PeerState, Span};
 use tokio::task::spawn_blocking;
 
-use super::{Ask, WEIGHTS_PROTOCOL, ask};
+use super::{Ask, WEIGHTS_PROTOCOL, read, send};
 use crate::introduction::Call;
 use crate::{Client, Identity, JoinAddress, NetError, NodeOptions, peer_name};
 
@@ -20,6 +21,13 @@ const SOURCES: usize = 4;
 
 /// How many peers are tried in one round, beside those that the node joined by.
 const MOST_TRIED: usize = 48;
+
+/// A source is asked for as many chunks ahead as it gave in this time, and for two more. That keeps a link busy
+/// whose round trip is shorter, and leaves little waiting at a slow source when the others have finished.
+const WORK_AHEAD: Duration = Duration::from_secs(1);
+
+/// A stream's window grows to no more than so many chunks.
+const MOST_AHEAD: usize = 16;
 
 /// The wait after a fruitless round grows by this each time, up to ten times as long.
 const RETRY_AFTER: Duration = Duration::from_millis(500);
@@ -39,10 +47,10 @@ pub enum FetchEvent {
     Waiting(Part),
 }
 
-/// Fetches what a client needs, if it is not on this machine, and loads it: the embedding, head and tokenizer.
+/// Fetches what a client needs, if it is not on this machine, and loads it: the head and the tokenizer.
 pub async fn fetch_ends(options: &NodeOptions) -> Result<(), NetError> {
     if let Some(fetcher) = Fetcher::new(options, None) {
-        fetcher.fetch(vec![Part::Ends], CLIENT_ROUNDS).await?;
+        fetcher.fetch(fetcher.checkpoint().parts_for_client(), CLIENT_ROUNDS).await?;
     }
     Ok(options.model.load_ends()?)
 }
@@ -55,6 +63,15 @@ struct Wanted {
     chunks: VecDeque<Chunk>,
     bytes: u64,
     total_bytes: u64,
+}
+
+/// The requests under way to one node, which answers them in order.
+#[derive(Default)]
+struct Pipeline {
+    call: Option<Call>,
+    asked: VecDeque<Chunk>,
+    /// When each of the latest chunks came.
+    arrivals: VecDeque<Instant>,
 }
 
 impl Fetcher {
@@ -84,8 +101,13 @@ impl Fetcher {
             tokio::time::sleep(RETRY_AFTER * fruitless.min(10)).await;
 
             let before = lock(&wanted).bytes;
-            let sources = stream::iter(self.sources(&wanted).await?).map(Ok);
-            sources.try_for_each_concurrent(SOURCES, |source| self.fetch_from(source, &wanted)).await?;
+            if self.checkpoint().is_on_the_web() {
+                try_join_all((0..PARALLEL_REQUESTS).map(|_| self.download(&wanted))).await?;
+            }
+            if !lock(&wanted).chunks.is_empty() {
+                let sources = stream::iter(self.sources(&wanted).await?).map(Ok);
+                sources.try_for_each_concurrent(SOURCES, |source| self.fetch_from(source, &wanted)).await?;
+            }
             fruitless = if lock(&wanted).bytes == before { fruitless + 1 } else { 0 };
         }
     }
@@ -131,13 +153,38 @@ impl Fetcher {
         Ok(sources)
     }
 
+    /// Takes chunks from the web server until it fails, or none is wanted. Only our own disk's failing is an error.
+    async fn download(&self, wanted: &Mutex<Wanted>) -> Result<(), NetError> {
+        loop {
+            let Some(chunk) = lock(wanted).take(&[]) else { return Ok(()) };
+            match self.off_thread(move |fetcher| fetcher.checkpoint().download_chunk(chunk)).await? {
+                Ok(bytes) => {
+                    if let Some(bandwidth) = &self.0.bandwidth {
+                        bandwidth.pay_for_download(bytes.len()).await;
+                    }
+                    self.keep(chunk, bytes, wanted).await?;
+                }
+                Err(error) => {
+                    tracing::warn!("{error}");
+                    lock(wanted).chunks.push_back(chunk);
+                    return Ok(());
+                }
+            }
+        }
+    }
+
     /// Takes chunks from one node until it fails, or has no more that are wanted. Only our own disk's
     /// failing is an error.
     async fn fetch_from(&self, source: Contact, wanted: &Mutex<Wanted>) -> Result<(), NetError> {
-        let (mut call, mut lacks) = (None, Vec::new());
+        let (mut pipeline, mut lacks) = (Pipeline::default(), Vec::new());
         loop {
-            let Some(chunk) = lock(wanted).take(&lacks) else { return Ok(()) };
-            let kept = match self.ask_for(chunk, &source, &mut call).await {
+            let more: Vec<Chunk> = (0..pipeline.room()).map_while(|_| lock(wanted).take(&lacks)).collect();
+            if more.is_empty() && pipeline.asked.is_empty() {
+                return Ok(());
+            }
+            let answer = pipeline.exchange(more, &source, &self.0).await;
+            let chunk = pipeline.asked.pop_front().expect("something was asked");
+            let kept = match answer {
                 Ok(bytes) if bytes.is_empty() => {
                     lacks.push(chunk.part);
                     lock(wanted).chunks.push_back(chunk);
@@ -148,18 +195,11 @@ impl Fetcher {
             };
             if !kept {
                 tracing::info!("{} failed to give a chunk of {}", peer_name(source.id), chunk.part);
-                lock(wanted).chunks.push_back(chunk);
+                lock(wanted).chunks.extend([chunk].into_iter().chain(pipeline.asked));
                 return Ok(());
             }
+            pipeline.arrivals.push_back(Instant::now());
         }
-    }
-
-    async fn ask_for(&self, chunk: Chunk, source: &Contact, call: &mut Option<Call>) -> io::Result<Vec<u8>> {
-        let call = match call {
-            Some(call) => call,
-            None => call.insert(Call::make(source, WEIGHTS_PROTOCOL, self.0.key, self.0.edge.clone()).await?),
-        };
-        ask(call.stream(), &Ask::Chunk(chunk), CHUNK_BYTES).await
     }
 
     /// False if these are not the chunk's bytes.
@@ -191,6 +231,32 @@ impl Fetcher {
         if let Some(listener) = &self.0.fetches {
             let _ = listener.try_send(event);
         }
+    }
+}
+
+impl Pipeline {
+    /// How many more chunks to ask for now.
+    fn room(&mut self) -> usize {
+        self.arrivals.retain(|arrival| arrival.elapsed() < WORK_AHEAD);
+        (self.arrivals.len() + 2).min(MOST_AHEAD).saturating_sub(self.asked.len())
+    }
+
+    /// Asks for `more`, and then reads the answer to the oldest request.
+    async fn exchange(
+        &mut self,
+        more: Vec<Chunk>,
+        source: &Contact,
+        node: &NodeOptions,
+    ) -> io::Result<Vec<u8>> {
+        self.asked.extend(&more);
+        let call = match &mut self.call {
+            Some(call) => call,
+            none => none.insert(Call::make(source, WEIGHTS_PROTOCOL, node.key, node.edge.clone()).await?),
+        };
+        for chunk in more {
+            send(call.stream(), &Ask::Chunk(chunk)).await?;
+        }
+        read(call.stream(), CHUNK_BYTES).await
     }
 }
 

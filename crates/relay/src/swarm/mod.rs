@@ -6,19 +6,20 @@
 mod acquaintances;
 mod memory;
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use relay_model::{Model, ModelInfo, ModelSpec};
+use bytesize::ByteSize;
+use relay_model::{Model, ModelInfo, ModelSpec, Outline};
 use relay_net::{
     JoinAddress, JoinTarget, NetError, NodeOptions, SwarmKey, fetch_ends, fetch_model, find_swarm, peer_name,
 };
 
 pub use self::memory::Memory;
 use crate::failure::BadInput;
-use crate::fetches::Fetches;
+use crate::fetches::{Fetches, bar};
 use crate::flags::{self, Private};
 use crate::output::Output;
 
@@ -34,7 +35,7 @@ pub struct Swarm {
     /// An address that a node of the swarm printed, or its HOST:PORT; may repeat
     #[arg(long, env = "RELAY_JOIN", value_name = "ADDRESS", value_delimiter = ',')]
     join: Vec<JoinTarget>,
-    /// A .gguf file, a Hugging Face folder, seeded:N or hashed:N [default: the joined swarm's, else seeded:96]
+    /// A .gguf file or a Hugging Face folder, by path or URL; a Hugging Face name; seeded:N or hashed:N [default: the joined swarm's, else seeded:96]
     #[arg(long, env = "RELAY_MODEL")]
     model: Option<ModelSpec>,
     /// Keep weights that were fetched from the swarm here [default: in --data, else in ~/.cache/relay]
@@ -79,7 +80,10 @@ impl Swarm {
         let key = self.private.key()?;
         memory.check_key(key)?;
         let ours = match &self.model {
-            Some(spec) => Some(Model::open(spec)?),
+            Some(spec) if spec.is_remote() && !self.join.is_empty() => {
+                Some(self.open_as_volunteer(spec, memory, key).await?)
+            }
+            Some(spec) => Some(open_model(spec, &self.weights_dir(), output)?),
             None if memory.is_binding() => memory.open_model(&self.weights_dir())?,
             None => None,
         };
@@ -145,7 +149,23 @@ impl Swarm {
     }
 
     fn weights_dir(&self) -> PathBuf {
-        self.weights.clone().unwrap_or_else(|| flags::cache_dir().join("weights"))
+        self.weights.clone().unwrap_or_else(default_weights_dir)
+    }
+
+    /// The swarm's model, with the files at `spec` as a source of its weights. The hashes come from the swarm, so
+    /// only a founder reads all of those files.
+    async fn open_as_volunteer(
+        &self,
+        spec: &ModelSpec,
+        memory: &Memory,
+        key: Option<SwarmKey>,
+    ) -> anyhow::Result<Model> {
+        let files = Outline::read(spec)?;
+        let model = match find_swarm(&self.join, key, None).await {
+            Ok((found, theirs)) => self.open_theirs(&theirs, &[found], key).await?,
+            Err(error) => memory.open_model(&self.weights_dir())?.ok_or(error).context("cannot --join")?,
+        };
+        Ok(model.with_origin(files)?)
     }
 
     async fn open_theirs(
@@ -165,6 +185,30 @@ impl Swarm {
         );
         Ok(model)
     }
+}
+
+/// Where fetched weights are kept unless the user names a place.
+pub fn default_weights_dir() -> PathBuf {
+    flags::cache_dir().join("weights")
+}
+
+/// Opens a model without a swarm's help. One on the web is read through once, for its hashes, which are kept in `dir`.
+pub fn open_model(spec: &ModelSpec, dir: &Path, output: Output) -> anyhow::Result<Model> {
+    if !spec.is_remote() {
+        return Ok(Model::open(spec)?);
+    }
+    let mut shown = None;
+    let checkpoint = Outline::read(spec)?.hash(Some(dir), |bytes, total_bytes| {
+        let start = || {
+            let size = ByteSize(total_bytes).display().si();
+            output
+                .note(format_args!("reading {size} of weights once to hash them; only the hashes are kept"));
+            bar(total_bytes, output)
+        };
+        shown.get_or_insert_with(start).set_position(bytes);
+    });
+    shown.inspect(|bar| bar.finish_and_clear());
+    Ok(checkpoint?.into())
 }
 
 /// A swarm for trying things out needs no flags. One that is meant to last must name its model, or else a peer

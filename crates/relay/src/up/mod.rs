@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use relay_gateway::{Button, Gateway, Options, Press};
-use relay_model::{Model, ModelSpec};
+use relay_model::ModelSpec;
 use relay_net::{Client, JoinAddress, NodeOptions, Peer, PeerOptions};
 use relay_protocol::Holding;
 use tokio::sync::mpsc;
@@ -21,6 +21,7 @@ use crate::gateway;
 use crate::output::{Event, Output};
 use crate::runtime::StopSignals;
 use crate::status::Status;
+use crate::swarm;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -53,7 +54,7 @@ pub struct Args {
 const SURVEY_EVERY: Duration = Duration::from_millis(100);
 
 pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
-    let model = Arc::new(Model::open(&args.model)?);
+    let model = Arc::new(swarm::open_model(&args.model, &swarm::default_weights_dir(), output)?);
     model.load_ends()?;
     let span = args.span_for(model.info().blocks)?;
     let (listener, url) = args.http.listen(output)?;

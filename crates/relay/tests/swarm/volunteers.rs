@@ -48,7 +48,7 @@ fn a_model_spreads_in_parts_and_outlives_the_only_whole_copy() {
     let (mut swarm, dir) = founded();
     let [first, mut middle, last] = [("0..2", "a"), ("2..3", "b"), ("3..4", "c")]
         .map(|(blocks, name)| swarm.serve(&format!("--blocks {blocks} {}", data(&dir, name))));
-    assert_eq!(files(&dir.path().join("a/weights")), ["block-0", "block-1", "ends"]);
+    assert_eq!(files(&dir.path().join("a/weights")), ["block-0", "block-1", "embedding"]);
     assert_eq!(files(&dir.path().join("b/weights")), ["block-2"]);
     swarm.bootstrap.process.kill();
     swarm.join = first.address.clone();
@@ -104,7 +104,7 @@ fn weights_that_nobody_has_are_waited_for_aloud() {
     swarm.bootstrap.process.kill();
     let mut client = relay(&format!("generate --join {} hi --weights", other.address));
     Process::start(client.arg(dir.path().join("client")))
-        .expect_error(4, &["no peer has the embedding", "--model"]);
+        .expect_error(4, &["no peer has the head", "--model"]);
 
     let mut peer = Node::start(&format!("--join {} --blocks 2..3 {}", other.address, data(&dir, "peer")));
     assert_eq!(peer.process.until_event("waiting").text("part"), "block 2");

@@ -1,0 +1,156 @@
+//! How a tensor's bytes lie in its part. They are the very bytes of the checkpoint's files, so that any range of
+//! them can be read from there, and are rearranged for the kernels only when a block is loaded.
+
+use crate::decoder::{Table, Tensor};
+use half::{bf16, f16};
+use rayon::prelude::*;
+use relay_kernels::Format;
+use serde::{Deserialize, Serialize};
+
+/// Weights that share a scale in MXFP4, and the bytes that their codes take.
+pub const MXFP4_GROUP: usize = 32;
+const MXFP4_CODE_BYTES: usize = MXFP4_GROUP / 2;
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Encoding {
+    /// Row after row.
+    Rows(Format),
+    /// Each matrix of a stack transposed, in floats. So gpt-oss's unquantised experts are stored.
+    Columns(Format),
+    /// The codes of the whole stack and then its scales, as in gpt-oss's safetensors.
+    SplitMxfp4,
+    /// For each matrix, 8-bit floats (E4M3) and then an `f32` scale for each tile of this many outputs and inputs,
+    /// as in DeepSeek-V3's safetensors. It is loaded as BF16, as DeepSeek's own conversion does.
+    Fp8 { tile: [u16; 2] },
+}
+
+impl Encoding {
+    /// `None` if the tensor cannot be stored so.
+    pub fn stored_bytes(self, tensor: &Tensor) -> Option<usize> {
+        let (weights, inputs) = (tensor.weights(), tensor.inputs());
+        if !tensor.is_matrix {
+            let Encoding::Rows(format) = self else { return None };
+            return Some(float_bytes(format)? * weights);
+        }
+        let as_rows = self.format().row_bytes(inputs)? * (weights / inputs);
+        match self {
+            Encoding::Rows(_) | Encoding::SplitMxfp4 => Some(as_rows),
+            Encoding::Columns(format) => float_bytes(format).map(|_| as_rows),
+            Encoding::Fp8 { tile } if tile.contains(&0) => None,
+            Encoding::Fp8 { tile } => {
+                let scales: usize = tiles(tensor, tile).iter().product();
+                Some(weights + weights / (outputs(tensor) * inputs) * scales * size_of::<f32>())
+            }
+        }
+    }
+
+    /// The memory that the tensor takes once it is loaded.
+    pub fn loaded_bytes(self, tensor: &Tensor) -> usize {
+        if tensor.is_matrix {
+            self.format().packed_bytes(tensor.weights())
+        } else {
+            tensor.weights() * size_of::<f32>()
+        }
+    }
+
+    /// A matrix or a stack, as rows.
+    pub fn table<'a>(self, tensor: &Tensor, stored: &'a [u8]) -> Table<'a> {
+        let bytes = match self {
+            Encoding::Rows(_) => stored.into(),
+            Encoding::Columns(format) => {
+                transpose(tensor, stored, float_bytes(format).expect("it was checked")).into()
+            }
+            Encoding::SplitMxfp4 => join_mxfp4(stored).into(),
+            Encoding::Fp8 { tile } => widen_fp8(tensor, stored, tile).into(),
+        };
+        Table { format: self.format(), inputs: tensor.inputs(), bytes }
+    }
+
+    /// A norm's weights, or biases.
+    pub fn floats(self, stored: &[u8]) -> Vec<f32> {
+        let halves = stored.as_chunks().0.iter().copied();
+        match self.format() {
+            Format::F16 => halves.map(|bytes| f16::from_le_bytes(bytes).to_f32()).collect(),
+            Format::BF16 => halves.map(|bytes| bf16::from_le_bytes(bytes).to_f32()).collect(),
+            _ => stored.as_chunks().0.iter().copied().map(f32::from_le_bytes).collect(),
+        }
+    }
+
+    /// Of its [`table`](Self::table).
+    fn format(self) -> Format {
+        match self {
+            Encoding::Rows(format) | Encoding::Columns(format) => format,
+            Encoding::SplitMxfp4 => Format::MXFP4,
+            Encoding::Fp8 { .. } => Format::BF16,
+        }
+    }
+}
+
+/// How many FP8 tiles cover one matrix, down and across.
+pub fn tiles(tensor: &Tensor, [down, across]: [u16; 2]) -> [usize; 2] {
+    [outputs(tensor).div_ceil(down.into()), tensor.inputs().div_ceil(across.into())]
+}
+
+/// Of one matrix.
+fn outputs(tensor: &Tensor) -> usize {
+    tensor.shape[tensor.shape.len() - 2]
+}
+
+fn float_bytes(format: Format) -> Option<usize> {
+    match format {
+        Format::F32 => Some(4),
+        Format::F16 | Format::BF16 => Some(2),
+        _ => None,
+    }
+}
+
+fn transpose(tensor: &Tensor, stored: &[u8], size: usize) -> Vec<u8> {
+    let (outputs, inputs) = (outputs(tensor), tensor.inputs());
+    let mut rows = vec![0; stored.len()];
+    rows.par_chunks_exact_mut(inputs * size).enumerate().for_each(|(index, row)| {
+        let column = &stored[(index / outputs * outputs * inputs + index % outputs) * size..];
+        for (weight, from) in row.chunks_exact_mut(size).zip(column.chunks(outputs * size)) {
+            weight.copy_from_slice(&from[..size]);
+        }
+    });
+    rows
+}
+
+/// To GGML's units: a scale, and then bytes that hold codes `i` and `i + 16`. Here they hold `2i` and `2i + 1`.
+fn join_mxfp4(stored: &[u8]) -> Vec<u8> {
+    let (codes, scales) = stored.split_at(stored.len() / (1 + MXFP4_CODE_BYTES) * MXFP4_CODE_BYTES);
+    let mut units = vec![0; stored.len()];
+    let groups = codes.par_chunks_exact(MXFP4_CODE_BYTES).zip(scales);
+    units.par_chunks_exact_mut(1 + MXFP4_CODE_BYTES).zip(groups).for_each(|(unit, (codes, &scale))| {
+        let code = |i: usize| codes[i / 2] >> (i % 2 * 4) & 15;
+        unit[0] = scale;
+        unit[1..]
+            .iter_mut()
+            .enumerate()
+            .for_each(|(i, byte)| *byte = code(i) | code(i + MXFP4_CODE_BYTES) << 4);
+    });
+    units
+}
+
+fn widen_fp8(tensor: &Tensor, stored: &[u8], tile: [u16; 2]) -> Vec<u8> {
+    let (outputs, inputs, [down, across]) = (outputs(tensor), tensor.inputs(), tiles(tensor, tile));
+    let matrix_bytes = outputs * inputs + down * across * size_of::<f32>();
+    let mut rows = vec![0; tensor.weights() * size_of::<bf16>()];
+    rows.par_chunks_exact_mut(inputs * size_of::<bf16>()).enumerate().for_each(|(index, row)| {
+        let (codes, scales) =
+            stored[index / outputs * matrix_bytes..][..matrix_bytes].split_at(outputs * inputs);
+        let (output, scales) = (index % outputs, scales.as_chunks().0);
+        for (input, (weight, &code)) in
+            row.as_chunks_mut().0.iter_mut().zip(&codes[output * inputs..]).enumerate()
+        {
+            let scale = scales[output / usize::from(tile[0]) * across + input / usize::from(tile[1])];
+            *weight = bf16::from_f32(e4m3(code) * f32::from_le_bytes(scale)).to_le_bytes();
+        }
+    });
+    rows
+}
+
+/// Its sign, exponent and mantissa, placed in an `f16`, give the same number divided by 256.
+fn e4m3(code: u8) -> f32 {
+    256.0 * f16::from_bits(u16::from(code & 0x80) << 8 | u16::from(code & 0x7f) << 7).to_f32()
+}

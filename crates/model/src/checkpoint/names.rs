@@ -1,0 +1,67 @@
+//! What each kind of file calls a tensor. Our own names are GGUF's, without the block's number.
+
+use crate::family::Dialect;
+
+/// Stands for an expert's number, in the name of a stack that is stored as one tensor for each expert.
+pub const EXPERT: &str = "{expert}";
+
+/// Each of our stems with the stems that Hugging Face checkpoints use for it. A stem is followed by `.weight` or
+/// `.bias`, so one that has no such ending there is listed by its whole name.
+const HUGGING_FACE: &[(&str, &[&str])] = &[
+    ("token_embd", &["model.embed_tokens"]),
+    ("output_norm", &["model.norm"]),
+    ("output", &["lm_head"]),
+    ("attn_norm", &["input_layernorm"]),
+    ("attn_q", &["self_attn.q_proj"]),
+    ("attn_k", &["self_attn.k_proj"]),
+    ("attn_v", &["self_attn.v_proj"]),
+    ("attn_q_norm", &["self_attn.q_norm"]),
+    ("attn_k_norm", &["self_attn.k_norm"]),
+    ("attn_q_a", &["self_attn.q_a_proj"]),
+    ("attn_q_a_norm", &["self_attn.q_a_layernorm"]),
+    ("attn_q_b", &["self_attn.q_b_proj"]),
+    ("attn_kv_a_mqa", &["self_attn.kv_a_proj_with_mqa"]),
+    ("attn_kv_a_norm", &["self_attn.kv_a_layernorm"]),
+    ("attn_kv_b", &["self_attn.kv_b_proj"]),
+    ("attn_sinks.weight", &["self_attn.sinks"]),
+    ("attn_output", &["self_attn.o_proj"]),
+    ("ffn_norm", &["post_attention_layernorm"]),
+    ("ffn_gate", &["mlp.gate_proj"]),
+    ("ffn_up", &["mlp.up_proj"]),
+    ("ffn_down", &["mlp.down_proj"]),
+    ("ffn_gate_inp", &["mlp.gate", "mlp.router", "block_sparse_moe.gate"]),
+    ("exp_probs_b.bias", &["mlp.gate.e_score_correction_bias"]),
+    ("ffn_gate_exps", &["mlp.experts.{expert}.gate_proj", "block_sparse_moe.experts.{expert}.w1"]),
+    ("ffn_up_exps", &["mlp.experts.{expert}.up_proj", "block_sparse_moe.experts.{expert}.w3"]),
+    ("ffn_down_exps", &["mlp.experts.{expert}.down_proj", "block_sparse_moe.experts.{expert}.w2"]),
+    ("ffn_gate_up_exps.weight", &["mlp.experts.gate_up_proj"]),
+    ("ffn_gate_up_exps.bias", &["mlp.experts.gate_up_proj_bias"]),
+    ("ffn_down_exps.weight", &["mlp.experts.down_proj"]),
+    ("ffn_down_exps.bias", &["mlp.experts.down_proj_bias"]),
+    ("ffn_gate_shexp", &["mlp.shared_experts.gate_proj"]),
+    ("ffn_up_shexp", &["mlp.shared_experts.up_proj"]),
+    ("ffn_down_shexp", &["mlp.shared_experts.down_proj"]),
+];
+
+/// The stems for which some GGUF files have another.
+const GGUF: &[(&str, &[&str])] = &[("ffn_norm", &["ffn_norm", "post_attention_norm"])];
+
+/// The names under which a file may hold our tensor `name`, of a block or of the ends. There is at least one.
+pub fn stored_names(dialect: Dialect, block: Option<usize>, name: &str) -> Vec<String> {
+    let prefix = block.map(|block| block_prefix(dialect, block)).unwrap_or_default();
+    let mut names = Vec::new();
+    for (ours, theirs) in if dialect == Dialect::Gguf { GGUF } else { HUGGING_FACE } {
+        if let Some(ending @ ("" | ".weight" | ".bias")) = name.strip_prefix(ours) {
+            names.extend(theirs.iter().map(|stem| format!("{prefix}{stem}{ending}")));
+        }
+    }
+    if names.is_empty() { vec![prefix + name] } else { names }
+}
+
+/// What the names of a block's tensors begin with.
+pub fn block_prefix(dialect: Dialect, block: usize) -> String {
+    match dialect {
+        Dialect::Gguf => format!("blk.{block}."),
+        Dialect::HuggingFace => format!("model.layers.{block}."),
+    }
+}

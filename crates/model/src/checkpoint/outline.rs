@@ -1,0 +1,156 @@
+//! A checkpoint's own files, of which only the headers have been read.
+
+use super::files::{self, Extent, File};
+use super::location::Location;
+use super::manifest::{CHUNK_BYTES, Manifest};
+use super::store::Store;
+use super::web::PARALLEL_REQUESTS;
+use super::{Checkpoint, Chunk, gguf, hugging_face};
+use crate::{ModelError, ModelSpec};
+use rayon::prelude::*;
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+/// A checkpoint's shape and where its bytes lie, without the hashes that give it an identity. A founder
+/// [reads all the bytes](Self::hash) for those. Others take them from the swarm, and then use the outline only as
+/// [a source of chunks](crate::Model::with_origin).
+#[derive(Debug)]
+pub struct Outline {
+    name: String,
+    /// Its lists of hashes are empty.
+    pub(super) manifest: Manifest,
+    pub(super) origin: Origin,
+}
+
+/// The files that a checkpoint came in.
+#[derive(Debug)]
+pub struct Origin {
+    /// As the user named them.
+    pub path: PathBuf,
+    pub is_remote: bool,
+    /// For each part.
+    extents: Vec<Vec<Extent>>,
+}
+
+impl Outline {
+    /// Reads the settings and headers of a GGUF file or a Hugging Face folder, on disk or on the web.
+    pub fn read(spec: &ModelSpec) -> Result<Outline, ModelError> {
+        let path = PathBuf::from(spec.to_string());
+        let read = || {
+            let Location { folder, gguf, name } = match spec {
+                ModelSpec::Path(path) => Location::on_disk(path),
+                ModelSpec::Url(url) => Location::at_url(url),
+                ModelSpec::Hub(name) => Location::on_hub(name)?,
+                ModelSpec::Seeded(_) | ModelSpec::Hashed(_) => return Err("it has no files".into()),
+            };
+            let contents = match gguf {
+                Some(file) => gguf::read(&folder, &file)?,
+                None => hugging_face::read(&folder)?,
+            };
+            let (manifest, extents) = contents.import()?;
+            Ok(Outline {
+                name,
+                manifest,
+                origin: Origin { path: path.clone(), is_remote: spec.is_remote(), extents },
+            })
+        };
+        read().map_err(|problem| ModelError::Unusable { path, problem })
+    }
+
+    /// Reads every byte once, a few chunks at a time, to hash it, and keeps none. After each part it tells
+    /// `progress` how many bytes are done, and of how many.
+    ///
+    /// For files on the web, each part's hashes are saved in `dir`, so that a second call goes on where the first
+    /// stopped. Chunks that are fetched later are kept there too.
+    pub fn hash(
+        mut self,
+        dir: Option<&Path>,
+        mut progress: impl FnMut(u64, u64),
+    ) -> Result<Checkpoint, ModelError> {
+        let (origin, listings) = (&self.origin, &mut self.manifest.listings);
+        let unusable = |problem: String| ModelError::Unusable { path: origin.path.clone(), problem };
+        let dir = dir.filter(|_| origin.is_remote);
+        // Threads that wait for a server are no use to the pool that computes.
+        let requests =
+            origin.is_remote.then(|| rayon::ThreadPoolBuilder::new().num_threads(PARALLEL_REQUESTS).build());
+        let requests = requests.transpose().map_err(|error| unusable(error.to_string()))?;
+        let (mut done, total) = (0, listings.iter().map(|listing| listing.bytes).sum());
+        progress(done, total);
+        for (listing, extents) in listings.iter_mut().zip(&origin.extents) {
+            let compute = || match &requests {
+                Some(threads) => threads.install(|| hash_chunks(extents)),
+                None => hash_chunks(extents),
+            };
+            let hashes = match dir.zip(fingerprint(extents)) {
+                Some((dir, key)) => remembered(&dir.join("hashes").join(key.to_hex().as_str()), compute),
+                None => compute(),
+            };
+            listing.hashes = hashes.map_err(|error| unusable(format!("cannot read its weights: {error}")))?;
+            done += listing.bytes;
+            progress(done, total);
+        }
+        self.manifest.check().map_err(unusable)?;
+
+        let Outline { name, manifest, origin } = self;
+        let manifest_bytes = postcard::to_stdvec(&manifest).expect("a manifest is plain data");
+        let hash = blake3::hash(&manifest_bytes).into();
+        let store = dir.map(|dir| Store::new(dir, hash));
+        Ok(Checkpoint { name, manifest, manifest_bytes, hash, store, origin: Some(origin) })
+    }
+
+    /// The error for files that are not of the swarm's model.
+    pub(crate) fn mismatch(self, model: &str) -> ModelError {
+        ModelError::Unusable {
+            path: self.origin.path,
+            problem: format!("the swarm runs another model, `{model}`"),
+        }
+    }
+}
+
+impl Origin {
+    pub fn read(&self, chunk: Chunk, bytes: &mut [u8]) -> io::Result<()> {
+        files::gather(&self.extents[chunk.part.place()], chunk.offset(), bytes)
+    }
+}
+
+fn hash_chunks(extents: &[Extent]) -> io::Result<Vec<[u8; 32]>> {
+    let bytes = extents.iter().map(Extent::length).sum::<u64>() as usize;
+    let hash = |offset: usize| {
+        let mut chunk = vec![0; (bytes - offset).min(CHUNK_BYTES)];
+        files::gather(extents, offset as u64, &mut chunk)?;
+        Ok(blake3::hash(&chunk).into())
+    };
+    (0..bytes).into_par_iter().step_by(CHUNK_BYTES).map(hash).collect()
+}
+
+/// Changes whenever these bytes may have. `None` if their server gives no way to tell.
+fn fingerprint(extents: &[Extent]) -> Option<blake3::Hash> {
+    let mut hasher = blake3::Hasher::new();
+    for extent in extents {
+        match extent {
+            Extent::Memory(bytes) => hasher.update(bytes),
+            Extent::File { file, offset, length } => {
+                let File::Web(file) = &**file else { return None };
+                let place = (file.url(), file.version.as_ref()?, file.length, offset, length);
+                hasher.update(&postcard::to_stdvec(&place).ok()?)
+            }
+        };
+    }
+    Some(hasher.finalize())
+}
+
+/// The hashes in the file at `path`, or else those that `compute` gives, which are then saved there. The file ends
+/// with a hash of the rest, so one that a power cut left unfinished is ignored.
+fn remembered(path: &Path, compute: impl FnOnce() -> io::Result<Vec<[u8; 32]>>) -> io::Result<Vec<[u8; 32]>> {
+    if let Some((hashes, &check)) = fs::read(path).unwrap_or_default().split_last_chunk()
+        && blake3::hash(hashes) == check
+    {
+        return Ok(hashes.as_chunks().0.into());
+    }
+    let hashes = compute()?;
+    let saved = [hashes.as_flattened(), blake3::hash(hashes.as_flattened()).as_bytes()].concat();
+    // Without the file, the next start only takes longer.
+    let _ = path.parent().map(fs::create_dir_all);
+    let _ = fs::write(path, saved);
+    Ok(hashes)
+}

@@ -1,0 +1,84 @@
+//! How byte-level tokenizers cut text into words. A GGUF file gives only a name for it, so the rules of each
+//! model's `tokenizer.json` are repeated here.
+
+use serde_json::{Value, json};
+
+const CONTRACTION: &str = "(?i:'s|'t|'re|'ve|'m|'ll|'d)";
+const BEFORE_WORD: &str = r"[^\r\n\p{L}\p{N}]?";
+const UPPER: &str = r"[\p{Lu}\p{Lt}\p{Lm}\p{Lo}\p{M}]";
+const LOWER: &str = r"[\p{Ll}\p{Lm}\p{Lo}\p{M}]";
+const SPACES: &str = r"\s*[\r\n]+|\s+(?!\S)|\s+";
+const ONE_DIGIT: &str = r"\p{N}";
+const THREE_DIGITS: &str = r"\p{N}{1,3}";
+
+#[derive(Default)]
+pub struct PreTokenizer {
+    pub steps: Vec<Value>,
+    pub normalizer: Value,
+    /// Whether a word that is in the vocabulary is one token, whatever the merges would make of it.
+    pub ignores_merges: bool,
+    /// Whether a text begins with a token of its own, if the file does not say.
+    pub starts_with_bos: bool,
+}
+
+impl PreTokenizer {
+    /// By its `tokenizer.ggml.pre`.
+    pub fn named(name: &str) -> Result<PreTokenizer, String> {
+        let of_steps = |steps| PreTokenizer { steps, ..PreTokenizer::default() };
+        let splitting = |patterns: &[&str]| {
+            of_steps(patterns.iter().map(|it| split(it)).chain([byte_level(false)]).collect())
+        };
+        Ok(match name {
+            "gpt-2" => of_steps(vec![byte_level(true)]),
+            "smollm" => {
+                of_steps(vec![json!({"type": "Digits", "individual_digits": true}), byte_level(true)])
+            }
+            "llama3" | "llama-v3" | "llama-bpe" => PreTokenizer {
+                ignores_merges: true,
+                starts_with_bos: true,
+                ..splitting(&[&words(THREE_DIGITS)])
+            },
+            "qwen2" | "deepseek-r1-qwen" => {
+                PreTokenizer { normalizer: json!({"type": "NFC"}), ..splitting(&[&words(ONE_DIGIT)]) }
+            }
+            "tekken" => PreTokenizer {
+                ignores_merges: true,
+                starts_with_bos: true,
+                ..splitting(&[&cased_words("", ONE_DIGIT)])
+            },
+            "gpt-4o" => {
+                let pattern = cased_words(&format!("{CONTRACTION}?"), THREE_DIGITS);
+                PreTokenizer { ignores_merges: true, ..splitting(&[&pattern]) }
+            }
+            "deepseek-v3" => {
+                let words =
+                    r"[!-/:-@\[-`{-~][A-Za-z]+|[^\r\n\p{L}\p{P}\p{S}]?[\p{L}\p{M}]+| ?[\p{P}\p{S}]+[\r\n]*";
+                splitting(&[
+                    THREE_DIGITS,
+                    "[\u{4e00}-\u{9fa5}\u{3040}-\u{30ff}]+",
+                    &format!("{words}|{SPACES}"),
+                ])
+            }
+            other => return Err(format!("its way to cut text into words, `{other}`, is not supported")),
+        })
+    }
+}
+
+/// The step that writes bytes as letters. It may also cut words as GPT-2 does.
+pub fn byte_level(cuts_words: bool) -> Value {
+    json!({"type": "ByteLevel", "add_prefix_space": false, "trim_offsets": false, "use_regex": cuts_words})
+}
+
+fn split(pattern: &str) -> Value {
+    json!({"type": "Split", "pattern": {"Regex": pattern}, "behavior": "Isolated", "invert": false})
+}
+
+fn words(digits: &str) -> String {
+    format!(r"{CONTRACTION}|{BEFORE_WORD}\p{{L}}+|{digits}| ?[^\s\p{{L}}\p{{N}}]+[\r\n]*|{SPACES}")
+}
+
+/// Also cuts where a capital follows a small letter.
+fn cased_words(ending: &str, digits: &str) -> String {
+    let words = format!("{BEFORE_WORD}{UPPER}*{LOWER}+{ending}|{BEFORE_WORD}{UPPER}+{LOWER}*{ending}");
+    format!(r"{words}|{digits}| ?[^\s\p{{L}}\p{{N}}]+[\r\n/]*|{SPACES}")
+}

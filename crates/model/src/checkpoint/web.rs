@@ -1,0 +1,229 @@
+//! Files on a web server, read by HTTP range requests. A broken transfer goes on from the byte that it reached.
+
+use rustls::crypto::ring;
+use std::io::{self, ErrorKind, Read};
+use std::sync::Mutex;
+use std::time::Duration;
+use std::{fmt, thread};
+use ureq::config::RedirectAuthHeaders;
+use ureq::http::{Response, Uri};
+use ureq::tls::TlsConfig;
+use ureq::{Agent, Body, ResponseExt};
+
+/// How many requests a node has under way at once. Each is for a chunk, so eight fill 600 Mbit/s at a round trip of 100 ms.
+pub const PARALLEL_REQUESTS: usize = 8;
+
+/// A request is given up after so many attempts in a row that brought nothing. The wait between them doubles.
+const ATTEMPTS: u32 = 6;
+const FIRST_WAIT: Duration = Duration::from_millis(250);
+
+/// For each stage of a request. A body that takes longer is asked for again from where it stopped.
+const PATIENCE: Duration = Duration::from_secs(30);
+
+/// A tokenizer or an index of tensors is at most a few tens of megabytes.
+const MOST_TEXT_BYTES: usize = 128 << 20;
+
+#[derive(Clone)]
+pub struct WebFolder {
+    agent: Agent,
+    /// A file's URL is its name between these two.
+    prefix: String,
+    query: String,
+    /// Sent to the folder's own server, and never to another that it redirects to.
+    token: Option<String>,
+}
+
+pub struct WebFile {
+    folder: WebFolder,
+    url: String,
+    /// Where `url` last redirected to. Asking there directly saves a round trip, and the Hub's rate limit.
+    shortcut: Mutex<Option<Uri>>,
+    pub length: u64,
+    /// Its `ETag` or else its date, if the server gives one.
+    pub version: Option<String>,
+}
+
+/// Why an attempt failed.
+enum Failure {
+    Passing(io::Error),
+    Final(io::Error),
+}
+
+impl WebFolder {
+    /// The folder at `prefix`, which ends in a slash. `query` is empty, or begins with `?`.
+    pub fn new(prefix: String, query: String, token: Option<String>) -> WebFolder {
+        #[allow(
+            deprecated,
+            reason = "Noise links `ring` already, and the other provider is a second large C library"
+        )]
+        let tls = TlsConfig::builder().unversioned_rustls_crypto_provider(ring::default_provider().into());
+        let config = Agent::config_builder()
+            .tls_config(tls.build())
+            .http_status_as_error(false)
+            .redirect_auth_headers(RedirectAuthHeaders::SameHost)
+            .user_agent(concat!("relay-chain/", env!("CARGO_PKG_VERSION")))
+            .max_idle_connections_per_host(PARALLEL_REQUESTS)
+            .timeout_resolve(Some(PATIENCE))
+            .timeout_connect(Some(PATIENCE))
+            .timeout_recv_response(Some(PATIENCE))
+            .timeout_recv_body(Some(PATIENCE));
+        WebFolder { agent: config.build().new_agent(), prefix, query, token }
+    }
+
+    pub fn open(&self, name: &str) -> io::Result<WebFile> {
+        let url = self.url(name);
+        let mut response = persevere(|_| self.get(&url, true, Some((0, 1))))?;
+        let (_, length) = content_range(&response)?;
+        // Reading the one byte frees the connection for the next request.
+        let _ = response.body_mut().with_config().limit(2).read_to_vec();
+        let (shortcut, version) = (Mutex::new(redirection(&response, &url)), version(&response));
+        Ok(WebFile { folder: self.clone(), url, shortcut, length, version })
+    }
+
+    /// All of a file. Servers need not take ranges for this.
+    pub fn text(&self, name: &str) -> io::Result<String> {
+        let (url, mut text) = (self.url(name), Vec::new());
+        persevere(|advanced| {
+            let before = text.len();
+            let mut response = self.get(&url, true, (before > 0).then_some((before as u64, 0)))?;
+            if !content_range(&response).is_ok_and(|(start, _)| start == before as u64) {
+                text.clear();
+            }
+            let room = (MOST_TEXT_BYTES - text.len()) as u64;
+            let read = response.body_mut().as_reader().take(room).read_to_end(&mut text);
+            *advanced = text.len() > before;
+            read.map_err(Failure::Passing)
+        })?;
+        if text.len() == MOST_TEXT_BYTES {
+            return Err(ErrorKind::FileTooLarge.into());
+        }
+        String::from_utf8(text).map_err(io::Error::other)
+    }
+
+    fn url(&self, name: &str) -> String {
+        format!("{}{name}{}", self.prefix, self.query)
+    }
+
+    /// `range` is an offset and a length, where a length of 0 means the rest.
+    fn get(&self, url: &str, is_own: bool, range: Option<(u64, u64)>) -> Result<Response<Body>, Failure> {
+        let mut request = self.agent.get(url).header("accept-encoding", "identity");
+        if let Some((offset, length)) = range {
+            let last = if length == 0 { String::new() } else { (offset + length - 1).to_string() };
+            request = request.header("range", format!("bytes={offset}-{last}"));
+        }
+        if let Some(token) = self.token.as_ref().filter(|_| is_own) {
+            request = request.header("authorization", format!("Bearer {token}"));
+        }
+        let response = request.call().map_err(|error| Failure::Passing(io::Error::other(error)))?;
+        let status = response.status();
+        let refusal = |kind, advice| io::Error::new(kind, format!("the server answered {status}{advice}"));
+        match status.as_u16() {
+            200 | 206 => Ok(response),
+            401 | 403 => Err(Failure::Final(refusal(
+                ErrorKind::PermissionDenied,
+                "; check the name, and for a gated or private Hugging Face model set HF_TOKEN",
+            ))),
+            404 => Err(Failure::Final(refusal(ErrorKind::NotFound, ""))),
+            408 | 429 | 500.. => Err(Failure::Passing(refusal(ErrorKind::Other, ""))),
+            _ => Err(Failure::Final(refusal(ErrorKind::Other, ""))),
+        }
+    }
+}
+
+impl WebFile {
+    pub fn url(&self) -> &str {
+        &self.url
+    }
+
+    pub fn read_exact_at(&self, bytes: &mut [u8], offset: u64) -> io::Result<()> {
+        let mut filled = 0;
+        persevere(|advanced| {
+            if filled == bytes.len() {
+                return Ok(());
+            }
+            let mut response = self.get(offset + filled as u64, (bytes.len() - filled) as u64)?;
+            let mut body = response.body_mut().as_reader();
+            while filled < bytes.len() {
+                match body.read(&mut bytes[filled..]).map_err(Failure::Passing)? {
+                    0 => return Err(Failure::Passing(ErrorKind::ConnectionAborted.into())),
+                    count => (filled, *advanced) = (filled + count, true),
+                }
+            }
+            // Seeing the end of the body frees the connection for the next request.
+            let _ = body.read(&mut [0]);
+            Ok(())
+        })
+    }
+
+    /// A response whose body begins at `offset` of this very file.
+    fn get(&self, offset: u64, length: u64) -> Result<Response<Body>, Failure> {
+        let shortcut = || self.shortcut.lock().expect("nothing panics under this lock");
+        let known = shortcut().clone();
+        // A signed link expires, and then the file's own URL gives a new one.
+        let response = match known.map(|uri| self.folder.get(&uri.to_string(), false, Some((offset, length))))
+        {
+            Some(Ok(response)) => response,
+            _ => {
+                let response = self.folder.get(&self.url, true, Some((offset, length)))?;
+                *shortcut() = redirection(&response, &self.url);
+                response
+            }
+        };
+        let range = content_range(&response).map_err(Failure::Final)?;
+        if range != (offset, self.length) || version(&response) != self.version {
+            return Err(Failure::Final(io::Error::other("the file on the server has changed")));
+        }
+        Ok(response)
+    }
+}
+
+impl fmt::Debug for WebFile {
+    /// Leaves out the token.
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.url.fmt(f)
+    }
+}
+
+/// Repeats `attempt` until it succeeds or fails for good. It sets its argument if it brought any bytes.
+fn persevere<T>(mut attempt: impl FnMut(&mut bool) -> Result<T, Failure>) -> io::Result<T> {
+    let mut fruitless = 0;
+    loop {
+        let mut advanced = false;
+        match attempt(&mut advanced) {
+            Ok(result) => return Ok(result),
+            Err(Failure::Passing(_)) if advanced => fruitless = 0,
+            Err(Failure::Passing(_)) if fruitless + 1 < ATTEMPTS => {
+                thread::sleep(FIRST_WAIT * (1 << fruitless));
+                fruitless += 1;
+            }
+            // Callers take `UnexpectedEof` to mean that the file is cut short, and here only the transfer was.
+            Err(Failure::Passing(error)) => return Err(io::Error::other(error)),
+            Err(Failure::Final(error)) => return Err(error),
+        }
+    }
+}
+
+/// Where the body begins in its file, and the file's length.
+fn content_range(response: &Response<Body>) -> io::Result<(u64, u64)> {
+    let parse = || {
+        let (range, length) = header(response, "content-range")?.strip_prefix("bytes ")?.split_once('/')?;
+        Some((range.split_once('-')?.0.parse().ok()?, length.parse().ok()?))
+    };
+    let parsed = parse().filter(|_| response.status() == 206);
+    parsed
+        .ok_or_else(|| io::Error::other("the server does not take range requests; download the file instead"))
+}
+
+fn version(response: &Response<Body>) -> Option<String> {
+    header(response, "etag").or_else(|| header(response, "last-modified")).map(Into::into)
+}
+
+/// Where the response came from, if that is another server than `url`'s.
+fn redirection(response: &Response<Body>, url: &str) -> Option<Uri> {
+    let (asked, answered) = (url.parse::<Uri>().ok()?, response.get_uri());
+    (asked.authority() != answered.authority()).then(|| answered.clone())
+}
+
+fn header<'a>(response: &'a Response<Body>, name: &str) -> Option<&'a str> {
+    response.headers().get(name)?.to_str().ok()
+}

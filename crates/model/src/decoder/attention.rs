@@ -1,0 +1,244 @@
+//! Attention: from a pass's rows to queries, keys and values, through each session's KV cache, and back.
+
+use super::affine::Affine;
+use super::grouped::Grouped;
+use super::latent::Latent;
+use super::{Config, GroupedConfig, LatentConfig, Rope, Source, Tensor, first};
+use crate::Lane;
+use rayon::prelude::*;
+use relay_kernels::{self as kernels, AttentionScratch, Kernels, KvCache, KvShape, Precision};
+use serde::{Deserialize, Serialize};
+
+/// A narrower model attends in less time than another thread takes to begin.
+pub const THREADED_WIDTH: usize = 256;
+
+/// So many query heads share each read of the KV cache, and so are worth giving to one thread.
+const HEADS_TOGETHER: usize = 4;
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct AttentionConfig {
+    /// Query heads.
+    pub heads: usize,
+    pub projection: Projection,
+    /// What each product of a query and a key is multiplied by.
+    pub scale: f32,
+    /// A sliding window: how many positions a row sees, its own included.
+    pub window: Option<usize>,
+    /// Whether each head has a learnt logit that takes part in the softmax, and has no value.
+    pub sinks: bool,
+    pub output_biased: bool,
+}
+
+/// How queries, keys and values are made.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Projection {
+    Grouped(GroupedConfig),
+    Latent(LatentConfig),
+}
+
+impl AttentionConfig {
+    /// With the usual scale, and no window, sinks or output bias.
+    pub fn new(heads: usize, projection: Projection) -> AttentionConfig {
+        let head_width = match projection {
+            Projection::Grouped(grouped) => grouped.head_width,
+            Projection::Latent(latent) => latent.plain_width.saturating_add(latent.rotary_width),
+        };
+        let scale = 1.0 / (head_width as f32).sqrt();
+        AttentionConfig { heads, projection, scale, window: None, sinks: false, output_biased: false }
+    }
+
+    pub fn check(&self, rope: &Rope) -> Result<(), String> {
+        let turned = match self.projection {
+            Projection::Grouped(grouped) => grouped.check(self.heads).map(|()| grouped.head_width)?,
+            Projection::Latent(latent) => latent.check(self.heads).map(|()| latent.rotary_width)?,
+        };
+        if rope.width() != turned {
+            return Err("its RoPE factors do not fit its heads".into());
+        }
+        if self.window == Some(0) {
+            return Err("its sliding window is empty".into());
+        }
+        Ok(())
+    }
+
+    pub fn tensors(&self, width: usize) -> Vec<Tensor> {
+        let mut tensors = match self.projection {
+            Projection::Grouped(grouped) => grouped.tensors(self.heads, width),
+            Projection::Latent(latent) => latent.tensors(self.heads, width),
+        };
+        tensors.extend(self.sinks.then(|| Tensor::vector("attn_sinks", self.heads)));
+        tensors.extend(Tensor::affine("attn_output", &[width, self.values_width()], self.output_biased));
+        tensors
+    }
+
+    /// The memory that one position takes in a session's KV cache.
+    pub fn position_bytes(&self) -> usize {
+        let geometry = self.geometry();
+        geometry.kv_heads * geometry.kv_shape().position_bytes()
+    }
+
+    /// Of all heads' values together.
+    fn values_width(&self) -> usize {
+        match self.projection {
+            Projection::Grouped(grouped) => self.heads * grouped.head_width,
+            Projection::Latent(latent) => self.heads * latent.value_width,
+        }
+    }
+
+    fn geometry(&self) -> Geometry {
+        match self.projection {
+            Projection::Grouped(grouped) => grouped.geometry(self.heads),
+            Projection::Latent(latent) => latent.geometry(self.heads),
+        }
+    }
+}
+
+/// Where things lie in a projected row. It begins with `[heads][key_width]` of queries and `[kv_heads][key_width]`
+/// of keys. The values, `[kv_heads][value_width]`, follow those or else are the start of the only key.
+#[derive(Clone, Copy, Debug)]
+pub struct Geometry {
+    pub heads: usize,
+    pub kv_heads: usize,
+    pub key_width: usize,
+    pub value_width: usize,
+    pub values_at: usize,
+    pub row_width: usize,
+}
+
+impl Geometry {
+    pub fn keys_at(&self) -> usize {
+        self.heads * self.key_width
+    }
+
+    fn kv_shape(&self) -> KvShape {
+        let Geometry { key_width, value_width, values_at, .. } = *self;
+        KvShape {
+            key_width,
+            value_width,
+            value_is_in_key: values_at == self.keys_at(),
+            precision: Precision::Full,
+        }
+    }
+}
+
+/// One block's attention, with its weights.
+#[derive(Debug)]
+pub struct Attention {
+    config: AttentionConfig,
+    geometry: Geometry,
+    is_threaded: bool,
+    rope: Rope,
+    projector: Projector,
+    sinks: Vec<f32>,
+    output: Affine,
+}
+
+#[derive(Debug)]
+enum Projector {
+    Grouped(Grouped),
+    Latent(Box<Latent>),
+}
+
+/// Kept between passes, so that a decode step allocates nothing.
+#[derive(Default)]
+pub struct AttentionBuffers {
+    /// Of each row.
+    positions: Vec<usize>,
+    /// `[rows][heads][value width]`
+    attended: Vec<f32>,
+    kernel: AttentionScratch,
+}
+
+impl Attention {
+    pub fn load(config: &AttentionConfig, model: &Config, source: &dyn Source) -> Attention {
+        let (heads, width, epsilon) = (config.heads, model.width, model.norm_epsilon);
+        Attention {
+            config: *config,
+            geometry: config.geometry(),
+            is_threaded: width >= THREADED_WIDTH,
+            rope: model.rope.clone(),
+            projector: match &config.projection {
+                Projection::Grouped(grouped) => {
+                    Projector::Grouped(Grouped::load(grouped, heads, width, epsilon, source))
+                }
+                Projection::Latent(latent) => {
+                    Projector::Latent(Latent::load(latent, heads, width, epsilon, source).into())
+                }
+            },
+            sinks: if config.sinks { source.vector("attn_sinks") } else { Vec::new() },
+            output: Affine::load(source, &["attn_output"], config.values_width()),
+        }
+    }
+
+    pub fn new_caches(&self) -> impl Iterator<Item = KvCache> {
+        (0..self.geometry.kv_heads).map(|_| KvCache::new(self.geometry.kv_shape()))
+    }
+
+    /// From `[rows][width]` to the same shape, at the start of `product`. Each row is appended to the KV cache of the
+    /// lane that `row_lanes` names for it.
+    #[inline]
+    pub fn apply<'a>(
+        &self,
+        kernels: Kernels,
+        rows: &[f32],
+        lanes: &mut [Lane<'_>],
+        row_lanes: &[usize],
+        buffers: &mut AttentionBuffers,
+        product: &'a mut Vec<f32>,
+    ) -> &'a mut [f32] {
+        let Geometry { heads, kv_heads, key_width, value_width, row_width, .. } = self.geometry;
+        let AttentionBuffers { positions, attended, kernel } = buffers;
+
+        kernels.prefetch(&lanes[row_lanes[0]].cache.kv_heads()[0]);
+        let projected = match &self.projector {
+            Projector::Grouped(grouped) => grouped.project(kernels, rows, product),
+            Projector::Latent(latent) => latent.project(kernels, rows, product),
+        };
+        positions.clear();
+        for (&lane, row) in row_lanes.iter().zip(projected.chunks_exact_mut(row_width)) {
+            positions.push(self.append(lanes[lane].cache.kv_heads_mut(), row));
+        }
+
+        // A task is some heads of one row, all of which read the same key-value head.
+        let group = heads / kv_heads;
+        let together = if group.is_multiple_of(HEADS_TOGETHER) { HEADS_TOGETHER } else { group };
+        let attend = |scratch: &mut AttentionScratch, (task, outputs): (usize, &mut [f32])| {
+            let (row, head) = (task * together / heads, task * together % heads);
+            let AttentionConfig { scale, window, .. } = self.config;
+            let sinks = self.sinks.get(head..head + together).unwrap_or_default();
+            let attention = kernels::Attention { position: positions[row], scale, window, sinks };
+            let cache = &lanes[row_lanes[row]].cache.kv_heads()[head / group];
+            let queries = &projected[row * row_width + head * key_width..][..together * key_width];
+            kernels.attend(cache, attention, queries, scratch, outputs);
+        };
+        let attended = first(attended, row_lanes.len() * heads * value_width);
+        if self.is_threaded {
+            let tasks = attended.par_chunks_exact_mut(together * value_width).enumerate();
+            tasks.for_each_init(AttentionScratch::default, attend);
+        } else {
+            attended
+                .chunks_exact_mut(together * value_width)
+                .enumerate()
+                .for_each(|task| attend(kernel, task));
+        }
+
+        match &self.projector {
+            Projector::Grouped(_) => self.output.apply(kernels, attended, product),
+            Projector::Latent(latent) => {
+                self.output.apply(kernels, &latent.values(kernels, attended), product)
+            }
+        }
+    }
+
+    /// Turns a projected row's queries and keys, caches its keys and values, and returns its position.
+    fn append(&self, caches: &mut [KvCache], row: &mut [f32]) -> usize {
+        let Geometry { heads, kv_heads, key_width, value_width, values_at, .. } = self.geometry;
+        let position = caches[0].positions();
+        self.rope.rotate(position, &mut row[..(heads + kv_heads) * key_width], key_width);
+        for (head, cache) in caches.iter_mut().enumerate() {
+            let key = &row[(heads + head) * key_width..][..key_width];
+            cache.push(key, &row[values_at + head * value_width..][..value_width]);
+        }
+        position
+    }
+}

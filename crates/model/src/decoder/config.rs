@@ -1,0 +1,76 @@
+//! A model's shape, whatever its family, and the tensors that follow from it.
+
+use super::feed_forward::FeedForward;
+use super::{AttentionConfig, ExpertsConfig, Rope, Tensor, check_sizes};
+use serde::{Deserialize, Serialize};
+
+/// All that the arithmetic needs to know of a model, other than its weights.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Config {
+    /// Of an activation.
+    pub width: usize,
+    pub vocabulary: usize,
+    pub context: u32,
+    pub norm_epsilon: f32,
+    /// Whether the head is the embedding.
+    pub tied_head: bool,
+    pub rope: Rope,
+    pub layers: Vec<LayerConfig>,
+}
+
+/// The parts of one block.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LayerConfig {
+    pub attention: AttentionConfig,
+    pub feed_forward: FeedForwardConfig,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum FeedForwardConfig {
+    /// One SwiGLU network, of this inner width.
+    Dense(usize),
+    Experts(ExpertsConfig),
+}
+
+impl Config {
+    /// Whether the kernels can run such a model. A config may come from a stranger, so nothing that passes
+    /// may make the arithmetic panic.
+    pub fn check(&self) -> Result<(), String> {
+        check_sizes(&[("width", self.width, 32), ("vocabulary", self.vocabulary, 1)])?;
+        if !(1..=u16::MAX.into()).contains(&self.layers.len()) {
+            return Err(format!("it has {} blocks", self.layers.len()));
+        }
+        self.layers.iter().try_for_each(|layer| {
+            layer.attention.check(&self.rope)?;
+            match layer.feed_forward {
+                FeedForwardConfig::Dense(inner_width) => {
+                    check_sizes(&[("feed-forward width", inner_width, 32)])
+                }
+                FeedForwardConfig::Experts(experts) => experts.check(),
+            }
+        })
+    }
+
+    pub fn blocks(&self) -> u16 {
+        self.layers.len() as u16
+    }
+
+    pub fn layer_tensors(&self, index: u16) -> Vec<Tensor> {
+        let LayerConfig { attention, feed_forward } = self.layers[usize::from(index)];
+        let feed_forward = match feed_forward {
+            FeedForwardConfig::Dense(inner_width) => FeedForward::tensors("", self.width, inner_width),
+            FeedForwardConfig::Experts(experts) => experts.tensors(self.width),
+        };
+        let norm = |stem| vec![Tensor::vector(stem, self.width)];
+        [norm("attn_norm"), attention.tensors(self.width), norm("ffn_norm"), feed_forward].concat()
+    }
+
+    pub fn embedding_tensors(&self) -> Vec<Tensor> {
+        vec![Tensor::matrix("token_embd", &[self.vocabulary, self.width])]
+    }
+
+    pub fn head_tensors(&self) -> Vec<Tensor> {
+        let head = (!self.tied_head).then(|| Tensor::matrix("output", &[self.vocabulary, self.width]));
+        [Tensor::vector("output_norm", self.width)].into_iter().chain(head).collect()
+    }
+}

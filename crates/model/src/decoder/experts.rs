@@ -1,0 +1,175 @@
+//! A mixture of experts: each row passes through the few feed-forward networks that a router picks for it.
+
+use super::affine::Affine;
+use super::feed_forward::FeedForward;
+use super::{Activation, RouterConfig, Source, Table, Tensor, add, check_sizes, first};
+use rayon::prelude::*;
+use relay_kernels::Kernels;
+use serde::{Deserialize, Serialize};
+use std::iter::StepBy;
+use std::ops::Range;
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ExpertsConfig {
+    pub router: RouterConfig,
+    /// Of each expert.
+    pub inner_width: usize,
+    pub activation: Activation,
+    /// The inner width of one more network, which every row passes through.
+    pub shared_width: Option<usize>,
+    /// Whether the router and the experts have biases.
+    pub biased: bool,
+    /// Whether gate and up are stored as one tensor, in which their rows alternate.
+    pub interleaved: bool,
+}
+
+/// Ends the stems of the shared network's tensors.
+const SHARED: &str = "_shexp";
+
+impl ExpertsConfig {
+    /// SwiGLU experts without biases, none of them shared.
+    pub fn plain(router: RouterConfig, inner_width: usize) -> ExpertsConfig {
+        let activation = Activation::SwiGlu;
+        ExpertsConfig {
+            router,
+            inner_width,
+            activation,
+            shared_width: None,
+            biased: false,
+            interleaved: false,
+        }
+    }
+
+    pub fn check(&self) -> Result<(), String> {
+        self.router.check()?;
+        check_sizes(&[
+            ("experts' width", self.inner_width, 32),
+            ("shared experts' width", self.shared_width.unwrap_or(32), 32),
+        ])
+    }
+
+    pub fn tensors(&self, width: usize) -> Vec<Tensor> {
+        let (count, inner_width) = (self.router.experts, self.inner_width);
+        let stack = |stem, outputs, inputs| Tensor::affine(stem, &[count, outputs, inputs], self.biased);
+        let mut tensors = Tensor::affine("ffn_gate_inp", &[count, width], self.biased);
+        tensors.extend(self.router.corrected.then(|| Tensor::bias("exp_probs_b", &[count])));
+        if self.interleaved {
+            tensors.extend(stack("ffn_gate_up_exps", 2 * inner_width, width));
+        } else {
+            tensors.extend(stack("ffn_gate_exps", inner_width, width));
+            tensors.extend(stack("ffn_up_exps", inner_width, width));
+        }
+        tensors.extend(stack("ffn_down_exps", width, inner_width));
+        tensors.extend(
+            self.shared_width.into_iter().flat_map(|inner| FeedForward::tensors(SHARED, width, inner)),
+        );
+        tensors
+    }
+}
+
+#[derive(Debug)]
+pub struct Experts {
+    config: RouterConfig,
+    width: usize,
+    router: Affine,
+    corrections: Vec<f32>,
+    experts: Vec<FeedForward>,
+    shared: Option<FeedForward>,
+}
+
+impl Experts {
+    pub fn load(config: &ExpertsConfig, width: usize, source: &dyn Source) -> Experts {
+        let ExpertsConfig { router, inner_width, activation, shared_width, interleaved, .. } = *config;
+        let stack = |stem| Stack { table: source.table(stem), bias: source.bias(stem) };
+        let gate = stack(if interleaved { "ffn_gate_up_exps" } else { "ffn_gate_exps" });
+        let up = (!interleaved).then(|| stack("ffn_up_exps"));
+        let down = stack("ffn_down_exps");
+        let expert = |index: usize| {
+            let rows = |count: usize| index * count..(index + 1) * count;
+            let gate_up = match &up {
+                Some(up) => [&gate, up].map(|stack| (stack, rows(inner_width).step_by(1))),
+                None => {
+                    let both = rows(2 * inner_width);
+                    [0, 1].map(|parity| (&gate, (both.start + parity..both.end).step_by(2)))
+                }
+            };
+            let down = [(&down, rows(width).step_by(1))];
+            FeedForward {
+                gate_up: Stack::join(source, &gate_up),
+                activation,
+                down: Stack::join(source, &down),
+            }
+        };
+        Experts {
+            config: router,
+            width,
+            router: Affine::load(source, &["ffn_gate_inp"], width),
+            corrections: source.bias("exp_probs_b"),
+            experts: (0..router.experts).into_par_iter().map(expert).collect(),
+            shared: shared_width.map(|inner_width| FeedForward::load(source, SHARED, width, inner_width)),
+        }
+    }
+
+    /// From `[rows][width]` to the same shape, at the start of `product`.
+    ///
+    /// A row's output is the sum of its experts' weighted outputs in the order of their indices, and then of the
+    /// shared network's. Threads only compute the terms, so the order owes nothing to them or to the batch.
+    pub fn apply<'a>(&self, kernels: Kernels, rows: &[f32], product: &'a mut Vec<f32>) -> &'a mut [f32] {
+        let row = |index: usize| index * self.width..(index + 1) * self.width;
+        let work = self.assign(kernels, rows, product);
+        let compute = |(network, visitors): &(&FeedForward, Vec<(usize, f32)>)| {
+            let inputs = Vec::from_iter(visitors.iter().map(|&(index, _)| &rows[row(index)])).concat();
+            let mut outputs = Vec::new();
+            network.apply(kernels, &inputs, &mut Vec::new(), &mut outputs);
+            outputs.truncate(inputs.len());
+            outputs
+        };
+        let terms: Vec<Vec<f32>> = work.par_iter().map(compute).collect();
+
+        let sums = first(product, rows.len());
+        sums.fill(0.0);
+        for ((_, visitors), mut outputs) in work.into_iter().zip(terms) {
+            for ((index, weight), output) in visitors.into_iter().zip(outputs.chunks_exact_mut(self.width)) {
+                output.iter_mut().for_each(|value| *value *= weight);
+                add(&mut sums[row(index)], output);
+            }
+        }
+        sums
+    }
+
+    /// Each network that has work, with the index and the weight of each row that goes to it.
+    fn assign(
+        &self,
+        kernels: Kernels,
+        rows: &[f32],
+        buffer: &mut Vec<f32>,
+    ) -> Vec<(&FeedForward, Vec<(usize, f32)>)> {
+        let mut work: Vec<_> = self.experts.iter().map(|expert| (expert, Vec::new())).collect();
+        let logits = self.router.apply(kernels, rows, buffer).chunks_exact(self.experts.len());
+        for (index, logits) in logits.enumerate() {
+            for (expert, weight) in self.config.route(logits, &self.corrections) {
+                work[expert].1.push((index, weight));
+            }
+        }
+        work.retain(|(_, visitors)| !visitors.is_empty());
+        let all = || (0..rows.len() / self.width).map(|index| (index, 1.0)).collect();
+        work.extend(self.shared.iter().map(|shared| (shared, all())));
+        work
+    }
+}
+
+/// One matrix of every expert, with their biases if they have any.
+struct Stack<'a> {
+    table: Table<'a>,
+    bias: Vec<f32>,
+}
+
+impl Stack<'_> {
+    /// One layer, from some rows of each stack.
+    fn join(source: &dyn Source, pieces: &[(&Stack<'_>, StepBy<Range<usize>>)]) -> Affine {
+        let inputs = pieces[0].0.table.inputs;
+        let rows: Vec<_> = pieces.iter().map(|(stack, rows)| stack.table.rows(rows.clone())).collect();
+        let bias = pieces.iter().flat_map(|(stack, rows)| rows.clone().filter_map(|row| stack.bias.get(row)));
+        Affine::new(source.pack(&rows, inputs), inputs, bias.copied().collect())
+    }
+}

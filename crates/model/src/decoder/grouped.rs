@@ -1,0 +1,85 @@
+//! Grouped-query attention's way from an activation to queries, keys and values.
+
+use super::affine::{Affine, Norm};
+use super::attention::Geometry;
+use super::{Source, Tensor, check_sizes};
+use relay_kernels::Kernels;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct GroupedConfig {
+    pub kv_heads: usize,
+    pub head_width: usize,
+    /// Whether queries, keys and values have biases.
+    pub biased: bool,
+    /// Whether each query and key head passes an RMSNorm before RoPE.
+    pub normed: bool,
+}
+
+impl GroupedConfig {
+    pub fn check(&self, heads: usize) -> Result<(), String> {
+        check_sizes(&[
+            ("head width", self.head_width, if self.normed { 16 } else { 8 }),
+            ("number of key-value heads", self.kv_heads, 1),
+            ("number of heads", heads, self.kv_heads),
+            ("width of all heads", heads.saturating_mul(self.head_width), 32),
+        ])
+    }
+
+    pub(super) fn geometry(&self, heads: usize) -> Geometry {
+        let Self { kv_heads, head_width, .. } = *self;
+        let values_at = (heads + kv_heads) * head_width;
+        let row_width = values_at + kv_heads * head_width;
+        Geometry { heads, kv_heads, key_width: head_width, value_width: head_width, values_at, row_width }
+    }
+
+    pub fn tensors(&self, heads: usize, width: usize) -> Vec<Tensor> {
+        let matrices = [("attn_q", heads), ("attn_k", self.kv_heads), ("attn_v", self.kv_heads)]
+            .map(|(stem, heads)| Tensor::affine(stem, &[heads * self.head_width, width], self.biased));
+        let norms =
+            NORMS.into_iter().filter(|_| self.normed).map(|stem| Tensor::vector(stem, self.head_width));
+        matrices.into_iter().flatten().chain(norms).collect()
+    }
+}
+
+const NORMS: [&str; 2] = ["attn_q_norm", "attn_k_norm"];
+
+#[derive(Debug)]
+pub struct Grouped {
+    geometry: Geometry,
+    query_key_value: Affine,
+    /// For queries, and for keys.
+    norms: Option<[Norm; 2]>,
+}
+
+impl Grouped {
+    pub fn load(
+        config: &GroupedConfig,
+        heads: usize,
+        width: usize,
+        epsilon: f32,
+        source: &dyn Source,
+    ) -> Grouped {
+        Grouped {
+            geometry: config.geometry(heads),
+            query_key_value: Affine::load(source, &["attn_q", "attn_k", "attn_v"], width),
+            norms: config.normed.then(|| NORMS.map(|stem| Norm::load(source, stem, epsilon))),
+        }
+    }
+
+    /// From `[rows][width]` to `[rows][queries, keys, values]`, at the start of `buffer`.
+    #[inline]
+    pub fn project<'a>(&self, kernels: Kernels, rows: &[f32], buffer: &'a mut Vec<f32>) -> &'a mut [f32] {
+        let projected = self.query_key_value.apply(kernels, rows, buffer);
+        if let Some(norms) = &self.norms {
+            let mut normed = Vec::new();
+            for row in projected.chunks_exact_mut(self.geometry.row_width) {
+                let (queries, keys) = row[..self.geometry.values_at].split_at_mut(self.geometry.keys_at());
+                for (norm, heads) in norms.iter().zip([queries, keys]) {
+                    heads.copy_from_slice(norm.apply(kernels, heads, &mut normed));
+                }
+            }
+        }
+        projected
+    }
+}

@@ -1,0 +1,128 @@
+//! One decoder layer: attention, then a feed-forward network or a mixture of them, each added to the residual stream.
+
+use super::affine::Norm;
+use super::attention::{Attention, AttentionBuffers, THREADED_WIDTH};
+use super::experts::Experts;
+use super::feed_forward::FeedForward;
+use super::{Config, FeedForwardConfig, LayerConfig, Source, add};
+use crate::Lane;
+use relay_kernels::{Kernels, KvCache};
+use std::cell::Cell;
+
+/// The most rows that pass together: enough to share each read of the weights, few enough that the
+/// scratch stays small however long a prompt is.
+const PASS_ROWS: usize = 16;
+
+/// Threads fall asleep between the matrices of a pass, so they need longer passes to be worth waking.
+const THREADED_PASS_ROWS: usize = 128;
+
+/// One layer's weights.
+#[derive(Debug)]
+pub struct Layer {
+    width: usize,
+    kernels: Kernels,
+    attention_norm: Norm,
+    attention: Attention,
+    feed_forward_norm: Norm,
+    network: Network,
+}
+
+#[derive(Debug)]
+enum Network {
+    Dense(FeedForward),
+    Experts(Box<Experts>),
+}
+
+/// The rows of one pass and what is computed from them, kept so that a decode step allocates nothing.
+#[derive(Default)]
+struct Scratch {
+    /// For each row, its lane and where it starts in the lane's rows.
+    row_lanes: Vec<usize>,
+    row_starts: Vec<usize>,
+    /// `[rows][width]`
+    residual: Vec<f32>,
+    normed: Vec<f32>,
+    /// The input of a network's last matrix, and the output of the latest matrix.
+    inner: Vec<f32>,
+    product: Vec<f32>,
+    attention: AttentionBuffers,
+}
+
+thread_local! {
+    /// Taken and put back, not borrowed: a thread that waits for its helpers may compute another layer.
+    static SCRATCH: Cell<Option<Box<Scratch>>> = const { Cell::new(None) };
+}
+
+impl Layer {
+    pub fn load(config: &Config, kernels: Kernels, index: u16, source: &dyn Source) -> Self {
+        let (LayerConfig { attention, feed_forward }, width) =
+            (&config.layers[usize::from(index)], config.width);
+        Self {
+            width,
+            kernels,
+            attention_norm: Norm::load(source, "attn_norm", config.norm_epsilon),
+            attention: Attention::load(attention, config, source),
+            feed_forward_norm: Norm::load(source, "ffn_norm", config.norm_epsilon),
+            network: match feed_forward {
+                FeedForwardConfig::Dense(inner_width) => {
+                    Network::Dense(FeedForward::load(source, "", width, *inner_width))
+                }
+                FeedForwardConfig::Experts(experts) => {
+                    Network::Experts(Experts::load(experts, width, source).into())
+                }
+            },
+        }
+    }
+
+    pub fn new_caches(&self) -> impl Iterator<Item = KvCache> {
+        self.attention.new_caches()
+    }
+
+    pub fn forward(&self, lanes: &mut [Lane<'_>]) {
+        let pass_rows = if self.width < THREADED_WIDTH { PASS_ROWS } else { THREADED_PASS_ROWS };
+        let mut scratch = SCRATCH.take().unwrap_or_default();
+        for lane in 0..lanes.len() {
+            assert!(lanes[lane].rows.len().is_multiple_of(self.width), "a lane holds whole rows");
+            for start in (0..lanes[lane].rows.len()).step_by(self.width) {
+                if scratch.row_lanes.len() == pass_rows {
+                    self.pass(lanes, &mut scratch);
+                }
+                scratch.row_lanes.push(lane);
+                scratch.row_starts.push(start);
+            }
+        }
+        if !scratch.row_lanes.is_empty() {
+            self.pass(lanes, &mut scratch);
+        }
+        SCRATCH.set(Some(scratch));
+    }
+
+    /// Computes the rows that `scratch` lists, and empties the list.
+    fn pass(&self, lanes: &mut [Lane<'_>], scratch: &mut Scratch) {
+        let Scratch { row_lanes, row_starts, residual, normed, inner, product, attention } = scratch;
+        let (kernels, width) = (self.kernels, self.width);
+        residual.clear();
+        for (&lane, &start) in row_lanes.iter().zip(&*row_starts) {
+            residual.extend_from_slice(&lanes[lane].rows[start..][..width]);
+        }
+
+        let rows = self.attention_norm.apply(kernels, residual, normed);
+        add(residual, self.attention.apply(kernels, rows, lanes, row_lanes, attention, product));
+
+        let rows = self.feed_forward_norm.apply(kernels, residual, normed);
+        let update = match &self.network {
+            Network::Dense(network) => network.apply(kernels, rows, inner, product),
+            Network::Experts(experts) => experts.apply(kernels, rows, product),
+        };
+        add(residual, update);
+
+        for ((lane, start), row) in
+            row_lanes.drain(..).zip(row_starts.drain(..)).zip(residual.chunks_exact(width))
+        {
+            for (output, &value) in lanes[lane].rows[start..][..width].iter_mut().zip(row) {
+                // CPUs differ in which NaN they produce.
+                *output = if value.is_nan() { f32::NAN } else { value };
+            }
+        }
+    }
+}

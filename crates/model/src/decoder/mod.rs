@@ -1,0 +1,62 @@
+//! The parts that every model family is put together from.
+//!
+//! A [`Config`] says which parts each block has and how large they are. Each part lists the [`Tensor`]s that it
+//! needs and asks a [`Source`] for them, so it does not care whether they come from a seed or from a file.
+//!
+//! Every part treats each row by itself, apart from attention to the row's own KV cache. That is why batching
+//! changes no bit.
+
+mod affine;
+mod attention;
+mod config;
+mod ends;
+mod experts;
+mod feed_forward;
+mod grouped;
+mod latent;
+mod layer;
+mod rope;
+mod router;
+mod source;
+
+pub use attention::{AttentionConfig, Projection};
+pub use config::{Config, FeedForwardConfig, LayerConfig};
+pub use ends::{Embedding, Head};
+pub use experts::ExpertsConfig;
+pub use feed_forward::Activation;
+pub use grouped::GroupedConfig;
+pub use latent::LatentConfig;
+pub use layer::Layer;
+pub use rope::{Pairing, Rope};
+pub use router::{RouterConfig, Scoring};
+pub use source::{Source, Table, Tensor};
+
+/// The first `len` floats of a buffer that only ever grows, so that a decode step allocates nothing.
+fn first(buffer: &mut Vec<f32>, len: usize) -> &mut [f32] {
+    if buffer.len() < len {
+        buffer.resize(len, 0.0);
+    }
+    &mut buffer[..len]
+}
+
+fn add(sums: &mut [f32], terms: &[f32]) {
+    for (sum, term) in sums.iter_mut().zip(terms) {
+        *sum += term;
+    }
+}
+
+/// Far above any real model's dimensions, and far below overflow. Token ids travel as floats.
+const MOST_SIZE: usize = 1 << 20;
+
+/// Checks that each `(name, size, step)` is a size that the kernels can take: a multiple of its step.
+fn check_sizes(sizes: &[(&str, usize, usize)]) -> Result<(), String> {
+    match sizes
+        .iter()
+        .find(|&&(_, size, step)| !(1..=MOST_SIZE).contains(&size) || !size.is_multiple_of(step))
+    {
+        Some((name, size, step)) => {
+            Err(format!("its {name} is {size}, and must be a multiple of {step} up to {MOST_SIZE}"))
+        }
+        None => Ok(()),
+    }
+}

@@ -1,0 +1,33 @@
+//! gpt-oss: biases everywhere, attention sinks, a sliding window in every other block, and experts with a clamped SwiGLU.
+
+use super::{Dialect, Family, Settings};
+use crate::decoder::{
+    Activation, AttentionConfig, Config, ExpertsConfig, FeedForwardConfig, GroupedConfig, LayerConfig,
+    Pairing,
+};
+
+pub const GPT_OSS: Family = Family { hugging_face: &["gpt_oss"], gguf: &["gpt-oss"], configure };
+
+fn configure(settings: &Settings<'_>) -> Result<Config, String> {
+    let grouped = GroupedConfig { biased: true, ..settings.grouped()? };
+    let attention = AttentionConfig { sinks: true, output_biased: true, ..settings.attention(grouped)? };
+    let feed_forward = FeedForwardConfig::Experts(ExpertsConfig {
+        activation: Activation::ClampedSwiGlu {
+            sharpness: settings.optional("swiglu_alpha").unwrap_or(1.702),
+            limit: settings.optional("swiglu_limit").unwrap_or(7.0),
+        },
+        biased: true,
+        interleaved: settings.dialect == Dialect::HuggingFace,
+        ..ExpertsConfig::plain(
+            settings.router()?.ok_or("it has no experts")?,
+            settings.count("intermediate_size")?,
+        )
+    });
+    // It was trained with YaRN's ramp unrounded, which older GGUF files cannot say.
+    let rope =
+        settings.rope_with(grouped.head_width, Pairing::Halves, settings.dialect == Dialect::HuggingFace)?;
+    settings.config(rope, |index| {
+        let window = settings.window().filter(|_| settings.slides(index).unwrap_or(index % 2 == 0));
+        LayerConfig { attention: AttentionConfig { window, ..attention }, feed_forward }
+    })
+}

@@ -1,0 +1,27 @@
+//! Llama, and its near relatives Mistral, which may have a sliding window, and Mixtral, which has experts.
+
+use super::{Dialect, Family, Settings};
+use crate::decoder::{AttentionConfig, Config, ExpertsConfig, FeedForwardConfig, LayerConfig, Pairing};
+
+pub const LLAMA: Family =
+    Family { hugging_face: &["llama"], gguf: &[], configure: |settings| configure(settings, None) };
+
+/// GGUF calls all three `llama`.
+pub const MISTRAL: Family = Family {
+    hugging_face: &["mistral", "mixtral"],
+    gguf: &["llama"],
+    configure: |settings| configure(settings, settings.window()),
+};
+
+fn configure(settings: &Settings<'_>, window: Option<usize>) -> Result<Config, String> {
+    let grouped = settings.grouped()?;
+    let attention = AttentionConfig { window, ..settings.attention(grouped)? };
+    let inner_width = settings.count("intermediate_size")?;
+    let feed_forward = match settings.router()? {
+        Some(router) => FeedForwardConfig::Experts(ExpertsConfig::plain(router, inner_width)),
+        None => FeedForwardConfig::Dense(inner_width),
+    };
+    // llama.cpp's converter reorders the rows of queries and keys.
+    let pairing = if settings.dialect == Dialect::Gguf { Pairing::Neighbours } else { Pairing::Halves };
+    settings.config(settings.rope(grouped.head_width, pairing)?, |_| LayerConfig { attention, feed_forward })
+}

@@ -1,0 +1,51 @@
+//! Model families. A family is one function, from a checkpoint's [`Settings`] to the parts that its blocks are made of.
+
+mod deepseek;
+mod gpt_oss;
+mod llama;
+mod qwen;
+mod rope;
+mod settings;
+
+pub use settings::{Dialect, Settings};
+
+use crate::decoder::Config;
+
+const FAMILIES: [Family; 7] = [
+    llama::LLAMA,
+    llama::MISTRAL,
+    qwen::QWEN_2,
+    qwen::QWEN_3,
+    qwen::QWEN_3_MOE,
+    gpt_oss::GPT_OSS,
+    deepseek::DEEPSEEK_V3,
+];
+
+#[derive(Clone, Copy)]
+pub struct Family {
+    /// Its `model_type` in a `config.json`.
+    hugging_face: &'static [&'static str],
+    /// Its `general.architecture` in a GGUF file.
+    gguf: &'static [&'static str],
+    configure: fn(&Settings<'_>) -> Result<Config, String>,
+}
+
+impl Family {
+    pub fn named(dialect: Dialect, architecture: &str) -> Result<Family, String> {
+        let names =
+            |family: &Family| if dialect == Dialect::Gguf { family.gguf } else { family.hugging_face };
+        FAMILIES.into_iter().find(|family| names(family).contains(&architecture)).ok_or_else(|| {
+            let known: Vec<&str> = FAMILIES.iter().flat_map(names).copied().collect();
+            format!(
+                "its architecture is `{architecture}`, and only these are supported: {}",
+                known.join(", ")
+            )
+        })
+    }
+
+    /// The shape of the model with these settings, if we can run it.
+    pub fn config(self, settings: &Settings<'_>) -> Result<Config, String> {
+        let config = (self.configure)(settings)?;
+        config.check().map(|()| config)
+    }
+}

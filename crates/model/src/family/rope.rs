@@ -1,0 +1,85 @@
+//! The ways in which checkpoints stretch RoPE to a longer context than they were first trained on.
+
+use super::Settings;
+use crate::decoder::{Pairing, Rope};
+use std::f32::consts::TAU;
+
+impl Settings<'_> {
+    /// RoPE for `width` dimensions of each head.
+    pub fn rope(&self, width: usize, pairing: Pairing) -> Result<Rope, String> {
+        self.rope_with(width, pairing, true)
+    }
+
+    /// The same, with another default for whether YaRN's ramp begins and ends at whole pairs.
+    pub fn rope_with(&self, width: usize, pairing: Pairing, whole_pairs: bool) -> Result<Rope, String> {
+        /// Far more than any model turns. A stranger's setting must not size an allocation.
+        const MOST_WIDTH: usize = 4096;
+        if width > MOST_WIDTH {
+            return Err(format!("its head width is {width}, and must be at most {MOST_WIDTH}"));
+        }
+        let share = self.optional("rope.partial_rotary_factor").unwrap_or(1.0);
+        if share != 1.0 || self.optional("qk_rope_head_dim").is_some_and(|turned: usize| turned != width) {
+            return Err("its RoPE turns only part of each head, which is not supported".into());
+        }
+        let theta = self.optional("rope.rope_theta").unwrap_or(10_000.0);
+        let mut rope = Rope::plain(theta, width, pairing);
+        let kind: Option<String> = self.optional("rope.rope_type").or_else(|| self.optional("rope.type"));
+        let divisors = match kind.as_deref() {
+            Some("default" | "none") => vec![1.0; width / 2],
+            None | Some("linear") => vec![self.optional("rope.factor").unwrap_or(1.0); width / 2],
+            Some("llama3") => self.llama_3_divisors(&rope)?,
+            Some("yarn") => {
+                let usual = yarn_gain(self.required("rope.factor")?, 1.0);
+                rope.gain = self.optional("rope.attention_factor").unwrap_or(usual);
+                self.yarn_divisors(theta, width, self.optional("rope.truncate").unwrap_or(whole_pairs))?
+            }
+            Some(other) => return Err(format!("its RoPE scaling, `{other}`, is not supported")),
+        };
+        for divisors in [Some(&divisors[..]), self.rope_divisors].into_iter().flatten() {
+            if divisors.len() != rope.frequencies.len() {
+                return Err("its RoPE factors do not fit its heads".into());
+            }
+            rope.frequencies.iter_mut().zip(divisors).for_each(|(frequency, divisor)| *frequency /= divisor);
+        }
+        // CPUs differ in which NaN they make, and every machine must derive the same manifest.
+        if !rope.frequencies.iter().chain([&rope.gain]).all(|number| number.is_finite()) {
+            return Err("its RoPE settings give no finite frequencies".into());
+        }
+        Ok(rope)
+    }
+
+    /// Slows the pairs that turned little in training, leaves those that turned often, and blends between.
+    fn llama_3_divisors(&self, plain: &Rope) -> Result<Vec<f32>, String> {
+        let factor = self.required("rope.factor")?;
+        let context: f32 = self.required("rope.original_max_position_embeddings")?;
+        let (low, high): (f32, f32) =
+            (self.required("rope.low_freq_factor")?, self.required("rope.high_freq_factor")?);
+        let kept = |frequency| (context * frequency / TAU - low) / (high - low);
+        Ok(plain.frequencies.iter().map(|&frequency| blend(factor, kept(frequency))).collect())
+    }
+
+    /// Like Llama 3's, but the blend is linear in the pair's index.
+    fn yarn_divisors(&self, theta: f32, width: usize, whole_pairs: bool) -> Result<Vec<f32>, String> {
+        let factor = self.required("rope.factor")?;
+        let context: f32 = self.required("rope.original_max_position_embeddings")?;
+        let pair_with =
+            |turns: f32| width as f32 * libm::logf(context / (turns * TAU)) / (2.0 * libm::logf(theta));
+        let low = pair_with(self.optional("rope.beta_fast").unwrap_or(32.0));
+        let high = pair_with(self.optional("rope.beta_slow").unwrap_or(1.0));
+        let (low, high) = if whole_pairs { (low.floor(), high.ceil()) } else { (low, high) };
+        let (low, high) = (low.max(0.0), high.min(width as f32 - 1.0));
+        let kept = |pair: usize| 1.0 - (pair as f32 - low) / (high - low).max(1e-3);
+        Ok((0..width / 2).map(|pair| blend(factor, kept(pair))).collect())
+    }
+}
+
+/// How much YaRN amplifies queries and keys, to keep attention as sharp over a context `factor` times as long.
+pub fn yarn_gain(factor: f32, strength: f32) -> f32 {
+    1.0 + 0.1 * strength * libm::logf(factor.max(1.0))
+}
+
+/// The divisor of a frequency of which the share `kept` stays, while the rest is divided by `factor`.
+fn blend(factor: f32, kept: f32) -> f32 {
+    let kept = kept.clamp(0.0, 1.0);
+    1.0 / ((1.0 - kept) / factor + kept)
+}

@@ -1,0 +1,127 @@
+//! Tiny checkpoints of each family, as transformers saved them and as llama.cpp's converter wrote them, in several
+//! files each. `scripts/check-families.py` records them with transformers' logits.
+
+use crate::common::{self, embed, forward, step};
+use relay_model::{Kernels, Lane, Model};
+use serde::Deserialize;
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+/// The logits' deviation is about 1. Ours differ by the rounding of the KV cache and of activations to 16 bits.
+const TOLERANCE: f32 = 0.02;
+
+#[derive(Deserialize)]
+struct Record {
+    tokens: Vec<u32>,
+    positions: Vec<usize>,
+    /// For each file or folder, at each position.
+    logits: BTreeMap<String, Vec<Vec<f32>>>,
+}
+
+struct Case {
+    path: PathBuf,
+    tokens: Vec<u32>,
+    logits: Vec<(usize, Vec<f32>)>,
+}
+
+pub fn fixtures() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/families")
+}
+
+fn cases() -> Vec<Case> {
+    let mut cases = Vec::new();
+    for family in fs::read_dir(fixtures()).unwrap().map(|entry| entry.unwrap().path()) {
+        let Record { tokens, positions, logits } =
+            serde_json::from_slice(&fs::read(family.join("logits.json")).unwrap()).unwrap();
+        cases.extend(logits.into_iter().map(|(file, rows)| Case {
+            path: family.join(file),
+            tokens: tokens.clone(),
+            logits: positions.iter().copied().zip(rows).collect(),
+        }));
+    }
+    assert_eq!(cases.len(), 17);
+    cases
+}
+
+impl Case {
+    fn open(&self, kernels: Kernels) -> Model {
+        common::open(self.path.to_str().unwrap(), kernels)
+    }
+}
+
+fn bits(floats: &[f32]) -> Vec<u32> {
+    floats.iter().map(|float| float.to_bits()).collect()
+}
+
+#[test]
+fn every_family_gives_the_logits_of_transformers_from_both_kinds_of_file() {
+    for case in cases() {
+        let model = case.open(Kernels::best());
+        let (outputs, width) = (forward(&model, embed(&model, &case.tokens)), model.info().width);
+        for (position, theirs) in &case.logits {
+            let ours = model.logits(&outputs[position * width..][..width]);
+            assert_eq!(ours.len(), theirs.len());
+            for (ours, theirs) in ours.iter().zip(theirs) {
+                assert!(
+                    (ours - theirs).abs() < TOLERANCE,
+                    "{ours} against {theirs} at {position} of {:?}",
+                    case.path
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn no_family_s_bits_depend_on_the_batch_the_chunks_the_threads_or_the_cpu() {
+    for case in cases() {
+        let model = case.open(Kernels::best());
+        let (inputs, width) = (embed(&model, &case.tokens), model.info().width);
+        let mut alone = inputs.clone();
+        for block in (0..model.info().blocks).map(|index| model.load_block(index).unwrap()) {
+            let mut cache = block.new_cache();
+            alone.chunks_mut(width).for_each(|row| step(&block, &mut cache, row));
+        }
+
+        for (kernels, (threads, chunk)) in
+            Kernels::available().into_iter().zip([(1, 150), (2, 7), (3, 64), (5, 23), (8, 41)])
+        {
+            let (model, mut batched) = (case.open(kernels), inputs.clone());
+            let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build().unwrap();
+            for block in (0..model.info().blocks).map(|index| model.load_block(index).unwrap()) {
+                let mut cache = block.new_cache();
+                for rows in batched.chunks_mut(chunk * width) {
+                    // Copies of a row crowd its experts, which must not push it out.
+                    let mut rivals = rows[..width].repeat(9);
+                    let mut hostile = [f32::NAN, f32::INFINITY, f32::MAX, 1e-44].repeat(width / 2);
+                    pool.install(|| {
+                        block.forward(&mut [
+                            Lane { cache: &mut block.new_cache(), rows: &mut rivals },
+                            Lane { cache: &mut block.new_cache(), rows: &mut hostile },
+                            Lane { cache: &mut cache, rows },
+                        ])
+                    });
+                }
+            }
+            assert!(bits(&alone) == bits(&batched), "{:?} with {kernels:?}", case.path);
+        }
+    }
+}
+
+#[test]
+fn a_split_gguf_opens_by_any_of_its_files_and_names_one_that_is_missing() {
+    let dir = tempfile::tempdir().unwrap();
+    let [first, second] = [1, 2].map(|number| format!("model-0000{number}-of-00002.gguf"));
+    let open = |path: PathBuf| Model::open(&path.to_str().unwrap().parse().unwrap());
+    let [by_first, by_second] =
+        [&first, &second].map(|name| open(fixtures().join("llama-3").join(name)).unwrap());
+    assert_eq!((by_first.info(), by_first.info().name.as_str()), (by_second.info(), "model"));
+
+    fs::copy(fixtures().join("llama-3").join(&first), dir.path().join(&first)).unwrap();
+    assert!(
+        open(dir.path().join(&first)).unwrap_err().to_string().contains(&format!("cannot read {second}"))
+    );
+    fs::copy(dir.path().join(&first), dir.path().join(&second)).unwrap();
+    assert!(open(dir.path().join(&first)).unwrap_err().to_string().contains("is not file 2 of 2"));
+}

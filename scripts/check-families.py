@@ -1,0 +1,220 @@
+#!/usr/bin/env python3
+"""Checks every model family against Hugging Face transformers, from a folder and from GGUF.
+
+    pip install torch transformers sentencepiece
+    cargo build --release
+    scripts/check-families.py PATH/TO/llama.cpp [--write]
+
+transformers makes a tiny random checkpoint of each family and saves it in shards. llama.cpp's converter, from its
+source tree, turns that into split GGUF files. `relay reference` must give transformers' logits from both, before
+and far past the sliding window. `--write` records the narrower checkpoints and their logits for `cargo test`.
+"""
+
+import json
+import shutil
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+import tokenizers
+import torch
+import transformers
+from safetensors.torch import load_file, save_file
+from transformers.integrations.mxfp4 import convert_moe_packed_tensors
+
+import checking
+
+FIXTURES = checking.ROOT / "crates/model/tests/fixtures/families"
+VOCABULARY, WINDOW, FP8_TILE = 48, 24, 16
+TOKENS = [(i * i + 7 * i + i // 5) % VOCABULARY for i in range(150)]
+# The start, both sides of the window's edge, and past the KV cache's first and second page.
+POSITIONS = [0, 1, WINDOW - 1, WINDOW, 70, 149]
+# The logits' deviation is about 1. Ours differ by the rounding of the KV cache and of activations to 16 bits.
+TOLERANCE = 0.02
+
+YARN = {"rope_type": "yarn", "rope_theta": 1000.0, "factor": 8.0, "original_max_position_embeddings": 64}
+LLAMA_3 = {**YARN, "rope_type": "llama3", "low_freq_factor": 1.0, "high_freq_factor": 4.0}
+EXPERTS = {"num_local_experts": 4, "num_experts_per_tok": 2}
+GPT_OSS = {**EXPERTS, "sliding_window": WINDOW, "rope_parameters": {**YARN, "truncate": False}}
+DEEPSEEK = {
+    "num_attention_heads": 2, "num_key_value_heads": 2, "head_dim": 8, "q_lora_rank": 32, "kv_lora_rank": 32,
+    "qk_nope_head_dim": 32, "qk_rope_head_dim": 8, "v_head_dim": 16, "first_k_dense_replace": 1,
+    "n_routed_experts": 8, "num_experts_per_tok": 3, "n_group": 4, "topk_group": 2, "moe_intermediate_size": 32,
+    "scoring_func": "sigmoid", "rope_parameters": {**YARN, "mscale": 1.0, "mscale_all_dim": 1.0},
+}
+# Each checkpoint's `model_type` and settings.
+CHECKPOINTS = {
+    "llama-3": ("llama", {"rope_parameters": LLAMA_3}),
+    "mistral": ("mistral", {"sliding_window": WINDOW}),
+    "mixtral": ("mixtral", EXPERTS),
+    "qwen2": ("qwen2", {"tie_word_embeddings": True, "rope_parameters": YARN, "use_sliding_window": True,
+                        "sliding_window": WINDOW, "max_window_layers": 1}),
+    "qwen3": ("qwen3", {}),
+    "qwen3-moe": ("qwen3_moe", {"num_experts": 4, "num_experts_per_tok": 2, "moe_intermediate_size": 32,
+                                "norm_topk_prob": True, "intermediate_size": 64}),
+    "gpt-oss": ("gpt_oss", GPT_OSS),
+    "gpt-oss-mxfp4": ("gpt_oss", GPT_OSS),
+    "deepseek-v3": ("deepseek_v3", DEEPSEEK),
+    "deepseek-v3-fp8": ("deepseek_v3", {**DEEPSEEK, "q_lora_rank": None}),
+}
+# The converter drops the windows of these, so their GGUF files are other models.
+WITHOUT_WINDOW = {"mistral": {"sliding_window": None}, "qwen2": {"use_sliding_window": False}}
+
+# The converter knows tokenizers by a hash, and ours is none of them.
+CONVERT = """
+import runpy, sys
+sys.path[:0] = [sys.argv[1], sys.argv[1] + "/gguf-py"]
+import conversion.base
+conversion.base.TextModel.get_vocab_base_pre = lambda *_: "gpt-2"
+sys.argv[:2] = [sys.argv[1] + "/convert_hf_to_gguf.py"]
+runpy.run_path(sys.argv[0], run_name="__main__")
+"""
+
+
+def make_model(name, width, **changes):
+    """Its weights take few values, each exact in BF16, so that the fixtures compress well."""
+    kind, settings = CHECKPOINTS[name]
+    common = {"hidden_size": width, "intermediate_size": 32, "num_hidden_layers": 2, "num_attention_heads": 4,
+              "num_key_value_heads": 2, "head_dim": 16, "vocab_size": VOCABULARY, "max_position_embeddings": 512,
+              "bos_token_id": 0, "eos_token_id": 1, "pad_token_id": None}
+    config = transformers.AutoConfig.for_model(kind, **json.loads(json.dumps({**common, **settings, **changes})))
+    model = transformers.AutoModelForCausalLM.from_config(config, attn_implementation="eager").eval()
+    torch.manual_seed(1)
+    for key, tensor in model.state_dict().items():
+        steps = torch.randint(-3, 4, tensor.shape) / 2
+        if "norm" in key:
+            tensor.copy_(1 + steps / 8)
+        elif "correction" in key:
+            tensor.copy_((torch.randn(tensor.shape) / 8).bfloat16())
+        elif "bias" in key or "sinks" in key:
+            tensor.copy_(steps if "sinks" in key else steps / 4)
+        elif "embed" in key and not config.tie_word_embeddings:
+            tensor.copy_(steps)
+        else:
+            inputs = tensor.shape[1] if kind == "gpt_oss" else tensor.shape[-1]
+            # gpt-oss's gates must reach their limit, and what follows must make up for that.
+            gain = {"gate_up_proj": 4, "down_proj": 1 / 8}.get(key.split(".")[-1], 1) if kind == "gpt_oss" else 1
+            tensor.copy_(steps * gain * torch.tensor(inputs**-0.5).bfloat16().float().mul(128).round().div(128))
+            tensor.copy_(tensor.bfloat16())
+    return model
+
+
+def save(model, folder):
+    tensors = {key: tensor.bfloat16() for key, tensor in model.state_dict().items()
+                 if not (key == "lm_head.weight" and model.config.tie_word_embeddings)}
+    model.save_pretrained(folder, state_dict=tensors, max_shard_size=model.num_parameters() * 3 // 2)
+    letters = ["<|endoftext|>", "AB", *(chr(ord("A") + index) for index in range(VOCABULARY - 2))]
+    tokenizer = tokenizers.Tokenizer(tokenizers.models.BPE(dict(zip(letters, range(VOCABULARY))), [("A", "B")]))
+    tokenizer.save(str(folder / "tokenizer.json"))
+    settings = {"tokenizer_class": "PreTrainedTokenizerFast"}
+    (folder / "tokenizer_config.json").write_text(json.dumps(settings))
+
+
+def rewrite(folder, settings, change):
+    """Replaces each stored tensor with the dictionary that `change` makes of it."""
+    index = {}
+    for shard in sorted(folder.glob("*.safetensors")):
+        tensors = {new: value for item in load_file(shard).items() for new, value in change(*item).items()}
+        save_file(tensors, shard, {"format": "pt"})
+        index |= dict.fromkeys(tensors, shard.name)
+    (folder / "model.safetensors.index.json").write_text(json.dumps({"metadata": {}, "weight_map": index}))
+    config = json.loads((folder / "config.json").read_text())
+    (folder / "config.json").write_text(json.dumps(config | settings, indent=1))
+
+
+def to_mxfp4(model, folder):
+    """Gives the experts random codes, in the form that OpenAI publishes."""
+    def change(key, tensor):
+        if not key.endswith(("experts.gate_up_proj", "experts.down_proj")):
+            return {key: tensor}
+        groups = (tensor.shape[0], tensor.shape[2], tensor.shape[1] // 32)
+        blocks = torch.randint(0, 256, (*groups, 16), dtype=torch.uint8)
+        scales = (127 + (tensor.float().std() / 4).log2().round() + torch.randint(0, 2, groups)).to(torch.uint8)
+        model.state_dict()[key].copy_(convert_moe_packed_tensors(blocks, scales))
+        return {key + "_blocks": blocks, key + "_scales": scales}
+
+    rewrite(folder, {"quantization_config": {"quant_method": "mxfp4"}}, change)
+    return model
+
+
+def to_fp8(model, folder):
+    """Stores the matrices as DeepSeek publishes them, with a block for speculative decoding after the last."""
+    plain = folder.with_name("plain")
+    shutil.copytree(folder, plain)
+    widened = {}
+
+    def change(key, tensor):
+        if key == "model.norm.weight":
+            return {key: tensor, "model.layers.2.enorm.weight": tensor.clone()}
+        if "proj" not in key:
+            return {key: tensor}
+        scales = (1 + torch.rand([-(-length // FP8_TILE) for length in tensor.shape])) * tensor.abs().max() / 448
+        spread = scales.repeat_interleave(FP8_TILE, 0).repeat_interleave(FP8_TILE, 1)[: len(tensor), : len(tensor[0])]
+        codes = (tensor / spread).to(torch.float8_e4m3fn)
+        widened[key] = (codes.float() * spread).bfloat16()
+        return {key: codes, key + "_scale_inv": scales}
+
+    quantisation = {"quant_method": "fp8", "weight_block_size": [FP8_TILE, FP8_TILE]}
+    rewrite(folder, {"quantization_config": quantisation, "num_nextn_predict_layers": 1}, change)
+    rewrite(plain, {}, lambda key, tensor: {key: widened.get(key, tensor)})
+    return type(model).from_pretrained(plain, dtype=torch.float32, attn_implementation="eager")
+
+
+def logits(model):
+    with torch.no_grad():
+        return model(torch.tensor([TOKENS])).logits[0, POSITIONS]
+
+
+def distance(relay, path, theirs):
+    lines = [json.dumps({"prompt": TOKENS[: position + 1], "max_tokens": 1, "logits": True}) for position in POSITIONS]
+    answers = subprocess.check_output([relay, "reference", "--model", path], input="\n".join(lines), text=True)
+    return (torch.tensor([json.loads(line)["logits"] for line in answers.splitlines()]) - theirs).abs().max()
+
+
+def build(name, width, llama_cpp, out):
+    """Writes the checkpoint's files in `out`, and returns the logits that each of them must give."""
+    model, folder = make_model(name, width), out / "folder"
+    save(model, folder)
+    if name.endswith("fp8"):
+        theirs = logits(to_fp8(model, folder))
+        shutil.rmtree(out / "plain")
+        return {"folder": theirs}
+    if name.endswith("mxfp4"):
+        to_mxfp4(model, folder)
+    flags = ["--outtype", "bf16", "--split-max-tensors", "16", "--outfile", out / "model.gguf"]
+    run = subprocess.run([sys.executable, "-c", CONVERT, llama_cpp, folder, *flags], capture_output=True, text=True)
+    assert run.returncode == 0, run.stderr
+    converted = make_model(name, width, **WITHOUT_WINDOW[name]) if name in WITHOUT_WINDOW else model
+    return {"folder": logits(model), min(out.glob("*.gguf")).name: logits(converted)}
+
+
+def main():
+    parser = checking.parser(__doc__)
+    parser.add_argument("llama_cpp", type=Path, help="llama.cpp's source tree")
+    parser.add_argument("names", nargs="*", default=CHECKPOINTS, help="only these checkpoints")
+    args = parser.parse_args()
+    transformers.logging.disable_progress_bar()
+
+    failures = 0
+    for name in args.names:
+        # From a width of 256 on, a block is computed on several threads.
+        for width in [32, 256]:
+            with tempfile.TemporaryDirectory() as out:
+                out = Path(out)
+                expected = build(name, width, args.llama_cpp, out)
+                if args.write and width == 32:
+                    rounded = {file: rows.double().round(decimals=4).tolist() for file, rows in expected.items()}
+                    record = {"tokens": TOKENS, "positions": POSITIONS, "logits": rounded}
+                    (out / "logits.json").write_text(json.dumps(record, separators=(",", ":")) + "\n")
+                    shutil.rmtree(FIXTURES / name, ignore_errors=True)
+                    shutil.copytree(out, FIXTURES / name)
+                for file, theirs in expected.items():
+                    error = distance(args.relay, out / file, theirs)
+                    print(f"{name}, {width} wide, {file}: logits within {error:.1e}", flush=True)
+                    failures += not error < TOLERANCE
+    sys.exit(f"{failures} differ" if failures else 0)
+
+
+if __name__ == "__main__":
+    main()
