@@ -4,7 +4,12 @@ use serde::{Deserialize, Serialize};
 
 use relay_model::Sampling;
 
-use crate::{Contact, Seal, SessionId, Span};
+use crate::{Address, Contact, Seal, SessionId, Span};
+
+/// An order with more is ignored. A hop feeds the client, the next hop, and a few that may replace that.
+pub(crate) const MOST_OUTLETS: usize = 8;
+/// No session is believed to step faster.
+const MOST_STEPS_PER_S: f32 = 1e4;
 
 /// All that a client wants of a hop. Each order renews the lease.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -29,6 +34,16 @@ pub struct Order {
     pub cut: Option<Cut>,
 }
 
+impl Order {
+    /// Whether its figures are fit to compute with, and it is small enough to be kept for as long as its hop.
+    pub(crate) fn is_sane(&self, vocabulary: u32) -> bool {
+        (0.0..=MOST_STEPS_PER_S).contains(&self.need.steps_per_s)
+            && self.duty.ring.iter().all(|ring| ring.sampling.check(vocabulary).is_ok())
+            && self.duty.outlets.len() <= MOST_OUTLETS
+            && self.duty.targets().all(|to| to.contact.address.0.len() <= Address::MOST_BYTES)
+    }
+}
+
 /// Takes back a hop's last positions.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Cut {
@@ -49,6 +64,14 @@ pub struct Duty {
     pub ring: Option<Ring>,
     /// The session is stalled for want of these blocks.
     pub lacking: Option<Span>,
+}
+
+impl Duty {
+    /// The hops that it feeds.
+    pub(crate) fn targets(&self) -> impl Iterator<Item = &Target> {
+        let outlets = self.outlets.iter().filter_map(|outlet| outlet.to.as_ref());
+        outlets.chain(self.ring.iter().map(|ring| &ring.first))
+    }
 }
 
 /// Names one hop of one session.

@@ -7,6 +7,7 @@ mod liars;
 mod paths;
 mod placement;
 mod planted_bugs;
+mod prefill;
 mod reasons;
 mod recovery;
 mod room;

@@ -33,7 +33,20 @@ pub(super) struct Backlog {
 
 /// What one hop added to each of those.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Promise([Duration; 5]);
+pub(super) struct Promise {
+    times: [Duration; 5],
+    /// For how many rows, and the position after the last.
+    rows: u32,
+    end: u32,
+}
+
+impl Promise {
+    /// What is left of it once its hop has `reached` a position.
+    fn left(self, reached: u32) -> [Duration; 5] {
+        let share = self.end.saturating_sub(reached).min(self.rows) as f32 / self.rows.max(1) as f32;
+        self.times.map(|time| time.mul_f32(share))
+    }
+}
 
 impl Backlog {
     /// Whether a hop would have to wait longer than it is willing to.
@@ -47,32 +60,47 @@ impl Backlog {
         wait > Duration::from_millis(need.catch_up.wait_ms.into())
     }
 
-    /// Takes on a hop's catching up.
-    pub fn take_on(&mut self, now: Time, advert: &Advert, position_bytes: u32, need: &Need) -> Promise {
+    /// Takes on the catching up of a hop that has `begun` so many positions already.
+    pub fn take_on(
+        &mut self,
+        now: Time,
+        advert: &Advert,
+        position_bytes: u32,
+        need: &Need,
+        begun: u32,
+    ) -> Promise {
         let blocks = if need.claim == Claim::Staged { 0 } else { need.span.len() };
         let compute = f32::from(blocks) * advert.cost.position_ms / BULK_SHARE;
         let receive = transfer_ms(position_bytes, advert.link.down_mbit) / BULK_SHARE;
         let row_ms = advert.link.up_ms(position_bytes);
         let spare_uplink = (1.0 - 2.0 * row_ms * advert.steps_per_s / 1e3).max(LEAST_UPLINK);
         let send = if need.catch_up.passes_on { row_ms / spare_uplink } else { 0.0 };
-        let rows = need.catch_up.rows.min(need.positions) as f32;
+        let end = need.catch_up.rows.min(need.positions);
+        let rows = end.saturating_sub(begun);
         // What is passed on is also copied to the client, which only moves and standbys wait for.
-        let time = |copies: f32| from_ms(rows * compute.max(receive).max(copies * send));
-        let mut promise = Promise([
+        let time = |copies: f32| from_ms(rows as f32 * compute.max(receive).max(copies * send));
+        let mut times = [
             time(1.0),
             time(1.0),
             time(2.0),
             time(if need.claim.is_standby() { 1.0 } else { 2.0 }),
-            from_ms(rows * receive),
-        ]);
+            from_ms(rows as f32 * receive),
+        ];
         // A move's rows are sent after prompts, but hold up their computing.
         let first = if need.claim == Claim::Behind { Claim::New } else { need.claim };
-        promise.0[..level(first)].fill(Duration::ZERO);
-        self.done_at
-            .iter_mut()
-            .zip(promise.0)
-            .for_each(|(done_at, time)| *done_at = now.max(*done_at) + time);
-        promise
+        times[..level(first)].fill(Duration::ZERO);
+        self.done_at.iter_mut().zip(times).for_each(|(done_at, time)| *done_at = now.max(*done_at) + time);
+        Promise { times, rows, end }
+    }
+
+    /// The estimates assume a busy peer, and an idle one is done sooner. So they are cut to what is left of the open
+    /// hops' promises, each given with the position that its hop has reached.
+    pub fn limit_to(&mut self, now: Time, open: impl Iterator<Item = (Promise, u32)>) {
+        let mut latest = [now; 5];
+        for (promise, reached) in open {
+            latest.iter_mut().zip(promise.left(reached)).for_each(|(at, left)| *at += left);
+        }
+        self.done_at.iter_mut().zip(latest).for_each(|(done_at, latest)| *done_at = latest.min(*done_at));
     }
 
     /// Corrects the estimates by what the uplink has really done, and by the time that it needs for the rows that
@@ -89,9 +117,9 @@ impl Backlog {
         }
     }
 
-    /// Forgets the catching up of a hop that was closed before it began.
-    pub fn let_off(&mut self, promise: Promise) {
-        for (done_at, time) in self.done_at.iter_mut().zip(promise.0) {
+    /// Forgets the rest of the catching up of a hop that has `reached` a position, and that nobody waits for.
+    pub fn let_off(&mut self, promise: Promise, reached: u32) {
+        for (done_at, time) in self.done_at.iter_mut().zip(promise.left(reached)) {
             *done_at = Time::ZERO + (*done_at - Time::ZERO).saturating_sub(time);
         }
     }

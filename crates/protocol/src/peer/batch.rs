@@ -98,7 +98,7 @@ impl Server {
         self.speed.record(now, (now - began).saturating_sub(own.membership.strain.lateness()), nominal);
         self.quiz.on_computed(now, own, now - began, &jobs);
         for (key, job) in keys.into_iter().zip(&jobs) {
-            let Some(hop) = self.hops.get_mut(&key).filter(|hop| hop.slot == job.slot) else { continue };
+            let Some(hop) = self.hops.get_mut(&key).filter(|hop| hop.awaits(job)) else { continue };
             hop.finish(now, job);
             hop.is_queued = hop.backlog() > 0;
             if hop.is_queued {

@@ -16,7 +16,7 @@ impl Server {
         }
         let mut hop = self.hops.remove(&cut.hop).expect("just seen");
         self.ready.retain(|&ready| ready != cut.hop);
-        // A batch under way will find no hop of the old key, so that is taken back too.
+        // The job under way is taken back too: the hop no longer awaits it.
         let kept = hop.computed.min(cut.position);
         self.admission.uncache(hop.order.need.span, hop.begun - kept);
         own.outbox.push(Output::Work(Work::Cut(hop.slot, kept)));

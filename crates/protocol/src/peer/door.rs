@@ -51,11 +51,6 @@ impl Hop {
     pub fn is_shut_out(&self, now: Time, to: &Target) -> bool {
         self.doors.of(to).and_then(|door| door.shut_since).is_some_and(|since| now - since >= ANSWER_TIME)
     }
-
-    fn targets(&self) -> impl Iterator<Item = &Target> {
-        let Duty { outlets, ring, .. } = &self.order.duty;
-        outlets.iter().filter_map(|outlet| outlet.to.as_ref()).chain(ring.iter().map(|ring| &ring.first))
-    }
 }
 
 impl Server {
@@ -63,8 +58,8 @@ impl Server {
     pub(super) fn knock(&mut self, now: Time, own: &mut Own, key: HopKey) {
         let (hop, me) = (self.hops.get_mut(&key).expect("only open hops knock"), own.advert.contact.id);
         let shut = |to: &Target| Door { to: (to.contact.id, to.key), shut_since: Some(now) };
-        hop.doors.ahead = hop.targets().map(|to| hop.doors.of(to).unwrap_or(shut(to))).collect();
-        for to in hop.targets().filter(|to| !hop.may_feed(Some(to))).cloned().collect::<Vec<_>>() {
+        hop.doors.ahead = hop.order.duty.targets().map(|to| hop.doors.of(to).unwrap_or(shut(to))).collect();
+        for to in hop.order.duty.targets().filter(|to| !hop.may_feed(Some(to))).cloned().collect::<Vec<_>>() {
             if to.contact.id == me {
                 let is_open = self.let_in(me, to.key, to.pass);
                 self.on_door(now, own, me, to.key, is_open);
@@ -91,7 +86,7 @@ impl Server {
     /// Knocks once more where a connection broke. Otherwise each row would dial whatever address the client named.
     pub(super) fn knock_again(&mut self, now: Time, own: &mut Own, lost: NodeId) {
         for hop in self.hops.values_mut() {
-            for to in hop.targets().filter(|to| to.contact.id == lost && hop.may_feed(Some(to))) {
+            for to in hop.order.duty.targets().filter(|to| to.contact.id == lost && hop.may_feed(Some(to))) {
                 own.outbox.send(now, &to.contact, Message::Knock { key: to.key, pass: to.pass });
             }
             for door in hop.doors.ahead.iter_mut().filter(|door| door.to.0 == lost) {

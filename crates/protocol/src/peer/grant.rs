@@ -77,9 +77,9 @@ impl Server {
         // It has its inputs, so no stranger would be quicker.
         let catch_up = CatchUp { passes_on: false, wait_ms: u32::MAX, replaces: 0, ..order.need.catch_up };
         let need = Need { span, positions, catch_up, ..order.need };
-        self.admit(now, own, (hop.client, order.key.session), &need, hop.begun)?;
+        let promise = self.admit(now, own, (hop.client, order.key.session), &need, hop.begun)?;
         let hop = self.hops.get_mut(&order.key).expect("standbys do not yield");
-        (hop.order.need, hop.admitted) = (need, now);
+        (hop.order.need, hop.admitted, hop.promise) = (need, now, promise);
         Ok(())
     }
 
@@ -114,9 +114,7 @@ impl Server {
             self.evict(now, own, youngest.expect("it fits once they have gone").order.key, Refusal::Full);
         }
         self.admission.reserve(asker, need);
-        let rows = need.catch_up.rows.min(need.positions).saturating_sub(begun);
-        let undone = Need { catch_up: CatchUp { rows, ..need.catch_up }, ..*need };
-        Ok(self.backlog.take_on(now, &own.advert, own.config.node.position_bytes, &undone))
+        Ok(self.backlog.take_on(now, &own.advert, own.config.node.position_bytes, need, begun))
     }
 
     fn fits(&self, own: &Own, block: u16, need: &Need) -> bool {

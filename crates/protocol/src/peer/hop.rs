@@ -15,14 +15,14 @@ use crate::*;
 
 /// A client renews its hops three times within this.
 const LEASE: Duration = Duration::from_secs(30);
-/// Further outlets are ignored. A hop feeds the client, the next hop, and a few that may replace that.
-const MOST_OUTLETS: usize = 8;
 
 pub(super) struct Hop {
     pub client: NodeId,
     pub slot: Slot,
     /// The client's latest word, with the room as it was granted.
     pub order: Order,
+    /// Whether its blocks end the model.
+    is_last: bool,
     pub promise: Promise,
     /// When it was granted its room.
     pub admitted: Time,
@@ -61,6 +61,7 @@ impl Hop {
             client,
             slot,
             order: order.clone(),
+            is_last: span.end == model.blocks,
             promise,
             admitted: now,
             lease_ends: now + LEASE,
@@ -90,9 +91,8 @@ impl Hop {
             let next = running.find(|(old, _)| old.serial == outlet.serial).map(|(_, feed)| feed.next);
             Feed::new(next.unwrap_or(outlet.from.max(self.outputs.base())), outlet.urgency, outlet.mbit)
         };
-        self.feeds = order.duty.outlets.iter().take(MOST_OUTLETS).map(feed_for).collect();
+        self.feeds = order.duty.outlets.iter().map(feed_for).collect();
         (self.order.serial, self.order.duty) = (order.serial, order.duty.clone());
-        self.order.duty.outlets.truncate(MOST_OUTLETS);
         (self.order.need.rank, self.order.need.steps_per_s) = (order.need.rank, order.need.steps_per_s);
     }
 
@@ -109,6 +109,11 @@ impl Hop {
 
     pub fn is_standby(&self) -> bool {
         self.order.need.claim.is_standby()
+    }
+
+    /// The position that its prompt or replay has reached. A staged standby only has to receive it.
+    pub fn caught_up(&self) -> u32 {
+        if self.order.need.claim == Claim::Staged { self.inputs.end() } else { self.computed }
     }
 
     /// Inputs that wait to be computed.
@@ -143,6 +148,11 @@ impl Hop {
         Job { slot, span, start, positions, values, sampling: self.sampling(), token: None, revocable }
     }
 
+    /// Whether `job` is the one that it is waiting for. A cut takes back the job under way.
+    pub fn awaits(&self, job: &Job) -> bool {
+        (self.slot, self.computed, self.begun) == (job.slot, job.start, job.start + job.positions)
+    }
+
     pub fn finish(&mut self, now: Time, job: &Job) {
         self.spent.compute_ms += to_ms(now - std::mem::replace(&mut self.since, now));
         let width = job.values.len() / job.positions as usize;
@@ -157,7 +167,8 @@ impl Hop {
 
     /// Only the newest position is worth sampling, and only if the client has not had it from another hop.
     fn sampling(&self) -> Option<relay_model::Sampling> {
-        let ring = self.order.duty.ring.as_ref()?;
+        // Only the holder of the last block has the head's weights.
+        let ring = self.order.duty.ring.as_ref().filter(|_| self.is_last)?;
         let is_wanted = self.feeds.first().is_some_and(|feed| self.begun > feed.next);
         (is_wanted && self.backlog() == 0 && self.begun < ring.until).then(|| ring.sampling.clone())
     }

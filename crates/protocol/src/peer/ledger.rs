@@ -231,7 +231,7 @@ impl Server {
         let hop = self.hops.get_mut(&key).expect("it is open");
         if self.ledger.is_in_arrears(hop.client) && !hop.is_standby() {
             self.admission.release(&hop.order.need, 0);
-            self.backlog.let_off(std::mem::take(&mut hop.promise));
+            self.backlog.let_off(std::mem::take(&mut hop.promise), hop.caught_up());
             (hop.order.need.claim, hop.meter.was_demoted) = (Claim::Twin, true);
         }
         let account = &self.ledger.accounts[&hop.client];

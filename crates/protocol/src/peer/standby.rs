@@ -59,9 +59,14 @@ impl Server {
 
     /// Takes back the room of a hop that is only a standby from now on.
     pub(super) fn stand_down(&mut self, order: &Order) {
-        let need = &mut self.hops.get_mut(&order.key).expect("only open hops stand down").order.need;
-        self.admission.release(need, 0);
-        (need.claim, need.catch_up) = (order.need.claim, order.need.catch_up);
+        let hop = self.hops.get_mut(&order.key).expect("only open hops stand down");
+        self.admission.release(&hop.order.need, 0);
+        (hop.order.need.claim, hop.order.need.catch_up) = (order.need.claim, order.need.catch_up);
+        // A staged standby computes nothing, so it leaves the line.
+        if hop.backlog() == 0 && self.ready.contains(&order.key) {
+            self.ready.retain(|&ready| ready != order.key);
+            hop.is_queued = false;
+        }
     }
 
     /// Drops standbys while ordinary memory is nearly full.

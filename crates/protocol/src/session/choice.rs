@@ -105,7 +105,7 @@ impl Session {
     pub(super) fn claim(&self, purpose: Purpose) -> Claim {
         match purpose {
             Purpose::Standby => Claim::Twin,
-            Purpose::Repair | Purpose::Rescue if self.delivery.delivered > 0 => Claim::Repair,
+            Purpose::Repair | Purpose::Rescue if !self.is_new() => Claim::Repair,
             Purpose::Improve if self.moves.standing == Standing::Behind => Claim::Behind,
             _ => Claim::New,
         }

@@ -6,6 +6,7 @@ use relay_model::{Digest, History};
 
 use super::Session;
 use super::holdup::Holdup;
+use super::prefill::Prefill;
 use super::window::{WINDOW, Window};
 use crate::client::Shared;
 use crate::time::{from_ms, to_ms};
@@ -27,6 +28,7 @@ pub(super) struct Delivery {
     pub route: Vec<u32>,
     /// When that was.
     pub routed: Time,
+    pub prefill: Prefill,
     pub window: Window,
     /// Tokens that went round the ring, and that the client has yet to pick for itself.
     forwarded: Vec<Forwarded>,
@@ -68,6 +70,7 @@ impl Delivery {
             delivered: 0,
             route: Vec::new(),
             routed: now,
+            prefill: Prefill::new(now),
             window: Window::new(prompt),
             forwarded: Vec::new(),
             spent: Spent::default(),

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use super::shown::Unshown;
 use super::stripe::Stripe;
 use crate::client::{LATELY, Shared};
 use crate::feed::Feed;
@@ -24,6 +25,8 @@ pub(super) struct Hop {
     /// How many sessions lost the same peer, if it replaces one.
     pub herd: u16,
     pub is_granted: bool,
+    /// `None` once it has been in a route that the user was shown.
+    pub unshown: Option<Unshown>,
     /// It has been cut back, and its peer may not know its new key yet.
     pub cut: Option<Cut>,
     /// It has been seen to have caught up with the chain.
@@ -132,6 +135,7 @@ impl Hop {
             claim,
             herd: 0,
             is_granted: false,
+            unshown: Some(Unshown::default()),
             cut: None,
             is_filled: false,
             is_warm: false,

@@ -32,7 +32,7 @@ impl Session {
     pub(super) fn find_lost_copies(&mut self, index: usize, status: &Status) -> bool {
         let hop = &self.hops[index];
         let Some(copy) = hop.copy.filter(|_| hop.is_saved()) else { return false };
-        let Some(saved) = self.tapes.get(&hop.span.end).map(|tape| tape.end()) else { return false };
+        let Some(saved) = self.next_output(index) else { return false };
         let are_lost = copy.from > saved
             || status.sent.iter().any(|&(serial, next)| serial == copy.serial && next > saved);
         if are_lost {

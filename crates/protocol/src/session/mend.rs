@@ -91,7 +91,7 @@ impl Session {
             return None;
         }
         let mut lacking = Vec::new();
-        if self.delivery.delivered == 0 {
+        if self.is_new() {
             lacking = self.fill(now, shared, self.all_blocks(), Purpose::Start);
             self.search.next_look = now + self.pause_between_tries(&shared.membership);
         } else {

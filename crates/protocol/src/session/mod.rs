@@ -25,9 +25,11 @@ mod mend;
 mod moves;
 mod notice;
 mod panel;
+mod prefill;
 mod rescue;
 mod roll;
 mod search;
+mod shown;
 mod standby;
 mod stopwatch;
 mod stripe;
@@ -146,13 +148,17 @@ impl Session {
         let find = |key: HopKey| self.hops.iter().position(|hop| hop.key == key && hop.peer() == from);
         self.due = now;
         match message {
-            Message::Outputs { key, rows, input_hash, forwarded, spent } => {
-                if let Some(index) = find(key) {
+            Message::Outputs { key, rows, input_hash, forwarded, spent } => match find(key) {
+                None => {}
+                Some(index) if self.hops[index].unshown.is_some() => {
+                    self.hold_aside(shared, index, rows, input_hash)
+                }
+                Some(index) => {
                     self.delivery.on_outputs(forwarded, spent);
                     self.stopwatch.on_outputs(now, self.hops[index].span.end, &rows);
                     self.on_outputs(index, rows, input_hash);
                 }
-            }
+            },
             // No hop can have come so far, and sums with such figures would overflow.
             Message::Status(status) if status.received.max(status.computed) > self.request.positions() => {}
             Message::Status(status) => match find(status.key) {
@@ -186,10 +192,15 @@ impl Session {
     /// Does all that is due, and says when to be called again: never, once the session is over.
     pub fn advance(&mut self, now: Time, shared: &mut Shared) -> Option<Time> {
         if now >= self.due && !self.is_over {
+            let standing = (self.delivery.is_sampling, self.doubt);
             if now >= self.tend_at() {
                 self.tend(now, shared);
             }
             self.due = self.feed(now, shared).map_or(self.tend_at(), |more| more.min(self.tend_at()));
+            // Outputs that were held aside have come in, and the panel has to look at them.
+            if standing != (self.delivery.is_sampling, self.doubt) {
+                self.due = now;
+            }
         }
         (!self.is_over).then_some(self.due)
     }
@@ -201,8 +212,9 @@ impl Session {
     }
 
     pub fn footprint(&self) -> Footprint {
+        let held = self.hops.iter().filter_map(|hop| Some(hop.unshown.as_ref()?.footprint()));
         let tapes = self.tapes.values().map(Tape::footprint).sum();
-        Footprint::of::<Session>(1) + Footprint::of::<Hop>(self.hops.capacity()) + tapes
+        Footprint::of::<Session>(1) + Footprint::of::<Hop>(self.hops.capacity()) + tapes + held.sum()
     }
 
     fn tend_by(&mut self, time: Time) {
@@ -226,6 +238,7 @@ impl Session {
         self.time_hops(now, shared);
         self.take_detours(now, shared);
         let full = if makes_effort || self.delivery.delivered == 0 { self.mend(now, shared) } else { None };
+        self.close_tainted(now, shared);
         self.plan_detours(now, shared);
         self.fit_tapes(shared);
         self.report(now, shared, full);

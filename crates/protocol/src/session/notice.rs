@@ -7,6 +7,7 @@ use std::time::Duration;
 use super::Session;
 use super::delivery::{Delivery, NOTICE_AFTER};
 use super::hop::{Hop, Role};
+use super::prefill::LAST_REFUSAL;
 use super::threshold::Threshold;
 use crate::client::{LATELY, Shared};
 use crate::route::first_hole;
@@ -28,8 +29,6 @@ const HARD_BRAKE: f32 = 0.5;
 const REFUSAL_WAIT: Duration = Duration::from_secs(3);
 /// The same, where room is only lacking for the moment.
 const CRUSH_WAIT: Duration = Duration::from_secs(15);
-/// A session gets its first token or a refusal within 30 s.
-const FIRST_TOKEN_WAIT: Duration = Duration::from_secs(28);
 const RETRY_AFTER: Duration = Duration::from_secs(5);
 
 impl Session {
@@ -38,7 +37,7 @@ impl Session {
         let epochs: Vec<u32> = self.chain().map(|hop| hop.key.epoch).collect();
         if self.is_whole() && epochs != self.delivery.route {
             (self.delivery.route, self.delivery.routed) = (epochs, now);
-            self.emit(SessionEvent::Route(self.chain().map(|hop| (hop.peer(), hop.span)).collect()));
+            self.show_chain();
         }
         self.delivery.was_mended |=
             !self.is_whole() || self.hops.iter().any(|hop| hop.role == Role::Suspect && hop.since == now);
@@ -61,8 +60,11 @@ impl Session {
             *short_for += now - since;
         }
 
+        self.admit_if_long(now, shared);
         if let Some(error) = self.reason_to_give_up(now, shared) {
             self.fail(now, shared, error);
+        } else if self.delivery.delivered == 0 && !self.is_new() {
+            self.delivery.notice = stall.or((!self.is_whole()).then_some(Stall::Repairing));
         } else if let Some(notice) = self.notice(now, shared) {
             self.delivery.notice = Some(notice);
         }
@@ -87,10 +89,13 @@ impl Session {
 
     fn reason_to_give_up(&self, now: Time, shared: &Shared) -> Option<GenerateError> {
         let (delivery, touch) = (&self.delivery, &shared.touch);
-        let is_new = delivery.delivered == 0;
+        let is_new = self.is_new();
         let never_started =
-            is_new && now - delivery.waiting_since >= FIRST_TOKEN_WAIT && delivery.alarm().is_some();
-        let busy = |full| GenerateError::Busy { full, retry_after: RETRY_AFTER };
+            is_new && now - delivery.waiting_since >= LAST_REFUSAL && delivery.alarm().is_some();
+        let busy = |full| {
+            let too_large = self.too_large(shared).filter(|_| !delivery.is_routed());
+            too_large.unwrap_or(GenerateError::Busy { full, retry_after: RETRY_AFTER })
+        };
         if self.threshold == Threshold::Barred {
             return Some(GenerateError::Overwhelmed { retry_after: RETRY_AFTER });
         }
@@ -102,6 +107,9 @@ impl Session {
         }
         let (stall, since) = delivery.stall.unwrap_or((Stall::Repairing, now));
         let is_time = match stall {
+            Stall::Repairing if !is_new && delivery.delivered == 0 => {
+                now - delivery.prefill.advanced.max(delivery.waiting_since) >= self.request.stall_timeout
+            }
             Stall::Repairing => false,
             _ if !is_new => now - since >= self.request.stall_timeout,
             Stall::NoHolder(_) => !touch.is_recovering(now),

@@ -63,7 +63,7 @@ impl Session {
     /// Brings the roll up to date. A session under way doubts every block once it has waited for a while, and a new
     /// one only those that it has been `lacking`, since it has asked nobody about the rest.
     pub(super) fn keep_roll(&mut self, now: Time, shared: &mut Shared, lacking: &[Span]) {
-        let is_new = self.delivery.delivered == 0;
+        let is_new = self.is_new();
         let since = if is_new { self.search.lacking_since } else { Some(self.delivery.waiting_since) };
         let can_tell = self.delivery.alarm().is_some() && !shared.membership.strain.is_drowning();
         if !can_tell || since.is_none_or(|since| now - since < LATELY) {

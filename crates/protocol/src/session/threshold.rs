@@ -35,7 +35,7 @@ pub(super) enum Threshold {
 impl Session {
     /// Whether it may ask peers for hops. If not, it looks again later.
     pub(super) fn may_start(&mut self, now: Time, shared: &mut Shared) -> bool {
-        let (is_new, waited) = (self.delivery.delivered == 0, now - self.delivery.waiting_since);
+        let (is_new, waited) = (self.is_new(), now - self.delivery.waiting_since);
         // In a crowd it would go on to dial dozens, so it starts over once its client has caught up.
         let is_dear = is_new && !self.delivery.is_routed() && self.search.rebuffs > FREE_REBUFFS;
         if self.threshold == Threshold::Crossed && is_dear && shared.membership.strain.is_overwhelming() {

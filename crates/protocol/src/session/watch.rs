@@ -56,6 +56,7 @@ impl Session {
 
     pub(super) fn on_status(&mut self, now: Time, shared: &mut Shared, index: usize, status: &Status) {
         self.note_sent(now, index, status);
+        self.note_prefill(now, index, status.computed);
         let hop = &mut self.hops[index];
         let asked = hop.asked.as_ref().filter(|asked| asked.serial == status.serial);
         let asked = asked.map(|asked| (asked.at, asked.fed, asked.confirmed));

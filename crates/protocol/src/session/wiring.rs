@@ -61,7 +61,7 @@ impl Session {
 
     /// Has a hop send the client all that its tape lacks.
     pub(super) fn restart_copy(&mut self, index: usize) {
-        let from = self.tapes[&self.hops[index].span.end].end();
+        let from = self.next_output(index).expect("a saved hop has a tape");
         self.hops[index].copy = Some(Stream { serial: self.next_serial(), from });
     }
 
@@ -88,6 +88,7 @@ impl Session {
         };
         let mut outlets: Vec<Outlet> = sinks().filter_map(outlet_to).collect();
         outlets.sort_by_key(|outlet| outlet.urgency);
+        outlets.truncate(MOST_OUTLETS - 1);
         let is_last = hop.span.end == self.blocks;
         if let Some(Stream { serial, from }) = hop.copy {
             let is_awaited = is_last
@@ -206,13 +207,18 @@ impl Session {
         let role = if is_inside_detour { hop.role } else { Role::Main };
         let upstream =
             self.hops.iter().find(|up| up.role == role && up.span.end == hop.span.start && up.is_granted);
-        let Some(upstream) = upstream else { return };
+        let may_feed = |upstream: &&Hop| upstream.unshown.is_none() || hop.unshown.is_some();
+        let Some(upstream) = upstream.filter(may_feed) else { return };
         if matches!(hop.inlet, Inlet::Hop { epoch, .. } if epoch == upstream.key.epoch) {
             return;
         }
         let (epoch, from) = (upstream.key.epoch, self.split(shared, upstream, hop, reached));
+        let is_shown = upstream.unshown.is_none();
         let stream = Stream { serial: self.next_serial(), from };
         let hop = &mut self.hops[index];
+        if let Some(unshown) = hop.unshown.as_mut().filter(|it| !is_shown && !it.feeders.contains(&epoch)) {
+            unshown.feeders.push(epoch);
+        }
         (hop.inlet, hop.feed.next, hop.feed.until) =
             (Inlet::Hop { epoch, stream, sent: None }, reached, from);
         hop.stripe = Stripe {

@@ -25,6 +25,8 @@ pub struct Bench {
     pub now: Time,
     /// Everybody has an address of their own, unless this is set.
     pub source: Option<SourceIp>,
+    /// While this is set, work waits here, as if a batch were taking its time.
+    pub held_work: Option<Vec<Work>>,
     model: Arc<Model>,
     worker: Worker,
     sent: Vec<(NodeId, Message)>,
@@ -47,8 +49,16 @@ impl Bench {
             started_ms: 1_000_000,
         };
         let (peer, worker) = (Peer::new(Time::ZERO, config), Worker::new(model.clone()));
-        let mut bench =
-            Bench { peer, now: Time::ZERO, source: None, model, worker, sent: Vec::new(), serial: 0 };
+        let mut bench = Bench {
+            peer,
+            now: Time::ZERO,
+            source: None,
+            held_work: None,
+            model,
+            worker,
+            sent: Vec::new(),
+            serial: 0,
+        };
         while bench.peer.advert().state != PeerState::Serving || bench.peer.advert().free_positions == 0 {
             bench.wait(1.0);
         }
@@ -73,6 +83,15 @@ impl Bench {
         }
         self.now = end;
         std::mem::take(&mut self.sent)
+    }
+
+    pub fn hold_work(&mut self) {
+        self.held_work = Some(Vec::new());
+    }
+
+    pub fn release_work(&mut self) {
+        self.held_work.take().into_iter().flatten().for_each(|work| self.run(work));
+        self.handle(Input::Timeout);
     }
 
     /// An order for a new hop that sends nothing anywhere.
@@ -165,13 +184,17 @@ impl Bench {
         while let Some(output) = self.peer.poll_output() {
             match output {
                 Output::Send { to, message, .. } => self.sent.push((to, message)),
-                Output::Work(work) => {
-                    if let Some(computed) = self.worker.run(work).unwrap() {
-                        self.peer.handle(self.now, Input::Computed(computed));
-                    }
-                }
+                Output::Work(work) => self.run(work),
                 _ => {}
             }
+        }
+    }
+
+    fn run(&mut self, work: Work) {
+        if let Some(held) = &mut self.held_work {
+            held.push(work);
+        } else if let Some(computed) = self.worker.run(work).unwrap() {
+            self.peer.handle(self.now, Input::Computed(computed));
         }
     }
 }

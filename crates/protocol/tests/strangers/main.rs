@@ -1,5 +1,6 @@
 //! One peer, and strangers who say to it whatever they like.
 
+mod aborts;
 mod bench;
 mod boasts;
 mod census;

@@ -6,6 +6,7 @@ mod faults;
 mod harness;
 mod hostile;
 mod liars;
+mod prefill;
 mod private;
 mod restarts;
 #[path = "../../../model/tests/checkpoints/tiny.rs"]

@@ -36,6 +36,9 @@ pub(crate) struct Panel {
     is_sampling: bool,
     /// The stall that the user was last told of.
     notice: Option<Stall>,
+    /// When the user is next to hear of the prefill, and how many positions were done the last time.
+    next_progress: Time,
+    prefilled: u32,
     /// Whether the user has yet to hear of a change of chains.
     is_rerouted: bool,
     /// An ordinary session has none until its peers first contradict each other.
@@ -65,6 +68,8 @@ impl Panel {
             is_gathering: request.verified,
             is_sampling: false,
             notice: None,
+            next_progress: now + report::PROGRESS_EVERY,
+            prefilled: 0,
             is_rerouted: false,
             exam: request.verified.then(|| Box::new(Exam::new(shared.config.model.blocks))),
             hearing: None,

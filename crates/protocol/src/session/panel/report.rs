@@ -1,9 +1,14 @@
 //! Telling the user of several strands as of one session.
 
+use std::time::Duration;
+
 use super::Panel;
 use crate::client::Shared;
 use crate::session::delivery::NOTICE_AFTER;
 use crate::*;
+
+/// Leaves some slack within the 5 s that are promised.
+pub(super) const PROGRESS_EVERY: Duration = Duration::from_secs(3);
 
 impl Panel {
     /// Passes on what the strands have to say.
@@ -33,6 +38,7 @@ impl Panel {
         if !self.is_over {
             self.report_chains(shared);
             self.report_stall(now, shared);
+            self.report_progress(now, shared);
         }
     }
 
@@ -49,6 +55,21 @@ impl Panel {
                 self.tell(shared, SessionEvent::Witness(witness.route.clone()));
             }
         }
+    }
+
+    /// Until the first token, says again and again how far the prefill has come, or why it is held up.
+    fn report_progress(&mut self, now: Time, shared: &mut Shared) {
+        let deliveries = || self.strands.iter().map(|strand| &strand.session.delivery);
+        let is_prefilling = deliveries().all(|delivery| delivery.delivered == 0 && delivery.is_routed());
+        if !is_prefilling || now < self.next_progress {
+            return;
+        }
+        let done = deliveries().map(|delivery| delivery.prefill.done).min().unwrap_or(0);
+        self.notice = self.notice.filter(|_| deliveries().any(|delivery| delivery.is_stalled()));
+        (self.next_progress, self.prefilled) = (now + PROGRESS_EVERY, self.prefilled.max(done));
+        let progress =
+            SessionEvent::Progress { done: self.prefilled, total: self.lead().request.prompt.len() as u32 };
+        self.tell(shared, self.notice.map_or(progress, SessionEvent::Stalled));
     }
 
     /// The gravest stall of the strands that the next token still waits for.

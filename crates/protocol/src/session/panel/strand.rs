@@ -179,6 +179,7 @@ impl Session {
             (hop.received, hop.computed) = (hop.received.min(position), hop.computed.min(position));
             (hop.inlet, hop.feed.until, hop.stripe) = (Inlet::Nobody, 0, Stripe::default());
             (hop.asked, hop.copy, hop.unchecked) = (None, None, None);
+            hop.unshown.iter_mut().for_each(|unshown| unshown.outputs.clear());
         }
         (self.delivery, self.doubt) = (self.delivery.afresh(now), None);
     }

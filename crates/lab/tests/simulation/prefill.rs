@@ -1,0 +1,91 @@
+//! A prompt that takes long is seen through, and one that can never fit is told so.
+
+use relay_lab::history::{End, NoticeKind, Session};
+use relay_lab::scenario::Fault;
+
+use crate::story::{Story, TWO_OF_EACH};
+
+/// Peers on which a position takes 10 ms a block, so 1,000 take 40 s to pass one of them.
+fn slow(pins: &[[u16; 2]], prompt: u32, more: &[&str]) -> Story {
+    let costs = (0..pins.len())
+        .flat_map(|peer| ["step_ms=50", "position_ms=10"].map(|it| format!("peers.{peer}.{it}")));
+    let mut settings: Vec<String> = costs.collect();
+    settings.push(format!("load.prompt_tokens={{ median = {prompt}, sigma = 0, max = {prompt} }}"));
+    settings.extend(["load.output_tokens=[5, 5]", "expect.first_token_s=200"].map(String::from));
+    Story::with(pins, &settings.iter().map(String::as_str).chain(more.iter().copied()).collect::<Vec<_>>())
+}
+
+/// The positions that were done, at each report of progress.
+fn progress(session: &Session) -> Vec<u32> {
+    let done = |kind| if let NoticeKind::Progress { done, .. } = kind { Some(done) } else { None };
+    session.notices.iter().filter_map(|notice| done(notice.kind)).collect()
+}
+
+#[test]
+fn a_prompt_that_takes_a_minute_is_served_and_reports_its_progress() {
+    let session = slow(&[[0, 4], [4, 8]], 1500, &[]).ends_well();
+    let waited_ms = session.tokens[0].ms - session.asked_ms;
+    assert!(waited_ms > 60_000, "the prompt took only {waited_ms} ms");
+
+    let mut times = vec![session.asked_ms];
+    times.extend(session.notices.iter().map(|notice| notice.ms).chain([session.tokens[0].ms]));
+    assert!(times.windows(2).all(|pair| pair[1] - pair[0] <= 5_000), "a silence among {times:?}");
+    let done = progress(&session);
+    assert!(done.is_sorted() && done[0] < 200 && done[done.len() - 1] > 1300, "{done:?}");
+}
+
+#[test]
+fn a_prefill_that_keeps_advancing_is_seen_through_though_the_adverts_make_it_look_short() {
+    // Nearly all of the time goes into each batch's fixed cost, and a client does not know how large batches are.
+    let costs = ["peers.0.step_ms=100", "peers.0.position_ms=0.05", "peers.0.cache_positions=32768"];
+    let session = slow(&[[0, 8]], 20_000, &costs).ends_well();
+    assert!(session.tokens[0].ms - session.asked_ms > 30_000);
+}
+
+#[test]
+fn a_long_prefill_outlives_the_loss_of_a_peer() {
+    for (block, fault) in [(0, Fault::Crash), (7, Fault::Crash), (0, Fault::Vanish), (7, Fault::Vanish)] {
+        let mut story = slow(TWO_OF_EACH, 1500, &[]);
+        story.simulation.run_for(40.0);
+        story.strike_server_of(block, fault);
+        assert!(progress(&story.ends_well()).is_sorted());
+    }
+}
+
+#[test]
+fn a_long_prefill_waits_out_a_hole_and_is_not_refused_late() {
+    let mut story = slow(&[[0, 4], [4, 8]], 1500, &[]);
+    story.simulation.run_for(40.0);
+    story.strike_server_of(7, Fault::Crash);
+    assert_eq!(story.run_until_no_holder(), [4, 8]);
+    story.simulation.run_for(15.0);
+    story.add_peer([4, 8]);
+    story.ends_well();
+}
+
+#[test]
+fn a_peer_that_has_finished_a_long_prefill_takes_the_next_at_once() {
+    let events = "events=[{ at_s = 0, do = 'surge', sessions = 1, for_s = 0 }, \
+                  { at_s = 120, do = 'surge', sessions = 1, for_s = 0 }]";
+    let mut story = slow(&[[0, 8]], 1200, &[events]);
+    story.simulation.run_for(125.0);
+    let (history, violations) = story.judge();
+    assert_eq!(violations, []);
+    assert!(history.sessions[0].ended_ms < history.sessions[1].asked_ms);
+    assert_eq!(history.sessions[1].end, End::Done);
+}
+
+#[test]
+fn a_request_larger_than_any_kv_cache_is_told_what_would_fit() {
+    let settings = [
+        "peers.0.cache_positions=8192",
+        "load.prompt_tokens={ median = 5000, sigma = 0, max = 5000 }",
+        "expect.refused_max=1",
+    ];
+    let mut story = Story::with(&[[0, 4], [4, 8]], &settings);
+    story.simulation.run_for(30.0);
+    let session = story.judge().0.sessions.swap_remove(0);
+    let error = session.error.unwrap();
+    assert_eq!(session.end, End::Refused);
+    assert!(error.contains("4..8") && error.contains("within 4096") && !error.contains("retry"), "{error}");
+}
