@@ -55,7 +55,7 @@ pub use known_answer::question;
 pub use model::Model;
 pub use needs::{Footprint, Speed};
 pub use reference::{Generated, Reference};
-pub use relay_kernels::Kernels;
+pub use relay_kernels::{Kernels, Precision, ShortFloat};
 pub use sampling::{History, Sampling};
 pub use spec::ModelSpec;
 pub use utf8::Utf8Stream;

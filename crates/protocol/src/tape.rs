@@ -44,6 +44,7 @@ pub struct Rows {
     /// For each, the hash of the tokens that it was computed from.
     pub prefixes: SmallVec<[u64; 1]>,
     /// `[rows][width]`.
+    #[serde(with = "crate::wire_floats")]
     pub values: Floats,
     /// The tape's running hash, up to and including the last one.
     pub hash: u64,
