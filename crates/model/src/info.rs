@@ -1,6 +1,6 @@
 //! What everyone in a swarm must know of its model.
 
-use crate::InputError;
+use crate::{InputError, Precision};
 use serde::{Deserialize, Serialize};
 
 /// A model's identity and outer shape.
@@ -12,6 +12,8 @@ pub struct ModelInfo {
     pub id: u64,
     /// A checkpoint's [`hash`](crate::Checkpoint::hash), which its id follows from.
     pub manifest: Option<[u8; 32]>,
+    /// Of its KV caches, and of the activations between its blocks.
+    pub precision: Precision,
     /// The model's depth.
     pub blocks: u16,
     /// How many `f32`s one position's activation has.
@@ -25,6 +27,11 @@ pub struct ModelInfo {
 }
 
 impl ModelInfo {
+    /// What one position's activation takes on the wire.
+    pub fn activation_bytes(&self) -> usize {
+        self.width * self.precision.bytes()
+    }
+
     /// Checks that the model can follow `prompt` with `max_tokens` more.
     pub fn check_prompt(&self, prompt: &[u32], max_tokens: u32) -> Result<(), InputError> {
         if prompt.is_empty() {

@@ -6,7 +6,7 @@ use crate::decoder::{Config, Embedding, Head, Layer};
 use crate::seeded::Seeded;
 use crate::text::Text;
 use crate::{Block, ChatMessage, Checkpoint, History, InputError, Kernels, ModelError, ModelInfo, ModelSpec};
-use crate::{Outline, Part, Sampling, hashed, known_answer, seeded};
+use crate::{Outline, Part, Precision, Sampling, hashed, known_answer, seeded};
 use std::sync::{LazyLock, OnceLock};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -58,6 +58,7 @@ impl Model {
             name,
             id,
             manifest: None,
+            precision: Precision::Full,
             blocks,
             width,
             vocabulary,
@@ -213,11 +214,13 @@ impl Model {
     /// A block whose weights are `bytes`, if the model takes any from files.
     pub(crate) fn block_of(&self, index: u16, bytes: &[u8]) -> Block {
         let layer = match &self.origin {
-            Origin::Seeded(config) => Layer::load(config, self.kernels, index, &Seeded::block(config, index)),
+            Origin::Seeded(config) => {
+                Layer::load(config, self.kernels, self.info.precision, index, &Seeded::block(config, index))
+            }
             Origin::Hashed => return Block(Weights::Hashed { index }),
             Origin::Checkpoint(checkpoint) => {
                 let weights = PartWeights::new(&checkpoint.manifest, Part::Block(index), bytes);
-                Layer::load(&checkpoint.manifest.config, self.kernels, index, &weights)
+                Layer::load(&checkpoint.manifest.config, self.kernels, self.info.precision, index, &weights)
             }
         };
         Block(Weights::Decoder(Box::new(layer)))
@@ -255,6 +258,7 @@ impl From<Checkpoint> for Model {
             name: checkpoint.name.clone(),
             id: xxh3_64_with_seed(&checkpoint.hash(), ARITHMETIC_REVISION),
             manifest: Some(checkpoint.hash()),
+            precision: checkpoint.manifest.precision(),
             blocks: checkpoint.manifest.config.blocks(),
             width,
             vocabulary: vocabulary as u32,

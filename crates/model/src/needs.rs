@@ -39,7 +39,7 @@ impl Model {
             config
                 .layers
                 .iter()
-                .map(|layer| layer.attention.position_bytes() as u64)
+                .map(|layer| layer.attention.position_bytes(self.info().precision) as u64)
                 .max()
                 .expect("it has blocks")
         };

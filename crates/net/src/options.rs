@@ -46,7 +46,7 @@ impl NodeOptions {
         NodeOptions {
             identity: Identity::random(),
             name: None,
-            position_bytes: (model.info().width * size_of::<f32>()) as u32,
+            position_bytes: model.info().activation_bytes() as u32,
             model,
             join,
             companion: None,

@@ -77,7 +77,7 @@ impl Encoding {
     }
 
     /// Of its [`table`](Self::table).
-    fn format(self) -> Format {
+    pub fn format(self) -> Format {
         match self {
             Encoding::Rows(format) | Encoding::Columns(format) => format,
             Encoding::SplitMxfp4 => Format::MXFP4,

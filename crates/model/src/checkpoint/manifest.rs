@@ -2,6 +2,7 @@
 
 use super::encoding::Encoding;
 use crate::decoder::{Config, Tensor};
+use relay_kernels::{Format, Precision};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 
@@ -77,6 +78,15 @@ impl Manifest {
     /// The memory that a part's weights take once loaded.
     pub fn memory(&self, part: Part) -> u64 {
         self.tensors(part).map(|(tensor, encoding)| encoding.loaded_bytes(&tensor) as u64).sum()
+    }
+
+    /// Blocks that are stored wholly in `f32` keep all 32 bits of their caches and activations too. So an exported
+    /// seeded model computes the bits of its original, and any model widened to `f32` shows what rounding costs it.
+    pub fn precision(&self) -> Precision {
+        let mut encodings =
+            (0..self.config.blocks()).flat_map(|index| &self.part(Part::Block(index)).encodings);
+        let is_f32 = |encoding: &Encoding| encoding.format() == Format::F32;
+        if encodings.all(is_f32) { Precision::Full } else { Precision::Half }
     }
 
     /// Whether the two differ in nothing but their hashes.

@@ -15,6 +15,9 @@ pub const THREADED_WIDTH: usize = 256;
 /// So many query heads share each read of the KV cache, and so are worth giving to one thread.
 const HEADS_TOGETHER: usize = 4;
 
+/// Tasks differ in length as their contexts do, so a thread takes only a few at a time.
+const MOST_TASKS_AT_ONCE: usize = 16;
+
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct AttentionConfig {
     /// Query heads.
@@ -72,9 +75,9 @@ impl AttentionConfig {
     }
 
     /// The memory that one position takes in a session's KV cache.
-    pub fn position_bytes(&self) -> usize {
+    pub fn position_bytes(&self, precision: Precision) -> usize {
         let geometry = self.geometry();
-        geometry.kv_heads * geometry.kv_shape().position_bytes()
+        geometry.kv_heads * geometry.kv_shape(precision).position_bytes()
     }
 
     /// Of all heads' values together.
@@ -110,14 +113,9 @@ impl Geometry {
         self.heads * self.key_width
     }
 
-    fn kv_shape(&self) -> KvShape {
+    fn kv_shape(&self, precision: Precision) -> KvShape {
         let Geometry { key_width, value_width, values_at, .. } = *self;
-        KvShape {
-            key_width,
-            value_width,
-            value_is_in_key: values_at == self.keys_at(),
-            precision: Precision::Full,
-        }
+        KvShape { key_width, value_width, value_is_in_key: values_at == self.keys_at(), precision }
     }
 }
 
@@ -170,8 +168,8 @@ impl Attention {
         }
     }
 
-    pub fn new_caches(&self) -> impl Iterator<Item = KvCache> {
-        (0..self.geometry.kv_heads).map(|_| KvCache::new(self.geometry.kv_shape()))
+    pub fn new_caches(&self, precision: Precision) -> impl Iterator<Item = KvCache> {
+        (0..self.geometry.kv_heads).map(move |_| KvCache::new(self.geometry.kv_shape(precision)))
     }
 
     /// From `[rows][width]` to the same shape, at the start of `product`. Each row is appended to the KV cache of the
@@ -195,9 +193,10 @@ impl Attention {
             Projector::Latent(latent) => latent.project(kernels, rows, product),
         };
         positions.clear();
-        for (&lane, row) in row_lanes.iter().zip(projected.chunks_exact_mut(row_width)) {
-            positions.push(self.append(lanes[lane].cache.kv_heads_mut(), row));
+        for run in row_lanes.chunk_by(PartialEq::eq) {
+            positions.extend((lanes[run[0]].cache.positions() as usize..).take(run.len()));
         }
+        self.append(projected, lanes, row_lanes, positions);
 
         // A task is some heads of one row, all of which read the same key-value head.
         let group = heads / kv_heads;
@@ -213,7 +212,10 @@ impl Attention {
         };
         let attended = first(attended, row_lanes.len() * heads * value_width);
         if self.is_threaded {
-            let tasks = attended.par_chunks_exact_mut(together * value_width).enumerate();
+            // A thread's consecutive tasks then read the same keys and values, which stay in its CPU's cache.
+            let mut tasks = Vec::from_iter(attended.chunks_exact_mut(together * value_width).enumerate());
+            tasks.sort_by_key(|(task, _)| task * together % heads / group);
+            let tasks = tasks.into_par_iter().with_max_len(MOST_TASKS_AT_ONCE);
             tasks.for_each_init(AttentionScratch::default, attend);
         } else {
             attended
@@ -230,15 +232,44 @@ impl Attention {
         }
     }
 
-    /// Turns a projected row's queries and keys, caches its keys and values, and returns its position.
-    fn append(&self, caches: &mut [KvCache], row: &mut [f32]) -> usize {
-        let Geometry { heads, kv_heads, key_width, value_width, values_at, .. } = self.geometry;
-        let position = caches[0].positions();
-        self.rope.rotate(position, &mut row[..(heads + kv_heads) * key_width], key_width);
-        for (head, cache) in caches.iter_mut().enumerate() {
-            let key = &row[(heads + head) * key_width..][..key_width];
-            cache.push(key, &row[values_at + head * value_width..][..value_width]);
+    /// Turns the queries and keys of each projected row, and caches its keys and values.
+    fn append(
+        &self,
+        projected: &mut [f32],
+        lanes: &mut [Lane<'_>],
+        row_lanes: &[usize],
+        positions: &[usize],
+    ) {
+        let Geometry { heads, kv_heads, key_width, value_width, values_at, row_width } = self.geometry;
+        let rotate = |(row, &position): (&mut [f32], &usize)| {
+            self.rope.rotate(position, &mut row[..(heads + kv_heads) * key_width], key_width);
+        };
+        let push = |(head, cache): (usize, &mut KvCache), rows: &[f32]| {
+            for row in rows.chunks_exact(row_width) {
+                let key = &row[(heads + head) * key_width..][..key_width];
+                cache.push(key, &row[values_at + head * value_width..][..value_width]);
+            }
+        };
+        let is_threaded = self.is_threaded && row_lanes.len() > 1;
+        if is_threaded {
+            projected.par_chunks_exact_mut(row_width).zip(positions).for_each(rotate);
+        } else {
+            projected.chunks_exact_mut(row_width).zip(positions).for_each(rotate);
         }
-        position
+
+        // A lane's rows follow each other.
+        let rows_of = |lane: usize| {
+            let [first, end] = [lane, lane + 1].map(|lane| row_lanes.partition_point(|&other| other < lane));
+            &projected[first * row_width..end * row_width]
+        };
+        let caches = lanes.iter_mut().enumerate().flat_map(|(index, lane)| {
+            let rows = rows_of(index);
+            lane.cache.kv_heads_mut().iter_mut().enumerate().map(move |cache| (cache, rows))
+        });
+        if is_threaded {
+            Vec::from_iter(caches).into_par_iter().for_each(|(cache, rows)| push(cache, rows));
+        } else {
+            caches.for_each(|(cache, rows)| push(cache, rows));
+        }
     }
 }

@@ -6,7 +6,7 @@ use super::experts::Experts;
 use super::feed_forward::FeedForward;
 use super::{Config, FeedForwardConfig, LayerConfig, Source, add};
 use crate::Lane;
-use relay_kernels::{Kernels, KvCache};
+use relay_kernels::{Kernels, KvCache, Precision};
 use std::cell::Cell;
 
 /// The most rows that pass together: enough to share each read of the weights, few enough that the
@@ -21,6 +21,7 @@ const THREADED_PASS_ROWS: usize = 128;
 pub struct Layer {
     width: usize,
     kernels: Kernels,
+    precision: Precision,
     attention_norm: Norm,
     attention: Attention,
     feed_forward_norm: Norm,
@@ -54,12 +55,19 @@ thread_local! {
 }
 
 impl Layer {
-    pub fn load(config: &Config, kernels: Kernels, index: u16, source: &dyn Source) -> Self {
+    pub fn load(
+        config: &Config,
+        kernels: Kernels,
+        precision: Precision,
+        index: u16,
+        source: &dyn Source,
+    ) -> Self {
         let (LayerConfig { attention, feed_forward }, width) =
             (&config.layers[usize::from(index)], config.width);
         Self {
             width,
             kernels,
+            precision,
             attention_norm: Norm::load(source, "attn_norm", config.norm_epsilon),
             attention: Attention::load(attention, config, source),
             feed_forward_norm: Norm::load(source, "ffn_norm", config.norm_epsilon),
@@ -75,7 +83,7 @@ impl Layer {
     }
 
     pub fn new_caches(&self) -> impl Iterator<Item = KvCache> {
-        self.attention.new_caches()
+        self.attention.new_caches(self.precision)
     }
 
     pub fn forward(&self, lanes: &mut [Lane<'_>]) {
@@ -119,10 +127,8 @@ impl Layer {
         for ((lane, start), row) in
             row_lanes.drain(..).zip(row_starts.drain(..)).zip(residual.chunks_exact(width))
         {
-            for (output, &value) in lanes[lane].rows[start..][..width].iter_mut().zip(row) {
-                // CPUs differ in which NaN they produce.
-                *output = if value.is_nan() { f32::NAN } else { value };
-            }
+            // Every block rounds, whether or not its output is sent, so bits do not depend on where spans end.
+            self.precision.round(row, &mut lanes[lane].rows[start..][..width]);
         }
     }
 }

@@ -1,7 +1,7 @@
 use crate::common::{self, embed, forward, step};
 use crate::tiny::Gguf;
 use crate::{open, run};
-use relay_model::{Checkpoint, Kernels, Lane, Model, ModelError, Part, export};
+use relay_model::{Checkpoint, Kernels, Lane, Model, ModelError, Part, ShortFloat, export};
 use serde_json::json;
 use std::fs;
 use tempfile::tempdir;
@@ -13,7 +13,7 @@ fn every_instruction_set_and_number_of_threads_gives_the_same_bits() {
     for (kernels, threads) in Kernels::available().into_iter().zip([1, 2, 3, 5, 8]) {
         let model = common::open(path.to_str().unwrap(), kernels);
         let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build().unwrap();
-        assert_eq!(pool.install(|| run(model)).digest.to_string(), "4962974da1a3ed66", "{kernels:?}");
+        assert_eq!(pool.install(|| run(model)).digest.to_string(), "5f9af9f7dce841a4", "{kernels:?}");
     }
 }
 
@@ -134,4 +134,14 @@ fn a_checkpoint_with_q5_k_among_its_formats_runs() {
         query.bytes.chunks(144).flat_map(|unit| [&unit[..16], &[0; 32], &unit[16..]].concat()).collect();
     query.kind = 13;
     assert_eq!(run(open(&gguf.write(dir.path(), "q5.gguf"))), as_q4_k);
+}
+
+#[test]
+fn a_quantised_model_caches_and_sends_sixteen_bits_a_value() {
+    let dir = tempdir().unwrap();
+    let model = open(&Gguf::tiny(1).write(dir.path(), "tiny.gguf"));
+    // Two heads of 64, for keys and for values.
+    assert_eq!((model.footprint().position, model.info().activation_bytes()), (2 * 2 * 64 * 2, 256 * 2));
+    let outputs = forward(&model, embed(&model, &[1, 2, 3]));
+    assert!(outputs.into_iter().all(|output| ShortFloat::exactly(output).is_some()));
 }
