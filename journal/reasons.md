@@ -61,7 +61,7 @@ leave such waits without a true reason. So a session now follows a late step, an
 
 ## The fuzzer
 
-It now holds every seed to all six promises, but for two limits that a world can force: waits of over 10 s, and a hole
+This was so until [fuzzer.md](fuzzer.md): its worlds of then are now `--ordinary`, and `--all-promises` is gone. It held every seed to all six promises, but for two limits that a world can force: waits of over 10 s, and a hole
 told after 5 s. `--all-promises` adds those. At 24af9a8:
 
 | `relay lab fuzz --seeds` | fail |
@@ -88,4 +88,4 @@ With the fixes above for seeds 76280 and 51265, `0..100000` failed none. That wa
 **Its limit of 300 s was wrong for `path=client`.** Seeds 63605 and 97309 have four hops 205 ms from the client, with
 jitter of 100% and no nearer chain. A token's round trips take 1.23 s, and they ask for over 260. A session that is
 open at the limit now passes only on that path, with no stall or change of chain for 100 tokens, and with 90% of that
-time on the wires (`fuzz/distance.rs`).
+time on the wires (`fuzz/distance.rs`, at 30e4102).

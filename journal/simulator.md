@@ -52,4 +52,4 @@ new peer, unless caches are tight, because a newcomer could shake loose a sessio
 
 A session counts as stuck if it is open 300 s after the storm. That also catches the merely slow: of 10,000
 seeds of the plain design, 1537, 3604 and 6442 were still streaming then, and no token of any seed was wrong.
-[reasons.md](reasons.md) has what became of that limit, and which promises a seed is held to.
+[fuzzer.md](fuzzer.md) has what became of that limit, and which promises a seed is held to.

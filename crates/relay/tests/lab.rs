@@ -65,7 +65,7 @@ fn real_transport_is_refused_as_processes_and_loss_without_it() {
 #[test]
 fn a_fuzzed_seed_can_be_kept_and_checked() {
     let dir = tempfile::tempdir().unwrap();
-    let fuzz = lab(dir.path(), &["fuzz", "--seeds", "3", "--out", "seed"]);
+    let fuzz = lab(dir.path(), &["fuzz", "--ordinary", "--seeds", "3", "--out", "seed"]);
     assert_eq!((fuzz.code, &fuzz.last_line["seeds"]), (0, &1.into()), "{}", fuzz.stderr);
     assert_eq!(lab(dir.path(), &["check", "seed"]).last_line["violations_by_promise"]["exact"], 0);
 }

@@ -1,7 +1,7 @@
 //! Promise 4: nobody waits long without being told why, and what they are told is true.
 
 use super::violation::Seconds;
-use super::{Facts, Promise, Violation};
+use super::{Allowance, Facts, Promise, Violation};
 use crate::history::{End, Ms, NoticeKind, Reason, Session, Wait};
 use crate::scenario::to_ms;
 
@@ -13,25 +13,31 @@ const REFUSAL_WITHIN: Ms = 30_000;
 
 type Problem = (Ms, String);
 
-pub(super) fn check(facts: &Facts, session: &Session) -> Vec<Violation> {
+pub(super) fn check(facts: &Facts, session: &Session, allowance: &Allowance) -> Vec<Violation> {
     let broken = |(ms, problem)| facts.broken(Promise::Explicit, session, ms, problem);
     let of_long_waits = session.waits().filter(|wait| wait.length() > NOTICE_WITHIN).filter_map(|wait| {
         // A client cannot be sure of a hole that moves from block to block, or whose dead holder's words still arrive.
         let hidden_hole = || hidden_hole(facts, wait).map(broken).map(Violation::maybe_forced);
         silence(wait).map(broken).or_else(hidden_hole).or_else(|| false_repair(facts, wait).map(broken))
     });
-    [unanswered(facts, session), silent_prefill(session), false_progress(session), false_hole(facts, session)]
-        .into_iter()
-        .flatten()
-        .map(broken)
-        .chain(of_long_waits)
-        .collect()
+    [
+        unanswered(facts, session, allowance),
+        silent_prefill(session),
+        false_progress(session),
+        false_hole(facts, session),
+    ]
+    .into_iter()
+    .flatten()
+    .map(broken)
+    .chain(of_long_waits)
+    .collect()
 }
 
 /// Neither a first token within `first_token_s`, nor a refusal within 30 s.
-fn unanswered(facts: &Facts, session: &Session) -> Option<Problem> {
-    let (waited, first_token_within) =
-        (session.first_wait().length(), to_ms(facts.scenario.expect.first_token_s));
+fn unanswered(facts: &Facts, session: &Session, allowance: &Allowance) -> Option<Problem> {
+    let (wait, stated) = (session.first_wait(), to_ms(facts.scenario.expect.first_token_s));
+    let waited = wait.length();
+    let first_token_within = if waited > stated { stated.max(allowance(wait)) } else { stated };
     let (limit, what) = match session.end {
         _ if !session.tokens.is_empty() => (first_token_within, "its first token came after"),
         End::Refused => (REFUSAL_WITHIN, "it was refused after"),

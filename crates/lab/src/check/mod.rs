@@ -17,7 +17,7 @@ use std::sync::Arc;
 use rayon::prelude::*;
 use relay_model::{Model, ModelError, ModelSpec, Reference};
 
-use crate::history::{History, Holes, Session, Timeline};
+use crate::history::{End, History, Holes, Ms, Session, Timeline, Wait};
 use crate::scenario::Scenario;
 pub use violation::{Promise, Violation};
 
@@ -39,6 +39,18 @@ pub enum CheckError {
 
 /// Every broken promise, in order of time. Runs the reference for each session, on all cores.
 pub fn check(scenario: &Scenario, history: &History) -> Result<Vec<Violation>, CheckError> {
+    check_allowing(scenario, history, &|_| 0)
+}
+
+/// For a long wait, a limit that replaces `first_token_s` or `resume_s` if it is the longer.
+pub(crate) type Allowance<'a> = dyn Fn(Wait) -> Ms + Sync + 'a;
+
+/// The same, for a world whose limits were not worked out beforehand.
+pub(crate) fn check_allowing(
+    scenario: &Scenario,
+    history: &History,
+    allowance: &Allowance,
+) -> Result<Vec<Violation>, CheckError> {
     let model = Arc::new(Model::open(&history.run.model.parse::<ModelSpec>()?)?);
     if model.info().blocks != scenario.model.blocks {
         return Err(CheckError::OtherModel {
@@ -52,7 +64,9 @@ pub fn check(scenario: &Scenario, history: &History) -> Result<Vec<Violation>, C
     let of_session = |session| {
         let exact = exact::check(&facts, session, model.info(), &reference);
         let in_order = in_order::check(&facts, session);
-        let timely = survives::check(&facts, session).into_iter().chain(explicit::check(&facts, session));
+        let timely = survives::check(&facts, session, allowance)
+            .into_iter()
+            .chain(explicit::check(&facts, session, allowance));
         exact.into_iter().chain(in_order).chain(timely)
     };
     let mut violations: Vec<_> =
@@ -68,6 +82,17 @@ pub fn check(scenario: &Scenario, history: &History) -> Result<Vec<Violation>, C
 pub fn false_routes(scenario: &Scenario, history: &History) -> Vec<Violation> {
     let facts = Facts::new(scenario, history);
     history.sessions.par_iter().filter_map(|session| routes::check(&facts, session)).collect()
+}
+
+/// The sessions that were refused after they had been given a chain, although nothing befell its peers.
+pub(crate) fn abandoned<'a>(
+    scenario: &'a Scenario,
+    history: &'a History,
+) -> impl Iterator<Item = &'a Session> {
+    let facts = Facts::new(scenario, history);
+    let refused =
+        history.sessions.iter().filter(|session| session.end == End::Refused && !session.routes.is_empty());
+    refused.filter(move |session| facts.mishaps(session, session.asked_ms..session.ended_ms + 1).is_empty())
 }
 
 /// What sessions are judged against.

@@ -60,6 +60,12 @@ fn outrun(facts: &Facts, session: &Session) -> Option<(Ms, String)> {
     for (index, token) in session.tokens.iter().enumerate() {
         let since =
             backlog.filter(|&(_, first)| index <= first + MOST_AHEAD).map_or(delivered, |(since, _)| since);
+        // A verified token also waits for a second chain, so the named one may be ahead at any time.
+        let since = match index.checked_sub(MOST_AHEAD + 1) {
+            _ if !facts.scenario.expect.verified => since,
+            Some(earlier) => since.min(session.tokens[earlier].ms as f64),
+            None => session.asked_ms as f64,
+        };
         let start = passed.max(since - lag);
         // A token that is under way when the route changes may have passed peers of either.
         let first = session.routes.partition_point(|route| (route.ms as f64) < start).saturating_sub(1);
@@ -91,15 +97,13 @@ fn outrun(facts: &Facts, session: &Session) -> Option<(Ms, String)> {
 /// How long a computed token may take to reach its user while nothing fails: a round trip, and the time that the
 /// thinnest link needs for every hop's activations of all the tokens ahead of it.
 fn delivery_lag_ms(scenario: &Scenario, hops: usize) -> f64 {
-    let network = &scenario.network;
-    let round_trip = network.rtt_ms.iter().flatten().copied().fold(0.0, f64::max) * (1.0 + network.jitter);
     let links = scenario
         .peers
         .iter()
         .map(|class| class.up_mbit)
         .chain(scenario.clients.iter().map(|class| class.down_mbit));
-    let activation_ms = f64::from(scenario.model.position_bytes) * 8e-3 / links.fold(f64::INFINITY, f64::min);
-    round_trip + (MOST_AHEAD * hops) as f64 * activation_ms
+    let activation_ms = scenario.activation_ms(links.fold(f64::INFINITY, f64::min));
+    scenario.network.longest_round_trip_ms() + (MOST_AHEAD * hops) as f64 * activation_ms
 }
 
 /// Where a node is.
@@ -135,9 +139,8 @@ impl<'a> Stage<'a> {
         let served =
             states.filter(|(line, _)| line.served().start <= hop.start && hop.end <= line.served().end);
         let first_line = facts.timeline.lines(&hop.peer).first();
-        let (class, region) =
-            (first_line.map(|line| &line.class), first_line.map_or("", |line| &line.region));
-        let class = facts.scenario.peers.iter().find(|peers| Some(&peers.class) == class);
+        let class = first_line.and_then(|line| facts.scenario.peer_class(&line.class));
+        let region = first_line.map_or("", |line| &line.region);
         let block_ms = class.map_or(0.0, |class| class.step_ms + class.position_ms);
         let faults = facts.history.faults.iter().filter(|fault| fault.peer == hop.peer);
         let slow_spells: Vec<_> = faults
@@ -199,7 +202,7 @@ impl Race<'_> {
         (ends.fold(f64::INFINITY, f64::min), sent_to(&self.client, None, blocks, &done))
     }
 
-    /// A message waits out any cut that stops it, and then flies straight or by way of the client.
+    /// A message flies straight or by way of the client. If a cut stops it, it may arrive the moment that the cut heals.
     fn arrival(&self, from: &Site, to: &Site, sent: f64) -> f64 {
         let cuts = self.facts.history.cuts.iter().zip(from.inside.iter().zip(&to.inside));
         let stopping = cuts.filter(|&(cut, (&from, &to))| {
@@ -211,6 +214,6 @@ impl Race<'_> {
                 .map_or(0.0, |(from, to)| self.facts.scenario.network.rtt_ms[from][to] / 2.0)
         };
         let by_client = flight(from, &self.client) + flight(&self.client, to);
-        stopping.map(|(cut, _)| cut.until_ms as f64).fold(sent, f64::max) + flight(from, to).min(by_client)
+        stopping.map(|(cut, _)| cut.until_ms as f64).fold(sent + flight(from, to).min(by_client), f64::max)
     }
 }

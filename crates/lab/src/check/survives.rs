@@ -1,18 +1,18 @@
 //! Promise 3: no session fails, or waits over `resume_s` without an excuse.
 
 use super::violation::Seconds;
-use super::{Facts, Promise, Violation};
+use super::{Allowance, Facts, Promise, Violation};
 use crate::history::{End, Ms, Periods, Reason, Session, Wait};
 use crate::scenario::to_ms;
 
-pub(super) fn check(facts: &Facts, session: &Session) -> Vec<Violation> {
+pub(super) fn check(facts: &Facts, session: &Session, allowance: &Allowance) -> Vec<Violation> {
     let broken = |(ms, problem)| facts.broken(Promise::Survives, session, ms, problem);
     let failure = failure(facts, session).map(|problem| broken((session.ended_ms, problem)));
     let limit = to_ms(facts.scenario.expect.resume_s);
     let long_waits = session.waits().filter(|wait| wait.length() > limit);
     // A block's only holder may be too slow, or a link too thin for the replays.
     long_waits
-        .filter_map(|wait| overrun(facts, wait, limit))
+        .filter_map(|wait| overrun(facts, wait, limit.max(allowance(wait))))
         .map(broken)
         .map(Violation::maybe_forced)
         .chain(failure)
@@ -46,7 +46,7 @@ fn overrun(facts: &Facts, wait: Wait, limit: Ms) -> Option<(Ms, String)> {
             for counted in excused.gaps(start..end) {
                 if counted.end - counted.start > left {
                     let (length, index, start) = (Seconds(wait.length()), wait.index, Seconds(start));
-                    let limit_s = facts.scenario.expect.resume_s;
+                    let limit_s = limit as f64 / 1e3;
                     let problem =
                         format!("it waited {length} for token {index}, over {limit_s} s from {start} on");
                     return Some((counted.start + left, problem));

@@ -27,24 +27,24 @@ pub(super) fn infiltrate(scenario: &mut Scenario, draws: &mut Draws) {
 }
 
 /// Ambushes, and a few jobs of sessions whose inputs are changed by some bits.
-pub(super) struct Sleights {
+pub(super) struct SingleLies {
     ambushes: Ambushes,
     /// The numbers of those jobs.
     victims: Vec<u32>,
     jobs: u32,
 }
 
-impl Sleights {
-    pub fn draw(ambushes: Ambushes, draws: &mut Draws) -> Sleights {
+impl SingleLies {
+    pub fn draw(ambushes: Ambushes, draws: &mut Draws) -> SingleLies {
         let victim = |draws: &mut Draws| {
             let most = pick(draws, &[20, 300, 3000]);
             draws.whole([1, most])
         };
-        Sleights { ambushes, victims: (0..draws.whole([0, 4])).map(|_| victim(draws)).collect(), jobs: 0 }
+        SingleLies { ambushes, victims: (0..draws.whole([0, 4])).map(|_| victim(draws)).collect(), jobs: 0 }
     }
 }
 
-impl Tap for Sleights {
+impl Tap for SingleLies {
     fn send(&mut self, from: Node, to: Node, message: &Message) -> Option<(Nanos, Mischief)> {
         self.ambushes.send(from, to, message)
     }
@@ -63,7 +63,7 @@ impl Tap for Sleights {
 
 /// A peer that was in both of a session's chains at once, and so could have vouched for itself. A machine that
 /// restarts may come back as another peer, under the same name.
-pub(super) fn double_agent(history: &History, session: &Session) -> Option<String> {
+pub(super) fn shared_peer(history: &History, session: &Session) -> Option<String> {
     let is_reborn = |hop: &&Hop| {
         history.peers.iter().any(|line| line.peer == hop.peer && line.cause == Some(Cause::Restart))
     };

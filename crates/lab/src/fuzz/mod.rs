@@ -1,23 +1,24 @@
-//! The fault fuzzer. A seed makes a small world, a mix of designs and a storm of faults. Then the faults
-//! stop, every block gets a holder again, and every session must finish with exactly the right tokens.
+//! The fault fuzzer. A seed makes a small world and a storm of faults. Then the faults stop, and every block gets
+//! a holder again. Every promise must have been kept, and every session must finish with exactly the right tokens.
 
+mod allowance;
 mod ambush;
-mod distance;
+mod extremes;
+mod judge;
 mod liars;
 mod world;
 
 use std::cell::Cell;
-use std::ops::Range;
 use std::panic;
 use std::sync::Once;
 
 use rayon::prelude::*;
-use relay_protocol::{Path, Span, Strategy};
+use relay_protocol::{Span, Strategy};
 
 use self::ambush::Ambushes;
-use self::liars::Sleights;
-use crate::check::check;
-use crate::history::{End, History};
+pub use self::judge::{Problem, Symptom, judge};
+use self::liars::SingleLies;
+use crate::history::History;
 use crate::scenario::{Scenario, ScenarioError, with_settings};
 use crate::sim::{self, Simulation};
 use crate::world::RunOptions;
@@ -26,16 +27,21 @@ use crate::world::draw::Key;
 /// By then peers have reacted to those that restored coverage.
 const MOVES_END_S: f64 = 120.0;
 
+/// The share of seeds that have liars, and the share whose timers fire late. The two are drawn apart.
+const MODE_SHARE: f64 = 0.25;
+
 /// How to fuzz.
 #[derive(Clone, Debug, Default)]
 pub struct Options {
-    /// Hold runs even to the limits that some worlds leave no way to keep.
-    pub all_promises: bool,
-    /// Have all sessions verified, and add liars to the storm.
+    /// Keep to the main job's speeds, short prompts and good links, and draw neither liars nor late timers.
+    pub ordinary: bool,
+    /// In every seed, have all sessions verified, and add liars to the storm.
     pub liars: bool,
-    /// See [`sim::Options::late`].
+    /// In every seed, have timers fire late: see [`sim::Options::late`].
     pub late: bool,
-    /// `KEY=VALUE` settings that override each seed's random strategy.
+    /// In every seed, simulate the real transport.
+    pub real_transport: bool,
+    /// `KEY=VALUE` settings that override each seed's strategy.
     pub strategy: Vec<String>,
     /// See [`sim::Options::trace`].
     pub trace: Vec<String>,
@@ -48,7 +54,7 @@ pub struct Trial {
     /// What happened.
     pub history: History,
     /// What went wrong.
-    pub problems: Vec<String>,
+    pub problems: Vec<Problem>,
 }
 
 /// A seed that went wrong.
@@ -57,19 +63,27 @@ pub struct Failure {
     /// Which.
     pub seed: u64,
     /// How.
-    pub problems: Vec<String>,
+    pub problems: Vec<Problem>,
     /// The command that runs it again.
     pub replay: String,
 }
 
 impl Options {
+    fn draws_mode(&self, key: Key, mode: &str) -> bool {
+        !self.ordinary && key.child(mode, 1).draws().unit() <= MODE_SHARE
+    }
+
     fn replay(&self, seed: u64) -> String {
-        let promises = if self.all_promises { " --all-promises" } else { "" };
-        let liars = if self.liars { " --liars" } else { "" };
-        let late = if self.late { " --late" } else { "" };
+        let flags = [
+            (self.ordinary, " --ordinary"),
+            (self.liars, " --liars"),
+            (self.late, " --late"),
+            (self.real_transport, " --real-transport"),
+        ];
+        let flags: String = flags.into_iter().filter_map(|(is_set, flag)| is_set.then_some(flag)).collect();
         let settings: String =
             self.strategy.iter().map(|setting| format!(" --strategy '{setting}'")).collect();
-        format!("relay lab fuzz --seeds {seed}{promises}{liars}{late}{settings}")
+        format!("relay lab fuzz --seeds {seed}{flags}{settings}")
     }
 }
 
@@ -80,7 +94,10 @@ thread_local! {
 }
 
 /// Tries every seed, on all cores, and returns the failures in order.
-pub fn run(seeds: Range<u64>, options: &Options) -> Result<Vec<Failure>, ScenarioError> {
+pub fn run(
+    seeds: impl IntoParallelIterator<Item = u64>,
+    options: &Options,
+) -> Result<Vec<Failure>, ScenarioError> {
     let outcome = |seed| {
         let problems = trial(seed, options)?.problems;
         Ok((!problems.is_empty()).then(|| Failure { seed, problems, replay: options.replay(seed) }))
@@ -91,23 +108,37 @@ pub fn run(seeds: Range<u64>, options: &Options) -> Result<Vec<Failure>, Scenari
 /// Tries one seed. Only a bad strategy setting is an error.
 pub fn trial(seed: u64, options: &Options) -> Result<Trial, ScenarioError> {
     let key = Key(seed).child("fuzz", 0);
-    let strategy =
-        with_settings(&Strategy::random(&mut key.child("strategy", 0).draws().0), &options.strategy)?;
-    let mut scenario = world::draw(seed, &mut key.child("world", 0).draws());
-    if options.liars {
-        liars::infiltrate(&mut scenario, &mut key.child("liars", 0).draws());
-    }
-    let run = RunOptions { strategy, settle_s: None };
-    let sim_options = sim::Options { run, seeded: false, late: options.late, trace: options.trace.clone() };
+    let strategy = match options.ordinary {
+        true => Strategy::random(&mut key.child("strategy", 0).draws().0),
+        false => Strategy::default(),
+    };
+    let run = RunOptions { strategy: with_settings(&strategy, &options.strategy)?, settle_s: None };
+    let late = options.late || options.draws_mode(key, "late");
+    let sim_options = sim::Options { run, seeded: false, late, trace: options.trace.clone() };
+    let mut scenario = world(seed, options);
 
     name_replay_on_panic(Some(options.replay(seed)));
     let history = weather(&scenario, &sim_options, key);
     name_replay_on_panic(None);
 
     // A verified session that lacks a second holder is told `capacity`, and waits for one.
-    scenario.expect.capacity_stalls |= options.liars;
-    let problems = judge(&scenario, &history, sim_options.run.strategy.path, options.all_promises);
+    scenario.expect.capacity_stalls |= scenario.expect.verified;
+    let problems = judge(&scenario, &history, late);
     Ok(Trial { scenario, history, problems })
+}
+
+/// A seed's world, but for its ambushes and the peers that restore coverage.
+pub fn world(seed: u64, options: &Options) -> Scenario {
+    let key = Key(seed).child("fuzz", 0);
+    let mut scenario = world::draw(seed, &mut key.child("world", 0).draws());
+    if options.liars || options.draws_mode(key, "liars") {
+        liars::infiltrate(&mut scenario, &mut key.child("liars", 0).draws());
+    }
+    if !options.ordinary {
+        scenario = extremes::stretch(&scenario, &mut key.child("extremes", 0).draws());
+    }
+    scenario.network.real_transport = options.real_transport;
+    scenario
 }
 
 fn weather(scenario: &Scenario, options: &sim::Options, key: Key) -> History {
@@ -115,7 +146,7 @@ fn weather(scenario: &Scenario, options: &sim::Options, key: Key) -> History {
     simulation.run_until(|simulation| simulation.seconds().is_some());
     let ambushes = Ambushes::draw(simulation.director(), key.child("ambushes", 0).draws());
     simulation.set_tap(Some(match scenario.expect.verified {
-        true => Box::new(Sleights::draw(ambushes, &mut key.child("sleights", 0).draws())),
+        true => Box::new(SingleLies::draw(ambushes, &mut key.child("sleights", 0).draws())),
         false => Box::new(ambushes),
     }));
     simulation.run_for(scenario.warmup_s + scenario.measure_s);
@@ -143,34 +174,6 @@ fn restore_coverage(simulation: &mut Simulation, scenario: &Scenario, beyond: us
     for hole in lacking.chunk_by(|block, next| block + 1 == *next) {
         simulation.add_peer(Span::new(hole[0], hole[hole.len() - 1] + 1));
     }
-}
-
-fn judge(scenario: &Scenario, history: &History, path: Path, all_promises: bool) -> Vec<String> {
-    let violations = check(scenario, history).expect("the history is this scenario's");
-    let broken = violations
-        .iter()
-        .filter(|violation| all_promises || !violation.may_be_forced)
-        .map(ToString::to_string);
-    let unfinished = history.sessions.iter().filter_map(|session| {
-        let how = match session.end {
-            End::Done | End::Refused => return None,
-            End::Failed => format!("failed ({})", session.error.as_deref().unwrap_or_default()),
-            End::Cancelled if path == Path::Client && distance::is_held_back(scenario, history, session) => {
-                return None;
-            }
-            End::Cancelled => format!("is stuck (last told {:?})", session.notices.last()),
-        };
-        let (got, asked) = (session.tokens.len(), session.max_tokens);
-        let since = session.tokens.last().map_or(session.asked_ms, |token| token.ms);
-        Some(format!(
-            "{} of {} {how} with {got} of {asked} tokens since {since} ms",
-            session.id, session.client
-        ))
-    });
-    broken
-        .chain(unfinished)
-        .chain(history.sessions.iter().filter_map(|session| liars::double_agent(history, session)))
-        .collect()
 }
 
 fn name_replay_on_panic(replay: Option<String>) {

@@ -25,8 +25,7 @@ pub(super) fn draw(seed: u64, draws: &mut Draws) -> Scenario {
     let network = draw_network(draws);
     let blocks = draws.whole([1, 20]) as u16;
     let load = draw_load(draws);
-    let longest =
-        load.prompt_tokens.max + load.output_tokens[1] + load.prefixes.as_ref().map_or(0, |p| p.tokens);
+    let longest = longest_context(&load);
     let is_tight = draws.unit() < 0.25;
     let cache_positions = if is_tight { longest * draws.whole([2, 4]) } else { AMPLE_CACHE };
     let regions = vec![1.0; network.regions.len()];
@@ -56,6 +55,13 @@ pub(super) fn draw(seed: u64, draws: &mut Draws) -> Scenario {
     scenario.events = (0..draws.whole([0, 6])).map(|_| draw_event(draws, &scenario)).collect();
     scenario.validate().expect("the fuzzer draws only possible worlds");
     scenario
+}
+
+/// The most positions that a session can have.
+pub(super) fn longest_context(load: &Load) -> u32 {
+    let turns = load.turns.as_ref().map_or(1, |turns| turns.count[1]);
+    turns * (load.prompt_tokens.max + load.output_tokens[1])
+        + load.prefixes.as_ref().map_or(0, |it| it.tokens)
 }
 
 fn draw_network(draws: &mut Draws) -> Network {

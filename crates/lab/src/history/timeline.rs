@@ -84,12 +84,18 @@ impl<'a> Timeline<'a> {
 
     /// The holes as a client in `region` met them or, without one, whatever the cuts.
     pub fn holes(&self, region: Option<&str>) -> Holes {
+        self.holes_without(region, |_| Periods::default())
+    }
+
+    /// The same, if each peer is also left out for some `absences`.
+    pub fn holes_without(&self, region: Option<&str>, absences: impl Fn(&str) -> Periods) -> Holes {
         let mut served = vec![Vec::new(); self.blocks.into()];
         for peer in self.peers() {
             let cut_off = region.map(|region| self.cut_off(peer, region)).unwrap_or_default();
+            let away: Periods = cut_off.iter().chain(absences(peer).iter()).collect();
             for (line, period) in self.states(peer) {
                 for block in line.served().take_while(|&block| block < self.blocks) {
-                    served[usize::from(block)].extend(cut_off.gaps(period.clone()));
+                    served[usize::from(block)].extend(away.gaps(period.clone()));
                 }
             }
         }

@@ -100,6 +100,16 @@ impl Scenario {
         to_ms(self.warmup_s)..to_ms(self.warmup_s + self.measure_s)
     }
 
+    /// The class of peers that has this name.
+    pub fn peer_class(&self, name: &str) -> Option<&PeerClass> {
+        self.peers.iter().find(|class| class.class == name)
+    }
+
+    /// How long one activation takes on a link of this speed.
+    pub fn activation_ms(&self, mbit: f64) -> f64 {
+        f64::from(self.model.position_bytes) * 8.0 / (mbit * 1e3)
+    }
+
     /// When open sessions are cancelled, in seconds from time 0.
     pub fn end_s(&self) -> f64 {
         self.warmup_s + self.measure_s + self.tail_s
@@ -140,6 +150,13 @@ pub struct Network {
     /// With `real_transport`, the share of packets lost between regions.
     #[serde(default)]
     pub loss: f64,
+}
+
+impl Network {
+    /// Between the farthest regions, with all the jitter.
+    pub fn longest_round_trip_ms(&self) -> f64 {
+        self.rtt_ms.iter().flatten().copied().fold(0.0, f64::max) * (1.0 + self.jitter)
+    }
 }
 
 /// A kind of volunteer.

@@ -17,7 +17,7 @@ pub fn idle_chain_ms(scenario: &Scenario) -> f64 {
             class.regions.iter().enumerate().map(|(region, weight)| weight * network.rtt_ms[region][region]);
         weighted.sum::<f64>() / class.regions.iter().sum::<f64>()
     });
-    let send = mean(&|class| f64::from(model.position_bytes) * 8.0 / (class.up_mbit * 1e3));
+    let send = mean(&|class| scenario.activation_ms(class.up_mbit));
 
     let blocks = f64::from(model.blocks);
     blocks * compute + (blocks / span + 1.0) * (round_trip / 2.0 + send)

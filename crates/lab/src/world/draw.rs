@@ -35,6 +35,11 @@ impl Draws {
         low + (high - low) * self.unit()
     }
 
+    /// Each order of magnitude is as likely as any other.
+    pub fn log_uniform(&mut self, range: [f64; 2]) -> f64 {
+        libm::exp(self.between(range.map(libm::log)))
+    }
+
     /// Ends included.
     pub fn whole(&mut self, [low, high]: [u32; 2]) -> u32 {
         self.0.random_range(low..=high)

@@ -1,5 +1,6 @@
 //! The checker, the scores and the report, on histories made by hand.
 
+mod fuzzed;
 mod promises;
 mod report;
 mod routes;

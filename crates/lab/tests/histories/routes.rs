@@ -78,3 +78,20 @@ fn every_token_has_a_route_and_every_route_passes_each_block_once() {
     assert_eq!(caught(streaming().with(|session| session.routes[0].chain[1].start = 11)), Some(0));
     assert_eq!(caught(streaming().with(|session| _ = session.routes[0].chain.pop())), Some(0));
 }
+
+#[test]
+fn a_token_that_a_cut_held_back_may_arrive_as_it_heals() {
+    let arrives_at = |ms| {
+        let mut story = Story::new();
+        story.session(0, &[ms]).with(|session| session.routes.clear()).routed(0, "spare");
+        caught(story.cut(50, 4_000, &[], &["west"]))
+    };
+    assert_eq!((arrives_at(4_000), arrives_at(3_990)), (None, Some(3_990)));
+}
+
+#[test]
+fn the_named_chain_of_a_verified_session_may_be_ahead_of_its_witness() {
+    let mut story = streaming();
+    story.crashes(5_000, "back").scenario.expect.verified = true;
+    assert_caught_within(&story, 5_000 + 64 * 50, 5_400 + 64 * 50);
+}

@@ -9,6 +9,7 @@ use relay_lab::sim::Tap;
 use relay_lab::world::Node;
 use relay_protocol::Work;
 
+use crate::storms;
 use crate::story::Story;
 
 const VERIFIED: &[&str] = &["expect={ verified = true }"];
@@ -200,6 +201,5 @@ fn an_ordinary_session_says_so_when_its_tokens_prove_wrong() {
 
 #[test]
 fn no_liar_gets_a_token_past_a_few_hundred_random_storms() {
-    let failures = fuzz::run(0..200, &fuzz::Options { liars: true, ..fuzz::Options::default() }).unwrap();
-    assert!(failures.is_empty(), "{failures:#?}");
+    storms::are_outlived(0..200, &fuzz::Options { liars: true, ..storms::ordinary() });
 }

@@ -13,6 +13,7 @@ mod recovery;
 mod room;
 mod shards;
 mod stories;
+mod storms;
 mod story;
 
 use relay_lab::fuzz;
@@ -42,20 +43,18 @@ fn one_seed_gives_one_history_on_any_number_of_cores() {
 
 #[test]
 fn every_session_outlives_storms_on_machines_that_run_late() {
-    let options = |late, liars| fuzz::Options { late, liars, ..fuzz::Options::default() };
+    let options = |late, liars| fuzz::Options { late, liars, ..storms::ordinary() };
     let first_token_ms = |late| {
         let sessions = fuzz::trial(0, &options(late, false)).unwrap().history.sessions;
         sessions.iter().filter_map(|session| session.tokens.first()).map(|token| token.ms).collect::<Vec<_>>()
     };
     assert_ne!(first_token_ms(true), first_token_ms(false));
     for liars in [false, true] {
-        let failures = fuzz::run(0..60, &options(true, liars)).unwrap();
-        assert!(failures.is_empty(), "{failures:#?}");
+        storms::are_outlived(0..60, &options(true, liars));
     }
 }
 
 #[test]
 fn every_session_outlives_a_few_hundred_random_storms() {
-    let failures = fuzz::run(0..300, &fuzz::Options::default()).unwrap();
-    assert!(failures.is_empty(), "{failures:#?}");
+    storms::are_outlived(0..300, &storms::ordinary());
 }

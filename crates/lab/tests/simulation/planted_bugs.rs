@@ -2,8 +2,10 @@
 //! without it.
 
 use relay_lab::check::{Promise, false_routes};
+use relay_lab::fuzz::{self, Symptom};
 use relay_lab::scenario::Fault;
 use relay_lab::sim::Tap;
+use relay_lab::world::Node;
 use relay_protocol::{Floats, Job, SessionEvent, Work};
 
 use crate::story::{Story, TWO_OF_EACH};
@@ -119,6 +121,27 @@ fn a_repair_that_is_never_shown_as_a_route_is_caught() {
         false_routes(&story.scenario.clone(), &story.judge().0).len()
     };
     assert_eq!((caught(usize::MAX), caught(0)), (0, 1));
+}
+
+#[test]
+fn the_fuzzer_does_not_excuse_a_repair_that_takes_a_minute() {
+    struct Deaf;
+    impl Tap for Deaf {
+        fn loses(&mut self, _: Node, _: Node) -> bool {
+            true
+        }
+    }
+    let is_caught = |deaf_s| {
+        let mut story = Story::new(TWO_OF_EACH);
+        story.run_until_delivered(20);
+        story.strike_server_of(7, Fault::Crash);
+        let mut story = story.tapped(Deaf);
+        story.simulation.run_for(deaf_s);
+        story.simulation.set_tap(None);
+        let problems = fuzz::judge(&story.scenario.clone(), &story.judge().0, false);
+        problems.iter().any(|problem| problem.symptom == Symptom::LongWait)
+    };
+    assert_eq!((is_caught(0.0), is_caught(60.0)), (false, true));
 }
 
 #[test]

@@ -11,6 +11,7 @@ use relay_lab::sim::{Mischief, Tap};
 use relay_lab::world::Node;
 use relay_protocol::{Message, Strategy};
 
+use crate::storms;
 use crate::story::Story;
 
 /// A crowd that holds the first half of the model and splits into about eight shards, and two that hold the second.
@@ -80,7 +81,6 @@ fn shards_merge_again_when_the_swarm_shrinks_and_a_session_lives_through_it() {
 
 #[test]
 fn every_session_outlives_random_storms_in_tiny_shards() {
-    let options = fuzz::Options { strategy: vec!["shard_size=4".into()], ..fuzz::Options::default() };
-    let failures = fuzz::run(0..100, &options).unwrap();
-    assert!(failures.is_empty(), "{failures:#?}");
+    let options = fuzz::Options { strategy: vec!["shard_size=4".into()], ..storms::ordinary() };
+    storms::are_outlived(0..100, &options);
 }

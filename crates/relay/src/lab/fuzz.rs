@@ -1,5 +1,6 @@
 //! `relay lab fuzz`.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
@@ -13,26 +14,29 @@ use crate::failure::BadInput;
 use crate::output::{Output, json_line};
 
 /// Failures are told after each batch, so a long run need not end before it is of use.
-const BATCH: u64 = 1_000;
+const BATCH: usize = 1_000;
 
-/// Of many seeds. The first is usually the cause of the rest, and a replay lists all.
+/// Of many seeds. The gravest come first, and a replay lists all.
 const SHOWN_OF_EACH_SEED: usize = 3;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// One seed, or a half-open range of them
-    #[arg(long, value_name = "N|A..B", env = "RELAY_SEEDS", default_value = "0..500", value_parser = seeds)]
-    seeds: Range<u64>,
-    /// Also count waits of over 10 s and holes told late, which some worlds force
+    /// Seeds, and half-open ranges of them, as in 17,40..50
+    #[arg(long, value_name = "N|A..B", env = "RELAY_SEEDS", default_value = "0..500", value_delimiter = ',', value_parser = seeds)]
+    seeds: Vec<Range<u64>>,
+    /// Keep to the main job's speeds, short prompts and good links, with no liars or late timers unless asked
     #[arg(long)]
-    all_promises: bool,
-    /// Have all sessions verified, and add peers that lie
+    ordinary: bool,
+    /// In every seed, have all sessions verified, and add peers that lie [default: in a quarter]
     #[arg(long)]
     liars: bool,
-    /// Have timers fire late in spells, as on machines that are short of CPU
+    /// In every seed, have timers fire late in spells, as on machines that are short of CPU [default: in a quarter]
     #[arg(long)]
     late: bool,
-    /// Fix a design that each seed would otherwise draw; may repeat
+    /// In every seed, simulate the real transport
+    #[arg(long)]
+    real_transport: bool,
+    /// Have every node follow a rival design; may repeat
     #[arg(long, value_name = "KEY=VALUE", env = "RELAY_STRATEGY")]
     strategy: Vec<String>,
     /// Print what these nodes and sessions do, as in p17,s9, or `all`
@@ -43,27 +47,32 @@ pub struct Args {
     out: Option<PathBuf>,
 }
 
-pub fn run(
-    Args { seeds, all_promises, liars, late, strategy, trace, out }: Args,
-    output: Output,
-) -> anyhow::Result<bool> {
-    let options = Options { all_promises, liars, late, strategy, trace };
+pub fn run(args: Args, output: Output) -> anyhow::Result<bool> {
+    let Args { seeds, ordinary, liars, late, real_transport, strategy, trace, out } = args;
+    let options = Options { ordinary, liars, late, real_transport, strategy, trace };
     if let Some(dir) = out {
-        keep(seeds.start, &options, &dir, output)?;
+        keep(seeds[0].start, &options, &dir, output)?;
     }
-    let count = seeds.end - seeds.start;
+    let count: u64 = seeds.iter().map(|range| range.end - range.start).sum();
     let shown = if count == 1 { usize::MAX } else { SHOWN_OF_EACH_SEED };
-    let mut failed = Vec::new();
-    for start in seeds.clone().step_by(BATCH as usize) {
-        let end = seeds.end.min(start.saturating_add(BATCH));
-        for failure in fuzz::run(start..end, &options).map_err(bad_strategy)? {
+    let (mut waiting, mut tried) = (seeds.into_iter().flatten(), 0);
+    let (mut failed, mut by_symptom) = (Vec::new(), BTreeMap::<_, u64>::new());
+    while tried < count {
+        let batch: Vec<u64> = waiting.by_ref().take(BATCH).collect();
+        tried += batch.len() as u64;
+        for failure in fuzz::run(batch, &options).map_err(bad_strategy)? {
             output.note(format_args!("seed {} failed; replay it with: {}", failure.seed, failure.replay));
             failure.problems.iter().take(shown).for_each(|problem| output.note(format_args!("  {problem}")));
+            for alike in failure.problems.chunk_by(|one, other| one.symptom == other.symptom) {
+                *by_symptom.entry(alike[0].symptom).or_default() += 1;
+            }
             failed.push(failure.seed);
         }
-        output.note(format_args!("{} of {count} seeds tried, {} failed", end - seeds.start, failed.len()));
+        output.note(format_args!("{tried} of {count} seeds tried, {} failed", failed.len()));
     }
-    json_line(&json!({ "seeds": count, "failures": failed.len(), "failed_seeds": failed }))?;
+    json_line(
+        &json!({ "seeds": count, "failures": failed.len(), "by_symptom": by_symptom, "failed_seeds": failed }),
+    )?;
     Ok(failed.is_empty())
 }
 

@@ -1,0 +1,39 @@
+//! The fuzzer's random storms.
+
+use std::ops::Range;
+
+use relay_lab::fuzz::{self, Options, Symptom};
+use relay_lab::scenario::Scenario;
+
+pub fn ordinary() -> Options {
+    Options { ordinary: true, ..Options::default() }
+}
+
+/// No seed has a problem, but of the kinds that the protocol is known to have even in ordinary worlds.
+pub fn are_outlived(seeds: Range<u64>, options: &Options) {
+    have_nothing_graver_than(Symptom::HiddenHole, seeds, options);
+}
+
+fn have_nothing_graver_than(known: Symptom, seeds: Range<u64>, options: &Options) {
+    let mut failures = fuzz::run(seeds, options).unwrap();
+    failures.retain(|failure| failure.problems.iter().any(|problem| problem.symptom < known));
+    assert!(failures.is_empty(), "{failures:#?}");
+}
+
+/// `journal/failing-seeds.txt` lists those that break the other promises.
+#[test]
+fn no_extreme_world_gets_a_wrong_token_or_loses_a_block_to_a_move() {
+    have_nothing_graver_than(Symptom::Failed, 0..200, &Options::default());
+}
+
+#[test]
+fn a_thousand_seeds_reach_every_extreme() {
+    let worlds: Vec<_> = (0..1000).map(|seed| fuzz::world(seed, &Options::default())).collect();
+    let some = |is_extreme: &dyn Fn(&Scenario) -> bool| worlds.iter().any(is_extreme);
+    let peers = |world: &Scenario| world.peers.iter().map(|class| class.count).sum::<u32>();
+    assert!(some(&|world| world.peers[1].step_ms == 0.01) && some(&|world| world.peers[1].step_ms == 100.0));
+    assert!(some(&|world| world.load.prompt_tokens.max == 32_000 && world.load.turns.is_some()));
+    assert!(some(&|world| world.clients.iter().any(|class| class.down_mbit <= 2.0) && world.expect.verified));
+    assert!(some(&|world| peers(world) == 2) && some(&|world| peers(world) > 55));
+    assert!(!some(&|world| !(2..=60).contains(&peers(world))));
+}
