@@ -73,7 +73,7 @@ def test_under_up_a_killed_peer_is_drawn_being_replaced_and_no_token_changes(pag
 
         expect(page.locator("#story")).to_contain_text("Done")
         seed, digest = re.search(r"seed (\d+), digest (\w+)", page.inner_text("#story")).groups()
-        tokens = list(map(int, re.findall(r"\d+", page.inner_text("#answer"))))
+        tokens = list(map(int, re.findall(r"\d+", page.inner_text(".answer"))))
         assert {"tokens": tokens, "digest": digest} == reference(
             PROMPT.encode(), 700, "seeded:96", seed=int(seed), temperature=0.8
         )
@@ -81,6 +81,58 @@ def test_under_up_a_killed_peer_is_drawn_being_replaced_and_no_token_changes(pag
         expect(page.locator("#swarm b")).to_have_text("17")
         page.get_by_role("button", name="Add a peer").click()
         expect(page.locator("#swarm b")).to_have_text("18")
+
+
+def test_under_up_every_peer_is_in_view_and_a_default_run_leaves_time_to_kill_one(page):
+    with Swarm("seeded:96") as swarm:
+        up = swarm.up("")
+        page.goto(up.url)
+        expect(page.locator("#peers tr", has_text="peer-")).to_have_count(12)
+        assert page.eval_on_selector(".scroller", "box => box.scrollHeight <= box.clientHeight")
+        expect(page.locator("#serve")).to_have_text(f"relay serve --name NAME --join {up.address}")
+
+        page.get_by_label("Kill one of its peers").check()
+        page.get_by_role("button", name="Run").click()
+        expect(page.locator("#story")).to_contain_text(re.compile(r"Killed peer-\d+.*Repaired: peer-\d+ took over"))
+        page.wait_for_timeout(5000)  # A person looks for the button.
+        page.locator("tr.hop").first.get_by_role("button", name="Kill").click()
+        expect(page.locator("#story .repair").nth(1)).to_be_visible()
+        shoot(page, "default")
+
+
+def test_it_names_peers_as_text_and_shows_their_speed_and_what_they_have_given(swarm, page):
+    swarm.serve("0..8", "--name <b>Ada</b> --step-ms 2")
+    page.goto(swarm.gateway().url)
+    cells = page.locator("#peers td")
+    expect(cells.first).to_contain_text("<b>Ada</b>")
+    expect(cells.nth(3)).to_have_text(re.compile(r"^2(\.\d)? ms"))
+    page.get_by_label("Tokens").fill("5")
+    page.get_by_role("button", name="Run").click()
+    expect(cells.nth(6)).to_have_text(str(8 * (len(PROMPT) + 4)))
+
+
+def test_a_conversation_sends_its_earlier_turns_until_it_is_started_over(gateway, page):
+    """Random weights are taken for a model that talks, so that the page uses the real chat endpoint."""
+    picture = json.load(request(f"{gateway.url}/swarm"))
+    picture["model"]["chats"] = True
+    page.route("**/swarm", lambda call: call.fulfill(json=picture))
+    page.goto(gateway.url)
+    expect(page.get_by_label("Tokens")).to_have_value("512")
+    page.get_by_label("Tokens").fill("9")
+
+    def say(text):
+        page.get_by_label("Prompt").fill(text)
+        with page.expect_request("**/v1/chat/completions") as call:
+            page.get_by_label("Prompt").press("Enter")
+        expect(page.get_by_role("button", name="Start over")).to_be_visible()
+        return [(message["role"], message["content"]) for message in call.value.post_data_json["messages"]]
+
+    assert say("one") == [("user", "one")]
+    answer = page.text_content(".answer")
+    assert say("two") == [("user", "one"), ("assistant", answer), ("user", "two")]
+    expect(page.locator("#talk p")).to_have_count(4)
+    page.get_by_role("button", name="Start over").click()
+    assert say("three") == [("user", "three")]
 
 
 def test_a_gateway_shows_a_hole_and_a_stall_and_kills_nobody(swarm, page):

@@ -7,6 +7,7 @@ import re
 import select
 import subprocess
 import termios
+from pathlib import Path
 
 import pyte
 from harness import ENVIRONMENT, PATIENCE, RELAY, reference, run
@@ -23,7 +24,9 @@ class Terminal:
         self.ours, theirs = pty.openpty()
         termios.tcsetwinsize(theirs, (ROWS, COLUMNS))
         environment = {**ENVIRONMENT, "TERM": "xterm"}
-        self.child = subprocess.Popen([RELAY, *args], env=environment, stdout=theirs, stderr=theirs)
+        # With a controlling terminal, a typed Ctrl-C becomes a signal.
+        command = ["setsid", "--ctty", RELAY, *args]
+        self.child = subprocess.Popen(command, env=environment, stdin=theirs, stdout=theirs, stderr=theirs)
         os.close(theirs)
 
     def text(self):
@@ -33,6 +36,9 @@ class Terminal:
         while not re.search(pattern, self.text()):
             assert select.select([self.ours], [], [], PATIENCE)[0], self.text()
             self.emulator.feed(os.read(self.ours, 65536))
+
+    def type(self, keys):
+        os.write(self.ours, keys.encode())
 
     def kill(self):
         self.child.kill()
@@ -53,22 +59,51 @@ def test_a_terminal_shows_the_chain_the_pace_and_a_repair_below_unbroken_text(sw
         heir = swarm.serve("4..8", "--step-ms 2")
         terminal.until(r"1 repair, [\d.]+ms a token")
         expected = reference([1, 2], 300)
-        terminal.until(expected["digest"])
+        terminal.until("allows more")
 
     tokens, summary = terminal.text().split("\n\n")
     assert list(map(int, tokens.split())) == expected["tokens"]
     assert re.fullmatch(
         rf"repaired after token \d+: {heir.peer[-6:]} took over 4..8\n"
         rf"chain: {first.peer[-6:]} 0..4 > {heir.peer[-6:]} 4..8\n"
-        rf"done: 300 tokens, [\d.]+ms a token, digest {expected['digest']}",
+        rf"done: 300 tokens, [\d.]+ms a token, digest {expected['digest']}\n"
+        r"cut short at 300 tokens; --max-tokens allows more",
         summary,
     )
+
+
+def test_a_chat_edits_lines_recalls_them_and_survives_an_interrupted_answer(swarm):
+    swarm.serve("0..8", "--step-ms 2")
+    with contextlib.ExitStack() as cleanup:
+        terminal = Terminal("chat", "--join", swarm.join, "--no-history", "--max-tokens", "5000")
+        cleanup.callback(terminal.kill)
+        terminal.until(">>>$")
+        terminal.type("fish\x01lantern\r")  # Ctrl-A goes to the start of the line.
+        terminal.until(r"(?s)>>> lanternfish\n.*ms a token")
+        terminal.type("\x03")
+        terminal.until(">>>$")
+        terminal.type("\x1b[A")
+        terminal.until(">>> lanternfish$")
+        terminal.type("\r")
+        terminal.until(r"(?s)lanternfish\n.*>>> lanternfish\n.*ms a token")
+        terminal.type("\x03")
+        terminal.until(">>>$")
+        terminal.type("\x04")
+        assert terminal.child.wait(PATIENCE) == 0
+
+
+def test_a_lab_run_ends_in_a_table(tmp_path):
+    scenario = Path(__file__).parent.parent / "scenarios" / "smoke.toml"
+    with contextlib.ExitStack() as cleanup:
+        terminal = Terminal("lab", "run", scenario, "--simulate", "--out", tmp_path)
+        cleanup.callback(terminal.kill)
+        terminal.until(r"median +p99\n  a token +[\d.]+ +[\d.]+\n")
 
 
 def test_a_pipe_gets_only_the_tokens_and_plain_notes(gateway):
     piped = run("generate", "--join", gateway.address, "--ids", "1,2", "--max-tokens", "50", text=True)
     assert piped.stdout == " ".join(map(str, reference([1, 2], 50)["tokens"])) + "\n"
-    assert re.fullmatch(r"route: [\w.> ]+\ndone: 50 tokens, digest \w+\n", piped.stderr)
+    assert re.fullmatch(r"route: [\w.> ]+\ndone: 50 tokens, digest \w+\ncut short.*\n", piped.stderr)
 
 
 def test_bash_completes_commands_and_flags():

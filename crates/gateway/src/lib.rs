@@ -41,6 +41,7 @@ use tokio_util::sync::CancellationToken;
 use crate::access::Access;
 use crate::activity::Activity;
 pub use crate::dashboard::{Button, Press};
+use crate::dashboard::{Directory, Invitation};
 use crate::error::ApiError;
 #[cfg(feature = "fuzz")]
 pub use crate::openai::fuzz;
@@ -83,6 +84,8 @@ pub struct Gateway {
 struct App {
     client: Client,
     surveyor: Surveyor,
+    directory: Directory,
+    invitation: Invitation,
     activity: Arc<Activity>,
     options: Options,
     stopping: CancellationToken,
@@ -99,12 +102,21 @@ impl Gateway {
         // A client's new sessions wait for its survey, so watching takes a client of its own.
         let watcher = Client::start(NodeOptions { identity: Identity::random(), ..node.clone() })?;
         let surveyor = Surveyor::start(watcher).await;
+        let (directory, invitation) = (Directory::new(node.key), Invitation::of(&node));
         let client = Client::start(node)?;
 
         let is_local = listener.local_addr().is_ok_and(|socket| socket.ip().is_loopback());
         let access = Arc::new(Access { api_key: options.api_key.clone(), is_local });
         let activity = Arc::new(Activity::new(options.max_sessions));
-        let app = App { client: client.clone(), surveyor, activity, options, stopping: stopping.clone() };
+        let app = App {
+            client: client.clone(),
+            surveyor,
+            directory,
+            invitation,
+            activity,
+            options,
+            stopping: stopping.clone(),
+        };
         let router = Router::new()
             .merge(openai::routes())
             .merge(dashboard::routes())
@@ -132,7 +144,8 @@ impl Gateway {
 /// Opens a socket for a [`Gateway`], or for [`serve_peer_metrics`].
 pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    socket.set_reuseaddr(true)?;
+    // On Windows this would let it take a port that another program listens on.
+    socket.set_reuseaddr(cfg!(unix))?;
     socket.set_send_buffer_size(SEND_BUFFER_BYTES)?;
     socket.bind(address)?;
     socket.listen(BACKLOG)

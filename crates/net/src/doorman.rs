@@ -13,6 +13,7 @@ use libp2p::core::{Endpoint, Multiaddr};
 use libp2p::swarm::{
     CloseConnection, ConnectionDenied, ConnectionId, FromSwarm, NetworkBehaviour, ToSwarm, dummy,
 };
+#[cfg(unix)]
 use nix::sys::resource::{Resource, getrlimit};
 use relay_protocol::SourceIp;
 use rustc_hash::FxHashMap;
@@ -60,6 +61,9 @@ impl Crowd {
 impl Doorman {
     /// For three quarters of the files that the process may open, since it also dials.
     pub fn new() -> Doorman {
+        #[cfg(windows)]
+        let files = u64::MAX;
+        #[cfg(unix)]
         let (files, _) = getrlimit(Resource::RLIMIT_NOFILE).expect("a process may read its own limits");
         Doorman::for_at_most((files / 4 * 3).min(MOST_CALLERS as u64) as usize)
     }

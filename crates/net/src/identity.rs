@@ -1,14 +1,14 @@
 //! A node's key pair.
 
-use std::fs::{self, OpenOptions};
+use std::fs;
 use std::io::{self, Write};
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
 use libp2p::identity::ed25519::{Keypair, PublicKey, SecretKey};
 use relay_protocol::{Keys, NodeId, Signature};
 
 use crate::NetError;
+use crate::secret_file::secret_file;
 
 const FILE: &str = "identity.key";
 
@@ -63,7 +63,7 @@ impl Identity {
         let identity = Identity::random();
         let draft = path.with_extension("draft");
         fs::create_dir_all(dir)?;
-        let mut file = OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
+        let mut file = secret_file().create(true).truncate(true).open(&draft)?;
         file.write_all(identity.0.secret().as_ref())?;
         file.sync_all()?;
         fs::rename(draft, path)?;

@@ -1,13 +1,13 @@
 //! The secret that all nodes of a private swarm share.
 
-use std::fs::{self, OpenOptions};
+use std::fs;
 use std::io::{self, Write};
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
 use libp2p::pnet::PreSharedKey;
 
 use crate::NetError;
+use crate::secret_file::secret_file;
 
 /// Without it no connection to a private swarm's nodes gets as far as a handshake. Its file is libp2p's `swarm.key`.
 #[derive(Clone, Copy, Debug)]
@@ -17,7 +17,7 @@ impl SwarmKey {
     /// A new key, written to a file that only its owner can read. It never replaces one.
     pub fn create(path: &Path) -> Result<SwarmKey, NetError> {
         let key = PreSharedKey::new(rand::random());
-        let file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path);
+        let file = secret_file().create_new(true).open(path);
         let written = file.and_then(|mut file| file.write_all(key.to_key_file().as_bytes()));
         written.map(|()| SwarmKey(key)).map_err(|source| NetError::NewKey { path: path.into(), source })
     }

@@ -5,7 +5,10 @@ use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
 use std::time::Duration;
 
+use clap::builder::BoolishValueParser;
+use relay_model::Sampling;
 use relay_net::{About, NetError, SwarmKey};
+use relay_protocol::Request;
 
 pub const DEFAULT_MODEL: &str = "seeded:96";
 
@@ -32,7 +35,7 @@ pub fn cache_dir() -> PathBuf {
 /// What a peer offers beside its blocks.
 #[derive(Clone, Copy, clap::Args)]
 pub struct Capacity {
-    /// Positions of attention cache to offer, in each block [default: what memory allows, up to 65536]
+    /// Positions of KV cache to offer, in each block [default: what memory allows, up to 65536]
     #[arg(long, env = "RELAY_CACHE_POSITIONS", value_name = "N")]
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
     pub cache_positions: Option<u32>,
@@ -42,6 +45,40 @@ pub struct Capacity {
     /// Emulated delay for each position of that batch
     #[arg(long, env = "RELAY_POSITION_MS", value_name = "MS", default_value_t = 0.0, value_parser = delay_ms)]
     pub position_ms: f32,
+}
+
+/// How a session generates.
+#[derive(clap::Args)]
+pub struct Generation {
+    /// The most tokens that an answer may have
+    #[arg(long, env = "RELAY_MAX_TOKENS", value_name = "N", default_value = "128")]
+    pub max_tokens: u32,
+    /// The same seed gives the same tokens
+    #[arg(long, env = "RELAY_SEED", value_name = "N", default_value_t = 0)]
+    seed: u64,
+    /// 0 always picks the likeliest token
+    #[arg(long, env = "RELAY_TEMPERATURE", value_name = "X", default_value = "0", value_parser = temperature)]
+    temperature: f32,
+    /// Sample from only this many of the likeliest tokens; 0 keeps all
+    #[arg(long, env = "RELAY_TOP_K", value_name = "N", default_value_t = 0)]
+    top_k: u32,
+    /// Sample from only the likeliest tokens that hold this share of the probability
+    #[arg(long, env = "RELAY_TOP_P", value_name = "X", default_value_t = 1.0, value_parser = share)]
+    top_p: f32,
+    /// Compute all twice, on different peers, and deliver a token only once both agree
+    #[arg(long, env = "RELAY_VERIFY", value_parser = BoolishValueParser::new())]
+    verify: bool,
+    /// Give up after waiting this long for a holder or for room
+    #[arg(long, env = "RELAY_STALL_TIMEOUT", value_name = "TIME", default_value = "10m", value_parser = duration)]
+    stall_timeout: Duration,
+}
+
+impl Generation {
+    pub fn request(&self, prompt: Vec<u32>) -> Request {
+        let Generation { max_tokens, seed, temperature, top_k, top_p, verify, stall_timeout } = *self;
+        let sampling = Sampling { top_k, top_p, ..Sampling::new(seed, temperature) };
+        Request { verified: verify, stall_timeout, ..Request::new(prompt, max_tokens, sampling) }
+    }
 }
 
 fn delay_ms(text: &str) -> Result<f32, &'static str> {
@@ -55,11 +92,11 @@ pub fn name(text: &str) -> Result<String, String> {
     fits.then(|| text.into()).ok_or(format!("give 1 to {} printable characters", About::MOST_NAME_CHARS))
 }
 
-pub fn temperature(text: &str) -> Result<f32, &'static str> {
+fn temperature(text: &str) -> Result<f32, &'static str> {
     text.parse().ok().filter(|value| (0.0..f32::INFINITY).contains(value)).ok_or("give a number, 0 or more")
 }
 
-pub fn share(text: &str) -> Result<f32, &'static str> {
+fn share(text: &str) -> Result<f32, &'static str> {
     let valid = |&share: &f32| share > 0.0 && share <= 1.0;
     text.parse().ok().filter(valid).ok_or("give a number above 0 and at most 1")
 }

@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use anyhow::Context;
 use clap::builder::NonEmptyStringValueParser;
-use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use relay_gateway::{Gateway, Options, listen};
 use relay_net::{Identity, NodeOptions, Peer, PeerOptions};
 use relay_protocol::Holding;
@@ -14,9 +13,9 @@ use tokio::net::TcpListener;
 
 use crate::flags;
 use crate::output::{Event, Output};
-use crate::runtime::StopSignals;
 use crate::serve::{REVIEW_EVERY, default_socket};
 use crate::swarm::Swarm;
+use crate::system::{self, StopSignals};
 
 const DEFAULT_PORT: u16 = 8080;
 
@@ -90,10 +89,8 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
 impl Http {
     /// Opens the socket, and says its URL.
     pub fn listen(&self, output: Output) -> anyhow::Result<(TcpListener, String)> {
-        // Each caller takes a file, and the usual limit is 1,024. Where it cannot rise, callers queue.
-        let _ = getrlimit(Resource::RLIMIT_NOFILE)
-            .and_then(|(_, most)| setrlimit(Resource::RLIMIT_NOFILE, most, most));
-
+        // Each caller takes a file.
+        system::raise_open_file_limit();
         let address = self.http.unwrap_or((Ipv4Addr::LOCALHOST, DEFAULT_PORT).into());
         let listener = match listen(address) {
             Err(error) if self.http.is_none() && error.kind() == ErrorKind::AddrInUse => {
@@ -104,8 +101,7 @@ impl Http {
         let listener = listener
             .with_context(|| format!("cannot serve HTTP on {address}; choose another with --http"))?;
         if !address.ip().is_loopback() && self.api_key.is_none() {
-            output
-                .note(format_args!("warning: anyone who can reach {address} may use it; consider --api-key"));
+            output.warn(format_args!("anyone who can reach {address} may use it; consider --api-key"));
         }
         let url = format!("http://{}", listener.local_addr()?);
         Ok((listener, url))

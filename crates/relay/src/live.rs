@@ -7,7 +7,7 @@ use console::{Term, measure_text_width, style};
 use indicatif::{ProgressBar, ProgressDrawTarget, ProgressStyle};
 use relay_protocol::{NodeId, Span};
 
-use crate::output::short_name;
+use crate::output::{count, short_name};
 
 const REDRAW_EVERY: Duration = Duration::from_millis(80);
 /// More would push the text off the screen.
@@ -102,31 +102,35 @@ impl Live {
         self.redraw();
     }
 
-    /// Leaves the text and its `rest` on the screen, and how the session went.
-    pub fn finish(self, rest: &str) -> io::Result<()> {
+    /// Leaves the text and its `rest` on the screen, and how the session went: always, or only after a repair.
+    pub fn finish(self, rest: &str, always_details: bool) -> io::Result<()> {
         self.screen.finish_and_clear();
         if self.tokens > 0 {
             writeln!(io::stdout(), "{}{rest}", self.line)?;
-            writeln!(io::stderr(), "\n{}", self.details(self.notes.len()))?;
+            if always_details || self.repairs > 0 {
+                writeln!(io::stderr(), "\n{}", self.details(self.notes.len()))?;
+            }
         }
         Ok(())
     }
 
-    pub fn pace(&self) -> String {
-        match self.times.filter(|_| self.tokens > 1) {
-            Some((first, last)) => format!("{:.1?} a token", (last - first) / (self.tokens - 1)),
-            None => "no pace yet".to_owned(),
-        }
+    /// `None` before the second token.
+    pub fn pace(&self) -> Option<String> {
+        let (first, last) = self.times.filter(|_| self.tokens > 1)?;
+        Some(format!("{:.1?} a token", (last - first) / (self.tokens - 1)))
     }
 
     fn redraw(&self) {
         let state = match &self.stall {
             Some(advice) => style(format!("stalled: {advice}")).yellow().for_stderr().to_string(),
-            None => self.prefill.clone().filter(|_| self.tokens == 0).unwrap_or_else(|| self.pace()),
+            None => self.pace().or(self.prefill.clone()).unwrap_or_else(|| "no pace yet".to_owned()),
         };
-        let plural = if self.repairs == 1 { "" } else { "s" };
         self.screen.set_prefix(format!("{}\n\n{}", self.line, self.details(NOTES_SHOWN)));
-        self.screen.set_message(format!("{} tokens, {} repair{plural}, {state}", self.tokens, self.repairs));
+        self.screen.set_message(format!(
+            "{}, {}, {state}",
+            count(self.tokens, "token"),
+            count(self.repairs, "repair")
+        ));
     }
 
     /// The last `notes` notes, and the chain.

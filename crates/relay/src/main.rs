@@ -1,5 +1,6 @@
 //! `relay`: run one huge model on many volunteers' computers. Each command has a module of its own.
 
+mod chat;
 mod completions;
 mod export;
 mod failure;
@@ -8,6 +9,7 @@ mod flags;
 mod gateway;
 mod generate;
 mod key;
+#[cfg(target_os = "linux")]
 mod lab;
 mod live;
 mod output;
@@ -16,6 +18,7 @@ mod runtime;
 mod serve;
 mod status;
 mod swarm;
+mod system;
 mod transcript;
 mod up;
 
@@ -23,6 +26,7 @@ use std::num::NonZeroUsize;
 use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser, Subcommand};
+#[cfg(target_os = "linux")]
 use relay_lab::processes;
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
@@ -59,11 +63,13 @@ enum Command {
     Up(up::Args),
     /// Volunteer this machine; without --join it founds a swarm
     Serve(serve::Args),
+    /// Hold a conversation with a swarm's model
+    Chat(chat::Args),
     /// Stream one session through a swarm
     Generate(generate::Args),
     /// Serve a swarm over HTTP: an OpenAI-compatible API, a dashboard and metrics
     Gateway(gateway::Args),
-    /// Show the holders and the free room of each block
+    /// List a swarm's peers, and the holders and free KV cache of each block
     Status(status::Args),
     /// Write a new key, for founding a private swarm
     Key(key::Args),
@@ -72,16 +78,21 @@ enum Command {
     /// Write the seeded model as a Hugging Face Llama folder
     Export(export::Args),
     /// Run scenarios of load and faults, and hold the swarm to its promises
+    #[cfg(target_os = "linux")]
     Lab(lab::Args),
     /// Write a script that completes these commands in your shell
     Completions(completions::Args),
     /// One of the processes that `relay lab run` starts
     #[command(name = processes::SUBCOMMAND, hide = true)]
+    #[cfg(target_os = "linux")]
     LabNode,
 }
 
 fn main() -> ExitCode {
     let Cli { command, output, log, threads } = Cli::parse();
+    if let Command::Serve(args) = &command {
+        args.set_priority(output);
+    }
     if let Some(threads) = threads {
         rayon::ThreadPoolBuilder::new().num_threads(threads.get()).build_global().expect("threads can start");
     }
@@ -92,13 +103,16 @@ fn main() -> ExitCode {
     let result = match command {
         Command::Up(args) => block_on_cores(up::run(args, output)),
         Command::Serve(args) => block_on(serve::run(args, output)),
+        Command::Chat(args) => block_on(chat::run(args, output)),
         Command::Generate(args) => block_on(generate::run(args, output)),
         Command::Gateway(args) => block_on_cores(gateway::run(args, output)),
         Command::Status(args) => block_on(status::run(args, output)),
         Command::Key(args) => key::run(args, output),
         Command::Reference(args) => reference::run(args),
         Command::Completions(args) => completions::run(args, Cli::command()),
+        #[cfg(target_os = "linux")]
         Command::LabNode => processes::node_main().map_err(Into::into),
+        #[cfg(target_os = "linux")]
         Command::Lab(args) => {
             return lab::run(args, output).unwrap_or_else(|error| failure::report(&error, output));
         }

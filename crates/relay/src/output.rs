@@ -4,6 +4,7 @@ use std::fmt::Display;
 use std::io::{self, Write};
 
 use clap::builder::BoolishValueParser;
+use indicatif::HumanCount;
 use relay_net::{Peer, peer_name};
 use relay_protocol::{Cost, NodeId, Span};
 use serde::Serialize;
@@ -152,6 +153,12 @@ fn write_at_once(text: impl Display) -> io::Result<()> {
     let mut stdout = io::stdout().lock();
     write!(stdout, "{text}")?;
     stdout.flush()
+}
+
+/// Such as "1 token" or "1,024 tokens".
+pub fn count(number: impl TryInto<u64>, noun: &str) -> String {
+    let number = number.try_into().unwrap_or(u64::MAX);
+    format!("{} {noun}{}", HumanCount(number), if number == 1 { "" } else { "s" })
 }
 
 /// A span as JSON writes it.

@@ -1,9 +1,5 @@
 //! What the commands that use the network run on.
 
-use std::io;
-
-use tokio::signal::unix::{Signal, SignalKind, signal};
-
 /// A gateway's client is one task, so more threads than a few would only idle.
 const GATEWAY_THREADS: usize = 4;
 
@@ -24,22 +20,4 @@ fn run(command: impl Future<Output = anyhow::Result<()>>, threads: usize) -> any
     // A read of stdin, or a long batch, must not hold up the exit.
     runtime.shutdown_background();
     result
-}
-
-/// Ctrl-C and SIGTERM.
-pub struct StopSignals([Signal; 2]);
-
-impl StopSignals {
-    /// From here on they no longer end the process.
-    pub fn catch() -> io::Result<StopSignals> {
-        Ok(StopSignals([signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?]))
-    }
-
-    pub async fn next(&mut self) {
-        let [interrupt, terminate] = &mut self.0;
-        tokio::select! {
-            _ = interrupt.recv() => {}
-            _ = terminate.recv() => {}
-        }
-    }
 }

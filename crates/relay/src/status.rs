@@ -1,14 +1,20 @@
-//! `relay status`: the holders and the free room of each block.
+//! `relay status`: the peers of a swarm, and the holders and free KV cache of each block.
 
-use std::fmt;
+use std::fmt::{self, Display};
 use std::sync::Arc;
+use std::time::Duration;
 
+use bytesize::ByteSize;
+use console::{Alignment, measure_text_width, pad_str};
+use futures::{StreamExt, stream};
+use indicatif::HumanCount;
 use relay_model::ModelInfo;
-use relay_net::{Client, circuit_host, peer_name};
-use relay_protocol::{Advert, Circuit, Cost, PeerState, Span};
+use relay_net::{About, Client, SwarmKey, circuit_host, peer_name};
+use relay_protocol::{Advert, Circuit, Contact, Cost, PeerState, Span};
 use serde::Serialize;
+use tokio::time::timeout;
 
-use crate::output::{Output, ends, json_line};
+use crate::output::{Output, count, ends, json_line, short_name};
 use crate::swarm::Swarm;
 
 #[derive(clap::Args)]
@@ -18,10 +24,20 @@ pub struct Args {
     swarm: Swarm,
 }
 
+/// How many peers are asked for their names at once.
+const ASKED_AT_ONCE: usize = 32;
+/// Once no peer has answered for so long, the rest are listed without names. Frozen ones would take 5 s each.
+const LONGEST_SILENCE: Duration = Duration::from_secs(1);
+
 pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
-    let client = Client::start(args.swarm.node_options(&args.swarm.cached_memory(), output).await?)?;
-    let status = Status::of(client.model().info(), client.survey().await);
-    if output.json { json_line(&status) } else { output.text(&status) }?;
+    let options = args.swarm.node_options(&args.swarm.cached_memory(), output).await?;
+    let (key, client) = (options.key, Client::start(options)?);
+    let mut status = Status::of(client.model().info(), client.survey().await);
+    status.ask_peers(key).await;
+    output.text(format_args!("{}\n{}", status.block_table(), status.peer_table()))?;
+    if output.json {
+        json_line(&status)?;
+    }
     client.close().await;
     Ok(())
 }
@@ -44,7 +60,12 @@ struct Block {
 
 #[derive(Serialize)]
 struct Peer {
+    #[serde(skip)]
+    contact: Contact,
     peer: String,
+    /// Its name, version and contribution, if it answered.
+    #[serde(flatten)]
+    about: Option<About>,
     state: &'static str,
     blocks: [u16; 2],
     free_positions: u32,
@@ -68,6 +89,8 @@ impl Status {
             Block { block, holders: holders.count(), free_positions }
         });
         let peers = adverts.iter().map(|advert| Peer {
+            contact: advert.contact.clone(),
+            about: None,
             peer: peer_name(advert.contact.id),
             state: advert.state.word(),
             blocks: ends(advert.span),
@@ -84,23 +107,63 @@ impl Status {
         self.peers.iter().filter(|peer| peer.state == "serving").count() >= peers
             && self.blocks.iter().all(|block| block.holders > 0)
     }
+
+    async fn ask_peers(&mut self, key: Option<SwarmKey>) {
+        let ask = async |peer: &mut Peer| peer.about = About::ask(&peer.contact, key).await.ok();
+        let mut answers = stream::iter(&mut self.peers).map(ask).buffer_unordered(ASKED_AT_ONCE);
+        while let Ok(Some(())) = timeout(LONGEST_SILENCE, answers.next()).await {}
+    }
+
+    /// One line for each run of blocks that are alike.
+    pub fn block_table(&self) -> impl Display {
+        fmt::from_fn(|f| {
+            writeln!(f, "{} on {}", self.model, count(self.peers.len(), "peer"))?;
+            writeln!(f, "  blocks    holders  free positions")?;
+            let are_alike =
+                |a: &Block, b: &Block| (a.holders, a.free_positions) == (b.holders, b.free_positions);
+            for run in self.blocks.chunk_by(are_alike) {
+                let Block { block, holders, free_positions } = run[0];
+                let span = Span::new(block, block + run.len() as u16).to_string();
+                write!(f, "  {span:<9} {holders:>7} {free_positions:>15}")?;
+                if holders == 0 {
+                    write!(f, "  host them with `relay serve --blocks {span}`")?;
+                }
+                writeln!(f)?;
+            }
+            Ok(())
+        })
+    }
+
+    fn peer_table(&self) -> impl Display {
+        let heading =
+            ["peer", "name", "blocks", "state", "ms a block", "computed", "shared"].map(String::from);
+        let lines: Vec<_> = [heading].into_iter().chain(self.peers.iter().map(Peer::cells)).collect();
+        fmt::from_fn(move |f| {
+            let widest = |column: usize| lines.iter().map(|line| measure_text_width(&line[column])).max();
+            let widths: Vec<_> = (0..lines[0].len()).filter_map(widest).collect();
+            for line in &lines {
+                for (column, cell) in line.iter().enumerate() {
+                    let side = if column < 4 { Alignment::Left } else { Alignment::Right };
+                    write!(f, "  {}", pad_str(cell, widths[column], side, None))?;
+                }
+                writeln!(f)?;
+            }
+            Ok(())
+        })
+    }
 }
 
-/// A table, with one row for each run of blocks that are alike.
-impl fmt::Display for Status {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        writeln!(f, "{} on {} peers", self.model, self.peers.len())?;
-        writeln!(f, "  blocks    holders  free positions")?;
-        for run in self.blocks.chunk_by(|a, b| (a.holders, a.free_positions) == (b.holders, b.free_positions))
-        {
-            let Block { block, holders, free_positions } = run[0];
-            let span = Span::new(block, block + run.len() as u16).to_string();
-            write!(f, "  {span:<9} {holders:>7} {free_positions:>15}")?;
-            if holders == 0 {
-                write!(f, "  host them with `relay serve --blocks {span}`")?;
-            }
-            writeln!(f)?;
-        }
-        Ok(())
+impl Peer {
+    fn cells(&self) -> [String; 7] {
+        let told = |cell: fn(&About) -> String| self.about.as_ref().map_or("?".to_owned(), cell);
+        [
+            short_name(self.contact.id),
+            told(|about| about.name.clone().unwrap_or("-".to_owned())),
+            Span::new(self.blocks[0], self.blocks[1]).to_string(),
+            self.state.to_owned(),
+            format!("{:.3}", self.cost.step_ms + self.cost.position_ms),
+            told(|about| HumanCount(about.block_positions).to_string()),
+            told(|about| ByteSize(about.given_bytes).display().si().to_string()),
+        ]
     }
 }

@@ -4,18 +4,21 @@ use std::fmt::Display;
 use std::io::{self, IsTerminal};
 use std::sync::Arc;
 
+use console::style;
 use futures::StreamExt;
 use relay_model::{Generated, Model, Utf8Stream};
 use relay_net::{Client, NetError, Session, peer_name};
 use relay_protocol::{NodeId, Request, SessionEvent, Span, Stall};
 
 use crate::live::Live;
-use crate::output::{Event, Output, ends, short_name};
+use crate::output::{Event, Output, count, ends, short_name};
 
 /// How tokens are written for people.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Show {
     Text,
+    /// Text in a conversation, where the chain is not left on the screen after each answer.
+    Answer,
     Ids,
 }
 
@@ -32,11 +35,13 @@ pub struct Transcript {
     mid_line: bool,
     chain: Vec<(NodeId, Span)>,
     generated: Generated,
+    max_tokens: u32,
 }
 
 impl Transcript {
     pub fn start(client: &Client, request: Request, show: Show, output: Output) -> Transcript {
         Transcript {
+            max_tokens: request.max_tokens,
             session: client.generate(request),
             model: client.model().clone(),
             show,
@@ -56,10 +61,38 @@ impl Transcript {
         Ok(&self.chain)
     }
 
-    /// Shows the rest, and returns all that was delivered.
-    pub async fn finish(mut self) -> anyhow::Result<Generated> {
+    /// Shows the rest. Safe to cancel.
+    pub async fn until_end(&mut self) -> anyhow::Result<()> {
         while self.show_next().await? {}
-        Ok(self.generated)
+        Ok(())
+    }
+
+    /// Ends the display early. Dropping the transcript then cancels the session.
+    pub fn interrupt(&mut self) -> io::Result<()> {
+        self.end_tokens()
+    }
+
+    /// All that was delivered.
+    pub fn generated(&self) -> &Generated {
+        &self.generated
+    }
+
+    /// The same as text.
+    pub fn text(&self) -> String {
+        let bytes = self.generated.tokens.iter().flat_map(|&token| self.model.token_bytes(token));
+        String::from_utf8_lossy(&Vec::from_iter(bytes)).into_owned()
+    }
+
+    pub fn tell_if_cut_short(&self) {
+        let (tokens, end_tokens) = (&self.generated.tokens, &self.model.info().end_tokens);
+        if tokens.len() == self.max_tokens as usize
+            && tokens.last().is_some_and(|last| !end_tokens.contains(last))
+        {
+            self.output.note(format_args!(
+                "cut short at {}; --max-tokens allows more",
+                count(self.max_tokens, "token")
+            ));
+        }
     }
 
     /// Tells of progress, on a line of its own where that shares a screen with the tokens.
@@ -107,13 +140,12 @@ impl Transcript {
             }
             SessionEvent::Done(digest) => {
                 self.generated.digest = digest;
-                let pace = self.live.as_ref().map(|live| format!(", {}", live.pace())).unwrap_or_default();
+                let pace = self.live.as_ref().and_then(Live::pace).map(|pace| format!(", {pace}"));
                 self.end_tokens()?;
                 self.output.event(&Event::Done { digest: digest.to_string() })?;
-                self.note(format_args!(
-                    "done: {} tokens{pace}, digest {digest}",
-                    self.generated.tokens.len()
-                ))?;
+                let tokens = count(self.generated.tokens.len(), "token");
+                let summary = format!("done: {tokens}{}, digest {digest}", pace.unwrap_or_default());
+                self.note(style(summary).for_stderr().dim())?;
                 return Ok(false);
             }
             SessionEvent::Failed(error) => {
@@ -140,10 +172,10 @@ impl Transcript {
         let shown = match self.show {
             Show::Ids => format!("{}{id}", if self.mid_line { " " } else { "" }),
             // Strangers' peers computed this: it must not get to steer the terminal.
-            Show::Text if self.on_terminal => {
+            _ if self.on_terminal => {
                 text.replace(|c: char| c.is_control() && c != '\n' && c != '\t', "\u{fffd}")
             }
-            Show::Text => text.clone(),
+            _ => text.clone(),
         };
         match &mut self.live {
             Some(live) => live.token(&shown)?,
@@ -155,7 +187,7 @@ impl Transcript {
 
     fn on_stall(&mut self, stall: Stall) -> io::Result<()> {
         let (reason, blocks, advice) = match stall {
-            Stall::Repairing => ("repairing", None, "mending the chain".to_owned()),
+            Stall::Repairing => ("repairing", None, "repairing the chain".to_owned()),
             Stall::NoHolder(span) => {
                 ("no_holder", Some(span), format!("waiting for someone to run `relay serve --blocks {span}`"))
             }
@@ -170,10 +202,10 @@ impl Transcript {
     }
 
     fn end_tokens(&mut self) -> io::Result<()> {
-        let rest = if self.show == Show::Text { self.text.finish() } else { String::new() };
+        let rest = if self.show != Show::Ids { self.text.finish() } else { String::new() };
         if let Some(live) = self.live.take() {
             self.mid_line = false;
-            return live.finish(&rest);
+            return live.finish(&rest, self.show != Show::Answer);
         }
         self.output.text(rest)?;
         self.end_line()

@@ -39,16 +39,21 @@ export function keep(parent, peers, create, update) {
   });
 }
 
-/** All names begin alike. */
+/** All peer ids begin alike. */
 export const shortName = (name) => name.slice(-6);
+/** What its owner calls a peer, or else the end of its id. */
+export const nameOf = ({ peer, about }) => about?.name ?? shortName(peer);
+export const compact = new Intl.NumberFormat("en", { notation: "compact" }).format;
+export const bytes = (value) =>
+  value >= 1e9 ? `${(value / 1e9).toFixed(1)} GB` : `${number(value / 1e6)} MB`;
 export const span = ([start, end]) => `${start}..${end}`;
-export const number = (value) => Math.round(value).toLocaleString("en");
+export const number = new Intl.NumberFormat("en", { maximumFractionDigits: 0 }).format;
 export const count = (value, noun) => `${number(value)} ${noun}${value === 1 ? "" : "s"}`;
 export const time = (ms) =>
   ms >= 1000 ? `${(ms / 1000).toFixed(1)} s` : `${ms.toFixed(ms < 10 ? 1 : 0)} ms`;
 export const holds = ({ blocks: [start, end] }, block) => start <= block && block < end;
 
-/** The share of these peers' cache that a new session cannot have, in percent. */
+/** The share of these peers' KV cache that a new session cannot have, in percent. */
 export function load(peers) {
   const sum = (field) => peers.reduce((total, peer) => total + peer[field], 0);
   return Math.round(100 * Math.max(0, 1 - sum("free_positions") / sum("cache_positions"))) || 0;

@@ -2,7 +2,7 @@
 
 import { call, useKey } from "./api.js";
 import { drawTiles } from "./charts.js";
-import { $, holds, html, keep, load, set, shortName, span, write } from "./draw.js";
+import { $, bytes, compact, holds, html, keep, load, nameOf, set, shortName, span, write } from "./draw.js";
 import { drawMap, holes } from "./map.js";
 import { offerPrompt, session } from "./session.js";
 
@@ -19,7 +19,7 @@ const killed = new Set();
 async function poll() {
   try {
     const next = await (await call("swarm")).json();
-    if (!picture) offerPrompt(next.model, draw);
+    if (!picture) offerPrompt(next.model, { redraw: draw, name, kill: next.has_buttons && kill });
     picture = next;
     $("#login").hidden = true;
     document.body.className = "";
@@ -52,7 +52,19 @@ function draw() {
   drawTiles({ peers, activity }, holders);
   drawMap(model.blocks, withAbsent(peers), holders, session);
   drawPeers(peers, has_buttons);
+  drawInvitation(picture.join);
 }
+
+function drawInvitation({ address, is_local, needs_key }) {
+  const flags = `--join ${address}${needs_key ? " --swarm-key FILE" : ""}`;
+  write($("#serve"), `relay serve --name NAME ${flags}`);
+  write($("#chat"), `relay chat ${flags}`);
+  write($("#api"), new URL("v1", location.href));
+  $("#local").hidden = !is_local;
+}
+
+const name = (peer) => nameOf(seen.get(peer)?.peer ?? { peer });
+const kill = (peer) => press("DELETE", `swarm/peers/${peer}`, peer);
 
 function showHealth(text, className) {
   write(Object.assign($("#health"), { className }), text);
@@ -75,22 +87,28 @@ function withAbsent(peers) {
 function drawPeers(peers, hasButtons) {
   const wanted = $("#filter").value.trim();
   const isWanted = (peer) =>
-    /^\d{1,4}$/.test(wanted) ? holds(peer, Number(wanted)) : peer.peer.includes(wanted);
+    /^\d{1,4}$/.test(wanted) ? holds(peer, Number(wanted)) : (peer.peer + nameOf(peer)).includes(wanted);
   const isHop = ({ peer }) => session.chain.some(([name]) => name === peer);
   const create = ({ peer }) => {
-    const kill = html("button", { onclick: () => press("DELETE", `swarm/peers/${peer}`, peer) }, "Kill");
-    const gauge = [html("span", { className: "gauge" }), html("span")];
-    const cells = [[shortName(peer)], [], [], gauge, [], hasButtons ? [kill] : []];
+    const button = html("button", { onclick: () => kill(peer) }, "Kill");
+    const [names, gauge] = [[html("span"), html("small")], [html("span", { className: "gauge" }), html("span")]];
+    const cells = [names, [], [], [], gauge, [], [], [], hasButtons ? [button] : []];
     return html("tr", { title: peer }, ...cells.map((content) => html("td", {}, ...content)));
   };
   const listed = peers.filter(isWanted).sort((a, b) => isHop(b) - isHop(a));
   keep($("#peers"), listed, create, (row, peer) => {
-    const [, blocks, state, cache, sessions] = row.cells;
+    const [names, blocks, state, speed, cache, sessions, computed, shared] = row.cells;
     set(row, { class: isHop(peer) ? "hop" : "" }).style.setProperty("--load", `${load([peer])}%`);
+    write(names.firstChild, nameOf(peer));
+    // Anyone can take any name, so the id stays beside it.
+    write(names.lastChild, peer.about?.name ? shortName(peer.peer) : "");
+    write(speed, `${Number(peer.block_ms.toPrecision(2))} ms`);
+    write(computed, peer.about ? compact(peer.about.block_positions) : "–");
+    write(shared, peer.about ? bytes(peer.about.given_bytes) : "–");
     write(blocks, span(peer.blocks));
     write(state, peer.state);
     write(cache.lastChild, `${load([peer])}%`);
-    // A card tells only of larger changes, but the gateway knows its own sessions.
+    // An advert tells only of larger changes, but the gateway knows its own sessions.
     write(sessions, Math.max(peer.hops, peer.our_sessions));
   });
   $("#add").hidden = !hasButtons;

@@ -1,7 +1,7 @@
 // The map. Blocks run from left to right. On top is each block's number of holders, and below that each peer
 // is a bar in a lane. A session is a line through its peers' bars.
 
-import { $, count, keep, load, set, shortName, span, svg, write } from "./draw.js";
+import { $, count, keep, load, nameOf, set, shortName, span, svg, write } from "./draw.js";
 
 const LEFT = 52;
 const HOLDERS = { top: 6, height: 40 };
@@ -9,6 +9,7 @@ const LANES_TOP = 78;
 const TALLEST_LANE = 96;
 /** Below this height a bar has no room for its name. */
 const NAMED_LANE = 34;
+const LETTER_WIDTH = 6.7;
 
 /** Each peer's lane and blocks. A peer keeps its lane, so that the eye can follow it. */
 let places = new Map();
@@ -70,7 +71,7 @@ function place(peers) {
 
 function drawAxis({ blocks, height, x }) {
   let step = 1;
-  while (x(step) - x(0) < 48) step *= 2;
+  while (step < blocks && x(step) - x(0) < 48) step *= 2;
   const y = LANES_TOP - 18;
   const marks = [svg("text", { y }, "block"), svg("text", { y: LANES_TOP + 8 }, "peers")];
   for (let block = 0; block <= blocks; block += step) {
@@ -104,13 +105,15 @@ function drawBars({ x, y, lane, isCrowded }, peers) {
   keep($("#bars"), peers, create, (bar, peer) => {
     const [rect, label, tip] = bar.children;
     const [left, right] = peer.blocks.map(x);
-    const [top, percent, name] = [y(peer.peer), load([peer]), shortName(peer.peer)];
+    const [top, percent, name] = [y(peer.peer), load([peer]), nameOf(peer)];
     const width = Math.max(1, right - left - gap);
     set(bar, { class: `${peer.state} ${percent > 50 ? "bright" : ""}` });
     bar.style.setProperty("--load", `${percent}%`);
     set(rect, { x: left + gap / 2, y: top + gap / 2, width, height: lane - gap, rx: gap });
     set(label, { x: left + 12, y: top + Math.min(19, lane / 3) });
-    write(label, isCrowded || width < 56 ? "" : name);
+    const fits = Math.floor((width - 14) / LETTER_WIDTH);
+    const shown = name.length > fits ? `${name.slice(0, fits - 1)}…` : name;
+    write(label, isCrowded || width < 56 ? "" : shown);
     write(tip, `${name}: blocks ${span(peer.blocks)}, ${peer.state}, ${percent}% full`);
   });
 }

@@ -1,6 +1,9 @@
-//! The dashboard: a page built into the binary, the picture that it polls, and its buttons. Its prompt box
+//! The dashboard: a page built into the binary, the picture that it polls, and its buttons. Its conversation
 //! is a caller of `/v1` like any other.
 
+mod directory;
+
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use axum::extract::{Path, State};
@@ -8,11 +11,13 @@ use axum::http::StatusCode;
 use axum::http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE};
 use axum::routing::{delete, get, post};
 use axum::{Json, Router};
-use relay_net::peer_name;
+use relay_net::{NodeOptions, peer_name};
 use relay_protocol::Advert;
+use serde::Serialize;
 use serde_json::{Value, json};
 use tokio::sync::oneshot;
 
+pub use self::directory::Directory;
 use crate::App;
 use crate::error::ApiError;
 
@@ -42,6 +47,26 @@ pub enum Button {
 /// A button, and where to say whether it worked.
 pub type Press = (Button, oneshot::Sender<Result<(), String>>);
 
+/// What a visitor needs for joining the swarm: the node that this gateway joined by.
+#[derive(Serialize)]
+pub struct Invitation {
+    address: Option<String>,
+    /// Only this machine can reach that address.
+    is_local: bool,
+    needs_key: bool,
+}
+
+impl Invitation {
+    pub fn of(node: &NodeOptions) -> Invitation {
+        let socket = node.join.first().and_then(|join| join.0.address.0.parse::<SocketAddr>().ok());
+        Invitation {
+            address: node.join.first().map(ToString::to_string),
+            is_local: socket.is_some_and(|socket| socket.ip().is_loopback()),
+            needs_key: node.key.is_some(),
+        }
+    }
+}
+
 pub fn page() -> Router<Arc<App>> {
     FILES.into_iter().fold(Router::new(), |router, (path, kind, text)| {
         let headers = [(CONTENT_TYPE, kind), (CONTENT_SECURITY_POLICY, POLICY), (CACHE_CONTROL, "no-cache")];
@@ -58,9 +83,13 @@ pub fn routes() -> Router<Arc<App>> {
 
 async fn picture(State(app): State<Arc<App>>) -> Json<Value> {
     let (model, activity) = (app.client.model().info(), app.activity.summary());
+    let peers = app.surveyor.peers();
+    let abouts = app.directory.look_up(&peers);
     let describe = |advert: &Arc<Advert>| {
         json!({
             "peer": peer_name(advert.contact.id),
+            "about": abouts.get(&advert.contact.id),
+            "block_ms": advert.cost.step_ms + advert.cost.position_ms,
             "state": advert.state.word(),
             "blocks": [advert.span.start, advert.span.end],
             "cache_positions": advert.cache_positions,
@@ -71,9 +100,10 @@ async fn picture(State(app): State<Arc<App>>) -> Json<Value> {
     };
     Json(json!({
         // A model that never ends a text has random weights, and writes no prose.
-        "model": {"name": model.name, "blocks": model.blocks, "chats": !model.end_tokens.is_empty()},
+        "model": {"name": model.name, "blocks": model.blocks, "context": model.context, "chats": !model.end_tokens.is_empty()},
         "has_buttons": app.options.buttons.is_some(),
-        "peers": app.surveyor.peers().iter().map(describe).collect::<Value>(),
+        "join": app.invitation,
+        "peers": peers.iter().map(describe).collect::<Value>(),
         "activity": activity,
     }))
 }

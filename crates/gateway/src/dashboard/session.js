@@ -1,32 +1,67 @@
-// The prompt box, and the story of its session.
+// The conversation, and the story of its latest session.
 
 import { stream } from "./api.js";
-import { $, count, html, shortName, span, time, write } from "./draw.js";
+import { $, count, html, span, time, write } from "./draw.js";
 
 /** The session that the map draws. Its state is idle, running, stalled or ended. */
 export const session = { state: "idle", chain: [], replacements: new Set() };
 
+/** Random weights run so fast that it takes this many tokens to leave time for killing a peer by hand. */
+const TOKENS_OF_NOISE = 16000;
+/** When the page is to kill a peer itself: early enough for a short answer, late enough to see the chain first. */
+const KILL_AT_TOKEN = 24;
+
 const STALLS = {
-  repairing: () => "Stalled: mending the chain",
+  repairing: () => "Stalled: repairing the chain",
   no_holder: (blocks) => `Stalled: nobody holds ${span(blocks)}`,
   capacity: (blocks) => `Stalled: no room in ${span(blocks)}`,
 };
 
-/** Makes the prompt box work. `redraw` is called whenever the session's chain or state changes. */
-export function offerPrompt(model, redraw) {
+/**
+ * Makes the prompt box work. Of `page`, `redraw` is called whenever the session's chain or state changes, `name`
+ * says what a peer is called, and `kill`, if the gateway allows that, kills one.
+ */
+export function offerPrompt(model, page) {
   const form = $("#ask");
-  // Random weights run so fast that it takes many tokens to leave time for killing a peer.
-  form.tokens.value = model.chats ? 256 : 2000;
-  $("#answer").classList.toggle("ids", !model.chats);
+  form.tokens.value = Math.min(model.chats ? 512 : TOKENS_OF_NOISE, Math.floor(model.context / 2));
+  $("#sabotage").hidden = !page.kill;
+  $("#talk").classList.toggle("ids", !model.chats);
+  const messages = [];
   let running = null;
+
+  const clear = () => {
+    messages.length = 0;
+    for (const part of ["#talk", "#story", "#progress"]) $(part).replaceChildren();
+    $("#clear").hidden = true;
+  };
+  $("#clear").onclick = clear;
+
   form.onsubmit = async (event) => {
     event.preventDefault();
     if (running) return running.abort();
     running = new AbortController();
+    // Random weights hold no conversation, so each of their runs stands alone.
+    if (!model.chats) clear();
+    const question = { role: "user", content: form.prompt.value };
+    const [path, prompt] = model.chats
+      ? ["v1/chat/completions", { messages: [...messages, question] }]
+      : ["v1/completions", { prompt: question.content }];
+    const settings = { max_tokens: form.tokens.valueAsNumber, temperature: form.temperature.valueAsNumber };
+    if (model.chats) {
+      $("#talk").append(html("p", { className: "question" }, question.content));
+      Object.assign(form.prompt, { value: "", required: false });
+    }
     write($("#run"), "Stop");
-    await new Run(model, redraw).follow(form, running.signal);
+    $("#clear").hidden = true;
+
+    const run = new Run(model, page, form.sabotage.checked);
+    await run.follow(stream(path, { ...settings, ...prompt }, running.signal), running.signal);
+    if (run.text) messages.push(question, { role: "assistant", content: run.text });
+    else form.prompt.value ||= question.content;
     running = null;
+    form.prompt.required = true;
     write($("#run"), "Run");
+    $("#clear").hidden = !model.chats;
   };
   form.prompt.onkeydown = (event) => {
     if (event.key !== "Enter" || event.shiftKey) return;
@@ -38,22 +73,22 @@ export function offerPrompt(model, redraw) {
 class Run {
   started = performance.now();
   tokens = 0;
+  text = "";
   /** Text that waits for the next frame: tokens can come much faster than frames. */
   unwritten = "";
+  answer = html("p", { className: "answer" });
 
-  constructor(model, redraw) {
-    Object.assign(this, { model, redraw });
+  constructor(model, page, sabotages) {
+    Object.assign(this, { model, page, sabotages });
   }
 
-  async follow({ prompt, tokens, temperature }, signal) {
-    for (const part of ["#answer", "#story", "#progress"]) $(part).replaceChildren();
+  async follow(messages, signal) {
+    for (const part of ["#story", "#progress"]) $(part).replaceChildren();
+    $("#talk").append(this.answer);
+    $("#talk").scrollTop = $("#talk").scrollHeight;
     this.change({ state: "running", chain: [], replacements: new Set() });
-    const settings = { max_tokens: tokens.valueAsNumber, temperature: temperature.valueAsNumber };
-    const [path, request] = this.model.chats
-      ? ["v1/chat/completions", { messages: [{ role: "user", content: prompt.value }] }]
-      : ["v1/completions", { prompt: prompt.value }];
     try {
-      for await (const message of stream(path, { ...settings, ...request }, signal)) {
+      for await (const message of messages) {
         if (message.event) this.onNotice(message);
         else this.onChunk(message);
       }
@@ -65,9 +100,10 @@ class Run {
     this.change({ state: "ended" });
   }
 
-  onNotice({ event, chain, reason, blocks }) {
+  onNotice({ event, chain, reason, blocks, done, total }) {
     if (event === "route") this.onRoute(chain);
-    if (event === "resumed") this.change({ state: "running" });
+    if (event === "progress") write($("#progress"), `prefill: ${done} of ${count(total, "token")}`);
+    if (event === "resumed" || event === "progress") this.change({ state: "running" });
     if (event === "stalled") {
       this.tell(STALLS[reason](blocks), "bad");
       this.change({ state: "stalled" });
@@ -79,10 +115,10 @@ class Run {
     else {
       const fresh = chain.filter((hop) => !session.chain.some((old) => String(old) === String(hop)));
       fresh.forEach(([name]) => session.replacements.add(name));
-      const moves = fresh.map(([name, ...blocks]) => `${shortName(name)} took over ${span(blocks)}`);
+      const moves = fresh.map(([name, ...blocks]) => `${this.page.name(name)} took over ${span(blocks)}`);
       this.tell(`Repaired: ${moves.join(", ") || "replayed into the same peers"}`, "repair");
       this.flush();
-      $("#answer").append(html("mark", { title: "The chain was repaired here" }, "↻"));
+      this.answer.append(html("mark", { title: "The chain was repaired here" }, "↻"));
     }
     this.change({ chain });
   }
@@ -91,15 +127,24 @@ class Run {
     this.firstToken ??= performance.now();
     this.tokens += choice.token_ids.length;
     if (!this.unwritten) requestAnimationFrame(() => this.flush());
-    this.unwritten += this.model.chats
-      ? choice.delta.content
-      : choice.token_ids.map((id) => `${id} `).join("");
+    const text = this.model.chats ? (choice.delta.content ?? "") : choice.token_ids.map((id) => `${id} `).join("");
+    this.unwritten += text;
+    this.text += text;
+    if (this.sabotages && this.tokens >= KILL_AT_TOKEN) this.sabotage();
+    if (choice.finish_reason === "length" && this.model.chats) this.tell("Cut short: allow more tokens");
     if (choice.finish_reason) this.tell(`Done: seed ${seed}, digest ${digest}`, "good");
+  }
+
+  sabotage() {
+    this.sabotages = false;
+    const [victim, ...blocks] = session.chain[Math.floor(session.chain.length / 2)];
+    this.tell(`Killed ${this.page.name(victim)}, which ran ${span(blocks)}`, "bad");
+    this.page.kill(victim);
   }
 
   flush() {
     if (!this.unwritten) return;
-    append($("#answer"), this.unwritten);
+    append(this.answer, this.unwritten);
     this.unwritten = "";
     const pace =
       this.tokens > 1 ? `, ${time((performance.now() - this.firstToken) / (this.tokens - 1))} each` : "";
@@ -113,14 +158,14 @@ class Run {
 
   change(changes) {
     Object.assign(session, changes);
-    this.redraw();
+    this.page.redraw();
   }
 }
 
 /** Both boxes follow their ends unless the reader has scrolled away: as one grows, the other may shrink. */
 function append(parent, child) {
   const isAtEnd = (box) => box.scrollHeight - box.scrollTop - box.clientHeight < 24;
-  const following = [$("#answer"), $("#story")].filter(isAtEnd);
+  const following = [$("#talk"), $("#story")].filter(isAtEnd);
   parent.append(child);
   following.forEach((box) => (box.scrollTop = box.scrollHeight));
 }

@@ -1,5 +1,6 @@
 //! `relay lab check`, which is also how every run ends.
 
+use std::io::{self, IsTerminal};
 use std::path::PathBuf;
 
 use relay_lab::check::{Promise, Violation, check, false_routes};
@@ -9,7 +10,7 @@ use relay_lab::scenario::Scenario;
 use relay_lab::score::Scores;
 
 use super::folder::Folder;
-use crate::output::{Output, json_line};
+use crate::output::{Output, count, json_line};
 
 /// One bug can break a promise to thousands of sessions, and must not hide the others.
 pub const SHOWN_OF_EACH_PROMISE: usize = 10;
@@ -59,8 +60,28 @@ pub fn judge(
         let path = folder.write_report(&report::html(scenario, history, &violations, &scores))?;
         output.note(format_args!("report: {}", path.display()));
     }
-    json_line(&scores)?;
+    if output.json || !io::stdout().is_terminal() {
+        json_line(&scores)
+    } else {
+        output.text(summary(&scores))
+    }?;
     Ok(violations.is_empty())
+}
+
+/// The main scores, for people.
+fn summary(scores: &Scores) -> String {
+    let rows = [
+        ("a token", scores.pace_p50, scores.pace_p99),
+        ("longest pause", scores.pause_p50, scores.pause_p99),
+        ("first token", scores.first_token_p50, scores.first_token_p99),
+    ];
+    let rows = rows.map(|(what, p50, p99)| format!("  {what:<14} {:>9.1} {:>9.1}\n", p50.0, p99.0)).concat();
+    format!(
+        "{}, {:.1}% refused, {:.0} tokens a second\n  ms                median       p99\n{rows}--json gives all the scores\n",
+        count(scores.sessions, "session"),
+        100.0 * scores.refused_share,
+        scores.tokens_per_s.0,
+    )
 }
 
 fn list(violations: &[Violation], shown: usize, output: Output) {

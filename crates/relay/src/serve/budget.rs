@@ -44,7 +44,7 @@ impl Budget {
             let [needed, given] = [memory(self.footprint, self.blocks, chosen, positions), self.bytes]
                 .map(|bytes| ByteSize(bytes).display().si());
             return Err(BadInput(format!(
-                "a span of {} with {positions} positions of cache needs {needed}, and the budget is {given}; raise --memory",
+                "a span of {} with {positions} positions of KV cache needs {needed}, and the budget is {given}; raise --memory",
                 length(chosen)
             )));
         }

@@ -4,11 +4,11 @@ use std::io;
 use std::time::{Duration, Instant};
 
 use bytesize::ByteSize;
-use indicatif::{HumanCount, HumanDuration};
+use indicatif::HumanDuration;
 use relay_net::Report;
 use relay_protocol::PeerState;
 
-use crate::output::{Event, Output, ends};
+use crate::output::{Event, Output, count, ends};
 
 pub struct Contribution {
     every: Duration,
@@ -40,12 +40,12 @@ impl Contribution {
         self.told = Instant::now();
         let now = match advert.span {
             span if span.is_empty() => String::new(),
-            span => format!("blocks {span}, {} sessions now; ", advert.hops),
+            span => format!("blocks {span}, {} now; ", count(advert.hops, "session")),
         };
         self.output.note(format_args!(
-            "{now}in {}, passed a token through a block {} times and shared {} of weights",
+            "{now}in {}, passed a token through a block {} and shared {} of weights",
             HumanDuration(self.started.elapsed()),
-            HumanCount(tally.block_positions),
+            count(tally.block_positions, "time"),
             ByteSize(*given_bytes).display().si(),
         ));
         self.output.event(&Event::Contribution {

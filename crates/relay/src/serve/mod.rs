@@ -3,8 +3,8 @@
 mod budget;
 mod contribution;
 mod data;
-mod lodging;
 mod offer;
+mod relayed;
 
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener};
 use std::path::PathBuf;
@@ -20,14 +20,14 @@ use relay_protocol::{Cost, Holding, PeerEvent, Span};
 use self::budget::Budget;
 use self::contribution::Contribution;
 use self::data::Data;
-use self::lodging::Lodging;
 use self::offer::Offer;
+use self::relayed::Relayed;
 use crate::failure::BadInput;
 use crate::fetches::Fetches;
 use crate::flags::{self, Capacity};
 use crate::output::{Event, Output, ends};
-use crate::runtime::StopSignals;
 use crate::swarm::{Memory, Swarm};
+use crate::system::{self, StopSignals};
 
 /// How often the peer is asked what it has done and whom it knows.
 pub const REVIEW_EVERY: Duration = Duration::from_secs(1);
@@ -48,12 +48,15 @@ pub struct Args {
     /// Pass on the traffic of at most this many peers that cannot be dialed
     #[arg(long, env = "RELAY_GUESTS", value_name = "N", default_value_t = PeerOptions::GUESTS)]
     guests: usize,
-    /// Use this much memory for weights and caches, such as 4GB [default: half of what is free]
+    /// Use this much memory for weights and KV cache, such as 4GB [default: half of what is free]
     #[arg(long, env = "RELAY_MEMORY", value_name = "SIZE")]
     memory: Option<ByteSize>,
     /// Send at most this many Mbit/s, and receive at most as many
     #[arg(long, env = "RELAY_BANDWIDTH", value_name = "MBIT", value_parser = flags::mbit)]
     bandwidth: Option<f32>,
+    /// At `low`, this machine's other programs get the CPU first
+    #[arg(long, env = "RELAY_PRIORITY", value_enum, default_value_t = Priority::Low)]
+    priority: Priority,
     /// Hold this many blocks, wherever the swarm needs them; 0 makes a bootstrap node [default: what memory allows]
     #[arg(long, env = "RELAY_SPAN", value_name = "N")]
     span: Option<u16>,
@@ -77,6 +80,12 @@ pub struct Args {
     die_with_parent: bool,
 }
 
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum Priority {
+    Low,
+    Normal,
+}
+
 pub async fn run(mut args: Args, output: Output) -> anyhow::Result<()> {
     if args.die_with_parent {
         thread::spawn(|| {
@@ -93,7 +102,7 @@ pub async fn run(mut args: Args, output: Output) -> anyhow::Result<()> {
         None => args.swarm.cached_memory(),
     };
     args.swarm.weights = args.swarm.weights.or(args.data.as_ref().map(|dir| dir.join("weights")));
-    let mut lodging = Lodging::default();
+    let mut relayed = Relayed::default();
     let mut contribution = Contribution::new(args.report_every, output);
     let mut options = args.peer_options(&memory, output).await?;
     if let Some(data) = &data {
@@ -111,9 +120,7 @@ pub async fn run(mut args: Args, output: Output) -> anyhow::Result<()> {
     let address = peer.join_address();
     output.event(&Event::listening(&peer))?;
     output.note(format_args!("In a swarm that runs {model}. Others can join it, or use it:"));
-    output.note(format_args!(
-        "  relay serve --join {address}{key}\n  relay generate --join {address}{key} TEXT"
-    ));
+    output.note(format_args!("  relay serve --join {address}{key}\n  relay chat --join {address}{key}"));
     offer.tell(output)?;
     if let Some(listener) = metrics {
         let http = format!("http://{}/metrics", listener.local_addr()?);
@@ -149,7 +156,7 @@ pub async fn run(mut args: Args, output: Output) -> anyhow::Result<()> {
             _ = reviews.tick() => {
                 let Some(report) = peer.monitor().report().await else { continue };
                 memory.remember(&report.acquaintances);
-                lodging.update(&report.advert, output)?;
+                relayed.update(&report.advert, output)?;
                 contribution.update(report)?;
             }
             error = &mut twin => return Err(error),
@@ -169,6 +176,15 @@ pub async fn run(mut args: Args, output: Output) -> anyhow::Result<()> {
 }
 
 impl Args {
+    /// Call it before any thread is started.
+    pub fn set_priority(&self, output: Output) {
+        if self.priority == Priority::Low
+            && let Err(error) = system::lower_priority()
+        {
+            output.warn(format_args!("cannot lower this peer's priority: {error}"));
+        }
+    }
+
     async fn peer_options(&self, memory: &Memory, output: Output) -> anyhow::Result<PeerOptions> {
         // If all peers waited for another to answer, none would come back from a power cut. But only one that
         // knows where it is dialed can start alone: the others must ask the swarm.

@@ -8,7 +8,7 @@ use relay_net::PeerOptions;
 use relay_protocol::{Cost, Holding};
 
 use super::budget::{length, memory};
-use crate::output::{Event, Output};
+use crate::output::{Event, Output, count};
 
 pub struct Offer {
     span: u16,
@@ -30,7 +30,9 @@ impl Offer {
             return Ok(());
         }
         output.note(format_args!(
-            "offering {span} blocks with {cache_positions} positions of cache, in up to {}; a step takes {:.3} ms a block",
+            "offering {} with {} of KV cache, in up to {}; a decode step takes {:.3} ms a block",
+            count(span, "block"),
+            count(cache_positions, "position"),
             ByteSize(memory_bytes).display().si(),
             measured.step_ms + measured.position_ms,
         ));

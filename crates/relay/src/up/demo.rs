@@ -27,11 +27,14 @@ pub async fn run(client: &Client, peers: &mut Peers, output: Output) -> anyhow::
     peers.kill(&peer_name(victim)).await?;
     transcript.note(format_args!("killed {}, which ran blocks {span}", short_name(victim)))?;
     // The swarm is left as large as it was asked to be.
-    let (started, generated) = tokio::join!(peers.start_one(), transcript.finish());
-    started?;
+    let (started, ended) = tokio::join!(peers.start_one(), transcript.until_end());
+    started.and(ended)?;
 
     let expected = Reference::new(client.model().clone())?.run(&prompt, &sampling, TOKENS);
-    ensure!(generated? == expected, "the swarm differs from the single-machine run; please report this");
+    ensure!(
+        *transcript.generated() == expected,
+        "the swarm differs from the single-machine run; please report this"
+    );
     output.note("tokens and digest equal the single-machine run");
     Ok(())
 }

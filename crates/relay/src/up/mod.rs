@@ -18,10 +18,10 @@ use self::peers::Peers;
 use crate::failure::BadInput;
 use crate::flags::{self, Capacity};
 use crate::gateway;
-use crate::output::{Event, Output};
-use crate::runtime::StopSignals;
+use crate::output::{Event, Output, count};
 use crate::status::Status;
 use crate::swarm;
+use crate::system::StopSignals;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -66,8 +66,9 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     let address = bootstrap.address();
     output.event(&Event::listening(&bootstrap))?;
     output.note(format_args!(
-        "starting {} peers, which take some seconds to agree on {span} blocks each",
-        args.peers
+        "starting {} of {} each; they take some seconds to agree on who holds which",
+        count(args.peers, "peer"),
+        count(span, "block")
     ));
 
     let node = || NodeOptions { key: founder.key, ..NodeOptions::new(model.clone(), vec![address.clone()]) };
@@ -99,15 +100,15 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     result
 }
 
-/// Starts `count` peers, and waits until they hold every block.
-async fn settle(count: u16, client: &Client, peers: &mut Peers, output: Output) -> anyhow::Result<()> {
-    for _ in 0..count {
+/// Starts the `wanted` number of peers, and waits until they hold every block.
+async fn settle(wanted: u16, client: &Client, peers: &mut Peers, output: Output) -> anyhow::Result<()> {
+    for _ in 0..wanted {
         peers.start_one().await?;
     }
     loop {
         let status = Status::of(client.model().info(), client.survey().await);
-        if status.is_ready(count.into()) {
-            return Ok(output.text(status)?);
+        if status.is_ready(wanted.into()) {
+            return Ok(output.text(status.block_table())?);
         }
         peers.check_alive()?;
         tokio::time::sleep(SURVEY_EVERY).await;
@@ -119,7 +120,8 @@ fn usage(address: &JoinAddress, private: &flags::Private) -> String {
     let key = key.unwrap_or_default();
     format!(
         "The swarm runs until Ctrl-C. In another terminal:\n  export RELAY_JOIN={address}{key}\n\
-         \x20 relay generate \"Once upon a time\"   # use it\n\
+         \x20 relay chat                          # talk to it\n\
+         \x20 relay generate \"Once upon a time\"   # or stream one answer\n\
          \x20 relay serve                         # add a peer\n\
          \x20 relay status                        # see who holds what\n"
     )
@@ -140,7 +142,10 @@ impl Args {
     fn span_for(&self, blocks: u16) -> anyhow::Result<u16> {
         let peers = self.peers;
         let span = self.span.unwrap_or(blocks.div_ceil((peers / 2).max(1)));
-        let advice = format!("{peers} peers of {span} cannot hold {blocks} blocks; raise --peers or --span");
+        let advice = format!(
+            "{} of {span} cannot hold {blocks} blocks; raise --peers or --span",
+            count(peers, "peer")
+        );
         ensure!(span >= blocks.div_ceil(peers), BadInput(advice));
         Ok(span.min(blocks))
     }

@@ -13,6 +13,7 @@ use tokio::process::{Child, Command};
 use super::Args;
 use crate::flags::Capacity;
 use crate::output::{Event, Output};
+use crate::system;
 
 pub struct Peers {
     serve_args: Vec<String>,
@@ -34,6 +35,8 @@ impl Peers {
             format!("--model={}", args.model),
             format!("--listen={}", SocketAddr::new(args.listen.ip(), 0)),
             format!("--span={span}"),
+            // Their user is waiting for them, and not giving spare time to others.
+            "--priority=normal".to_owned(),
             format!("--step-ms={step_ms}"),
             format!("--position-ms={position_ms}"),
         ];
@@ -47,12 +50,14 @@ impl Peers {
     pub async fn start_one(&mut self) -> anyhow::Result<()> {
         let mut command = Command::new(env::current_exe()?);
         command.args(["serve", "--json", "--quiet", "--die-with-parent"]).args(&self.serve_args);
+        command.arg(format!("--name=peer-{}", self.running.len() + 1));
         // These would give all peers one identity, one span or one port.
         for name in ["RELAY_DATA", "RELAY_BLOCKS", "RELAY_ANNOUNCE", "RELAY_METRICS"] {
             command.env_remove(name);
         }
         // In a group of its own, a peer does not hear the terminal's Ctrl-C and begin to hand over.
-        command.process_group(0).stdin(Stdio::piped()).stdout(Stdio::piped());
+        system::in_own_process_group(&mut command);
+        command.stdin(Stdio::piped()).stdout(Stdio::piped());
         let mut child = command.spawn().context("cannot start a peer")?;
         let pid = child.id().expect("it has not been reaped");
         let mut stdout = BufReader::new(child.stdout.take().expect("it was piped"));

@@ -1,5 +1,6 @@
 //! Each command does what docs/INTERFACE.md says.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
@@ -39,6 +40,77 @@ fn generate_reads_text_as_bytes_and_writes_only_text_to_stdout() {
     let mut generate = std::process::Command::new(env!("CARGO_BIN_EXE_relay"));
     generate.args(["generate", "lantern"]).env("RELAY_JOIN", &swarm.join).env("RELAY_MAX_TOKENS", "40");
     assert_eq!(String::from_utf8(generate.output().unwrap().stdout).unwrap(), format!("{expected}\n"));
+}
+
+#[test]
+fn generate_reads_stdin_and_says_that_it_was_cut_short() {
+    let swarm = Swarm::of("seeded:4", "");
+    let _peers = swarm.pinned(&["0..4"]);
+    let generate = |text: &str| {
+        Process::start(&mut relay(&format!("generate --join {} --max-tokens 1 {text}", swarm.join)))
+    };
+    let expected = generate("lantern").until_event("done").json;
+    for text in ["", "-"] {
+        let mut piped = generate(text).fed("lantern\n");
+        assert_eq!(piped.expect_exit(0).last().unwrap().json, expected);
+        assert!(piped.stderr().contains("cut short at 1 token; --max-tokens"));
+    }
+}
+
+#[test]
+fn chat_answers_each_line_in_the_light_of_the_earlier_ones_until_they_are_cleared() {
+    let swarm = Swarm::of("seeded:4", "");
+    let _peers = swarm.pinned(&["0..4"]);
+    let command = format!("chat --join {} --system Brief --max-tokens 9", swarm.join);
+    let mut chat = Process::start(&mut relay(&command)).fed("one\ntwo\n/clear\none\n");
+    let digests =
+        chat.expect_exit(0).iter().filter(|line| line.is("done")).map(|line| line.json["digest"].clone());
+
+    let reference = |messages: &[(&str, &str)]| {
+        let prompt =
+            Value::from_iter(messages.iter().map(|(role, text)| json!({"role": role, "content": text})));
+        let question = json!({"prompt": prompt, "max_tokens": 9, "temperature": 0.7}).to_string();
+        Process::start(&mut relay("reference --model seeded:4")).fed(&question).expect_exit(0)[0].clone()
+    };
+    let first = reference(&[("system", "Brief"), ("user", "one")]);
+    let second = reference(&[
+        ("system", "Brief"),
+        ("user", "one"),
+        ("assistant", first.text("text")),
+        ("user", "two"),
+    ]);
+    assert_eq!(Vec::from_iter(digests), [&first, &second, &first].map(|answer| answer.text("digest")));
+}
+
+#[test]
+fn status_lists_each_peer_with_its_name_and_what_it_has_computed() {
+    let mut swarm = Swarm::of("seeded:4", "");
+    let peer = swarm.serve("--blocks 0..4 --name Ada");
+    swarm.until_listed(&peer);
+    swarm.generate(20, 5).finish();
+    let listed = &status(&swarm.join)["peers"][0];
+    assert_eq!(listed["name"], "Ada");
+    assert!(listed["block_positions"].as_u64().unwrap() >= 4 * 24);
+
+    let text = std::process::Command::new(env!("CARGO_BIN_EXE_relay"))
+        .args(["status", "--join", &swarm.join])
+        .output();
+    let text = String::from_utf8(text.unwrap().stdout).unwrap();
+    assert!(text.starts_with("seeded:4 on 1 peer\n") && text.contains("  Ada   0..4    serving"), "{text}");
+}
+
+#[test]
+fn every_thread_of_a_volunteer_runs_at_low_priority_unless_it_is_told_otherwise() {
+    let niceness =
+        |stat: String| stat.rsplit(") ").next().unwrap().split(' ').nth(16).unwrap().parse::<i32>().unwrap();
+    let own = niceness(fs::read_to_string("/proc/self/stat").unwrap());
+    let swarm = Swarm::of("seeded:4", "--threads 2");
+    for (flag, expected) in [("", own.max(10)), ("--priority normal", own)] {
+        let peer = swarm.serve(flag);
+        let threads = fs::read_dir(format!("/proc/{}/task", peer.process.pid())).unwrap();
+        let stats = threads.filter_map(|thread| fs::read_to_string(thread.ok()?.path().join("stat")).ok());
+        assert_eq!(BTreeSet::from_iter(stats.map(niceness)), [expected].into());
+    }
 }
 
 #[test]

@@ -7,15 +7,16 @@ use relay_protocol::{Advert, NodeId};
 
 use crate::output::{Event, Output, short_name};
 
+/// The relay that the volunteer was last told of.
 #[derive(Default)]
-pub struct Lodging {
-    host: Option<NodeId>,
+pub struct Relayed {
+    relay: Option<NodeId>,
 }
 
-impl Lodging {
+impl Relayed {
     pub fn update(&mut self, advert: &Advert, output: Output) -> io::Result<()> {
         let Some(host) = circuit_host(&advert.contact.address).map(|host| host.0.id) else { return Ok(()) };
-        match self.host.replace(host) {
+        match self.relay.replace(host) {
             Some(old) if old == host => return Ok(()),
             Some(_) => output.note(format_args!("now reached through {}", short_name(host))),
             None => output.note(format_args!(

@@ -1,0 +1,60 @@
+//! Peers' names and contributions. They are not gossiped, so the gateway asks each peer, while somebody is looking.
+
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
+
+use relay_net::{About, SwarmKey};
+use relay_protocol::{Advert, NodeId};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+/// A peer is not asked again sooner, however many people are looking.
+const FRESH_FOR: Duration = Duration::from_secs(3);
+/// Each question costs a connection. With this many at once, a larger swarm takes longer to go round, and costs no more.
+const ASKED_AT_ONCE: usize = 16;
+
+pub struct Directory {
+    key: Option<SwarmKey>,
+    state: Arc<Mutex<State>>,
+}
+
+#[derive(Default)]
+struct State {
+    answers: FxHashMap<NodeId, About>,
+    last_asked: FxHashMap<NodeId, Instant>,
+    unanswered: usize,
+}
+
+impl Directory {
+    pub fn new(key: Option<SwarmKey>) -> Directory {
+        Directory { key, state: Arc::default() }
+    }
+
+    /// What is known of `peers` now. It forgets all others, and asks those that were asked longest ago.
+    pub fn look_up(&self, peers: &[Arc<Advert>]) -> FxHashMap<NodeId, About> {
+        let (mut state, listed) =
+            (lock(&self.state), FxHashSet::from_iter(peers.iter().map(|it| it.contact.id)));
+        state.answers.retain(|id, _| listed.contains(id));
+        state.last_asked.retain(|id, _| listed.contains(id));
+
+        let mut due: Vec<_> =
+            peers.iter().map(|peer| (state.last_asked.get(&peer.contact.id).copied(), peer)).collect();
+        due.retain(|(asked, _)| asked.is_none_or(|asked| asked.elapsed() >= FRESH_FOR));
+        due.sort_by_key(|&(asked, _)| asked);
+        for (_, peer) in due.into_iter().take(ASKED_AT_ONCE - state.unanswered) {
+            state.last_asked.insert(peer.contact.id, Instant::now());
+            state.unanswered += 1;
+            let (contact, key, state) = (peer.contact.clone(), self.key, self.state.clone());
+            tokio::spawn(async move {
+                let answer = About::ask(&contact, key).await;
+                let mut state = lock(&state);
+                state.unanswered -= 1;
+                state.answers.extend(answer.map(|about| (contact.id, about)));
+            });
+        }
+        state.answers.clone()
+    }
+}
+
+fn lock(state: &Mutex<State>) -> MutexGuard<'_, State> {
+    state.lock().expect("nothing panics with the lock")
+}

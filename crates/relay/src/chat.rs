@@ -1,0 +1,190 @@
+//! `relay chat`: a conversation on a terminal.
+
+use std::io::{self, IsTerminal};
+use std::path::PathBuf;
+
+use clap::builder::BoolishValueParser;
+use relay_model::{ChatMessage, InputError, Model};
+use relay_net::Client;
+use rustyline::DefaultEditor;
+use rustyline::error::ReadlineError;
+
+use crate::flags::{self, Generation};
+use crate::output::{Output, count};
+use crate::swarm::Swarm;
+use crate::transcript::{Show, Transcript};
+
+const HELP: &str = "/clear starts a new conversation, and /exit or Ctrl-D leaves. Ctrl-C stops an answer.";
+
+#[derive(clap::Args)]
+#[command(mut_arg("join", |join| join.required(true)))]
+#[command(mut_arg("max_tokens", |it| it.default_value("1024")))]
+#[command(mut_arg("temperature", |it| it.default_value("0.7")))]
+pub struct Args {
+    #[command(flatten)]
+    swarm: Swarm,
+    /// Instructions that come before the conversation
+    #[arg(long, env = "RELAY_SYSTEM", value_name = "TEXT")]
+    system: Option<String>,
+    /// Do not keep what you type for the next run's up-arrow key
+    #[arg(long, env = "RELAY_NO_HISTORY", value_parser = BoolishValueParser::new())]
+    no_history: bool,
+    #[command(flatten)]
+    generation: Generation,
+}
+
+pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
+    let client = Client::start(args.swarm.client_options(&args.swarm.cached_memory(), output).await?)?;
+    let result = converse(&client, &args, output).await;
+    client.close().await;
+    result
+}
+
+async fn converse(client: &Client, args: &Args, output: Output) -> anyhow::Result<()> {
+    let mut keyboard = Keyboard::open(!args.no_history)?;
+    let mut conversation = Conversation::new(args.system.as_deref());
+    if keyboard.is_terminal {
+        let name = &client.model().info().name;
+        output.note(format_args!("Chatting with {name}. Its peers can read what you write.\n{HELP}"));
+    }
+    while let Some(line) = keyboard.read_line()? {
+        match line.trim() {
+            "" => {}
+            "/exit" => break,
+            "/help" => output.note(HELP),
+            "/clear" => conversation = Conversation::new(args.system.as_deref()),
+            question => {
+                let mut next = conversation.clone();
+                match answer(client, &mut next, question, &args.generation, keyboard.is_terminal, output)
+                    .await
+                {
+                    Ok(()) => conversation = next,
+                    // A person can ask again, but a script's later lines would rest on an answer that is missing.
+                    Err(error) if keyboard.is_terminal => output.warn(format_args!("{error:#}")),
+                    Err(error) => return Err(error),
+                }
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Adds `question` and its answer to `conversation`. Of an answer that is interrupted, it adds what was shown.
+async fn answer(
+    client: &Client,
+    conversation: &mut Conversation,
+    question: &str,
+    generation: &Generation,
+    may_interrupt: bool,
+    output: Output,
+) -> anyhow::Result<()> {
+    let model = client.model();
+    conversation.messages.push(ChatMessage::new("user", question));
+    let (prompt, forgotten) = conversation.fit(model, generation.max_tokens)?;
+    if forgotten > 0 {
+        output.note(format_args!(
+            "forgot the oldest {} to fit the model's context",
+            count(forgotten, "exchange")
+        ));
+    }
+    let mut request = generation.request(prompt);
+    let room = model.info().context.saturating_sub(request.prompt.len() as u32);
+    request.max_tokens = request.max_tokens.min(room.max(1));
+
+    let mut transcript = Transcript::start(client, request, Show::Answer, output);
+    tokio::select! {
+        result = transcript.until_end() => result?,
+        _ = tokio::signal::ctrl_c(), if may_interrupt => transcript.interrupt()?,
+    }
+    transcript.tell_if_cut_short();
+    conversation.messages.push(ChatMessage::new("assistant", transcript.text()));
+    Ok(())
+}
+
+#[derive(Clone)]
+struct Conversation {
+    messages: Vec<ChatMessage>,
+    /// Where the first question is. The system message before it is never forgotten.
+    first_question: usize,
+}
+
+impl Conversation {
+    fn new(system: Option<&str>) -> Conversation {
+        let messages = Vec::from_iter(system.map(|text| ChatMessage::new("system", text)));
+        Conversation { first_question: messages.len(), messages }
+    }
+
+    /// The prompt, and how many of the oldest exchanges were forgotten to leave room for an answer.
+    fn fit(&mut self, model: &Model, max_tokens: u32) -> Result<(Vec<u32>, usize), InputError> {
+        let context = model.info().context;
+        // An answer is seldom as long as it may be, so it is not worth more than half of the context.
+        let most = (context - max_tokens.min(context / 2)) as usize;
+        let mut forgotten = 0;
+        loop {
+            let prompt = model.chat_prompt(&self.messages)?;
+            if prompt.len() <= most || self.messages.len() == self.first_question + 1 {
+                return Ok((prompt, forgotten));
+            }
+            self.messages.drain(self.first_question..self.first_question + 2);
+            forgotten += 1;
+        }
+    }
+}
+
+/// Lines from stdin: with editing and history on a terminal, and plain from a pipe.
+struct Keyboard {
+    editor: DefaultEditor,
+    is_terminal: bool,
+    history: Option<PathBuf>,
+}
+
+impl Keyboard {
+    fn open(keeps_history: bool) -> rustyline::Result<Keyboard> {
+        let (mut editor, is_terminal) = (DefaultEditor::new()?, io::stdin().is_terminal());
+        let history = (is_terminal && keeps_history).then(|| flags::cache_dir().join("chat-history"));
+        // History is a convenience: a chat goes on without it.
+        if let Some(file) = &history {
+            let _ = std::fs::create_dir_all(flags::cache_dir());
+            let _ = editor.load_history(file);
+        }
+        Ok(Keyboard { editor, is_terminal, history })
+    }
+
+    /// `None` at the end of input. It blocks this thread, while the node runs on another.
+    fn read_line(&mut self) -> rustyline::Result<Option<String>> {
+        let line = match self.editor.readline(if self.is_terminal { ">>> " } else { "" }) {
+            Ok(line) => line,
+            Err(ReadlineError::Interrupted) => String::new(),
+            Err(ReadlineError::Eof) => return Ok(None),
+            Err(error) => return Err(error),
+        };
+        self.editor.add_history_entry(&line)?;
+        if let Some(file) = &self.history {
+            let _ = self.editor.append_history(file);
+        }
+        Ok(Some(line))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use relay_model::ModelSpec;
+
+    use super::*;
+
+    #[test]
+    fn the_oldest_exchanges_are_forgotten_first_and_the_system_message_never() {
+        let model = Model::open(&ModelSpec::Seeded(1)).unwrap();
+        let (mut conversation, quarter) =
+            (Conversation::new(Some("Be brief.")), model.info().context as usize / 4);
+        for (role, letter) in
+            [("user", "a"), ("assistant", "b"), ("user", "c"), ("assistant", "d"), ("user", "e")]
+        {
+            conversation.messages.push(ChatMessage::new(role, letter.repeat(quarter)));
+        }
+        let (prompt, forgotten) = conversation.fit(&model, 10).unwrap();
+        let text = String::from_iter(prompt.iter().map(|&byte| char::from(byte as u8)));
+        assert!(text.starts_with("system: Be brief.\nuser: ccc") && text.ends_with("eee\nassistant:"));
+        assert_eq!(forgotten, 1);
+    }
+}

@@ -1,0 +1,94 @@
+//! What differs between operating systems: stop signals, priority, open files and process groups.
+
+#[cfg(unix)]
+pub use self::unix::*;
+#[cfg(windows)]
+pub use self::windows::*;
+
+#[cfg(unix)]
+mod unix {
+    use std::io;
+
+    use rustix::process::{Resource, Rlimit, getpriority_process, getrlimit, setpriority_process, setrlimit};
+    use tokio::process::Command;
+    use tokio::signal::unix::{Signal, SignalKind, signal};
+
+    /// What `nice` gives by default: about a tenth of a core that another program wants too.
+    const NICENESS: i32 = 10;
+
+    /// Ctrl-C and SIGTERM.
+    pub struct StopSignals(Signal, Signal);
+
+    impl StopSignals {
+        /// From here on they no longer end the process.
+        pub fn catch() -> io::Result<StopSignals> {
+            Ok(StopSignals(signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?))
+        }
+
+        pub async fn next(&mut self) {
+            tokio::select! {
+                _ = self.0.recv() => {}
+                _ = self.1.recv() => {}
+            }
+        }
+    }
+
+    /// Linux sets it only for this thread and those that it starts, so call it before there are others.
+    pub fn lower_priority() -> io::Result<()> {
+        Ok(setpriority_process(None, getpriority_process(None)?.max(NICENESS))?)
+    }
+
+    /// The usual limit is 1,024. Where it cannot rise, callers queue.
+    pub fn raise_open_file_limit() {
+        let maximum = getrlimit(Resource::Nofile).maximum;
+        let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+    }
+
+    /// The child will not hear the terminal's Ctrl-C.
+    pub fn in_own_process_group(command: &mut Command) {
+        command.process_group(0);
+    }
+}
+
+#[cfg(windows)]
+mod windows {
+    use std::io;
+
+    use tokio::process::Command;
+    use tokio::signal::windows::{CtrlC, CtrlClose, ctrl_c, ctrl_close};
+    use windows_sys::Win32::System::Threading::{
+        BELOW_NORMAL_PRIORITY_CLASS, CREATE_NEW_PROCESS_GROUP, GetCurrentProcess, SetPriorityClass,
+    };
+
+    /// Ctrl-C, and the closing of the console's window.
+    pub struct StopSignals(CtrlC, CtrlClose);
+
+    impl StopSignals {
+        /// From here on they no longer end the process at once.
+        pub fn catch() -> io::Result<StopSignals> {
+            Ok(StopSignals(ctrl_c()?, ctrl_close()?))
+        }
+
+        pub async fn next(&mut self) {
+            tokio::select! {
+                _ = self.0.recv() => {}
+                _ = self.1.recv() => {}
+            }
+        }
+    }
+
+    #[allow(unsafe_code, reason = "the standard library cannot set a priority")]
+    pub fn lower_priority() -> io::Result<()> {
+        // SAFETY: the current process's handle is always valid, and no memory is passed.
+        let is_set = unsafe { SetPriorityClass(GetCurrentProcess(), BELOW_NORMAL_PRIORITY_CLASS) } != 0;
+        if is_set { Ok(()) } else { Err(io::Error::last_os_error()) }
+    }
+
+    /// Windows has no such limit on sockets.
+    pub fn raise_open_file_limit() {}
+
+    /// The child will not hear the console's Ctrl-C.
+    pub fn in_own_process_group(command: &mut Command) {
+        command.creation_flags(CREATE_NEW_PROCESS_GROUP);
+    }
+}
