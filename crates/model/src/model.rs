@@ -7,6 +7,7 @@ use crate::seeded::Seeded;
 use crate::text::Text;
 use crate::{Block, ChatMessage, Checkpoint, History, InputError, Kernels, ModelError, ModelInfo, ModelSpec};
 use crate::{Outline, Part, Precision, Sampling, hashed, known_answer, seeded};
+use rayon::prelude::*;
 use std::sync::{LazyLock, OnceLock};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -181,6 +182,17 @@ impl Model {
             return hashed::sample(activation, sampling, position);
         }
         sampling.pick(&self.logits(activation), position, history)
+    }
+
+    /// What [`sample`](Self::sample) gives for each set of arguments. A real model's head is as large as several
+    /// blocks, and this reads it only once.
+    pub fn sample_each(&self, draws: &[(&[f32], &Sampling, u32, &History)]) -> Vec<u32> {
+        if self.checkpoint().is_none() || draws.is_empty() {
+            return draws.iter().map(|&(row, how, at, history)| self.sample(row, how, at, history)).collect();
+        }
+        let logits = self.logits(&Vec::from_iter(draws.iter().map(|draw| draw.0)).concat());
+        let rows = logits.par_chunks_exact(self.info.vocabulary as usize).zip(draws);
+        rows.map(|(logits, &(_, how, at, history))| how.pick(logits, at, history)).collect()
     }
 
     /// Turns text into tokens, after the token that the model starts texts with, if it has one.

@@ -18,11 +18,16 @@ use crate::{Alarm, Edge, NetError};
 /// two wake-ups, which is more than a step of a small model.
 const INLINE: Duration = Duration::from_millis(2);
 
+/// Each sample that is drawn together with others holds its logits, half a megabyte for a real model.
+const MOST_SAMPLES: usize = 64;
+
 pub struct Compute {
     model: Arc<Model>,
     fetcher: Option<Fetcher>,
     /// The state machines ask for little at a time: one batch, or a sample for each session.
     queue: VecDeque<Work>,
+    /// Answers that were computed along with an earlier one.
+    answers: VecDeque<Computed>,
     /// `None` while another thread has it.
     worker: Option<Box<Worker>>,
     stage: Stage,
@@ -49,6 +54,8 @@ enum Stage {
 struct Outcome {
     worker: Box<Worker>,
     result: Result<Option<Computed>, ModelError>,
+    /// To the work that was done along with it.
+    answers: Vec<Computed>,
     began: Instant,
     delay: Duration,
     unit_time: Option<Duration>,
@@ -67,6 +74,7 @@ impl Compute {
             model,
             fetcher,
             queue: VecDeque::new(),
+            answers: VecDeque::new(),
             worker,
             stage: Stage::Idle,
             emulated,
@@ -83,6 +91,9 @@ impl Compute {
     pub fn poll(&mut self, cx: &mut Context<'_>) -> Poll<Result<Computed, NetError>> {
         loop {
             match &mut self.stage {
+                Stage::Idle if let Some(computed) = self.answers.pop_front() => {
+                    return Poll::Ready(Ok(computed));
+                }
                 Stage::Idle => match (self.queue.pop_front(), &self.fetcher) {
                     (Some(Work::Load(span)), Some(fetcher)) => {
                         self.stage = Stage::Fetching(span, fetcher.clone().fetch_span(span).boxed());
@@ -122,10 +133,16 @@ impl Compute {
         let delay = self.edge.as_ref().map_or(delay, |edge| edge.work(&work, delay));
         let inline = !matches!(work, Work::Load(_)) && self.unit_time * units < INLINE;
         let began = Instant::now();
+        let mut samples = if inline { Vec::new() } else { self.samples_beside(&work) };
         let run = move || {
             let running = Instant::now();
-            let result = worker.run(work);
-            Outcome { worker, result, began, delay, unit_time: running.elapsed().checked_div(units) }
+            let (result, answers) = if samples.is_empty() {
+                (worker.run(work), Vec::new())
+            } else {
+                samples.insert(0, work);
+                (Ok(None), worker.sample_together(&samples))
+            };
+            Outcome { worker, result, answers, began, delay, unit_time: running.elapsed().checked_div(units) }
         };
         if inline {
             return self.hold(run());
@@ -135,11 +152,21 @@ impl Compute {
         Ok(())
     }
 
+    /// If `work` is a sample, takes those that wait behind it: together they cost little more than one alone.
+    fn samples_beside(&mut self, work: &Work) -> Vec<Work> {
+        let is_sample = |work: &Work| matches!(work, Work::Sample { .. });
+        let waiting =
+            self.queue.iter().take(MOST_SAMPLES - 1).take_while(|next| is_sample(work) && is_sample(next));
+        let count = waiting.count();
+        self.queue.drain(..count).collect()
+    }
+
     fn hold(&mut self, outcome: Outcome) -> Result<(), ModelError> {
         self.worker = Some(outcome.worker);
         // One run that lost its core for a while must not send the next ones to another thread.
         self.unit_time = outcome.unit_time.map_or(self.unit_time, |took| took.min(2 * self.unit_time));
         self.stage = Stage::Idle;
+        self.answers.extend(outcome.answers);
         if let Some(mut computed) = outcome.result? {
             if let (Computed::Batch(jobs), Some(edge)) = (&mut computed, &self.edge) {
                 edge.batch(jobs);

@@ -149,6 +149,19 @@ impl Worker {
         })
     }
 
+    /// Answers each [`Work::Sample`] among `work` as [`run`](Self::run) would, with one read of the model's head.
+    pub fn sample_together(&self, work: &[Work]) -> Vec<Computed> {
+        let samples = work.iter().filter_map(|work| match work {
+            Work::Sample { session, position, activation, sampling, history } => {
+                Some(((*session, *position), (&activation[..], sampling, *position, history)))
+            }
+            _ => None,
+        });
+        let (askers, draws): (Vec<_>, Vec<_>) = samples.unzip();
+        let answers = askers.into_iter().zip(self.model.sample_each(&draws));
+        answers.map(|((session, position), token)| Computed::Sampled { session, position, token }).collect()
+    }
+
     fn load(&mut self, span: Span) -> Result<(), ModelError> {
         self.model.check_arithmetic()?;
         self.blocks.retain(|&block, _| span.contains(block));
@@ -179,13 +192,15 @@ impl Worker {
             }
             block.forward(&mut lanes);
         }
+        let no_history = History::default();
+        let draws = jobs.iter().filter_map(|job| {
+            let last = &job.values[job.values.len() - width..];
+            Some((last, job.sampling.as_ref()?, job.start + job.positions - 1, &no_history))
+        });
+        let mut tokens = self.model.sample_each(&draws.collect::<SmallVec<[_; 8]>>()).into_iter();
         for (job, caches) in jobs.iter_mut().zip(taken) {
             assert_eq!(caches.span, job.span, "a slot keeps its blocks");
-            let last = &job.values[job.values.len() - width..];
-            job.token = job
-                .sampling
-                .as_ref()
-                .map(|how| self.model.sample(last, how, job.start + job.positions - 1, &History::default()));
+            job.token = job.sampling.as_ref().and_then(|_| tokens.next());
             self.caches.insert(job.slot, caches);
         }
     }

@@ -1,7 +1,9 @@
 use crate::common::{self, embed, forward, step};
 use crate::tiny::Gguf;
 use crate::{open, run};
-use relay_model::{Checkpoint, Kernels, Lane, Model, ModelError, Part, ShortFloat, export};
+use relay_model::{
+    Checkpoint, History, Kernels, Lane, Model, ModelError, Part, Sampling, ShortFloat, export,
+};
 use serde_json::json;
 use std::fs;
 use tempfile::tempdir;
@@ -144,4 +146,16 @@ fn a_quantised_model_caches_and_sends_sixteen_bits_a_value() {
     assert_eq!((model.footprint().position, model.info().activation_bytes()), (2 * 2 * 64 * 2, 256 * 2));
     let outputs = forward(&model, embed(&model, &[1, 2, 3]));
     assert!(outputs.into_iter().all(|output| ShortFloat::exactly(output).is_some()));
+}
+
+#[test]
+fn tokens_that_are_sampled_together_are_those_sampled_alone() {
+    let dir = tempdir().unwrap();
+    let model = open(&Gguf::tiny(1).write(dir.path(), "tiny.gguf"));
+    let (outputs, history) = (forward(&model, embed(&model, &Vec::from_iter(0..11))), History::default());
+    let samplings = Vec::from_iter((0..11).map(|seed| Sampling::new(seed, seed as f32 / 4.0)));
+    let draws = outputs.chunks(256).zip(&samplings).zip(0..).map(|((row, how), at)| (row, how, at, &history));
+    let alone =
+        Vec::from_iter(draws.clone().map(|(row, how, at, history)| model.sample(row, how, at, history)));
+    assert_eq!(model.sample_each(&Vec::from_iter(draws)), alone);
 }
