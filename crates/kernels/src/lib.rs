@@ -33,6 +33,7 @@ pub use kv_cache::{KvCache, KvShape};
 pub use linear::{Format, Linear, Rows};
 pub use matmul::Matrix;
 pub use precision::{Precision, ShortFloat};
+pub use threads::on_threads;
 
 use fearless_simd::Level;
 

@@ -147,9 +147,9 @@ impl Model {
     }
 
     /// Runs `work` among the threads that a checkpoint computes on. That changes no result, but spares
-    /// each of its matrices the trip there and back.
+    /// each of its matrices the trip there and back, and the wait for them to wake.
     pub fn on_threads<T: Send>(&self, work: impl FnOnce() -> T + Send) -> T {
-        if self.checkpoint().is_some() { rayon::scope(|_| work()) } else { work() }
+        if self.checkpoint().is_some() { relay_kernels::on_threads(work) } else { work() }
     }
 
     /// Writes the first block's input for `token`, which must be in the vocabulary. Only a holder of the

@@ -2,9 +2,8 @@
 
 use super::layout::{GROUP, GROUPS, PAIRS, SUPERBLOCK};
 use crate::Kernels;
-use crate::threads::share;
+use crate::threads::share_out;
 use fearless_simd::{dispatch, f32x16, i32x16, prelude::*, u32x16};
-use rayon::prelude::*;
 
 /// The largest integer of 12 bits. No weight exceeds 2¹², so 256 products fit in 32 bits; and 16 inputs, in 16.
 const MOST: f32 = 2047.0;
@@ -25,13 +24,15 @@ pub struct Rounded {
 /// Rounds `inputs[rows][depth]` into `[superblocks][rows]`, which is the order of their use.
 pub fn round(kernels: Kernels, inputs: &[f32], depth: usize) -> Vec<Rounded> {
     let rows = inputs.len() / depth;
-    let round_one = |index: usize| {
-        let (first, row) = (index / rows * SUPERBLOCK, &inputs[index % rows * depth..][..depth]);
-        let floats = &row[first..depth.min(first + SUPERBLOCK)];
-        dispatch!(kernels.0, simd => Rounded::new(simd, floats.as_chunks().0))
-    };
-    let indices = (0..depth.div_ceil(SUPERBLOCK) * rows).into_par_iter();
-    indices.with_min_len(share(SUPERBLOCK * size_of::<f32>())).map(round_one).collect()
+    let mut rounded = vec![Rounded::default(); depth.div_ceil(SUPERBLOCK) * rows];
+    share_out(&mut rounded, SUPERBLOCK * size_of::<f32>(), |first, run| {
+        for (index, rounded) in (first..).zip(run) {
+            let (start, row) = (index / rows * SUPERBLOCK, &inputs[index % rows * depth..][..depth]);
+            let floats = &row[start..depth.min(start + SUPERBLOCK)];
+            *rounded = dispatch!(kernels.0, simd => Rounded::new(simd, floats.as_chunks().0));
+        }
+    });
+    rounded
 }
 
 impl Rounded {

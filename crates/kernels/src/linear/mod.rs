@@ -11,7 +11,7 @@ mod tile;
 pub use format::Format;
 
 use crate::line::{LANES, Line, prefetch};
-use crate::threads::share;
+use crate::threads::share_out;
 use crate::{Kernels, Matrix};
 use fearless_simd::prelude::*;
 use layout::Layout;
@@ -118,8 +118,7 @@ impl Tensor {
     fn new(&Rows { format, ref rows }: &Rows<'_>, inputs: usize) -> Tensor {
         assert!(rows.iter().all(|row| Some(row.len()) == format.row_bytes(inputs)), "rows are whole");
         let slab_words = format.packed_bytes(inputs) / size_of::<u32>();
-        let zeros = rayon::iter::repeat_n(Panels::default(), rows.len().div_ceil(SLAB) * slab_words);
-        let mut words: Vec<Panels> = zeros.with_min_len(share(size_of::<Panels>())).collect();
+        let mut words = vec![Panels::default(); rows.len().div_ceil(SLAB) * slab_words];
         let pack = if Layout::of(format).is_some() { quantised::pack } else { floats::pack };
         let slabs = rows.par_chunks(SLAB).zip(words.par_chunks_mut(slab_words));
         slabs.for_each(|(rows, words)| pack(format, rows, words));
@@ -177,20 +176,19 @@ impl Kernels {
             );
         }
 
-        let share = share(size_of_val(slabs[0].words) * rows);
-        // Shares are kept small, so that no thread is left with much to do when the others have finished.
-        let tasks = slabs.par_iter().zip(columns.par_chunks_exact_mut(rows));
-        tasks.with_min_len(share).with_max_len(share).for_each(|(&Slab { format, words, .. }, columns)| {
+        let mut tasks = Vec::from_iter(slabs.iter().zip(columns.chunks_exact_mut(rows)));
+        share_out(&mut tasks, size_of_val(slabs[0].words) * rows, |_, tasks| {
             SCRATCH.with_borrow_mut(|(tile, sums)| {
-                sums.clear();
-                sums.resize(rows, Panels::default());
-                match QuantisedSlab::new(format, words, depth) {
-                    Some(slab) => slab.multiply(self, tile, &rounded, sums),
-                    None => floats::multiply(self, format, words.as_flattened(), inputs, sums),
-                }
-                for (column, sums) in columns.iter_mut().zip(sums) {
-                    let sums = sums.map(|line| line.0);
-                    column.copy_from_slice(&sums.as_flattened()[..column.len()]);
+                for (slab, columns) in tasks {
+                    sums.clear();
+                    sums.resize(rows, Panels::default());
+                    match QuantisedSlab::new(slab.format, slab.words, depth) {
+                        Some(slab) => slab.multiply(self, tile, &rounded, sums),
+                        None => floats::multiply(self, slab.format, slab.words.as_flattened(), inputs, sums),
+                    }
+                    for (column, sums) in columns.iter_mut().zip(&*sums) {
+                        column.copy_from_slice(&sums.map(|line| line.0).as_flattened()[..slab.outputs]);
+                    }
                 }
             });
         });
