@@ -1,5 +1,6 @@
 import pytest
 from harness import Swarm
+from talker import write_talker
 
 
 def pytest_addoption(parser):
@@ -27,3 +28,19 @@ def gateway():
         swarm.serve("0..4")
         swarm.serve("4..8")
         yield swarm.gateway()
+
+
+@pytest.fixture(scope="session")
+def talker_folder(tmp_path_factory):
+    return write_talker(tmp_path_factory.mktemp("models") / "talker")
+
+
+@pytest.fixture(scope="session")
+def talker(talker_folder):
+    """A gateway to a calm swarm whose model has a tokenizer, a chat template with tools, and an end token."""
+    with Swarm(talker_folder) as swarm:
+        swarm.serve("0..4")
+        swarm.serve("4..8")
+        gateway = swarm.gateway()
+        gateway.folder = talker_folder
+        yield gateway

@@ -10,6 +10,8 @@ import threading
 import time
 from pathlib import Path
 
+import anthropic
+import numpy as np
 import openai
 from prometheus_client.openmetrics.parser import text_string_to_metric_families
 
@@ -39,7 +41,17 @@ def run(*args, **options):
 def reference(prompt, max_tokens, model=MODEL, **sampling):
     """The single-machine run's tokens and digest."""
     question = {"prompt": list(prompt), "max_tokens": max_tokens, **sampling}
-    return json.loads(run("reference", "--model", model, input=json.dumps(question).encode()).stdout)
+    return json.loads(run("reference", "--model", str(model), input=json.dumps(question).encode()).stdout)
+
+
+def proof(choice):
+    """What an answer says of itself, in the shape of `reference`'s."""
+    return {"tokens": choice.token_ids, "digest": choice.digest}
+
+
+def as_float32(values):
+    """The gateway writes a float with more digits than `relay reference` does."""
+    return np.float32(values).tolist()
 
 
 def text_of(tokens):
@@ -97,6 +109,7 @@ class Gateway(Process):
         self.openai = openai.OpenAI(
             base_url=f"{self.url}/v1", api_key="unused", max_retries=0, timeout=PATIENCE
         )
+        self.anthropic = anthropic.Anthropic(base_url=self.url, api_key="unused", max_retries=0, timeout=PATIENCE)
 
     def post(self, path="completions", **body):
         return request(f"{self.url}/v1/{path}", "POST", body)

@@ -5,7 +5,8 @@ import math
 
 import openai
 import pytest
-from harness import MODEL, Swarm, reference, request, run, text_of
+from harness import MODEL, Swarm, as_float32, proof, reference, request, run, scrape, text_of, until
+from talker import END, START
 
 PROMPT = "lanternfish"
 SAMPLING = {"seed": 7, "temperature": 1.5, "top_p": 0.95}
@@ -41,7 +42,8 @@ def test_a_completion_is_the_single_machine_run(gateway, prompt):
         "length",
         None,
     )
-    assert answer.usage.to_dict() == {"prompt_tokens": 11, "completion_tokens": 60, "total_tokens": 71}
+    usage = answer.usage
+    assert (usage.prompt_tokens, usage.completion_tokens, usage.total_tokens) == (11, 60, 71)
 
 
 def test_a_verified_completion_needs_two_holders_of_each_block(swarm):
@@ -101,7 +103,13 @@ def test_a_checkpoints_end_token_is_a_stop(tmp_path):
             tokens[: tokens.index(tokens[-1]) + 1],
             "stop",
         )
-        assert json.load(gateway.post(prompt=tokens, echo=True, logprobs=0))["error"]["param"] == "echo"
+        [choice] = json.load(gateway.post(prompt=PROMPT, max_tokens=50, ignore_eos=True, **SAMPLING))["choices"]
+        expected = reference(PROMPT.encode(), 50, tmp_path, ignore_eos=True, **SAMPLING)
+        assert (choice["token_ids"], choice["finish_reason"]) == (expected["tokens"], "length")
+        assert len(expected["tokens"]) == 50
+
+        [choice] = json.load(gateway.post(prompt=tokens * 2, max_tokens=0, echo=True, logprobs=0))["choices"]
+        assert len(choice["logprobs"]["token_logprobs"]) == 40, "an end token must not end a scored prompt"
 
 
 def test_echo_puts_the_prompt_first_and_stops_do_not_apply_to_it(gateway):
@@ -122,12 +130,79 @@ def test_logprobs_change_no_token_and_agree_with_the_greedy_choice(gateway):
         assert 5 / 256 < sum(map(math.exp, top.values())) < 1
 
 
-@pytest.mark.parametrize("more", [0, 5])
+@pytest.mark.parametrize("more", [0, 1, 5])
 def test_an_echoed_prompt_scores_as_it_did_when_it_was_generated(gateway, more):
     generated = complete(gateway, prompt=[42], max_tokens=20 + more, logprobs=1).choices[0]
     echoed = complete(gateway, prompt=[42, *generated.token_ids[:20]], max_tokens=more, logprobs=1, echo=True)
     assert echoed.choices[0].logprobs.token_logprobs == [None, *generated.logprobs.token_logprobs]
     assert (echoed.choices[0].text, echoed.usage.completion_tokens) == ("*" + generated.text, more)
+    expected = reference([42, *generated.token_ids[:20]], more, echo=True, logprobs=True, **SAMPLING)
+    assert echoed.digest == expected["digest"]
+    assert as_float32(echoed.choices[0].logprobs.token_logprobs[1:]) == as_float32(expected["logprobs"][1:])
+
+
+def test_scoring_a_prompt_takes_a_few_batches_and_not_one_for_each_token(swarm):
+    peer = swarm.serve("0..8")
+    answer = complete(swarm.gateway(), prompt=list(range(200)), max_tokens=1, echo=True, logprobs=1)
+    assert len(answer.choices[0].logprobs.token_logprobs) == 201
+    assert scrape(peer.metrics)["relay_peer_batches_total"] < 50
+
+
+@pytest.mark.parametrize(
+    "rule",
+    [
+        {"presence_penalty": 2},
+        {"frequency_penalty": -1},
+        {"repetition_penalty": 3},
+        {"logit_bias": {"65": 5, "66": -100}},
+        {"min_p": 0.3},
+        {"top_k": 3},
+    ],
+    ids=str,
+)
+def test_each_sampling_field_changes_the_answer_as_it_does_on_one_machine(gateway, rule):
+    expected = reference(PROMPT.encode(), 80, **SAMPLING, **rule)
+    assert expected != reference(PROMPT.encode(), 80, **SAMPLING)
+    # With logprobs it is the gateway that samples, and without them the last peer.
+    for logprobs in [None, 1]:
+        assert proof(complete(gateway, max_tokens=80, logprobs=logprobs, extra_body=rule).choices[0]) == expected
+
+
+def test_several_prompts_each_get_n_choices_whose_seeds_count_up(gateway):
+    prompts = ["one", "two", "three"]
+    expected = [reference(prompt.encode(), 16, **{**SAMPLING, "seed": 7 + i}) for prompt in prompts for i in range(7)]
+    answer = complete(gateway, prompt=prompts, n=7)
+    assert [(choice.index, proof(choice)) for choice in answer.choices] == list(enumerate(expected))
+    assert (answer.usage.prompt_tokens, answer.usage.completion_tokens) == (11, 21 * 16)
+
+    streamed = [[] for _ in expected]
+    for chunk in complete(gateway, prompt=prompts, n=7, stream=True):
+        streamed[chunk.choices[0].index] += chunk.choices[0].token_ids
+    assert streamed == [choice["tokens"] for choice in expected]
+
+
+def test_a_batch_is_not_refused_because_of_its_own_sessions(swarm):
+    swarm.serve("0..8", "--cache-positions 1000")
+    answer = chat(swarm.gateway(), n=3, max_tokens=600)
+    assert [choice.digest for choice in answer.choices] == [
+        reference(HELLO, 600, **{**SAMPLING, "seed": 7 + i})["digest"] for i in range(3)
+    ]
+
+
+def test_a_field_that_changes_nothing_is_accepted_and_an_unknown_one_is_named(gateway):
+    response = gateway.post(prompt=PROMPT, best_of=1, typical_p=1.0, mirostat=0, tools=[], user="me", colour="red")
+    assert (response.status, response.headers["ignored-fields"]) == (200, "user, colour")
+
+
+def test_tokens_go_both_ways_in_the_shapes_of_vllm_and_llama_cpp(talker):
+    post = lambda path, **body: json.load(request(f"{talker.url}/{path}", "POST", body))
+    tokens = [*"né".encode(), END]
+    assert post("tokenize", prompt="né<|end|>") == {"tokens": [START, *tokens], "count": 5, "max_model_len": 32768}
+    assert post("tokenize", content="né<|end|>")["tokens"] == tokens
+    assert post("tokenize", messages=HELLO)["tokens"] == reference(HELLO, 0, talker.folder)["prompt"]
+    assert post("detokenize", tokens=tokens) == {"prompt": "né<|end|>", "content": "né<|end|>"}
+    assert post("detokenize", tokens=[256])["error"]["param"] == "tokens"
+    assert json.load(request(f"{talker.url}/tokenizer_info"))["eos_token"] == "<|end|>"
 
 
 def test_a_chat_continues_its_template_streamed_or_not(gateway):
@@ -152,7 +227,7 @@ def test_a_chat_continues_its_template_streamed_or_not(gateway):
         ("completions", "prompt", None),
         ("completions", "prompt", ""),
         ("completions", "prompt", [256]),
-        ("completions", "prompt", ["two", "prompts"]),
+        ("completions", "prompt", ["one", ""]),
         pytest.param("completions", "prompt", "x" * 40_000, id="long prompt"),
         ("completions", "max_tokens", 0),
         ("completions", "max_tokens", -1),
@@ -164,8 +239,25 @@ def test_a_chat_continues_its_template_streamed_or_not(gateway):
         ("completions", "stop", [""]),
         ("completions", "logprobs", 21),
         ("completions", "stream", "yes"),
-        ("completions", "n", 2),
-        ("completions", "frequency_penalty", 0.5),
+        ("completions", "n", 0),
+        ("completions", "frequency_penalty", 2.5),
+        ("completions", "repetition_penalty", 0),
+        ("completions", "logit_bias", {"256": 1}),
+        ("completions", "logit_bias", {"a": 1}),
+        ("completions", "min_p", 2),
+        ("completions", "best_of", 2),
+        ("completions", "typical_p", 0.5),
+        ("completions", "min_tokens", 5),
+        ("completions", "tools", [{"name": "f"}]),
+        ("responses", "previous_response_id", "resp_1"),
+        ("responses", "n", 2),
+        ("responses", "tools", [{"type": "web_search"}]),
+        ("embeddings", "input", []),
+        ("embeddings", "dimensions", 3),
+        ("hidden_states", "block", 8),
+        ("chat/completions", "echo", True),
+        ("chat/completions", "tool_choice", "required"),
+        ("chat/completions", "response_format", {"type": "yaml"}),
         ("chat/completions", "messages", []),
         ("chat/completions", "messages", [{"role": "user", "content": [{"type": "image_url"}]}]),
         ("chat/completions", "max_completion_tokens", 0),
@@ -175,7 +267,7 @@ def test_a_chat_continues_its_template_streamed_or_not(gateway):
 )
 def test_a_bad_request_names_its_field(gateway, path, field, value):
     response = gateway.post(
-        path, **{"prompt": PROMPT, "messages": HELLO, "presence_penalty": 0.0, field: value}
+        path, **{"prompt": PROMPT, "messages": HELLO, "input": PROMPT, "presence_penalty": 0.0, field: value}
     )
     error = json.load(response)["error"]
     assert (response.status, error["type"], error["param"]) == (400, "invalid_request_error", field)
@@ -206,3 +298,31 @@ def test_an_api_key_guards_all_but_the_empty_page(swarm):
     assert [request(gateway.url + path).status for path in ["/swarm", "/metrics", "/"]] == [401, 401, 200]
     gateway.openai.api_key = "sesame"
     assert complete(gateway).usage.completion_tokens == 16
+
+
+def test_other_sites_and_names_are_let_in_only_as_the_options_say(swarm):
+    swarm.serve("0..8")
+    gateway = swarm.gateway("--cors-origin https://chat.example --allow-host swarm.example --model-alias gpt-4o")
+    url, site = f"{gateway.url}/v1/completions", {"Origin": "https://chat.example"}
+    asks = {"Access-Control-Request-Method": "POST", "Access-Control-Request-Headers": "authorization"}
+    preflight = request(url, "OPTIONS", headers={**site, **asks}).headers
+    assert preflight["access-control-allow-origin"] == "https://chat.example"
+    assert preflight["access-control-allow-headers"] == "authorization"
+
+    def ask(headers, model="gpt-4o"):
+        response = request(url, "POST", {"prompt": PROMPT, "model": model}, headers)
+        return response.status, response.headers["access-control-allow-origin"]
+
+    assert ask(site) == (200, "https://chat.example")
+    assert ask(site, "other") == (404, "https://chat.example")
+    assert ask({"Origin": "https://other.example"}) == (403, None)
+    assert [ask({"Host": name})[0] for name in ["swarm.example:80", "other.example"]] == [200, 403]
+    assert request(f"{gateway.url}/swarm", headers=site).status == 403, "the dashboard's buttons stay closed"
+
+
+def test_health_needs_no_key_and_follows_the_swarm(swarm):
+    swarm.serve("0..4")
+    health = f"{swarm.gateway('--api-key sesame').url}/health"
+    assert request(health).status == 503
+    swarm.serve("4..8")
+    until(lambda: request(health).status == 200)

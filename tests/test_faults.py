@@ -7,9 +7,11 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from itertools import islice
 
+import anthropic
 import openai
 import pytest
-from harness import MODEL, Swarm, reference, scrape, text_of, until
+from harness import MODEL, PATIENCE, Swarm, as_float32, proof, reference, scrape, text_of, until
+from relay_chain import Client
 
 # Eight blocks at 2 ms each: 300 tokens last 5 s on any machine, so a fault lands in their middle.
 SLOW = "--step-ms 2"
@@ -74,6 +76,83 @@ def test_the_openai_package_gets_exact_streams_while_a_peer_is_killed(swarm):
     assert "is_repair=true" in gateway.stderr()
 
 
+def test_every_kind_of_generation_stays_exact_while_a_peer_is_killed(talker_folder):
+    # No answer can end within 600 tokens, so each is under way when the peer dies.
+    long_list = {"type": "array", "items": {"enum": [1, 2, 3]}, "minItems": 400, "maxItems": 400}
+    schema = {"type": "object", "properties": {"list": long_list}, "required": ["list"], "additionalProperties": False}
+    messages, function = [{"role": "user", "content": "Count."}], {"name": "count", "parameters": schema}
+    penalties = {"presence_penalty": 1, "frequency_penalty": 0.2, "repetition_penalty": 1.3, "ignore_eos": True}
+    biases = {"logit_bias": {"65": 3}, "min_p": 0.05, "ignore_eos": True}
+    json_schema = {"response_format": {"type": "json_schema", "json_schema": {"name": "it", "schema": schema}}}
+    tools = {"tools": [{"type": "function", "function": function}], "tool_choice": "required"}
+
+    def chat(rules):
+        chunks = gateway.openai.chat.completions.create(
+            model="talker", messages=messages, max_tokens=600, seed=1, n=2, stream=True, extra_body=rules
+        )
+        parts = [chunk.choices[0] for chunk in chunks]
+        choices = [[part for part in parts if part.index == index] for index in range(2)]
+        return [{"tokens": sum((part.token_ids for part in own), []), "digest": own[-1].digest} for own in choices]
+
+    def response():
+        options = {**tools, "tools": [{"type": "function", **function}], "extra_body": {"seed": 1}}
+        *_, last = gateway.openai.responses.create(
+            model="talker", input=messages, max_output_tokens=600, stream=True, **options
+        )
+        return [proof(last.response)]
+
+    def message():
+        options = {"tools": [{"name": "count", "input_schema": schema}], "tool_choice": {"type": "any"}}
+        *_, last, _ = gateway.anthropic.messages.create(
+            model="talker", messages=messages, max_tokens=600, stream=True, extra_body={"seed": 1}, **options
+        )
+        return [proof(last)]
+
+    with Swarm(talker_folder) as swarm, ThreadPoolExecutor(6) as pool:
+        swarm.serve("0..4", SLOW)
+        victim = swarm.serve("4..8", SLOW)
+        gateway = swarm.gateway()
+        answers = [(rules, pool.submit(chat, rules)) for rules in [penalties, biases, json_schema, tools]]
+        answers += [(tools, pool.submit(response)), (tools, pool.submit(message))]
+        until(lambda: gateway.metric("gateway_first_token_seconds_count") == 10)
+        swarm.serve("4..8", SLOW)
+        victim.kill()
+
+        for rules, answer in answers:
+            for seed, choice in enumerate(answer.result(), start=1):
+                expected = reference(messages, 600, talker_folder, seed=seed, temperature=1, **rules)
+                assert choice == {"tokens": expected["tokens"], "digest": expected["digest"]}
+        assert gateway.metric("gateway_repairs_total") >= 10, "every session must have met the fault"
+
+
+def test_scores_embeddings_and_hidden_states_stay_exact_while_a_peer_is_killed():
+    prompt = list(b"Lanternfish rise at night. " * 40)[:1000]
+    expected = reference(prompt, 0, echo=True, logprobs=True, embedding="mean", hidden_states=[6])
+    requests = [
+        (lambda client: client.score(prompt), expected["logprobs"][1:]),
+        (lambda client: client.embed([prompt]), [expected["embedding"]]),
+        (lambda client: client.hidden_states(prompt, [6]), expected["hidden_states"]),
+    ]
+
+    def story(ask, right, blocks, other_blocks):
+        with Swarm() as swarm, ThreadPoolExecutor(1) as pool:
+            # The victim would need 12 s or more for the prompt, so it dies in the middle of the prefill.
+            victim = swarm.serve(blocks, "--position-ms 4")
+            swarm.serve(other_blocks)
+            computed = lambda: scrape(victim.metrics)["relay_peer_block_positions_total"]
+            at_first, answer = computed(), pool.submit(ask, Client(swarm.gateway().url))
+            until(lambda: computed() > at_first + 400 or answer.done())
+            swarm.serve(blocks)
+            assert not answer.done(), f"the session must meet the fault: {answer.exception()}"
+            victim.kill()
+            assert answer.result(PATIENCE).tolist() == as_float32(right)
+
+    halves = [("0..4", "4..8"), ("4..8", "0..4")]
+    with ThreadPoolExecutor(6) as pool:
+        for told in [pool.submit(story, *request, *blocks) for request in requests for blocks in halves]:
+            told.result()
+
+
 def test_a_stall_shows_as_comments_and_the_stream_then_goes_on(swarm):
     swarm.serve("0..4", SLOW)
     victim = swarm.serve("4..8", SLOW)
@@ -108,6 +187,19 @@ def test_a_failure_is_never_a_normal_finish_and_a_hole_refuses_newcomers(swarm):
     assert failure.value.code == "no_holder"
     assert list(lines(raw))[-1][1]["error"]["code"] == "no_holder"
     assert refusal(gateway) == "no_holder"
+
+
+def test_a_failure_is_never_a_normal_finish_of_a_response_or_a_message(swarm):
+    victim = swarm.serve("0..8", SLOW)
+    gateway, messages = swarm.gateway("--stall-timeout 2s"), [{"role": "user", "content": "Hello"}]
+    response = gateway.openai.responses.create(model=MODEL, input=messages, max_output_tokens=3000, stream=True)
+    message = gateway.anthropic.messages.create(model=MODEL, messages=messages, max_tokens=3000, stream=True)
+
+    victim.kill()
+    for events, error in [(response, openai.APIError), (message, anthropic.APIError)]:
+        with pytest.raises(error, match="no peer holds blocks"):
+            for event in events:
+                assert not event.type.endswith(("done", "completed", "incomplete", "stop", "message_delta"))
 
 
 def test_a_gateway_that_hears_only_itself_blames_no_blocks(swarm):

@@ -24,7 +24,7 @@ const FILES: [&str; 7] = [
 ];
 
 /// A model with a tokenizer, a template and an end token, as a gateway would have.
-pub static CHAT_MODEL: LazyLock<Model> = LazyLock::new(|| {
+pub static CHAT_MODEL: LazyLock<Arc<Model>> = LazyLock::new(|| {
     let scratch = scratch();
     let dir = scratch.path().join("model");
     export(&Model::open(&ModelSpec::Seeded(1)).unwrap(), &dir).unwrap();
@@ -39,7 +39,7 @@ pub static CHAT_MODEL: LazyLock<Model> = LazyLock::new(|| {
     write(&dir.join("generation_config.json"), br#"{"eos_token_id": 4}"#, 0);
     let model = Model::open(&ModelSpec::Path(dir)).unwrap();
     model.load_ends().unwrap();
-    model
+    Arc::new(model)
 });
 
 /// A GGUF file. One of odd length gets no weights, and so ends anywhere.
@@ -88,7 +88,7 @@ pub fn manifest(input: &[u8]) {
 fn open_and_run(path: &Path) {
     let Ok(model) = Model::open(&ModelSpec::Path(path.into())).map(Arc::new) else { return };
     let Ok(reference) = Reference::new(model.clone()) else { return };
-    let chat = model.chat_prompt(&[ChatMessage { role: "user".into(), content: " hi".into() }]);
+    let chat = model.chat_prompt(&[ChatMessage::new("user", " hi")]);
     let prompts = [chat.unwrap_or_default(), model.encode("hi é1</s>"), vec![0]];
     let prompt = prompts.iter().find(|prompt| model.info().check_prompt(prompt, 1).is_ok());
     if let Some(prompt) = prompt {

@@ -4,63 +4,150 @@ use std::net::IpAddr;
 use std::sync::Arc;
 
 use axum::extract::{Request, State};
-use axum::http::header::{AUTHORIZATION, HOST, ORIGIN};
+use axum::http::header::{AUTHORIZATION, HOST, ORIGIN, RETRY_AFTER};
 use axum::http::uri::Authority;
-use axum::http::{HeaderMap, StatusCode};
+use axum::http::{HeaderMap, HeaderValue, Method, StatusCode};
 use axum::middleware::Next;
 use axum::response::Response;
 use subtle::ConstantTimeEq;
+use tower_http::cors::{AllowHeaders, AllowOrigin, CorsLayer};
 
 use crate::error::ApiError;
+use crate::{App, Options};
 
 pub struct Access {
-    pub api_key: Option<String>,
+    api_keys: Vec<String>,
+    cors_origins: Vec<String>,
+    allowed_hosts: Vec<String>,
     /// Whether the gateway listens on loopback only.
-    pub is_local: bool,
+    is_local: bool,
+    /// Keys the hash from API keys to cache scopes, so that nobody can look for a key with another's scope.
+    scope_secret: [u8; 32],
+}
+
+/// A part of the gateway.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Area {
+    Api,
+    /// The dashboard's data and buttons, and the metrics. `--cors-origin` does not open these.
+    Operator,
 }
 
 pub async fn guard(
-    State(access): State<Arc<Access>>,
+    State((app, area)): State<(Arc<App>, Area)>,
     request: Request,
     next: Next,
 ) -> Result<Response, ApiError> {
-    access.check(request.headers())?;
+    app.access.check(request.headers(), area)?;
     Ok(next.run(request).await)
 }
 
+/// OpenAI's clients send a bearer token, and Anthropic's a header of their own.
+pub fn keys_given(headers: &HeaderMap) -> impl Iterator<Item = &str> {
+    let header = |name: &str| headers.get(name)?.to_str().ok();
+    let credentials = header(AUTHORIZATION.as_str()).and_then(|value| value.split_once(' '));
+    let bearer = credentials.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"));
+    bearer.map(|(_, token)| token).into_iter().chain(header("x-api-key"))
+}
+
 impl Access {
-    pub fn check(&self, headers: &HeaderMap) -> Result<(), ApiError> {
+    pub fn new(options: &Options, is_local: bool) -> Access {
+        Access {
+            api_keys: options.api_keys.clone(),
+            cors_origins: options
+                .cors_origins
+                .iter()
+                .map(|origin| origin.trim_end_matches('/').into())
+                .collect(),
+            allowed_hosts: options.allowed_hosts.clone(),
+            is_local,
+            scope_secret: rand::random(),
+        }
+    }
+
+    pub fn check(&self, headers: &HeaderMap, area: Area) -> Result<(), ApiError> {
         let header = |name| headers.get(name).map(|value| value.to_str().unwrap_or_default());
-        if let Some(key) = &self.api_key {
-            let given = header(AUTHORIZATION).and_then(|value| value.split_once(' '));
-            let is_right = given.is_some_and(|(scheme, token)| {
-                scheme.eq_ignore_ascii_case("bearer") && token.as_bytes().ct_eq(key.as_bytes()).into()
-            });
-            let advice = "send this gateway's --api-key as `Authorization: Bearer KEY`";
-            return if is_right {
-                Ok(())
-            } else {
-                Err(ApiError::new(StatusCode::UNAUTHORIZED, "invalid_api_key", advice))
+        let (host, is_open) = (header(HOST), self.api_keys.is_empty());
+        let forbid = |advice| Err(ApiError::new(StatusCode::FORBIDDEN, "other_site", advice));
+
+        // A site can point its own name at 127.0.0.1, and would then pass for ours.
+        let checks_name = !self.allowed_hosts.is_empty() || self.is_local && is_open;
+        if checks_name && host.is_some_and(|host| !self.is_own_name(host)) {
+            return forbid(
+                "this gateway does not answer under that host name; add the name with --allow-host",
+            );
+        }
+        if !is_open {
+            let advice =
+                "send one of this gateway's keys as `Authorization: Bearer KEY` or as `x-api-key: KEY`";
+            return match keys_given(headers).any(|key| self.accepts(key)) {
+                true => Ok(()),
+                false => Err(ApiError::new(StatusCode::UNAUTHORIZED, "invalid_api_key", advice)),
             };
         }
-
-        let host = header(HOST);
-        let from_other_site =
-            header(ORIGIN).is_some_and(|origin| origin.split_once("://").map(|(_, site)| site) != host);
-        // A site can point its own name at 127.0.0.1, and would then pass for ours.
-        let under_other_name = self.is_local && host.is_some_and(|host| !is_local_name(host));
-        if from_other_site || under_other_name {
-            let advice =
-                "without --api-key, this gateway answers only under its own address, and to its own pages";
-            return Err(ApiError::new(StatusCode::FORBIDDEN, "other_site", advice));
+        let is_welcome = |origin: &str| {
+            origin.split_once("://").map(|(_, site)| site) == host
+                || area == Area::Api && lists(&self.cors_origins, origin)
+        };
+        if header(ORIGIN).is_some_and(|origin| !is_welcome(origin)) {
+            return forbid(
+                "this gateway answers only its own pages; open its API to another site with --cors-origin",
+            );
         }
         Ok(())
     }
+
+    /// Callers share KV cache, and so could time each other's prompts, only if they were let in by the same key. On a
+    /// gateway with no keys, any key is taken at its word.
+    pub fn cache_scope<'a>(&self, mut keys_given: impl Iterator<Item = &'a str>) -> u64 {
+        let key = keys_given.find(|key| self.api_keys.is_empty() || self.accepts(key)).unwrap_or_default();
+        let hash = blake3::keyed_hash(&self.scope_secret, key.as_bytes());
+        u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
+    }
+
+    /// Answers browsers' preflight requests, and tells them which sites may read a response.
+    pub fn cors(&self) -> CorsLayer {
+        let origins = self.cors_origins.clone();
+        let is_listed =
+            move |origin: &HeaderValue, _: &_| origin.to_str().is_ok_and(|origin| lists(&origins, origin));
+        CorsLayer::new()
+            .allow_origin(AllowOrigin::predicate(is_listed))
+            .allow_methods([Method::GET, Method::POST])
+            .allow_headers(AllowHeaders::mirror_request())
+            .allow_private_network(true)
+            .expose_headers([RETRY_AFTER])
+    }
+
+    fn accepts(&self, given: &str) -> bool {
+        self.api_keys.iter().any(|key| given.as_bytes().ct_eq(key.as_bytes()).into())
+    }
+
+    fn is_own_name(&self, host: &str) -> bool {
+        host.parse::<Authority>().is_ok_and(|authority| {
+            let name = authority.host().trim_matches(['[', ']']);
+            name.eq_ignore_ascii_case("localhost")
+                || name.parse::<IpAddr>().is_ok()
+                || lists(&self.allowed_hosts, name)
+        })
+    }
 }
 
-fn is_local_name(host: &str) -> bool {
-    host.parse::<Authority>().is_ok_and(|authority| {
-        let name = authority.host().trim_matches(['[', ']']);
-        name.eq_ignore_ascii_case("localhost") || name.parse::<IpAddr>().is_ok()
-    })
+/// Whether `name` is among `names`, in which `*` stands for any.
+pub fn lists(names: &[String], name: &str) -> bool {
+    names.iter().any(|listed| listed == "*" || listed.eq_ignore_ascii_case(name))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_cache_scope_is_that_of_the_key_that_let_the_caller_in() {
+        let access =
+            Access::new(&Options { api_keys: vec!["a".into(), "b".into()], ..Options::default() }, true);
+        let scope = |keys: &[&str]| access.cache_scope(keys.iter().copied());
+        assert_ne!(scope(&["a"]), scope(&["b"]));
+        assert_eq!(scope(&["wrong", "a"]), scope(&["a"]));
+        assert_ne!(scope(&["wrong", "a"]), scope(&["wrong", "b"]));
+    }
 }

@@ -1,25 +1,26 @@
-//! Refusals and failures, in OpenAI's envelope.
+//! Refusals and failures, in OpenAI's envelope or in Anthropic's.
 
 use std::fmt::Display;
 use std::time::Duration;
 
-use axum::Json;
-use axum::http::header::RETRY_AFTER;
+use axum::http::header::{CONTENT_LENGTH, RETRY_AFTER};
 use axum::http::{Method, StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
+use relay_model::GrammarError;
 use relay_protocol::GenerateError;
 use serde_json::{Value, json};
 
 /// When to ask again, if the swarm has not said. A peer takes about this long to fill a hole.
 const RETRY_LATER: Duration = Duration::from_secs(10);
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct ApiError {
     status: StatusCode,
     pub code: &'static str,
     pub message: String,
     /// The request's field that is at fault.
-    param: Option<&'static str>,
+    param: Option<String>,
     retry_after: Option<Duration>,
 }
 
@@ -29,7 +30,7 @@ impl ApiError {
         ApiError { status, code, message: message.to_string(), param: None, retry_after }
     }
 
-    pub fn bad_field(field: &'static str, problem: impl Display) -> ApiError {
+    pub fn bad_field(field: impl Display, problem: impl Display) -> ApiError {
         ApiError::new(StatusCode::BAD_REQUEST, "bad_input", format_args!("`{field}`: {problem}")).of(field)
     }
 
@@ -42,7 +43,7 @@ impl ApiError {
     }
 
     pub async fn no_such_path(uri: Uri) -> ApiError {
-        let advice = "try /v1/models, /v1/completions or /v1/chat/completions";
+        let advice = "try /v1/models, /v1/chat/completions, /v1/completions, /v1/responses or /v1/messages";
         ApiError::new(
             StatusCode::NOT_FOUND,
             "not_found",
@@ -56,13 +57,32 @@ impl ApiError {
     }
 
     /// Lays the blame on one field.
-    pub fn of(self, field: &'static str) -> ApiError {
-        ApiError { param: Some(field), ..self }
+    pub fn of(self, field: impl Display) -> ApiError {
+        ApiError { param: Some(field.to_string()), ..self }
+    }
+
+    pub fn with_code(self, code: &'static str) -> ApiError {
+        ApiError { code, ..self }
     }
 
     pub fn envelope(&self) -> Value {
         let kind = if self.status.is_client_error() { "invalid_request_error" } else { "server_error" };
         json!({"error": {"message": self.message, "type": kind, "param": self.param, "code": self.code}})
+    }
+
+    pub fn anthropic_envelope(&self) -> Value {
+        let kind = match self.status {
+            StatusCode::UNAUTHORIZED => "authentication_error",
+            StatusCode::FORBIDDEN => "permission_error",
+            StatusCode::NOT_FOUND => "not_found_error",
+            StatusCode::PAYLOAD_TOO_LARGE => "request_too_large",
+            StatusCode::SERVICE_UNAVAILABLE => "overloaded_error",
+            status if status.is_client_error() => "invalid_request_error",
+            _ => "api_error",
+        };
+        let mut envelope = self.envelope();
+        (envelope["type"], envelope["error"]["type"]) = ("error".into(), kind.into());
+        envelope
     }
 }
 
@@ -85,10 +105,27 @@ impl From<GenerateError> for ApiError {
     }
 }
 
+impl From<GrammarError> for ApiError {
+    fn from(error: GrammarError) -> ApiError {
+        ApiError::bad_field(error.field, error.problem)
+    }
+}
+
 impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
         tracing::debug!(status = self.status.as_u16(), code = self.code, reason = self.message, "refused");
         let retry_after = self.retry_after.map(|wait| [(RETRY_AFTER, wait.as_secs_f32().ceil().to_string())]);
-        (self.status, retry_after, Json(self.envelope())).into_response()
+        (self.status, retry_after, Extension(self.clone()), Json(self.envelope())).into_response()
     }
+}
+
+/// A middleware that puts whatever goes wrong under Anthropic's path into Anthropic's envelope.
+pub async fn rewrap_for_anthropic(uri: Uri, mut response: Response) -> Response {
+    if uri.path().starts_with("/v1/messages")
+        && let Some(error) = response.extensions_mut().remove::<ApiError>()
+    {
+        response.headers_mut().remove(CONTENT_LENGTH);
+        *response.body_mut() = error.anthropic_envelope().to_string().into();
+    }
+    response
 }

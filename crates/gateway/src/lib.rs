@@ -1,4 +1,4 @@
-//! A swarm over HTTP: OpenAI's API under `/v1`, a dashboard at `/`, and Prometheus metrics at `/metrics`.
+//! A swarm over HTTP: OpenAI's and Anthropic's APIs under `/v1`, a dashboard at `/`, and Prometheus metrics at `/metrics`.
 //!
 //! ```no_run
 //! use relay_gateway::{Gateway, Options, listen};
@@ -17,12 +17,16 @@
 
 mod access;
 mod activity;
+mod api;
 mod dashboard;
 mod error;
+#[cfg(feature = "fuzz")]
+pub mod fuzz;
 mod generation;
+mod health;
 mod metrics;
-mod openai;
 mod peer_metrics;
+mod session;
 mod surveyor;
 
 use std::io;
@@ -38,13 +42,12 @@ use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 use tokio_util::sync::CancellationToken;
 
-use crate::access::Access;
+use crate::access::{Access, Area};
 use crate::activity::Activity;
+use crate::api::Served;
 pub use crate::dashboard::{Button, Press};
 use crate::dashboard::{Directory, Invitation};
 use crate::error::ApiError;
-#[cfg(feature = "fuzz")]
-pub use crate::openai::fuzz;
 pub use crate::peer_metrics::serve_peer_metrics;
 use crate::surveyor::Surveyor;
 
@@ -57,9 +60,15 @@ const LAST_WORDS: Duration = Duration::from_secs(1);
 
 /// How a gateway treats its callers.
 pub struct Options {
-    /// If set, all but the dashboard's empty page needs it as a bearer token.
-    pub api_key: Option<String>,
-    /// Requests beyond this many at once are refused as busy.
+    /// If there are any, all but `/health` and the dashboard's empty page needs one of them.
+    pub api_keys: Vec<String>,
+    /// Web sites whose pages may use the API, such as `https://chat.example`, or `*` for all.
+    pub cors_origins: Vec<String>,
+    /// Names under which the gateway answers, besides `localhost` and its addresses, or `*` for all.
+    pub allowed_hosts: Vec<String>,
+    /// Other names by which requests may ask for the swarm's model, or `*` for all.
+    pub model_aliases: Vec<String>,
+    /// Sessions beyond this many at once are refused as busy.
     pub max_sessions: usize,
     /// How long a session may stay stalled before it fails.
     pub stall_timeout: Duration,
@@ -69,7 +78,15 @@ pub struct Options {
 
 impl Default for Options {
     fn default() -> Options {
-        Options { api_key: None, max_sessions: 4096, stall_timeout: Duration::from_secs(600), buttons: None }
+        Options {
+            api_keys: Vec::new(),
+            cors_origins: Vec::new(),
+            allowed_hosts: Vec::new(),
+            model_aliases: Vec::new(),
+            max_sessions: 4096,
+            stall_timeout: Duration::from_secs(600),
+            buttons: None,
+        }
     }
 }
 
@@ -83,6 +100,8 @@ pub struct Gateway {
 /// What all requests share.
 struct App {
     client: Client,
+    served: Served,
+    access: Access,
     surveyor: Surveyor,
     directory: Directory,
     invitation: Invitation,
@@ -106,26 +125,28 @@ impl Gateway {
         let client = Client::start(node)?;
 
         let is_local = listener.local_addr().is_ok_and(|socket| socket.ip().is_loopback());
-        let access = Arc::new(Access { api_key: options.api_key.clone(), is_local });
-        let activity = Arc::new(Activity::new(options.max_sessions));
-        let app = App {
+        let app = Arc::new(App {
             client: client.clone(),
+            served: Served::new(client.model().clone(), options.model_aliases.clone()),
+            access: Access::new(&options, is_local),
             surveyor,
             directory,
             invitation,
-            activity,
+            activity: Arc::new(Activity::new(options.max_sessions)),
             options,
             stopping: stopping.clone(),
-        };
+        });
+        let guard = |area| middleware::from_fn_with_state((app.clone(), area), access::guard);
         let router = Router::new()
-            .merge(openai::routes())
-            .merge(dashboard::routes())
-            .merge(metrics::routes())
-            .route_layer(middleware::from_fn_with_state(access, access::guard))
+            .merge(api::routes().route_layer(guard(Area::Api)))
+            .merge(dashboard::routes().merge(metrics::routes()).route_layer(guard(Area::Operator)))
             .merge(dashboard::page())
+            .merge(health::routes())
             .fallback(ApiError::no_such_path)
             .method_not_allowed_fallback(ApiError::wrong_method)
-            .with_state(Arc::new(app));
+            .layer(middleware::map_response(error::rewrap_for_anthropic))
+            .layer(app.access.cors())
+            .with_state(app);
 
         // A token must not wait for the one before it to be acknowledged.
         let listener = listener.tap_io(|stream| drop(stream.set_nodelay(true)));

@@ -16,7 +16,7 @@ use prometheus_client::registry::Registry;
 use relay_protocol::Stall;
 
 use crate::App;
-use crate::generation::reason;
+use crate::session::stall_reason;
 use crate::surveyor::holders;
 
 type CountsByLabel = Family<[(&'static str, &'static str); 1], Counter>;
@@ -50,7 +50,7 @@ impl Metrics {
     }
 
     pub fn count_stall(&self, stall: Stall) {
-        self.stalls.get_or_create(&[("reason", reason(stall))]).inc();
+        self.stalls.get_or_create(&[("reason", stall_reason(stall))]).inc();
     }
 }
 

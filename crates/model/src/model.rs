@@ -5,7 +5,10 @@ use crate::checkpoint::PartWeights;
 use crate::decoder::{Config, Embedding, Head, Layer};
 use crate::seeded::Seeded;
 use crate::text::Text;
-use crate::{Block, ChatMessage, Checkpoint, History, InputError, Kernels, ModelError, ModelInfo, ModelSpec};
+use crate::{
+    Block, Chat, ChatMessage, ChatTemplate, Checkpoint, History, InputError, Kernels, ModelError, ModelInfo,
+    ModelSpec,
+};
 use crate::{Outline, Part, Precision, Sampling, hashed, known_answer, seeded};
 use rayon::prelude::*;
 use std::sync::{LazyLock, OnceLock};
@@ -177,11 +180,23 @@ impl Model {
 
     /// The token that follows the last block's output at `position`.
     pub fn sample(&self, activation: &[f32], sampling: &Sampling, position: u32, history: &History) -> u32 {
+        self.sample_from(activation, || self.logits(activation), sampling, position, history)
+    }
+
+    /// The same, for a caller that may have the activation's logits already.
+    pub(crate) fn sample_from<L: AsRef<[f32]>>(
+        &self,
+        activation: &[f32],
+        logits: impl FnOnce() -> L,
+        sampling: &Sampling,
+        position: u32,
+        history: &History,
+    ) -> u32 {
         // The hashed model's shortcut knows nothing of biases and penalties.
         if self.head().is_none() && sampling.logit_bias.is_empty() && !sampling.needs_history() {
             return hashed::sample(activation, sampling, position);
         }
-        sampling.pick(&self.logits(activation), position, history)
+        sampling.pick(logits().as_ref(), position, history)
     }
 
     /// What [`sample`](Self::sample) gives for each set of arguments. A real model's head is as large as several
@@ -208,7 +223,12 @@ impl Model {
 
     /// The tokens after which the model gives the assistant's next turn.
     pub fn chat_prompt(&self, messages: &[ChatMessage]) -> Result<Vec<u32>, InputError> {
-        self.text().chat_prompt(messages)
+        Chat { messages: messages.to_vec(), ..Chat::default() }.prompt(self)
+    }
+
+    /// The checkpoint's chat template, or a plain one if it has none.
+    pub fn chat_template(&self) -> ChatTemplate {
+        self.text().chat_template(&self.info.end_tokens)
     }
 
     /// A token's text, which may be only part of a UTF-8 character. It does not depend on the tokens

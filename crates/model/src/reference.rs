@@ -32,7 +32,18 @@ impl Reference {
     /// # Panics
     /// If the prompt is empty or has an unknown id: see [`check_prompt`](crate::ModelInfo::check_prompt).
     pub fn run(&self, prompt: &[u32], sampling: &Sampling, max_tokens: u32) -> Generated {
-        self.model.on_threads(|| self.generate(prompt, sampling, max_tokens))
+        self.steer(prompt, max_tokens, self.sampler(prompt, sampling))
+    }
+
+    /// Generates up to `max_tokens` tokens, each of which `choose` picks from the last block's output. It breaks with
+    /// the token that is to be the last.
+    pub fn steer(
+        &self,
+        prompt: &[u32],
+        max_tokens: u32,
+        choose: impl FnMut(&[f32]) -> ControlFlow<u32, u32> + Send,
+    ) -> Generated {
+        self.model.on_threads(|| self.generate(prompt, max_tokens, choose))
     }
 
     /// The logits of the token that follows `prompt`.
@@ -41,17 +52,22 @@ impl Reference {
         self.model.logits(&rows[last_position(prompt) as usize * self.model.info().width..])
     }
 
-    fn generate(&self, prompt: &[u32], sampling: &Sampling, max_tokens: u32) -> Generated {
+    fn generate(
+        &self,
+        prompt: &[u32],
+        max_tokens: u32,
+        mut choose: impl FnMut(&[f32]) -> ControlFlow<u32, u32>,
+    ) -> Generated {
         let mut caches: Vec<Cache> = self.blocks.iter().map(Block::new_cache).collect();
         let mut rows = Vec::new();
-        let (mut generated, mut history) = (Generated::default(), History::of_prompt(prompt));
-        for position in (last_position(prompt)..).take(max_tokens as usize) {
+        let mut generated = Generated::default();
+        for _ in 0..max_tokens {
             self.embed(generated.tokens.last().map_or(prompt, std::slice::from_ref), &mut rows);
             for (block, cache) in self.blocks.iter().zip(&mut caches) {
                 block.forward(&mut [Lane { cache, rows: &mut rows }]);
             }
             let activation = &rows[rows.len() - self.model.info().width..];
-            if self.deliver(&mut generated, &mut history, activation, sampling, position).is_break() {
+            if generated.add(activation, choose(activation)).is_break() {
                 break;
             }
         }
@@ -73,11 +89,9 @@ impl Reference {
         let inputs = [prompt, claimed.split_last()?.1].concat();
         info.check_prompt(&inputs, 1).ok()?;
         let rows = self.outputs(&inputs);
-        let (mut generated, mut history) = (Generated::default(), History::of_prompt(prompt));
-        for (position, activation) in
-            (0..).zip(rows.chunks_exact(info.width)).skip(last_position(prompt) as usize)
-        {
-            if self.deliver(&mut generated, &mut history, activation, sampling, position).is_break() {
+        let (mut generated, mut choose) = (Generated::default(), self.sampler(prompt, sampling));
+        for activation in rows.chunks_exact(info.width).skip(last_position(prompt) as usize) {
+            if generated.add(activation, choose(activation)).is_break() {
                 break;
             }
         }
@@ -107,24 +121,32 @@ impl Reference {
         }
     }
 
-    /// Adds the token that follows `activation`, and breaks if it ends the session.
-    fn deliver(
+    /// Chooses as a session that samples by itself does.
+    fn sampler(
         &self,
-        generated: &mut Generated,
-        history: &mut History,
-        activation: &[f32],
+        prompt: &[u32],
         sampling: &Sampling,
-        position: u32,
-    ) -> ControlFlow<()> {
-        let token = self.model.sample(activation, sampling, position, history);
-        history.tokens.push(token);
-        generated.digest.update(activation);
-        generated.tokens.push(token);
-        if self.model.info().end_tokens.contains(&token) {
-            ControlFlow::Break(())
-        } else {
-            ControlFlow::Continue(())
+    ) -> impl FnMut(&[f32]) -> ControlFlow<u32, u32> + Send {
+        let mut history = History::of_prompt(prompt);
+        move |activation| {
+            let token = self.model.sample(activation, sampling, last_position(&history.tokens), &history);
+            history.tokens.push(token);
+            if self.model.info().end_tokens.contains(&token) {
+                ControlFlow::Break(token)
+            } else {
+                ControlFlow::Continue(token)
+            }
         }
+    }
+}
+
+impl Generated {
+    /// Adds the token that was chosen from `activation`, and passes the choice on.
+    fn add(&mut self, activation: &[f32], choice: ControlFlow<u32, u32>) -> ControlFlow<u32, u32> {
+        let (ControlFlow::Continue(token) | ControlFlow::Break(token)) = choice;
+        self.digest.update(activation);
+        self.tokens.push(token);
+        choice
     }
 }
 

@@ -1,6 +1,6 @@
 //! Between text and tokens.
 
-use crate::{ChatMessage, InputError, chat, tokenizer};
+use crate::{ChatTemplate, tokenizer};
 use serde::{Deserialize, Serialize};
 use tokenizers::Tokenizer;
 
@@ -45,16 +45,16 @@ impl Text {
         self.tokens(text, true)
     }
 
-    pub fn chat_prompt(&self, messages: &[ChatMessage]) -> Result<Vec<u32>, InputError> {
+    pub fn chat_template(&self, end_tokens: &[u32]) -> ChatTemplate {
         let TextSettings { chat_template, bos_token, eos_token, .. } = &self.settings;
-        match chat_template {
-            _ if messages.is_empty() => Err(InputError::Chat { reason: "there are no messages".to_owned() }),
-            // A template writes the first token itself.
-            Some(template) => {
-                Ok(self.tokens(&chat::render(template, bos_token, eos_token, messages)?, false))
-            }
-            None => Ok(self.encode(&chat::plain(messages))),
-        }
+        let ends =
+            end_tokens.iter().map(|&token| String::from_utf8_lossy(&self.token_spelling(token)).into_owned());
+        ChatTemplate::new(
+            chat_template.as_deref(),
+            bos_token,
+            eos_token,
+            ends.filter(|end| !end.is_empty()).collect(),
+        )
     }
 
     pub fn token_bytes(&self, token: u32) -> Vec<u8> {

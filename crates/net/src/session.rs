@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use futures::{Stream, StreamExt};
-use relay_model::{History, InputError, Model, Sampling};
+use relay_model::{InputError, Model};
 use relay_protocol::{Floats, SessionEvent, SessionId};
 use tokio::sync::mpsc;
 
@@ -93,9 +93,9 @@ impl Choice {
         self.model.logits(&self.activation)
     }
 
-    /// The token that a session with this `sampling` would have picked by itself. It too runs the head.
-    pub fn sample(&self, sampling: &Sampling, history: &History) -> u32 {
-        self.model.sample(&self.activation, sampling, self.position, history)
+    /// The last block's output, which [`Model::sample`] or a [`Sampler`](relay_model::Sampler) picks a token from.
+    pub fn activation(&self) -> &[f32] {
+        &self.activation
     }
 
     /// Lets the session go on with `token`. After an error it still waits; after a success it ignores more.

@@ -38,11 +38,20 @@ pub struct Http {
     /// Where to serve the API and the dashboard [default: 127.0.0.1:8080, or a free port if that is taken]
     #[arg(long, env = "RELAY_HTTP", value_name = "HOST:PORT", value_parser = flags::socket)]
     http: Option<SocketAddr>,
-    /// Answer only callers who send this as a bearer token
-    #[arg(long, env = "RELAY_API_KEY", value_name = "KEY", hide_env_values = true)]
+    /// Answer only callers who send this key. May repeat; different keys never share KV cache
+    #[arg(long, env = "RELAY_API_KEY", value_name = "KEY", hide_env_values = true, value_delimiter = ',')]
     #[arg(value_parser = NonEmptyStringValueParser::new())]
-    api_key: Option<String>,
-    /// Refuse requests beyond this many at once
+    api_key: Vec<String>,
+    /// Let this web site's pages use the API, such as https://chat.example, or * for all. May repeat
+    #[arg(long, env = "RELAY_CORS_ORIGIN", value_name = "ORIGIN", value_delimiter = ',')]
+    cors_origin: Vec<String>,
+    /// Answer under this host name, and under no other but localhost; * allows all. May repeat
+    #[arg(long, env = "RELAY_ALLOW_HOST", value_name = "NAME", value_delimiter = ',')]
+    allow_host: Vec<String>,
+    /// Serve the swarm's model to requests that ask for this one, or * for any. May repeat
+    #[arg(long, env = "RELAY_MODEL_ALIAS", value_name = "NAME", value_delimiter = ',')]
+    model_alias: Vec<String>,
+    /// Refuse sessions beyond this many at once
     #[arg(long, env = "RELAY_MAX_SESSIONS", value_name = "N", default_value_t = Options::default().max_sessions)]
     max_sessions: usize,
     /// Fail a request after waiting this long for a holder or for room
@@ -100,7 +109,7 @@ impl Http {
         };
         let listener = listener
             .with_context(|| format!("cannot serve HTTP on {address}; choose another with --http"))?;
-        if !address.ip().is_loopback() && self.api_key.is_none() {
+        if !address.ip().is_loopback() && self.api_key.is_empty() {
             output.warn(format_args!("anyone who can reach {address} may use it; consider --api-key"));
         }
         let url = format!("http://{}", listener.local_addr()?);
@@ -109,7 +118,15 @@ impl Http {
 
     pub fn options(&self) -> Options {
         let Http { max_sessions, stall_timeout, .. } = *self;
-        Options { api_key: self.api_key.clone(), max_sessions, stall_timeout, buttons: None }
+        Options {
+            api_keys: self.api_key.clone(),
+            cors_origins: self.cors_origin.clone(),
+            allowed_hosts: self.allow_host.clone(),
+            model_aliases: self.model_alias.clone(),
+            max_sessions,
+            stall_timeout,
+            buttons: None,
+        }
     }
 }
 

@@ -1,211 +1,202 @@
-//! One request's session, as pieces of text that are never taken back.
+//! One choice of an answer, as pieces that are never taken back.
 
-mod odds;
-mod source;
 mod stop;
+mod writer;
 
 use std::sync::Arc;
 
-use relay_model::{Digest, Model, Sampling, Utf8Stream};
-use relay_net::peer_name;
-use relay_protocol::{NodeId, Request, SessionEvent, Span, Stall};
-use serde_json::{Value, json};
-use tokio_util::sync::CancellationToken;
+use relay_model::{Digest, Grammar, Logprobs, Pick, Sampler, Sampling};
+use relay_protocol::{Floats, Request};
 
-pub use self::odds::Odds;
-use self::source::Source;
-use self::stop::StopFilter;
-use crate::App;
-use crate::activity::Record;
+use self::writer::Writer;
+pub use self::writer::{Finish, Piece, Token, Usage};
 use crate::error::ApiError;
+use crate::session::batch::{self, Task};
+use crate::session::{Caller, Event, Session, Step};
 
 /// What a caller wants, checked against the model.
+#[derive(Default)]
 pub struct Order {
-    pub prompt: Vec<u32>,
+    pub prompts: Vec<Vec<u32>>,
+    /// Choices for each prompt. Their seeds count up from `sampling.seed`.
+    pub n: usize,
     pub max_tokens: u32,
     pub sampling: Sampling,
+    pub ignore_eos: bool,
+    pub grammar: Option<Grammar>,
     pub stops: Vec<String>,
-    /// If set, each token comes with its odds, and with so many of its rivals.
+    /// If set, each token comes with its log probability, and with so many alternatives.
     pub logprobs: Option<usize>,
-    /// Whether the prompt comes back first.
+    /// Whether the prompt comes back first. With `logprobs` it is scored.
     pub echo: bool,
     /// Whether a second chain is to confirm each token.
     pub verify: bool,
 }
 
-/// Dropping it frees the chain.
-pub struct Generation {
-    source: Source,
-    model: Arc<Model>,
-    record: Record,
-    stopping: CancellationToken,
-    utf8: Utf8Stream,
-    stop: StopFilter,
-    /// Echoed prompt that is to precede the next piece.
-    echo: Piece,
-    /// How many of the session's next tokens are really the prompt's.
-    forced: usize,
-    /// The characters that the tokens so far have made.
-    offset: usize,
-    /// Tokens generated so far.
-    count: u32,
-    has_end_token: bool,
-    /// Whether the session's digest is the reference's for this prompt: forced tokens would be in it.
-    has_digest: bool,
+impl Order {
+    /// How many choices the answer has. Those of the first prompt come first.
+    pub fn choices(&self) -> usize {
+        self.prompts.len() * self.n
+    }
+
+    fn prompt_of(&self, choice: usize) -> &[u32] {
+        &self.prompts[choice / self.n]
+    }
+
+    fn sampling_of(&self, choice: usize) -> Sampling {
+        Sampling { seed: self.sampling.seed.wrapping_add((choice % self.n) as u64), ..self.sampling.clone() }
+    }
+
+    fn scores_prompt(&self) -> bool {
+        self.echo && self.logprobs.is_some()
+    }
 }
 
-pub enum Step {
-    Piece(Piece),
-    /// A route, a liar, a stall or its end, as `relay generate --json` tells them.
-    Notice(Value),
-    /// How far a long prefill has come, as `relay generate --json` tells it.
-    Progress(Value),
+/// Starts one of the order's choices. Its last piece has an end.
+pub fn start(caller: Caller, order: Arc<Order>, choice: usize) -> Task<Piece> {
+    batch::task(Generation::new(caller, order, choice), async |mut generation: Generation| {
+        Ok(generation.next().await?.map(|step| (step, generation)))
+    })
 }
 
-/// Some of the answer. The text may lag behind the tokens.
+struct Generation {
+    caller: Caller,
+    order: Arc<Order>,
+    choice: usize,
+    /// `None` once the choice has ended.
+    session: Option<Session>,
+    /// Set while the session is a tap that scores the prompt.
+    scoring: Option<Scoring>,
+    /// Set if the gateway has to see each token's logits. Otherwise the last peer samples, and the ring runs ahead.
+    sampler: Option<Sampler>,
+    /// The sampler's latest pick, until the session delivers that token.
+    pick: Option<Pick>,
+    writer: Writer,
+}
+
 #[derive(Default)]
-pub struct Piece {
-    pub text: String,
-    pub tokens: Vec<Token>,
-    /// Set on the last.
-    pub end: Option<End>,
-}
-
-pub struct Token {
-    pub id: u32,
-    /// Where it starts in the text, in characters.
-    pub offset: usize,
-    pub odds: Option<Odds>,
-}
-
-pub struct End {
-    /// `stop` or `length`.
-    pub reason: &'static str,
-    pub tokens: u32,
-    pub digest: Option<Digest>,
+struct Scoring {
+    /// How many positions' activations have come.
+    positions: usize,
+    last_activation: Vec<f32>,
 }
 
 impl Generation {
-    pub fn start(app: &App, id: u64, order: Order) -> Result<Generation, ApiError> {
-        let Order { mut prompt, max_tokens, sampling, stops, logprobs, echo, verify } = order;
-        let record = app.activity.open(id)?;
-        // The swarm returns no outputs for a prompt. To score one, all but its first token are "generated".
-        let forced = if echo && logprobs.is_some() { prompt.split_off(1) } else { Vec::new() };
-        let (echoed, forced_count) = (if echo { prompt.clone() } else { Vec::new() }, forced.len());
-        let request = Request {
-            verified: verify,
-            stall_timeout: app.options.stall_timeout,
-            ..Request::new(prompt, max_tokens + forced_count as u32, sampling)
-        };
-        let mut generation = Generation {
-            source: match logprobs {
-                None => Source::Plain(app.client.generate(request)),
-                Some(top) => Source::scored(&app.client, request, top, forced),
-            },
-            model: app.client.model().clone(),
-            record,
-            stopping: app.stopping.clone(),
-            utf8: Utf8Stream::default(),
-            stop: StopFilter::new(stops),
-            echo: Piece::default(),
-            forced: forced_count,
-            offset: 0,
-            count: 0,
-            has_end_token: false,
-            has_digest: forced_count == 0,
-        };
-        for id in echoed {
-            let piece = generation.spell(id, None);
-            generation.echo.append(piece);
+    fn new(caller: Caller, order: Arc<Order>, choice: usize) -> Result<Generation, ApiError> {
+        let (prompt, sampling) = (order.prompt_of(choice), order.sampling_of(choice));
+        let mut writer = Writer::new(caller.model().clone(), &order, sampling.seed);
+        // As with OpenAI, a prompt counts once however many choices it has.
+        writer.count_prompt(if choice.is_multiple_of(order.n) { prompt.len() as u32 } else { 0 });
+        if order.echo {
+            // Nothing comes before the first token, so it has no score.
+            let unscored = if order.scores_prompt() { &prompt[..1] } else { prompt };
+            unscored.iter().for_each(|&token| writer.echo(token, None));
         }
+        let sampler = (order.grammar.is_some() || order.logprobs.is_some())
+            .then(|| Sampler::new(prompt, sampling, order.grammar.clone(), order.logprobs));
+        let scoring = order.scores_prompt().then(Scoring::default);
+        let mut generation =
+            Generation { caller, order, choice, session: None, scoring, sampler, pick: None, writer };
+        generation.open_session()?;
         Ok(generation)
     }
 
-    /// Not to be called again after an error, or a piece with an end.
-    pub async fn next(&mut self) -> Result<Step, ApiError> {
+    fn open_session(&mut self) -> Result<(), ApiError> {
+        let (order, prompt) = (&self.order, self.order.prompt_of(self.choice).to_vec());
+        let request = match self.scoring {
+            Some(_) => Request::tap(prompt, self.caller.model().info().blocks),
+            None => Request {
+                ignore_eos: order.ignore_eos,
+                caller_chooses: self.sampler.is_some(),
+                ..Request::new(prompt, order.max_tokens, order.sampling_of(self.choice))
+            },
+        };
+        // The session before this one must give up its place first.
+        self.session = None;
+        self.session = Some(self.caller.open(self.choice, Request { verified: order.verify, ..request })?);
+        Ok(())
+    }
+
+    async fn next(&mut self) -> Result<Option<Step<Piece>>, ApiError> {
         let step = self.advance().await;
-        step.inspect_err(|error| self.record.outcome = error.code)
-    }
-
-    async fn advance(&mut self) -> Result<Step, ApiError> {
-        let next = self.stopping.run_until_cancelled(self.source.next()).await.flatten();
-        let (event, odds) = next.ok_or_else(ApiError::stopping)?;
-        self.record.note(&event);
-        Ok(match event {
-            SessionEvent::Token { id, digest, .. } => Step::Piece(self.on_token(id, odds, digest)),
-            SessionEvent::Done(digest) => {
-                let text = self.stop.push(&self.utf8.finish()) + &self.stop.finish();
-                Step::Piece(Piece { text, tokens: Vec::new(), end: Some(self.end(digest)) })
+        match (&step, &mut self.session) {
+            (Err(error), Some(session)) => session.count_as(error.code),
+            (Ok(Some(Step::Output(Piece { end: Some(_), .. }))), Some(session)) => {
+                session.count_as("done");
+                self.session = None;
             }
-            SessionEvent::Failed(error) => return Err(error.into()),
-            SessionEvent::Route(chain) => chain_notice("route", &chain),
-            SessionEvent::Witness(chain) => chain_notice("witness", &chain),
-            SessionEvent::Liar(peer) => Step::Notice(json!({"event": "liar", "peer": peer_name(peer)})),
-            SessionEvent::Stalled(stall) => {
-                let mut notice = json!({"event": "stalled", "reason": reason(stall)});
-                if let Stall::NoHolder(span) | Stall::Capacity(span) = stall {
-                    notice["blocks"] = json!([span.start, span.end]);
-                }
-                Step::Notice(notice)
-            }
-            SessionEvent::Progress { done, total } => {
-                Step::Progress(json!({"event": "progress", "done": done, "total": total}))
-            }
-            SessionEvent::Cached { positions } => {
-                Step::Notice(json!({"event": "cached", "positions": positions}))
-            }
-            SessionEvent::Activations { .. } => unreachable!("a generation has no tap"),
-            SessionEvent::Resumed => Step::Notice(json!({"event": "resumed"})),
-        })
-    }
-
-    fn on_token(&mut self, id: u32, odds: Option<Odds>, digest: Digest) -> Piece {
-        let mut piece = self.spell(id, odds);
-        if self.forced > 0 {
-            self.forced -= 1;
-        } else {
-            self.count += 1;
-            self.has_end_token = self.model.info().end_tokens.contains(&id);
-            piece.text = self.stop.push(&piece.text);
-            piece.end = self.stop.has_stopped().then(|| self.end(digest));
+            _ => {}
         }
-        let mut whole = std::mem::take(&mut self.echo);
-        whole.append(piece);
-        whole
+        step
     }
 
-    fn spell(&mut self, id: u32, odds: Option<Odds>) -> Piece {
-        let text = self.utf8.push(&self.model.token_bytes(id));
-        let token = Token { id, offset: self.offset, odds };
-        self.offset += text.chars().count();
-        Piece { text, tokens: vec![token], end: None }
+    async fn advance(&mut self) -> Result<Option<Step<Piece>>, ApiError> {
+        while let Some(session) = &mut self.session {
+            match session.next().await? {
+                Event::Notice(notice) => return Ok(Some(Step::Notice(notice))),
+                Event::Cached(positions) => self.writer.count_cached(positions),
+                Event::Activations(values) => self.score(values).await?,
+                Event::Choose(choice) => {
+                    let token = self.choose(choice.activation().to_vec()).await?;
+                    choice.pick(token).expect("a sampler picks from the vocabulary");
+                }
+                Event::Token(token, digest) => {
+                    return Ok(Some(Step::Output(self.writer.write(token, self.pick.take(), digest))));
+                }
+                Event::Done(digest) => match self.scoring.take() {
+                    None => return Ok(Some(Step::Output(self.writer.finish(digest)))),
+                    Some(_) if self.order.max_tokens > 1 => self.open_session()?,
+                    Some(scoring) => return Ok(Some(Step::Output(self.end_scoring(scoring).await?))),
+                },
+            }
+        }
+        Ok(None)
     }
 
-    fn end(&mut self, digest: Digest) -> End {
-        self.record.outcome = "done";
-        let reason = if self.stop.has_stopped() || self.has_end_token { "stop" } else { "length" };
-        End { reason, tokens: self.count, digest: self.has_digest.then_some(digest) }
+    /// Scores the prompt tokens that follow these activations.
+    async fn score(&mut self, activations: Floats) -> Result<(), ApiError> {
+        let scoring = self.scoring.as_mut().expect("only a tap gives activations");
+        let width = self.caller.model().info().width;
+        let next = scoring.positions + 1;
+        scoring.positions += activations.len() / width;
+        scoring.last_activation = activations[activations.len() - width..].to_vec();
+
+        let (order, choice) = (self.order.clone(), self.choice);
+        let score = move |model: &_| {
+            Logprobs::of_text(
+                model,
+                &activations,
+                &order.prompt_of(choice)[next..],
+                order.logprobs.unwrap_or(0),
+            )
+        };
+        let scores = self.caller.compute(score).await?;
+        for (&token, logprobs) in self.order.prompt_of(self.choice)[next..].iter().zip(scores) {
+            self.writer.echo(token, Some(logprobs));
+        }
+        Ok(())
     }
-}
 
-impl Piece {
-    pub fn append(&mut self, next: Piece) {
-        self.text += &next.text;
-        self.tokens.extend(next.tokens);
-        self.end = next.end;
+    /// Ends a choice that wants one token after its scored prompt, or none. Evaluation harnesses ask for one, and the
+    /// prompt's last activation gives it without another session.
+    async fn end_scoring(&mut self, Scoring { last_activation, .. }: Scoring) -> Result<Piece, ApiError> {
+        let (mut piece, mut digest) = (Piece::default(), Digest::default());
+        if self.order.max_tokens == 1 {
+            digest.update(&last_activation);
+            let token = self.choose(last_activation).await?;
+            piece = self.writer.write(token, self.pick.take(), digest);
+        }
+        if piece.end.is_none() {
+            piece.append(self.writer.finish(digest));
+        }
+        Ok(piece)
     }
-}
 
-fn chain_notice(event: &str, chain: &[(NodeId, Span)]) -> Step {
-    let hops = chain.iter().map(|&(peer, span)| (peer_name(peer), span.start, span.end));
-    Step::Notice(json!({"event": event, "chain": hops.collect::<Vec<_>>()}))
-}
-
-/// A stall's name in events and metrics.
-pub fn reason(stall: Stall) -> &'static str {
-    match stall {
-        Stall::Repairing => "repairing",
-        Stall::NoHolder(_) => "no_holder",
-        Stall::Capacity(_) => "capacity",
+    async fn choose(&mut self, activation: Vec<f32>) -> Result<u32, ApiError> {
+        let mut sampler = self.sampler.take().expect("a session asks only if there is a sampler");
+        let (pick, sampler) =
+            self.caller.compute(move |model| (sampler.pick(model, &activation), sampler)).await?;
+        self.sampler = Some(sampler);
+        Ok(self.pick.insert(pick?).token)
     }
 }

@@ -3,26 +3,30 @@
 pub struct StopFilter {
     stops: Vec<String>,
     held: String,
-    has_stopped: bool,
+    /// The index of the stop string that ended the text.
+    found: Option<usize>,
 }
 
 impl StopFilter {
     pub fn new(stops: Vec<String>) -> StopFilter {
-        StopFilter { stops, held: String::new(), has_stopped: false }
+        StopFilter { stops, held: String::new(), found: None }
     }
 
-    pub fn has_stopped(&self) -> bool {
-        self.has_stopped
+    /// The stop string that ended the text, if one has.
+    pub fn found(&self) -> Option<&str> {
+        self.found.map(|index| self.stops[index].as_str())
     }
 
     /// The text that is now sure to come before any stop.
     pub fn push(&mut self, text: &str) -> String {
-        if self.has_stopped {
+        if self.found.is_some() {
             return String::new();
         }
         self.held.push_str(text);
-        if let Some(at) = self.stops.iter().filter_map(|stop| self.held.find(stop)).min() {
-            self.has_stopped = true;
+        let matches =
+            self.stops.iter().enumerate().filter_map(|(index, stop)| Some((self.held.find(stop)?, index)));
+        if let Some((at, index)) = matches.min() {
+            self.found = Some(index);
             self.held.truncate(at);
             return self.finish();
         }
@@ -49,13 +53,13 @@ mod tests {
     fn only_what_may_begin_a_stop_is_held_back() {
         let mut text = filter(&["aab", "é!"]);
         assert_eq!(["xa", "a", "a", "cé", "?a"].map(|piece| text.push(piece)), ["x", "", "a", "aac", "é?"]);
-        assert_eq!((text.finish().as_str(), text.has_stopped()), ("a", false));
+        assert_eq!((text.finish().as_str(), text.found()), ("a", None));
     }
 
     #[test]
     fn the_earliest_stop_ends_the_text_even_within_a_token() {
         let mut text = filter(&["d", "bc"]);
         assert_eq!(["ab", "cde", "f"].map(|piece| text.push(piece)), ["a", "", ""]);
-        assert_eq!((text.finish().as_str(), text.has_stopped()), ("", true));
+        assert_eq!((text.finish().as_str(), text.found()), ("", Some("bc")));
     }
 }

@@ -10,7 +10,7 @@ fn decode(model: &Model, tokens: &[u32]) -> String {
 }
 
 fn chat(model: &Model, role: &str) -> Result<Vec<u32>, InputError> {
-    model.chat_prompt(&[ChatMessage { role: role.into(), content: " hi ".into() }])
+    model.chat_prompt(&[ChatMessage::new(role, " hi ")])
 }
 
 #[test]

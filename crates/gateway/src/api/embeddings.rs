@@ -1,0 +1,51 @@
+//! OpenAI's `/v1/embeddings`: the model's last hidden states, pooled and scaled to length 1.
+
+use axum::Json;
+use axum::response::Response;
+use base64::prelude::{BASE64_STANDARD, Engine};
+use relay_model::{Pooler, Pooling};
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use super::hidden_states::little_endian;
+use super::{Fields, order};
+use crate::error::ApiError;
+use crate::session::{Caller, batch};
+
+#[derive(Clone, Copy, Default, Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum Encoding {
+    #[default]
+    Float,
+    Base64,
+}
+
+pub async fn create(caller: Caller, mut fields: Fields) -> Result<Response, ApiError> {
+    let model = caller.model().clone();
+    let (blocks, width) = (model.info().blocks, model.info().width);
+    let encoding: Encoding = fields.take("encoding_format")?.unwrap_or_default();
+    let (pooling, verify) = (fields.take::<Pooling>("pooling")?.unwrap_or_default(), fields.flag("verify")?);
+    if fields.take::<usize>("dimensions")?.is_some_and(|dimensions| dimensions != width) {
+        return Err(ApiError::bad_field("dimensions", format_args!("this model's embeddings have {width}")));
+    }
+    let (prompts, ignored) =
+        super::read(&caller, fields, |fields, served| order::prompts(fields, "input", &served.model)).await?;
+    let tokens: usize = prompts.iter().map(Vec::len).sum();
+
+    let mut poolers: Vec<Pooler> = prompts.iter().map(|_| Pooler::new(&model, pooling)).collect();
+    let start = move |index: usize| caller.tap(index, prompts[index].clone(), blocks, verify);
+    batch::collect(poolers.len(), start, |index, activations| poolers[index].push(&model, &activations))
+        .await?;
+
+    let entry = |(index, pooler): (usize, &Pooler)| {
+        let embedding: Value = match encoding {
+            Encoding::Float => pooler.finish().into(),
+            Encoding::Base64 => BASE64_STANDARD.encode(little_endian(&pooler.finish())).into(),
+        };
+        json!({"object": "embedding", "index": index, "embedding": embedding})
+    };
+    let data: Value = poolers.iter().enumerate().map(entry).collect();
+    let usage = json!({"prompt_tokens": tokens, "total_tokens": tokens});
+    Ok(ignored
+        .tell(Json(json!({"object": "list", "model": model.info().name, "data": data, "usage": usage}))))
+}

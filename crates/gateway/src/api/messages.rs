@@ -1,0 +1,235 @@
+//! Anthropic's `/v1/messages`.
+
+use axum::Json;
+use axum::response::Response;
+use axum::response::sse::Event;
+use relay_model::{Chat, ChatMessage, Tool, ToolCall, ToolChoice};
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use super::output::{Change, Item, Output};
+use super::reply::{Reply, add_proof, typed};
+use super::{Fields, Served, order};
+use crate::error::ApiError;
+use crate::generation::{Finish, Order, Piece, Usage};
+use crate::session::Caller;
+
+#[derive(Deserialize)]
+struct Turn {
+    role: String,
+    content: Content,
+}
+
+#[derive(Deserialize)]
+#[serde(untagged, expecting = "content must be text, or blocks of text, tool_use and tool_result")]
+enum Content {
+    Text(String),
+    Blocks(Vec<Block>),
+}
+
+#[derive(Deserialize)]
+#[serde(tag = "type", rename_all = "snake_case")]
+enum Block {
+    Text { text: String },
+    ToolUse { id: String, name: String, input: Value },
+    ToolResult { tool_use_id: String, content: Option<Content> },
+    Thinking {},
+    RedactedThinking {},
+}
+
+#[derive(Deserialize)]
+struct ToolSpec {
+    name: String,
+    description: Option<String>,
+    input_schema: Value,
+    strict: Option<bool>,
+}
+
+#[derive(Deserialize)]
+struct ChoiceSpec {
+    #[serde(flatten)]
+    kind: ChoiceKind,
+    disable_parallel_tool_use: Option<bool>,
+}
+
+#[derive(Deserialize)]
+#[serde(tag = "type", rename_all = "snake_case")]
+enum ChoiceKind {
+    None,
+    Auto,
+    Any,
+    Tool { name: String },
+}
+
+impl Content {
+    /// Its tool results as messages of their own, and then the rest as one message of `role`.
+    fn into_messages(self, role: &str) -> Vec<ChatMessage> {
+        let blocks = match self {
+            Content::Text(text) => return vec![ChatMessage::new(role, text)],
+            Content::Blocks(blocks) => blocks,
+        };
+        let (mut messages, mut texts, mut tool_calls) = (Vec::new(), Vec::new(), Vec::new());
+        for block in blocks {
+            match block {
+                Block::Text { text } => texts.push(text),
+                Block::ToolUse { id, name, input } => {
+                    tool_calls.push(ToolCall { id, name, arguments: input.to_string() })
+                }
+                Block::ToolResult { tool_use_id, content } => {
+                    let result = content.and_then(|content| content.into_messages("tool").pop());
+                    let result = result.unwrap_or_else(|| ChatMessage::new("tool", ""));
+                    messages.push(ChatMessage { tool_call_id: Some(tool_use_id), ..result });
+                }
+                Block::Thinking {} | Block::RedactedThinking {} => {}
+            }
+        }
+        if messages.is_empty() || !texts.is_empty() || !tool_calls.is_empty() {
+            messages.push(ChatMessage { tool_calls, ..ChatMessage::new(role, texts.join("\n")) });
+        }
+        messages
+    }
+}
+
+fn read_chat(fields: &mut Fields) -> Result<Chat, ApiError> {
+    let mut chat = order::chat_settings(fields)?;
+    let system =
+        fields.take::<Content>("system")?.into_iter().flat_map(|system| system.into_messages("system"));
+    let turns = fields.require::<Vec<Turn>>("messages")?.into_iter();
+    chat.messages = system.chain(turns.flat_map(|turn| turn.content.into_messages(&turn.role))).collect();
+    chat.continue_final_message =
+        chat.messages.last().is_some_and(|last| last.role == "assistant" && last.tool_calls.is_empty());
+
+    for ToolSpec { name, description, input_schema, strict } in
+        fields.take::<Vec<_>>("tools")?.unwrap_or_default()
+    {
+        let tool =
+            json!({"name": name, "description": description, "parameters": input_schema, "strict": strict});
+        chat.tools.push(Tool::try_from(tool).map_err(|problem| ApiError::bad_field("tools", problem))?);
+    }
+    if let Some(ChoiceSpec { kind, disable_parallel_tool_use }) = fields.take("tool_choice")? {
+        chat.parallel_tool_calls = disable_parallel_tool_use != Some(true);
+        chat.tool_choice = match kind {
+            ChoiceKind::None => ToolChoice::None,
+            ChoiceKind::Auto => ToolChoice::Auto,
+            ChoiceKind::Any => ToolChoice::Required,
+            ChoiceKind::Tool { name } => ToolChoice::Named(name),
+        };
+    }
+    let config: Value = fields.take("output_config")?.unwrap_or_default();
+    chat.response_format = match fields.take("output_format")? {
+        Some(format) => format,
+        None => order::nested_format(&config["format"], "output_config")?,
+    };
+    if let Some(thinking) = fields.take::<Value>("thinking")? {
+        chat.chat_template_kwargs.insert("enable_thinking".into(), (thinking["type"] != "disabled").into());
+    }
+    Ok(chat)
+}
+
+pub async fn count_tokens(caller: Caller, fields: Fields) -> Result<Response, ApiError> {
+    let (prompt, ignored) = super::read(&caller, fields, |fields, served| {
+        read_chat(fields)?.prompt(&served.model).map_err(|error| ApiError::bad_field("messages", error))
+    })
+    .await?;
+    Ok(ignored.tell(Json(json!({"input_tokens": prompt.len()}))))
+}
+
+pub struct Message {
+    id: String,
+    model: String,
+    created: u64,
+    prompt_tokens: u32,
+    output: Output,
+}
+
+impl Reply for Message {
+    fn read(fields: &mut Fields, served: &Served, id: u64) -> Result<(Order, Message), ApiError> {
+        let (chat, limit) = (read_chat(fields)?, (fields.take("max_tokens")?, "max_tokens"));
+        let stops = order::stops(fields, "stop_sequences")?;
+        let order = Order { stops, ..order::for_chat(fields, served, (&chat, "messages"), limit)? };
+        let message = Message {
+            id: format!("msg_{id:016x}"),
+            model: served.model.info().name.clone(),
+            created: chat.created,
+            prompt_tokens: order.prompts[0].len() as u32,
+            output: Output::new(format!("toolu_{id:016x}")),
+        };
+        Ok((order, message))
+    }
+
+    fn whole(mut self, choices: Vec<Piece>) -> Value {
+        choices.into_iter().for_each(|piece| drop(self.output.push(piece)));
+        self.so_far()
+    }
+
+    fn begin(&mut self) -> Vec<Event> {
+        vec![typed("message_start", json!({"message": self.so_far()}))]
+    }
+
+    fn piece(&mut self, _: usize, piece: Piece) -> Vec<Event> {
+        let event = |change| match change {
+            Change::Opened(index, item) => {
+                typed("content_block_start", json!({"index": index, "content_block": block(&item)}))
+            }
+            Change::MoreText(index, text) => typed(
+                "content_block_delta",
+                json!({"index": index, "delta": {"type": "text_delta", "text": text}}),
+            ),
+            Change::MoreArguments(index, more) => {
+                let delta = json!({"type": "input_json_delta", "partial_json": more});
+                typed("content_block_delta", json!({"index": index, "delta": delta}))
+            }
+            Change::Closed(index, _) => typed("content_block_stop", json!({"index": index})),
+        };
+        self.output.push(piece).into_iter().map(event).collect()
+    }
+
+    fn end(&mut self) -> Vec<Event> {
+        let message = self.so_far();
+        let delta = json!({"stop_reason": message["stop_reason"], "stop_sequence": message["stop_sequence"]});
+        let mut last = json!({"delta": delta, "usage": message["usage"]});
+        add_proof(&mut last, &self.output.whole);
+        vec![typed("message_delta", last), typed("message_stop", json!({}))]
+    }
+
+    fn failure(&mut self, error: &ApiError) -> Event {
+        typed("error", error.anthropic_envelope())
+    }
+}
+
+impl Message {
+    fn so_far(&self) -> Value {
+        let end = self.output.whole.end.as_ref();
+        let (stop_reason, stop_sequence) = match end.map(|end| &end.finish) {
+            None => (None, None),
+            Some(Finish::Complete) => (Some("end_turn"), None),
+            Some(Finish::Called) => (Some("tool_use"), None),
+            Some(Finish::Stopped(stop)) => (Some("stop_sequence"), Some(stop)),
+            Some(Finish::Length) => (Some("max_tokens"), None),
+        };
+        let Usage { cached, generated, .. } = end.map(|end| end.usage).unwrap_or_default();
+        let mut message = json!({
+            "id": self.id, "type": "message", "role": "assistant", "model": self.model, "created": self.created,
+            "content": self.output.items.iter().map(block).collect::<Value>(),
+            "stop_reason": stop_reason,
+            "stop_sequence": stop_sequence,
+            // Anthropic leaves the cached tokens out of `input_tokens`.
+            "usage": {
+                "input_tokens": self.prompt_tokens - cached, "cache_read_input_tokens": cached, "output_tokens": generated,
+            },
+        });
+        if end.is_some() {
+            add_proof(&mut message, &self.output.whole);
+        }
+        message
+    }
+}
+
+fn block(item: &Item) -> Value {
+    match item {
+        Item::Text(text) => json!({"type": "text", "text": text}),
+        Item::Call(call) => {
+            json!({"type": "tool_use", "id": call.id, "name": call.name, "input": call.parsed_arguments()})
+        }
+    }
+}

@@ -1,0 +1,104 @@
+//! The HTTP APIs. Each endpoint has a file, which reads its request and writes its reply.
+//!
+//! The four that generate text read their request into one [`Order`](crate::generation::Order), with the help of
+//! `order.rs`, and `reply.rs` runs it.
+
+mod chat;
+mod completions;
+mod embeddings;
+mod fields;
+mod hidden_states;
+mod messages;
+mod models;
+mod order;
+mod output;
+mod reply;
+mod responses;
+mod tokens;
+
+use std::sync::Arc;
+
+use axum::Router;
+use axum::http::{HeaderValue, StatusCode};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{get, post};
+use relay_model::{GrammarCompiler, Model};
+
+pub use self::chat::ChatCompletion;
+pub use self::completions::Completion;
+pub use self::fields::Fields;
+pub use self::messages::Message;
+#[cfg(feature = "fuzz")]
+pub use self::reply::Reply;
+pub use self::responses::ResponseObject;
+use crate::error::ApiError;
+use crate::session::Caller;
+use crate::{App, access};
+
+pub fn routes() -> Router<Arc<App>> {
+    Router::new()
+        .route("/v1/models", get(models::list))
+        .route("/v1/models/{*name}", get(models::retrieve))
+        .route("/v1/completions", post(reply::generate::<Completion>))
+        .route("/v1/chat/completions", post(reply::generate::<ChatCompletion>))
+        .route("/v1/responses", post(reply::generate::<ResponseObject>))
+        .route("/v1/messages", post(reply::generate::<Message>))
+        .route("/v1/messages/count_tokens", post(messages::count_tokens))
+        .route("/v1/embeddings", post(embeddings::create))
+        .route("/v1/hidden_states", post(hidden_states::fetch))
+        .route("/tokenize", post(tokens::tokenize))
+        .route("/detokenize", post(tokens::detokenize))
+        .route("/tokenizer_info", get(tokens::info))
+}
+
+/// What it takes to read a request.
+pub struct Served {
+    pub model: Arc<Model>,
+    aliases: Vec<String>,
+    grammars: GrammarCompiler,
+}
+
+impl Served {
+    pub fn new(model: Arc<Model>, aliases: Vec<String>) -> Served {
+        Served { grammars: GrammarCompiler::new(model.clone()), model, aliases }
+    }
+
+    fn check_name(&self, name: &str) -> Result<(), ApiError> {
+        let ours = &self.model.info().name;
+        if name == ours || name.is_empty() || access::lists(&self.aliases, name) {
+            return Ok(());
+        }
+        let message = format!(
+            "this swarm runs `{ours}`, not `{name}`; ask for that, or give the gateway --model-alias"
+        );
+        Err(ApiError::new(StatusCode::NOT_FOUND, "model_not_found", message).of("model"))
+    }
+}
+
+/// Names the fields of a request that the gateway does not know, in a header of the response.
+struct Ignored(Vec<String>);
+
+impl Ignored {
+    /// Clients refuse a response whose headers are long.
+    const MOST_BYTES: usize = 1000;
+
+    fn tell(&self, response: impl IntoResponse) -> Response {
+        let mut response = response.into_response();
+        let names: String = self.0.join(", ").escape_default().take(Ignored::MOST_BYTES).collect();
+        if let Some(names) = HeaderValue::try_from(names).ok().filter(|names| !names.is_empty()) {
+            response.headers_mut().insert("ignored-fields", names);
+        }
+        response
+    }
+}
+
+/// Reads a request with `read`, off the runtime's thread, and deals with `model` and with the fields that are left.
+async fn read<T: Send + 'static>(
+    caller: &Caller,
+    mut fields: Fields,
+    read: impl FnOnce(&mut Fields, &Served) -> Result<T, ApiError> + Send + 'static,
+) -> Result<(T, Ignored), ApiError> {
+    let app = caller.app.clone();
+    app.served.check_name(&fields.take::<String>("model")?.unwrap_or_default())?;
+    caller.compute(move |_| Ok((read(&mut fields, &app.served)?, Ignored(fields.finish()?)))).await?
+}

@@ -1,0 +1,34 @@
+//! `/v1/models`. OpenAI's clients and Anthropic's ask at the same path, so the answer has the fields of both.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::{Path, State};
+use relay_model::ModelInfo;
+use serde_json::{Value, json};
+
+use crate::App;
+use crate::error::ApiError;
+
+pub async fn list(State(app): State<Arc<App>>) -> Json<Value> {
+    let model = app.client.model().info();
+    let (name, data) = (&model.name, [describe(model)]);
+    Json(json!({"object": "list", "data": data, "has_more": false, "first_id": name, "last_id": name}))
+}
+
+pub async fn retrieve(
+    State(app): State<Arc<App>>,
+    Path(name): Path<String>,
+) -> Result<Json<Value>, ApiError> {
+    app.served.check_name(&name)?;
+    Ok(Json(describe(app.client.model().info())))
+}
+
+fn describe(model: &ModelInfo) -> Value {
+    json!({
+        "id": model.name,
+        "object": "model", "created": 0, "owned_by": "relay",
+        "type": "model", "created_at": "1970-01-01T00:00:00Z", "display_name": model.name,
+        "context_length": model.context, "blocks": model.blocks, "width": model.width, "vocabulary": model.vocabulary,
+    })
+}

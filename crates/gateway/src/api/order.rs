@@ -1,0 +1,169 @@
+//! The fields that several endpoints share.
+
+use std::collections::BTreeMap;
+
+use relay_model::{Chat, InputError, Model, ResponseFormat, Sampling};
+use serde::Deserialize;
+use serde_json::Value;
+
+use super::{Fields, Served};
+use crate::error::ApiError;
+use crate::generation::Order;
+
+/// OpenAI's default is the rest of the context, but peers reserve cache for all that a session asks.
+const CHAT_TOKENS: u32 = 1024;
+/// OpenAI's limits.
+pub const MOST_LOGPROBS: usize = 20;
+const MOST_N: usize = 128;
+/// Prompts times `n`.
+const MOST_CHOICES: usize = 2048;
+/// These bound the search that each token costs.
+const MOST_STOPS: usize = 64;
+const LONGEST_STOP: usize = 256;
+
+/// A value, and the name of the field that it came from.
+pub type Named<T> = (T, &'static str);
+
+#[derive(Deserialize)]
+#[serde(untagged, expecting = "give a text or a list of token ids")]
+pub enum Prompt {
+    Text(String),
+    Ids(Vec<u32>),
+}
+
+#[derive(Deserialize)]
+#[serde(untagged, expecting = "give a text, a list of token ids, or a list of either")]
+enum Prompts {
+    One(Prompt),
+    Many(Vec<Prompt>),
+}
+
+#[derive(Deserialize)]
+#[serde(untagged, expecting = "give a string, or a list of strings")]
+enum Stop {
+    One(String),
+    Many(Vec<String>),
+}
+
+impl Prompt {
+    /// Its token ids, which the model can prefill. `add_start` puts the model's start token before a text.
+    pub fn encode(self, model: &Model, field: &'static str, add_start: bool) -> Result<Vec<u32>, ApiError> {
+        let ids = match self {
+            Prompt::Text(text) if add_start => model.encode(&text),
+            Prompt::Text(text) => model.encode_bare(&text),
+            Prompt::Ids(ids) => ids,
+        };
+        check_length(model, (&ids, field), (1, field))?;
+        Ok(ids)
+    }
+}
+
+/// One prompt or several, as token ids.
+pub fn prompts(fields: &mut Fields, field: &'static str, model: &Model) -> Result<Vec<Vec<u32>>, ApiError> {
+    let prompts = match fields.require(field)? {
+        Prompts::One(prompt) => vec![prompt],
+        Prompts::Many(prompts) => prompts,
+    };
+    if prompts.len() > MOST_CHOICES {
+        return Err(ApiError::bad_field(field, format_args!("give at most {MOST_CHOICES}")));
+    }
+    let add_start = fields.take("add_special_tokens")?.unwrap_or(true);
+    prompts.into_iter().map(|prompt| prompt.encode(model, field, add_start)).collect()
+}
+
+/// `n`, for so many prompts.
+pub fn choices(fields: &mut Fields, prompts: usize) -> Result<usize, ApiError> {
+    Ok(fields.within("n", 1..=MOST_N.min(MOST_CHOICES / prompts))?.unwrap_or(1))
+}
+
+/// Checks a prompt, and the number of tokens that may follow it.
+pub fn check_length(model: &Model, prompt: Named<&[u32]>, limit: Named<u32>) -> Result<(), ApiError> {
+    model.info().check_prompt(prompt.0, limit.0).map_err(|error| match error {
+        InputError::NoTokensAsked => ApiError::bad_field(limit.1, error),
+        InputError::TooLong { prompt: length, context, .. } => {
+            let field = if length < context as usize { limit.1 } else { prompt.1 };
+            // Agents look for this code, and shorten their conversation when they see it.
+            ApiError::bad_field(field, error).with_code("context_length_exceeded")
+        }
+        _ => ApiError::bad_field(prompt.1, error),
+    })
+}
+
+/// The order for the next turn of `chat`, whose messages came from the field that it is named by.
+pub fn for_chat(
+    fields: &mut Fields,
+    served: &Served,
+    (chat, field): Named<&Chat>,
+    limit: Named<Option<u32>>,
+) -> Result<Order, ApiError> {
+    let model = &served.model;
+    let prompt = chat.prompt(model).map_err(|error| ApiError::bad_field(field, error))?;
+    let room = model.info().context.saturating_sub(prompt.len() as u32);
+    let max_tokens = limit.0.unwrap_or(room.clamp(1, CHAT_TOKENS));
+    check_length(model, (&prompt, field), (max_tokens, limit.1))?;
+    Ok(Order { prompts: vec![prompt], max_tokens, ..common(fields, served, chat)? })
+}
+
+/// A conversation with no messages yet, and the settings that are the same in every API.
+pub fn chat_settings(fields: &mut Fields) -> Result<Chat, ApiError> {
+    Ok(Chat {
+        parallel_tool_calls: fields.take("parallel_tool_calls")?.unwrap_or(true),
+        continue_final_message: fields.flag("continue_final_message")?,
+        chat_template_kwargs: fields.take("chat_template_kwargs")?.unwrap_or_default(),
+        ..Chat::default()
+    })
+}
+
+/// The form of an answer, from a field that is nested in `field` and may be missing.
+pub fn nested_format(format: &Value, field: &'static str) -> Result<ResponseFormat, ApiError> {
+    let format = Option::deserialize(format).map_err(|error| ApiError::bad_field(field, error))?;
+    Ok(format.unwrap_or(ResponseFormat::Text))
+}
+
+/// How to pick tokens and when to stop, for one choice. `chat` says what form the answer must have.
+pub fn common(fields: &mut Fields, served: &Served, chat: &Chat) -> Result<Order, ApiError> {
+    let (grammar, ignore_eos) = (served.grammars.compile(chat)?, fields.flag("ignore_eos")?);
+    if ignore_eos && grammar.is_some() {
+        return Err(ApiError::bad_field(
+            "ignore_eos",
+            "an answer with tools or a format cannot go on past its end",
+        ));
+    }
+    let (sampling, verify) = (sampling(fields, &served.model)?, fields.flag("verify")?);
+    Ok(Order { n: 1, sampling, ignore_eos, grammar, verify, ..Order::default() })
+}
+
+fn sampling(fields: &mut Fields, model: &Model) -> Result<Sampling, ApiError> {
+    let seed = fields.within("seed", i64::MIN.into()..=i128::from(u64::MAX))?;
+    let sampling = Sampling {
+        // The answer tells it, so it is kept small enough for JavaScript to read exactly.
+        seed: seed.map_or_else(|| rand::random::<u32>().into(), |seed| seed as u64),
+        logit_bias: fields.take::<BTreeMap<u32, f32>>("logit_bias")?.into_iter().flatten().collect(),
+        repetition_penalty: fields.within("repetition_penalty", 0.01..=100.0)?.unwrap_or(1.0),
+        presence_penalty: fields.within("presence_penalty", -2.0..=2.0)?.unwrap_or(0.0),
+        frequency_penalty: fields.within("frequency_penalty", -2.0..=2.0)?.unwrap_or(0.0),
+        temperature: fields.within("temperature", 0.0..=2.0)?.unwrap_or(1.0),
+        // vLLM's clients turn it off with -1.
+        top_k: fields.within("top_k", -1..=i64::from(u32::MAX))?.unwrap_or(0).max(0) as u32,
+        top_p: fields.within("top_p", 0.0..=1.0)?.unwrap_or(1.0),
+        min_p: fields.within("min_p", 0.0..=1.0)?.unwrap_or(0.0),
+    };
+    if sampling.logit_bias.iter().any(|(_, bias)| bias.abs() > 100.0) {
+        return Err(ApiError::bad_field("logit_bias", "give biases from -100 to 100"));
+    }
+    sampling.check(model.info().vocabulary).map_err(|error| ApiError::bad_field("logit_bias", error))?;
+    Ok(sampling)
+}
+
+pub fn stops(fields: &mut Fields, field: &'static str) -> Result<Vec<String>, ApiError> {
+    let stops = match fields.take(field)? {
+        None => Vec::new(),
+        Some(Stop::One(stop)) => vec![stop],
+        Some(Stop::Many(stops)) => stops,
+    };
+    if stops.len() > MOST_STOPS || stops.iter().any(|stop| !(1..=LONGEST_STOP).contains(&stop.len())) {
+        let advice = format!("give up to {MOST_STOPS} strings of 1 to {LONGEST_STOP} bytes");
+        return Err(ApiError::bad_field(field, advice));
+    }
+    Ok(stops)
+}

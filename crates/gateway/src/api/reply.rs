@@ -1,0 +1,116 @@
+//! Runs an order, and sends its answer whole or as server-sent events.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Json;
+use axum::response::sse::{Event, KeepAlive};
+use axum::response::{Response, Sse};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use serde_json::Value;
+
+use super::{Fields, Served};
+use crate::error::ApiError;
+use crate::generation::{self, Order, Piece};
+use crate::session::{Caller, Notice, Step, batch};
+
+/// A stall may last minutes, and proxies and libraries give up on a silent stream well before that.
+const KEEP_ALIVE: Duration = Duration::from_secs(3);
+
+/// One API's way to ask for generated text, and to answer.
+pub trait Reply: Sized + Send + 'static {
+    /// Reads the request that has this `id`.
+    fn read(fields: &mut Fields, served: &Served, id: u64) -> Result<(Order, Self), ApiError>;
+
+    /// The body for these choices, each of which is all in one piece.
+    fn whole(self, choices: Vec<Piece>) -> Value;
+
+    /// The events that a stream starts with.
+    fn begin(&mut self) -> Vec<Event> {
+        Vec::new()
+    }
+
+    /// The events for the next piece of a choice.
+    fn piece(&mut self, choice: usize, piece: Piece) -> Vec<Event>;
+
+    /// The events after every choice has ended.
+    fn end(&mut self) -> Vec<Event> {
+        Vec::new()
+    }
+
+    /// The event that ends a stream which has failed.
+    fn failure(&mut self, error: &ApiError) -> Event;
+}
+
+pub async fn generate<R: Reply>(caller: Caller, mut fields: Fields) -> Result<Response, ApiError> {
+    let (id, is_streamed) = (caller.id, fields.flag("stream")?);
+    let ((order, reply), ignored) =
+        super::read(&caller, fields, move |fields, served| R::read(fields, served, id)).await?;
+    let (count, order) = (order.choices(), Arc::new(order));
+    let start = move |choice| generation::start(caller.clone(), order.clone(), choice);
+    if !is_streamed {
+        let mut choices: Vec<Piece> = std::iter::repeat_with(Piece::default).take(count).collect();
+        batch::collect(count, start, |choice, piece| choices[choice].append(piece)).await?;
+        return Ok(ignored.tell(Json(reply.whole(choices))));
+    }
+
+    // The status waits for the first token, since a session may be refused up to then, or for the first progress of a
+    // long prefill, which must not pass in silence. A refusal after that is an error event in the stream.
+    let (mut steps, mut first_steps) = (batch::run(count, start), Vec::new());
+    while let Some(step) = steps.try_next().await? {
+        let must_wait = matches!(step.1, Step::Notice(Notice { is_progress: false, .. }));
+        first_steps.push(Ok(step));
+        if !must_wait {
+            break;
+        }
+    }
+    let events = events(reply, count, stream::iter(first_steps).chain(steps));
+    let keep_alive = KeepAlive::new().interval(KEEP_ALIVE).text(r#"{"event":"waiting"}"#);
+    Ok(ignored.tell(Sse::new(events.map(Ok::<_, Infallible>)).keep_alive(keep_alive)))
+}
+
+/// Only a stream whose choices have all ended gets its reply's end.
+fn events<R: Reply>(
+    mut reply: R,
+    choices: usize,
+    steps: impl Stream<Item = Result<(usize, Step<Piece>), ApiError>>,
+) -> impl Stream<Item = Event> {
+    let (first, mut unfinished) = (reply.begin(), choices);
+    let rest = steps.map(move |step| match step {
+        Ok((choice, Step::Output(piece))) => {
+            unfinished -= usize::from(piece.end.is_some());
+            let mut events = reply.piece(choice, piece);
+            events.extend(if unfinished == 0 { reply.end() } else { Vec::new() });
+            events
+        }
+        // Every library skips comments, so they can tell what the formats have no place for.
+        Ok((choice, Step::Notice(Notice { mut json, .. }))) => {
+            if choices > 1 {
+                json["choice"] = choice.into();
+            }
+            vec![Event::default().comment(json.to_string())]
+        }
+        Err(error) => vec![reply.failure(&error)],
+    });
+    stream::iter([first]).chain(rest).flat_map(stream::iter)
+}
+
+/// An event with no name.
+pub fn data(value: &Value) -> Event {
+    Event::default().data(value.to_string())
+}
+
+/// An event that has `kind` both for its name and for the `type` of its data.
+pub fn typed(kind: &str, mut value: Value) -> Event {
+    value["type"] = kind.into();
+    Event::default().event(kind).data(value.to_string())
+}
+
+/// Adds what it takes to check a whole choice against `relay reference`. These fields are our own.
+pub fn add_proof(object: &mut Value, piece: &Piece) {
+    object["token_ids"] = piece.tokens.iter().map(|token| token.id).collect();
+    if let Some(end) = &piece.end {
+        (object["seed"], object["digest"]) = (end.seed.into(), end.digest.to_string().into());
+    }
+}

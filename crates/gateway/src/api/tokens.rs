@@ -1,0 +1,72 @@
+//! `/tokenize`, `/detokenize` and `/tokenizer_info`.
+//!
+//! vLLM calls the text `prompt`, and llama.cpp calls it `content`. Both are understood, each with its own defaults.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::State;
+use axum::response::Response;
+use relay_model::InputError;
+use serde_json::{Value, json};
+
+use super::{Fields, Served, chat};
+use crate::App;
+use crate::error::ApiError;
+use crate::session::Caller;
+
+pub async fn tokenize(caller: Caller, fields: Fields) -> Result<Response, ApiError> {
+    let (answer, ignored) = super::read(&caller, fields, |fields, served| {
+        let (tokens, model) = (encode(fields, served)?, &served.model);
+        let pieces =
+            || tokens.iter().map(|&token| String::from_utf8_lossy(&model.token_spelling(token)).into_owned());
+        let mut answer =
+            json!({"tokens": tokens, "count": tokens.len(), "max_model_len": model.info().context});
+        if fields.flag("return_token_strs")? {
+            answer["token_strs"] = pieces().collect();
+        }
+        if fields.flag("with_pieces")? {
+            answer["tokens"] =
+                tokens.iter().zip(pieces()).map(|(id, piece)| json!({"id": id, "piece": piece})).collect();
+        }
+        Ok(answer)
+    })
+    .await?;
+    Ok(ignored.tell(Json(answer)))
+}
+
+fn encode(fields: &mut Fields, Served { model, .. }: &Served) -> Result<Vec<u32>, ApiError> {
+    if fields.peek("messages").is_some() {
+        return chat::read_chat(fields)?
+            .prompt(model)
+            .map_err(|error| ApiError::bad_field("messages", error));
+    }
+    let (text, add_start) = match fields.take::<String>("content")? {
+        Some(text) => (text, fields.flag("add_special")?),
+        None => (fields.require("prompt")?, fields.take("add_special_tokens")?.unwrap_or(true)),
+    };
+    Ok(if add_start { model.encode(&text) } else { model.encode_bare(&text) })
+}
+
+pub async fn detokenize(caller: Caller, fields: Fields) -> Result<Response, ApiError> {
+    let (bytes, ignored) = super::read(&caller, fields, |fields, Served { model, .. }| {
+        let (tokens, vocabulary) = (fields.require::<Vec<u32>>("tokens")?, model.info().vocabulary);
+        match tokens.iter().find(|&&token| token >= vocabulary) {
+            Some(&token) => {
+                Err(ApiError::bad_field("tokens", InputError::UnknownToken { token, vocabulary }))
+            }
+            None => Ok(tokens.into_iter().flat_map(|token| model.token_spelling(token)).collect::<Vec<u8>>()),
+        }
+    })
+    .await?;
+    let text = String::from_utf8_lossy(&bytes);
+    Ok(ignored.tell(Json(json!({"prompt": text, "content": text}))))
+}
+
+/// What lm-evaluation-harness needs in order to do without a tokenizer of its own.
+pub async fn info(State(app): State<Arc<App>>) -> Json<Value> {
+    let template = app.client.model().chat_template();
+    let [bos_token, eos_token] =
+        [template.bos_token, template.eos_token].map(|token| Some(token).filter(|token| !token.is_empty()));
+    Json(json!({"bos_token": bos_token, "eos_token": eos_token, "chat_template": template.source}))
+}

@@ -1,0 +1,181 @@
+//! A swarm session that runs for an HTTP caller.
+//!
+//! It holds one of the gateway's places, is counted in the metrics, and ends when the gateway stops.
+
+pub mod batch;
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use axum::extract::FromRequestParts;
+use axum::http::request::Parts;
+use futures::StreamExt;
+use futures::stream::BoxStream;
+use relay_model::{Digest, Model};
+use relay_net::{Choice, SteeredEvent, peer_name};
+use relay_protocol::{Floats, NodeId, Request, SessionEvent, Span, Stall};
+use serde_json::{Value, json};
+use tokio_util::sync::CancellationToken;
+
+use crate::activity::Record;
+use crate::error::ApiError;
+use crate::{App, access};
+
+/// One HTTP request's way to the swarm.
+#[derive(Clone)]
+pub struct Caller {
+    pub app: Arc<App>,
+    /// Names the request in its answer and in the log. Its sessions count up from here.
+    pub id: u64,
+    /// Follows from its API key.
+    cache_scope: u64,
+}
+
+impl FromRequestParts<Arc<App>> for Caller {
+    type Rejection = Infallible;
+
+    async fn from_request_parts(parts: &mut Parts, app: &Arc<App>) -> Result<Caller, Infallible> {
+        let cache_scope = app.access.cache_scope(access::keys_given(&parts.headers));
+        Ok(Caller { app: app.clone(), id: rand::random(), cache_scope })
+    }
+}
+
+impl Caller {
+    pub fn model(&self) -> &Arc<Model> {
+        self.app.client.model()
+    }
+
+    /// Starts the request's session number `index`.
+    pub fn open(&self, index: usize, request: Request) -> Result<Session, ApiError> {
+        let App { client, activity, options, stopping, .. } = &*self.app;
+        let record = activity.open(self.id.wrapping_add(index as u64))?;
+        let request =
+            Request { cache_scope: self.cache_scope, stall_timeout: options.stall_timeout, ..request };
+        let events = match request.caller_chooses {
+            true => client.steer(request).boxed(),
+            false => client.generate(request).map(SteeredEvent::Session).boxed(),
+        };
+        Ok(Session { events, record, stopping: stopping.clone() })
+    }
+
+    /// Runs `work` on another thread. Tokenizing, or a real model's head, takes milliseconds that other streams must
+    /// not wait for.
+    pub async fn compute<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Model) -> T + Send + 'static,
+    ) -> Result<T, ApiError> {
+        let model = self.model().clone();
+        tokio::task::spawn_blocking(move || work(&model)).await.map_err(|_| ApiError::stopping())
+    }
+
+    /// The activations of `prompt` after blocks `0..boundary`, in order.
+    pub fn tap(&self, index: usize, prompt: Vec<u32>, boundary: u16, verified: bool) -> batch::Task<Floats> {
+        let session = self.open(index, Request { verified, ..Request::tap(prompt, boundary) });
+        batch::task(session, async |mut session: Session| {
+            loop {
+                match session.next().await? {
+                    Event::Activations(values) => return Ok(Some((Step::Output(values), session))),
+                    Event::Notice(notice) => return Ok(Some((Step::Notice(notice), session))),
+                    Event::Done(_) => return Ok(None),
+                    Event::Cached(_) | Event::Choose(_) | Event::Token(..) => {}
+                }
+            }
+        })
+    }
+}
+
+/// Dropping it frees the chain.
+pub struct Session {
+    events: BoxStream<'static, SteeredEvent>,
+    record: Record,
+    stopping: CancellationToken,
+}
+
+/// What a session yields.
+pub enum Event {
+    Notice(Notice),
+    /// The KV cache of this many of the prompt's positions was reused.
+    Cached(u32),
+    Activations(Floats),
+    Choose(Choice),
+    /// With the digest up to it.
+    Token(u32, Digest),
+    Done(Digest),
+}
+
+/// What a task of a request yields.
+pub enum Step<T> {
+    Output(T),
+    Notice(Notice),
+}
+
+/// A route, a liar, progress, a stall or its end.
+pub struct Notice {
+    /// As `relay generate --json` tells it.
+    pub json: Value,
+    /// Whether it says how far a long prefill has come.
+    pub is_progress: bool,
+}
+
+impl Session {
+    /// Not to be called again after an error or `Done`.
+    pub async fn next(&mut self) -> Result<Event, ApiError> {
+        let event = match self.stopping.run_until_cancelled(self.events.next()).await.flatten() {
+            None => Err(ApiError::stopping()),
+            Some(SteeredEvent::Choose(choice)) => Ok(Event::Choose(choice)),
+            Some(SteeredEvent::Session(event)) => {
+                self.record.note(&event);
+                translate(event)
+            }
+        };
+        match &event {
+            Ok(Event::Done(_)) => self.count_as("done"),
+            Err(error) => self.count_as(error.code),
+            Ok(_) => {}
+        }
+        event
+    }
+
+    /// Sets the outcome under which the metrics will count it, for when the gateway ends it early.
+    pub fn count_as(&mut self, outcome: &'static str) {
+        self.record.outcome = outcome;
+    }
+}
+
+fn translate(event: SessionEvent) -> Result<Event, ApiError> {
+    let is_progress = matches!(event, SessionEvent::Progress { .. });
+    let json = match event {
+        SessionEvent::Token { id, digest, .. } => return Ok(Event::Token(id, digest)),
+        SessionEvent::Activations { values, .. } => return Ok(Event::Activations(values)),
+        SessionEvent::Cached { positions } => return Ok(Event::Cached(positions)),
+        SessionEvent::Done(digest) => return Ok(Event::Done(digest)),
+        SessionEvent::Failed(error) => return Err(error.into()),
+        SessionEvent::Route(chain) => chain_notice("route", &chain),
+        SessionEvent::Witness(chain) => chain_notice("witness", &chain),
+        SessionEvent::Liar(peer) => json!({"event": "liar", "peer": peer_name(peer)}),
+        SessionEvent::Progress { done, total } => json!({"event": "progress", "done": done, "total": total}),
+        SessionEvent::Stalled(stall) => {
+            let mut notice = json!({"event": "stalled", "reason": stall_reason(stall)});
+            if let Stall::NoHolder(span) | Stall::Capacity(span) = stall {
+                notice["blocks"] = json!([span.start, span.end]);
+            }
+            notice
+        }
+        SessionEvent::Resumed => json!({"event": "resumed"}),
+    };
+    Ok(Event::Notice(Notice { json, is_progress }))
+}
+
+fn chain_notice(event: &str, chain: &[(NodeId, Span)]) -> Value {
+    let hops = chain.iter().map(|&(peer, span)| (peer_name(peer), span.start, span.end));
+    json!({"event": event, "chain": hops.collect::<Vec<_>>()})
+}
+
+/// A stall's name in events and metrics.
+pub fn stall_reason(stall: Stall) -> &'static str {
+    match stall {
+        Stall::Repairing => "repairing",
+        Stall::NoHolder(_) => "no_holder",
+        Stall::Capacity(_) => "capacity",
+    }
+}

@@ -1,0 +1,221 @@
+//! The parts of a conversation. They read OpenAI's JSON.
+
+use serde::{Deserialize, Deserializer};
+use serde_json::{Value, json};
+
+/// One turn of a conversation.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
+pub struct ChatMessage {
+    /// Who speaks: usually `system`, `user`, `assistant` or `tool`.
+    pub role: String,
+    /// What they say.
+    #[serde(default, deserialize_with = "text_of_content")]
+    pub content: String,
+    /// The tools that the assistant calls.
+    #[serde(default, deserialize_with = "default_if_null")]
+    pub tool_calls: Vec<ToolCall>,
+    /// The call whose result this is.
+    pub tool_call_id: Option<String>,
+    /// The speaker's or the tool's name.
+    pub name: Option<String>,
+}
+
+impl ChatMessage {
+    /// A turn that is only text.
+    pub fn new(role: impl Into<String>, content: impl Into<String>) -> ChatMessage {
+        ChatMessage { role: role.into(), content: content.into(), ..ChatMessage::default() }
+    }
+
+    /// Templates test whether a field is there, so empty ones are left out.
+    pub(super) fn to_json(&self, has_string_arguments: bool) -> Value {
+        // `developer` is OpenAI's newer name for the same thing, and few templates know it.
+        let role = if self.role == "developer" { "system" } else { &self.role };
+        let mut json = json!({"role": role, "content": self.content});
+        if !self.tool_calls.is_empty() {
+            json["tool_calls"] =
+                self.tool_calls.iter().map(|call| call.to_json(has_string_arguments)).collect();
+        }
+        for (field, value) in [("tool_call_id", &self.tool_call_id), ("name", &self.name)] {
+            if let Some(value) = value {
+                json[field] = value.as_str().into();
+            }
+        }
+        json
+    }
+}
+
+/// The assistant's call of a tool.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
+#[serde(from = "CallJson")]
+pub struct ToolCall {
+    /// What its result refers to it by.
+    pub id: String,
+    /// The tool's.
+    pub name: String,
+    /// A JSON object, as text.
+    pub arguments: String,
+}
+
+#[derive(Deserialize)]
+struct CallJson {
+    #[serde(default)]
+    id: String,
+    function: FunctionJson,
+}
+
+#[derive(Deserialize)]
+struct FunctionJson {
+    name: String,
+    /// Text in OpenAI's API, and an object in transformers.
+    #[serde(default)]
+    arguments: Value,
+}
+
+impl From<CallJson> for ToolCall {
+    fn from(CallJson { id, function: FunctionJson { name, arguments } }: CallJson) -> ToolCall {
+        let arguments = match arguments {
+            Value::String(text) => text,
+            Value::Null => "{}".into(),
+            object => object.to_string(),
+        };
+        ToolCall { id, name, arguments }
+    }
+}
+
+impl ToolCall {
+    /// Its arguments, or none if they are no JSON object, as after a call that `max_tokens` cut short.
+    pub fn parsed_arguments(&self) -> Value {
+        Value::Object(serde_json::from_str(&self.arguments).unwrap_or_default())
+    }
+
+    fn to_json(&self, has_string_arguments: bool) -> Value {
+        let arguments = self.parsed_arguments();
+        let arguments =
+            if has_string_arguments { super::template::dumps(&arguments).into() } else { arguments };
+        json!({"id": self.id, "type": "function", "function": {"name": self.name, "arguments": arguments}})
+    }
+}
+
+/// A function that the assistant may call.
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(try_from = "Value")]
+pub struct Tool {
+    /// What it is called by.
+    pub name: String,
+    /// Tells the model what it is for.
+    pub description: String,
+    /// The JSON schema of its arguments.
+    pub parameters: Value,
+    /// Refuse a schema that cannot be enforced in full, rather than enforce what can be.
+    pub strict: bool,
+}
+
+/// Chat requests nest a tool's fields under `function`, and the Responses API does not.
+impl TryFrom<Value> for Tool {
+    type Error = String;
+
+    fn try_from(tool: Value) -> Result<Tool, String> {
+        if !tool["type"].is_null() && tool["type"] != "function" {
+            return Err(format!("only functions are supported, not tools of type {}", tool["type"]));
+        }
+        let function = tool.get("function").unwrap_or(&tool);
+        let name = function["name"].as_str().unwrap_or_default();
+        let is_allowed = |letter: char| letter.is_ascii_alphanumeric() || "_-.:/".contains(letter);
+        if !(1..=128).contains(&name.len()) || !name.chars().all(is_allowed) {
+            return Err("a tool needs a name of up to 128 letters, digits and `_-.:/`".into());
+        }
+        let parameters = match &function["parameters"] {
+            Value::Null => json!({"type": "object", "properties": {}}),
+            schema @ Value::Object(_) => schema.clone(),
+            _ => return Err(format!("the parameters of `{name}` must be a JSON schema")),
+        };
+        let description = function["description"].as_str().unwrap_or_default().into();
+        Ok(Tool { name: name.into(), description, parameters, strict: function["strict"] == true })
+    }
+}
+
+impl Tool {
+    pub(super) fn to_json(&self) -> Value {
+        let Tool { name, description, parameters, .. } = self;
+        json!({"type": "function", "function": {"name": name, "description": description, "parameters": parameters}})
+    }
+}
+
+/// Whether the assistant must call a tool.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[serde(try_from = "Value")]
+pub enum ToolChoice {
+    /// It must not.
+    None,
+    /// The model decides.
+    Auto,
+    /// It must call some tool.
+    Required,
+    /// It must call this one, once.
+    Named(String),
+}
+
+impl TryFrom<Value> for ToolChoice {
+    type Error = &'static str;
+
+    fn try_from(choice: Value) -> Result<ToolChoice, Self::Error> {
+        match (choice.as_str(), choice.get("function").unwrap_or(&choice)["name"].as_str()) {
+            (Some("none"), _) => Ok(ToolChoice::None),
+            (Some("auto"), _) => Ok(ToolChoice::Auto),
+            (Some("required"), _) => Ok(ToolChoice::Required),
+            (_, Some(name)) => Ok(ToolChoice::Named(name.into())),
+            _ => Err("give `none`, `auto`, `required`, or one function by its name"),
+        }
+    }
+}
+
+/// The form of an answer.
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(try_from = "Value")]
+pub enum ResponseFormat {
+    /// Any.
+    Text,
+    /// JSON that follows this schema.
+    Json(Value),
+}
+
+/// Chat requests nest the schema under `json_schema`, and the Responses API and Anthropic's do not.
+impl TryFrom<Value> for ResponseFormat {
+    type Error = &'static str;
+
+    fn try_from(format: Value) -> Result<ResponseFormat, Self::Error> {
+        match (format["type"].as_str(), &format.get("json_schema").unwrap_or(&format)["schema"]) {
+            (Some("text"), _) => Ok(ResponseFormat::Text),
+            (Some("json_object"), Value::Null) => Ok(ResponseFormat::Json(json!({"type": "object"}))),
+            (Some("json_object" | "json_schema"), schema @ Value::Object(_)) => {
+                Ok(ResponseFormat::Json(schema.clone()))
+            }
+            _ => Err("give the type `text`, `json_object`, or `json_schema` with a schema"),
+        }
+    }
+}
+
+/// Content is text, null, or a list of parts that are text.
+fn text_of_content<'de, D: Deserializer<'de>>(deserializer: D) -> Result<String, D::Error> {
+    #[derive(Deserialize)]
+    #[serde(untagged, expecting = "a message's content must be text")]
+    enum Content {
+        Text(String),
+        Parts(Vec<Part>),
+    }
+    #[derive(Deserialize)]
+    struct Part {
+        text: String,
+    }
+    Ok(match Option::deserialize(deserializer)? {
+        None => String::new(),
+        Some(Content::Text(text)) => text,
+        Some(Content::Parts(parts)) => parts.into_iter().map(|part| part.text).collect::<Vec<_>>().join("\n"),
+    })
+}
+
+fn default_if_null<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
+    deserializer: D,
+) -> Result<T, D::Error> {
+    Ok(Option::deserialize(deserializer)?.unwrap_or_default())
+}

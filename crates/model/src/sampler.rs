@@ -1,0 +1,57 @@
+//! One answer's choices, for sessions whose client has to see each token's logits.
+
+use crate::{Grammar, GrammarError, History, Logprobs, Model, Sampling};
+
+/// Picks the tokens of one answer in turn. The gateway and the reference run use the same one.
+#[derive(Clone)]
+pub struct Sampler {
+    sampling: Sampling,
+    history: History,
+    grammar: Option<Grammar>,
+    top_logprobs: Option<usize>,
+}
+
+/// A [`Sampler`]'s choice.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Pick {
+    /// The token.
+    pub token: u32,
+    /// If they were asked for.
+    pub logprobs: Option<Logprobs>,
+    /// The grammar allows nothing after this token.
+    pub is_last: bool,
+}
+
+impl Sampler {
+    /// With `top_logprobs`, each pick comes with its log probability, and those of so many alternatives.
+    pub fn new(
+        prompt: &[u32],
+        sampling: Sampling,
+        grammar: Option<Grammar>,
+        top_logprobs: Option<usize>,
+    ) -> Sampler {
+        Sampler { sampling, history: History::of_prompt(prompt), grammar, top_logprobs }
+    }
+
+    /// Picks the next token from the last block's output for the token before it.
+    pub fn pick(&mut self, model: &Model, activation: &[f32]) -> Result<Pick, GrammarError> {
+        let (sampling, history) = (&self.sampling, &self.history);
+        let position = history.tokens.len() as u32 - 1;
+        let logits = model.logits(activation);
+        let (token, is_last) = match &mut self.grammar {
+            None => (model.sample_from(activation, || &logits, sampling, position, history), false),
+            Some(grammar) => {
+                let allowed = grammar.allowed(model.info().vocabulary)?;
+                let mask = |(&logit, &is_allowed)| if is_allowed { logit } else { f32::NEG_INFINITY };
+                let masked: Vec<f32> = logits.iter().zip(&allowed).map(mask).collect();
+                let token = sampling.pick(&masked, position, history);
+                if !allowed[token as usize] {
+                    return Err(grammar.stuck("no token is allowed"));
+                }
+                (token, grammar.advance(token)?)
+            }
+        };
+        self.history.tokens.push(token);
+        Ok(Pick { token, logprobs: self.top_logprobs.map(|top| Logprobs::of(token, &logits, top)), is_last })
+    }
+}

@@ -1,0 +1,73 @@
+//! `relay reference`: the single-machine run. No swarm code is involved.
+
+mod question;
+
+use std::io::{self, BufRead};
+use std::sync::{Arc, mpsc};
+use std::thread;
+
+use anyhow::Context;
+use relay_model::{GrammarCompiler, Model, ModelSpec, Reference};
+
+use self::question::Question;
+use crate::flags::DEFAULT_MODEL;
+use crate::output::json_line;
+
+const EXAMPLE: &str = r#"{"prompt":[1,2,3],"seed":7,"temperature":0.8,"max_tokens":16}"#;
+
+/// How far reading may run ahead of writing: far enough that one long session idles no core.
+const READ_AHEAD: usize = 4096;
+
+#[derive(clap::Args)]
+#[command(after_help = format!(
+    "Reads lines like {EXAMPLE} from stdin, and answers each in order with {{\"tokens\":[…],\"digest\":\"…\"}}. \
+     The prompt may also be a text, or a list of {{\"role\":…,\"content\":…}}; the answer then adds its ids and \
+     the text that follows.\n\n\
+     A line may have the gateway's fields for sampling, tools and formats, under the names of a chat request. \
+     These ask for more:\n  \
+     \"logits\":true          the first token's logits\n  \
+     \"logprobs\":true        each token's log probability, and with \"echo\":true the prompt's too\n  \
+     \"embedding\":\"mean\"     the prompt's embedding; or \"last\"\n  \
+     \"hidden_states\":[0,5]  these blocks' outputs for the prompt"
+))]
+pub struct Args {
+    /// A .gguf file, a Hugging Face folder, seeded:N or hashed:N
+    #[arg(long, env = "RELAY_MODEL", default_value = DEFAULT_MODEL)]
+    model: ModelSpec,
+}
+
+/// Answers each line as soon as those before it are answered, so a script may ask one at a time.
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let model = Arc::new(Model::open(&args.model)?);
+    let reference = Arc::new(Reference::new(model.clone())?);
+    let grammars = GrammarCompiler::new(model.clone());
+    let (queue, answers) = mpsc::sync_channel(READ_AHEAD);
+    // A thread that waits for its helpers takes up another session, on the same stack. This bounds that.
+    let (vacate, seats) = mpsc::channel();
+    (0..2 * rayon::current_num_threads()).try_for_each(|_| vacate.send(()))?;
+    let reader = thread::spawn(move || {
+        for (number, line) in (1..).zip(io::stdin().lock().split(b'\n')) {
+            let line = line?;
+            if line.trim_ascii().is_empty() {
+                continue;
+            }
+            let place = move || format!("line {number}");
+            let question = Question::parse(&line, &model, &grammars).with_context(place)?;
+            let (reply, answer) = mpsc::channel();
+            if queue.send(answer).is_err() {
+                break;
+            }
+            seats.recv()?;
+            let (model, reference, vacate) = (model.clone(), reference.clone(), vacate.clone());
+            rayon::spawn_fifo(move || {
+                let _ = reply.send(question.answer(&model, &reference).with_context(place));
+                let _ = vacate.send(());
+            });
+        }
+        anyhow::Ok(())
+    });
+    for answer in answers {
+        json_line(&answer.recv()??)?;
+    }
+    reader.join().expect("the reader does not panic")
+}

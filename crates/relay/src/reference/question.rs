@@ -1,0 +1,182 @@
+//! One line of `relay reference`, and its answer.
+
+use std::collections::BTreeMap;
+use std::ops::ControlFlow;
+
+use relay_model::{
+    Chat, ChatMessage, Generated, Grammar, GrammarCompiler, Logprobs, Model, Pick, Pooler, Pooling,
+};
+use relay_model::{Reference, Sampler, Sampling};
+use serde::{Deserialize, Serialize};
+
+use super::EXAMPLE;
+use crate::failure::BadInput;
+
+#[derive(Deserialize)]
+struct Line {
+    #[serde(alias = "messages")]
+    prompt: Prompt,
+    max_tokens: u32,
+    #[serde(default)]
+    seed: u64,
+    #[serde(default)]
+    logit_bias: BTreeMap<u32, f32>,
+    repetition_penalty: Option<f32>,
+    #[serde(default)]
+    presence_penalty: f32,
+    #[serde(default)]
+    frequency_penalty: f32,
+    #[serde(default)]
+    temperature: f32,
+    #[serde(default)]
+    top_k: u32,
+    top_p: Option<f32>,
+    #[serde(default)]
+    min_p: f32,
+    #[serde(default)]
+    ignore_eos: bool,
+    #[serde(default)]
+    logits: bool,
+    #[serde(default)]
+    logprobs: bool,
+    #[serde(default)]
+    echo: bool,
+    embedding: Option<Pooling>,
+    #[serde(default)]
+    hidden_states: Vec<u16>,
+    final_norm: Option<bool>,
+}
+
+#[derive(Deserialize)]
+#[serde(untagged, expecting = "a prompt is token ids, a text, or a list of messages")]
+enum Prompt {
+    Ids(Vec<u32>),
+    Text(String),
+    Chat(Vec<ChatMessage>),
+}
+
+/// A line that has been checked against the model.
+pub struct Question {
+    line: Line,
+    prompt: Vec<u32>,
+    sampling: Sampling,
+    grammar: Option<Grammar>,
+}
+
+#[derive(Serialize)]
+pub struct Answer {
+    tokens: Vec<u32>,
+    digest: String,
+    #[serde(flatten)]
+    words: Option<Words>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    logits: Option<Vec<f32>>,
+    /// With `echo`, the prompt's come first. Its first token has none.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    logprobs: Option<Vec<Option<f32>>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    embedding: Option<Vec<f32>>,
+    /// `[blocks][positions][width]`.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    hidden_states: Vec<Vec<Vec<f32>>>,
+}
+
+/// For a prompt that was not given as ids.
+#[derive(Serialize)]
+struct Words {
+    prompt: Vec<u32>,
+    text: String,
+}
+
+impl Question {
+    pub fn parse(bytes: &[u8], model: &Model, grammars: &GrammarCompiler) -> anyhow::Result<Question> {
+        let malformed = |error| BadInput(format!("{error}; write lines like {EXAMPLE}"));
+        let line: Line = serde_json::from_slice(bytes).map_err(malformed)?;
+        let mut chat: Chat = serde_json::from_slice(bytes).map_err(malformed)?;
+        let prompt = match &line.prompt {
+            Prompt::Ids(ids) => ids.clone(),
+            Prompt::Text(text) => model.encode(text),
+            Prompt::Chat(messages) => {
+                chat.messages.clone_from(messages);
+                chat.prompt(model)?
+            }
+        };
+        let info = model.info();
+        // A checker may ask for no tokens: that gives the digest of a session that delivered none.
+        info.check_prompt(&prompt, line.max_tokens.max(1))?;
+        if let Some(block) = line.hidden_states.iter().find(|&&block| block >= info.blocks) {
+            return Err(BadInput(format!(
+                "there is no block {block}; the model has blocks 0..{}",
+                info.blocks
+            ))
+            .into());
+        }
+        let sampling = line.sampling();
+        sampling.check(info.vocabulary)?;
+        let grammar =
+            grammars.compile(&chat).map_err(|error| BadInput(format!("`{}`: {error}", error.field)))?;
+        Ok(Question { line, prompt, sampling, grammar })
+    }
+
+    pub fn answer(self, model: &Model, reference: &Reference) -> anyhow::Result<Answer> {
+        let Question { line, prompt, sampling, grammar } = self;
+        let (info, mut logprobs, mut failure) = (model.info(), Vec::new(), None);
+        let last_outputs = || reference.activations(&prompt, info.blocks);
+        if line.echo && line.logprobs {
+            let scores = Logprobs::of_text(model, &last_outputs(), &prompt[1..], 0);
+            logprobs.extend([None].into_iter().chain(scores.iter().map(|scores| Some(scores.logprob))));
+        }
+
+        let mut sampler = Sampler::new(&prompt, sampling, grammar, line.logprobs.then_some(0));
+        let choose = |activation: &[f32]| match sampler.pick(model, activation) {
+            Ok(Pick { token, logprobs: scores, is_last }) => {
+                logprobs.extend(scores.map(|scores| Some(scores.logprob)));
+                let is_last = is_last || info.end_tokens.contains(&token) && !line.ignore_eos;
+                if is_last { ControlFlow::Break(token) } else { ControlFlow::Continue(token) }
+            }
+            Err(error) => {
+                failure = Some(BadInput(format!("`{}`: {error}", error.field)));
+                ControlFlow::Break(0)
+            }
+        };
+        let Generated { tokens, digest } = reference.steer(&prompt, line.max_tokens, choose);
+        failure.map_or(Ok(()), Err)?;
+
+        let embedding = line.embedding.map(|pooling| {
+            let mut pooler = Pooler::new(model, pooling);
+            pooler.push(model, &last_outputs());
+            pooler.finish()
+        });
+        let states_after = |&block: &u16| {
+            let outputs = reference.activations(&prompt, block + 1);
+            let is_normed = line.final_norm.unwrap_or(block + 1 == info.blocks);
+            let states = if is_normed { model.final_norm(&outputs) } else { outputs };
+            states.chunks(info.width).map(<[f32]>::to_vec).collect()
+        };
+        let hidden_states = line.hidden_states.iter().map(states_after).collect();
+        let logits = line.logits.then(|| reference.logits(&prompt));
+        let words = (!matches!(line.prompt, Prompt::Ids(_))).then(|| {
+            let bytes: Vec<u8> = tokens.iter().flat_map(|&token| model.token_bytes(token)).collect();
+            Words { prompt, text: String::from_utf8_lossy(&bytes).into() }
+        });
+        let logprobs = line.logprobs.then_some(logprobs);
+        Ok(Answer { tokens, digest: digest.to_string(), words, logits, logprobs, embedding, hidden_states })
+    }
+}
+
+impl Line {
+    fn sampling(&self) -> Sampling {
+        let Line { seed, presence_penalty, frequency_penalty, temperature, top_k, min_p, .. } = *self;
+        Sampling {
+            seed,
+            logit_bias: self.logit_bias.clone().into_iter().collect(),
+            repetition_penalty: self.repetition_penalty.unwrap_or(1.0),
+            presence_penalty,
+            frequency_penalty,
+            temperature,
+            top_k,
+            top_p: self.top_p.unwrap_or(1.0),
+            min_p,
+        }
+    }
+}

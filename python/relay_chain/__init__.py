@@ -1,0 +1,10 @@
+"""A small client for a Relay Chain swarm, for what the `openai` package has no words for.
+
+>>> from relay_chain import Client
+>>> Client("http://127.0.0.1:8080").hidden_states("A lanternfish", blocks=[0, -1]).shape
+(2, 13, 32)
+"""
+
+from .client import Client, RelayError
+
+__all__ = ["Client", "RelayError"]
