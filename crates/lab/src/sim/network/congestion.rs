@@ -28,9 +28,6 @@ pub(super) struct Window {
     last_sent: Nanos,
     /// The window grows only through acknowledgements that come by this time: those of a flight that filled it.
     filled_until: Nanos,
-    /// When the window was last either filled or trimmed, and the most that has been in flight since.
-    validated: Nanos,
-    most_in_flight: f32,
     /// The size at the last loss, to which the growth curve returns. Zero if there has been none.
     size_at_loss: f32,
     /// When the growth curve began, and the size then.
@@ -61,8 +58,6 @@ impl Window {
             in_flight: 0.0,
             last_sent: now,
             filled_until: 0,
-            validated: now,
-            most_in_flight: 0.0,
             size_at_loss: 0.0,
             curve: None,
             recovering_until: 0,
@@ -107,7 +102,6 @@ impl Window {
             self.filled_until = burst.acknowledged;
         }
         self.unacknowledged.push_back(burst);
-        self.trim_unused(now);
     }
 
     /// The retransmission timer has run out, so sending starts again from one segment.
@@ -168,24 +162,7 @@ impl Window {
             self.threshold = self.threshold.max(0.75 * self.size);
             let halved = (self.size / (1u64 << halvings.min(32)) as f32).floor();
             self.size = halved.max(INITIAL_WINDOW.min(self.size));
-            (self.last_sent, self.validated, self.most_in_flight, self.curve) = (now, now, 0.0, None);
-        }
-    }
-
-    /// A window that has not been filled for a timeout shrinks half way to what was used (RFC 2861).
-    fn trim_unused(&mut self, now: Nanos) {
-        if now < self.filled_until {
-            (self.validated, self.most_in_flight) = (now, 0.0);
-            return;
-        }
-        self.most_in_flight = self.most_in_flight.max(self.in_flight);
-        if now - self.validated >= self.retransmission_timeout() {
-            let used = std::mem::take(&mut self.most_in_flight).max(INITIAL_WINDOW);
-            if used < self.size {
-                self.threshold = self.threshold.max(0.75 * self.size);
-                self.size = ((self.size + used) / 2.0).floor();
-            }
-            self.validated = now;
+            (self.last_sent, self.curve) = (now, None);
         }
     }
 }
