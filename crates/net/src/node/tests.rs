@@ -2,6 +2,8 @@
 
 mod circuits;
 mod costs;
+#[cfg(target_os = "linux")]
+mod heals;
 mod parting;
 
 use std::future::poll_fn;
