@@ -13,12 +13,11 @@ use libp2p::core::{Endpoint, Multiaddr};
 use libp2p::swarm::{
     CloseConnection, ConnectionDenied, ConnectionId, FromSwarm, NetworkBehaviour, ToSwarm, dummy,
 };
-#[cfg(unix)]
-use nix::sys::resource::{Resource, getrlimit};
 use relay_protocol::SourceIp;
 use rustc_hash::FxHashMap;
 
 use crate::address::source_of;
+use crate::open_files;
 
 /// They fit a bootstrap node's crowd.
 const MOST_CALLERS: usize = 16_384;
@@ -61,11 +60,7 @@ impl Crowd {
 impl Doorman {
     /// For three quarters of the files that the process may open, since it also dials.
     pub fn new() -> Doorman {
-        #[cfg(windows)]
-        let files = u64::MAX;
-        #[cfg(unix)]
-        let (files, _) = getrlimit(Resource::RLIMIT_NOFILE).expect("a process may read its own limits");
-        Doorman::for_at_most((files / 4 * 3).min(MOST_CALLERS as u64) as usize)
+        Doorman::for_at_most((open_files::limit() / 4 * 3).min(MOST_CALLERS))
     }
 
     fn for_at_most(most: usize) -> Doorman {

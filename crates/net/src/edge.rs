@@ -25,6 +25,11 @@ pub trait Edge: Send + Sync {
         0
     }
 
+    /// Whether a message is padded to its weight on the socket.
+    fn pads(&self) -> bool {
+        false
+    }
+
     /// The very next write to a stream is one whole message of this weight.
     fn charge(&self, _bytes: u32) {}
 

@@ -7,10 +7,16 @@ use std::time::Duration;
 /// handshake between continents.
 pub const DIAL_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// A connection ends once something that it sent has gone unacknowledged for this long. TCP waits twice as long before
-/// each retransmission, so after a cut a connection may stay silent for as long as the cut lasted, where a new dial
-/// gets through at once.
+/// A dial that is this old may have sent its last SYN. Messages that join it later get a new dial if it fails.
+pub const LATE_IN_A_DIAL: Duration = Duration::from_secs(3);
+
+/// A connection ends once something that it sent has gone unacknowledged for this long. The other side may have a new
+/// address by then, or this side may, and only a new dial would reach it.
 pub const USER_TIMEOUT: Duration = Duration::from_secs(8);
+
+/// TCP doubles the wait before each retransmission, so a connection could stay silent after a cut for as long as the
+/// cut lasted. This is the lowest cap on that wait that Linux accepts.
+pub const LONGEST_RETRANSMISSION_WAIT: Duration = Duration::from_secs(1);
 
 /// How much a connection takes beyond what TCP has sent, before the state machine is told that it is clogged. The
 /// kernel, Noise and yamux each hold about a third.

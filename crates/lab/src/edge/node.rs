@@ -114,6 +114,10 @@ impl Edge for NodeEdge {
         self.tariff.bytes(message)
     }
 
+    fn pads(&self) -> bool {
+        self.stage.0.network.real_links
+    }
+
     fn charge(&self, bytes: u32) {
         *lock(&self.departures.charge) = Some(bytes);
     }

@@ -6,7 +6,7 @@ use std::ops::Range;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 
 use super::Error;
-use crate::scenario::Scenario;
+use crate::world::Director;
 
 /// Below the ports that the kernel hands to outgoing connections, so that none of those takes the place of
 /// a peer that is about to restart.
@@ -15,11 +15,11 @@ const PORTS: Range<u16> = 20_000..30_000;
 const SPARE_FILES: u64 = 256;
 
 /// Lifts the limit on open files as far as it goes, for this process and its children.
-pub(super) fn raise_open_files(scenario: &Scenario) -> Result<(), Error> {
-    let peers = scenario.peers.iter().map(|class| u64::from(class.count));
-    let clients = scenario.clients.iter().map(|class| u64::from(class.count));
-    // Every node may be connected to one bootstrap node, and two may dial each other at once.
-    let needed = 2 * peers.chain(clients).sum::<u64>() + SPARE_FILES;
+pub(super) fn raise_open_files(director: &Director) -> Result<(), Error> {
+    // Every node here may be connected to one bootstrap node, and two may dial each other at once. Callers from other
+    // hosts get what is left, which a node shares out among their addresses.
+    let needed =
+        2 * director.nodes().filter(|&(node, _)| director.is_mine(node)).count() as u64 + SPARE_FILES;
     let (_, allowed) = getrlimit(Resource::RLIMIT_NOFILE).expect("a process may read its own limits");
     if allowed < needed {
         return Err(Error::OpenFiles { needed, allowed });

@@ -136,10 +136,10 @@ fn play(
     progress: impl FnMut(&Status),
 ) -> Result<History, Error> {
     let (part, recorder) = part.unzip();
-    limits::raise_open_files(scenario)?;
     let model = ModelSpec::Seeded(scenario.model.blocks);
     let mut director = Director::new(scenario, Model::open(&model)?.info(), options);
     part.inspect(|part| director.keep_to(part));
+    limits::raise_open_files(&director)?;
     let cpu_before_s = usage::reaped_cpu_s();
     let mut history = runtime()?.block_on(async {
         let fleet = Fleet::new(scenario, model, options, &director, part, dir)?;

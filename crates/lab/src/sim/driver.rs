@@ -24,6 +24,9 @@ const LINGER: Nanos = settings::IDLE.as_nanos() as Nanos;
 /// And one that only the DHT has used, or whose last message was a parting one.
 const BRIEF_LINGER: Nanos = settings::IDLE_UNUSED.as_nanos() as Nanos;
 
+/// A filler frame, with the framing of yamux and Noise.
+const FILLER_BYTES: u32 = 35;
+
 /// A machine that asks for this many timeouts with no time passing would spin for ever.
 const MOST_SPINS: u32 = 1000;
 
@@ -102,6 +105,7 @@ impl Driver<'_> {
             Stimulus::Arrival(Arrival::Payload(from, Payload::Dht(packet))) => {
                 process.dht.receive(self.ground, now, from, packet);
             }
+            Stimulus::Arrival(Arrival::Payload(_, Payload::Filler)) => return,
             Stimulus::Arrival(Arrival::Notice(other, notice)) => {
                 let other = other.id(self.ground.key.0);
                 self.feed(match notice {
@@ -114,6 +118,7 @@ impl Driver<'_> {
                 Alarm::Timer(deadline) if deadline == process.armed => self.time_out(),
                 Alarm::Computed(started) if started == process.started => self.finish_work(),
                 Alarm::Remind(wave) => process.dht.remind(self.ground, now, wave),
+                Alarm::Filler => return self.fill_pauses(),
                 Alarm::Timer(_) | Alarm::Computed(_) => return,
             },
             Stimulus::Terminate => {
@@ -218,12 +223,39 @@ impl Driver<'_> {
                 return;
             }
         }
+        if self.ground.terrain.is_real {
+            let (now, was_set) = (self.process.clock(self.now), self.process.keep_warm.deadline().is_some());
+            self.process.keep_warm.on_sent(now, to, message.kind(), bytes as usize);
+            if !was_set {
+                self.set_filler_alarm();
+            }
+        }
         let is_parting = message.is_parting();
         let parcel =
             Parcel { payload: Payload::Protocol(message), bytes, dial, is_message: true, linger: LINGER };
         self.network.send(&self.ground.terrain, self.node, to, parcel);
         if is_parting {
             self.network.part(self.node, to, BRIEF_LINGER);
+        }
+    }
+
+    fn fill_pauses(&mut self) {
+        let now = self.process.clock(self.now);
+        // Otherwise the alarm was set by an earlier process on this machine.
+        if self.process.keep_warm.deadline().is_some_and(|deadline| deadline <= now) {
+            for to in self.process.keep_warm.take_due(now) {
+                self.count(to.node, Some(Kind::Control), FILLER_BYTES);
+                let (payload, bytes) = (Payload::Filler, FILLER_BYTES);
+                let parcel = Parcel { payload, bytes, dial: false, is_message: false, linger: 0 };
+                self.network.send(&self.ground.terrain, self.node, to, parcel);
+            }
+            self.set_filler_alarm();
+        }
+    }
+
+    fn set_filler_alarm(&mut self) {
+        if let Some(deadline) = self.process.keep_warm.deadline() {
+            self.set_alarm(self.process.started + deadline.as_nanos(), Alarm::Filler);
         }
     }
 

@@ -4,10 +4,12 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use relay_model::Model;
+use relay_net::KeepWarm;
 use relay_protocol::{Client, Computed, Input, Machine, Message, Peer, SessionId, Time, Work, Worker};
 use rustc_hash::FxHashMap;
 
 use super::dht::{Dht, Packet, Wave};
+use super::identity::Identity;
 use super::network::Arrival;
 use crate::link::Nanos;
 use crate::prices::Hardware;
@@ -33,6 +35,7 @@ pub(super) struct Process {
     pub software: Software,
     pub processor: Processor,
     pub dht: Dht,
+    pub keep_warm: KeepWarm<Identity>,
 }
 
 #[allow(clippy::large_enum_variant, reason = "a process is boxed whole")]
@@ -52,6 +55,8 @@ pub(super) enum Stimulus {
 pub(super) enum Payload {
     Protocol(Message),
     Dht(Packet),
+    /// See [`KeepWarm`].
+    Filler,
 }
 
 /// What a process asks to be woken for. It may have gone by then, and another taken its place.
@@ -61,6 +66,8 @@ pub(super) enum Alarm {
     /// With the time at which the process started.
     Computed(Nanos),
     Remind(Wave),
+    /// For [`KeepWarm`].
+    Filler,
 }
 
 impl Software {
@@ -99,6 +106,7 @@ impl Process {
             software,
             processor,
             dht: Dht::new(node),
+            keep_warm: KeepWarm::default(),
         }
     }
 

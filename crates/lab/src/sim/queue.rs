@@ -65,6 +65,11 @@ impl<E> Queue<E> {
         }
     }
 
+    /// Makes the event that has just been taken the next one again.
+    pub fn put_back(&mut self, event: E) {
+        self.current.push((self.now, event));
+    }
+
     /// Moves time on to the next event if that comes before `limit`, and otherwise to `limit`.
     pub fn pop_before(&mut self, limit: Nanos) -> Option<E> {
         if self.current.is_empty() {

@@ -30,7 +30,9 @@ fn read(mut stream: &[u8], piece: usize) -> Vec<Frame> {
 
 fn write(frames: &[Frame]) -> Vec<u8> {
     let (mut outbox, mut stream) = (Outbox::default(), Vec::new());
-    frames.iter().for_each(|frame| outbox.push(frame, None).expect("what came in fits"));
+    for frame in frames {
+        outbox.push(frame, None).expect("what came in fits");
+    }
     assert!(outbox.poll_write(&mut Context::from_waker(Waker::noop()), &mut stream, None).is_ready());
     stream
 }

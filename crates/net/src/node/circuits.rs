@@ -56,8 +56,8 @@ impl<M: Machine> Node<M> {
 
     /// A guest that has moved may be dialed through its old host and its new one at once.
     pub(super) fn give_up_unless_dialing(&mut self, node: NodeId) {
-        if !self.reach.is_dialing(node) {
-            self.wire.on_dial_failed(node);
+        if !self.reach.is_dialing(node) && self.wire.on_dial_failed(&mut self.swarm, node) {
+            self.swarm_source.wake();
         }
     }
 

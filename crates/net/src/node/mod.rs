@@ -27,7 +27,7 @@ use crate::reach::{Circuits, Gate, Hosting, Reach, Standing};
 use crate::wakeups::{Source, Wakeups};
 use crate::weights::{Fetcher, Giver, WEIGHTS_PROTOCOL};
 use crate::wire::{Heard, Hello, Opener, PROTOCOL, Wire};
-use crate::{About, Alarm, JoinAddress, NetError, NodeOptions, Tally, Timer, transport};
+use crate::{About, Alarm, JoinAddress, NetError, NodeOptions, Tally, Timer, open_files, transport};
 
 /// How long a node that is done waits for its last words to arrive.
 pub const FAREWELL: Duration = Duration::from_secs(1);
@@ -191,6 +191,7 @@ impl<M: Machine> Node<M> {
             .into_iter()
             .chain(self.dht.deadline())
             .chain(self.next_beat())
+            .chain(self.next_filler())
             .fold(self.next_sweep, Ord::min);
         self.alarm.set(Some(deadline), cx.waker());
         Ok(())
@@ -203,11 +204,13 @@ impl<M: Machine> Node<M> {
     }
 
     fn carry_out(&mut self) {
+        let mut now = None;
         while let Some(output) = self.machine.poll_output() {
             match output {
                 Output::Send { to, address, message } => {
                     self.tally.messages_sent += 1;
-                    if self.wire.send(&mut self.swarm, to, address.as_ref(), message) {
+                    let now = *now.get_or_insert_with(|| self.now());
+                    if self.wire.send(&mut self.swarm, now, to, address.as_ref(), message) {
                         self.swarm_source.wake();
                     }
                 }
@@ -261,9 +264,12 @@ impl<M: Machine> Node<M> {
         if self.next_beat().is_some_and(|beat| beat <= now) {
             self.beat(now);
         }
+        if self.next_filler().is_some_and(|filler| filler <= now) {
+            self.wire.fill_pauses(self.now());
+        }
         if self.next_sweep <= now {
             self.next_sweep = now + SWEEP_EVERY;
-            self.wire.sweep(now);
+            self.wire.sweep(now, open_files::is_short(now));
             if let Some(doubted) = self.with_dht(|dht, kad| dht.sweep(kad, now)) {
                 // It is refused only if the two are connected already, which settles the doubt.
                 let _ = self.swarm.dial(doubted);
@@ -274,6 +280,10 @@ impl<M: Machine> Node<M> {
 
     fn machine_deadline(&self) -> Option<Instant> {
         self.started.checked_add(self.machine.poll_timeout()? - Time::ZERO)
+    }
+
+    fn next_filler(&self) -> Option<Instant> {
+        Some(self.started + (self.wire.next_filler()? - Time::ZERO))
     }
 
     fn with_dht<T>(&mut self, act: impl FnOnce(&mut Dht, &mut Kademlia) -> T) -> T {

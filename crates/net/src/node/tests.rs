@@ -5,6 +5,7 @@ mod costs;
 #[cfg(target_os = "linux")]
 mod heals;
 mod parting;
+mod recovery;
 
 use std::future::poll_fn;
 use std::sync::Arc;
@@ -60,6 +61,8 @@ struct Theatre {
     nodes: Vec<Option<Node<Puppet>>>,
     adverts: Vec<Advert>,
     lag: Duration,
+    /// Of the nodes that are added, if not a new one for each.
+    identity: Option<Identity>,
     /// The shard whose DHT key is written and read, if not the whole swarm.
     shard: Option<Shard>,
 }
@@ -74,6 +77,7 @@ impl Theatre {
         let join = first.map(|first| JoinAddress(self.adverts[first].contact.clone()));
         let model = Arc::new(Model::open(&ModelSpec::Hashed(8)).unwrap());
         let mut options = NodeOptions::new(model, join.into_iter().collect());
+        options.identity = self.identity.clone().unwrap_or(options.identity);
         options.edge = Some(Arc::new(Lag(self.lag)));
         let mut swarm = swarm(&options, Mode::Server);
         let socket = listen(&mut swarm, "127.0.0.1:0".parse().unwrap()).await.unwrap();
@@ -119,6 +123,17 @@ impl Theatre {
             done(self, cx).map_or(Poll::Pending, Poll::Ready)
         });
         tokio::time::timeout(Duration::from_secs(30), run).await.expect("it never happened")
+    }
+
+    async fn run_for(&mut self, time: Duration) {
+        let mut pause = Box::pin(tokio::time::sleep(time));
+        self.until(|_, cx| pause.poll_unpin(cx).is_ready().then_some(())).await;
+    }
+
+    async fn with_a_client() -> Theatre {
+        let mut theatre = Theatre::of(1, Duration::ZERO).await;
+        theatre.add_as(Standing::Client { has_port: false }).await;
+        theatre
     }
 
     async fn input(&mut self, node: usize) -> Input {
@@ -200,7 +215,7 @@ async fn an_idle_close_is_no_loss_but_a_reset_and_a_failed_dial_are() {
     // This message crosses the bye.
     theatre.send(0, 1, 2);
     for seconds in [0, 90] {
-        theatre.node(1).wire.sweep(Instant::now() + Duration::from_secs(seconds));
+        theatre.node(1).wire.sweep(Instant::now() + Duration::from_secs(seconds), false);
     }
     assert_eq!(theatre.receive(1).await, 2);
     theatre.until(|theatre, _| theatre.node(1).wire.is_closed().then_some(())).await;

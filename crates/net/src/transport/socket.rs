@@ -1,29 +1,85 @@
-//! TCP, set up for a swarm.
+//! TCP sockets, tuned for decode steps: small bursts, with pauses between, on links that may be cut for a while.
 
 use libp2p::core::transport::Boxed;
+use libp2p::tcp::tokio::TcpStream;
 use libp2p::{Transport, tcp};
 
-/// Sockets that send at once, hold little back, and give up when they go unheard.
-pub fn sockets() -> Boxed<tcp::tokio::TcpStream> {
+use crate::open_files;
+
+/// Sockets that send at once, buffer little, and recover quickly from a cut.
+pub fn sockets() -> Boxed<TcpStream> {
     let sockets = tcp::tokio::Transport::new(tcp::Config::new().nodelay(true));
-    sockets.map(|socket, _| tune(socket)).boxed()
+    let prepare = |socket: TcpStream, _| {
+        #[cfg(unix)]
+        open_files::on_opened(&socket.0);
+        #[cfg(target_os = "linux")]
+        linux::tune(&socket2::SockRef::from(&socket.0));
+        socket
+    };
+    let watch = |error| {
+        open_files::on_error(&error);
+        error
+    };
+    sockets.map(prepare).map_err(watch).boxed()
 }
 
 #[cfg(target_os = "linux")]
-fn tune(socket: tcp::tokio::TcpStream) -> tcp::tokio::TcpStream {
-    use crate::settings::{BUFFERED_BYTES, USER_TIMEOUT};
+mod linux {
+    use std::io;
+    use std::os::fd::AsRawFd;
 
-    /// The kernel would take megabytes that it cannot send yet, and nobody would know that the connection is
-    /// clogged. This is a step or two of a large model: enough to keep TCP busy until the process writes more.
-    const MOST_UNSENT: u32 = BUFFERED_BYTES as u32 / 3;
+    use nix::libc::{self, c_int};
+    use socket2::Socket;
 
-    let options = socket2::SockRef::from(&socket.0);
-    let tuned = options.set_tcp_user_timeout(Some(USER_TIMEOUT));
-    if let Err(error) = tuned.and(options.set_tcp_notsent_lowat(MOST_UNSENT)) {
-        tracing::debug!(%error, "a connection will be slow to recover from a cut, or to show that it is clogged");
+    use crate::settings::{BUFFERED_BYTES, LONGEST_RETRANSMISSION_WAIT, USER_TIMEOUT};
+
+    /// The kernel would accept megabytes that it cannot send yet, which hides backpressure from the state machine.
+    /// This is a step or two of a large model: enough to keep TCP busy until the process writes more.
+    const MOST_UNSENT_BYTES: u32 = BUFFERED_BYTES as u32 / 3;
+
+    /// The option that caps the time between retransmissions, since Linux 6.15.
+    const TCP_RTO_MAX_MS: c_int = 44;
+
+    pub fn tune(socket: &Socket) {
+        let outcomes = [
+            ("TCP_USER_TIMEOUT", socket.set_tcp_user_timeout(Some(USER_TIMEOUT))),
+            ("TCP_NOTSENT_LOWAT", socket.set_tcp_notsent_lowat(MOST_UNSENT_BYTES)),
+            ("TCP_RTO_MAX_MS", cap_retransmission_wait(socket)),
+            ("TCP_CONGESTION", avoid_bbr(socket)),
+        ];
+        for (option, outcome) in outcomes {
+            if let Err(error) = outcome {
+                tracing::debug!(%error, "a connection does without {option}");
+            }
+        }
     }
-    socket
-}
 
-#[cfg(not(target_os = "linux"))]
-use std::convert::identity as tune;
+    /// BBR paces packets at the rate that it has seen the connection carry. One that carries a step now and then shows
+    /// a low rate, so each step is spread over a third of a round trip. Any process may choose Reno, and CUBIC if the
+    /// system allows it.
+    fn avoid_bbr(socket: &Socket) -> io::Result<()> {
+        if !socket.tcp_congestion()?.starts_with(b"bbr") {
+            return Ok(());
+        }
+        socket.set_tcp_congestion(b"cubic").or_else(|_| socket.set_tcp_congestion(b"reno"))
+    }
+
+    fn cap_retransmission_wait(socket: &Socket) -> io::Result<()> {
+        let ms = LONGEST_RETRANSMISSION_WAIT.as_millis() as c_int;
+        let (value, length) = ((&raw const ms).cast(), size_of::<c_int>() as libc::socklen_t);
+        // SAFETY: the descriptor is open while `socket` is borrowed, and `value` points to `length` bytes.
+        #[allow(unsafe_code, reason = "no library wraps this option yet")]
+        let status =
+            unsafe { libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, TCP_RTO_MAX_MS, value, length) };
+        if status == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+    }
+
+    #[test]
+    fn a_socket_that_starts_with_bbr_does_not_keep_it() {
+        let socket = Socket::new(socket2::Domain::IPV4, socket2::Type::STREAM, None).unwrap();
+        // A kernel that does not offer BBR leaves the socket with another algorithm, which is as good.
+        let _ = socket.set_tcp_congestion(b"bbr");
+        tune(&socket);
+        assert!(!socket.tcp_congestion().unwrap().starts_with(b"bbr"));
+    }
+}

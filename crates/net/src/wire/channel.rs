@@ -28,6 +28,11 @@ const MOST_MISSED_BEATS: u8 = 4;
 pub struct Channel {
     pub node: NodeId,
     pub source_ip: SourceIp,
+    pub connected_at: Instant,
+    /// Whether older connections to the same node were open when this one was made, and no message has come since.
+    pub may_supersede: bool,
+    /// Whether it is being closed early, to free its file.
+    pub is_shed: bool,
     /// Only the dialer closes an idle channel, since it alone is sure to be able to dial again.
     dialed: bool,
     /// Where the other side is. `None` for a circuit.
@@ -66,6 +71,9 @@ impl Channel {
         Channel {
             node,
             source_ip,
+            connected_at: Instant::now(),
+            may_supersede: false,
+            is_shed: false,
             dialed,
             remote,
             missed_beats: None,
@@ -131,7 +139,7 @@ impl Channel {
             return Err(io::ErrorKind::TimedOut.into());
         }
         self.wake();
-        if self.said_bye { Ok(()) } else { self.outbox.push(&Frame::Beat(remote), None) }
+        if self.said_bye { Ok(()) } else { self.outbox.push(&Frame::Beat(remote), None).map(drop) }
     }
 
     /// Whether its breaking would be news to the state machine.
@@ -148,14 +156,27 @@ impl Channel {
         self.source.wake();
     }
 
-    pub fn send(&mut self, frame: &Frame, weight: Option<u32>, edge: Option<&dyn Edge>) -> io::Result<()> {
+    /// Sends a message, and says how many bytes its frame takes.
+    pub fn send(&mut self, frame: &Frame, weight: Option<u32>, edge: Option<&dyn Edge>) -> io::Result<usize> {
         (self.used, self.has_parted, self.quiet_since) = (true, false, None);
-        self.outbox.push(frame, weight)?;
+        let bytes = self.outbox.push(frame, weight)?;
+        self.write(edge);
+        Ok(bytes)
+    }
+
+    /// Sends a filler frame, unless other bytes are waiting to fill the pause.
+    pub fn fill_pause(&mut self, edge: Option<&dyn Edge>) {
+        if !self.said_bye && self.outbox.is_flushed() {
+            self.outbox.push(&Frame::Filler, None).expect("an empty outbox has room");
+            self.write(edge);
+        }
+    }
+
+    fn write(&mut self, edge: Option<&dyn Edge>) {
         if let Some((stream, _)) = &mut self.stream {
             // A stream that cannot be written ends for its reader too, after its last frames.
             let _ = self.outbox.poll_write(&mut self.source.context(), stream, edge);
         }
-        Ok(())
     }
 
     pub fn close(&mut self) -> io::Result<()> {
@@ -163,7 +184,7 @@ impl Channel {
             return Ok(());
         }
         self.wake();
-        self.outbox.push(&Frame::Bye, None)
+        self.outbox.push(&Frame::Bye, None).map(drop)
     }
 
     /// Writes what it can, and reads one frame. Ends once both byes are through.
@@ -187,7 +208,7 @@ impl Channel {
             }
             // It is for the dialer to say how long the connection is wanted.
             (Frame::Beat(_), true) if !self.dialed => self.keep(),
-            (Frame::Beat(_), true) => {}
+            (Frame::Beat(_) | Frame::Filler, true) => {}
             (&Frame::Date(date_s), true) if self.dialed => calendar().hear(self.source_ip, date_s),
             (Frame::Date(_), false) if self.dialed => {}
             (Frame::Bye, _) => self.heard_bye = true,
@@ -198,12 +219,13 @@ impl Channel {
     }
 
     /// Whether it is time to close it. An error if the other side should long since have.
-    pub fn is_idle(&mut self, now: Instant) -> io::Result<bool> {
+    pub fn is_idle(&mut self, now: Instant, is_short_of_files: bool) -> io::Result<bool> {
         let quiet = now - *self.quiet_since.get_or_insert(now);
         let limit = if self.used && !self.has_parted || self.kept { IDLE } else { IDLE_UNUSED };
         if quiet >= limit + PATIENCE {
             return Err(io::ErrorKind::TimedOut.into());
         }
-        Ok(self.dialed && quiet >= limit)
+        self.is_shed = self.dialed && is_short_of_files && !self.kept && quiet >= IDLE_UNUSED;
+        Ok(self.dialed && quiet >= limit || self.is_shed)
     }
 }

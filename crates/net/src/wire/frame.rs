@@ -29,6 +29,8 @@ pub enum Frame {
     Beat(SocketAddr),
     /// Seconds since 1970, by the clock of the side that was dialed.
     Date(u64),
+    /// Says nothing. See [`KeepWarm`](crate::KeepWarm).
+    Filler,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -51,7 +53,8 @@ pub struct Outbox {
 }
 
 impl Outbox {
-    pub fn push(&mut self, frame: &Frame, weight: Option<u32>) -> io::Result<()> {
+    /// Says how many bytes the frame takes.
+    pub fn push(&mut self, frame: &Frame, weight: Option<u32>) -> io::Result<usize> {
         let mut bytes = Vec::with_capacity(256);
         bytes.extend([0; PREFIX_BYTES]);
         let mut bytes = postcard::to_extend(frame, bytes).map_err(io::Error::other)?;
@@ -63,7 +66,14 @@ impl Outbox {
         self.bytes += bytes.len();
         self.unflushed = true;
         self.frames.push_back((bytes, weight));
-        Ok(())
+        Ok(PREFIX_BYTES + length)
+    }
+
+    /// Puts the frames of `later`, of which nothing has been written, behind its own.
+    pub fn append(&mut self, mut later: Outbox) {
+        self.frames.append(&mut later.frames);
+        self.bytes += later.bytes;
+        self.unflushed |= later.unflushed;
     }
 
     pub fn is_flushed(&self) -> bool {

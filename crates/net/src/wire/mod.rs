@@ -3,6 +3,7 @@
 mod channel;
 mod circuit;
 mod clog;
+mod dial;
 mod frame;
 mod opener;
 mod pile;
@@ -17,17 +18,17 @@ use std::time::Instant;
 
 use channel::Channel;
 pub use circuit::BEAT_EVERY;
+use dial::Dial;
 pub use frame::{Frame, Hello, Inbox, Outbox};
 use libp2p::Swarm;
-use libp2p::swarm::dial_opts::{DialOpts, PeerCondition};
-use libp2p::swarm::{ConnectionId, DialError, NetworkBehaviour};
+use libp2p::swarm::{ConnectionId, NetworkBehaviour};
 pub use opener::{Opened, Opener, PROTOCOL};
-use relay_protocol::{Address, Contact, Message, NodeId, SourceIp};
+use relay_protocol::{Address, Contact, Message, NodeId, SourceIp, Time};
 use rustc_hash::FxHashMap;
 
-use crate::address::{circuit_host, dialable, peer_id};
+use crate::settings::DIAL_TIMEOUT;
 use crate::wakeups::Wakeups;
-use crate::{Edge, peer_name};
+use crate::{Edge, KeepWarm, peer_name};
 
 /// So many frames are read from one connection before the others have a turn.
 const FRAMES_A_TURN: usize = 64;
@@ -57,7 +58,8 @@ pub struct Wire {
     /// keeps to its first, so that its messages stay in order.
     open: FxHashMap<NodeId, Vec<ConnectionId>>,
     /// Messages that wait for a dial, until it times out.
-    dialing: FxHashMap<NodeId, Outbox>,
+    dialing: FxHashMap<NodeId, Dial>,
+    keep_warm: KeepWarm<ConnectionId>,
     /// The channels that have a pulse.
     watched: Vec<ConnectionId>,
     /// The nodes that were last said to be clogged.
@@ -77,6 +79,7 @@ impl Wire {
             channels: FxHashMap::default(),
             open: FxHashMap::default(),
             dialing: FxHashMap::default(),
+            keep_warm: KeepWarm::default(),
             watched: Vec::new(),
             clogged: Vec::new(),
             wakeups: Wakeups::new(),
@@ -91,48 +94,46 @@ impl Wire {
     pub fn send<B: NetworkBehaviour>(
         &mut self,
         swarm: &mut Swarm<B>,
+        now: Time,
         to: NodeId,
         address: Option<&Address>,
         message: Message,
     ) -> bool {
-        let weight = self.edge.as_ref().map(|edge| edge.weigh(&message));
+        let (kind, weight) = (message.kind(), self.edge.as_ref().map(|edge| edge.weigh(&message)));
         let frame = Frame::Message(message);
-        if let Some(&connection) = self.open.get(&to).and_then(|open| open.first()) {
-            let channel = self.channels.get_mut(&connection).expect("open channels exist");
-            let before = channel.piled_bytes();
-            match channel.send(&frame, weight, self.edge.as_deref()) {
-                Ok(()) => {
-                    self.piled_since_count += channel.piled_bytes().saturating_sub(before);
-                    if channel.is_behind() {
-                        self.note_clog(to);
-                    }
-                }
-                Err(error) => self.fail(connection, &error),
-            }
-            if self.piled_since_count > pile::COUNT_EVERY_BYTES {
-                self.shed_pile();
-            }
-            return false;
-        }
-        let dials = !self.dialing.contains_key(&to);
-        if let Some(host) = address.and_then(circuit_host) {
-            self.heard.push_back(Heard::Wanted(to, host.0));
-        } else if dials {
-            let Some(address) = address else { return false };
-            let dial = DialOpts::peer_id(peer_id(to)).addresses(dialable(address).into_iter().collect());
-            // If Kademlia is dialing already, its connection will do.
-            match swarm.dial(dial.condition(PeerCondition::NotDialing).build()) {
-                Ok(()) | Err(DialError::DialPeerConditionFalse(_)) => {}
-                Err(_) => {
-                    self.heard.push_back(Heard::Lost(to));
-                    return false;
+        let Some(&connection) = self.open.get(&to).and_then(|open| open.first()) else {
+            return self.send_after_dial(swarm, to, address, (&frame, weight));
+        };
+        let channel = self.channels.get_mut(&connection).expect("open channels exist");
+        let before = channel.piled_bytes();
+        match channel.send(&frame, weight, self.edge.as_deref()) {
+            Ok(bytes) => {
+                let padded = weight.filter(|_| self.edge.as_ref().is_some_and(|edge| edge.pads()));
+                self.keep_warm.on_sent(now, connection, kind, padded.map_or(bytes, |bytes| bytes as usize));
+                self.piled_since_count += channel.piled_bytes().saturating_sub(before);
+                if channel.is_behind() {
+                    self.note_clog(to);
                 }
             }
+            Err(error) => self.fail(connection, &error),
         }
-        if self.dialing.entry(to).or_default().push(&frame, weight).is_err() {
-            self.on_dial_failed(to);
+        if self.piled_since_count > pile::COUNT_EVERY_BYTES {
+            self.shed_pile();
         }
-        dials
+        false
+    }
+
+    /// When [`Wire::fill_pauses`] is next due.
+    pub fn next_filler(&self) -> Option<Time> {
+        self.keep_warm.deadline()
+    }
+
+    pub fn fill_pauses(&mut self, now: Time) {
+        for connection in self.keep_warm.take_due(now) {
+            if let Some(channel) = self.channels.get_mut(&connection) {
+                channel.fill_pause(self.edge.as_deref());
+            }
+        }
     }
 
     pub fn on_connected(
@@ -143,14 +144,15 @@ impl Wire {
         dialed: bool,
         remote: Option<SocketAddr>,
     ) {
-        let channel = Channel::new(
+        let mut channel = Channel::new(
             node,
             source,
             dialed,
             remote,
-            self.dialing.remove(&node),
+            self.dialing.remove(&node).map(Dial::into_outbox),
             self.wakeups.source(connection),
         );
+        channel.may_supersede = self.open.contains_key(&node);
         self.channels.insert(connection, channel);
         self.open.entry(node).or_default().push(connection);
     }
@@ -172,12 +174,6 @@ impl Wire {
             self.forget(node, connection);
         }
         Some(source_ip)
-    }
-
-    pub fn on_dial_failed(&mut self, node: NodeId) {
-        if self.dialing.remove(&node).is_some() {
-            self.heard.push_back(Heard::Lost(node));
-        }
     }
 
     /// A channel with a stream reads what is left in it, and learns of the end from there.
@@ -212,11 +208,11 @@ impl Wire {
     }
 
     /// Closes idle channels, and drops those whose other end has fallen silent.
-    pub fn sweep(&mut self, now: Instant) {
+    pub fn sweep(&mut self, now: Instant, is_short_of_files: bool) {
         self.shed_pile();
         let connections: Vec<ConnectionId> = self.channels.keys().copied().collect();
         for connection in connections {
-            match self.channels.get_mut(&connection).expect("just listed").is_idle(now) {
+            match self.channels.get_mut(&connection).expect("just listed").is_idle(now, is_short_of_files) {
                 Ok(false) => {}
                 Ok(true) => self.close(connection),
                 Err(error) => self.fail(connection, &error),
@@ -241,13 +237,16 @@ impl Wire {
             match channel.poll(&mut self.scratch, self.edge.as_deref())? {
                 Poll::Pending => return Ok(()),
                 Poll::Ready(None) => {
-                    // libp2p would keep these open for ever.
-                    if channel.is_circuit() || channel.has_pulse() {
+                    // libp2p would keep the first two kinds open for ever, and any other for some seconds.
+                    if channel.is_circuit() || channel.has_pulse() || channel.is_shed {
                         self.heard.push_back(Heard::Broken(connection));
                     }
                     self.channels.remove(&connection);
                 }
                 Poll::Ready(Some(Frame::Message(message))) => {
+                    if std::mem::take(&mut channel.may_supersede) {
+                        self.drop_superseded(node, connection);
+                    }
                     self.heard.push_back(Heard::Message(node, source, message))
                 }
                 Poll::Ready(Some(Frame::Beat(seen))) => {
@@ -256,7 +255,7 @@ impl Wire {
                         self.watch(connection);
                     }
                 }
-                Poll::Ready(Some(Frame::Date(_))) => {}
+                Poll::Ready(Some(Frame::Date(_) | Frame::Filler)) => {}
                 Poll::Ready(Some(Frame::Bye)) => {
                     if channel.is_circuit() {
                         self.on_circuit_drained(node);
@@ -289,6 +288,18 @@ impl Wire {
             channel.wake();
         }
         Ok(())
+    }
+
+    /// A node sends on its oldest connection, so a message on the `newer` one shows that it has given up those that
+    /// were made before. It does so without a word in a cut, and whatever is sent on them would be lost. Connections
+    /// that were made at about the same time are spared, since the two sides may have seen them in different orders.
+    fn drop_superseded(&mut self, node: NodeId, newer: ConnectionId) {
+        let connected_at = self.channels[&newer].connected_at;
+        let is_older = |other: &ConnectionId| self.channels[other].connected_at + DIAL_TIMEOUT < connected_at;
+        let older: Vec<_> = self.open.get(&node).into_iter().flatten().copied().filter(is_older).collect();
+        older
+            .into_iter()
+            .for_each(|connection| self.fail(connection, &io::ErrorKind::ConnectionReset.into()));
     }
 
     /// Stops sending on a channel. It reads on until the other side stops too, so nothing is lost.

@@ -30,6 +30,7 @@ use crate::world::{Node, nanos};
 const SECOND: Nanos = 1_000_000_000;
 /// The real transport gives up a dial after this long.
 const DIAL_TIMEOUT: Nanos = settings::DIAL_TIMEOUT.as_nanos() as Nanos;
+const LATE_IN_A_DIAL: Nanos = settings::LATE_IN_A_DIAL.as_nanos() as Nanos;
 /// TCP repeats an unanswered SYN after this long.
 const DIAL_RETRY: Nanos = SECOND;
 /// By this long after one end of a connection timed out, the other has closed it for idleness.
@@ -147,6 +148,11 @@ impl<P> Connection<P> {
     fn opened(&self) -> Nanos {
         self.sender.as_ref().map_or(0, |sender| sender.opened)
     }
+
+    /// Whether traffic on a connection that was `opened` then shows that the other end has given this one up.
+    fn is_superseded_by(&self, opened: Nanos) -> bool {
+        self.opened() + DIAL_TIMEOUT < opened
+    }
 }
 
 struct Dial<P> {
@@ -156,6 +162,8 @@ struct Dial<P> {
     /// TCP has connected, and the Noise handshake has yet to end.
     is_securing: bool,
     waiting: Vec<Parcel<P>>,
+    /// How many of them came too late to count on this dial, and get another if it fails.
+    late: usize,
 }
 
 pub(super) struct Flight<P> {
@@ -294,13 +302,15 @@ impl<P, E> Network<P, E> {
             let (left, cargo) = (leaving.last, Cargo::Parcel(parcel));
             self.mail.post(Flight { from, to, lives, opened: 0, sent: now, left, arrival, cargo });
         } else if let Some(under_way) = port.dials.get_mut(&to) {
+            let is_late = terrain.is_real && now + DIAL_TIMEOUT >= under_way.deadline + LATE_IN_A_DIAL;
+            under_way.late += usize::from(is_late);
             under_way.waiting.push(parcel);
         } else if parcel.dial {
             // Opening a socket is taken to cost what a message does, whether or not anyone answers.
             let begun = if terrain.is_real { port.core.work(now, MESSAGE_CPU) } else { now };
             let due = begun + nanos(terrain.rtt_ms(from, to.node) * (1.0 + stretch) / 1e3);
             let deadline = begun + DIAL_TIMEOUT;
-            port.dials.insert(to, Dial { due, deadline, is_securing: false, waiting: vec![parcel] });
+            port.dials.insert(to, Dial { due, deadline, is_securing: false, waiting: vec![parcel], late: 0 });
             self.queue.push(due, Wake::Dialed(from, to));
         }
     }
@@ -384,6 +394,11 @@ impl<P, E> Network<P, E> {
     }
 
     fn deliver(&mut self, terrain: &Terrain, id: usize) -> Option<(Node, Arrival<P, E>)> {
+        if terrain.is_real
+            && let Some(lost) = self.drop_superseded(terrain, id)
+        {
+            return Some(lost);
+        }
         let flight = self.flights.remove(id);
         let (now, port) = (self.queue.now(), &mut self.ports[self.layout.seat(flight.to.node)]);
         if !port.accepting.is_empty() {
@@ -402,7 +417,7 @@ impl<P, E> Network<P, E> {
             let is_meant = |open: &mut Connection<P>| {
                 open.life == lives[0] && (opened == Nanos::MAX || opened == open.opened())
             };
-            let is_missed = connection.is_some_and(is_meant) && self.break_off(terrain, to.node, from);
+            let is_missed = connection.is_some_and(is_meant) && self.break_off(to.node, from);
             return is_missed.then_some((to.node, Arrival::Notice(from, Notice::Lost)));
         };
         let connection = match connection.filter(|open| open.is_open(now) && open.life >= lives[0]) {
@@ -412,7 +427,6 @@ impl<P, E> Network<P, E> {
         connection.closes = connection.closes.max(now + linger);
         if let Some(sender) = &mut connection.sender {
             sender.is_used |= is_message;
-            sender.successor = sender.successor.max(Some(opened).filter(|&opened| opened > sender.opened));
         }
         Some((to.node, Arrival::Payload(from, payload)))
     }
@@ -441,7 +455,11 @@ impl<P, E> Network<P, E> {
             Presence::Frozen | Presence::Vanished if now < dial.deadline => now + DIAL_RETRY,
             _ => {
                 let is_missed = !terrain.is_real || dial.waiting.iter().any(|parcel| parcel.is_message);
+                let late = dial.waiting.split_off(dial.waiting.len() - dial.late);
                 port.dials.remove(&to);
+                for parcel in late.into_iter().filter(|parcel| parcel.is_message) {
+                    self.send(terrain, from, to, parcel);
+                }
                 return is_missed;
             }
         };

@@ -1,6 +1,6 @@
 //! What `real_transport` adds to the network: each connection's [`Sender`], and each node's one core.
 
-use super::sender::{Receiver, Sender, Step, Way};
+use super::sender::{Receiver, Step, Way};
 use super::{Arrival, Cargo, Flight, Network, Notice, Presence, Terrain, Wake};
 use crate::link::{Nanos, Passage};
 use crate::sim::identity::Identity;
@@ -68,7 +68,7 @@ impl<P, E> Network<P, E> {
                     sender.resumes = Some(at);
                     self.queue.push(at, Wake::Resume(from, to));
                 }
-                Step::TimedOut => return self.time_out(terrain, from, to),
+                Step::TimedOut => return self.time_out(from, to),
                 Step::Idle => break,
             }
         }
@@ -103,37 +103,44 @@ impl<P, E> Network<P, E> {
     }
 
     /// The other end is not told, and finds out from the reset that answers its next packet.
-    fn time_out(&mut self, terrain: &Terrain, node: Node, other: Identity) {
+    fn time_out(&mut self, node: Node, other: Identity) {
         let (now, port) = (self.queue.now(), &mut self.ports[self.layout.seat(node)]);
         if port.timed_out.len() == port.timed_out.capacity() {
             port.timed_out.retain(|_, at| now - *at < super::LONGEST_HALF_OPEN);
         }
         port.timed_out.insert((other, port.connections[&other].opened()), now);
-        if self.break_off(terrain, node, other) {
+        if self.break_off(node, other) {
             self.queue.push(now, Wake::Notice(node, other, Notice::Lost));
         }
     }
 
     /// Ends `node`'s side of a connection that has failed, and says whether its process is to be told.
-    pub(super) fn break_off(&mut self, terrain: &Terrain, node: Node, other: Identity) -> bool {
+    pub(super) fn break_off(&mut self, node: Node, other: Identity) -> bool {
         let connection = &self.ports[self.layout.seat(node)].connections[&other];
-        let (life, closes, sender) = (connection.life, connection.closes, connection.sender.as_deref());
-        let is_missed = sender.is_none_or(|sender| sender.is_used);
-        let successor = sender.and_then(|sender| sender.successor);
-        let was_open = self.disconnect(node, other);
-        if let Some(opened) = successor {
-            self.connect(terrain, node, other, life, opened, closes);
+        let is_missed = connection.sender.as_ref().is_none_or(|sender| sender.is_used);
+        self.disconnect(node, other) && is_missed
+    }
+
+    /// Ends the receiver's old connection if a flight comes over a later one, and has any news for the receiver that
+    /// must precede the flight.
+    pub(super) fn drop_superseded(&mut self, terrain: &Terrain, id: usize) -> Option<(Node, Arrival<P, E>)> {
+        let Flight { from, to, opened, lives, ref cargo, .. } = self.flights[id];
+        let old = self.ports[self.layout.seat(to.node)].connections.get(&from)?;
+        let is_current = matches!(cargo, Cargo::Parcel(_)) && lives[1] == terrain.site(to.node).life;
+        if !(is_current && old.is_superseded_by(opened) && self.break_off(to.node, from)) {
+            return None;
         }
-        was_open && is_missed
+        self.queue.put_back(Wake::Deliver(id as u32));
+        Some((to.node, Arrival::Notice(from, Notice::Lost)))
     }
 
     /// When a flight that has passed the downlink at `now` is handed to its process.
     pub(super) fn receive_on_core(&mut self, now: Nanos, id: usize) -> Nanos {
         let flight = &self.flights[id];
         let port = &mut self.ports[self.layout.seat(flight.to.node)];
-        let sender = port.connections.get_mut(&flight.from).and_then(|open| open.sender.as_deref_mut());
-        let is_known = |sender: &mut Sender<P>| flight.opened <= sender.successor.unwrap_or(sender.opened);
-        let is_new = !sender.is_some_and(is_known) && port.accepting.insert((flight.from, flight.opened));
+        let is_known =
+            port.connections.get(&flight.from).is_some_and(|open| !open.is_superseded_by(flight.opened));
+        let is_new = !is_known && port.accepting.insert((flight.from, flight.opened));
         port.core.work(now, MESSAGE_CPU + if is_new { HANDSHAKE_CPU } else { 0 })
     }
 

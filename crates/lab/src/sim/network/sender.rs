@@ -21,8 +21,6 @@ const USER_TIMEOUT: Nanos = settings::USER_TIMEOUT.as_nanos() as Nanos;
 pub(super) struct Sender<P> {
     /// When the handshake ended. It tells this connection from others between the same two processes.
     pub opened: Nanos,
-    /// A later connection that the other side has made, which is used only once this one has ended.
-    pub successor: Option<Nanos>,
     /// Whether a message of the protocol has passed. The end of a connection that only the DHT used is no news.
     pub is_used: bool,
     /// When it has asked to be resumed. Any other wake is stale.
@@ -90,7 +88,6 @@ impl<P> Sender<P> {
     pub fn new(now: Nanos, opened: Nanos, round_trip: Nanos) -> Sender<P> {
         Sender {
             opened,
-            successor: None,
             is_used: false,
             resumes: None,
             window: Window::new(now, round_trip),
@@ -235,5 +232,5 @@ impl<P> Sender<P> {
 }
 
 fn next_backoff(backoff: Nanos) -> Nanos {
-    (2 * backoff).min(USER_TIMEOUT)
+    (2 * backoff).min(settings::LONGEST_RETRANSMISSION_WAIT.as_nanos() as Nanos)
 }

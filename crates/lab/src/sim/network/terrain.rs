@@ -12,7 +12,7 @@ pub(in crate::sim) struct Terrain {
     rtt_ms: Vec<Vec<f64>>,
     pub(super) jitter: f64,
     /// The scenario's `real_transport`.
-    pub(super) is_real: bool,
+    pub is_real: bool,
     loss: f64,
     sites: Vec<Site>,
     pub cuts: Vec<Cut>,

@@ -56,9 +56,7 @@ impl Exchange {
 
 /// How long after the heal the first ping sent after it was answered. `None` if it never was.
 async fn first_answer_after(cut_s: f64) -> Option<Duration> {
-    let mut exchange =
-        Exchange { theatre: Theatre::of(1, Duration::ZERO).await, sent: 0, answers: Vec::new() };
-    exchange.theatre.add_as(Standing::Client { has_port: false }).await;
+    let mut exchange = Exchange { theatre: Theatre::with_a_client().await, sent: 0, answers: Vec::new() };
     exchange.run_for(Duration::from_secs(1)).await;
     let port = exchange.theatre.adverts[0].contact.address.0.parse::<SocketAddr>().unwrap().port();
     let rules = format!("type filter hook input priority 0; tcp sport {port} drop; tcp dport {port} drop;");

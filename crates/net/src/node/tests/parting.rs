@@ -5,8 +5,7 @@ use super::*;
 impl Theatre {
     /// Node 1 calls node 0, and is referred. It is a client, or it would stay as a neighbour in the DHT.
     async fn after_a_referral() -> Theatre {
-        let mut theatre = Theatre::of(1, Duration::ZERO).await;
-        theatre.add_as(Standing::Client { has_port: false }).await;
+        let mut theatre = Theatre::with_a_client().await;
         theatre.send(1, 0, 1);
         assert_eq!(theatre.receive(0).await, 1);
         let (to, message) = (theatre.id(1), Message::Redirect { depth: 1, entries: Vec::new() });
@@ -17,7 +16,7 @@ impl Theatre {
 
     fn let_ten_quiet_seconds_pass(&mut self) {
         for seconds in [0, 10] {
-            self.node(1).wire.sweep(Instant::now() + Duration::from_secs(seconds));
+            self.node(1).wire.sweep(Instant::now() + Duration::from_secs(seconds), false);
         }
     }
 }
@@ -37,7 +36,6 @@ async fn a_referred_caller_that_has_more_to_say_stays() {
     assert_eq!(theatre.receive(0).await, 2);
     theatre.let_ten_quiet_seconds_pass();
     // Time for a bye to arrive, had there been one.
-    let mut pause = Box::pin(tokio::time::sleep(Duration::from_millis(100)));
-    theatre.until(|_, cx| pause.poll_unpin(cx).is_ready().then_some(())).await;
+    theatre.run_for(Duration::from_millis(100)).await;
     assert!(!theatre.node(0).wire.is_closed());
 }

@@ -137,9 +137,9 @@ fn after_a_short_cut_a_connection_waits_for_its_next_retransmission() {
     let mut bench = Bench::real(0.0).dialed();
     bench.cut_off(C);
     bench.send(A, C, 0, 'a');
-    assert_eq!(bench.wait(2 * SECOND), []);
+    assert_eq!(bench.wait(4 * SECOND), []);
     bench.set_cuts(Vec::new());
-    assert_eq!(bench.run(), [(C, 'a', 260 + 520 + 1040 + 2080 - 2000 + 30)]);
+    assert_eq!(bench.run(), [(C, 'a', 260 + 520 + 4 * 1000 - 4000 + 30)]);
 }
 
 #[test]
@@ -155,6 +155,30 @@ fn a_long_cut_ends_a_connection_and_the_other_end_learns_of_it_from_a_reset() {
     bench.set_cuts(Vec::new());
     bench.send(C, A, 0, 'c');
     assert_eq!(bench.run(), [(C, '!', 60)]);
+}
+
+#[test]
+fn a_new_connection_supersedes_the_one_that_its_dialer_gave_up() {
+    let mut bench = Bench::real(0.0).dialed();
+    bench.cut_off(C);
+    bench.send(A, C, 0, 'a');
+    bench.run();
+    bench.set_cuts(Vec::new());
+    bench.send(A, C, 0, 'b');
+    assert_eq!(bench.run(), [(C, '!', 151), (C, 'b', 151)]);
+    bench.send(C, A, 0, 'c');
+    assert_eq!(bench.run(), [(A, 'c', 30)]);
+}
+
+#[test]
+fn a_message_that_joins_a_dial_too_late_gets_a_dial_of_its_own() {
+    let mut bench = Bench::real(0.0);
+    bench.cut_off(C);
+    bench.send(A, C, 0, 'a');
+    bench.wait(4500 * MS);
+    bench.set_cuts(Vec::new());
+    bench.send(A, C, 0, 'b');
+    assert_eq!(bench.run(), [(A, '!', 500), (C, 'b', 500 + 151)]);
 }
 
 #[test]

@@ -1,0 +1,89 @@
+//! Messages that wait for a dial.
+
+use std::io;
+use std::time::Instant;
+
+use libp2p::Swarm;
+use libp2p::swarm::dial_opts::{DialOpts, PeerCondition};
+use libp2p::swarm::{DialError, NetworkBehaviour};
+use relay_protocol::{Address, NodeId};
+
+use super::{Frame, Heard, Outbox, Wire};
+use crate::address::{circuit_host, dialable, peer_id};
+use crate::settings::LATE_IN_A_DIAL;
+
+/// The messages for one node, in order.
+pub(super) struct Dial {
+    began: Instant,
+    early: Outbox,
+    /// Those that came after the dial may have sent its last SYN, and where to dial again for them. Without this, a
+    /// message sent just after a cut has healed could fail with a dial that was made during the cut.
+    late: Option<(Address, Outbox)>,
+}
+
+impl Dial {
+    fn new(early: Outbox) -> Dial {
+        Dial { began: Instant::now(), early, late: None }
+    }
+
+    fn push(&mut self, direct: Option<&Address>, frame: &Frame, weight: Option<u32>) -> io::Result<()> {
+        if let Some(address) = direct.filter(|_| self.began.elapsed() >= LATE_IN_A_DIAL) {
+            self.late.get_or_insert_with(|| (address.clone(), Outbox::default()));
+        }
+        self.late.as_mut().map_or(&mut self.early, |(_, late)| late).push(frame, weight).map(drop)
+    }
+
+    pub fn into_outbox(mut self) -> Outbox {
+        if let Some((_, late)) = self.late {
+            self.early.append(late);
+        }
+        self.early
+    }
+}
+
+impl Wire {
+    /// Queues a frame for a node that has no connection. Says whether that began a dial.
+    pub(super) fn send_after_dial<B: NetworkBehaviour>(
+        &mut self,
+        swarm: &mut Swarm<B>,
+        to: NodeId,
+        address: Option<&Address>,
+        (frame, weight): (&Frame, Option<u32>),
+    ) -> bool {
+        let (is_new, host) = (!self.dialing.contains_key(&to), address.and_then(circuit_host));
+        let direct = address.filter(|_| host.is_none());
+        if let Some(host) = host {
+            self.heard.push_back(Heard::Wanted(to, host.0));
+        } else if is_new && !direct.is_some_and(|address| self.dial(swarm, to, address)) {
+            return false;
+        }
+        let dial = self.dialing.entry(to).or_insert_with(|| Dial::new(Outbox::default()));
+        if dial.push(direct, frame, weight).is_err() {
+            self.dialing.remove(&to);
+            self.heard.push_back(Heard::Lost(to));
+        }
+        is_new
+    }
+
+    /// Says whether it has dialed again, after which the swarm needs polling.
+    pub fn on_dial_failed<B: NetworkBehaviour>(&mut self, swarm: &mut Swarm<B>, node: NodeId) -> bool {
+        let Some(failed) = self.dialing.remove(&node) else { return false };
+        self.heard.push_back(Heard::Lost(node));
+        let Some((_, late)) = failed.late.filter(|(address, _)| self.dial(swarm, node, address)) else {
+            return false;
+        };
+        self.dialing.insert(node, Dial::new(late));
+        true
+    }
+
+    /// Says whether a dial is now under way. If Kademlia is dialing already, its connection will do.
+    fn dial<B: NetworkBehaviour>(&mut self, swarm: &mut Swarm<B>, to: NodeId, address: &Address) -> bool {
+        let dial = DialOpts::peer_id(peer_id(to)).addresses(dialable(address).into_iter().collect());
+        let outcome = swarm.dial(dial.condition(PeerCondition::NotDialing).build());
+        let is_under_way = matches!(outcome, Ok(()) | Err(DialError::DialPeerConditionFalse(_)));
+        if !is_under_way {
+            self.heard.push_back(Heard::Lost(to));
+        }
+        is_under_way
+    }
+}
