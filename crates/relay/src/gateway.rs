@@ -15,7 +15,7 @@ use crate::flags;
 use crate::output::{Event, Output};
 use crate::serve::{REVIEW_EVERY, default_socket};
 use crate::swarm::Swarm;
-use crate::system::{self, StopSignals};
+use crate::system::StopSignals;
 
 const DEFAULT_PORT: u16 = 8080;
 
@@ -98,8 +98,6 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
 impl Http {
     /// Opens the socket, and says its URL.
     pub fn listen(&self, output: Output) -> anyhow::Result<(TcpListener, String)> {
-        // Each caller takes a file.
-        system::raise_open_file_limit();
         let address = self.http.unwrap_or((Ipv4Addr::LOCALHOST, DEFAULT_PORT).into());
         let listener = match listen(address) {
             Err(error) if self.http.is_none() && error.kind() == ErrorKind::AddrInUse => {

@@ -15,6 +15,8 @@ pub fn block_on_cores(command: impl Future<Output = anyhow::Result<()>>) -> anyh
 }
 
 fn run(command: impl Future<Output = anyhow::Result<()>>, threads: usize) -> anyhow::Result<()> {
+    // Each connection takes a file, and so does each caller of a gateway.
+    crate::system::raise_open_file_limit();
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
     let result = runtime.block_on(command);
     // A read of stdin, or a long batch, must not hold up the exit.

@@ -38,7 +38,7 @@ mod unix {
         Ok(setpriority_process(None, getpriority_process(None)?.max(NICENESS))?)
     }
 
-    /// The usual limit is 1,024. Where it cannot rise, callers queue.
+    /// The usual limit is 1,024. Where it cannot rise, a node makes do with fewer connections.
     pub fn raise_open_file_limit() {
         let maximum = getrlimit(Resource::Nofile).maximum;
         let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });

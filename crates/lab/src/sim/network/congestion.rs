@@ -93,6 +93,10 @@ impl Window {
         // Acknowledgements are cumulative, so none overtakes an earlier one.
         burst.acknowledged =
             self.unacknowledged.back().map_or(0, |last| last.acknowledged).max(burst.acknowledged);
+        if let Some((began, _)) = self.curve.as_mut().filter(|_| self.unacknowledged.is_empty()) {
+            // The growth curve stands still while nothing is in flight.
+            *began = now.min(*began + (now - self.last_sent));
+        }
         self.in_flight += burst.segments;
         self.last_sent = now;
         // Slow start doubles the window, so it counts as full from half way.
@@ -115,8 +119,7 @@ impl Window {
         if burst.has_loss {
             self.on_loss(burst.acknowledged);
         } else if burst.acknowledged > self.filled_until {
-            // An unused window does not grow, and its curve does not advance either.
-            self.curve = None;
+            // A window that is not in full use does not grow.
         } else if self.size < self.threshold {
             self.slow_start(burst);
         } else {
