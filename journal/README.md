@@ -36,6 +36,8 @@ One file for each decision: the problem, the options with their numbers, and the
 | [hosts](hosts.md) | the lab on several machines; what real networks showed, and a site that cannot carry its own sessions |
 | [prices](prices.md) | the lab prices messages and batches, and counts KV caches, by itself |
 | [checker](checker.md) | how strictly the promises are read |
+| [gate](gate.md) | the score gate, and every scenario's scores before the control plane was rebuilt |
+| [fuzzer](fuzzer.md) | worlds of every speed; what excuses a wait; the seeds that fail |
 | [command-line](command-line.md) | the commands, and the loopback benchmark |
 | [gateway](gateway.md) | the OpenAI API and the dashboard |
 | [volunteers](volunteers.md) | joining with one command, and fetching weights |

@@ -24,3 +24,17 @@ or link. Promise 3 keeps that from being a free excuse (only with `capacity_stal
 costly (nobody else may then be admitted).
 
 A percentile of no sessions is `"inf"`, so that refusing everyone does not score well.
+
+## False routes
+
+The page says that a route names the peers whose results are used, but a history does not say who computed a token. `check/routes.rs`
+sends each token through the named peers as fast as the world allows, and flags one that came sooner. That one rule covers a peer that is
+dead, frozen, moved, slow, cut off or far away. In `smoke.toml`, simulated and as processes, it finds routes that name a peer in another
+region while tokens go on at the old pace.
+
+It must not flag a token that was computed early and delivered late. So it allows a round trip and the links' time for that, and 64 tokens
+after any longer wait, or always in a verified session. A false route therefore goes unseen if it lasts under about half a second, or if the
+peer that it names is alive and no slower. Exact provenance, from the simulator's own record of who computed which bits, would see those too.
+It was not built: it would not work on a history, or for processes.
+
+False routes are scored apart from `violations`, because the protocol still has them and the tests' runs must keep the six promises.

@@ -2,7 +2,7 @@
 //!
 //! A scenario's author works out `resume_s` and `first_token_s` by hand, from the longest prompt and the slowest
 //! hop. This does the same sum for each long wait of a random world, from the peers that served and the sessions that
-//! were open at that time. What the software did, or told its user, earns it nothing.
+//! were open at that time.
 
 use std::ops::Range;
 

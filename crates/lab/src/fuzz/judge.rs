@@ -5,9 +5,9 @@ use std::fmt;
 use serde::Serialize;
 
 use super::allowance::Allowance;
-use super::liars;
+use super::{Options, liars};
 use crate::check::{Promise, Violation, abandoned, check_allowing, false_routes};
-use crate::history::{End, History, Ms, Session, Timeline};
+use crate::history::{End, History, Ms, Session, Timeline, Wait};
 use crate::scenario::{Action, Scenario};
 
 /// A swarm whose open sessions could all be prefilled in this time is not short of compute or links.
@@ -71,10 +71,12 @@ impl From<Violation> for Problem {
     }
 }
 
-/// All the problems of a fuzzed world's history, the gravest first. With `late_timers` any refusal may be needed.
-pub fn judge(scenario: &Scenario, history: &History, late_timers: bool) -> Vec<Problem> {
+/// All the problems of a fuzzed world's history, the gravest first. `options` say how it was run.
+pub fn judge(scenario: &Scenario, history: &History, options: &Options) -> Vec<Problem> {
     let allowance = Allowance::new(scenario, history);
-    let violations = check_allowing(scenario, history, &|wait| allowance.of(wait));
+    // An ordinary prompt is so short that a session can always be answered, or refused, in time.
+    let limit = |wait: Wait| if options.ordinary && wait.index == 0 { 0 } else { allowance.of(wait) };
+    let violations = check_allowing(scenario, history, &limit);
     let mut problems: Vec<_> =
         violations.expect("the history is this scenario's").into_iter().map(Problem::from).collect();
     let mut add =
@@ -88,7 +90,7 @@ pub fn judge(scenario: &Scenario, history: &History, late_timers: bool) -> Vec<P
     }
     // A storm can make any share of refusals right, so `refused_max` cannot be held, but each refusal needs a cause.
     // A machine that runs late has one, and so has a world in which caches, or second holders, may be lacking.
-    if !late_timers && !scenario.expect.capacity_stalls {
+    if !options.late && !scenario.expect.capacity_stalls {
         let refusal = |session: &Session, when: &str| {
             let error = session.error.as_deref().unwrap_or_default();
             Some(format!("{} was refused at {} ms, {when}: {error}", session.id, session.ended_ms))

@@ -123,7 +123,7 @@ pub fn trial(seed: u64, options: &Options) -> Result<Trial, ScenarioError> {
 
     // A verified session that lacks a second holder is told `capacity`, and waits for one.
     scenario.expect.capacity_stalls |= scenario.expect.verified;
-    let problems = judge(&scenario, &history, late);
+    let problems = judge(&scenario, &history, &Options { late, ..options.clone() });
     Ok(Trial { scenario, history, problems })
 }
 

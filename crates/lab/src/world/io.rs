@@ -46,7 +46,7 @@ pub struct NodeSpec {
 pub struct Offer {
     /// Which blocks it may hold.
     pub holding: Holding,
-    /// Positions of attention cache in each block.
+    /// Positions of KV cache in each block.
     pub cache_positions: u32,
     /// The time that a batch takes in one block.
     pub cost: Cost,

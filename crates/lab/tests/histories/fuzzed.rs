@@ -8,7 +8,10 @@ use relay_lab::history::{End, Fault, FaultKind, Ms};
 use crate::story::Story;
 
 fn symptoms(story: &Story) -> Vec<Symptom> {
-    judge(&story.scenario, &story.history, false).iter().map(|problem| problem.symptom).collect()
+    judge(&story.scenario, &story.history, &Default::default())
+        .iter()
+        .map(|problem| problem.symptom)
+        .collect()
 }
 
 /// `back` crashes after the first token, and the second comes so long afterwards.

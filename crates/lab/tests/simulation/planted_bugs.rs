@@ -138,7 +138,7 @@ fn the_fuzzer_does_not_excuse_a_repair_that_takes_a_minute() {
         let mut story = story.tapped(Deaf);
         story.simulation.run_for(deaf_s);
         story.simulation.set_tap(None);
-        let problems = fuzz::judge(&story.scenario.clone(), &story.judge().0, false);
+        let problems = fuzz::judge(&story.scenario.clone(), &story.judge().0, &Default::default());
         problems.iter().any(|problem| problem.symptom == Symptom::LongWait)
     };
     assert_eq!((is_caught(0.0), is_caught(60.0)), (false, true));
