@@ -29,8 +29,8 @@ which is the dearer reading of the page.
 
 ## What it leaves out
 
-- Activations packed into a byte string would pass for control data. The test `an_activation_is_charged_its_position_bytes`
-  fails if steps ever travel so.
+- Activations packed into a byte string would pass for control data. The wire packs only those that fit in 16 bits, as a
+  checkpoint's do and the lab's models' do not. One test holds that, and another that a step pays `position_bytes` end to end.
 - No work shares pages between two caches yet, so nothing is counted as shared, and none copies a cache over a link, so nothing is
   charged the quarter that the page allows. `Hardware::charge` matches on every kind of work, so new work does not compile until
   it has a price.

@@ -41,6 +41,8 @@ impl Tariff {
 mod tests {
     use std::collections::BTreeMap;
 
+    use relay_model::{Lane, Model, ModelSpec, ShortFloat};
+
     use super::*;
 
     const TARIFF: Tariff = Tariff { position_bytes: 1000, width: 4, vocabulary: 256 };
@@ -70,6 +72,18 @@ mod tests {
     fn an_activation_sent_in_halves_costs_no_less() {
         let halves = ACTIVATION.chunks(2).map(|half| (0, half.to_vec())).collect();
         assert_eq!(TARIFF.bytes(&Novel::Hints(halves)), 1000 + 6);
+    }
+
+    /// The wire packs activations into a byte string if 16 bits hold each float, and those would not be found.
+    #[test]
+    fn the_activations_of_the_labs_models_do_not_fit_in_16_bits() {
+        for spec in [ModelSpec::Hashed(2), ModelSpec::Seeded(2)] {
+            let model = Model::open(&spec).unwrap();
+            let (block, mut rows) = (model.load_block(0).unwrap(), vec![0.0; model.info().width]);
+            model.embed(7, &mut rows);
+            block.forward(&mut [Lane { cache: &mut block.new_cache(), rows: &mut rows }]);
+            assert!(rows.iter().any(|&float| ShortFloat::exactly(float).is_none()), "{spec:?}");
+        }
     }
 
     #[test]
