@@ -25,7 +25,7 @@ struct Case {
     logits: Vec<(usize, Vec<f32>)>,
 }
 
-pub fn fixtures() -> PathBuf {
+fn fixtures() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/families")
 }
 
@@ -40,7 +40,7 @@ fn cases() -> Vec<Case> {
             logits: positions.iter().copied().zip(rows).collect(),
         }));
     }
-    assert_eq!(cases.len(), 17);
+    assert_eq!(cases.len(), 19);
     cases
 }
 

@@ -2,7 +2,8 @@ use crate::open;
 use crate::tiny::{Gguf, list, number, string, text};
 use relay_model::{ChatMessage, InputError, Model, ModelSpec, export};
 use serde_json::json;
-use std::fs;
+use std::collections::BTreeMap;
+use std::{fs, path::Path};
 use tempfile::tempdir;
 
 fn decode(model: &Model, tokens: &[u32]) -> String {
@@ -67,4 +68,18 @@ fn a_folder_has_its_own_tokenizer_and_template_or_else_plain_ones() {
     let model = open(dir.path());
     assert_eq!(chat(&model, "user").unwrap(), [2, 3]);
     assert_eq!(model.info().end_tokens, [1, 3]);
+}
+
+/// `scripts/check-tokenizers.py` records the part of each real vocabulary that a text needs, and the original's ids.
+#[test]
+fn each_family_s_tokenizer_cuts_a_hard_text_as_the_original_does() {
+    for name in ["llama-bpe", "mistral", "tekken", "qwen2", "gpt-4o", "deepseek-v3"] {
+        let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/tokenizers").join(name);
+        let model = open(&path.with_extension("gguf"));
+        let answers: BTreeMap<String, Vec<u32>> =
+            serde_json::from_slice(&fs::read(path.with_extension("json")).unwrap()).unwrap();
+        let (text, ids) = answers.first_key_value().unwrap();
+        assert_eq!(&model.encode(text), ids, "{name}");
+        assert_eq!(decode(&model, ids).trim_start(), text.trim_start(), "{name}");
+    }
 }

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use futures::StreamExt;
 use libp2p::swarm::SwarmEvent;
 use relay_model::{ModelError, ModelSpec, Part, export};
-use relay_protocol::Holding;
+use relay_protocol::{Holding, Span};
 use tokio::net::{TcpListener, TcpSocket};
 
 use super::*;
@@ -21,30 +21,47 @@ async fn giver(model: Arc<Model>) -> Peer {
     Peer::start(PeerOptions::new(NodeOptions::new(model, Vec::new()), Holding::Any(0))).await.unwrap()
 }
 
-/// A node that gives every answer with its last bit flipped, and counts them.
-async fn liar(model: Arc<Model>, lies: Arc<AtomicU32>) -> JoinAddress {
+/// A node that does nothing but `answer` each stream on which it is asked for weights.
+async fn fake_giver<Answering>(answer: impl Fn(Stream) -> Answering + Send + 'static) -> JoinAddress
+where
+    Answering: Future<Output = io::Result<()>> + Send,
+{
     let identity = Identity::random();
     let mut swarm = transport::swarm(&identity, None, None, Opener::answering(WEIGHTS_PROTOCOL));
     swarm.listen_on(multiaddr(([127, 0, 0, 1], 0).into())).unwrap();
     let SwarmEvent::NewListenAddr { address, .. } = swarm.select_next_some().await else { unreachable!() };
     tokio::spawn(async move {
         loop {
-            let SwarmEvent::Behaviour(Opened { mut stream, .. }) = swarm.select_next_some().await else {
-                continue;
-            };
-            while let Ok(ask) = read(&mut stream, 16).await {
-                let checkpoint = model.checkpoint().unwrap();
-                let mut answer = match postcard::from_bytes(&ask).unwrap() {
-                    Ask::Manifest => checkpoint.manifest_bytes().to_vec(),
-                    Ask::Chunk(chunk) => checkpoint.read_chunk(chunk).unwrap(),
-                };
-                *answer.last_mut().unwrap() ^= 1;
-                lies.fetch_add(1, Ordering::Relaxed);
-                let _ = write(&mut stream, &framed(&answer)).await;
+            if let SwarmEvent::Behaviour(Opened { stream, .. }) = swarm.select_next_some().await {
+                let _ = answer(stream).await;
             }
         }
     });
     JoinAddress::new(identity.id(), socket_of(&address).unwrap())
+}
+
+fn true_answer(model: &Model, ask: &[u8]) -> Vec<u8> {
+    let checkpoint = model.checkpoint().unwrap();
+    match postcard::from_bytes(ask).unwrap() {
+        Ask::Manifest => checkpoint.manifest_bytes().to_vec(),
+        Ask::Chunk(chunk) => checkpoint.read_chunk(chunk).unwrap(),
+    }
+}
+
+/// A node that gives every answer with its last bit flipped, and counts them.
+async fn liar(model: Arc<Model>, lies: Arc<AtomicU32>) -> JoinAddress {
+    let lie = move |mut stream| {
+        let (model, lies) = (model.clone(), lies.clone());
+        async move {
+            loop {
+                let mut answer = true_answer(&model, &read(&mut stream, 16).await?);
+                *answer.last_mut().unwrap() ^= 1;
+                lies.fetch_add(1, Ordering::Relaxed);
+                write(&mut stream, &framed(&answer)).await?;
+            }
+        }
+    };
+    fake_giver(lie).await
 }
 
 #[tokio::test]
@@ -101,4 +118,27 @@ async fn an_address_that_holds_every_place_makes_way_for_another() {
     let honest = places(giver.address()).await;
     let taken_back = places(&squatter).await;
     assert_eq!([squatted.len(), honest.len(), taken_back.len()], [64, 32, 0]);
+}
+
+#[tokio::test]
+async fn requests_are_sent_ahead_of_their_answers() {
+    let (files, disk) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let whole = whole_model(files.path());
+    let checkpoint = whole.checkpoint().unwrap();
+    let copy = Checkpoint::fetched("it", checkpoint.hash(), checkpoint.manifest_bytes().into(), disk.path());
+    let span = Span { start: 0, end: 2 };
+    // Its four parts are a chunk each, and it is answered only once it has asked for two.
+    let giver = fake_giver(move |mut stream| {
+        let whole = whole.clone();
+        async move {
+            loop {
+                for ask in [read(&mut stream, 16).await?, read(&mut stream, 16).await?] {
+                    write(&mut stream, &framed(&true_answer(&whole, &ask))).await?;
+                }
+            }
+        }
+    });
+    let options = NodeOptions::new(Arc::new(copy.unwrap().into()), vec![giver.await]);
+    let fetch = Fetcher::new(&options, None).unwrap().fetch_span(span);
+    timeout(Duration::from_secs(120), fetch).await.unwrap().unwrap();
 }

@@ -12,3 +12,5 @@ mod restarts;
 #[path = "../../../model/tests/checkpoints/tiny.rs"]
 mod tiny;
 mod volunteers;
+mod web;
+mod web_server;

@@ -29,7 +29,11 @@ impl Swarm {
     }
 
     pub fn of(model: &'static str, peer_args: &'static str) -> Swarm {
-        let bootstrap = Node::start(&format!("--model {model} --span 0"));
+        Swarm::around(Node::start(&format!("--model {model} --span 0")), model, peer_args)
+    }
+
+    /// A swarm that `bootstrap` has founded, whose sessions must equal the reference run of `model`.
+    pub fn around(bootstrap: Node, model: &'static str, peer_args: &'static str) -> Swarm {
         Swarm { join: bootstrap.address.clone(), bootstrap, model, peer_args, sessions: 0 }
     }
 
