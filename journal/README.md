@@ -26,6 +26,8 @@ One file for each decision: the problem, the options with their numbers, and the
 | [strangers](strangers.md) | hostile peers and clients: knocks, rent, lazily checked signatures, and a stopwatch |
 | [kernels](kernels.md) | our own arithmetic, in one order on every CPU |
 | [checkpoints](checkpoints.md) | real models under the same promise |
+| [families](families.md) | model families are settings for shared parts; latent attention is never expanded |
+| [web-models](web-models.md) | a founder streams a model once to hash it; requests for weights are pipelined |
 | [network](network.md) | how libp2p is driven |
 | [cpu](cpu.md) | fitting 700 processes on one machine; our own Noise and yamux |
 | [yamux](yamux.md) | ours stays, since libp2p's cannot bound what all connections leave unread |

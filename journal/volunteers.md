@@ -27,7 +27,7 @@ then come from strangers and lie on disks that rot, while one wrong bit breaks t
 
 ## Measured
 
-With SmolLM2-135M-Instruct, a file of 98 MB, on loopback:
+With SmolLM2-135M-Instruct, a file of 98 MB whose head is its embedding, on loopback. [web-models.md](web-models.md) has long links.
 
 | | |
 | --- | --- |

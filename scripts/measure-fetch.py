@@ -34,10 +34,10 @@ def make_host(name, address):
     return end
 
 
-def carry(ends, args):
+def carry(ends, args, stopped):
     lines = {end: collections.deque() for end in ends}
     free_at = dict.fromkeys(ends, 0)
-    while True:
+    while not stopped.is_set():
         ready, _, _ = select.select(ends, [], [], 0.0005)
         now = time.monotonic()
         for source, sink in [ends, ends[::-1]]:
@@ -63,6 +63,7 @@ def main():
     args = parser.parse_args()
 
     hosts, nodes = [f"giver{os.getpid()}", f"taker{os.getpid()}"], []
+    stopped = threading.Event()
 
     def serve(host, *flags):
         nodes.append(subprocess.Popen(["ip", "netns", "exec", host, args.relay, "serve", "--json", "--quiet", *flags],
@@ -72,18 +73,19 @@ def main():
     with tempfile.TemporaryDirectory() as disk:
         try:
             ends = [make_host(host, f"10.8.0.{number}") for number, host in enumerate(hosts, 1)]
-            threading.Thread(target=carry, args=(ends, args), daemon=True).start()
+            threading.Thread(target=carry, args=(ends, args, stopped)).start()
             address = next(serve(hosts[0], "--model", args.model, "--span", "0", "--listen", "10.8.0.1:4001"))["address"]
-            times = []
+            marks = []
             for event in serve(hosts[1], "--join", address, "--blocks", args.blocks, "--data", disk):
                 if event["event"] == "fetching":
-                    times.append(time.monotonic())
+                    marks.append((time.monotonic(), event["bytes"]))
                     if event["bytes"] == event["total_bytes"]:
                         break
-            for words, start in [("with the search for a source", times[0]), ("from the first chunk on", times[1])]:
-                rate = event["bytes"] / (times[-1] - start) / 1e6
+            for words, (start, before) in [("with the search for a source", marks[0]), ("after the first chunk", marks[1])]:
+                rate = (event["bytes"] - before) / (marks[-1][0] - start) / 1e6
                 print(f"{event['bytes'] / 1e6:.0f} MB at {rate:.1f} MB/s, {8 * rate / args.mbit:.1%} of the link, {words}")
         finally:
+            stopped.set()
             for node in nodes:
                 node.kill()
                 node.wait()

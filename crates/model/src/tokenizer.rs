@@ -1,7 +1,7 @@
 //! Reading a stranger's `tokenizer.json`. The `tokenizers` crate trusts its files, and panics on some.
 
 use serde::Deserialize;
-use serde_json::Value;
+use serde_json::{Value, json};
 use tokenizers::Tokenizer;
 
 /// Steps of other families than Llama, which panic on a bad table or a length of zero.
@@ -20,6 +20,30 @@ pub fn parse(json: &str) -> Result<Tokenizer, tokenizers::Error> {
         return Err("its template for one text names something that it lacks".into());
     }
     Ok(Tokenizer::deserialize(&json)?)
+}
+
+/// The post-processor that begins each text with a token.
+pub fn starting_with(id: usize, token: &str) -> Value {
+    let start = json!({"SpecialToken": {"id": token, "type_id": 0}});
+    let text = |id| json!({"Sequence": {"id": id, "type_id": 0}});
+    json!({
+        "type": "TemplateProcessing",
+        "single": [start, text("A")],
+        "pair": [start, text("A"), text("B")],
+        "special_tokens": {token: {"id": token, "ids": [id], "tokens": [token]}},
+    })
+}
+
+/// The same `tokenizer.json`, made to begin each text with its added token `token`. `None` if it has no such token,
+/// or already has a template of its own.
+pub fn with_first_token(json: &str, token: &str) -> Option<String> {
+    let mut json: Value = serde_json::from_str(json).ok()?;
+    if objects(&json["post_processor"]).iter().any(|step| step.get("single").is_some()) {
+        return None;
+    }
+    let added = json["added_tokens"].as_array()?.iter().find(|added| added["content"] == token)?;
+    json["post_processor"] = starting_with(added["id"].as_u64()? as usize, token);
+    Some(json.to_string())
 }
 
 fn check_merges(model: &Value) -> Result<(), String> {

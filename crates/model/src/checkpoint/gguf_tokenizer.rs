@@ -2,6 +2,7 @@
 
 use super::pre_tokenizers::{PreTokenizer, byte_level};
 use crate::text::TextSettings;
+use crate::tokenizer::starting_with;
 use serde_json::{Value, json};
 use std::collections::BTreeMap;
 
@@ -62,14 +63,7 @@ impl<'a> Vocabulary<'a> {
             })
         }));
         if let Some((id, bos)) = self.special("bos").filter(|_| self.flag("add_bos_token", starts_with_bos)) {
-            let start = json!({"SpecialToken": {"id": bos, "type_id": 0}});
-            let text = |id| json!({"Sequence": {"id": id, "type_id": 0}});
-            tokenizer["post_processor"] = json!({
-                "type": "TemplateProcessing",
-                "single": [start, text("A")],
-                "pair": [start, text("A"), text("B")],
-                "special_tokens": {bos: {"id": bos, "ids": [id], "tokens": [bos]}},
-            });
+            tokenizer["post_processor"] = starting_with(id, bos);
         }
         let text = |role| self.special(role).map(|(_, text)| text.to_owned()).unwrap_or_default();
         Ok(TextSettings {

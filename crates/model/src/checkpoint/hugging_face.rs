@@ -4,6 +4,7 @@ use super::files::{File, Folder};
 use super::import::{Contents, Stored, Tensors};
 use crate::family::{Dialect, Family, Settings};
 use crate::text::TextSettings;
+use crate::tokenizer::with_first_token;
 use safetensors::tensor::Metadata;
 use serde::Deserialize;
 use serde_json::Value;
@@ -71,8 +72,10 @@ fn text(folder: &Folder, vocabulary: usize) -> Result<TextSettings, String> {
         only => Some(only),
     };
     let template = template.and_then(Value::as_str).map(str::to_owned);
+    // DeepSeek-V3's first token is named only here, and not in `tokenizer.json`.
+    let wants_first = tokenizer.as_ref().filter(|_| json["add_bos_token"] == true);
     Ok(TextSettings {
-        tokenizer,
+        tokenizer: wants_first.and_then(|plain| with_first_token(plain, &token("bos_token"))).or(tokenizer),
         chat_template: folder.text("chat_template.jinja")?.or(template),
         bos_token: token("bos_token"),
         eos_token: token("eos_token"),

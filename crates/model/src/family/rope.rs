@@ -26,7 +26,9 @@ impl Settings<'_> {
         let kind: Option<String> = self.optional("rope.rope_type").or_else(|| self.optional("rope.type"));
         let divisors = match kind.as_deref() {
             Some("default" | "none") => vec![1.0; width / 2],
-            None | Some("linear") => vec![self.optional("rope.factor").unwrap_or(1.0); width / 2],
+            None | Some("linear") => {
+                vec![self.optional("rope.factor").filter(|&factor| factor != 0.0).unwrap_or(1.0); width / 2]
+            }
             Some("llama3") => self.llama_3_divisors(&rope)?,
             Some("yarn") => {
                 let usual = yarn_gain(self.required("rope.factor")?, 1.0);

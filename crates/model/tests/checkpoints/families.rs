@@ -2,7 +2,7 @@
 //! files each. `scripts/check-families.py` records them with transformers' logits.
 
 use crate::common::{self, embed, forward, step};
-use relay_model::{Kernels, Lane, Model};
+use relay_model::{Checkpoint, Kernels, Lane, Model};
 use serde::Deserialize;
 use std::collections::BTreeMap;
 use std::fs;
@@ -124,4 +124,25 @@ fn a_split_gguf_opens_by_any_of_its_files_and_names_one_that_is_missing() {
     );
     fs::copy(dir.path().join(&first), dir.path().join(&second)).unwrap();
     assert!(open(dir.path().join(&first)).unwrap_err().to_string().contains("is not file 2 of 2"));
+}
+
+/// A volunteer times itself on zeros in the shape that the founder's manifest gives, before any weight has come.
+#[test]
+fn no_change_to_one_byte_of_a_manifest_makes_a_volunteer_panic() {
+    let mut accepted = 0;
+    for name in ["qwen3/folder", "gpt-oss/folder", "gpt-oss-mxfp4/folder", "deepseek-v3-fp8/folder"] {
+        let model = common::open(fixtures().join(name).to_str().unwrap(), Kernels::best());
+        let manifest = model.checkpoint().unwrap().manifest_bytes();
+        for (at, byte) in (0..manifest.len()).flat_map(|at| [0, 1, 3, 32, 127].map(|byte| (at, byte))) {
+            let mut changed = manifest.to_vec();
+            changed[at] = byte;
+            if let Ok(checkpoint) =
+                Checkpoint::fetched(name, blake3::hash(&changed).into(), changed, Path::new(""))
+            {
+                Model::from(checkpoint).measure(1);
+                accepted += 1;
+            }
+        }
+    }
+    assert!(accepted > 0);
 }

@@ -70,6 +70,25 @@ fn a_folder_has_its_own_tokenizer_and_template_or_else_plain_ones() {
     assert_eq!(model.info().end_tokens, [1, 3]);
 }
 
+#[test]
+fn a_folder_s_settings_may_ask_for_a_first_token() {
+    let dir = tempdir().unwrap();
+    export(&Model::open(&ModelSpec::Seeded(1)).unwrap(), dir.path()).unwrap();
+    let write = |name, json: serde_json::Value| fs::write(dir.path().join(name), json.to_string()).unwrap();
+    let added = json!([{
+        "id": 1, "content": "<s>", "special": true,
+        "single_word": false, "lstrip": false, "rstrip": false, "normalized": false,
+    }]);
+    write(
+        "tokenizer.json",
+        json!({"added_tokens": added, "model": {"type": "BPE", "vocab": {"h": 0}, "merges": []}}),
+    );
+    for (is_wanted, ids) in [(false, &[0][..]), (true, &[1, 0])] {
+        write("tokenizer_config.json", json!({"add_bos_token": is_wanted, "bos_token": "<s>"}));
+        assert_eq!(open(dir.path()).encode("h"), ids);
+    }
+}
+
 /// `scripts/check-tokenizers.py` records the part of each real vocabulary that a text needs, and the original's ids.
 #[test]
 fn each_family_s_tokenizer_cuts_a_hard_text_as_the_original_does() {

@@ -7,7 +7,7 @@ use std::path::{self, Path, PathBuf};
 use std::process;
 
 use anyhow::{Context, ensure};
-use relay_model::{Checkpoint, Model, ModelInfo, ModelSpec};
+use relay_model::{Checkpoint, Model, ModelInfo, ModelSpec, Outline};
 use relay_net::{JoinAddress, JoinTarget, NodeOptions, Peer, SwarmKey};
 use serde::{Deserialize, Serialize};
 
@@ -36,6 +36,8 @@ struct Pin {
     manifest: Option<[u8; 32]>,
     /// The file that `--model` named, which may be the swarm's only copy.
     file: Option<PathBuf>,
+    /// Or the files on the web that it named.
+    web: Option<ModelSpec>,
     is_private: bool,
     /// As the user wrote them, so that host names are looked up again. Empty for a founder.
     join: Vec<String>,
@@ -98,7 +100,8 @@ impl Memory {
             let manifest = fs::read(folder.join(MANIFEST_FILE)).ok()?;
             Checkpoint::fetched(&pin.model, hash, manifest, weights).ok().map(Model::from)
         };
-        let model = own.filter(|model| pin.is_of(model.info())).or_else(fetched);
+        let with_web = || fetched()?.with_origin(Outline::read(pin.web.as_ref()?).ok()?).ok();
+        let model = own.filter(|model| pin.is_of(model.info())).or_else(with_web).or_else(fetched);
         ensure!(
             model.is_some() || !self.is_binding,
             BadInput(format!(
@@ -136,6 +139,8 @@ impl Memory {
             Some(ModelSpec::Path(file)) if self.is_binding => path::absolute(file).ok(),
             _ => self.pin_of(model).and_then(|pin| pin.file.clone()),
         };
+        let named_web = flags.model.clone().filter(|spec| spec.is_remote() && self.is_binding);
+        let web = named_web.or_else(|| self.pin_of(model)?.web.clone());
         if let Some(checkpoint) = node.model.checkpoint() {
             self.write(MANIFEST_FILE, checkpoint.manifest_bytes())?;
         }
@@ -143,6 +148,7 @@ impl Memory {
             model: model.name.clone(),
             manifest: model.manifest,
             file,
+            web,
             is_private: node.key.is_some(),
             join: flags.named_nodes(self, Some(model)).iter().map(JoinTarget::to_string).collect(),
             socket: self.pin.as_ref().and_then(|pin| pin.socket),

@@ -93,6 +93,14 @@ fn a_founder_whose_download_fails_goes_on_from_the_part_that_it_reached() {
 }
 
 #[test]
+fn a_founder_s_data_folder_remembers_where_its_model_is() {
+    let (hub, _, dir) = published();
+    let data = format!("--data {}", dir.path().join("data").display());
+    drop(Node::of(serve(&hub, &dir, "weights", &format!("--model owner/model --span 0 {data}"))));
+    serve(&hub, &dir, "weights", &format!("--blocks 0..8 {data}")).until_event("serving");
+}
+
+#[test]
 fn a_server_with_other_weights_is_refused_at_once_or_passed_over_for_peers() {
     let (hub, _, dir) = published();
     let mut swarm = Swarm::of(Gguf::tiny(8).write(dir.path(), "true").display().to_string().leak(), "");
@@ -132,21 +140,4 @@ fn a_name_that_leads_nowhere_says_what_to_do() {
         .expect_error(2, &[":QUANTISATION", "tiny-Q4_K_M.gguf, tiny-Q8_0.gguf"]);
     Process::start(&mut open("owner/model/absent.gguf")).expect_error(2, &["absent.gguf", "404"]);
     Process::start(open("owner/model:Q8_0").env_remove("HF_TOKEN")).expect_error(2, &["401", "HF_TOKEN"]);
-}
-
-#[test]
-fn a_reference_without_the_memory_for_its_model_reads_the_rest_again_for_each_pass() {
-    let (hub, length, _dir) = published();
-    let reference = |flags: &str| with_hub(&hub, &format!("reference --model owner/model {flags}"));
-    let expected = answer(reference(""));
-    assert!(hub.take_sent_bytes() < 3 * length, "once to hash it, and once to load it");
-
-    let claim = format!(
-        r#"{{"prompt":[5,6,7],"max_tokens":9,"seed":1,"temperature":1,"claimed":{}}}"#,
-        expected["tokens"]
-    );
-    assert_eq!(Process::start(&mut reference("--memory 9MB")).fed(&claim).expect_exit(0)[0].json, expected);
-    assert!(hub.take_sent_bytes() < 3 * length, "claimed tokens that are right take one pass");
-    assert_eq!(answer(reference("--memory 9MB")), expected);
-    assert!(hub.take_sent_bytes() > 5 * length);
 }

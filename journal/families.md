@@ -1,0 +1,69 @@
+# Model families are settings for shared parts
+
+**Decision.** There is one decoder, put together from parts: two kinds of attention, a feed-forward network, and a mixture
+of experts. A family is a function of 30 to 70 lines that reads a checkpoint's settings and chooses among them. The
+manifest carries the result and not the family's name, so a volunteer needs only the parts.
+
+The table has the greatest distance from the logits of Hugging Face transformers, whose deviation is about 1. Each
+checkpoint is random, has two blocks, and was read from a sharded folder and from the split GGUF that llama.cpp's converter
+made of it, at widths of 32 and 256. Positions go up to 149, and windows are 24 long.
+
+| checkpoint | with a 32-bit KV cache (89bba79) | with 16 bits (a763a7b) |
+| --- | --- | --- |
+| Llama 3 | 1.6e-6 | 2.5e-3 |
+| Mistral | 1.7e-6 | 3.0e-3 |
+| Mixtral | 1.7e-6 | 2.6e-3 |
+| Qwen2.5 | 2.9e-6 | 2.4e-3 |
+| Qwen3 | 1.5e-6 | 1.8e-3 |
+| Qwen3-MoE | 1.8e-6 | 2.2e-3 |
+| gpt-oss | 2.0e-6 | 2.7e-3 |
+| gpt-oss in MXFP4, whose inputs are rounded to 12 bits | 7.0e-3 | 9.6e-3 |
+| DeepSeek-V3 | 1.7e-6 | 2.1e-3 |
+| DeepSeek-V3 in FP8, from a folder only | 2.6e-6 | 2.4e-3 |
+
+`scripts/check-families.py PATH/TO/llama.cpp` measures the second column. No real weights of these families have been run.
+
+## The problem
+
+Only plain Llama loaded, from one file. gpt-oss and Mixtral read as corrupt downloads, because our GGUF library did not know
+their tensors. `Config` had one shape for all blocks, and six files named it.
+
+## Choices
+
+- **Parts, and not a trait for each family.** The eight families differ in a dozen switches, and in only two structures:
+  latent attention and experts. A trait would have repeated the batching and the KV cache eight times, and each copy would
+  have needed its own proof of exactness.
+- **Latent attention is never expanded.** Expanding DeepSeek-V3's latent to keys and values takes 40,960 numbers a position in
+  the KV cache, and attending to the latent itself takes 576. The second way does 3.4 times the arithmetic for each pair of
+  positions, so others expand during prefill. We cannot: the two ways round differently, and a replay must give the bits of
+  the decode steps that it replaces. These figures are arithmetic, not measurements.
+- **Experts are summed in the order of their indices.** Threads compute whole terms. Experts have no capacity, ties go to the
+  lower index, and a NaN ranks last whatever its sign, so a row's experts owe nothing to its batch or its CPU.
+- **Parts keep the bytes of their files.** gpt-oss's safetensors are transposed or keep their scales apart, and DeepSeek's are
+  in FP8. They are rearranged when a block is loaded, and not when it is imported, so that any chunk is still a few ranges of
+  the original files. That is what lets [a volunteer read it from the web](web-models.md).
+- **RoPE turns either halves or neighbours.** We used to reorder a GGUF's query and key rows back to Hugging Face's order.
+  DeepSeek pairs neighbours in only a part of each head, so the pairing is now a setting and the reordering is gone.
+- **Our own reader of GGUF headers**, in 150 lines. It names a type that it does not know, where the library failed on the
+  whole file, and it reads over HTTP.
+
+## Tokenizers and templates
+
+A GGUF file only names its way to cut text into words, so we repeat each one's rules. `scripts/check-tokenizers.py` compares ids:
+
+| vocabulary | against | ids, all equal |
+| --- | --- | --- |
+| Llama 3, Llama 2, Qwen2, GPT-2 | the known answers in llama.cpp's tree | 355, 519, 389, 473 |
+| Mistral's Tekken | `tiktoken` | over 7,000 |
+| o200k, which gpt-oss uses | `tiktoken` | over 6,000 |
+| DeepSeek-V3 | its `tokenizer.json` | over 6,000 |
+| Mistral 7B and Mixtral | `sentencepiece` | over 8,000 |
+
+It also renders seven real chat templates, of Llama 3, Mistral, Qwen, gpt-oss and DeepSeek, beside transformers.
+
+## Left out
+
+- A window does not free the KV cache behind it, because sessions are cut back to earlier positions. gpt-oss could save half.
+- A pass has at most 128 rows, so each of DeepSeek's 256 experts is read for about 4 rows in prefill. Longer passes should help;
+  no mixture of experts has been timed.
+- A peer times itself on weights of zero, with which every row picks the same experts. That must understate the cost of a batch.
