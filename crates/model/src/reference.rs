@@ -1,6 +1,6 @@
 //! The single-machine run, which every swarm must equal.
 
-use crate::{Block, Cache, Digest, History, Lane, Model, ModelError, Sampling};
+use crate::{Block, Cache, Digest, Footprint, History, Lane, Model, ModelError, Sampling};
 use serde::{Deserialize, Serialize};
 use std::{ops::ControlFlow, sync::Arc};
 
@@ -8,7 +8,8 @@ use std::{ops::ControlFlow, sync::Arc};
 #[derive(Debug)]
 pub struct Reference {
     model: Arc<Model>,
-    blocks: Vec<Block>,
+    /// The first blocks, or all. Any others are loaded anew for each pass.
+    resident: Vec<Block>,
 }
 
 /// What a session delivers.
@@ -23,8 +24,24 @@ pub struct Generated {
 impl Reference {
     /// Loads every block.
     pub fn new(model: Arc<Model>) -> Result<Self, ModelError> {
-        let blocks = (0..model.info().blocks).map(|index| model.load_block(index));
-        Ok(Self { blocks: blocks.collect::<Result<_, _>>()?, model })
+        Self::within(model, u64::MAX)
+    }
+
+    /// Loads as many blocks as fit in `memory` bytes beside the embedding and the head. Each pass through the model
+    /// reads the others again, one at a time, and panics if their files have changed or gone by then.
+    pub fn within(model: Arc<Model>, memory: u64) -> Result<Self, ModelError> {
+        let Footprint { block, ends, .. } = model.footprint();
+        let (blocks, fitting) = (u64::from(model.info().blocks), memory.saturating_sub(ends) / block);
+        // A block that is being loaded is in memory twice: as it was stored, and as the kernels take it.
+        let kept = if fitting > blocks { blocks } else { fitting.saturating_sub(2) };
+        model.load_ends()?;
+        let resident = (0..kept as u16).map(|index| model.load_block(index));
+        Ok(Self { resident: resident.collect::<Result<_, _>>()?, model })
+    }
+
+    /// Whether every block is in memory. If not, sessions that run at once each load their own copies.
+    pub fn is_resident(&self) -> bool {
+        self.resident.len() == usize::from(self.model.info().blocks)
     }
 
     /// Generates `max_tokens` tokens, or fewer if an end token comes.
@@ -32,18 +49,28 @@ impl Reference {
     /// # Panics
     /// If the prompt is empty or has an unknown id: see [`check_prompt`](crate::ModelInfo::check_prompt).
     pub fn run(&self, prompt: &[u32], sampling: &Sampling, max_tokens: u32) -> Generated {
-        self.steer(prompt, max_tokens, self.sampler(prompt, sampling))
+        self.steer(prompt, &[], max_tokens, self.sampler(prompt, sampling))
     }
 
     /// Generates up to `max_tokens` tokens, each of which `choose` picks from the last block's output. It breaks with
     /// the token that is to be the last.
+    ///
+    /// `claimed` changes no result. While the tokens turn out to be those, they all take one pass through the model.
     pub fn steer(
         &self,
         prompt: &[u32],
+        claimed: &[u32],
         max_tokens: u32,
-        choose: impl FnMut(&[f32]) -> ControlFlow<u32, u32> + Send,
+        mut choose: impl FnMut(&[f32]) -> ControlFlow<u32, u32> + Send,
     ) -> Generated {
-        self.model.on_threads(|| self.generate(prompt, max_tokens, choose))
+        let (mut generated, max_tokens) = (Generated::default(), max_tokens as usize);
+        let claimed = &claimed[..claimed.len().min(max_tokens)];
+        self.model.on_threads(|| {
+            if self.follow(prompt, claimed, &mut generated, &mut choose).is_continue() {
+                self.generate(prompt, max_tokens, &mut generated, choose);
+            }
+        });
+        generated
     }
 
     /// The logits of the token that follows `prompt`.
@@ -52,50 +79,55 @@ impl Reference {
         self.model.logits(&rows[last_position(prompt) as usize * self.model.info().width..])
     }
 
+    /// Adds to `generated` until it has `max_tokens`, a pass for each.
     fn generate(
         &self,
         prompt: &[u32],
-        max_tokens: u32,
+        max_tokens: usize,
+        generated: &mut Generated,
         mut choose: impl FnMut(&[f32]) -> ControlFlow<u32, u32>,
-    ) -> Generated {
-        let mut caches: Vec<Cache> = self.blocks.iter().map(Block::new_cache).collect();
-        let mut rows = Vec::new();
-        let mut generated = Generated::default();
-        for _ in 0..max_tokens {
-            self.embed(generated.tokens.last().map_or(prompt, std::slice::from_ref), &mut rows);
-            for (block, cache) in self.blocks.iter().zip(&mut caches) {
-                block.forward(&mut [Lane { cache, rows: &mut rows }]);
+    ) {
+        let info = self.model.info();
+        let mut caches: Vec<Option<Cache>> = vec![None; info.blocks.into()];
+        let (mut inputs, mut rows) = ([prompt, &generated.tokens].concat(), Vec::new());
+        while generated.tokens.len() < max_tokens {
+            self.embed(&inputs, &mut rows);
+            for (index, cache) in (0..info.blocks).zip(&mut caches) {
+                self.forward(index, cache, &mut rows);
             }
-            let activation = &rows[rows.len() - self.model.info().width..];
-            if generated.add(activation, choose(activation)).is_break() {
-                break;
-            }
+            let activation = &rows[rows.len() - info.width..];
+            let ControlFlow::Continue(token) = generated.add(activation, choose(activation)) else { return };
+            inputs = vec![token];
         }
-        generated
     }
 
     /// Returns exactly what [`run`](Self::run) does for as many tokens as `claimed` has, and is several
     /// times faster if they are the right ones: all positions then pass each block together.
     pub fn rerun(&self, prompt: &[u32], sampling: &Sampling, claimed: &[u32]) -> Generated {
-        self.follow(prompt, sampling, claimed)
-            .filter(|generated| generated.tokens == claimed)
-            .unwrap_or_else(|| self.run(prompt, sampling, claimed.len() as u32))
+        self.steer(prompt, claimed, claimed.len() as u32, self.sampler(prompt, sampling))
     }
 
-    /// Samples each token as if the claimed ones before it were right. If that gives the claimed
-    /// tokens back, then by induction they were.
-    fn follow(&self, prompt: &[u32], sampling: &Sampling, claimed: &[u32]) -> Option<Generated> {
+    /// Chooses each token as if the claimed ones before it were right, and stops after the first that is not the claimed
+    /// one. By induction, all that it adds to `generated` are then right. It breaks if the session has ended.
+    fn follow(
+        &self,
+        prompt: &[u32],
+        claimed: &[u32],
+        generated: &mut Generated,
+        mut choose: impl FnMut(&[f32]) -> ControlFlow<u32, u32>,
+    ) -> ControlFlow<u32> {
         let info = self.model.info();
-        let inputs = [prompt, claimed.split_last()?.1].concat();
-        info.check_prompt(&inputs, 1).ok()?;
-        let rows = self.outputs(&inputs);
-        let (mut generated, mut choose) = (Generated::default(), self.sampler(prompt, sampling));
-        for activation in rows.chunks_exact(info.width).skip(last_position(prompt) as usize) {
-            if generated.add(activation, choose(activation)).is_break() {
-                break;
+        let inputs = claimed.split_last().map(|(_, before)| [prompt, before].concat());
+        if let Some(inputs) = inputs.filter(|inputs| info.check_prompt(inputs, 1).is_ok()) {
+            let rows = self.outputs(&inputs);
+            let activations = rows.chunks_exact(info.width).skip(last_position(prompt) as usize);
+            for (activation, &claim) in activations.zip(claimed) {
+                if generated.add(activation, choose(activation))? != claim {
+                    break;
+                }
             }
         }
-        Some(generated)
+        ControlFlow::Continue(())
     }
 
     /// The last block's output at each position.
@@ -107,10 +139,21 @@ impl Reference {
     pub fn activations(&self, tokens: &[u32], boundary: u16) -> Vec<f32> {
         let mut rows = Vec::new();
         self.embed(tokens, &mut rows);
-        for block in &self.blocks[..boundary.into()] {
-            block.forward(&mut [Lane { cache: &mut block.new_cache(), rows: &mut rows }]);
-        }
+        (0..boundary).for_each(|index| self.forward(index, &mut None, &mut rows));
         rows
+    }
+
+    /// Passes rows through one block. A session that has not begun there has no `cache` yet.
+    fn forward(&self, index: u16, cache: &mut Option<Cache>, rows: &mut [f32]) {
+        let loaded;
+        let block = match self.resident.get(usize::from(index)) {
+            Some(block) => block,
+            None => {
+                loaded = self.model.load_block(index).unwrap_or_else(|error| panic!("{error}"));
+                &loaded
+            }
+        };
+        block.forward(&mut [Lane { cache: cache.get_or_insert_with(|| block.new_cache()), rows }]);
     }
 
     fn embed(&self, tokens: &[u32], rows: &mut Vec<f32>) {

@@ -7,11 +7,13 @@ use std::sync::{Arc, mpsc};
 use std::thread;
 
 use anyhow::Context;
+use bytesize::ByteSize;
 use relay_model::{GrammarCompiler, Model, ModelSpec, Reference};
 
 use self::question::Question;
 use crate::flags::DEFAULT_MODEL;
 use crate::output::json_line;
+use crate::serve::free_bytes;
 
 const EXAMPLE: &str = r#"{"prompt":[1,2,3],"seed":7,"temperature":0.8,"max_tokens":16}"#;
 
@@ -28,23 +30,29 @@ const READ_AHEAD: usize = 4096;
      \"logits\":true          the first token's logits\n  \
      \"logprobs\":true        each token's log probability, and with \"echo\":true the prompt's too\n  \
      \"embedding\":\"mean\"     the prompt's embedding; or \"last\"\n  \
-     \"hidden_states\":[0,5]  these blocks' outputs for the prompt"
+     \"hidden_states\":[0,5]  these blocks' outputs for the prompt\n\n\
+     \"claimed\":[…] changes no answer, but if it has the right tokens they all take one pass through the model."
 ))]
 pub struct Args {
-    /// A .gguf file, a Hugging Face folder, seeded:N or hashed:N
+    /// A .gguf file or a Hugging Face folder, by path or URL; a Hugging Face name; seeded:N or hashed:N
     #[arg(long, env = "RELAY_MODEL", default_value = DEFAULT_MODEL)]
     model: ModelSpec,
+    /// Keep this much of the weights in memory, and read the rest again for each pass [default: 90% of what is free]
+    #[arg(long, env = "RELAY_MEMORY", value_name = "SIZE")]
+    memory: Option<ByteSize>,
 }
 
 /// Answers each line as soon as those before it are answered, so a script may ask one at a time.
 pub fn run(args: Args) -> anyhow::Result<()> {
     let model = Arc::new(Model::open(&args.model)?);
-    let reference = Arc::new(Reference::new(model.clone())?);
+    let memory = args.memory.map_or_else(|| free_bytes() / 10 * 9, |size| size.0);
+    let reference = Arc::new(Reference::within(model.clone(), memory)?);
     let grammars = GrammarCompiler::new(model.clone());
     let (queue, answers) = mpsc::sync_channel(READ_AHEAD);
     // A thread that waits for its helpers takes up another session, on the same stack. This bounds that.
     let (vacate, seats) = mpsc::channel();
-    (0..2 * rayon::current_num_threads()).try_for_each(|_| vacate.send(()))?;
+    let sessions = if reference.is_resident() { 2 * rayon::current_num_threads() } else { 1 };
+    (0..sessions).try_for_each(|_| vacate.send(()))?;
     let reader = thread::spawn(move || {
         for (number, line) in (1..).zip(io::stdin().lock().split(b'\n')) {
             let line = line?;

@@ -45,6 +45,8 @@ struct Line {
     #[serde(default)]
     hidden_states: Vec<u16>,
     final_norm: Option<bool>,
+    #[serde(default)]
+    claimed: Vec<u32>,
 }
 
 #[derive(Deserialize)]
@@ -139,7 +141,7 @@ impl Question {
                 ControlFlow::Break(0)
             }
         };
-        let Generated { tokens, digest } = reference.steer(&prompt, line.max_tokens, choose);
+        let Generated { tokens, digest } = reference.steer(&prompt, &line.claimed, line.max_tokens, choose);
         failure.map_or(Ok(()), Err)?;
 
         let embedding = line.embedding.map(|pooling| {

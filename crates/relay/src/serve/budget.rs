@@ -69,8 +69,8 @@ pub fn length(holding: Holding) -> u16 {
     }
 }
 
-/// Within a container's limit, if there is one.
-fn free_bytes() -> u64 {
+/// The memory that is free, within a container's limit if there is one.
+pub fn free_bytes() -> u64 {
     let system = System::new_with_specifics(
         RefreshKind::nothing().with_memory(MemoryRefreshKind::nothing().with_ram()),
     );

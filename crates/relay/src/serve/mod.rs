@@ -18,6 +18,7 @@ use relay_net::{JoinAddress, Peer, PeerOptions};
 use relay_protocol::{Cost, Holding, PeerEvent, Span};
 
 use self::budget::Budget;
+pub use self::budget::free_bytes;
 use self::contribution::Contribution;
 use self::data::Data;
 use self::offer::Offer;

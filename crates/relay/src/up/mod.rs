@@ -32,7 +32,7 @@ pub struct Args {
     /// How many blocks each holds [default: enough for two holders of every block]
     #[arg(long, env = "RELAY_SPAN", value_name = "N")]
     span: Option<u16>,
-    /// A .gguf file, a Hugging Face folder, seeded:N or hashed:N
+    /// A .gguf file or a Hugging Face folder, by path or URL; a Hugging Face name; seeded:N or hashed:N
     #[arg(long, env = "RELAY_MODEL", default_value = flags::DEFAULT_MODEL)]
     model: ModelSpec,
     /// Where to listen; 0.0.0.0:PORT lets other machines join

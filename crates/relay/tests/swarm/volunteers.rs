@@ -166,11 +166,11 @@ fn an_address_is_all_that_a_volunteer_needs_and_memory_decides_its_span() {
     let cost = &status(&swarm.join)["peers"][0]["cost"];
     assert!(["step_ms", "position_ms"].iter().all(|it| cost[it].as_f64() >= measured[it].as_f64()), "{cost}");
 
-    // A block with 16,384 positions takes 18.3 MB.
-    let small = swarm.serve("--memory 40MB");
+    // A block with 16,384 positions takes 9.9 MB.
+    let small = swarm.serve("--memory 22MB");
     let offer = said(&small, "offer").next().unwrap();
     assert_eq!(offer["span"], 2);
-    assert!((39_990_000..=40_000_000).contains(&offer["memory_bytes"].as_u64().unwrap()), "{offer}");
+    assert!((21_990_000..=22_000_000).contains(&offer["memory_bytes"].as_u64().unwrap()), "{offer}");
     Process::start(&mut relay(&format!("serve --join {} --memory 1MB", swarm.join)))
         .expect_error(2, &["--memory"]);
 }

@@ -141,3 +141,20 @@ fn a_name_that_leads_nowhere_says_what_to_do() {
     Process::start(&mut open("owner/model/absent.gguf")).expect_error(2, &["absent.gguf", "404"]);
     Process::start(open("owner/model:Q8_0").env_remove("HF_TOKEN")).expect_error(2, &["401", "HF_TOKEN"]);
 }
+
+#[test]
+fn a_reference_without_the_memory_for_its_model_reads_the_rest_again_for_each_pass() {
+    let (hub, length, _dir) = published();
+    let reference = |flags: &str| with_hub(&hub, &format!("reference --model owner/model {flags}"));
+    let expected = answer(reference(""));
+    assert!(hub.take_sent_bytes() < 3 * length, "once to hash it, and once to load it");
+
+    let claim = format!(
+        r#"{{"prompt":[5,6,7],"max_tokens":9,"seed":1,"temperature":1,"claimed":{}}}"#,
+        expected["tokens"]
+    );
+    assert_eq!(Process::start(&mut reference("--memory 9MB")).fed(&claim).expect_exit(0)[0].json, expected);
+    assert!(hub.take_sent_bytes() < 3 * length, "claimed tokens that are right take one pass");
+    assert_eq!(answer(reference("--memory 9MB")), expected);
+    assert!(hub.take_sent_bytes() > 5 * length);
+}
