@@ -54,12 +54,12 @@ A GGUF file only names its way to cut text into words, so we repeat each one's r
 | vocabulary | against | ids, all equal |
 | --- | --- | --- |
 | Llama 3, Llama 2, Qwen2, GPT-2 | the known answers in llama.cpp's tree | 355, 519, 389, 473 |
-| Mistral's Tekken | `tiktoken` | over 7,000 |
-| o200k, which gpt-oss uses | `tiktoken` | over 6,000 |
-| DeepSeek-V3 | its `tokenizer.json` | over 6,000 |
-| Mistral 7B and Mixtral | `sentencepiece` | over 8,000 |
+| Mistral's Tekken | `tiktoken` | 6,302 |
+| o200k, which gpt-oss uses | `tiktoken` | 5,657 |
+| DeepSeek-V3 | its `tokenizer.json` | 5,993 |
+| Mistral 7B and Mixtral | `sentencepiece` | 7,200 |
 
-It also renders seven real chat templates, of Llama 3, Mistral, Qwen, gpt-oss and DeepSeek, beside transformers.
+Seven real chat templates, of Llama 3, Mistral, Qwen, gpt-oss and DeepSeek, give the very prompts that transformers makes of them.
 
 ## Left out
 
