@@ -19,7 +19,7 @@ jobs:
       - uses: ./.github/actions/tools
         with:
           packages: iproute2 nftables
-      # The tests of home routers make network namespaces, which Ubuntu lets only root do.
+      # The tests of home routers make user namespaces, which Ubuntu's runners forbid by default.
       - run: sudo sysctl kernel.apparmor_restrict_unprivileged_userns=0
       - run: scripts/test
 

@@ -19,7 +19,7 @@ const killed = new Set();
 async function poll() {
   try {
     const next = await (await call("swarm")).json();
-    if (!picture) offerPrompt(next.model, { redraw: draw, name, kill: next.has_buttons && kill });
+    if (!picture) offerPrompt(next, { redraw: draw, name, kill: next.has_buttons && kill });
     picture = next;
     $("#login").hidden = true;
     document.body.className = "";

@@ -21,9 +21,10 @@ const STALLS = {
  * Makes the prompt box work. Of `page`, `redraw` is called whenever the session's chain or state changes, `name`
  * says what a peer is called, and `kill`, if the gateway allows that, kills one.
  */
-export function offerPrompt(model, page) {
+export function offerPrompt({ model, peers }, page) {
   const form = $("#ask");
-  form.tokens.value = Math.min(model.chats ? 512 : TOKENS_OF_NOISE, Math.floor(model.context / 2));
+  const room = Math.min(model.context, Math.max(0, ...peers.map((peer) => peer.cache_positions)) || Infinity);
+  form.tokens.value = Math.min(model.chats ? 512 : TOKENS_OF_NOISE, Math.ceil(room / 2));
   $("#sabotage").hidden = !page.kill;
   $("#talk").classList.toggle("ids", !model.chats);
   const messages = [];

@@ -222,7 +222,11 @@ impl Args {
 
 /// The port of the last run if it is free, so that the peers who remember this one find it again.
 fn socket_for(join: &[JoinAddress], memory: &Memory) -> SocketAddr {
-    let socket = default_socket(join);
+    let mut socket = default_socket(join);
+    // A founder has no --join to show that its swarm is on other machines.
+    if let Some(ip) = memory.own_ip().filter(|_| join.is_empty()) {
+        socket.set_ip(ip);
+    }
     let last = memory.port().map(|port| SocketAddr::new(socket.ip(), port));
     last.filter(|last| TcpListener::bind(last).is_ok()).unwrap_or(socket)
 }

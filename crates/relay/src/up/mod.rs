@@ -74,11 +74,13 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     let node = || NodeOptions { key: founder.key, ..NodeOptions::new(model.clone(), vec![address.clone()]) };
     let client = Client::start(node())?;
     let (buttons, presses) = mpsc::channel(1);
-    let gateway =
-        Gateway::start(listener, node(), Options { buttons: Some(buttons), ..args.http.options() }).await?;
+    let mut gateway = None;
     let mut peers = Peers::new(address, &args, span, output);
     let host = async {
         settle(args.peers, &client, &mut peers, output).await?;
+        // Only now, so that the dashboard's first picture is of the whole swarm. Early callers wait in the listener.
+        let options = Options { buttons: Some(buttons), ..args.http.options() };
+        gateway = Some(Gateway::start(listener, node(), options).await?);
         output.event(&Event::Ready { http: url.clone() })?;
         if args.demo {
             demo::run(&client, &mut peers, output).await?;
@@ -95,7 +97,9 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
         result = host => result,
         () = signals.next() => Ok(()),
     };
-    gateway.stop().await;
+    if let Some(gateway) = gateway {
+        gateway.stop().await;
+    }
     peers.kill_all().await;
     result
 }

@@ -47,6 +47,16 @@ fn after_a_power_cut_volunteers_keep_their_model_and_find_each_other_without_the
 }
 
 #[test]
+fn a_founder_comes_back_at_its_address_with_its_own_file() {
+    let dir = tempdir().unwrap();
+    let (model, own) = (Gguf::tiny(2).write(dir.path(), "tiny.gguf"), data(dir.path(), "own"));
+    let address = Node::start(&format!("{own} --model {} --listen 127.0.0.2:0", model.display())).address;
+    let mut founder = Node::start(&own);
+    assert_eq!(founder.address, address);
+    founder.process.until_event("serving");
+}
+
+#[test]
 fn a_remembered_stranger_cannot_choose_the_model() {
     let (mut swarm, dir) = (Swarm::new(), tempdir().unwrap());
     let own = format!("--span 8 --report-every 1s {}", data(dir.path(), "own"));
