@@ -19,6 +19,7 @@ One file for each decision: the problem, the options with their numbers, and the
 | [reasons](reasons.md) | one rule for `no_holder`; TCP after a cut; what the fuzzer still finds |
 | [placement](placement.md) | peers tile the model with their near and equally fast kin |
 | [restarts](restarts.md) | `--data` pins the model; copies are found through the swarm; versions are asked for in JSON |
+| [packaging](packaging.md) | one binary for old glibc, in a wheel and an archive; Windows under Wine |
 | [seams](seams.md) | spans begin and end on an uneven grid |
 | [discovery](discovery.md) | gossip first, the DHT second |
 | [cells](cells.md) | a large swarm splits into cells; 70, 700 and 7,000 peers, and the arithmetic for 100,000 |
