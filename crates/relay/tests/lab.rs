@@ -93,3 +93,11 @@ fn the_gate_merges_slices_and_fails_on_a_worse_score_or_a_lost_slice() {
     assert_eq!(slower.code, 1);
     assert!(slower.last_line["worse"].as_array().unwrap().contains(&"brief:ideal pace_p50".into()));
 }
+
+/// If a change makes a score worse on purpose, `docs/LAB.md` says how to record that.
+#[test]
+fn the_small_scenarios_score_no_worse_than_was_recorded() {
+    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
+    let gate = lab(&root, &["gate", "--small", "--parallel", "2"]);
+    assert_eq!((gate.code, &gate.last_line["unrecorded"]), (0, &0.into()), "{}", gate.stderr);
+}
