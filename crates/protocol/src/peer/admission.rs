@@ -8,7 +8,7 @@ use crate::*;
 const MOST_COMPUTE: f32 = 0.6;
 const MOST_UPLINK: f32 = 0.8;
 /// A few sessions fill any machine that is their only brake, so up to this many are let in whatever the load.
-const ALWAYS_ADMITTED: u32 = 16;
+pub(crate) const ALWAYS_ADMITTED: u32 = 16;
 /// Sessions go as fast as they are let. Any steps a second beyond this they give up, to let others in.
 const OWED_STEPS_PER_S: f32 = 10.0;
 /// A waiter asks again well within this.

@@ -23,7 +23,7 @@ mod turnstile;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub(crate) use self::admission::WAIT_LEASE;
+pub(crate) use self::admission::{ALWAYS_ADMITTED, WAIT_LEASE};
 pub(crate) use self::own::Own;
 pub(crate) use self::server::Server;
 use self::turnstile::Turnstile;

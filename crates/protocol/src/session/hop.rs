@@ -173,6 +173,11 @@ impl Hop {
         self.advert.contact.id
     }
 
+    /// What its peer now says of itself.
+    pub fn latest_advert<'a>(&'a self, shared: &'a Shared) -> &'a Advert {
+        shared.membership.get(self.peer()).map_or(&self.advert, |entry| &entry.advert)
+    }
+
     pub fn is_main(&self) -> bool {
         self.role == Role::Main
     }

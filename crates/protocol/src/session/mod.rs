@@ -179,6 +179,8 @@ impl Session {
                     self.on_refused(now, index, reason);
                 }
             }
+            // No peer has more stretches of room than there are blocks, and an offer is kept for a while.
+            Message::Offer { rooms, .. } if rooms.len() > self.blocks.into() => {}
             // Offers come by the dozen, and are weighed together at the next tick.
             Message::Offer { rooms, .. } => self.search.on_offer(now, &mut shared.membership, from, rooms),
             _ => {}

@@ -7,8 +7,8 @@
 use std::time::Duration;
 
 use super::Session;
-use super::hop::Hop;
 use crate::client::Shared;
+use crate::peer::ALWAYS_ADMITTED;
 use crate::time::from_ms;
 use crate::*;
 
@@ -59,26 +59,29 @@ impl Session {
     }
 
     /// At the last moment for a refusal, admits the session for good if the wait is its prompt's own: by the peers'
-    /// adverts, or because the prefill has been advancing all along.
+    /// adverts, or because the prefill has been advancing all along with no crowd in its way.
     pub(super) fn admit_if_long(&mut self, now: Time, shared: &Shared) {
         let delivery = &self.delivery;
         if self.is_new() && now - delivery.waiting_since >= LAST_REFUSAL && delivery.is_routed() {
             let is_advancing = self.is_whole() && delivery.prefill.longest_pause(now) < STANDSTILL;
-            self.delivery.prefill.is_admitted = is_advancing || self.prefill_time(shared) >= LONG;
+            let is_crowded =
+                self.chain().any(|hop| u32::from(hop.latest_advert(shared).hops) > ALWAYS_ADMITTED);
+            self.delivery.prefill.is_admitted =
+                is_advancing && !is_crowded || self.prefill_time(shared) >= LONG;
         }
     }
 
     /// The time that the prompt takes to be computed by each hop in turn, or to cross the slowest uplink.
     fn prefill_time(&self, shared: &Shared) -> Duration {
-        let advert =
-            |hop: &Hop| shared.membership.get(hop.peer()).map_or(&hop.advert, |entry| &entry.advert).clone();
         let prompt = self.request.prompt.len() as f32;
         // The average position attends to half of the prompt.
         let block_ms = |cost: Cost| cost.position_ms + cost.context_ms * prompt / 2.0 / 1000.0;
-        let compute_ms: f32 =
-            self.chain().map(|hop| f32::from(hop.span.len()) * block_ms(advert(hop).cost)).sum();
+        let compute_ms: f32 = self
+            .chain()
+            .map(|hop| f32::from(hop.span.len()) * block_ms(hop.latest_advert(shared).cost))
+            .sum();
         let senders = self.chain().filter(|hop| hop.span.end < self.blocks);
-        let link_ms = senders.map(|hop| advert(hop).link.up_ms(shared.config.position_bytes));
+        let link_ms = senders.map(|hop| hop.latest_advert(shared).link.up_ms(shared.config.position_bytes));
         from_ms(prompt * link_ms.fold(compute_ms, f32::max))
     }
 

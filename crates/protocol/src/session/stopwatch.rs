@@ -210,7 +210,6 @@ impl Session {
 impl Hop {
     /// What its peer's advert now says that a step takes.
     fn promised_ms(&self, shared: &Shared) -> f32 {
-        let advert = shared.membership.get(self.peer()).map_or(&self.advert, |entry| &entry.advert);
-        Price::promised_ms(advert, self.span, shared.config.position_bytes)
+        Price::promised_ms(self.latest_advert(shared), self.span, shared.config.position_bytes)
     }
 }
