@@ -45,4 +45,6 @@ One file for each decision: the problem, the options with their numbers, and the
 | [gateway](gateway.md) | the OpenAI API and the dashboard |
 | [volunteers](volunteers.md) | joining with one command, and fetching weights |
 | [decoders](decoders.md) | fuzzing every decoder and both state machines |
+| [hostile-messages](hostile-messages.md) | only shown peers influence a token; a fuzzer that forges series of well-formed messages |
+| [long-prefill](long-prefill.md) | which prompts are seen through past 30 s, and what the caller sees meanwhile |
 | [audit](audit.md) | the promises, checked from outside |

@@ -7,6 +7,8 @@ faults among honest nodes, and a few tests fed decoders random bytes, which seld
 inputs that reach every edge into one archive a target. `cargo test` replays those in a few seconds. An input fails
 if it panics, overflows an integer, takes 10 s, or holds more memory at once than its target's limit.
 
+The `peer` and `client` targets described here missed an audit's findings, and [have been rebuilt](hostile-messages.md).
+
 ## What was run
 
 | target | reads | inputs | a second | edges | lines reached | limit |

@@ -1,5 +1,5 @@
 //! A node's worker. Loading takes a known-answer test, which lasts longer than a whole input, so workers
-//! hold every block and serve one input after another.
+//! hold every block and serve one input after another. But a node may use only the weights that it has asked to load.
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
@@ -30,6 +30,8 @@ impl Blocks {
             }
             Work::Batch(jobs) => {
                 assert!(jobs.iter().all(|job| self.loaded.covers(job.span)), "a job's blocks are not loaded");
+                let has_head = self.loaded.end == all().end;
+                assert!(has_head || jobs.iter().all(|job| job.sampling.is_none()), "the head is not loaded");
                 self.slots.extend(jobs.iter().map(|job| job.slot));
             }
             _ => {}

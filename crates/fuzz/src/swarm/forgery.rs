@@ -1,153 +1,271 @@
-//! Changes a few fields of a message, whatever fields messages have.
+//! Makes well-formed hostile messages out of real ones, whatever fields they have.
 
-use arbitrary::Arbitrary;
-use postcard::ser_flavors::Flavor;
-use relay_protocol::{Message, Rows};
+use std::collections::BTreeMap;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
-use super::nodes::{MODEL, NODES, id};
+use arbitrary::{Arbitrary, Unstructured};
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::{RngExt, SeedableRng};
+use relay_protocol::Message;
+
+use super::shapes::{KEY, SECRETS, rehash};
+use super::traffic::{Captured, Traffic};
+use super::tree::{Kind, Source, Tree};
 
 const FLOATS: [f32; 12] =
     [0.0, -1.0, 0.5, 255.0, 9_999.0, 9e8, 1e-3, 1e-40, f32::MAX, f32::INFINITY, f32::NEG_INFINITY, f32::NAN];
+/// A list grows to two to this power at most.
+const LONGEST_LIST_BITS: u8 = 16;
+/// How many messages are searched for values to borrow, and how many values are enough.
+const SEARCHED: usize = 32;
+const DONORS: usize = 4;
 
-/// So many single bytes in a row are a key, a seal or a signature, and count as one field.
-const RUN: usize = 16;
-
-#[derive(Arbitrary)]
-pub struct Forgeries(Forgery, Option<(Forgery, Option<Forgery>)>);
-
-#[derive(Arbitrary, Clone, Copy)]
-struct Forgery {
-    field: u16,
-    change: Change,
-}
-
-#[derive(Arbitrary, Clone, Copy)]
-enum Change {
-    Add(i8),
-    /// All ones, in this many bits.
-    Ones(u8),
-    Float(u8),
-    Bytes([u8; 4]),
-    /// To what another field has.
-    Copy(u16),
-    /// Shortens a list, or takes the value out of an option.
-    Cut(u8),
-    /// Lengthens a list, whose length is the field, by repeating the fields after it.
-    Repeat(u8),
-    /// Puts this node's id in the place of the next one.
-    Name(u8),
-    /// Gives rows so many more values, or fewer, and sets the last.
-    Values(i8, u8),
-}
-
-impl Forgeries {
-    /// Changed rows get the hash that their receiver will work out, if `earlier` has the rows before them.
-    pub fn apply<'a>(&self, honest: &Message, earlier: impl Iterator<Item = &'a Message>) -> Message {
-        let all = [Some(self.0), self.1.map(|more| more.0), self.1.and_then(|more| more.1)];
-        let mut forged =
-            all.iter().flatten().fold(honest.clone(), |so_far, one| one.apply(&so_far).unwrap_or(so_far));
-        if let (Some(honest), Message::Inputs { rows: forged, .. } | Message::Outputs { rows: forged, .. }) =
-            (rows(honest), &mut forged)
-            && forged.hash == honest.hash
-        {
-            let model = MODEL.info();
-            let before = earlier.filter_map(rows).filter(|rows| rows.end() == honest.start);
-            let befores = before.map(|rows| Some(rows.hash)).chain([None]);
-            let right = befores
-                .flat_map(|before| (0..=model.blocks).map(move |boundary| (boundary, before)))
-                .find(|&(boundary, before)| honest.hash_after(model, boundary, before) == Some(honest.hash));
-            forged.hash =
-                right.and_then(|(at, before)| forged.hash_after(model, at, before)).unwrap_or(honest.hash);
-        }
-        forged
-    }
-}
-
-fn rows(message: &Message) -> Option<&Rows> {
-    match message {
-        Message::Inputs { rows, .. } | Message::Outputs { rows, .. } => Some(rows),
-        _ => None,
-    }
-}
-
-fn float(which: u8) -> f32 {
-    FLOATS[usize::from(which) % FLOATS.len()]
+/// A few edits of one earlier message.
+#[derive(Arbitrary, Clone, Copy, Debug)]
+pub struct Forgery {
+    edits: [Edit; 3],
+    /// Says which of the edits are made.
+    subset: u8,
+    /// In its upper half, its bits say which of the message's keys are changed for their shadows.
+    shadows: u8,
+    /// For whatever the edits leave to be made up.
+    seed: u8,
+    age: u8,
 }
 
 impl Forgery {
-    /// `None` if what it makes is no message.
-    fn apply(self, message: &Message) -> Option<Message> {
-        let Fields { mut bytes, starts, .. } =
-            postcard::serialize_with_flavor(message, Fields::default()).ok()?;
-        let fields = |first: u16, count: usize| {
-            let first = usize::from(first) % starts.len();
-            starts[first]..starts.get(first + count).copied().unwrap_or(bytes.len())
-        };
-        let field = fields(self.field, 1);
-        let with = |count: u8| fields(self.field, 1 + usize::from(count));
-        let number = postcard::from_bytes::<u64>(&bytes[field.clone()]).unwrap_or_default();
-        let encode = |number: u64| postcard::to_stdvec(&number).expect("a number always encodes");
-        let (old, new) = match self.change {
-            Change::Add(step) => (field, encode(number.wrapping_add_signed(step.into()))),
-            Change::Ones(bits) => (field, encode(u64::MAX.unbounded_shr(64 - u32::from(bits % 65)))),
-            Change::Float(which) => (field, float(which).to_le_bytes().into()),
-            Change::Bytes(new) => (field.clone(), new.into_iter().cycle().take(field.len()).collect()),
-            Change::Copy(other) => (field, bytes[fields(other, 1)].into()),
-            Change::Cut(count) => (with(count), encode(number.saturating_sub(1))),
-            Change::Repeat(count) => {
-                let item = &bytes[field.end..with(count).end];
-                (field, [&encode(number.wrapping_add(1)), item].concat())
-            }
-            Change::Name(node) => {
-                let is_name = |bytes: &[u8]| (0..NODES).any(|node| id(node).0 == bytes);
-                let name = field.start + bytes[field.start..].windows(32).position(is_name)?;
-                (name..name + 32, id(usize::from(node) % (NODES + 2)).0.into())
-            }
-            Change::Values(more, last) => {
-                let mut message = message.clone();
-                let (Message::Inputs { rows, .. } | Message::Outputs { rows, .. }) = &mut message else {
-                    return None;
-                };
-                rows.values.resize(rows.values.len().checked_add_signed((more / 32).into())?, 1.0);
-                *rows.values.last_mut()? = float(last);
-                return Some(message);
-            }
-        };
-        bytes.splice(old, new);
-        postcard::from_bytes(&bytes).ok()
+    /// A random one that edits the same parts, so that a series of them tries those fields in all combinations.
+    pub fn vary(self, rng: &mut Xoshiro256PlusPlus) -> Forgery {
+        let mut varied: Forgery =
+            Unstructured::new(&rng.random::<[u8; 32]>()).arbitrary().expect("any bytes do");
+        varied.edits.iter_mut().zip(self.edits).for_each(|(new, old)| new.part = old.part);
+        varied
+    }
+
+    /// How many like messages to pass over for the original. Mostly few, as the latest have the live keys.
+    pub fn age(self) -> usize {
+        (if self.age < 224 { self.age.saturating_sub(96) / 32 } else { self.age - 224 }).into()
+    }
+
+    fn edits(self) -> impl Iterator<Item = Edit> {
+        let subset = [1, 1, 2, 4, 3, 5, 6, 7][usize::from(self.subset % 8)];
+        (0..).zip(self.edits).filter(move |(index, _)| subset >> index & 1 == 1).map(|(_, edit)| edit)
     }
 }
 
-/// An encoding, and where its fields start. Postcard writes each number, tag and length in a call of its own.
-#[derive(Default)]
-struct Fields {
-    bytes: Vec<u8>,
-    starts: Vec<usize>,
-    /// How many of the last are single bytes.
-    run: usize,
+#[derive(Arbitrary, Clone, Copy, Debug)]
+struct Edit {
+    /// Chooses a name among the message's parts, and then one of the parts that have it.
+    part: u8,
+    twin: u8,
+    change: Change,
+    amount: u8,
 }
 
-impl Flavor for Fields {
-    type Output = Fields;
+/// Each means something for every kind of part. An option is switched on or off by all but `Borrow` and `Invent`.
+#[derive(Arbitrary, Clone, Copy, Debug)]
+enum Change {
+    /// A little more or less, longer or shorter, or the next variant. Repeated, it makes ever new keys.
+    Nudge,
+    /// A small number, or a short list.
+    Small,
+    /// All ones, an awkward float, or a very long list.
+    Extreme,
+    /// It changes places with a like part of the same message, or else takes the number in any other.
+    Echo,
+    /// What another message had in a like place: a live key, a true hash, a whole advert.
+    Borrow,
+    Invent,
+}
 
-    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
-        self.starts.push(self.bytes.len());
-        self.bytes.extend(bytes);
-        self.run = 0;
-        Ok(())
-    }
+/// What one node knows, as it forges a message for another.
+pub struct Forger<'a> {
+    traffic: &'a Traffic,
+    actor: usize,
+    victim: usize,
+    forgery: Forgery,
+    rng: Xoshiro256PlusPlus,
+    /// By label and kind, as far as they have been asked for.
+    donors: BTreeMap<(&'static str, Kind), Vec<&'a Tree>>,
+}
 
-    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
-        self.starts.push(self.bytes.len());
-        self.bytes.push(byte);
-        self.run = (self.run + 1) % RUN;
-        if self.run == 0 {
-            self.starts.truncate(self.starts.len() - (RUN - 1));
+impl<'a> Forger<'a> {
+    pub fn new(traffic: &'a Traffic, actor: usize, victim: usize, forgery: Forgery) -> Forger<'a> {
+        Forger {
+            traffic,
+            actor,
+            victim,
+            forgery,
+            donors: BTreeMap::new(),
+            rng: Xoshiro256PlusPlus::seed_from_u64(forgery.seed.into()),
         }
-        Ok(())
     }
 
-    fn finalize(self) -> postcard::Result<Fields> {
-        Ok(self)
+    /// `count` copies of each of the `originals`, with the edits made once more for each copy. An edit names a part of
+    /// the first original, and applies to the like part of the others, so that a whole dialogue can get new keys.
+    pub fn forge(&mut self, originals: &[&Captured], count: usize) -> Vec<Message> {
+        let mut trees: Vec<Tree> = originals.iter().filter_map(|original| self.copy(original)).collect();
+        let mut forged = Vec::new();
+        for _ in 0..count {
+            self.forgery.edits().for_each(|edit| self.edit(&mut trees, edit));
+            for (tree, original) in trees.iter().zip(originals) {
+                let Some(mut message) = self.build(tree) else { return forged };
+                rehash(original.message(), &mut message, self.traffic.newest_first().map(Captured::message));
+                forged.push(message);
+            }
+            // Only short messages come by the dozen, or one input would take seconds.
+            if trees.iter().flat_map(Tree::parts).any(|part| part.kind == Kind::List && part.number > 1 << 12)
+            {
+                break;
+            }
+        }
+        forged
+    }
+
+    /// Each key has one shadow, which differs in a bit. So few keys are in play that a series of forgeries soon uses
+    /// one that is new, one that is live and one that was.
+    fn build(&mut self, tree: &Tree) -> Option<Message> {
+        let message = tree.build(self)?;
+        let Some(mut shadows) = self.forgery.shadows.checked_sub(128) else { return Some(message) };
+        let mut tree = Tree::of(&message);
+        tree.for_each_labelled(&[KEY], &mut |mut key| {
+            while !key.children.is_empty() {
+                key = key.children.last_mut().expect("just seen");
+            }
+            key.number ^= u64::from(shadows & 1);
+            shadows = shadows.rotate_right(1);
+        });
+        tree.build(self)
+    }
+
+    /// The tree of a message, with the actor's own secrets in place of any that it cannot know.
+    fn copy(&mut self, original: &Captured) -> Option<Tree> {
+        let mut tree = original.tree().clone();
+        if original.involves(self.actor) {
+            return Some(tree);
+        }
+        tree.for_each_labelled(SECRETS, &mut |secret| *secret = Tree::new(secret.label, Kind::Blank, 0));
+        tree.build::<Message>(self).map(|message| Tree::of(&message))
+    }
+
+    fn edit(&mut self, trees: &mut [Tree], edit: Edit) {
+        let Some(parts) = trees.first().map(Tree::parts) else { return };
+        // Keys choose the state that a message meets, options and variants the rules, and lists carry its payload.
+        // So those get most of the edits.
+        let is_list = |label| parts.iter().any(|part| (part.kind, part.label) == (Kind::List, label));
+        let is_eligible = |&index: &usize| match edit.part {
+            ..80 => true,
+            80..112 => SECRETS.contains(&parts[index].label),
+            112..176 => matches!(parts[index].kind, Kind::List | Kind::Float) && is_list(parts[index].label),
+            176.. => index > 0 && matches!(parts[index].kind, Kind::Option | Kind::Variant),
+        };
+        // Chosen by name, so that an edit keeps its meaning when the message gains or loses other parts.
+        let rank = |&index: &usize| {
+            BuildHasherDefault::<DefaultHasher>::new().hash_one((
+                edit.part,
+                parts[index].label,
+                parts[index].kind as u8,
+            ))
+        };
+        let named = (0..parts.len()).filter(is_eligible).min_by_key(rank).unwrap_or(0);
+        let twins = parts.iter().filter(|part| part.is_like(parts[named])).count();
+        let (name, nth) = (
+            Tree::new(parts[named].label, parts[named].kind, 0),
+            usize::from(edit.twin.saturating_sub(128)) % twins,
+        );
+        let echo = parts[usize::from(edit.amount) % parts.len()].number;
+        for tree in trees {
+            let parts = tree.parts();
+            let twins: Vec<usize> = (0..parts.len()).filter(|&index| parts[index].is_like(&name)).collect();
+            match twins.get(nth) {
+                Some(&index) if matches!(edit.change, Change::Echo) && twins.len() > 1 => {
+                    let other = twins[(nth + twins.len() - 1 - usize::from(edit.amount / 192)) % twins.len()];
+                    tree.swap_parts(index, other);
+                }
+                Some(&index) => self.change(tree.part_mut(index), edit, echo),
+                None => {}
+            }
+        }
+    }
+
+    fn change(&mut self, part: &mut Tree, edit: Edit, echo: u64) {
+        let amount = edit.amount;
+        let step = [1, -1, 2, -2, 3, 8, -8, 100][usize::from(amount % 8)];
+        let number = match (edit.change, part.kind) {
+            (Change::Borrow, _) => {
+                let others = self.donors(part.label, part.kind).iter().filter(|&&donor| donor != part);
+                if let Some(&donor) = others.cycle().nth(usize::from(amount) % DONORS) {
+                    *part = donor.clone();
+                }
+                return;
+            }
+            (Change::Invent, _) => return *part = self.invent(part.label, part.kind),
+            (_, Kind::Blank | Kind::Record) => {
+                let child = usize::from(amount / 8) % part.children.len().max(1);
+                return part
+                    .children
+                    .get_mut(child)
+                    .into_iter()
+                    .for_each(|child| self.change(child, edit, echo));
+            }
+            (_, Kind::Option) => part.number ^ 1,
+            (Change::Nudge, Kind::Float) => (f64::from_bits(part.number) + step as f64).to_bits(),
+            (Change::Small, Kind::Float) => f64::from(amount).to_bits(),
+            (_, Kind::Float) => f64::from(FLOATS[usize::from(amount) % FLOATS.len()]).to_bits(),
+            (Change::Nudge, Kind::List) => part.number.saturating_add_signed(step),
+            (Change::Extreme, Kind::List) => 1 << (amount % (LONGEST_LIST_BITS + 1)),
+            (_, Kind::List) => (amount % 4).into(),
+            (Change::Nudge, _) => part.number.wrapping_add_signed(step),
+            (Change::Small, _) => amount.into(),
+            (Change::Extreme, _) => u64::MAX.unbounded_shr(64 - u32::from(amount % 65)),
+            (Change::Echo, _) => echo,
+        };
+        // Each item of a list that was empty has to be made up, which is slow.
+        let is_empty_list = part.kind == Kind::List && part.children.is_empty();
+        part.number = if is_empty_list { number.min(3) } else { number };
+        if matches!(part.kind, Kind::Variant | Kind::Option) {
+            part.children.clear();
+        }
+    }
+
+    /// The different values that the actor has seen in such a place: first those that passed between it and its victim,
+    /// and the newest first.
+    fn donors(&mut self, label: &'static str, kind: Kind) -> &[&'a Tree] {
+        let (traffic, actor, victim) = (self.traffic, self.actor, self.victim);
+        self.donors.entry((label, kind)).or_insert_with(|| {
+            let known = traffic.newest_first().filter(move |captured| captured.involves(actor));
+            let near = known.clone().filter(|captured| captured.involves(victim));
+            let mut donors = Vec::new();
+            for captured in near.chain(known.filter(|captured| !captured.involves(victim))).take(SEARCHED) {
+                captured.tree().visit(&mut |part| {
+                    if (part.kind, part.label) == (kind, label) && !donors.contains(&part) {
+                        donors.push(part);
+                    }
+                });
+                if donors.len() >= DONORS {
+                    break;
+                }
+            }
+            donors
+        })
+    }
+
+    fn invent(&mut self, label: &'static str, kind: Kind) -> Tree {
+        let number = match kind {
+            Kind::Float => f64::from(FLOATS[self.rng.random_range(..FLOATS.len())]).to_bits(),
+            Kind::Option => self.rng.random_range(..2),
+            Kind::Variant => self.rng.random(),
+            _ => self.rng.random_range(..4),
+        };
+        Tree::new(label, kind, number)
+    }
+}
+
+impl Source for Forger<'_> {
+    /// Mostly the latest value that the actor has seen there, sometimes an older one, and else a new one.
+    fn supply(&mut self, label: &'static str, kind: Kind) -> Tree {
+        let age = self.rng.random::<u8>().leading_zeros() as usize;
+        let donor = self.donors(label, kind).iter().cycle().nth(age).map(|&donor| donor.clone());
+        donor.unwrap_or_else(|| self.invent(label, kind))
     }
 }
