@@ -19,8 +19,8 @@ pub const PAIRS: usize = GROUP / 2;
 #[derive(Clone, Copy)]
 pub struct Layout {
     pub codes: Packing,
-    /// A code stands for the integer in this table, or without one for itself less `zero`.
-    pub table: Option<[i8; 16]>,
+    /// A code's *level* is its entry in this table, or without one the code itself. It stands for that less `zero`.
+    pub table: Option<[u8; 16]>,
     pub zero: i16,
     pub scales: Scales,
     /// Whether weights also have an offset, which a second half float scales.
@@ -38,9 +38,10 @@ pub enum Scales {
     Exponents,
 }
 
-const IQ4: [i8; 16] = [-127, -104, -83, -65, -49, -35, -22, -10, 1, 13, 25, 38, 53, 69, 89, 113];
-/// Twice the values of a four-bit float.
-const FP4: [i8; 16] = [0, 1, 2, 3, 4, 6, 8, 12, 0, -1, -2, -3, -4, -6, -8, -12];
+/// IQ4's unevenly spaced values, plus 128.
+const IQ4: [u8; 16] = [1, 24, 45, 63, 79, 93, 106, 118, 129, 141, 153, 166, 181, 197, 217, 241];
+/// Twice the values of a four-bit float, plus 12.
+const FP4: [u8; 16] = [12, 13, 14, 15, 16, 18, 20, 24, 12, 11, 10, 9, 8, 6, 4, 0];
 
 impl Layout {
     /// `None` for floats.
@@ -53,14 +54,14 @@ impl Layout {
             Format::Q5_0 => (5, None, 16, Halves, false),
             Format::Q5_1 => (5, None, 0, Halves, true),
             Format::Q8_0 => (8, None, 128, Halves, false),
-            Format::IQ4_NL => (4, Some(IQ4), 0, Halves, false),
-            Format::MXFP4 => (4, Some(FP4), 0, Exponents, false),
+            Format::IQ4_NL => (4, Some(IQ4), 128, Halves, false),
+            Format::MXFP4 => (4, Some(FP4), 12, Exponents, false),
             Format::Q2_K => (2, None, 0, Nested { parts: 16, bits: 4, zero: 0 }, true),
             Format::Q3_K => (3, None, 4, Nested { parts: 16, bits: 6, zero: 32 }, false),
             Format::Q4_K => (4, None, 0, Nested { parts: 8, bits: 6, zero: 0 }, true),
             Format::Q5_K => (5, None, 0, Nested { parts: 8, bits: 6, zero: 0 }, true),
             Format::Q6_K => (6, None, 32, Nested { parts: 16, bits: 8, zero: 128 }, false),
-            Format::IQ4_XS => (4, Some(IQ4), 0, Nested { parts: 8, bits: 8, zero: 32 }, false),
+            Format::IQ4_XS => (4, Some(IQ4), 128, Nested { parts: 8, bits: 8, zero: 32 }, false),
         };
         Some(Layout { codes: Packing { pairs: PAIRS, bits }, table, zero, scales, has_offsets })
     }
@@ -68,6 +69,13 @@ impl Layout {
     /// Of the quantised format at this place in [`Format::ALL`].
     pub const fn at(format: usize) -> Layout {
         Layout::of(Format::ALL[format]).expect("the format is quantised")
+    }
+
+    /// No level exceeds this.
+    pub const fn most_level(self) -> usize {
+        let Some(table) = self.table else { return (1 << self.codes.bits) - 1 };
+        // One table ascends, and the other's positive half does.
+        (if table[7] > table[15] { table[7] } else { table[15] }) as usize
     }
 
     pub const fn is_nested(self) -> bool {

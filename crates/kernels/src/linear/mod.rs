@@ -5,6 +5,7 @@ mod format;
 mod inputs;
 mod layout;
 mod quantised;
+mod single;
 mod stored;
 mod tile;
 
@@ -165,6 +166,7 @@ impl Kernels {
         let rows @ 1.. = inputs.len() / depth else { return };
         let is_quantised = tensors.iter().any(Tensor::is_quantised);
         let rounded = if is_quantised { inputs::round(self, inputs, depth) } else { Vec::new() };
+        let digits = if rows == 1 { single::digits(self, &rounded) } else { Vec::new() };
         let slabs = Vec::from_iter(tensors.iter().flat_map(Tensor::slabs));
 
         // [slabs][rows]: each slab's columns, for its thread to write to.
@@ -183,6 +185,9 @@ impl Kernels {
                     sums.clear();
                     sums.resize(rows, Panels::default());
                     match QuantisedSlab::new(slab.format, slab.words, depth) {
+                        Some(slab) if rows == 1 => {
+                            single::multiply(self, slab, tile, (&rounded, &digits), &mut sums[0])
+                        }
                         Some(slab) => slab.multiply(self, tile, &rounded, sums),
                         None => floats::multiply(self, slab.format, slab.words.as_flattened(), inputs, sums),
                     }

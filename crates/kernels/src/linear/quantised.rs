@@ -1,16 +1,16 @@
 //! Quantised weights times rounded inputs.
 //!
 //! One superblock of a slab at a time is unpacked into 16-bit integers, which stay in the first-level
-//! cache while every row of the batch is multiplied by them. A single row is multiplied as they are unpacked.
+//! cache while every row of the batch is multiplied by them.
 
 use super::format::specialise;
 use super::inputs::Rounded;
 use super::layout::{GROUP, GROUPS, Layout, PAIRS, SUPERBLOCK};
 use super::stored::Fields;
-use super::tile::{Tile, for_each_pair};
+use super::tile::Tile;
 use super::{Format, PANELS, Panels, most_rows};
 use crate::Kernels;
-use crate::line::{LANES, is_wide};
+use crate::line::LANES;
 use fearless_simd::{dispatch, f32x16, i16x32, i32x16, prelude::*, u32x16};
 
 /// Packs the stored `rows` of one slab, a row to a lane.
@@ -36,7 +36,7 @@ fn pack_as<const FORMAT: usize>(rows: &[&[u8]], words: &mut [Panels]) {
 /// The weights of 32 outputs.
 #[derive(Clone, Copy)]
 pub struct QuantisedSlab<'a> {
-    format: Format,
+    pub format: Format,
     layout: Layout,
     words: &'a [Panels],
     depth: usize,
@@ -50,9 +50,6 @@ impl<'a> QuantisedSlab<'a> {
 
     /// Adds the products with `inputs[superblocks][rows]` to `sums[rows]`.
     pub fn multiply(self, kernels: Kernels, tile: &mut Tile, inputs: &[Rounded], sums: &mut [Panels]) {
-        if let [sums] = sums {
-            return specialise!(self.format, multiply_one(kernels, self, tile, inputs, sums));
-        }
         let multiply = match (self.layout.is_nested(), self.layout.has_offsets) {
             (true, true) => multiply::<GROUPS, true>,
             (true, false) => multiply::<GROUPS, false>,
@@ -84,7 +81,7 @@ impl<'a> QuantisedSlab<'a> {
 
     /// Each one's number of groups, and its words.
     #[inline(always)]
-    fn superblocks(self) -> impl Iterator<Item = (usize, &'a [Panels])> {
+    pub fn superblocks(self) -> impl Iterator<Item = (usize, &'a [Panels])> {
         let groups = (0..).map(move |index| (self.depth / GROUP - index * GROUPS).min(GROUPS));
         self.words.chunks(self.layout.words(GROUPS)).zip(groups).map(|(words, groups)| (groups, words))
     }
@@ -92,38 +89,6 @@ impl<'a> QuantisedSlab<'a> {
 
 /// The exact sums of a run's products, `[rows][panels]`.
 type Dots<S, const ROWS: usize> = [[i32x16<S>; PANELS]; ROWS];
-
-/// A single row gains nothing from keeping the unpacked weights, and storing them would halve its speed.
-fn multiply_one<const FORMAT: usize>(
-    kernels: Kernels,
-    slab: QuantisedSlab<'_>,
-    tile: &mut Tile,
-    inputs: &[Rounded],
-    sums: &mut Panels,
-) {
-    dispatch!(kernels.0, simd => {
-        let layout = const { Layout::at(FORMAT) };
-        let run_groups = if layout.is_nested() { GROUPS } else { 1 };
-        let zero = i32x16::splat(simd, 0);
-        for ((groups, words), inputs) in slab.superblocks().zip(inputs) {
-            let codes = tile.unpack_scales::<_, FORMAT>(simd, groups, words);
-            // Each addition waits for the last to the same sum, so the pairs take turns at several.
-            let mut dots = [[zero; PANELS]; 4];
-            for (group, codes) in codes.chunks_exact(layout.codes.words()).take(GROUPS).enumerate() {
-                let sets = if is_wide(simd) { layout.codes.planes()[0].words.min(4) } else { 1 };
-                for_each_pair::<_, FORMAT>(simd, codes, &tile.multipliers[group], #[inline(always)] |pair, word, panel, weights| {
-                    dots[word % sets][panel] += products(weights, inputs.pairs[group][pair]);
-                });
-                if (group + 1).is_multiple_of(run_groups) {
-                    let total = |panel: usize| dots[0][panel] + dots[1][panel] + dots[2][panel] + dots[3][panel];
-                    let run = Run { index: group / run_groups, groups: run_groups, has_offsets: layout.has_offsets };
-                    run.add(tile, [[total(0), total(1)]], std::array::from_ref(inputs), std::array::from_mut(sums));
-                    dots = [[zero; PANELS]; 4];
-                }
-            }
-        }
-    })
-}
 
 /// Multiplies as many rows at a time as leave their sums in registers.
 fn multiply<const RUN: usize, const OFFSETS: bool>(
@@ -171,16 +136,16 @@ fn add_rows<S: Simd, const RUN: usize, const OFFSETS: bool, const ROWS: usize>(
 }
 
 /// The groups of a superblock that share a float for a scale.
-struct Run {
-    index: usize,
-    groups: usize,
-    has_offsets: bool,
+pub struct Run {
+    pub index: usize,
+    pub groups: usize,
+    pub has_offsets: bool,
 }
 
 impl Run {
     /// Scales the run's `dots`, and adds them and its offsets to `sums`. Only here is anything rounded.
     #[inline(always)]
-    fn add<S: Simd, const ROWS: usize>(
+    pub fn add<S: Simd, const ROWS: usize>(
         self,
         tile: &Tile,
         dots: Dots<S, ROWS>,
@@ -223,6 +188,6 @@ fn add_products<S: Simd, const ROWS: usize>(
 
 /// Each lane's pair of weights times one pair of inputs.
 #[inline(always)]
-fn products<S: Simd>(weights: i16x32<S>, inputs: u32) -> i32x16<S> {
+pub fn products<S: Simd>(weights: i16x32<S>, inputs: u32) -> i32x16<S> {
     weights.pairwise_dot_product(u32x16::splat(weights.simd, inputs).bitcast::<i16x32<S>>())
 }

@@ -1,4 +1,4 @@
-//! Unpacks one superblock of a slab. This is the only arithmetic that depends on the format.
+//! Unpacks one superblock of a slab.
 
 use super::format::specialise;
 use super::layout::{GROUPS, Layout, PAIRS, Plane, Scales};
@@ -76,7 +76,8 @@ impl Tile {
         for (kind, groups) in [&mut self.multipliers, &mut self.minimums].into_iter().enumerate() {
             for pair in 0..if kind == 0 || layout.has_offsets { parts / 2 } else { 0 } {
                 let at = kind * parts / 2 + pair;
-                let fields = piece(simd, low, integers, panel, at) | piece(simd, high, integers, panel, at);
+                let fields = piece::<_, false>(simd, low, integers, panel, at)
+                    | piece::<_, false>(simd, high, integers, panel, at);
                 let fields: u32x16<S> = (fields.bitcast::<i16x32<S>>() - zero).bitcast();
                 if parts == GROUPS {
                     groups[2 * pair][panel].store((fields & 0xffff | fields << 16).bitcast());
@@ -89,69 +90,74 @@ impl Tile {
     }
 }
 
-/// One pair's pieces in `plane`, at their place in their fields.
+/// One pair's pieces in `plane`, at their place in their fields. `WITH_BYTE_ABOVE` adds those that lie a byte higher.
 #[inline(always)]
-fn piece<S: Simd>(simd: S, plane: Plane, words: &[Panels], panel: usize, pair: usize) -> u32x16<S> {
+pub fn piece<S: Simd, const WITH_BYTE_ABOVE: bool>(
+    simd: S,
+    plane: Plane,
+    words: &[Panels],
+    panel: usize,
+    pair: usize,
+) -> u32x16<S> {
     let Some(turn) = pair.checked_div(plane.words) else { return u32x16::splat(simd, 0) };
     let word = words[plane.first_word + pair % plane.words][panel].load_words(simd);
-    (word >> (turn as u32 * plane.bits) & plane.mask()) << plane.significance
+    let mask = if WITH_BYTE_ABOVE { plane.mask() * 0x101 } else { plane.mask() };
+    (word >> (turn as u32 * plane.bits) & mask) << plane.significance
 }
 
 fn unpack<const FORMAT: usize>(kernels: Kernels, tile: &mut Tile, groups: usize, words: &[Panels]) {
     dispatch!(kernels.0, simd => {
         let codes = tile.unpack_scales::<_, FORMAT>(simd, groups, words);
         let codes = codes.chunks_exact(const { Layout::at(FORMAT).codes.words() });
-        for ((codes, multipliers), stored) in codes.zip(&tile.multipliers).zip(&mut tile.weights) {
-            for_each_pair::<_, FORMAT>(simd, codes, multipliers, #[inline(always)] |pair, _, panel, weights| {
-                stored[pair][panel].store(weights.bitcast());
-            });
+        for ((codes, multipliers), weights) in codes.zip(&tile.multipliers).zip(&mut tile.weights) {
+            fetch_ahead(simd, codes);
+            for (panel, multiplier) in multipliers.iter().enumerate() {
+                unpack_group::<_, FORMAT>(codes, panel, multiplier.load(simd).bitcast::<i16x32<_>>(), weights);
+            }
         }
     })
 }
 
-/// Calls `visit(pair, word, panel, weights)` with the integer weights of one group. `word` is which word
-/// held their low pieces.
 #[inline(always)]
-pub fn for_each_pair<S: Simd, const FORMAT: usize>(
-    simd: S,
+fn unpack_group<S: Simd, const FORMAT: usize>(
     codes: &[Panels],
-    multipliers: &Panels,
-    mut visit: impl FnMut(usize, usize, usize, i16x32<S>),
+    panel: usize,
+    multiplier: i16x32<S>,
+    weights: &mut [Panels; PAIRS],
 ) {
+    let (simd, layout) = (multiplier.simd, const { Layout::at(FORMAT) });
     let [low, high] = const { Layout::at(FORMAT).codes.planes() };
-    fetch_ahead(simd, codes);
-    for (panel, multiplier) in multipliers.iter().enumerate() {
-        let multiplier: i16x32<S> = multiplier.load(simd).bitcast();
-        // Each word is shifted down as its pieces are used up.
-        let mut words = [u32x16::splat(simd, 0); 8];
-        for at in 0..low.words + high.words {
-            words[at] = codes[at][panel].load_words(simd);
-        }
-        for turn in 0..PAIRS / low.words {
-            for word in 0..low.words {
-                let mut fields = words[word] & low.mask();
-                words[word] >>= low.bits;
-                if const { Layout::at(FORMAT).codes.planes()[1].bits > 0 } {
-                    let word = high.first_word + word % high.words;
-                    fields |= words[word] << high.significance & high.mask() << high.significance;
-                    words[word] >>= high.bits;
-                }
-                let mut weights = levels::<S, FORMAT>(fields);
-                if const { Layout::at(FORMAT).is_nested() } {
-                    weights *= multiplier;
-                }
-                visit(turn * low.words + word, word, panel, weights);
+    // Each word is shifted down as its pieces are used up, so that all shifts are constants.
+    let mut words = [u32x16::splat(simd, 0); 8];
+    for (word, codes) in words.iter_mut().zip(&codes[..layout.codes.words()]) {
+        *word = codes[panel].load_words(simd);
+    }
+    for turn in 0..PAIRS / low.words {
+        for word in 0..low.words {
+            let mut codes = words[word] & low.mask();
+            words[word] >>= low.bits;
+            if const { Layout::at(FORMAT).codes.planes()[1].bits > 0 } {
+                let word = high.first_word + word % high.words;
+                codes |= words[word] << high.significance & high.mask() << high.significance;
+                words[word] >>= high.bits;
             }
+            let mut integers =
+                (look_up::<S, FORMAT>(codes) & 0x00ff_00ff).bitcast::<i16x32<S>>() - layout.zero;
+            if const { Layout::at(FORMAT).is_nested() } {
+                integers *= multiplier;
+            }
+            weights[turn * low.words + word][panel].store(integers.bitcast());
         }
     }
 }
 
+/// The level of the code in each byte.
 #[inline(always)]
-fn levels<S: Simd, const FORMAT: usize>(codes: u32x16<S>) -> i16x32<S> {
+pub fn look_up<S: Simd, const FORMAT: usize>(codes: u32x16<S>) -> u32x16<S> {
     if const { Layout::at(FORMAT).table.is_none() } {
-        return codes.bitcast::<i16x32<S>>() - const { Layout::at(FORMAT).zero };
+        return codes;
     }
     let table = const { Layout::at(FORMAT).table }.unwrap_or_default();
     let table = u8x64::load_array(codes.simd, bytemuck::cast([table; 4]));
-    table.swizzle_dyn_within_blocks(codes.bitcast::<u8x64<S>>()).bitcast::<i16x32<S>>() << 8 >> 8
+    table.swizzle_dyn_within_blocks(codes.bitcast::<u8x64<S>>()).bitcast()
 }
