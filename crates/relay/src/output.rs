@@ -131,7 +131,7 @@ impl Output {
         if self.json { Ok(()) } else { write_at_once(text) }
     }
 
-    /// Tells of something that the user should mend, even under `--quiet`.
+    /// Tells of something that the user should fix, even under `--quiet`.
     pub fn warn(self, text: impl Display) {
         let _ = writeln!(io::stderr(), "warning: {text}");
     }

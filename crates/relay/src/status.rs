@@ -70,7 +70,7 @@ struct Peer {
     blocks: [u16; 2],
     free_positions: u32,
     cost: Cost,
-    /// The host of one that cannot be dialed.
+    /// The relay of a peer that cannot be dialed.
     #[serde(skip_serializing_if = "Option::is_none")]
     host: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]

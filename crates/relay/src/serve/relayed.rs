@@ -15,16 +15,18 @@ pub struct Relayed {
 
 impl Relayed {
     pub fn update(&mut self, advert: &Advert, output: Output) -> io::Result<()> {
-        let Some(host) = circuit_host(&advert.contact.address).map(|host| host.0.id) else { return Ok(()) };
-        match self.relay.replace(host) {
-            Some(old) if old == host => return Ok(()),
-            Some(_) => output.note(format_args!("now reached through {}", short_name(host))),
+        let Some(relay) = circuit_host(&advert.contact.address).map(|relay| relay.0.id) else {
+            return Ok(());
+        };
+        match self.relay.replace(relay) {
+            Some(old) if old == relay => return Ok(()),
+            Some(_) => output.note(format_args!("now reached through {}", short_name(relay))),
             None => output.note(format_args!(
                 "this machine cannot be dialed, so it is reached through {}; to spare that peer, \
                  forward a port on your router and give it to --listen",
-                short_name(host)
+                short_name(relay)
             )),
         }
-        output.event(&Event::Circuit { host: peer_name(host) })
+        output.event(&Event::Circuit { host: peer_name(relay) })
     }
 }

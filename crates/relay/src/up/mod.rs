@@ -76,7 +76,7 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     let (buttons, presses) = mpsc::channel(1);
     let mut gateway = None;
     let mut peers = Peers::new(address, &args, span, output);
-    let host = async {
+    let run_swarm = async {
         settle(args.peers, &client, &mut peers, output).await?;
         // Only now, so that the dashboard's first picture is of the whole swarm. Early callers wait in the listener.
         let options = Options { buttons: Some(buttons), ..args.http.options() };
@@ -94,7 +94,7 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
         Ok(())
     };
     let result = tokio::select! {
-        result = host => result,
+        result = run_swarm => result,
         () = signals.next() => Ok(()),
     };
     if let Some(gateway) = gateway {
