@@ -2,7 +2,7 @@
 
 use crate::block::Weights;
 use crate::checkpoint::PartWeights;
-use crate::decoder::{Config, Embedding, Head, Layer};
+use crate::decoder::{Config, Embedding, Head, Layer, Source};
 use crate::seeded::Seeded;
 use crate::text::Text;
 use crate::{
@@ -103,12 +103,14 @@ impl Model {
         let ends = match self.checkpoint() {
             None => (Head::load(config, self.kernels, &Seeded::ends(config), tied), Text::default()),
             Some(checkpoint) => {
-                let bytes = checkpoint.read_part(Part::Ends)?;
-                let weights = PartWeights::new(&checkpoint.manifest, Part::Ends, &bytes);
-                let text = postcard::from_bytes(weights.rest).map_err(Into::into);
+                let build = |weights: &PartWeights<'_>| {
+                    (Head::load(config, self.kernels, weights, tied), weights.rest())
+                };
+                let (head, text) = PartWeights::load(checkpoint, Part::Ends, build)?;
+                let text = postcard::from_bytes(&text).map_err(Into::into);
                 let text = text.and_then(|text| Text::new(text, self.info.vocabulary));
                 let text = text.map_err(|error| ModelError::Tokenizer { problem: error.to_string() })?;
-                (Head::load(config, self.kernels, &weights, tied), text)
+                (head, text)
             }
         };
         let _ = self.ends.set(Box::new(ends));
@@ -122,8 +124,7 @@ impl Model {
         let embedding = match self.checkpoint() {
             None => Embedding::load(config, &Seeded::ends(config)),
             Some(checkpoint) => {
-                let bytes = checkpoint.read_part(Part::Embedding)?;
-                Embedding::load(config, &PartWeights::new(&checkpoint.manifest, Part::Embedding, &bytes))
+                PartWeights::load(checkpoint, Part::Embedding, |weights| Embedding::load(config, weights))?
             }
         };
         Ok(self.embedding.get_or_init(|| embedding))
@@ -145,8 +146,9 @@ impl Model {
         if index + 1 == self.info.blocks {
             self.load_ends()?;
         }
-        let bytes = self.checkpoint().map(|checkpoint| checkpoint.read_part(Part::Block(index)));
-        Ok(self.block_of(index, &bytes.transpose()?.unwrap_or_default()))
+        let Some(checkpoint) = self.checkpoint() else { return Ok(self.block_without_files(index)) };
+        let build = |weights: &PartWeights<'_>| self.block_of(&checkpoint.manifest.config, index, weights);
+        PartWeights::load(checkpoint, Part::Block(index), build)
     }
 
     /// Runs `work` among the threads that a checkpoint computes on. That changes no result, but spares
@@ -243,19 +245,26 @@ impl Model {
         self.text().token_spelling(token)
     }
 
-    /// A block whose weights are `bytes`, if the model takes any from files.
-    pub(crate) fn block_of(&self, index: u16, bytes: &[u8]) -> Block {
-        let layer = match &self.origin {
-            Origin::Seeded(config) => {
-                Layer::load(config, self.kernels, self.info.precision, index, &Seeded::block(config, index))
-            }
-            Origin::Hashed => return Block(Weights::Hashed { index }),
+    /// A block, with zeros in place of any weights that would come from files.
+    pub(crate) fn block_without_files(&self, index: u16) -> Block {
+        match &self.origin {
+            Origin::Seeded(config) => self.block_of(config, index, &Seeded::block(config, index)),
+            Origin::Hashed => Block(Weights::Hashed { index }),
             Origin::Checkpoint(checkpoint) => {
-                let weights = PartWeights::new(&checkpoint.manifest, Part::Block(index), bytes);
-                Layer::load(&checkpoint.manifest.config, self.kernels, self.info.precision, index, &weights)
+                let zeros = PartWeights::blank(checkpoint, Part::Block(index));
+                self.block_of(&checkpoint.manifest.config, index, &zeros)
             }
-        };
-        Block(Weights::Decoder(Box::new(layer)))
+        }
+    }
+
+    fn block_of(&self, config: &Config, index: u16, source: &dyn Source) -> Block {
+        Block(Weights::Decoder(Box::new(Layer::load(
+            config,
+            self.kernels,
+            self.info.precision,
+            index,
+            source,
+        ))))
     }
 
     /// `None` for `hashed`.

@@ -81,10 +81,7 @@ impl Model {
     pub fn measure(&self, blocks: u16) -> Speed {
         let timed = u64::from(blocks).min(TIMED_BYTES / self.footprint().block).max(1) as u32;
         let index = self.largest_block();
-        let bytes =
-            self.checkpoint().map_or(0, |checkpoint| checkpoint.manifest.part(Part::Block(index)).bytes);
-        let zeros = vec![0; bytes as usize];
-        let blocks: Vec<Block> = (0..timed).map(|_| self.block_of(index, &zeros)).collect();
+        let blocks: Vec<Block> = (0..timed).map(|_| self.block_without_files(index)).collect();
         let time = |batch| {
             let mut times = [(); ROUNDS].map(|()| self.on_threads(|| self.time(&blocks, batch)));
             times.sort();

@@ -32,7 +32,7 @@ impl Reference {
     pub fn within(model: Arc<Model>, memory: u64) -> Result<Self, ModelError> {
         let Footprint { block, ends, .. } = model.footprint();
         let (blocks, fitting) = (u64::from(model.info().blocks), memory.saturating_sub(ends) / block);
-        // A block that is being loaded is in memory twice: as it was stored, and as the kernels take it.
+        // A block that is being loaded is in memory up to twice: as it was stored, and as the kernels take it.
         let kept = if fitting > blocks { blocks } else { fitting.saturating_sub(2) };
         model.load_ends()?;
         let resident = (0..kept as u16).map(|index| model.load_block(index));

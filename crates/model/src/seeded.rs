@@ -74,8 +74,12 @@ impl Seeded {
 }
 
 impl Source for Seeded {
-    fn table(&self, stem: &str) -> Table<'_> {
+    fn table(&self, stem: &str) -> Table {
         Table::of_floats(&self.vector(stem), self.find(stem).inputs())
+    }
+
+    fn matrix_of(&self, stem: &str, _: usize) -> Table {
+        unreachable!("the seeded config lists no stack, such as `{stem}`")
     }
 
     fn vector(&self, stem: &str) -> Vec<f32> {

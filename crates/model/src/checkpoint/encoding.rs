@@ -6,6 +6,7 @@ use half::{bf16, f16};
 use rayon::prelude::*;
 use relay_kernels::Format;
 use serde::{Deserialize, Serialize};
+use std::ops::Range;
 
 /// Weights that share a scale in MXFP4, and the bytes that their codes take.
 pub const MXFP4_GROUP: usize = 32;
@@ -53,15 +54,26 @@ impl Encoding {
         }
     }
 
+    /// Where one matrix of a stack lies among its `stored_bytes`. Joined, these ranges are that matrix in this encoding.
+    pub fn ranges_of(self, index: usize, count: usize, stored_bytes: usize) -> Vec<Range<usize>> {
+        let share =
+            |start: usize, bytes: usize| start + bytes / count * index..start + bytes / count * (index + 1);
+        let codes = stored_bytes / (1 + MXFP4_CODE_BYTES) * MXFP4_CODE_BYTES;
+        match self {
+            Encoding::SplitMxfp4 => vec![share(0, codes), share(codes, stored_bytes - codes)],
+            _ => vec![share(0, stored_bytes)],
+        }
+    }
+
     /// A matrix or a stack, as rows.
-    pub fn table<'a>(self, tensor: &Tensor, stored: &'a [u8]) -> Table<'a> {
+    pub fn table(self, tensor: &Tensor, stored: Vec<u8>) -> Table {
         let bytes = match self {
-            Encoding::Rows(_) => stored.into(),
+            Encoding::Rows(_) => stored,
             Encoding::Columns(format) => {
-                transpose(tensor, stored, float_bytes(format).expect("it was checked")).into()
+                transpose(tensor, &stored, float_bytes(format).expect("it was checked"))
             }
-            Encoding::SplitMxfp4 => join_mxfp4(stored).into(),
-            Encoding::Fp8 { tile } => widen_fp8(tensor, stored, tile).into(),
+            Encoding::SplitMxfp4 => join_mxfp4(&stored),
+            Encoding::Fp8 { tile } => widen_fp8(tensor, &stored, tile),
         };
         Table { format: self.format(), inputs: tensor.inputs(), bytes }
     }

@@ -9,7 +9,7 @@ use std::fmt;
 /// The most that is lost when a download breaks. The manifest takes 32 bytes for each.
 pub const CHUNK_BYTES: usize = 1 << 20;
 
-/// A part is read whole, so a manifest must not make it much larger than its weights. gpt-oss's tokenizer
+/// The text settings are read whole, so a manifest must not make them large. gpt-oss's tokenizer
 /// takes 28 MB.
 const MOST_TEXT_BYTES: u64 = 64 << 20;
 

@@ -141,15 +141,9 @@ impl Checkpoint {
         store.write(chunk, bytes).map_err(|source| ModelError::Write { path: store.path(chunk.part), source })
     }
 
-    /// Checks the very bytes that it returns, so a file that changes meanwhile cannot slip through.
-    pub(crate) fn read_part(&self, part: Part) -> Result<Vec<u8>, ModelError> {
-        let mut bytes = vec![0; self.manifest.part(part).bytes as usize];
-        let chunks = self.manifest.chunks(part).into_par_iter().zip(bytes.par_chunks_mut(CHUNK_BYTES));
-        let read = |(chunk, bytes): (Chunk, &mut [u8])| match self.read_from_disk(chunk, bytes) {
-            true => Ok(()),
-            false => self.download(chunk, bytes),
-        };
-        chunks.try_for_each(read).map(|()| bytes)
+    /// A chunk from disk, or else from the web.
+    fn read_into(&self, chunk: Chunk, bytes: &mut [u8]) -> Result<(), ModelError> {
+        if self.read_from_disk(chunk, bytes) { Ok(()) } else { self.download(chunk, bytes) }
     }
 
     fn read_from_disk(&self, chunk: Chunk, bytes: &mut [u8]) -> bool {

@@ -1,41 +1,130 @@
-//! A part's bytes, as the tensors that the decoder asks for.
+//! A part's bytes, as the tensors that the decoder asks for. Each is read only when it is asked for, so that loading
+//! takes little more memory than the result.
 
 use super::encoding::Encoding;
-use super::{Manifest, Part};
+use super::{CHUNK_BYTES, Checkpoint, Chunk, Part};
+use crate::ModelError;
 use crate::decoder::{Source, Table, Tensor};
+use rayon::prelude::*;
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::{Mutex, OnceLock};
 
 pub struct PartWeights<'a> {
-    tensors: Vec<(Tensor, Encoding, &'a [u8])>,
-    /// What follows the tensors.
-    pub rest: &'a [u8],
+    checkpoint: &'a Checkpoint,
+    part: Part,
+    /// Whether zeros stand in for the weights.
+    is_blank: bool,
+    /// Each with its place in the part.
+    tensors: Vec<(Tensor, Encoding, Range<usize>)>,
+    /// The chunks that several tensors share, by their indices, each with how many of its bytes are still to be used.
+    shared: Mutex<BTreeMap<u32, (Vec<u8>, usize)>>,
+    /// Once a chunk has failed, the rest are not read, and what was built of them is thrown away.
+    failure: OnceLock<ModelError>,
 }
 
 impl<'a> PartWeights<'a> {
-    pub fn new(manifest: &Manifest, part: Part, mut bytes: &'a [u8]) -> Self {
-        let cut = |(tensor, encoding): (Tensor, Encoding)| {
-            let stored = encoding.stored_bytes(&tensor).and_then(|length| bytes.split_off(..length));
-            (tensor, encoding, stored.expect("the manifest was checked"))
-        };
-        Self { tensors: manifest.tensors(part).map(cut).collect(), rest: bytes }
+    /// What `build` makes of a part. Every byte that it gets has been checked after it was read, so a file that changes
+    /// meanwhile cannot slip through.
+    pub fn load<T>(
+        checkpoint: &'a Checkpoint,
+        part: Part,
+        build: impl FnOnce(&Self) -> T,
+    ) -> Result<T, ModelError> {
+        let weights = PartWeights { is_blank: false, ..PartWeights::blank(checkpoint, part) };
+        let built = build(&weights);
+        weights.failure.into_inner().map_or(Ok(built), Err)
     }
 
-    fn find(&self, stem: &str, ending: &str) -> Option<&(Tensor, Encoding, &'a [u8])> {
-        self.tensors.iter().find(|(tensor, ..)| tensor.name.strip_suffix(ending) == Some(stem))
+    /// Zeros in the shape of a part.
+    pub fn blank(checkpoint: &'a Checkpoint, part: Part) -> Self {
+        let mut end = 0;
+        let place = |(tensor, encoding): (Tensor, Encoding)| {
+            let start = end;
+            end += encoding.stored_bytes(&tensor).expect("the manifest was checked");
+            (tensor, encoding, start..end)
+        };
+        let tensors = checkpoint.manifest.tensors(part).map(place).collect();
+        Self { checkpoint, part, is_blank: true, tensors, shared: Mutex::default(), failure: OnceLock::new() }
+    }
+
+    /// What follows the tensors.
+    pub fn rest(&self) -> Vec<u8> {
+        let start = self.tensors.last().map_or(0, |(.., place)| place.end);
+        self.read(start..self.checkpoint.manifest.part(self.part).bytes as usize)
+    }
+
+    fn read(&self, range: Range<usize>) -> Vec<u8> {
+        let mut bytes = vec![0; range.len()];
+        if !self.is_blank && self.failure.get().is_none() {
+            let (first, others) =
+                bytes.split_at_mut(range.len().min(CHUNK_BYTES - range.start % CHUNK_BYTES));
+            let second = range.start + first.len();
+            let others = others.par_chunks_mut(CHUNK_BYTES).enumerate();
+            let pieces = others
+                .map(|(index, piece)| (second + index * CHUNK_BYTES, piece))
+                .chain([(range.start, first)]);
+            if let Err(error) = pieces.try_for_each(|(start, piece)| self.read_piece(start, piece)) {
+                let _ = self.failure.set(error);
+                bytes.fill(0);
+            }
+        }
+        bytes
+    }
+
+    /// Fills `piece`, which lies within one chunk, from `start` in the part.
+    fn read_piece(&self, start: usize, piece: &mut [u8]) -> Result<(), ModelError> {
+        let chunk = Chunk { part: self.part, index: (start / CHUNK_BYTES) as u32 };
+        // Only an empty piece can lie past the last chunk.
+        let Some(length) = self.checkpoint.chunk_bytes(chunk) else { return Ok(()) };
+        if piece.len() == length {
+            return self.checkpoint.read_into(chunk, piece);
+        }
+        let shared = || self.shared.lock().expect("nothing panics under this lock");
+        let known = shared().remove(&chunk.index);
+        let (bytes, unused) = match known {
+            Some(known) => known,
+            None => {
+                let mut bytes = vec![0; length];
+                self.checkpoint.read_into(chunk, &mut bytes)?;
+                (bytes, length)
+            }
+        };
+        piece.copy_from_slice(&bytes[start % CHUNK_BYTES..][..piece.len()]);
+        if unused > piece.len() {
+            shared().insert(chunk.index, (bytes, unused - piece.len()));
+        }
+        Ok(())
+    }
+
+    fn find(&self, stem: &str, ending: &str) -> Option<(&Tensor, Encoding, Range<usize>)> {
+        let found = self.tensors.iter().find(|(tensor, ..)| tensor.name.strip_suffix(ending) == Some(stem));
+        found.map(|(tensor, encoding, place)| (tensor, *encoding, place.clone()))
     }
 }
 
 impl Source for PartWeights<'_> {
-    fn table(&self, stem: &str) -> Table<'_> {
-        let (tensor, encoding, bytes) = self.find(stem, ".weight").expect("the config lists the matrix");
-        encoding.table(tensor, bytes)
+    fn table(&self, stem: &str) -> Table {
+        let (tensor, encoding, place) = self.find(stem, ".weight").expect("the config lists the matrix");
+        encoding.table(tensor, self.read(place))
+    }
+
+    fn matrix_of(&self, stem: &str, index: usize) -> Table {
+        let (stack, encoding, place) = self.find(stem, ".weight").expect("the config lists the stack");
+        let ranges = encoding.ranges_of(index, stack.shape[0], place.len()).into_iter();
+        let pieces = ranges.map(|range| self.read(place.start + range.start..place.start + range.end));
+        let stored = pieces.reduce(|first, second| [first, second].concat()).unwrap_or_default();
+        encoding.table(&Tensor::matrix(stem, &stack.shape[1..]), stored)
     }
 
     fn vector(&self, stem: &str) -> Vec<f32> {
-        let (_, encoding, bytes) = self.find(stem, ".weight").expect("the config lists the vector");
-        encoding.floats(bytes)
+        let (_, encoding, place) = self.find(stem, ".weight").expect("the config lists the vector");
+        encoding.floats(&self.read(place))
     }
 
     fn bias(&self, stem: &str) -> Vec<f32> {
-        self.find(stem, ".bias").map(|(_, encoding, bytes)| encoding.floats(bytes)).unwrap_or_default()
+        self.find(stem, ".bias")
+            .map(|(_, encoding, place)| encoding.floats(&self.read(place)))
+            .unwrap_or_default()
     }
 }

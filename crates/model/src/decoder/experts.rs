@@ -2,12 +2,10 @@
 
 use super::affine::Affine;
 use super::feed_forward::FeedForward;
-use super::{Activation, RouterConfig, Source, Table, Tensor, add, check_sizes, first};
+use super::{Activation, RouterConfig, Source, Tensor, add, check_sizes, first};
 use rayon::prelude::*;
 use relay_kernels::Kernels;
 use serde::{Deserialize, Serialize};
-use std::iter::StepBy;
-use std::ops::Range;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ExpertsConfig {
@@ -80,32 +78,23 @@ pub struct Experts {
 impl Experts {
     pub fn load(config: &ExpertsConfig, width: usize, source: &dyn Source) -> Experts {
         let ExpertsConfig { router, inner_width, activation, shared_width, interleaved, .. } = *config;
-        let stack = |stem| Stack { table: source.table(stem), bias: source.bias(stem) };
-        let gate = stack(if interleaved { "ffn_gate_up_exps" } else { "ffn_gate_exps" });
-        let up = (!interleaved).then(|| stack("ffn_up_exps"));
-        let down = stack("ffn_down_exps");
-        let expert = |index: usize| {
-            let rows = |count: usize| index * count..(index + 1) * count;
-            let gate_up = match &up {
-                Some(up) => [&gate, up].map(|stack| (stack, rows(inner_width).step_by(1))),
-                None => {
-                    let both = rows(2 * inner_width);
-                    [0, 1].map(|parity| (&gate, (both.start + parity..both.end).step_by(2)))
-                }
-            };
-            let down = [(&down, rows(width).step_by(1))];
-            FeedForward {
-                gate_up: Stack::join(source, &gate_up),
-                activation,
-                down: Stack::join(source, &down),
-            }
+        let stack = |stem, outputs| Stack { source, stem, outputs, bias: source.bias(stem) };
+        let gate_up = match interleaved {
+            true => vec![stack("ffn_gate_up_exps", 2 * inner_width)],
+            false => vec![stack("ffn_gate_exps", inner_width), stack("ffn_up_exps", inner_width)],
+        };
+        let down = [stack("ffn_down_exps", width)];
+        let expert = |index| FeedForward {
+            gate_up: Stack::join(&gate_up, index, if interleaved { 2 } else { 1 }),
+            activation,
+            down: Stack::join(&down, index, 1),
         };
         Experts {
             config: router,
             width,
             router: Affine::load(source, &["ffn_gate_inp"], width),
             corrections: source.bias("exp_probs_b"),
-            experts: (0..router.experts).into_par_iter().map(expert).collect(),
+            experts: (0..router.experts).map(expert).collect(),
             shared: shared_width.map(|inner_width| FeedForward::load(source, SHARED, width, inner_width)),
         }
     }
@@ -160,16 +149,24 @@ impl Experts {
 
 /// One matrix of every expert, with their biases if they have any.
 struct Stack<'a> {
-    table: Table<'a>,
+    source: &'a dyn Source,
+    stem: &'a str,
+    /// Of each matrix.
+    outputs: usize,
     bias: Vec<f32>,
 }
 
 impl Stack<'_> {
-    /// One layer, from some rows of each stack.
-    fn join(source: &dyn Source, pieces: &[(&Stack<'_>, StepBy<Range<usize>>)]) -> Affine {
-        let inputs = pieces[0].0.table.inputs;
-        let rows: Vec<_> = pieces.iter().map(|(stack, rows)| stack.table.rows(rows.clone())).collect();
-        let bias = pieces.iter().flat_map(|(stack, rows)| rows.clone().filter_map(|row| stack.bias.get(row)));
-        Affine::new(source.pack(&rows, inputs), inputs, bias.copied().collect())
+    /// One layer, from one expert's matrix in each stack. Such a matrix may be several `strands` whose rows alternate.
+    fn join(stacks: &[Stack<'_>], expert: usize, strands: usize) -> Affine {
+        let tables: Vec<_> = stacks.iter().map(|stack| stack.source.matrix_of(stack.stem, expert)).collect();
+        let (mut rows, mut bias) = (Vec::new(), Vec::new());
+        for (stack, table) in stacks.iter().zip(&tables) {
+            for indices in (0..strands).map(|first| (first..stack.outputs).step_by(strands)) {
+                bias.extend(indices.clone().filter_map(|row| stack.bias.get(expert * stack.outputs + row)));
+                rows.push(table.rows(indices));
+            }
+        }
+        Affine::new(stacks[0].source.pack(&rows, tables[0].inputs), tables[0].inputs, bias)
     }
 }

@@ -179,7 +179,7 @@ fn by_heads(kernels: Kernels, matrices: &[Linear], inputs: &[&[f32]]) -> Vec<Vec
 }
 
 /// As floats, since a quantised matrix shares its scales along rows.
-fn transposed(rows: Rows<'_>, inputs: usize) -> Table<'static> {
+fn transposed(rows: Rows<'_>, inputs: usize) -> Table {
     let matrix = Linear::new(&[rows], inputs);
     let outputs = matrix.outputs();
     let (mut row, mut columns) = (vec![0.0; inputs], vec![0.0; inputs * outputs]);

@@ -1,7 +1,6 @@
 //! How the parts of a model name their weights, and get them.
 
 use relay_kernels::{Format, Linear, Rows};
-use std::borrow::Cow;
 
 /// One array of weights.
 #[derive(Clone, Debug)]
@@ -44,15 +43,15 @@ impl Tensor {
 }
 
 /// The stored rows of a matrix, or of a stack of matrices one after another.
-pub struct Table<'a> {
+pub struct Table {
     pub format: Format,
     pub inputs: usize,
-    pub bytes: Cow<'a, [u8]>,
+    pub bytes: Vec<u8>,
 }
 
-impl Table<'_> {
-    pub fn of_floats(weights: &[f32], inputs: usize) -> Table<'static> {
-        Table { format: Format::F32, inputs, bytes: bytemuck::cast_slice(weights).to_vec().into() }
+impl Table {
+    pub fn of_floats(weights: &[f32], inputs: usize) -> Table {
+        Table { format: Format::F32, inputs, bytes: bytemuck::cast_slice(weights).to_vec() }
     }
 
     pub fn rows(&self, indices: impl Iterator<Item = usize>) -> Rows<'_> {
@@ -72,7 +71,10 @@ impl Table<'_> {
 /// The weights of one block, or of an end of the model. Only tensors that the [`Config`](super::Config) lists
 /// may be asked for, each by its stem: the name without `.weight` or `.bias`.
 pub trait Source: Sync {
-    fn table(&self, stem: &str) -> Table<'_>;
+    fn table(&self, stem: &str) -> Table;
+
+    /// One matrix of a stack, so that a block's experts need not all be in memory twice.
+    fn matrix_of(&self, stem: &str, index: usize) -> Table;
 
     fn vector(&self, stem: &str) -> Vec<f32>;
 
@@ -86,7 +88,7 @@ pub trait Source: Sync {
 
     /// One linear layer, whose outputs are those of each matrix in turn.
     fn linear(&self, stems: &[&str]) -> Linear {
-        let tables: Vec<Table<'_>> = stems.iter().map(|stem| self.table(stem)).collect();
+        let tables: Vec<Table> = stems.iter().map(|stem| self.table(stem)).collect();
         self.pack(&Vec::from_iter(tables.iter().map(Table::all_rows)), tables[0].inputs)
     }
 }

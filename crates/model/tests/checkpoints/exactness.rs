@@ -159,3 +159,20 @@ fn tokens_that_are_sampled_together_are_those_sampled_alone() {
         Vec::from_iter(draws.clone().map(|(row, how, at, history)| model.sample(row, how, at, history)));
     assert_eq!(model.sample_each(&Vec::from_iter(draws)), alone);
 }
+
+#[test]
+fn damage_to_any_tensor_is_noticed_however_it_lies_across_chunks() {
+    let dir = tempdir().unwrap();
+    let model = Gguf::tiny(1).write(dir.path(), "tiny.gguf");
+    for name in Gguf::tiny(1).tensors.keys() {
+        for is_last_byte in [false, true] {
+            let mut gguf = Gguf::tiny(1);
+            gguf.write(dir.path(), "tiny.gguf");
+            let (model, bytes) = (open(&model), &mut gguf.tensors.get_mut(name).unwrap().bytes);
+            let at = if is_last_byte { bytes.len() - 1 } else { 0 };
+            bytes[at] ^= 1;
+            gguf.write(dir.path(), "tiny.gguf");
+            assert!(matches!(model.load_block(0), Err(ModelError::Damaged { .. })), "{name}");
+        }
+    }
+}
