@@ -64,6 +64,7 @@ Seven real chat templates, of Llama 3, Mistral, Qwen, gpt-oss and DeepSeek, give
 ## Left out
 
 - A window does not free the KV cache behind it, because sessions are cut back to earlier positions. gpt-oss could save half.
-- A pass has at most 128 rows, so each of DeepSeek's 256 experts is read for about 4 rows in prefill. Longer passes should help;
-  no mixture of experts has been timed.
+- Mixtures of experts have been timed only once, on a loaded machine: four random blocks in the shape of Qwen3-30B-A3B in Q4_K, on
+  four threads, in turn with `llama-server`. Prefill ran at 626 to 816 tokens/s against its 447 to 537, and decode at 191 to 206
+  against its 228 to 272.
 - A peer times itself on weights of zero, with which every row picks the same experts. That must understate the cost of a batch.

@@ -11,6 +11,7 @@ delivered in the last second.
 | founding a swarm of 42.5 GB from a server on loopback | needs it on disk | 40 s, 79 MB of memory, 1.5 MB of disk |
 | founding it again | | 0.7 s |
 | a volunteer with two of its blocks stores | | 965 MB |
+| `relay reference --memory 3GB` on it, for one token on 4 threads | needs over 42.5 GB | 142 s, 2.9 GB |
 
 ```sh
 scripts/measure-fetch.py MODEL.gguf --blocks 0..6      # six blocks in the shape of an 8B; real TCP, with BBR
@@ -50,7 +51,14 @@ connections from one address kept everybody else from joining. Now the address w
 has fewer. A fixed limit for each address would have turned away honest volunteers behind one router while places stood empty.
 Whoever has 64 addresses can still take them all.
 
+## Loading
+
+A part was read whole before it was packed for the kernels, so a peer needed memory for one more block than it kept: 7 GB
+more for DeepSeek-V3 at four bits. Now each tensor, and each expert, is read when it is packed. Loading four blocks in the
+shape of Qwen3-30B-A3B, a file of 1,408 MB, peaked at 1,785 MB before and at 1,528 MB after, and took 3.5 s instead of 1.9, since
+experts now load in turn. A dense block's gate and up matrices, and the head, are still in memory twice for a moment.
+
 ## Left out
 
-A part is read whole before it is packed for the kernels, so loading needs memory for one more block than the peer keeps:
-with two blocks of the 70B, the peak was 1.49 GB for 965 MB of weights.
+Hashing is not spread over several machines, and ignores `--bandwidth`. A node that passes chunks through downloads one at a
+time for each asker.
