@@ -100,6 +100,18 @@ class Internet:
         machine.public_ip = router.public_ip
         return machine
 
+    def renumber(self, machine):
+        """Gives a server another address, as a new DHCP lease would. Packets to the old one vanish."""
+        old, link = machine.public_ip, "link" + machine.public_ip.rsplit(".", 1)[1]
+        self.cut(machine)
+        machine.public_ip = old.replace("10.1.", "10.2.")
+        self.core.ip(f"route add {machine.public_ip} dev {link}")
+        machine.ip(
+            f"address del {old}/32 dev up0",
+            f"address add {machine.public_ip}/32 dev up0",
+            "route replace default via 10.0.0.1 dev up0 onlink",
+        )
+
     def cut(self, machine, verb="add"):
         """Drops all its packets in silence: no reset, no ICMP."""
         self.core.ip(*(f"rule {verb} priority 1 {way} {machine.public_ip} blackhole" for way in ("from", "to")))

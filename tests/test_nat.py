@@ -88,7 +88,21 @@ def sessions_resume_although_tcp_has_backed_off(world):
     check(sessions, cut_s)
 
 
+def a_sole_holder_that_gets_another_address_is_found_there(world):
+    world.found()
+    peers = [world.serve(world.internet.server(), f"--blocks {blocks} --listen 0.0.0.0:4001") for blocks in ("0..4", "4..8")]
+    client = world.internet.server()
+    world.until_served(client, peers)
+    sessions = world.generate(client)
+    flow(sessions)
+    world.internet.renumber(peers[1].machine)
+    flow(sessions, 40)
+    check(sessions)
+    check(world.generate(client, 1))
+
+
 STORIES = [
+    a_sole_holder_that_gets_another_address_is_found_there,
     holes_are_punched_and_then_no_host_is_needed,
     circuits_carry_a_private_swarm_and_outlive_their_hosts,
     a_forwarded_port_is_found_and_dialed_back,

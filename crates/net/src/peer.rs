@@ -17,7 +17,7 @@ use tokio::time::timeout;
 use crate::address::{multiaddr, socket_of};
 use crate::introduction::check_swarm;
 use crate::node::{self, Behaviour, FAREWELL, News, Node};
-use crate::reach::{Guest, Standing, probe, start_hosting};
+use crate::reach::{AddressWatch, Guest, Standing, probe, start_hosting};
 use crate::{JoinAddress, Monitor, NetError, PeerOptions, Report};
 
 /// An owner who lets so many events pile up misses the later ones.
@@ -75,7 +75,10 @@ impl Peer {
             started_ms: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
         };
         let machine = relay_protocol::Peer::new(Time::ZERO, config);
-        let node = Node::new(machine, swarm, options.node, Some(socket), standing, options.cost)?;
+        let found = public.filter(|socket| options.announce.is_none() && !socket.ip().is_loopback());
+        let watch = found.map(|socket| AddressWatch::new(options.node.clone(), bound, socket));
+        let mut node = Node::new(machine, swarm, options.node, Some(socket), standing, options.cost)?;
+        node.address_watch = watch;
 
         let (leave, orders) = mpsc::channel(1);
         let (monitor, questions) = mpsc::channel(1);
@@ -136,6 +139,12 @@ async fn run(
         node.drive(cx)?;
         if let Some((address, circuit)) = node.reach.guest().and_then(Guest::news) {
             node.machine.set_address(node.now(), address, Some(circuit));
+            cx.waker().wake_by_ref();
+        }
+        if let Some(socket) = node.poll_address(cx) {
+            tracing::warn!("this peer's address has changed, and is now {socket}");
+            let JoinAddress(contact) = JoinAddress::new(node.machine.advert().contact.id, socket);
+            node.machine.set_address(node.now(), contact.address, None);
             cx.waker().wake_by_ref();
         }
         while let Some(News::Event(event)) = node.news.pop_front() {

@@ -96,9 +96,14 @@ impl Dht {
             joined: false,
         };
         if kademlia.mode() == Mode::Server {
-            dht.track(kademlia.get_n_closest_peers(own, REPLICAS), Purpose::Join);
+            dht.join(kademlia);
         }
         dht
+    }
+
+    /// Meets the nodes nearest to this one's id, which tells them its address.
+    pub fn join(&mut self, kademlia: &mut Kademlia) {
+        self.track(kademlia.get_n_closest_peers(peer_id(self.identity.id()), REPLICAS), Purpose::Join);
     }
 
     pub fn lookup(&mut self, kademlia: &mut Kademlia, dht_key: DhtKey) {

@@ -19,11 +19,11 @@ use relay_protocol::{Floats, Input, Machine, Output, SessionId, Time, Work};
 use rustc_hash::FxHashSet;
 
 use crate::about::ABOUT_PROTOCOL;
-use crate::address::{node_id, peer_id};
+use crate::address::{multiaddr, node_id, peer_id};
 use crate::compute::Compute;
 use crate::dht::{self, Dht, Kademlia};
 use crate::doorman::Doorman;
-use crate::reach::{Circuits, Gate, Hosting, Reach, Standing};
+use crate::reach::{AddressWatch, Circuits, Gate, Hosting, Reach, Standing};
 use crate::wakeups::{Source, Wakeups};
 use crate::weights::{Fetcher, Giver, WEIGHTS_PROTOCOL};
 use crate::wire::{Heard, Hello, Opener, PROTOCOL, Wire};
@@ -96,6 +96,8 @@ pub struct Node<M: Machine> {
     /// The latest first.
     pub acquaintances: VecDeque<JoinAddress>,
     pub reach: Reach,
+    /// For a reachable peer that has found its address by itself.
+    pub address_watch: Option<AddressWatch>,
     about: About,
     joined_by: Vec<JoinAddress>,
     swarm: Swarm<Behaviour>,
@@ -137,6 +139,7 @@ impl<M: Machine> Node<M> {
             giver: Giver::new(&options),
             acquaintances: VecDeque::new(),
             reach: Reach::new(standing),
+            address_watch: None,
             about: About::starting(options.name.clone()),
             joined_by: options.join.clone(),
             dht: Dht::new(&mut swarm.behaviour_mut().kademlia, &options),
@@ -197,6 +200,19 @@ impl<M: Machine> Node<M> {
         Ok(())
     }
 
+    /// Yields the node's new address if it has changed, once the wire and the DHT use that.
+    pub fn poll_address(&mut self, cx: &mut Context<'_>) -> Option<SocketAddr> {
+        let Poll::Ready((old, new)) = self.address_watch.as_mut()?.poll(cx, self.acquaintances.iter()) else {
+            return None;
+        };
+        self.swarm.remove_external_address(&multiaddr(old));
+        self.swarm.add_external_address(multiaddr(new));
+        self.wire.on_own_move(new);
+        self.hear();
+        self.with_dht(Dht::join);
+        Some(new)
+    }
+
     /// Says goodbye on every connection, and whether its last messages and adverts have all arrived.
     pub fn wind_down(&mut self) -> bool {
         self.wire.close_all();
@@ -236,7 +252,10 @@ impl<M: Machine> Node<M> {
                     self.note_way(from, &message);
                     self.feed(Input::Message { from, source, message });
                 }
-                Heard::Lost(node) => self.feed(Input::Lost(node)),
+                Heard::Lost(node) => {
+                    self.address_watch.iter_mut().for_each(AddressWatch::on_connection_broke);
+                    self.feed(Input::Lost(node));
+                }
                 Heard::Clogged(node) => self.feed(Input::Clogged(node)),
                 Heard::Cleared(node) => self.feed(Input::Cleared(node)),
                 Heard::Listens(node, socket) => {
@@ -308,6 +327,13 @@ impl<M: Machine> Node<M> {
     }
 
     fn on_swarm_event(&mut self, event: SwarmEvent<BehaviourEvent>) {
+        match (&event, &mut self.address_watch) {
+            (SwarmEvent::IncomingConnection { .. }, Some(watch)) => watch.on_called(),
+            (SwarmEvent::NewListenAddr { .. } | SwarmEvent::ExpiredListenAddr { .. }, Some(watch)) => {
+                watch.on_interfaces_changed();
+            }
+            _ => {}
+        }
         let kademlia = &mut self.swarm.behaviour_mut().kademlia;
         match event {
             SwarmEvent::Behaviour(BehaviourEvent::Opener(opened)) => self.wire.on_opened(opened),

@@ -4,6 +4,7 @@
 //! look for a direct way: the guest dials back if it can, and else both sides punch a hole. The wire then
 //! moves over. A node that meets no guest does none of this.
 
+mod address_watch;
 mod behaviours;
 mod boxed;
 mod gate;
@@ -14,6 +15,7 @@ mod queue;
 use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::time::Instant;
 
+pub use address_watch::AddressWatch;
 pub use behaviours::{Circuits, CircuitsEvent, Hosting, start_hosting};
 pub use gate::Gate;
 pub use guest::Guest;

@@ -33,6 +33,10 @@ pub struct Channel {
     pub may_supersede: bool,
     /// Whether it is being closed early, to free its file.
     pub is_shed: bool,
+    /// Where its hello said that it listens.
+    pub listens: Option<SocketAddr>,
+    /// Another address of the same node that has been dialed since, in case it has moved.
+    pub also_dialed: Option<SocketAddr>,
     /// Only the dialer closes an idle channel, since it alone is sure to be able to dial again.
     dialed: bool,
     /// Where the other side is. `None` for a circuit.
@@ -74,6 +78,8 @@ impl Channel {
             connected_at: Instant::now(),
             may_supersede: false,
             is_shed: false,
+            listens: None,
+            also_dialed: None,
             dialed,
             remote,
             missed_beats: None,
@@ -99,6 +105,11 @@ impl Channel {
             self.outbox.push(&Frame::Date(unix_s()), None)?;
         }
         self.outbox.greet(hello)
+    }
+
+    /// Whether `socket` is news: the other side is not there, has not said that it listens there, and was not sought there.
+    pub fn is_elsewhere(&self, socket: SocketAddr) -> bool {
+        self.listens.is_some() && ![self.listens, self.remote, self.also_dialed].contains(&Some(socket))
     }
 
     pub fn has_stream(&self) -> bool {

@@ -5,6 +5,7 @@ mod circuit;
 mod clog;
 mod dial;
 mod frame;
+mod moved;
 mod opener;
 mod pile;
 
@@ -120,7 +121,7 @@ impl Wire {
         if self.piled_since_count > pile::COUNT_EVERY_BYTES {
             self.shed_pile();
         }
-        false
+        address.is_some_and(|address| self.dial_if_moved(swarm, connection, address))
     }
 
     /// When [`Wire::fill_pauses`] is next due.
@@ -270,6 +271,10 @@ impl Wire {
                         if !channel.is_circuit() {
                             self.leave_circuits(node, connection);
                         }
+                        hello
+                            .listens
+                            .into_iter()
+                            .for_each(|socket| self.on_listens(node, connection, socket));
                     } else {
                         if let Some(model) = &hello.model {
                             tracing::warn!(

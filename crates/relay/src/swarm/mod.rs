@@ -16,6 +16,7 @@ use relay_model::{Model, ModelInfo, ModelSpec, Outline};
 use relay_net::{
     JoinAddress, JoinTarget, NetError, NodeOptions, SwarmKey, fetch_ends, fetch_model, find_swarm, peer_name,
 };
+use relay_protocol::Strategy;
 
 pub use self::memory::Memory;
 use crate::failure::BadInput;
@@ -41,6 +42,9 @@ pub struct Swarm {
     /// Keep weights that were fetched from the swarm here [default: in --data, else in ~/.cache/relay]
     #[arg(long, env = "RELAY_WEIGHTS", value_name = "DIR")]
     pub weights: Option<PathBuf>,
+    /// Learn of peers from the DHT alone, where joins and failures show later
+    #[arg(long, env = "RELAY_NO_GOSSIP", value_parser = clap::builder::BoolishValueParser::new())]
+    no_gossip: bool,
     #[command(flatten)]
     private: Private,
 }
@@ -88,7 +92,12 @@ impl Swarm {
             None => None,
         };
         let named = self.named_nodes(memory, ours.as_ref().map(Model::info));
-        let options = |model, join| NodeOptions { key, ..NodeOptions::new(Arc::new(model), join) };
+        let strategy = || Strategy { gossip: !self.no_gossip, ..Strategy::default() };
+        let options = |model, join| NodeOptions {
+            key,
+            strategy: strategy(),
+            ..NodeOptions::new(Arc::new(model), join)
+        };
 
         let silence = match find_swarm(&named, key, ours.as_ref().map(Model::info)).await {
             Ok((found, theirs)) => {

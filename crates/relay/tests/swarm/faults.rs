@@ -6,7 +6,7 @@ use nix::sys::signal::Signal;
 use serde_json::json;
 use tempfile::TempDir;
 
-use crate::harness::{LONGEST_PAUSE, LONGEST_START, PATIENCE, Session, Swarm};
+use crate::harness::{LONGEST_PAUSE, LONGEST_START, Node, PATIENCE, Session, Swarm};
 
 #[test]
 fn every_hop_of_the_chain_is_killed_in_turn() {
@@ -20,6 +20,26 @@ fn every_hop_of_the_chain_is_killed_in_turn() {
         victim.process.kill();
         session.until_rid_of(&victim);
     }
+    session.finish();
+}
+
+#[test]
+fn with_gossip_off_peers_place_themselves_and_a_session_outlives_a_hole() {
+    let mut swarm = Swarm::around(
+        Node::start("--model seeded:8 --span 0 --no-gossip"),
+        "seeded:8",
+        "--step-ms 2 --no-gossip",
+    );
+    let mut peers = vec![swarm.serve("--span 4"), swarm.serve("--span 4")];
+    peers.iter().for_each(|peer| swarm.until_listed(peer));
+    let mut session = swarm.generate_with("--no-gossip", 20, 400);
+    session.take_tokens(20);
+
+    let mut victim = session.take_hop(&mut peers);
+    victim.process.kill();
+    let blocks = victim.process.lines.iter().rfind(|line| line.is("serving")).unwrap().json["blocks"].clone();
+    let _replacement = swarm.serve(&format!("--blocks {}..{}", blocks[0], blocks[1]));
+    session.until_rid_of(&victim);
     session.finish();
 }
 

@@ -1,0 +1,52 @@
+//! Connections that a change of IP address has left dead. Nothing resets them, so they would hold up every message
+//! until they time out.
+
+use std::io;
+use std::net::SocketAddr;
+
+use libp2p::Swarm;
+use libp2p::swarm::dial_opts::{DialOpts, PeerCondition};
+use libp2p::swarm::{ConnectionId, NetworkBehaviour};
+use relay_protocol::{Address, NodeId};
+
+use super::Wire;
+use crate::address::{multiaddr, peer_id};
+
+impl Wire {
+    /// This node has moved to `socket`. It drops all its connections, and names the new address on those that follow.
+    pub fn on_own_move(&mut self, socket: SocketAddr) {
+        self.hello.listens = Some(socket);
+        for connection in self.channels.keys().copied().collect::<Vec<_>>() {
+            self.fail(connection, &io::ErrorKind::AddrNotAvailable.into());
+        }
+    }
+
+    /// Dials `address` beside an open connection, if that is not where its node has said that it listens. The address
+    /// may be the older of the two, so the connection stays unless the node answers there. Says whether it dialed.
+    pub(super) fn dial_if_moved<B: NetworkBehaviour>(
+        &mut self,
+        swarm: &mut Swarm<B>,
+        connection: ConnectionId,
+        address: &Address,
+    ) -> bool {
+        let (Some(channel), Ok(socket)) = (self.channels.get_mut(&connection), address.0.parse()) else {
+            return false;
+        };
+        if !channel.is_elsewhere(socket) {
+            return false;
+        }
+        channel.also_dialed = Some(socket);
+        let dial = DialOpts::peer_id(peer_id(channel.node)).addresses(vec![multiaddr(socket)]);
+        swarm.dial(dial.condition(PeerCondition::Always).build()).is_ok()
+    }
+
+    /// `node` says on a new connection that it listens at `socket`. Connections on which it said otherwise are dropped.
+    pub(super) fn on_listens(&mut self, node: NodeId, connection: ConnectionId, socket: SocketAddr) {
+        self.channels.entry(connection).and_modify(|channel| channel.listens = Some(socket));
+        let is_stale = |other: &ConnectionId| self.channels[other].listens.is_some_and(|old| old != socket);
+        for stale in self.open.get(&node).into_iter().flatten().copied().filter(is_stale).collect::<Vec<_>>()
+        {
+            self.fail(stale, &io::ErrorKind::AddrNotAvailable.into());
+        }
+    }
+}
