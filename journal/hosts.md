@@ -59,7 +59,7 @@ simulator's 6.5, which I have not explained.
 
 Nothing expires by the wall clock, but the DHT's entries are dated against replays, and were refused beyond ten
 minutes. A peer a time zone off could then neither write nor read. Now nodes tell their callers the date
-(`net/src/calendar.rs`). I tested it with `relay serve` on four machines, one an hour fast and one a day slow, and
+(`net/src/clock_offset.rs`). I tested it with `relay serve` on four machines, one an hour fast and one a day slow, and
 counted the cards that each read from the DHT with `relay status --log relay_net=debug`.
 
 - **The median of the dates heard failed**: the slow machine had heard two, took the fast one's, and went missing.

@@ -67,21 +67,21 @@ pub(crate) fn dialable(address: &Address) -> Option<Multiaddr> {
     address.0.parse().ok().map(multiaddr)
 }
 
-/// The address of a guest of `host`: `ID@HOST:PORT`.
-pub(crate) fn through(host: &Contact) -> Address {
-    Address(format!("{}@{}", peer_name(host.id), host.address.0).into())
+/// The address of a relayed peer of `relay`: `ID@HOST:PORT`.
+pub(crate) fn through(relay: &Contact) -> Address {
+    Address(format!("{}@{}", peer_name(relay.id), relay.address.0).into())
 }
 
-/// The host that a guest at `address` is reached through.
-pub fn circuit_host(address: &Address) -> Option<JoinAddress> {
+/// The relay that a relayed peer at `address` is reached through.
+pub fn circuit_relay(address: &Address) -> Option<JoinAddress> {
     let (name, socket) = address.0.split_once('@')?;
     Some(JoinAddress::new(node_id(&name.parse().ok()?)?, socket.parse().ok()?))
 }
 
-/// Where the guests of `host` listen, and are dialed.
-pub(crate) fn circuit(host: &Contact) -> Multiaddr {
-    let place = dialable(&host.address).unwrap_or_else(Multiaddr::empty);
-    place.with(Protocol::P2p(peer_id(host.id))).with(Protocol::P2pCircuit)
+/// Where the relayed peers of `relay` listen, and are dialed.
+pub(crate) fn circuit(relay: &Contact) -> Multiaddr {
+    let place = dialable(&relay.address).unwrap_or_else(Multiaddr::empty);
+    place.with(Protocol::P2p(peer_id(relay.id))).with(Protocol::P2pCircuit)
 }
 
 pub(crate) fn is_circuit(address: &Multiaddr) -> bool {
@@ -125,11 +125,11 @@ mod tests {
 
     #[test]
     fn a_guest_s_address_names_its_host_and_is_no_socket() {
-        let host = JoinAddress::new(Identity::random().id(), "[::1]:4001".parse().unwrap());
-        assert_eq!(circuit_host(&through(&host.0)), Some(host.clone()));
-        assert_eq!(circuit_host(&host.0.address), None);
-        assert_eq!(dialable(&through(&host.0)), None);
-        assert_eq!(socket_of(&circuit(&host.0)), None);
+        let relay = JoinAddress::new(Identity::random().id(), "[::1]:4001".parse().unwrap());
+        assert_eq!(circuit_relay(&through(&relay.0)), Some(relay.clone()));
+        assert_eq!(circuit_relay(&relay.0.address), None);
+        assert_eq!(dialable(&through(&relay.0)), None);
+        assert_eq!(socket_of(&circuit(&relay.0)), None);
         assert_eq!(socket_of(&"/ip4/127.0.0.1/tcp/1/ip4/127.0.0.2/tcp/2".parse().unwrap()), None);
     }
 

@@ -6,8 +6,8 @@ use std::task::Poll;
 use libp2p::kad::Mode;
 use relay_protocol::{Machine, NodeConfig};
 
-use crate::node::{self, News, Node};
-use crate::reach::Standing;
+use crate::node::{self, Node, NodeEvent};
+use crate::reach::Reachability;
 use crate::{NetError, NodeOptions};
 
 /// Drives the machine that `make` gives, on a node that dials and does not listen, until that fails or is dropped.
@@ -17,11 +17,17 @@ pub async fn drive<M: Machine>(
     mut on_event: impl FnMut(M::Event),
 ) -> Result<(), NetError> {
     let (machine, swarm) = (make(options.config()), node::swarm(&options, Mode::Client));
-    let mut node =
-        Node::new(machine, swarm, options, None, Standing::Client { has_port: false }, Default::default())?;
+    let mut node = Node::new(
+        machine,
+        swarm,
+        options,
+        None,
+        Reachability::Client { has_port: false },
+        Default::default(),
+    )?;
     poll_fn(|cx| {
         node.drive(cx)?;
-        while let Some(News::Event(event)) = node.news.pop_front() {
+        while let Some(NodeEvent::Event(event)) = node.news.pop_front() {
             on_event(event);
         }
         Poll::Pending

@@ -12,8 +12,8 @@ use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::introduction::check_swarm;
-use crate::node::{self, FAREWELL, News, Node};
-use crate::reach::Standing;
+use crate::node::{self, Node, NodeEvent, SHUTDOWN_GRACE};
+use crate::reach::Reachability;
 use crate::session::{Choice, RECEIPT_EVERY, SteeredEvent};
 use crate::{NetError, NodeOptions, Session, Steered};
 
@@ -26,8 +26,8 @@ const MOST_UNREAD: u32 = 4 * RECEIPT_EVERY;
 pub struct Client {
     id: NodeId,
     model: Arc<Model>,
-    /// Each live session has a handful in here at most.
-    orders: mpsc::UnboundedSender<Order>,
+    /// Unbounded, since each live session has at most a few commands in it.
+    commands: mpsc::UnboundedSender<Command>,
     tickets: Arc<AtomicU64>,
     /// Closed when the task ends.
     running: watch::Receiver<()>,
@@ -36,7 +36,7 @@ pub struct Client {
 /// Names a session before the state machine has.
 pub(crate) type Ticket = u64;
 
-pub(crate) enum Order {
+pub(crate) enum Command {
     Ask(Ticket, Request, mpsc::UnboundedSender<SteeredEvent>),
     /// The reader has taken another [`RECEIPT_EVERY`] events.
     Receipt(Ticket),
@@ -56,7 +56,7 @@ impl Client {
         Client::start(options)
     }
 
-    /// Starts without a word to anyone. It first dials when it is first used.
+    /// Starts without contacting the swarm. The first dial is made when the client is first used.
     pub fn start(options: NodeOptions) -> Result<Client, NetError> {
         let (id, model) = (options.identity.id(), options.model.clone());
         let machine = relay_protocol::Client::new(options.config()).beside(options.companion);
@@ -65,16 +65,16 @@ impl Client {
             node::swarm(&options, Mode::Client),
             options,
             None,
-            Standing::Client { has_port: false },
+            Reachability::Client { has_port: false },
             Default::default(),
         )?;
-        let (orders, inbox) = mpsc::unbounded_channel();
+        let (commands, inbox) = mpsc::unbounded_channel();
         let (runs, running) = watch::channel(());
         let mut task = Task {
             node,
             model: model.clone(),
             inbox,
-            orders: orders.downgrade(),
+            commands: commands.downgrade(),
             sessions: FxHashMap::default(),
             readers: FxHashMap::default(),
             surveys: Vec::new(),
@@ -83,7 +83,7 @@ impl Client {
             poll_fn(|cx| task.poll(cx)).await;
             drop(runs);
         });
-        Ok(Client { id, model, orders, tickets: Arc::default(), running })
+        Ok(Client { id, model, commands, tickets: Arc::default(), running })
     }
 
     /// Who it is.
@@ -109,7 +109,7 @@ impl Client {
     /// Looks at the swarm afresh, and returns the adverts of all the peers that it finds.
     pub async fn survey(&self) -> Vec<Arc<Advert>> {
         let (answer, adverts) = oneshot::channel();
-        let _ = self.orders.send(Order::Survey(answer));
+        let _ = self.commands.send(Command::Survey(answer));
         adverts.await.unwrap_or_default()
     }
 
@@ -118,22 +118,22 @@ impl Client {
     pub async fn close(self) {
         let mut running = self.running.clone();
         drop(self);
-        let _ = tokio::time::timeout(FAREWELL, running.changed()).await;
+        let _ = tokio::time::timeout(SHUTDOWN_GRACE, running.changed()).await;
     }
 
     fn ask(&self, request: Request) -> Steered {
         let ticket = self.tickets.fetch_add(1, Ordering::Relaxed);
         let (sender, events) = mpsc::unbounded_channel();
-        let _ = self.orders.send(Order::Ask(ticket, request, sender));
-        Steered::new(ticket, events, self.orders.clone())
+        let _ = self.commands.send(Command::Ask(ticket, request, sender));
+        Steered::new(ticket, events, self.commands.clone())
     }
 }
 
 struct Task {
     node: Node<relay_protocol::Client>,
     model: Arc<Model>,
-    inbox: mpsc::UnboundedReceiver<Order>,
-    orders: mpsc::WeakUnboundedSender<Order>,
+    inbox: mpsc::UnboundedReceiver<Command>,
+    commands: mpsc::WeakUnboundedSender<Command>,
     sessions: FxHashMap<Ticket, SessionId>,
     readers: FxHashMap<SessionId, Reader>,
     surveys: Vec<oneshot::Sender<Vec<Arc<Advert>>>>,
@@ -149,7 +149,7 @@ impl Task {
     fn poll(&mut self, cx: &mut Context<'_>) -> Poll<()> {
         let abandoned = loop {
             match self.inbox.poll_recv(cx) {
-                Poll::Ready(Some(order)) => self.obey(order),
+                Poll::Ready(Some(command)) => self.execute(command),
                 Poll::Ready(None) => break true,
                 Poll::Pending => break false,
             }
@@ -166,17 +166,17 @@ impl Task {
         if abandoned && self.node.wind_down() { Poll::Ready(()) } else { Poll::Pending }
     }
 
-    fn obey(&mut self, order: Order) {
+    fn execute(&mut self, command: Command) {
         let now = self.node.now();
-        match order {
-            Order::Ask(ticket, request, events) => {
+        match command {
+            Command::Ask(ticket, request, events) => {
                 let steered = request.caller_chooses;
                 let session = self.node.machine.ask(now, request);
                 self.node.steered.extend(steered.then_some(session));
                 self.sessions.insert(ticket, session);
                 self.readers.insert(session, Reader { ticket, events, unread: 0 });
             }
-            Order::Receipt(ticket) => {
+            Command::Receipt(ticket) => {
                 let Some(&session) = self.sessions.get(&ticket) else { return };
                 let reader = self.readers.get_mut(&session).expect("every session has a reader");
                 let was_held = reader.unread >= MOST_UNREAD;
@@ -185,27 +185,27 @@ impl Task {
                     self.node.machine.hold(now, session, false);
                 }
             }
-            Order::Pick { session, position, token } => {
+            Command::Pick { session, position, token } => {
                 self.node.feed(Input::Computed(Computed::Sampled { session, position, token }));
             }
-            Order::Cancel(ticket) => {
+            Command::Cancel(ticket) => {
                 let Some(&session) = self.sessions.get(&ticket) else { return };
                 self.node.machine.cancel(now, session);
                 self.forget(session);
             }
-            Order::Survey(answer) => {
+            Command::Survey(answer) => {
                 self.node.machine.survey(now);
                 self.surveys.push(answer);
             }
         }
     }
 
-    fn deliver(&mut self, news: News<(SessionId, SessionEvent)>, cx: &Context<'_>) {
+    fn deliver(&mut self, news: NodeEvent<(SessionId, SessionEvent)>, cx: &Context<'_>) {
         let (session, event) = match news {
-            News::Event((session, event)) => (session, SteeredEvent::Session(event)),
-            News::Choose { session, position, activation } => {
-                let (model, orders) = (self.model.clone(), self.orders.clone());
-                (session, SteeredEvent::Choose(Choice { session, position, activation, model, orders }))
+            NodeEvent::Event((session, event)) => (session, SteeredEvent::Session(event)),
+            NodeEvent::Choose { session, position, activation } => {
+                let (model, commands) = (self.model.clone(), self.commands.clone());
+                (session, SteeredEvent::Choose(Choice { session, position, activation, model, commands }))
             }
         };
         let Some(reader) = self.readers.get_mut(&session) else { return };

@@ -15,9 +15,9 @@ use relay_model::ModelInfo;
 use relay_protocol::{Contact, NodeId};
 use tokio::time::timeout;
 
-use crate::address::{circuit, circuit_host, dialable, multiaddr, node_id, peer_id};
+use crate::address::{circuit, circuit_relay, dialable, multiaddr, node_id, peer_id};
 use crate::settings::DIAL_TIMEOUT;
-use crate::transport::{self, Means};
+use crate::transport::{self, CircuitParts};
 use crate::wire::{Frame, Hello, Inbox, Opened, Opener, Outbox, PROTOCOL};
 use crate::{About, Edge, Identity, JoinAddress, JoinTarget, NetError, NodeOptions, SwarmKey};
 
@@ -132,7 +132,7 @@ impl Call {
         edge: Option<Arc<dyn Edge>>,
     ) -> io::Result<Call> {
         let address =
-            circuit_host(&to.address).map(|host| circuit(&host.0)).or_else(|| dialable(&to.address));
+            circuit_relay(&to.address).map(|host| circuit(&host.0)).or_else(|| dialable(&to.address));
         let dial = DialOpts::peer_id(peer_id(to.id)).addresses(address.into_iter().collect()).build();
         Call::dial(dial, protocol, key, edge).await
     }
@@ -143,7 +143,7 @@ impl Call {
         key: Option<SwarmKey>,
         edge: Option<Arc<dyn Edge>>,
     ) -> io::Result<Call> {
-        let caller = |means: Means| Caller { opener: Opener::new(protocol), relay: means.relay };
+        let caller = |parts: CircuitParts| Caller { opener: Opener::new(protocol), relay: parts.relay };
         let mut swarm = transport::swarm_with_circuits(&Identity::random(), key, edge, caller);
         let (connection, mut node) = (dial.connection_id(), None);
         swarm.dial(dial).map_err(io::Error::other)?;

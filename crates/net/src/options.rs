@@ -105,7 +105,7 @@ pub struct PeerOptions {
 }
 
 impl PeerOptions {
-    /// Enough that one peer in ten being reachable will do, with room for the guests of a host that is lost.
+    /// Enough that one peer in ten being reachable will do, with room for the relayed peers of a relay that is lost.
     pub const GUESTS: usize = 16;
 
     /// A peer on a free port of loopback, as fast as its machine.

@@ -16,8 +16,8 @@ use tokio::time::timeout;
 
 use crate::address::{multiaddr, socket_of};
 use crate::introduction::check_swarm;
-use crate::node::{self, Behaviour, FAREWELL, News, Node};
-use crate::reach::{AddressWatch, Guest, Standing, probe, start_hosting};
+use crate::node::{self, Behaviour, Node, NodeEvent, SHUTDOWN_GRACE};
+use crate::reach::{AddressWatch, Reachability, RelayedPeer, probe, start_relaying};
 use crate::{JoinAddress, Monitor, NetError, PeerOptions, Report};
 
 /// An owner who lets so many events pile up misses the later ones.
@@ -28,7 +28,7 @@ type Events = mpsc::Sender<Result<PeerEvent, NetError>>;
 /// Serves blocks from a task of the current runtime. Dropping it stops the peer at once, like a crash.
 pub struct Peer {
     address: JoinAddress,
-    /// For a guest, which others cannot join by.
+    /// For a relayed peer, which others cannot join by.
     joined_by: Option<JoinAddress>,
     leave: mpsc::Sender<()>,
     monitor: Monitor,
@@ -55,15 +55,16 @@ impl Peer {
             announced => announced,
         };
         if let Some(socket) = public.filter(|socket| !socket.ip().is_loopback()) {
-            start_hosting(&mut swarm, socket, options.guests);
+            start_relaying(&mut swarm, socket, options.guests);
         }
-        let standing = public.map_or_else(|| Standing::Guest(Guest::new()), |_| Standing::Reachable);
+        let reachability =
+            public.map_or_else(|| Reachability::RelayedPeer(RelayedPeer::new()), |_| Reachability::Reachable);
         let joined_by = options.node.join.first().filter(|_| public.is_none()).cloned();
         let socket = public.unwrap_or(bound);
         let address = JoinAddress::new(options.node.identity.id(), socket);
         let config = PeerConfig {
             node: options.node.config(),
-            // A guest has none until it has a host.
+            // A relayed peer has none until it has a relay.
             address: public.map_or(Address("".into()), |_| address.0.address.clone()),
             holding: options.holding,
             cache_positions: options.cache_positions,
@@ -77,14 +78,14 @@ impl Peer {
         let machine = relay_protocol::Peer::new(Time::ZERO, config);
         let found = public.filter(|socket| options.announce.is_none() && !socket.ip().is_loopback());
         let watch = found.map(|socket| AddressWatch::new(options.node.clone(), bound, socket));
-        let mut node = Node::new(machine, swarm, options.node, Some(socket), standing, options.cost)?;
+        let mut node = Node::new(machine, swarm, options.node, Some(socket), reachability, options.cost)?;
         node.address_watch = watch;
 
-        let (leave, orders) = mpsc::channel(1);
+        let (leave, commands) = mpsc::channel(1);
         let (monitor, questions) = mpsc::channel(1);
         let (sender, events) = mpsc::channel(MOST_EVENTS);
         tokio::spawn(async move {
-            let end = run(node, orders, questions, &sender).await;
+            let end = run(node, commands, questions, &sender).await;
             let _ = sender.send(end.map(|()| PeerEvent::Left)).await;
         });
         Ok(Peer { address, joined_by, leave, monitor: Monitor(monitor), events })
@@ -118,13 +119,13 @@ impl Peer {
 
 async fn run(
     mut node: Node<relay_protocol::Peer>,
-    mut orders: mpsc::Receiver<()>,
+    mut commands: mpsc::Receiver<()>,
     mut questions: mpsc::Receiver<oneshot::Sender<Report>>,
     events: &Events,
 ) -> Result<(), NetError> {
     poll_fn(|cx| {
-        while let Poll::Ready(order) = orders.poll_recv(cx) {
-            order.ok_or(NetError::Stopped)?;
+        while let Poll::Ready(command) = commands.poll_recv(cx) {
+            command.ok_or(NetError::Stopped)?;
             node.machine.leave(node.now());
         }
         while let Poll::Ready(Some(answer)) = questions.poll_recv(cx) {
@@ -137,7 +138,7 @@ async fn run(
             });
         }
         node.drive(cx)?;
-        if let Some((address, circuit)) = node.reach.guest().and_then(Guest::news) {
+        if let Some((address, circuit)) = node.reach.relayed_peer().and_then(RelayedPeer::news) {
             node.machine.set_address(node.now(), address, Some(circuit));
             cx.waker().wake_by_ref();
         }
@@ -147,7 +148,7 @@ async fn run(
             node.machine.set_address(node.now(), contact.address, None);
             cx.waker().wake_by_ref();
         }
-        while let Some(News::Event(event)) = node.news.pop_front() {
+        while let Some(NodeEvent::Event(event)) = node.news.pop_front() {
             tracing::info!(?event, "the peer's part has changed");
             if event == PeerEvent::Left {
                 return Poll::Ready(Ok::<(), NetError>(()));
@@ -162,7 +163,7 @@ async fn run(
         node.drive(cx)?;
         if node.wind_down() { Poll::Ready(Ok(())) } else { Poll::Pending }
     });
-    timeout(FAREWELL, farewell).await.unwrap_or(Ok(()))
+    timeout(SHUTDOWN_GRACE, farewell).await.unwrap_or(Ok(()))
 }
 
 /// Says where it can be dialed. Of all interfaces, that is the first one that is not loopback.

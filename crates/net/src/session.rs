@@ -9,7 +9,7 @@ use relay_model::{InputError, Model};
 use relay_protocol::{Floats, SessionEvent, SessionId};
 use tokio::sync::mpsc;
 
-use crate::client::{Order, Ticket};
+use crate::client::{Command, Ticket};
 
 /// A reader tells its client of its progress after so many events.
 pub(crate) const RECEIPT_EVERY: u32 = 64;
@@ -32,7 +32,7 @@ impl Stream for Session {
 pub struct Steered {
     ticket: Ticket,
     events: mpsc::UnboundedReceiver<SteeredEvent>,
-    orders: mpsc::UnboundedSender<Order>,
+    commands: mpsc::UnboundedSender<Command>,
     read: u32,
 }
 
@@ -48,9 +48,9 @@ impl Steered {
     pub(crate) fn new(
         ticket: Ticket,
         events: mpsc::UnboundedReceiver<SteeredEvent>,
-        orders: mpsc::UnboundedSender<Order>,
+        commands: mpsc::UnboundedSender<Command>,
     ) -> Steered {
-        Steered { ticket, events, orders, read: 0 }
+        Steered { ticket, events, commands, read: 0 }
     }
 }
 
@@ -61,7 +61,7 @@ impl Stream for Steered {
         let Some(event) = ready!(self.events.poll_recv(cx)) else { return Poll::Ready(None) };
         self.read += 1;
         if self.read.is_multiple_of(RECEIPT_EVERY) {
-            let _ = self.orders.send(Order::Receipt(self.ticket));
+            let _ = self.commands.send(Command::Receipt(self.ticket));
         }
         Poll::Ready(Some(event))
     }
@@ -69,7 +69,7 @@ impl Stream for Steered {
 
 impl Drop for Steered {
     fn drop(&mut self) {
-        let _ = self.orders.send(Order::Cancel(self.ticket));
+        let _ = self.commands.send(Command::Cancel(self.ticket));
     }
 }
 
@@ -79,7 +79,7 @@ pub struct Choice {
     pub(crate) position: u32,
     pub(crate) activation: Floats,
     pub(crate) model: Arc<Model>,
-    pub(crate) orders: mpsc::WeakUnboundedSender<Order>,
+    pub(crate) commands: mpsc::WeakUnboundedSender<Command>,
 }
 
 impl Choice {
@@ -104,8 +104,8 @@ impl Choice {
         if token >= vocabulary {
             return Err(InputError::UnknownToken { token, vocabulary });
         }
-        if let Some(orders) = self.orders.upgrade() {
-            let _ = orders.send(Order::Pick { session: self.session, position: self.position, token });
+        if let Some(commands) = self.commands.upgrade() {
+            let _ = commands.send(Command::Pick { session: self.session, position: self.position, token });
         }
         Ok(())
     }

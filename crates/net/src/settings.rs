@@ -26,8 +26,8 @@ pub const BUFFERED_BYTES: usize = 96 << 10;
 /// between two announcements.
 pub const IDLE: Duration = Duration::from_secs(60);
 
-/// For a connection that only Kademlia has used, or whose last message was a parting one. The nodes nearest a key
-/// would else hold one for every reader.
+/// The idle limit for a connection that only Kademlia has used, or whose last message was a redirect. With the usual
+/// limit, the nodes nearest a DHT key would hold a connection for every reader.
 pub const IDLE_UNUSED: Duration = Duration::from_secs(4);
 
 /// How many nodes keep each DHT key. Searches for nodes must be told too, or they go on until they have 20.

@@ -9,7 +9,7 @@ use console::{Alignment, measure_text_width, pad_str};
 use futures::{StreamExt, stream};
 use indicatif::HumanCount;
 use relay_model::ModelInfo;
-use relay_net::{About, Client, SwarmKey, circuit_host, peer_name};
+use relay_net::{About, Client, SwarmKey, circuit_relay, peer_name};
 use relay_protocol::{Advert, Circuit, Contact, Cost, PeerState, Span};
 use serde::Serialize;
 use tokio::time::timeout;
@@ -96,7 +96,7 @@ impl Status {
             blocks: ends(advert.span),
             free_positions: advert.free_positions,
             cost: advert.cost,
-            host: circuit_host(&advert.contact.address).map(|host| peer_name(host.0.id)),
+            host: circuit_relay(&advert.contact.address).map(|host| peer_name(host.0.id)),
             circuit: advert.circuit,
         });
         Status { model: model.name.clone(), blocks: blocks.collect(), peers: peers.collect() }

@@ -36,7 +36,7 @@ pub fn kademlia(options: &NodeOptions, mode: Mode) -> Kademlia {
 
 /// The writer or the replicas that an event names. They will meet again at the next announcement, and a
 /// connection costs far less to keep than to make.
-pub fn regulars(event: &Event) -> Vec<PeerId> {
+pub fn recurring_peers(event: &Event) -> Vec<PeerId> {
     match event {
         Event::InboundRequest { request: InboundRequest::PutRecord { source, .. } } => vec![*source],
         Event::OutboundQueryProgressed { result: QueryResult::GetClosestPeers(Ok(found)), .. } => {

@@ -7,7 +7,7 @@ use libp2p::identity::ed25519::PublicKey;
 use relay_protocol::{Advert, SourceIp};
 
 use crate::Identity;
-use crate::calendar::{calendar, unix_s};
+use crate::clock_offset::{clock_offset, unix_s};
 
 /// Keeps an advert's signature from meaning anything elsewhere.
 const DOMAIN: &[u8] = b"relay-chain card\0";
@@ -36,7 +36,7 @@ pub struct Signed {
 
 impl Signed {
     pub fn new(identity: &Identity, advert: Arc<Advert>) -> Signed {
-        Signed::dated(identity, advert, calendar().date_s(unix_s()))
+        Signed::dated(identity, advert, clock_offset().date_s(unix_s()))
     }
 
     pub fn dated(identity: &Identity, advert: Arc<Advert>, signed_s: u64) -> Signed {
@@ -47,7 +47,7 @@ impl Signed {
 
     /// `None` unless the bytes are an advert, signed about now by the node that it names. Any other date is a replay, or meant for one.
     pub fn check(bytes: &[u8]) -> Option<Signed> {
-        let is_current = |signed_s| calendar().is_current(signed_s, unix_s());
+        let is_current = |signed_s| clock_offset().is_current(signed_s, unix_s());
         let memo = || CHECKED.lock().expect("nothing panics with the memo");
         if let Some((bytes, (advert, signed_s))) = memo().get_key_value(bytes) {
             return is_current(*signed_s).then(|| Signed {

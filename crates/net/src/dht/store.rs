@@ -190,7 +190,7 @@ mod tests {
 
     use super::*;
     use crate::NodeOptions;
-    use crate::calendar::unix_s;
+    use crate::clock_offset::unix_s;
 
     fn signed() -> Signed {
         signed_at(unix_s())

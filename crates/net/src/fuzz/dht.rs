@@ -7,7 +7,7 @@ use relay_protocol::Advert;
 
 use super::script;
 use crate::Identity;
-use crate::calendar::unix_s;
+use crate::clock_offset::unix_s;
 use crate::dht::signed::Signed;
 use crate::dht::store::Adverts;
 

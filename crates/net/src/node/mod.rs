@@ -22,30 +22,30 @@ use crate::about::ABOUT_PROTOCOL;
 use crate::address::{multiaddr, node_id, peer_id};
 use crate::compute::Compute;
 use crate::dht::{self, Dht, Kademlia};
-use crate::doorman::Doorman;
-use crate::reach::{AddressWatch, Circuits, Gate, Hosting, Reach, Standing};
+use crate::inbound_limit::InboundLimit;
+use crate::reach::{AddressWatch, Circuits, Gate, Reach, Reachability, Relaying};
 use crate::wakeups::{Source, Wakeups};
 use crate::weights::{Fetcher, Giver, WEIGHTS_PROTOCOL};
-use crate::wire::{Heard, Hello, Opener, PROTOCOL, Wire};
+use crate::wire::{Hello, Opener, PROTOCOL, Wire, WireEvent};
 use crate::{About, Alarm, JoinAddress, NetError, NodeOptions, Tally, Timer, open_files, transport};
 
-/// How long a node that is done waits for its last words to arrive.
-pub const FAREWELL: Duration = Duration::from_secs(1);
+/// How long a node that is shutting down waits for its last messages to be delivered.
+pub const SHUTDOWN_GRACE: Duration = Duration::from_secs(1);
 
 /// How often idle connections and old adverts are looked for.
 const SWEEP_EVERY: Duration = Duration::from_secs(5);
 
-/// After so many inputs of one kind it lets the runtime's other tasks have a turn.
+/// After this many inputs of one kind, the node yields to the runtime's other tasks.
 const INPUTS_A_TURN: usize = 64;
 
-/// Enough that some outlast the node's being away.
+/// How many peers' addresses are remembered for rejoining. Some of that many will still be up after a long absence.
 const MOST_ACQUAINTANCES: usize = 32;
 
 #[derive(NetworkBehaviour)]
 #[behaviour(prelude = "libp2p::swarm::derive_prelude")]
 pub struct Behaviour {
     limits: connection_limits::Behaviour,
-    doorman: Doorman,
+    inbound_limit: InboundLimit,
     opener: Opener,
     about: Opener,
     /// Only for a checkpoint: other models have no weights to pass on.
@@ -53,7 +53,7 @@ pub struct Behaviour {
     kademlia: Kademlia,
     pub circuits: Gate<Circuits>,
     /// Only for a peer that other machines can dial.
-    pub hosting: Toggle<Gate<Hosting>>,
+    pub relaying: Toggle<Gate<Relaying>>,
 }
 
 /// The swarm for a node, not yet listening.
@@ -62,21 +62,21 @@ pub fn swarm(options: &NodeOptions, mode: Mode) -> Swarm<Behaviour> {
     let limits = ConnectionLimits::default()
         .with_max_pending_incoming((mode == Mode::Client).then_some(0))
         .with_max_established_per_peer(Some(8));
-    let behaviour = |means| Behaviour {
+    let behaviour = |parts| Behaviour {
         limits: connection_limits::Behaviour::new(limits),
-        doorman: Doorman::new(),
+        inbound_limit: InboundLimit::new(),
         opener: Opener::new(PROTOCOL),
         about: Opener::answering(ABOUT_PROTOCOL),
         weights: options.model.checkpoint().map(|_| Opener::answering(WEIGHTS_PROTOCOL)).into(),
         kademlia: dht::kademlia(options, mode),
-        circuits: Circuits::gated(peer_id(options.identity.id()), means),
-        hosting: None.into(),
+        circuits: Circuits::gated(peer_id(options.identity.id()), parts),
+        relaying: None.into(),
     };
     transport::swarm_with_circuits(&options.identity, options.key, options.edge.clone(), behaviour)
 }
 
 /// What a node has for its owner.
-pub enum News<E> {
+pub enum NodeEvent<E> {
     Event(E),
     /// A session in [`Node::steered`] needs its next token chosen.
     Choose {
@@ -88,7 +88,7 @@ pub enum News<E> {
 
 pub struct Node<M: Machine> {
     pub machine: M,
-    pub news: VecDeque<News<M::Event>>,
+    pub news: VecDeque<NodeEvent<M::Event>>,
     /// Sessions whose tokens the owner chooses.
     pub steered: FxHashSet<SessionId>,
     pub tally: Tally,
@@ -101,7 +101,7 @@ pub struct Node<M: Machine> {
     about: About,
     joined_by: Vec<JoinAddress>,
     swarm: Swarm<Behaviour>,
-    /// Polling the swarm costs more than a message does, so it is done only when there is cause.
+    /// Wakes the swarm. Polling the swarm costs more than a message does, so it is polled only when woken.
     swarm_source: Source<()>,
     swarm_wakeups: Wakeups<()>,
     wire: Wire,
@@ -110,7 +110,7 @@ pub struct Node<M: Machine> {
     /// When the machine's clock read zero.
     started: Instant,
     next_sweep: Instant,
-    last_beat: Instant,
+    last_heartbeat: Instant,
     alarm: Alarm,
 }
 
@@ -120,7 +120,7 @@ impl<M: Machine> Node<M> {
         mut swarm: Swarm<Behaviour>,
         options: NodeOptions,
         listens: Option<SocketAddr>,
-        standing: Standing,
+        reachability: Reachability,
         emulated: relay_protocol::Cost,
     ) -> Result<Node<M>, NetError> {
         let timer = options.timer.clone().map_or_else(Timer::start, Ok).map_err(NetError::Timer)?;
@@ -128,8 +128,8 @@ impl<M: Machine> Node<M> {
         // A peer asks itself who holds what, since those that it joined by may be gone.
         let own = listens.map(|socket| JoinAddress::new(options.identity.id(), socket));
         let fetcher = Fetcher::new(&options, own);
-        // A guest must stay out of others' tables, and so keeps no DHT keys.
-        let listens = listens.filter(|_| matches!(standing, Standing::Reachable));
+        // A relayed peer must stay out of others' tables, and so keeps no DHT keys.
+        let listens = listens.filter(|_| matches!(reachability, Reachability::Reachable));
         swarm.behaviour_mut().kademlia.set_mode(Some(listens.map_or(Mode::Client, |_| Mode::Server)));
         Ok(Node {
             machine,
@@ -138,7 +138,7 @@ impl<M: Machine> Node<M> {
             tally: Tally::default(),
             giver: Giver::new(&options),
             acquaintances: VecDeque::new(),
-            reach: Reach::new(standing),
+            reach: Reach::new(reachability),
             address_watch: None,
             about: About::starting(options.name.clone()),
             joined_by: options.join.clone(),
@@ -153,7 +153,7 @@ impl<M: Machine> Node<M> {
             compute: Compute::new(options.model, fetcher, emulated, options.edge, timer.alarm()),
             started,
             next_sweep: started + SWEEP_EVERY,
-            last_beat: started,
+            last_heartbeat: started,
             alarm: timer.alarm(),
         })
     }
@@ -179,7 +179,7 @@ impl<M: Machine> Node<M> {
         self.poll_swarm(cx);
         self.wire.poll(cx);
         self.hear();
-        // After the messages, so that a node which was held up does not blame those who answered in time.
+        // Timeouts come after messages, so that a node which ran late does not suspect peers that answered in time.
         self.keep_time();
         for turn in 1..=INPUTS_A_TURN {
             let Poll::Ready(computed) = self.compute.poll(cx)? else { break };
@@ -193,7 +193,7 @@ impl<M: Machine> Node<M> {
             .machine_deadline()
             .into_iter()
             .chain(self.dht.deadline())
-            .chain(self.next_beat())
+            .chain(self.next_heartbeat())
             .chain(self.next_filler())
             .fold(self.next_sweep, Ord::min);
         self.alarm.set(Some(deadline), cx.waker());
@@ -213,7 +213,7 @@ impl<M: Machine> Node<M> {
         Some(new)
     }
 
-    /// Says goodbye on every connection, and whether its last messages and adverts have all arrived.
+    /// Closes every connection. Returns true once the last messages and adverts have all been delivered.
     pub fn wind_down(&mut self) -> bool {
         self.wire.close_all();
         self.wire.is_closed() && !self.dht.is_announcing()
@@ -237,37 +237,37 @@ impl<M: Machine> Node<M> {
                 Output::Work(Work::Sample { session, position, activation, .. })
                     if self.steered.contains(&session) =>
                 {
-                    self.news.push_back(News::Choose { session, position, activation });
+                    self.news.push_back(NodeEvent::Choose { session, position, activation });
                 }
                 Output::Work(work) => self.compute.push(work),
-                Output::Event(event) => self.news.push_back(News::Event(event)),
+                Output::Event(event) => self.news.push_back(NodeEvent::Event(event)),
             }
         }
     }
 
     fn hear(&mut self) {
-        while let Some(heard) = self.wire.next_heard() {
-            match heard {
-                Heard::Message(from, source, message) => {
-                    self.note_way(from, &message);
+        while let Some(event) = self.wire.next_event() {
+            match event {
+                WireEvent::Message(from, source, message) => {
+                    self.note_route(from, &message);
                     self.feed(Input::Message { from, source, message });
                 }
-                Heard::Lost(node) => {
+                WireEvent::Lost(node) => {
                     self.address_watch.iter_mut().for_each(AddressWatch::on_connection_broke);
                     self.feed(Input::Lost(node));
                 }
-                Heard::Clogged(node) => self.feed(Input::Clogged(node)),
-                Heard::Cleared(node) => self.feed(Input::Cleared(node)),
-                Heard::Listens(node, socket) => {
+                WireEvent::Clogged(node) => self.feed(Input::Clogged(node)),
+                WireEvent::Cleared(node) => self.feed(Input::Cleared(node)),
+                WireEvent::Listens(node, socket) => {
                     self.acquaintances.retain(|known| known.0.id != node);
                     self.acquaintances.push_front(JoinAddress::new(node, socket));
                     self.acquaintances.truncate(MOST_ACQUAINTANCES);
                     self.with_dht(|dht, kad| dht.on_hello(kad, node, socket));
                     self.dial_back_if_relayed(node, socket);
                 }
-                Heard::Wanted(guest, host) => self.dial_through(guest, host),
-                Heard::Seen(connection, at) => self.on_seen(connection, at),
-                Heard::Broken(connection) => drop(self.swarm.close_connection(connection)),
+                WireEvent::Wanted(relayed_peer, relay) => self.dial_through(relayed_peer, relay),
+                WireEvent::Seen(connection, at) => self.on_seen(connection, at),
+                WireEvent::Broken(connection) => drop(self.swarm.close_connection(connection)),
             }
         }
     }
@@ -280,8 +280,8 @@ impl<M: Machine> Node<M> {
         if self.dht.deadline().is_some_and(|deadline| deadline <= now) {
             self.with_dht(|dht, kad| dht.on_time(kad, now));
         }
-        if self.next_beat().is_some_and(|beat| beat <= now) {
-            self.beat(now);
+        if self.next_heartbeat().is_some_and(|heartbeat| heartbeat <= now) {
+            self.heartbeat(now);
         }
         if self.next_filler().is_some_and(|filler| filler <= now) {
             self.wire.fill_pauses(self.now());
@@ -290,7 +290,7 @@ impl<M: Machine> Node<M> {
             self.next_sweep = now + SWEEP_EVERY;
             self.wire.sweep(now, open_files::is_short(now));
             if let Some(doubted) = self.with_dht(|dht, kad| dht.sweep(kad, now)) {
-                // It is refused only if the two are connected already, which settles the doubt.
+                // The dial is refused only if the peer is connected already, which also shows that it is alive.
                 let _ = self.swarm.dial(doubted);
             }
         }
@@ -347,7 +347,7 @@ impl<M: Machine> Node<M> {
                 }
             }
             SwarmEvent::Behaviour(BehaviourEvent::Kademlia(event)) => {
-                dht::regulars(&event).iter().filter_map(node_id).for_each(|node| self.wire.keep(node));
+                dht::recurring_peers(&event).iter().filter_map(node_id).for_each(|node| self.wire.keep(node));
                 if let Some(input) = self.dht.on_event(kademlia, event, |node| self.wire.source(node)) {
                     self.feed(input);
                 }

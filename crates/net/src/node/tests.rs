@@ -57,7 +57,7 @@ impl Edge for Lag {
 
 /// Nodes that all join through the first one still alive. The test's task drives them.
 #[derive(Default)]
-struct Theatre {
+struct TestSwarm {
     nodes: Vec<Option<Node<Puppet>>>,
     adverts: Vec<Advert>,
     lag: Duration,
@@ -67,12 +67,12 @@ struct Theatre {
     shard: Option<Shard>,
 }
 
-impl Theatre {
+impl TestSwarm {
     async fn add(&mut self) -> usize {
-        self.add_as(Standing::Reachable).await
+        self.add_as(Reachability::Reachable).await
     }
 
-    async fn add_as(&mut self, standing: Standing) -> usize {
+    async fn add_as(&mut self, reachability: Reachability) -> usize {
         let first = self.nodes.iter().position(Option::is_some);
         let join = first.map(|first| JoinAddress(self.adverts[first].contact.clone()));
         let model = Arc::new(Model::open(&ModelSpec::Hashed(8)).unwrap());
@@ -91,18 +91,19 @@ impl Theatre {
         };
         self.adverts.push(Advert::clone(relay_protocol::Peer::new(Time::ZERO, config).advert()));
         self.nodes.push(Some(
-            Node::new(Puppet::default(), swarm, options, Some(socket), standing, Default::default()).unwrap(),
+            Node::new(Puppet::default(), swarm, options, Some(socket), reachability, Default::default())
+                .unwrap(),
         ));
         self.nodes.len() - 1
     }
 
-    async fn of(nodes: usize, lag: Duration) -> Theatre {
-        let mut theatre = Theatre { lag, ..Theatre::default() };
+    async fn of(nodes: usize, lag: Duration) -> TestSwarm {
+        let mut test_swarm = TestSwarm { lag, ..TestSwarm::default() };
         for _ in 0..nodes {
-            let node = theatre.add().await;
-            theatre.lookup(node).await;
+            let node = test_swarm.add().await;
+            test_swarm.lookup(node).await;
         }
-        theatre
+        test_swarm
     }
 
     fn dht_key(&self) -> DhtKey {
@@ -117,7 +118,7 @@ impl Theatre {
         self.adverts[node].contact.id
     }
 
-    async fn until<T>(&mut self, mut done: impl FnMut(&mut Theatre, &mut Context<'_>) -> Option<T>) -> T {
+    async fn until<T>(&mut self, mut done: impl FnMut(&mut TestSwarm, &mut Context<'_>) -> Option<T>) -> T {
         let run = poll_fn(|cx| {
             self.nodes.iter_mut().flatten().for_each(|node| node.drive(cx).unwrap());
             done(self, cx).map_or(Poll::Pending, Poll::Ready)
@@ -130,14 +131,14 @@ impl Theatre {
         self.until(|_, cx| pause.poll_unpin(cx).is_ready().then_some(())).await;
     }
 
-    async fn with_a_client() -> Theatre {
-        let mut theatre = Theatre::of(1, Duration::ZERO).await;
-        theatre.add_as(Standing::Client { has_port: false }).await;
-        theatre
+    async fn with_a_client() -> TestSwarm {
+        let mut test_swarm = TestSwarm::of(1, Duration::ZERO).await;
+        test_swarm.add_as(Reachability::Client { has_port: false }).await;
+        test_swarm
     }
 
     async fn input(&mut self, node: usize) -> Input {
-        self.until(|theatre, _| theatre.node(node).machine.inputs.pop_front()).await
+        self.until(|test_swarm, _| test_swarm.node(node).machine.inputs.pop_front()).await
     }
 
     fn send(&mut self, from: usize, to: usize, stamp: u64) {
@@ -158,7 +159,7 @@ impl Theatre {
         let advert = Arc::new(Advert { version, ..self.adverts[owner].clone() });
         let dht_key = self.dht_key();
         self.node(node).machine.outputs.push_back(Output::Announce { dht_key, advert });
-        self.until(|theatre, _| (!theatre.node(node).dht.is_announcing()).then_some(())).await;
+        self.until(|test_swarm, _| (!test_swarm.node(node).dht.is_announcing()).then_some(())).await;
     }
 
     /// The versions of the adverts that `node` finds, in order.
@@ -181,65 +182,67 @@ impl Theatre {
 
 #[tokio::test]
 async fn messages_keep_their_order_though_both_sides_dial_at_once() {
-    let mut theatre = Theatre::of(1, Duration::ZERO).await;
-    let (a, b) = (theatre.add().await, theatre.add().await);
+    let mut test_swarm = TestSwarm::of(1, Duration::ZERO).await;
+    let (a, b) = (test_swarm.add().await, test_swarm.add().await);
     for stamp in 0..2000 {
-        theatre.send(a, b, stamp);
-        theatre.send(b, a, stamp);
+        test_swarm.send(a, b, stamp);
+        test_swarm.send(b, a, stamp);
     }
     for stamp in 0..2000 {
-        assert_eq!([theatre.receive(a).await, theatre.receive(b).await], [stamp; 2]);
+        assert_eq!([test_swarm.receive(a).await, test_swarm.receive(b).await], [stamp; 2]);
     }
 }
 
 #[tokio::test]
 async fn a_connection_that_falls_behind_is_clogged_until_it_catches_up() {
-    let mut theatre = Theatre::of(2, Duration::ZERO).await;
-    theatre.send(1, 0, 0);
-    theatre.receive(0).await;
-    (1..20_000).for_each(|stamp| theatre.send(1, 0, stamp));
+    let mut test_swarm = TestSwarm::of(2, Duration::ZERO).await;
+    test_swarm.send(1, 0, 0);
+    test_swarm.receive(0).await;
+    (1..20_000).for_each(|stamp| test_swarm.send(1, 0, stamp));
 
-    assert!(matches!(theatre.input(1).await, Input::Clogged(node) if node == theatre.id(0)));
-    assert!(matches!(theatre.input(1).await, Input::Cleared(node) if node == theatre.id(0)));
+    assert!(matches!(test_swarm.input(1).await, Input::Clogged(node) if node == test_swarm.id(0)));
+    assert!(matches!(test_swarm.input(1).await, Input::Cleared(node) if node == test_swarm.id(0)));
     for stamp in 1..20_000 {
-        assert_eq!(theatre.receive(0).await, stamp);
+        assert_eq!(test_swarm.receive(0).await, stamp);
     }
 }
 
 #[tokio::test]
 async fn an_idle_close_is_no_loss_but_a_reset_and_a_failed_dial_are() {
-    let mut theatre = Theatre::of(2, Duration::ZERO).await;
-    theatre.send(1, 0, 1);
-    assert_eq!(theatre.receive(0).await, 1);
+    let mut test_swarm = TestSwarm::of(2, Duration::ZERO).await;
+    test_swarm.send(1, 0, 1);
+    assert_eq!(test_swarm.receive(0).await, 1);
 
     // This message crosses the bye.
-    theatre.send(0, 1, 2);
+    test_swarm.send(0, 1, 2);
     for seconds in [0, 90] {
-        theatre.node(1).wire.sweep(Instant::now() + Duration::from_secs(seconds), false);
+        test_swarm.node(1).wire.sweep(Instant::now() + Duration::from_secs(seconds), false);
     }
-    assert_eq!(theatre.receive(1).await, 2);
-    theatre.until(|theatre, _| theatre.node(1).wire.is_closed().then_some(())).await;
-    theatre.until(|theatre, _| (theatre.node(1).swarm.connected_peers().count() == 0).then_some(())).await;
-    theatre.send(1, 0, 3);
-    assert_eq!(theatre.receive(0).await, 3);
-    assert!(theatre.node(1).machine.inputs.is_empty());
+    assert_eq!(test_swarm.receive(1).await, 2);
+    test_swarm.until(|test_swarm, _| test_swarm.node(1).wire.is_closed().then_some(())).await;
+    test_swarm
+        .until(|test_swarm, _| (test_swarm.node(1).swarm.connected_peers().count() == 0).then_some(()))
+        .await;
+    test_swarm.send(1, 0, 3);
+    assert_eq!(test_swarm.receive(0).await, 3);
+    assert!(test_swarm.node(1).machine.inputs.is_empty());
 
-    theatre.nodes[0] = None;
-    assert!(matches!(theatre.input(1).await, Input::Lost(node) if node == theatre.id(0)));
-    theatre.send(1, 0, 4);
-    assert!(matches!(theatre.input(1).await, Input::Lost(node) if node == theatre.id(0)));
+    test_swarm.nodes[0] = None;
+    assert!(matches!(test_swarm.input(1).await, Input::Lost(node) if node == test_swarm.id(0)));
+    test_swarm.send(1, 0, 4);
+    assert!(matches!(test_swarm.input(1).await, Input::Lost(node) if node == test_swarm.id(0)));
 }
 
 #[tokio::test]
 async fn a_bad_frame_costs_only_its_own_connection() {
-    let mut theatre = Theatre::of(2, Duration::ZERO).await;
+    let mut test_swarm = TestSwarm::of(2, Duration::ZERO).await;
     let mut unintroduced = Vec::new();
     let mut outbox = Outbox::default();
     outbox.push(&crate::wire::Frame::Message(Message::Ping { stamp: 9, advert: None }), None).unwrap();
     poll_fn(|cx| outbox.poll_write(cx, &mut unintroduced, None)).await.unwrap();
 
     for bytes in [vec![3, 0, 0, 0, 0xff, 0xff, 0xff], vec![0xff; 4], unintroduced] {
-        let contact = theatre.adverts[0].contact.clone();
+        let contact = test_swarm.adverts[0].contact.clone();
         let mut vandal = Box::pin(async move {
             let mut swarm = transport::swarm(&Identity::random(), None, None, Opener::new(crate::PROTOCOL));
             let addresses = dialable(&contact.address).into_iter().collect();
@@ -252,73 +255,73 @@ async fn a_bad_frame_costs_only_its_own_connection() {
             stream.write_all(&bytes).await.unwrap();
             let _ = stream.read_to_end(&mut Vec::new()).await;
         });
-        theatre.until(|_, cx| vandal.poll_unpin(cx).is_ready().then_some(())).await;
-        theatre.send(1, 0, 1);
-        assert_eq!(theatre.receive(0).await, 1);
+        test_swarm.until(|_, cx| vandal.poll_unpin(cx).is_ready().then_some(())).await;
+        test_swarm.send(1, 0, 1);
+        assert_eq!(test_swarm.receive(0).await, 1);
     }
 }
 
 #[tokio::test]
 async fn a_dht_key_merges_the_newest_advert_of_each_writer_and_no_forgery() {
-    let mut theatre = Theatre::of(30, Duration::ZERO).await;
+    let mut test_swarm = TestSwarm::of(30, Duration::ZERO).await;
     for (node, owner, version) in [(1, 1, 10), (2, 2, 21), (2, 2, 20), (1, 1, 11), (3, 4, 99)] {
-        theatre.announce(node, owner, version).await;
+        test_swarm.announce(node, owner, version).await;
     }
     for node in 5..30 {
-        assert_eq!(theatre.lookup(node).await, [11, 21]);
+        assert_eq!(test_swarm.lookup(node).await, [11, 21]);
     }
 }
 
 #[tokio::test]
 async fn a_shard_has_dht_keys_of_its_own_on_which_no_outsider_can_write() {
-    let mut theatre = Theatre::of(4, Duration::ZERO).await;
-    theatre.announce(1, 1, 1).await;
-    let shard = Shard::of(theatre.id(2), 16);
-    theatre.shard = Some(shard);
-    let outsider = [0, 1].into_iter().find(|&node| !shard.contains(theatre.id(node))).unwrap();
-    theatre.announce(outsider, outsider, 9).await;
-    theatre.announce(2, 2, 2).await;
-    theatre.until_found(3, &[2]).await;
-    theatre.shard = None;
-    assert_eq!(theatre.lookup(3).await, [1]);
+    let mut test_swarm = TestSwarm::of(4, Duration::ZERO).await;
+    test_swarm.announce(1, 1, 1).await;
+    let shard = Shard::of(test_swarm.id(2), 16);
+    test_swarm.shard = Some(shard);
+    let outsider = [0, 1].into_iter().find(|&node| !shard.contains(test_swarm.id(node))).unwrap();
+    test_swarm.announce(outsider, outsider, 9).await;
+    test_swarm.announce(2, 2, 2).await;
+    test_swarm.until_found(3, &[2]).await;
+    test_swarm.shard = None;
+    assert_eq!(test_swarm.lookup(3).await, [1]);
 }
 
 #[tokio::test]
 async fn a_new_replica_catches_up_so_that_adverts_outlive_the_old_ones() {
-    let mut theatre = Theatre::of(2, Duration::ZERO).await;
-    theatre.announce(1, 1, 5).await;
-    let heir = theatre.add().await;
-    theatre.until(|theatre, _| theatre.node(heir).dht.is_settled().then_some(())).await;
-    (theatre.nodes[0], theatre.nodes[1]) = (None, None);
+    let mut test_swarm = TestSwarm::of(2, Duration::ZERO).await;
+    test_swarm.announce(1, 1, 5).await;
+    let heir = test_swarm.add().await;
+    test_swarm.until(|test_swarm, _| test_swarm.node(heir).dht.is_settled().then_some(())).await;
+    (test_swarm.nodes[0], test_swarm.nodes[1]) = (None, None);
 
-    let reader = theatre.add().await;
-    assert_eq!(theatre.lookup(reader).await, [5]);
+    let reader = test_swarm.add().await;
+    assert_eq!(test_swarm.lookup(reader).await, [5]);
 }
 
 #[tokio::test]
 async fn a_lagging_write_shows_late_and_the_old_advert_until_then() {
     let lag = Duration::from_millis(500);
-    let mut theatre = Theatre::of(3, lag).await;
-    theatre.announce(1, 1, 1).await;
-    theatre.until_found(2, &[1]).await;
+    let mut test_swarm = TestSwarm::of(3, lag).await;
+    test_swarm.announce(1, 1, 1).await;
+    test_swarm.until_found(2, &[1]).await;
 
     let written = Instant::now();
-    theatre.announce(1, 1, 2).await;
-    while theatre.lookup(2).await == [1] {}
+    test_swarm.announce(1, 1, 2).await;
+    while test_swarm.lookup(2).await == [1] {}
     assert!(written.elapsed() >= lag);
-    assert_eq!(theatre.lookup(2).await, [2]);
+    assert_eq!(test_swarm.lookup(2).await, [2]);
 }
 
 #[tokio::test]
 async fn readers_that_stop_are_dropped_once_too_much_waits_for_them_all() {
-    let mut theatre = Theatre::of(5, Duration::ZERO).await;
+    let mut test_swarm = TestSwarm::of(5, Duration::ZERO).await;
     for reader in 1..5 {
-        theatre.send(reader, 0, 1);
-        theatre.receive(0).await;
+        test_swarm.send(reader, 0, 1);
+        test_swarm.receive(0).await;
     }
-    let deaf = [2, 3, 4].map(|reader| (theatre.id(reader), theatre.nodes[reader].take()));
+    let deaf = [2, 3, 4].map(|reader| (test_swarm.id(reader), test_swarm.nodes[reader].take()));
     let news = relay_protocol::GossipEntry {
-        advert: Arc::new(theatre.adverts[0].clone()),
+        advert: Arc::new(test_swarm.adverts[0].clone()),
         age_s: 0,
         down_for_ms: None,
     };
@@ -327,13 +330,13 @@ async fn readers_that_stop_are_dropped_once_too_much_waits_for_them_all() {
     for _ in 0..(56 << 20) / message.charged_bytes(0) {
         for (to, _) in &deaf {
             let send = Output::Send { to: *to, address: None, message: message.clone() };
-            theatre.node(0).machine.outputs.push_back(send);
+            test_swarm.node(0).machine.outputs.push_back(send);
         }
     }
     for (id, _) in &deaf {
-        assert!(matches!(theatre.input(0).await, Input::Clogged(clogged) if clogged == *id));
+        assert!(matches!(test_swarm.input(0).await, Input::Clogged(clogged) if clogged == *id));
     }
-    assert!(matches!(theatre.input(0).await, Input::Lost(lost) if deaf.iter().any(|(id, _)| *id == lost)));
-    theatre.send(0, 1, 2);
-    assert_eq!(theatre.receive(1).await, 2);
+    assert!(matches!(test_swarm.input(0).await, Input::Lost(lost) if deaf.iter().any(|(id, _)| *id == lost)));
+    test_swarm.send(0, 1, 2);
+    assert_eq!(test_swarm.receive(1).await, 2);
 }

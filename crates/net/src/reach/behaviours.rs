@@ -12,25 +12,25 @@ use super::queue::Queued;
 use crate::address::multiaddr;
 use crate::node::Behaviour;
 use crate::settings::DIAL_TIMEOUT;
-use crate::transport::Means;
+use crate::transport::CircuitParts;
 
 /// Circuits beyond these are refused, which their dialers see as a failed dial.
 const MOST_CIRCUITS: usize = 2048;
-/// To and from it. Its connection has no more streams than this anyway.
+/// The most circuits to and from one node. A connection has no more streams than this anyway.
 const MOST_CIRCUITS_A_NODE: usize = 256;
 
 /// One address may open so many circuits at once, and then one more in each such time.
 const CIRCUIT_RATE: (NonZeroU32, Duration) = (NonZeroU32::new(256).unwrap(), Duration::from_millis(20));
-/// The same for becoming a guest.
-const GUEST_RATE: (NonZeroU32, Duration) = (NonZeroU32::new(8).unwrap(), Duration::from_secs(30));
+/// The same for becoming a relayed peer.
+const RESERVATION_RATE: (NonZeroU32, Duration) = (NonZeroU32::new(8).unwrap(), Duration::from_secs(30));
 
-/// Further newcomers ask again. It fits a bootstrap node's crowd.
+/// Newcomers beyond this rate have to ask again. It is sized for a bootstrap node.
 const MOST_PROBES_A_SECOND: usize = 256;
 
 /// libp2p's longest time. A circuit lasts as long as its sessions do.
 const NEVER: Duration = Duration::from_secs(u32::MAX as u64);
 
-/// What any node needs to reach a guest, or to be one.
+/// What any node needs to reach a relayed peer, or to be one.
 #[derive(NetworkBehaviour)]
 #[behaviour(prelude = "libp2p::swarm::derive_prelude")]
 pub struct Circuits {
@@ -39,7 +39,7 @@ pub struct Circuits {
 }
 
 impl Circuits {
-    pub fn gated(own: PeerId, Means { relay, own_port }: Means) -> Gate<Circuits> {
+    pub fn gated(own: PeerId, CircuitParts { relay, own_port }: CircuitParts) -> Gate<Circuits> {
         Gate::new(Circuits { relay, punching: dcutr::Behaviour::new(own) }, Admits::Circuits(own_port))
     }
 }
@@ -47,16 +47,16 @@ impl Circuits {
 /// What a peer that can be dialed does for those that cannot.
 #[derive(NetworkBehaviour)]
 #[behaviour(prelude = "libp2p::swarm::derive_prelude")]
-pub struct Hosting {
+pub struct Relaying {
     relay: Queued,
     probes: autonat::Behaviour,
 }
 
-/// Lets a peer that is dialed at `socket` answer probes, and take so many guests.
-pub fn start_hosting(swarm: &mut Swarm<Behaviour>, socket: SocketAddr, guests: usize) {
+/// Lets a peer that is dialed at `socket` answer probes, and take so many relayed peers.
+pub fn start_relaying(swarm: &mut Swarm<Behaviour>, socket: SocketAddr, guests: usize) {
     let relay = relay::Config {
         max_reservations: guests,
-        // It allows one more than it is told.
+        // libp2p allows one more than this setting says.
         max_reservations_per_peer: 0,
         reservation_rate_limiters: Vec::new(),
         max_circuits: MOST_CIRCUITS,
@@ -67,11 +67,11 @@ pub fn start_hosting(swarm: &mut Swarm<Behaviour>, socket: SocketAddr, guests: u
         ..relay::Config::default()
     };
     let relay = relay
-        .reservation_rate_per_ip(GUEST_RATE.0, GUEST_RATE.1)
+        .reservation_rate_per_ip(RESERVATION_RATE.0, RESERVATION_RATE.1)
         .circuit_src_per_ip(CIRCUIT_RATE.0, CIRCUIT_RATE.1);
     let probes = autonat::Config {
         timeout: 2 * DIAL_TIMEOUT,
-        // It only answers.
+        // This node answers probes, and makes none through this behaviour.
         boot_delay: NEVER,
         retry_interval: NEVER,
         use_connected: false,
@@ -81,10 +81,10 @@ pub fn start_hosting(swarm: &mut Swarm<Behaviour>, socket: SocketAddr, guests: u
         ..autonat::Config::default()
     };
     let own = *swarm.local_peer_id();
-    let hosting = Hosting {
+    let relaying = Relaying {
         relay: Queued::new(relay::Behaviour::new(own, relay)),
         probes: autonat::Behaviour::new(own, probes),
     };
-    swarm.behaviour_mut().hosting = Some(Gate::new(hosting, Admits::Callers)).into();
+    swarm.behaviour_mut().relaying = Some(Gate::new(relaying, Admits::Callers)).into();
     swarm.add_external_address(multiaddr(socket));
 }

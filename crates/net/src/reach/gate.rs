@@ -27,7 +27,7 @@ const MOST_ADDRESSES: usize = 8;
 pub enum Admits {
     /// Those that others make straight to this node.
     Callers,
-    /// Those that run through a host. Its own dials leave from the node's listening port.
+    /// Those that run through a relay. Its own dials leave from the node's listening port.
     Circuits(OwnPort),
 }
 

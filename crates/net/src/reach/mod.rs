@@ -1,25 +1,23 @@
-//! Reaching peers that cannot be dialed, and being one.
+//! NAT traversal: reaching peers that cannot be dialed, and being such a peer.
 //!
-//! Such a peer is the *guest* of a *host*, which passes on *circuits* to it. Each circuit is at once used to
-//! look for a direct way: the guest dials back if it can, and else both sides punch a hole. The wire then
-//! moves over. A node that meets no guest does none of this.
+//! A *relayed peer* holds a *reservation* at a *relay*, which forwards *circuits* to it. Each new circuit is used to
+//! look for a direct connection: the relayed peer dials back if it can, and otherwise both sides punch a hole.
+//! Messages then move to the direct connection. A node that meets no relayed peer does none of this.
 
 mod address_watch;
 mod behaviours;
 mod boxed;
 mod gate;
-mod guest;
 mod probe;
 mod queue;
+mod relayed_peer;
 
 use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::time::Instant;
 
 pub use address_watch::AddressWatch;
-pub use behaviours::{Circuits, CircuitsEvent, Hosting, start_hosting};
+pub use behaviours::{Circuits, CircuitsEvent, Relaying, start_relaying};
 pub use gate::Gate;
-pub use guest::Guest;
-use guest::Lodging;
 use libp2p::core::transport::ListenerId;
 use libp2p::swarm::dial_opts::{DialOpts, PeerCondition};
 use libp2p::swarm::{ConnectionId, FromSwarm, NetworkBehaviour, NewExternalAddrCandidate};
@@ -28,6 +26,8 @@ pub use probe::probe;
 use queue::MOST_ASKED;
 use rand::seq::IteratorRandom;
 use relay_protocol::{Contact, NodeId};
+pub use relayed_peer::RelayedPeer;
+use relayed_peer::Reservation;
 use rustc_hash::FxHashMap;
 
 use crate::JoinAddress;
@@ -36,83 +36,84 @@ use crate::node::Behaviour;
 use crate::settings::DIAL_TIMEOUT;
 use crate::wire::Wire;
 
-/// A guest without a host dials so many peers at once, and asks the first to answer, which is a near one.
-const SUITORS: usize = 3;
+/// A peer that needs a relay dials this many candidates at once, and asks the first to answer, which is a near one.
+const RELAY_CANDIDATES: usize = 3;
 
-/// What a node is to those who would dial it.
-pub enum Standing {
+/// Whether and how other nodes can dial this one.
+pub enum Reachability {
     Reachable,
-    Guest(Guest),
-    /// It holds a port only once it has met a guest, to punch holes from, and takes no calls there.
+    RelayedPeer(RelayedPeer),
+    /// A client accepts no connections. It opens a port only once it has met a relayed peer, to punch holes from.
     Client {
         has_port: bool,
     },
 }
 
 pub struct Reach {
-    standing: Standing,
+    reachability: Reachability,
     /// The connections that circuits run over, or may.
-    hosts: FxHashMap<ConnectionId, Host>,
+    relays: FxHashMap<ConnectionId, Relay>,
     /// The circuits that it has dialed or is dialing, and to whom.
     circuits: FxHashMap<ConnectionId, Dialed>,
 }
 
-struct Host {
+struct Relay {
     contact: Contact,
-    /// `None` until it has answered. A guest asks it no sooner than this.
+    /// When this relay may be asked for a reservation. `None` until it has answered a heartbeat.
     usable_from: Option<Instant>,
-    /// Its guests, to be dialed when it answers.
+    /// Its relayed peers, to be dialed when it answers.
     wanted: Vec<NodeId>,
 }
 
 struct Dialed {
-    guest: NodeId,
-    host: ConnectionId,
+    relayed_peer: NodeId,
+    relay: ConnectionId,
     is_open: bool,
 }
 
 impl Reach {
-    pub fn new(standing: Standing) -> Reach {
-        Reach { standing, hosts: FxHashMap::default(), circuits: FxHashMap::default() }
+    pub fn new(reachability: Reachability) -> Reach {
+        Reach { reachability, relays: FxHashMap::default(), circuits: FxHashMap::default() }
     }
 
-    pub fn guest(&mut self) -> Option<&mut Guest> {
-        match &mut self.standing {
-            Standing::Guest(guest) => Some(guest),
+    pub fn relayed_peer(&mut self) -> Option<&mut RelayedPeer> {
+        match &mut self.reachability {
+            Reachability::RelayedPeer(relayed_peer) => Some(relayed_peer),
             _ => None,
         }
     }
 
-    /// Whether [`Reach::on_beat`] has anything to do.
+    /// Whether [`Reach::on_heartbeat`] has anything to do.
     pub fn is_active(&self) -> bool {
-        matches!(self.standing, Standing::Guest(_)) || !self.hosts.is_empty()
+        matches!(self.reachability, Reachability::RelayedPeer(_)) || !self.relays.is_empty()
     }
 
-    pub fn is_host(&self, connection: ConnectionId) -> bool {
-        self.hosts.contains_key(&connection)
+    pub fn is_relay(&self, connection: ConnectionId) -> bool {
+        self.relays.contains_key(&connection)
     }
 
-    pub fn is_dialing(&self, guest: NodeId) -> bool {
-        self.hosts.values().any(|host| host.wanted.contains(&guest))
-            || self.circuits.values().any(|dialed| dialed.guest == guest && !dialed.is_open)
+    pub fn is_dialing(&self, relayed_peer: NodeId) -> bool {
+        self.relays.values().any(|relay| relay.wanted.contains(&relayed_peer))
+            || self.circuits.values().any(|dialed| dialed.relayed_peer == relayed_peer && !dialed.is_open)
     }
 
-    /// Dials `guest` through `host`, unless that is under way.
-    pub fn dial(&mut self, swarm: &mut Swarm<Behaviour>, guest: NodeId, host: Contact) {
-        let Some(connection) = self.connect(swarm, host) else { return };
-        let host = self.hosts.get_mut(&connection).expect("just connected");
-        let is_dialing =
-            |dialed: &Dialed| (dialed.guest, dialed.host, dialed.is_open) == (guest, connection, false);
-        if host.wanted.contains(&guest) || self.circuits.values().any(is_dialing) {
+    /// Dials `relayed_peer` through `relay`, unless that is under way.
+    pub fn dial(&mut self, swarm: &mut Swarm<Behaviour>, relayed_peer: NodeId, relay: Contact) {
+        let Some(connection) = self.connect(swarm, relay) else { return };
+        let relay = self.relays.get_mut(&connection).expect("just connected");
+        let is_dialing = |dialed: &Dialed| {
+            (dialed.relayed_peer, dialed.relay, dialed.is_open) == (relayed_peer, connection, false)
+        };
+        if relay.wanted.contains(&relayed_peer) || self.circuits.values().any(is_dialing) {
             return;
         }
-        host.wanted.push(guest);
-        if host.usable_from.is_some() {
+        relay.wanted.push(relayed_peer);
+        if relay.usable_from.is_some() {
             self.open_circuits(swarm, connection);
         }
     }
 
-    /// A guest has learnt, through a circuit, that the other side listens.
+    /// A relayed peer has learnt, through a circuit, that the other side listens.
     pub fn dial_back(swarm: &mut Swarm<Behaviour>, node: NodeId, listens: SocketAddr) {
         let _ = swarm.dial(dial(node, multiaddr(listens)));
     }
@@ -121,79 +122,86 @@ impl Reach {
         self.circuits.entry(connection).and_modify(|dialed| dialed.is_open = true);
     }
 
-    /// A host has said where it sees this node, which is where holes are to be punched. If that is its first
-    /// answer, returns the guests that waited for it.
+    /// A relay has said where it sees this node, which is where holes are to be punched. If that is its first
+    /// answer, returns the relayed peers that waited for it.
     pub fn on_seen(
         &mut self,
         swarm: &mut Swarm<Behaviour>,
         connection: ConnectionId,
         at: SocketAddr,
     ) -> Option<Vec<NodeId>> {
-        let host = self.hosts.get_mut(&connection).filter(|host| host.usable_from.is_none())?;
-        host.usable_from = Some(Instant::now());
-        let wanted = host.wanted.clone();
-        if !matches!(self.standing, Standing::Reachable) {
+        let relay = self.relays.get_mut(&connection).filter(|relay| relay.usable_from.is_none())?;
+        relay.usable_from = Some(Instant::now());
+        let wanted = relay.wanted.clone();
+        if !matches!(self.reachability, Reachability::Reachable) {
             let candidate = NewExternalAddrCandidate { addr: &multiaddr(at) };
             swarm.behaviour_mut().circuits.on_swarm_event(FromSwarm::NewExternalAddrCandidate(candidate));
         }
         self.open_circuits(swarm, connection);
-        self.ask_for_lodging(swarm);
+        self.request_reservation(swarm);
         Some(wanted)
     }
 
-    /// A connection has ended or was never made. Returns the guests that were to be dialed through it.
+    /// A connection has ended or was never made. Returns the relayed peers that were to be dialed through it.
     pub fn on_ended(&mut self, connection: ConnectionId) -> Vec<NodeId> {
         self.circuits.remove(&connection);
-        if let Some(guest) = self.guest() {
-            guest.lodging.take_if(|lodging| lodging.connection == connection);
+        if let Some(relayed_peer) = self.relayed_peer() {
+            relayed_peer.reservation.take_if(|reservation| reservation.connection == connection);
         }
-        self.hosts.remove(&connection).map_or(Vec::new(), |host| host.wanted)
+        self.relays.remove(&connection).map_or(Vec::new(), |relay| relay.wanted)
     }
 
-    /// Its host has refused it, or has ended its stay.
+    /// The relay has refused this node's reservation, or has ended it.
     pub fn on_listener_closed(&mut self, listener: ListenerId) {
-        let lodging =
-            self.guest().and_then(|guest| guest.lodging.take_if(|lodging| lodging.listener == listener));
-        if let Some(host) = lodging.and_then(|lodging| self.hosts.get_mut(&lodging.connection)) {
-            host.usable_from = Some(Instant::now() + DIAL_TIMEOUT);
+        let reservation = self.relayed_peer().and_then(|relayed_peer| {
+            relayed_peer.reservation.take_if(|reservation| reservation.listener == listener)
+        });
+        if let Some(relay) = reservation.and_then(|reservation| self.relays.get_mut(&reservation.connection))
+        {
+            relay.usable_from = Some(Instant::now() + DIAL_TIMEOUT);
         }
     }
 
-    /// Keeps open the connections that carry circuits, and finds a guest a host among the peers that it `knows`.
-    pub fn on_beat<'a>(
+    /// Keeps open the connections that carry circuits. If this node needs a relay, tries some of the peers that it
+    /// `knows`.
+    pub fn on_heartbeat<'a>(
         &mut self,
         swarm: &mut Swarm<Behaviour>,
         wire: &mut Wire,
         knows: impl Iterator<Item = &'a JoinAddress>,
     ) {
-        self.circuits.values().for_each(|dialed| wire.keep_connection(dialed.host));
+        self.circuits.values().for_each(|dialed| wire.keep_connection(dialed.relay));
         let answering =
-            self.hosts.iter().filter(|(_, host)| host.usable_from.is_some() && !host.wanted.is_empty());
+            self.relays.iter().filter(|(_, relay)| relay.usable_from.is_some() && !relay.wanted.is_empty());
         for connection in answering.map(|(&connection, _)| connection).collect::<Vec<_>>() {
             self.open_circuits(swarm, connection);
         }
-        self.ask_for_lodging(swarm);
-        let Standing::Guest(guest) = &self.standing else { return };
-        match &guest.lodging {
-            Some(Lodging { connection, asked, round_trip: None, .. }) if asked.elapsed() > DIAL_TIMEOUT => {
+        self.request_reservation(swarm);
+        let Reachability::RelayedPeer(relayed_peer) = &self.reachability else { return };
+        match &relayed_peer.reservation {
+            Some(Reservation { connection, asked, round_trip: None, .. })
+                if asked.elapsed() > DIAL_TIMEOUT =>
+            {
                 swarm.close_connection(*connection);
             }
-            Some(lodging) => wire.keep_connection(lodging.connection),
+            Some(reservation) => wire.keep_connection(reservation.connection),
             None => {
-                let untried = knows.filter(|known| self.hosts.values().all(|host| host.contact != known.0));
-                for suitor in untried.sample(&mut rand::rng(), SUITORS) {
-                    self.connect(swarm, suitor.0.clone());
+                let untried =
+                    knows.filter(|known| self.relays.values().all(|relay| relay.contact != known.0));
+                for candidate in untried.sample(&mut rand::rng(), RELAY_CANDIDATES) {
+                    self.connect(swarm, candidate.0.clone());
                 }
             }
         }
     }
 
-    /// A connection of its own, made from the node's port, even if there is another to the same peer.
+    /// Makes a dedicated connection to a relay, from this node's listening port, even if there is another to that
+    /// peer.
     fn connect(&mut self, swarm: &mut Swarm<Behaviour>, contact: Contact) -> Option<ConnectionId> {
-        if let Some((&connection, _)) = self.hosts.iter().find(|(_, host)| host.contact == contact) {
+        if let Some((&connection, _)) = self.relays.iter().find(|(_, relay)| relay.contact == contact) {
             return Some(connection);
         }
-        if let Standing::Client { has_port: has_port @ false } = &mut self.standing {
+        if let Reachability::Client { has_port: has_port @ false } = &mut self.reachability {
             *has_port =
                 own_ip_towards(&contact).is_some_and(|ip| swarm.listen_on(multiaddr((ip, 0).into())).is_ok());
         }
@@ -201,32 +209,38 @@ impl Reach {
         let connection = dial.connection_id();
         swarm.behaviour_mut().circuits.claim(connection);
         swarm.dial(dial).ok()?;
-        self.hosts.insert(connection, Host { contact, usable_from: None, wanted: Vec::new() });
+        self.relays.insert(connection, Relay { contact, usable_from: None, wanted: Vec::new() });
         Some(connection)
     }
 
     fn open_circuits(&mut self, swarm: &mut Swarm<Behaviour>, connection: ConnectionId) {
-        let host = self.hosts.get_mut(&connection).expect("only known hosts are used");
+        let relay = self.relays.get_mut(&connection).expect("only known hosts are used");
         let asked =
-            self.circuits.values().filter(|dialed| dialed.host == connection && !dialed.is_open).count();
-        // The rest go at a later beat.
-        for guest in host.wanted.drain(..host.wanted.len().min(MOST_ASKED.saturating_sub(asked))) {
-            let dial = dial(guest, circuit(&host.contact));
+            self.circuits.values().filter(|dialed| dialed.relay == connection && !dialed.is_open).count();
+        // The rest go at a later heartbeat.
+        for relayed_peer in relay.wanted.drain(..relay.wanted.len().min(MOST_ASKED.saturating_sub(asked))) {
+            let dial = dial(relayed_peer, circuit(&relay.contact));
             let id = dial.connection_id();
             if swarm.dial(dial).is_ok() {
-                self.circuits.insert(id, Dialed { guest, host: connection, is_open: false });
+                self.circuits.insert(id, Dialed { relayed_peer, relay: connection, is_open: false });
             }
         }
     }
 
-    fn ask_for_lodging(&mut self, swarm: &mut Swarm<Behaviour>) {
-        let Standing::Guest(Guest { lodging: lodging @ None, .. }) = &mut self.standing else { return };
+    fn request_reservation(&mut self, swarm: &mut Swarm<Behaviour>) {
+        let Reachability::RelayedPeer(RelayedPeer { reservation: reservation @ None, .. }) =
+            &mut self.reachability
+        else {
+            return;
+        };
         let asked = Instant::now();
-        let usable = self.hosts.iter().filter(|(_, host)| host.usable_from.is_some_and(|from| from <= asked));
-        if let Some((&connection, Host { contact, .. })) = usable.min_by_key(|(_, host)| host.usable_from)
+        let usable =
+            self.relays.iter().filter(|(_, relay)| relay.usable_from.is_some_and(|from| from <= asked));
+        if let Some((&connection, Relay { contact, .. })) = usable.min_by_key(|(_, relay)| relay.usable_from)
             && let Ok(listener) = swarm.listen_on(circuit(contact))
         {
-            *lodging = Some(Lodging { host: contact.clone(), connection, listener, asked, round_trip: None });
+            *reservation =
+                Some(Reservation { relay: contact.clone(), connection, listener, asked, round_trip: None });
         }
     }
 }

@@ -1,7 +1,7 @@
-//! Makes circuits wait their turn at a host.
+//! Makes circuits wait their turn at a relay.
 //!
-//! libp2p's relay asks a guest about ten circuits at a time, and drops any more without a word, so that their
-//! dialers wait out a timeout. After a failure all of a guest's clients come at once.
+//! libp2p's relay asks a relayed peer about ten circuits at a time, and drops any more without a word, so that their
+//! dialers wait out a timeout. After a failure all of a relayed peer's clients come at once.
 
 use std::collections::VecDeque;
 use std::task::{Context, Poll, ready};
@@ -35,7 +35,7 @@ impl<L, R> Halves for Either<L, R> {
 
 pub struct Queued {
     relay: relay::Behaviour,
-    /// For each guest's connection. The relay's own limit on circuits bounds them.
+    /// For each relayed peer's connection. The relay's own limit on circuits bounds them.
     lines: FxHashMap<ConnectionId, Line>,
     released: VecDeque<Action>,
 }
@@ -110,14 +110,14 @@ impl NetworkBehaviour for Queued {
         loop {
             let action = ready!(self.relay.poll(cx));
             let ToSwarm::NotifyHandler {
-                handler: NotifyHandler::One(guest),
+                handler: NotifyHandler::One(relayed_peer),
                 event: Either::Left(Command::NegotiateOutboundConnect { .. }),
                 ..
             } = action
             else {
                 return Poll::Ready(action);
             };
-            let line = self.lines.entry(guest).or_default();
+            let line = self.lines.entry(relayed_peer).or_default();
             if line.asked < MOST_ASKED {
                 line.asked += 1;
                 return Poll::Ready(action);

@@ -3,8 +3,8 @@
 //! tokio rounds its timers up to the millisecond, twice. A token waits on some thirty timers, so that
 //! would add a tenth to its time.
 
-#[cfg_attr(not(target_os = "linux"), path = "bell_portable.rs")]
-mod bell;
+#[cfg_attr(not(target_os = "linux"), path = "kernel_timer_portable.rs")]
+mod kernel_timer;
 
 use std::collections::BTreeMap;
 use std::future::poll_fn;
@@ -13,14 +13,14 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
 
-use bell::{Bell, Ear};
+use kernel_timer::{KernelTimer, TimerHandle};
 
 /// Rings any number of [`Alarm`]s. Share one among all the nodes of a runtime.
 #[derive(Clone)]
 pub struct Timer(Arc<Mutex<Schedule>>);
 
 struct Schedule {
-    ear: Ear,
+    handle: TimerHandle,
     alarms: BTreeMap<(Instant, u64), Waker>,
     next_alarm: u64,
     /// The timer's task, while it sleeps.
@@ -30,13 +30,14 @@ struct Schedule {
 impl Timer {
     /// Starts a timer on the current runtime. It stops when its last handle and alarm are gone.
     pub fn start() -> io::Result<Timer> {
-        let (mut bell, mut due) = (Bell::new()?, Vec::new());
-        let schedule = Schedule { ear: bell.ear(), alarms: BTreeMap::new(), next_alarm: 0, task: None };
+        let (mut kernel_timer, mut due) = (KernelTimer::new()?, Vec::new());
+        let schedule =
+            Schedule { handle: kernel_timer.handle(), alarms: BTreeMap::new(), next_alarm: 0, task: None };
         let timer = Timer(Arc::new(Mutex::new(schedule)));
         let schedule = Arc::downgrade(&timer.0);
         tokio::spawn(poll_fn(move |cx| {
             let Some(timer) = schedule.upgrade().map(Timer) else { return Poll::Ready(()) };
-            timer.schedule().advance(cx, &mut bell, &mut due);
+            timer.schedule().advance(cx, &mut kernel_timer, &mut due);
             // With the schedule unlocked, since a waker may set an alarm.
             due.drain(..).for_each(Waker::wake);
             Poll::Pending
@@ -54,10 +55,10 @@ impl Timer {
     /// Blocks the runtime's only thread until the next alarm, if that is no further off than `longest`.
     pub fn block_if_near(&self, longest: Duration) {
         let schedule = self.schedule();
-        // Only while the timer's task sleeps is the bell set for the earliest alarm.
+        // Only while the timer's task sleeps is the kernel timer set for the earliest alarm.
         let near =
             schedule.earliest().filter(|&at| schedule.task.is_some() && at <= Instant::now() + longest);
-        near.into_iter().for_each(|at| schedule.ear.wait(at));
+        near.into_iter().for_each(|at| schedule.handle.wait(at));
     }
 
     /// Waits until `at`.
@@ -82,13 +83,13 @@ impl Schedule {
         self.alarms.first_key_value().map(|(key, _)| key.0)
     }
 
-    fn advance(&mut self, cx: &mut Context<'_>, bell: &mut Bell, due: &mut Vec<Waker>) {
+    fn advance(&mut self, cx: &mut Context<'_>, kernel_timer: &mut KernelTimer, due: &mut Vec<Waker>) {
         let now = Instant::now();
         while let Some(alarm) = self.alarms.first_entry().filter(|alarm| alarm.key().0 <= now) {
             due.push(alarm.remove());
         }
         // Those about to wake will set new alarms. Coming back after them saves a system call.
-        if !due.is_empty() || self.earliest().is_some_and(|at| bell.poll_until(cx, at).is_ready()) {
+        if !due.is_empty() || self.earliest().is_some_and(|at| kernel_timer.poll_until(cx, at).is_ready()) {
             cx.waker().wake_by_ref();
         } else {
             self.task = Some(cx.waker().clone());

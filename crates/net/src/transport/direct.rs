@@ -17,8 +17,8 @@ use crate::address::socket_of;
 
 /// Says whether a dial leaves from the port that the node listens on.
 ///
-/// libp2p would make all do so, but only one connection to each peer can, and punching a hole needs it to be
-/// the one whose host reports the router's port.
+/// libp2p would use that port for every dial, but only one connection to each peer can have it. Hole punching needs
+/// it for the connection to the relay, which reports the port that the router maps it to.
 #[derive(Clone, Default)]
 pub struct OwnPort(Arc<AtomicBool>);
 

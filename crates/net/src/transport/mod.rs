@@ -38,7 +38,7 @@ pub trait Socket: AsyncRead + AsyncWrite + Send + Unpin + 'static {}
 impl<T: AsyncRead + AsyncWrite + Send + Unpin + 'static> Socket for T {}
 
 /// What a behaviour needs to make circuits and punch holes.
-pub struct Means {
+pub struct CircuitParts {
     pub relay: relay::client::Behaviour,
     pub own_port: OwnPort,
 }
@@ -53,12 +53,12 @@ pub fn swarm<B: NetworkBehaviour>(
     swarm_with_circuits(identity, key, edge, |_| behaviour)
 }
 
-/// The same for a behaviour that can reach guests.
+/// The same for a behaviour that can reach relayed peers.
 pub fn swarm_with_circuits<B: NetworkBehaviour>(
     identity: &Identity,
     key: Option<SwarmKey>,
     edge: Option<Arc<dyn Edge>>,
-    behaviour: impl FnOnce(Means) -> B,
+    behaviour: impl FnOnce(CircuitParts) -> B,
 ) -> Swarm<B> {
     let (own, keys) = (peer_id(identity.id()), identity::Keypair::from(identity.0.clone()));
     let noise = noise::Noise::new(&keys).with_prologue(key.map(SwarmKey::prologue).unwrap_or_default());
@@ -82,7 +82,7 @@ pub fn swarm_with_circuits<B: NetworkBehaviour>(
         .with_substream_upgrade_protocol_override(Version::V1Lazy)
         .with_idle_connection_timeout(LINGER);
     let connections = TransportTimeout::new(connections, DIAL_TIMEOUT).boxed();
-    Swarm::new(connections, behaviour(Means { relay, own_port }), own, config)
+    Swarm::new(connections, behaviour(CircuitParts { relay, own_port }), own, config)
 }
 
 fn secure<T>(sockets: T, noise: noise::Noise, edge: Option<Arc<dyn Edge>>) -> Connections

@@ -1,4 +1,4 @@
-//! One connection's stream, from its hello to its bye.
+//! The message stream of one connection, from the `Hello` that opens it to the `Bye` that closes it.
 
 use std::io;
 use std::net::SocketAddr;
@@ -15,15 +15,15 @@ use super::frame::invalid;
 use super::opener::Lease;
 use super::{Frame, Hello, Inbox, Outbox};
 use crate::Edge;
-use crate::calendar::{calendar, unix_s};
+use crate::clock_offset::{clock_offset, unix_s};
 use crate::settings::{IDLE, IDLE_UNUSED};
 use crate::wakeups::Source;
 
-/// How much longer a side waits for the bye that is due from the other.
+/// How much longer than the idle limit a side waits for the other side's `Bye`, before it drops the connection.
 const PATIENCE: Duration = Duration::from_secs(60);
 
-/// A channel with a pulse is dropped once so many beats in a row have gone unanswered.
-const MOST_MISSED_BEATS: u8 = 4;
+/// A channel with a heartbeat is dropped once so many heartbeats in a row have gone unanswered.
+const MOST_MISSED_HEARTBEATS: u8 = 4;
 
 pub struct Channel {
     pub node: NodeId,
@@ -41,25 +41,25 @@ pub struct Channel {
     dialed: bool,
     /// Where the other side is. `None` for a circuit.
     remote: Option<SocketAddr>,
-    /// Beats sent since anything was heard, if it has a pulse.
-    missed_beats: Option<u8>,
-    /// It is written, but not read.
+    /// How many heartbeats have been sent since any frame came in. `None` if the channel has no heartbeat.
+    missed_heartbeats: Option<u8>,
+    /// Whether reading is paused. Writing goes on.
     is_held: bool,
     stream: Option<(Stream, Lease)>,
     inbox: Inbox,
     outbox: Outbox,
     source: Source<ConnectionId>,
-    /// Their hello named our model.
+    /// Whether the other side's `Hello` has come, and named this node's model.
     trusted: bool,
     said_bye: bool,
     heard_bye: bool,
     /// Whether it ever carried a message.
     used: bool,
-    /// Whether the last of them sent its dialer elsewhere.
+    /// Whether the last message was a redirect, after which the dialer is unlikely to need this connection again.
     has_parted: bool,
     /// Whether it is to stay open as if it were in use.
     kept: bool,
-    /// Since the first sweep after its last message.
+    /// The time of the first sweep after the last message.
     quiet_since: Option<Instant>,
 }
 
@@ -82,7 +82,7 @@ impl Channel {
             also_dialed: None,
             dialed,
             remote,
-            missed_beats: None,
+            missed_heartbeats: None,
             is_held: false,
             stream: None,
             inbox: Inbox::default(),
@@ -116,7 +116,7 @@ impl Channel {
         self.stream.is_some()
     }
 
-    /// Whether its stream has yet to take some of what was sent.
+    /// Whether some frames are still waiting for the stream to take them.
     pub fn is_behind(&self) -> bool {
         self.has_stream() && !self.outbox.is_flushed()
     }
@@ -133,8 +133,8 @@ impl Channel {
         self.remote.is_none()
     }
 
-    pub fn has_pulse(&self) -> bool {
-        self.missed_beats.is_some()
+    pub fn has_heartbeat(&self) -> bool {
+        self.missed_heartbeats.is_some()
     }
 
     pub fn hold(&mut self, is_held: bool) {
@@ -142,24 +142,25 @@ impl Channel {
         self.wake();
     }
 
-    /// Beats are counted and not timed, so that a node which was frozen does not blame the other side.
-    pub fn beat(&mut self) -> io::Result<()> {
+    /// Sends a heartbeat, or fails if too many have gone unanswered. They are counted and not timed, so that a node
+    /// which was frozen does not blame the other side when it wakes.
+    pub fn heartbeat(&mut self) -> io::Result<()> {
         let remote = self.remote.ok_or_else(|| invalid("a beat within a circuit"))?;
-        let missed = *self.missed_beats.insert(self.missed_beats.map_or(0, |missed| missed + 1));
-        if missed > MOST_MISSED_BEATS {
+        let missed = *self.missed_heartbeats.insert(self.missed_heartbeats.map_or(0, |missed| missed + 1));
+        if missed > MOST_MISSED_HEARTBEATS {
             return Err(io::ErrorKind::TimedOut.into());
         }
         self.wake();
-        if self.said_bye { Ok(()) } else { self.outbox.push(&Frame::Beat(remote), None).map(drop) }
+        if self.said_bye { Ok(()) } else { self.outbox.push(&Frame::Heartbeat(remote), None).map(drop) }
     }
 
-    /// Whether its breaking would be news to the state machine.
-    pub fn is_missed(&self) -> bool {
+    /// Whether the state machine is to be told if this channel breaks.
+    pub fn is_loss_reported(&self) -> bool {
         self.used && !self.heard_bye
     }
 
-    /// What waits to be written, and the start of a frame that has yet to end.
-    pub fn piled_bytes(&self) -> usize {
+    /// The bytes that wait to be written, and those of an incoming frame that is not yet complete.
+    pub fn buffered_bytes(&self) -> usize {
         self.outbox.bytes + self.inbox.len()
     }
 
@@ -185,7 +186,8 @@ impl Channel {
 
     fn write(&mut self, edge: Option<&dyn Edge>) {
         if let Some((stream, _)) = &mut self.stream {
-            // A stream that cannot be written ends for its reader too, after its last frames.
+            // A write error is left for the reader to find, so that frames which have already arrived are still
+            // delivered.
             let _ = self.outbox.poll_write(&mut self.source.context(), stream, edge);
         }
     }
@@ -211,16 +213,16 @@ impl Channel {
             return Poll::Pending;
         }
         let frame = ready!(self.inbox.poll_frame(cx, stream, scratch))?;
-        self.missed_beats = self.missed_beats.and(Some(0));
+        self.missed_heartbeats = self.missed_heartbeats.and(Some(0));
         match (&frame, self.trusted) {
             (Frame::Message(message), true) => {
                 (self.used, self.quiet_since) = (true, None);
                 self.has_parted = self.dialed && message.is_parting();
             }
-            // It is for the dialer to say how long the connection is wanted.
-            (Frame::Beat(_), true) if !self.dialed => self.keep(),
-            (Frame::Beat(_) | Frame::Filler, true) => {}
-            (&Frame::Date(date_s), true) if self.dialed => calendar().hear(self.source_ip, date_s),
+            // The dialer decides how long the connection is needed, so only the dialer's heartbeats keep it open.
+            (Frame::Heartbeat(_), true) if !self.dialed => self.keep(),
+            (Frame::Heartbeat(_) | Frame::Filler, true) => {}
+            (&Frame::Date(date_s), true) if self.dialed => clock_offset().hear(self.source_ip, date_s),
             (Frame::Date(_), false) if self.dialed => {}
             (Frame::Bye, _) => self.heard_bye = true,
             (Frame::Hello(_), false) => {}
@@ -229,7 +231,8 @@ impl Channel {
         Poll::Ready(Ok(Some(frame)))
     }
 
-    /// Whether it is time to close it. An error if the other side should long since have.
+    /// Whether the channel has been idle long enough to close. An error if the other side should have closed it long
+    /// ago.
     pub fn is_idle(&mut self, now: Instant, is_short_of_files: bool) -> io::Result<bool> {
         let quiet = now - *self.quiet_since.get_or_insert(now);
         let limit = if self.used && !self.has_parted || self.kept { IDLE } else { IDLE_UNUSED };

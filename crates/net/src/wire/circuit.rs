@@ -1,4 +1,5 @@
-//! What circuits ask of the wire: a pulse on the connections that carry them, and moving off one in order.
+//! Support for relayed peers: heartbeats on the connections that carry circuits, and moving from a circuit to a
+//! direct connection without reordering messages.
 
 use std::io;
 use std::time::Duration;
@@ -8,24 +9,24 @@ use relay_protocol::NodeId;
 
 use super::Wire;
 
-/// How often [`Wire::beat`] is called, while any channel has a pulse.
-pub const BEAT_EVERY: Duration = Duration::from_millis(500);
+/// How often [`Wire::heartbeat`] is called, while any channel has a heartbeat.
+pub const HEARTBEAT_EVERY: Duration = Duration::from_millis(500);
 
 impl Wire {
-    /// From now on both sides drop this connection within seconds if the other falls silent. Nothing else would
-    /// tell those who send through a host that it has gone, nor its guests.
+    /// Starts heartbeats on a connection, so that both sides drop it within seconds if the other falls silent.
+    /// Nothing else would tell a relay's users that the relay has vanished.
     pub fn watch(&mut self, connection: ConnectionId) {
         self.watched.push(connection);
-        self.beat_on(connection);
+        self.send_heartbeat(connection);
     }
 
-    pub fn has_pulse(&self) -> bool {
+    pub fn has_heartbeat(&self) -> bool {
         !self.watched.is_empty()
     }
 
-    pub fn beat(&mut self) {
+    pub fn heartbeat(&mut self) {
         self.watched.retain(|connection| self.channels.contains_key(connection));
-        self.watched.clone().into_iter().for_each(|connection| self.beat_on(connection));
+        self.watched.clone().into_iter().for_each(|connection| self.send_heartbeat(connection));
     }
 
     /// Keeps one connection open for a while, though no message passes.
@@ -35,7 +36,7 @@ impl Wire {
         }
     }
 
-    /// Whether what is sent to `node` goes through a host.
+    /// Whether what is sent to `node` goes through a relay.
     pub fn is_relayed(&self, node: NodeId) -> bool {
         self.open
             .get(&node)
@@ -43,8 +44,8 @@ impl Wire {
             .is_some_and(|first| self.channels[first].is_circuit())
     }
 
-    /// Both sides have the `direct` connection, so they close their circuit. What comes over the new way is
-    /// not read before the last has come over the old, which keeps messages in order.
+    /// Closes the circuits to `node`, now that both sides have the `direct` connection. To keep messages in order,
+    /// the direct connection is not read until the circuit's last message has arrived.
     pub(super) fn leave_circuits(&mut self, node: NodeId, direct: ConnectionId) {
         let open = self.open.get(&node).into_iter().flatten().copied();
         for circuit in open.filter(|open| self.channels[open].is_circuit()).collect::<Vec<_>>() {
@@ -61,8 +62,9 @@ impl Wire {
             .for_each(|channel| channel.hold(false));
     }
 
-    fn beat_on(&mut self, connection: ConnectionId) {
-        let beaten: Option<io::Result<()>> = self.channels.get_mut(&connection).map(|channel| channel.beat());
+    fn send_heartbeat(&mut self, connection: ConnectionId) {
+        let beaten: Option<io::Result<()>> =
+            self.channels.get_mut(&connection).map(|channel| channel.heartbeat());
         if let Some(Err(error)) = beaten {
             self.fail(connection, &error);
         }

@@ -8,8 +8,8 @@ use libp2p::swarm::dial_opts::{DialOpts, PeerCondition};
 use libp2p::swarm::{DialError, NetworkBehaviour};
 use relay_protocol::{Address, NodeId};
 
-use super::{Frame, Heard, Outbox, Wire};
-use crate::address::{circuit_host, dialable, peer_id};
+use super::{Frame, Outbox, Wire, WireEvent};
+use crate::address::{circuit_relay, dialable, peer_id};
 use crate::settings::LATE_IN_A_DIAL;
 
 /// The messages for one node, in order.
@@ -50,17 +50,17 @@ impl Wire {
         address: Option<&Address>,
         (frame, weight): (&Frame, Option<u32>),
     ) -> bool {
-        let (is_new, host) = (!self.dialing.contains_key(&to), address.and_then(circuit_host));
-        let direct = address.filter(|_| host.is_none());
-        if let Some(host) = host {
-            self.heard.push_back(Heard::Wanted(to, host.0));
+        let (is_new, relay) = (!self.dialing.contains_key(&to), address.and_then(circuit_relay));
+        let direct = address.filter(|_| relay.is_none());
+        if let Some(relay) = relay {
+            self.events.push_back(WireEvent::Wanted(to, relay.0));
         } else if is_new && !direct.is_some_and(|address| self.dial(swarm, to, address)) {
             return false;
         }
         let dial = self.dialing.entry(to).or_insert_with(|| Dial::new(Outbox::default()));
         if dial.push(direct, frame, weight).is_err() {
             self.dialing.remove(&to);
-            self.heard.push_back(Heard::Lost(to));
+            self.events.push_back(WireEvent::Lost(to));
         }
         is_new
     }
@@ -68,7 +68,7 @@ impl Wire {
     /// Says whether it has dialed again, after which the swarm needs polling.
     pub fn on_dial_failed<B: NetworkBehaviour>(&mut self, swarm: &mut Swarm<B>, node: NodeId) -> bool {
         let Some(failed) = self.dialing.remove(&node) else { return false };
-        self.heard.push_back(Heard::Lost(node));
+        self.events.push_back(WireEvent::Lost(node));
         let Some((_, late)) = failed.late.filter(|(address, _)| self.dial(swarm, node, address)) else {
             return false;
         };
@@ -82,7 +82,7 @@ impl Wire {
         let outcome = swarm.dial(dial.condition(PeerCondition::NotDialing).build());
         let is_under_way = matches!(outcome, Ok(()) | Err(DialError::DialPeerConditionFalse(_)));
         if !is_under_way {
-            self.heard.push_back(Heard::Lost(to));
+            self.events.push_back(WireEvent::Lost(to));
         }
         is_under_way
     }

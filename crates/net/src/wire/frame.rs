@@ -15,21 +15,21 @@ use crate::Edge;
 
 const PREFIX_BYTES: usize = 4;
 
-/// A reader that lets this much pile up is as good as lost, and its connection is dropped.
+/// A connection that has this much waiting to be written is dropped, since the other side is evidently not reading.
 const MOST_QUEUED_BYTES: usize = 64 * MAX_FRAME_BYTES;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Frame {
-    /// Each side's first.
+    /// The first frame that each side sends.
     Hello(Box<Hello>),
     Message(Message),
-    /// Each side's last. A stream that ends without it is broken.
+    /// The last frame that each side sends. A stream that ends without it is broken.
     Bye,
     /// A sign of life, on a connection that carries circuits. It says where the sender sees the receiver.
-    Beat(SocketAddr),
+    Heartbeat(SocketAddr),
     /// Seconds since 1970, by the clock of the side that was dialed.
     Date(u64),
-    /// Says nothing. See [`KeepWarm`](crate::KeepWarm).
+    /// Has no meaning, and only keeps TCP from idling. See [`KeepWarm`](crate::KeepWarm).
     Filler,
 }
 
@@ -46,7 +46,7 @@ pub struct Hello {
 pub struct Outbox {
     /// Each with its weight on the [`Edge`], if it has one.
     frames: VecDeque<(Vec<u8>, Option<u32>)>,
-    /// How much of the first has gone.
+    /// How many bytes of the first frame have been written.
     written: usize,
     pub(super) bytes: usize,
     unflushed: bool,
@@ -119,7 +119,7 @@ impl Outbox {
 #[derive(Default)]
 pub struct Inbox {
     bytes: Vec<u8>,
-    /// How many have been decoded.
+    /// How many of those bytes have been decoded.
     taken: usize,
 }
 
@@ -158,7 +158,7 @@ impl Inbox {
     }
 }
 
-/// The other side is at fault.
+/// An error that is the other side's fault.
 pub fn invalid(what: impl Into<String>) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, what.into())
 }

@@ -1,13 +1,13 @@
 //! Messages between nodes: one ordered stream on each connection, dialed on demand.
 
+mod backpressure;
+mod buffer_limit;
 mod channel;
 mod circuit;
-mod clog;
 mod dial;
 mod frame;
 mod moved;
 mod opener;
-mod pile;
 
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
@@ -18,7 +18,7 @@ use std::task::{Context, Poll};
 use std::time::Instant;
 
 use channel::Channel;
-pub use circuit::BEAT_EVERY;
+pub use circuit::HEARTBEAT_EVERY;
 use dial::Dial;
 pub use frame::{Frame, Hello, Inbox, Outbox};
 use libp2p::Swarm;
@@ -35,18 +35,18 @@ use crate::{Edge, KeepWarm, peer_name};
 const FRAMES_A_TURN: usize = 64;
 
 /// What the wire tells its node.
-pub enum Heard {
+pub enum WireEvent {
     /// A peer of this swarm said where it listens.
     Listens(NodeId, SocketAddr),
     Message(NodeId, SourceIp, Message),
     Lost(NodeId),
-    /// Messages wait for a guest, which has to be dialed through this host.
+    /// Messages wait for a relayed peer, which has to be dialed through this relay.
     Wanted(NodeId, Contact),
-    /// The other side of a connection with a pulse sees this node there.
+    /// A heartbeat has said at which address the other side sees this node.
     Seen(ConnectionId, SocketAddr),
     Clogged(NodeId),
     Cleared(NodeId),
-    /// A connection is of no more use.
+    /// A connection has failed or is finished, and libp2p should close it.
     Broken(ConnectionId),
 }
 
@@ -55,21 +55,21 @@ pub struct Wire {
     hello: Hello,
     edge: Option<Arc<dyn Edge>>,
     channels: FxHashMap<ConnectionId, Channel>,
-    /// The channels that may be sent on. Two nodes that dial each other at once have two, and each
-    /// keeps to its first, so that its messages stay in order.
+    /// The channels that may be sent on, oldest first. Two nodes that dial each other at once have two channels. Each
+    /// node then sends only on its first, so that its messages stay in order.
     open: FxHashMap<NodeId, Vec<ConnectionId>>,
     /// Messages that wait for a dial, until it times out.
     dialing: FxHashMap<NodeId, Dial>,
     keep_warm: KeepWarm<ConnectionId>,
-    /// The channels that have a pulse.
+    /// The channels that have a heartbeat.
     watched: Vec<ConnectionId>,
     /// The nodes that were last said to be clogged.
     clogged: Vec<NodeId>,
     wakeups: Wakeups<ConnectionId>,
     woken: Vec<ConnectionId>,
     scratch: Box<[u8]>,
-    heard: VecDeque<Heard>,
-    piled_since_count: usize,
+    events: VecDeque<WireEvent>,
+    buffered_since_count: usize,
 }
 
 impl Wire {
@@ -86,8 +86,8 @@ impl Wire {
             wakeups: Wakeups::new(),
             woken: Vec::new(),
             scratch: vec![0; 16 << 10].into(),
-            heard: VecDeque::new(),
-            piled_since_count: 0,
+            events: VecDeque::new(),
+            buffered_since_count: 0,
         }
     }
 
@@ -106,20 +106,20 @@ impl Wire {
             return self.send_after_dial(swarm, to, address, (&frame, weight));
         };
         let channel = self.channels.get_mut(&connection).expect("open channels exist");
-        let before = channel.piled_bytes();
+        let before = channel.buffered_bytes();
         match channel.send(&frame, weight, self.edge.as_deref()) {
             Ok(bytes) => {
                 let padded = weight.filter(|_| self.edge.as_ref().is_some_and(|edge| edge.pads()));
                 self.keep_warm.on_sent(now, connection, kind, padded.map_or(bytes, |bytes| bytes as usize));
-                self.piled_since_count += channel.piled_bytes().saturating_sub(before);
+                self.buffered_since_count += channel.buffered_bytes().saturating_sub(before);
                 if channel.is_behind() {
-                    self.note_clog(to);
+                    self.report_backpressure(to);
                 }
             }
             Err(error) => self.fail(connection, &error),
         }
-        if self.piled_since_count > pile::COUNT_EVERY_BYTES {
-            self.shed_pile();
+        if self.buffered_since_count > buffer_limit::COUNT_EVERY_BYTES {
+            self.enforce_buffer_limit();
         }
         address.is_some_and(|address| self.dial_if_moved(swarm, connection, address))
     }
@@ -177,7 +177,8 @@ impl Wire {
         Some(source_ip)
     }
 
-    /// A channel with a stream reads what is left in it, and learns of the end from there.
+    /// Fails a channel whose stream never opened. A channel with a stream first reads what is left, and then finds
+    /// the end.
     pub fn on_disconnected(&mut self, connection: ConnectionId) {
         if self.channels.get(&connection).is_some_and(|channel| !channel.has_stream()) {
             self.fail(connection, &io::ErrorKind::ConnectionAborted.into());
@@ -194,11 +195,11 @@ impl Wire {
             }
         }
         self.woken = woken;
-        self.note_cleared();
+        self.report_cleared();
     }
 
-    pub fn next_heard(&mut self) -> Option<Heard> {
-        self.heard.pop_front()
+    pub fn next_event(&mut self) -> Option<WireEvent> {
+        self.events.pop_front()
     }
 
     /// Keeps the connection to `node` open for a while, though no message passes.
@@ -210,7 +211,7 @@ impl Wire {
 
     /// Closes idle channels, and drops those whose other end has fallen silent.
     pub fn sweep(&mut self, now: Instant, is_short_of_files: bool) {
-        self.shed_pile();
+        self.enforce_buffer_limit();
         let connections: Vec<ConnectionId> = self.channels.keys().copied().collect();
         for connection in connections {
             match self.channels.get_mut(&connection).expect("just listed").is_idle(now, is_short_of_files) {
@@ -226,7 +227,7 @@ impl Wire {
         open.into_iter().for_each(|connection| self.close(connection));
     }
 
-    /// No channel is left, so all that was sent has arrived or is lost.
+    /// Whether every channel and dial has ended, so that all that was sent has either arrived or been lost.
     pub fn is_closed(&self) -> bool {
         self.channels.is_empty() && self.dialing.is_empty()
     }
@@ -238,9 +239,10 @@ impl Wire {
             match channel.poll(&mut self.scratch, self.edge.as_deref())? {
                 Poll::Pending => return Ok(()),
                 Poll::Ready(None) => {
-                    // libp2p would keep the first two kinds open for ever, and any other for some seconds.
-                    if channel.is_circuit() || channel.has_pulse() || channel.is_shed {
-                        self.heard.push_back(Heard::Broken(connection));
+                    // libp2p would keep a circuit or a relay's connection open for ever, and any other for some
+                    // seconds.
+                    if channel.is_circuit() || channel.has_heartbeat() || channel.is_shed {
+                        self.events.push_back(WireEvent::Broken(connection));
                     }
                     self.channels.remove(&connection);
                 }
@@ -248,11 +250,11 @@ impl Wire {
                     if std::mem::take(&mut channel.may_supersede) {
                         self.drop_superseded(node, connection);
                     }
-                    self.heard.push_back(Heard::Message(node, source, message))
+                    self.events.push_back(WireEvent::Message(node, source, message))
                 }
-                Poll::Ready(Some(Frame::Beat(seen))) => {
-                    self.heard.push_back(Heard::Seen(connection, seen));
-                    if !channel.has_pulse() {
+                Poll::Ready(Some(Frame::Heartbeat(seen))) => {
+                    self.events.push_back(WireEvent::Seen(connection, seen));
+                    if !channel.has_heartbeat() {
                         self.watch(connection);
                     }
                 }
@@ -267,7 +269,7 @@ impl Wire {
                     let model = |hello: &Hello| hello.model.as_ref().map(|model| model.id);
                     if model(&hello) == model(&self.hello) {
                         channel.trust();
-                        self.heard.extend(hello.listens.map(|socket| Heard::Listens(node, socket)));
+                        self.events.extend(hello.listens.map(|socket| WireEvent::Listens(node, socket)));
                         if !channel.is_circuit() {
                             self.leave_circuits(node, connection);
                         }
@@ -328,9 +330,9 @@ impl Wire {
         if channel.is_circuit() {
             self.on_circuit_drained(channel.node);
         }
-        self.heard.push_back(Heard::Broken(connection));
-        if channel.is_missed() {
-            self.heard.push_back(Heard::Lost(channel.node));
+        self.events.push_back(WireEvent::Broken(connection));
+        if channel.is_loss_reported() {
+            self.events.push_back(WireEvent::Lost(channel.node));
         }
     }
 

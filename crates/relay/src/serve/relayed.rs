@@ -2,7 +2,7 @@
 
 use std::io;
 
-use relay_net::{circuit_host, peer_name};
+use relay_net::{circuit_relay, peer_name};
 use relay_protocol::{Advert, NodeId};
 
 use crate::output::{Event, Output, short_name};
@@ -15,7 +15,7 @@ pub struct Relayed {
 
 impl Relayed {
     pub fn update(&mut self, advert: &Advert, output: Output) -> io::Result<()> {
-        let Some(relay) = circuit_host(&advert.contact.address).map(|relay| relay.0.id) else {
+        let Some(relay) = circuit_relay(&advert.contact.address).map(|relay| relay.0.id) else {
             return Ok(());
         };
         match self.relay.replace(relay) {

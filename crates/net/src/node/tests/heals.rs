@@ -18,7 +18,7 @@ fn shell(script: &str) -> String {
 
 /// Node 1 pings node 0 all the time, and node 0 answers over whatever connection it has.
 struct Exchange {
-    theatre: Theatre,
+    test_swarm: TestSwarm,
     sent: u64,
     /// Each answer's stamp, and when it came.
     answers: Vec<(u64, Instant)>,
@@ -29,12 +29,12 @@ impl Exchange {
         let end = Instant::now() + time;
         while Instant::now() < end {
             self.sent += 1;
-            self.theatre.send(1, 0, self.sent);
+            self.test_swarm.send(1, 0, self.sent);
             let mut pause = Box::pin(tokio::time::sleep(SEND_EVERY));
-            let step = |theatre: &mut Theatre, cx: &mut Context<'_>| {
-                while let Some(input) = theatre.node(0).machine.inputs.pop_front() {
+            let step = |test_swarm: &mut TestSwarm, cx: &mut Context<'_>| {
+                while let Some(input) = test_swarm.node(0).machine.inputs.pop_front() {
                     if let Input::Message { from: to, message, .. } = input {
-                        theatre.node(0).machine.outputs.push_back(Output::Send {
+                        test_swarm.node(0).machine.outputs.push_back(Output::Send {
                             to,
                             address: None,
                             message,
@@ -42,23 +42,24 @@ impl Exchange {
                         cx.waker().wake_by_ref();
                     }
                 }
-                for input in theatre.node(1).machine.inputs.drain(..) {
+                for input in test_swarm.node(1).machine.inputs.drain(..) {
                     if let Input::Message { message: Message::Ping { stamp, .. }, .. } = input {
                         self.answers.push((stamp, Instant::now()));
                     }
                 }
                 pause.poll_unpin(cx).is_ready().then_some(())
             };
-            self.theatre.until(step).await;
+            self.test_swarm.until(step).await;
         }
     }
 }
 
 /// How long after the heal the first ping sent after it was answered. `None` if it never was.
 async fn first_answer_after(cut_s: f64) -> Option<Duration> {
-    let mut exchange = Exchange { theatre: Theatre::with_a_client().await, sent: 0, answers: Vec::new() };
+    let mut exchange =
+        Exchange { test_swarm: TestSwarm::with_a_client().await, sent: 0, answers: Vec::new() };
     exchange.run_for(Duration::from_secs(1)).await;
-    let port = exchange.theatre.adverts[0].contact.address.0.parse::<SocketAddr>().unwrap().port();
+    let port = exchange.test_swarm.adverts[0].contact.address.0.parse::<SocketAddr>().unwrap().port();
     let rules = format!("type filter hook input priority 0; tcp sport {port} drop; tcp dport {port} drop;");
     shell(&format!("echo 'table ip cut{port} {{ chain input {{ {rules} }}; }}' | nft -f -"));
     exchange.run_for(Duration::from_secs_f64(cut_s)).await;

@@ -112,7 +112,7 @@ impl Session {
             let credit = std::mem::take(&mut stream.read) + growth;
             self.unsent.push(&header(CREDIT, std::mem::take(&mut stream.unsaid), id, credit));
         }
-        if self.unread.is_heap() {
+        if self.unread.is_counted() {
             self.count_unread();
         }
         Poll::Ready(read)

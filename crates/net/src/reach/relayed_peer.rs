@@ -1,4 +1,4 @@
-//! A peer that cannot be dialed: which host it lodges with, and what its advert says of that.
+//! The state of a peer that cannot be dialed: its reservation at a relay, and what its advert says about the relay.
 
 use std::time::{Duration, Instant};
 
@@ -8,35 +8,35 @@ use relay_protocol::{Address, Circuit, Contact};
 
 use crate::address::through;
 
-/// How many of the latest deliveries of rows make up the share that came through the host.
+/// The share of activations that come through the relay is averaged over about this many messages.
 const MEMORY: f32 = 200.0;
-/// Its advert is issued again once that share is off by this much.
+/// The advert gives that share in steps of this size, so that small changes do not cause a new advert.
 const NOTABLE_PERCENT: u8 = 20;
 
-pub struct Guest {
-    pub lodging: Option<Lodging>,
-    /// Until rows have come, it must be feared that all will take the long way.
+pub struct RelayedPeer {
+    pub reservation: Option<Reservation>,
+    /// The share of activations that come through the relay. Until some have come, all are assumed to.
     relayed_share: f32,
     told: Option<Circuit>,
 }
 
 /// A reservation, or the request for one.
-pub struct Lodging {
-    pub host: Contact,
+pub struct Reservation {
+    pub relay: Contact,
     pub connection: ConnectionId,
     pub listener: ListenerId,
     pub asked: Instant,
-    /// How long the host took to agree, once it has.
+    /// How long the relay took to agree, once it has.
     pub round_trip: Option<Duration>,
 }
 
-impl Guest {
-    pub fn new() -> Guest {
-        Guest { lodging: None, relayed_share: 1.0, told: None }
+impl RelayedPeer {
+    pub fn new() -> RelayedPeer {
+        RelayedPeer { reservation: None, relayed_share: 1.0, told: None }
     }
 
     pub fn on_accepted(&mut self) {
-        if let Some(Lodging { asked, round_trip: round_trip @ None, .. }) = &mut self.lodging {
+        if let Some(Reservation { asked, round_trip: round_trip @ None, .. }) = &mut self.reservation {
             (*round_trip, self.told) = (Some(asked.elapsed()), None);
         }
     }
@@ -47,7 +47,7 @@ impl Guest {
 
     /// What its advert should now say, if that has changed.
     pub fn news(&mut self) -> Option<(Address, Circuit)> {
-        let Lodging { host, round_trip, .. } = self.lodging.as_ref()?;
+        let Reservation { relay, round_trip, .. } = self.reservation.as_ref()?;
         let round_trip_ms = u16::try_from((*round_trip)?.as_millis()).unwrap_or(u16::MAX);
         let relayed_percent =
             (self.relayed_share * 100.0 / f32::from(NOTABLE_PERCENT)).round() as u8 * NOTABLE_PERCENT;
@@ -57,7 +57,7 @@ impl Guest {
         };
         self.told
             .is_none_or(is_off)
-            .then(|| (through(host), *self.told.insert(Circuit { round_trip_ms, relayed_percent })))
+            .then(|| (through(relay), *self.told.insert(Circuit { round_trip_ms, relayed_percent })))
     }
 }
 
@@ -68,17 +68,18 @@ mod tests {
 
     #[test]
     fn its_advert_follows_how_its_rows_come_but_not_every_wobble() {
-        let host = JoinAddress::new(Identity::random().id(), "127.0.0.1:4001".parse().unwrap()).0;
+        let relay = JoinAddress::new(Identity::random().id(), "127.0.0.1:4001".parse().unwrap()).0;
         let (connection, listener) = (ConnectionId::new_unchecked(1), ListenerId::next());
-        let lodging = Lodging { host, connection, listener, asked: Instant::now(), round_trip: None };
-        let mut guest = Guest { lodging: Some(lodging), ..Guest::new() };
-        assert_eq!(guest.news(), None, "nobody has agreed yet");
-        guest.on_accepted();
+        let reservation =
+            Reservation { relay, connection, listener, asked: Instant::now(), round_trip: None };
+        let mut relayed_peer = RelayedPeer { reservation: Some(reservation), ..RelayedPeer::new() };
+        assert_eq!(relayed_peer.news(), None, "nobody has agreed yet");
+        relayed_peer.on_accepted();
 
         let mut after = |rows: &[bool]| -> Vec<u8> {
             let mut deliver = |are_relayed| {
-                guest.on_rows(are_relayed);
-                guest.news().map(|(_, circuit)| circuit.relayed_percent)
+                relayed_peer.on_rows(are_relayed);
+                relayed_peer.news().map(|(_, circuit)| circuit.relayed_percent)
             };
             rows.repeat(2000).into_iter().filter_map(&mut deliver).collect()
         };

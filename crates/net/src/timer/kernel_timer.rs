@@ -11,38 +11,38 @@ use nix::sys::timerfd::{ClockId, Expiration, TimerFd, TimerFlags, TimerSetTimeFl
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
-pub struct Bell {
-    fd: AsyncFd<Ear>,
+pub struct KernelTimer {
+    fd: AsyncFd<TimerHandle>,
     armed: Option<Instant>,
 }
 
-/// Lets a thread wait for the bell alone.
+/// Lets a thread wait for the kernel timer alone.
 #[derive(Clone)]
-pub struct Ear(Arc<TimerFd>);
+pub struct TimerHandle(Arc<TimerFd>);
 
-impl Ear {
-    /// Blocks until the bell, which is set for `at`, rings. A sleep would start a second kernel timer.
+impl TimerHandle {
+    /// Blocks until the kernel timer, which is set for `at`, rings. A sleep would start a second kernel timer.
     pub fn wait(&self, _at: Instant) {
         let _ = poll(&mut [PollFd::new(self.0.as_fd(), PollFlags::POLLIN)], None::<u16>);
     }
 }
 
-impl AsRawFd for Ear {
+impl AsRawFd for TimerHandle {
     fn as_raw_fd(&self) -> RawFd {
         self.0.as_fd().as_raw_fd()
     }
 }
 
-impl Bell {
-    pub fn new() -> io::Result<Bell> {
+impl KernelTimer {
+    pub fn new() -> io::Result<KernelTimer> {
         let fd = TimerFd::new(ClockId::CLOCK_MONOTONIC, TimerFlags::TFD_NONBLOCK | TimerFlags::TFD_CLOEXEC)?;
-        // SAFETY: `Ear` keeps the descriptor open and unchanged until it is dropped.
+        // SAFETY: `TimerHandle` keeps the descriptor open and unchanged until it is dropped.
         #[allow(unsafe_code, reason = "tokio has no safe way to watch a descriptor")]
-        let fd = unsafe { AsyncFd::register_with_interest(Ear(Arc::new(fd)), Interest::READABLE) }?;
-        Ok(Bell { fd, armed: None })
+        let fd = unsafe { AsyncFd::register_with_interest(TimerHandle(Arc::new(fd)), Interest::READABLE) }?;
+        Ok(KernelTimer { fd, armed: None })
     }
 
-    pub fn ear(&self) -> Ear {
+    pub fn handle(&self) -> TimerHandle {
         self.fd.get_ref().clone()
     }
 

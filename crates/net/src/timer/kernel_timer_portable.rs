@@ -5,24 +5,24 @@ use std::pin::Pin;
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
-pub struct Bell(Pin<Box<tokio::time::Sleep>>);
+pub struct KernelTimer(Pin<Box<tokio::time::Sleep>>);
 
 #[derive(Clone)]
-pub struct Ear;
+pub struct TimerHandle;
 
-impl Ear {
+impl TimerHandle {
     pub fn wait(&self, at: Instant) {
         std::thread::sleep(at.saturating_duration_since(Instant::now()));
     }
 }
 
-impl Bell {
-    pub fn new() -> io::Result<Bell> {
-        Ok(Bell(Box::pin(tokio::time::sleep(Duration::ZERO))))
+impl KernelTimer {
+    pub fn new() -> io::Result<KernelTimer> {
+        Ok(KernelTimer(Box::pin(tokio::time::sleep(Duration::ZERO))))
     }
 
-    pub fn ear(&self) -> Ear {
-        Ear
+    pub fn handle(&self) -> TimerHandle {
+        TimerHandle
     }
 
     /// Wakes the task at `at`, or is ready if that has passed.

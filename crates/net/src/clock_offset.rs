@@ -1,7 +1,8 @@
-//! What time the swarm thinks it is.
+//! The swarm's wall-clock time, for a node whose own clock may be wrong.
 //!
-//! The DHT's entries are dated, so that old ones cannot be replayed. But a volunteer's clock may be a time zone
-//! off, or years. So nodes tell their callers the date, and each goes by what most have told it.
+//! DHT entries are dated, so that old ones cannot be replayed. But a volunteer's clock may be off by a time zone, or
+//! by years. So a node reports its date to whoever dials it, and each node goes by the date that most reports agree
+//! on.
 
 use std::collections::VecDeque;
 use std::sync::{LazyLock, Mutex, MutexGuard};
@@ -12,14 +13,14 @@ use relay_protocol::SourceIp;
 /// Two dates further apart than this disagree.
 const MOST_SKEW_S: u64 = 600;
 
-/// The oldest voice makes way for a new one.
-const MOST_VOICES: usize = 15;
+/// When there are more reports than this, the oldest is dropped.
+const MOST_REPORTS: usize = 15;
 
 /// A process has one wall clock, however many nodes it runs.
-static CALENDAR: LazyLock<Mutex<Calendar>> = LazyLock::new(Mutex::default);
+static CLOCK_OFFSET: LazyLock<Mutex<ClockOffset>> = LazyLock::new(Mutex::default);
 
-pub fn calendar() -> MutexGuard<'static, Calendar> {
-    CALENDAR.lock().expect("nothing panics with the calendar")
+pub fn clock_offset() -> MutexGuard<'static, ClockOffset> {
+    CLOCK_OFFSET.lock().expect("nothing panics with the calendar")
 }
 
 /// By this machine's own clock.
@@ -27,18 +28,19 @@ pub fn unix_s() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
 }
 
-/// What each address said, and when. Only those that this node chose to dial have a voice.
+/// The date that each address reported, and when. Only nodes that this one chose to dial are listened to.
 #[derive(Default)]
-pub struct Calendar(VecDeque<(SourceIp, u64, Instant)>);
+pub struct ClockOffset(VecDeque<(SourceIp, u64, Instant)>);
 
-impl Calendar {
+impl ClockOffset {
     pub fn hear(&mut self, source: SourceIp, date_s: u64) {
         self.0.retain(|&(other, ..)| other != source);
         self.0.push_front((source, date_s, Instant::now()));
-        self.0.truncate(MOST_VOICES);
+        self.0.truncate(MOST_REPORTS);
     }
 
-    /// The date to sign with: its own if that leads, and else the leading one that it was told first.
+    /// The date to sign with: this node's own if the majority agrees with it, and otherwise the majority's oldest
+    /// report.
     pub fn date_s(&self, own_s: u64) -> u64 {
         let leading = self.leading();
         if leading.iter().any(|&date_s| agree(date_s, own_s)) {
@@ -48,12 +50,14 @@ impl Calendar {
         }
     }
 
-    /// Its own clock always counts, so that liars cannot blind a node whose clock is right.
+    /// Whether an entry with this date is recent. The node's own clock always counts, so that false reports cannot
+    /// make a node with a correct clock reject every entry.
     pub fn is_current(&self, date_s: u64, own_s: u64) -> bool {
         agree(date_s, own_s) || self.leading().into_iter().any(|other_s| agree(date_s, other_s))
     }
 
-    /// The dates that most voices agree with. Wrong clocks are wrong in different ways, so a median could be one.
+    /// The reported dates that the most reports agree with. The median is not used, since it could be a wrong
+    /// clock's.
     fn leading(&self) -> Vec<u64> {
         let told = self.0.iter().map(|(_, date_s, at)| date_s.saturating_add(at.elapsed().as_secs()));
         let dates: Vec<u64> = told.collect();
@@ -74,25 +78,25 @@ mod tests {
     const NOW: u64 = 1_800_000_000;
     const DAY: u64 = 86_400;
 
-    fn told(voices: &[(u64, u64)]) -> Calendar {
-        let mut calendar = Calendar::default();
-        voices.iter().for_each(|&(source, date_s)| calendar.hear(SourceIp(source), date_s));
-        calendar
+    fn told(voices: &[(u64, u64)]) -> ClockOffset {
+        let mut clock_offset = ClockOffset::default();
+        voices.iter().for_each(|&(source, date_s)| clock_offset.hear(SourceIp(source), date_s));
+        clock_offset
     }
 
     #[test]
     fn a_node_whose_clock_is_off_writes_and_reads_by_the_swarm_s() {
-        let calendar = told(&[(1, NOW), (2, NOW + 7 * DAY), (3, NOW)]);
+        let clock_offset = told(&[(1, NOW), (2, NOW + 7 * DAY), (3, NOW)]);
         for own_s in [0, NOW - DAY, NOW + 3600] {
-            assert!(agree(calendar.date_s(own_s), NOW) && calendar.is_current(NOW, own_s));
-            assert!(!calendar.is_current(NOW - 3600, own_s));
+            assert!(agree(clock_offset.date_s(own_s), NOW) && clock_offset.is_current(NOW, own_s));
+            assert!(!clock_offset.is_current(NOW - 3600, own_s));
         }
     }
 
     #[test]
     fn a_tie_goes_to_the_node_that_was_joined_by() {
-        let calendar = told(&[(1, NOW), (2, NOW + 3600)]);
-        assert!(agree(calendar.date_s(NOW - DAY), NOW) && calendar.is_current(NOW, NOW + 3600));
+        let clock_offset = told(&[(1, NOW), (2, NOW + 3600)]);
+        assert!(agree(clock_offset.date_s(NOW - DAY), NOW) && clock_offset.is_current(NOW, NOW + 3600));
     }
 
     #[test]

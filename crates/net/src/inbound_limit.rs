@@ -1,7 +1,7 @@
-//! Which callers a node lets in when it has too many.
+//! The limit on inbound connections, and how it is shared among source addresses.
 //!
-//! Until then one address may have any number, as many honest nodes share one. Then the address with the most makes
-//! way for any other.
+//! Below the limit one address may hold any number of connections, since many honest nodes can share an address. At
+//! the limit, the address with the most connections loses one to make room for any other address.
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
@@ -19,26 +19,27 @@ use rustc_hash::FxHashMap;
 use crate::address::source_of;
 use crate::open_files;
 
-/// They fit a bootstrap node's crowd.
+/// The most inbound connections. It is sized for a bootstrap node, which every newcomer dials.
 const MOST_CALLERS: usize = 16_384;
-/// So many callers for each that may be in its handshake. Beyond that an address may have a few, up to as many again.
+/// One handshake may be pending for each so many connections of the limit. Beyond that, up to as many handshakes
+/// again are accepted, but only [`FEW_HANDSHAKES`] from any one address.
 const CALLERS_A_HANDSHAKE: usize = 8;
 const FEW_HANDSHAKES: usize = 4;
 
-pub struct Doorman {
+pub struct InboundLimit {
     most: usize,
-    shaking: Crowd,
-    inside: Crowd,
-    to_leave: VecDeque<(PeerId, ConnectionId)>,
+    handshaking: Callers,
+    inside: Callers,
+    to_evict: VecDeque<(PeerId, ConnectionId)>,
 }
 
 #[derive(Default)]
-struct Crowd {
+struct Callers {
     callers: FxHashMap<ConnectionId, (SourceIp, Option<PeerId>)>,
     counts: FxHashMap<SourceIp, usize>,
 }
 
-impl Crowd {
+impl Callers {
     fn count(&self, source: SourceIp) -> usize {
         self.counts.get(&source).copied().unwrap_or(0)
     }
@@ -57,27 +58,32 @@ impl Crowd {
     }
 }
 
-impl Doorman {
-    /// For three quarters of the files that the process may open, since it also dials.
-    pub fn new() -> Doorman {
-        Doorman::for_at_most((open_files::limit() / 4 * 3).min(MOST_CALLERS))
+impl InboundLimit {
+    /// Allows inbound connections three quarters of the process's open files, and leaves the rest for dials.
+    pub fn new() -> InboundLimit {
+        InboundLimit::for_at_most((open_files::limit() / 4 * 3).min(MOST_CALLERS))
     }
 
-    fn for_at_most(most: usize) -> Doorman {
-        Doorman { most, shaking: Crowd::default(), inside: Crowd::default(), to_leave: VecDeque::new() }
+    fn for_at_most(most: usize) -> InboundLimit {
+        InboundLimit {
+            most,
+            handshaking: Callers::default(),
+            inside: Callers::default(),
+            to_evict: VecDeque::new(),
+        }
     }
 
     fn greet(&mut self, connection: ConnectionId, source: SourceIp) -> bool {
-        let (most, count) = (self.most / CALLERS_A_HANDSHAKE, self.shaking.callers.len());
-        let has_room = count < most || count < 2 * most && self.shaking.count(source) < FEW_HANDSHAKES;
+        let (most, count) = (self.most / CALLERS_A_HANDSHAKE, self.handshaking.callers.len());
+        let has_room = count < most || count < 2 * most && self.handshaking.count(source) < FEW_HANDSHAKES;
         if has_room {
-            self.shaking.add(connection, source, None);
+            self.handshaking.add(connection, source, None);
         }
         has_room
     }
 
-    fn let_in(&mut self, connection: ConnectionId, source: SourceIp, peer: PeerId) -> bool {
-        self.shaking.remove(connection);
+    fn admit_established(&mut self, connection: ConnectionId, source: SourceIp, peer: PeerId) -> bool {
+        self.handshaking.remove(connection);
         if self.inside.callers.len() >= self.most {
             let biggest = self.inside.counts.iter().max_by_key(|(_, count)| **count);
             let Some((&biggest, _)) = biggest.filter(|(_, count)| **count > self.inside.count(source) + 1)
@@ -88,7 +94,7 @@ impl Doorman {
             let (newest, peer) =
                 its.filter_map(|(&id, &(_, peer))| Some((id, peer?))).max().expect("it has some");
             self.inside.remove(newest);
-            self.to_leave.push_back((peer, newest));
+            self.to_evict.push_back((peer, newest));
         }
         self.inside.add(connection, source, Some(peer));
         true
@@ -99,7 +105,7 @@ fn allow(is_allowed: bool) -> Result<(), ConnectionDenied> {
     if is_allowed { Ok(()) } else { Err(ConnectionDenied::new("too many callers")) }
 }
 
-impl NetworkBehaviour for Doorman {
+impl NetworkBehaviour for InboundLimit {
     type ConnectionHandler = dummy::ConnectionHandler;
     type ToSwarm = Infallible;
 
@@ -119,7 +125,7 @@ impl NetworkBehaviour for Doorman {
         _: &Multiaddr,
         remote: &Multiaddr,
     ) -> Result<dummy::ConnectionHandler, ConnectionDenied> {
-        allow(self.let_in(connection, source_of(remote), peer)).map(|()| dummy::ConnectionHandler)
+        allow(self.admit_established(connection, source_of(remote), peer)).map(|()| dummy::ConnectionHandler)
     }
 
     fn handle_established_outbound_connection(
@@ -139,7 +145,7 @@ impl NetworkBehaviour for Doorman {
             FromSwarm::ConnectionClosed(closed) => closed.connection_id,
             _ => return,
         };
-        self.shaking.remove(connection);
+        self.handshaking.remove(connection);
         self.inside.remove(connection);
     }
 
@@ -148,7 +154,7 @@ impl NetworkBehaviour for Doorman {
     }
 
     fn poll(&mut self, _: &mut Context<'_>) -> Poll<ToSwarm<Infallible, Infallible>> {
-        self.to_leave.pop_front().map_or(Poll::Pending, |(peer_id, connection)| {
+        self.to_evict.pop_front().map_or(Poll::Pending, |(peer_id, connection)| {
             Poll::Ready(ToSwarm::CloseConnection { peer_id, connection: CloseConnection::One(connection) })
         })
     }
@@ -163,18 +169,22 @@ mod tests {
 
     #[test]
     fn one_address_may_have_every_place_until_another_wants_its_half() {
-        let (mut doorman, mut ids) = (Doorman::for_at_most(64), (0..).map(ConnectionId::new_unchecked));
+        let (mut inbound_limit, mut ids) =
+            (InboundLimit::for_at_most(64), (0..).map(ConnectionId::new_unchecked));
         let mut call = |source| {
-            (0..100).filter(|_| doorman.let_in(ids.next().unwrap(), source, PeerId::random())).count()
+            (0..100)
+                .filter(|_| inbound_limit.admit_established(ids.next().unwrap(), source, PeerId::random()))
+                .count()
         };
         assert_eq!([GREEDY, MODEST, GREEDY].map(&mut call), [64, 32, 0]);
-        assert_eq!(doorman.to_leave.len(), 32);
+        assert_eq!(inbound_limit.to_evict.len(), 32);
     }
 
     #[test]
     fn one_address_s_endless_handshakes_leave_room_for_another_s() {
-        let (mut doorman, mut ids) = (Doorman::for_at_most(64), (0..).map(ConnectionId::new_unchecked));
-        let mut call = |source| (0..100).filter(|_| doorman.greet(ids.next().unwrap(), source)).count();
+        let (mut inbound_limit, mut ids) =
+            (InboundLimit::for_at_most(64), (0..).map(ConnectionId::new_unchecked));
+        let mut call = |source| (0..100).filter(|_| inbound_limit.greet(ids.next().unwrap(), source)).count();
         assert_eq!([GREEDY, MODEST].map(&mut call), [8, FEW_HANDSHAKES]);
     }
 }

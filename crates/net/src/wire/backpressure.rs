@@ -1,0 +1,32 @@
+//! Backpressure: tells the state machine which connections carry less than they are given.
+//!
+//! TCP may carry far less than the link could: in slow start, after a loss, or across an ocean. Bulk data that is
+//! sent at the link's speed then queues up, and decode steps for the same node wait behind it. The state machine
+//! holds bulk back from a connection between `Clogged` and `Cleared`.
+
+use relay_protocol::NodeId;
+
+use super::{Wire, WireEvent};
+
+impl Wire {
+    /// Reports that a message for `node` could not be written at once, unless that has been reported already.
+    pub(super) fn report_backpressure(&mut self, node: NodeId) {
+        if !self.clogged.contains(&node) {
+            self.clogged.push(node);
+            self.events.push_back(WireEvent::Clogged(node));
+        }
+    }
+
+    /// Reports the clogged connections that have caught up or ended.
+    pub(super) fn report_cleared(&mut self) {
+        let mut clogged = std::mem::take(&mut self.clogged);
+        let cleared: Vec<_> = clogged.extract_if(.., |node| !self.is_clogged(*node)).collect();
+        self.events.extend(cleared.into_iter().map(WireEvent::Cleared));
+        self.clogged = clogged;
+    }
+
+    fn is_clogged(&self, node: NodeId) -> bool {
+        let connection = self.open.get(&node).and_then(|open| open.first());
+        connection.is_some_and(|connection| self.channels[connection].is_behind())
+    }
+}
