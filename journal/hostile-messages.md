@@ -13,6 +13,8 @@ that they find each of them on 30e4102, starting from an empty corpus.
 | a standby sends the last block's outputs | outputs count only once their hop has been in a route shown to the user | 513, 72, 557 |
 
 Each run was one process on a heavily loaded machine, restarted after every failure: 160,000 to 220,000 inputs in 10 or 12 minutes.
+On the fixed code it then found nothing in 2.0 million inputs and 1.78 core-hours, of which the first 0.60 came before the last change
+of the edits' weights. That is short of the two core-hours that were asked for.
 
 ## Why the old fuzzer missed them
 
