@@ -13,10 +13,7 @@ chain. The promises must survive the translation.
 - **Routes and stalls are SSE comments.** Stock libraries skip them, and the dashboard's prompt box reads them, so
   it needs no API of its own.
 - **Log probabilities use the caller-chooses mode**, and only when asked for, as no peer can then run ahead.
-- **A prompt is scored by generating it.** The swarm returns no outputs for a prompt, and evaluation tools need
-  `echo` with `logprobs`. So the session starts from the first token, and the gateway picks the rest of the prompt
-  whatever the logits say. It needed no change to the protocol, and gives the same bits as generating did. But a
-  prompt token costs a whole trip down the chain, and an end token would end the session, so that is refused.
+- **A prompt was first scored by generating it**, at a trip down the chain for each token. [api](api.md) replaced that.
 - **The dashboard polls, through a client of its own.** A client's new sessions wait for its survey, so the one
   that serves callers must not do the watching. It rests 0.5 s plus 5 ms a peer, and 30 s more when nobody looks.
 - **Loopback is not enough of a guard.** Any web page can post to it, and under `up` that could kill peers. Hence

@@ -7,7 +7,8 @@
 
 transformers loads the folder that `relay export` writes. Its greedy tokens must be those of
 `relay reference`, and its logits those of the fixture, which `cargo test` holds our own logits to.
-torch is too heavy for the ordinary tests, hence the fixture. `--write` records it anew.
+Its hidden states are a second fixture, which tests/test_research.py holds a swarm's to.
+torch is too heavy for the ordinary tests, hence the fixtures. `--write` records them anew.
 """
 
 import json
@@ -21,6 +22,7 @@ import checking
 from checking import ROOT
 
 FIXTURE = ROOT / "crates/model/tests/fixtures/transformers.jsonl"
+STATES_FIXTURE = ROOT / "tests/hidden_states.json"
 MODEL = "seeded:96"
 TOKENS = [(i * i + 7 * i) % 251 for i in range(1000)]
 # The start, both sides of a vector's and of a cache page's edge, and a long context.
@@ -56,15 +58,33 @@ def check_fixture(rows):
     print(f"logits are within {error:.1e} of the fixture")
 
 
+def load(relay, name):
+    with tempfile.TemporaryDirectory() as folder:
+        subprocess.check_call([relay, "export", "--model", name, folder])
+        model, loading = AutoModelForCausalLM.from_pretrained(folder, output_loading_info=True)
+    assert not any(loading.values()), f"the folder did not load cleanly: {loading}"
+    return model
+
+
+def check_states_fixture(model, write):
+    tokens = TOKENS[:4]
+    with torch.no_grad():
+        states = torch.cat(model(torch.tensor([tokens]), output_hidden_states=True).hidden_states[1:])
+    if write:
+        fixture = {"tokens": tokens, "hidden_states": states.double().round(decimals=5).tolist()}
+        STATES_FIXTURE.write_text(json.dumps(fixture, separators=(",", ":")) + "\n")
+    error = (states - torch.tensor(json.loads(STATES_FIXTURE.read_text())["hidden_states"])).abs().max()
+    assert error < TOLERANCE, f"hidden states are up to {error} from the fixture"
+    print(f"hidden states are within {error:.1e} of the fixture")
+
+
 def main():
     args = checking.parser(__doc__).parse_args()
 
-    with tempfile.TemporaryDirectory() as folder:
-        subprocess.check_call([args.relay, "export", "--model", MODEL, folder])
-        model, loading = AutoModelForCausalLM.from_pretrained(folder, output_loading_info=True)
-        assert not any(loading.values()), f"the folder did not load cleanly: {loading}"
-        check_greedy_tokens(model, args.relay)
-        rows = logits(model, TOKENS)
+    check_states_fixture(load(args.relay, "seeded:8"), args.write)
+    model = load(args.relay, MODEL)
+    check_greedy_tokens(model, args.relay)
+    rows = logits(model, TOKENS)
     if args.write:
         write_fixture(rows)
     check_fixture(rows)

@@ -1,5 +1,8 @@
 """Hidden states, embeddings and scores, through our Python client and the `openai` package."""
 
+import json
+from pathlib import Path
+
 import numpy as np
 import pytest
 from harness import MODEL, as_float32, reference
@@ -19,6 +22,12 @@ def test_any_blocks_hidden_states_are_the_single_machine_runs(gateway):
 
     [raw] = reference(TEXT.encode(), 0, hidden_states=[7], final_norm=False)["hidden_states"]
     assert client.hidden_states(TEXT, -1, final_norm=False).tolist() == as_float32(raw) != expected[7].tolist()
+
+
+def test_hidden_states_are_those_of_transformers(gateway):
+    # Recorded by scripts/check-transformers.py.
+    theirs = json.loads(Path(__file__).with_name("hidden_states.json").read_text())
+    assert np.abs(Client(gateway.url).hidden_states(theirs["tokens"]) - theirs["hidden_states"]).max() < 1e-4
 
 
 def test_hidden_states_need_only_the_blocks_before_them_and_little_room(swarm):

@@ -145,6 +145,9 @@ impl GrammarCompiler {
         if count_objects(schema) > MOST_SCHEMA_OBJECTS {
             return Err(format!("the schema has more than {MOST_SCHEMA_OBJECTS} parts"));
         }
+        if has_inexact_number(schema, false) {
+            return Err("the schema cannot be enforced: it needs numbers within ±2^53, and a `multipleOf` of up to 8 digits".into());
+        }
         let mut schema = schema.clone();
         // Free whitespace would let a weak model write nothing else, and each token costs a turn of the ring.
         schema["x-guidance"] = json!({
@@ -288,6 +291,27 @@ fn count_objects(json: &Value) -> usize {
         Value::Object(fields) => 1 + fields.values().map(count_objects).sum::<usize>(),
         Value::Array(items) => items.iter().map(count_objects).sum(),
         _ => 0,
+    }
+}
+
+/// Whether the schema constrains an answer by a number that the compiler would round or overflow on. It would then
+/// allow wrong answers.
+fn has_inexact_number(json: &Value, constrains: bool) -> bool {
+    const KEYWORDS: [&str; 7] =
+        ["minimum", "maximum", "exclusiveMinimum", "exclusiveMaximum", "multipleOf", "const", "enum"];
+    let digits = |number: f64| number.to_string().bytes().filter(u8::is_ascii_digit).count();
+    match json {
+        Value::Number(number) => {
+            constrains && number.as_f64().is_none_or(|number| number.abs() >= 2f64.powi(53))
+        }
+        Value::Array(items) => items.iter().any(|item| has_inexact_number(item, constrains)),
+        Value::Object(fields) => {
+            json["multipleOf"].as_f64().is_some_and(|step| digits(step) > 8)
+                || fields.iter().any(|(key, value)| {
+                    has_inexact_number(value, constrains || KEYWORDS.contains(&key.as_str()))
+                })
+        }
+        _ => false,
     }
 }
 
