@@ -144,6 +144,7 @@ def test_with_tools_and_a_schema_the_answer_is_a_call_or_follows_the_schema(talk
         {"type": "integer", "minimum": 2, "maximum": 1},
         {"type": "string", "pattern": "("},
         {"const": 2**64 - 1},
+        {"allOf": [{"multipleOf": 9999}, {"multipleOf": 9998}]},
         {"$ref": "http://example.com/schema"},
     ],
     ids=str,

@@ -3,6 +3,8 @@
 //! The `llguidance` crate compiles a grammar and computes the mask of allowed tokens. The mask is a function of the
 //! request and the tokens so far, so a constrained session is as repeatable as any other.
 
+mod schema_limits;
+
 use crate::chat::CallFormat;
 use crate::{CallParser, Chat, Model, ResponseFormat, Tool, ToolChoice};
 use llguidance::api::TopLevelGrammar;
@@ -12,10 +14,7 @@ use serde_json::{Value, json};
 use std::sync::{Arc, OnceLock};
 use std::thread;
 
-/// The compiler follows each `$ref` by recursion, so the size of a schema bounds its stack: see `COMPILER_STACK_BYTES`.
-/// OpenAI allows 5,000 properties.
-const MOST_SCHEMA_OBJECTS: usize = 5000;
-/// Address space only. A schema touches as much of it as it is deep.
+/// Enough for the deepest schema within `schema_limits`. It is only address space until a schema goes that deep.
 const COMPILER_STACK_BYTES: usize = 256 << 20;
 /// The trie of tokens cannot hold longer ones.
 const LONGEST_TOKEN: usize = 255;
@@ -142,12 +141,8 @@ impl GrammarCompiler {
 
     /// A rule's body for JSON that follows `schema`. Unless `is_strict`, keywords that cannot be enforced are skipped.
     fn json_rule(&self, schema: &Value, is_strict: bool) -> Result<String, String> {
-        if count_objects(schema) > MOST_SCHEMA_OBJECTS {
-            return Err(format!("the schema has more than {MOST_SCHEMA_OBJECTS} parts"));
-        }
-        if has_inexact_number(schema, false) {
-            return Err("the schema cannot be enforced: it needs numbers within ±2^53, and a `multipleOf` of up to 8 digits".into());
-        }
+        schema_limits::check(schema)
+            .map_err(|problem| format!("the schema cannot be enforced: {problem}"))?;
         let mut schema = schema.clone();
         // Free whitespace would let a weak model write nothing else, and each token costs a turn of the ring.
         schema["x-guidance"] = json!({
@@ -284,35 +279,6 @@ fn start_rule(
 /// Lark's strings are JSON's.
 fn literal(text: &str) -> String {
     if text.is_empty() { String::new() } else { json!(text).to_string() }
-}
-
-fn count_objects(json: &Value) -> usize {
-    match json {
-        Value::Object(fields) => 1 + fields.values().map(count_objects).sum::<usize>(),
-        Value::Array(items) => items.iter().map(count_objects).sum(),
-        _ => 0,
-    }
-}
-
-/// Whether the schema constrains an answer by a number that the compiler would round or overflow on. It would then
-/// allow wrong answers.
-fn has_inexact_number(json: &Value, constrains: bool) -> bool {
-    const KEYWORDS: [&str; 7] =
-        ["minimum", "maximum", "exclusiveMinimum", "exclusiveMaximum", "multipleOf", "const", "enum"];
-    let digits = |number: f64| number.to_string().bytes().filter(u8::is_ascii_digit).count();
-    match json {
-        Value::Number(number) => {
-            constrains && number.as_f64().is_none_or(|number| number.abs() >= 2f64.powi(53))
-        }
-        Value::Array(items) => items.iter().any(|item| has_inexact_number(item, constrains)),
-        Value::Object(fields) => {
-            json["multipleOf"].as_f64().is_some_and(|step| digits(step) > 8)
-                || fields.iter().any(|(key, value)| {
-                    has_inexact_number(value, constrains || KEYWORDS.contains(&key.as_str()))
-                })
-        }
-        _ => false,
-    }
 }
 
 /// The library goes on to quote the whole grammar.
