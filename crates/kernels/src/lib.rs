@@ -33,7 +33,7 @@ pub use kv_cache::{KvCache, KvShape};
 pub use linear::{Format, Linear, Rows};
 pub use matmul::Matrix;
 pub use precision::{Precision, ShortFloat};
-pub use threads::on_threads;
+pub use threads::{keep_threads_awake, on_threads, share_out};
 
 use fearless_simd::Level;
 

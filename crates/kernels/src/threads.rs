@@ -2,10 +2,11 @@
 //!
 //! A decode step is a hundred or more parallel sections of a fraction of a millisecond each. Rayon's threads fall
 //! asleep in the gaps, and waking one can take as long as its share of a section. So threads are [kept
-//! awake](on_threads) for the length of a step, and sections are shared out in a way that has none wait for another.
+//! awake](keep_threads_awake) for the length of a step, and sections are shared out in a way that has none wait for another.
 
+use std::cell::Cell;
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 /// Less than this is not worth handing to another thread: it takes a few microseconds to read.
@@ -16,27 +17,37 @@ const LONGEST_SPIN: Duration = Duration::from_millis(1);
 
 /// The calls of [`on_threads`] that are under way in this process.
 static CALLS: AtomicUsize = AtomicUsize::new(0);
+/// The threads that are in [`stand_by`].
+static STANDING_BY: AtomicUsize = AtomicUsize::new(0);
 
-/// Runs `work` on one of rayon's threads, while the others stand by for its parallel sections.
-///
-/// They do so only while there is no other such call: several keep the threads busy by themselves.
+thread_local! {
+    static IS_STANDING_BY: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Runs `work` on one of rayon's threads, which spares each of its parallel sections the trip there and back.
 pub fn on_threads<T: Send>(work: impl FnOnce() -> T + Send) -> T {
-    let call = Count::up(&CALLS);
-    rayon::scope(|_| {
-        if call.is_only() {
-            let leader = rayon::current_thread_index();
-            rayon::spawn_broadcast(move |context| {
-                if Some(context.index()) != leader {
-                    stand_by();
-                }
-            });
-        }
-        work()
-    })
+    let _call = Count::up(&CALLS);
+    rayon::scope(|_| work())
+}
+
+/// Within [`on_threads`], but outside any parallel section, has the other threads stand by for the sections to come.
+/// They give up after an idle millisecond, as when another process has taken a core, so call it often.
+///
+/// It does nothing while there are several calls of `on_threads`, which keep the threads busy by themselves.
+pub fn keep_threads_awake() {
+    let (Some(leader), 1) = (rayon::current_thread_index(), CALLS.load(Relaxed)) else { return };
+    if STANDING_BY.load(Relaxed) + 1 < rayon::current_num_threads() {
+        rayon::spawn_broadcast(move |context| {
+            if context.index() != leader && !IS_STANDING_BY.replace(true) {
+                stand_by();
+                IS_STANDING_BY.set(false);
+            }
+        });
+    }
 }
 
 fn stand_by() {
-    let mut last_busy = Instant::now();
+    let (_standing_by, mut last_busy) = (Count::up(&STANDING_BY), Instant::now());
     while CALLS.load(Relaxed) == 1 && last_busy.elapsed() < LONGEST_SPIN {
         if rayon::yield_now() == Some(rayon::Yield::Executed) {
             last_busy = Instant::now();
@@ -59,13 +70,17 @@ pub fn share_out<T: Send>(items: &mut [T], item_bytes: usize, work: impl Fn(usiz
     }
     let threads = rayon::current_num_threads().min(count.div_ceil(least));
     let (rest, helpers) = (Mutex::new(items), AtomicUsize::new(0));
-    let take = |mut rest: MutexGuard<'_, _>| {
-        let rest: &mut &mut [T] = &mut rest;
-        let (first, length) = (count - rest.len(), (rest.len() / (2 * threads)).max(least).min(rest.len()));
-        rest.split_off_mut(..length).filter(|run| !run.is_empty()).map(|run| (first, run))
+    let take = || loop {
+        // Waiting for the lock in the usual way could put this thread to sleep.
+        let Ok(mut rest) = rest.try_lock() else {
+            std::thread::yield_now();
+            continue;
+        };
+        let (first, length) = (count - rest.len(), (rest.len() / (4 * threads)).max(least).min(rest.len()));
+        break rest.split_off_mut(..length).filter(|run| !run.is_empty()).map(|run| (first, run));
     };
     let work_off = || {
-        while let Some((first, run)) = take(rest.lock().expect("taking a run cannot panic")) {
+        while let Some((first, run)) = take() {
             work(first, run);
         }
     };
@@ -109,10 +124,6 @@ impl<'a> Count<'a> {
         counter.fetch_add(1, Relaxed);
         Count(counter)
     }
-
-    fn is_only(&self) -> bool {
-        self.0.load(Relaxed) == 1
-    }
 }
 
 impl Drop for Count<'_> {
@@ -133,7 +144,12 @@ mod tests {
                 let mut items = vec![0; count];
                 let add_index =
                     |first, run: &mut [usize]| run.iter_mut().zip(first..).for_each(|(item, at)| *item += at);
-                pool.install(|| on_threads(|| share_out(&mut items, 20_000, add_index)));
+                pool.install(|| {
+                    on_threads(|| {
+                        keep_threads_awake();
+                        share_out(&mut items, 20_000, add_index);
+                    })
+                });
                 assert!(items.into_iter().eq(0..count));
             };
             std::thread::scope(|scope| {

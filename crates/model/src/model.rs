@@ -152,7 +152,7 @@ impl Model {
     }
 
     /// Runs `work` among the threads that a checkpoint computes on. That changes no result, but spares
-    /// each of its matrices the trip there and back, and the wait for them to wake.
+    /// each of its matrices the trip there and back.
     pub fn on_threads<T: Send>(&self, work: impl FnOnce() -> T + Send) -> T {
         if self.checkpoint().is_some() { relay_kernels::on_threads(work) } else { work() }
     }

@@ -5,8 +5,7 @@ use super::grouped::Grouped;
 use super::latent::Latent;
 use super::{Config, GroupedConfig, LatentConfig, Rope, Source, Tensor, first};
 use crate::Lane;
-use rayon::prelude::*;
-use relay_kernels::{self as kernels, AttentionScratch, Kernels, KvCache, KvShape, Precision};
+use relay_kernels::{self as kernels, AttentionScratch, Kernels, KvCache, KvShape, Precision, share_out};
 use serde::{Deserialize, Serialize};
 
 /// A narrower model attends in less time than another thread takes to begin.
@@ -15,8 +14,8 @@ pub const THREADED_WIDTH: usize = 256;
 /// So many query heads share each read of the KV cache, and so are worth giving to one thread.
 const HEADS_TOGETHER: usize = 4;
 
-/// Tasks differ in length as their contexts do, so a thread takes only a few at a time.
-const MOST_TASKS_AT_ONCE: usize = 16;
+/// What [`share_out`] is told of a task that is worth a thread by itself.
+const LARGE_TASK: usize = usize::MAX;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct AttentionConfig {
@@ -215,8 +214,10 @@ impl Attention {
             // A thread's consecutive tasks then read the same keys and values, which stay in its CPU's cache.
             let mut tasks = Vec::from_iter(attended.chunks_exact_mut(together * value_width).enumerate());
             tasks.sort_by_key(|(task, _)| task * together % heads / group);
-            let tasks = tasks.into_par_iter().with_max_len(MOST_TASKS_AT_ONCE);
-            tasks.for_each_init(AttentionScratch::default, attend);
+            share_out(&mut tasks, LARGE_TASK, |_, tasks| {
+                let mut scratch = AttentionScratch::default();
+                tasks.iter_mut().for_each(|(task, outputs)| attend(&mut scratch, (*task, outputs)));
+            });
         } else {
             attended
                 .chunks_exact_mut(together * value_width)
@@ -250,11 +251,13 @@ impl Attention {
                 cache.push(key, &row[values_at + head * value_width..][..value_width]);
             }
         };
-        let is_threaded = self.is_threaded && row_lanes.len() > 1;
-        if is_threaded {
-            projected.par_chunks_exact_mut(row_width).zip(positions).for_each(rotate);
+        let rows = projected.chunks_exact_mut(row_width).zip(positions);
+        if self.is_threaded {
+            share_out(&mut Vec::from_iter(rows), LARGE_TASK, |_, rows| {
+                rows.iter_mut().for_each(|(row, position)| rotate((row, position)));
+            });
         } else {
-            projected.chunks_exact_mut(row_width).zip(positions).for_each(rotate);
+            rows.for_each(rotate);
         }
 
         // A lane's rows follow each other.
@@ -266,8 +269,10 @@ impl Attention {
             let rows = rows_of(index);
             lane.cache.kv_heads_mut().iter_mut().enumerate().map(move |cache| (cache, rows))
         });
-        if is_threaded {
-            Vec::from_iter(caches).into_par_iter().for_each(|(cache, rows)| push(cache, rows));
+        if self.is_threaded {
+            share_out(&mut Vec::from_iter(caches), LARGE_TASK, |_, caches| {
+                caches.iter_mut().for_each(|((head, cache), rows)| push((*head, cache), rows));
+            });
         } else {
             caches.for_each(|(cache, rows)| push(cache, rows));
         }

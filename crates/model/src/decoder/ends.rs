@@ -51,6 +51,7 @@ impl Head {
     }
 
     pub fn logits(&self, activations: &[f32]) -> Vec<f32> {
+        relay_kernels::keep_threads_awake();
         let mut logits = vec![0.0; activations.len() / self.width * self.matrix.outputs()];
         self.kernels.linear(&self.matrix, &self.final_norm(activations), &mut logits);
         logits

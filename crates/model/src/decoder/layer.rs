@@ -13,7 +13,7 @@ use std::cell::Cell;
 /// scratch stays small however long a prompt is.
 const PASS_ROWS: usize = 16;
 
-/// Threads fall asleep between the matrices of a pass, so they need longer passes to be worth waking.
+/// A wide model's weights come from memory and are unpacked anew for each pass, so its passes are longer.
 const THREADED_PASS_ROWS: usize = 128;
 
 /// One layer's weights.
@@ -109,6 +109,9 @@ impl Layer {
     fn pass(&self, lanes: &mut [Lane<'_>], scratch: &mut Scratch) {
         let Scratch { row_lanes, row_starts, residual, normed, inner, product, attention } = scratch;
         let (kernels, width) = (self.kernels, self.width);
+        if width >= THREADED_WIDTH {
+            relay_kernels::keep_threads_awake();
+        }
         residual.clear();
         for (&lane, &start) in row_lanes.iter().zip(&*row_starts) {
             residual.extend_from_slice(&lanes[lane].rows[start..][..width]);
