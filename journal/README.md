@@ -34,6 +34,8 @@ One file for each decision: the problem, the options with their numbers, and the
 | [yamux](yamux.md) | ours stays, since libp2p's cannot bound what all connections leave unread |
 | [strain](strain.md) | a node that wakes late does less: it slows its rings, holds newcomers, keeps more headroom, and at worst only waits; a slow replay is seen through |
 | [routers](routers.md) | peers behind NAT, private swarms, and what libp2p's relay got wrong |
+| [real-transport](real-transport.md) | TCP in the simulator, and its calibration; filler frames against slow start; no BBR |
+| [cuts](cuts.md) | the first message after a heal arrives within a second; why a region was slow to resume |
 | [simulator](simulator.md) | the protocol in virtual time |
 | [processes](processes.md) | the lab's runs with real processes |
 | [hosts](hosts.md) | the lab on several machines; what real networks showed, and a site that cannot carry its own sessions |

@@ -37,8 +37,9 @@ two runs wrote the same bytes. The price is that a slot asks again up to 10 ms a
 
 - Kademlia's routing tables. Every node reads one true list of members, and a new replica catches up at no
   cost. Queries do pay for their dials, round trips and bytes, and meet frozen nodes and cuts.
-- TCP's windows, loss and back-off, and the handshake's bytes. What a cut held arrives the moment it heals.
-- The CPU time of the protocol itself. Only the scenario's costs take time.
+- The handshake's bytes. Without [`real_transport`](real-transport.md), also TCP's windows, loss and back-off, and the CPU time of
+  messages: what a cut held then arrives the moment it heals.
+- The CPU time of the protocol's own logic.
 - Of fair play, it asserts saved activations only five times a second, and by the peer's own count. Runs as processes
   do not assert them. The span and the KV cache are counted by the lab in both modes ([prices](prices.md)).
 - A node's `memory` in the scores is counted from its cards, hops, tapes and shelves. A leak elsewhere would not show.
