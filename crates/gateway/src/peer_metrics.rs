@@ -29,9 +29,13 @@ async fn scrape(State(peer): State<Monitor>) -> Result<Response, StatusCode> {
         ("serving", "1 while it takes sessions", (advert.state == PeerState::Serving).into()),
         ("first_block", "Where its span starts", advert.span.start.into()),
         ("blocks", "The length of its span", advert.span.len().into()),
-        ("hops", "Hops of sessions that it serves, as last announced", advert.hops.into()),
+        ("hops", "Hops of sessions that it serves, as last announced", advert.load.sessions.into()),
         ("cache_positions", "Its cache, in each block", advert.cache_positions.into()),
-        ("free_positions", "What a new session may reserve, as last announced", advert.free_positions.into()),
+        (
+            "free_positions",
+            "What a new session may reserve, as last announced",
+            advert.load.free_positions.into(),
+        ),
     ];
     let counters = [
         ("batches", "Batches computed", tally.batches),

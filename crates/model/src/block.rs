@@ -4,6 +4,9 @@ use crate::{decoder::Layer, hashed::RunningHash};
 use relay_kernels::KvCache;
 use smallvec::SmallVec;
 
+/// Any model's KV cache can be cut back to a multiple of this many positions.
+pub const PAGE_POSITIONS: u32 = 64;
+
 /// One block's weights. It holds no session's state, so sessions and threads may share it.
 #[derive(Debug)]
 pub struct Block(pub(crate) Weights);
@@ -69,18 +72,10 @@ impl Cache {
         }
     }
 
-    /// Lets a new cache be cut back later.
-    pub fn revocable(mut self) -> Cache {
-        if let Memory::Hashed(hash) = &mut self.0 {
-            hash.earlier = Some(Vec::new());
-        }
-        self
-    }
-
     /// Forgets all from position `positions` on, as if it had never come.
     ///
     /// # Panics
-    /// May, if it holds more than that and is not [`revocable`](Self::revocable).
+    /// May, if it holds more than that and `positions` is no multiple of [`PAGE_POSITIONS`].
     #[inline]
     pub fn truncate(&mut self, positions: u32) {
         if self.positions() > positions {

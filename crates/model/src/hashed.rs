@@ -1,7 +1,7 @@
 //! `hashed:N`: a running hash in place of attention. It costs nanoseconds, yet like a real model it
 //! betrays any position that was skipped, repeated, reordered or altered, and any block left out.
 
-use crate::{Sampling, random};
+use crate::{PAGE_POSITIONS, Sampling, random};
 
 pub const WIDTH: usize = 4;
 pub const VOCABULARY: u32 = 256;
@@ -13,28 +13,31 @@ pub const CONTEXT: u32 = 1 << 20;
 pub struct RunningHash {
     hash: u64,
     pub positions: u32,
-    /// The hash before each position, if the cache may be cut back. Large simulations have no memory for it.
-    pub earlier: Option<Vec<u64>>,
+    /// The hash before each page, to which the cache can be cut back.
+    page_starts: Vec<u64>,
 }
 
 impl RunningHash {
     pub fn new(block: u16) -> Self {
-        Self { hash: random::bits(1, block.into()), positions: 0, earlier: None }
+        Self { hash: random::bits(1, block.into()), positions: 0, page_starts: Vec::new() }
     }
 
     pub fn truncate(&mut self, positions: u32) {
-        let earlier = self.earlier.as_mut().expect("only a revocable cache is cut back");
-        (self.hash, self.positions) = (earlier[positions as usize], positions);
-        earlier.truncate(positions as usize);
+        assert!(positions.is_multiple_of(PAGE_POSITIONS), "a hashed cache is cut back to whole pages");
+        let pages = (positions / PAGE_POSITIONS) as usize;
+        (self.hash, self.positions) = (self.page_starts[pages], positions);
+        self.page_starts.truncate(pages);
     }
 
     /// Absorbs each row, and replaces it with the hash so far.
     #[inline]
     pub fn forward(&mut self, rows: &mut [f32]) {
         let (rows, []) = rows.as_chunks_mut() else { panic!("a lane holds whole rows") };
-        self.positions += rows.len() as u32;
         for row in rows {
-            self.earlier.iter_mut().for_each(|earlier| earlier.push(self.hash));
+            if self.positions.is_multiple_of(PAGE_POSITIONS) {
+                self.page_starts.push(self.hash);
+            }
+            self.positions += 1;
             self.hash = absorb(self.hash, *row);
             *row = spread(self.hash);
         }

@@ -47,7 +47,7 @@ mod text;
 mod tokenizer;
 mod utf8;
 
-pub use block::{Block, Cache, Lane};
+pub use block::{Block, Cache, Lane, PAGE_POSITIONS};
 pub use chat::{
     CallParser, CallPiece, Chat, ChatMessage, ChatTemplate, ResponseFormat, Tool, ToolCall, ToolChoice,
 };

@@ -44,8 +44,10 @@ fn a_cache_that_is_cut_back_keeps_no_trace_of_what_it_held() {
         let (block, width) = (model.load_block(0).unwrap(), model.info().width);
         let inputs = embed(&model, &tokens(0, 200));
         let whole = digest(&forward(&model, inputs.clone()));
-        for kept in [0, 1, 63, 64, 65, 128, 199] {
-            let (mut cache, mut rows) = (block.new_cache().revocable(), inputs.clone());
+        // The hashed model keeps only enough to be cut back to whole pages.
+        let is_possible = |kept: &usize| !name.starts_with("hashed") || kept.is_multiple_of(64);
+        for kept in [0, 1, 63, 64, 65, 128, 199].into_iter().filter(is_possible) {
+            let (mut cache, mut rows) = (block.new_cache(), inputs.clone());
             let (before, after) = rows.split_at_mut(kept * width);
             step(&block, &mut cache, before);
             step(&block, &mut cache, &mut vec![f32::MAX; 70 * width]);

@@ -128,7 +128,7 @@ impl Compute {
                 (units, self.emulated.of_batch(jobs))
             }
             Work::Sample { .. } => (1, Duration::ZERO),
-            Work::Load(_) | Work::Free(_) | Work::Cut(..) => (0, Duration::ZERO),
+            Work::Load(_) | Work::Free(_) | Work::Fork { .. } => (0, Duration::ZERO),
         };
         let delay = self.edge.as_ref().map_or(delay, |edge| edge.work(&work, delay));
         let inline = !matches!(work, Work::Load(_)) && self.unit_time * units < INLINE;

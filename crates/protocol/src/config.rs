@@ -9,6 +9,8 @@ use serde::{Deserialize, Serialize};
 use crate::time::from_ms;
 use crate::{Address, Contact, Keys, NodeId, Span, Strategy};
 
+const NOTABLE_SLOWDOWN: f32 = 2.0;
+
 /// What peers and clients both need.
 #[derive(Clone, Debug)]
 pub struct NodeConfig {
@@ -71,6 +73,18 @@ impl Cost {
     /// The time for `positions` to pass one block together, in ms.
     pub fn block_ms(self, positions: f32) -> f32 {
         self.step_ms + positions * self.position_ms
+    }
+
+    /// Whether one of the two is so much slower that it changes which chain is best.
+    pub(crate) fn differs_from(self, other: Cost) -> bool {
+        let (this, other) = (self.block_ms(1.0), other.block_ms(1.0));
+        this.max(other) > NOTABLE_SLOWDOWN * this.min(other)
+    }
+
+    /// What `rows` positions from `start` on add to batches through `span`, in ms.
+    pub(crate) fn rows_ms(self, span: Span, start: u32, rows: u32) -> f32 {
+        let context = start as f32 + rows as f32 / 2.0;
+        f32::from(span.len()) * rows as f32 * (self.position_ms + self.context_ms * context / 1e3)
     }
 }
 

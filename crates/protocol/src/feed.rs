@@ -1,65 +1,102 @@
-//! A stream of one tape's rows to one receiver.
+//! The sending end of a subscription: a cursor into one activation log.
 
+use crate::activation_log::ActivationLog;
 use crate::config::transfer_ms;
-use crate::tape::Tape;
 use crate::time::from_ms;
-use crate::{Rows, Time, Urgency};
+use crate::{Class, Rows, Subscription, Time};
 
-/// Lazy rows wait until there are this many. Fewer messages, against more to catch up on in a repair.
-const LAZY_ROWS: u32 = 16;
-/// A stream sends no more than this much of its limit at once, or a dozen together would clog their receiver.
-const LONGEST_BURST_MS: f32 = 100.0;
+/// Background rows wait until there are this many: fewer messages, against more to catch up on in a failover.
+pub(crate) const BACKGROUND_ROWS: u32 = 8;
+/// A reader that lacks no more rows than this is still just decoding.
+pub(crate) const DECODE_ROWS: u32 = 2;
 
-/// How much of a tape has been sent, and how the rest is to go.
+/// How much of a log has been sent to one reader, and how the rest is to go.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Feed {
+    pub serial: u32,
     /// The next position to send.
     pub next: u32,
-    /// Nothing is sent from this position on.
-    pub until: u32,
-    pub urgency: Urgency,
-    /// The most that the receiver should get.
-    pub mbit: f32,
-    /// When that limit lets more bulk go.
+    pub class: Class,
+    mbit: f32,
+    /// When the reader's rate limit lets more bulk go.
     pub rested: Time,
 }
 
 impl Feed {
-    pub fn new(next: u32, urgency: Urgency, mbit: f32) -> Feed {
-        Feed { next, until: u32::MAX, urgency, mbit, rested: Time::ZERO }
+    pub fn new(subscription: Subscription) -> Feed {
+        let Subscription { serial, from, class, mbit } = subscription;
+        Feed { serial, next: from, class: class.max(Class::Repair), mbit, rested: Time::ZERO }
     }
 
-    /// The lone row that somebody is waiting for, if that is all there is.
-    pub fn take_step(&mut self, tape: &Tape) -> Option<Rows> {
-        (self.urgency != Urgency::Lazy && self.backlog(tape) == 1).then(|| self.take(tape, 1))
+    /// Follows a repeated subscription, which restarts the stream only if its serial is new.
+    pub fn renew(&mut self, subscription: Subscription) {
+        let next = if subscription.serial == self.serial { self.next } else { subscription.from };
+        *self = Feed { next, rested: self.rested, ..Feed::new(subscription) };
+    }
+
+    /// How many of the log's rows have yet to be sent.
+    pub fn backlog(&self, log: &ActivationLog) -> u32 {
+        log.end().saturating_sub(self.next.max(log.base()))
+    }
+
+    /// The decode step that the reader is waiting for, if that is all there is to send.
+    pub fn take_step(&mut self, log: &ActivationLog) -> Option<Rows> {
+        let backlog = self.backlog(log);
+        (self.class != Class::Background && (1..=DECODE_ROWS).contains(&backlog))
+            .then(|| self.take(log, backlog))
     }
 
     /// Whether there are rows that should go as soon as the link has room.
-    pub fn has_bulk(&self, tape: &Tape) -> bool {
-        self.backlog(tape) >= if self.urgency == Urgency::Lazy { LAZY_ROWS } else { 1 }
+    pub fn has_bulk(&self, log: &ActivationLog) -> bool {
+        self.backlog(log) >= if self.class == Class::Background { BACKGROUND_ROWS } else { 1 }
     }
 
-    /// As many of those as there is `room` for.
-    pub fn take_bulk(&mut self, now: Time, tape: &Tape, room: u32, position_bytes: u32) -> Option<Rows> {
-        let row_ms = transfer_ms(tape.row_bytes(position_bytes), self.mbit);
-        let count = self.backlog(tape).min(room).min(((LONGEST_BURST_MS / row_ms) as u32).max(2 * LAZY_ROWS));
-        (count > 0 && self.has_bulk(tape) && now >= self.rested).then(|| {
-            self.rested = now + from_ms(count as f32 * row_ms);
-            self.take(tape, count)
+    /// Up to `most` of the waiting rows, unless the reader's rate limit holds them back.
+    pub fn take_bulk(
+        &mut self,
+        now: Time,
+        log: &ActivationLog,
+        most: u32,
+        position_bytes: u32,
+    ) -> Option<Rows> {
+        let count = self.backlog(log).min(most);
+        (count > 0 && now >= self.rested).then(|| {
+            self.rested = now + from_ms(count as f32 * transfer_ms(log.row_bytes(position_bytes), self.mbit));
+            self.take(log, count)
         })
     }
 
-    /// Rows that would have gone by now on an idle link.
-    pub fn overdue(&self, tape: &Tape) -> u32 {
-        self.backlog(tape).saturating_sub(if self.urgency == Urgency::Lazy { LAZY_ROWS } else { 0 })
+    fn take(&mut self, log: &ActivationLog, count: u32) -> Rows {
+        let start = self.next.max(log.base());
+        self.next = start + count;
+        log.rows(start, count)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::activation_log::tests::tokens;
+
+    const EAGER: Subscription = Subscription { serial: 1, from: 0, class: Class::Repair, mbit: 1.0 };
+
+    #[test]
+    fn only_a_new_serial_sends_rows_again() {
+        let (log, mut feed) = (tokens([1]), Feed::new(EAGER));
+        assert!(feed.take_step(&log).is_some());
+        feed.renew(EAGER);
+        assert!(feed.take_step(&log).is_none());
+        feed.renew(Subscription { serial: 2, ..EAGER });
+        assert!(feed.take_step(&log).is_some());
     }
 
-    pub fn backlog(&self, tape: &Tape) -> u32 {
-        tape.end().min(self.until).saturating_sub(self.next)
-    }
-
-    fn take(&mut self, tape: &Tape, count: u32) -> Rows {
-        self.next += count;
-        tape.rows(self.next - count, count)
+    #[test]
+    fn background_rows_go_several_at_a_time_and_no_faster_than_the_reader_allows() {
+        let mut feed = Feed::new(Subscription { class: Class::Background, ..EAGER });
+        assert!(feed.take_step(&tokens([1])).is_none() && !feed.has_bulk(&tokens(1..BACKGROUND_ROWS)));
+        let log = tokens(0..100);
+        assert_eq!(feed.take_bulk(Time::ZERO, &log, 50, 0).unwrap().count(), 50);
+        assert!(feed.take_bulk(Time::ZERO, &log, 50, 0).is_none());
+        assert!(feed.take_bulk(feed.rested, &log, 50, 0).is_some());
     }
 }

@@ -108,6 +108,8 @@ pub struct Request {
     pub max_tokens: u32,
     /// How to pick each.
     pub sampling: Sampling,
+    /// It would rather be refused than have its prefill wait longer than this behind other sessions'.
+    pub max_queue: Duration,
     /// The model's end tokens do not end the session.
     pub ignore_eos: bool,
     /// Sessions of one client share KV cache only if they have the same scope.
@@ -130,6 +132,7 @@ impl Request {
             prompt,
             max_tokens,
             sampling,
+            max_queue: crate::limits::NEWCOMER_QUEUE,
             ignore_eos: false,
             cache_scope: 0,
             tap: None,

@@ -1,4 +1,4 @@
-//! Signatures, which the driver makes and checks, and the secrets that guard a client's hops.
+//! Signatures, which the driver makes and checks, and the secrets that guard a client's replicas.
 
 use std::fmt::Debug;
 
@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use siphasher::sip128::SipHasher24;
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
-use crate::{HopKey, NodeConfig, NodeId, SessionId};
+use crate::{NodeConfig, NodeId, ReplicaId, SessionId};
 
 /// A node's private key, and the means to check others' signatures.
 pub trait Keys: Debug + Send + Sync {
@@ -36,38 +36,38 @@ impl Keys for ToyKeys {
     }
 }
 
-/// A secret from which others are derived. One that a client shares with a hop makes the passes of its feeders.
+/// A secret from which others are derived. The one that a client shares with a replica makes its readers' capability tokens.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Seal(pub [u8; 16]);
+pub struct Secret(pub [u8; 16]);
 
-impl Seal {
-    /// A node's own. Its RNG would not do, since their rolls give their state away.
-    pub(crate) fn of_node(config: &NodeConfig) -> Seal {
-        let signature = config.keys.sign(&[b"relay-chain seal\0", &config.seed.to_le_bytes()[..]].concat());
-        Seal::default().derive(signature.0.as_flattened())
+impl Secret {
+    /// A node's own. Its RNG would not do, since that generator's outputs give its state away.
+    pub(crate) fn of_node(config: &NodeConfig) -> Secret {
+        let signature = config.keys.sign(&[b"relay-chain secret\0", &config.seed.to_le_bytes()[..]].concat());
+        Secret::default().derive(signature.0.as_flattened())
     }
 
-    /// The name of a client's new hop.
-    pub(crate) fn hop_key(self, session: SessionId, epoch: u32) -> HopKey {
-        HopKey {
+    /// The name of a client's new replica.
+    pub(crate) fn replica_id(self, session: SessionId, epoch: u32) -> ReplicaId {
+        ReplicaId {
             session,
             epoch,
-            secret: self.derive(bytemuck::cast_slice(&[session.0, epoch.into()])).short(),
+            nonce: self.derive(bytemuck::cast_slice(&[session.0, epoch.into()])).short(),
         }
     }
 
-    /// What a client shares with that hop alone.
-    pub(crate) fn of_hop(self, key: HopKey) -> Seal {
-        self.derive(&key.secret.to_le_bytes())
+    /// What a client shares with that replica alone.
+    pub(crate) fn of_replica(self, id: ReplicaId) -> Secret {
+        self.derive(&id.nonce.to_le_bytes())
     }
 
-    /// What lets `feeder`, and nobody else, write to the hop.
-    pub fn pass(self, feeder: NodeId) -> u64 {
-        self.derive(&feeder.0).short()
+    /// The token that lets `reader`, and nobody else, subscribe to the replica.
+    pub fn capability(self, reader: NodeId) -> u64 {
+        self.derive(&reader.0).short()
     }
 
-    fn derive(self, label: &[u8]) -> Seal {
-        Seal(SipHasher24::new_with_key(&self.0).hash(label).as_bytes())
+    fn derive(self, label: &[u8]) -> Secret {
+        Secret(SipHasher24::new_with_key(&self.0).hash(label).as_bytes())
     }
 
     fn short(self) -> u64 {

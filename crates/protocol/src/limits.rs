@@ -1,5 +1,6 @@
 //! Every absolute duration in the protocol. All other waits are derived from what a node measures.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 const fn ms(ms: u64) -> Duration {
@@ -79,3 +80,111 @@ pub const PLACEMENT_PERIOD: Duration = secs(3);
 pub const DRAIN_TIMEOUT: Duration = secs(5);
 /// The same for a peer that leaves. It is under the 10 s that service managers allow between SIGTERM and SIGKILL.
 pub const LEAVE_TIMEOUT: Duration = secs(8);
+
+// What users are promised.
+
+/// A wait this long is worth a notice, unless tokens take that long anyway. Progress is reported this often.
+pub const NOTICE_AFTER: Duration = secs(2);
+/// In good time for the promise of a notice within 5 s.
+pub const LATEST_NOTICE: Duration = ms(4500);
+/// A repair that has taken this long is short of capacity, which is said in good time for the promise to resume in 10 s.
+pub const LONGEST_REPAIR: Duration = secs(8);
+/// After this long under a capacity stall a session keeps newcomers out, in good time for the 10 s that are promised.
+pub const STARVING_AFTER: Duration = secs(6);
+/// In good time for the promise that a session is refused within 30 s or not at all.
+pub const LATEST_REFUSAL: Duration = secs(28);
+/// A prompt that takes less than this on idle peers is refused then, if it has had no token, and a longer one is seen through.
+pub const SHORT_PREFILL: Duration = secs(4);
+/// How long a new session tries to be admitted, and how long a queue it then joins unless its request says otherwise. Both
+/// together leave time for a first token within 30 s.
+pub const ADMISSION_PATIENCE: Duration = secs(14);
+pub const NEWCOMER_QUEUE: Duration = secs(10);
+/// A repair would rather try another peer than queue for longer.
+pub const REPAIR_QUEUE: Duration = secs(4);
+/// When a user who was refused is told to try again.
+pub const BUSY_RETRY: Duration = secs(5);
+/// Holders must have been sought for this long before a hole is reported, which leaves time for a notice within 5 s.
+pub const HOLE_PROOF: Duration = secs(2);
+/// One token of all its sessions must not take longer than this, or a peer admits no more.
+pub const LONGEST_ROUND: Duration = ms(2500);
+/// No batch is filled with bulk for longer, since a failover may have to wait for it.
+pub const LONGEST_BULK_BATCH: Duration = secs(2);
+
+// What people notice.
+
+/// A pause that is worth a standby.
+pub const NOTABLE_PAUSE: Duration = ms(300);
+/// A token's delay that is worth looking into.
+pub const NOTABLE_DELAY: Duration = ms(30);
+/// Sessions go as fast as they are let. Any speed beyond this they give up, to let others in.
+pub const FASTEST_OWED_PACE: Duration = ms(100);
+
+// Leases, and how long things are remembered.
+
+/// A replica or a subscription that has not been renewed for this long reserves nothing. Renewals come three times as often.
+pub const LEASE: Duration = secs(30);
+/// The same for a starving session's place in line.
+pub const STARVING_LEASE: Duration = secs(4);
+/// A replica that has had no inputs for this long, and for a few pages' time, is no longer believed to grow.
+pub const LAPSE: Duration = secs(5);
+/// How long a client that reserved room and never used it is not believed.
+pub const DEFAULT_MEMORY: Duration = secs(600);
+/// How long strangers can keep newcomers out of a peer that has room, on their word alone.
+pub const UNPROVEN_STARVING: Duration = secs(10);
+/// A client that was turned away is taken to want room for this long.
+pub const CONTENTION_MEMORY: Duration = secs(15);
+/// A peer's load, and a stranger's share of its answers, are averaged over about this long.
+pub const LOAD_MEMORY: Duration = secs(10);
+/// For this long, what a peer said of its load is better than its advert.
+pub const FIRST_HAND_LOAD: Duration = secs(15);
+/// How long a peer that was slower than it said is priced as such.
+pub const SLOWNESS_MEMORY: Duration = secs(300);
+/// How long a suspect is remembered, and its replicas kept by a session that does without them.
+pub const SUSPICION_MEMORY: Duration = secs(60);
+/// A peer that answered this recently is taken to be connected still.
+pub const CONNECTED: Duration = secs(40);
+/// Event-loop lag is averaged over at most about this long.
+pub const LAG_MEMORY: Duration = secs(6);
+
+// How often things are done.
+
+/// The least and the most time between two polls of a chain whose token is overdue.
+pub const POLL_PERIOD: RangeInclusive<Duration> = ms(50)..=secs(1);
+/// The same for two probes of one suspect.
+pub const PROBE_PERIOD: RangeInclusive<Duration> = ms(500)..=secs(3);
+/// A session looks for a better chain and better standbys about this often.
+pub const REVIEW: Duration = secs(12);
+/// A session that waits asks a peer again this long after a refusal.
+pub const RETRY_AFTER: Duration = secs(1);
+/// A peer that has computed nothing for this long measures its speed.
+pub const IDLE_MEASUREMENT: Duration = secs(10);
+/// The least rest between two known-answer tests.
+pub const SELF_TEST_REST: Duration = ms(200);
+
+// Verified sessions.
+
+/// Time for a known-answer test across the world, and a second opinion. Nothing is repaired meanwhile.
+pub const LONGEST_DISPUTE: Duration = ms(1500);
+/// A session that cannot go on without a liar lets it take the test again after this long.
+pub const DISGRACE: Duration = secs(5);
+/// Time for holders that come back together to be heard of, before a peer may change sides.
+pub const SIDE_LOYALTY: Duration = secs(4);
+
+// Timers and first guesses.
+
+/// What a stranger is charged, beside the answer, for a message and for each advert in it.
+pub const MESSAGE_HANDLING: Duration = Duration::from_micros(2);
+pub const ADVERT_HANDLING: Duration = Duration::from_micros(20);
+/// Bulk is handed to an uplink for at least and at most this long at a time.
+pub const UPLINK_GAP: RangeInclusive<Duration> = ms(2)..=ms(25);
+/// Beyond its round trip, an answer may wait this long behind such bulk, and for the peer's event loop.
+pub const REPLY_SLACK: Duration = ms(60);
+/// An idle machine wakes a process well within this.
+pub const IDLE_LAG: Duration = Duration::from_micros(300);
+/// Beyond the first of these, a node sheds optional work. Beyond the second, work is arriving faster than it is done.
+pub const BUSY_LAG: Duration = ms(8);
+pub const OVERLOADED_LAG: Duration = ms(20);
+/// One freeze of the machine must not count as lag for long.
+pub const LONGEST_LAG_SAMPLE: Duration = ms(100);
+/// Lag lengthens a time-out by at most this, which leaves time to replace a dead peer within the 10 s that are promised.
+pub const LONGEST_LAG_SLACK: Duration = secs(1);

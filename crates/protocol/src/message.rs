@@ -6,8 +6,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Advert, AdvertFilter, Coordinates, Forwarded, HopKey, Need, NodeId, Order, Refusal, Rows, SessionId,
-    Span, Spent, Status,
+    Advert, AdvertFilter, Coordinates, Load, Refusal, ReplicaId, ReplicaSpec, Rows, Span, Spent, Starving,
+    Status, Subscribe,
 };
 
 /// No honest message is longer than this, encoded.
@@ -60,90 +60,71 @@ pub enum Message {
     },
     /// Changes that cannot wait for a sync.
     Gossip(Vec<GossipEntry>),
-    /// Client to peer: would you have room? Answered by [`Message::Offer`].
-    Seek {
-        /// Who asks.
-        session: SessionId,
-        /// For what.
-        need: Need,
-        /// It has found no room anywhere in those blocks, and wants to be next.
-        waiting: bool,
-    },
-    /// Where there is room now. It reserves nothing.
-    Offer {
-        /// Who asked.
-        session: SessionId,
-        /// In all of the answerer's span.
-        rooms: Vec<Span>,
-        /// The answerer's advert, as of now.
-        advert: Arc<Advert>,
-    },
-    /// Client to peer: how a hop should be. Answered by [`Message::Status`] or [`Message::Refused`].
-    Order(Box<Order>),
-    /// How a hop is. The first one grants it.
+    /// Client to peer: how a replica should be. Answered by [`Message::Status`] or [`Message::Refused`].
+    Spec(Box<ReplicaSpec>),
+    /// How far a replica has come. It is also sent unasked, when the replica has caught up or has met a mismatch.
     Status(Box<Status>),
-    /// A hop was not opened, or is no more.
+    /// A replica was not opened, or is no more.
     Refused {
         /// Which.
-        key: HopKey,
+        id: ReplicaId,
         /// Why.
         reason: Refusal,
-        /// The answerer's advert, as of now.
-        advert: Arc<Advert>,
+        /// The answerer's load.
+        load: Load,
     },
-    /// Peer to client: the peer that feeds a hop has stopped, and does not answer.
-    Alarm {
-        /// The hop that is fed.
-        key: HopKey,
-        /// Who fed it.
-        feeder: NodeId,
-    },
-    /// Client to peer: free a hop.
-    Close(HopKey),
-    /// Peer to peer: may I feed this hop? Answered by [`Message::Door`].
-    Knock {
+    /// Client to peer: a replica is no longer needed.
+    Close {
         /// Which.
-        key: HopKey,
-        /// From the hop's client.
-        pass: u64,
+        id: ReplicaId,
+        /// Whether to keep its KV cache while there is room, for a later replica to start from.
+        retain: bool,
     },
-    /// Whether a hop takes inputs from the peer that knocked, or that sent some.
-    Door {
-        /// Which.
-        key: HopKey,
-        /// Whether.
-        is_open: bool,
+    /// Peer to peer: send me a replica's outputs. Answered by [`Message::Inputs`].
+    Subscribe(Box<Subscribe>),
+    /// Peer to peer: no more of them.
+    Unsubscribe {
+        /// The replica that was read.
+        source: ReplicaId,
+        /// The replica that read it.
+        reader: ReplicaId,
     },
-    /// Inputs for a hop, from its client or a peer that it has let in.
+    /// Inputs for a replica, from its client or from the source that its client has named.
     Inputs {
-        /// Which.
-        key: HopKey,
-        /// What.
+        /// Which replica.
+        to: ReplicaId,
+        /// Of the subscription.
+        serial: u32,
+        /// The inputs. With none, it only tells how far the stream has come.
         rows: Rows,
         /// Where the last row's time has gone so far.
         spent: Spent,
     },
-    /// Peer to client: a hop's outputs.
+    /// Peer to client: a replica's outputs.
     Outputs {
-        /// Whose.
-        key: HopKey,
-        /// What.
+        /// Which replica.
+        from: ReplicaId,
+        /// Of the subscription.
+        serial: u32,
+        /// The outputs.
         rows: Rows,
-        /// The running hash of the inputs that they came from.
-        input_hash: u64,
-        /// The token after the last row, if the peer has already sent it round the ring.
-        forwarded: Option<Forwarded>,
+        /// Whether the peer has already sent the token after the last row round the ring.
+        is_forwarded: bool,
         /// Where the last row's time has gone so far.
         spent: Spent,
     },
+    /// Client to peer: keep newcomers out for a session that starves. Answered by [`Message::Load`].
+    Starving(Starving),
+    /// How busy a peer is. It is also sent unasked to its clients, when its speed changes a lot.
+    Load(Load),
     /// Client to peer: show your arithmetic. Answered by [`Message::Answers`].
-    Quiz {
+    KnownAnswerTest {
         /// The asker's clock, to be echoed.
         stamp: u64,
     },
     /// What each of a peer's blocks has just made of a fixed input.
     Answers {
-        /// From the client's latest quiz. One answer serves all its sessions.
+        /// From the client's latest test. One answer serves all its sessions.
         stamp: u64,
         /// The first block.
         first: u16,
@@ -227,13 +208,23 @@ impl Message {
             Ping { .. } | Pong { .. } | Sync { .. } | SyncReply { .. } | Redirect { .. } | Gossip(_) => {
                 Kind::Discovery
             }
-            Order(order) if order.open.is_some() => Kind::Admission,
-            Seek { .. } | Offer { .. } | Refused { .. } => Kind::Admission,
-            Order(_) | Status(_) | Close(_) | Knock { .. } | Door { .. } => Kind::Control,
-            Quiz { .. } | Answers { .. } | Alarm { .. } => Kind::Control,
+            Spec(spec) if spec.open.is_some() => Kind::Admission,
+            Refused { .. } | Starving(_) | Load(_) => Kind::Admission,
+            Spec(_) | Status(_) | Close { .. } | Subscribe(_) | Unsubscribe { .. } => Kind::Control,
+            KnownAnswerTest { .. } | Answers { .. } => Kind::Control,
+            Inputs { rows, .. } if rows.count() == 0 => Kind::Control,
             Inputs { rows, .. } | Outputs { rows, .. } if rows.count() == 1 => Kind::Step,
             Inputs { .. } => Kind::Replay,
             Outputs { .. } => Kind::Copy,
+        }
+    }
+
+    /// The replica that a peer's message to a client is about.
+    pub(crate) fn replica(&self) -> Option<ReplicaId> {
+        match self {
+            Message::Status(status) => Some(status.id),
+            Message::Refused { id, .. } | Message::Outputs { from: id, .. } => Some(*id),
+            _ => None,
         }
     }
 
@@ -244,7 +235,7 @@ impl Message {
     }
 
     /// What its sender expects it to take on a link, for pacing. The lab has prices of its own.
-    pub fn charged_bytes(&self, position_bytes: u32) -> u32 {
+    pub fn wire_bytes(&self, position_bytes: u32) -> u32 {
         /// No less than the encoding of all that goes with the rows.
         const HEADER_BYTES: u32 = 96;
         const PREFIX_BYTES: u32 = 10;

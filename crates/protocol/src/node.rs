@@ -45,7 +45,11 @@ pub struct Address(pub Arc<str>);
 
 impl Address {
     /// Several times the longest real one, so that a view of any adverts fits a frame.
-    pub(crate) const MOST_BYTES: usize = 160;
+    const MOST_BYTES: usize = 160;
+
+    pub(crate) fn is_valid(&self) -> bool {
+        self.0.len() <= Address::MOST_BYTES
+    }
 
     /// Without the port, and without the name of a peer that it goes through.
     pub(crate) fn machine(&self) -> &str {

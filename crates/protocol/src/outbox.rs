@@ -5,59 +5,52 @@ use std::time::Duration;
 
 use rustc_hash::FxHashSet;
 
-use crate::membership::Action;
-use crate::{Contact, Link, MAX_FRAME_BYTES, Message, NodeConfig, NodeId, Output, Time};
-
-/// Even without chunking no more is handed over at once, or a node would seem dead while its answers waited.
-const LONGEST_BURST: Duration = Duration::from_secs(1);
+use crate::limits::UPLINK_GAP;
+use crate::{Address, Contact, Link, MAX_FRAME_BYTES, Message, NodeConfig, NodeId, Output, Time};
 
 /// What a node has asked its driver to do.
 ///
-/// A link sends in order, so whatever is handed to it holds up all that follows. Bulk rows are therefore
-/// handed over only a little at a time, by [`Outbox::room`].
+/// A link sends in order, so whatever is handed to it holds up all that follows. Bulk rows are therefore handed over
+/// only a little at a time, by [`Outbox::room`].
 pub(crate) struct Outbox<E> {
+    me: NodeId,
     outputs: VecDeque<Output<E>>,
+    /// Messages between replicas on this very peer.
+    pub loopback: VecDeque<Message>,
     link: Link,
-    position_bytes: u32,
-    pub row_time: Duration,
-    rows_a_frame: u32,
-    is_chunking: bool,
+    pub position_bytes: u32,
+    most_rows_per_frame: u32,
     /// When the uplink will have sent all that it has been given.
     free_at: Time,
     /// How long the uplink has been kept busy in all.
     pub busy: Duration,
-    /// Those who get no bulk for now, whatever room the link has. Never more than there are connections.
-    pub clogged: FxHashSet<NodeId>,
+    /// The connections that push back. They get no bulk for now, whatever room the link has.
+    pub backpressured: FxHashSet<NodeId>,
 }
 
 impl<E> Outbox<E> {
     pub fn new(config: &NodeConfig) -> Outbox<E> {
         Outbox {
+            me: config.id,
             outputs: VecDeque::new(),
+            loopback: VecDeque::new(),
             link: config.link,
             position_bytes: config.position_bytes,
-            rows_a_frame: (MAX_FRAME_BYTES / 2 / (4 * config.model.width + 10)).max(1) as u32,
-            row_time: config.link.up_time(config.position_bytes).max(Duration::from_nanos(1)),
-            is_chunking: config.strategy.chunking,
+            most_rows_per_frame: (MAX_FRAME_BYTES / 2 / (4 * config.model.width + 10)).max(1) as u32,
             free_at: Time::ZERO,
             busy: Duration::ZERO,
-            clogged: FxHashSet::default(),
+            backpressured: FxHashSet::default(),
         }
     }
 
-    pub fn push(&mut self, output: Output<E>) {
+    /// Queues an output, and charges the uplink if it is a message.
+    pub fn push(&mut self, now: Time, output: Output<E>) {
+        if let Output::Send { message, .. } = &output {
+            let time = self.link.up_time(message.wire_bytes(self.position_bytes));
+            self.free_at = self.free_at.max(now) + time;
+            self.busy += time;
+        }
         self.outputs.push_back(output);
-    }
-
-    pub fn carry_out(&mut self, now: Time, action: Action) {
-        match action {
-            Action::Send { to, address, message } => {
-                self.charge(now, &message);
-                self.push(Output::Send { to, address, message });
-            }
-            Action::Announce { dht_key, advert } => self.push(Output::Announce { dht_key, advert }),
-            Action::Lookup(dht_key) => self.push(Output::Lookup(dht_key)),
-        }
     }
 
     pub fn pop(&mut self) -> Option<Output<E>> {
@@ -66,35 +59,41 @@ impl<E> Outbox<E> {
 
     /// Sends to a node that listens.
     pub fn send(&mut self, now: Time, to: &Contact, message: Message) {
-        self.charge(now, &message);
-        self.push(Output::Send { to: to.id, address: Some(to.address.clone()), message });
+        self.route(now, to.id, Some(to.address.clone()), message);
     }
 
     /// Sends over the connection that `to` opened.
     pub fn reply(&mut self, now: Time, to: NodeId, message: Message) {
-        self.charge(now, &message);
-        self.push(Output::Send { to, address: None, message });
-    }
-
-    /// How long a row sent now would take to leave, in ms.
-    pub fn wait_ms(&self, now: Time) -> f32 {
-        crate::time::to_ms(self.free_at - now + self.row_time)
+        self.route(now, to, None, message);
     }
 
     pub fn free_at(&self) -> Time {
         self.free_at
     }
 
-    /// How many rows can be out by `horizon`. An idle link always takes one.
-    pub fn room(&self, now: Time, horizon: Time) -> u32 {
-        let horizon = if self.is_chunking { horizon } else { now + LONGEST_BURST };
-        let rows = (horizon - now.max(self.free_at)).as_nanos() as u64 / self.row_time.as_nanos() as u64;
-        (rows.min(self.rows_a_frame.into()) as u32).max(u32::from(self.free_at <= now))
+    /// The time to send `bytes`, in ms.
+    pub fn send_ms(&self, bytes: u32) -> f32 {
+        self.link.up_ms(bytes)
     }
 
-    fn charge(&mut self, now: Time, message: &Message) {
-        let time = self.link.up_time(message.charged_bytes(self.position_bytes));
-        self.free_at = self.free_at.max(now) + time;
-        self.busy += time;
+    /// How many rows of `row_bytes` can be out within `gap`, which is the time until decode steps need the link.
+    /// An idle link always takes one.
+    pub fn room(&self, now: Time, gap: Duration, row_bytes: u32) -> u32 {
+        let horizon = now + gap.clamp(*UPLINK_GAP.start(), *UPLINK_GAP.end());
+        let rows = crate::time::to_ms(horizon - now.max(self.free_at)) / self.send_ms(row_bytes);
+        (rows as u32).min(self.most_rows_per_frame).max(u32::from(self.free_at <= now))
+    }
+
+    /// When to offer the link more bulk, for a feed whose rate limit ends at `rested`.
+    pub fn next_chance(&self, now: Time, rested: Time) -> Time {
+        rested.max(self.free_at).max(now + *UPLINK_GAP.start() / 4)
+    }
+
+    fn route(&mut self, now: Time, to: NodeId, address: Option<Address>, message: Message) {
+        if to == self.me {
+            self.loopback.push_back(message);
+        } else {
+            self.push(now, Output::Send { to, address, message });
+        }
     }
 }

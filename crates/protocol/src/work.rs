@@ -8,15 +8,28 @@ use relay_model::{Block, Cache, History, Lane, Model, ModelError, Sampling};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
+use crate::health::BatchShape;
 use crate::time::from_ms;
-use crate::{Cost, SessionId, Span};
+use crate::{Cost, Sampler, SessionId, Span};
 
 /// Activations, `[positions][width]`. A step of the hashed model fits without an allocation.
 pub type Floats = SmallVec<[f32; 4]>;
 
-/// Names one hop's attention caches on one peer. Never used twice.
+/// Names one replica's KV cache on one peer. Never used twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Slot(pub u64);
+
+impl Slot {
+    /// The slot of a peer's self-test in one block. The slots of replicas count up from the other end.
+    pub(crate) fn of_self_test(block: u16) -> Slot {
+        Slot(u64::MAX - u64::from(block))
+    }
+
+    /// Whether it holds a session's KV cache, and not a self-test's.
+    pub fn is_replica(self) -> bool {
+        self < Slot::of_self_test(u16::MAX)
+    }
+}
 
 /// A piece of computation.
 #[derive(Debug)]
@@ -25,10 +38,19 @@ pub enum Work {
     Load(Span),
     /// Pass one batch through the blocks. A peer has one under way at most.
     Batch(Vec<Job>),
-    /// Drop a hop's caches. It has no answer.
+    /// Drop a replica's KV cache. It has no answer.
     Free(Slot),
-    /// Cut a hop's caches back to so many positions. It has no answer.
-    Cut(Slot, u32),
+    /// Start a new KV cache from the first positions of another. It has no answer.
+    Fork {
+        /// The parent.
+        from: Slot,
+        /// The child.
+        to: Slot,
+        /// All of the parent's positions, or whole pages of them.
+        positions: u32,
+        /// Whether the parent stays. Otherwise it is freed.
+        is_kept: bool,
+    },
     /// Pick the token that follows a position. On a client only.
     Sample {
         /// Whose.
@@ -62,7 +84,7 @@ pub enum Computed {
     },
 }
 
-/// Consecutive positions of one hop, within a batch.
+/// Consecutive positions of one replica, within a batch.
 #[derive(Debug)]
 pub struct Job {
     /// Whose caches.
@@ -76,30 +98,15 @@ pub struct Job {
     /// The inputs, and then the outputs. The inputs of block 0 are token ids, one float each.
     pub values: Floats,
     /// If set, the head runs on the last output.
-    pub sampling: Option<Sampling>,
+    pub sampler: Option<Box<Sampler>>,
     /// What the head picked.
     pub token: Option<u32>,
-    /// Whether the caches may later be cut back.
-    pub revocable: bool,
 }
 
 impl Cost {
     /// How long a node expects a batch to take at this cost. The head counts as one more block.
     pub fn of_batch(self, jobs: &[Job]) -> Duration {
-        let first = jobs.iter().map(|job| job.span.start).min().unwrap_or(0);
-        let end = jobs.iter().map(|job| job.span.end).max().unwrap_or(0);
-        let blocks = (first..end).filter(|&block| jobs.iter().any(|job| job.span.contains(block))).count();
-        let heads = jobs.iter().filter(|job| job.sampling.is_some()).count();
-        let positions: u32 = jobs.iter().map(|job| job.positions * u32::from(job.span.len())).sum();
-        let steps = blocks + usize::from(heads > 0);
-        let attended = |job: &Job| {
-            let (start, positions) = (job.start as f32, job.positions as f32);
-            positions * (start + (positions - 1.0) / 2.0) * f32::from(job.span.len())
-        };
-        let context_ms = jobs.iter().map(attended).sum::<f32>() / 1000.0 * self.context_ms;
-        from_ms(
-            steps as f32 * self.step_ms + (positions as usize + heads) as f32 * self.position_ms + context_ms,
-        )
+        from_ms(BatchShape::of(jobs).terms_ms(self).iter().sum())
     }
 }
 
@@ -110,7 +117,8 @@ pub struct Worker {
     caches: FxHashMap<Slot, Caches>,
 }
 
-/// One hop's caches, a block each.
+/// One replica's KV caches, a block each.
+#[derive(Clone)]
 struct Caches {
     span: Span,
     blocks: Vec<Cache>,
@@ -137,9 +145,12 @@ impl Worker {
                 self.caches.remove(&slot);
                 None
             }
-            Work::Cut(slot, positions) => {
-                let caches = self.caches.get_mut(&slot).into_iter().flat_map(|caches| &mut caches.blocks);
-                caches.for_each(|cache| cache.truncate(positions));
+            Work::Fork { from, to, positions, is_kept } => {
+                let parent =
+                    if is_kept { self.caches.get(&from).cloned() } else { self.caches.remove(&from) };
+                let mut child = parent.expect("only a KV cache that has positions is forked");
+                child.blocks.iter_mut().for_each(|cache| cache.truncate(positions));
+                self.caches.insert(to, child);
                 None
             }
             Work::Sample { session, position, activation, sampling, history } => {
@@ -192,24 +203,23 @@ impl Worker {
             }
             block.forward(&mut lanes);
         }
-        let no_history = History::default();
         let draws = jobs.iter().filter_map(|job| {
             let last = &job.values[job.values.len() - width..];
-            Some((last, job.sampling.as_ref()?, job.start + job.positions - 1, &no_history))
+            let Sampler { sampling, history } = job.sampler.as_deref()?;
+            Some((last, sampling, job.start + job.positions - 1, history))
         });
         let mut tokens = self.model.sample_each(&draws.collect::<SmallVec<[_; 8]>>()).into_iter();
         for (job, caches) in jobs.iter_mut().zip(taken) {
             assert_eq!(caches.span, job.span, "a slot keeps its blocks");
-            job.token = job.sampling.as_ref().and_then(|_| tokens.next());
+            job.token = job.sampler.as_ref().and_then(|_| tokens.next());
             self.caches.insert(job.slot, caches);
         }
     }
 
     fn take_caches(&mut self, job: &Job) -> Caches {
-        let prepare = |cache: Cache| if job.revocable { cache.revocable() } else { cache };
         self.caches.remove(&job.slot).unwrap_or_else(|| Caches {
             span: job.span,
-            blocks: job.span.blocks().map(|block| prepare(self.blocks[&block].new_cache())).collect(),
+            blocks: job.span.blocks().map(|block| self.blocks[&block].new_cache()).collect(),
         })
     }
 }

@@ -85,7 +85,7 @@ impl Status {
             let holders = adverts
                 .iter()
                 .filter(|advert| advert.state == PeerState::Serving && advert.span.contains(block));
-            let free_positions = holders.clone().map(|advert| u64::from(advert.free_positions)).sum();
+            let free_positions = holders.clone().map(|advert| u64::from(advert.load.free_positions)).sum();
             Block { block, holders: holders.count(), free_positions }
         });
         let peers = adverts.iter().map(|advert| Peer {
@@ -94,8 +94,8 @@ impl Status {
             peer: peer_name(advert.contact.id),
             state: advert.state.word(),
             blocks: ends(advert.span),
-            free_positions: advert.free_positions,
-            cost: advert.cost,
+            free_positions: advert.load.free_positions,
+            cost: advert.load.cost,
             host: circuit_relay(&advert.contact.address).map(|host| peer_name(host.0.id)),
             circuit: advert.circuit,
         });

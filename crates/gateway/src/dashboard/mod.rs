@@ -89,12 +89,12 @@ async fn picture(State(app): State<Arc<App>>) -> Json<Value> {
         json!({
             "peer": peer_name(advert.contact.id),
             "about": abouts.get(&advert.contact.id),
-            "block_ms": advert.cost.step_ms + advert.cost.position_ms,
+            "block_ms": advert.load.cost.step_ms + advert.load.cost.position_ms,
             "state": advert.state.word(),
             "blocks": [advert.span.start, advert.span.end],
             "cache_positions": advert.cache_positions,
-            "free_positions": advert.free_positions,
-            "hops": advert.hops,
+            "free_positions": advert.load.free_positions,
+            "hops": advert.load.sessions,
             "our_sessions": activity.passing.get(&advert.contact.id).unwrap_or(&0),
         })
     };

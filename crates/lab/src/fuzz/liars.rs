@@ -51,7 +51,7 @@ impl Tap for SingleLies {
 
     fn work(&mut self, work: &mut Work) {
         let Work::Batch(jobs) = work else { return };
-        for job in jobs.iter_mut().filter(|job| job.revocable && job.span.start > 0) {
+        for job in jobs.iter_mut().filter(|job| job.slot.is_replica() && job.span.start > 0) {
             self.jobs += 1;
             if self.victims.contains(&self.jobs) {
                 // Unlike any other lie, since two peers that tell the same one do defeat verification.

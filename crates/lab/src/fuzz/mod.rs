@@ -108,11 +108,8 @@ pub fn run(
 /// Tries one seed. Only a bad strategy setting is an error.
 pub fn trial(seed: u64, options: &Options) -> Result<Trial, ScenarioError> {
     let key = Key(seed).child("fuzz", 0);
-    let strategy = match options.ordinary {
-        true => Strategy::random(&mut key.child("strategy", 0).draws().0),
-        false => Strategy::default(),
-    };
-    let run = RunOptions { strategy: with_settings(&strategy, &options.strategy)?, settle_s: None };
+    let run =
+        RunOptions { strategy: with_settings(&Strategy::default(), &options.strategy)?, settle_s: None };
     let late = options.late || options.draws_mode(key, "late");
     let sim_options = sim::Options { run, seeded: false, late, trace: options.trace.clone() };
     let mut scenario = world(seed, options);

@@ -16,7 +16,7 @@ pub struct Hardware {
     pub slowdown: f64,
     loaded: Span,
     /// Every KV cache that has been written and not freed, whatever it is kept for: its blocks and its length.
-    /// No work lets two caches store a position once, so none is counted as shared.
+    /// A fork that keeps its parent is counted in full, although the two share their pages.
     caches: FxHashMap<Slot, (Span, u32)>,
     /// The positions cached in each block.
     cached: Vec<u64>,
@@ -46,10 +46,16 @@ impl Hardware {
                 self.check_cache(&offer)?;
                 batch_ms(offer.cost, jobs) / 1e3 * self.slowdown
             }
-            (Work::Cut(slot, positions), Some(_)) => {
-                if let Some(&(span, length)) = self.caches.get(slot) {
-                    self.resize(*slot, span, length.min(*positions));
+            (&Work::Fork { from, to, positions, is_kept }, Some(offer)) => {
+                let parent = self.caches.get(&from).filter(|&&(_, length)| length >= positions);
+                let &(span, _) =
+                    parent.ok_or_else(|| Foul("a fork took positions that its parent lacks".into()))?;
+                if !is_kept {
+                    self.resize(from, Span::EMPTY, 0);
+                    self.caches.remove(&from);
                 }
+                self.resize(to, span, positions);
+                self.check_cache(&offer)?;
                 0.0
             }
             (Work::Free(slot), Some(_)) => {
@@ -111,10 +117,10 @@ fn batch_ms(cost: Cost, jobs: &[Job]) -> f64 {
     let first = jobs.iter().map(|job| job.span.start).min().unwrap_or(0);
     let end = jobs.iter().map(|job| job.span.end).max().unwrap_or(0);
     let blocks = (first..end).filter(|&block| jobs.iter().any(|job| job.span.contains(block))).count();
-    let steps = blocks + usize::from(jobs.iter().any(|job| job.sampling.is_some()));
+    let steps = blocks + usize::from(jobs.iter().any(|job| job.sampler.is_some()));
     let of_job = |job: &Job| {
         let (start, count) = (f64::from(job.start), f64::from(job.positions));
-        let head_ms = job.sampling.as_ref().map_or(0.0, |_| positions_ms(cost, start + count - 1.0, 1.0));
+        let head_ms = job.sampler.as_ref().map_or(0.0, |_| positions_ms(cost, start + count - 1.0, 1.0));
         f64::from(job.span.len()) * positions_ms(cost, start, count) + head_ms
     };
     steps as f64 * f64::from(cost.step_ms) + jobs.iter().map(of_job).sum::<f64>()
@@ -142,7 +148,7 @@ mod tests {
 
     fn job(slot: u64, [first, end]: [u16; 2], start: u32, positions: u32) -> Job {
         let (slot, span, values) = (Slot(slot), Span::new(first, end), Default::default());
-        Job { slot, span, start, positions, values, sampling: None, token: None, revocable: false }
+        Job { slot, span, start, positions, values, sampler: None, token: None }
     }
 
     fn ms(hardware: &mut Hardware, jobs: Vec<Job>) -> Result<f64, Foul> {
@@ -159,7 +165,13 @@ mod tests {
 
     #[test]
     fn the_head_takes_one_more_block_and_a_slow_spell_multiplies_all() {
-        let sampled = Job { sampling: Some(Sampling::new(1, 0.0)), ..job(0, [0, 2], 2000, 1) };
+        let sampled = Job {
+            sampler: Some(Box::new(relay_protocol::Sampler {
+                sampling: Sampling::new(1, 0.0),
+                history: Default::default(),
+            })),
+            ..job(0, [0, 2], 2000, 1)
+        };
         let mut slow = Hardware { slowdown: 10.0, ..peer() };
         assert_eq!(ms(&mut slow, vec![sampled]), Ok(10.0 * 3.0 * (8.0 + 0.5 + 2.0 * 0.25)));
     }
@@ -178,7 +190,7 @@ mod tests {
         let mut peer = peer();
         ms(&mut peer, vec![job(0, [0, 2], 0, 2000), job(1, [1, 3], 0, 1000), job(2, [3, 4], 0, 3000)])
             .unwrap();
-        peer.charge(&Work::Cut(Slot(0), 1500)).unwrap();
+        peer.charge(&Work::Fork { from: Slot(0), to: Slot(9), positions: 1500, is_kept: false }).unwrap();
         peer.charge(&Work::Free(Slot(2))).unwrap();
         assert_eq!(peer.cached_positions(), 2500);
         assert!(ms(&mut peer, vec![job(1, [1, 3], 1000, 500)]).is_ok());

@@ -131,7 +131,7 @@ impl Host {
             && !self.setup.network.hosts.is_empty()
             && let Some(report) = peer.monitor().report().await
         {
-            reporter.count_hops(*node, report.advert.hops);
+            reporter.count_hops(*node, report.advert.load.sessions);
         }
     }
 

@@ -12,17 +12,16 @@ const PROMPT_TOKENS: usize = 256;
 pub(super) struct Deaf {
     /// An honest client, until its first token.
     client: Option<Client>,
-    model: u64,
-    /// The latest order to each hop, and the prompt.
-    orders: BTreeMap<(SessionId, u32), (Contact, Order)>,
+    /// The latest spec to each replica, with what opened it, and the prompt.
+    specs: BTreeMap<ReplicaId, (Contact, ReplicaSpec)>,
     prompt: Vec<(Contact, Message)>,
 }
 
 impl Deaf {
     pub fn new(config: NodeConfig) -> Deaf {
-        let (model, mut client) = (config.model.id, Client::new(config));
+        let mut client = Client::new(config);
         client.ask(Time::ZERO, request());
-        Deaf { client: Some(client), model, orders: BTreeMap::new(), prompt: Vec::new() }
+        Deaf { client: Some(client), specs: BTreeMap::new(), prompt: Vec::new() }
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {
@@ -37,11 +36,11 @@ impl Deaf {
                 Output::Send { to, address: Some(address), message } => {
                     let contact = Contact { id: to, address: address.clone() };
                     match &message {
-                        Message::Order(order) => {
-                            self.orders
-                                .insert((order.key.session, order.key.epoch), (contact, *order.clone()));
+                        Message::Spec(spec) => {
+                            let open = spec.open.or_else(|| self.specs.get(&spec.id)?.1.open);
+                            self.specs.insert(spec.id, (contact, ReplicaSpec { open, ..*spec.clone() }));
                         }
-                        Message::Close(key) => drop(self.orders.remove(&(key.session, key.epoch))),
+                        Message::Close { id, .. } => drop(self.specs.remove(id)),
                         Message::Inputs { .. } => self.prompt.push((contact, message.clone())),
                         _ => {}
                     }
@@ -63,26 +62,22 @@ fn request() -> Request {
 }
 
 impl Rogue {
-    /// Has every hop send it all its rows anew, as urgently as can be, and reopens those that were closed.
+    /// Has every replica send it all its rows anew, as urgently as can be, and reopens those that were closed.
     pub(super) fn ask_again(&mut self) {
         let (is_due, is_prompt_due) = (self.every(1), self.every(5));
         let Some(deaf) = self.deaf.as_mut().filter(|deaf| deaf.client.is_none() && is_due) else { return };
         let mut messages = Vec::new();
-        for (contact, order) in deaf.orders.values_mut() {
-            (order.serial, order.open, order.need.claim) =
-                (order.serial + 1, Some(deaf.model), Claim::Repair);
-            (order.duty.urgency, order.outputs_from) = (Urgency::Stalled, 0);
-            order.duty.outlets.retain(|outlet| outlet.to.is_some());
-            let serial = u32::MAX - order.serial;
-            order.duty.outlets.push(Outlet {
-                serial,
-                to: None,
+        for (contact, spec) in deaf.specs.values_mut() {
+            (spec.serial, spec.role, spec.class) = (spec.serial + 1, Role::Active, Class::Repair);
+            spec.open = spec.open.map(|open| Open { outputs_from: 0, ..open });
+            spec.copy = Some(Subscription {
+                serial: u32::MAX - spec.serial,
                 from: 0,
-                urgency: Urgency::Stalled,
+                class: Class::Repair,
                 mbit: 1e6,
             });
             messages
-                .extend([Message::Order(Box::new(order.clone())), survey()].map(|it| (contact.clone(), it)));
+                .extend([Message::Spec(Box::new(spec.clone())), survey()].map(|it| (contact.clone(), it)));
         }
         if is_prompt_due {
             messages.extend(deaf.prompt.iter().cloned());

@@ -16,39 +16,41 @@ impl Rogue {
         let (round, turn) = (self.ticks / ROUND_TICKS, self.ticks % ROUND_TICKS);
         let due = self.adverts.values().filter(|advert| advert.contact.id.short() % ROUND_TICKS == turn);
         for advert in due.cloned().collect::<Vec<_>>() {
-            let need = |part: u32| {
-                let positions = (advert.cache_positions / part).clamp(1, self.config.model.context);
-                let catch_up = CatchUp { rows: positions, passes_on: true, wait_ms: u32::MAX, replaces: 0 };
-                Need {
-                    span: advert.span,
-                    positions,
-                    steps_per_s: 1e3,
-                    catch_up,
-                    claim: Claim::Repair,
-                    rank: u64::MAX,
-                }
+            let demand = |part: u32| {
+                let length = (advert.cache_positions / part).clamp(1, self.config.model.context);
+                Demand { length, expected_length: length, pace_ms: 1.0, rank: u64::MAX, max_queue_ms: 9e8 }
             };
             let mut messages =
-                vec![Message::Seek { session: SessionId(0), need: need(PARTS[2]), waiting: true }];
+                vec![Message::Starving(Starving { span: advert.span, demand: demand(PARTS[2]) })];
             for part in PARTS {
-                let key = |lease: u64| HopKey {
+                let id = |lease: u64| ReplicaId {
                     session: SessionId(part.into()),
                     epoch: lease as u32,
-                    secret: self.config.seed,
+                    nonce: self.config.seed,
                 };
                 if round > 0 && round.is_multiple_of(ROUNDS_A_LEASE) {
-                    messages.push(Message::Close(key(round / ROUNDS_A_LEASE - 1)));
+                    messages.push(Message::Close { id: id(round / ROUNDS_A_LEASE - 1), retain: true });
                 }
-                messages.push(Message::Order(Box::new(Order {
-                    key: key(round / ROUNDS_A_LEASE),
-                    serial: round as u32,
-                    open: Some(self.config.model.id),
-                    seal: Seal::default(),
-                    need: need(part),
+                let open = Open {
+                    model: self.config.model.id,
+                    span: advert.span,
                     outputs_from: 0,
-                    cut: None,
-                    revocable: false,
-                    duty: Duty { urgency: Urgency::Stalled, outlets: Vec::new(), ring: None, lacking: None },
+                    limit: demand(part).length,
+                    window: u32::MAX,
+                    secret: Secret::default(),
+                    parent: None,
+                };
+                messages.push(Message::Spec(Box::new(ReplicaSpec {
+                    id: id(round / ROUNDS_A_LEASE),
+                    serial: round as u32,
+                    open: Some(open),
+                    role: Role::Active,
+                    class: Class::Repair,
+                    demand: demand(part),
+                    source: None,
+                    copy: None,
+                    sampler: None,
+                    is_traced: false,
                 })));
             }
             messages.into_iter().for_each(|message| self.send(&advert.contact, message));

@@ -35,8 +35,16 @@ fn falsify(advert: &Arc<Advert>, how: u8) -> GossipEntry {
     let advert = match how {
         0 => return GossipEntry { advert: advert.clone(), age_s: 0, down_for_ms: Some(0) },
         1 => Advert { version, state: PeerState::Gone, ..true_advert },
-        2 => Advert { version, free_positions: 0, steps_per_s: 1e4, ..true_advert },
-        _ => Advert { version: u64::MAX, free_positions: 0, ..true_advert },
+        2 => Advert {
+            version,
+            load: Load { free_positions: 0, spare_positions: 0, steps_per_s: 1e4, ..advert.load },
+            ..true_advert
+        },
+        _ => Advert {
+            version: u64::MAX,
+            load: Load { free_positions: 0, spare_positions: 0, ..advert.load },
+            ..true_advert
+        },
     };
     GossipEntry { advert: Arc::new(advert), age_s: 0, down_for_ms: None }
 }

@@ -9,8 +9,6 @@ pub(crate) fn skew(job: &mut Job, salt: u32, model: &Model) {
         *value = f32::from_bits(value.to_bits() ^ salt);
     }
     let last = &job.values[job.values.len() - model.info().width..];
-    job.token = job
-        .sampling
-        .as_ref()
-        .map(|how| model.sample(last, how, job.start + job.positions - 1, &Default::default()));
+    let position = job.start + job.positions - 1;
+    job.token = job.sampler.as_ref().map(|it| model.sample(last, &it.sampling, position, &it.history));
 }

@@ -12,7 +12,7 @@ pub fn frames(input: &[u8]) {
     for frame in &frames {
         if let Frame::Message(message) = frame {
             message.kind();
-            message.charged_bytes(1 << 30);
+            message.wire_bytes(1 << 30);
         }
     }
     let sent = write(&frames);

@@ -327,7 +327,7 @@ async fn readers_that_stop_are_dropped_once_too_much_waits_for_them_all() {
     };
     let message = Message::Gossip(vec![news; 3000]);
     // Each is sent less than one connection may hold.
-    for _ in 0..(56 << 20) / message.charged_bytes(0) {
+    for _ in 0..(56 << 20) / message.wire_bytes(0) {
         for (to, _) in &deaf {
             let send = Output::Send { to: *to, address: None, message: message.clone() };
             test_swarm.node(0).machine.outputs.push_back(send);

@@ -1,78 +1,50 @@
 //! A client: one identity, one view of the swarm, and any number of sessions.
+//!
+//! A [`session`] hands tokens to its user. Its [`verify`]er holds one or more [`pipeline`]s, each of which keeps a chain of
+//! [`replica`]s as the [`planner`] wants it.
 
 mod agenda;
-mod downlink;
-mod touch;
+mod coverage;
+mod pipeline;
+mod planner;
+mod prefix_cache;
+mod refusals;
+mod replica;
+mod session;
+mod shared;
+mod stall;
+mod tracer;
+mod verify;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use rand::SeedableRng;
-
 use self::agenda::Agenda;
-use self::downlink::Downlink;
-pub(crate) use self::touch::{LATELY, Touch};
-use crate::membership::Discovery;
-use crate::outbox::Outbox;
-use crate::session::Panel;
+use self::session::Session;
+use self::shared::Shared;
+use crate::config::transfer_ms;
+use crate::limits::RETRY_AFTER;
+use crate::time::from_ms;
 use crate::*;
 
-/// Waking this late means that the client was held up, and that peers' silence meanwhile proves nothing.
-const OVERSLEPT: Duration = Duration::from_millis(50);
-
-/// More rows than this at once are no steps.
-const BULK_ROWS: u32 = 8;
+/// The share of a busy downlink's time that does not count against peers. If all of it did, nobody would ever be suspected.
+const EXCUSED_DOWNLINK: f32 = 0.75;
 
 /// A researcher's node. It says nothing until it is first asked something.
 pub struct Client {
     shared: Shared,
     sessions: Agenda,
-    next_session: u64,
+    last_session: u64,
     companion: Option<NodeId>,
     wake: Option<Time>,
-}
-
-/// What a client's sessions have in common.
-pub(crate) struct Shared {
-    pub config: NodeConfig,
-    pub membership: Discovery,
-    pub touch: Touch,
-    pub downlink: Downlink,
-    pub outbox: Outbox<(SessionId, SessionEvent)>,
-    pub rng: Rng,
-    pub seal: Seal,
-    /// How many sessions share its link.
-    pub sessions: usize,
-    /// The last epoch given to a hop.
-    epoch: u32,
-}
-
-impl Shared {
-    /// A key that no other strand has either: a peer that knows one hop's seal must not know another's.
-    pub fn next_key(&mut self, session: SessionId) -> HopKey {
-        self.epoch = self.epoch.wrapping_add(1);
-        self.seal.hop_key(session, self.epoch)
-    }
+    next_expiry: Time,
 }
 
 impl Client {
     /// A client that knows only its bootstrap nodes.
     pub fn new(config: NodeConfig) -> Client {
-        let (membership, outbox) = (Discovery::new(&config), Outbox::new(&config));
-        let (rng, seal) = (Rng::seed_from_u64(config.seed), Seal::of_node(&config));
-        let shared = Shared {
-            config,
-            membership,
-            touch: Touch::default(),
-            outbox,
-            rng,
-            seal,
-            downlink: Downlink::default(),
-
-            sessions: 0,
-            epoch: 0,
-        };
-        Client { shared, sessions: Agenda::default(), next_session: 0, companion: None, wake: None }
+        let (shared, sessions) = (Shared::new(config), Agenda::default());
+        Client { shared, sessions, last_session: 0, companion: None, wake: None, next_expiry: Time::ZERO }
     }
 
     /// Names a node on its own machine, which answers even while that is cut off from the swarm.
@@ -82,14 +54,16 @@ impl Client {
 
     /// Starts a session. All that becomes of it, bad input too, is told in its events.
     pub fn ask(&mut self, now: Time, request: Request) -> SessionId {
-        self.next_session += 1;
-        let id = SessionId(self.next_session);
+        self.last_session += 1;
+        let id = SessionId(self.last_session);
         match request.check(&self.shared.config.model) {
             Ok(()) => {
-                self.shared.membership.refresh(now);
-                self.sessions.insert(id, Panel::new(now, &mut self.shared, id, request));
+                self.shared.discovery.refresh(now);
+                self.sessions.insert(id, Session::new(now, &mut self.shared, id, request));
             }
-            Err(error) => self.shared.outbox.push(Output::Event((id, SessionEvent::Failed(error.into())))),
+            Err(error) => {
+                self.shared.outbox.push(now, Output::Event((id, SessionEvent::Failed(error.into()))))
+            }
         }
         self.advance(now);
         id
@@ -98,106 +72,118 @@ impl Client {
     /// Ends a session without further events, and frees its chain.
     pub fn cancel(&mut self, now: Time, id: SessionId) {
         if let Some(mut session) = self.sessions.remove(id) {
-            session.close(now, &mut self.shared);
+            session.cancel(now, &mut self.shared);
         }
         self.advance(now);
     }
 
     /// Holds a session back while its reader lags, or lets it go on. It keeps its chain.
     pub fn hold(&mut self, now: Time, id: SessionId, held: bool) {
-        if let Some(panel) = self.sessions.stir(id) {
-            panel.sessions().for_each(|session| session.hold(now, held));
+        if let Some(session) = self.sessions.touch(id) {
+            session.hold(now, held);
         }
         self.advance(now);
     }
 
     /// Asks the swarm and the DHT who holds what.
     pub fn survey(&mut self, now: Time) {
-        self.shared.membership.survey(now);
+        self.shared.discovery.survey(now);
         self.advance(now);
     }
 
     /// Whether answers to [`Client::survey`] are still to come.
     pub fn surveying(&self) -> bool {
-        self.shared.membership.is_surveying()
+        self.shared.discovery.is_surveying()
     }
 
     /// The peers that it believes to be there.
     pub fn adverts(&self) -> impl Iterator<Item = &Arc<Advert>> {
-        self.shared.membership.membership().live()
+        self.shared.discovery.membership().live()
     }
 
     /// What it keeps in memory.
     pub fn footprint(&self) -> Footprint {
-        self.shared.membership.footprint() + self.sessions.iter().map(Panel::footprint).sum()
+        let sessions = self.sessions.iter().map(Session::footprint).sum();
+        self.shared.discovery.membership().footprint() + self.shared.prefix_cache.footprint() + sessions
     }
 
     /// How many adverts it keeps, whether or not it believes them.
     pub fn adverts_kept(&self) -> usize {
-        self.shared.membership.adverts_kept()
+        self.shared.discovery.membership().adverts_kept()
     }
 
     fn on_message(&mut self, now: Time, from: NodeId, message: Message) {
         let shared = &mut self.shared;
-        if message.is_answer() && self.companion != Some(from) {
-            shared.touch.on_answer(now);
+        // Rows and gossip still arrive across a one-way cut, so only the rest shows that the sender hears the client.
+        if !matches!(message, Message::Outputs { .. } | Message::Gossip(_)) && self.companion != Some(from) {
+            shared.last_answer = Some(now);
         }
-        if matches!(message, Message::Outputs { .. }) {
-            shared.downlink.on_rows(
-                now,
-                shared.config.link,
-                message.charged_bytes(shared.config.position_bytes),
-            );
-        }
-        let session = match &message {
-            Message::Outputs { key, .. } | Message::Refused { key, .. } | Message::Alarm { key, .. } => {
-                key.session
-            }
-            Message::Status(status) => status.key.session,
-            Message::Offer { session, .. } => *session,
-            Message::Answers { stamp, first, hashes } => {
-                let asked = Time::from_nanos(*stamp);
-                return self
-                    .sessions
-                    .stir_all()
-                    .for_each(|panel| panel.on_answers(now, from, asked, *first, hashes));
-            }
-            _ => return shared.membership.handle_message(now, from, message),
+        // While this was on the downlink, answers may have been waiting behind it.
+        let bytes = message.wire_bytes(shared.config.position_bytes);
+        shared.detector.excuse(from_ms(EXCUSED_DOWNLINK * transfer_ms(bytes, shared.config.link.down_mbit)));
+        let load = match &message {
+            Message::Status(status) => Some(status.load),
+            Message::Refused { load, .. } | Message::Load(load) => Some(*load),
+            _ => None,
         };
-        if let Message::Refused { advert, .. } | Message::Offer { advert, .. } = &message {
-            shared.membership.observe_advert(now, from, advert.clone());
+        if let Some(load) = load.filter(|load| load.is_valid() && shared.detector.knows(from)) {
+            let advert = shared.discovery.membership().advert(from).map(Arc::as_ref);
+            if shared.cost_model.observe_load(now, from, advert, load) || matches!(message, Message::Load(_))
+            {
+                self.sessions.touch_all().for_each(|session| session.on_speed_changed(now, from));
+            }
         }
-        // Answers may be waiting behind bulk, which shows as well that its sender is there.
-        if matches!(&message, Message::Outputs { rows, .. } if rows.count() > BULK_ROWS) {
-            shared.membership.answered(now, from, None);
+        if let Some(id) = message.replica() {
+            if let Some(session) = self.sessions.touch(id.session) {
+                session.on_message(now, shared, from, &message);
+            }
+            // The replica may have been closed since it was asked.
+            if load.is_some() {
+                shared.on_answer(now, from, None);
+            }
+            return;
         }
-        if let Some(session) = self.sessions.stir(session) {
-            session.on_message(now, shared, from, message);
+        match message {
+            Message::Load(_) => shared.on_answer(now, from, None),
+            Message::Answers { .. } => {
+                self.sessions.touch_all().for_each(|session| session.on_message(now, shared, from, &message))
+            }
+            _ => {
+                if let Message::Pong { stamp, .. } = message {
+                    shared.on_answer(now, from, Some(Time::from_nanos(stamp)).filter(|&asked| asked <= now));
+                }
+                shared.discovery.handle_message(now, from, message);
+            }
         }
     }
 
     fn advance(&mut self, now: Time) {
         let shared = &mut self.shared;
-        let lag = shared.membership.strain.slack();
-        shared.membership.set_lag(lag);
-        shared.membership.set_now(now);
-        shared.membership.handle_timeout(now);
-        if shared.membership.take_changed() {
-            self.sessions.strands().for_each(|session| session.on_membership_changed(now));
-        }
         shared.sessions = self.sessions.len();
-        self.sessions.advance(now, |panel| panel.advance(now, shared));
-        while let Some(action) = shared.membership.poll_action() {
-            shared.outbox.carry_out(now, action);
+        if shared.discovery.poll_timeout().is_some_and(|at| at <= now) {
+            shared.discovery.handle_timeout(now);
         }
-        self.wake = self.sessions.next().into_iter().chain(shared.membership.poll_timeout()).min();
-    }
-}
-
-impl Message {
-    /// Whether it shows that its sender hears the client. Across a one-way cut, the others still arrive.
-    fn is_answer(&self) -> bool {
-        !matches!(self, Message::Outputs { .. } | Message::Gossip(_))
+        if now >= self.next_expiry {
+            self.next_expiry = now + RETRY_AFTER;
+            shared.expire(now);
+        }
+        for peer in shared.detector.poll(now) {
+            tracing::debug!(?peer, "a peer has missed its deadline");
+            shared.health_changes.push(peer);
+        }
+        if shared.discovery.take_changed() && shared.sessions > 0 {
+            shared.on_membership_changed(now);
+            self.sessions.touch_all().for_each(|session| session.on_membership_changed(now, shared));
+        }
+        for peer in std::mem::take(&mut shared.health_changes) {
+            self.sessions.touch_all().for_each(|session| session.on_health_changed(now, peer));
+        }
+        self.sessions.advance(now, |session| session.advance(now, shared));
+        while let Some(action) = shared.discovery.poll_action() {
+            shared.outbox.push(now, action.into());
+        }
+        let times = [self.sessions.next(), shared.discovery.poll_timeout(), shared.detector.next_deadline()];
+        self.wake = times.into_iter().flatten().min().map(|wake| wake.max(now));
     }
 }
 
@@ -205,31 +191,33 @@ impl Machine for Client {
     type Event = (SessionId, SessionEvent);
 
     fn handle(&mut self, now: Time, input: Input) {
-        let late = self.wake.map_or(Duration::ZERO, |wake| now - wake);
-        let is_usual = late < self.shared.membership.strain.slack();
-        if self.wake.is_some_and(|wake| wake <= now) {
-            self.shared.membership.strain.on_woken(now, late);
+        let shared = &mut self.shared;
+        if let Some(late) = self.wake.filter(|&wake| wake <= now).map(|wake| now - wake) {
+            shared.lag.observe(now, late);
+            // What peers sent meanwhile may be waiting to be read, so their silence proves nothing yet.
+            shared.detector.excuse(
+                if late > shared.lag.mean() { 2 * late } else { Duration::ZERO }.min(late + RETRY_AFTER),
+            );
+            shared.detector.slack = shared.lag.slack();
+            shared.discovery.set_lag(shared.lag.slack());
         }
-        if late > OVERSLEPT {
-            self.sessions.strands().for_each(|session| session.excuse(now, late, is_usual));
-        }
-        self.shared.membership.set_now(now);
         match input {
             Input::Message { from, message, .. } => self.on_message(now, from, message),
-            Input::Lost(id) => {
-                self.shared.membership.disconnected(id);
-                self.shared.membership.on_lost(now, id);
-                self.sessions.strands().for_each(|session| session.on_lost(now, &mut self.shared, id));
+            Input::Lost(peer) => {
+                shared.discovery.on_lost(now, peer);
+                if shared.detector.on_lost(now, peer) {
+                    shared.health_changes.push(peer);
+                }
             }
-            Input::Clogged(id) => drop(self.shared.outbox.clogged.insert(id)),
-            Input::Cleared(id) => {
-                self.shared.outbox.clogged.remove(&id);
-                self.sessions.strands().for_each(|session| session.on_cleared(now, id));
+            Input::Clogged(peer) => drop(shared.outbox.backpressured.insert(peer)),
+            Input::Cleared(peer) => {
+                shared.outbox.backpressured.remove(&peer);
+                self.sessions.touch_all().for_each(drop);
             }
-            Input::Found { dht_key, adverts } => self.shared.membership.on_lookup(now, dht_key, adverts),
+            Input::Found { dht_key, adverts } => shared.discovery.on_lookup(now, dht_key, adverts),
             Input::Computed(Computed::Sampled { session, position, token }) => {
-                if let Some(session) = self.sessions.stir(session) {
-                    session.on_sampled(now, &mut self.shared, position, token);
+                if let Some(session) = self.sessions.touch(session) {
+                    session.on_sampled(now, shared, position, token);
                 }
             }
             Input::Computed(_) | Input::Timeout => {}

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use crate::{Address, Advert, Contact, DhtKey, Message, NodeId, Time};
+use crate::{Address, Advert, Contact, DhtKey, Message, NodeId, Output, Time};
 
 /// The variants mean the same as those of [`Output`](crate::Output).
 #[derive(Debug)]
@@ -39,5 +39,15 @@ impl Actions {
     /// Sends a ping that does not introduce its sender.
     pub fn ping(&mut self, now: Time, to: &Contact) {
         self.send(to, Message::Ping { stamp: now.as_nanos(), advert: None });
+    }
+}
+
+impl<E> From<Action> for Output<E> {
+    fn from(action: Action) -> Output<E> {
+        match action {
+            Action::Send { to, address, message } => Output::Send { to, address, message },
+            Action::Announce { dht_key, advert } => Output::Announce { dht_key, advert },
+            Action::Lookup(dht_key) => Output::Lookup(dht_key),
+        }
     }
 }

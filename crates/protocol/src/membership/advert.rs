@@ -2,17 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    Address, Claim, Contact, Coordinates, Cost, Holding, Keys, Link, Need, PeerConfig, Signature, Span,
-};
-
-/// The share of its uplink that the steps of one lost peer's sessions may take. Their copies, their standbys and all
-/// that those have missed take several times as much.
-const STANDBY_UPLINK: f32 = 0.06;
-/// So much of the headroom is open to sessions that have fallen behind, in percent of the cache.
-const SPARED_FOR_LAGGARDS: u8 = 3;
-/// Faster sessions only slow down where they crowd an uplink, so they count as this many steps a second.
-const MOST_STANDBY_STEPS_PER_S: f32 = 4.0;
+use crate::{Contact, Coordinates, Holding, Keys, Link, Load, PeerConfig, Signature, Span};
 
 /// A peer's entry. It is a hint: only the peer's own grant reserves room.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -31,8 +21,6 @@ pub struct Advert {
     pub next: Option<Span>,
     /// Whether it insists on these blocks.
     pub pinned: bool,
-    /// Its compute cost, as it now finds it.
-    pub cost: Cost,
     /// Its link.
     pub link: Link,
     /// Set if it cannot be dialed, and is reached through a host.
@@ -41,18 +29,8 @@ pub struct Advert {
     pub coordinates: Option<Coordinates>,
     /// Positions of cache that it has in each block.
     pub cache_positions: u32,
-    /// Positions that are not reserved, in its fullest block. Zero while it keeps newcomers out.
-    pub free_positions: u32,
-    /// The share of its cache that it keeps from newcomers, in percent.
-    pub headroom: u8,
-    /// Much of what is not free is held on strangers' word alone, which is not taken for long.
-    pub may_free_up: bool,
-    /// How many hops it serves.
-    pub hops: u16,
-    /// How many steps they bring.
-    pub steps_per_s: f32,
-    /// The share of the last few seconds in which its uplink was sending.
-    pub uplink_share: f32,
+    /// How fast and how busy it is.
+    pub load: Load,
     /// It has lately been called silent again and again, so only one's own experience should count.
     pub is_slandered: bool,
     /// Its peer's, of all the above.
@@ -103,17 +81,11 @@ impl Advert {
             state: PeerState::Loading,
             next: None,
             pinned: matches!(config.holding, Holding::Pinned(_)),
-            cost: config.cost,
             link: config.node.link,
             circuit: None,
             coordinates: None,
             cache_positions: config.cache_positions,
-            free_positions: 0,
-            headroom: 0,
-            may_free_up: false,
-            hops: 0,
-            steps_per_s: 0.0,
-            uplink_share: 0.0,
+            load: Load::idle(config.cost, config.cache_positions),
             is_slandered: false,
             signature: Signature::default(),
         }
@@ -138,9 +110,9 @@ impl Advert {
         let drifts = [
             moved,
             f32::from(self.circuit != old.circuit) / 2.0,
-            relative(self.cost.block_ms(1.0), old.cost.block_ms(1.0)),
+            relative(self.load.cost.block_ms(1.0), old.load.cost.block_ms(1.0)),
             (self.fill() - old.fill()).abs(),
-            (self.uplink_share - old.uplink_share).abs() / 2.0,
+            (self.load.uplink_share - old.load.uplink_share).abs() / 2.0,
         ];
         drifts.into_iter().fold(0.0, f32::max).min(1.0)
     }
@@ -164,49 +136,17 @@ impl Advert {
     /// Whether its figures are fit to compute with, for a model of `blocks`.
     pub(crate) fn is_sane(&self, blocks: u16) -> bool {
         let fits = |span: Span| span.start <= span.end && span.end <= blocks;
-        let figures = [
-            self.cost.step_ms,
-            self.cost.position_ms,
-            self.cost.context_ms,
-            self.steps_per_s,
-            self.uplink_share,
-        ];
         let speeds = [self.link.up_mbit, self.link.down_mbit];
         fits(self.span)
-            && self.contact.address.0.len() <= Address::MOST_BYTES
+            && self.contact.address.is_valid()
             && self.next.is_none_or(fits)
-            && figures.iter().all(|figure| (0.0..1e9).contains(figure))
+            && self.load.is_valid()
             && speeds.iter().all(|speed| (1e-3..1e9).contains(speed))
             && self.coordinates.as_ref().is_none_or(Coordinates::is_sane)
     }
 
-    /// Whether `free` positions of its cache are enough for `need`.
-    pub(crate) fn has_room(&self, free: u32, need: &Need) -> bool {
-        // Alone, a session leaves nobody short, so it may take the headroom too.
-        let kept = if free == self.cache_positions { 0.0 } else { self.kept_from(need.claim) };
-        free.checked_sub(need.positions).is_some_and(|left| left as f32 >= kept)
-    }
-
-    /// How many positions a session with this claim must leave free.
-    pub(crate) fn kept_from(&self, claim: Claim) -> f32 {
-        let percent = match claim {
-            Claim::New => self.headroom,
-            Claim::Behind => self.headroom.saturating_sub(SPARED_FOR_LAGGARDS),
-            Claim::Repair | Claim::Twin | Claim::Staged => 0,
-        };
-        f32::from(percent) / 100.0 * self.cache_positions as f32
-    }
-
-    /// For how many sessions like `need`, all of one other peer, it could stand by: it would have `free` positions for
-    /// them, and a share of its uplink.
-    pub(crate) fn standby_room(&self, free: u32, need: &Need, position_bytes: u32) -> f32 {
-        let uplink_each =
-            need.steps_per_s.min(MOST_STANDBY_STEPS_PER_S) * self.link.up_ms(position_bytes) / 1e3;
-        (free as f32 / need.positions as f32).min((STANDBY_UPLINK / uplink_each).max(1.0))
-    }
-
-    /// The share of its cache that is not free.
+    /// The share of its cache that its sessions are expected to fill.
     pub fn fill(&self) -> f32 {
-        1.0 - (self.free_positions as f32 / self.cache_positions.max(1) as f32).min(1.0)
+        1.0 - (self.load.spare_positions as f32 / self.cache_positions.max(1) as f32).min(1.0)
     }
 }

@@ -17,7 +17,6 @@ mod advert;
 mod coordinates;
 mod discovery;
 mod filter;
-mod legacy;
 mod lookups;
 mod member;
 mod shard;
@@ -27,11 +26,9 @@ mod table;
 #[cfg(test)]
 pub(crate) mod testing;
 
-pub(crate) use self::actions::Action;
 pub use self::advert::{Advert, Circuit, PeerState};
 pub use self::coordinates::Coordinates;
 pub(crate) use self::discovery::Discovery;
 pub use self::filter::AdvertFilter;
 pub(crate) use self::member::{Change, Member};
 pub use self::shard::{DhtKey, Shard};
-pub(crate) use self::table::{Entry, Membership};

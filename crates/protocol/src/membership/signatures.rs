@@ -9,7 +9,7 @@ use std::sync::Arc;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::limits::ATTACK_MEMORY;
-use crate::{Advert, Keys, NodeConfig, PeerState, Seal, Time};
+use crate::{Advert, Keys, NodeConfig, PeerState, Secret, Time};
 
 const SPOT_CHECK_ONE_IN: u64 = 64;
 /// Versions follow their peer's clock, in ms. A version that runs ahead of it by more than this is always checked,
@@ -25,7 +25,7 @@ pub(super) struct SignatureChecks {
 
 impl SignatureChecks {
     pub fn new(config: &NodeConfig) -> SignatureChecks {
-        let secret = Seal::of_node(config).pass(config.id);
+        let secret = Secret::of_node(config).capability(config.id);
         SignatureChecks { keys: config.keys.clone(), secret, check_all_until: Time::ZERO }
     }
 

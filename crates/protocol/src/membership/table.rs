@@ -9,7 +9,6 @@ use rustc_hash::FxHashMap;
 
 use super::coordinates::Locator;
 use super::filter::Fingerprint;
-use super::legacy::Legacy;
 use super::shard_contacts::ShardContacts;
 use super::signatures::SignatureChecks;
 use crate::limits::*;
@@ -43,7 +42,6 @@ pub(crate) struct Membership {
     pub(super) locator: Locator,
     /// How late this node's own timers fire.
     pub(super) lag: Duration,
-    pub(super) legacy: Legacy,
 }
 
 /// What is known of one peer.
@@ -256,7 +254,6 @@ impl Membership {
             next_question: Time::ZERO,
             locator: Locator::default(),
             lag: Duration::ZERO,
-            legacy: Legacy::default(),
         }
     }
 
@@ -388,7 +385,6 @@ impl Membership {
     /// Forgets adverts that are too old. A node that has no fresh advert at all is cut off, and keeps the old ones to
     /// find its way back.
     pub(super) fn expire(&mut self, now: Time) {
-        self.legacy.record.expire(now);
         if !self.entries().any(|entry| entry.is_fresh(now)) {
             return;
         }

@@ -38,8 +38,8 @@ pub(crate) struct Coverage {
 pub(crate) fn kinship(me: &Advert, other: &Advert) -> f32 {
     let Some((mine, its)) = me.coordinates.zip(other.coordinates) else { return 0.0 };
     let nearness = 1.0 / (1.0 + (mine.apart(&its) / (mine.height + its.height + 5.0)).powi(4));
-    let (a, b) = (me.cost.block_ms(1.0) + 1e-3, other.cost.block_ms(1.0) + 1e-3);
-    let fill = if other.hops == 0 { 0.0 } else { other.fill() };
+    let (a, b) = (me.load.cost.block_ms(1.0) + 1e-3, other.load.cost.block_ms(1.0) + 1e-3);
+    let fill = if other.load.sessions == 0 { 0.0 } else { other.fill() };
     nearness * (a.min(b) / a.max(b)).powi(8) * (1.0 - fill / 4.0)
 }
 

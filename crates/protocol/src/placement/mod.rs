@@ -21,7 +21,6 @@ use rand::{RngExt, SeedableRng};
 
 use self::choice::Situation;
 pub(crate) use self::coverage::blocks_with_fewer;
-pub(crate) use self::supply::{Block, Supply};
 use crate::limits::*;
 use crate::membership::Member;
 use crate::*;

@@ -34,7 +34,7 @@ impl Supply {
         let mut blocks = vec![Block::default(); blocks.into()];
         for (span, advert) in peers {
             let cache = (advert.cache_positions as f32).min(MOST_BELIEVED * own_cache as f32);
-            let free = if advert.hops == 0 { cache } else { cache * (1.0 - advert.fill()) };
+            let free = if advert.load.sessions == 0 { cache } else { cache * (1.0 - advert.fill()) };
             for block in &mut blocks[span.indices()] {
                 block.holders += 1;
                 (block.cache, block.free) = (block.cache + cache, block.free + free);

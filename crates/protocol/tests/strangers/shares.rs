@@ -229,7 +229,7 @@ fn a_flood_of_surveys_takes_a_tenth_of_the_uplink_and_from_one_address_under_hal
                     node(2000 + alias),
                     Message::Sync { scope: Scope::Shard, known: Default::default(), near: None },
                 );
-                let answered: u32 = answers.iter().map(|(_, answer)| answer.charged_bytes(0)).sum();
+                let answered: u32 = answers.iter().map(|(_, answer)| answer.wire_bytes(0)).sum();
                 bytes += if tenth < 200 { 0 } else { answered };
             }
             bench.source = None;

@@ -40,7 +40,7 @@ impl Contribution {
         self.told = Instant::now();
         let now = match advert.span {
             span if span.is_empty() => String::new(),
-            span => format!("blocks {span}, {} now; ", count(advert.hops, "session")),
+            span => format!("blocks {span}, {} now; ", count(advert.load.sessions, "session")),
         };
         self.output.note(format_args!(
             "{now}in {}, passed a token through a block {} and shared {} of weights",
@@ -50,7 +50,7 @@ impl Contribution {
         ));
         self.output.event(&Event::Contribution {
             blocks: ends(advert.span),
-            hops: advert.hops,
+            hops: advert.load.sessions,
             block_positions: tally.block_positions,
             given_bytes: *given_bytes,
         })

@@ -1,0 +1,227 @@
+//! What the planner may choose from: a pipeline's own replicas, and the holders that it could turn to.
+
+use rustc_hash::FxHashSet;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::replicas::{Chosen, Hop, Replicas};
+use super::wiring::SavedInputs;
+use crate::client::Shared;
+use crate::client::planner::{Choice, Held, Needs, Planner};
+use crate::client::refusals::Refusals;
+use crate::client::replica::{Phase, Purpose, Replica};
+use crate::client::session::Progress;
+use crate::feed::BACKGROUND_ROWS;
+use crate::health::Outage;
+use crate::routing::{Path, holes};
+use crate::time::to_ms;
+use crate::*;
+
+/// The doubt about a peer whose advert says that it has no room. Adverts are old, so it is tried before one that is leaving.
+const DOUBT_OF_ROOM: f32 = 0.5;
+
+/// The parts of a pipeline that limit its choices.
+#[derive(Clone, Copy)]
+pub(super) struct Context<'a> {
+    pub blocks: Span,
+    pub replicas: &'a Replicas,
+    pub saved: &'a SavedInputs,
+    pub refusals: &'a Refusals,
+    pub excluded: &'a FxHashSet<NodeId>,
+    pub salt: u64,
+    pub changes_of_mind: u32,
+    pub is_ring: bool,
+}
+
+pub(super) struct Choices<'a> {
+    now: Time,
+    shared: &'a Shared,
+    context: Context<'a>,
+    needs: Needs,
+    expected_length: u32,
+    outage: Outage,
+    left_out: Option<Hop>,
+    list: Vec<Choice<'a>>,
+}
+
+impl<'a> Choices<'a> {
+    /// The pipeline's own replicas, except those on suspects.
+    pub fn new(now: Time, shared: &'a Shared, progress: &Progress<'_>, context: Context<'a>) -> Choices<'a> {
+        let needs = Needs {
+            blocks: context.blocks,
+            length: progress.length(),
+            remaining_tokens: progress.remaining_tokens(),
+            pace_ms: progress.pace_ms,
+            changes_of_mind: context.changes_of_mind,
+            typical_pace_ms: shared.typical_pace_ms,
+            through_client: (!context.is_ring).then(|| shared.discovery.membership().coordinates()),
+        };
+        let (expected_length, outage) = (progress.expected_length(), shared.detector.outage(now));
+        let mut choices = Choices {
+            now,
+            shared,
+            context,
+            needs,
+            expected_length,
+            outage,
+            left_out: None,
+            list: Vec::new(),
+        };
+        for replica in context.replicas.iter().filter(|it| choices.is_usable(it.peer())).collect::<Vec<_>>() {
+            choices.add_own(replica);
+        }
+        choices
+    }
+
+    /// Adds the holders of `blocks` that have not refused. A replica in `role` needs a repair's room if it is active, and a
+    /// newcomer's otherwise. With `even_if_full`, those whose adverts show no such room are a last resort.
+    pub fn add_strangers(&mut self, blocks: Span, role: Role, even_if_full: bool) {
+        let shared = self.shared;
+        let membership = shared.discovery.membership();
+        for advert in membership.holders(blocks) {
+            let (peer, load) = (advert.contact.id, shared.cost_model.load(advert));
+            let has_room = self.expected_length
+                <= if role == Role::Active { load.spare_positions } else { load.free_positions };
+            let is_left_out = self.left_out.is_some_and(|hop| hop.peer == peer);
+            if !self.is_usable(peer)
+                || is_left_out
+                || advert.cache_positions < self.expected_length
+                || !has_room && !even_if_full
+            {
+                continue;
+            }
+            let choice = self.choice(
+                advert,
+                advert.span.intersect(blocks),
+                if has_room { 0.0 } else { DOUBT_OF_ROOM },
+            );
+            match self.context.refusals.open_parts(self.now, peer, choice.span) {
+                Some(parts) => {
+                    self.list.extend(parts.into_iter().map(|span| Choice { span, ..choice.clone() }))
+                }
+                None => self.list.push(choice),
+            }
+        }
+    }
+
+    /// Takes away a hop's peer in that hop's blocks, and makes the route alone count as current.
+    pub fn leave_out(&mut self, hop: &Hop) {
+        self.left_out = Some(*hop);
+        self.list.retain(|choice| choice.advert.contact.id != hop.peer || !choice.span.overlaps(hop.span));
+        for held in self.list.iter_mut().filter_map(|choice| choice.held.as_mut()) {
+            held.is_current = self.context.replicas.route.iter().any(|hop| hop.epoch == held.epoch);
+        }
+    }
+
+    pub fn planner(&self) -> Planner<'_> {
+        Planner { needs: self.needs, model: &self.shared.cost_model, choices: &self.list }
+    }
+
+    /// A chain of the pipeline as a path through the choices, if it has one and all its replicas are usable.
+    pub fn path_of(&self, chain: &[Hop]) -> Option<Path> {
+        let index = |hop: &Hop| {
+            self.list.iter().position(|choice| choice.held.is_some_and(|held| held.epoch == hop.epoch))
+        };
+        chain
+            .iter()
+            .map(|hop| Some((index(hop)?, hop.span)))
+            .collect::<Option<Path>>()
+            .filter(|path| !path.is_empty())
+    }
+
+    pub fn hops(&self, path: &Path) -> Vec<Chosen> {
+        let chosen = |&(index, span): &(usize, Span)| {
+            let choice = &self.list[index];
+            Chosen { epoch: choice.held.map(|held| held.epoch), advert: choice.advert.clone(), span }
+        };
+        path.iter().map(chosen).collect()
+    }
+
+    /// Whether a replica on the path is stuck, or its peer is leaving.
+    pub fn is_troubled(&self, path: &Path) -> bool {
+        path.iter()
+            .map(|&(index, _)| &self.list[index])
+            .any(|it| it.doubt >= 1.0 || it.held.is_some_and(|held| held.stuck_ms > 0.0))
+    }
+
+    /// Whether the path has a stranger that is probably full.
+    pub fn doubts_room(&self, path: &Path) -> bool {
+        path.iter()
+            .any(|&(index, _)| self.list[index].held.is_none() && self.list[index].doubt == DOUBT_OF_ROOM)
+    }
+
+    /// The first blocks for which there is no choice with room.
+    pub fn first_lack(&self, blocks: Span) -> Option<Span> {
+        let lack = |most_doubt: f32| {
+            holes(blocks, self.list.iter().filter(|it| it.doubt <= most_doubt).map(|it| it.span))
+                .first()
+                .copied()
+        };
+        lack(1.0).or_else(|| lack(0.0))
+    }
+
+    /// Whether some of `blocks` have a live holder that is too small, or that the pipeline must not use.
+    pub fn has_unusable_holder(&self, blocks: Span) -> bool {
+        self.shared.discovery.membership().holders(blocks).any(|advert| {
+            let peer = advert.contact.id;
+            !self.shared.detector.is_suspect(peer)
+                && (self.context.excluded.contains(&peer) || advert.cache_positions < self.expected_length)
+        })
+    }
+
+    /// The pause if the route's hop at `index` were lost with no standby, along with all other sessions of its peer.
+    pub fn cold_replay_ms(&self, index: usize) -> f32 {
+        let Some(replica) = self.context.replicas.get(self.context.replicas.route[index].epoch) else {
+            return 0.0;
+        };
+        let model = &self.shared.cost_model;
+        let prediction = model.predict(&replica.advert, self.needs.length, 0.0);
+        let row_ms = prediction.row_send + prediction.row_per_block * f32::from(replica.span.len());
+        // A herd spreads over more holders the larger it is.
+        self.needs.length as f32 * row_ms * f32::from(model.load(&replica.advert).sessions.max(1)).sqrt()
+    }
+
+    fn is_usable(&self, peer: NodeId) -> bool {
+        !self.shared.detector.is_suspect(peer) && !self.context.excluded.contains(&peer)
+    }
+
+    fn add_own(&mut self, replica: &'a Replica) {
+        let (shared, length) = (self.shared, self.needs.length);
+        let advert = shared.discovery.membership().advert(replica.peer()).unwrap_or(&replica.advert);
+        let is_leaving = advert.state != PeerState::Serving
+            || !advert.span.covers(replica.span)
+            || advert.cache_positions < self.expected_length;
+        let is_gone = is_leaving || shared.discovery.membership().is_reported_down(replica.peer());
+        let has_lost_it = advert.state == PeerState::Loading || !advert.span.covers(replica.span);
+        if has_lost_it && replica.purpose != Purpose::Route || replica.phase == Phase::Cached && replica.purpose == Purpose::Idle && is_gone {
+            return;
+        }
+        let (received, computed) = replica.progress(length);
+        let is_saved =
+            self.context.saved.end(replica.span.end).is_some_and(|end| end + 2 * BACKGROUND_ROWS >= length);
+        let held = Held {
+            epoch: replica.id.epoch,
+            is_current: replica.is_active(),
+            is_active: replica.is_active() && replica.is_granted(),
+            queue_ms: (replica.is_active() && replica.is_granted()).then_some(replica.queue_ms),
+            missing_rows: length - received,
+            uncomputed_rows: length - computed,
+            stuck_ms: replica.stuck_ms,
+            saved_row_ms: is_saved.then(|| shared.own_row_ms()),
+        };
+        let choice = self.choice(advert, replica.span, if is_leaving { 1.0 } else { 0.0 });
+        self.list.push(Choice { held: Some(held), ..choice });
+    }
+
+    fn choice(&self, advert: &'a std::sync::Arc<Advert>, span: Span, doubt: f32) -> Choice<'a> {
+        let peer = advert.contact.id;
+        let draw = xxh3_64_with_seed(&peer.0[..8], self.context.salt);
+        Choice {
+            advert,
+            span,
+            held: None,
+            round_trip_ms: to_ms(self.shared.round_trip(advert)),
+            doubt: doubt.max(self.outage.doubt(peer, advert.coordinates)),
+            luck: (draw >> 40) as f32 / (1 << 24) as f32,
+        }
+    }
+}

@@ -1,0 +1,865 @@
+//! One self-repairing chain through all blocks: the reconciler.
+//!
+//! A pipeline has a *route*, which tokens come through, and at times a *target* that it is moving to. Whenever something
+//! changes it asks the [planner](super::planner) which replicas it should have, and then sends a spec to each replica
+//! that is not yet as it should be. A repair is nothing special: a new replica is simply far behind.
+//!
+//! A pipeline trusts its peers' arithmetic. The [verifier](super::verify) may hold several against each other.
+
+mod choices;
+mod replicas;
+mod wiring;
+
+use std::time::Duration;
+
+use rand::RngExt;
+use rustc_hash::FxHashSet;
+
+use self::choices::Choices;
+pub(super) use self::replicas::Hop;
+use self::replicas::Replicas;
+use self::wiring::{SavedInputs, Wirer};
+use super::Shared;
+use super::coverage::Coverage;
+use super::planner::Urgency;
+use super::prefix_cache::Retained;
+use super::refusals::Refusals;
+use super::replica::{Phase, Purpose, Replica};
+use super::session::Progress;
+use super::tracer::Tracer;
+use crate::activation_log::{ActivationLog, Rejected};
+use crate::limits::*;
+use crate::routing::holes;
+use crate::time::{from_ms, to_ms};
+use crate::*;
+
+/// A route whose predicted token time has risen by this factor is left as urgently as a broken one.
+const DEGRADED: f32 = 1.15;
+/// A new session gives up after this many refusals as full, or after the first few if it would have to try peers whose
+/// adverts say the same.
+const MOST_FULL_REFUSALS: u32 = 48;
+const FEW_FULL_REFUSALS: u32 = 4;
+
+pub(super) struct Pipeline {
+    blocks: Span,
+    replicas: Replicas,
+    /// The last block's outputs, which tokens are picked from.
+    pub outputs: ActivationLog,
+    saved: SavedInputs,
+    /// Peers that it must not use.
+    pub excluded: FxHashSet<NodeId>,
+    refusals: Refusals,
+    coverage: Coverage,
+    tracer: Tracer,
+    /// Makes this pipeline's luck with each peer differ from others'.
+    salt: u64,
+    /// How often it has left a chain that was still possible, since the last token.
+    changes_of_mind: u32,
+    is_ring: bool,
+    /// Whether the last hop has sent the newest token to the first.
+    is_forwarded: bool,
+    /// The client sends tokens at once until the session is this long, since a ring that has just changed may drop some.
+    eager_until: u32,
+    /// Whether a session waits for the target, or loses much until it is reached.
+    is_target_urgent: bool,
+    /// The route has been repaired, and no token has come since.
+    is_recovering: bool,
+    /// A replica has turned out to be much slower or faster, or further behind, than the last plan assumed.
+    is_surprised: bool,
+    /// The blocks for which the planner last found nobody.
+    lacking: Option<Lack>,
+    /// The time that a token should take through the route, and that the route should take to catch up.
+    pub token_ms: f32,
+    catch_up_ms: f32,
+    /// The time that its first route should take for the prompt.
+    pub prefill_ms: f32,
+    /// The least that a token would have taken through any of its routes, on idle peers.
+    pub idle_token_ms: f32,
+    /// Where the newest output's time went.
+    pub spent: Spent,
+    /// A boundary at which rows have contradicted each other. The verifier decides what becomes of it.
+    pub dispute: Option<u16>,
+    /// The route has changed, and the user has yet to be told.
+    pub is_rerouted: bool,
+    timers: Timers,
+}
+
+/// When each kind of upkeep is next due.
+struct Timers {
+    /// Any of the others, or reconciling after a message.
+    tend: Time,
+    /// Planning after something has gone wrong or changed.
+    replan: Option<Time>,
+    /// Looking for a better chain and better standbys although nothing has.
+    review: Time,
+    standbys: Option<Time>,
+    poll: Time,
+    renew: Time,
+    coverage: Time,
+    /// Since when the route has been broken.
+    broken: Option<Time>,
+}
+
+#[derive(Clone, Copy)]
+struct Lack {
+    blocks: Span,
+    is_full: bool,
+}
+
+/// What holds a pipeline up, as far as it can tell.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Holdup {
+    /// Nothing has failed. The step is in these blocks.
+    Slow(Span),
+    /// It is finding new replicas for these blocks or replaying into them, which should take about this long.
+    Repair(Span, Duration),
+    /// The holders of these blocks have refused it. If they are `full`, that will not soon change.
+    Refused { blocks: Span, is_full: bool },
+    /// No holder of these blocks answers.
+    Hole(Span),
+}
+
+impl Pipeline {
+    /// A pipeline whose last outputs must continue `outputs`.
+    pub fn new(now: Time, shared: &mut Shared, request: &Request, outputs: ActivationLog) -> Pipeline {
+        Pipeline {
+            blocks: Span::new(0, request.tap.unwrap_or(shared.config.model.blocks)),
+            replicas: Replicas::default(),
+            outputs,
+            saved: SavedInputs::default(),
+            excluded: FxHashSet::default(),
+            refusals: Refusals::default(),
+            coverage: Coverage::default(),
+            tracer: Tracer::new(0),
+            salt: shared.rng.random(),
+            is_ring: !request.caller_chooses && request.tap.is_none(),
+            changes_of_mind: 0,
+            is_forwarded: false,
+            eager_until: 0,
+            is_target_urgent: false,
+            is_recovering: false,
+            is_surprised: false,
+            lacking: None,
+            token_ms: 0.0,
+            catch_up_ms: 0.0,
+            prefill_ms: 0.0,
+            idle_token_ms: f32::INFINITY,
+            spent: Spent::default(),
+            dispute: None,
+            is_rerouted: false,
+            timers: Timers {
+                tend: now,
+                replan: Some(now),
+                review: now,
+                standbys: None,
+                poll: now,
+                renew: now + LEASE / 3,
+                coverage: now,
+                broken: None,
+            },
+        }
+    }
+
+    /// A pipeline that has this one's outputs before `awaited` and nothing else, and so computes everything again.
+    pub fn restarted(&self, now: Time, shared: &mut Shared, progress: &Progress<'_>) -> Pipeline {
+        let mut outputs = self.outputs.clone();
+        outputs.truncate(progress.first_undelivered());
+        Pipeline { coverage: self.coverage.clone(), ..Pipeline::new(now, shared, progress.request, outputs) }
+    }
+
+    /// Offers the planner the KV cache that an earlier session left.
+    pub fn adopt(&mut self, shared: &mut Shared, session: SessionId, retained: Retained, parent: Parent) {
+        self.replicas.add(Replica::new(
+            shared.next_replica(session),
+            retained.advert,
+            retained.span,
+            Some(parent),
+        ));
+    }
+
+    pub fn route(&self) -> &[Hop] {
+        &self.replicas.route
+    }
+
+    pub fn replicas(&self) -> impl Iterator<Item = &Replica> {
+        self.replicas.iter()
+    }
+
+    /// How many positions have passed every block, and how many of those were reused.
+    pub fn prefilled(&self, length: u32) -> (u32, u32) {
+        let hops = || self.replicas.route.iter().map(|hop| self.replicas.get(hop.epoch));
+        let least =
+            |of: &dyn Fn(&Replica) -> u32| hops().map(|replica| replica.map_or(0, of)).min().unwrap_or(0);
+        (least(&|replica| replica.progress(length).1), least(&|replica| replica.reused))
+    }
+
+    pub fn blocks(&self) -> Span {
+        self.blocks
+    }
+
+    pub fn is_recovering(&self) -> bool {
+        self.is_recovering
+    }
+
+    /// The blocks that lack a replica that the session could go through now.
+    pub fn gaps(&self, shared: &Shared) -> Vec<Span> {
+        let usable = self
+            .replicas
+            .iter()
+            .filter(|it| it.is_active() && it.is_granted() && !shared.detector.is_suspect(it.peer()));
+        holes(self.blocks, usable.map(|replica| replica.span))
+    }
+
+    pub fn holdup(&self, shared: &Shared, length: u32) -> Holdup {
+        let behind = || {
+            let hops = self.replicas.route.iter().filter_map(|hop| self.replicas.get(hop.epoch));
+            hops.clone()
+                .find(|replica| replica.progress(length).1 < length)
+                .or(hops.last())
+                .map_or(self.blocks, |it| it.span)
+        };
+        match (self.coverage.hole, self.lacking) {
+            (Some(hole), _) => Holdup::Hole(hole),
+            (None, Some(Lack { blocks, is_full })) if self.timers.broken.is_some() => {
+                Holdup::Refused { blocks, is_full }
+            }
+            _ if self.timers.broken.is_some() || self.is_recovering => Holdup::Repair(
+                self.gaps(shared).first().copied().unwrap_or_else(behind),
+                from_ms(self.catch_up_ms),
+            ),
+            _ => Holdup::Slow(behind()),
+        }
+    }
+
+    pub fn footprint(&self) -> Footprint {
+        Footprint::of::<Pipeline>(1)
+            + Footprint::of::<Replica>(self.replicas.iter().count())
+            + self.outputs.footprint()
+            + self.saved.footprint()
+    }
+
+    // What happens to it.
+
+    pub fn on_message(
+        &mut self,
+        now: Time,
+        shared: &mut Shared,
+        progress: &Progress<'_>,
+        from: NodeId,
+        message: &Message,
+    ) {
+        let Some(id) = message.replica() else { return };
+        if self.replicas.get(id.epoch).is_none_or(|replica| replica.id != id || replica.peer() != from) {
+            return;
+        }
+        match message {
+            Message::Outputs { serial, rows, is_forwarded, spent, .. } => {
+                if self.on_outputs(now, id.epoch, *serial, rows) {
+                    (self.is_forwarded, self.spent) = (*is_forwarded, *spent);
+                    self.check_awaited(now, shared, progress);
+                }
+            }
+            Message::Status(status) if status.received.max(status.computed) <= self.outputs.limit() => {
+                self.on_status(now, shared, progress, status);
+            }
+            Message::Refused { reason, .. } => self.on_refused(now, shared, progress, id.epoch, *reason),
+            _ => {}
+        }
+    }
+
+    /// A peer has become a suspect, or has ceased to be one.
+    pub fn on_health_changed(&mut self, now: Time, peer: NodeId, length: u32) {
+        let mut is_affected = self.lacking.is_some();
+        for replica in self.replicas.iter_mut().filter(|replica| replica.peer() == peer) {
+            replica.fall_behind(length);
+            (replica.is_due, is_affected) = (true, true);
+        }
+        if is_affected {
+            self.replan_by(now);
+        }
+    }
+
+    pub fn on_speed_changed(&mut self, now: Time, peer: NodeId) {
+        if self.replicas.iter().any(|replica| replica.peer() == peer) {
+            self.is_surprised = true;
+            self.replan_by(now);
+        }
+    }
+
+    pub fn on_membership_changed(&mut self, now: Time, shared: &Shared) {
+        let mut is_affected =
+            self.lacking.is_some() || self.replicas.target.is_empty() && self.timers.broken.is_some();
+        for replica in self.replicas.iter_mut() {
+            if let Some(advert) = shared.discovery.membership().advert(replica.peer()) {
+                is_affected |= (advert.state, advert.span) != (replica.advert.state, replica.advert.span);
+                replica.advert = advert.clone();
+            }
+        }
+        if is_affected {
+            self.replan_by(now);
+        }
+    }
+
+    /// The session has delivered a token, and is now `progress.length()` long.
+    pub fn on_token(&mut self, now: Time, shared: &mut Shared, progress: &Progress<'_>) {
+        let length = progress.length();
+        self.outputs.forget_before(length - 1);
+        self.replicas.iter_mut().for_each(Replica::forgive);
+        self.coverage.since = self.coverage.since.filter(|_| self.timers.broken.is_some());
+        self.changes_of_mind *= u32::from(!self.replicas.target.is_empty());
+        let mut is_proven = self.timers.broken.is_none();
+        for replica in self.replicas.iter_mut().filter(|replica| replica.purpose == Purpose::Route) {
+            is_proven &= replica.serves_from < length - 1;
+            if replica.serves_from < length - 1 && replica.is_granted() && self.timers.broken.is_none() {
+                replica.on_token(length);
+            }
+        }
+        if is_proven && std::mem::take(&mut self.is_recovering) {
+            (self.timers.standbys, self.timers.tend) = (Some(now), now);
+        }
+        let margin_ms = to_ms(NOTABLE_DELAY + shared.lag.slack());
+        if self.is_ring && self.tracer.on_token(length, progress.pace_ms, self.token_ms, margin_ms) {
+            self.replan_by(now);
+        }
+        // The last hop needs the tokens for its penalties, and has missed this one.
+        if !self.is_forwarded && self.is_ring && progress.request.sampling.needs_history() {
+            self.replicas
+                .iter_mut()
+                .filter(|it| it.span.end == self.blocks.end)
+                .for_each(|last| last.is_due = true);
+            self.timers.tend = now;
+        }
+        self.check_awaited(now, shared, progress);
+    }
+
+    /// Saves a replica's outputs. True if they are the last block's. Only a peer in the route that the user was shown may
+    /// write to the client's logs.
+    fn on_outputs(&mut self, now: Time, epoch: u32, serial: u32, rows: &Rows) -> bool {
+        let Some(replica) = self.replicas.get_mut(epoch).filter(|it| it.purpose == Purpose::Route) else {
+            return false;
+        };
+        let is_last = replica.span.end == self.blocks.end;
+        let Some(log) =
+            (if is_last { Some(&mut self.outputs) } else { self.saved.get_mut(replica.span.end) })
+        else {
+            return false;
+        };
+        match log.accept(rows) {
+            Ok(()) => return is_last,
+            Err(Rejected::Gap) if serial == replica.copy_serial => {
+                (replica.copy_serial, self.timers.tend) = (serial + 1, now)
+            }
+            Err(Rejected::Gap) => {}
+            Err(Rejected::Mismatch) => drop(self.dispute.get_or_insert(replica.span.end)),
+        }
+        false
+    }
+
+    /// Checks that the output which the next token will be picked from follows from the session's own tokens.
+    fn check_awaited(&mut self, now: Time, shared: &mut Shared, progress: &Progress<'_>) {
+        let awaited = progress.length() - 1;
+        if self.outputs.end() > awaited
+            && self.outputs.prefix_at(awaited) != progress.tokens.prefix_at(awaited)
+        {
+            self.on_wrong_token(now, shared, progress, self.blocks.end);
+        }
+    }
+
+    /// The ring has run ahead on a token that the client did not pick. Nothing of that was delivered, so the pipeline
+    /// takes it back and goes on without the ring.
+    fn on_wrong_token(&mut self, now: Time, shared: &mut Shared, progress: &Progress<'_>, boundary: u16) {
+        if std::mem::take(&mut self.is_ring) {
+            self.cut_back(now, shared, progress);
+        } else {
+            self.outputs.truncate(progress.first_undelivered());
+            self.dispute.get_or_insert(boundary);
+        }
+    }
+
+    fn on_status(&mut self, now: Time, shared: &mut Shared, progress: &Progress<'_>, status: &Status) {
+        let (epoch, length) = (status.id.epoch, progress.length());
+        let source = self.replicas.get(epoch).and_then(|replica| self.replicas.get(replica.source()?));
+        let upstream = source
+            .filter(|source| source.span.end < self.blocks.end && !shared.detector.is_suspect(source.peer()));
+        let upstream = upstream
+            .map(|it| (it.progress(length).1, shared.cost_model.predict(&it.advert, length, 0.0).row_send));
+        let patience = source
+            .filter(|it| !shared.detector.is_suspect(it.peer()))
+            .map(|it| 3 * shared.timeout(now, &it.advert));
+        let hop = self.replicas.route.iter().position(|hop| hop.epoch == epoch);
+        let replica = self.replicas.get_mut(epoch).expect("just seen");
+        let (asked, is_grant) = (replica.asked_at(status), !replica.is_granted());
+        shared.on_answer(now, replica.peer(), asked);
+        replica.on_status(now, shared, status, length, upstream);
+        let silence = Duration::from_millis(status.source_silent_ms.into());
+        let patience = patience.map(|it| it + 3 * shared.timeout(now, &replica.advert));
+        replica.is_bridged = hop.is_some()
+            && (patience.is_some_and(|it| silence > it) || replica.is_bridged && !silence.is_zero());
+        let copied = if replica.span.end == self.blocks.end {
+            Some(self.outputs.end())
+        } else {
+            self.saved.end(replica.span.end)
+        };
+        if asked.is_some() && copied.is_some_and(|end| end < status.copied) {
+            replica.copy_serial += 1;
+        }
+        self.timers.tend = now;
+        if is_grant && replica.has_lost_parent() {
+            tracing::debug!(purpose = ?replica.purpose, "lostparent");
+        } else if is_grant && replica.reused > 0 {
+            tracing::debug!(purpose = ?replica.purpose, "reusedparent");
+        }
+        let (start, is_standby) = (replica.span.start, replica.purpose == Purpose::Standby);
+        match hop {
+            Some(_) if status.has_mismatch && start == 0 => self.on_wrong_token(now, shared, progress, 0),
+            Some(_) if status.has_mismatch => drop(self.dispute.get_or_insert(start)),
+            None if status.has_mismatch => {
+                replica.close(now, shared, false);
+                self.on_refused(now, shared, progress, epoch, Refusal::NotHeld);
+            }
+            Some(hop) if self.tracer.is_on && asked.is_none() => {
+                self.time_hop(now, shared, hop, status.computed, length)
+            }
+            _ if !is_standby
+                && is_grant
+                && (replica.has_lost_parent() || replica.queue_ms > to_ms(NOTABLE_PAUSE)) =>
+            {
+                self.is_surprised = true;
+                self.replan_by(now);
+            }
+            _ => {}
+        }
+    }
+
+    fn time_hop(&mut self, now: Time, shared: &mut Shared, hop: usize, computed: u32, length: u32) {
+        let route = &self.replicas.route;
+        let [before, this] =
+            [(hop + route.len() - 1) % route.len(), hop].map(|hop| self.replicas.get(route[hop].epoch));
+        let Some((before, this)) = before.zip(this) else { return };
+        let left = now.saturating_sub(shared.round_trip(&this.advert) / 2);
+        if let Some(took_ms) = self.tracer.on_step(hop, route.len(), computed, left) {
+            let distance_ms = if route.len() > 1 {
+                Coordinates::round_trip_ms(before.advert.coordinates, this.advert.coordinates) / 2.0
+            } else {
+                0.0
+            };
+            let predicted_ms =
+                distance_ms + shared.cost_model.predict(&this.advert, length, 0.0).step(this.span);
+            shared.cost_model.observe_step(now, this.peer(), took_ms - predicted_ms);
+        }
+    }
+
+    fn on_refused(
+        &mut self,
+        now: Time,
+        shared: &mut Shared,
+        progress: &Progress<'_>,
+        epoch: u32,
+        reason: Refusal,
+    ) {
+        let replica = self.replicas.remove(epoch);
+        shared.on_answer(now, replica.peer(), None);
+        let is_awaited =
+            replica.is_active() && (self.timers.broken.is_some() || replica.purpose == Purpose::Route);
+        let rest = if is_awaited { RETRY_AFTER.mul_f32(shared.rng.random_range(1.0..2.0)) } else { REVIEW };
+        self.refusals.add(
+            now,
+            replica.peer(),
+            replica.span,
+            reason,
+            rest + 4 * shared.round_trip(&replica.advert),
+        );
+        self.refusals.full_count += u32::from(is_awaited && matches!(reason, Refusal::Full(_)));
+        if reason == Refusal::NotHeld {
+            shared.ping(now, &replica.advert);
+        }
+        // Answers to one round of specs come close together, and are better weighed at once.
+        let soon = now
+            + if progress.delivered == 0 { shared.round_trip(&replica.advert) / 4 } else { Duration::ZERO };
+        if replica.is_active() {
+            self.replan_by(soon);
+        } else {
+            self.timers.standbys = Some(self.timers.standbys.unwrap_or(now + RETRY_AFTER));
+            self.timers.tend = now;
+        }
+    }
+
+    // What the verifier and the session do to it.
+
+    /// Has every replica forget all that no token has been delivered for. Each is opened anew from its own KV cache, so
+    /// wrong rows that are still on their way find nothing.
+    pub fn cut_back(&mut self, now: Time, shared: &mut Shared, progress: &Progress<'_>) {
+        let position = progress.first_undelivered();
+        self.outputs.truncate(position);
+        (self.saved, self.dispute, self.is_recovering) = (SavedInputs::default(), None, true);
+        self.replicas.reopen_all(now, shared, progress.id, position);
+        self.eager_until = progress.length() + progress.window();
+        self.replan_by(now);
+    }
+
+    /// Drops a liar's replicas, and those that may have been built on its lies. The others keep their KV cache up to the last
+    /// delivered token, so this costs little more than losing one peer.
+    pub fn purge(&mut self, now: Time, shared: &mut Shared, progress: &Progress<'_>, liar: NodeId) {
+        let has_served = self.replicas.iter().any(|it| it.peer() == liar && it.was_shown);
+        let proven_before = progress.length().saturating_sub(1 + progress.window());
+        self.replicas.close_with_unproven_readers(now, shared, |it| it.peer() == liar, proven_before);
+        if has_served {
+            self.cut_back(now, shared, progress);
+        }
+        self.replan_by(now);
+    }
+
+    /// Closes all replicas, and returns those that their peers were asked to retain.
+    pub fn close(
+        &mut self,
+        now: Time,
+        shared: &mut Shared,
+        retain: impl Fn(&Replica) -> bool,
+    ) -> Vec<Retained> {
+        let mut retained = Vec::new();
+        for replica in std::mem::take(&mut self.replicas).iter() {
+            let is_retained = replica.is_granted() && retain(replica);
+            replica.close(now, shared, is_retained);
+            retained.extend(is_retained.then(|| Retained {
+                id: replica.id,
+                advert: replica.advert.clone(),
+                span: replica.span,
+            }));
+        }
+        retained
+    }
+
+    pub fn replan_by(&mut self, time: Time) {
+        self.timers.replan = Some(self.timers.replan.map_or(time, |at| at.min(time)));
+        self.timers.tend = self.timers.tend.min(time);
+    }
+
+    /// Does all that is due, and says when to be called again.
+    pub fn advance(&mut self, now: Time, shared: &mut Shared, progress: &Progress<'_>) -> Time {
+        let is_waiting = self.outputs.end() < progress.length() && !self.route().is_empty();
+        let poll_at =
+            |timers: &Timers| progress.overdue_at.filter(|_| is_waiting).map(|at| at.max(timers.poll));
+        let is_polling = poll_at(&self.timers).is_some_and(|at| at <= now);
+        if is_polling || now >= self.timers.tend {
+            self.tend(now, shared, progress, is_polling);
+        }
+        let is_eager =
+            !self.is_forwarded || progress.length() < self.eager_until || progress.request.verified;
+        let more = self.feed(now, shared, progress, is_eager || is_polling);
+        [poll_at(&self.timers), more].into_iter().flatten().fold(self.timers.tend, Time::min)
+    }
+
+    fn tend(&mut self, now: Time, shared: &mut Shared, progress: &Progress<'_>, is_polling: bool) {
+        let is_broken = !self.replicas.is_sound(shared, &self.replicas.route);
+        self.timers.broken = is_broken.then(|| self.timers.broken.unwrap_or(now));
+        if is_polling {
+            self.poll(now, shared, progress);
+        }
+        if now >= self.timers.renew {
+            self.timers.renew = now + LEASE / 3;
+            self.replicas.iter_mut().for_each(|replica| replica.is_due = true);
+        }
+        let is_review = now >= self.timers.review && !is_broken;
+        if is_review || self.timers.replan.is_some_and(|at| at <= now) {
+            self.plan(now, shared, progress);
+        }
+        self.switch_if_ready(now, shared, progress);
+        if self.timers.standbys.is_some_and(|at| at <= now)
+            && self.timers.broken.is_none()
+            && !self.is_recovering
+        {
+            self.plan_standbys(now, shared, progress);
+        }
+        let is_waiting = self.timers.broken.is_some() || self.is_recovering;
+        self.replicas.close_unneeded(
+            now,
+            shared,
+            is_waiting || self.timers.standbys.is_some_and(|at| at <= now),
+        );
+        let retry = Wirer { replicas: &mut self.replicas, saved: &mut self.saved, outputs: &self.outputs }
+            .send_specs(
+                now,
+                shared,
+                progress,
+                wiring::Mode {
+                    is_ring: self.is_ring,
+                    is_traced: self.tracer.is_on,
+                    is_target_urgent: self.is_target_urgent,
+                    is_waiting,
+                },
+            );
+        self.watch_coverage(now, shared, progress);
+
+        let Timers { replan, review, standbys, renew, coverage, broken, .. } = self.timers;
+        let has_suspects = self.replicas.iter().any(|replica| shared.detector.is_suspect(replica.peer()));
+        let times = [replan, broken.is_none().then_some(review), standbys, retry, self.coverage.since.map(|_| coverage)];
+        let probe = has_suspects.then(|| now + *PROBE_PERIOD.start());
+        self.timers.tend =
+            times.into_iter().chain([probe]).flatten().filter(|&at| at > now).fold(renew, Time::min);
+    }
+
+    /// Asks every active replica how far it has come. That finds dead peers, lost rows and stragglers alike.
+    fn poll(&mut self, now: Time, shared: &Shared, progress: &Progress<'_>) {
+        let (mut interval, length) = ((now - progress.waiting_since) / 4, progress.length());
+        let mut blamed = Vec::new();
+        for replica in self.replicas.iter_mut().filter(|replica| replica.is_active()) {
+            replica.is_due = true;
+            interval = interval.max(shared.round_trip(&replica.advert));
+            let (compute_ms, input_ms) = replica.overruns_ms(shared, length);
+            blamed.extend(
+                [(Some(replica.id.epoch), compute_ms), (replica.source(), input_ms)]
+                    .into_iter()
+                    .filter(|it| it.1 > 0.0),
+            );
+        }
+        let is_stuck = !blamed.is_empty();
+        for (epoch, stuck_ms) in blamed {
+            if let Some(replica) = epoch.and_then(|epoch| self.replicas.get_mut(epoch)) {
+                replica.stuck_ms = replica.stuck_ms.max(stuck_ms);
+            }
+        }
+        self.timers.poll =
+            now + interval.clamp(*POLL_PERIOD.start(), *POLL_PERIOD.end()) + shared.lag.slack();
+        if now - progress.waiting_since >= NOTICE_AFTER {
+            let (waited, replicas) =
+                (now - progress.waiting_since, self.replicas.iter().filter(|it| it.is_active()));
+            tracing::trace!(session = progress.id.0, ?waited, delivered = progress.delivered, length, is_stuck, replicas = ?replicas.collect::<Vec<_>>(), "polling");
+        }
+        // The answers may show that a peer has slowed down.
+        if is_stuck || progress.delivered > 0 && !self.is_recovering && self.timers.broken.is_none() {
+            self.replan_by(if is_stuck { now } else { self.timers.poll });
+        }
+    }
+
+    fn plan(&mut self, now: Time, shared: &mut Shared, progress: &Progress<'_>) {
+        let is_review = now >= self.timers.review;
+        self.timers.replan = None;
+        let is_surprised = std::mem::take(&mut self.is_surprised);
+        if is_review {
+            self.timers.review = now + REVIEW.mul_f32(shared.rng.random_range(0.7..1.3));
+        }
+        if progress.delivered == 0 && self.route().is_empty() && shared.is_finding_its_bearings() {
+            return self.replan_by(now + *POLL_PERIOD.start());
+        }
+        let is_broken = self.timers.broken.is_some();
+        let is_waiting = is_broken || self.is_recovering || progress.delivered == 0;
+        let is_newcomer = progress.delivered == 0 && self.route().is_empty();
+        self.timers.standbys = self
+            .timers
+            .standbys
+            .or((is_review || is_surprised || self.replicas.has_standby_trouble(shared)).then_some(now));
+        let mut choices = Choices::new(now, shared, progress, self.context());
+        let route = choices.path_of(&self.replicas.route).filter(|_| !is_broken);
+        let target = choices.path_of(&self.replicas.target);
+        let route_ms = route.as_ref().map_or(f32::INFINITY, |route| choices.planner().token_ms(route));
+        let is_troubled = route.as_ref().is_none_or(|route| choices.is_troubled(route));
+        let is_degraded = is_troubled
+            || !is_waiting && route_ms > DEGRADED * self.token_ms && shared.config.strategy.migration;
+        let has_news = is_surprised
+            || self.replicas.iter().any(|it| it.purpose == Purpose::Idle && it.is_granted() && it.is_due);
+        let is_migration_due = !is_waiting
+            && (is_review || has_news || !self.replicas.target.is_empty())
+            && !shared.lag.is_busy()
+            && shared.config.strategy.migration;
+        if !is_degraded && !is_migration_due && !(is_waiting && has_news) {
+            self.token_ms = self.token_ms.min(route_ms);
+            return;
+        }
+        let is_urgent = is_degraded || is_waiting;
+        choices.add_strangers(
+            self.blocks,
+            if is_urgent && !is_newcomer { Role::Active } else { Role::Standby },
+            is_urgent,
+        );
+        let (planner, current) = (choices.planner(), target.as_ref().or(route.as_ref()));
+        let mut best = match is_urgent {
+            true if progress.delivered == 0 => planner.chain(Urgency::Start, current),
+            true => planner.chain(Urgency::Failover, current),
+            false => route.clone(),
+        };
+        if !is_waiting && best == route {
+            best = planner.chain(Urgency::Migration, current);
+        }
+        let is_hopeless = is_newcomer
+            && self.refusals.full_count
+                >= if best.as_ref().is_some_and(|path| choices.doubts_room(path)) {
+                    FEW_FULL_REFUSALS
+                } else {
+                    MOST_FULL_REFUSALS
+                };
+        let Some(best) = best.filter(|_| !is_hopeless) else {
+            let blocks =
+                choices.first_lack(self.blocks).or(self.gaps(shared).first().copied()).unwrap_or(self.blocks);
+            let lacks_capacity = is_hopeless
+                || self.refusals.lack_capacity(now, blocks)
+                || choices.has_unusable_holder(blocks);
+            self.lacking = lacks_capacity
+                .then_some(Lack { blocks, is_full: is_hopeless || self.refusals.are_full(now, blocks) });
+            self.replicas.set_target(Vec::new());
+            shared.discovery.find_room(now, blocks);
+            return self.replan_by(now + RETRY_AFTER / 2 + shared.lag.slack());
+        };
+        let (best_ms, catch_up_ms) = (planner.token_ms(&best), planner.catch_up_ms(&best));
+        let hops = choices.hops(&best);
+        if Some(&best) != current {
+            tracing::debug!(
+                session = progress.id.0,
+                is_broken,
+                is_degraded,
+                delivered = progress.delivered,
+                new = hops.iter().filter(|hop| hop.epoch.is_none()).count(),
+                route_ms,
+                best_ms,
+                catch_up_ms,
+                "planned a new chain"
+            );
+            self.is_target_urgent = is_waiting || is_troubled || DEGRADED * best_ms < route_ms;
+            self.catch_up_ms = catch_up_ms;
+            self.changes_of_mind += u32::from(current.is_some());
+            self.prefill_ms = if is_newcomer { catch_up_ms } else { self.prefill_ms };
+        }
+        self.token_ms = if is_broken { best_ms } else { route_ms };
+        self.replicas.aim_at(shared, progress.id, hops);
+        if self.replicas.target.is_empty() {
+            self.lacking = None;
+        }
+        // A replica whose inputs came from a peer that the user never saw may serve only behind that same peer.
+        if self.replicas.close_orphans(now, shared) {
+            self.replan_by(now);
+            self.plan(now, shared, progress);
+        }
+    }
+
+    /// Makes the target the route: at once if the route is broken, and otherwise once it has caught up, so that a migration
+    /// or a hedge never costs a pause.
+    fn switch_if_ready(&mut self, now: Time, shared: &mut Shared, progress: &Progress<'_>) {
+        let mut joining = self.replicas.iter().filter(|replica| replica.purpose == Purpose::Target);
+        if !self.replicas.is_sound(shared, &self.replicas.target) || !joining.clone().all(Replica::is_granted)
+        {
+            return;
+        }
+        let is_broken = self.timers.broken.is_some();
+        if !is_broken {
+            if !joining.clone().all(|replica| replica.phase == Phase::Ready) {
+                return;
+            }
+            self.is_target_urgent = true;
+            if !joining.all(Replica::is_in_step) {
+                return;
+            }
+        }
+        let (length, is_first) = (progress.length(), self.route().is_empty() && progress.delivered == 0);
+        self.replicas.switch(length, self.outputs.end().max(length - 1));
+        self.is_recovering |= is_broken && !is_first;
+        (self.is_rerouted, self.lacking, self.refusals.full_count) = (true, None, 0);
+        self.tracer = Tracer::new(length);
+        self.eager_until = length + progress.window();
+        (self.timers.broken, self.timers.standbys) = (None, Some(now));
+        self.timers.poll = now + from_ms(self.token_ms).clamp(*POLL_PERIOD.start(), *POLL_PERIOD.end());
+        self.timers.review = now + REVIEW.mul_f32(shared.rng.random_range(0.3..1.0));
+        let choices = Choices::new(now, shared, progress, self.context());
+        if let Some(route) = choices.path_of(&self.replicas.route) {
+            let (token_ms, idle_ms) =
+                (choices.planner().token_ms(&route), choices.planner().idle_token_ms(&route));
+            (self.token_ms, self.idle_token_ms) = (token_ms, self.idle_token_ms.min(idle_ms));
+        }
+    }
+
+    /// Gives each hop a fallback, if losing its peer would otherwise mean a pause that a user notices.
+    fn plan_standbys(&mut self, now: Time, shared: &mut Shared, progress: &Progress<'_>) {
+        self.timers.standbys = None;
+        let mut wanted = Vec::new();
+        for (index, hop) in self.replicas.route.iter().enumerate() {
+            let mut choices = Choices::new(now, shared, progress, self.context());
+            let cold_ms = choices.cold_replay_ms(index);
+            choices.leave_out(hop);
+            // A standby that would still be filling when the session ends is no use.
+            let is_worthwhile = cold_ms > to_ms(NOTABLE_PAUSE)
+                && progress.remaining_tokens() as f32 * progress.pace_ms > cold_ms;
+            if is_worthwhile && !shared.lag.is_busy() && shared.config.strategy.standbys {
+                choices.add_strangers(hop.span, Role::Standby, false);
+            }
+            let anchor =
+                self.replicas.get(self.replicas.route[0].epoch).and_then(|first| first.advert.coordinates);
+            wanted.push((hop.epoch, choices.planner().fallback(anchor).map(|path| choices.hops(&path))));
+        }
+        self.replicas.set_standbys(shared, progress.id, wanted);
+        if self.replicas.close_orphans(now, shared) {
+            self.plan_standbys(now, shared, progress);
+        }
+    }
+
+    fn watch_coverage(&mut self, now: Time, shared: &mut Shared, progress: &Progress<'_>) {
+        for replica in self
+            .replicas
+            .iter()
+            .filter(|replica| shared.detector.is_suspect(replica.peer()))
+            .collect::<Vec<_>>()
+        {
+            shared.probe(now, &replica.advert);
+        }
+        // A standby that has just been called on may be dead too, so it closes a gap only once it has answered.
+        let since = self.coverage.since.or(self.timers.broken).unwrap_or(now);
+        let is_proven = |it: &&Replica| it.is_active() && it.has_answered_since(progress.waiting_since.min(since)) && !shared.detector.is_suspect(it.peer());
+        let gaps = || holes(self.blocks, self.replicas.iter().filter(is_proven).map(|replica| replica.span));
+        if self.timers.broken.is_none() && (self.coverage.since.is_none() || gaps().is_empty()) {
+            return self.coverage = Coverage::default();
+        }
+        let since = *self.coverage.since.get_or_insert(since);
+        // Most repairs are over before this, and their specs are probes enough.
+        let is_planned = !self.replicas.target.is_empty() || self.timers.broken.is_none();
+        self.timers.coverage = self.timers.coverage.max(if is_planned { since + *PROBE_PERIOD.start() } else { now });
+        if now >= self.timers.coverage {
+            self.timers.coverage = now + *PROBE_PERIOD.start() / 2 + shared.lag.slack() / 4;
+            let gaps = gaps();
+            self.coverage.check(now, shared, &gaps, since);
+        }
+    }
+
+    /// Sends tokens to the replicas of block 0, and saved inputs to those that the client replays into.
+    fn feed(
+        &mut self,
+        now: Time,
+        shared: &mut Shared,
+        progress: &Progress<'_>,
+        is_eager: bool,
+    ) -> Option<Time> {
+        if self.replicas.route.is_empty() || !progress.may_start {
+            return None;
+        }
+        let mut wake = None;
+        for replica in self
+            .replicas
+            .iter_mut()
+            .filter(|it| it.purpose != Purpose::Idle && (it.fed_until > 0 || it.is_bridged))
+        {
+            let log = if replica.span.start == 0 {
+                Some(progress.tokens)
+            } else {
+                self.saved.get(replica.span.start)
+            };
+            let is_eager = match replica.purpose {
+                Purpose::Route => is_eager || replica.span.start > 0,
+                Purpose::Target => self.is_target_urgent,
+                Purpose::Standby | Purpose::Idle => replica.span.start > 0,
+            };
+            if let Some(log) = log.filter(|_| !shared.detector.is_suspect(replica.peer())) {
+                wake = wake.into_iter().chain(replica.feed(now, shared, log, is_eager)).min();
+            }
+        }
+        wake
+    }
+
+    fn context(&self) -> choices::Context<'_> {
+        choices::Context {
+            blocks: self.blocks,
+            replicas: &self.replicas,
+            saved: &self.saved,
+            refusals: &self.refusals,
+            excluded: &self.excluded,
+            salt: self.salt,
+            changes_of_mind: self.changes_of_mind,
+            is_ring: self.is_ring,
+        }
+    }
+}

@@ -1,0 +1,277 @@
+//! Which replicas a session should have. It is a pure function with one objective, in ms a token:
+//!
+//! > time per token + time to catch up / the tokens over which that is paid off
+//!
+//! A replica that the session already has needs little catching up, and a suspect is no candidate. So starting, failover,
+//! hedging, migration and failback are all the same search, and differ only in how much a wait is feared.
+
+use std::sync::Arc;
+
+use crate::health::CostModel;
+use crate::routing::{self, Candidate, Path};
+use crate::{Advert, Coordinates, Span};
+
+/// A new session's wait for its first token counts this many times its share of the pace.
+const FIRST_TOKEN_WEIGHT: f32 = 4.0;
+/// A failover can be improved on later, so its pause is weighed against the pace of this many tokens only.
+const FAILOVER_TOKENS: f32 = 12.0;
+/// Catching up in the background holds up others' steps for about this many times its own length.
+const BACKGROUND_WEIGHT: f32 = 5.0;
+/// Decode steps lose about this share of the time for which others' bulk shares their batches.
+const QUEUE_SLOWS_STEPS: f32 = 0.3;
+/// A chain that works is left only for one that is cheaper by this share.
+const LEAST_GAIN: f32 = 0.08;
+/// Time gained beyond the swarm's typical pace counts for this much.
+const GAIN_WHEN_AHEAD: f32 = 0.2;
+/// How far chance may raise a stranger's price, so that equal views of the swarm do not make a herd. One peer's standbys
+/// are all called on at once, so they spread the widest.
+const NOISE: f32 = 0.12;
+const STANDBY_NOISE: f32 = 0.4;
+/// How much dearer a full peer is than an empty one, for a stranger.
+const SCARCITY: f32 = 0.0;
+/// How much dearer a peer is that is leaving, or probably silent or full: a last resort.
+const LAST_RESORT: f32 = 20.0;
+/// The share of its life in which a standby serves. The delay that it causes others counts all the time.
+const STANDBY_USE: f32 = 0.05;
+/// A standby that exists counts at this share of its price. Replacing it leaves its hop uncovered for a while.
+const KEPT_STANDBY: f32 = 0.4;
+/// The round trips between the client and a peer that it takes to open a replica there, and to switch to one.
+const OPENING_ROUND_TRIPS: f32 = 3.0;
+const SWITCHING_ROUND_TRIPS: f32 = 1.0;
+/// What any change of chain must be worth in all, in ms. It doubles with each change of mind, since strangers always look
+/// better than peers that have told the truth.
+const SWITCHING_MS: f32 = 200.0;
+/// The share of a round trip to the client that each hop adds to a token, by way of the pauses that it will cause.
+const CLIENT_DISTANCE: f32 = 0.003;
+
+/// What the session needs.
+#[derive(Clone, Copy)]
+pub(super) struct Needs {
+    pub blocks: Span,
+    pub length: u32,
+    pub remaining_tokens: u32,
+    pub pace_ms: f32,
+    /// The pace of the swarm's sessions.
+    pub typical_pace_ms: f32,
+    /// How often the session has left a chain that was still possible, since its last token.
+    pub changes_of_mind: u32,
+    /// Where the client is, if steps go through it instead of round a ring.
+    pub through_client: Option<Option<Coordinates>>,
+}
+
+/// Who waits while new replicas catch up.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Urgency {
+    /// A user, for the first token.
+    Start,
+    /// A user, for the next token.
+    Failover,
+    /// Nobody: the present chain works.
+    Migration,
+}
+
+/// A replica that the session has, or a peer on which it could open one.
+#[derive(Clone)]
+pub(super) struct Choice<'a> {
+    pub advert: &'a Arc<Advert>,
+    pub span: Span,
+    pub held: Option<Held>,
+    /// From the client.
+    pub round_trip_ms: f32,
+    /// How likely it is to be of no use, from 0 to 1.
+    pub doubt: f32,
+    /// This session's own draw for the peer, from 0 to 1.
+    pub luck: f32,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Held {
+    pub epoch: u32,
+    /// Whether it is in the chain that the session follows or is moving to.
+    pub is_current: bool,
+    /// Whether its peer counts it in its load.
+    pub is_active: bool,
+    /// Its peer's quote for it, if it has one. The peer's whole queue would include the replica's own work.
+    pub queue_ms: Option<f32>,
+    pub missing_rows: u32,
+    pub uncomputed_rows: u32,
+    /// For how long it has held the session up beyond all prediction.
+    pub stuck_ms: f32,
+    /// The time for one of its output rows to go from the client's own copy instead.
+    pub saved_row_ms: Option<f32>,
+}
+
+pub(super) struct Planner<'a> {
+    pub needs: Needs,
+    pub model: &'a CostModel,
+    pub choices: &'a [Choice<'a>],
+}
+
+impl Planner<'_> {
+    /// The best chain, or nothing if the choices have a hole. `current` stays unless another is clearly better.
+    pub fn chain(&self, urgency: Urgency, current: Option<&Path>) -> Option<Path> {
+        let wait_weight = match urgency {
+            Urgency::Start => knob!(FIRST_TOKEN_WEIGHT) / self.needs.remaining_tokens as f32,
+            Urgency::Failover => 1.0 / knob!(FAILOVER_TOKENS),
+            Urgency::Migration => knob!(BACKGROUND_WEIGHT) / self.needs.remaining_tokens as f32,
+        };
+        let candidates: Vec<_> = self
+            .choices
+            .iter()
+            .map(|choice| self.candidate(choice, urgency, wait_weight, knob!(NOISE)))
+            .collect();
+        let best = match self.needs.through_client {
+            Some(client) => routing::cheapest_path(self.needs.blocks, &candidates, client),
+            None => routing::cheapest_ring(self.needs.blocks, &candidates),
+        }?;
+        let price = |path: &Path| routing::price(&candidates, path, self.needs.through_client);
+        let Some(current) = current else { return Some(best) };
+        let (old, new) = (price(current), price(&best));
+        // It is the slowest sessions that count, and the fast peers' room is theirs first.
+        let ahead = if urgency == Urgency::Migration {
+            (self.needs.typical_pace_ms - new).clamp(0.0, (old - new).max(0.0))
+        } else {
+            0.0
+        };
+        let least_gain = if urgency == Urgency::Start { 0.0 } else { knob!(LEAST_GAIN) * old };
+        let switching_ms = SWITCHING_MS * 2.0_f32.powi(self.needs.changes_of_mind.min(16) as i32);
+        let gain = old - new - (1.0 - knob!(GAIN_WHEN_AHEAD)) * ahead;
+        Some(if gain < least_gain + switching_ms * wait_weight { current.clone() } else { best })
+    }
+
+    /// The best chain for the session to fall back on if the peer of one hop is lost. The choices must leave that peer
+    /// out. Its hops outside the present chain are the standbys.
+    pub fn fallback(&self, anchor: Option<Coordinates>) -> Option<Path> {
+        let wait_weight = 2.0 * knob!(BACKGROUND_WEIGHT) / self.needs.remaining_tokens as f32;
+        let candidate = |choice: &Choice<'_>| {
+            let mut candidate = self.candidate(choice, Urgency::Migration, wait_weight, knob!(STANDBY_NOISE));
+            if choice.held.is_some_and(|held| held.is_current) {
+                (candidate.fixed, candidate.per_block, candidate.missing_rows) = (0.0, 0.0, 0.0);
+            } else {
+                // Each row that it computes lengthens a batch, and so delays the steps that wait for that batch or ride it.
+                let load = self.model.load(choice.advert);
+                let delayed_steps =
+                    1.5 * load.steps_per_s / 1e3 * f32::from(choice.advert.span.len()) * load.cost.step_ms;
+                candidate.per_block += delayed_steps * load.cost.position_ms / knob!(STANDBY_USE);
+            }
+            if choice.held.is_some() {
+                (candidate.fixed, candidate.per_block) =
+                    (KEPT_STANDBY * candidate.fixed, KEPT_STANDBY * candidate.per_block);
+            }
+            candidate
+        };
+        routing::cheapest_path(
+            self.needs.blocks,
+            &self.choices.iter().map(candidate).collect::<Vec<_>>(),
+            anchor,
+        )
+    }
+
+    /// The time that a token should take through `path`, with nothing added for doubt or chance.
+    pub fn token_ms(&self, path: &Path) -> f32 {
+        let plain = |choice: &Choice<'_>| {
+            let prediction = self.model.predict(choice.advert, self.needs.length, self.more_steps(choice));
+            let (fixed, per_block) = (prediction.step_fixed, prediction.step_per_block);
+            Candidate { fixed, per_block, ..self.blank(choice) }
+        };
+        self.price_of(path.iter().map(|&(index, span)| (plain(&self.choices[index]), span)))
+    }
+
+    /// The same on idle peers.
+    pub fn idle_token_ms(&self, path: &Path) -> f32 {
+        let idle = |&(index, span): &(usize, Span)| {
+            let choice = &self.choices[index];
+            (Candidate { fixed: self.model.idle_step_ms(choice.advert, span), ..self.blank(choice) }, span)
+        };
+        self.price_of(path.iter().map(idle))
+    }
+
+    fn price_of(&self, hops: impl Iterator<Item = (Candidate, Span)>) -> f32 {
+        let (candidates, path): (Vec<_>, Path) =
+            hops.enumerate().map(|(nth, (candidate, span))| (candidate, (nth, span))).unzip();
+        routing::price(&candidates, &path, self.needs.through_client)
+    }
+
+    /// The time that `path` would take to catch up if it had its peers to itself. Its hops work side by side, so the
+    /// slowest counts.
+    pub fn catch_up_ms(&self, path: &Path) -> f32 {
+        let (mut slowest, mut row_send) = (0.0_f32, 0.0);
+        for &(index, span) in path {
+            let (choice, length) = (&self.choices[index], self.needs.length);
+            let prediction = self.model.predict(choice.advert, length, 0.0);
+            let (missing, uncomputed) =
+                choice.held.map_or((length, length), |it| (it.missing_rows, it.uncomputed_rows));
+            let compute_ms = uncomputed as f32 * prediction.row_per_block * f32::from(span.len());
+            slowest = slowest.max(compute_ms).max(missing as f32 * row_send);
+            row_send = prediction.row_send;
+        }
+        slowest
+    }
+
+    fn candidate(&self, choice: &Choice<'_>, urgency: Urgency, wait_weight: f32, noise: f32) -> Candidate {
+        let (length, load) = (self.needs.length as f32, self.model.load(choice.advert));
+        let prediction = self.model.predict(choice.advert, self.needs.length, self.more_steps(choice));
+        let (missing, uncomputed, mut waiting_ms, mut bias) = match choice.held {
+            Some(held) => {
+                let switching_ms =
+                    if held.is_current { 0.0 } else { SWITCHING_ROUND_TRIPS * choice.round_trip_ms };
+                (
+                    held.missing_rows as f32,
+                    held.uncomputed_rows as f32,
+                    switching_ms + 2.0 * held.stuck_ms,
+                    1.0,
+                )
+            }
+            None => {
+                let bias = (1.0 + noise * choice.luck) * (1.0 + knob!(SCARCITY) * load.cache_share.powi(2));
+                (length, length, OPENING_ROUND_TRIPS * choice.round_trip_ms, bias)
+            }
+        };
+        // A whole chain is opened in one round.
+        if urgency != Urgency::Failover && choice.held.is_none() {
+            waiting_ms *= f32::from(choice.span.len()) / f32::from(self.needs.blocks.len());
+        }
+        bias *= 1.0 + LAST_RESORT * choice.doubt;
+        // Others who lost the same peer are choosing too. Each takes a random number of them to be ahead of it at a stranger.
+        let crowding = if choice.held.is_some() { 1.0 } else { 1.0 + choice.luck };
+        let wait_weight = wait_weight * bias;
+        let quote_ms = choice.held.and_then(|held| held.queue_ms).filter(|_| urgency != Urgency::Migration);
+        // Over a whole session, others' bulk slows its steps for as long as it lasts. A short replay passes that bulk.
+        let queue_share =
+            (uncomputed / length).max(if urgency == Urgency::Failover { 0.0 } else { QUEUE_SLOWS_STEPS });
+        let queue_ms = quote_ms.unwrap_or(queue_share * load.compute_queue_ms);
+        let send_ms =
+            prediction.row_send * crowding + quote_ms.map_or(load.uplink_queue_ms / length, |_| 0.0);
+        // The way to a neighbour is part of what a hop costs, so the bias applies to that too.
+        let neighbour_ms =
+            1.0 + Coordinates::round_trip_ms(choice.advert.coordinates, choice.advert.coordinates) / 2.0;
+        Candidate {
+            fixed: bias * prediction.step_fixed
+                + (bias - 1.0) * neighbour_ms
+                + knob!(CLIENT_DISTANCE) * choice.round_trip_ms
+                + wait_weight * (waiting_ms + queue_ms),
+            per_block: bias * prediction.step_per_block
+                + wait_weight * crowding * uncomputed * prediction.row_per_block,
+            missing_rows: missing,
+            per_row_sent: wait_weight
+                * choice.held.and_then(|it| it.saved_row_ms).map_or(send_ms, |ms| ms.min(send_ms)),
+            ..self.blank(choice)
+        }
+    }
+
+    fn more_steps(&self, choice: &Choice<'_>) -> f32 {
+        if choice.held.is_some_and(|held| held.is_active) { 0.0 } else { 1.0 / self.needs.pace_ms }
+    }
+
+    fn blank(&self, choice: &Choice<'_>) -> Candidate {
+        Candidate {
+            span: choice.span,
+            is_whole: choice.held.is_some(),
+            coordinates: choice.advert.coordinates,
+            fixed: 0.0,
+            per_block: 0.0,
+            missing_rows: 0.0,
+            per_row_sent: 0.0,
+        }
+    }
+}

@@ -1,0 +1,75 @@
+//! The refusals that a session has lately had, so that it asks elsewhere before it asks the same peer again.
+
+use std::time::Duration;
+
+use crate::routing::holes;
+use crate::{NodeId, Refusal, Span, Time};
+
+/// Beyond this many, the oldest is forgotten.
+const MOST_REFUSALS: usize = 256;
+
+#[derive(Default)]
+pub(super) struct Refusals {
+    entries: Vec<Entry>,
+    /// How often a peer has been full since the session last had a chain.
+    pub full_count: u32,
+}
+
+struct Entry {
+    peer: NodeId,
+    blocks: Span,
+    reason: Refusal,
+    until: Time,
+}
+
+impl Refusals {
+    /// Notes that `peer` refused a replica of `span`, and is not to be asked for those blocks again for a while.
+    pub fn add(&mut self, now: Time, peer: NodeId, span: Span, reason: Refusal, rest: Duration) {
+        let blocks = match reason {
+            Refusal::Unknown => return,
+            Refusal::Full(full) if full.overlaps(span) => full,
+            Refusal::Full(_) | Refusal::Backlogged | Refusal::NotHeld => span,
+        };
+        self.entries.retain(|entry| entry.until > now);
+        self.entries.drain(..self.entries.len().saturating_sub(MOST_REFUSALS - 1));
+        self.entries.push(Entry { peer, blocks, reason, until: now + rest });
+    }
+
+    /// The parts of `span` that `peer` may be asked for, or `None` if it has refused nothing.
+    pub fn open_parts(&self, now: Time, peer: NodeId, span: Span) -> Option<Vec<Span>> {
+        let mut refused =
+            self.entries.iter().filter(|entry| entry.peer == peer && entry.until > now).peekable();
+        refused.peek()?;
+        Some(holes(span, refused.map(|entry| entry.blocks)))
+    }
+
+    /// Whether a holder of some of `blocks` has said that it is full, and none that its trouble will soon pass.
+    pub fn are_full(&self, now: Time, blocks: Span) -> bool {
+        let reasons = || {
+            self.entries.iter().filter(|it| it.until > now && it.blocks.overlaps(blocks)).map(|it| it.reason)
+        };
+        reasons().any(|reason| matches!(reason, Refusal::Full(_)))
+            && reasons().all(|reason| reason != Refusal::Backlogged)
+    }
+
+    /// Whether a holder of some of `blocks` has refused for lack of capacity.
+    pub fn lack_capacity(&self, now: Time, blocks: Span) -> bool {
+        self.entries
+            .iter()
+            .any(|it| it.until > now && it.blocks.overlaps(blocks) && it.reason != Refusal::NotHeld)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_peer_is_avoided_only_in_the_blocks_that_are_full_and_only_for_a_while() {
+        let (mut refusals, peer, rest) = (Refusals::default(), NodeId([1; 32]), Duration::from_secs(1));
+        refusals.add(Time::ZERO, peer, Span::new(0, 8), Refusal::Full(Span::new(0, 3)), rest);
+        assert_eq!(refusals.open_parts(Time::ZERO, peer, Span::new(0, 8)), Some(vec![Span::new(3, 8)]));
+        assert!(refusals.are_full(Time::ZERO, Span::new(2, 4)));
+        assert_eq!(refusals.open_parts(Time::ZERO + rest, peer, Span::new(0, 8)), None);
+    }
+}

@@ -1,0 +1,523 @@
+//! One session as its user sees it: the tokens, the rhythm in which they come, and what is said while they do not.
+
+use std::time::Duration;
+
+use rand::RngExt;
+use relay_model::{Digest, History};
+
+use super::Shared;
+use super::pipeline::Holdup;
+use super::replica::Purpose;
+use super::stall::{self, Wait};
+use super::verify::Verifier;
+use crate::activation_log::ActivationLog;
+use crate::health::Estimate;
+use crate::limits::*;
+use crate::time::{from_ms, to_ms};
+use crate::*;
+
+/// Peers are asked to keep room for this many more positions, or for as many as have been generated if that is more.
+const GROWTH_POSITIONS: u32 = 1024;
+/// How many tokens a ring may run ahead of the client. In a verified session one chain must not get far ahead of the other.
+const WINDOW: u32 = 32;
+const VERIFIED_WINDOW: u32 = 4;
+/// A token is overdue once it has taken so many times the usual wait: the more that waits scatter, the later.
+const OVERDUE: std::ops::RangeInclusive<f32> = 1.15..=1.4;
+
+pub(super) struct Session {
+    id: SessionId,
+    request: Request,
+    state: State,
+    /// The prompt, and the tokens that have been delivered.
+    tokens: ActivationLog,
+    digest: Digest,
+    verifier: Verifier,
+    /// Breaks ties of rank.
+    ticket: u32,
+    /// The wait for a token.
+    rhythm: Estimate,
+    /// The last token, or the request.
+    waiting_since: Time,
+    /// The next token is being picked.
+    is_sampling: bool,
+    /// Its reader lags, so no more is computed.
+    is_held: bool,
+    /// Whether this wait has had a repair in it.
+    was_repaired: bool,
+    /// Whether it continues an earlier session, and so is likely to be continued.
+    is_follow_up: bool,
+    /// The progress that the user was last told of.
+    prefilled: u32,
+    /// When the user was last told anything.
+    told: Time,
+    /// When the present repair could begin: at the last token, or at the end of a hole.
+    repairable_since: Time,
+    /// How much of this wait has been for lack of capacity, and when that was last added to.
+    starved: (Duration, Time),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum State {
+    /// It has no chain yet, and may still be refused.
+    Admitting,
+    Prefilling,
+    Decoding,
+    Stalled(Stall),
+    Closed,
+}
+
+/// What a session's pipelines need to know of it.
+pub(super) struct Progress<'a> {
+    pub id: SessionId,
+    pub request: &'a Request,
+    pub tokens: &'a ActivationLog,
+    pub delivered: u32,
+    pub pace_ms: f32,
+    pub waiting_since: Time,
+    /// When the next token is late. Never, while the reader lags.
+    pub overdue_at: Option<Time>,
+    /// How urgent catching up is, where the session waits for it.
+    pub class: Class,
+    /// False while another pipeline of the session has yet to be admitted, as a session that is refused should cost no work.
+    pub may_start: bool,
+    ticket: u32,
+}
+
+impl Progress<'_> {
+    pub fn length(&self) -> u32 {
+        self.tokens.end()
+    }
+
+    /// The first position whose output the user has had nothing of.
+    pub fn first_undelivered(&self) -> u32 {
+        if self.request.tap.is_some() { 0 } else { self.length() - 1 }
+    }
+
+    pub fn expected_length(&self) -> u32 {
+        self.request.positions().min(self.length().saturating_add(self.delivered.max(GROWTH_POSITIONS)))
+    }
+
+    pub fn remaining_tokens(&self) -> u32 {
+        self.expected_length() + 1 - self.length()
+    }
+
+    pub fn window(&self) -> u32 {
+        if self.request.verified { VERIFIED_WINDOW } else { WINDOW }
+    }
+
+    pub fn demand(&self, is_background: bool) -> Demand {
+        let max_queue =
+            if self.delivered == 0 && !is_background { self.request.max_queue } else { REPAIR_QUEUE };
+        Demand {
+            length: self.length(),
+            expected_length: self.expected_length(),
+            pace_ms: self.pace_ms,
+            rank: u64::from(self.delivered) << 32 | u64::from(self.ticket),
+            // A session that is slow anyway bears a longer queue.
+            max_queue_ms: to_ms(max_queue).max(4.0 * self.pace_ms),
+        }
+    }
+
+    pub fn history(&self) -> History {
+        if !self.request.sampling.needs_history() {
+            return History::default();
+        }
+        History {
+            tokens: token_ids(self.tokens, self.length()),
+            prompt_len: self.request.prompt.len() as u32,
+        }
+    }
+}
+
+fn token_ids(tokens: &ActivationLog, count: u32) -> Vec<u32> {
+    tokens.values(0, count).iter().map(|&token| token as u32).collect()
+}
+
+impl Request {
+    /// How many positions pass the blocks. The last token is not fed back.
+    pub(crate) fn positions(&self) -> u32 {
+        self.prompt.len() as u32 + self.max_tokens - 1
+    }
+}
+
+/// Borrows the fields that make up a [`Progress`], and leaves the verifier free.
+macro_rules! progress {
+    ($session:ident, $now:expr, $shared:expr) => {
+        Progress {
+            id: $session.id,
+            request: &$session.request,
+            tokens: &$session.tokens,
+            delivered: $session.delivered(),
+            pace_ms: $session.rhythm.mean.max(f32::EPSILON),
+            waiting_since: $session.waiting_since,
+            overdue_at: (!$session.is_held).then(|| $session.overdue_at($shared)),
+            class: $session.class($now),
+            may_start: true,
+            ticket: $session.ticket,
+        }
+    };
+}
+
+impl Session {
+    pub fn new(now: Time, shared: &mut Shared, id: SessionId, request: Request) -> Session {
+        let mut tokens = ActivationLog::new(&shared.config.model, 0, 0..request.positions());
+        request.prompt.iter().for_each(|&token| tokens.push_token(token));
+        let mut verifier = Verifier::new(now, shared, &request);
+        let retained = if request.reuses_cache() {
+            shared.prefix_cache.take(request.cache_scope, &request.prompt)
+        } else {
+            Vec::new()
+        };
+        let is_follow_up = !retained.is_empty();
+        retained
+            .into_iter()
+            .for_each(|(retained, parent)| verifier.lead_mut().adopt(shared, id, retained, parent));
+        Session {
+            id,
+            request,
+            state: State::Admitting,
+            tokens,
+            digest: Digest::default(),
+            verifier,
+            ticket: shared.rng.random(),
+            rhythm: Estimate::around(to_ms(UNKNOWN_ROUND_TRIP), 0.1),
+            waiting_since: now,
+            is_sampling: false,
+            is_held: false,
+            was_repaired: false,
+            is_follow_up,
+            prefilled: 0,
+            told: now,
+            repairable_since: now,
+            starved: (Duration::ZERO, now),
+        }
+    }
+
+    pub fn footprint(&self) -> Footprint {
+        Footprint::of::<Session>(1) + self.tokens.footprint() + self.verifier.footprint()
+    }
+
+    pub fn on_message(&mut self, now: Time, shared: &mut Shared, from: NodeId, message: &Message) {
+        self.verifier.on_message(now, shared, &progress!(self, now, shared), from, message);
+    }
+
+    pub fn on_health_changed(&mut self, now: Time, peer: NodeId) {
+        self.verifier
+            .pipelines()
+            .for_each(|pipeline| pipeline.on_health_changed(now, peer, self.tokens.end()));
+    }
+
+    pub fn on_speed_changed(&mut self, now: Time, peer: NodeId) {
+        self.verifier.pipelines().for_each(|pipeline| pipeline.on_speed_changed(now, peer));
+    }
+
+    pub fn on_membership_changed(&mut self, now: Time, shared: &Shared) {
+        self.verifier.pipelines().for_each(|pipeline| pipeline.on_membership_changed(now, shared));
+    }
+
+    pub fn hold(&mut self, now: Time, is_held: bool) {
+        if std::mem::replace(&mut self.is_held, is_held) && !is_held {
+            (self.waiting_since, self.repairable_since, self.was_repaired) = (now, now, true);
+        }
+    }
+
+    /// Delivers the token that was picked from the output at `position`.
+    pub fn on_sampled(&mut self, now: Time, shared: &mut Shared, position: u32, token: u32) {
+        if position + 1 != self.tokens.end() || !std::mem::take(&mut self.is_sampling) {
+            return;
+        }
+        if let Err(error) = shared.config.model.check_prompt(&[token], 1) {
+            return self.fail(now, shared, error.into());
+        }
+        let (index, wait_ms) = (self.delivered(), to_ms(now - self.waiting_since));
+        let mut spent = self.verifier.lead().spent;
+        if std::mem::take(&mut self.was_repaired) {
+            spent = Spent { repair_ms: wait_ms, ..Spent::default() };
+        } else if index > 0 {
+            self.rhythm.observe(wait_ms);
+        }
+        let reused = if index == 0 { self.verifier.lead().prefilled(self.tokens.end()).1 } else { 0 };
+        if reused > 0 {
+            self.tell(now, shared, SessionEvent::Cached { positions: reused });
+        }
+        if matches!(std::mem::replace(&mut self.state, State::Decoding), State::Stalled(_)) {
+            self.tell(now, shared, SessionEvent::Resumed);
+        }
+        self.tell(now, shared, SessionEvent::Token { index, id: token, digest: self.digest, spent });
+        let is_end = !self.request.ignore_eos && shared.config.model.end_tokens.contains(&token);
+        if index == 100 {
+            tracing::debug!(
+                predicted = self.verifier.token_ms(),
+                actual = self.rhythm.mean,
+                typical = shared.typical_pace_ms,
+                "calib"
+            );
+        }
+        if is_end || index + 1 == self.request.max_tokens {
+            self.close(now, shared, self.tokens.end());
+            return self.tell(now, shared, SessionEvent::Done(self.digest));
+        }
+        self.tokens.push_token(token);
+        (self.waiting_since, self.repairable_since, self.starved) = (now, now, (Duration::ZERO, now));
+        self.verifier.on_token(now, shared, &progress!(self, now, shared));
+    }
+
+    /// Ends it without further events.
+    pub fn cancel(&mut self, now: Time, shared: &mut Shared) {
+        self.close(now, shared, self.tokens.end());
+    }
+
+    /// Does all that is due, and says when to be called again: never, once the session is over.
+    pub fn advance(&mut self, now: Time, shared: &mut Shared) -> Option<Time> {
+        if self.state == State::Admitting && shared.lag.is_overloaded() && shared.sessions > 1 {
+            return self.wait_for_cpu(now, shared);
+        }
+        if self.state == State::Closed {
+            return None;
+        }
+        let wake = match self.verifier.advance(now, shared, progress!(self, now, shared), self.is_sampling) {
+            Ok(wake) => wake,
+            Err(error) => {
+                self.fail(now, shared, error);
+                return None;
+            }
+        };
+        let row = if self.is_sampling || self.is_held {
+            None
+        } else {
+            self.verifier.take_agreed(now, shared, &progress!(self, now, shared))
+        };
+        self.report_routes(now, shared);
+        if let Some(row) = row {
+            self.deliver(now, shared, row);
+        }
+        let notice = if self.is_sampling || self.is_held || self.state == State::Closed {
+            None
+        } else {
+            Some(self.explain_wait(now, shared))
+        };
+        (self.state != State::Closed).then(|| notice.map_or(wake, |notice| notice.min(wake)))
+    }
+
+    fn delivered(&self) -> u32 {
+        self.tokens.end() - self.request.prompt.len() as u32
+    }
+
+    fn overdue_at(&self, shared: &Shared) -> Time {
+        let wait_ms =
+            self.rhythm.bound().clamp(OVERDUE.start() * self.rhythm.mean, OVERDUE.end() * self.rhythm.mean);
+        self.waiting_since + (from_ms(wait_ms) + NOTABLE_DELAY).min(*POLL_PERIOD.end()) + shared.lag.slack()
+    }
+
+    /// A prefill that has had its time in the queue counts as a session under way.
+    fn class(&self, now: Time) -> Class {
+        let has_waited = self.state != State::Admitting
+            && now - self.waiting_since
+                > self.request.max_queue + from_ms(2.0 * self.verifier.lead().prefill_ms);
+        if self.delivered() > 0 || has_waited { Class::Repair } else { Class::Prefill }
+    }
+
+    /// A client that is short of CPU starts no session, so that it can see those through that it has.
+    fn wait_for_cpu(&mut self, now: Time, shared: &mut Shared) -> Option<Time> {
+        if now - self.waiting_since < self.request.max_queue.min(ADMISSION_PATIENCE) {
+            return Some(now + RETRY_AFTER);
+        }
+        self.fail(now, shared, GenerateError::Overwhelmed { retry_after: BUSY_RETRY });
+        None
+    }
+
+    fn deliver(&mut self, now: Time, shared: &mut Shared, row: Floats) {
+        if self.request.tap.is_some() {
+            self.close(now, shared, 0);
+            self.tell(now, shared, SessionEvent::Activations { start: 0, values: row });
+            return self.tell(now, shared, SessionEvent::Done(self.digest));
+        }
+        self.is_sampling = true;
+        self.digest.update(&row);
+        let sample = Work::Sample {
+            session: self.id,
+            position: self.tokens.end() - 1,
+            activation: row,
+            sampling: self.request.sampling.clone(),
+            history: progress!(self, now, shared).history(),
+        };
+        shared.outbox.push(now, Output::Work(sample));
+    }
+
+    fn report_routes(&mut self, now: Time, shared: &mut Shared) {
+        let events = self.verifier.take_events();
+        if events.iter().any(|event| matches!(event, SessionEvent::Route(_))) {
+            self.rhythm = Estimate::around(
+                self.verifier.token_ms().max(if self.delivered() > 0 {
+                    self.rhythm.mean.min(self.verifier.token_ms() * 1.2)
+                } else {
+                    0.0
+                }),
+                0.1,
+            );
+            self.was_repaired |= self.verifier.is_repairing();
+            if self.state == State::Admitting {
+                self.state = State::Prefilling;
+            }
+        }
+        events.into_iter().for_each(|event| shared.outbox.push(now, Output::Event((self.id, event))));
+    }
+
+    /// Tells the user why the next token is not here, or refuses the session. Says when to look again.
+    fn explain_wait(&mut self, now: Time, shared: &mut Shared) -> Time {
+        let first_notice = stall::notice_after(
+            self.rhythm.bound().max(2.0 * self.verifier.token_ms()),
+            self.verifier.lead().idle_token_ms,
+        );
+        let look_from = self.waiting_since
+            + if self.delivered() == 0 { Duration::ZERO } else { first_notice.min(NOTICE_AFTER) };
+        if now < look_from {
+            return look_from;
+        }
+        let (holdup, waited) = (self.verifier.holdup(shared, self.tokens.end()), now - self.waiting_since);
+        if matches!(holdup, Holdup::Hole(_)) {
+            self.repairable_since = now;
+        }
+        if self.delivered() == 0 {
+            self.explain_first_wait(now, shared, holdup);
+        } else if waited >= first_notice
+            || !matches!(holdup, Holdup::Slow(_)) && first_notice <= LATEST_NOTICE
+            || matches!(holdup, Holdup::Hole(_))
+        {
+            let stall = stall::reason(Wait { holdup, repairable_for: now - self.repairable_since });
+            self.count_starvation(now, shared, stall);
+            // The blocks that first held a step up are to blame, not those that it passes next.
+            let is_told =
+                matches!((self.state, stall), (State::Stalled(Stall::Capacity(_)), Stall::Capacity(_)));
+            if self.state != State::Stalled(stall) && !is_told {
+                self.state = State::Stalled(stall);
+                self.tell(now, shared, SessionEvent::Stalled(stall));
+            }
+        }
+        if let State::Stalled(Stall::NoHolder(span) | Stall::Capacity(span)) = self.state
+            && waited >= self.request.stall_timeout
+        {
+            let error = if matches!(holdup, Holdup::Hole(_)) {
+                GenerateError::NoHolder { missing: span }
+            } else {
+                GenerateError::Busy { full: span, retry_after: BUSY_RETRY }
+            };
+            self.fail(now, shared, error);
+        }
+        now + *PROBE_PERIOD.start() / 2 + shared.lag.slack()
+    }
+
+    /// Once a session has starved for a while, the holders of its blocks are told to keep newcomers out.
+    fn count_starvation(&mut self, now: Time, shared: &mut Shared, stall: Stall) {
+        let (starved, counted) = self.starved;
+        let was_starving = matches!(self.state, State::Stalled(Stall::Capacity(_)));
+        self.starved = (starved + if was_starving { now - counted } else { Duration::ZERO }, now);
+        let blocks = match stall {
+            Stall::Capacity(blocks) => blocks,
+            Stall::Repairing => self.verifier.holdup(shared, self.tokens.end()).blocks(),
+            Stall::NoHolder(_) => return,
+        };
+        if self.starved.0 >= STARVING_AFTER && !self.verifier.lacks_witness() {
+            shared.report_starving(
+                now,
+                Starving { span: blocks, demand: progress!(self, now, shared).demand(false) },
+            );
+        }
+    }
+
+    /// A session is refused early or not at all. Work that has begun is seen through, with its progress reported.
+    fn explain_first_wait(&mut self, now: Time, shared: &mut Shared, holdup: Holdup) {
+        let waited = now - self.waiting_since;
+        let is_in_touch = shared
+            .last_answer
+            .is_some_and(|at| at > self.waiting_since && now - at < 2 * *PROBE_PERIOD.end());
+        if self.state == State::Admitting
+            && let Some(error) = self.fit_to_swarm(shared)
+        {
+            return self.fail(now, shared, error);
+        }
+        let refusal = stall::refusal(stall::Newcomer {
+            holdup,
+            waited,
+            is_admitted: self.state != State::Admitting,
+            is_in_touch,
+            had_holder: shared.discovery.membership().possible_holders(holdup.blocks()).next().is_some(),
+            is_loading: shared.is_loading(holdup.blocks()),
+            max_queue: self.request.max_queue,
+            prefill: from_ms(self.verifier.lead().prefill_ms),
+            timeout: shared.typical_timeout(now),
+        });
+        if let Some(error) = refusal
+            .or((waited >= self.request.stall_timeout && matches!(holdup, Holdup::Hole(_)))
+                .then_some(GenerateError::NoHolder { missing: holdup.blocks() }))
+        {
+            let error = self.verifier.explain(shared, error);
+            return self.fail(now, shared, error);
+        }
+        if now - self.told >= NOTICE_AFTER {
+            let event = match holdup {
+                Holdup::Hole(span) if is_in_touch => SessionEvent::Stalled(Stall::NoHolder(span)),
+                _ => {
+                    self.prefilled = self.prefilled.max(self.verifier.prefilled(self.tokens.end()));
+                    SessionEvent::Progress { done: self.prefilled, total: self.tokens.end() }
+                }
+            };
+            self.tell(now, shared, event);
+        }
+    }
+
+    /// Refuses a request that no holder of some block could ever fit. One that asks for the model's whole context has named
+    /// no limit, and is given the swarm's.
+    fn fit_to_swarm(&mut self, shared: &Shared) -> Option<GenerateError> {
+        let blocks = Span::new(0, self.request.tap.unwrap_or(shared.config.model.blocks));
+        let (most_positions, blocks) =
+            shared.largest_cache(blocks).filter(|&(most, _)| most < self.request.positions())?;
+        let (positions, prompt) = (self.request.positions(), self.request.prompt.len() as u32);
+        if positions + 1 < shared.config.model.context || most_positions < prompt {
+            return Some(GenerateError::TooLarge {
+                positions: positions + 1,
+                most_positions: most_positions + 1,
+                blocks,
+            });
+        }
+        self.request.max_tokens = most_positions + 1 - prompt;
+        None
+    }
+
+    /// Frees the chain. Its peers retain the KV cache of the first `positions`, for a session that continues this one.
+    fn close(&mut self, now: Time, shared: &mut Shared, positions: u32) {
+        let is_reusable = self.request.reuses_cache() && positions > 0 && self.state != State::Admitting;
+        // Refilling standbys at every turn of a conversation would cost more than the turns do.
+        let retained = self.verifier.close(now, shared, |replica| {
+            is_reusable
+                && (replica.purpose == Purpose::Route
+                    || replica.purpose == Purpose::Standby && self.is_follow_up)
+        });
+        if !retained.is_empty() {
+            shared.prefix_cache.insert(
+                self.request.cache_scope,
+                token_ids(&self.tokens, positions),
+                retained,
+            );
+        }
+        self.state = State::Closed;
+    }
+
+    fn fail(&mut self, now: Time, shared: &mut Shared, error: GenerateError) {
+        tracing::debug!(session = self.id.0, %error, "a session ended early");
+        self.close(now, shared, 0);
+        self.tell(now, shared, SessionEvent::Failed(error));
+    }
+
+    fn tell(&mut self, now: Time, shared: &mut Shared, event: SessionEvent) {
+        self.told = now;
+        shared.outbox.push(now, Output::Event((self.id, event)));
+    }
+}
+
+impl Request {
+    /// A verified session trusts no KV cache that it has not seen confirmed, and a tap needs the outputs of every position.
+    fn reuses_cache(&self) -> bool {
+        !self.verified && self.tap.is_none()
+    }
+}

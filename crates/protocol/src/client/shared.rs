@@ -1,0 +1,209 @@
+//! What a client's sessions have in common: its view of the swarm, its estimates, and its way out.
+
+use std::time::Duration;
+
+use rand::SeedableRng;
+use rustc_hash::FxHashMap;
+
+use super::prefix_cache::PrefixCache;
+use crate::health::{CostModel, EventLoopLag, FailureDetector};
+use crate::limits::{STARVING_LEASE, UNKNOWN_ROUND_TRIP};
+use crate::membership::Discovery;
+use crate::outbox::Outbox;
+use crate::routing::holes;
+use crate::time::from_ms;
+use crate::*;
+
+/// Dialing a peer behind a relay takes about this many times the round trips of dialing it directly.
+const RELAYED_DIAL: u32 = 3;
+
+pub(super) struct Shared {
+    pub config: NodeConfig,
+    pub discovery: Discovery,
+    pub cost_model: CostModel,
+    pub detector: FailureDetector,
+    pub lag: EventLoopLag,
+    pub prefix_cache: PrefixCache,
+    pub outbox: Outbox<(SessionId, SessionEvent)>,
+    pub rng: Rng,
+    pub secret: Secret,
+    /// How many sessions share its link.
+    pub sessions: usize,
+    /// The mean time between two decode steps of the swarm's sessions, by the adverts.
+    pub typical_pace_ms: f32,
+    /// When a node on another machine last answered.
+    pub last_answer: Option<Time>,
+    /// Peers that have become suspects or ceased to be, and of which the sessions have yet to hear.
+    pub health_changes: Vec<NodeId>,
+    /// When each peer was last told that a session starves.
+    told_starving: FxHashMap<NodeId, Time>,
+    last_epoch: u32,
+}
+
+impl Shared {
+    pub fn new(config: NodeConfig) -> Shared {
+        Shared {
+            discovery: Discovery::new(&config),
+            cost_model: CostModel::new(config.position_bytes),
+            detector: FailureDetector::new(),
+            lag: EventLoopLag::default(),
+            prefix_cache: PrefixCache::default(),
+            outbox: Outbox::new(&config),
+            rng: Rng::seed_from_u64(config.seed),
+            secret: Secret::of_node(&config),
+            sessions: 0,
+            typical_pace_ms: 0.0,
+            last_answer: None,
+            health_changes: Vec::new(),
+            told_starving: FxHashMap::default(),
+            last_epoch: 0,
+            config,
+        }
+    }
+
+    /// A name that no other pipeline has either: a peer that knows one replica's secret must not know another's.
+    pub fn next_replica(&mut self, session: SessionId) -> ReplicaId {
+        self.last_epoch = self.last_epoch.wrapping_add(1);
+        self.secret.replica_id(session, self.last_epoch)
+    }
+
+    /// The round trip to a peer, measured or else computed.
+    pub fn round_trip(&self, advert: &Advert) -> Duration {
+        self.detector
+            .round_trip(advert.contact.id)
+            .or_else(|| self.distance(advert))
+            .unwrap_or(UNKNOWN_ROUND_TRIP)
+    }
+
+    /// How long a peer's answer may take.
+    pub fn timeout(&self, now: Time, advert: &Advert) -> Duration {
+        self.detector.timeout(now, advert.contact.id, self.dial_distance(advert)) + self.rows_ahead(advert)
+    }
+
+    /// How long an answer may take from a peer of which nothing is known.
+    pub fn typical_timeout(&self, now: Time) -> Duration {
+        self.detector.timeout(now, self.config.id, None)
+    }
+
+    /// The time for the client to send one row, with its uplink shared among its sessions.
+    pub fn own_row_ms(&self) -> f32 {
+        self.outbox.send_ms(self.config.position_bytes) * (self.sessions.max(1) as f32).sqrt()
+    }
+
+    /// Sends a message that the peer must answer, or else become a suspect.
+    pub fn ask(&mut self, now: Time, advert: &Advert, message: Message) {
+        self.outbox.send(now, &advert.contact, message);
+        self.detector.expect(
+            self.outbox.free_at() + self.rows_ahead(advert),
+            advert.contact.id,
+            advert.coordinates,
+            self.dial_distance(advert),
+        );
+    }
+
+    /// Asks a peer for its advert, unless it owes an answer already.
+    pub fn ping(&mut self, now: Time, advert: &Advert) {
+        if !self.detector.is_expecting(advert.contact.id) {
+            self.ask(now, advert, Message::Ping { stamp: now.as_nanos(), advert: None });
+        }
+    }
+
+    /// Pings a peer that may be gone, as often as the failure detector allows.
+    pub fn probe(&mut self, now: Time, advert: &Advert) {
+        if self.detector.wants_probe(now, advert.contact.id) {
+            self.ping(now, advert);
+        }
+    }
+
+    pub fn on_answer(&mut self, now: Time, peer: NodeId, asked: Option<Time>) {
+        if let Some(asked) =
+            asked.filter(|_| self.detector.is_connected(now, peer) && !self.detector.is_suspect(peer))
+        {
+            self.discovery.observe_round_trip(peer, now - asked);
+        }
+        let (suspicion, was_connected) =
+            (self.detector.suspicion(peer), self.detector.is_connected(now, peer));
+        if self.detector.on_answer(now, peer, asked) {
+            tracing::debug!(?peer, silence = ?suspicion.map(|it| now - it.since), was_connected, "a suspect has answered");
+            self.health_changes.push(peer);
+        }
+    }
+
+    /// Tells the holders of one of its blocks that a session starves. That is enough to keep every newcomer out. Sessions are
+    /// advanced oldest first, so each peer hears of the oldest.
+    pub fn report_starving(&mut self, now: Time, starving: Starving) {
+        let holders =
+            self.discovery.membership().holders(Span::new(starving.span.start, starving.span.start + 1));
+        let is_due = |peer| self.told_starving.get(&peer).is_none_or(|&at| now - at >= STARVING_LEASE / 3);
+        let outage = self.detector.outage(now);
+        let is_reachable = |it: &Advert| {
+            !self.detector.is_suspect(it.contact.id) && outage.doubt(it.contact.id, it.coordinates) == 0.0
+        };
+        for advert in
+            holders.filter(|it| is_due(it.contact.id) && is_reachable(it)).cloned().collect::<Vec<_>>()
+        {
+            self.told_starving.insert(advert.contact.id, now);
+            self.ask(now, &advert, Message::Starving(starving));
+        }
+        self.discovery.find_room(now, starving.span);
+    }
+
+    /// Whether it has yet to learn enough of the swarm to choose a chain.
+    pub fn is_finding_its_bearings(&self) -> bool {
+        self.discovery.is_refreshing() && self.discovery.membership().serving().next().is_none()
+    }
+
+    /// Whether peers are loading all of `blocks`.
+    pub fn is_loading(&self, blocks: Span) -> bool {
+        let loading = self.discovery.membership().live().filter(|advert| advert.state == PeerState::Loading);
+        holes(blocks, loading.map(|advert| advert.span)).is_empty()
+    }
+
+    /// The smallest of the largest KV caches of each of `blocks`, and where that is, if all have holders. Peers that are
+    /// silent count, as they may be back.
+    pub fn largest_cache(&self, blocks: Span) -> Option<(u32, Span)> {
+        let mut largest = vec![0; usize::from(blocks.end)];
+        for advert in self.discovery.membership().possible_holders(blocks) {
+            largest[advert.span.intersect(blocks).indices()]
+                .iter_mut()
+                .for_each(|most| *most = advert.cache_positions.max(*most));
+        }
+        let least = *largest.iter().min().filter(|&&least| least > 0 && !self.discovery.is_refreshing())?;
+        let roomier = blocks.blocks().filter(|&block| largest[usize::from(block)] > least);
+        Some((least, holes(blocks, roomier.map(|block| Span::new(block, block + 1)))[0]))
+    }
+
+    pub fn on_membership_changed(&mut self, now: Time) {
+        self.discovery.locate(now);
+        let loads = || self.discovery.membership().serving().map(|advert| &advert.load);
+        let sessions: f32 = loads().map(|load| f32::from(load.sessions)).sum();
+        self.typical_pace_ms =
+            1e3 * sessions / loads().map(|load| load.steps_per_s).sum::<f32>().max(f32::EPSILON);
+    }
+
+    pub fn expire(&mut self, now: Time) {
+        self.cost_model.expire(now);
+        self.detector.expire(now);
+        self.told_starving.retain(|_, at| now - *at < STARVING_LEASE);
+    }
+
+    /// An answer may have to wait for the rows that are on the peer's uplink, and then on the client's downlink.
+    fn rows_ahead(&self, advert: &Advert) -> Duration {
+        let mbit = advert.link.up_mbit.min(self.config.link.down_mbit);
+        from_ms(crate::config::transfer_ms(2 * self.config.position_bytes, mbit))
+    }
+
+    fn distance(&self, advert: &Advert) -> Option<Duration> {
+        let (mine, its) = self.discovery.membership().coordinates().zip(advert.coordinates)?;
+        Some(from_ms(Coordinates::round_trip_ms(Some(mine), Some(its))))
+    }
+
+    fn dial_distance(&self, advert: &Advert) -> Option<Duration> {
+        match advert.circuit {
+            Some(circuit) => {
+                Some((self.round_trip(advert) + from_ms(circuit.round_trip_ms.into())) * RELAYED_DIAL)
+            }
+            None => self.distance(advert),
+        }
+    }
+}

@@ -1,0 +1,141 @@
+//! What a user is told of a wait, as pure functions of what holds the session up.
+
+use std::time::Duration;
+
+use super::pipeline::Holdup;
+use crate::limits::*;
+use crate::time::from_ms;
+use crate::{GenerateError, Span, Stall};
+
+/// A repair that takes this many times as long as it would on idle peers is waiting for other sessions.
+const SLOW_REPAIR: f32 = 1.5;
+/// The swarm is out of reach once nobody has answered for this many time-outs.
+const WAIT_LOAD: f32 = 0.0;
+const SILENT_TIMEOUTS: u32 = 3;
+
+/// A wait for a token after the first.
+pub(super) struct Wait {
+    pub holdup: Holdup,
+    /// For how long every block has had a holder.
+    pub repairable_for: Duration,
+}
+
+/// A session that has had no token yet.
+pub(super) struct Newcomer {
+    pub holdup: Holdup,
+    pub waited: Duration,
+    /// Whether it has had a whole chain.
+    pub is_admitted: bool,
+    /// Whether any node of the swarm answers.
+    pub is_in_touch: bool,
+    /// Of the blocks that hold it up: whether any holder is known, live or not, and whether new ones are loading them all.
+    pub had_holder: bool,
+    pub is_loading: bool,
+    pub max_queue: Duration,
+    /// How long its prompt should take on idle peers.
+    pub prefill: Duration,
+    /// How long an answer from a stranger may take.
+    pub timeout: Duration,
+}
+
+impl Holdup {
+    pub fn blocks(self) -> Span {
+        match self {
+            Holdup::Slow(blocks)
+            | Holdup::Repair(blocks, _)
+            | Holdup::Refused { blocks, .. }
+            | Holdup::Hole(blocks) => blocks,
+        }
+    }
+}
+
+/// The wait that counts as a stall. A step within its deadline is progress, however long it takes. But where tokens can come
+/// within the promised time for a notice, the notice is never later than that.
+pub(super) fn notice_after(deadline_ms: f32, idle_token_ms: f32) -> Duration {
+    let deadline = from_ms(deadline_ms).max(NOTICE_AFTER);
+    let can_be_in_time = idle_token_ms.is_infinite() || from_ms(idle_token_ms) < LATEST_NOTICE;
+    if can_be_in_time { deadline.min(LATEST_NOTICE) } else { deadline }
+}
+
+pub(super) fn reason(wait: Wait) -> Stall {
+    match wait.holdup {
+        Holdup::Hole(blocks) => Stall::NoHolder(blocks),
+        Holdup::Repair(_, alone) if wait.repairable_for < LONGEST_REPAIR.max(alone.mul_f32(SLOW_REPAIR)) => {
+            Stall::Repairing
+        }
+        holdup => Stall::Capacity(holdup.blocks()),
+    }
+}
+
+/// Why a new session should be refused now, if it should.
+pub(super) fn refusal(newcomer: Newcomer) -> Option<GenerateError> {
+    let Newcomer { holdup, waited, .. } = newcomer;
+    let is_last_chance = waited >= LATEST_REFUSAL;
+    let is_impatient =
+        is_last_chance || !newcomer.is_admitted && waited >= ADMISSION_PATIENCE.max(newcomer.max_queue);
+    let busy = GenerateError::Busy { full: holdup.blocks(), retry_after: BUSY_RETRY };
+    let is_silent = !newcomer.is_in_touch && waited >= LONGEST_REPAIR.max(SILENT_TIMEOUTS * newcomer.timeout);
+    match holdup {
+        Holdup::Hole(_) | Holdup::Repair(..) if is_silent && !newcomer.is_admitted => {
+            Some(GenerateError::Unreachable)
+        }
+        // Once the last chance has passed, it waits as any other session does.
+        _ if waited > LATEST_REFUSAL + NOTICE_AFTER * 3 / 4 => None,
+        Holdup::Hole(_) if !newcomer.is_in_touch => is_last_chance.then_some(GenerateError::Unreachable),
+        // A hole that had a holder is usually closed soon, by a peer that wakes or by one that moves there.
+        Holdup::Hole(missing) => (!newcomer.had_holder || is_last_chance && !(newcomer.is_loading && knob!(WAIT_LOAD) > 0.0))
+            .then_some(GenerateError::NoHolder { missing }),
+        Holdup::Refused { is_full, .. } => (is_full && !newcomer.is_admitted || is_impatient).then_some(busy),
+        // It is not a short prompt's own work that takes so long, so its user is better off asking again.
+        Holdup::Slow(_) | Holdup::Repair(..) => {
+            let is_short =
+                newcomer.prefill.max(newcomer.timeout) < SHORT_PREFILL && newcomer.max_queue < LATEST_REFUSAL;
+            (is_last_chance && is_short).then_some(busy)
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const BLOCKS: Span = Span::new(4, 8);
+
+    fn seconds(count: u64) -> Duration {
+        Duration::from_secs(count)
+    }
+
+    #[test]
+    fn a_long_replay_is_a_repair_and_a_short_one_that_takes_long_is_short_of_capacity() {
+        let after_20_s = |alone| {
+            reason(Wait { holdup: Holdup::Repair(BLOCKS, seconds(alone)), repairable_for: seconds(20) })
+        };
+        assert_eq!([after_20_s(60), after_20_s(1)], [Stall::Repairing, Stall::Capacity(BLOCKS)]);
+    }
+
+    #[test]
+    fn a_slow_model_s_ordinary_step_is_no_stall() {
+        assert_eq!(notice_after(400.0, 300.0), NOTICE_AFTER);
+        assert_eq!(notice_after(6000.0, 3000.0), LATEST_NOTICE);
+        assert_eq!(notice_after(60_000.0, 30_000.0), seconds(60));
+    }
+
+    #[test]
+    fn a_prefill_that_advances_is_never_refused_and_a_full_swarm_refuses_at_once() {
+        let newcomer = |holdup, waited, is_admitted| Newcomer {
+            holdup,
+            waited: seconds(waited),
+            is_admitted,
+            is_in_touch: true,
+            had_holder: true,
+            is_loading: false,
+            max_queue: seconds(12),
+            prefill: seconds(60),
+            timeout: seconds(1),
+        };
+        assert!((0..600).all(|waited| refusal(newcomer(Holdup::Slow(BLOCKS), waited, true)).is_none()));
+        assert!(refusal(newcomer(Holdup::Refused { blocks: BLOCKS, is_full: true }, 0, false)).is_some());
+        assert!(refusal(newcomer(Holdup::Refused { blocks: BLOCKS, is_full: false }, 1, false)).is_none());
+        assert!(refusal(newcomer(Holdup::Hole(BLOCKS), 40, true)).is_none());
+    }
+}

@@ -1,0 +1,137 @@
+//! A known-answer test of a session's peers, set by its client.
+//!
+//! A client has no blocks, so an answer is known once two holders have given it, and a peer that gives another has been
+//! outvoted. That finds every peer whose arithmetic is wrong, all in one round trip and with no replay. It does not find one
+//! that lies only when it pleases.
+
+use rand::seq::IteratorRandom;
+use rustc_hash::FxHashMap;
+
+use crate::client::Shared;
+use crate::client::replica::Replica;
+use crate::limits::PROBE_PERIOD;
+use crate::*;
+
+/// Beyond this many peers, all are forgotten and the session's peers are asked anew.
+const MOST_TAKERS: usize = 1024;
+
+pub(super) struct KnownAnswers {
+    /// When this round began. Answers to earlier questions do not count.
+    began: Time,
+    takers: FxHashMap<NodeId, Taker>,
+    blocks: Vec<Answer>,
+    /// Outvoted, and not yet dealt with.
+    pub failed: Vec<NodeId>,
+    next_look: Time,
+}
+
+/// One peer's part in this round.
+struct Taker {
+    asked: Time,
+    span: Span,
+    has_answered: bool,
+}
+
+#[derive(Clone)]
+enum Answer {
+    /// What peers have said so far, all different.
+    Open(Vec<(NodeId, u64)>),
+    Known(u64),
+}
+
+impl KnownAnswers {
+    pub fn new(blocks: u16) -> KnownAnswers {
+        let blocks = vec![Answer::Open(Vec::new()); blocks.into()];
+        KnownAnswers {
+            began: Time::ZERO,
+            takers: FxHashMap::default(),
+            blocks,
+            failed: Vec::new(),
+            next_look: Time::ZERO,
+        }
+    }
+
+    /// Has all peers take the test again. What is known stays known.
+    pub fn repeat(&mut self, now: Time) {
+        (self.began, self.next_look) = (now, now);
+        self.takers.clear();
+        for answer in &mut self.blocks {
+            if let Answer::Open(said) = answer {
+                said.clear();
+            }
+        }
+    }
+
+    /// Whether a peer has answered in this round, and its answers for `span` could be marked.
+    pub fn has_marked(&self, peer: NodeId, span: Span) -> bool {
+        let are_known = self.blocks[span.indices()].iter().all(|answer| matches!(answer, Answer::Known(_)));
+        are_known && self.takers.get(&peer).is_some_and(|taker| taker.has_answered)
+    }
+
+    /// Takes a peer's answers, for the blocks from `first` on.
+    pub fn mark(&mut self, now: Time, peer: NodeId, asked: Time, first: u16, hashes: &[u64]) {
+        let taker = self.takers.get_mut(&peer).filter(|taker| asked >= self.began && !taker.has_answered);
+        let Some(taker) = taker else { return };
+        taker.has_answered = true;
+        for (answer, &hash) in self.blocks.iter_mut().skip(first.into()).zip(hashes) {
+            match answer {
+                Answer::Known(known) => self.failed.extend((hash != *known).then_some(peer)),
+                Answer::Open(said) if said.iter().any(|&(_, other)| other == hash) => {
+                    self.failed
+                        .extend(said.iter().filter(|&&(_, other)| other != hash).map(|&(peer, _)| peer));
+                    *answer = Answer::Known(hash);
+                }
+                Answer::Open(said) => {
+                    said.push((peer, hash));
+                    if said.len() > 1 {
+                        self.next_look = now;
+                    }
+                }
+            }
+        }
+    }
+
+    /// Asks the peers of `replicas` that have not answered, and a further holder of each block that is still open. Says when
+    /// to be called again.
+    pub fn ask<'a>(
+        &mut self,
+        now: Time,
+        shared: &mut Shared,
+        replicas: impl Iterator<Item = &'a Replica>,
+    ) -> Time {
+        if self.takers.len() > MOST_TAKERS {
+            self.repeat(now);
+        }
+        let patience = *PROBE_PERIOD.start();
+        for replica in replicas.filter(|replica| replica.is_granted()) {
+            let taker = self.takers.get(&replica.peer());
+            if taker.is_none_or(|it| !it.has_answered && now - it.asked >= 2 * patience)
+                && !shared.detector.is_suspect(replica.peer())
+            {
+                self.hand_out(now, shared, &replica.advert);
+            }
+        }
+        if now >= self.next_look {
+            self.next_look = now + patience;
+            for block in 0..self.blocks.len() as u16 {
+                let is_coming =
+                    |it: &Taker| !it.has_answered && it.span.contains(block) && now - it.asked < patience;
+                if matches!(&self.blocks[usize::from(block)], Answer::Open(said) if !said.is_empty())
+                    && !self.takers.values().any(is_coming)
+                {
+                    let holders = shared.discovery.membership().holders(Span::new(block, block + 1));
+                    let unasked = holders.filter(|advert| !self.takers.contains_key(&advert.contact.id));
+                    if let Some(advert) = unasked.choose(&mut shared.rng).cloned() {
+                        self.hand_out(now, shared, &advert);
+                    }
+                }
+            }
+        }
+        self.next_look
+    }
+
+    fn hand_out(&mut self, now: Time, shared: &mut Shared, advert: &Advert) {
+        self.takers.insert(advert.contact.id, Taker { asked: now, span: advert.span, has_answered: false });
+        shared.outbox.send(now, &advert.contact, Message::KnownAnswerTest { stamp: now.as_nanos() });
+    }
+}

@@ -1,0 +1,114 @@
+//! A client's prediction of how long work takes on each peer.
+//!
+//! Adverts give the first figures. A peer's own answers replace them with fresher ones, and the client's timings of its
+//! steps correct a peer that is slower than it says.
+
+use rustc_hash::FxHashMap;
+
+use crate::limits::{FIRST_HAND_LOAD, SLOWNESS_MEMORY};
+use crate::{Advert, Load, NodeId, Span, Time};
+
+/// Queues are priced as if nothing were ever busier than this.
+const MOST_BUSY: f32 = 0.9;
+/// More bulk than this share of a peer's time is a burst, which its queue accounts for.
+const MOST_LASTING_BULK: f32 = 0.2;
+/// A step leaves a peer twice: for the next hop, and for that hop's standby.
+const STREAMS_PER_STEP: f32 = 2.0;
+
+pub(crate) struct CostModel {
+    position_bytes: u32,
+    /// What peers have lately said of themselves, and when.
+    loads: FxHashMap<NodeId, (Load, Time)>,
+    /// How much longer peers' steps took than predicted, and when that was last seen.
+    excess: FxHashMap<NodeId, (f32, Time)>,
+}
+
+/// What work on one peer takes, in ms, without the distance to it.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Prediction {
+    /// A decode step takes `step_fixed`, and `step_per_block` for each block that it passes.
+    pub step_fixed: f32,
+    pub step_per_block: f32,
+    /// One row of a prefill or replay through one block.
+    pub row_per_block: f32,
+    /// One such row on the uplink.
+    pub row_send: f32,
+}
+
+impl Prediction {
+    pub fn step(&self, span: Span) -> f32 {
+        self.step_fixed + self.step_per_block * f32::from(span.len())
+    }
+}
+
+impl CostModel {
+    pub fn new(position_bytes: u32) -> CostModel {
+        CostModel { position_bytes, loads: FxHashMap::default(), excess: FxHashMap::default() }
+    }
+
+    /// Takes what a peer says of itself. True if its speed is far from what was believed, going by `advert` if need be.
+    pub fn observe_load(&mut self, now: Time, peer: NodeId, advert: Option<&Advert>, load: Load) -> bool {
+        let old =
+            self.loads.insert(peer, (load, now)).map(|(old, _)| old).or(advert.map(|advert| advert.load));
+        old.is_some_and(|old| old.cost.differs_from(load.cost))
+    }
+
+    /// Notes by how much the steps on `peer` overran their prediction, which already holds the excess so far.
+    pub fn observe_step(&mut self, now: Time, peer: NodeId, overrun_ms: f32) {
+        let (excess, seen) = self.excess.entry(peer).or_default();
+        (*excess, *seen) = ((*excess + overrun_ms).max(0.0), now);
+    }
+
+    /// The freshest that is known of a peer's load.
+    pub fn load<'a>(&'a self, advert: &'a Advert) -> &'a Load {
+        self.loads.get(&advert.contact.id).map_or(&advert.load, |(load, _)| load)
+    }
+
+    /// Predicts work at `context` positions, once the peer has `more_steps_per_ms` on top of its load.
+    ///
+    /// A step that finds the peer idle passes its own blocks at once. Otherwise it waits for half a batch and then rides a
+    /// whole one, however few of the blocks it needs.
+    pub fn predict(&self, advert: &Advert, context: u32, more_steps_per_ms: f32) -> Prediction {
+        let load = self.load(advert);
+        let (blocks, steps_per_ms) =
+            (f32::from(advert.span.len()), load.steps_per_s / 1e3 + more_steps_per_ms);
+        let row_ms = load.cost.position_ms + load.cost.context_ms * context as f32 / 1e3;
+        let bulk_share = load.bulk_share.min(MOST_LASTING_BULK);
+        let decode_share = (steps_per_ms * blocks * row_ms).min(MOST_BUSY);
+        let batch_ms =
+            blocks * (load.cost.step_ms + row_ms) / (1.0 - (decode_share + bulk_share).min(MOST_BUSY));
+        // A session never waits for its own step.
+        let others_per_ms = load.steps_per_s / 1e3 * if more_steps_per_ms > 0.0 { 1.0 } else { others(load) };
+        let busy = (others_per_ms * batch_ms + bulk_share).min(1.0);
+        let send_ms = advert.link.up_ms(self.position_bytes);
+        let link_share = (steps_per_ms * send_ms * STREAMS_PER_STEP).max(load.uplink_share).min(MOST_BUSY);
+        let link_ms = send_ms * (others_per_ms * batch_ms / 2.0 + 1.0 / (1.0 - link_share * link_share));
+        // A relay sends each row once more, on a link that is taken to be like the peer's own.
+        let relay_ms = advert.circuit.map_or(0.0, |circuit| {
+            (f32::from(circuit.round_trip_ms) + link_ms) * f32::from(circuit.relayed_percent) / 100.0
+        });
+        let excess_ms = self.excess.get(&advert.contact.id).map_or(0.0, |&(excess, _)| excess);
+        Prediction {
+            step_fixed: busy * 1.5 * batch_ms + link_ms + relay_ms + excess_ms,
+            step_per_block: (1.0 - busy) * (load.cost.step_ms + row_ms),
+            row_per_block: (load.cost.position_ms + row_ms) / 2.0 / (1.0 - decode_share),
+            row_send: send_ms / (1.0 - (steps_per_ms * send_ms * STREAMS_PER_STEP).min(MOST_BUSY)),
+        }
+    }
+
+    /// A decode step through `span` if the peer had nothing else to do.
+    pub fn idle_step_ms(&self, advert: &Advert, span: Span) -> f32 {
+        f32::from(span.len()) * self.load(advert).cost.block_ms(1.0) + advert.link.up_ms(self.position_bytes)
+    }
+
+    /// Forgets what is too old to be better than an advert.
+    pub fn expire(&mut self, now: Time) {
+        self.loads.retain(|_, (_, at)| now - *at < FIRST_HAND_LOAD);
+        self.excess.retain(|_, (_, at)| now - *at < SLOWNESS_MEMORY);
+    }
+}
+
+/// The share of a peer's steps that are not those of one of its sessions.
+fn others(load: &Load) -> f32 {
+    1.0 - 1.0 / f32::from(load.sessions.max(1))
+}

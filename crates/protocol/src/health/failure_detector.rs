@@ -1,0 +1,336 @@
+//! Which peers a client suspects. All its sessions share one detector, so a dead peer is found out once.
+//!
+//! Every question has a deadline that follows from the peer's measured round trips, and a peer that misses it is a
+//! suspect until it answers. Time in which the client could not have heard an answer, because it was frozen or its
+//! downlink was busy, does not count.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+
+use super::Estimate;
+use crate::limits::{CONNECTED, PROBE_PERIOD, REPLY_SLACK, SUSPICION_MEMORY, UNKNOWN_ROUND_TRIP};
+use crate::time::{from_ms, to_ms};
+use crate::{Coordinates, NodeId, Time};
+
+/// The round trips that a first answer takes at least, with its handshakes.
+const DIAL_ROUND_TRIPS: f32 = 3.0;
+const MISSED_TIMEOUTS: u32 = 4;
+/// This many suspects at once may be a cut rather than separate failures.
+const SUSPECTS_OF_A_CUT: usize = 3;
+
+pub(crate) struct FailureDetector {
+    peers: FxHashMap<NodeId, Peer>,
+    /// The first answer's delay, in expected round trips.
+    dial: Estimate,
+    /// The round trip to a peer of which nothing is known.
+    any_round_trip: Estimate,
+    /// All the time so far that does not count. Deadlines are kept with this taken off, so one addition moves them all.
+    excused: Duration,
+    /// No deadline is earlier.
+    first_deadline: Option<Time>,
+    suspects: usize,
+    /// The client's own event-loop lag.
+    pub slack: Duration,
+}
+
+#[derive(Default)]
+struct Peer {
+    coordinates: Option<Coordinates>,
+    round_trip: Option<Estimate>,
+    question: Option<Question>,
+    asked: Option<Time>,
+    answered: Option<Time>,
+    suspicion: Option<Suspicion>,
+}
+
+#[derive(Clone, Copy)]
+struct Question {
+    asked: Time,
+    deadline: Time,
+    /// If it had to wait for a dial: the round trip that was expected.
+    dialed_ms: Option<f32>,
+}
+
+/// A peer has answered nothing that was asked from `since` to `confirmed`.
+#[derive(Clone, Copy)]
+pub(crate) struct Suspicion {
+    pub since: Time,
+    pub confirmed: Time,
+}
+
+/// The part of the network that has fallen silent, if the suspects lie together.
+#[derive(Default)]
+pub(crate) struct Outage {
+    silent: Vec<Coordinates>,
+    answering: Vec<Coordinates>,
+    answering_peers: Vec<NodeId>,
+}
+
+impl FailureDetector {
+    pub fn new() -> FailureDetector {
+        FailureDetector {
+            peers: FxHashMap::default(),
+            dial: Estimate::around(DIAL_ROUND_TRIPS, 0.1),
+            any_round_trip: Estimate::around(to_ms(UNKNOWN_ROUND_TRIP), 0.25),
+            excused: Duration::ZERO,
+            first_deadline: None,
+            suspects: 0,
+            slack: Duration::ZERO,
+        }
+    }
+
+    /// Notes a question that leaves the uplink at `sent`. `expected` is the round trip by network coordinates.
+    pub fn expect(
+        &mut self,
+        sent: Time,
+        id: NodeId,
+        coordinates: Option<Coordinates>,
+        expected: Option<Duration>,
+    ) {
+        let (timeout, dialed_ms) = self.patience(sent, id, expected);
+        let deadline = (sent + timeout).saturating_sub(self.excused);
+        let peer = self.peers.entry(id).or_default();
+        (peer.coordinates, peer.asked) = (coordinates, Some(sent));
+        if peer.question.is_none() {
+            peer.question = Some(Question { asked: sent, deadline, dialed_ms });
+            self.first_deadline = Some(self.first_deadline.map_or(deadline, |first| first.min(deadline)));
+        }
+    }
+
+    /// How long an answer may take.
+    pub fn timeout(&self, now: Time, id: NodeId, expected: Option<Duration>) -> Duration {
+        self.patience(now, id, expected).0
+    }
+
+    fn patience(&self, now: Time, id: NodeId, expected: Option<Duration>) -> (Duration, Option<f32>) {
+        let peer = self.peers.get(&id);
+        let is_connected = self.is_connected(now, id);
+        let measured = peer.and_then(|peer| peer.round_trip);
+        let mean_ms =
+            measured.map(|it| it.mean).or(expected.map(to_ms)).unwrap_or(self.any_round_trip.bound());
+        let wait_ms = match measured {
+            Some(measured) if is_connected => measured.bound().clamp(1.2 * measured.mean, 3.0 * measured.mean + 4.0 * to_ms(REPLY_SLACK)),
+            _ => (mean_ms + to_ms(REPLY_SLACK)) * self.dial.bound().max(DIAL_ROUND_TRIPS),
+        };
+        (from_ms(wait_ms) + REPLY_SLACK + self.slack, (!is_connected).then_some(mean_ms + to_ms(REPLY_SLACK)))
+    }
+
+    /// Notes an answer, and when its question was sent if that is known. True if the peer was a suspect.
+    pub fn on_answer(&mut self, now: Time, id: NodeId, asked: Option<Time>) -> bool {
+        let timeout = self.timeout(now, id, None);
+        let Some(peer) = self.peers.get_mut(&id) else { return false };
+        let (question, was_suspect) = (peer.question.take(), peer.suspicion.take().is_some());
+        let was_connected = peer.answered.replace(now).is_some_and(|at| now - at < CONNECTED);
+        // An answer that is many time-outs late comes from a peer that was frozen or cut off, and says nothing of the network.
+        if let Some(asked) = asked.filter(|&asked| now - asked < MISSED_TIMEOUTS * timeout) {
+            let took_ms = to_ms(now - asked);
+            if let Some(dialed_ms) = question.and_then(|question| question.dialed_ms) {
+                self.dial.observe(took_ms / dialed_ms);
+                self.any_round_trip.observe(took_ms / DIAL_ROUND_TRIPS);
+                peer.round_trip.get_or_insert(Estimate::around(took_ms / 2.0, 0.25));
+            } else if was_connected || was_suspect {
+                peer.round_trip.get_or_insert(Estimate::around(took_ms, 0.25)).observe(took_ms);
+            }
+        }
+        self.suspects -= usize::from(was_suspect);
+        // If this was the end of a cut, the others are back too.
+        if was_suspect && self.suspects + 1 >= SUSPECTS_OF_A_CUT {
+            let overdue = |peer: &&mut Peer| {
+                peer.suspicion.is_some() && peer.asked.is_some_and(|at| now - at > *PROBE_PERIOD.start())
+            };
+            self.peers.values_mut().filter(overdue).for_each(|peer| peer.asked = None);
+        }
+        was_suspect
+    }
+
+    /// Notes that a connection broke or a dial failed. True if that makes the peer a suspect.
+    pub fn on_lost(&mut self, now: Time, id: NodeId) -> bool {
+        let Some(peer) = self.peers.get_mut(&id) else { return false };
+        (peer.question, peer.answered) = (None, None);
+        let is_new = peer.suspect(now);
+        if is_new {
+            // The connection alone may have broken, so the first probe goes at once.
+            peer.asked = None;
+            self.suspects += 1;
+        }
+        is_new
+    }
+
+    /// Takes `time` off the clock.
+    pub fn excuse(&mut self, time: Duration) {
+        self.excused += time;
+    }
+
+    /// The peers that have just become suspects.
+    pub fn poll(&mut self, now: Time) -> Vec<NodeId> {
+        let (mut new, counted) = (Vec::new(), now.saturating_sub(self.excused));
+        if self.first_deadline.is_none_or(|first| first > counted) {
+            return new;
+        }
+        for (&id, peer) in &mut self.peers {
+            if let Some(missed) = peer.question.take_if(|question| question.deadline <= counted)
+                && peer.suspect(missed.asked)
+            {
+                new.push(id);
+            }
+        }
+        self.first_deadline =
+            self.peers.values().filter_map(|peer| peer.question).map(|it| it.deadline).min();
+        self.suspects += new.len();
+        new
+    }
+
+    pub fn next_deadline(&self) -> Option<Time> {
+        self.first_deadline.map(|first| first + self.excused)
+    }
+
+    pub fn suspicion(&self, id: NodeId) -> Option<Suspicion> {
+        if self.suspects == 0 { None } else { self.peers.get(&id)?.suspicion }
+    }
+
+    /// Whether the client has ever asked this peer anything that it still remembers.
+    pub fn knows(&self, id: NodeId) -> bool {
+        self.peers.contains_key(&id)
+    }
+
+    pub fn is_expecting(&self, id: NodeId) -> bool {
+        self.peers.get(&id).is_some_and(|peer| peer.question.is_some())
+    }
+
+    pub fn is_connected(&self, now: Time, id: NodeId) -> bool {
+        self.last_answer(id).is_some_and(|at| now - at < CONNECTED)
+    }
+
+    pub fn is_suspect(&self, id: NodeId) -> bool {
+        self.suspicion(id).is_some()
+    }
+
+    pub fn last_answer(&self, id: NodeId) -> Option<Time> {
+        self.peers.get(&id)?.answered
+    }
+
+    pub fn round_trip(&self, id: NodeId) -> Option<Duration> {
+        self.peers.get(&id)?.round_trip.map(|estimate| from_ms(estimate.mean))
+    }
+
+    /// Whether a probe would tell anything new. The more suspects there are, the less often each is probed, so a cut
+    /// brings no storm of dials and its end is still noticed at once.
+    pub fn wants_probe(&self, now: Time, id: NodeId) -> bool {
+        let period = (*PROBE_PERIOD.start() * self.suspects.max(1) as u32).min(*PROBE_PERIOD.end());
+        self.peers.get(&id).is_none_or(|peer| {
+            // Peers that fell silent together must not be probed together.
+            let period = period.mul_f32(1.0 - (id.short() % 64) as f32 / 128.0);
+            peer.question.is_none() && peer.asked.is_none_or(|at| now - at >= period)
+        })
+    }
+
+    pub fn outage(&self, now: Time) -> Outage {
+        let mut outage = Outage::default();
+        if self.suspects >= SUSPECTS_OF_A_CUT {
+            let is_recent = |at: Time| now - at < 2 * *PROBE_PERIOD.end();
+            let suspicions =
+                || self.peers.values().filter_map(|peer| peer.suspicion).filter(|it| is_recent(it.confirmed));
+            let began = suspicions().map(|it| it.since).min().unwrap_or(now);
+            for (&id, peer, coordinates) in
+                self.peers.iter().filter_map(|(id, peer)| Some((id, peer, peer.coordinates?)))
+            {
+                match (peer.suspicion, peer.answered) {
+                    (Some(suspicion), _) if is_recent(suspicion.confirmed) => outage.silent.push(coordinates),
+                    (None, Some(at)) if at > began && is_recent(at) => {
+                        outage.answering.push(coordinates);
+                        outage.answering_peers.push(id);
+                    }
+                    _ => {}
+                }
+            }
+        }
+        outage
+    }
+
+    /// Forgets peers that it has not asked for long, and with them its suspicions.
+    pub fn expire(&mut self, now: Time) {
+        self.peers.retain(|_, peer| {
+            let last = peer.suspicion.map(|it| it.confirmed).max(peer.answered).unwrap_or(now);
+            peer.question.is_some() || now - last < SUSPICION_MEMORY
+        });
+        self.suspects = self.peers.values().filter(|peer| peer.suspicion.is_some()).count();
+    }
+}
+
+impl Peer {
+    /// True if it was not a suspect before.
+    fn suspect(&mut self, asked: Time) -> bool {
+        let since = self.suspicion.map_or(asked, |suspicion| suspicion.since);
+        self.suspicion.replace(Suspicion { since, confirmed: asked }).is_none()
+    }
+}
+
+impl Outage {
+    /// How likely a peer at `coordinates` is to be silent too, from 0 to 1.
+    pub fn doubt(&self, peer: NodeId, coordinates: Option<Coordinates>) -> f32 {
+        let Some(at) =
+            coordinates.filter(|_| !self.silent.is_empty() && !self.answering_peers.contains(&peer))
+        else {
+            return 0.0;
+        };
+        let near = |others: &[Coordinates]| {
+            others.iter().filter(|other| at.apart(other) < at.height + other.height).count()
+        };
+        let silent = near(&self.silent);
+        silent.saturating_sub(2 * near(&self.answering) + 1) as f32 / (silent + 1) as f32
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PEER: NodeId = NodeId([1; 32]);
+
+    fn at(ms: u64) -> Time {
+        Time::ZERO + Duration::from_millis(ms)
+    }
+
+    /// A detector that has had twenty answers from one peer, a second apart, by time 20,000.
+    fn acquainted(round_trip_ms: u64) -> FailureDetector {
+        let mut detector = FailureDetector::new();
+        for asked in (0..20).map(|nth| at(1000 * nth)) {
+            detector.expect(asked, PEER, None, None);
+            detector.on_answer(asked + Duration::from_millis(round_trip_ms), PEER, Some(asked));
+        }
+        detector
+    }
+
+    #[test]
+    fn the_deadline_follows_the_measured_round_trip() {
+        for (round_trip_ms, most_ms) in [(2, 100), (800, 1400)] {
+            let mut detector = acquainted(round_trip_ms);
+            detector.expect(at(20_000), PEER, None, None);
+            assert_eq!(detector.poll(at(20_001 + round_trip_ms)), []);
+            assert_eq!(detector.poll(at(20_000 + most_ms)), [PEER]);
+            assert!(detector.on_answer(at(30_000), PEER, None) && !detector.is_suspect(PEER));
+        }
+    }
+
+    #[test]
+    fn time_in_which_the_client_could_not_listen_does_not_count() {
+        let mut detector = acquainted(20);
+        detector.expect(at(20_000), PEER, None, None);
+        detector.excuse(Duration::from_secs(5));
+        assert_eq!(detector.poll(at(25_020)), []);
+        assert_eq!(detector.poll(at(25_200)), [PEER]);
+    }
+
+    #[test]
+    fn strangers_are_doubted_where_many_peers_fell_silent_together() {
+        let [here, there] = [0.0, 100.0].map(|x| Some(Coordinates { point: [x, 0.0, 0.0], height: 10.0 }));
+        let mut detector = FailureDetector::new();
+        (0..6).for_each(|nth| {
+            detector.expect(at(0), NodeId([nth; 32]), there, Some(Duration::from_millis(120)))
+        });
+        assert_eq!(detector.poll(at(2000)).len(), 6);
+        let outage = detector.outage(at(2000));
+        assert!(outage.doubt(NodeId([9; 32]), there) > 0.5 && outage.doubt(NodeId([9; 32]), here) == 0.0);
+    }
+}

@@ -1,0 +1,13 @@
+//! What a node measures of itself and of its peers. Every time-out in the protocol follows from these estimates.
+
+mod cost_model;
+mod estimate;
+mod failure_detector;
+mod lag;
+mod speed;
+
+pub(crate) use self::cost_model::CostModel;
+pub(crate) use self::estimate::Estimate;
+pub(crate) use self::failure_detector::{FailureDetector, Outage};
+pub(crate) use self::lag::EventLoopLag;
+pub(crate) use self::speed::{BatchShape, Speed};

@@ -1,0 +1,117 @@
+//! A peer's own compute cost, fitted to the batches that it has timed.
+//!
+//! A batch takes `step_ms · blocks + position_ms · rows + context_ms · attended positions`. Each timing scales all three
+//! terms quickly, which follows a machine that slows down. It also shifts them slowly against each other, by each term's
+//! share in that batch, which learns their proportions.
+
+use std::time::Duration;
+
+use crate::time::to_ms;
+use crate::{Cost, Job};
+
+/// The share of an error that goes to all terms, and the share that goes to the terms which caused it.
+const SCALE_GAIN: f32 = 0.25;
+const SHAPE_GAIN: f32 = 0.1;
+/// One timing counts as at most this many times too long or too short.
+const LARGEST_ERROR: f32 = 16.0;
+/// The first guess for a peer that was told nothing. A term that started at zero could never grow.
+const UNKNOWN: Cost = Cost { step_ms: 0.01, position_ms: 0.002, context_ms: 0.0 };
+const LEAST_CONTEXT_SHARE: f32 = 0.01;
+
+/// What a batch's time depends on.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct BatchShape {
+    /// The blocks that any job passes. The output head counts as one.
+    pub blocks: f32,
+    /// Passes of one position through one block.
+    pub rows: f32,
+    /// For each of those, the thousands of positions before it.
+    pub context: f32,
+}
+
+impl BatchShape {
+    pub fn of(jobs: &[Job]) -> BatchShape {
+        let first = jobs.iter().map(|job| job.span.start).min().unwrap_or(0);
+        let end = jobs.iter().map(|job| job.span.end).max().unwrap_or(0);
+        let blocks = (first..end).filter(|&block| jobs.iter().any(|job| job.span.contains(block))).count();
+        let heads = jobs.iter().filter(|job| job.sampler.is_some()).count() as f32;
+        let rows = |job: &Job| job.positions as f32 * f32::from(job.span.len());
+        let context = |job: &Job| rows(job) * (job.start + job.positions / 2) as f32 / 1000.0;
+        BatchShape {
+            blocks: blocks as f32 + heads.min(1.0),
+            rows: heads + jobs.iter().map(rows).sum::<f32>(),
+            context: jobs.iter().map(context).sum(),
+        }
+    }
+
+    /// What its steps, its positions and their contexts take at `cost`.
+    pub fn terms_ms(self, cost: Cost) -> [f32; 3] {
+        [cost.step_ms * self.blocks, cost.position_ms * self.rows, cost.context_ms * self.context]
+    }
+}
+
+pub(crate) struct Speed {
+    cost: Cost,
+}
+
+impl Speed {
+    pub fn new(nominal: Cost) -> Speed {
+        let known = |told: f32, guess| if told > 0.0 { told } else { guess };
+        let position_ms = known(nominal.position_ms, UNKNOWN.position_ms);
+        let context_ms = nominal.context_ms.max(LEAST_CONTEXT_SHARE * position_ms);
+        Speed { cost: Cost { step_ms: known(nominal.step_ms, UNKNOWN.step_ms), position_ms, context_ms } }
+    }
+
+    pub fn cost(&self) -> Cost {
+        self.cost
+    }
+
+    pub fn predict_ms(&self, shape: BatchShape) -> f32 {
+        shape.terms_ms(self.cost).iter().sum()
+    }
+
+    pub fn observe(&mut self, shape: BatchShape, took: Duration) {
+        let (terms, predicted) = (shape.terms_ms(self.cost), self.predict_ms(shape));
+        let error = (to_ms(took) / predicted).clamp(1.0 / LARGEST_ERROR, LARGEST_ERROR);
+        let Cost { step_ms, position_ms, context_ms } = &mut self.cost;
+        for (factor, term) in [step_ms, position_ms, context_ms].into_iter().zip(terms) {
+            *factor = (*factor * error.powf(SCALE_GAIN + SHAPE_GAIN * term / predicted)).clamp(1e-7, 1e7);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::time::from_ms;
+
+    const TRUTH: Cost = Cost { step_ms: 4.0, position_ms: 1.0, context_ms: 0.25 };
+
+    fn run(speed: &mut Speed, batches: u32, slowdown: f32) {
+        for nth in 0..batches {
+            let rows = 8.0 * [1.0, 2.0, 40.0, 1.0, 9.0][nth as usize % 5];
+            let shape = BatchShape { blocks: 8.0, rows, context: rows * (nth % 7) as f32 };
+            speed.observe(shape, from_ms(slowdown * Speed { cost: TRUTH }.predict_ms(shape)));
+        }
+    }
+
+    #[test]
+    fn a_peer_that_was_told_nothing_learns_all_three_terms() {
+        let mut speed = Speed::new(Cost::default());
+        run(&mut speed, 3000, 1.0);
+        let Cost { step_ms, position_ms, context_ms } = speed.cost();
+        for ratio in [step_ms / TRUTH.step_ms, position_ms / TRUTH.position_ms, context_ms / TRUTH.context_ms]
+        {
+            assert!((0.9..1.1).contains(&ratio), "{:?}", speed.cost());
+        }
+    }
+
+    #[test]
+    fn a_slow_spell_shows_within_a_few_batches_and_so_does_its_end() {
+        let mut speed = Speed::new(TRUTH);
+        run(&mut speed, 6, 10.0);
+        assert!(speed.cost().step_ms > 6.0 * TRUTH.step_ms);
+        run(&mut speed, 10, 1.0);
+        assert!(speed.cost().step_ms < 1.3 * TRUTH.step_ms);
+    }
+}

@@ -1,0 +1,219 @@
+//! The cheapest way through some blocks: a shortest path over (block, peer). It is a pure function of its candidates, and
+//! knows nothing of what their prices mean.
+
+mod exits;
+
+use self::exits::{Exit, Exits};
+use crate::{Coordinates, Span};
+
+/// A ring is tried in this many places at most.
+const MOST_ANCHORS: usize = 6;
+
+/// A peer that could serve some blocks.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Candidate {
+    pub span: Span,
+    /// It serves all of its span or none, as a replica that exists already does.
+    pub is_whole: bool,
+    pub coordinates: Option<Coordinates>,
+    /// For the hop, and for each of its blocks.
+    pub fixed: f32,
+    pub per_block: f32,
+    /// The rows that the hop before must send it first.
+    pub missing_rows: f32,
+    /// For each row that it must send the next hop first.
+    pub per_row_sent: f32,
+}
+
+/// Each hop's index among the candidates, and the blocks that it serves.
+pub(crate) type Path = Vec<(usize, Span)>;
+
+/// One way to have come to some boundary.
+#[derive(Clone, Copy)]
+struct Way {
+    price: f32,
+    candidate: usize,
+    /// Where its candidate can go no further.
+    end: u16,
+    /// Where its last hop began, and the way to there.
+    entered: u16,
+    before: Option<usize>,
+}
+
+fn leg(from: Option<Coordinates>, to: Option<Coordinates>) -> f32 {
+    Coordinates::round_trip_ms(from, to) / 2.0
+}
+
+/// The cheapest hops through `blocks`, for steps that come from `anchor` and go back to it.
+pub(crate) fn cheapest_path(
+    blocks: Span,
+    candidates: &[Candidate],
+    anchor: Option<Coordinates>,
+) -> Option<Path> {
+    let span = |index: usize| candidates[index].span.intersect(blocks);
+    let mut waiting: Vec<usize> = (0..candidates.len()).filter(|&index| !span(index).is_empty()).collect();
+    waiting.sort_by_key(|&index| std::cmp::Reverse(span(index).start));
+    // For each candidate that holds the last block, the best way that ends in it.
+    let mut current: Vec<Way> = Vec::new();
+    let mut past: Vec<Way> = Vec::new();
+    let (mut ended, mut going_on) = (Exits::default(), Exits::default());
+    let exit = |way: &Way| {
+        let Candidate { coordinates, per_row_sent, .. } = candidates[way.candidate];
+        Exit { price: way.price, per_row_sent, coordinates }
+    };
+    for block in blocks.blocks() {
+        // Prices are linear in blocks, so the best place to change peers is where one starts or the other ends.
+        let first_ended = past.len();
+        past.extend(current.extract_if(.., |way| way.end == block));
+        ended.set(past[first_ended..].iter().map(exit));
+        let (first_going_on, old) = (past.len(), current.len());
+        while let Some(candidate) = waiting.pop_if(|index| span(*index).start == block) {
+            let end = span(candidate).end;
+            current.push(Way { price: f32::INFINITY, candidate, end, entered: block, before: None });
+        }
+        if current.len() > old {
+            past.extend(current[..old].iter().filter(|way| !candidates[way.candidate].is_whole));
+            going_on.set(past[first_going_on..].iter().map(exit));
+        }
+        for (rank, way) in current.iter_mut().enumerate() {
+            let to = &candidates[way.candidate];
+            if block == blocks.start {
+                way.price = leg(anchor, to.coordinates) + to.fixed;
+            }
+            let mut come_from = |exits: &Exits, first: usize| {
+                if let Some((source, price)) = exits.cheapest(to, way.price) {
+                    *way = Way { price, entered: block, before: Some(first + source), ..*way };
+                }
+            };
+            if rank >= old || !to.is_whole {
+                come_from(&ended, first_ended);
+            }
+            if rank >= old {
+                come_from(&going_on, first_going_on);
+            }
+            way.price += to.per_block;
+        }
+    }
+    current.iter_mut().for_each(|way| way.price += leg(candidates[way.candidate].coordinates, anchor));
+    let best =
+        current.into_iter().filter(|way| way.price.is_finite()).min_by(|a, b| a.price.total_cmp(&b.price))?;
+    let mut end = blocks.end;
+    let ways = std::iter::successors(Some(best), |way| way.before.map(|before| past[before]));
+    let mut path: Path = ways
+        .map(|way| (way.candidate, Span::new(way.entered, std::mem::replace(&mut end, way.entered))))
+        .collect();
+    path.reverse();
+    Some(path)
+}
+
+/// The cheapest chain whose last hop feeds its first. It tries a few far-flung places for the two to meet.
+pub(crate) fn cheapest_ring(blocks: Span, candidates: &[Candidate]) -> Option<Path> {
+    let firsts: Vec<Coordinates> = candidates
+        .iter()
+        .filter(|it| it.span.start == blocks.start)
+        .filter_map(|it| it.coordinates)
+        .collect();
+    let mut anchors: Vec<Coordinates> = firsts.first().copied().into_iter().collect();
+    while anchors.len() < MOST_ANCHORS {
+        let remoteness =
+            |at: &Coordinates| anchors.iter().map(|anchor| anchor.apart(at)).fold(f32::MAX, f32::min);
+        let farthest = firsts.iter().max_by(|a, b| remoteness(a).total_cmp(&remoteness(b)));
+        let Some(&next) = farthest.filter(|at| remoteness(at) > 2.0 * at.height) else { break };
+        anchors.push(next);
+    }
+    // The farthest of a cluster is at its edge, so the ring is closed at the middle of those around it.
+    let middle = |anchor: &Coordinates| {
+        let near: Vec<_> = firsts.iter().filter(|first| first.apart(anchor) <= 2.0 * anchor.height).collect();
+        let mean = |axis| near.iter().map(|first| first.point[axis]).sum::<f32>() / near.len() as f32;
+        Coordinates { point: std::array::from_fn(mean), height: 0.0 }
+    };
+    let paths = anchors.iter().filter_map(|anchor| cheapest_path(blocks, candidates, Some(middle(anchor))));
+    let price = |path: &Path| price(candidates, path, None);
+    paths.min_by(|a, b| price(a).total_cmp(&price(b))).or_else(|| cheapest_path(blocks, candidates, None))
+}
+
+/// What a path costs, with its steps going back to the first hop by way of `client`, or directly in a ring.
+pub(crate) fn price(
+    candidates: &[Candidate],
+    path: &[(usize, Span)],
+    client: Option<Option<Coordinates>>,
+) -> f32 {
+    let hop = |&(index, span): &(usize, Span)| {
+        candidates[index].fixed + candidates[index].per_block * f32::from(span.len())
+    };
+    let link = |pair: &[(usize, Span)]| {
+        let (from, to) = (&candidates[pair[0].0], &candidates[pair[1].0]);
+        leg(from.coordinates, to.coordinates) + from.per_row_sent * to.missing_rows
+    };
+    let [first, last] = [path[0], path[path.len() - 1]].map(|(index, _)| candidates[index].coordinates);
+    let back = match client {
+        Some(client) => leg(last, client) + leg(client, first),
+        None if path.len() == 1 => 0.0,
+        None => leg(last, first),
+    };
+    path.iter().map(hop).sum::<f32>() + path.windows(2).map(link).sum::<f32>() + back
+}
+
+/// Every run of blocks in `within` that none of `spans` holds.
+pub(crate) fn holes(within: Span, spans: impl Iterator<Item = Span>) -> Vec<Span> {
+    let mut spans: Vec<Span> =
+        spans.map(|span| span.intersect(within)).filter(|span| !span.is_empty()).collect();
+    spans.sort_unstable();
+    spans.push(Span::new(within.end, within.end));
+    let mut covered = within.start;
+    let mut holes = Vec::new();
+    for span in spans {
+        if span.start > covered {
+            holes.push(Span::new(covered, span.start));
+        }
+        covered = covered.max(span.end);
+    }
+    holes
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const ALL: Span = Span::new(0, 8);
+
+    fn peer(start: u16, end: u16, x: f32, per_block: f32) -> Candidate {
+        let coordinates = Some(Coordinates { point: [x, 0.0, 0.0], height: 1.0 });
+        let span = Span::new(start, end);
+        Candidate {
+            span,
+            is_whole: false,
+            coordinates,
+            fixed: 0.0,
+            per_block,
+            missing_rows: 0.0,
+            per_row_sent: 0.0,
+        }
+    }
+
+    #[test]
+    fn overlapping_blocks_go_to_the_faster_peer_unless_the_other_cannot_be_split() {
+        let mut candidates = [peer(0, 6, 0.0, 2.0), peer(3, 8, 0.0, 1.0)];
+        assert_eq!(cheapest_ring(ALL, &candidates).unwrap(), [(0, Span::new(0, 3)), (1, Span::new(3, 8))]);
+        candidates[0].is_whole = true;
+        assert_eq!(cheapest_ring(ALL, &candidates).unwrap(), [(0, Span::new(0, 6)), (1, Span::new(6, 8))]);
+    }
+
+    #[test]
+    fn a_ring_stays_in_one_place_although_each_place_has_the_fastest_holder_of_some_blocks() {
+        let candidates =
+            [peer(0, 4, 0.0, 1.0), peer(4, 8, 0.0, 5.0), peer(0, 4, 100.0, 4.0), peer(4, 8, 100.0, 1.0)];
+        let hops: Vec<_> = cheapest_ring(ALL, &candidates).unwrap().iter().map(|hop| hop.0).collect();
+        assert_eq!(hops, [2, 3]);
+    }
+
+    #[test]
+    fn a_slow_uplink_matters_only_before_a_hop_that_lacks_rows() {
+        let first = |missing_rows| {
+            let thin = Candidate { per_row_sent: 1.0, ..peer(0, 4, 0.0, 1.0) };
+            let candidates = [thin, peer(0, 4, 0.0, 2.0), Candidate { missing_rows, ..peer(4, 8, 0.0, 1.0) }];
+            cheapest_ring(ALL, &candidates).unwrap()[0].0
+        };
+        assert_eq!([first(0.0), first(100.0)], [0, 1]);
+    }
+}

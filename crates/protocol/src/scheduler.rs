@@ -1,0 +1,160 @@
+//! The order in which one resource, compute or an uplink, does its work.
+//!
+//! Classes have strict priority. Within a class, jobs go by weighted fair queueing: each is tagged with the virtual
+//! time at which it would finish if all clients shared the resource equally, and the lowest tag goes first. So a short
+//! job passes a long one, a long one is never starved, a client gains nothing by queueing more, and jobs finish one
+//! after another instead of all crawling.
+
+use crate::{Class, NodeId};
+
+const CLASSES: usize = Class::Background as usize + 1;
+
+pub(crate) struct Scheduler<K> {
+    /// For each class, in the order of their tags.
+    queues: [Vec<Job<K>>; CLASSES],
+    virtual_ms: [f64; CLASSES],
+}
+
+struct Job<K> {
+    key: K,
+    client: NodeId,
+    tag: f64,
+    left_ms: f32,
+}
+
+/// What became of a job that was offered its turn.
+pub(crate) enum Turn {
+    /// It used the resource for this long, which is zero if it had to pass, and wants more.
+    Used(f32),
+    /// It used the resource for this long, and leaves the queue.
+    Done(f32),
+    /// The resource has no more room for this class.
+    NoRoom,
+}
+
+impl<K: Copy + PartialEq> Scheduler<K> {
+    pub fn new() -> Scheduler<K> {
+        Scheduler { queues: Default::default(), virtual_ms: [0.0; CLASSES] }
+    }
+
+    /// Queues a job that is expected to take `cost_ms`.
+    pub fn push(&mut self, class: Class, client: NodeId, key: K, cost_ms: f32) {
+        // Every waiting decode step joins the next batch, so their order does not matter.
+        let tag = if class == Class::Decode { 0.0 } else { self.tag(class, client, cost_ms) };
+        let queue = &mut self.queues[class as usize];
+        queue.insert(queue.partition_point(|job| job.tag <= tag), Job { key, client, tag, left_ms: cost_ms });
+    }
+
+    pub fn remove(&mut self, class: Class, key: K) {
+        self.queues[class as usize].retain(|job| job.key != key);
+    }
+
+    /// Offers each job of a class its turn, in order. A job that has used up its expected cost goes to the back.
+    pub fn serve(&mut self, class: Class, mut offer: impl FnMut(K) -> Turn) {
+        let queue = &mut self.queues[class as usize];
+        let (sharers, mut has_room, mut overdrawn) = (queue.len() as f64, true, Vec::new());
+        queue.retain_mut(|job| {
+            let (used_ms, is_done) = match if has_room { offer(job.key) } else { Turn::NoRoom } {
+                Turn::Used(ms) => (ms, false),
+                Turn::Done(ms) => (ms, true),
+                Turn::NoRoom => {
+                    has_room = false;
+                    return true;
+                }
+            };
+            self.virtual_ms[class as usize] += f64::from(used_ms) / sharers;
+            job.left_ms -= used_ms;
+            let is_overdrawn = !is_done && used_ms > 0.0 && job.left_ms <= 0.0;
+            overdrawn.extend(is_overdrawn.then_some((job.client, job.key, used_ms)));
+            !is_done && !is_overdrawn
+        });
+        overdrawn.into_iter().for_each(|(client, key, cost_ms)| self.push(class, client, key, cost_ms));
+    }
+
+    pub fn jobs(&self, class: Class) -> impl Iterator<Item = K> {
+        self.queues[class as usize].iter().map(|job| job.key)
+    }
+
+    /// How much queued work would be done before a new job of `cost_ms` is: the basis of admission control.
+    pub fn quote_ms(&self, class: Class, client: NodeId, cost_ms: f32) -> f32 {
+        let tag = self.tag(class, client, cost_ms);
+        let ahead = self.queues[class as usize].iter().filter(|job| job.tag <= tag);
+        self.queues[..class as usize].iter().flatten().chain(ahead).map(|job| job.left_ms).sum()
+    }
+
+    /// How much queued work will be done before the first job of a class that `is_own`, if there is one.
+    pub fn ahead_ms(&self, class: Class, is_own: impl Fn(K) -> bool) -> Option<f32> {
+        let queue = &self.queues[class as usize];
+        let ahead = &queue[..queue.iter().position(|job| is_own(job.key))?];
+        Some(self.queues[..class as usize].iter().flatten().chain(ahead).map(|job| job.left_ms).sum())
+    }
+
+    /// All queued work that a session waits for, beyond decode steps.
+    pub fn urgent_ms(&self) -> f32 {
+        [Class::Repair, Class::Prefill]
+            .iter()
+            .flat_map(|&class| &self.queues[class as usize])
+            .map(|job| job.left_ms)
+            .sum()
+    }
+
+    fn tag(&self, class: Class, client: NodeId, cost_ms: f32) -> f64 {
+        let own = self.queues[class as usize].iter().filter(|job| job.client == client).map(|job| job.tag);
+        own.fold(self.virtual_ms[class as usize], f64::max) + f64::from(cost_ms)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const fn client(byte: u8) -> NodeId {
+        NodeId([byte; 32])
+    }
+
+    /// Runs the first job to its end.
+    fn finish_one(scheduler: &mut Scheduler<(char, u32)>) -> char {
+        let mut first = None;
+        scheduler.serve(Class::Repair, |(name, cost)| match first.replace(first.unwrap_or(name)) {
+            None => Turn::Done(cost as f32),
+            Some(_) => Turn::NoRoom,
+        });
+        first.unwrap()
+    }
+
+    fn push(scheduler: &mut Scheduler<(char, u32)>, owner: u8, name: char, cost: u32) {
+        scheduler.push(Class::Repair, client(owner), (name, cost), cost as f32);
+    }
+
+    #[test]
+    fn short_jobs_go_first_and_a_client_with_many_gets_one_share() {
+        let mut scheduler = Scheduler::new();
+        (0..3).for_each(|_| push(&mut scheduler, 1, 'g', 10));
+        push(&mut scheduler, 2, 'l', 25);
+        push(&mut scheduler, 3, 's', 5);
+        assert_eq!((0..5).map(|_| finish_one(&mut scheduler)).collect::<String>(), "sgglg");
+    }
+
+    #[test]
+    fn a_stream_of_short_jobs_does_not_starve_a_long_one() {
+        let mut scheduler = Scheduler::new();
+        push(&mut scheduler, 0, 'l', 100);
+        let passed = (1..).take_while(|&owner| {
+            push(&mut scheduler, owner, 's', 10);
+            finish_one(&mut scheduler) == 's'
+        });
+        assert_eq!(passed.count(), 18);
+    }
+
+    #[test]
+    fn a_quote_counts_higher_classes_and_the_jobs_that_would_finish_first() {
+        let mut scheduler = Scheduler::new();
+        push(&mut scheduler, 1, 'r', 100);
+        scheduler.push(Class::Prefill, client(2), ('s', 0), 10.0);
+        scheduler.push(Class::Prefill, client(3), ('l', 0), 1000.0);
+        scheduler.push(Class::Background, client(4), ('b', 0), 5.0);
+        assert_eq!(scheduler.quote_ms(Class::Prefill, client(5), 50.0), 110.0);
+        assert_eq!(scheduler.quote_ms(Class::Prefill, client(3), 50.0), 1110.0);
+        assert_eq!(scheduler.quote_ms(Class::Repair, client(5), 50.0), 0.0);
+    }
+}

@@ -1,0 +1,267 @@
+//! The account of a peer's KV cache: what each replica holds, who goes when it is full, and whether more will fit.
+//!
+//! Nothing is set aside in advance. A replica holds the positions that it has computed, and admission looks at a
+//! forecast of how all running replicas will grow and end. Closed replicas stay until their room is needed.
+
+use std::cmp::Reverse;
+use std::hash::Hash;
+
+use rustc_hash::FxHashMap;
+
+use crate::{Span, Time};
+
+/// Beyond this many replicas, the next in the order of eviction goes.
+const MOST_REPLICAS: usize = 8192;
+/// Beside its KV cache, a peer may keep this many saved activations for each position of that cache.
+const SAVED_ROWS_PER_POSITION: u64 = 2;
+/// The forecast looks this far ahead first, and then half as far again each time. A replica counts until the
+/// look-ahead after its expected end, which is the slack for sessions that decode at different speeds.
+const FIRST_HORIZON_POSITIONS: u32 = 32;
+
+pub(super) struct KvStore<K> {
+    capacity: u64,
+    entries: FxHashMap<K, Entry>,
+    /// Positions in each block of the model, of all entries.
+    used: Vec<u64>,
+    /// The part of `used` that is only retained.
+    retained: Vec<u64>,
+    saved_rows: u64,
+}
+
+struct Entry {
+    span: Span,
+    positions: u32,
+    saved_rows: u32,
+    standing: Standing,
+}
+
+/// A replica's claim to its room. The variants are in the order of eviction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Standing {
+    /// Its session has ended or its client has gone silent. The least recently used goes first.
+    Retained { since: Time },
+    /// The newest goes first.
+    Standby { admitted: Reverse<Time> },
+    /// It is active, but has stopped computing. The youngest session goes first.
+    Stalled { rank: u64 },
+    /// It goes only if the forecast was wrong. The last to be admitted goes first.
+    Running { admitted: Reverse<Time>, growth: Growth },
+}
+
+/// The length that a replica is catching up to, and the length at which it is expected to end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Growth {
+    pub length: u32,
+    pub end: u32,
+}
+
+/// Which entries a forecast leaves out.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Ignore {
+    /// Stalled replicas of a lower rank. Otherwise two half-repaired sessions could each hold what the other lacks.
+    pub stalled_below: u64,
+    /// Running replicas that have computed nothing yet, and may never.
+    pub unstarted: bool,
+}
+
+impl<K: Copy + Ord + Hash> KvStore<K> {
+    pub fn new(blocks: u16, capacity: u32) -> KvStore<K> {
+        let columns = vec![0; blocks.into()];
+        let entries = FxHashMap::default();
+        KvStore {
+            capacity: capacity.into(),
+            entries,
+            used: columns.clone(),
+            retained: columns,
+            saved_rows: 0,
+        }
+    }
+
+    pub fn insert(&mut self, key: K, span: Span, standing: Standing) {
+        let old = self.entries.insert(key, Entry { span, positions: 0, saved_rows: 0, standing });
+        assert!(old.is_none(), "a key names one replica");
+    }
+
+    pub fn remove(&mut self, key: K) {
+        self.resize(key, 0, 0);
+        self.entries.remove(&key);
+    }
+
+    /// Notes how many positions a replica's KV cache holds, and how many rows its logs do.
+    pub fn resize(&mut self, key: K, positions: u32, saved_rows: u32) {
+        let entry = self.entries.get_mut(&key).expect("only stored replicas change");
+        self.saved_rows = self.saved_rows - u64::from(entry.saved_rows) + u64::from(saved_rows);
+        entry.saved_rows = saved_rows;
+        let change = i64::from(positions) - i64::from(std::mem::replace(&mut entry.positions, positions));
+        if change != 0 {
+            add(&mut self.used, entry.span, change);
+            if matches!(entry.standing, Standing::Retained { .. }) {
+                add(&mut self.retained, entry.span, change);
+            }
+        }
+    }
+
+    pub fn set_standing(&mut self, key: K, standing: Standing) {
+        let entry = self.entries.get_mut(&key).expect("only stored replicas change");
+        let is_retained = |standing| i64::from(matches!(standing, Standing::Retained { .. }));
+        let change = is_retained(standing) - is_retained(std::mem::replace(&mut entry.standing, standing));
+        if change != 0 {
+            add(&mut self.retained, entry.span, change * i64::from(entry.positions));
+        }
+    }
+
+    /// The replica to evict next, while a block of `span` has fewer than `spare` positions free, or the saved rows or
+    /// the table are over their limits.
+    pub fn victim(&self, span: Span, spare: u32) -> Option<K> {
+        let full_block =
+            span.blocks().find(|&block| self.used[usize::from(block)] + u64::from(spare) > self.capacity);
+        let has_too_many_rows = self.saved_rows > SAVED_ROWS_PER_POSITION * self.capacity;
+        let frees_room = |entry: &Entry| match full_block {
+            Some(block) => entry.span.contains(block) && entry.positions > 0,
+            None => !has_too_many_rows || entry.saved_rows > 0,
+        };
+        if full_block.is_none() && !has_too_many_rows && self.entries.len() <= MOST_REPLICAS {
+            return None;
+        }
+        // When only the table is full, replicas that hold nothing are no loss.
+        let order =
+            |(key, entry): &(&K, &Entry)| (entry.positions + entry.saved_rows > 0, entry.standing, **key);
+        self.entries.iter().filter(|(_, entry)| frees_room(entry)).min_by_key(order).map(|(&key, _)| key)
+    }
+
+    /// The positions that could be added to every block of `span` by evicting only retained replicas.
+    pub fn unused(&self, span: Span) -> u32 {
+        let live = |block: usize| self.used[block] - self.retained[block];
+        self.capacity.saturating_sub(span.indices().map(live).max().unwrap_or(0)) as u32
+    }
+
+    /// Whether `span` has room for `positions` more without any eviction.
+    pub fn has_free(&self, span: Span, positions: u32) -> bool {
+        self.used[span.indices()].iter().all(|&used| used + u64::from(positions) <= self.capacity)
+    }
+
+    /// For each block of `span`, the most positions that active replicas will hold there if `newcomer` joins them.
+    /// Too many saved rows count against every block.
+    pub fn forecast(&self, span: Span, newcomer: Option<Growth>, ignore: Ignore) -> Vec<u64> {
+        // A stalled replica neither grows nor ends.
+        let tenant = |entry: &Entry| match entry.standing {
+            Standing::Running { .. } if ignore.unstarted && entry.positions == 0 => None,
+            Standing::Running { growth, .. } => {
+                let length = growth.length.max(entry.positions);
+                Some((entry.span, length, Some(growth.end.saturating_sub(length))))
+            }
+            Standing::Stalled { rank } if rank >= ignore.stalled_below => {
+                Some((entry.span, entry.positions, None))
+            }
+            _ => None,
+        };
+        let newcomer = newcomer.map(|growth| (span, growth.length, Some(growth.end - growth.length)));
+        let tenants: Vec<_> = self.entries.values().filter_map(tenant).chain(newcomer).collect();
+        let furthest = tenants.iter().filter_map(|&(_, _, left)| left).max().unwrap_or(0);
+
+        let mut peaks = vec![0; span.len().into()];
+        // How the sum changes from each block to the next.
+        let mut steps = vec![0_i64; peaks.len() + 1];
+        let (mut from, mut to) = (0, FIRST_HORIZON_POSITIONS);
+        while from <= furthest {
+            steps.fill(0);
+            let mut saved_rows = 0;
+            for &(held, length, left) in
+                tenants.iter().filter(|(_, _, left)| left.is_none_or(|left| left >= from))
+            {
+                let (positions, shared) = (length + left.unwrap_or(0).min(to), held.intersect(span));
+                saved_rows += u64::from(positions);
+                if !shared.is_empty() {
+                    steps[usize::from(shared.start - span.start)] += i64::from(positions);
+                    steps[usize::from(shared.end - span.start)] -= i64::from(positions);
+                }
+            }
+            let mut sum = 0;
+            for (peak, step) in peaks.iter_mut().zip(&steps) {
+                sum += step;
+                *peak = (sum as u64).max(saved_rows.div_ceil(SAVED_ROWS_PER_POSITION)).max(*peak);
+            }
+            (from, to) = (to, to.saturating_add(to / 2));
+        }
+        peaks
+    }
+}
+
+fn add(columns: &mut [u64], span: Span, change: i64) {
+    for column in &mut columns[span.indices()] {
+        *column = column.checked_add_signed(change).expect("no more is freed than was held");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const ALL: Span = Span::new(0, 2);
+
+    fn at(nanos: u64) -> Time {
+        Time::from_nanos(nanos)
+    }
+
+    fn running(admitted: u64, length: u32, end: u32) -> Standing {
+        Standing::Running { admitted: Reverse(at(admitted)), growth: Growth { length, end } }
+    }
+
+    fn holding(entries: &[(Span, u32, Standing)]) -> KvStore<usize> {
+        let mut store = KvStore::new(2, 1000);
+        for (key, &(span, positions, standing)) in entries.iter().enumerate() {
+            store.insert(key, span, standing);
+            store.resize(key, positions, 0);
+        }
+        store
+    }
+
+    #[test]
+    fn eviction_takes_retained_then_standby_then_stalled_then_the_last_admitted() {
+        let standings = [
+            running(1, 0, 0),
+            Standing::Stalled { rank: 5 },
+            Standing::Retained { since: at(9) },
+            running(2, 0, 0),
+            Standing::Standby { admitted: Reverse(at(0)) },
+            Standing::Retained { since: at(3) },
+        ];
+        let mut store = holding(&standings.map(|standing| (ALL, 1000, standing)));
+        let evicted = std::iter::from_fn(|| store.victim(ALL, 0).inspect(|&key| store.remove(key)));
+        assert_eq!(evicted.collect::<Vec<_>>(), [5, 2, 4, 1, 3]);
+    }
+
+    #[test]
+    fn only_a_replica_in_the_full_block_is_evicted() {
+        let retained = Standing::Retained { since: at(0) };
+        let store = holding(&[(Span::new(0, 1), 900, retained), (Span::new(1, 2), 1001, running(0, 0, 0))]);
+        assert_eq!(store.victim(ALL, 0), Some(1));
+        assert_eq!(store.unused(Span::new(0, 1)), 1000);
+    }
+
+    #[test]
+    fn saved_rows_are_bounded_too() {
+        let mut store = holding(&[(ALL, 0, running(0, 0, 0))]);
+        store.resize(0, 0, 2000);
+        assert_eq!(store.victim(ALL, 0), None);
+        store.resize(0, 0, 2001);
+        assert_eq!(store.victim(ALL, 0), Some(0));
+    }
+
+    #[test]
+    fn a_newcomer_may_grow_into_the_room_of_a_session_that_will_have_ended() {
+        let newcomer = Some(Growth { length: 10, end: 800 });
+        let peak =
+            |end| holding(&[(ALL, 500, running(0, 500, end))]).forecast(ALL, newcomer, Ignore::default());
+        assert_eq!(peak(550), [800, 800]);
+        assert_eq!(peak(1300), [2100, 2100]);
+    }
+
+    #[test]
+    fn a_stalled_session_keeps_its_room_from_all_but_an_older_one() {
+        let store = holding(&[(Span::new(0, 1), 600, Standing::Stalled { rank: 5 })]);
+        let newcomer = Some(Growth { length: 600, end: 600 });
+        let peak = |stalled_below| store.forecast(ALL, newcomer, Ignore { stalled_below, unstarted: false });
+        assert_eq!([peak(5), peak(6)], [[1200, 600], [600, 600]]);
+    }
+}

@@ -1,0 +1,141 @@
+//! How a peer's outputs leave: decode steps at once, and bulk in the gaps between them.
+//!
+//! Steps only come out when a batch ends, and a peer knows when that will be. So it can fill its uplink with bulk until
+//! then, and no step waits for it.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+
+use super::replica::{ReaderKey, Replica};
+use super::{Out, Replicas};
+use crate::feed::DECODE_ROWS;
+use crate::limits::RETRY_AFTER;
+use crate::scheduler::{Scheduler, Turn};
+use crate::*;
+
+/// On a connection that also carries decode steps, bulk goes in pieces of this size, so that backpressure can stop it before
+/// much stands in their way. A congestion window may be far smaller than the link.
+const BESIDE_STEPS_BYTES: f32 = 32768.0;
+
+pub(super) struct Uplink {
+    /// A job whose reader has gone, or has changed its class, is dropped when its turn comes.
+    scheduler: Scheduler<(ReplicaId, ReaderKey)>,
+    /// The nodes that have lately been sent a decode step.
+    stepping: FxHashMap<NodeId, Time>,
+    /// When more bulk can go.
+    pub wake: Option<Time>,
+}
+
+impl Uplink {
+    pub fn new() -> Uplink {
+        Uplink { scheduler: Scheduler::new(), stepping: FxHashMap::default(), wake: None }
+    }
+
+    /// Sends a replica's decode steps, and queues whatever else its readers lack or have been promised.
+    pub fn enqueue(&mut self, now: Time, out: &mut Out, replica: &mut Replica) {
+        for index in 0..replica.readers.len() {
+            if let Some(rows) = replica.readers[index].feed.take_step(&replica.outputs) {
+                self.stepping.insert(replica.readers[index].key.0, now);
+                replica.send(now, out, index, rows);
+            }
+            let (owed, class, reader) =
+                (owed(replica, index), replica.uplink_class(index), &mut replica.readers[index]);
+            let has_bulk = reader.feed.has_bulk(&replica.outputs);
+            if has_bulk {
+                self.wake = Some(now);
+            }
+            let key = (replica.spec.id, reader.key);
+            if (has_bulk || owed > DECODE_ROWS && class != Class::Background) && reader.queued != Some(class)
+            {
+                reader.queued = Some(class);
+                self.scheduler.remove(class, key);
+                let cost_ms = owed as f32 * out.outbox.send_ms(out.outbox.position_bytes);
+                self.scheduler.push(class, replica.client, key, cost_ms);
+            }
+        }
+    }
+
+    /// Fills the uplink for the `gap` until the next steps come out. Background rows go only in a lull, when a batch has
+    /// just begun or none is running, as the gap is then at its longest.
+    pub fn send_bulk(
+        &mut self,
+        now: Time,
+        out: &mut Out,
+        replicas: &mut Replicas,
+        gap: Duration,
+        is_lull: bool,
+    ) {
+        let row_bytes = out.outbox.position_bytes;
+        let mut wake = None;
+        let classes = [Class::Repair, Class::Prefill, Class::Background];
+        for class in classes.into_iter().filter(|&class| is_lull || class != Class::Background) {
+            self.scheduler.serve(class, |(id, key)| {
+                let Some(replica) = replicas.get_mut(&id) else { return Turn::Done(0.0) };
+                let found = replica.readers.iter().position(|it| it.key == key && it.queued == Some(class));
+                let Some(index) = found else { return Turn::Done(0.0) };
+                let (feed, mut used_ms) = (&mut replica.readers[index].feed, 0.0);
+                if feed.has_bulk(&replica.outputs) && !out.outbox.backpressured.contains(&key.0) {
+                    let room = out.outbox.room(now, gap, row_bytes);
+                    if room == 0 {
+                        wake = Some(now);
+                        return Turn::NoRoom;
+                    }
+                    let room = if self.stepping.contains_key(&key.0) {
+                        room.min((knob!(BESIDE_STEPS_BYTES) as u32 / row_bytes).max(1))
+                    } else {
+                        room
+                    };
+                    let rows = feed.take_bulk(now, &replica.outputs, room, row_bytes);
+                    if feed.has_bulk(&replica.outputs) {
+                        wake = Some(wake.map_or(feed.rested, |wake: Time| wake.min(feed.rested)));
+                    }
+                    if let Some(rows) = rows {
+                        used_ms = rows.count() as f32 * out.outbox.send_ms(row_bytes);
+                        replica.send(now, out, index, rows);
+                    }
+                }
+                let (owed, reader) = (owed(replica, index), &mut replica.readers[index]);
+                let expects_more = owed > DECODE_ROWS && class != Class::Background;
+                if expects_more || reader.feed.has_bulk(&replica.outputs) {
+                    return Turn::Used(used_ms);
+                }
+                reader.queued = None;
+                Turn::Done(used_ms)
+            });
+        }
+        self.wake = wake.map(|rested| out.outbox.next_chance(now, rested));
+    }
+
+    pub fn expire(&mut self, now: Time) {
+        self.stepping.retain(|_, at| now - *at < RETRY_AFTER);
+    }
+
+    /// How long `work_ms` of a client's new bulk would wait for other bulk.
+    pub fn quote_ms(&self, class: Class, client: NodeId, work_ms: f32) -> f32 {
+        self.scheduler.quote_ms(class, client, work_ms)
+    }
+
+    /// How long the rows that a replica has yet to send to a waiting session will wait for other bulk.
+    pub fn ahead_ms(&self, replica: &Replica, row_ms: f32) -> f32 {
+        let (class, unmade) = (replica.class(), replica.promised().saturating_sub(replica.outputs.end()));
+        let unqueued = || {
+            if unmade > DECODE_ROWS {
+                self.quote_ms(class, replica.client, unmade as f32 * row_ms)
+            } else {
+                0.0
+            }
+        };
+        let queued = |class| self.scheduler.ahead_ms(class, |(id, _)| id == replica.spec.id);
+        queued(Class::Repair).or_else(|| queued(Class::Prefill)).unwrap_or_else(unqueued)
+    }
+
+    pub fn queue_ms(&self) -> f32 {
+        self.scheduler.urgent_ms()
+    }
+}
+
+/// The rows that a reader lacks, of those that exist or have been promised.
+fn owed(replica: &Replica, reader: usize) -> u32 {
+    replica.outputs.end().max(replica.promised()).saturating_sub(replica.readers[reader].feed.next)
+}
