@@ -11,6 +11,7 @@ mod prefill;
 mod reasons;
 mod recovery;
 mod room;
+mod scale;
 mod shards;
 mod stories;
 mod storms;

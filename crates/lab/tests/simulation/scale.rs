@@ -1,0 +1,68 @@
+//! The protocol is free of scale: a healthy world stays healthy however fast or slow it is.
+//!
+//! These tests read what users were told, and not the lab's fixed time limits, which a slow enough world must break.
+
+use relay_lab::check::{Promise, check};
+use relay_lab::history::End;
+use relay_lab::scenario::Scenario;
+use relay_lab::sim::{Options, Simulation};
+
+use crate::SMOKE;
+
+/// `smoke.toml` without its faults, in which work and sending take `slowdown` times as long, and so does the run.
+fn healthy_world(seed: u64, slowdown: f64) -> Scenario {
+    let mut world = Scenario::parse(SMOKE, &["events=[]".into(), format!("seed={seed}")]).unwrap();
+    for class in &mut world.peers {
+        (class.step_ms, class.position_ms) = (class.step_ms * slowdown, class.position_ms * slowdown);
+        (class.up_mbit, class.down_mbit) = (class.up_mbit / slowdown, class.down_mbit / slowdown);
+    }
+    for class in &mut world.clients {
+        (class.up_mbit, class.down_mbit) = (class.up_mbit / slowdown, class.down_mbit / slowdown);
+    }
+    [world.warmup_s, world.measure_s, world.tail_s] = [9.0, 12.0, 9.0].map(|seconds| seconds * slowdown);
+    world
+}
+
+/// The same, with round trips scaled too.
+fn distant_world(seed: u64, slowdown: f64) -> Scenario {
+    let mut world = healthy_world(seed, slowdown);
+    world.network.rtt_ms.iter_mut().flatten().for_each(|rtt_ms| *rtt_ms *= slowdown);
+    world
+}
+
+/// A repair is a `stalled` notice too. A move to a better chain is none, and is allowed.
+fn sees_no_stall_refusal_or_repair(world: fn(u64, f64) -> Scenario, slowdown: f64) {
+    for seed in 1..=3 {
+        let world = world(seed, slowdown);
+        let history = Simulation::new(&world, &Options::default()).unwrap().finish();
+        for session in &history.sessions {
+            let stall = session.notices.iter().find(|notice| notice.reason().is_some());
+            assert_eq!((stall, &session.error), (None, &None), "{} of seed {seed}", session.id);
+        }
+        let done = history.sessions.iter().filter(|session| session.end == End::Done).count();
+        assert!(done >= world.load.open_sessions as usize, "only {done} sessions of seed {seed} ended");
+        let violations = check(&world, &history).unwrap();
+        assert_eq!(violations.iter().find(|violation| violation.promise <= Promise::InOrder), None);
+    }
+}
+
+#[test]
+fn a_healthy_world_sees_no_stall_refusal_or_repair() {
+    sees_no_stall_refusal_or_repair(healthy_world, 1.0);
+}
+
+#[test]
+fn nor_does_it_with_compute_and_links_a_hundred_times_slower() {
+    sees_no_stall_refusal_or_repair(healthy_world, 100.0);
+}
+
+#[test]
+fn nor_with_round_trips_a_hundred_times_longer_as_well() {
+    sees_no_stall_refusal_or_repair(distant_world, 100.0);
+}
+
+#[test]
+fn nor_with_compute_and_links_ten_times_faster() {
+    sees_no_stall_refusal_or_repair(healthy_world, 0.1);
+    sees_no_stall_refusal_or_repair(distant_world, 0.1);
+}
