@@ -2,28 +2,22 @@
 
 use std::ops::Range;
 
-use relay_lab::fuzz::{self, Options, Symptom};
+use relay_lab::fuzz::{self, Options};
 use relay_lab::scenario::Scenario;
 
 pub fn ordinary() -> Options {
     Options { ordinary: true, ..Options::default() }
 }
 
-/// No seed has a problem, but of the kinds that the protocol is known to have even in ordinary worlds.
+/// No seed has any problem.
 pub fn are_outlived(seeds: Range<u64>, options: &Options) {
-    have_nothing_graver_than(Symptom::HiddenHole, seeds, options);
-}
-
-fn have_nothing_graver_than(known: Symptom, seeds: Range<u64>, options: &Options) {
-    let mut failures = fuzz::run(seeds, options).unwrap();
-    failures.retain(|failure| failure.problems.iter().any(|problem| problem.symptom < known));
+    let failures = fuzz::run(seeds, options).unwrap();
     assert!(failures.is_empty(), "{failures:#?}");
 }
 
-/// `journal/failing-seeds.txt` lists those that break the other promises.
 #[test]
-fn no_extreme_world_gets_a_wrong_token_or_loses_a_block_to_a_move() {
-    have_nothing_graver_than(Symptom::Failed, 0..200, &Options::default());
+fn every_promise_holds_in_a_few_hundred_extreme_worlds() {
+    are_outlived(0..200, &Options::default());
 }
 
 #[test]
