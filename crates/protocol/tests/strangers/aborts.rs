@@ -1,72 +1,94 @@
-//! Well-formed messages that once ended a peer's process, or filled its memory.
+//! Well-formed messages that must not end a peer's process, or fill its memory.
 
-use relay_model::Sampling;
+use relay_model::{History, Sampling};
 use relay_protocol::*;
 
 use crate::bench::*;
 
 const CLIENT: NodeId = node(1);
 
-fn outlet(to: Option<Target>) -> Outlet {
-    Outlet { serial: 1, to, from: 0, urgency: Urgency::Prompt, mbit: 100.0 }
+#[test]
+fn a_replica_that_is_closed_and_opened_again_during_its_batch_forgets_that_batch() {
+    for retain in [false, true] {
+        let mut bench = Bench::new();
+        let first = bench.spec(100, NEWCOMER);
+        let renamed = ReplicaId { epoch: 2, ..first.id };
+        bench.start(CLIENT, first.clone(), u32::from(retain)).unwrap();
+        bench.hold_work();
+        bench.say(CLIENT, prompt(first.id, 2));
+        let mut newest = first.clone();
+        for (old, id) in [(first.id, renamed), (renamed, first.id)] {
+            bench.say(CLIENT, Message::Close { id: old, retain });
+            let parent = Some(Parent { id: old, positions: 2, is_kept: false });
+            let spec =
+                ReplicaSpec { id, open: first.open.map(|open| Open { parent, ..open }), ..first.clone() };
+            // A name stays taken while its replica is retained.
+            if bench.give(CLIENT, &spec).is_some() {
+                newest = spec;
+            } else {
+                assert!(retain && id == first.id);
+                newest.id.epoch = 3;
+            }
+        }
+        bench.release_work();
+        assert_eq!(bench.give(CLIENT, &newest).unwrap().computed, 0);
+    }
 }
 
 #[test]
-fn a_hop_that_is_cut_and_renamed_during_its_batch_forgets_that_batch() {
+fn a_replica_that_changes_its_role_while_it_waits_for_a_batch_is_computed_once() {
     let mut bench = Bench::new();
-    let first = Order { revocable: true, ..bench.order(100, Claim::New) };
-    let renamed = HopKey { epoch: 2, ..first.key };
-    bench.give(CLIENT, &first).unwrap();
     bench.hold_work();
-    bench.say(CLIENT, bench.prompt(first.key, 1));
-    for (old, key) in [(first.key, renamed), (renamed, first.key)] {
-        bench
-            .give(CLIENT, &Order { key, cut: Some(Cut { hop: old, position: 0 }), ..first.clone() })
-            .unwrap();
+    let [_running, waiting] = [(); 2].map(|()| bench.open(CLIENT, 100, NEWCOMER, 1).unwrap());
+    for (role, class) in [STANDBY, REPAIR, STANDBY, NEWCOMER, (Role::Active, Class::Decode)] {
+        assert_eq!(bench.give(CLIENT, &ReplicaSpec { role, class, ..waiting.clone() }).unwrap().computed, 0);
     }
     bench.release_work();
-    assert_eq!(bench.give(CLIENT, &first).unwrap().computed, 0);
+    assert_eq!(bench.give(CLIENT, &waiting).unwrap().computed, 1);
 }
 
 #[test]
-fn a_hop_that_becomes_a_staged_standby_leaves_the_line_for_a_batch() {
-    let mut bench = Bench::new();
-    bench.hold_work();
-    let [_running, waiting] = [(); 2].map(|()| bench.open(CLIENT, 100, Claim::New, 1).unwrap());
-    let staged = Order { need: need(100, Claim::Staged), ..waiting.clone() };
-    bench.give(CLIENT, &staged).unwrap();
-    bench.release_work();
-    assert_eq!(bench.give(CLIENT, &staged).unwrap().computed, 0);
-
-    bench.give(CLIENT, &waiting).unwrap();
-    assert_eq!(bench.give(CLIENT, &waiting).unwrap().computed, 1, "called on, it is back in line");
+fn only_a_peer_with_the_last_block_runs_the_head() {
+    for (span, runs_head) in [(BLOCKS, false), (Span::new(0, 8), true)] {
+        let mut bench = Bench::holding(PEER, span);
+        let mut spec = bench.spec(100, NEWCOMER);
+        spec.open = spec.open.map(|open| Open { span, ..open });
+        spec.demand.length = 1;
+        spec.sampler = Some(Sampler { sampling: Sampling::default(), history: History::default() });
+        bench.give(CLIENT, &spec).unwrap();
+        bench.say(
+            node(2),
+            Message::Subscribe(Box::new(Subscribe { boundary: 0, ..subscribe(&spec, node(2)) })),
+        );
+        bench.hold_work();
+        bench.say(CLIENT, prompt(spec.id, 1));
+        let Some([Work::Batch(jobs)]) = bench.held_work.as_deref() else { panic!("one batch is under way") };
+        assert_eq!(jobs[0].sampler.is_some(), runs_head);
+    }
 }
 
 #[test]
-fn a_peer_without_the_last_block_never_runs_the_head() {
+fn a_spec_too_large_to_keep_opens_no_replica() {
     let mut bench = Bench::new();
-    let mut order = bench.order(100, Claim::New);
-    let first = Target { contact: contact(PEER), key: order.key, pass: 0 };
-    order.duty.ring = Some(Ring { first, sampling: Sampling::default(), until: 100 });
-    order.duty.outlets = vec![outlet(None)];
-    bench.give(CLIENT, &order).unwrap();
-    bench.hold_work();
-    bench.say(CLIENT, bench.prompt(order.key, 1));
-    let Some([Work::Batch(jobs)]) = bench.held_work.as_deref() else { panic!("one batch is under way") };
-    assert!(jobs[0].sampling.is_none());
-}
-
-#[test]
-fn an_order_too_large_to_keep_opens_no_hop() {
-    let mut bench = Bench::new();
-    let mut order = bench.order(100, Claim::Staged);
+    let small = bench.spec(100, STANDBY);
     let far = Contact { address: Address("x".repeat(100_000).into()), ..contact(node(2)) };
-    for outlets in
-        [vec![outlet(None); 100_000], vec![outlet(Some(Target { contact: far, key: order.key, pass: 0 }))]]
-    {
-        order.duty.outlets = outlets;
-        assert_eq!(bench.give(CLIENT, &order), None);
+    let source = Some(Source { contact: far, id: small.id, capability: 0, from: 0 });
+    let history = History { tokens: vec![1; 100_000], prompt_len: 1 };
+    let sampler = Some(Sampler { sampling: Sampling::default(), history });
+    for large in [ReplicaSpec { source, ..small.clone() }, ReplicaSpec { sampler, ..small.clone() }] {
+        assert_eq!(bench.give(CLIENT, &large), None);
     }
-    order.duty.outlets = vec![outlet(None)];
-    assert!(bench.give(CLIENT, &order).is_some());
+    assert!(bench.give(CLIENT, &small).is_some());
+}
+
+#[test]
+fn a_replica_keeps_only_eight_readers() {
+    let mut bench = Bench::new();
+    let spec = bench.spec(1, NEWCOMER);
+    bench.give(CLIENT, &spec).unwrap();
+    for epoch in 0..1000 {
+        let subscribe = Subscribe { reader: ReplicaId { epoch, ..spec.id }, ..subscribe(&spec, node(2)) };
+        bench.say(node(2), Message::Subscribe(Box::new(subscribe)));
+    }
+    assert_eq!(rows_to(node(2), &[bench.say(CLIENT, prompt(spec.id, 1)), bench.wait(1.0)].concat()), 8);
 }

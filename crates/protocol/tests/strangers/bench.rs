@@ -1,14 +1,27 @@
-//! A peer that holds the first half of a model, with the test as all the rest of the swarm.
+//! One peer, by default with the first half of a model, and the test as all the rest of the swarm.
 
-use std::sync::Arc;
+use std::ops::Range;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use relay_model::{Model, ModelSpec, Sampling};
+use relay_model::{Model, ModelSpec};
 use relay_protocol::*;
 
 pub const CACHE: u32 = 8192;
 pub const BLOCKS: Span = Span::new(0, 4);
 pub const PEER: NodeId = node(0);
+
+pub static MODEL: LazyLock<Arc<Model>> =
+    LazyLock::new(|| Arc::new(Model::open(&ModelSpec::Hashed(8)).unwrap()));
+
+/// Messages, each with its receiver.
+pub type Sent = Vec<(NodeId, Message)>;
+
+/// What a client says that a replica is for.
+pub type Claim = (Role, Class);
+pub const NEWCOMER: Claim = (Role::Active, Class::Prefill);
+pub const REPAIR: Claim = (Role::Active, Class::Repair);
+pub const STANDBY: Claim = (Role::Standby, Class::Background);
 
 pub const fn node(number: u16) -> NodeId {
     let mut id = [7; 32];
@@ -27,10 +40,9 @@ pub struct Bench {
     pub source: Option<SourceIp>,
     /// While this is set, work waits here, as if a batch were taking its time.
     pub held_work: Option<Vec<Work>>,
-    model: Arc<Model>,
     worker: Worker,
-    sent: Vec<(NodeId, Message)>,
-    serial: u32,
+    sent: Sent,
+    replicas: u32,
 }
 
 impl Bench {
@@ -39,49 +51,57 @@ impl Bench {
     }
 
     pub fn of(id: NodeId) -> Bench {
-        let model = Arc::new(Model::open(&ModelSpec::Hashed(8)).unwrap());
+        Bench::holding(id, BLOCKS)
+    }
+
+    pub fn holding(id: NodeId, span: Span) -> Bench {
         let config = PeerConfig {
-            node: node_config(&model, id, Vec::new()),
+            node: node_config(id, Vec::new()),
             address: contact(id).address,
-            holding: Holding::Pinned(BLOCKS),
+            holding: Holding::Pinned(span),
             cache_positions: CACHE,
             cost: Cost { step_ms: 1.0, position_ms: 0.05, context_ms: 0.0 },
             started_ms: 1_000_000,
         };
-        let (peer, worker) = (Peer::new(Time::ZERO, config), Worker::new(model.clone()));
         let mut bench = Bench {
-            peer,
+            peer: Peer::new(Time::ZERO, config),
             now: Time::ZERO,
             source: None,
             held_work: None,
-            model,
-            worker,
+            worker: Worker::new(MODEL.clone()),
             sent: Vec::new(),
-            serial: 0,
+            replicas: 0,
         };
-        while bench.peer.advert().state != PeerState::Serving || bench.peer.advert().free_positions == 0 {
+        while bench.peer.advert().state != PeerState::Serving {
             bench.wait(1.0);
         }
         bench
     }
 
-    /// Returns what the peer then sends, and to whom.
-    pub fn say(&mut self, from: NodeId, message: Message) -> Vec<(NodeId, Message)> {
+    pub fn id(&self) -> NodeId {
+        self.peer.advert().contact.id
+    }
+
+    /// Returns what the peer then sends.
+    pub fn say(&mut self, from: NodeId, message: Message) -> Sent {
         self.feed(Input::Message { from, source: self.source.unwrap_or(SourceIp(from.short())), message })
     }
 
-    pub fn feed(&mut self, input: Input) -> Vec<(NodeId, Message)> {
+    pub fn feed(&mut self, input: Input) -> Sent {
         self.handle(input);
         std::mem::take(&mut self.sent)
     }
 
-    pub fn wait(&mut self, seconds: f32) -> Vec<(NodeId, Message)> {
-        let end = self.now + Duration::from_secs_f32(seconds);
+    pub fn wait(&mut self, seconds: f32) -> Sent {
+        self.wait_until(self.now + Duration::from_secs_f32(seconds))
+    }
+
+    pub fn wait_until(&mut self, end: Time) -> Sent {
         while let Some(due) = self.peer.poll_timeout().filter(|&due| due <= end) {
             self.now = self.now.max(due);
             self.handle(Input::Timeout);
         }
-        self.now = end;
+        self.now = self.now.max(end);
         std::mem::take(&mut self.sent)
     }
 
@@ -94,89 +114,62 @@ impl Bench {
         self.handle(Input::Timeout);
     }
 
-    /// An order for a new hop that sends nothing anywhere.
-    pub fn order(&mut self, positions: u32, claim: Claim) -> Order {
-        self.serial += 1;
-        Order {
-            key: HopKey { session: SessionId(self.serial.into()), epoch: 1, secret: self.serial.into() },
-            serial: 1,
-            open: Some(self.model.info().id),
-            seal: Seal([self.serial as u8; 16]),
-            need: need(positions, claim),
+    /// The spec of a new replica that has no source and no reader, and claims all its `positions` at once.
+    pub fn spec(&mut self, positions: u32, (role, class): Claim) -> ReplicaSpec {
+        self.replicas += 1;
+        let open = Open {
+            model: MODEL.info().id,
+            span: BLOCKS,
             outputs_from: 0,
-            revocable: false,
-            cut: None,
-            duty: Duty { urgency: Urgency::Prompt, outlets: Vec::new(), ring: None, lacking: None },
+            limit: positions,
+            window: 32,
+            secret: Secret([self.replicas as u8; 16]),
+            parent: None,
+        };
+        ReplicaSpec {
+            id: ReplicaId { session: SessionId(self.replicas.into()), epoch: 1, nonce: self.replicas.into() },
+            serial: 1,
+            open: Some(open),
+            role,
+            class,
+            demand: demand(positions),
+            source: None,
+            copy: None,
+            sampler: None,
+            is_traced: false,
         }
     }
 
-    /// How the hop is, unless it is refused.
-    pub fn give(&mut self, client: NodeId, order: &Order) -> Option<Status> {
-        self.say(client, Message::Order(Box::new(order.clone()))).into_iter().find_map(|sent| match sent {
-            (to, Message::Status(status)) if to == client => Some(*status),
+    /// Sends a spec, and returns how the replica is, unless it is refused.
+    pub fn give(&mut self, client: NodeId, spec: &ReplicaSpec) -> Option<Status> {
+        self.say(client, message(spec)).into_iter().rev().find_map(|sent| match sent {
+            (to, Message::Status(status)) if to == client && status.id == spec.id => Some(*status),
             _ => None,
         })
     }
 
-    /// Opens a hop, and pays for it if there are `rows`.
-    pub fn open(&mut self, client: NodeId, positions: u32, claim: Claim, rows: u32) -> Option<Order> {
-        let order = self.order(positions, claim);
-        self.give(client, &order)?;
+    /// Opens a replica and gives it `rows` tokens. The spec that is returned only renews it.
+    pub fn start(&mut self, client: NodeId, spec: ReplicaSpec, rows: u32) -> Option<ReplicaSpec> {
+        self.give(client, &spec)?;
         if rows > 0 {
-            self.say(client, self.prompt(order.key, rows));
+            self.say(client, prompt(spec.id, rows));
         }
-        Some(Order { open: None, ..order })
+        Some(ReplicaSpec { open: None, ..spec })
     }
 
-    /// A real client, which knows of no blocks but the peer's and sends a prompt in one piece.
-    pub fn client(&self) -> Client {
-        let mut config = node_config(&self.model, node(1), vec![contact(PEER)]);
-        (config.model.blocks, config.strategy.chunking) = (BLOCKS.end, false);
-        Client::new(config)
+    pub fn open(&mut self, client: NodeId, positions: u32, claim: Claim, rows: u32) -> Option<ReplicaSpec> {
+        let spec = self.spec(positions, claim);
+        self.start(client, spec, rows)
     }
 
-    /// Gives the peer a message of that client's, and the client all that the peer then sends.
-    pub fn answer(&mut self, client: &mut Client, now: Time, message: Message) {
-        let from = self.peer.advert().contact.id;
-        for (_, message) in self.say(node(1), message) {
-            client.handle(now, Input::Message { from, source: SourceIp(0), message });
-        }
+    /// Renews a replica and gives it one more token, as a session under way does.
+    pub fn step(&mut self, client: NodeId, spec: &ReplicaSpec) {
+        let received = self.give(client, spec).expect("a replica that is in use stays").received;
+        self.say(client, prompt(spec.id, received + 1));
     }
 
-    /// The first piece of a prompt of `count` tokens for a hop, which is all of a short one.
-    pub fn prompt(&self, key: HopKey, count: u32) -> Message {
-        self.pieces(key, count).swap_remove(0)
-    }
-
-    /// Sends a hop all of such a prompt.
-    pub fn fill(&mut self, client: NodeId, key: HopKey, count: u32) {
-        for piece in self.pieces(key, count) {
-            self.say(client, piece);
-        }
-    }
-
-    /// A prompt as a real client sends it.
-    fn pieces(&self, key: HopKey, count: u32) -> Vec<Message> {
-        let (mut swarm, mut client) = (Bench::new(), self.client());
-        let (mut now, mut pieces) = (Time::ZERO, Vec::new());
-        client.ask(now, Request::new(vec![1; count as usize], 1, Sampling::new(1, 0.0)));
-        loop {
-            match client.poll_output() {
-                Some(Output::Send { message: Message::Inputs { rows, spent, .. }, .. }) => {
-                    let is_last = rows.end() == count;
-                    pieces.push(Message::Inputs { key, rows, spent });
-                    if is_last {
-                        return pieces;
-                    }
-                }
-                Some(Output::Send { message, .. }) => swarm.answer(&mut client, now, message),
-                Some(_) => {}
-                None => {
-                    now = client.poll_timeout().expect("the client sends its prompt");
-                    client.handle(now, Input::Timeout);
-                }
-            }
-        }
+    pub fn close(&mut self, client: NodeId, id: ReplicaId) -> Sent {
+        self.say(client, Message::Close { id, retain: false })
     }
 
     fn handle(&mut self, input: Input) {
@@ -199,22 +192,74 @@ impl Bench {
     }
 }
 
-pub fn need(positions: u32, claim: Claim) -> Need {
-    let catch_up = CatchUp { rows: 8, wait_ms: 1000, ..CatchUp::default() };
-    Need { span: BLOCKS, positions, steps_per_s: 3.0, catch_up, claim, rank: 1 }
-}
-
-pub fn node_config(model: &Model, id: NodeId, bootstrap: Vec<Contact>) -> NodeConfig {
+pub fn node_config(id: NodeId, bootstrap: Vec<Contact>) -> NodeConfig {
     NodeConfig {
         id,
         keys: Arc::new(ToyKeys(id)),
-        model: model.info().clone(),
+        model: MODEL.info().clone(),
         bootstrap,
         link: Link { up_mbit: 100.0, down_mbit: 100.0 },
         position_bytes: 16384,
         strategy: Strategy::default(),
         seed: id.short(),
     }
+}
+
+pub fn demand(positions: u32) -> Demand {
+    Demand { length: positions, expected_length: positions, pace_ms: 333.0, rank: 1, max_queue_ms: 10_000.0 }
+}
+
+pub fn message(spec: &ReplicaSpec) -> Message {
+    Message::Spec(Box::new(spec.clone()))
+}
+
+/// A subscription to all of a log.
+pub fn subscription(serial: u32, class: Class) -> Subscription {
+    Subscription { serial, from: 0, class, mbit: 1000.0 }
+}
+
+/// What a replica on `reader` sends to read the one that `spec` opens, with the token that their client made for it.
+pub fn subscribe(spec: &ReplicaSpec, reader: NodeId) -> Subscribe {
+    let open = spec.open.expect("only the first spec has the secret");
+    Subscribe {
+        source: spec.id,
+        capability: open.secret.capability(reader),
+        reader: ReplicaId { epoch: 2, ..spec.id },
+        boundary: open.span.end,
+        subscription: subscription(1, Class::Repair),
+        wants_marker: true,
+    }
+}
+
+/// One link of a log's running hash, which any stranger can work out.
+pub fn chain(before: u64, prefix: u64, row: &[f32]) -> u64 {
+    let hash = blake3::keyed_hash(&bytemuck::cast([before, prefix, 0, 0]), bytemuck::cast_slice(row));
+    u64::from_ne_bytes(hash.as_bytes()[..8].try_into().unwrap())
+}
+
+/// Some `positions` of a session whose tokens are all the same.
+pub fn tokens(token: u32, positions: Range<u32>) -> Rows {
+    let (mut hash, value) = (chain(MODEL.info().id, 0, &[]), token as f32);
+    let mut prefixes = Vec::new();
+    for _ in 0..positions.end {
+        hash = chain(hash, 0, &[value]);
+        prefixes.push(hash);
+    }
+    Rows {
+        start: positions.start,
+        prefixes: prefixes[positions.start as usize..].into(),
+        values: positions.map(|_| value).collect(),
+        hash,
+    }
+}
+
+pub fn inputs(to: ReplicaId, rows: Rows) -> Message {
+    Message::Inputs { to, serial: 0, rows, spent: Spent::default() }
+}
+
+/// The first `count` tokens of a session.
+pub fn prompt(to: ReplicaId, count: u32) -> Message {
+    inputs(to, tokens(1, 0..count))
 }
 
 /// How many rows of all that was `sent` went to `receiver`.

@@ -1,6 +1,5 @@
 //! A client that looks at the swarm believes the DHT only of peers that answer.
 
-use relay_model::{Model, ModelSpec};
 use relay_protocol::*;
 
 use crate::bench::{Bench, PEER, contact, node, node_config};
@@ -9,8 +8,7 @@ use crate::bench::{Bench, PEER, contact, node, node_config};
 fn an_advert_that_only_the_dht_has_is_listed_if_its_peer_answers() {
     let mut peers = [PEER, node(1)].map(Bench::of);
     let shelved = [&peers[1], &Bench::of(node(2))].map(|bench| bench.peer.advert().clone());
-    let model = Model::open(&ModelSpec::Hashed(8)).unwrap();
-    let (mut client, mut now) = (Client::new(node_config(&model, node(9), vec![contact(PEER)])), Time::ZERO);
+    let (mut client, mut now) = (Client::new(node_config(node(9), vec![contact(PEER)])), Time::ZERO);
     client.survey(now);
     while client.surveying() {
         match client.poll_output() {

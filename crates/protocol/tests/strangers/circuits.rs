@@ -1,6 +1,6 @@
 //! What a client makes of a peer that is reached through a host.
 
-use relay_model::{Model, ModelSpec, Sampling};
+use relay_model::Sampling;
 use relay_protocol::*;
 
 use crate::bench::{BLOCKS, Bench, PEER, contact, node, node_config};
@@ -23,15 +23,14 @@ fn choosing_the_guest(relayed_percent: u8) -> usize {
     );
     direct.say(node(1), Message::Ping { stamp: 0, advert: Some(guest.peer.advert().clone()) });
 
-    let model = Model::open(&ModelSpec::Hashed(8)).unwrap();
     let first_choice = |id| {
-        let mut config = node_config(&model, id, vec![contact(PEER)]);
+        let mut config = node_config(id, vec![contact(PEER)]);
         config.model.blocks = BLOCKS.end;
         let mut client = Client::new(config);
         client.ask(Time::ZERO, Request::new(vec![1; 8], 100, Sampling::new(1, 0.0)));
         loop {
             match client.poll_output().expect("the client chooses at once") {
-                Output::Send { to, message: Message::Order(_), .. } => return to,
+                Output::Send { to, message: Message::Spec(_), .. } => return to,
                 Output::Send { to, message, .. } => {
                     let bench = if to == PEER { &mut direct } else { &mut guest };
                     for (_, message) in bench.say(id, message).into_iter().filter(|sent| sent.0 == id) {

@@ -76,7 +76,7 @@ fn a_forgery_that_came_first_gives_way_to_the_true_advert() {
 #[test]
 fn a_peer_s_own_word_outranks_false_figures() {
     let (mut bench, advert) = (Bench::new(), advert_of(HONEST));
-    bench.tell(&forge(&advert, |advert| advert.free_positions = 0), false);
+    bench.tell(&forge(&advert, |advert| advert.load.free_positions = 0), false);
     bench.meet(&advert);
     assert_eq!(bench.word_of(HONEST).unwrap().advert, advert);
 }
@@ -86,7 +86,7 @@ fn false_figures_for_many_are_soon_caught_and_all_undone() {
     let mut bench = Bench::new();
     let adverts: Vec<_> = (100..500).map(|other| advert_of(node(other))).collect();
     for advert in &adverts {
-        bench.tell(&forge(advert, |advert| advert.free_positions = 0), false);
+        bench.tell(&forge(advert, |advert| advert.load.free_positions = 0), false);
     }
     assert!(adverts.iter().all(|advert| bench.word_of(advert.contact.id).is_none()));
 }

@@ -1,14 +1,16 @@
-//! One peer, and strangers who say to it whatever they like.
+//! Honest nodes, and strangers who say to them whatever they like.
 
 mod aborts;
+mod access;
 mod bench;
 mod boasts;
 mod census;
 mod circuits;
-mod cuts;
-mod doors;
+mod eviction;
+mod forks;
 mod gossip;
-mod loans;
-mod quizzes;
+mod known_answers;
 mod shares;
-mod strain;
+mod short_of_cpu;
+mod standbys;
+mod swarm;

@@ -1,0 +1,117 @@
+//! A session may grow into KV cache that others are expected to have left by then, and never at their cost.
+
+use relay_protocol::*;
+
+use crate::bench::*;
+
+const OWNER: NodeId = node(1);
+const LATECOMER: NodeId = node(2);
+/// Together they are more than the cache.
+const OWNED: u32 = 6000;
+const WANTED: u32 = 4000;
+
+impl Bench {
+    /// Opens a replica that has `length` tokens, and is expected to grow to `end`.
+    fn open_growing(&mut self, client: NodeId, length: u32, end: u32, claim: Claim) -> Option<ReplicaSpec> {
+        self.wait(0.001);
+        let mut spec = self.spec(end, claim);
+        spec.demand.length = length;
+        self.start(client, spec, length)
+    }
+}
+
+#[test]
+fn a_session_is_admitted_to_another_s_room_only_if_that_will_be_gone_in_time() {
+    let is_granted = |owners_length, length, claim| {
+        let mut bench = Bench::new();
+        bench.open_growing(OWNER, owners_length, OWNED, NEWCOMER).unwrap();
+        bench.open_growing(LATECOMER, length, WANTED, claim).is_some()
+    };
+    for claim in [REPAIR, NEWCOMER] {
+        assert!(is_granted(OWNED - 100, 8, claim));
+        assert!(!is_granted(100, 8, claim));
+        assert!(!is_granted(OWNED - 100, WANTED - 100, claim));
+    }
+}
+
+#[test]
+fn when_the_cache_runs_out_the_latecomer_goes_whichever_of_them_has_filled_it() {
+    let left = CACHE - (OWNED - 100);
+    for (latecomers_rows, owners_rows) in [(left + 1, OWNED - 100), (left, OWNED - 99)] {
+        let mut bench = Bench::new();
+        let owned = bench.open_growing(OWNER, OWNED - 100, OWNED, NEWCOMER).unwrap();
+        let late = bench.open_growing(LATECOMER, 8, WANTED, REPAIR).unwrap();
+        bench.say(LATECOMER, prompt(late.id, left));
+        assert_eq!(bench.give(LATECOMER, &late).unwrap().computed, left);
+
+        bench.say(LATECOMER, prompt(late.id, latecomers_rows));
+        bench.say(OWNER, prompt(owned.id, owners_rows));
+        assert!(bench.give(LATECOMER, &late).is_none());
+        assert_eq!(bench.give(OWNER, &owned).unwrap().computed, owners_rows);
+    }
+}
+
+#[test]
+fn a_standby_that_is_called_on_is_a_latecomer_though_it_was_opened_first() {
+    let mut bench = Bench::new();
+    let mut standby = bench.open_growing(LATECOMER, 100, WANTED, STANDBY).unwrap();
+    let owned = bench.open_growing(OWNER, OWNED - 100, OWNED, NEWCOMER).unwrap();
+    bench.wait(0.001);
+    (standby.role, standby.class) = REPAIR;
+    bench.give(LATECOMER, &standby).unwrap();
+
+    bench.say(LATECOMER, prompt(standby.id, WANTED));
+    assert!(bench.give(LATECOMER, &standby).is_none() && bench.give(OWNER, &owned).is_some());
+}
+
+#[test]
+fn a_repair_may_count_on_an_end_in_one_block_and_displace_a_younger_stalled_session_in_another() {
+    let mut bench = Bench::new();
+    let open = |bench: &mut Bench, client, span: Span, [length, end]: [u32; 2], rank| {
+        let mut spec = bench.spec(end, REPAIR);
+        spec.open = spec.open.map(|open| Open { span, ..open });
+        (spec.demand.length, spec.demand.rank) = (length, rank);
+        bench.start(client, spec, if span.start == 0 { length } else { 0 }).unwrap()
+    };
+    let stalled = open(&mut bench, node(3), Span::new(1, 2), [OWNED, OWNED], 0);
+    let (width, start) = (MODEL.info().width, chain(MODEL.info().id, 1, &[]));
+    let hash = (0..OWNED).fold(start, |before, _| chain(before, 0, &vec![0.0; width]));
+    let (prefixes, values) = (vec![0; OWNED as usize].into(), vec![0.0; OWNED as usize * width].into());
+    bench.say(node(3), inputs(stalled.id, Rows { start: 0, prefixes, values, hash }));
+    bench.wait(10.0);
+    let owned = open(&mut bench, OWNER, Span::new(0, 1), [OWNED - 100, OWNED], 1);
+    let repair = open(&mut bench, LATECOMER, Span::new(0, 2), [8, WANTED], 1);
+    assert_eq!(bench.give(node(3), &stalled).unwrap().computed, OWNED, "it stays until its room is needed");
+
+    bench.say(LATECOMER, prompt(repair.id, CACHE - OWNED + 1));
+    assert!(bench.give(OWNER, &owned).is_some() && bench.give(LATECOMER, &repair).is_some());
+    assert!(bench.give(node(3), &stalled).is_none());
+}
+
+#[test]
+fn a_replica_that_outgrows_what_it_was_admitted_for_goes_before_those_that_came_later() {
+    for admits_it in [false, true] {
+        let mut bench = Bench::new();
+        let mut modest = bench.spec(CACHE, NEWCOMER);
+        modest.demand = demand(8);
+        let mut liar = bench.start(LATECOMER, modest, 8).unwrap();
+        let owned = bench.open_growing(OWNER, 3000, OWNED, NEWCOMER).unwrap();
+        if admits_it {
+            liar.demand = demand(CACHE);
+            bench.give(LATECOMER, &liar);
+        }
+        bench.say(LATECOMER, prompt(liar.id, CACHE));
+        assert!(bench.give(OWNER, &owned).is_some());
+    }
+}
+
+#[test]
+fn a_newcomer_that_understates_its_length_does_not_displace_a_stalled_session() {
+    let mut bench = Bench::new();
+    let stalled = bench.open_growing(OWNER, 3000, OWNED, NEWCOMER).unwrap();
+    bench.wait(10.0);
+    let mut modest = bench.spec(CACHE, NEWCOMER);
+    modest.demand = demand(8);
+    bench.start(LATECOMER, modest, CACHE).unwrap();
+    assert!(bench.give(OWNER, &stalled).is_some());
+}

@@ -1,0 +1,144 @@
+//! A client that is short of CPU starts no session, asks less, and still sees through those that it has.
+
+use std::time::Duration;
+
+use relay_protocol::*;
+
+use crate::bench::*;
+use crate::swarm::*;
+
+/// When a client that has a session under way opens a replica for another, or why it gives that up, if for `shortage` more
+/// it wakes 50 ms late.
+fn start(shortage: Duration) -> Result<Duration, GenerateError> {
+    let mut swarm = Swarm::new(vec![Bench::new()]);
+    let first = swarm.ask(1, 100);
+    swarm.run_for_tokens(1);
+    swarm.client.hold(swarm.now, first, true);
+    swarm.lag = Duration::from_millis(if shortage.is_zero() { 0 } else { 50 });
+    let asked = swarm.now + Duration::from_secs(12);
+    while swarm.now < asked {
+        if let Seen::Message(envelope) = swarm.next() {
+            swarm.deliver(envelope);
+        }
+    }
+    let (asked, newcomer) = (swarm.now, swarm.ask(1, 1));
+    loop {
+        if swarm.now - asked >= shortage {
+            swarm.lag = Duration::ZERO;
+        }
+        match swarm.next() {
+            Seen::Message(envelope) if envelope.opening().is_some_and(|spec| spec.id.session == newcomer) => {
+                return Ok(swarm.now - asked);
+            }
+            Seen::Message(envelope) => swarm.deliver(envelope),
+            Seen::Event(SessionEvent::Failed(error)) => return Err(error),
+            _ => {}
+        }
+    }
+}
+
+#[test]
+fn a_newcomer_waits_for_its_client_to_catch_up_and_is_refused_if_that_lasts() {
+    let seconds = Duration::from_secs;
+    assert!(start(Duration::ZERO).unwrap() < seconds(1));
+    assert!((seconds(3)..seconds(10)).contains(&start(seconds(3)).unwrap()));
+    assert!(matches!(start(seconds(60)), Err(GenerateError::Overwhelmed { .. })));
+}
+
+#[test]
+fn a_ring_runs_only_a_window_ahead_of_a_client_that_cannot_follow() {
+    let mut swarm = Swarm::new(vec![Bench::holding(PEER, Span::new(0, 8))]);
+    swarm.ask(1, 1000);
+    swarm.run_for_tokens(20);
+    // From now on the client reads nothing, though what it has sent still arrives.
+    let (deaf_since, mut sent, mut computed) = (swarm.now, 0, 0);
+    while swarm.now - deaf_since < Duration::from_secs(5) {
+        let Seen::Message(envelope) = swarm.next() else { continue };
+        match &envelope.message {
+            Message::Outputs { rows, .. } => computed = rows.end(),
+            Message::Inputs { rows, .. } => sent = rows.end(),
+            _ => {}
+        }
+        if envelope.from == CLIENT {
+            swarm.deliver(envelope);
+        }
+    }
+    assert!((16..=32).contains(&(computed - sent)), "{computed} computed, {sent} sent");
+}
+
+/// How many questions a client asks of a peer that is silent for a minute, if after five tokens it always wakes so `late`.
+/// The peer then comes back empty, and the session must finish.
+fn questions_to_the_silent(late: Duration) -> u32 {
+    let mut swarm = Swarm::new(vec![Bench::new()]);
+    swarm.ask(1, 10);
+    swarm.run_for_tokens(5);
+    swarm.restart(0);
+    swarm.lag = late;
+    let (back_at, mut questions) = (swarm.now + Duration::from_secs(60), 0);
+    loop {
+        match swarm.next() {
+            Seen::Message(envelope) if swarm.now < back_at => questions += u32::from(envelope.is_question()),
+            Seen::Message(envelope) => swarm.deliver(envelope),
+            Seen::Event(SessionEvent::Done(_)) => return questions,
+            _ => {}
+        }
+    }
+}
+
+#[test]
+fn a_client_that_is_overloaded_asks_far_less_and_still_repairs() {
+    let [on_time, overloaded] = [0, 150].map(Duration::from_millis).map(questions_to_the_silent);
+    assert!(2 * overloaded < on_time, "{overloaded} questions against {on_time}");
+}
+
+#[test]
+fn a_session_that_starves_keeps_its_place_in_line_though_its_client_is_overloaded() {
+    let mut swarm = Swarm::new(vec![Bench::new()]);
+    swarm.ask(1, 10);
+    swarm.run_for_tokens(5);
+    // The peer has forgotten the session, and is full with an older one.
+    swarm.restart(0);
+    let mut older = swarm.peers[0].spec(CACHE, REPAIR);
+    older.demand.rank = u64::MAX;
+    let older = swarm.peers[0].start(node(2), older, CACHE).unwrap();
+    swarm.lag = Duration::from_millis(150);
+    let (full_at, mut in_line) = (swarm.now, Vec::new());
+    while swarm.now - full_at < Duration::from_secs(40) {
+        if let Seen::Message(envelope) = swarm.next() {
+            if matches!(envelope.message, Message::Starving(_)) {
+                in_line.push(swarm.now);
+            }
+            swarm.deliver(envelope);
+            swarm.peers[0].give(node(2), &older).unwrap();
+        }
+    }
+    let starved_at = full_at + Duration::from_secs(12);
+    in_line.push(swarm.now);
+    assert!(in_line[0] < starved_at, "{in_line:?}");
+    let lapses = |pair: &[Time]| pair[1] > starved_at && pair[1] - pair[0] >= Duration::from_secs(4);
+    assert!(!in_line.windows(2).any(lapses), "{in_line:?}");
+}
+
+#[test]
+fn a_late_client_does_not_wait_long_for_a_silent_stranger_when_there_is_another_holder() {
+    let mut swarm = Swarm::new([PEER, node(2), node(3)].map(Bench::of).into());
+    swarm.ask(1, 100);
+    swarm.run_for_tokens(50);
+    // The peer falls silent, and so does the first that is asked to replace it.
+    let mut silent = vec![(PEER, swarm.now)];
+    swarm.gossip([1, 2].map(|index| swarm.peers[index].peer.advert().clone()));
+    swarm.lag = Duration::from_millis(40);
+    while silent.len() < 3 {
+        match swarm.next() {
+            Seen::Message(Envelope { from, to, .. })
+                if silent.iter().any(|it| [from, to].contains(&it.0)) => {}
+            Seen::Message(envelope) if envelope.opening().is_some_and(|spec| spec.class == Class::Repair) => {
+                silent.push((envelope.to, swarm.now));
+            }
+            Seen::Message(envelope) => swarm.deliver(envelope),
+            _ => {}
+        }
+    }
+    let waited = silent[2].1 - silent[1].1;
+    assert!(waited < Duration::from_millis(1500), "{waited:?}");
+}

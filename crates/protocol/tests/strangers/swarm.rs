@@ -1,0 +1,154 @@
+//! A real client and a few peers. Each message passes through the test's hands, which may deliver, change or drop it.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use relay_model::Sampling;
+use relay_protocol::*;
+
+use crate::bench::*;
+
+pub const CLIENT: NodeId = node(1);
+
+pub struct Swarm {
+    pub client: Client,
+    /// The client joins by the first.
+    pub peers: Vec<Bench>,
+    pub now: Time,
+    /// How late the client's timers fire.
+    pub lag: Duration,
+    /// How long a message is on its way.
+    pub latency: Duration,
+    /// The client's own, which picks tokens.
+    worker: Worker,
+    network: VecDeque<(Time, Envelope)>,
+}
+
+pub struct Envelope {
+    pub from: NodeId,
+    pub to: NodeId,
+    pub message: Message,
+}
+
+pub enum Seen {
+    /// It is lost unless the test delivers it.
+    Message(Envelope),
+    Event(SessionEvent),
+    /// A timer has fired.
+    Nothing,
+}
+
+impl Swarm {
+    /// The client takes the model to end with the last of the peers' blocks. Short of the real end no peer has the
+    /// output head, so there is no ring and the client picks every token.
+    pub fn new(peers: Vec<Bench>) -> Swarm {
+        let mut config = node_config(CLIENT, vec![contact(peers[0].id())]);
+        config.model.blocks = peers.iter().map(|bench| bench.peer.advert().span.end).max().unwrap();
+        Swarm {
+            client: Client::new(config),
+            now: peers.iter().map(|bench| bench.now).max().unwrap(),
+            peers,
+            lag: Duration::ZERO,
+            latency: Duration::ZERO,
+            worker: Worker::new(MODEL.clone()),
+            network: VecDeque::new(),
+        }
+    }
+
+    pub fn ask(&mut self, prompt: usize, max_tokens: u32) -> SessionId {
+        self.client.ask(self.now, request(prompt, max_tokens))
+    }
+
+    /// Has the first peer tell the client of others.
+    pub fn gossip(&mut self, adverts: impl IntoIterator<Item = std::sync::Arc<Advert>>) {
+        let message = Message::Gossip(adverts.into_iter().map(GossipEntry::new).collect());
+        self.deliver(Envelope { from: self.peers[0].id(), to: CLIENT, message });
+    }
+
+    /// Replaces a peer by one that has forgotten all its replicas.
+    pub fn restart(&mut self, index: usize) {
+        self.peers[index] = Bench::holding(self.peers[index].id(), self.peers[index].peer.advert().span);
+        self.peers[index].wait_until(self.now);
+    }
+
+    /// Gives a message to its peer, or else to the client.
+    pub fn deliver(&mut self, Envelope { from, to, message }: Envelope) {
+        match self.peers.iter_mut().find(|bench| bench.id() == to) {
+            Some(bench) => {
+                let sent = [bench.wait_until(self.now), bench.say(from, message)].concat();
+                self.post(to, sent);
+            }
+            None if to == CLIENT => {
+                self.client.handle(self.now, Input::Message { from, source: SourceIp(0), message })
+            }
+            None => {}
+        }
+    }
+
+    /// Runs a healthy swarm until the client has delivered so many tokens.
+    pub fn run_for_tokens(&mut self, count: u32) {
+        loop {
+            match self.next() {
+                Seen::Message(envelope) => self.deliver(envelope),
+                Seen::Event(SessionEvent::Token { index, .. }) if index + 1 == count => return,
+                _ => {}
+            }
+        }
+    }
+
+    /// The next thing that happens.
+    pub fn next(&mut self) -> Seen {
+        assert!(self.now - Time::ZERO < Duration::from_secs(90), "the session is stuck");
+        while let Some(output) = self.client.poll_output() {
+            match output {
+                Output::Send { to, message, .. } => self.post(CLIENT, vec![(to, message)]),
+                Output::Event((_, event)) => return Seen::Event(event),
+                Output::Work(work) => {
+                    let sampled = self.worker.run(work).unwrap().unwrap();
+                    self.client.handle(self.now, Input::Computed(sampled));
+                }
+                Output::Announce { .. } | Output::Lookup(_) => {}
+            }
+        }
+        if let Some((_, envelope)) = self.network.pop_front_if(|(arrival, _)| *arrival <= self.now) {
+            return Seen::Message(envelope);
+        }
+        let client_wakes = self.client.poll_timeout().map(|due| due + self.lag);
+        let peers_wake = self.peers.iter().filter_map(|bench| bench.peer.poll_timeout());
+        let next = peers_wake.chain(client_wakes).chain(self.network.front().map(|it| it.0)).min();
+        self.now = self.now.max(next.expect("peers always have a timer"));
+        for index in 0..self.peers.len() {
+            let sent = self.peers[index].wait_until(self.now);
+            self.post(self.peers[index].id(), sent);
+        }
+        if client_wakes.is_some_and(|due| due <= self.now) {
+            self.client.handle(self.now, Input::Timeout);
+        }
+        Seen::Nothing
+    }
+
+    fn post(&mut self, from: NodeId, sent: Sent) {
+        let arrival = self.now + self.latency;
+        self.network.extend(sent.into_iter().map(|(to, message)| (arrival, Envelope { from, to, message })));
+    }
+}
+
+impl Envelope {
+    /// The spec in it, if that opens a replica.
+    pub fn opening(&self) -> Option<&ReplicaSpec> {
+        match &self.message {
+            Message::Spec(spec) if spec.open.is_some() => Some(spec),
+            _ => None,
+        }
+    }
+
+    /// Whether it is the client's, and its receiver must answer it.
+    pub fn is_question(&self) -> bool {
+        self.from == CLIENT
+            && matches!(self.message, Message::Spec(_) | Message::Ping { .. } | Message::Starving(_))
+    }
+}
+
+pub fn request(prompt: usize, max_tokens: u32) -> Request {
+    Request { ignore_eos: true, ..Request::new(vec![1; prompt], max_tokens, Sampling::new(1, 0.8)) }
+}
