@@ -32,7 +32,18 @@ struct Entry {
     span: Span,
     positions: u32,
     saved_rows: u32,
+    /// The length that a forecast has found room for.
+    granted: u32,
     standing: Standing,
+}
+
+impl Entry {
+    /// Whether it keeps its place in the order of eviction. One that has outgrown its grant goes right after the standbys,
+    /// or a client could get in on a small claim and then push out all who came later.
+    fn is_protected(&self) -> bool {
+        let is_within = self.positions <= self.granted && self.saved_rows / 3 <= self.granted;
+        is_within && matches!(self.standing, Standing::Stalled { .. } | Standing::Running { .. })
+    }
 }
 
 /// A replica's claim to its room. The variants are in the order of eviction.
@@ -78,8 +89,26 @@ impl<K: Copy + Ord + Hash> KvStore<K> {
     }
 
     pub fn insert(&mut self, key: K, span: Span, standing: Standing) {
-        let old = self.entries.insert(key, Entry { span, positions: 0, saved_rows: 0, standing });
+        let old = self
+            .entries
+            .insert(key, Entry { span, positions: 0, saved_rows: 0, granted: u32::MAX, standing });
         assert!(old.is_none(), "a key names one replica");
+    }
+
+    /// Notes the length that a replica has been admitted for.
+    pub fn grant(&mut self, key: K, length: u32) {
+        self.entries.get_mut(&key).expect("only stored replicas change").granted = length;
+    }
+
+    /// Grants a running replica the length that it now expects, if the forecast has room for that.
+    pub fn extend_grant(&mut self, key: K) {
+        let Entry { span, granted, standing, .. } = self.entries[&key];
+        if let Standing::Running { growth, .. } = standing
+            && growth.end > granted
+            && self.forecast(span, None, Ignore::default()).iter().all(|&peak| peak <= self.capacity)
+        {
+            self.grant(key, growth.end);
+        }
     }
 
     pub fn remove(&mut self, key: K) {
@@ -124,8 +153,9 @@ impl<K: Copy + Ord + Hash> KvStore<K> {
             return None;
         }
         // When only the table is full, replicas that hold nothing are no loss.
-        let order =
-            |(key, entry): &(&K, &Entry)| (entry.positions + entry.saved_rows > 0, entry.standing, **key);
+        let order = |(key, entry): &(&K, &Entry)| {
+            (entry.positions + entry.saved_rows > 0, entry.is_protected(), entry.standing, **key)
+        };
         self.entries.iter().filter(|(_, entry)| frees_room(entry)).min_by_key(order).map(|(&key, _)| key)
     }
 
