@@ -53,6 +53,13 @@ impl CostModel {
         old.is_some_and(|old| old.cost.differs_from(load.cost))
     }
 
+    /// Notes that `peer` has no room for a newcomer of `positions`, whatever the load in its refusal says.
+    pub fn observe_refusal(&mut self, peer: NodeId, positions: u32) {
+        if let Some((load, _)) = self.loads.get_mut(&peer) {
+            load.free_positions = load.free_positions.min(positions - 1);
+        }
+    }
+
     /// Notes by how much the steps on `peer` overran their prediction, which already holds the excess so far.
     pub fn observe_step(&mut self, now: Time, peer: NodeId, overrun_ms: f32) {
         let (excess, seen) = self.excess.entry(peer).or_default();

@@ -470,6 +470,9 @@ impl Pipeline {
             rest + 4 * shared.round_trip(&replica.advert),
         );
         self.refusals.full_count += u32::from(is_awaited && matches!(reason, Refusal::Full(_)));
+        if matches!(reason, Refusal::Full(_)) {
+            shared.cost_model.observe_refusal(replica.peer(), progress.expected_length());
+        }
         if reason == Refusal::NotHeld {
             shared.ping(now, &replica.advert);
         }
