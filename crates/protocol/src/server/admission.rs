@@ -17,7 +17,7 @@ const MOST_STARVING: usize = 256;
 /// When the table is full, only addresses are noted.
 const MOST_DEFAULTERS: usize = 4096;
 /// After this many more defaults than starts, nobody from an address is believed.
-const MOST_DEFAULTS_PER_ADDRESS: u32 = 16;
+const MOST_DEFAULTS_PER_ADDRESS: f32 = 16.0;
 const DEFAULTERS_OF_AN_ATTACK: usize = 2;
 /// Belief in strangers who say that they starve comes back this many times more slowly than it is used up.
 const BELIEF_RETURNS: u32 = 20;
@@ -35,8 +35,9 @@ pub(super) struct Admission {
     pub reserve_share: f32,
     /// The highest rank first.
     starving: Vec<Waiter>,
-    defaulters: FxHashMap<NodeId, Time>,
-    defaults_by_address: FxHashMap<SourceIp, (u32, Time)>,
+    /// How many defaults each client and address has run up, and when last.
+    defaulters: FxHashMap<NodeId, (f32, Time)>,
+    defaults_by_address: FxHashMap<SourceIp, (f32, Time)>,
     /// How much belief in unproven starvation is used up, and when it was last called on.
     belief: (Duration, Time),
     /// The last two clients that found no room.
@@ -154,36 +155,43 @@ impl Admission {
     /// Whether room should be kept on this client's word alone. Hoarders can take turns, so when several have just been found
     /// out, nobody's word counts for a while.
     pub fn believes(&self, now: Time, owner: (NodeId, SourceIp)) -> bool {
-        let is_wary = self.defaulters.values().filter(|&&at| now - at < CONTENTION_MEMORY).count()
+        let is_wary = self
+            .defaulters
+            .values()
+            .filter(|&&(count, at)| count >= 1.0 && now - at < CONTENTION_MEMORY)
+            .count()
             >= DEFAULTERS_OF_AN_ATTACK;
         !is_wary && !self.has_defaulted(owner)
     }
 
     fn has_defaulted(&self, (client, address): (NodeId, SourceIp)) -> bool {
-        self.defaulters.contains_key(&client)
+        self.defaulters.get(&client).is_some_and(|&(count, _)| count >= 1.0)
             || self
                 .defaults_by_address
                 .get(&address)
                 .is_some_and(|&(count, _)| count >= MOST_DEFAULTS_PER_ADDRESS)
     }
 
-    /// Notes that a replica lapsed without ever being given a row.
-    pub fn on_default(&mut self, now: Time, (client, address): (NodeId, SourceIp)) {
-        if self.defaulters.len() < MOST_DEFAULTERS {
-            self.defaulters.insert(client, now);
+    /// Notes that a replica lapsed without ever being given a row. One that was closed before it could lapse is a `part` of that.
+    pub fn on_default(&mut self, now: Time, (client, address): (NodeId, SourceIp), part: f32) {
+        if self.defaulters.len() < MOST_DEFAULTERS || self.defaulters.contains_key(&client) {
+            let (count, last) = self.defaulters.entry(client).or_default();
+            (*count, *last) = (*count + part, now);
         }
         if self.defaults_by_address.len() < MOST_DEFAULTERS || self.defaults_by_address.contains_key(&address)
         {
             let (count, last) = self.defaults_by_address.entry(address).or_default();
-            (*count, *last) = ((*count + 1).min(2 * MOST_DEFAULTS_PER_ADDRESS), now);
+            (*count, *last) = ((*count + part).min(2.0 * MOST_DEFAULTS_PER_ADDRESS), now);
         }
-        self.starving.retain(|waiter| waiter.client != client);
+        if self.has_defaulted((client, address)) {
+            self.starving.retain(|waiter| waiter.client != client);
+        }
     }
 
     /// Notes that a replica has begun to compute.
     pub fn on_start(&mut self, (client, address): (NodeId, SourceIp)) {
         self.defaulters.remove(&client);
-        self.defaults_by_address.entry(address).and_modify(|(count, _)| *count = count.saturating_sub(1));
+        self.defaults_by_address.entry(address).and_modify(|(count, _)| *count = (*count - 1.0).max(0.0));
     }
 
     pub fn on_turned_away(&mut self, now: Time, (client, address): (NodeId, SourceIp)) {
@@ -216,8 +224,8 @@ impl Admission {
 
     pub fn expire(&mut self, now: Time) {
         self.starving.retain(|waiter| waiter.until > now);
-        self.defaulters.retain(|_, at| now - *at < DEFAULT_MEMORY);
-        self.defaults_by_address.retain(|_, (count, at)| *count > 0 && now - *at < DEFAULT_MEMORY);
+        self.defaulters.retain(|_, (_, at)| now - *at < DEFAULT_MEMORY);
+        self.defaults_by_address.retain(|_, (count, at)| *count > 0.0 && now - *at < DEFAULT_MEMORY);
     }
 
     /// Lengthens the places in line by a time in which they could not be renewed.
@@ -332,9 +340,9 @@ mod tests {
     fn new_identities_at_one_address_are_soon_not_believed() {
         let mut admission = Admission::new(1000);
         let owner = |nth: u32| (NodeId([nth as u8; 32]), SourceIp(1));
-        for nth in 0..MOST_DEFAULTS_PER_ADDRESS {
+        for nth in 0..MOST_DEFAULTS_PER_ADDRESS as u32 {
             assert!(!admission.has_defaulted(owner(nth)));
-            admission.on_default(Time::ZERO, owner(nth));
+            admission.on_default(Time::ZERO, owner(nth), 1.0);
         }
         assert!(
             admission.has_defaulted(owner(99)) && !admission.has_defaulted((NodeId([99; 32]), SourceIp(2)))
