@@ -20,10 +20,13 @@ pub const PEER_TICK: Duration = ms(250);
 pub const ADVERT_LIFETIME: Duration = secs(240);
 /// A peer issues a new advert at least this often. The rest of the lifetime is for gossip to spread it.
 pub const ADVERT_HEARTBEAT: Duration = secs(200);
-/// A change of load is published once its square, times the age of the published advert, reaches this for each peer of
-/// the shard. Among 700 peers a change of a tenth waits 105 s and one of half waits 4 s; among 7, a hundredth as long.
-/// This sets most of the cost of gossip, and keeps it the same in a shard of any size.
-pub const ADVERT_DRIFT_PER_PEER: Duration = Duration::from_micros(1500);
+/// A change of load is published once its square, times the age of the published advert, reaches this for each pair of
+/// peers in the shard. Among 700 peers a change of a fifth waits 86 s and one of half 14 s, and among 70 a hundredth as
+/// long. Loads wander like a random walk, so this keeps the cost of gossip about the same in a shard of any size.
+pub const ADVERT_DRIFT_PER_PAIR: Duration = Duration::from_micros(7);
+/// Beyond a short burst, a peer publishes its load at most once in this time for each peer of the shard. So however
+/// wildly loads swing, a shard hears at most eight such changes a second.
+pub const ADVERT_PERIOD_PER_PEER: Duration = ms(125);
 
 // The DHT.
 
@@ -35,8 +38,8 @@ pub const DHT_ANNOUNCE_PERIOD: Duration = secs(40);
 pub const DHT_ADVERT_TRUST: Duration = secs(90);
 /// While gossip works, a peer reads one DHT key this often, to find parts of the swarm that gossip has lost.
 pub const DHT_CROSS_CHECK_PERIOD: Duration = secs(300);
-/// Without gossip, a node reads the DHT at most once in this time for each peer it knows, which bounds its traffic.
-pub const DHT_READ_TIME_PER_PEER: Duration = ms(40);
+/// Without gossip, a node reads the DHT once in this time for each peer it knows, which bounds its traffic.
+pub const DHT_READ_TIME_PER_PEER: Duration = ms(80);
 
 // Gossip.
 

@@ -6,8 +6,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Advert, AdvertFilter, Coordinates, Load, Refusal, ReplicaId, ReplicaSpec, Rows, Span, Spent, Starving,
-    Status, Subscribe,
+    Advert, AdvertFilter, Load, Refusal, ReplicaId, ReplicaSpec, Rows, Span, Spent, Starving, Status,
+    Subscribe,
 };
 
 /// No honest message is longer than this, encoded.
@@ -39,8 +39,6 @@ pub enum Message {
         scope: Scope,
         /// The adverts to leave out.
         known: AdvertFilter,
-        /// Where the asker is. Of peers in other shards, it is told of near ones first.
-        near: Option<Coordinates>,
     },
     /// These.
     SyncReply {

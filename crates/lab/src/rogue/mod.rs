@@ -76,7 +76,7 @@ impl Rogue {
 }
 
 fn survey() -> Message {
-    Message::Sync { scope: Scope::Shard, known: Default::default(), near: None }
+    Message::Sync { scope: Scope::Shard, known: Default::default() }
 }
 
 impl Machine for Rogue {

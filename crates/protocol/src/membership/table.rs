@@ -9,7 +9,7 @@ use rustc_hash::FxHashMap;
 
 use super::coordinates::Locator;
 use super::filter::Fingerprint;
-use super::shard_contacts::ShardContacts;
+use super::shard_contacts::{ShardContact, ShardContacts};
 use super::signatures::SignatureChecks;
 use crate::limits::*;
 use crate::placement::blocks_with_fewer;
@@ -34,7 +34,7 @@ pub(crate) struct Membership {
     pub(super) shard_contacts: ShardContacts,
     /// Blocks whose holders are taken in from any shard, and until when.
     sought: (Span, Time),
-    /// Clients take any report of a failure. Peers take only recent ones: see [`Membership::believes_report`].
+    /// Clients take any report of a failure. Peers take only recent ones: see [`Membership::merge_same_version`].
     takes_old_reports: bool,
     signatures: SignatureChecks,
     /// The earliest time of the next [`Update::AskPeer`].
@@ -84,6 +84,8 @@ pub(super) enum Update {
     /// The advert is older than the last one of a peer that was thought dead. Either it is a replay, or the peer is
     /// back with its clock set back. Only the peer can tell which, so it should be pinged.
     AskPeer(Contact),
+    /// The peer is said to have been down for some time. The table does not believe that without a probe.
+    OldReport(GossipEntry),
 }
 
 impl Entry {
@@ -171,6 +173,12 @@ impl Membership {
         let computed = |entry: &Entry| Some(self.coordinates()?.round_trip(&entry.advert.coordinates?));
         let known = self.get(id).and_then(|entry| entry.round_trip.or_else(|| computed(entry)));
         known.unwrap_or_else(|| UNKNOWN_ROUND_TRIP.max(self.locator.median_round_trip()))
+    }
+
+    /// The longest round trip to a peer that counts as being in this node's region.
+    pub(super) fn near_round_trip(&self) -> Duration {
+        // A node's height is half of its shortest round trip.
+        self.coordinates().map_or(Duration::MAX, |own| from_ms(4.0 * own.height + 10.0))
     }
 
     /// How long to wait for a peer's answer, allowing for a dial.
@@ -368,7 +376,12 @@ impl Membership {
             entry.answered_ping = entry.answered_ping.max(Some(sent));
         }
         self.smooth_round_trip(id, now - sent);
-        self.locator.record_ping(id, to_ms(now - sent), advert.coordinates)
+        if self.shard_contacts.record_ping(id, now - sent) {
+            return true;
+        }
+        // Near contacts draw the shards' coordinates together. Far ones would only crowd out better samples.
+        let is_landmark = self.entries.contains_key(&id) || now - sent <= self.near_round_trip();
+        is_landmark && self.locator.record_ping(id, to_ms(now - sent), advert.coordinates)
     }
 
     /// Notes a round trip that included neither a dial nor work.
@@ -410,6 +423,11 @@ impl Membership {
         is_genuine
     }
 
+    /// Takes an advert that the table has already, perhaps with a report that a probe of its peer failed.
+    ///
+    /// A true report reaches every peer within seconds. One that arrives later was probably held up behind a network
+    /// cut, where each side reports the whole other side down. Peers do not take such a report on trust, or at the heal
+    /// everybody would be down everywhere.
     fn merge_same_version(
         &mut self,
         now: Time,
@@ -417,23 +435,26 @@ impl Membership {
         down_since: Option<Time>,
         origin: Origin,
     ) -> Update {
-        let down_since = down_since.filter(|&since| self.believes_report(now, &self.entries[&id], since));
         let entry = self.entries.get_mut(&id).expect("the version was compared with this entry's");
         if origin == Origin::Dht {
             entry.issued = entry.issued.max(now.saturating_sub(ADVERT_LIFETIME - DHT_ADVERT_TRUST));
         }
-        entry.down_since = entry.down_since.or(down_since);
-        if down_since.is_some() { Update::Major } else { Update::Minor }
-    }
-
-    /// Whether to believe another node's report that a probe of this peer failed at `since`.
-    ///
-    /// A true report reaches every peer within seconds. One that arrives later was held up behind a network cut, where
-    /// each side reports the whole other side down. Peers ignore it, or at the heal everybody would be down everywhere.
-    fn believes_report(&self, now: Time, entry: &Entry, since: Time) -> bool {
-        let was_heard_since = entry.heard.is_some_and(|heard| heard + GOSSIP_PERIOD >= since);
-        let is_recent = self.takes_old_reports || now - since <= GOSSIP_SPREAD_TIME;
-        is_recent && !entry.is_down() && !entry.advert.is_slandered && !was_heard_since
+        match down_since {
+            None => Update::Minor,
+            Some(since) if entry.is_down() || entry.advert.is_slandered || entry.heard > Some(since) => {
+                Update::Minor
+            }
+            Some(since) if !self.takes_old_reports && now - since > GOSSIP_SPREAD_TIME => {
+                Update::OldReport(GossipEntry {
+                    down_for_ms: Some((now - since).as_millis() as u32),
+                    ..entry.to_gossip(now)
+                })
+            }
+            Some(_) => {
+                entry.down_since = down_since;
+                Update::Major
+            }
+        }
     }
 
     /// Whether an advert with an outdated version claims to have been issued since its peer was last seen.
@@ -532,6 +553,11 @@ impl Membership {
             |advert: &Advert| self.round_trip(advert.contact.id).mul_f32(rng.random_range(1.0..1.5));
         let distances: Vec<_> = sample.iter().map(|advert| &***advert).map(distance).collect();
         sample.into_iter().zip(distances).min_by_key(|&(_, distance)| distance).map(|(advert, _)| advert)
+    }
+
+    /// One contact in each other shard, in random order, and a near one where that is known.
+    pub(super) fn contact_per_shard(&self, rng: &mut Rng) -> Vec<&ShardContact> {
+        self.shard_contacts.one_per_shard(self.shard.depth(), self.near_round_trip(), rng)
     }
 
     pub(super) fn entries_of(&self, shard: Shard) -> impl Iterator<Item = (&NodeId, &Entry)> {

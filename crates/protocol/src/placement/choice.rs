@@ -139,7 +139,9 @@ impl<'a> Situation<'a> {
         let supply = Supply::new(self.blocks, self.me.cache_positions, self.whereabouts(intents));
         // Each of its own sessions would need a replay, in a swarm that is short already.
         let weight = SHORTAGE_WORTH / (1.0 + self.replicas as f32);
-        Coverage::new(self.blocks, self.with_kinship(intents))
-            .with_need(supply.shortages().map(|it| weight * it))
+        let coverage = Coverage::new(self.blocks, self.with_kinship(intents))
+            .with_need(supply.shortages().map(|it| weight * it));
+        // A joining peer has to load something anyway. Moving others for this too would nearly treble the moves.
+        if self.me.span.is_empty() { coverage.wary_of_sole_holders() } else { coverage }
     }
 }

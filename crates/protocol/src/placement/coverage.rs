@@ -7,6 +7,8 @@ use crate::{Advert, Rng, Span};
 
 /// A block without a holder outweighs any number of thin ones.
 const HOLE_WORTH: f32 = 1000.0;
+/// Added to the usual worth of 1 for a second holder, against 1/4 for a third.
+const SECOND_HOLDER_WORTH: f32 = 3.0;
 /// A gap in the neighbourhood's chains counts for less than a block with one holder in the world, and for more
 /// than one with two.
 const NEIGHBOURHOOD_WORTH: f32 = 0.1;
@@ -85,6 +87,14 @@ impl Coverage {
     /// Adds what more cache would be worth in each block.
     pub fn with_need(self, need: impl Iterator<Item = f32>) -> Coverage {
         Coverage { need: need.collect(), ..self }
+    }
+
+    /// Makes a second holder of a block worth much more than a third. A block with one holder has no standby, and is one
+    /// failure away from a hole.
+    pub fn wary_of_sole_holders(mut self) -> Coverage {
+        let sole = self.need.iter_mut().zip(&self.holders).filter(|(_, holders)| **holders == 1);
+        sole.for_each(|(need, _)| *need += SECOND_HOLDER_WORTH);
+        self
     }
 
     /// What the swarm gains from one more holder of `span`. The fewer a block has, the more.

@@ -27,9 +27,8 @@ impl Bench {
 
     /// What it would tell a client of `id`.
     fn word_of(&mut self, id: NodeId) -> Option<GossipEntry> {
-        let answer = self
-            .say(node(3), Message::Sync { scope: Scope::Shard, known: Default::default(), near: None })
-            .pop();
+        let answer =
+            self.say(node(3), Message::Sync { scope: Scope::Shard, known: Default::default() }).pop();
         let Some((_, Message::SyncReply { entries: news, .. })) = answer else { panic!("{answer:?}") };
         news.into_iter().find(|news| news.advert.contact.id == id)
     }

@@ -26,7 +26,7 @@ impl Bench {
     }
 
     fn answers_sync(&mut self, from: NodeId) -> bool {
-        self.say(from, Message::Sync { scope: Scope::Shard, known: Default::default(), near: None })
+        self.say(from, Message::Sync { scope: Scope::Shard, known: Default::default() })
             .iter()
             .any(|(to, _)| *to == from)
     }
@@ -240,7 +240,7 @@ fn a_flood_of_syncs_takes_a_tenth_of_the_uplink_and_from_one_address_under_half(
                 alias = (alias + 1) % aliases;
                 let answers = bench.say(
                     node(2000 + alias),
-                    Message::Sync { scope: Scope::Shard, known: Default::default(), near: None },
+                    Message::Sync { scope: Scope::Shard, known: Default::default() },
                 );
                 let answered: u32 = answers.iter().map(|(_, answer)| answer.wire_bytes(0)).sum();
                 bytes += if tenth < 200 { 0 } else { answered };

@@ -16,7 +16,7 @@ use rand::{RngExt, SeedableRng};
 
 use self::search::{Lack, Round, Search};
 use super::actions::{Action, Actions};
-use super::lookups::Lookups;
+use super::lookups::{Lookups, read_period};
 use super::table::{Membership, Origin, Update};
 use crate::limits::*;
 use crate::*;
@@ -223,7 +223,7 @@ impl Discovery {
             }
         }
         if has_read_all && self.refresh.is_some_and(|refresh| refresh.stage == Stage::Everyone) {
-            self.end_refresh(now, MEMBERSHIP_FRESH.max(self.dht_read_period()));
+            self.end_refresh(now, MEMBERSHIP_FRESH.max(read_period(&self.table)));
         }
         self.has_changed = true;
         self.advance_survey(now);
@@ -281,7 +281,7 @@ impl Discovery {
         if self.table.shard().contains(from) {
             self.source = self.source.or(Some(from));
         } else {
-            self.table.shard_contacts.forget_shard(Shard::of(from, self.table.shard().depth()));
+            self.table.shard_contacts.thin_out(Shard::of(from, self.table.shard().depth()));
         }
         self.merge(now, entries);
         self.table.mark_heard(now, from);
@@ -396,7 +396,7 @@ impl Discovery {
 
     fn sync(&mut self, now: Time, to: &Contact, scope: Scope) {
         let known = self.table.filter(now, scope.blocks(), None, &mut self.rng);
-        self.actions.send(to, Message::Sync { scope, known, near: self.table.coordinates() });
+        self.actions.send(to, Message::Sync { scope, known });
     }
 
     /// Reads the DHT keys of `shard` for all spans that start before block `end`.
@@ -404,10 +404,6 @@ impl Discovery {
         let last = DhtKey::of(shard, end.saturating_sub(1), self.blocks);
         let keys = DhtKey::all(shard, self.blocks).filter(|&key| key <= last);
         self.lookups.start(now, keys, &mut self.actions);
-    }
-
-    fn dht_read_period(&self) -> Duration {
-        DHT_READ_TIME_PER_PEER * self.table.adverts_kept() as u32
     }
 
     fn advance_search(&mut self, now: Time) {
@@ -418,8 +414,8 @@ impl Discovery {
             self.search_by_gossip(now, round);
         }
         // Each lookup costs many dials, and while gossip works the DHT seldom knows better.
-        let period =
-            if self.uses_gossip { GOSSIP_ROTATION_PERIOD } else { GOSSIP_PERIOD.max(self.dht_read_period()) };
+        let longest = if self.uses_gossip { Duration::MAX } else { read_period(&self.table) };
+        let period = GOSSIP_ROTATION_PERIOD.min(longest);
         if (round.lack == Lack::Holder || !self.uses_gossip) && self.lookups.is_rested(now, period) {
             self.look_up(now, shard, round.span.end);
             if shard != Shard::ALL {
@@ -435,6 +431,10 @@ impl Discovery {
         let mut asked: Vec<Contact> = self.pick_source().into_iter().collect();
         if is_unanswered {
             asked.extend(self.bootstrap.iter().cloned());
+            // The client's region may be cut off. It looks hard for a peer on its own side, but not for long.
+            for _ in 0..FAN_OUT.saturating_sub(round.number as usize / 2) {
+                asked.extend(self.pick_source());
+            }
         }
         if round.lack == Lack::Holder && round.number.is_multiple_of(SECOND_OPINION_EVERY) {
             asked.extend(self.table.live().map(|advert| &advert.contact).choose(&mut self.rng).cloned());
@@ -445,11 +445,11 @@ impl Discovery {
         }
         let shards = if round.lack == Lack::Holder { SHARDS_ASKED } else { usize::from(round.number > 0) };
         let contacts =
-            self.table.shard_contacts.one_per_shard(now, depth, self.table.coordinates(), &mut self.rng);
-        for GossipEntry { advert, .. } in contacts.into_iter().take(shards) {
+            self.table.shard_contacts.latest_per_shard(depth, &mut self.rng).into_iter().take(shards);
+        for contact in contacts.map(|it| it.advert.contact.clone()).collect::<Vec<_>>() {
             // An answer brings fresh contacts. Without one, the next round tries another.
-            self.table.shard_contacts.forget(advert.contact.id);
-            asked.push(advert.contact.clone());
+            self.table.shard_contacts.forget(contact.id);
+            asked.push(contact);
         }
         asked.sort_by_key(|contact| contact.id);
         asked.dedup_by_key(|contact| contact.id);

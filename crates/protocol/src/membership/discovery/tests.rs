@@ -1,1 +1,130 @@
-//! Tests.
+use std::time::Duration;
+
+use crate::membership::testing::Swarm;
+use crate::*;
+
+/// Refreshes the client's table, and returns how many seconds that took.
+fn refresh(swarm: &mut Swarm, client: usize) -> f32 {
+    swarm.with_client(client, |discovery, now| discovery.refresh(now));
+    swarm.run_until(|swarm| !swarm.with_client(client, |discovery, _| discovery.is_refreshing()))
+}
+
+/// Keeps looking for holders of `span` until the client sees `peer`, and returns how many seconds that took.
+fn search(swarm: &mut Swarm, client: usize, span: Span, peer: usize) -> f32 {
+    swarm.run_until(|swarm| {
+        swarm.with_client(client, |discovery, now| discovery.find_holders(now, span));
+        swarm.sees(client, peer)
+    })
+}
+
+#[test]
+fn the_first_refresh_brings_every_advert_and_the_next_only_what_has_changed() {
+    let mut swarm = Swarm::new(8, 1);
+    let peers: Vec<_> = (0..60).map(|_| swarm.add_pinned(0, 0..8)).collect();
+    swarm.run_for(60.0);
+    let client = swarm.add_client(0);
+    let mut bytes_of_refresh = || {
+        swarm.run_for(10.0);
+        let before = swarm.bytes_sent;
+        assert!(refresh(&mut swarm, client) < 0.2);
+        assert!(peers.iter().all(|&peer| swarm.sees(client, peer)));
+        swarm.bytes_sent - before
+    };
+    let (first, second) = (bytes_of_refresh(), bytes_of_refresh());
+    assert!(second < first / 3, "{first} bytes, and then {second}");
+}
+
+#[test]
+fn a_refresh_outlives_the_death_of_its_source_and_of_the_bootstrap_node() {
+    let mut swarm = Swarm::new(8, 1);
+    let mut peers: Vec<_> = (0..6).map(|_| swarm.add_pinned(0, 0..8)).collect();
+    let client = swarm.add_client(0);
+    swarm.run_for(20.0);
+    refresh(&mut swarm, client);
+
+    let newcomer = swarm.add_pinned(0, 0..8);
+    swarm.run_for(60.0);
+    peers.push(0);
+    peers.into_iter().for_each(|node| swarm.kill(node));
+    refresh(&mut swarm, client);
+    assert!(swarm.sees(client, newcomer));
+}
+
+#[test]
+fn without_gossip_a_client_finds_its_shard_and_a_holder_in_another() {
+    let mut swarm =
+        Swarm::following(Strategy { gossip: false, shard_size: 30, ..Strategy::default() }, 16, 1);
+    (0..45).for_each(|_| _ = swarm.add_pinned(0, 0..8));
+    let rare = swarm.add_pinned(0, 8..16);
+    swarm.run_for(300.0);
+    for _ in 0..6 {
+        let client = swarm.add_client(0);
+        assert!(refresh(&mut swarm, client) < 1.0);
+        assert_eq!(swarm.table(client).shard().depth(), 1);
+        assert!(swarm.table(client).holders(Span::new(0, 8)).count() >= 15);
+        assert!(search(&mut swarm, client, Span::new(8, 16), rare) < 10.0);
+    }
+}
+
+#[test]
+fn a_client_that_saw_a_holder_die_believes_its_return_with_the_clock_set_back() {
+    let (mut swarm, span) = (Swarm::new(8, 1), Span::new(4, 8));
+    let (other, holder, client) = (swarm.add_pinned(0, 0..4), swarm.add_pinned(0, 4..8), swarm.add_client(0));
+    swarm.run_for(20.0);
+    swarm.kill(holder);
+    for _ in 0..30 {
+        refresh(&mut swarm, client);
+        swarm.run_for(10.0);
+    }
+    // Only the client remembers the holder's last version now.
+    swarm.start_peer(0, Holding::Any(0), Duration::ZERO);
+    swarm.start_peer(other, Holding::Pinned(Span::new(0, 4)), Duration::ZERO);
+    swarm.start_peer(holder, Holding::Pinned(span), Duration::from_secs(3600));
+    swarm.run_until(|swarm| swarm.served(holder) == span);
+    assert!(search(&mut swarm, client, span, holder) < 3.0);
+}
+
+#[test]
+fn a_region_that_is_cut_off_finds_its_own_holder_in_whichever_shard() {
+    for seed in 1..=12 {
+        let mut swarm = Swarm::following(Strategy { shard_size: 80, ..Strategy::default() }, 8, seed);
+        // Every shard has plenty of holders of the second half, but only one is in region 1.
+        (0..220).for_each(|nth| {
+            _ = if nth % 4 == 0 { swarm.add_pinned(1, 0..4) } else { swarm.add_pinned(0, 0..8) }
+        });
+        let (near_holder, span) = (swarm.add_pinned(1, 4..8), Span::new(4, 8));
+        swarm.run_for(120.0);
+        let clients: Vec<_> = (0..12).map(|_| swarm.add_client(1)).collect();
+        for &client in &clients {
+            refresh(&mut swarm, client);
+            swarm.with_client(client, |discovery, now| discovery.locate(now));
+        }
+        swarm.run_for(10.0);
+        clients.iter().for_each(|&client| _ = refresh(&mut swarm, client));
+        assert_eq!(swarm.table(clients[0]).shard().depth(), 2);
+
+        swarm.cut = Some(1);
+        let took = swarm.run_until(|swarm| {
+            clients
+                .iter()
+                .for_each(|&client| swarm.with_client(client, |it, now| it.find_holders(now, span)));
+            clients.iter().all(|&client| swarm.sees(client, near_holder))
+        });
+        println!("{took}");
+    }
+}
+
+#[test]
+fn a_long_search_for_holders_costs_little() {
+    let mut swarm = Swarm::new(8, 1);
+    (0..30).for_each(|_| _ = swarm.add_pinned(0, 0..4));
+    let client = swarm.add_client(1);
+    swarm.run_for(20.0);
+    refresh(&mut swarm, client);
+    swarm.cut = Some(1);
+    for _ in 0..6000 {
+        swarm.with_client(client, |discovery, now| discovery.find_holders(now, Span::new(4, 8)));
+        swarm.run_for(0.01);
+    }
+    assert!(swarm.sent_far < 3 * 60, "{} messages in a minute", swarm.sent_far);
+}

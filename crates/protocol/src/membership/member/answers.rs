@@ -17,31 +17,24 @@ const MAX_SHARDS_NAMED: usize = 16;
 /// A node of another shard is told of at most this many holders.
 const MAX_HOLDERS_SHARED: usize = 96;
 
-/// Answers with the entries in `scope` that are not in `known`. `near` is where the asker is.
-pub(super) fn answer_sync(
-    now: Time,
-    local: &mut Local,
-    from: NodeId,
-    scope: Scope,
-    known: &AdvertFilter,
-    near: Option<Coordinates>,
-) {
+/// Answers with the entries in `scope` that are not in `known`.
+pub(super) fn answer_sync(now: Time, local: &mut Local, from: NodeId, scope: Scope, known: &AdvertFilter) {
     let is_outsider = !local.table.shard().contains(from);
     if is_outsider && scope == Scope::Home && redirect(now, local, from) {
         return;
     }
-    let near = near.filter(Coordinates::is_sane);
     let Local { own, table, rng, .. } = local;
     let is_in_scope = |entry: &&Entry| scope.blocks().is_none_or(|span| span.overlaps(entry.advert.span));
     let mut chosen: Vec<&Entry> = table.entries().filter(is_in_scope).collect();
     let mut entries = Vec::new();
     if is_outsider && scope.blocks().is_some() {
-        let distance = |entry: &Entry| Coordinates::round_trip_ms(near, entry.advert.coordinates) as u32;
+        // The asker has picked a near peer if it could, and these are near that.
+        let distance = |entry: &Entry| table.round_trip(entry.advert.contact.id);
         chosen.shuffle(rng);
         chosen.sort_by_cached_key(|entry| (!entry.is_serving(), distance(entry)));
         chosen.truncate(MAX_HOLDERS_SHARED);
 
-        // Contacts in this shard: half of them near the asker, and half anywhere.
+        // Contacts in this shard: half of them near, and half anywhere.
         let mut contacts =
             table.entries().filter(|entry| entry.is_serving()).sample(rng, 4 * CONTACTS_PER_SHARD);
         contacts.shuffle(rng);
@@ -57,9 +50,8 @@ pub(super) fn answer_sync(
     let depth = table.shard().depth();
     // A gossip partner visits the other shards by itself.
     if scope != Scope::Shard || known.is_empty() {
-        entries.extend(
-            table.shard_contacts.one_per_shard(now, depth, near, rng).into_iter().take(MAX_SHARDS_NAMED),
-        );
+        let contacts = table.contact_per_shard(rng).into_iter().take(MAX_SHARDS_NAMED);
+        entries.extend(contacts.map(|contact| contact.to_gossip(now)));
     }
     local.actions.reply(from, Message::SyncReply { depth, is_complete: scope.blocks().is_none(), entries });
 }

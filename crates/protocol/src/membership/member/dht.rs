@@ -8,7 +8,7 @@ use rand::seq::IteratorRandom;
 use super::Local;
 use crate::limits::*;
 use crate::membership::actions::Action;
-use crate::membership::lookups::Lookups;
+use crate::membership::lookups::{Lookups, read_period};
 use crate::*;
 
 pub(super) struct Dht {
@@ -88,9 +88,7 @@ impl Dht {
                 self.lookups.start(now, keys.choose(&mut local.rng).into_iter(), &mut local.actions);
             }
         } else if now >= self.next_read && !self.lookups.is_busy() {
-            let period = (DHT_READ_TIME_PER_PEER * local.table.adverts_kept() as u32)
-                .clamp(GOSSIP_PERIOD, DHT_ANNOUNCE_PERIOD);
-            self.next_read = now + period.mul_f32(local.rng.random_range(0.75..1.25));
+            self.next_read = now + read_period(&local.table).mul_f32(local.rng.random_range(0.75..1.25));
             if self.knows_depth || self.has_read || local.table.adverts_kept() > 0 {
                 self.lookups.start(now, keys, &mut local.actions);
             } else {

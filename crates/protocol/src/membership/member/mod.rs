@@ -83,7 +83,7 @@ impl Local {
 
     fn sync(&mut self, now: Time, to: &Contact, scope: Scope) {
         let known = self.table.filter(now, scope.blocks(), Some(self.own.published()), &mut self.rng);
-        self.actions.send(to, Message::Sync { scope, known, near: self.table.coordinates() });
+        self.actions.send(to, Message::Sync { scope, known });
     }
 }
 
@@ -182,8 +182,8 @@ impl Member {
             Message::Pong { stamp, depth, advert } if advert.contact.id == from => {
                 self.on_pong(now, Time::from_nanos(stamp), depth, advert);
             }
-            Message::Sync { scope, known, near } if self.gossip.is_some() => {
-                answers::answer_sync(now, &mut self.local, from, scope, &known, near);
+            Message::Sync { scope, known } if self.gossip.is_some() => {
+                answers::answer_sync(now, &mut self.local, from, scope, &known);
             }
             Message::SyncReply { depth, is_complete, entries } => {
                 self.on_sync_reply(now, from, depth, is_complete, entries);
@@ -222,7 +222,8 @@ impl Member {
     pub fn on_lost(&mut self, now: Time, id: NodeId) {
         self.local.table.shard_contacts.forget(id);
         if self.gossip.is_some() {
-            self.probes.on_lost(now, &mut self.local, id);
+            // A connection may break while its peer lives, so the peer gets one more dial before it is reported down.
+            self.probes.probe_if_up(now, &mut self.local, id);
         }
     }
 
@@ -316,11 +317,13 @@ impl Member {
             gossip.on_reply(now, from);
             self.resharding.on_depth(now, depth, !has_joined, &mut self.local.table);
         }
-        let table = &mut self.local.table;
-        if !table.shard().contains(from) {
-            table.shard_contacts.forget_shard(Shard::of(from, table.shard().depth()));
+        let their_shard = Shard::of(from, self.local.table.shard().depth());
+        let is_outsider = their_shard != self.local.table.shard();
+        if is_outsider {
+            self.local.table.shard_contacts.thin_out(their_shard);
         }
         entries.into_iter().for_each(|entry| self.merge(now, from, entry, has_joined));
+        self.resharding.on_reply(now, &mut self.local, from);
     }
 
     /// Merges an entry that `from` has sent. If it is urgent and `pass_on` is set, it is pushed to the partners.
@@ -347,6 +350,7 @@ impl Member {
     fn on_update(&mut self, now: Time, id: NodeId, update: Update, pass_on: bool) {
         match update {
             Update::Minor => {}
+            Update::OldReport(report) => self.probes.check_later(report),
             Update::AskPeer(contact) => self.local.introduce(now, &contact),
             Update::Major => {
                 self.gossip.iter_mut().filter(|_| pass_on).for_each(|gossip| gossip.push(id));
@@ -378,7 +382,7 @@ impl Member {
     fn tell_neighbours(&mut self, now: Time) {
         let local = &mut self.local;
         if local.table.shard() != Shard::ALL {
-            resharding::ping_other_shard(now, local, None);
+            resharding::ping_other_shard(now, local);
         }
         let span = local.own.current().span;
         for block in [span.start.wrapping_sub(1), span.end] {

@@ -26,13 +26,15 @@ pub(super) struct Probes {
     pending: Vec<(NodeId, Time)>,
     /// The lost peer that was pinged in this round.
     retried: Option<NodeId>,
+    /// A report to check in the next round.
+    old_report: Option<GossipEntry>,
     next_round: Time,
 }
 
 impl Probes {
     pub fn new(now: Time, local: &mut Local) -> Probes {
         let next_round = now + GOSSIP_PERIOD.mul_f32(local.rng.random_range(1.0..2.0));
-        Probes { pending: Vec::new(), retried: None, next_round }
+        Probes { pending: Vec::new(), retried: None, old_report: None, next_round }
     }
 
     /// Takes a pong. True if it answers the retry of a lost peer, which should then become a gossip partner.
@@ -46,11 +48,17 @@ impl Probes {
         is_back
     }
 
-    /// A connection may break while its peer lives, so the peer gets one more dial before it is reported down.
-    pub fn on_lost(&mut self, now: Time, local: &mut Local, id: NodeId) {
+    /// Probes a peer, unless it is reported down already.
+    pub fn probe_if_up(&mut self, now: Time, local: &mut Local, id: NodeId) {
         if let Some(entry) = local.table.get(id).filter(|entry| !entry.is_down()) {
             self.probe(now, local, &entry.advert.contact.clone());
         }
+    }
+
+    /// Takes a report that is too old to be taken on trust. In each round one such report is checked by a probe, and
+    /// shown to its subject, which refutes it if it is alive.
+    pub fn check_later(&mut self, report: GossipEntry) {
+        self.old_report = Some(report);
     }
 
     /// Returns the peers that have just been found down. `late` is how much later than planned this tick runs.
@@ -62,6 +70,11 @@ impl Probes {
             self.next_round = now + GOSSIP_PERIOD;
             let (live, lost) = successors(local, None);
             live.iter().for_each(|contact| self.probe(now, local, contact));
+            if let Some(report) = self.old_report.take() {
+                let subject = report.advert.contact.clone();
+                self.probe_if_up(now, local, subject.id);
+                local.actions.send(&subject, Message::Gossip(vec![report]));
+            }
             let retried = lost_bootstrap_node(local).or_else(|| lost.choose(&mut local.rng).cloned());
             self.retried = retried.as_ref().map(|contact| contact.id);
             retried.iter().for_each(|contact| local.introduce(now, contact));

@@ -4,6 +4,9 @@
 //! partners, and nothing breaks while they disagree. Now and then a peer visits another shard for fresh contacts. If its
 //! own shard is short of holders of some blocks, it asks for holders of those too, and gossip shows them to its shard.
 
+use std::time::Duration;
+
+use rand::RngExt;
 use rand::seq::IndexedRandom;
 
 use super::Local;
@@ -24,11 +27,23 @@ pub(super) struct Resharding {
     changed: Time,
     next_count: Time,
     last_visit: Time,
+    /// Visits are frequent at first, until the peer has near contacts everywhere.
+    visit_pause: Duration,
+    /// The peer that was visited last, until it answers.
+    host: Option<NodeId>,
 }
 
 impl Resharding {
     pub fn new(now: Time, max_size: u32) -> Resharding {
-        Resharding { max_size, partners_depth: None, changed: now, next_count: now, last_visit: now }
+        Resharding {
+            max_size,
+            partners_depth: None,
+            changed: now,
+            next_count: now,
+            last_visit: now,
+            visit_pause: GOSSIP_PERIOD,
+            host: None,
+        }
     }
 
     /// Takes the depth of another peer's shard. A newcomer has nothing to count, and adopts it.
@@ -36,6 +51,19 @@ impl Resharding {
         self.partners_depth = Some(depth);
         if is_newcomer {
             table.set_depth(now, depth);
+        }
+    }
+
+    /// Takes a sync reply. If it ends a visit, the contacts that it brought are measured, in search of a near one.
+    pub fn on_reply(&mut self, now: Time, local: &mut Local, from: NodeId) {
+        if self.host.take_if(|host| *host == from).is_some() {
+            let (shard, near) = (Shard::of(from, local.table.shard().depth()), local.table.near_round_trip());
+            local
+                .table
+                .shard_contacts
+                .worth_measuring(shard, near)
+                .iter()
+                .for_each(|it| local.actions.ping(now, it));
         }
     }
 
@@ -55,10 +83,12 @@ impl Resharding {
         } else if shard != Shard::ALL {
             let thin = local.table.thin_blocks();
             local.table.drop_outsiders(&thin);
-            let period = if thin.is_empty() { GOSSIP_ROTATION_PERIOD } else { GOSSIP_SPREAD_TIME };
+            let period =
+                if thin.is_empty() { self.visit_pause } else { self.visit_pause.min(GOSSIP_SPREAD_TIME) };
             if uses_gossip && now - self.last_visit >= period {
                 self.last_visit = now;
-                visit_other_shard(now, local, &thin);
+                self.visit_pause = (self.visit_pause * 6 / 5).min(GOSSIP_ROTATION_PERIOD);
+                self.host = visit_other_shard(now, local, &thin);
             }
         }
         local.table.shard() != shard
@@ -79,22 +109,24 @@ impl Resharding {
     }
 }
 
-fn visit_other_shard(now: Time, local: &mut Local, thin: &[Span]) {
+/// Asks a peer of another shard for contacts and for holders of `thin` blocks. Returns that peer.
+fn visit_other_shard(now: Time, local: &mut Local, thin: &[Span]) -> Option<NodeId> {
     // One run of blocks at a time, or the answer would be full of holders of the blocks between two runs.
-    let blocks = thin.choose(&mut local.rng).copied();
-    // The blocks may be thin because this region is cut off, and then only a near contact can be reached.
-    let near = blocks.and(local.table.coordinates());
-    if let Some(contact) = ping_other_shard(now, local, near) {
-        local.sync(now, &contact, Scope::Blocks(blocks.unwrap_or(Span::EMPTY)));
-    }
+    let blocks = thin.choose(&mut local.rng).copied().unwrap_or(Span::EMPTY);
+    let contact = ping_other_shard(now, local)?;
+    local.sync(now, &contact, Scope::Blocks(blocks));
+    Some(contact.id)
 }
 
 /// Introduces this peer to a peer of another shard, which might otherwise never learn of this one. Returns that peer.
-pub(super) fn ping_other_shard(now: Time, local: &mut Local, near: Option<Coordinates>) -> Option<Contact> {
-    let contacts =
-        local.table.shard_contacts.one_per_shard(now, local.table.shard().depth(), near, &mut local.rng);
-    let known = contacts.first().map(|entry| &entry.advert.contact);
-    let contact = known.or_else(|| local.bootstrap.choose(&mut local.rng))?.clone();
+pub(super) fn ping_other_shard(now: Time, local: &mut Local) -> Option<Contact> {
+    let (contacts, near) = (local.table.contact_per_shard(&mut local.rng), local.table.near_round_trip());
+    // Mostly a shard with no near contact yet, and else the one whose contact will expire first.
+    let far = contacts.iter().find(|contact| contact.round_trip.is_none_or(|it| it > near));
+    let chosen =
+        far.filter(|_| local.rng.random_ratio(2, 3)).or(contacts.iter().min_by_key(|contact| contact.issued));
+    let contact =
+        chosen.map(|it| &it.advert.contact).or_else(|| local.bootstrap.choose(&mut local.rng))?.clone();
     // Its pong makes it a contact again.
     local.table.shard_contacts.forget(contact.id);
     local.introduce(now, &contact);
