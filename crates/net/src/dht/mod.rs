@@ -1,4 +1,8 @@
-//! Filing and finding adverts, with Kademlia.
+//! Writing and reading adverts in the DHT, which is libp2p's Kademlia.
+//!
+//! Kademlia keeps one value for each key, but many peers write under one [`DhtKey`]. So the nodes nearest a key, its
+//! *replicas*, merge the writes themselves ([`store`]), and a read unites the answers of several replicas. A node that
+//! becomes a replica first reads the key from the others, and answers for it only then.
 
 pub mod signed;
 pub mod store;
@@ -27,8 +31,8 @@ use crate::{Identity, NodeOptions};
 /// A query ends with what it has after so long. Kademlia would wait 10 s for each frozen node.
 const QUERY_TIME: Duration = Duration::from_secs(3);
 
-/// Writes beyond so many unfiled ones are dropped. Their owners repeat them.
-const MOST_UNFILED: usize = 16_384;
+/// The bound on writes that wait out an emulated lag. Further ones are dropped, and their owners repeat them.
+const MAX_DELAYED: usize = 16_384;
 
 pub fn kademlia(options: &NodeOptions, mode: Mode) -> Kademlia {
     table::kademlia(peer_id(options.identity.id()), Store::new(options.model.info()), mode)
@@ -53,8 +57,8 @@ pub struct Dht {
     queries: HashMap<QueryId, Query>,
     lag: Duration,
     /// Writes, each with the time at which it is to show.
-    unfiled: VecDeque<(Instant, DhtKey, Signed)>,
-    /// Whether it keeps DHT keys, which it does once it knows its neighbours.
+    delayed: VecDeque<(Instant, DhtKey, Signed)>,
+    /// Whether it has met the nodes nearest to its id, and so can tell which keys it is a replica of.
     joined: bool,
 }
 
@@ -92,7 +96,7 @@ impl Dht {
             table: Table::new(kademlia, own, &seeds),
             queries: HashMap::new(),
             lag: options.edge.as_ref().map_or(Duration::ZERO, |edge| edge.dht_lag()),
-            unfiled: VecDeque::new(),
+            delayed: VecDeque::new(),
             joined: false,
         };
         if kademlia.mode() == Mode::Server {
@@ -114,7 +118,7 @@ impl Dht {
     pub fn announce(&mut self, kademlia: &mut Kademlia, dht_key: DhtKey, advert: Arc<Advert>) {
         let advert = Signed::new(&self.identity, advert);
         if dht_key.shard.contains(self.identity.id()) {
-            self.file(kademlia, dht_key, advert.clone());
+            self.store(kademlia, dht_key, advert.clone());
         }
         for query in self.queries.values_mut() {
             if let Purpose::Locate { dht_key: located, signed } = &mut query.purpose
@@ -160,7 +164,7 @@ impl Dht {
                     peer_id(signed.advert.contact.id) == source && signed.advert.model == self.model.id
                 })?;
                 let dht_key = kademlia.store_mut().dht_key_of(&record.key, signed.advert.contact.id)?;
-                self.file(
+                self.store(
                     kademlia,
                     dht_key,
                     Signed { source: source_of(signed.advert.contact.id), ..signed },
@@ -183,7 +187,7 @@ impl Dht {
     /// When [`Dht::on_time`] is next due.
     pub fn deadline(&self) -> Option<Instant> {
         let queries = self.queries.values().filter_map(|query| query.deadline);
-        queries.chain(self.unfiled.front().map(|write| write.0)).min()
+        queries.chain(self.delayed.front().map(|write| write.0)).min()
     }
 
     pub fn on_time(&mut self, kademlia: &mut Kademlia, now: Instant) {
@@ -192,7 +196,7 @@ impl Dht {
                 finish(kademlia, id);
             }
         }
-        self.file_due(kademlia, now);
+        self.store_due(kademlia, now);
     }
 
     /// Housekeeping. Names a peer to dial, to see if it still lives.
@@ -217,18 +221,18 @@ impl Dht {
         );
     }
 
-    fn file(&mut self, kademlia: &mut Kademlia, dht_key: DhtKey, signed: Signed) {
+    fn store(&mut self, kademlia: &mut Kademlia, dht_key: DhtKey, signed: Signed) {
         let now = Instant::now();
-        if self.unfiled.len() < MOST_UNFILED {
-            self.unfiled.push_back((now + self.lag, dht_key, signed));
+        if self.delayed.len() < MAX_DELAYED {
+            self.delayed.push_back((now + self.lag, dht_key, signed));
         }
-        self.file_due(kademlia, now);
+        self.store_due(kademlia, now);
     }
 
-    fn file_due(&mut self, kademlia: &mut Kademlia, now: Instant) {
-        while let Some((due, dht_key, signed)) = self.unfiled.pop_front_if(|write| write.0 <= now) {
+    fn store_due(&mut self, kademlia: &mut Kademlia, now: Instant) {
+        while let Some((due, dht_key, signed)) = self.delayed.pop_front_if(|write| write.0 <= now) {
             let (key, is_new) = (kademlia.store_mut().key(dht_key), !kademlia.store_mut().keeps(dht_key));
-            // Or a stranger could fill the store with DHT keys that are others' to keep.
+            // Only keys near this node are opened, or a stranger could fill the store with others.
             if (!is_new || self.table.is_near(kademlia, &key))
                 && let Some(replica) = kademlia.store_mut().open(dht_key)
             {
@@ -240,6 +244,7 @@ impl Dht {
         }
     }
 
+    /// Starts to catch up on the keys that this node has become a replica of, and stops answering for the others.
     fn review_duties(&mut self, kademlia: &mut Kademlia) {
         for dht_key in kademlia.store_mut().dht_keys() {
             let key = kademlia.store_mut().key(dht_key);

@@ -30,7 +30,7 @@ pub struct Signed {
     pub advert: Arc<Advert>,
     /// The advert and the second of its signing in postcard, and then the signature.
     pub bytes: Arc<[u8]>,
-    /// Where its owner wrote it from. All that were copied from other replicas count as of one place.
+    /// The IP address that its owner wrote it from. Adverts that were copied from other replicas all have the default.
     pub source: SourceIp,
 }
 

@@ -16,10 +16,10 @@ use rustc_hash::FxHashMap;
 use super::signed::Signed;
 use crate::settings::MOST_SENT;
 
-/// In a full DHT key, the address that wrote the most makes way.
+/// The most adverts under one key. Beyond it, the IP address that wrote the most loses one.
 const MOST_KEPT: usize = 4096;
 
-/// A node is near few DHT keys, in a swarm of any size. With so many it opens no more until some are empty.
+/// A node is a replica of few keys, in a swarm of any size. With this many it opens no more until some are empty.
 const MOST_DHT_KEYS: usize = 48;
 
 /// The newest advert of each peer, and when it expires by this node's clock.
@@ -78,7 +78,7 @@ impl Adverts {
     }
 }
 
-/// This node's part in one DHT key.
+/// Whether this node is a replica of a key.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Duty {
     /// Others are nearer the key, and get the writes. What is kept here would be an old, partial answer.

@@ -1,48 +1,49 @@
-//! What a peer says of itself, in the DHT and to whoever asks.
+//! The advert: a peer's signed description of itself, as the DHT and gossip carry it.
 
 use serde::{Deserialize, Serialize};
 
 use crate::{Contact, Coordinates, Holding, Keys, Link, Load, PeerConfig, Signature, Span};
 
-/// A peer's entry. It is a hint: only the peer's own grant reserves room.
+/// What a peer offers. It is only a hint: room is reserved by the peer's own admission control.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Advert {
-    /// Whose it is.
+    /// The peer, and where to dial it.
     pub contact: Contact,
-    /// Of two adverts of one peer the higher wins. It keeps rising across restarts.
+    /// Of two adverts of one peer the higher version wins. Versions follow the wall clock, and a peer that finds an
+    /// advert of its own with a higher version continues from there.
     pub version: u64,
-    /// The identity of the model that it runs.
+    /// The identity of the model that the peer runs.
     pub model: u64,
     /// The blocks that it holds or is loading. Empty for a bootstrap node.
     pub span: Span,
-    /// What it does with them.
+    /// Whether it serves those blocks.
     pub state: PeerState,
-    /// The span that it means to take next, unless somebody beats it there.
+    /// Its *intent*: the span that it will take next, unless a peer with a lower id wants the same.
     pub next: Option<Span>,
-    /// Whether it insists on these blocks.
+    /// Whether its user chose its span, so that it will never move.
     pub pinned: bool,
-    /// Its link.
+    /// Its nominal link speeds.
     pub link: Link,
-    /// Set if it cannot be dialed, and is reached through a host.
+    /// Set if it cannot be dialed, and is reached through a relay.
     pub circuit: Option<Circuit>,
-    /// Where it is, once it knows.
+    /// Its network coordinates, once it has measured some round trips.
     pub coordinates: Option<Coordinates>,
-    /// Positions of cache that it has in each block.
+    /// Positions of KV cache that it has in each block.
     pub cache_positions: u32,
     /// How fast and how busy it is.
     pub load: Load,
-    /// It has lately been called silent again and again, so only one's own experience should count.
+    /// It has lately been reported down several times while it was up, and asks others to ignore such reports.
     pub is_slandered: bool,
-    /// Its peer's, of all the above.
+    /// The peer's signature of all the fields above.
     pub signature: Signature,
 }
 
-/// What it costs that a peer is reached through a host.
+/// The cost of reaching a peer through its relay.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Circuit {
-    /// Between the peer and its host. No way through the host is longer than the straight one by more.
+    /// Between the peer and its relay. The detour through the relay adds at most this much.
     pub round_trip_ms: u16,
-    /// How many of its latest rows came that way, since no direct one was found.
+    /// The share of its recent activations that came through the relay, for want of a direct connection.
     pub relayed_percent: u8,
 }
 

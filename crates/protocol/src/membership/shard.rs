@@ -7,11 +7,11 @@ use serde::{Deserialize, Serialize};
 use crate::NodeId;
 
 /// The nodes whose ids begin with the same bits. They gossip with each other, place their blocks together and serve
-/// each other's sessions. Ids are random, so each shard is a fair sample of the swarm, and can be a whole one.
+/// each other's sessions. Ids are random, so each shard is a fair sample of the swarm, and works as a swarm of its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Shard {
     depth: u8,
-    /// Its bits lead, and the rest are zero.
+    /// The shared bits, followed by zeros.
     prefix: u16,
 }
 
@@ -46,23 +46,23 @@ impl fmt::Display for Shard {
     }
 }
 
-/// One of the DHT keys that adverts are filed under, by their shard and their first block. A key for each block would
-/// cost many times more to read and to write.
+/// A key of the DHT. A peer writes its advert under the key for its shard and the first block of its span. Each key
+/// covers a run of blocks, since a key for each block would cost many times more to read and to write.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct DhtKey {
-    /// Whose adverts it has. A DHT key thus has as many writers and readers in a large swarm as in a small one.
+    /// Whose adverts it holds. So a key has as many writers and readers in a large swarm as in a small one.
     pub shard: Shard,
-    /// Counts from the first block.
+    /// Which run of blocks, counted from 0.
     pub number: u16,
 }
 
 impl DhtKey {
-    const MOST: u16 = 12;
-    const LEAST_BLOCKS: u16 = 8;
+    const MAX_PER_SHARD: u16 = 12;
+    const MIN_BLOCKS: u16 = 8;
 
     /// The DHT key for spans that start at `block`, in a model of `blocks`.
     pub fn of(shard: Shard, block: u16, blocks: u16) -> DhtKey {
-        DhtKey { shard, number: block / blocks.div_ceil(Self::MOST).max(Self::LEAST_BLOCKS) }
+        DhtKey { shard, number: block / blocks.div_ceil(Self::MAX_PER_SHARD).max(Self::MIN_BLOCKS) }
     }
 
     /// Every DHT key of one shard, in a model of `blocks`.
@@ -71,7 +71,7 @@ impl DhtKey {
             .map(move |number| DhtKey { shard, number })
     }
 
-    /// Every DHT key on which this peer may file its advert.
+    /// Every key under which this peer may write its advert.
     pub fn open_to(id: NodeId, blocks: u16) -> impl Iterator<Item = DhtKey> {
         (0..=Shard::DEEPEST).flat_map(move |depth| DhtKey::all(Shard::of(id, depth), blocks))
     }

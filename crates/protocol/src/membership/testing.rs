@@ -7,7 +7,9 @@ use std::time::Duration;
 use relay_model::{Model, ModelInfo, ModelSpec};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
-use super::{Action, Discovery, Member, Membership};
+use super::actions::Action;
+use super::table::Membership;
+use super::{Discovery, Member};
 use crate::limits::PEER_TICK;
 use crate::placement::{Directive, Placement};
 use crate::*;

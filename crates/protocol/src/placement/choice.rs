@@ -2,9 +2,8 @@
 
 use rand::RngExt;
 
-use super::coverage::{Coverage, blocks_with_fewer, kinship};
-use super::slide;
-use super::supply::Supply;
+use super::coverage::{Coverage, affinity, blocks_with_fewer};
+use super::{slide, supply};
 use crate::*;
 
 /// A joining peer keeps its choice unless another span has become this many times better.
@@ -106,7 +105,7 @@ impl<'a> Situation<'a> {
     /// Up to `rivals` peers are choosing at the same moment from the same facts, and would all pick the same span. So
     /// each supposes that a random number of the others have picked first.
     fn best_after_rivals(&self, len: u16, rivals: usize, rng: &mut Rng) -> Span {
-        let mut taken: Vec<_> = self.with_kinship(Intents::MayComeTrue).collect();
+        let mut taken: Vec<_> = self.with_affinity(Intents::MayComeTrue).collect();
         for _ in 0..rng.random_range(1..=rivals.max(1)) {
             taken.push((Coverage::new(self.blocks, taken.iter().copied()).best(len, rng), 1.0));
         }
@@ -128,19 +127,19 @@ impl<'a> Situation<'a> {
         })
     }
 
-    fn with_kinship(&self, intents: Intents) -> impl Iterator<Item = (Span, f32)> {
+    fn with_affinity(&self, intents: Intents) -> impl Iterator<Item = (Span, f32)> {
         // A peer with sessions moves only for the whole swarm's sake, and leaves its neighbourhood to newcomers.
         let is_regional = self.is_regional && self.replicas == 0;
         self.whereabouts(intents)
-            .map(move |(span, other)| (span, if is_regional { kinship(self.me, other) } else { 1.0 }))
+            .map(move |(span, other)| (span, if is_regional { affinity(self.me, other) } else { 1.0 }))
     }
 
     fn coverage(&self, intents: Intents) -> Coverage {
-        let supply = Supply::new(self.blocks, self.me.cache_positions, self.whereabouts(intents));
+        let shortages = supply::shortages(self.blocks, self.me.cache_positions, self.whereabouts(intents));
         // Each of its own sessions would need a replay, in a swarm that is short already.
         let weight = SHORTAGE_WORTH / (1.0 + self.replicas as f32);
-        let coverage = Coverage::new(self.blocks, self.with_kinship(intents))
-            .with_need(supply.shortages().map(|it| weight * it));
+        let coverage = Coverage::new(self.blocks, self.with_affinity(intents))
+            .with_need(shortages.into_iter().map(|it| weight * it));
         // A joining peer has to load something anyway. Moving others for this too would nearly treble the moves.
         if self.me.span.is_empty() { coverage.wary_of_sole_holders() } else { coverage }
     }

@@ -1,4 +1,8 @@
-//! Choosing which blocks to hold.
+//! What one more holder of a span would be worth to the swarm.
+//!
+//! A block is worth more the fewer holders it has, and holders are counted twice: all of them, and those that belong in
+//! the same chains as the peer that chooses (see [`affinity`]). So each region's peers, and its fast peers among
+//! themselves, come to hold whole chains. Between spans of about equal worth, the one that lines up with its neighbours wins.
 
 use rand::RngExt;
 
@@ -9,35 +13,35 @@ use crate::{Advert, Rng, Span};
 const HOLE_WORTH: f32 = 1000.0;
 /// Added to the usual worth of 1 for a second holder, against 1/4 for a third.
 const SECOND_HOLDER_WORTH: f32 = 3.0;
-/// A gap in the neighbourhood's chains counts for less than a block with one holder in the world, and for more
-/// than one with two.
-const NEIGHBOURHOOD_WORTH: f32 = 0.1;
-/// Among spans of about equal worth, those that tile with their neighbours leave no slivers.
+/// Makes a gap in the region's chains count for less than a block with one holder in the whole swarm, and for more
+/// than a block with two.
+const REGIONAL_WORTH: f32 = 0.1;
+/// For a span that lines up with its neighbours, and so leaves no short leftovers that would each cost a hop.
 const TILING_BONUS: f32 = 0.3;
-/// A change in worth from one block to the next that marks the end of a kindred peer's span.
+/// A rise in worth by this factor from one block to the next marks the end of a similar peer's span.
 const STEP: f32 = 1.12;
 
-/// With this many holders a block, a swarm can afford to lay its spans by the seams. It needs them only if its spans
-/// differ in length.
+/// With this many holders for each block, a swarm can afford to align its spans with the [`seams`]. It needs to only if
+/// its spans differ in length.
 const HOLDERS_FOR_SEAMS: f32 = 5.0;
 /// How steeply a span loses worth by the share of it that lies beyond its outermost seams.
 const OVERHANG_POWER: f32 = 3.0;
-/// The first and last blocks have the fewest spans that can hold them, so they are sought out this much more.
+/// Few spans can include the first or the last block, so those blocks are sought out this much more.
 const EDGE_WORTH: f32 = 1.5;
 
 /// How well the other peers hold each block.
-pub(crate) struct Coverage {
+pub(super) struct Coverage {
     holders: Vec<u16>,
-    /// The same, each counted by its [`kinship`].
-    kin: Vec<f32>,
-    /// What more cache for it would be worth.
+    /// The same, with each holder counted by its [`affinity`].
+    similar: Vec<f32>,
+    /// Further worth, as for a block that is short of KV cache.
     need: Vec<f32>,
     has_seams: bool,
 }
 
-/// How far two peers belong in the same chains, from 0 to 1: they are near each other, and about as fast. A full
-/// one counts for less, so that peers follow demand.
-pub(crate) fn kinship(me: &Advert, other: &Advert) -> f32 {
+/// How far two peers belong in the same chains, from 0 to 1: they are near each other, and about equally fast. A full
+/// peer counts for less, so that new peers go where the demand is.
+pub(super) fn affinity(me: &Advert, other: &Advert) -> f32 {
     let Some((mine, its)) = me.coordinates.zip(other.coordinates) else { return 0.0 };
     let nearness = 1.0 / (1.0 + (mine.apart(&its) / (mine.height + its.height + 5.0)).powi(4));
     let (a, b) = (me.load.cost.block_ms(1.0) + 1e-3, other.load.cost.block_ms(1.0) + 1e-3);
@@ -69,19 +73,19 @@ pub(crate) fn blocks_with_fewer(enough: u16, within: Span, spans: impl Iterator<
 }
 
 impl Coverage {
-    /// From each other peer's span and kinship.
+    /// From each other peer's span and affinity.
     pub fn new(blocks: u16, peers: impl Iterator<Item = (Span, f32)>) -> Coverage {
         let peers: Vec<_> = peers.collect();
         let held: f32 = peers.iter().map(|(span, _)| f32::from(span.len())).sum();
         let lens = || peers.iter().map(|(span, _)| span.len()).filter(|&len| len > 0);
         let has_seams = held >= HOLDERS_FOR_SEAMS * f32::from(blocks) && lens().min() != lens().max();
-        let (mut holders, mut kin) = (vec![0; blocks.into()], vec![0.0; blocks.into()]);
-        for (span, kinship) in peers {
+        let (mut holders, mut similar) = (vec![0; blocks.into()], vec![0.0; blocks.into()]);
+        for (span, affinity) in peers {
             holders[span.indices()].iter_mut().for_each(|count| *count += 1);
             let core = if has_seams { seams::core(span, blocks) } else { span };
-            kin[core.indices()].iter_mut().for_each(|sum| *sum += kinship);
+            similar[core.indices()].iter_mut().for_each(|sum| *sum += affinity);
         }
-        Coverage { holders, kin, need: vec![0.0; blocks.into()], has_seams }
+        Coverage { holders, similar, need: vec![0.0; blocks.into()], has_seams }
     }
 
     /// Adds what more cache would be worth in each block.
@@ -118,7 +122,7 @@ impl Coverage {
                 step = start;
             }
             let span = Span::new(start, start + len);
-            let fit = if self.has_seams { self.mending(span, mean) } else { self.tiling(span, step) };
+            let fit = if self.has_seams { self.evenness(span, mean) } else { self.tiling(span, step) };
             let score = self.worth(span) * (fit + TILING_BONUS * rng.random::<f32>() / 2.0);
             if score > best.0 {
                 best = (score, span);
@@ -137,12 +141,13 @@ impl Coverage {
             count => {
                 f32::from(count).powi(-2)
                     + self.need[usize::from(block)]
-                    + NEIGHBOURHOOD_WORTH * (self.kin[usize::from(block)] + 0.5).powi(-2)
+                    + REGIONAL_WORTH * (self.similar[usize::from(block)] + 0.5).powi(-2)
             }
         }
     }
 
-    /// Over 1 for a span that tiles with those that end at `step`, or meets the next.
+    /// A factor that is over 1 if spans of this length, laid end to end from `step`, would include this one, or if it
+    /// ends where coverage rises again.
     fn tiling(&self, span: Span, step: u16) -> f32 {
         let meets_next =
             span.end == self.blocks() || self.worth_of(span.end - 1) > STEP * self.worth_of(span.end);
@@ -151,9 +156,10 @@ impl Coverage {
             * (f32::from(is_in_step) + f32::from(span.start == step) / 4.0 + f32::from(meets_next) / 4.0)
     }
 
-    /// Over 1 for a span whose seams even out steps in coverage, and under 1 if they deepen them. Where coverage is
-    /// flat, as many spans begin as end. The model's ends are held against the `mean` worth of a block.
-    fn mending(&self, span: Span, mean: f32) -> f32 {
+    /// A factor that is over 1 if the span's outermost seams even out steps in coverage, and under 1 if they deepen
+    /// them. Coverage is flat where as many spans begin as end. At the model's ends, the `mean` worth of a block stands
+    /// in for the missing neighbour.
+    fn evenness(&self, span: Span, mean: f32) -> f32 {
         let core = seams::core(span, self.blocks());
         if core.is_empty() {
             return 1.0;

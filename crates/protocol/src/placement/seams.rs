@@ -1,8 +1,8 @@
-//! The boundaries at which peers like their spans to begin and end.
+//! *Seams*: the block boundaries at which peers prefer their spans to begin and end.
 //!
-//! Spans that end where many others begin make chains with no slivers, and a lost hop has holders that take its
-//! place one for one. An even grid would waste up to a whole step of it in every span. Uneven steps give each length some places
-//! where it fits, or misses by one.
+//! If spans end where many others begin, chains need no short hops to bridge the offsets, and a lost hop has holders that
+//! replace it one for one. An even grid would waste up to a whole step of it in every span. With uneven steps, every
+//! length of span has some places where it fits exactly, or misses by one block.
 
 use crate::Span;
 
@@ -10,7 +10,7 @@ use crate::Span;
 const STEPS: [u16; 6] = [4, 3, 4, 4, 5, 4];
 
 /// The longest part of `span` that runs from one seam to another, in a model of `blocks`. It may be empty.
-pub(crate) fn core(span: Span, blocks: u16) -> Span {
+pub(super) fn core(span: Span, blocks: u16) -> Span {
     let all =
         STEPS.iter().cycle().scan(0u16, |end, &step| Some(std::mem::replace(end, end.saturating_add(step))));
     let mut seams =

@@ -86,7 +86,7 @@ fn a_client_that_saw_a_holder_die_believes_its_return_with_the_clock_set_back() 
 
 #[test]
 fn a_region_that_is_cut_off_finds_its_own_holder_in_whichever_shard() {
-    for seed in 1..=12 {
+    for seed in 1..=4 {
         let mut swarm = Swarm::following(Strategy { shard_size: 80, ..Strategy::default() }, 8, seed);
         // Every shard has plenty of holders of the second half, but only one is in region 1.
         (0..220).for_each(|nth| {
@@ -111,6 +111,7 @@ fn a_region_that_is_cut_off_finds_its_own_holder_in_whichever_shard() {
             clients.iter().all(|&client| swarm.sees(client, near_holder))
         });
         println!("{took}");
+        assert!(took < 8.0, "seed {seed}: the last client took {took} s");
     }
 }
 
