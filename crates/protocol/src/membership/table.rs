@@ -17,7 +17,7 @@ use crate::time::{from_ms, to_ms};
 use crate::*;
 
 /// The table's bound, at which it still fits one frame. See [`Membership::make_room`] for what happens when it is full.
-pub(super) const MAX_ENTRIES: usize = 2048;
+const MAX_ENTRIES: usize = 2048;
 /// A block with fewer holders is *thin*: one fault may leave it with no holder, or with no room.
 const ENOUGH_HOLDERS: u16 = 4;
 
@@ -27,7 +27,7 @@ pub(crate) struct Membership {
     model: u64,
     blocks: u16,
     shard: Shard,
-    pub(super) entries: FxHashMap<NodeId, Entry>,
+    entries: FxHashMap<NodeId, Entry>,
     /// The last adverts of peers that expired while down or gone. They stop a replayed advert from reviving a dead
     /// peer. When the map is full it is emptied.
     tombstones: FxHashMap<NodeId, Arc<Advert>>,
@@ -57,10 +57,10 @@ pub(crate) struct Entry {
     /// The advert came from the DHT, and the peer has not been heard from since.
     is_from_dht: bool,
     /// When the peer itself last sent something.
-    pub(super) heard: Option<Time>,
+    heard: Option<Time>,
     /// When the latest ping that the peer has answered was sent.
     answered_ping: Option<Time>,
-    pub(super) round_trip: Option<Duration>,
+    round_trip: Option<Duration>,
 }
 
 /// Where an advert comes from.
@@ -384,8 +384,9 @@ impl Membership {
         is_landmark && self.locator.record_ping(id, to_ms(now - sent), advert.coordinates)
     }
 
-    /// Notes a round trip that included neither a dial nor work.
+    /// Notes a round trip that included neither a dial nor work. It also shows that the peer is not down.
     pub(super) fn record_round_trip(&mut self, id: NodeId, took: Duration) {
+        self.entries.entry(id).and_modify(|entry| entry.down_since = None);
         self.smooth_round_trip(id, took);
         self.locator.record(id, to_ms(took), None);
     }
@@ -522,7 +523,7 @@ impl Membership {
     }
 
     /// Queues only ever lengthen a round trip, so the estimate falls at once and rises slowly.
-    pub(super) fn smooth_round_trip(&mut self, id: NodeId, took: Duration) {
+    fn smooth_round_trip(&mut self, id: NodeId, took: Duration) {
         if let Some(entry) = self.entries.get_mut(&id) {
             entry.round_trip = Some(entry.round_trip.map_or(took, |old| took.min((old * 3 + took) / 4)));
         }

@@ -431,10 +431,11 @@ impl Discovery {
         let mut asked: Vec<Contact> = self.pick_source().into_iter().collect();
         if is_unanswered {
             asked.extend(self.bootstrap.iter().cloned());
-            // The client's region may be cut off. It looks hard for a peer on its own side, but not for long.
-            for _ in 0..FAN_OUT.saturating_sub(round.number as usize / 2) {
-                asked.extend(self.pick_source());
-            }
+            // The client's region may be cut off, and its coordinates may not show which peers are on its side.
+            let count = FAN_OUT.saturating_sub(round.number as usize / 3);
+            asked.extend(
+                self.table.members().sample(&mut self.rng, count).iter().map(|advert| advert.contact.clone()),
+            );
         }
         if round.lack == Lack::Holder && round.number.is_multiple_of(SECOND_OPINION_EVERY) {
             asked.extend(self.table.live().map(|advert| &advert.contact).choose(&mut self.rng).cloned());

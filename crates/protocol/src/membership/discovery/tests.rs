@@ -110,9 +110,23 @@ fn a_region_that_is_cut_off_finds_its_own_holder_in_whichever_shard() {
                 .for_each(|&client| swarm.with_client(client, |it, now| it.find_holders(now, span)));
             clients.iter().all(|&client| swarm.sees(client, near_holder))
         });
-        println!("{took}");
-        assert!(took < 8.0, "seed {seed}: the last client took {took} s");
+        assert!(took < 4.0, "seed {seed}: the last client took {took} s");
     }
+}
+
+#[test]
+fn a_peer_that_answers_a_session_is_no_longer_held_to_be_down() {
+    let mut swarm = Swarm::new(8, 1);
+    let (far, _, client) = (swarm.add_pinned(1, 0..8), swarm.add_pinned(0, 0..8), swarm.add_client(0));
+    swarm.run_for(20.0);
+    swarm.cut = Some(1);
+    swarm.run_for(20.0);
+    refresh(&mut swarm, client);
+    let id = swarm.id(far);
+    assert!(swarm.table(client).is_reported_down(id));
+
+    swarm.with_client(client, |discovery, _| discovery.observe_round_trip(id, Duration::from_millis(200)));
+    assert!(swarm.sees(client, far));
 }
 
 #[test]
