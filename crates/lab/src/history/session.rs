@@ -29,6 +29,9 @@ pub struct Session {
     pub max_tokens: u32,
     /// When it asked.
     pub asked_ms: Ms,
+    /// How many positions of the prompt had their KV cache reused at every hop.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub cached: Option<u32>,
     /// As they were handed to the user.
     #[serde(default)]
     pub tokens: Vec<Token>,

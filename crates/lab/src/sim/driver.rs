@@ -47,7 +47,10 @@ impl Driver<'_> {
         self.take_in(stimulus);
     }
 
-    pub fn ask(mut self, session: Session, request: Request) {
+    pub fn ask(mut self, session: Session, mut request: Request) {
+        if let Some(tapping) = &mut self.tapping {
+            tapping.tap.request(&mut request);
+        }
         let now = self.process.clock(self.now);
         let Software::Client(client, sessions) = &mut self.process.software else {
             panic!("only clients ask")

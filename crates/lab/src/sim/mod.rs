@@ -29,7 +29,7 @@ use std::sync::Arc;
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use relay_model::{Model, ModelError, ModelSpec};
-use relay_protocol::Span;
+use relay_protocol::{Request, Span};
 
 use self::census::Census;
 use self::dht::Directory;
@@ -44,7 +44,7 @@ use crate::link::Nanos;
 use crate::prices::Tariff;
 use crate::scenario::{BOOTSTRAP_NODES, Fault, Scenario};
 use crate::world::draw::Key;
-use crate::world::{Director, Node, RunOptions, Swarm, nanos};
+use crate::world::{Director, Node, RunOptions, Session, Swarm, nanos};
 
 /// The director hears of a session's end when the window ends, so a slot asks again up to this much later.
 const LONGEST_WINDOW: Nanos = 10_000_000;
@@ -200,6 +200,13 @@ impl Simulation {
     pub fn add_peer(&mut self, blocks: Span) {
         self.ground.director.add_peer(self.now, blocks);
         self.settle();
+    }
+
+    /// See [`Director::ask_unplanned`].
+    pub fn ask(&mut self, client: Node, request: Request) -> Session {
+        let session = self.ground.director.ask_unplanned(self.now, client, request);
+        self.settle();
+        session
     }
 
     /// See [`Director::calm`].

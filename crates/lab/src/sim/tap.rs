@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use relay_protocol::{Message, SessionEvent, Work};
+use relay_protocol::{Message, Request, SessionEvent, Work};
 
 use crate::link::Nanos;
 use crate::scenario::Fault;
@@ -19,6 +19,9 @@ pub trait Tap: Send {
     fn loses(&mut self, _from: Node, _to: Node) -> bool {
         false
     }
+
+    /// May change how a session is asked. The history keeps the prompt and the sampling that the scenario drew.
+    fn request(&mut self, _request: &mut Request) {}
 
     /// May change work before it is done.
     fn work(&mut self, _work: &mut Work) {}

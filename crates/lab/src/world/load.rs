@@ -52,7 +52,8 @@ impl Turn {
 
 /// A session, open or over.
 pub(super) struct Asked {
-    asker: Asker,
+    /// Its place in a slot's conversations, if a slot asked it.
+    turn: Option<Turn>,
     client: Node,
     pub open: bool,
     /// Who is in its route.
@@ -122,7 +123,16 @@ impl Director {
         request.verified = self.scenario.expect.verified;
         // These users wait for as long as the run lasts.
         request.stall_timeout += std::time::Duration::from_secs_f64(self.scenario.end_s());
+        self.open_session(client, request, turn);
+    }
 
+    /// Has `client` ask a session that the scenario did not plan.
+    pub fn ask_unplanned(&mut self, now: Nanos, client: Node, request: Request) -> Session {
+        self.advance(now);
+        self.open_session(client, request, None)
+    }
+
+    fn open_session(&mut self, client: Node, request: Request, turn: Option<Turn>) -> Session {
         let session = Session(self.sessions.len() as u32);
         let mut line = self.session_line(session, client, &request);
         if let Some(turn) = turn.filter(|_| self.scenario.load.turns.is_some()) {
@@ -130,7 +140,7 @@ impl Director {
             line.turn = Some(turn.number);
         }
         self.sessions.push(Asked {
-            asker,
+            turn,
             client,
             open: true,
             chain: Vec::new(),
@@ -139,6 +149,7 @@ impl Director {
         });
         self.open_sessions += 1;
         self.commands.push_back(Command::Ask { client, session, request });
+        session
     }
 
     fn client(&self, draws: &mut Draws) -> Node {
@@ -187,7 +198,7 @@ impl Director {
         let asked = &mut self.sessions[session.0 as usize];
         assert!(std::mem::take(&mut asked.open), "session {} ended twice", asked.line.id);
         self.open_sessions -= 1;
-        if let Asker::Slot(turn) = asked.asker {
+        if let Some(turn) = asked.turn {
             // A session that failed at once counts as refused, or it would be asked again with no time passing.
             let was_answered = end == End::Done || !asked.line.tokens.is_empty();
             let (wait_s, next) = self.next_turn(turn, session, was_answered);

@@ -180,7 +180,7 @@ impl Director {
                 sum.repair_ms += spent.repair_ms;
             }
             Progress::Stalled(stall) => line.notices.push(Notice { ms, kind: stalled(stall) }),
-            Progress::Cached(_) => {}
+            Progress::Cached(positions) => line.cached = Some(positions),
             Progress::Resumed => line.notices.push(Notice { ms, kind: NoticeKind::Resumed }),
             Progress::Done(digest) => (asked.digest, end) = (digest, Some(End::Done)),
             Progress::Failed { refusal, error } => {

@@ -1,13 +1,13 @@
-//! Standbys, moves and replays. Each is held against the same story without it.
+//! Standbys, migrations and replays. Each is held against the same story without it.
 
 use relay_lab::history::Ms;
 use relay_lab::scenario::Fault;
-use relay_protocol::{Recovery, Strategy};
+use relay_protocol::Strategy;
 
-use crate::story::{LONG, Story, TWO_OF_EACH, pace_ms, pause_ms, recovering};
+use crate::story::{LONG, Story, TWO_OF_EACH, pace_ms, pause_ms, without_standbys};
 
-fn without_moves() -> Strategy {
-    Strategy { moves: false, ..Strategy::default() }
+fn without_migration() -> Strategy {
+    Strategy { migration: false, ..Strategy::default() }
 }
 
 /// A long session's longest pause, when its last hop is struck.
@@ -20,15 +20,15 @@ fn pause_for(fault: Fault, strategy: Strategy) -> Ms {
 
 #[test]
 fn a_standby_shortens_a_long_session_s_pause() {
-    let [cold, staged, twin] = [Recovery::Cold, Recovery::Staged, Recovery::Twin]
-        .map(|recovery| pause_for(Fault::Vanish, recovering(recovery)));
-    assert!(2 * staged < cold && twin < staged, "cold {cold} ms, staged {staged}, twin {twin}");
+    // The time to compute 3,600 positions in four blocks, even if their inputs were there already.
+    const RECOMPUTING_MS: Ms = 720;
+    let [cold, warm] = [without_standbys(), Strategy::default()].map(|it| pause_for(Fault::Vanish, it));
+    assert!(2 * warm < cold && 2 * warm < RECOMPUTING_MS, "{cold} ms without a standby, {warm} with one");
 }
 
 #[test]
 fn a_session_is_off_a_leaving_peer_before_it_goes() {
-    let [crashed, left] =
-        [Fault::Crash, Fault::Leave].map(|fault| pause_for(fault, recovering(Recovery::Cold)));
+    let [crashed, left] = [Fault::Crash, Fault::Leave].map(|fault| pause_for(fault, without_standbys()));
     assert!(left < 500 && crashed > 3000, "{left} ms for a peer that left, {crashed} for one that crashed");
 }
 
@@ -40,7 +40,8 @@ fn a_session_leaves_a_straggler_without_a_long_pause() {
         story.strike_server_of(7, Fault::Slow { factor: 10.0, for_s: 200.0 });
         story.ends_well().tokens
     };
-    let (moved, stayed) = (through_a_slow_spell(Strategy::default()), through_a_slow_spell(without_moves()));
+    let (moved, stayed) =
+        (through_a_slow_spell(Strategy::default()), through_a_slow_spell(without_migration()));
     let [before, after, stuck] = [&moved[..100], &moved[200..], &stayed[200..]].map(pace_ms);
     assert!(
         after <= before + 2 && stuck > 2 * before,
@@ -67,29 +68,27 @@ fn a_slow_peer_that_has_recovered_is_used_again() {
 
 #[test]
 fn a_replacement_may_fail_in_mid_replay() {
-    for recovery in [Recovery::Cold, Recovery::Striped] {
-        for fault in [Fault::Crash, Fault::Vanish, Fault::Freeze { for_s: 20.0 }] {
-            let mut story = Story::following(recovering(recovery), &[[0, 4], [4, 8], [4, 8], [4, 8]], LONG);
-            story.run_until_delivered(600);
-            let first = story.server_of(7);
-            story.simulation.strike(first, Fault::Crash);
-            story.simulation.run_for(0.5);
-            let (second, delivered) = (story.server_of(7), story.session().tokens.len());
-            story.simulation.run_for(1.5);
-            assert!(second != first && story.session().tokens.len() == delivered, "no replay is under way");
+    for fault in [Fault::Crash, Fault::Vanish, Fault::Freeze { for_s: 20.0 }] {
+        let mut story = Story::following(without_standbys(), &[[0, 4], [4, 8], [4, 8], [4, 8]], LONG);
+        story.run_until_delivered(600);
+        let first = story.server_of(7);
+        story.simulation.strike(first, Fault::Crash);
+        story.simulation.run_for(0.5);
+        let (second, delivered) = (story.server_of(7), story.session().tokens.len());
+        story.simulation.run_for(1.5);
+        assert!(second != first && story.session().tokens.len() == delivered, "no replay is under way");
 
-            story.simulation.strike(second, fault);
-            story.run_until_delivered(delivered + 1);
-            assert!(![first, second].contains(&story.server_of(7)), "{recovery:?} {fault:?}");
-            story.ends_well();
-        }
+        story.simulation.strike(second, fault);
+        story.run_until_delivered(delivered + 1);
+        assert!(![first, second].contains(&story.server_of(7)), "{fault:?}");
+        story.ends_well();
     }
 }
 
 #[test]
 fn a_replay_that_slows_down_every_peer_that_takes_it_is_not_begun_again_for_ever() {
     let pins = [vec![[0, 4]], vec![[4, 8]; 40]].concat();
-    let mut story = Story::following(recovering(Recovery::Cold), &pins, LONG);
+    let mut story = Story::following(without_standbys(), &pins, LONG);
     story.run_until_delivered(20);
     story.strike_server_of(7, Fault::Crash);
     for _ in 0..30 {

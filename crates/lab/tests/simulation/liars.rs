@@ -38,7 +38,7 @@ fn liars_in_one_chain_are_dropped_together_and_their_neighbours_keep_their_cache
     impl Tap for NoReplay {
         fn work(&mut self, work: &mut Work) {
             if let Work::Batch(jobs) = work {
-                assert!(!jobs.iter().any(|job| job.revocable && job.span.end == 8 && job.start == 0));
+                assert!(!jobs.iter().any(|job| job.slot.is_replica() && job.span.end == 8 && job.start == 0));
             }
         }
     }

@@ -10,6 +10,8 @@ mod planted_bugs;
 mod prefill;
 mod reasons;
 mod recovery;
+mod replays;
+mod reuse;
 mod room;
 mod scale;
 mod shards;

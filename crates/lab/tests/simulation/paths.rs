@@ -4,7 +4,7 @@ use relay_lab::link::Nanos;
 use relay_lab::scenario::Fault;
 use relay_lab::sim::{Mischief, Tap};
 use relay_lab::world::Node;
-use relay_protocol::{Message, Path, Recovery, Strategy, Work};
+use relay_protocol::{Message, Request, Strategy, Work};
 
 use crate::story::{Story, TWO_OF_EACH, pace_ms, pause_ms};
 
@@ -17,19 +17,31 @@ fn legs(tokens: &[relay_lab::history::Token]) -> i64 {
 
 #[test]
 fn every_path_and_recovery_is_exact_through_a_lost_peer() {
+    /// If the caller chooses the tokens, each goes through the client and not round the ring.
+    struct CallerChooses(bool);
+    impl Tap for CallerChooses {
+        fn request(&mut self, request: &mut Request) {
+            request.caller_chooses = self.0;
+        }
+    }
+
     // Long enough, on thin enough links, to have standbys where the strategy allows them.
     let long = ["load.prompt_tokens={ median = 1500, sigma = 0, max = 1500 }", "model.position_bytes=32768"];
-    for (path, legs_a_token) in [(Path::Client, 4), (Path::Relay, 3), (Path::Ring, 2)] {
-        for recovery in [Recovery::Cold, Recovery::Striped, Recovery::Staged, Recovery::Twin] {
+    for (caller_chooses, legs_a_token) in [(true, 3), (false, 2)] {
+        for standbys in [false, true] {
             for (block, fault) in
                 [(0, Fault::Crash), (7, Fault::Crash), (0, Fault::Vanish), (7, Fault::Vanish)]
             {
-                let strategy = Strategy { path, recovery, ..Strategy::default() };
-                let mut story = Story::following(strategy, TWO_OF_EACH, &[FAR_APART, &long].concat());
+                let strategy = Strategy { standbys, ..Strategy::default() };
+                let mut story = Story::unstarted(strategy, TWO_OF_EACH, &[FAR_APART, &long].concat())
+                    .tapped(CallerChooses(caller_chooses))
+                    .started();
                 story.run_until_delivered(120);
                 story.strike_server_of(block, fault);
 
-                let (session, case) = (story.ends_well(), format!("{path:?} {recovery:?} {fault:?} {block}"));
+                let case =
+                    format!("caller chooses: {caller_chooses}, standbys: {standbys}, {fault:?} at {block}");
+                let session = story.ends_well();
                 assert_ne!(session.routes[0].chain, session.routes.last().unwrap().chain, "{case}");
                 assert_eq!(legs(&session.tokens[160..]), legs_a_token, "{case}");
             }
@@ -71,7 +83,7 @@ fn a_wrong_token_from_the_last_hop_costs_only_time() {
         fn work(&mut self, work: &mut Work) {
             let Work::Batch(jobs) = work else { return };
             let late = jobs.iter_mut().filter(|job| job.start >= self.0);
-            late.filter_map(|job| job.sampling.as_mut()).for_each(|sampling| sampling.seed ^= 1);
+            late.filter_map(|job| job.sampler.as_mut()).for_each(|sampler| sampler.sampling.seed ^= 1);
         }
     }
 

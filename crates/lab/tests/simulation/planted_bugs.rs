@@ -6,7 +6,7 @@ use relay_lab::fuzz::{self, Symptom};
 use relay_lab::scenario::Fault;
 use relay_lab::sim::Tap;
 use relay_lab::world::Node;
-use relay_protocol::{Floats, Job, SessionEvent, Work};
+use relay_protocol::{Floats, Job, SessionEvent, Slot, Work};
 
 use crate::story::{Story, TWO_OF_EACH};
 
@@ -91,7 +91,8 @@ fn caches_that_are_never_freed_are_caught() {
     impl Tap for Hoarder {
         fn work(&mut self, work: &mut Work) {
             if let Work::Free(slot) = work {
-                *work = Work::Cut(*slot, u32::MAX);
+                // Slots count from 1, so this frees nothing.
+                *slot = Slot(0);
             }
         }
     }

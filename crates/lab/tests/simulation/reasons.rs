@@ -2,9 +2,8 @@
 
 use relay_lab::history::{End, NoticeKind, Reason, Session};
 use relay_lab::scenario::Fault;
-use relay_protocol::{Recovery, Strategy};
 
-use crate::story::{Story, TWO_OF_EACH, pause_ms};
+use crate::story::{Story, TWO_OF_EACH, pause_ms, without_standbys};
 
 const ONE_OF_EACH: &[[u16; 2]] = &[[0, 4], [4, 8]];
 /// One step then takes 12 s.
@@ -97,8 +96,7 @@ fn the_time_that_a_client_was_cut_off_does_not_make_its_repair_short_of_capacity
     let load =
         ["load.prompt_tokens={ median = 3000, sigma = 0, max = 3000 }", "load.output_tokens=[300, 300]"];
     let settings = [&FAR_USER[..], &peers.each_ref().map(String::as_str), &load, &[&events]].concat();
-    let cold = Strategy { recovery: Recovery::Cold, ..Strategy::default() };
-    let mut story = Story::following(cold, TWO_OF_EACH, &settings);
+    let mut story = Story::following(without_standbys(), TWO_OF_EACH, &settings);
     story.simulation.run_for(8.5);
     story.strike_server_of(4, Fault::Crash);
     story.simulation.run_for(1.0);

@@ -1,23 +1,12 @@
-//! What shortens a pause beyond having a standby: priming it, alarms, a second replay, and going back.
+//! How long a failover takes where the client is far, an uplink is slow, or a peer comes back.
 
 use relay_lab::scenario::Fault;
-use relay_protocol::{Recovery, Strategy};
+use relay_protocol::Strategy;
 
-use crate::story::{LONG, Story, TWO_OF_EACH, pause_ms, recovering};
-
-#[test]
-fn a_primed_standby_has_computed_what_would_have_taken_long() {
-    let [staged, primed] = [Recovery::Staged, Recovery::Primed].map(|recovery| {
-        let mut story = Story::following(recovering(recovery), TWO_OF_EACH, LONG);
-        story.run_until_delivered(600);
-        story.strike_server_of(7, Fault::Vanish);
-        pause_ms(&story.ends_well().tokens)
-    });
-    assert!(2 * primed < staged, "staged {staged} ms, primed {primed}");
-}
+use crate::story::{LONG, Story, TWO_OF_EACH, pause_ms, without_standbys};
 
 #[test]
-fn the_next_peer_warns_a_far_client_sooner_than_it_could_ask() {
+fn a_far_client_needs_one_round_trip_to_miss_a_peer_and_one_to_switch_to_its_standby() {
     const ROUND_TRIP_MS: i64 = 400;
     let mut settings = LONG.iter().map(ToString::to_string).collect::<Vec<_>>();
     settings.push(format!(
@@ -32,49 +21,49 @@ fn the_next_peer_warns_a_far_client_sooner_than_it_could_ask() {
 
     let switched = session.routes.last().unwrap().ms;
     let last_token = session.tokens.iter().rfind(|token| token.ms <= switched).unwrap().ms;
-    assert!(session.routes.len() > 1 && switched - last_token < ROUND_TRIP_MS, "{last_token}, {switched}");
+    assert!(
+        session.routes.len() > 1 && switched - last_token < ROUND_TRIP_MS,
+        "{last_token}, {switched} {}",
+        pause_ms(&session.tokens[900..])
+    );
 }
 
 #[test]
-fn a_replay_behind_a_slow_uplink_is_raced_from_further_upstream() {
-    let pause = |races| {
-        let slow_links = ["peers.1.up_mbit=30", "clients.0.up_mbit=5"];
-        let mut story = Story::following(
-            Strategy { moves: false, races, ..recovering(Recovery::Striped) },
-            &[[0, 2], [2, 4], [4, 8]],
-            &[LONG, &slow_links].concat(),
-        );
-        story.run_until_delivered(10);
-        [[2, 4], [4, 8], [4, 8]].into_iter().for_each(|pin| story.add_peer(pin));
-        story.run_until_delivered(900);
-        story.strike_server_of(7, Fault::Crash);
-        pause_ms(&story.judge().0.sessions[0].tokens)
-    };
-    let [alone, raced] = [false, true].map(pause);
-    assert!(alone > 12_000 && raced < 9_500, "{alone} ms alone, {raced} raced");
+fn a_replay_goes_round_a_slow_uplink_by_starting_further_upstream() {
+    let slow_links = ["peers.1.up_mbit=30", "clients.0.up_mbit=5"];
+    let mut story = Story::following(
+        Strategy { migration: false, ..without_standbys() },
+        &[[0, 2], [2, 4], [4, 8]],
+        &[LONG, &slow_links].concat(),
+    );
+    story.run_until_delivered(10);
+    [[2, 4], [4, 8], [4, 8]].into_iter().for_each(|pin| story.add_peer(pin));
+    story.run_until_delivered(900);
+    story.strike_server_of(7, Fault::Crash);
+    // The slow peer would take 17 s to send 3,900 positions.
+    let pause = pause_ms(&story.judge().0.sessions[0].tokens);
+    assert!(pause < 9_500, "it paused for {pause} ms");
 }
 
 #[test]
-fn a_session_goes_back_to_a_peer_that_wakes_and_keeps_the_stand_in_ready() {
+fn a_peer_that_wakes_still_has_its_kv_cache_and_covers_the_next_failure() {
     let mut story = Story::with(TWO_OF_EACH, LONG);
     story.run_until_delivered(400);
-    let home = story.server_of(7);
-    story.simulation.strike(home, Fault::Freeze { for_s: 5.0 });
+    let frozen = story.server_of(7);
+    story.simulation.strike(frozen, Fault::Freeze { for_s: 5.0 });
     story.simulation.run_for(4.0);
-    assert_ne!(story.server_of(7), home);
+    assert_ne!(story.server_of(7), frozen);
 
-    // Too soon for a whole tape to have crossed a link, either time.
+    // Too soon for all the activations to have crossed a link again.
     story.simulation.run_for(3.0);
-    assert_eq!(story.server_of(7), home);
-    story.simulation.run_for(2.0);
-    story.simulation.strike(home, Fault::Vanish);
+    story.strike_server_of(7, Fault::Vanish);
     let pause = pause_ms(&story.ends_well().tokens);
     assert!(pause < 1000, "it paused for {pause} ms");
 }
 
 #[test]
 fn a_replacement_is_not_given_up_for_answers_that_wait_behind_its_own_replay() {
-    let mut story = Story::following(recovering(Recovery::Cold), TWO_OF_EACH, LONG);
+    let mut story = Story::following(without_standbys(), TWO_OF_EACH, LONG);
     // The client's copy of the prompt is not in yet, so the hop upstream sends too, and the two overrun the downlink.
     story.run_until_delivered(80);
     story.strike_server_of(7, Fault::Crash);

@@ -5,7 +5,7 @@ use relay_lab::history::{self, End, Ms, NoticeKind, Reason};
 use relay_lab::scenario::{Fault, Scenario};
 use relay_lab::sim::{Options, Simulation, Tap};
 use relay_lab::world::{Node, RunOptions, Session};
-use relay_protocol::{Recovery, Span, Strategy};
+use relay_protocol::{Span, Strategy};
 
 /// Eight blocks, and one session of 200 tokens at time 0. The DHT lags too much to help with a repair.
 const WORLD: &str = r#"
@@ -41,7 +41,7 @@ const PEER: &str = "
 
 pub const TWO_OF_EACH: &[[u16; 2]] = &[[0, 4], [0, 4], [4, 8], [4, 8]];
 
-/// Settings for a session whose tape of one boundary takes 4 s to cross a link.
+/// Settings for a session whose activations at one boundary take 4 s to cross a link.
 pub const LONG: &[&str] =
     &["load.prompt_tokens={ median = 3000, sigma = 0, max = 3000 }", "load.output_tokens=[1000, 1000]"];
 
@@ -61,14 +61,23 @@ impl Story {
     }
 
     pub fn following(strategy: Strategy, pins: &[[u16; 2]], settings: &[&str]) -> Story {
+        Story::unstarted(strategy, pins, settings).started()
+    }
+
+    /// The world before any peer has started.
+    pub fn unstarted(strategy: Strategy, pins: &[[u16; 2]], settings: &[&str]) -> Story {
         let peer = |(nth, pin)| format!("[[peers]]\nclass = 'peer{nth}'\npin = {pin:?}{PEER}");
         let text = WORLD.to_string() + &pins.iter().enumerate().map(peer).collect::<String>();
         let settings: Vec<String> = settings.iter().map(ToString::to_string).collect();
         let scenario = Scenario::parse(&text, &settings).unwrap();
         let options = Options { run: RunOptions { strategy, settle_s: None }, ..Options::default() };
-        let mut simulation = Simulation::new(&scenario, &options).unwrap();
-        simulation.run_until(|simulation| simulation.director().open_sessions() > 0);
-        Story { scenario, simulation }
+        Story { simulation: Simulation::new(&scenario, &options).unwrap(), scenario }
+    }
+
+    /// Runs until the first session has been asked.
+    pub fn started(mut self) -> Story {
+        self.simulation.run_until(|simulation| simulation.director().open_sessions() > 0);
+        self
     }
 
     pub fn tapped(mut self, tap: impl Tap + 'static) -> Story {
@@ -134,8 +143,9 @@ impl Story {
     }
 }
 
-pub fn recovering(recovery: Recovery) -> Strategy {
-    Strategy { recovery, ..Strategy::default() }
+/// Every failover is then a cold replay.
+pub fn without_standbys() -> Strategy {
+    Strategy { standbys: false, ..Strategy::default() }
 }
 
 /// The median wait between two of these tokens.
