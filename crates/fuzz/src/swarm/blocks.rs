@@ -31,9 +31,10 @@ impl Blocks {
             Work::Batch(jobs) => {
                 assert!(jobs.iter().all(|job| self.loaded.covers(job.span)), "a job's blocks are not loaded");
                 let has_head = self.loaded.end == all().end;
-                assert!(has_head || jobs.iter().all(|job| job.sampling.is_none()), "the head is not loaded");
+                assert!(has_head || jobs.iter().all(|job| job.sampler.is_none()), "the head is not loaded");
                 self.slots.extend(jobs.iter().map(|job| job.slot));
             }
+            &Work::Fork { to, .. } => drop(self.slots.insert(to)),
             _ => {}
         }
         let worker = self.worker.get_or_insert_with(|| IDLE.with_borrow_mut(Vec::pop).unwrap_or_else(hire));

@@ -1,6 +1,6 @@
 //! The state machines, in a small swarm whose network the input commands.
 //!
-//! Random messages would name no open hop and carry no right hash. So honest nodes make the traffic, and the input
+//! Random messages would name no open replica and carry no right hash. So honest nodes make the traffic, and the input
 //! turns some of them hostile: it forges their messages from real ones (`forgery`), and times those with batches and
 //! faults. An input fails if a node panics or spins, keeps too much memory (`nodes`), needs weights that it does not hold
 //! (`blocks`), or gives an honest user a wrong token (`promises`).

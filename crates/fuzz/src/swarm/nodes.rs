@@ -9,8 +9,6 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use allocation_counter::{measure, opt_out};
-use rand::SeedableRng;
-use rand::rngs::Xoshiro256PlusPlus;
 use relay_model::{Model, ModelSpec};
 use relay_protocol::*;
 
@@ -73,8 +71,10 @@ pub fn trace(line: Arguments) {
 struct StolenKeys;
 
 impl Keys for StolenKeys {
-    fn sign(&self, _: &[u8]) -> Signature {
-        Signature([[1; 32]; 2])
+    fn sign(&self, text: &[u8]) -> Signature {
+        // A node makes its secret from a signature. Were those alike, so would be the names of two clients' replicas.
+        let is_for_secret = text.starts_with(b"relay-chain secret");
+        Signature([if is_for_secret { blake3::hash(text).into() } else { [1; 32] }; 2])
     }
 
     fn check(&self, _: NodeId, text: &[u8], signature: &Signature) -> bool {
@@ -312,7 +312,12 @@ impl Node {
     fn new(node: usize, designs: u8, now: Time) -> Node {
         let strategy = match designs {
             ..192 => Strategy::default(),
-            _ => Strategy::random(&mut Xoshiro256PlusPlus::seed_from_u64(designs.into())),
+            _ => Strategy {
+                standbys: designs & 2 == 0,
+                migration: designs & 4 == 0,
+                gossip: designs & 24 != 0,
+                ..Strategy::default()
+            },
         };
         let config = NodeConfig {
             id: id(node),

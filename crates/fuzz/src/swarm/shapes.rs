@@ -5,11 +5,11 @@ use relay_protocol::{Message, Rows};
 use super::nodes::MODEL;
 
 /// The type that names a session's state on a peer.
-pub const KEY: &str = "HopKey";
+pub const KEY: &str = "ReplicaId";
 
 /// Types and fields that only the two ends of a message know. An attacker that copies a message between others has to
 /// put in its own. All else it could work out.
-pub const SECRETS: &[&str] = &[KEY, "Seal", "pass"];
+pub const SECRETS: &[&str] = &[KEY, "Secret", "capability"];
 
 /// Gives `forged` the hash that its receiver will work out, as any liar would. It was made from `original`, and
 /// `earlier` has the message with the activations before those, unless they are the first.
