@@ -19,8 +19,10 @@ pub(super) struct Coverage {
     pub since: Option<Time>,
     /// Since when some block has had no holder that answers.
     unconfirmed_since: Option<Time>,
-    /// It stands until every block is known to be held again.
+    /// It stands until every block has had a holder that answers for a while, as another holder may just have died.
     pub hole: Option<Span>,
+    /// When some block last had no such holder.
+    last_unconfirmed: Time,
 }
 
 impl Coverage {
@@ -44,8 +46,10 @@ impl Coverage {
             }
         }
         if unconfirmed.is_empty() {
-            return (self.unconfirmed_since, self.hole) = (None, None);
+            self.hole = self.hole.filter(|_| now - self.last_unconfirmed < HOLE_PROOF + shared.lag.slack());
+            return self.unconfirmed_since = None;
         }
+        self.last_unconfirmed = now;
         let waited = now - *self.unconfirmed_since.get_or_insert(now);
         let outage = shared.detector.outage(now);
         let mut found = None;

@@ -16,7 +16,7 @@ const FIRST_TOKEN_WEIGHT: f32 = 4.0;
 /// A failover can be improved on later, so its pause is weighed against the pace of this many tokens only.
 const FAILOVER_TOKENS: f32 = 12.0;
 /// Catching up in the background holds up others' steps for about this many times its own length.
-const BACKGROUND_WEIGHT: f32 = 5.0;
+const BACKGROUND_WEIGHT: f32 = 10.0;
 /// Decode steps lose about this share of the time for which others' bulk shares their batches.
 const QUEUE_SLOWS_STEPS: f32 = 0.3;
 /// A chain that works is left only for one that is cheaper by this share.
@@ -26,20 +26,19 @@ const GAIN_WHEN_AHEAD: f32 = 0.2;
 /// How far chance may raise a stranger's price, so that equal views of the swarm do not make a herd. One peer's standbys
 /// are all called on at once, so they spread the widest.
 const NOISE: f32 = 0.12;
+const STANDBY_SCARCITY: f32 = 0.0;
+const STANDBY_WEIGHT: f32 = 10.0;
 const STANDBY_NOISE: f32 = 0.4;
-/// How much dearer a full peer is than an empty one, for a stranger.
-const SCARCITY: f32 = 0.0;
 /// How much dearer a peer is that is leaving, or probably silent or full: a last resort.
 const LAST_RESORT: f32 = 20.0;
 /// The share of its life in which a standby serves. The delay that it causes others counts all the time.
-const STANDBY_USE: f32 = 0.05;
+const STANDBY_USE: f32 = 0.2;
 /// A standby that exists counts at this share of its price. Replacing it leaves its hop uncovered for a while.
 const KEPT_STANDBY: f32 = 0.4;
 /// The round trips between the client and a peer that it takes to open a replica there, and to switch to one.
 const OPENING_ROUND_TRIPS: f32 = 3.0;
 const SWITCHING_ROUND_TRIPS: f32 = 1.0;
-/// What any change of chain must be worth in all, in ms. It doubles with each change of mind, since strangers always look
-/// better than peers that have told the truth.
+/// What any change of chain must be worth in all, in ms.
 const SWITCHING_MS: f32 = 200.0;
 /// The share of a round trip to the client that each hop adds to a token, by way of the pauses that it will cause.
 const CLIENT_DISTANCE: f32 = 0.003;
@@ -134,15 +133,14 @@ impl Planner<'_> {
             0.0
         };
         let least_gain = if urgency == Urgency::Start { 0.0 } else { knob!(LEAST_GAIN) * old };
-        let switching_ms = SWITCHING_MS * 2.0_f32.powi(self.needs.changes_of_mind.min(16) as i32);
         let gain = old - new - (1.0 - knob!(GAIN_WHEN_AHEAD)) * ahead;
-        Some(if gain < least_gain + switching_ms * wait_weight { current.clone() } else { best })
+        Some(if gain < least_gain + SWITCHING_MS * wait_weight { current.clone() } else { best })
     }
 
     /// The best chain for the session to fall back on if the peer of one hop is lost. The choices must leave that peer
     /// out. Its hops outside the present chain are the standbys.
     pub fn fallback(&self, anchor: Option<Coordinates>) -> Option<Path> {
-        let wait_weight = 2.0 * knob!(BACKGROUND_WEIGHT) / self.needs.remaining_tokens as f32;
+        let wait_weight = knob!(STANDBY_WEIGHT) / self.needs.remaining_tokens as f32;
         let candidate = |choice: &Choice<'_>| {
             let mut candidate = self.candidate(choice, Urgency::Migration, wait_weight, knob!(STANDBY_NOISE));
             if choice.held.is_some_and(|held| held.is_current) {
@@ -153,6 +151,9 @@ impl Planner<'_> {
                 let delayed_steps =
                     1.5 * load.steps_per_s / 1e3 * f32::from(choice.advert.span.len()) * load.cost.step_ms;
                 candidate.per_block += delayed_steps * load.cost.position_ms / knob!(STANDBY_USE);
+            }
+            if choice.held.is_none() {
+                candidate.per_block *= 1.0 + knob!(STANDBY_SCARCITY) * self.model.load(choice.advert).cache_share;
             }
             if choice.held.is_some() {
                 (candidate.fixed, candidate.per_block) =
@@ -223,8 +224,7 @@ impl Planner<'_> {
                 )
             }
             None => {
-                let bias = (1.0 + noise * choice.luck) * (1.0 + knob!(SCARCITY) * load.cache_share.powi(2));
-                (length, length, OPENING_ROUND_TRIPS * choice.round_trip_ms, bias)
+                (length, length, OPENING_ROUND_TRIPS * choice.round_trip_ms, 1.0 + noise * choice.luck)
             }
         };
         // A whole chain is opened in one round.
@@ -245,13 +245,19 @@ impl Planner<'_> {
         // The way to a neighbour is part of what a hop costs, so the bias applies to that too.
         let neighbour_ms =
             1.0 + Coordinates::round_trip_ms(choice.advert.coordinates, choice.advert.coordinates) / 2.0;
+        // Strangers look better than peers that have told the truth, so each change of mind doubles the distrust of them.
+        let distrust_ms = match choice.held {
+            Some(_) => 0.0,
+            None => SWITCHING_MS * (2.0_f32.powi(self.needs.changes_of_mind.min(16) as i32) - 1.0),
+        };
         Candidate {
             fixed: bias * prediction.step_fixed
                 + (bias - 1.0) * neighbour_ms
                 + knob!(CLIENT_DISTANCE) * choice.round_trip_ms
                 + wait_weight * (waiting_ms + queue_ms),
             per_block: bias * prediction.step_per_block
-                + wait_weight * crowding * uncomputed * prediction.row_per_block,
+                + wait_weight * crowding * uncomputed * prediction.row_per_block
+                + wait_weight / bias * distrust_ms / f32::from(self.needs.blocks.len()),
             missing_rows: missing,
             per_row_sent: wait_weight
                 * choice.held.and_then(|it| it.saved_row_ms).map_or(send_ms, |ms| ms.min(send_ms)),

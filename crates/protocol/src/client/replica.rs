@@ -36,6 +36,7 @@ pub(super) struct Replica {
     /// Every token from this position on has passed through it.
     pub serves_from: u32,
     sent: Option<Sent>,
+    asked: Option<Time>,
     answered: Option<Time>,
     /// Its spec should go out again, changed or not.
     pub is_due: bool,
@@ -150,6 +151,7 @@ impl Replica {
             unshown_feeder: None,
             serves_from: u32::MAX,
             sent: None,
+            asked: None,
             answered: None,
             is_due: false,
             feed: None,
@@ -208,6 +210,11 @@ impl Replica {
 
     pub fn has_answered_since(&self, time: Time) -> bool {
         self.answered.is_some_and(|at| at >= time)
+    }
+
+    /// When it was sent the first spec that it has yet to answer.
+    pub fn unanswered_since(&self) -> Option<Time> {
+        self.asked
     }
 
     pub fn has_rows(&self) -> bool {
@@ -287,6 +294,7 @@ impl Replica {
             }),
             false,
         );
+        self.asked.get_or_insert(now);
         shared.ask(now, &self.advert, Message::Spec(Box::new(spec)));
     }
 
@@ -307,7 +315,7 @@ impl Replica {
         let is_answer = self.asked_at(status).is_some();
         let Some(sent) = &mut self.sent else { return };
         sent.is_answered |= is_answer;
-        self.answered = Some(now);
+        (self.asked, self.answered) = (None, Some(now));
         if self.phase == Phase::Opening {
             self.reused = status.computed;
         }

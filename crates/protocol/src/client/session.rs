@@ -11,6 +11,7 @@ use super::replica::Purpose;
 use super::stall::{self, Wait};
 use super::verify::Verifier;
 use crate::activation_log::ActivationLog;
+use crate::config::transfer_ms;
 use crate::health::Estimate;
 use crate::limits::*;
 use crate::time::{from_ms, to_ms};
@@ -18,8 +19,9 @@ use crate::*;
 
 /// Peers are asked to keep room for this many more positions, or for as many as have been generated if that is more.
 const GROWTH_POSITIONS: u32 = 1024;
-/// How many tokens a ring may run ahead of the client. In a verified session one chain must not get far ahead of the other.
-const WINDOW: u32 = 32;
+/// How many tokens a ring may run ahead of the client, if its downlink is fast enough that their rows make no long queue.
+/// In a verified session one chain must not get far ahead of the other.
+pub(super) const WINDOW: u32 = 32;
 const VERIFIED_WINDOW: u32 = 4;
 /// A token is overdue once it has taken so many times the usual wait: the more that waits scatter, the later.
 const OVERDUE: std::ops::RangeInclusive<f32> = 1.15..=1.4;
@@ -80,6 +82,8 @@ pub(super) struct Progress<'a> {
     pub class: Class,
     /// False while another pipeline of the session has yet to be admitted, as a session that is refused should cost no work.
     pub may_start: bool,
+    /// How many tokens the ring may run ahead of the client.
+    pub window: u32,
     ticket: u32,
 }
 
@@ -99,10 +103,6 @@ impl Progress<'_> {
 
     pub fn remaining_tokens(&self) -> u32 {
         self.expected_length() + 1 - self.length()
-    }
-
-    pub fn window(&self) -> u32 {
-        if self.request.verified { VERIFIED_WINDOW } else { WINDOW }
     }
 
     pub fn demand(&self, is_background: bool) -> Demand {
@@ -129,6 +129,11 @@ impl Progress<'_> {
     }
 }
 
+fn window(config: &NodeConfig, request: &Request) -> u32 {
+    let by_link = to_ms(NOTABLE_PAUSE) / transfer_ms(config.position_bytes, config.link.down_mbit);
+    (by_link as u32).clamp(1, if request.verified { VERIFIED_WINDOW } else { WINDOW })
+}
+
 fn token_ids(tokens: &ActivationLog, count: u32) -> Vec<u32> {
     tokens.values(0, count).iter().map(|&token| token as u32).collect()
 }
@@ -153,6 +158,7 @@ macro_rules! progress {
             overdue_at: (!$session.is_held).then(|| $session.overdue_at($shared)),
             class: $session.class($now),
             may_start: true,
+            window: window(&$shared.config, &$session.request),
             ticket: $session.ticket,
         }
     };
@@ -245,14 +251,6 @@ impl Session {
         }
         self.tell(now, shared, SessionEvent::Token { index, id: token, digest: self.digest, spent });
         let is_end = !self.request.ignore_eos && shared.config.model.end_tokens.contains(&token);
-        if index == 100 {
-            tracing::debug!(
-                predicted = self.verifier.token_ms(),
-                actual = self.rhythm.mean,
-                typical = shared.typical_pace_ms,
-                "calib"
-            );
-        }
         if is_end || index + 1 == self.request.max_tokens {
             self.close(now, shared, self.tokens.end());
             return self.tell(now, shared, SessionEvent::Done(self.digest));
@@ -376,7 +374,8 @@ impl Session {
         }
         let (holdup, waited) = (self.verifier.holdup(shared, self.tokens.end()), now - self.waiting_since);
         if matches!(holdup, Holdup::Hole(_)) {
-            self.repairable_since = now;
+            // A holder may have been back for this long.
+            self.repairable_since = now.saturating_sub(HOLE_PROOF + *PROBE_PERIOD.start());
         }
         if self.delivered() == 0 {
             self.explain_first_wait(now, shared, holdup);
@@ -442,9 +441,11 @@ impl Session {
             is_admitted: self.state != State::Admitting,
             is_in_touch,
             had_holder: shared.discovery.membership().possible_holders(holdup.blocks()).next().is_some(),
-            is_loading: shared.is_loading(holdup.blocks()),
             max_queue: self.request.max_queue,
-            prefill: from_ms(self.verifier.lead().prefill_ms),
+            prefill: match holdup {
+                Holdup::Hole(blocks) => shared.prefill_time(blocks, self.tokens.end()),
+                _ => from_ms(self.verifier.lead().prefill_ms),
+            },
             timeout: shared.typical_timeout(now),
         });
         if let Some(error) = refusal

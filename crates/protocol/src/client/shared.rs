@@ -153,10 +153,14 @@ impl Shared {
         self.discovery.is_refreshing() && self.discovery.membership().serving().next().is_none()
     }
 
-    /// Whether peers are loading all of `blocks`.
-    pub fn is_loading(&self, blocks: Span) -> bool {
-        let loading = self.discovery.membership().live().filter(|advert| advert.state == PeerState::Loading);
-        holes(blocks, loading.map(|advert| advert.span)).is_empty()
+    /// How long a prompt would take if all peers were like the slowest known holder of `blocks`.
+    pub fn prefill_time(&self, blocks: Span, length: u32) -> Duration {
+        let time_ms = |advert: &std::sync::Arc<Advert>| {
+            let (prediction, all) = (self.cost_model.predict(advert, length, 0.0), Span::new(0, self.config.model.blocks));
+            let row_ms = prediction.row_send.max(prediction.row_per_block * f32::from(advert.span.len()));
+            prediction.step(all) + length as f32 * row_ms
+        };
+        from_ms(self.discovery.membership().possible_holders(blocks).map(time_ms).fold(0.0, f32::max))
     }
 
     /// The smallest of the largest KV caches of each of `blocks`, and where that is, if all have holders. Peers that are
@@ -189,7 +193,7 @@ impl Shared {
 
     /// An answer may have to wait for the rows that are on the peer's uplink, and then on the client's downlink.
     fn rows_ahead(&self, advert: &Advert) -> Duration {
-        let mbit = advert.link.up_mbit.min(self.config.link.down_mbit);
+        let mbit = advert.link.up_mbit.min(self.config.link.down_mbit / self.sessions.max(1) as f32);
         from_ms(crate::config::transfer_ms(2 * self.config.position_bytes, mbit))
     }
 

@@ -9,8 +9,9 @@ use crate::{GenerateError, Span, Stall};
 
 /// A repair that takes this many times as long as it would on idle peers is waiting for other sessions.
 const SLOW_REPAIR: f32 = 1.5;
+/// When a hole closes, a prefill takes this many times as long as it would alone.
+const QUEUE_AFTER_A_HOLE: f32 = 4.0;
 /// The swarm is out of reach once nobody has answered for this many time-outs.
-const WAIT_LOAD: f32 = 0.0;
 const SILENT_TIMEOUTS: u32 = 3;
 
 /// A wait for a token after the first.
@@ -28,9 +29,8 @@ pub(super) struct Newcomer {
     pub is_admitted: bool,
     /// Whether any node of the swarm answers.
     pub is_in_touch: bool,
-    /// Of the blocks that hold it up: whether any holder is known, live or not, and whether new ones are loading them all.
+    /// Of the blocks that hold it up: whether any holder is known, live or not.
     pub had_holder: bool,
-    pub is_loading: bool,
     pub max_queue: Duration,
     /// How long its prompt should take on idle peers.
     pub prefill: Duration,
@@ -83,8 +83,13 @@ pub(super) fn refusal(newcomer: Newcomer) -> Option<GenerateError> {
         _ if waited > LATEST_REFUSAL + NOTICE_AFTER * 3 / 4 => None,
         Holdup::Hole(_) if !newcomer.is_in_touch => is_last_chance.then_some(GenerateError::Unreachable),
         // A hole that had a holder is usually closed soon, by a peer that wakes or by one that moves there.
-        Holdup::Hole(missing) => (!newcomer.had_holder || is_last_chance && !(newcomer.is_loading && knob!(WAIT_LOAD) > 0.0))
-            .then_some(GenerateError::NoHolder { missing }),
+        // That is waited for while a first token could still be in time, with a queue of others who waited too.
+        Holdup::Hole(missing) => {
+            let is_too_late = !newcomer.is_admitted
+                && waited >= LONGEST_REPAIR
+                && waited + newcomer.prefill.mul_f32(QUEUE_AFTER_A_HOLE) >= LATEST_REFUSAL;
+            (!newcomer.had_holder || is_last_chance || is_too_late).then_some(GenerateError::NoHolder { missing })
+        }
         Holdup::Refused { is_full, .. } => (is_full && !newcomer.is_admitted || is_impatient).then_some(busy),
         // It is not a short prompt's own work that takes so long, so its user is better off asking again.
         Holdup::Slow(_) | Holdup::Repair(..) => {
@@ -128,7 +133,6 @@ mod tests {
             is_admitted,
             is_in_touch: true,
             had_holder: true,
-            is_loading: false,
             max_queue: seconds(12),
             prefill: seconds(60),
             timeout: seconds(1),

@@ -25,7 +25,7 @@ use super::planner::Urgency;
 use super::prefix_cache::Retained;
 use super::refusals::Refusals;
 use super::replica::{Phase, Purpose, Replica};
-use super::session::Progress;
+use super::session::{Progress, WINDOW};
 use super::tracer::Tracer;
 use crate::activation_log::{ActivationLog, Rejected};
 use crate::limits::*;
@@ -305,7 +305,9 @@ impl Pipeline {
         let length = progress.length();
         self.outputs.forget_before(length - 1);
         self.replicas.iter_mut().for_each(Replica::forgive);
-        self.coverage.since = self.coverage.since.filter(|_| self.timers.broken.is_some());
+        if self.timers.broken.is_none() {
+            self.coverage = Coverage::default();
+        }
         self.changes_of_mind *= u32::from(!self.replicas.target.is_empty());
         let mut is_proven = self.timers.broken.is_none();
         for replica in self.replicas.iter_mut().filter(|replica| replica.purpose == Purpose::Route) {
@@ -404,11 +406,6 @@ impl Pipeline {
             replica.copy_serial += 1;
         }
         self.timers.tend = now;
-        if is_grant && replica.has_lost_parent() {
-            tracing::debug!(purpose = ?replica.purpose, "lostparent");
-        } else if is_grant && replica.reused > 0 {
-            tracing::debug!(purpose = ?replica.purpose, "reusedparent");
-        }
         let (start, is_standby) = (replica.span.start, replica.purpose == Purpose::Standby);
         match hop {
             Some(_) if status.has_mismatch && start == 0 => self.on_wrong_token(now, shared, progress, 0),
@@ -496,7 +493,7 @@ impl Pipeline {
         self.outputs.truncate(position);
         (self.saved, self.dispute, self.is_recovering) = (SavedInputs::default(), None, true);
         self.replicas.reopen_all(now, shared, progress.id, position);
-        self.eager_until = progress.length() + progress.window();
+        self.eager_until = progress.length() + progress.window;
         self.replan_by(now);
     }
 
@@ -504,7 +501,7 @@ impl Pipeline {
     /// delivered token, so this costs little more than losing one peer.
     pub fn purge(&mut self, now: Time, shared: &mut Shared, progress: &Progress<'_>, liar: NodeId) {
         let has_served = self.replicas.iter().any(|it| it.peer() == liar && it.was_shown);
-        let proven_before = progress.length().saturating_sub(1 + progress.window());
+        let proven_before = progress.length().saturating_sub(1 + progress.window);
         self.replicas.close_with_unproven_readers(now, shared, |it| it.peer() == liar, proven_before);
         if has_served {
             self.cut_back(now, shared, progress);
@@ -547,7 +544,7 @@ impl Pipeline {
             self.tend(now, shared, progress, is_polling);
         }
         let is_eager =
-            !self.is_forwarded || progress.length() < self.eager_until || progress.request.verified;
+            !self.is_forwarded || progress.length() < self.eager_until || progress.window < WINDOW;
         let more = self.feed(now, shared, progress, is_eager || is_polling);
         [poll_at(&self.timers), more].into_iter().flatten().fold(self.timers.tend, Time::min)
     }
@@ -754,9 +751,12 @@ impl Pipeline {
         let (length, is_first) = (progress.length(), self.route().is_empty() && progress.delivered == 0);
         self.replicas.switch(length, self.outputs.end().max(length - 1));
         self.is_recovering |= is_broken && !is_first;
+        if progress.delivered == 0 {
+            self.coverage.hole = None;
+        }
         (self.is_rerouted, self.lacking, self.refusals.full_count) = (true, None, 0);
         self.tracer = Tracer::new(length);
-        self.eager_until = length + progress.window();
+        self.eager_until = length + progress.window;
         (self.timers.broken, self.timers.standbys) = (None, Some(now));
         self.timers.poll = now + from_ms(self.token_ms).clamp(*POLL_PERIOD.start(), *POLL_PERIOD.end());
         self.timers.review = now + REVIEW.mul_f32(shared.rng.random_range(0.3..1.0));
@@ -802,13 +802,20 @@ impl Pipeline {
             shared.probe(now, &replica.advert);
         }
         // A standby that has just been called on may be dead too, so it closes a gap only once it has answered.
-        let since = self.coverage.since.or(self.timers.broken).unwrap_or(now);
-        let is_proven = |it: &&Replica| it.is_active() && it.has_answered_since(progress.waiting_since.min(since)) && !shared.detector.is_suspect(it.peer());
+        let unanswered = self.replicas.iter().filter(|it| it.is_active()).filter_map(Replica::unanswered_since).min();
+        let doubted = self.timers.broken.into_iter().chain(unanswered.filter(|&at| now - at >= *PROBE_PERIOD.start())).min();
+        let Some(since) = self.coverage.since.or(doubted) else { return };
+        let is_proven = |it: &&Replica| {
+            it.is_active()
+                && it.has_answered_since(since)
+                && it.unanswered_since().is_none_or(|at| now - at < *PROBE_PERIOD.start())
+                && !shared.detector.is_suspect(it.peer())
+        };
         let gaps = || holes(self.blocks, self.replicas.iter().filter(is_proven).map(|replica| replica.span));
-        if self.timers.broken.is_none() && (self.coverage.since.is_none() || gaps().is_empty()) {
+        if self.timers.broken.is_none() && self.coverage.hole.is_none() && gaps().is_empty() {
             return self.coverage = Coverage::default();
         }
-        let since = *self.coverage.since.get_or_insert(since);
+        self.coverage.since = Some(since);
         // Most repairs are over before this, and their specs are probes enough.
         let is_planned = !self.replicas.target.is_empty() || self.timers.broken.is_none();
         self.timers.coverage = self.timers.coverage.max(if is_planned { since + *PROBE_PERIOD.start() } else { now });

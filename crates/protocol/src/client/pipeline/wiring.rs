@@ -209,7 +209,7 @@ impl Wirer<'_> {
                 span: replica.span,
                 outputs_from: if is_last { self.outputs.base() } else { 0 },
                 limit: self.outputs.limit(),
-                window: progress.window(),
+                window: progress.window,
                 secret: shared.secret.of_replica(replica.id),
                 parent: None,
             }),
