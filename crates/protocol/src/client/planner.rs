@@ -26,8 +26,6 @@ const GAIN_WHEN_AHEAD: f32 = 0.2;
 /// How far chance may raise a stranger's price, so that equal views of the swarm do not make a herd. One peer's standbys
 /// are all called on at once, so they spread the widest.
 const NOISE: f32 = 0.12;
-const STANDBY_SCARCITY: f32 = 0.0;
-const STANDBY_WEIGHT: f32 = 10.0;
 const STANDBY_NOISE: f32 = 0.4;
 /// How much dearer a peer is that is leaving, or probably silent or full: a last resort.
 const LAST_RESORT: f32 = 20.0;
@@ -38,7 +36,8 @@ const KEPT_STANDBY: f32 = 0.4;
 /// The round trips between the client and a peer that it takes to open a replica there, and to switch to one.
 const OPENING_ROUND_TRIPS: f32 = 3.0;
 const SWITCHING_ROUND_TRIPS: f32 = 1.0;
-/// What any change of chain must be worth in all, in ms.
+/// What any change of chain must be worth in all, in ms. For a chain with strangers it doubles with each change of mind,
+/// since strangers always look better than peers that have told the truth.
 const SWITCHING_MS: f32 = 200.0;
 /// The share of a round trip to the client that each hop adds to a token, by way of the pauses that it will cause.
 const CLIENT_DISTANCE: f32 = 0.003;
@@ -103,6 +102,7 @@ pub(super) struct Held {
 pub(super) struct Planner<'a> {
     pub needs: Needs,
     pub model: &'a CostModel,
+    /// The session's own replicas come first.
     pub choices: &'a [Choice<'a>],
 }
 
@@ -119,28 +119,37 @@ impl Planner<'_> {
             .iter()
             .map(|choice| self.candidate(choice, urgency, wait_weight, knob!(NOISE)))
             .collect();
-        let best = match self.needs.through_client {
-            Some(client) => routing::cheapest_path(self.needs.blocks, &candidates, client),
-            None => routing::cheapest_ring(self.needs.blocks, &candidates),
-        }?;
-        let price = |path: &Path| routing::price(&candidates, path, self.needs.through_client);
+        let best = self.cheapest(&candidates)?;
         let Some(current) = current else { return Some(best) };
-        let (old, new) = (price(current), price(&best));
-        // It is the slowest sessions that count, and the fast peers' room is theirs first.
-        let ahead = if urgency == Urgency::Migration {
-            (self.needs.typical_pace_ms - new).clamp(0.0, (old - new).max(0.0))
-        } else {
-            0.0
+        let price = |path: &Path| routing::price(&candidates, path, self.needs.through_client);
+        let is_worthwhile = |path: &Path| {
+            let (old, new) = (price(current), price(path));
+            // It is the slowest sessions that count, and the fast peers' room is theirs first.
+            let ahead = match urgency {
+                Urgency::Migration => (self.needs.typical_pace_ms - new).clamp(0.0, (old - new).max(0.0)),
+                Urgency::Start | Urgency::Failover => 0.0,
+            };
+            let has_strangers = path.iter().any(|&(index, _)| self.choices[index].held.is_none());
+            let doublings = if has_strangers { self.needs.changes_of_mind.min(16) } else { 0 };
+            let least_gain = if urgency == Urgency::Start { 0.0 } else { LEAST_GAIN * old };
+            old - new - (1.0 - GAIN_WHEN_AHEAD) * ahead >= least_gain + SWITCHING_MS * (1 << doublings) as f32 * wait_weight
         };
-        let least_gain = if urgency == Urgency::Start { 0.0 } else { knob!(LEAST_GAIN) * old };
-        let gain = old - new - (1.0 - knob!(GAIN_WHEN_AHEAD)) * ahead;
-        Some(if gain < least_gain + SWITCHING_MS * wait_weight { current.clone() } else { best })
+        let own = self.choices.iter().take_while(|choice| choice.held.is_some()).count();
+        let best = Some(best).filter(is_worthwhile).or_else(|| self.cheapest(&candidates[..own]).filter(is_worthwhile));
+        Some(best.unwrap_or_else(|| current.clone()))
+    }
+
+    fn cheapest(&self, candidates: &[Candidate]) -> Option<Path> {
+        match self.needs.through_client {
+            Some(client) => routing::cheapest_path(self.needs.blocks, candidates, client),
+            None => routing::cheapest_ring(self.needs.blocks, candidates),
+        }
     }
 
     /// The best chain for the session to fall back on if the peer of one hop is lost. The choices must leave that peer
     /// out. Its hops outside the present chain are the standbys.
     pub fn fallback(&self, anchor: Option<Coordinates>) -> Option<Path> {
-        let wait_weight = knob!(STANDBY_WEIGHT) / self.needs.remaining_tokens as f32;
+        let wait_weight = knob!(BACKGROUND_WEIGHT) / self.needs.remaining_tokens as f32;
         let candidate = |choice: &Choice<'_>| {
             let mut candidate = self.candidate(choice, Urgency::Migration, wait_weight, knob!(STANDBY_NOISE));
             if choice.held.is_some_and(|held| held.is_current) {
@@ -151,9 +160,6 @@ impl Planner<'_> {
                 let delayed_steps =
                     1.5 * load.steps_per_s / 1e3 * f32::from(choice.advert.span.len()) * load.cost.step_ms;
                 candidate.per_block += delayed_steps * load.cost.position_ms / knob!(STANDBY_USE);
-            }
-            if choice.held.is_none() {
-                candidate.per_block *= 1.0 + knob!(STANDBY_SCARCITY) * self.model.load(choice.advert).cache_share;
             }
             if choice.held.is_some() {
                 (candidate.fixed, candidate.per_block) =
@@ -245,19 +251,13 @@ impl Planner<'_> {
         // The way to a neighbour is part of what a hop costs, so the bias applies to that too.
         let neighbour_ms =
             1.0 + Coordinates::round_trip_ms(choice.advert.coordinates, choice.advert.coordinates) / 2.0;
-        // Strangers look better than peers that have told the truth, so each change of mind doubles the distrust of them.
-        let distrust_ms = match choice.held {
-            Some(_) => 0.0,
-            None => SWITCHING_MS * (2.0_f32.powi(self.needs.changes_of_mind.min(16) as i32) - 1.0),
-        };
         Candidate {
             fixed: bias * prediction.step_fixed
                 + (bias - 1.0) * neighbour_ms
                 + knob!(CLIENT_DISTANCE) * choice.round_trip_ms
                 + wait_weight * (waiting_ms + queue_ms),
             per_block: bias * prediction.step_per_block
-                + wait_weight * crowding * uncomputed * prediction.row_per_block
-                + wait_weight / bias * distrust_ms / f32::from(self.needs.blocks.len()),
+                + wait_weight * crowding * uncomputed * prediction.row_per_block,
             missing_rows: missing,
             per_row_sent: wait_weight
                 * choice.held.and_then(|it| it.saved_row_ms).map_or(send_ms, |ms| ms.min(send_ms)),

@@ -375,7 +375,7 @@ impl Session {
         let (holdup, waited) = (self.verifier.holdup(shared, self.tokens.end()), now - self.waiting_since);
         if matches!(holdup, Holdup::Hole(_)) {
             // A holder may have been back for this long.
-            self.repairable_since = now.saturating_sub(HOLE_PROOF + *PROBE_PERIOD.start());
+            self.repairable_since = now.saturating_sub(HOLE_PROOF + *PROBE_PERIOD.end());
         }
         if self.delivered() == 0 {
             self.explain_first_wait(now, shared, holdup);

@@ -476,7 +476,11 @@ impl Pipeline {
         // Answers to one round of specs come close together, and are better weighed at once.
         let soon = now
             + if progress.delivered == 0 { shared.round_trip(&replica.advert) / 4 } else { Duration::ZERO };
-        if replica.is_active() {
+        if replica.purpose == Purpose::Target && !is_awaited && !self.is_target_urgent {
+            // The swarm is fuller than it looked, so the migration is not worth another try before the next review.
+            self.replicas.set_target(Vec::new());
+            self.timers.tend = now;
+        } else if replica.is_active() {
             self.replan_by(soon);
         } else {
             self.timers.standbys = Some(self.timers.standbys.unwrap_or(now + RETRY_AFTER));
@@ -588,7 +592,7 @@ impl Pipeline {
                     is_waiting,
                 },
             );
-        self.watch_coverage(now, shared, progress);
+        self.watch_coverage(now, shared);
 
         let Timers { replan, review, standbys, renew, coverage, broken, .. } = self.timers;
         let has_suspects = self.replicas.iter().any(|replica| shared.detector.is_suspect(replica.peer()));
@@ -792,7 +796,7 @@ impl Pipeline {
         }
     }
 
-    fn watch_coverage(&mut self, now: Time, shared: &mut Shared, progress: &Progress<'_>) {
+    fn watch_coverage(&mut self, now: Time, shared: &mut Shared) {
         for replica in self
             .replicas
             .iter()
