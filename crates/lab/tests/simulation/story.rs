@@ -1,4 +1,6 @@
 //! A harness for short stories: a few pinned peers, one user, and the checker at the end.
+//!
+//! With `TRACE=c0,p1` in its environment, a story prints all that those nodes do, and the protocol's decisions.
 
 use relay_lab::check::{Violation, check};
 use relay_lab::history::{self, End, Ms, NoticeKind, Reason};
@@ -6,6 +8,7 @@ use relay_lab::scenario::{Fault, Scenario};
 use relay_lab::sim::{Options, Simulation, Tap};
 use relay_lab::world::{Node, RunOptions, Session};
 use relay_protocol::{Span, Strategy};
+use tracing_subscriber::filter::LevelFilter;
 
 /// Eight blocks, and one session of 200 tokens at time 0. The DHT lags too much to help with a repair.
 const WORLD: &str = r#"
@@ -70,7 +73,7 @@ impl Story {
         let text = WORLD.to_string() + &pins.iter().enumerate().map(peer).collect::<String>();
         let settings: Vec<String> = settings.iter().map(ToString::to_string).collect();
         let scenario = Scenario::parse(&text, &settings).unwrap();
-        let options = Options { run: RunOptions { strategy, settle_s: None }, ..Options::default() };
+        let options = Options { run: RunOptions { strategy, settle_s: None }, trace: traced_nodes(), ..Options::default() };
         Story { simulation: Simulation::new(&scenario, &options).unwrap(), scenario }
     }
 
@@ -141,6 +144,13 @@ impl Story {
         assert_eq!(history.sessions[0].end, End::Done);
         history.sessions.swap_remove(0)
     }
+}
+
+fn traced_nodes() -> Vec<String> {
+    let Ok(names) = std::env::var("TRACE") else { return Vec::new() };
+    // It fails if an earlier story has done the same.
+    let _ = tracing_subscriber::fmt().without_time().with_max_level(LevelFilter::TRACE).with_test_writer().try_init();
+    names.split(',').map(String::from).collect()
 }
 
 /// Every failover is then a cold replay.
