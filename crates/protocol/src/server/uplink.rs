@@ -70,6 +70,8 @@ impl Uplink {
         let mut wake = None;
         let classes = [Class::Repair, Class::Prefill, Class::Background];
         for class in classes.into_iter().filter(|&class| is_lull || class != Class::Background) {
+            // A more urgent stream that rests for its reader's rate limit needs the link again when that ends.
+            let gap = wake.map_or(gap, |wake: Time| gap.min(wake - now));
             self.scheduler.serve(class, |(id, key)| {
                 let Some(replica) = replicas.get_mut(&id) else { return Turn::Done(0.0) };
                 let found = replica.readers.iter().position(|it| it.key == key && it.queued == Some(class));
