@@ -107,16 +107,18 @@ struct Sent {
 #[derive(Clone, Copy, Default)]
 struct Delay {
     ms: f32,
-    /// Since when it has been seen to have work.
-    busy_since: Option<Time>,
+    /// When it was last seen to have work, and the position at which that work ended.
+    busy: Option<(Time, u32)>,
 }
 
 impl Delay {
-    fn update(&mut self, now: Time, expected_ms: f32, has_work: bool) {
-        let elapsed_ms = self.busy_since.map_or(0.0, |since| to_ms(now - since));
+    /// It has `done` so many of the positions that are `available`, and the latest should have taken `expected_ms`.
+    fn update(&mut self, now: Time, expected_ms: f32, done: u32, available: u32) {
+        // If it has finished all that it had, it may have been waiting for more since.
+        let busy_since = self.busy.filter(|&(_, end)| done < end).map(|(since, _)| since);
         let ms =
-            if has_work { (self.ms + elapsed_ms - TOLERATED_SLOWNESS * expected_ms).max(0.0) } else { 0.0 };
-        *self = Delay { ms, busy_since: has_work.then_some(now) };
+            busy_since.map_or(0.0, |since| self.ms + to_ms(now - since) - TOLERATED_SLOWNESS * expected_ms);
+        *self = Delay { ms: ms.max(0.0), busy: (done < available).then_some((now, available)) };
     }
 }
 
@@ -332,9 +334,9 @@ impl Replica {
             shared.cost_model.predict(&self.advert, length, 0.0).row_per_block * f32::from(self.span.len());
         let [received, computed] =
             [status.received.saturating_sub(self.received), status.computed.saturating_sub(self.computed)];
-        self.compute_delay.update(now, computed as f32 * row_ms, status.computed < status.received);
+        self.compute_delay.update(now, computed as f32 * row_ms, status.computed, status.received);
         let (available, send_ms) = upstream.filter(|_| status.received >= self.fed_until).unwrap_or_default();
-        self.input_delay.update(now, received as f32 * send_ms, status.received < available);
+        self.input_delay.update(now, received as f32 * send_ms, status.received, available);
         self.queue_ms = status.queue_ms as f32;
         let was_behind = self.phase == Phase::CatchingUp;
         self.phase = if status.computed + READY_ROWS >= length { Phase::Ready } else { Phase::CatchingUp };
