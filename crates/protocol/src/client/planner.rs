@@ -76,6 +76,8 @@ pub(super) struct Choice<'a> {
     pub held: Option<Held>,
     /// From the client.
     pub round_trip_ms: f32,
+    /// For how long its peer has held the session up beyond all prediction. A new replica there would fare no better.
+    pub stuck_ms: f32,
     /// How likely it is to be of no use, from 0 to 1.
     pub doubt: f32,
     /// This session's own draw for the peer, from 0 to 1.
@@ -93,8 +95,6 @@ pub(super) struct Held {
     pub queue_ms: Option<f32>,
     pub missing_rows: u32,
     pub uncomputed_rows: u32,
-    /// For how long it has held the session up beyond all prediction.
-    pub stuck_ms: f32,
     /// The time for one of its output rows to go from the client's own copy instead.
     pub saved_row_ms: Option<f32>,
 }
@@ -222,12 +222,7 @@ impl Planner<'_> {
             Some(held) => {
                 let switching_ms =
                     if held.is_current { 0.0 } else { SWITCHING_ROUND_TRIPS * choice.round_trip_ms };
-                (
-                    held.missing_rows as f32,
-                    held.uncomputed_rows as f32,
-                    switching_ms + 2.0 * held.stuck_ms,
-                    1.0,
-                )
+                (held.missing_rows as f32, held.uncomputed_rows as f32, switching_ms, 1.0)
             }
             None => {
                 (length, length, OPENING_ROUND_TRIPS * choice.round_trip_ms, 1.0 + noise * choice.luck)
@@ -255,7 +250,7 @@ impl Planner<'_> {
             fixed: bias * prediction.step_fixed
                 + (bias - 1.0) * neighbour_ms
                 + knob!(CLIENT_DISTANCE) * choice.round_trip_ms
-                + wait_weight * (waiting_ms + queue_ms),
+                + wait_weight * (waiting_ms + queue_ms + 2.0 * choice.stuck_ms),
             per_block: bias * prediction.step_per_block
                 + wait_weight * crowding * uncomputed * prediction.row_per_block,
             missing_rows: missing,

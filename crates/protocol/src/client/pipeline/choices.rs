@@ -140,9 +140,7 @@ impl<'a> Choices<'a> {
 
     /// Whether a replica on the path is stuck, or its peer is leaving.
     pub fn is_troubled(&self, path: &Path) -> bool {
-        path.iter()
-            .map(|&(index, _)| &self.list[index])
-            .any(|it| it.doubt >= 1.0 || it.held.is_some_and(|held| held.stuck_ms > 0.0))
+        path.iter().map(|&(index, _)| &self.list[index]).any(|it| it.doubt >= 1.0 || it.stuck_ms > 0.0)
     }
 
     /// Whether the path has a stranger that is probably full.
@@ -207,7 +205,6 @@ impl<'a> Choices<'a> {
             queue_ms: (replica.is_active() && replica.is_granted()).then_some(replica.queue_ms),
             missing_rows: length - received,
             uncomputed_rows: length - computed,
-            stuck_ms: replica.stuck_ms,
             saved_row_ms: is_saved.then(|| shared.own_row_ms()),
         };
         let choice = self.choice(advert, replica.span, if is_leaving { 1.0 } else { 0.0 });
@@ -217,7 +214,9 @@ impl<'a> Choices<'a> {
     fn choice(&self, advert: &'a std::sync::Arc<Advert>, span: Span, doubt: f32) -> Choice<'a> {
         let peer = advert.contact.id;
         let draw = xxh3_64_with_seed(&peer.0[..8], self.context.salt);
+        let on_peer = self.context.replicas.iter().filter(|it| it.stuck_ms > 0.0 && it.peer() == peer);
         Choice {
+            stuck_ms: on_peer.map(|it| it.stuck_ms).fold(0.0, f32::max),
             advert,
             span,
             held: None,
