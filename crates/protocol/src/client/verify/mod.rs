@@ -27,6 +27,8 @@ use crate::*;
 
 /// With this many pipelines that all differ, each in turn makes way for a new one.
 const MOST_SIDES: usize = 3;
+/// One to test the session's peers, and the rest to dial a stranger for a second opinion.
+const DISPUTE_ROUND_TRIPS: u32 = 5;
 
 pub(super) struct Verifier {
     /// How many pipelines must agree. There are more only while a dispute is being settled.
@@ -347,7 +349,9 @@ impl Verifier {
             self.known_answers.get_or_insert_with(|| Box::new(KnownAnswers::new(shared.config.model.blocks)));
         let end = *self.dispute_ends.get_or_insert_with(|| {
             test.repeat(now);
-            now + LONGEST_DISPUTE.max(2 * shared.typical_timeout(now))
+            let replicas = self.sides.iter().flat_map(|side| side.pipeline.replicas());
+            let round_trip = replicas.map(|it| shared.round_trip(&it.advert)).max().unwrap_or_default();
+            now + LONGEST_DISPUTE.max(DISPUTE_ROUND_TRIPS * round_trip)
         });
         if now < end
             && !self
