@@ -153,10 +153,13 @@ impl Verifier {
             Holdup::Hole(_) => 3,
         });
         let repair = |blocks| Holdup::Repair(blocks, std::time::Duration::ZERO);
+        let is_under_way = self.sides.iter().all(|side| !side.pipeline.route().is_empty());
         match gravest {
             Some(Holdup::Slow(blocks)) if self.dispute_ends.is_some() => repair(blocks),
             // Holders that an ordinary session will not use are not full.
             Some(Holdup::Refused { blocks, .. }) if self.is_undecided() => repair(blocks),
+            // Nor are the other side's. A session under way is repaired if its own peer comes back soon.
+            Some(Holdup::Refused { blocks, .. }) if self.lacks_witness() && is_under_way => repair(blocks),
             Some(holdup) => holdup,
             None => repair(self.lead().blocks()),
         }
