@@ -77,7 +77,7 @@ impl Wirer<'_> {
             let source = self.source(replica, mode);
             let wiring = self.wiring(replica, source, &copied, mode);
             if replica.needs_spec(now, shared, wiring) {
-                let fed_until = self.replay_share(shared, progress, replica, source);
+                let fed_until = self.replay_share(shared, progress, replica);
                 let spec = self.spec(shared, progress, replica, source, wiring, fed_until, copied.len());
                 let unshown =
                     source.filter(|it| !it.was_shown && replica.span.start > 0).map(|it| it.id.epoch);
@@ -156,13 +156,7 @@ impl Wirer<'_> {
     }
 
     /// How much of a replica's inputs the client replays itself: all that it has saved, if that is quicker than the source.
-    fn replay_share(
-        &self,
-        shared: &Shared,
-        progress: &Progress<'_>,
-        replica: &Replica,
-        source: Option<&Replica>,
-    ) -> u32 {
+    fn replay_share(&self, shared: &Shared, progress: &Progress<'_>, replica: &Replica) -> u32 {
         let length = progress.length();
         let (Some(saved), true) = (self.saved.end(replica.span.start), replica.span.start > 0) else {
             return if replica.span.start == 0 { u32::MAX } else { 0 };
@@ -170,12 +164,15 @@ impl Wirer<'_> {
         if replica.fed_until > 0 || replica.is_granted() {
             return replica.fed_until.min(saved);
         }
-        let source_ms = source.filter(|it| it.progress(length).1 >= saved).map_or(f32::INFINITY, |it| {
-            let load = shared.cost_model.load(&it.advert);
+        let source_ms = self.replicas.source_of(replica).map_or(f32::INFINITY, |source| {
+            let load = shared.cost_model.load(&source.advert);
+            let prediction = shared.cost_model.predict(&source.advert, length, 0.0);
             // All the sessions that lost the same peer may turn to the same source, while a client's uplink is its own.
             let herd = f32::from(load.sessions.max(1)).sqrt();
-            herd * saved as f32 * shared.cost_model.predict(&it.advert, length, 0.0).row_send
-                + load.uplink_queue_ms
+            // A source that is new too must first be sent its own inputs, and compute them.
+            let row_ms = prediction.row_send + prediction.row_per_block * f32::from(source.span.len());
+            let catch_up_ms = saved.saturating_sub(source.progress(length).1) as f32 * row_ms;
+            herd * saved as f32 * prediction.row_send + load.uplink_queue_ms + catch_up_ms
         });
         if saved as f32 * shared.own_row_ms() <= source_ms { saved } else { 0 }
     }
