@@ -853,7 +853,7 @@ impl Pipeline {
                 self.saved.get(replica.span.start)
             };
             let is_eager = match replica.purpose {
-                Purpose::Route => is_eager || replica.span.start > 0,
+                Purpose::Route => is_eager || replica.span.start > 0 || replica.is_bridged,
                 Purpose::Target => self.is_target_urgent,
                 Purpose::Standby | Purpose::Idle => replica.span.start > 0,
             };
