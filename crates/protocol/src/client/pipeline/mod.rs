@@ -775,6 +775,9 @@ impl Pipeline {
     /// Gives each hop a fallback, if losing its peer would otherwise mean a pause that a user notices.
     fn plan_standbys(&mut self, now: Time, shared: &mut Shared, progress: &Progress<'_>) {
         self.timers.standbys = None;
+        if !shared.config.strategy.standbys {
+            return;
+        }
         let mut wanted = Vec::new();
         for (index, hop) in self.replicas.route.iter().enumerate() {
             let mut choices = Choices::new(now, shared, progress, self.context());
@@ -783,7 +786,7 @@ impl Pipeline {
             // A standby that would still be filling when the session ends is no use.
             let is_worthwhile = cold_ms > to_ms(NOTABLE_PAUSE)
                 && progress.remaining_tokens() as f32 * progress.pace_ms > cold_ms;
-            if is_worthwhile && !shared.lag.is_busy() && shared.config.strategy.standbys {
+            if is_worthwhile && !shared.lag.is_busy() {
                 choices.add_strangers(hop.span, Role::Standby, false);
             }
             let anchor =
