@@ -54,7 +54,6 @@ impl Coverage {
         let outage = shared.detector.outage(now);
         let mut found = None;
         for gap in unconfirmed {
-            shared.discovery.find_holders(now, gap);
             let holders = shared.discovery.membership().possible_holders(gap).cloned();
             let (silent, mut unknown): (Vec<_>, Vec<_>) =
                 holders.partition(|advert| is_ruled_out(now, shared, advert));
@@ -65,6 +64,11 @@ impl Coverage {
                     || outage.doubt(id, advert.coordinates) > 0.0
             };
             unknown.sort_by_key(|advert| (is_unlikely(advert), shared.round_trip(advert)));
+            // A search goes to every shard, so at first it leaves out blocks whose known holders will probably answer.
+            let likely = unknown.iter().filter(|advert| waited < HOLE_PROOF / 3 && !is_unlikely(advert));
+            for lacking in holes(gap, likely.map(|advert| advert.span)) {
+                shared.discovery.find_holders(now, lacking);
+            }
             // One hole is enough to prove, so only the block with the fewest holders left has them all probed.
             let left = |block: &u16| unknown.iter().filter(|advert| advert.span.contains(*block)).count();
             let scarcest = gap.blocks().min_by_key(left).filter(|_| waited >= HOLE_PROOF / 3);
