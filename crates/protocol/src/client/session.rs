@@ -475,11 +475,7 @@ impl Session {
             shared.largest_cache(blocks).filter(|&(most, _)| most < self.request.positions())?;
         let (positions, prompt) = (self.request.positions(), self.request.prompt.len() as u32);
         if positions + 1 < shared.config.model.context || most_positions < prompt {
-            return Some(GenerateError::TooLarge {
-                positions: positions + 1,
-                most_positions: most_positions + 1,
-                blocks,
-            });
+            return Some(GenerateError::TooLarge { positions, most_positions, blocks });
         }
         self.request.max_tokens = most_positions + 1 - prompt;
         None
