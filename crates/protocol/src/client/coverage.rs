@@ -67,7 +67,9 @@ impl Coverage {
             // A search goes to every shard, so at first it leaves out blocks whose known holders will probably answer.
             let likely = unknown.iter().filter(|advert| waited < HOLE_PROOF / 3 && !is_unlikely(advert));
             for lacking in holes(gap, likely.map(|advert| advert.span)) {
-                shared.discovery.find_holders(now, lacking);
+                if !shared.is_finding_its_bearings() {
+                    shared.discovery.find_holders(now, lacking);
+                }
             }
             // One hole is enough to prove, so only the block with the fewest holders left has them all probed.
             let left = |block: &u16| unknown.iter().filter(|advert| advert.span.contains(*block)).count();
