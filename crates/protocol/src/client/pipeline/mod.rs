@@ -555,6 +555,10 @@ impl Pipeline {
 
     fn tend(&mut self, now: Time, shared: &mut Shared, progress: &Progress<'_>, is_polling: bool) {
         let is_broken = !self.replicas.is_sound(shared, &self.replicas.route);
+        if is_broken && self.timers.broken.is_none() {
+            // The best repair may use peers that have joined since the session began, in any blocks.
+            shared.discovery.refresh(now);
+        }
         self.timers.broken = is_broken.then(|| self.timers.broken.unwrap_or(now));
         if is_polling {
             self.poll(now, shared, progress);
