@@ -37,7 +37,7 @@ fn a_prompt_that_takes_a_minute_is_served_and_reports_its_progress() {
 #[test]
 fn a_prefill_that_keeps_advancing_is_seen_through_though_the_adverts_make_it_look_short() {
     // Nearly all of the time goes into each batch's fixed cost, and a client does not know how large batches are.
-    let costs = ["peers.0.step_ms=100", "peers.0.position_ms=0.05", "peers.0.cache_positions=32768"];
+    let costs = ["peers.0.step_ms=400", "peers.0.position_ms=0.05", "peers.0.cache_positions=32768"];
     let session = slow(&[[0, 8]], 20_000, &costs).ends_well();
     assert!(session.tokens[0].ms - session.asked_ms > 30_000);
 }
