@@ -102,6 +102,8 @@ pub struct PeerOptions {
     pub measured: Cost,
     /// Emulated: a batch takes at least this long.
     pub cost: Cost,
+    /// Emulated: it tells others that it computes in no time.
+    pub boasts: bool,
 }
 
 impl PeerOptions {
@@ -119,6 +121,7 @@ impl PeerOptions {
             cache_positions: 65_536,
             measured: Cost::default(),
             cost: Cost::default(),
+            boasts: false,
         }
     }
 }

@@ -75,7 +75,10 @@ impl Peer {
             },
             started_ms: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
         };
-        let machine = relay_protocol::Peer::new(Time::ZERO, config);
+        let mut machine = relay_protocol::Peer::new(Time::ZERO, config);
+        if options.boasts {
+            machine.boast();
+        }
         let found = public.filter(|socket| options.announce.is_none() && !socket.ip().is_loopback());
         let watch = found.map(|socket| AddressWatch::new(options.node.clone(), bound, socket));
         let mut node = Node::new(machine, swarm, options.node, Some(socket), reachability, options.cost)?;

@@ -155,6 +155,7 @@ impl Host {
             announce: Some(listen),
             cache_positions: offer.cache_positions,
             cost: offer.claimed_cost(),
+            boasts: offer.boasts,
             ..PeerOptions::new(options, offer.holding)
         };
         self.served = Some(Served { node, peer: Peer::start(options).await?, edge });

@@ -110,7 +110,11 @@ impl Simulation {
         let config = ground.swarm.node_config(spec, contact.id, seed);
         let software = match (spec.offer, vice) {
             (Some(offer), _) => {
-                Software::Peer(Peer::new(Time::ZERO, offer.peer_config(config, contact, now / 1_000_000)))
+                let mut peer = Peer::new(Time::ZERO, offer.peer_config(config, contact, now / 1_000_000));
+                if offer.boasts {
+                    peer.boast();
+                }
+                Software::Peer(peer)
             }
             (None, Some(vice)) => Software::Rogue(Rogue::new(vice, config)),
             (None, None) => Software::Client(Client::new(config), Default::default()),

@@ -33,7 +33,6 @@ fn three_holders_let_in_no_more_than_two_could_carry() {
         let done = history.sessions.iter().filter(|session| session.end == End::Done).count();
         let was_short =
             |session: &Session| session.notices.iter().any(|it| it.reason() == Some(Reason::Capacity));
-        eprintln!("{crash_s} {done} {}", history.sessions[0].ended_ms);
         assert!((30..=36).contains(&done), "two holders have room for 36, and {done} were let in");
         assert!(!history.sessions.iter().any(was_short), "{crash_s} s");
     }
