@@ -1,10 +1,11 @@
 """Long prompts over HTTP: no caller waits in silence, and none is told to retry in vain."""
 
 import json
+from concurrent.futures import ThreadPoolExecutor
 
 import openai
 import pytest
-from harness import MODEL, reference
+from harness import MODEL, proof, reference
 
 # Eight blocks at 1 ms a position: 600 tokens take about 5 s on any machine.
 SLOW = "--step-ms 1 --position-ms 1"
@@ -27,3 +28,14 @@ def test_a_request_that_can_never_fit_gets_a_400_that_says_what_would(swarm):
         swarm.gateway().openai.completions.create(model=MODEL, prompt=PROMPT, max_tokens=3)
     assert error.value.code == "context_length_exceeded"
     assert "retry-after" not in error.value.response.headers
+
+
+def test_a_burst_of_slow_prompts_is_queued_and_all_are_served(swarm):
+    # 2 s a prompt, so the last waits for longer than a request that names no limit would.
+    swarm.serve("0..8", SLOW)
+    gateway = swarm.gateway()
+    prompts = [[first, *PROMPT[:255]] for first in range(16)]
+    ask = lambda prompt: gateway.openai.completions.create(model=MODEL, prompt=prompt, max_tokens=2, temperature=0)
+    with ThreadPoolExecutor(len(prompts)) as pool:
+        answers = list(pool.map(ask, prompts))
+    assert [proof(answer.choices[0]) for answer in answers] == [reference(prompt, 2) for prompt in prompts]

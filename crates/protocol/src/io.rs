@@ -147,6 +147,14 @@ impl Request {
         Request { tap: Some(boundary), ..Request::new(prompt, 1, Sampling::default()) }
     }
 
+    /// The same request from a user who waits this long, whether in a stall or behind other sessions' prefills. A burst
+    /// that the swarm can work off in that time is queued, and not refused.
+    pub fn waiting_up_to(self, patience: Duration) -> Request {
+        // No quote is ever this long, and peers take a far longer limit for nonsense.
+        const LONGEST_QUEUE: Duration = Duration::from_secs(24 * 3600);
+        Request { stall_timeout: patience, max_queue: patience.min(LONGEST_QUEUE), ..self }
+    }
+
     /// Checks that the model can run it.
     pub fn check(&self, model: &ModelInfo) -> Result<(), InputError> {
         if let Some(boundary) = self.tap.filter(|boundary| !(1..=model.blocks).contains(boundary)) {

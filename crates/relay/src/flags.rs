@@ -68,7 +68,7 @@ pub struct Generation {
     /// Compute all twice, on different peers, and deliver a token only once both agree
     #[arg(long, env = "RELAY_VERIFY", value_parser = BoolishValueParser::new())]
     verify: bool,
-    /// Give up after waiting this long for a holder or for room
+    /// Give up after waiting this long for a holder, for room or in a queue
     #[arg(long, env = "RELAY_STALL_TIMEOUT", value_name = "TIME", default_value = "10m", value_parser = duration)]
     stall_timeout: Duration,
 }
@@ -77,7 +77,10 @@ impl Generation {
     pub fn request(&self, prompt: Vec<u32>) -> Request {
         let Generation { max_tokens, seed, temperature, top_k, top_p, verify, stall_timeout } = *self;
         let sampling = Sampling { top_k, top_p, ..Sampling::new(seed, temperature) };
-        Request { verified: verify, stall_timeout, ..Request::new(prompt, max_tokens, sampling) }
+        Request {
+            verified: verify,
+            ..Request::new(prompt, max_tokens, sampling).waiting_up_to(stall_timeout)
+        }
     }
 }
 

@@ -10,8 +10,6 @@ use super::{Fields, Served};
 use crate::error::ApiError;
 use crate::generation::Order;
 
-/// OpenAI's default is the rest of the context, but peers reserve cache for all that a session asks.
-const CHAT_TOKENS: u32 = 1024;
 /// OpenAI's limits.
 pub const MOST_LOGPROBS: usize = 20;
 const MOST_N: usize = 128;
@@ -99,7 +97,8 @@ pub fn for_chat(
     let model = &served.model;
     let prompt = chat.prompt(model).map_err(|error| ApiError::bad_field(field, error))?;
     let room = model.info().context.saturating_sub(prompt.len() as u32);
-    let max_tokens = limit.0.unwrap_or(room.clamp(1, CHAT_TOKENS));
+    // A session that asks for the whole context is given as much of it as the swarm's KV caches can hold.
+    let max_tokens = limit.0.unwrap_or(room.max(1));
     check_length(model, (&prompt, field), (max_tokens, limit.1))?;
     Ok(Order { prompts: vec![prompt], max_tokens, ..common(fields, served, chat)? })
 }

@@ -50,7 +50,7 @@ impl Caller {
         let App { client, activity, options, stopping, .. } = &*self.app;
         let record = activity.open(self.id.wrapping_add(index as u64))?;
         let request =
-            Request { cache_scope: self.cache_scope, stall_timeout: options.stall_timeout, ..request };
+            Request { cache_scope: self.cache_scope, ..request.waiting_up_to(options.stall_timeout) };
         let events = match request.caller_chooses {
             true => client.steer(request).boxed(),
             false => client.generate(request).map(SteeredEvent::Session).boxed(),

@@ -21,7 +21,10 @@ fn a_far_client_needs_one_round_trip_to_miss_a_peer_and_one_to_switch_to_its_sta
 
     let switched = session.routes.last().unwrap().ms;
     let last_token = session.tokens.iter().rfind(|token| token.ms <= switched).unwrap().ms;
-    assert!(session.routes.len() > 1 && switched - last_token < 2 * ROUND_TRIP_MS, "{last_token}, {switched}");
+    assert!(
+        session.routes.len() > 1 && switched - last_token < 2 * ROUND_TRIP_MS,
+        "{last_token}, {switched}"
+    );
     assert!(pause_ms(&session.tokens[900..]) < 3 * ROUND_TRIP_MS);
 }
 

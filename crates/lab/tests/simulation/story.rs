@@ -73,7 +73,11 @@ impl Story {
         let text = WORLD.to_string() + &pins.iter().enumerate().map(peer).collect::<String>();
         let settings: Vec<String> = settings.iter().map(ToString::to_string).collect();
         let scenario = Scenario::parse(&text, &settings).unwrap();
-        let options = Options { run: RunOptions { strategy, settle_s: None }, trace: traced_nodes(), ..Options::default() };
+        let options = Options {
+            run: RunOptions { strategy, settle_s: None },
+            trace: traced_nodes(),
+            ..Options::default()
+        };
         Story { simulation: Simulation::new(&scenario, &options).unwrap(), scenario }
     }
 
@@ -149,7 +153,11 @@ impl Story {
 fn traced_nodes() -> Vec<String> {
     let Ok(names) = std::env::var("TRACE") else { return Vec::new() };
     // It fails if an earlier story has done the same.
-    let _ = tracing_subscriber::fmt().without_time().with_max_level(LevelFilter::TRACE).with_test_writer().try_init();
+    let _ = tracing_subscriber::fmt()
+        .without_time()
+        .with_max_level(LevelFilter::TRACE)
+        .with_test_writer()
+        .try_init();
     names.split(',').map(String::from).collect()
 }
 
