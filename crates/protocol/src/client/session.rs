@@ -82,6 +82,8 @@ pub(super) struct Progress<'a> {
     pub class: Class,
     /// False while another pipeline of the session has yet to be admitted, as a session that is refused should cost no work.
     pub may_start: bool,
+    /// The next token is being picked, so the output that it is picked from cannot be taken back.
+    is_sampling: bool,
     /// How many tokens the ring may run ahead of the client.
     pub window: u32,
     ticket: u32,
@@ -94,7 +96,7 @@ impl Progress<'_> {
 
     /// The first position whose output the user has had nothing of.
     pub fn first_undelivered(&self) -> u32 {
-        if self.request.tap.is_some() { 0 } else { self.length() - 1 }
+        if self.request.tap.is_some() { 0 } else { self.length() - u32::from(!self.is_sampling) }
     }
 
     pub fn expected_length(&self) -> u32 {
@@ -158,6 +160,7 @@ macro_rules! progress {
             overdue_at: (!$session.is_held).then(|| $session.overdue_at($shared)),
             class: $session.class($now),
             may_start: true,
+            is_sampling: $session.is_sampling,
             window: window(&$shared.config, &$session.request),
             ticket: $session.ticket,
         }
