@@ -92,3 +92,24 @@ fn a_replica_keeps_only_eight_readers() {
     }
     assert_eq!(rows_to(node(2), &[bench.say(CLIENT, prompt(spec.id, 1)), bench.wait(1.0)].concat()), 8);
 }
+
+#[test]
+fn a_reader_that_lacks_rows_which_its_source_never_keeps_does_not_ask_for_ever() {
+    const OTHER: NodeId = node(2);
+    let (mut writer, mut reader) = (Bench::new(), Bench::holding(OTHER, Span::new(4, 8)));
+    let mut first = writer.spec(100, NEWCOMER);
+    first.open = first.open.map(|open| Open { outputs_from: 1, ..open });
+    writer.start(CLIENT, first.clone(), 2).unwrap();
+    let mut second = reader.spec(100, NEWCOMER);
+    second.open = second.open.map(|open| Open { span: Span::new(4, 8), ..open });
+    let capability = subscribe(&first, OTHER).capability;
+    second.source = Some(Source { contact: contact(PEER), id: first.id, capability, from: 0 });
+
+    // Were both on one peer, this exchange would never leave its event loop.
+    let mut asked = reader.say(CLIENT, message(&second));
+    for _ in 0..10 {
+        let answers: Sent = asked.drain(..).flat_map(|(_, message)| writer.say(OTHER, message)).collect();
+        asked = answers.into_iter().flat_map(|(_, message)| reader.say(PEER, message)).collect();
+    }
+    assert_eq!(asked, []);
+}

@@ -127,3 +127,17 @@ fn one_spec_makes_a_peer_dial_a_third_party_once() {
     }
     assert_eq!(sent.iter().filter(|(to, _)| *to == NAMED).count(), 1);
 }
+
+#[test]
+fn one_reader_s_many_subscriptions_do_not_displace_another_s() {
+    let mut bench = Bench::new();
+    let spec = ReplicaSpec { copy: Some(subscription(1, Class::Repair)), ..bench.spec(100, NEWCOMER) };
+    bench.give(CLIENT, &spec).unwrap();
+    bench.say(NAMED, Message::Subscribe(Box::new(subscribe(&spec, NAMED))));
+    for epoch in 0..100 {
+        let another = Subscribe { reader: ReplicaId { epoch, ..spec.id }, ..subscribe(&spec, STRANGER) };
+        bench.say(STRANGER, Message::Subscribe(Box::new(another)));
+    }
+    let sent = bench.say(CLIENT, prompt(spec.id, 1));
+    assert_eq!([CLIENT, NAMED].map(|reader| rows_to(reader, &sent)), [1, 1]);
+}

@@ -55,12 +55,17 @@ impl Bench {
     }
 
     pub fn holding(id: NodeId, span: Span) -> Bench {
+        Bench::costing(id, span, 1.0)
+    }
+
+    /// A peer that says that a batch takes `step_ms` for each block.
+    pub fn costing(id: NodeId, span: Span, step_ms: f32) -> Bench {
         let config = PeerConfig {
             node: node_config(id, Vec::new()),
             address: contact(id).address,
             holding: Holding::Pinned(span),
             cache_positions: CACHE,
-            cost: Cost { step_ms: 1.0, position_ms: 0.05, context_ms: 0.0 },
+            cost: Cost { step_ms, position_ms: 0.05, context_ms: 0.0 },
             started_ms: 1_000_000,
         };
         let mut bench = Bench {

@@ -85,3 +85,107 @@ fn each_holder_that_a_stalled_client_hears_of_costs_it_at_most_one_question() {
     asked.sort();
     assert!(!asked.is_empty() && asked.windows(2).all(|pair| pair[0] != pair[1]), "{asked:?}");
 }
+
+/// Runs a session whose first peer looks the best, but from token `honest_for` on has its messages changed or dropped by
+/// `lie`. The other peer is slower but honest, so no token may take longer than the 10 s that are promised.
+fn outlasts(honest_for: u32, mut lie: impl FnMut(Message) -> Option<Message>) {
+    let mut swarm = Swarm::new(vec![Bench::new(), Bench::costing(node(2), BLOCKS, 10.0)]);
+    swarm.latency = Duration::from_millis(10);
+    let other = Advert::clone(swarm.peers[1].peer.advert());
+    swarm.peers[0].say(node(2), Message::Ping { stamp: 0, advert: Some(Arc::new(other)) });
+    swarm.ask(8, 100);
+    let (mut delivered, mut last_token) = (0, swarm.now);
+    while delivered < 100 {
+        match swarm.next() {
+            Seen::Message(envelope) if envelope.from != PEER => swarm.deliver(envelope),
+            Seen::Message(Envelope { from, to, message }) => {
+                if let Some(message) = if delivered < honest_for { Some(message) } else { lie(message) } {
+                    swarm.deliver(Envelope { from, to, message });
+                }
+            }
+            Seen::Event(SessionEvent::Token { .. }) => (delivered, last_token) = (delivered + 1, swarm.now),
+            Seen::Event(SessionEvent::Failed(error)) => panic!("{error}"),
+            _ => {}
+        }
+        assert!(swarm.now - last_token < Duration::from_secs(10), "token {delivered} does not come");
+    }
+}
+
+#[test]
+fn a_peer_that_keeps_forgetting_its_replicas_is_left() {
+    for (honest_for, grants) in [(0, false), (0, true), (20, false), (20, true)] {
+        outlasts(honest_for, |message| match message {
+            Message::Status(status) if !grants || status.serial > 1 => {
+                Some(Message::Refused { id: status.id, reason: Refusal::Unknown, load: status.load })
+            }
+            Message::Outputs { .. } => None,
+            other => Some(other),
+        });
+    }
+}
+
+#[test]
+fn a_peer_that_says_it_has_computed_and_sends_no_output_is_left() {
+    for honest_for in [0, 20] {
+        outlasts(honest_for, |message| (!matches!(message, Message::Outputs { .. })).then_some(message));
+    }
+}
+
+#[test]
+fn a_peer_that_says_it_never_gets_its_inputs_is_left() {
+    for honest_for in [0, 20] {
+        outlasts(honest_for, |message| match message {
+            Message::Status(status) => Some(Message::Status(Box::new(Status { received: 0, computed: 0, copied: 0, ..*status }))),
+            Message::Outputs { .. } => None,
+            other => Some(other),
+        });
+    }
+}
+
+#[test]
+fn a_peer_that_says_it_never_gets_round_to_computing_is_left() {
+    for honest_for in [0, 20] {
+        outlasts(honest_for, |message| match message {
+            Message::Status(status) => Some(Message::Status(Box::new(Status { computed: 0, copied: 0, ..*status }))),
+            Message::Outputs { .. } => None,
+            other => Some(other),
+        });
+    }
+}
+
+#[test]
+fn a_peer_that_answers_pings_and_no_specs_is_left() {
+    for honest_for in [0, 20] {
+        outlasts(honest_for, |message| (message.kind() == Kind::Discovery).then_some(message));
+    }
+}
+
+#[test]
+fn a_peer_that_answers_each_spec_with_its_load_alone_is_left() {
+    for honest_for in [0, 20] {
+        outlasts(honest_for, |message| match message {
+            Message::Status(status) => Some(Message::Load(status.load)),
+            Message::Outputs { .. } => None,
+            other => Some(other),
+        });
+    }
+}
+
+#[test]
+fn short_messages_that_pass_for_long_ones_do_not_keep_a_dead_peer_from_being_suspected() {
+    let mut swarm = Swarm::new(vec![Bench::new(), Bench::of(node(2))]);
+    swarm.ask(8, 100);
+    swarm.run_for_tokens(20);
+    swarm.gossip([swarm.peers[1].peer.advert().clone()]);
+    let died = swarm.now;
+    let rows = Rows { start: 0, prefixes: vec![0; 1000].into(), values: Floats::new(), hash: 0 };
+    let bait = inputs(ReplicaId { session: SessionId(0), epoch: 0, nonce: 0 }, rows);
+    loop {
+        match swarm.next() {
+            Seen::Message(envelope) if ![envelope.from, envelope.to].contains(&PEER) => swarm.deliver(envelope),
+            Seen::Event(SessionEvent::Token { .. }) => return,
+            _ => swarm.deliver(Envelope { from: node(9), to: CLIENT, message: bait.clone() }),
+        }
+        assert!(swarm.now - died < Duration::from_secs(10));
+    }
+}

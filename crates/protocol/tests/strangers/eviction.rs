@@ -20,6 +20,13 @@ impl Bench {
     }
 }
 
+/// The first `count` activations of a log that holds only zeros.
+fn zeros(boundary: u16, count: u32) -> Rows {
+    let row = vec![0.0; MODEL.info().width];
+    let hash = (0..count).fold(chain(MODEL.info().id, boundary.into(), &[]), |before, _| chain(before, 0, &row));
+    Rows { start: 0, prefixes: vec![0; count as usize].into(), values: row.repeat(count as usize).into(), hash }
+}
+
 #[test]
 fn a_session_is_admitted_to_another_s_room_only_if_that_will_be_gone_in_time() {
     let is_granted = |owners_length, length, claim| {
@@ -74,10 +81,7 @@ fn a_repair_may_count_on_an_end_in_one_block_and_displace_a_younger_stalled_sess
         bench.start(client, spec, if span.start == 0 { length } else { 0 }).unwrap()
     };
     let stalled = open(&mut bench, node(3), Span::new(1, 2), [OWNED, OWNED], 0);
-    let (width, start) = (MODEL.info().width, chain(MODEL.info().id, 1, &[]));
-    let hash = (0..OWNED).fold(start, |before, _| chain(before, 0, &vec![0.0; width]));
-    let (prefixes, values) = (vec![0; OWNED as usize].into(), vec![0.0; OWNED as usize * width].into());
-    bench.say(node(3), inputs(stalled.id, Rows { start: 0, prefixes, values, hash }));
+    bench.say(node(3), inputs(stalled.id, zeros(1, OWNED)));
     bench.wait(10.0);
     let owned = open(&mut bench, OWNER, Span::new(0, 1), [OWNED - 100, OWNED], 1);
     let repair = open(&mut bench, LATECOMER, Span::new(0, 2), [8, WANTED], 1);
@@ -114,4 +118,30 @@ fn a_newcomer_that_understates_its_length_does_not_displace_a_stalled_session() 
     modest.demand = demand(8);
     bench.start(LATECOMER, modest, CACHE).unwrap();
     assert!(bench.give(OWNER, &stalled).is_some());
+}
+
+#[test]
+fn a_table_that_is_full_of_tiny_idle_replicas_has_room_for_a_newcomer_and_keeps_a_stalled_session() {
+    for is_closed in [true, false] {
+        let mut bench = Bench::new();
+        let stalled = bench.open_growing(OWNER, 500, 500, NEWCOMER).unwrap();
+        for nth in 0..9000 {
+            // Half of them use one block and half another, so that the table fills before the KV cache does.
+            let mut spec = bench.spec(1, REPAIR);
+            spec.demand.rank = u64::MAX;
+            let block = nth % 2;
+            spec.open = spec.open.map(|open| Open { span: Span::new(block, block + 1), ..open });
+            bench.give(LATECOMER, &spec);
+            let rows = if block == 0 { tokens(1, 0..1) } else { zeros(block, 1) };
+            bench.say(LATECOMER, inputs(spec.id, rows));
+            if is_closed {
+                bench.say(LATECOMER, Message::Close { id: spec.id, retain: true });
+            }
+            bench.wait(0.001);
+        }
+        bench.wait(6.0);
+        let newcomer = bench.open_growing(node(3), 8, 100, NEWCOMER).unwrap();
+        assert_eq!(bench.give(node(3), &newcomer).unwrap().computed, 8);
+        assert!(bench.give(OWNER, &stalled).is_some());
+    }
 }
