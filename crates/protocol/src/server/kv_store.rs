@@ -6,6 +6,7 @@
 use std::cmp::Reverse;
 use std::hash::Hash;
 
+use relay_model::PAGE_POSITIONS;
 use rustc_hash::FxHashMap;
 
 use crate::{Span, Time};
@@ -152,9 +153,12 @@ impl<K: Copy + Ord + Hash> KvStore<K> {
         if full_block.is_none() && !has_too_many_rows && self.entries.len() <= MOST_REPLICAS {
             return None;
         }
-        // When only the table is full, replicas that hold nothing are no loss.
+        // When only the table is full, replicas that hold next to nothing are no loss.
+        let is_large = |entry: &Entry| {
+            full_block.is_some() || has_too_many_rows || entry.positions.max(entry.saved_rows) > PAGE_POSITIONS
+        };
         let order = |(key, entry): &(&K, &Entry)| {
-            (entry.positions + entry.saved_rows > 0, entry.is_protected(), entry.standing, **key)
+            (entry.is_protected(), is_large(entry), entry.standing, **key)
         };
         self.entries.iter().filter(|(_, entry)| frees_room(entry)).min_by_key(order).map(|(&key, _)| key)
     }
