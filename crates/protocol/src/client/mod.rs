@@ -119,7 +119,12 @@ impl Client {
             shared.last_answer = Some(now);
         }
         // While this was on the downlink, answers may have been waiting behind it.
-        let bytes = message.wire_bytes(shared.config.position_bytes);
+        let bytes = match &message {
+            // Rows without values cost their sender next to nothing.
+            Message::Inputs { rows, .. } | Message::Outputs { rows, .. }
+                if rows.values.len() != rows.prefixes.len() * shared.config.model.width => 0,
+            _ => message.wire_bytes(shared.config.position_bytes),
+        };
         shared.detector.excuse(from_ms(EXCUSED_DOWNLINK * transfer_ms(bytes, shared.config.link.down_mbit)));
         let load = match &message {
             Message::Status(status) => Some(status.load),
