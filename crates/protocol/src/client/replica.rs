@@ -13,6 +13,8 @@ use crate::*;
 
 /// A replica this few rows behind is keeping up.
 const READY_ROWS: u32 = 3 * BACKGROUND_ROWS;
+/// A peer that is not suspected, and has let this many repeats of a spec go unanswered, is taken to refuse it.
+const MOST_REPEATS: u32 = 2;
 /// Work that takes up to this many times its prediction is not stuck.
 const TOLERATED_SLOWNESS: f32 = 3.0;
 
@@ -37,6 +39,8 @@ pub(super) struct Replica {
     pub serves_from: u32,
     sent: Option<Sent>,
     asked: Option<Time>,
+    /// How often its spec has been repeated for want of an answer.
+    repeats: u32,
     answered: Option<Time>,
     /// Its spec should go out again, changed or not.
     pub is_due: bool,
@@ -154,6 +158,7 @@ impl Replica {
             serves_from: u32::MAX,
             sent: None,
             asked: None,
+            repeats: 0,
             answered: None,
             is_due: false,
             feed: None,
@@ -275,6 +280,13 @@ impl Replica {
             .map(|sent| sent.at + 2 * shared.timeout(sent.at, &self.advert))
     }
 
+    /// Whether its peer answers other questions, but none about this replica.
+    pub fn is_ignored(&self, now: Time, shared: &Shared) -> bool {
+        self.repeats >= MOST_REPEATS
+            && !shared.detector.is_suspect(self.peer())
+            && self.retry_at(shared).is_some_and(|at| at <= now)
+    }
+
     /// Sends a spec, whose serial and parent are filled in here.
     pub fn send(&mut self, now: Time, shared: &mut Shared, wiring: Wiring, mut spec: ReplicaSpec) {
         if self.phase == Phase::Cached {
@@ -282,6 +294,7 @@ impl Replica {
             let (session, length) = (self.id.session.0, spec.demand.length);
             tracing::debug!(session, peer = ?self.peer(), span = %self.span, purpose = ?self.purpose, class = ?spec.class, length, "opening a replica");
         }
+        self.repeats += u32::from(self.retry_at(shared).is_some_and(|at| at <= now));
         spec.serial = self.sent.map_or(0, |sent| sent.serial) + 1;
         spec.open = spec.open.filter(|_| !self.is_granted()).map(|open| Open { parent: self.parent, ..open });
         let fed = self.feed.map_or(0, |feed| feed.next);
@@ -306,6 +319,7 @@ impl Replica {
     }
 
     /// Takes a status. `upstream` is how far its source has computed, and how long that peer takes to send a row.
+    /// `is_awaited` says that the client itself waits for this replica's output.
     pub fn on_status(
         &mut self,
         now: Time,
@@ -313,15 +327,17 @@ impl Replica {
         status: &Status,
         length: u32,
         upstream: Option<(u32, f32)>,
+        is_awaited: bool,
     ) {
         let is_answer = self.asked_at(status).is_some();
         let Some(sent) = &mut self.sent else { return };
         sent.is_answered |= is_answer;
-        (self.asked, self.answered) = (None, Some(now));
+        (self.asked, self.answered, self.repeats) = (None, Some(now), 0);
         if self.phase == Phase::Opening {
             self.reused = status.computed;
         }
-        if self.feed.is_none() || is_answer && status.received < sent.fed {
+        let lacks_fed_rows = is_answer && status.received < sent.fed;
+        if self.feed.is_none() || lacks_fed_rows {
             let from = status.received;
             self.feed = Some(Feed::new(Subscription {
                 serial: 0,
@@ -334,7 +350,10 @@ impl Replica {
             shared.cost_model.predict(&self.advert, length, 0.0).row_per_block * f32::from(self.span.len());
         let [received, computed] =
             [status.received.saturating_sub(self.received), status.computed.saturating_sub(self.computed)];
-        self.compute_delay.update(now, computed as f32 * row_ms, status.computed, status.received);
+        // Between the client and a replica there is nobody else to blame for missing rows.
+        let owes_rows = lacks_fed_rows || is_awaited && status.computed >= length;
+        let available = status.received.max(status.computed + u32::from(owes_rows));
+        self.compute_delay.update(now, computed as f32 * row_ms, status.computed, available);
         let (available, send_ms) = upstream.filter(|_| status.received >= self.fed_until).unwrap_or_default();
         self.input_delay.update(now, received as f32 * send_ms, status.received, available);
         self.queue_ms = status.queue_ms as f32;

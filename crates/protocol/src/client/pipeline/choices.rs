@@ -82,9 +82,7 @@ impl<'a> Choices<'a> {
             let has_room = self.expected_length
                 <= if role == Role::Active { load.spare_positions } else { load.free_positions };
             let is_left_out = self.left_out.is_some_and(|hop| hop.peer == peer);
-            let is_stuck = self.context.replicas.iter().any(|it| it.peer() == peer && it.stuck_ms > 0.0);
             if !self.is_usable(peer)
-                || is_stuck && self.context.replicas.is_sound(shared, &self.context.replicas.route)
                 || is_left_out
                 || advert.cache_positions < self.expected_length
                 || !has_room && !even_if_full

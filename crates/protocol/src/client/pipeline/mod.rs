@@ -392,7 +392,12 @@ impl Pipeline {
         let replica = self.replicas.get_mut(epoch).expect("just seen");
         let (asked, is_grant) = (replica.asked_at(status), !replica.is_granted());
         shared.on_answer(now, replica.peer(), asked);
-        replica.on_status(now, shared, status, length, upstream);
+        // A tap's outputs are bulk, which may take any time.
+        let is_awaited = hop.is_some()
+            && replica.span.end == self.blocks.end
+            && self.outputs.end() < length
+            && progress.request.tap.is_none();
+        replica.on_status(now, shared, status, length, upstream, is_awaited);
         let silence = Duration::from_millis(status.source_silent_ms.into());
         let patience = patience.map(|it| it + 3 * shared.timeout(now, &replica.advert));
         replica.is_bridged = hop.is_some()
@@ -554,6 +559,10 @@ impl Pipeline {
     }
 
     fn tend(&mut self, now: Time, shared: &mut Shared, progress: &Progress<'_>, is_polling: bool) {
+        while let Some(ignored) = self.replicas.iter().find(|replica| replica.is_ignored(now, shared)) {
+            ignored.close(now, shared, false);
+            self.on_refused(now, shared, progress, ignored.id.epoch, Refusal::NotHeld);
+        }
         let is_broken = !self.replicas.is_sound(shared, &self.replicas.route);
         if is_broken && self.timers.broken.is_none() {
             // The best repair may use peers that have joined since the session began, in any blocks.
