@@ -623,8 +623,9 @@ impl Pipeline {
             replica.is_due = true;
             interval = interval.max(shared.round_trip(&replica.advert));
             let (compute_ms, input_ms) = replica.overruns_ms(shared, length);
+            // Rows that do not arrive are more likely their sender's fault, but their reader may be denying them.
             blamed.extend(
-                [(Some(replica.id.epoch), compute_ms), (replica.source(), input_ms)]
+                [(Some(replica.id.epoch), compute_ms.max(input_ms / 2.0)), (replica.source(), input_ms)]
                     .into_iter()
                     .filter(|it| it.1 > 0.0),
             );
