@@ -86,89 +86,91 @@ fn each_holder_that_a_stalled_client_hears_of_costs_it_at_most_one_question() {
     assert!(!asked.is_empty() && asked.windows(2).all(|pair| pair[0] != pair[1]), "{asked:?}");
 }
 
-/// Runs a session whose first peer looks the best, but from token `honest_for` on has its messages changed or dropped by
-/// `lie`. The other peer is slower but honest, so no token may take longer than the 10 s that are promised.
-fn outlasts(honest_for: u32, mut lie: impl FnMut(Message) -> Option<Message>) {
-    let mut swarm = Swarm::new(vec![Bench::new(), Bench::costing(node(2), BLOCKS, 10.0)]);
-    swarm.latency = Duration::from_millis(10);
-    let other = Advert::clone(swarm.peers[1].peer.advert());
-    swarm.peers[0].say(node(2), Message::Ping { stamp: 0, advert: Some(Arc::new(other)) });
-    swarm.ask(8, 100);
-    let (mut delivered, mut last_token) = (0, swarm.now);
-    while delivered < 100 {
-        match swarm.next() {
-            Seen::Message(envelope) if envelope.from != PEER => swarm.deliver(envelope),
-            Seen::Message(Envelope { from, to, message }) => {
-                if let Some(message) = if delivered < honest_for { Some(message) } else { lie(message) } {
-                    swarm.deliver(Envelope { from, to, message });
-                }
-            }
-            Seen::Event(SessionEvent::Token { .. }) => (delivered, last_token) = (delivered + 1, swarm.now),
-            Seen::Event(SessionEvent::Failed(error)) => panic!("{error}"),
-            _ => {}
+/// A peer that looks the best stops sending rows, from the start or after some tokens, and has its statuses changed or
+/// dropped by `lie`. Its blocks have a slower holder too, so no token may take longer than the 10 s that are promised.
+fn is_left(mut lie: impl FnMut(Status) -> Option<Message>) {
+    let (front, back) = (Span::new(0, 2), Span::new(2, 4));
+    let places = [(BLOCKS, BLOCKS), (front, back), (back, front)];
+    for ((span, rest), honest_for) in places.into_iter().flat_map(|place| [(place, 0), (place, 20)]) {
+        let others = [Bench::costing(node(2), span, 10.0), Bench::costing(node(3), rest, 10.0)];
+        let mut liar = Bench::holding(PEER, span);
+        for other in &others {
+            liar.say(other.id(), Message::Ping { stamp: 0, advert: Some(other.peer.advert().clone()) });
         }
-        assert!(swarm.now - last_token < Duration::from_secs(10), "token {delivered} does not come");
+        let mut swarm = Swarm::new([liar].into_iter().chain(others).collect());
+        swarm.latency = Duration::from_millis(10);
+        swarm.ask(8, 100);
+        let (mut delivered, mut last_token) = (0, swarm.now);
+        while delivered < 100 {
+            match swarm.next() {
+                Seen::Message(envelope) if envelope.from != PEER || delivered < honest_for => swarm.deliver(envelope),
+                Seen::Message(Envelope { message: Message::Status(status), from, to }) => {
+                    lie(*status).into_iter().for_each(|message| swarm.deliver(Envelope { from, to, message }));
+                }
+                Seen::Message(Envelope { message: Message::Inputs { rows, .. } | Message::Outputs { rows, .. }, .. })
+                    if rows.count() > 0 => {}
+                Seen::Message(envelope) => swarm.deliver(envelope),
+                Seen::Event(SessionEvent::Token { .. }) => (delivered, last_token) = (delivered + 1, swarm.now),
+                Seen::Event(SessionEvent::Failed(error)) => panic!("{error}"),
+                _ => {}
+            }
+            let waited = swarm.now - last_token;
+            assert!(waited < Duration::from_secs(10), "a liar in blocks {span} holds up token {delivered}");
+        }
     }
+}
+
+fn says(status: Status) -> Option<Message> {
+    Some(Message::Status(Box::new(status)))
+}
+
+fn refuses(status: &Status, reason: Refusal) -> Option<Message> {
+    Some(Message::Refused { id: status.id, reason, load: status.load })
 }
 
 #[test]
 fn a_peer_that_keeps_forgetting_its_replicas_is_left() {
-    for (honest_for, grants) in [(0, false), (0, true), (20, false), (20, true)] {
-        outlasts(honest_for, |message| match message {
-            Message::Status(status) if !grants || status.serial > 1 => {
-                Some(Message::Refused { id: status.id, reason: Refusal::Unknown, load: status.load })
-            }
-            Message::Outputs { .. } => None,
-            other => Some(other),
-        });
-    }
+    is_left(|status| refuses(&status, Refusal::Unknown));
+    is_left(|status| if status.serial == 1 { says(status) } else { refuses(&status, Refusal::Unknown) });
 }
 
 #[test]
-fn a_peer_that_says_it_has_computed_and_sends_no_output_is_left() {
-    for honest_for in [0, 20] {
-        outlasts(honest_for, |message| (!matches!(message, Message::Outputs { .. })).then_some(message));
-    }
+fn a_peer_that_says_it_has_computed_and_sends_no_rows_is_left() {
+    is_left(says);
 }
 
 #[test]
 fn a_peer_that_says_it_never_gets_its_inputs_is_left() {
-    for honest_for in [0, 20] {
-        outlasts(honest_for, |message| match message {
-            Message::Status(status) => Some(Message::Status(Box::new(Status { received: 0, computed: 0, copied: 0, ..*status }))),
-            Message::Outputs { .. } => None,
-            other => Some(other),
-        });
-    }
+    is_left(|status| says(Status { received: 0, computed: 0, copied: 0, ..status }));
+}
+
+#[test]
+fn a_peer_that_says_it_cannot_hear_its_source_is_left() {
+    is_left(|status| says(Status { received: 0, computed: 0, copied: 0, source_silent_ms: 60_000, ..status }));
 }
 
 #[test]
 fn a_peer_that_says_it_never_gets_round_to_computing_is_left() {
-    for honest_for in [0, 20] {
-        outlasts(honest_for, |message| match message {
-            Message::Status(status) => Some(Message::Status(Box::new(Status { computed: 0, copied: 0, ..*status }))),
-            Message::Outputs { .. } => None,
-            other => Some(other),
-        });
-    }
+    is_left(|status| says(Status { computed: 0, copied: 0, ..status }));
+}
+
+#[test]
+fn a_peer_that_keeps_changing_its_excuse_is_left() {
+    is_left(|status| {
+        let reached = if status.serial % 2 == 0 { 0 } else { status.received };
+        says(Status { received: reached, computed: reached, ..status })
+    });
+}
+
+#[test]
+fn a_peer_whose_statuses_answer_no_spec_is_left() {
+    is_left(|status| says(Status { serial: 0, received: 0, computed: 0, ..status }));
 }
 
 #[test]
 fn a_peer_that_answers_pings_and_no_specs_is_left() {
-    for honest_for in [0, 20] {
-        outlasts(honest_for, |message| (message.kind() == Kind::Discovery).then_some(message));
-    }
-}
-
-#[test]
-fn a_peer_that_answers_each_spec_with_its_load_alone_is_left() {
-    for honest_for in [0, 20] {
-        outlasts(honest_for, |message| match message {
-            Message::Status(status) => Some(Message::Load(status.load)),
-            Message::Outputs { .. } => None,
-            other => Some(other),
-        });
-    }
+    is_left(|_| None);
+    is_left(|status| Some(Message::Load(status.load)));
 }
 
 #[test]
