@@ -29,6 +29,8 @@ pub(super) struct Replica {
     received: u32,
     computed: u32,
     seen_length: u32,
+    /// The same two figures as it gave them, without what the client has inferred since.
+    reported: (u32, u32),
     /// The positions that it had from its parent.
     pub reused: u32,
     /// Whether the user has seen it in a route.
@@ -152,6 +154,7 @@ impl Replica {
             received: positions,
             computed: positions,
             seen_length: 0,
+            reported: (0, 0),
             reused: 0,
             was_shown: false,
             unshown_feeder: None,
@@ -313,6 +316,11 @@ impl Replica {
         shared.ask(now, &self.advert, Message::Spec(Box::new(spec)));
     }
 
+    /// Whether `status` takes back progress. It is then late or false, and must not wipe out the blame for a delay.
+    pub fn is_retraction(&self, status: &Status) -> bool {
+        status.received < self.reported.0 || status.computed < self.reported.1
+    }
+
     /// When the spec that `status` answers was sent, if this is the first answer to the latest.
     pub fn asked_at(&self, status: &Status) -> Option<Time> {
         self.sent.filter(|sent| sent.serial == status.serial && !sent.is_answered).map(|sent| sent.at)
@@ -332,12 +340,13 @@ impl Replica {
         let is_answer = self.asked_at(status).is_some();
         let Some(sent) = &mut self.sent else { return };
         sent.is_answered |= is_answer;
+        self.reported = (status.received, status.computed);
         (self.asked, self.answered, self.repeats) = (None, Some(now), 0);
         if self.phase == Phase::Opening {
             self.reused = status.computed;
         }
-        let lacks_fed_rows = is_answer && status.received < sent.fed;
-        if self.feed.is_none() || lacks_fed_rows {
+        let lacks_fed_rows = status.received < sent.fed;
+        if self.feed.is_none() || is_answer && lacks_fed_rows {
             let from = status.received;
             self.feed = Some(Feed::new(Subscription {
                 serial: 0,

@@ -380,6 +380,9 @@ impl Pipeline {
 
     fn on_status(&mut self, now: Time, shared: &mut Shared, progress: &Progress<'_>, status: &Status) {
         let (epoch, length) = (status.id.epoch, progress.length());
+        if self.replicas.get(epoch).is_some_and(|replica| replica.is_retraction(status)) {
+            return;
+        }
         let source = self.replicas.get(epoch).and_then(|replica| self.replicas.get(replica.source()?));
         let upstream = source
             .filter(|source| source.span.end < self.blocks.end && !shared.detector.is_suspect(source.peer()));
