@@ -2,7 +2,8 @@
 
 use crate::activation_log::ActivationLog;
 use crate::config::transfer_ms;
-use crate::time::from_ms;
+use crate::limits::NOTABLE_PAUSE;
+use crate::time::{from_ms, to_ms};
 use crate::{Class, Rows, Subscription, Time};
 
 /// Background rows wait until there are this many: fewer messages, against more to catch up on in a failover.
@@ -59,9 +60,11 @@ impl Feed {
         most: u32,
         position_bytes: u32,
     ) -> Option<Rows> {
-        let count = self.backlog(log).min(most);
+        // A long message would keep all answers off a slow reader's downlink.
+        let row_ms = transfer_ms(log.row_bytes(position_bytes), self.mbit);
+        let count = self.backlog(log).min(most).min((to_ms(NOTABLE_PAUSE) / row_ms).max(1.0) as u32);
         (count > 0 && now >= self.rested).then(|| {
-            self.rested = now + from_ms(count as f32 * transfer_ms(log.row_bytes(position_bytes), self.mbit));
+            self.rested = now + from_ms(count as f32 * row_ms);
             self.take(log, count)
         })
     }

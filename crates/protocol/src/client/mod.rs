@@ -199,6 +199,7 @@ impl Machine for Client {
         let shared = &mut self.shared;
         if let Some(late) = self.wake.filter(|&wake| wake <= now).map(|wake| now - wake) {
             shared.lag.observe(now, late);
+            shared.last_freeze = if late > RETRY_AFTER { now } else { shared.last_freeze };
             // What peers sent meanwhile may be waiting to be read, so their silence proves nothing yet.
             shared.detector.excuse(
                 if late > shared.lag.mean() { 2 * late } else { Duration::ZERO }.min(late + RETRY_AFTER),

@@ -52,6 +52,7 @@ pub(super) struct Session {
     prefilled: u32,
     /// When the user was last told anything.
     told: Time,
+    was_told_of_stall: bool,
     /// When the present repair could begin: at the last token, or at the end of a hole.
     repairable_since: Time,
     /// How much of this wait has been for lack of capacity, and when that was last added to.
@@ -197,6 +198,7 @@ impl Session {
             is_follow_up,
             prefilled: 0,
             told: now,
+            was_told_of_stall: false,
             repairable_since: now,
             starved: (Duration::ZERO, now),
         }
@@ -249,7 +251,8 @@ impl Session {
         if reused > 0 {
             self.tell(now, shared, SessionEvent::Cached { positions: reused });
         }
-        if matches!(std::mem::replace(&mut self.state, State::Decoding), State::Stalled(_)) {
+        self.state = State::Decoding;
+        if std::mem::take(&mut self.was_told_of_stall) {
             self.tell(now, shared, SessionEvent::Resumed);
         }
         self.tell(now, shared, SessionEvent::Token { index, id: token, digest: self.digest, spent });
@@ -376,6 +379,11 @@ impl Session {
             return look_from;
         }
         let (holdup, waited) = (self.verifier.holdup(shared, self.tokens.end()), now - self.waiting_since);
+        let holdup = match holdup {
+            // No peer is to blame for the client's own lateness.
+            Holdup::Slow(_) if shared.last_freeze > self.waiting_since => Holdup::Slow(self.verifier.lead().blocks()),
+            holdup => holdup,
+        };
         if matches!(holdup, Holdup::Hole(_)) {
             // A holder may have been back for this long.
             self.repairable_since = now.saturating_sub(HOLE_PROOF + *PROBE_PERIOD.end());
@@ -511,6 +519,7 @@ impl Session {
 
     fn tell(&mut self, now: Time, shared: &mut Shared, event: SessionEvent) {
         self.told = now;
+        self.was_told_of_stall |= matches!(event, SessionEvent::Stalled(_));
         shared.outbox.push(now, Output::Event((self.id, event)));
     }
 }

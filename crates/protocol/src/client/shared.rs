@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use rand::SeedableRng;
+use rand::seq::IteratorRandom;
 use rustc_hash::FxHashMap;
 
 use super::prefix_cache::PrefixCache;
@@ -16,6 +17,8 @@ use crate::*;
 
 /// Dialing a peer behind a relay takes about this many times the round trips of dialing it directly.
 const RELAYED_DIAL: u32 = 3;
+/// How many silent holders a session that lacks some blocks probes at a time.
+const SILENT_PROBES: usize = 2;
 
 pub(super) struct Shared {
     pub config: NodeConfig,
@@ -33,6 +36,8 @@ pub(super) struct Shared {
     pub typical_pace_ms: f32,
     /// When a node on another machine last answered.
     pub last_answer: Option<Time>,
+    /// When the client itself was last held up for long enough to stall its sessions.
+    pub last_freeze: Time,
     /// Peers that have become suspects or ceased to be, and of which the sessions have yet to hear.
     pub health_changes: Vec<NodeId>,
     /// When each peer was last told that a session starves.
@@ -54,6 +59,7 @@ impl Shared {
             sessions: 0,
             typical_pace_ms: 0.0,
             last_answer: None,
+            last_freeze: Time::ZERO,
             health_changes: Vec::new(),
             told_starving: FxHashMap::default(),
             last_epoch: 0,
@@ -112,6 +118,16 @@ impl Shared {
     pub fn probe(&mut self, now: Time, advert: &Advert) {
         if self.detector.wants_probe(now, advert.contact.id) {
             self.ping(now, advert);
+        }
+    }
+
+    /// Probes a few holders of `blocks` that were last known to be silent, as they may be back.
+    pub fn probe_silent_holders(&mut self, now: Time, blocks: Span) {
+        let membership = self.discovery.membership();
+        let is_silent = |id| self.detector.is_suspect(id) || membership.is_reported_down(id);
+        let silent = membership.possible_holders(blocks).filter(|it| is_silent(it.contact.id));
+        for advert in silent.cloned().sample(&mut self.rng, SILENT_PROBES) {
+            self.probe(now, &advert);
         }
     }
 

@@ -15,6 +15,9 @@ use crate::{Coordinates, NodeId, Time};
 
 /// The round trips that a first answer takes at least, with its handshakes.
 const DIAL_ROUND_TRIPS: f32 = 3.0;
+/// However slow some dials have been, the next is given no more than this many round trips.
+const MOST_DIAL_ROUND_TRIPS: f32 = 8.0;
+/// An answer that is this many time-outs late comes from a peer that was frozen or cut off, and says nothing of the network.
 const MISSED_TIMEOUTS: u32 = 4;
 /// This many suspects at once may be a cut rather than separate failures.
 const SUSPECTS_OF_A_CUT: usize = 3;
@@ -42,6 +45,8 @@ struct Peer {
     asked: Option<Time>,
     answered: Option<Time>,
     suspicion: Option<Suspicion>,
+    /// When it last ceased to be a suspect.
+    revived: Time,
 }
 
 #[derive(Clone, Copy)]
@@ -108,10 +113,10 @@ impl FailureDetector {
         let is_connected = self.is_connected(now, id);
         let measured = peer.and_then(|peer| peer.round_trip);
         let mean_ms =
-            measured.map(|it| it.mean).or(expected.map(to_ms)).unwrap_or(self.any_round_trip.bound());
+            measured.map(|it| it.mean).or(expected.map(to_ms)).unwrap_or(self.any_round_trip.bound().min(2.0 * self.any_round_trip.mean));
         let wait_ms = match measured {
             Some(measured) if is_connected => measured.bound().clamp(1.2 * measured.mean, 3.0 * measured.mean + 4.0 * to_ms(REPLY_SLACK)),
-            _ => (mean_ms + to_ms(REPLY_SLACK)) * self.dial.bound().max(DIAL_ROUND_TRIPS),
+            _ => (mean_ms + to_ms(REPLY_SLACK)) * self.dial.bound().clamp(DIAL_ROUND_TRIPS, MOST_DIAL_ROUND_TRIPS),
         };
         (from_ms(wait_ms) + REPLY_SLACK + self.slack, (!is_connected).then_some(mean_ms + to_ms(REPLY_SLACK)))
     }
@@ -122,8 +127,10 @@ impl FailureDetector {
         let Some(peer) = self.peers.get_mut(&id) else { return false };
         let (question, was_suspect) = (peer.question.take(), peer.suspicion.take().is_some());
         let was_connected = peer.answered.replace(now).is_some_and(|at| now - at < CONNECTED);
-        // An answer that is many time-outs late comes from a peer that was frozen or cut off, and says nothing of the network.
-        if let Some(asked) = asked.filter(|&asked| now - asked < MISSED_TIMEOUTS * timeout) {
+        // All that was asked during one silence is answered at once, and counts as one sample.
+        let revived = peer.revived;
+        peer.revived = if was_suspect { now } else { revived };
+        if let Some(asked) = asked.filter(|&asked| asked >= revived && now - asked < MISSED_TIMEOUTS * timeout) {
             let took_ms = to_ms(now - asked);
             if let Some(dialed_ms) = question.and_then(|question| question.dialed_ms) {
                 self.dial.observe(took_ms / dialed_ms);

@@ -38,6 +38,7 @@ const DEGRADED: f32 = 1.15;
 /// A new session gives up after this many refusals as full, or after the first few if it would have to try peers whose
 /// adverts say the same.
 const MOST_FULL_REFUSALS: u32 = 48;
+const REFRESH: f32 = 1.0;
 const FEW_FULL_REFUSALS: u32 = 4;
 
 pub(super) struct Pipeline {
@@ -287,8 +288,10 @@ impl Pipeline {
     }
 
     pub fn on_membership_changed(&mut self, now: Time, shared: &Shared) {
+        // A replay that is under way may be overtaken on a peer that has just appeared.
+        self.is_surprised |= self.is_recovering;
         let mut is_affected =
-            self.lacking.is_some() || self.replicas.target.is_empty() && self.timers.broken.is_some();
+            self.is_recovering || self.lacking.is_some() || self.replicas.target.is_empty() && self.timers.broken.is_some();
         for replica in self.replicas.iter_mut() {
             if let Some(advert) = shared.discovery.membership().advert(replica.peer()) {
                 is_affected |= (advert.state, advert.span) != (replica.advert.state, replica.advert.span);
@@ -619,7 +622,7 @@ impl Pipeline {
     }
 
     /// Asks every active replica how far it has come. That finds dead peers, lost rows and stragglers alike.
-    fn poll(&mut self, now: Time, shared: &Shared, progress: &Progress<'_>) {
+    fn poll(&mut self, now: Time, shared: &mut Shared, progress: &Progress<'_>) {
         let (mut interval, length) = ((now - progress.waiting_since) / 4, progress.length());
         let mut blamed = Vec::new();
         for replica in self.replicas.iter_mut().filter(|replica| replica.is_active()) {
@@ -646,6 +649,12 @@ impl Pipeline {
                 (now - progress.waiting_since, self.replicas.iter().filter(|it| it.is_active()));
             tracing::trace!(session = progress.id.0, ?waited, delivered = progress.delivered, length, is_stuck, replicas = ?replicas.collect::<Vec<_>>(), "polling");
         }
+        if let Holdup::Repair(blocks, _) = self.holdup(shared, length)
+            && now - progress.waiting_since >= NOTICE_AFTER
+            && self.replicas.iter().any(|replica| replica.queue_ms > to_ms(NOTICE_AFTER))
+        {
+            shared.discovery.find_room(now, blocks);
+        }
         // The answers may show that a peer has slowed down.
         if is_stuck || progress.delivered > 0 && !self.is_recovering && self.timers.broken.is_none() {
             self.replan_by(if is_stuck { now } else { self.timers.poll });
@@ -658,6 +667,9 @@ impl Pipeline {
         let is_surprised = std::mem::take(&mut self.is_surprised);
         if is_review {
             self.timers.review = now + REVIEW.mul_f32(shared.rng.random_range(0.7..1.3));
+            if progress.delivered > 0 && !shared.lag.is_busy() && knob!(REFRESH) > 0.0 {
+                shared.discovery.refresh(now);
+            }
         }
         if progress.delivered == 0 && self.route().is_empty() && shared.is_finding_its_bearings() {
             return self.replan_by(now + *POLL_PERIOD.start());
@@ -718,6 +730,7 @@ impl Pipeline {
                 .then_some(Lack { blocks, is_full: is_hopeless || self.refusals.are_full(now, blocks) });
             self.replicas.set_target(Vec::new());
             shared.discovery.find_room(now, blocks);
+            shared.probe_silent_holders(now, blocks);
             return self.replan_by(now + RETRY_AFTER / 2 + shared.lag.slack());
         };
         let (best_ms, catch_up_ms) = (planner.token_ms(&best), planner.catch_up_ms(&best));
