@@ -88,7 +88,7 @@ impl Coverage {
                 }
             }
         }
-        if waited >= HOLE_PROOF && !shared.discovery.is_refreshing() || self.hole.is_some() {
+        if waited >= HOLE_PROOF && !shared.is_finding_its_bearings() || self.hole.is_some() {
             self.hole = found.or(self.hole);
         }
     }

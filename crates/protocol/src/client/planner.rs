@@ -110,14 +110,14 @@ impl Planner<'_> {
     /// The best chain, or nothing if the choices have a hole. `current` stays unless another is clearly better.
     pub fn chain(&self, urgency: Urgency, current: Option<&Path>) -> Option<Path> {
         let wait_weight = match urgency {
-            Urgency::Start => knob!(FIRST_TOKEN_WEIGHT) / self.needs.remaining_tokens as f32,
-            Urgency::Failover => 1.0 / knob!(FAILOVER_TOKENS),
-            Urgency::Migration => knob!(BACKGROUND_WEIGHT) / self.needs.remaining_tokens as f32,
+            Urgency::Start => FIRST_TOKEN_WEIGHT / self.needs.remaining_tokens as f32,
+            Urgency::Failover => 1.0 / FAILOVER_TOKENS,
+            Urgency::Migration => BACKGROUND_WEIGHT / self.needs.remaining_tokens as f32,
         };
         let candidates: Vec<_> = self
             .choices
             .iter()
-            .map(|choice| self.candidate(choice, urgency, wait_weight, knob!(NOISE)))
+            .map(|choice| self.candidate(choice, urgency, wait_weight, NOISE))
             .collect();
         let best = self.cheapest(&candidates)?;
         let Some(current) = current else { return Some(best) };
@@ -149,9 +149,9 @@ impl Planner<'_> {
     /// The best chain for the session to fall back on if the peer of one hop is lost. The choices must leave that peer
     /// out. Its hops outside the present chain are the standbys.
     pub fn fallback(&self, anchor: Option<Coordinates>) -> Option<Path> {
-        let wait_weight = knob!(BACKGROUND_WEIGHT) / self.needs.remaining_tokens as f32;
+        let wait_weight = BACKGROUND_WEIGHT / self.needs.remaining_tokens as f32;
         let candidate = |choice: &Choice<'_>| {
-            let mut candidate = self.candidate(choice, Urgency::Migration, wait_weight, knob!(STANDBY_NOISE));
+            let mut candidate = self.candidate(choice, Urgency::Migration, wait_weight, STANDBY_NOISE);
             if choice.held.is_some_and(|held| held.is_current) {
                 (candidate.fixed, candidate.per_block, candidate.missing_rows) = (0.0, 0.0, 0.0);
             } else {
@@ -159,7 +159,7 @@ impl Planner<'_> {
                 let load = self.model.load(choice.advert);
                 let delayed_steps =
                     1.5 * load.steps_per_s / 1e3 * f32::from(choice.advert.span.len()) * load.cost.step_ms;
-                candidate.per_block += delayed_steps * load.cost.position_ms / knob!(STANDBY_USE);
+                candidate.per_block += delayed_steps * load.cost.position_ms / STANDBY_USE;
             }
             if choice.held.is_some() {
                 (candidate.fixed, candidate.per_block) =
@@ -249,7 +249,7 @@ impl Planner<'_> {
         Candidate {
             fixed: bias * prediction.step_fixed
                 + (bias - 1.0) * neighbour_ms
-                + knob!(CLIENT_DISTANCE) * choice.round_trip_ms
+                + CLIENT_DISTANCE * choice.round_trip_ms
                 + wait_weight * (waiting_ms + queue_ms + 2.0 * choice.stuck_ms),
             per_block: bias * prediction.step_per_block
                 + wait_weight * crowding * uncomputed * prediction.row_per_block,

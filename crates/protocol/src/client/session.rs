@@ -310,7 +310,7 @@ impl Session {
     fn overdue_at(&self, shared: &Shared) -> Time {
         let wait_ms =
             self.rhythm.bound().clamp(OVERDUE.start() * self.rhythm.mean, OVERDUE.end() * self.rhythm.mean);
-        self.waiting_since + (from_ms(wait_ms) + NOTABLE_DELAY).min(*POLL_PERIOD.end()) + shared.lag.slack()
+        self.waiting_since + (from_ms(wait_ms) + NOTABLE_DELAY).min(*POLL_PERIOD.end()) + shared.lag.slack() / 2
     }
 
     /// A prefill that has had its time in the queue counts as a session under way.

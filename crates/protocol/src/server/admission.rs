@@ -18,6 +18,7 @@ const MOST_STARVING: usize = 256;
 const MOST_DEFAULTERS: usize = 4096;
 /// After this many more defaults than starts, nobody from an address is believed.
 const MOST_DEFAULTS_PER_ADDRESS: f32 = 16.0;
+/// This many clients that default at about the same time are taken for an attack.
 const DEFAULTERS_OF_AN_ATTACK: usize = 2;
 /// Belief in strangers who say that they starve comes back this many times more slowly than it is used up.
 const BELIEF_RETURNS: u32 = 20;
@@ -114,7 +115,7 @@ impl Admission {
             return Err(full_blocks(true).map_or(Refusal::Backlogged, Refusal::Full));
         }
         if applicant.queue_ms > demand.max_queue_ms.max(BEARABLE_QUEUE * applicant.work_ms)
-            || !is_repair && waiting().next().is_some()
+            || applicant.is_newcomer() && waiting().next().is_some()
         {
             return Err(Refusal::Backlogged);
         }

@@ -22,8 +22,6 @@ const GAP_FIXED_COSTS: f32 = 2.5;
 /// With more sessions than this, some step may always be about to come.
 const MOST_SESSIONS_WITH_GAPS: u16 = 4;
 
-const PREFILL_WEIGHT: f32 = 8.0;
-const BACKGROUND_W: f32 = 0.5;
 pub(super) struct Batcher {
     scheduler: Scheduler<ReplicaId>,
     pub speed: Speed,
@@ -61,8 +59,8 @@ impl Class {
     fn weight(self) -> f32 {
         match self {
             Class::Decode | Class::Repair => 80.0,
-            Class::Prefill => knob!(PREFILL_WEIGHT),
-            Class::Background => knob!(BACKGROUND_W),
+            Class::Prefill => 8.0,
+            Class::Background => 0.5,
         }
     }
 }

@@ -16,7 +16,7 @@ use crate::*;
 
 /// On a connection that also carries decode steps, bulk goes in pieces of this size, so that backpressure can stop it before
 /// much stands in their way. A congestion window may be far smaller than the link.
-const BESIDE_STEPS_BYTES: f32 = 32768.0;
+const BESIDE_STEPS_BYTES: u32 = 32 << 10;
 
 pub(super) struct Uplink {
     /// A job whose reader has gone, or has changed its class, is dropped when its turn comes.
@@ -84,7 +84,7 @@ impl Uplink {
                         return Turn::NoRoom;
                     }
                     let room = if self.stepping.contains_key(&key.0) {
-                        room.min((knob!(BESIDE_STEPS_BYTES) as u32 / row_bytes).max(1))
+                        room.min((BESIDE_STEPS_BYTES / row_bytes).max(1))
                     } else {
                         room
                     };

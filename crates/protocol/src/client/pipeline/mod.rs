@@ -38,7 +38,6 @@ const DEGRADED: f32 = 1.15;
 /// A new session gives up after this many refusals as full, or after the first few if it would have to try peers whose
 /// adverts say the same.
 const MOST_FULL_REFUSALS: u32 = 48;
-const REFRESH: f32 = 1.0;
 const FEW_FULL_REFUSALS: u32 = 4;
 
 pub(super) struct Pipeline {
@@ -667,7 +666,7 @@ impl Pipeline {
         let is_surprised = std::mem::take(&mut self.is_surprised);
         if is_review {
             self.timers.review = now + REVIEW.mul_f32(shared.rng.random_range(0.7..1.3));
-            if progress.delivered > 0 && !shared.lag.is_busy() && knob!(REFRESH) > 0.0 {
+            if progress.delivered > 0 && !shared.lag.is_busy() {
                 shared.discovery.refresh(now);
             }
         }
