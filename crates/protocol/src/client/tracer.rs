@@ -11,6 +11,7 @@ const SLOWNESS: f32 = 1.4;
 /// It is first judged after this many tokens. Each trace doubles the wait for the next.
 const FIRST_TOKENS: u32 = 16;
 const TRACED_TOKENS: u32 = 8;
+/// A hop is judged by the quickest of this many of its steps.
 const TIMED_STEPS: u32 = 4;
 
 pub(super) struct Tracer {
