@@ -32,8 +32,8 @@ pub enum Message {
         /// The answerer's advert. Its span and state are those of this moment.
         advert: Arc<Advert>,
     },
-    /// Which adverts do you have that I lack? Answered by [`Message::SyncReply`] or [`Message::Redirect`], unless the
-    /// receiver has gossip turned off.
+    /// Which adverts do you have that I lack? Answered by [`Message::SyncReply`] or [`Message::Redirect`], although a
+    /// peer with gossip off answers only for [`Scope::Blocks`].
     Sync {
         /// Of which peers.
         scope: Scope,

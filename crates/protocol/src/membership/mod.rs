@@ -30,5 +30,5 @@ pub use self::advert::{Advert, Circuit, PeerState};
 pub use self::coordinates::Coordinates;
 pub(crate) use self::discovery::Discovery;
 pub use self::filter::AdvertFilter;
-pub(crate) use self::member::{Change, Member};
+pub(crate) use self::member::Member;
 pub use self::shard::{DhtKey, Shard};

@@ -157,17 +157,6 @@ impl Membership {
         self.locator.coordinates
     }
 
-    /// The estimated round trip between two nodes, either of which may be this one.
-    pub fn round_trip_between(&self, a: NodeId, b: NodeId) -> Duration {
-        let coordinates = |id| self.advert(id).and_then(|advert| advert.coordinates);
-        match (a == self.me, b == self.me) {
-            _ if a == b => Duration::ZERO,
-            (true, _) => self.round_trip(b),
-            (_, true) => self.round_trip(a),
-            _ => from_ms(Coordinates::round_trip_ms(coordinates(a), coordinates(b))),
-        }
-    }
-
     /// The round trip from this node to a peer: measured, or else computed from coordinates, or else a long one.
     pub fn round_trip(&self, id: NodeId) -> Duration {
         let computed = |entry: &Entry| Some(self.coordinates()?.round_trip(&entry.advert.coordinates?));

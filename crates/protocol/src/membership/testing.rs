@@ -38,8 +38,15 @@ pub(crate) struct Swarm {
     indices: BTreeMap<NodeId, usize>,
     events: BTreeMap<(Time, u64), (usize, Event)>,
     events_made: u64,
-    /// Every write, and when it shows.
-    dht: Vec<(Time, DhtKey, Arc<Advert>)>,
+    dht: Vec<Write>,
+}
+
+struct Write {
+    shows: Time,
+    key: DhtKey,
+    advert: Arc<Advert>,
+    /// The writer's region, if it wrote during a cut.
+    region: Option<u8>,
 }
 
 struct Node {
@@ -231,12 +238,15 @@ impl Swarm {
         self.events.insert((at, self.events_made), (node, event));
     }
 
-    fn read_dht(&self, key: DhtKey) -> Vec<Arc<Advert>> {
-        let is_shown = |shows: Time| shows <= self.now && self.now - shows < DHT_LIFETIME;
-        let recent = &self.dht[self.dht.partition_point(|write| write.0 + DHT_LIFETIME < self.now)..];
-        let shown = recent.iter().filter(|(shows, its_key, _)| *its_key == key && is_shown(*shows));
+    /// During a cut, each side has replicas of its own, which get none of the other side's writes.
+    fn read_dht(&self, reader: usize, key: DhtKey) -> Vec<Arc<Advert>> {
+        let is_in_reach =
+            |write: &Write| write.region.is_none_or(|region| !self.is_cut(region, self.nodes[reader].region));
+        let recent = &self.dht[self.dht.partition_point(|write| write.shows + DHT_LIFETIME <= self.now)..];
+        let shown =
+            recent.iter().filter(|write| write.key == key && write.shows <= self.now && is_in_reach(write));
         let mut newest = BTreeMap::<NodeId, &Arc<Advert>>::new();
-        for (_, _, advert) in shown {
+        for Write { advert, .. } in shown {
             let kept = newest.entry(advert.contact.id).or_insert(advert);
             *kept = std::cmp::max_by_key(*kept, advert, |advert| advert.version);
         }
@@ -245,7 +255,7 @@ impl Swarm {
 
     fn deliver(&mut self, node: usize, event: Event) {
         let now = self.now;
-        let found = if let Event::Found(key) = event { Some(self.read_dht(key)) } else { None };
+        let found = if let Event::Found(key) = event { Some(self.read_dht(node, key)) } else { None };
         match (&mut self.nodes[node].role, event) {
             (Role::Peer(peer), Event::Message(from, message)) => {
                 peer.member.handle_message(now, from, message)
@@ -283,7 +293,6 @@ impl Swarm {
                         Directive::EvictAll => {}
                     }
                 }
-                while peer.member.poll_change().is_some() {}
                 std::iter::from_fn(|| peer.member.poll_action()).collect()
             }
             Role::Client(client) => {
@@ -300,16 +309,23 @@ impl Swarm {
         for action in actions {
             match action {
                 Action::Send { to, message, .. } => self.send(node, self.indices[&to], message),
-                Action::Announce { dht_key, advert } => self.dht.push((now + self.dht_lag, dht_key, advert)),
+                Action::Announce { dht_key: key, advert } => {
+                    let region = self.cut.map(|_| self.nodes[node].region);
+                    self.dht.push(Write { shows: now + self.dht_lag, key, advert, region });
+                }
                 Action::Lookup(key) => self.schedule(now + LOOKUP_TIME, node, Event::Found(key)),
             }
         }
     }
 
+    fn is_cut(&self, a: u8, b: u8) -> bool {
+        self.cut.is_some_and(|cut| (a == cut) != (b == cut))
+    }
+
     fn send(&mut self, from: usize, to: usize, message: Message) {
         let [here, there] = [from, to].map(|node| self.nodes[node].region);
         self.sent_far += u64::from(here != there);
-        if self.cut.is_some_and(|cut| (here == cut) != (there == cut)) {
+        if self.is_cut(here, there) {
             return;
         }
         self.bytes_sent += postcard::to_extend(&message, Vec::new()).unwrap().len() as u64;

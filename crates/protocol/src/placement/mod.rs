@@ -101,7 +101,7 @@ impl Placement {
     pub fn tick(&mut self, now: Time, member: &mut Member, active_replicas: usize) {
         let (is_due, is_idle) = (now >= self.due, active_replicas == 0);
         match self.phase {
-            Phase::Joining if member.is_oriented() => self.join(now, member),
+            Phase::Joining if member.is_oriented(now) => self.join(now, member),
             // A peer without blocks does not wait for a slow DHT: any span is better than none.
             Phase::Intending { target, since, is_visible: false } if !member.advert().span.is_empty() => {
                 if member.is_visible(now) {

@@ -2,7 +2,7 @@
 //!
 //! A client takes no part in gossip, and asks only when it needs to. Any peer's table is fresher than the DHT and takes
 //! one round trip to read, so a client syncs with a nearby peer first. It reads the DHT when peers do not answer, when
-//! they know no holder of some block, and always if gossip is off.
+//! they know no holder of some block, and always if gossip is off. Without gossip it asks peers only about a hole.
 
 mod search;
 #[cfg(test)]
@@ -49,7 +49,6 @@ pub(crate) struct Discovery {
     search: Search,
     survey: Survey,
     locating: Locating,
-    last_answer: Option<Time>,
     has_changed: bool,
 }
 
@@ -104,7 +103,6 @@ impl Discovery {
             search: Search::default(),
             survey: Survey::Over,
             locating: Locating::NotBegun,
-            last_answer: None,
             has_changed: false,
         }
     }
@@ -165,11 +163,6 @@ impl Discovery {
         self.survey != Survey::Over
     }
 
-    /// When a peer or the DHT last answered. `None` means that the swarm has never been reached.
-    pub fn last_answer(&self) -> Option<Time> {
-        self.last_answer
-    }
-
     /// Whether the table may have changed, or a refresh has ended, since the last call.
     pub fn take_changed(&mut self) -> bool {
         std::mem::take(&mut self.has_changed)
@@ -214,7 +207,6 @@ impl Discovery {
 
     /// Takes the result of an [`Action::Lookup`]: `None` if no node of the DHT answered.
     pub fn on_lookup(&mut self, now: Time, dht_key: DhtKey, adverts: Option<Vec<Arc<Advert>>>) {
-        self.last_answer = self.last_answer.max(adverts.is_some().then_some(now));
         let adverts = adverts.unwrap_or_default();
         let has_read_all = self.lookups.on_result(dht_key, !adverts.is_empty());
         for advert in adverts {
@@ -285,7 +277,6 @@ impl Discovery {
         }
         self.merge(now, entries);
         self.table.mark_heard(now, from);
-        self.last_answer = Some(now);
         if is_complete {
             self.end_refresh(now, MEMBERSHIP_FRESH);
         }
@@ -309,13 +300,11 @@ impl Discovery {
             self.sync(now, &next, Scope::Home);
         }
         self.merge(now, entries);
-        self.last_answer = Some(now);
     }
 
     fn on_pong(&mut self, now: Time, sent: Time, depth: u8, advert: Arc<Advert>) {
         let from = advert.contact.id;
         self.observe_advert(now, from, advert.clone());
-        self.last_answer = Some(now);
         if self.table.record_pong(now, &advert, sent) && self.is_locating() {
             self.actions.ping(now, &advert.contact);
         }
@@ -410,8 +399,9 @@ impl Discovery {
         let Some(round) = self.search.next_round(now) else { return };
         let shard = self.table.shard();
         self.table.seek_outsiders(now, round.span);
-        if self.uses_gossip {
-            self.search_by_gossip(now, round);
+        // The DHT shows a new holder too late for a stalled session, so even without gossip peers are asked about a hole.
+        if self.uses_gossip || round.lack == Lack::Holder {
+            self.ask_peers(now, round);
         }
         // Each lookup costs many dials, and while gossip works the DHT seldom knows better.
         let longest = if self.uses_gossip { Duration::MAX } else { read_period(&self.table) };
@@ -425,7 +415,7 @@ impl Discovery {
         }
     }
 
-    fn search_by_gossip(&mut self, now: Time, round: Round) {
+    fn ask_peers(&mut self, now: Time, round: Round) {
         let depth = self.table.shard().depth();
         let is_unanswered = round.number > 0 && self.source.is_none();
         let mut asked: Vec<Contact> = self.pick_source().into_iter().collect();
@@ -443,6 +433,13 @@ impl Discovery {
             if self.rng.random_ratio(1, 1 << depth) {
                 asked.extend(self.bootstrap.choose(&mut self.rng).cloned());
             }
+        }
+        // Without gossip, a new holder is known at first only to the holders on either side of it.
+        for block in
+            [round.span.start.wrapping_sub(1), round.span.end].into_iter().filter(|_| !self.uses_gossip)
+        {
+            let neighbours = self.table.serving().filter(|advert| advert.span.contains(block));
+            asked.extend(neighbours.choose(&mut self.rng).map(|advert| advert.contact.clone()));
         }
         let shards = if round.lack == Lack::Holder { SHARDS_ASKED } else { usize::from(round.number > 0) };
         let contacts =

@@ -67,6 +67,20 @@ fn without_gossip_a_client_finds_its_shard_and_a_holder_in_another() {
 }
 
 #[test]
+fn without_gossip_a_client_hears_of_a_new_holder_long_before_the_dht_shows_it() {
+    for (others, span) in [(vec![0..4, 0..4, 8..12], Span::new(4, 8)), (vec![], Span::new(0, 12))] {
+        let mut swarm = Swarm::following(Strategy { gossip: false, ..Strategy::default() }, 12, 1);
+        others.into_iter().for_each(|blocks| _ = swarm.add_pinned(0, blocks));
+        swarm.run_for(60.0);
+        let client = swarm.add_client(0);
+        refresh(&mut swarm, client);
+        let holder = swarm.add_peer(0, Holding::Pinned(span));
+        swarm.run_until(|swarm| swarm.served(holder) == span);
+        assert!(search(&mut swarm, client, span, holder) < 2.0);
+    }
+}
+
+#[test]
 fn a_client_that_saw_a_holder_die_believes_its_return_with_the_clock_set_back() {
     let (mut swarm, span) = (Swarm::new(8, 1), Span::new(4, 8));
     let (other, holder, client) = (swarm.add_pinned(0, 0..4), swarm.add_pinned(0, 4..8), swarm.add_client(0));

@@ -46,6 +46,10 @@ impl Dht {
         self.shown.as_ref().is_some_and(|shown| shown.has_same_role(advert))
     }
 
+    pub fn has_shown_own_advert(&self) -> bool {
+        self.shown.is_some()
+    }
+
     pub fn on_depth_known(&mut self) {
         if !std::mem::replace(&mut self.knows_depth, true) {
             self.next_read = Time::ZERO;

@@ -1,6 +1,6 @@
 //! Gossip between peers: push for speed, and pull for completeness.
 //!
-//! A peer has a few partners. It *pushes* to all of them, within a tick, any change in who holds what, and they push it
+//! A peer has a few partners. It *pushes* to them and to its successor, within a tick, any change in who holds what, and they push it
 //! on. It also *syncs* with one partner in turn, which brings changes of load and whatever the pushes missed.
 
 use std::time::Duration;
@@ -102,7 +102,7 @@ impl Gossip {
     }
 
     /// `late` is how much later than planned this tick runs.
-    pub fn tick(&mut self, now: Time, late: Duration, local: &mut Local) {
+    pub fn tick(&mut self, now: Time, late: Duration, local: &mut Local, successor: Option<&Contact>) {
         self.partners.iter_mut().flat_map(|partner| &mut partner.reply_due).for_each(|due| *due += late);
         if now >= self.next_sync {
             self.next_sync = now + GOSSIP_PERIOD + 2 * local.table.lag;
@@ -117,8 +117,11 @@ impl Gossip {
                 }
             };
             let entries: Vec<GossipEntry> = self.to_push.drain(..).filter_map(entry_of).collect();
-            for partner in &self.partners {
-                local.actions.send(&partner.contact, Message::Gossip(entries.clone()));
+            // Some peers are nobody's partner, but every peer is somebody's successor. It takes the oldest partner's turn.
+            let successor = successor.filter(|successor| !self.is_partner(successor.id));
+            let skipped = usize::from(successor.is_some() && self.partners.len() >= PARTNERS);
+            for contact in self.partners[skipped..].iter().map(|partner| &partner.contact).chain(successor) {
+                local.actions.send(contact, Message::Gossip(entries.clone()));
             }
         }
     }

@@ -20,7 +20,6 @@ mod sampler;
 #[cfg(test)]
 mod tests;
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -50,17 +49,9 @@ pub(crate) struct Member {
     probes: Probes,
     sampler: Sampler,
     resharding: Resharding,
-    changes: VecDeque<Change>,
+    /// The advert to send to the peer's clients, if its span, state or address has changed.
+    change: Option<GossipEntry>,
     last_tick: Time,
-}
-
-/// A change that the peer's clients should hear of without asking.
-#[derive(Debug)]
-pub(crate) enum Change {
-    /// This peer has another span, state or address. It concerns all its clients.
-    Own(GossipEntry),
-    /// Another peer has appeared, come back or moved. It concerns the clients that lack its blocks.
-    Other(GossipEntry),
 }
 
 /// What the parts of a [`Member`] work on.
@@ -106,7 +97,7 @@ impl Member {
             probes: Probes::new(now, &mut local),
             sampler: Sampler::new(now),
             resharding: Resharding::new(now, node.strategy.shard_size),
-            changes: VecDeque::new(),
+            change: None,
             last_tick: now,
             local,
         }
@@ -137,7 +128,7 @@ impl Member {
             self.dht.announce(now, &mut self.local);
         }
         if has_changed {
-            self.changes.push_back(Change::Own(self.local.own.to_gossip(now)));
+            self.change = Some(self.local.own.to_gossip(now));
         }
         if has_moved || (before.state, after.state) == (PeerState::Loading, PeerState::Serving) {
             self.tell_neighbours(now);
@@ -159,9 +150,9 @@ impl Member {
         self.local.table.lag = lag;
     }
 
-    /// Whether the peer has seen the swarm and has first coordinates, so that it can choose its blocks.
-    pub fn is_oriented(&self) -> bool {
-        self.sampler.has_coordinates()
+    /// Whether the peer knows as much of the swarm and of its own place in it as it soon will, and so may choose its blocks.
+    pub fn is_oriented(&self, now: Time) -> bool {
+        self.sampler.has_coordinates() || self.has_joined() && self.lacks_landmarks(now)
     }
 
     /// Whether the table is being kept fresh by gossip, and not only by the DHT.
@@ -182,7 +173,7 @@ impl Member {
             Message::Pong { stamp, depth, advert } if advert.contact.id == from => {
                 self.on_pong(now, Time::from_nanos(stamp), depth, advert);
             }
-            Message::Sync { scope, known } if self.gossip.is_some() => {
+            Message::Sync { scope, known } if self.gossip.is_some() || scope.blocks().is_some() => {
                 answers::answer_sync(now, &mut self.local, from, scope, &known);
             }
             Message::SyncReply { depth, is_complete, entries } => {
@@ -231,13 +222,18 @@ impl Member {
     pub fn tick(&mut self, now: Time) {
         // Answers may be waiting unread after a late tick, so the delay is not held against anybody.
         let late = (now - std::mem::replace(&mut self.last_tick, now)).saturating_sub(PEER_TICK);
-        let (has_joined, is_gossiping) = (self.has_joined(), self.is_gossiping(now));
+        let (may_sample, is_gossiping) =
+            (self.has_joined() && !self.lacks_landmarks(now), self.is_gossiping(now));
+        let had_coordinates = self.sampler.has_coordinates();
         let local = &mut self.local;
-        if has_joined {
-            self.sampler.tick(now, local);
+        if may_sample {
+            self.sampler.tick(now, local, is_gossiping);
         }
         let has_new_shard = self.resharding.tick(now, local, self.gossip.is_some());
-        if has_new_shard {
+        if !is_gossiping && self.sampler.has_coordinates() != had_coordinates {
+            local.own.publish(now);
+            self.dht.announce(now, local);
+        } else if has_new_shard {
             self.dht.announce(now, local);
         }
         self.dht.tick(now, local, is_gossiping);
@@ -251,7 +247,7 @@ impl Member {
             if local.own.publish_if_due(now, local.table.adverts_kept()) {
                 gossip.push(local.id);
             }
-            gossip.tick(now, late, local);
+            gossip.tick(now, late, local, self.probes.successor());
         }
     }
 
@@ -259,8 +255,9 @@ impl Member {
         self.local.actions.pop()
     }
 
-    pub fn poll_change(&mut self) -> Option<Change> {
-        self.changes.pop_front()
+    /// The peer's advert, if it has another span, state or address since the last call. All its clients should be told.
+    pub fn poll_change(&mut self) -> Option<GossipEntry> {
+        self.change.take()
     }
 
     fn has_joined(&self) -> bool {
@@ -269,14 +266,31 @@ impl Member {
             || self.gossip.as_ref().is_some_and(Gossip::has_synced)
     }
 
+    /// Whether the peer has joined a starting swarm that a lagging DHT does not show yet. If all such peers took
+    /// coordinates now, from the bootstrap nodes alone, they would need many minutes to agree. So each waits until the DHT
+    /// shows its own advert, and with it those of the peers that came before.
+    fn lacks_landmarks(&self, now: Time) -> bool {
+        let is_bootstrap = self.advert().span.is_empty() && self.advert().state == PeerState::Serving;
+        let is_landmark = |advert: &Arc<Advert>| !advert.span.is_empty() && advert.coordinates.is_some();
+        !(is_bootstrap
+            || self.is_gossiping(now)
+            || self.dht.has_shown_own_advert()
+            || self.local.table.live().any(is_landmark))
+    }
+
     fn is_partner(&self, id: NodeId) -> bool {
         self.gossip.as_ref().is_some_and(|gossip| gossip.is_partner(id))
     }
 
     fn on_ping(&mut self, now: Time, from: NodeId, stamp: u64, advert: Option<Arc<Advert>>) {
         // A peer would gossip whatever it is given, so only clients get the unpublished advert.
-        let is_peer = advert.is_some() || self.local.table.get(from).is_some();
-        let own = if is_peer { self.local.own.published() } else { self.local.own.current() }.clone();
+        let is_peer = (advert.is_some() || self.local.table.get(from).is_some());
+        let own = if is_peer && self.is_gossiping(now) {
+            self.local.own.published()
+        } else {
+            self.local.own.current()
+        }
+        .clone();
         let depth = self.local.table.shard().depth();
         self.local.actions.reply(from, Message::Pong { stamp, depth, advert: own });
         if let Some(advert) = advert {
@@ -352,11 +366,7 @@ impl Member {
             Update::Minor => {}
             Update::OldReport(report) => self.probes.check_later(report),
             Update::AskPeer(contact) => self.local.introduce(now, &contact),
-            Update::Major => {
-                self.gossip.iter_mut().filter(|_| pass_on).for_each(|gossip| gossip.push(id));
-                let entry = self.local.table.get(id).filter(|entry| entry.is_live());
-                self.changes.extend(entry.map(|entry| Change::Other(entry.to_gossip(now))));
-            }
+            Update::Major => self.gossip.iter_mut().filter(|_| pass_on).for_each(|gossip| gossip.push(id)),
         }
     }
 
@@ -377,21 +387,22 @@ impl Member {
         self.gossip.iter_mut().for_each(|gossip| gossip.push(self.local.id));
     }
 
-    /// Tells some holders of the blocks on either side of this peer's span. Sessions that are stalled for want of its
-    /// blocks have hops there, so they hear of it at once, with or without gossip.
+    /// Tells some holders of the blocks on either side of this peer's span. Clients that lack its blocks ask there, and
+    /// so hear of it at once even without gossip. The bootstrap nodes stand in if there are no such holders.
     fn tell_neighbours(&mut self, now: Time) {
         let local = &mut self.local;
         if local.table.shard() != Shard::ALL {
             resharding::ping_other_shard(now, local);
         }
         let span = local.own.current().span;
+        let mut told = Vec::new();
         for block in [span.start.wrapping_sub(1), span.end] {
             let holders = local.table.live().filter(|advert| advert.span.contains(block));
-            for contact in
-                holders.map(|advert| advert.contact.clone()).sample(&mut local.rng, NEIGHBOURS_TOLD)
-            {
-                local.introduce(now, &contact);
-            }
+            told.extend(holders.map(|advert| advert.contact.clone()).sample(&mut local.rng, NEIGHBOURS_TOLD));
         }
+        if told.is_empty() {
+            told.clone_from(&local.bootstrap);
+        }
+        told.iter().for_each(|contact| local.introduce(now, contact));
     }
 }

@@ -24,6 +24,8 @@ const BOOTSTRAP_CALLERS: u32 = 8;
 pub(super) struct Probes {
     /// Peers that owe a pong, and when it is overdue.
     pending: Vec<(NodeId, Time)>,
+    /// The nearest live successor, as of this round.
+    successor: Option<Contact>,
     /// The lost peer that was pinged in this round.
     retried: Option<NodeId>,
     /// A report to check in the next round.
@@ -34,7 +36,11 @@ pub(super) struct Probes {
 impl Probes {
     pub fn new(now: Time, local: &mut Local) -> Probes {
         let next_round = now + GOSSIP_PERIOD.mul_f32(local.rng.random_range(1.0..2.0));
-        Probes { pending: Vec::new(), retried: None, old_report: None, next_round }
+        Probes { pending: Vec::new(), successor: None, retried: None, old_report: None, next_round }
+    }
+
+    pub fn successor(&self) -> Option<&Contact> {
+        self.successor.as_ref()
     }
 
     /// Takes a pong. True if it answers the retry of a lost peer, which should then become a gossip partner.
@@ -70,6 +76,8 @@ impl Probes {
             self.next_round = now + GOSSIP_PERIOD;
             let (live, lost) = successors(local, None);
             live.iter().for_each(|contact| self.probe(now, local, contact));
+            self.successor =
+                live.into_iter().min_by_key(|contact| contact.id.short().wrapping_sub(local.id.short()));
             if let Some(report) = self.old_report.take() {
                 let subject = report.advert.contact.clone();
                 self.probe_if_up(now, local, subject.id);

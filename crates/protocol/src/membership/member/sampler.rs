@@ -10,6 +10,9 @@ use crate::*;
 
 /// Enough samples to tell a handful of regions apart.
 const ENOUGH_SAMPLES: usize = 12;
+/// Without gossip, this many first rounds take this many samples each.
+const EAGER_ROUNDS: u32 = 6;
+const EAGER_SAMPLES: usize = 8;
 /// The nearest of this many random peers is likely to be in the peer's own region.
 const NEAR_CHOICES: usize = 24;
 /// The advert is changed when the coordinates are off by this many ms.
@@ -33,7 +36,7 @@ impl Sampler {
         self.rounds > 1
     }
 
-    pub fn tick(&mut self, now: Time, local: &mut Local) {
+    pub fn tick(&mut self, now: Time, local: &mut Local, is_gossiping: bool) {
         if now < self.next_round {
             return;
         }
@@ -47,10 +50,12 @@ impl Sampler {
                 local.own.update(now, |advert| advert.coordinates = Some(new));
             }
         }
+        // Without gossip, only a pong tells where a peer now is, and while a swarm starts they all still move.
+        let least = if is_gossiping || self.rounds >= EAGER_ROUNDS { 1 } else { EAGER_SAMPLES };
         let locator = &local.table.locator;
         let unsampled = || local.table.live().filter(|advert| !locator.has_sample(advert.contact.id));
         let mut targets =
-            unsampled().sample(&mut local.rng, ENOUGH_SAMPLES.saturating_sub(locator.samples()).max(1));
+            unsampled().sample(&mut local.rng, ENOUGH_SAMPLES.saturating_sub(locator.samples()).max(least));
         let distance = |advert: &Advert| Coordinates::round_trip_ms(locator.coordinates, advert.coordinates);
         let choices = unsampled().sample(&mut local.rng, NEAR_CHOICES);
         targets.extend(choices.into_iter().min_by(|a, b| distance(a).total_cmp(&distance(b))));

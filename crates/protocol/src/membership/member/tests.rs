@@ -61,7 +61,7 @@ fn a_large_change_of_load_spreads_soon_and_constant_small_ones_cost_next_to_noth
 
 #[test]
 fn a_cut_of_any_length_heals_within_seconds_and_the_sides_do_not_believe_each_other_s_old_reports() {
-    for (seed, cut_s, heal_s) in [(1, 5.0, 6.0), (2, 30.0, 6.0), (3, 180.0, 8.0), (4, 400.0, 15.0)] {
+    for (seed, cut_s) in [(1, 5.0), (2, 30.0), (3, 180.0), (4, 400.0)] {
         let (mut swarm, peers) = settled(Strategy::default(), 100, seed);
         let majority: Vec<_> = peers.iter().copied().filter(|node| (node - 1) % 5 != 0).collect();
         let far_per_s = |swarm: &mut Swarm, seconds| {
@@ -84,9 +84,9 @@ fn a_cut_of_any_length_heals_within_seconds_and_the_sides_do_not_believe_each_ot
             // All but one pair in a hundred.
             blind_spots(swarm, &peers) < 100
         });
-        assert!(took < heal_s, "a cut of {cut_s} s heals in {took} s");
+        assert!(took < 6.0, "a cut of {cut_s} s heals in {took} s");
         // Reports that are still fresh at the heal do cross it, and in a short cut all are.
-        let allowed = majority.len().pow(2) / if cut_s < 10.0 { 2 } else { 8 };
+        let allowed = majority.len().pow(2) / if cut_s < 10.0 { 2 } else { 50 };
         assert!(most_hidden <= allowed, "{most_hidden} pairs were hidden after a cut of {cut_s} s");
         swarm.run_until(|swarm| blind_spots(swarm, &peers) == 0);
     }
@@ -195,6 +195,22 @@ fn coordinates_predict_round_trips_also_across_shards() {
     let [within, between] = coordinate_errors(&swarm, &peers);
     assert!(
         within < 4.0 && between < 12.0,
+        "off by {within} ms within regions, and by {between} ms between them"
+    );
+}
+
+#[test]
+fn a_swarm_that_starts_from_a_lagging_dht_soon_agrees_on_coordinates() {
+    let mut swarm = Swarm::following(without_gossip(), 8, 1);
+    let join = |nth: usize| {
+        swarm.run_for(0.07);
+        swarm.add_pinned([0, 3, 2, 0, 3, 1, 2, 3, 0, 1][nth % 10], 0..8)
+    };
+    let peers: Vec<_> = (0..280).map(join).collect();
+    swarm.run_for(120.0);
+    let [within, between] = coordinate_errors(&swarm, &peers);
+    assert!(
+        within < 10.0 && between < 20.0,
         "off by {within} ms within regions, and by {between} ms between them"
     );
 }
