@@ -284,7 +284,7 @@ impl Member {
 
     fn on_ping(&mut self, now: Time, from: NodeId, stamp: u64, advert: Option<Arc<Advert>>) {
         // A peer would gossip whatever it is given, so only clients get the unpublished advert.
-        let is_peer = (advert.is_some() || self.local.table.get(from).is_some());
+        let is_peer = advert.is_some() || self.local.table.get(from).is_some();
         let own = if is_peer && self.is_gossiping(now) {
             self.local.own.published()
         } else {
