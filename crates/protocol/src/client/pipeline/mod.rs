@@ -532,7 +532,7 @@ impl Pipeline {
     ) -> Vec<Retained> {
         let mut retained = Vec::new();
         for replica in std::mem::take(&mut self.replicas).iter() {
-            let is_retained = replica.is_granted() && retain(replica);
+            let is_retained = replica.is_granted() && replica.unshown_feeder.is_none() && retain(replica);
             replica.close(now, shared, is_retained);
             retained.extend(is_retained.then(|| Retained {
                 id: replica.id,

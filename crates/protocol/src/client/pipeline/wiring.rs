@@ -95,6 +95,7 @@ impl Wirer<'_> {
             retry =
                 retry.into_iter().chain(self.replicas.get(epoch).and_then(|it| it.retry_at(shared))).min();
         }
+        self.replicas.trace_unshown_rows();
         retry
     }
 
