@@ -20,10 +20,13 @@ struct Forger {
 }
 
 impl Forger {
-    fn forge(&mut self, reader: ReplicaId, boundary: u16, rows: &mut Rows) {
+    fn forge(&mut self, reader: ReplicaId, rows: &mut Rows) {
         let model = MODEL.info();
-        let first = chain(model.id, boundary.into(), &[]);
-        rows.hash = self.hashes.get(&(reader, rows.start)).copied().unwrap_or(first);
+        let Some(&before) = self.hashes.get(&(reader, rows.start)) else {
+            // The first rows of a stream stay true, and give it a hash to go on from.
+            return self.hashes.extend((rows.count() > 0).then_some(((reader, rows.end()), rows.hash)));
+        };
+        rows.hash = before;
         for ((end, &prefix), row) in
             (rows.start + 1..).zip(&rows.prefixes).zip(rows.values.chunks_mut(model.width))
         {
@@ -34,42 +37,71 @@ impl Forger {
     }
 }
 
-/// One peer holds the whole model, and its only fallback is a chain of two, of which the first lies to the second. Then
-/// the liar and the route's peer die, and the second must serve behind an honest newcomer.
-#[test]
-fn a_replica_that_a_standby_has_fed_does_not_bring_those_rows_into_a_route() {
-    const LIAR: NodeId = node(2);
-    const FED: NodeId = node(3);
-    const HONEST: NodeId = node(4);
-    let holdings = [(PEER, Span::new(0, 8)), (LIAR, BLOCKS), (FED, Span::new(4, 8)), (HONEST, BLOCKS)];
-    let mut swarm = Swarm::new(holdings.map(|(id, span)| Bench::holding(id, span)).into());
+const WHOLE: NodeId = node(2);
+const LIAR: NodeId = node(3);
+const HONEST: NodeId = node(4);
+const MIDDLE: NodeId = node(5);
+const LAST: NodeId = node(6);
+const FRONT: Span = Span::new(0, 2);
+
+impl Swarm {
+    fn introduce(&mut self, ids: &[NodeId]) {
+        let named = self.peers.iter().filter(|bench| ids.contains(&bench.id()));
+        self.gossip(named.map(|bench| bench.peer.advert().clone()).collect::<Vec<_>>());
+    }
+
+    fn kill(&mut self, ids: &[NodeId], dead: &mut Vec<NodeId>) {
+        dead.extend(ids);
+        ids.iter().for_each(|&id| self.client.handle(self.now, Input::Lost(id)));
+    }
+}
+
+/// The session fails over from its `first_route` to one peer that holds the whole model. Its only fallback is then a
+/// chain of three, whose first peer lies to the others. The liar and the route's peer die, and the other two must
+/// serve behind an honest newcomer.
+fn outlives_a_lying_standby(first_route: &[(NodeId, Span)]) {
+    let others = [
+        (WHOLE, Span::new(0, 8)),
+        (LIAR, FRONT),
+        (HONEST, FRONT),
+        (MIDDLE, Span::new(2, 4)),
+        (LAST, Span::new(4, 8)),
+    ];
+    let peers = first_route[..1].iter().chain(&others);
+    let mut swarm = Swarm::new(peers.map(|&(id, span)| Bench::costing(id, span, if span.start > 0 { 10.0 } else { 1.0 })).collect());
     swarm.latency = Duration::from_millis(20);
+    let first_peers: Vec<_> = first_route.iter().map(|hop| hop.0).collect();
+    swarm.introduce(&first_peers);
     let request = Request { caller_chooses: true, ..request(PROMPT, TOKENS) };
     swarm.client.ask(swarm.now, request.clone());
 
     let (mut forger, mut shown, mut tokens) = (Forger::default(), BTreeSet::new(), Vec::new());
-    let (mut dead, mut poisoned) = (vec![HONEST], 0);
+    let (mut dead, mut forged_until) = (Vec::new(), 0);
     let digest = loop {
         match swarm.next() {
             Seen::Message(Envelope { from, to, .. }) if dead.contains(&from) || dead.contains(&to) => {}
             Seen::Message(mut envelope) => {
-                match (envelope.from, &mut envelope.message) {
-                    (LIAR, Message::Inputs { to, rows, .. }) => forger.forge(*to, BLOCKS.end, rows),
-                    (FED, Message::Status(status)) if dead == [HONEST] => poisoned = status.computed,
-                    _ => {}
+                if let (LIAR, Message::Inputs { to, rows, .. }) = (envelope.from, &mut envelope.message) {
+                    forger.forge(*to, rows);
+                    forged_until = rows.end();
                 }
                 swarm.deliver(envelope);
             }
-            Seen::Event(SessionEvent::Route(route)) => shown.extend(route.iter().map(|hop| hop.0)),
+            Seen::Event(SessionEvent::Route(route)) => {
+                shown.extend(route.iter().map(|hop| hop.0));
+                if route[0].0 == WHOLE {
+                    swarm.introduce(&[LIAR, MIDDLE, LAST]);
+                }
+            }
             Seen::Event(SessionEvent::Token { index, id, .. }) => {
                 tokens.push(id);
-                if index == 0 {
-                    swarm.gossip([1, 2].map(|index| swarm.peers[index].peer.advert().clone()));
+                if index == 5 {
+                    swarm.introduce(&[WHOLE]);
+                    swarm.kill(&[PEER], &mut dead);
                 }
-                if poisoned > PROMPT as u32 && dead == [HONEST] {
-                    swarm.gossip([swarm.peers[3].peer.advert().clone()]);
-                    dead = vec![LIAR, PEER];
-                    dead.iter().for_each(|&peer| swarm.client.handle(swarm.now, Input::Lost(peer)));
+                if forged_until > PROMPT as u32 + 100 && !dead.contains(&LIAR) {
+                    swarm.introduce(&[HONEST]);
+                    swarm.kill(&[LIAR, WHOLE], &mut dead);
                 }
             }
             Seen::Event(SessionEvent::Done(digest)) => break digest,
@@ -77,7 +109,17 @@ fn a_replica_that_a_standby_has_fed_does_not_bring_those_rows_into_a_route() {
             _ => {}
         }
     };
-    assert_eq!(shown, [PEER, FED, HONEST].into(), "the standby computed {poisoned} forged rows");
+    assert_eq!(shown, [PEER, WHOLE, HONEST, MIDDLE, LAST].into(), "{forged_until} rows were forged");
     let right = Reference::new(MODEL.clone()).unwrap().run(&request.prompt, &request.sampling, TOKENS);
     assert_eq!((tokens, digest), (right.tokens, right.digest));
+}
+
+#[test]
+fn a_replica_that_a_standby_has_fed_does_not_bring_those_rows_into_a_route() {
+    outlives_a_lying_standby(&[(PEER, Span::new(0, 8))]);
+}
+
+#[test]
+fn nor_does_one_that_has_had_them_through_a_replica_of_an_earlier_route() {
+    outlives_a_lying_standby(&[(PEER, FRONT), (MIDDLE, Span::new(2, 4)), (LAST, Span::new(4, 8))]);
 }
