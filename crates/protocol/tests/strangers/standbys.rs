@@ -123,3 +123,32 @@ fn a_replica_that_a_standby_has_fed_does_not_bring_those_rows_into_a_route() {
 fn nor_does_one_that_has_had_them_through_a_replica_of_an_earlier_route() {
     outlives_a_lying_standby(&[(PEER, FRONT), (MIDDLE, Span::new(2, 4)), (LAST, Span::new(4, 8))]);
 }
+
+#[test]
+fn a_peer_that_had_no_room_for_a_standby_is_still_asked_for_a_repair() {
+    let mut swarm = Swarm::new(vec![Bench::new(), Bench::costing(HONEST, BLOCKS, 10.0)]);
+    swarm.latency = Duration::from_millis(20);
+    swarm.ask(PROMPT, TOKENS);
+    swarm.run_for_tokens(1);
+    swarm.introduce(&[HONEST]);
+    let (mut dead, mut died) = (Vec::new(), None);
+    loop {
+        match swarm.next() {
+            Seen::Message(Envelope { from, to, .. }) if dead.contains(&from) || dead.contains(&to) => {}
+            Seen::Message(envelope) => match envelope.opening().filter(|spec| spec.role == Role::Standby) {
+                Some(spec) => {
+                    let load = swarm.peers[1].peer.advert().load;
+                    let message = Message::Refused { id: spec.id, reason: Refusal::Full(BLOCKS), load };
+                    swarm.deliver(Envelope { from: HONEST, to: CLIENT, message });
+                    swarm.kill(&[PEER], &mut dead);
+                    died = Some(swarm.now);
+                }
+                None => swarm.deliver(envelope),
+            },
+            Seen::Event(SessionEvent::Route(route)) if route[0].0 == HONEST => break,
+            _ => {}
+        }
+    }
+    let waited = swarm.now - died.unwrap();
+    assert!(waited < Duration::from_secs(10), "{waited:?}");
+}
