@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use crate::limits::REVIEW;
 use crate::routing::holes;
 use crate::{NodeId, Refusal, Span, Time};
 
@@ -19,6 +20,7 @@ struct Entry {
     peer: NodeId,
     blocks: Span,
     reason: Refusal,
+    rest: Duration,
     until: Time,
 }
 
@@ -32,7 +34,12 @@ impl Refusals {
         };
         self.entries.retain(|entry| entry.until > now);
         self.entries.drain(..self.entries.len().saturating_sub(MOST_REFUSALS - 1));
-        self.entries.push(Entry { peer, blocks, reason, until: now + rest });
+        self.entries.push(Entry { peer, blocks, reason, rest, until: now + rest });
+    }
+
+    /// Forgets the refusals of replicas that the session was not waiting for, which have the longest rest.
+    pub fn forget_background(&mut self) {
+        self.entries.retain(|entry| entry.rest < REVIEW);
     }
 
     /// The parts of `span` that `peer` may be asked for, or `None` if it has refused nothing.

@@ -573,6 +573,10 @@ impl Pipeline {
             // The best repair may use peers that have joined since the session began, in any blocks.
             shared.discovery.refresh(now);
         }
+        // Peers that had no room for a standby or a migration may have it for a repair.
+        if is_broken && self.timers.broken.is_none() {
+            self.refusals.forget_background();
+        }
         self.timers.broken = is_broken.then(|| self.timers.broken.unwrap_or(now));
         if is_polling {
             self.poll(now, shared, progress);
