@@ -13,7 +13,7 @@ use serde_json::Value;
 use super::{Fields, Served};
 use crate::error::ApiError;
 use crate::generation::{self, Order, Piece};
-use crate::session::{Caller, Notice, Step, batch};
+use crate::session::{Caller, Step, batch};
 
 /// A stall may last minutes, and proxies and libraries give up on a silent stream well before that.
 const KEEP_ALIVE: Duration = Duration::from_secs(3);
@@ -55,13 +55,19 @@ pub async fn generate<R: Reply>(caller: Caller, mut fields: Fields) -> Result<Re
         return Ok(ignored.tell(Json(reply.whole(choices))));
     }
 
-    // The status waits for the first token, since a session may be refused up to then, or for the first progress of a
-    // long prefill, which must not pass in silence. A refusal after that is an error event in the stream.
-    let (mut steps, mut first_steps) = (batch::run(count, start), Vec::new());
+    // The status waits for the first token, since a session may be refused up to then. But a long prefill must not pass
+    // in silence, so progress on a chain starts the stream too. A refusal after that is an error event in the stream.
+    let (mut steps, mut first_steps, mut has_chain) = (batch::run(count, start), Vec::new(), false);
     while let Some(step) = steps.try_next().await? {
-        let must_wait = matches!(step.1, Step::Notice(Notice { is_progress: false, .. }));
+        let starts_stream = match &step.1 {
+            Step::Output(_) => true,
+            Step::Notice(notice) => {
+                has_chain |= notice["event"] == "route";
+                has_chain && notice["event"] == "progress"
+            }
+        };
         first_steps.push(Ok(step));
-        if !must_wait {
+        if starts_stream {
             break;
         }
     }
@@ -85,7 +91,7 @@ fn events<R: Reply>(
             events
         }
         // Every library skips comments, so they can tell what the formats have no place for.
-        Ok((choice, Step::Notice(Notice { mut json, .. }))) => {
+        Ok((choice, Step::Notice(mut json))) => {
             if choices > 1 {
                 json["choice"] = choice.into();
             }

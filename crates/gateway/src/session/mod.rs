@@ -93,7 +93,8 @@ pub struct Session {
 
 /// What a session yields.
 pub enum Event {
-    Notice(Notice),
+    /// A route, a liar, progress, a stall or its end, as `relay generate --json` tells it.
+    Notice(Value),
     /// The KV cache of this many of the prompt's positions was reused.
     Cached(u32),
     Activations(Floats),
@@ -106,15 +107,7 @@ pub enum Event {
 /// What a task of a request yields.
 pub enum Step<T> {
     Output(T),
-    Notice(Notice),
-}
-
-/// A route, a liar, progress, a stall or its end.
-pub struct Notice {
-    /// As `relay generate --json` tells it.
-    pub json: Value,
-    /// Whether it says how far a long prefill has come.
-    pub is_progress: bool,
+    Notice(Value),
 }
 
 impl Session {
@@ -143,7 +136,6 @@ impl Session {
 }
 
 fn translate(event: SessionEvent) -> Result<Event, ApiError> {
-    let is_progress = matches!(event, SessionEvent::Progress { .. });
     let json = match event {
         SessionEvent::Token { id, digest, .. } => return Ok(Event::Token(id, digest)),
         SessionEvent::Activations { values, .. } => return Ok(Event::Activations(values)),
@@ -163,7 +155,7 @@ fn translate(event: SessionEvent) -> Result<Event, ApiError> {
         }
         SessionEvent::Resumed => json!({"event": "resumed"}),
     };
-    Ok(Event::Notice(Notice { json, is_progress }))
+    Ok(Event::Notice(json))
 }
 
 fn chain_notice(event: &str, chain: &[(NodeId, Span)]) -> Value {
