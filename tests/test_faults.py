@@ -226,15 +226,16 @@ def test_a_gateway_that_is_stopped_says_so_to_its_streams(swarm):
 def test_a_full_swarm_is_busy_until_a_caller_hangs_up(swarm, streamed):
     peer = swarm.serve("0..8", f"{SLOW} --cache-positions 10000")
     gateway = swarm.gateway()
-    caller = open_socket(gateway, {"prompt": [1], "max_tokens": 8000, "stream": streamed})
+    # A session takes KV cache only as it grows, so it is the prompts that fill the peer.
+    caller = open_socket(gateway, {"prompt": [1] * 6000, "max_tokens": 3000, "stream": streamed})
     until(lambda: gateway.metric("gateway_tokens_total") > 0)
-    assert refusal(gateway, max_tokens=8000) == "busy"
+    assert refusal(gateway, prompt=[2] * 6000) == "busy"
 
     caller.close()
     # Far sooner than the session would have ended, or its lease.
     until(lambda: scrape(peer.metrics)["relay_peer_free_positions"] == 10000, within=2)
     assert gateway.metric("gateway_sessions_total hung_up") == 1
-    next(stream(gateway, max_tokens=8000))
+    next(stream(gateway, prompt=[2] * 6000))
 
 
 def test_a_full_gateway_is_busy(swarm):
