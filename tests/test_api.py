@@ -326,3 +326,34 @@ def test_health_needs_no_key_and_follows_the_swarm(swarm):
     assert request(health).status == 503
     swarm.serve("4..8")
     until(lambda: request(health).status == 200)
+
+
+def test_usage_reports_the_reused_kv_cache_and_keys_never_share_it(swarm):
+    swarm.serve("0..8")
+    gateway = swarm.gateway("--api-key one --api-key two")
+    story = [{"role": "user", "content": "Lanternfish rise at night. " * 20}]
+
+    def cached(key, messages):
+        gateway.openai.api_key = key
+        answer = chat(gateway, messages=messages, max_tokens=5)
+        assert answer.digest == reference(messages, 5, **SAMPLING)["digest"]
+        return answer.usage.prompt_tokens_details.cached_tokens
+
+    assert cached("one", story) == 0
+    assert 400 < cached("one", story + HELLO) < 560
+    assert cached("two", story + HELLO) == 0
+
+    gateway.anthropic.api_key = "one"
+    usage = gateway.anthropic.messages.create(model=MODEL, messages=story, max_tokens=1).usage
+    assert usage.cache_read_input_tokens > 400 > usage.input_tokens
+    response = gateway.openai.responses.create(model=MODEL, input=story, max_output_tokens=1)
+    assert response.usage.input_tokens_details.cached_tokens > 400
+
+
+def test_a_chat_with_no_limit_runs_until_its_model_stops_or_the_swarms_cache_is_full(talker_folder):
+    with Swarm(talker_folder) as swarm:
+        swarm.serve("0..8", "--cache-positions 1500")
+        gateway = swarm.gateway()
+        assert chat(gateway, model="talker").choices[0].finish_reason == "stop"
+        endless = chat(gateway, model="talker", logit_bias={str(END): -100})
+        assert endless.choices[0].finish_reason == "length" and endless.usage.completion_tokens > 1024
