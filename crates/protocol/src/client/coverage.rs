@@ -102,7 +102,9 @@ fn has_blocks(advert: &Advert) -> bool {
 /// Only the answer to a ping says which blocks a peer has at this moment.
 fn is_live(shared: &Shared, advert: &Advert, since: Time) -> bool {
     let id = advert.contact.id;
-    has_blocks(advert) && !shared.detector.is_suspect(id) && shared.discovery.membership().has_answered_ping(id, since)
+    has_blocks(advert)
+        && !shared.detector.is_suspect(id)
+        && shared.discovery.membership().has_answered_ping(id, since)
 }
 
 /// Whether it has lately been asked, and has either been silent for a good while or said that it serves nothing.

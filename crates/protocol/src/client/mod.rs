@@ -122,7 +122,10 @@ impl Client {
         let bytes = match &message {
             // Rows without values cost their sender next to nothing.
             Message::Inputs { rows, .. } | Message::Outputs { rows, .. }
-                if rows.values.len() != rows.prefixes.len() * shared.config.model.width => 0,
+                if rows.values.len() != rows.prefixes.len() * shared.config.model.width =>
+            {
+                0
+            }
             _ => message.wire_bytes(shared.config.position_bytes),
         };
         shared.detector.excuse(from_ms(EXCUSED_DOWNLINK * transfer_ms(bytes, shared.config.link.down_mbit)));

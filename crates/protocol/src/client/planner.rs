@@ -114,11 +114,8 @@ impl Planner<'_> {
             Urgency::Failover => 1.0 / FAILOVER_TOKENS,
             Urgency::Migration => BACKGROUND_WEIGHT / self.needs.remaining_tokens as f32,
         };
-        let candidates: Vec<_> = self
-            .choices
-            .iter()
-            .map(|choice| self.candidate(choice, urgency, wait_weight, NOISE))
-            .collect();
+        let candidates: Vec<_> =
+            self.choices.iter().map(|choice| self.candidate(choice, urgency, wait_weight, NOISE)).collect();
         let best = self.cheapest(&candidates)?;
         let Some(current) = current else { return Some(best) };
         let price = |path: &Path| routing::price(&candidates, path, self.needs.through_client);
@@ -132,10 +129,13 @@ impl Planner<'_> {
             let has_strangers = path.iter().any(|&(index, _)| self.choices[index].held.is_none());
             let doublings = if has_strangers { self.needs.changes_of_mind.min(16) } else { 0 };
             let least_gain = if urgency == Urgency::Start { 0.0 } else { LEAST_GAIN * old };
-            old - new - (1.0 - GAIN_WHEN_AHEAD) * ahead >= least_gain + SWITCHING_MS * (1 << doublings) as f32 * wait_weight
+            old - new - (1.0 - GAIN_WHEN_AHEAD) * ahead
+                >= least_gain + SWITCHING_MS * (1 << doublings) as f32 * wait_weight
         };
         let own = self.choices.iter().take_while(|choice| choice.held.is_some()).count();
-        let best = Some(best).filter(is_worthwhile).or_else(|| self.cheapest(&candidates[..own]).filter(is_worthwhile));
+        let best = Some(best)
+            .filter(is_worthwhile)
+            .or_else(|| self.cheapest(&candidates[..own]).filter(is_worthwhile));
         Some(best.unwrap_or_else(|| current.clone()))
     }
 
@@ -224,9 +224,7 @@ impl Planner<'_> {
                     if held.is_current { 0.0 } else { SWITCHING_ROUND_TRIPS * choice.round_trip_ms };
                 (held.missing_rows as f32, held.uncomputed_rows as f32, switching_ms, 1.0)
             }
-            None => {
-                (length, length, OPENING_ROUND_TRIPS * choice.round_trip_ms, 1.0 + noise * choice.luck)
-            }
+            None => (length, length, OPENING_ROUND_TRIPS * choice.round_trip_ms, 1.0 + noise * choice.luck),
         };
         // A whole chain is opened in one round.
         if urgency != Urgency::Failover && choice.held.is_none() {

@@ -310,7 +310,9 @@ impl Session {
     fn overdue_at(&self, shared: &Shared) -> Time {
         let wait_ms =
             self.rhythm.bound().clamp(OVERDUE.start() * self.rhythm.mean, OVERDUE.end() * self.rhythm.mean);
-        self.waiting_since + (from_ms(wait_ms) + NOTABLE_DELAY).min(*POLL_PERIOD.end()) + shared.lag.slack() / 2
+        self.waiting_since
+            + (from_ms(wait_ms) + NOTABLE_DELAY).min(*POLL_PERIOD.end())
+            + shared.lag.slack() / 2
     }
 
     /// A prefill that has had its time in the queue counts as a session under way.
@@ -381,7 +383,9 @@ impl Session {
         let (holdup, waited) = (self.verifier.holdup(shared, self.tokens.end()), now - self.waiting_since);
         let holdup = match holdup {
             // No peer is to blame for the client's own lateness.
-            Holdup::Slow(_) if shared.last_freeze > self.waiting_since => Holdup::Slow(self.verifier.lead().blocks()),
+            Holdup::Slow(_) if shared.last_freeze > self.waiting_since => {
+                Holdup::Slow(self.verifier.lead().blocks())
+            }
             holdup => holdup,
         };
         if matches!(holdup, Holdup::Hole(_)) {

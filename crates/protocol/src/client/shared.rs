@@ -172,7 +172,8 @@ impl Shared {
     /// How long a prompt would take if all peers were like the slowest known holder of `blocks`.
     pub fn prefill_time(&self, blocks: Span, length: u32) -> Duration {
         let time_ms = |advert: &std::sync::Arc<Advert>| {
-            let (prediction, all) = (self.cost_model.predict(advert, length, 0.0), Span::new(0, self.config.model.blocks));
+            let (prediction, all) =
+                (self.cost_model.predict(advert, length, 0.0), Span::new(0, self.config.model.blocks));
             let row_ms = prediction.row_send.max(prediction.row_per_block * f32::from(advert.span.len()));
             prediction.step(all) + length as f32 * row_ms
         };

@@ -88,7 +88,8 @@ pub(super) fn refusal(newcomer: Newcomer) -> Option<GenerateError> {
             let is_too_late = !newcomer.is_admitted
                 && waited >= LONGEST_REPAIR
                 && waited + newcomer.prefill.mul_f32(QUEUE_AFTER_A_HOLE) >= LATEST_REFUSAL;
-            (!newcomer.had_holder || is_last_chance || is_too_late).then_some(GenerateError::NoHolder { missing })
+            (!newcomer.had_holder || is_last_chance || is_too_late)
+                .then_some(GenerateError::NoHolder { missing })
         }
         Holdup::Refused { is_full, .. } => (is_full && !newcomer.is_admitted || is_impatient).then_some(busy),
         // It is not a short prompt's own work that takes so long, so its user is better off asking again.

@@ -28,7 +28,13 @@ pub(super) struct Tracer {
 impl Tracer {
     /// For a chain that has just come into force, in a session of `length`.
     pub fn new(length: u32) -> Tracer {
-        Tracer { until: length + FIRST_TOKENS, is_on: false, rest_tokens: FIRST_TOKENS, steps: Vec::new(), fastest: Vec::new() }
+        Tracer {
+            until: length + FIRST_TOKENS,
+            is_on: false,
+            rest_tokens: FIRST_TOKENS,
+            steps: Vec::new(),
+            fastest: Vec::new(),
+        }
     }
 
     /// True if tracing starts or ends with this token. `margin_ms` is a delay too small to act on.
@@ -69,8 +75,12 @@ mod tests {
         assert!(!tracer.on_token(100, 110.0, 100.0, 0.0) && tracer.on_token(101, 200.0, 100.0, 0.0));
         let at = |ms: u64| Time::from_nanos(ms * 1_000_000);
         // The second hop always takes 150 ms. The first takes 50, but once 950.
-        let steps = [0, 200, 1300, 1500, 1700].into_iter().zip(102..).flat_map(|(ms, step)| [(0, step, ms), (1, step, ms + 150)]);
-        let timed = steps.filter_map(|(hop, step, ms)| Some((hop, tracer.on_step(hop, 2, step, at(ms))?.round())));
+        let steps = [0, 200, 1300, 1500, 1700]
+            .into_iter()
+            .zip(102..)
+            .flat_map(|(ms, step)| [(0, step, ms), (1, step, ms + 150)]);
+        let timed =
+            steps.filter_map(|(hop, step, ms)| Some((hop, tracer.on_step(hop, 2, step, at(ms))?.round())));
         assert_eq!(timed.collect::<Vec<_>>(), [(1, 150.0), (0, 50.0)]);
     }
 }

@@ -112,11 +112,18 @@ impl FailureDetector {
         let peer = self.peers.get(&id);
         let is_connected = self.is_connected(now, id);
         let measured = peer.and_then(|peer| peer.round_trip);
-        let mean_ms =
-            measured.map(|it| it.mean).or(expected.map(to_ms)).unwrap_or(self.any_round_trip.bound().min(2.0 * self.any_round_trip.mean));
+        let mean_ms = measured
+            .map(|it| it.mean)
+            .or(expected.map(to_ms))
+            .unwrap_or(self.any_round_trip.bound().min(2.0 * self.any_round_trip.mean));
         let wait_ms = match measured {
-            Some(measured) if is_connected => measured.bound().clamp(1.2 * measured.mean, 3.0 * measured.mean + 4.0 * to_ms(REPLY_SLACK)),
-            _ => (mean_ms + to_ms(REPLY_SLACK)) * self.dial.bound().clamp(DIAL_ROUND_TRIPS, MOST_DIAL_ROUND_TRIPS),
+            Some(measured) if is_connected => {
+                measured.bound().clamp(1.2 * measured.mean, 3.0 * measured.mean + 4.0 * to_ms(REPLY_SLACK))
+            }
+            _ => {
+                (mean_ms + to_ms(REPLY_SLACK))
+                    * self.dial.bound().clamp(DIAL_ROUND_TRIPS, MOST_DIAL_ROUND_TRIPS)
+            }
         };
         (from_ms(wait_ms) + REPLY_SLACK + self.slack, (!is_connected).then_some(mean_ms + to_ms(REPLY_SLACK)))
     }
@@ -130,7 +137,9 @@ impl FailureDetector {
         // All that was asked during one silence is answered at once, and counts as one sample.
         let revived = peer.revived;
         peer.revived = if was_suspect { now } else { revived };
-        if let Some(asked) = asked.filter(|&asked| asked >= revived && now - asked < MISSED_TIMEOUTS * timeout) {
+        if let Some(asked) =
+            asked.filter(|&asked| asked >= revived && now - asked < MISSED_TIMEOUTS * timeout)
+        {
             let took_ms = to_ms(now - asked);
             if let Some(dialed_ms) = question.and_then(|question| question.dialed_ms) {
                 self.dial.observe(took_ms / dialed_ms);

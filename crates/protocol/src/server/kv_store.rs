@@ -155,11 +155,12 @@ impl<K: Copy + Ord + Hash> KvStore<K> {
         }
         // When only the table is full, replicas that hold next to nothing are no loss.
         let is_large = |entry: &Entry| {
-            full_block.is_some() || has_too_many_rows || entry.positions.max(entry.saved_rows) > PAGE_POSITIONS
+            full_block.is_some()
+                || has_too_many_rows
+                || entry.positions.max(entry.saved_rows) > PAGE_POSITIONS
         };
-        let order = |(key, entry): &(&K, &Entry)| {
-            (entry.is_protected(), is_large(entry), entry.standing, **key)
-        };
+        let order =
+            |(key, entry): &(&K, &Entry)| (entry.is_protected(), is_large(entry), entry.standing, **key);
         self.entries.iter().filter(|(_, entry)| frees_room(entry)).min_by_key(order).map(|(&key, _)| key)
     }
 

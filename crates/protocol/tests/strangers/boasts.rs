@@ -103,14 +103,22 @@ fn is_left(mut lie: impl FnMut(Status) -> Option<Message>) {
         let (mut delivered, mut last_token) = (0, swarm.now);
         while delivered < 100 {
             match swarm.next() {
-                Seen::Message(envelope) if envelope.from != PEER || delivered < honest_for => swarm.deliver(envelope),
-                Seen::Message(Envelope { message: Message::Status(status), from, to }) => {
-                    lie(*status).into_iter().for_each(|message| swarm.deliver(Envelope { from, to, message }));
+                Seen::Message(envelope) if envelope.from != PEER || delivered < honest_for => {
+                    swarm.deliver(envelope)
                 }
-                Seen::Message(Envelope { message: Message::Inputs { rows, .. } | Message::Outputs { rows, .. }, .. })
-                    if rows.count() > 0 => {}
+                Seen::Message(Envelope { message: Message::Status(status), from, to }) => {
+                    lie(*status)
+                        .into_iter()
+                        .for_each(|message| swarm.deliver(Envelope { from, to, message }));
+                }
+                Seen::Message(Envelope {
+                    message: Message::Inputs { rows, .. } | Message::Outputs { rows, .. },
+                    ..
+                }) if rows.count() > 0 => {}
                 Seen::Message(envelope) => swarm.deliver(envelope),
-                Seen::Event(SessionEvent::Token { .. }) => (delivered, last_token) = (delivered + 1, swarm.now),
+                Seen::Event(SessionEvent::Token { .. }) => {
+                    (delivered, last_token) = (delivered + 1, swarm.now)
+                }
                 Seen::Event(SessionEvent::Failed(error)) => panic!("{error}"),
                 _ => {}
             }
@@ -146,7 +154,9 @@ fn a_peer_that_says_it_never_gets_its_inputs_is_left() {
 
 #[test]
 fn a_peer_that_says_it_cannot_hear_its_source_is_left() {
-    is_left(|status| says(Status { received: 0, computed: 0, copied: 0, source_silent_ms: 60_000, ..status }));
+    is_left(|status| {
+        says(Status { received: 0, computed: 0, copied: 0, source_silent_ms: 60_000, ..status })
+    });
 }
 
 #[test]
@@ -184,7 +194,9 @@ fn short_messages_that_pass_for_long_ones_do_not_keep_a_dead_peer_from_being_sus
     let bait = inputs(ReplicaId { session: SessionId(0), epoch: 0, nonce: 0 }, rows);
     loop {
         match swarm.next() {
-            Seen::Message(envelope) if ![envelope.from, envelope.to].contains(&PEER) => swarm.deliver(envelope),
+            Seen::Message(envelope) if ![envelope.from, envelope.to].contains(&PEER) => {
+                swarm.deliver(envelope)
+            }
             Seen::Event(SessionEvent::Token { .. }) => return,
             _ => swarm.deliver(Envelope { from: node(9), to: CLIENT, message: bait.clone() }),
         }

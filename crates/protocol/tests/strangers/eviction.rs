@@ -23,8 +23,14 @@ impl Bench {
 /// The first `count` activations of a log that holds only zeros.
 fn zeros(boundary: u16, count: u32) -> Rows {
     let row = vec![0.0; MODEL.info().width];
-    let hash = (0..count).fold(chain(MODEL.info().id, boundary.into(), &[]), |before, _| chain(before, 0, &row));
-    Rows { start: 0, prefixes: vec![0; count as usize].into(), values: row.repeat(count as usize).into(), hash }
+    let hash =
+        (0..count).fold(chain(MODEL.info().id, boundary.into(), &[]), |before, _| chain(before, 0, &row));
+    Rows {
+        start: 0,
+        prefixes: vec![0; count as usize].into(),
+        values: row.repeat(count as usize).into(),
+        hash,
+    }
 }
 
 #[test]

@@ -68,7 +68,9 @@ fn outlives_a_lying_standby(first_route: &[(NodeId, Span)]) {
         (LAST, Span::new(4, 8)),
     ];
     let peers = first_route[..1].iter().chain(&others);
-    let mut swarm = Swarm::new(peers.map(|&(id, span)| Bench::costing(id, span, if span.start > 0 { 10.0 } else { 1.0 })).collect());
+    let mut swarm = Swarm::new(
+        peers.map(|&(id, span)| Bench::costing(id, span, if span.start > 0 { 10.0 } else { 1.0 })).collect(),
+    );
     swarm.latency = Duration::from_millis(20);
     let first_peers: Vec<_> = first_route.iter().map(|hop| hop.0).collect();
     swarm.introduce(&first_peers);

@@ -289,8 +289,9 @@ impl Pipeline {
     pub fn on_membership_changed(&mut self, now: Time, shared: &Shared) {
         // A replay that is under way may be overtaken on a peer that has just appeared.
         self.is_surprised |= self.is_recovering;
-        let mut is_affected =
-            self.is_recovering || self.lacking.is_some() || self.replicas.target.is_empty() && self.timers.broken.is_some();
+        let mut is_affected = self.is_recovering
+            || self.lacking.is_some()
+            || self.replicas.target.is_empty() && self.timers.broken.is_some();
         for replica in self.replicas.iter_mut() {
             if let Some(advert) = shared.discovery.membership().advert(replica.peer()) {
                 is_affected |= (advert.state, advert.span) != (replica.advert.state, replica.advert.span);
@@ -557,8 +558,7 @@ impl Pipeline {
         if is_polling || now >= self.timers.tend {
             self.tend(now, shared, progress, is_polling);
         }
-        let is_eager =
-            !self.is_forwarded || progress.length() < self.eager_until || progress.window < WINDOW;
+        let is_eager = !self.is_forwarded || progress.length() < self.eager_until || progress.window < WINDOW;
         let more = self.feed(now, shared, progress, is_eager || is_polling);
         [poll_at(&self.timers), more].into_iter().flatten().fold(self.timers.tend, Time::min)
     }
@@ -618,7 +618,13 @@ impl Pipeline {
 
         let Timers { replan, review, standbys, renew, coverage, broken, .. } = self.timers;
         let has_suspects = self.replicas.iter().any(|replica| shared.detector.is_suspect(replica.peer()));
-        let times = [replan, broken.is_none().then_some(review), standbys, retry, self.coverage.since.map(|_| coverage)];
+        let times = [
+            replan,
+            broken.is_none().then_some(review),
+            standbys,
+            retry,
+            self.coverage.since.map(|_| coverage),
+        ];
         let probe = has_suspects.then(|| now + *PROBE_PERIOD.start());
         self.timers.tend =
             times.into_iter().chain([probe]).flatten().filter(|&at| at > now).fold(renew, Time::min);
@@ -842,8 +848,14 @@ impl Pipeline {
             shared.probe(now, &replica.advert);
         }
         // A standby that has just been called on may be dead too, so it closes a gap only once it has answered.
-        let unanswered = self.replicas.iter().filter(|it| it.is_active()).filter_map(Replica::unanswered_since).min();
-        let doubted = self.timers.broken.into_iter().chain(unanswered.filter(|&at| now - at >= *PROBE_PERIOD.start())).min();
+        let unanswered =
+            self.replicas.iter().filter(|it| it.is_active()).filter_map(Replica::unanswered_since).min();
+        let doubted = self
+            .timers
+            .broken
+            .into_iter()
+            .chain(unanswered.filter(|&at| now - at >= *PROBE_PERIOD.start()))
+            .min();
         let Some(since) = self.coverage.since.or(doubted) else { return };
         let is_proven = |it: &&Replica| {
             it.is_active()
@@ -858,7 +870,8 @@ impl Pipeline {
         self.coverage.since = Some(since);
         // Most repairs are over before this, and their specs are probes enough.
         let is_planned = !self.replicas.target.is_empty() || self.timers.broken.is_none();
-        self.timers.coverage = self.timers.coverage.max(if is_planned { since + *PROBE_PERIOD.start() } else { now });
+        self.timers.coverage =
+            self.timers.coverage.max(if is_planned { since + *PROBE_PERIOD.start() } else { now });
         if now >= self.timers.coverage {
             self.timers.coverage = now + *PROBE_PERIOD.start() / 2 + shared.lag.slack() / 4;
             let gaps = gaps();
