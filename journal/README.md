@@ -4,27 +4,19 @@ One file for each decision: the problem, the options with their numbers, and the
 
 | | decided |
 | --- | --- |
+| [control-plane](control-plane.md) | the control plane is a cost model, a failure detector, a planner, a scheduler and a KV store |
+| [prefix-reuse](prefix-reuse.md) | a session starts from the KV cache that an earlier one of its client left |
 | [baseline](baseline.md) | the plain design's scores, which all else is measured against |
-| [main-job](main-job.md) | where the main job stands, simulated and as processes |
-| [hops](hops.md) | tapes and orders: one mechanism for steps, replays, races and moves |
-| [path](path.md) | a ring of peers, rather than a relay or a star through the client |
-| [bursts](bursts.md) | peers refuse catching up that would wait, and repairs spread by the size of their herd |
-| [levers](levers.md) | what each lever of pace is worth, and how it holds in other worlds |
-| [pace](pace.md) | sessions that are behind the swarm's usual pace get the fast peers' room |
-| [recovery](recovery.md) | cold, striped, staged, primed or twin; where each scenario of faults stands |
-| [herds](herds.md) | primed standbys on idle peers, alarms, a second replay, and going back |
-| [overload](overload.md) | headroom that follows the crowd, and no chains of scraps |
-| [loans](loans.md) | a repair borrows cache that is reserved and not yet used, and takes offers rather than trying strangers |
+| [main-job](main-job.md) | where the main job stood under the first control plane, simulated and as processes |
 | [small swarms](small-swarms.md) | placement by cache, and room for the loss of the largest holder |
-| [reasons](reasons.md) | one rule for `no_holder`; TCP after a cut; what the fuzzer still finds |
 | [placement](placement.md) | peers tile the model with their near and equally fast kin |
 | [restarts](restarts.md) | `--data` pins the model; copies are found through the swarm; versions are asked for in JSON |
 | [packaging](packaging.md) | one binary for old glibc, in a wheel and an archive; Windows under Wine |
 | [seams](seams.md) | spans begin and end on an uneven grid |
-| [discovery](discovery.md) | gossip first, the DHT second |
-| [cells](cells.md) | a large swarm splits into cells; 70, 700 and 7,000 peers, and the arithmetic for 100,000 |
-| [liars](liars.md) | verified sessions: two chains with no peer in common, an exam, and caches cut back |
-| [strangers](strangers.md) | hostile peers and clients: knocks, rent, lazily checked signatures, and a stopwatch |
+| [discovery](discovery.md) | why there is gossip beside the DHT |
+| [cells](cells.md) | a large swarm splits into shards; 70, 700 and 7,000 peers, and the arithmetic for 100,000 |
+| [liars](liars.md) | verified sessions: two chains with no peer in common, a known-answer test, and KV caches cut back |
+| [strangers](strangers.md) | hostile peers and clients: the first defences, and what they cost |
 | [kernels](kernels.md) | our own arithmetic, in one order on every CPU |
 | [checkpoints](checkpoints.md) | real models under the same promise |
 | [families](families.md) | model families are settings for shared parts; latent attention is never expanded |
@@ -32,7 +24,6 @@ One file for each decision: the problem, the options with their numbers, and the
 | [network](network.md) | how libp2p is driven |
 | [cpu](cpu.md) | fitting 700 processes on one machine; our own Noise and yamux |
 | [yamux](yamux.md) | ours stays, since libp2p's cannot bound what all connections leave unread |
-| [strain](strain.md) | a node that wakes late does less: it slows its rings, holds newcomers, keeps more headroom, and at worst only waits; a slow replay is seen through |
 | [routers](routers.md) | peers behind NAT, private swarms, and what libp2p's relay got wrong |
 | [real-transport](real-transport.md) | TCP in the simulator, and its calibration; filler frames against slow start; no BBR |
 | [cuts](cuts.md) | the first message after a heal arrives within a second; why a region was slow to resume |
@@ -49,5 +40,25 @@ One file for each decision: the problem, the options with their numbers, and the
 | [volunteers](volunteers.md) | joining with one command, and fetching weights |
 | [decoders](decoders.md) | fuzzing every decoder and both state machines |
 | [hostile-messages](hostile-messages.md) | only shown peers influence a token; a fuzzer that forges series of well-formed messages |
-| [long-prefill](long-prefill.md) | which prompts are seen through past 30 s, and what the caller sees meanwhile |
 | [audit](audit.md) | the promises, checked from outside |
+
+## The first control plane
+
+[control-plane](control-plane.md) superseded these. Their measurements led to it, and commit 30e4102 holds their code, except where an entry names another.
+Entries of that time use its words: a *card* is an advert, a *view* a membership table, a *cell* a shard, a *shelf* a DHT key, a *tape* an
+activation log, an *order* a replica's spec, and an *exam* a known-answer test.
+
+| | decided |
+| --- | --- |
+| [hops](hops.md) | tapes and orders: one mechanism for steps, replays, races and moves |
+| [path](path.md) | a ring of peers, rather than a relay or a star through the client |
+| [bursts](bursts.md) | peers refuse catching up that would wait, and repairs spread by the size of their herd |
+| [levers](levers.md) | what each lever of pace is worth, and how it holds in other worlds |
+| [pace](pace.md) | sessions that are behind the swarm's usual pace get the fast peers' room |
+| [recovery](recovery.md) | cold, striped, staged, primed or twin; where each scenario of faults stands |
+| [herds](herds.md) | primed standbys on idle peers, alarms, a second replay, and going back |
+| [overload](overload.md) | headroom that follows the crowd, and no chains of scraps |
+| [loans](loans.md) | a repair borrows cache that is reserved and not yet used, and takes offers rather than trying strangers |
+| [reasons](reasons.md) | one rule for `no_holder`; TCP after a cut; what the fuzzer still finds |
+| [strain](strain.md) | a node that wakes late does less: it slows its rings, holds newcomers, keeps more headroom, and at worst only waits; a slow replay is seen through |
+| [long-prefill](long-prefill.md) | which prompts are seen through past 30 s, and what the caller sees meanwhile |

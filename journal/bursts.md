@@ -1,5 +1,8 @@
 # The bottleneck is a desktop's uplink, in bursts
 
+> **Superseded** by [control-plane.md](control-plane.md), which rebuilt the control plane. File names and `--strategy` keys below are the old ones.
+> Commit 30e4102 holds the code that is described and measured here.
+
 **Problem.** The first ring gave `pace_p50` 358 and `pace_p99` 719 ms, with pauses of 12 s and first tokens of 11 s,
 against a model that promised 280 and 327. Traces showed hops that sent nothing for 8 s, and clients whose copies had
 not begun a minute into a session.

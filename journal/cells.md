@@ -1,5 +1,8 @@
 # Cells: nothing grows with the swarm
 
+> The design stays, but its files and words changed with [control-plane.md](control-plane.md): a cell is now a *shard*, and `cell_size` is `shard_size`.
+> Commit 30e4102 holds the code that is described and measured here.
+
 **Problem.** Every node kept the whole swarm. At 700 peers a peer sent and received 73 kB/s of control traffic, nearly
 all of it cards, and the busiest replica of the DHT's twelve shelves had 17 kB/s more. Both grow with the swarm, and a
 view held 2,048 cards at most.

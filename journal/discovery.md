@@ -1,5 +1,8 @@
 # Gossip first, the DHT second
 
+> **Partly superseded** by [control-plane.md](control-plane.md): a swarm now works from the DHT alone, and gossip only makes it fresher.
+> Commit 30e4102 holds the code that is described and measured here.
+
 **Problem.** The DHT shows a write 30 s late, and a dead peer's entry for two minutes. At ten exits a minute, 3% of
 the entries are dead, so about one new chain in three would hold one. Load that is 30 s old is of no use, and a hole
 has to be seen, filled and told of within seconds.

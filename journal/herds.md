@@ -1,5 +1,8 @@
 # When a busy peer goes
 
+> **Superseded** by [control-plane.md](control-plane.md), which rebuilt the control plane. File names and `--strategy` keys below are the old ones.
+> Commit 30e4102 holds the code that is described and measured here.
+
 **Problem.** The 10 s promise broke when several rigs with the same blocks went at once: up to 186 sessions in
 `herd.toml`, and 17 in one run of the main job. And `pause_p99` was 4 s, against a target of 2.5.
 

@@ -1,5 +1,8 @@
 # One mechanism for steps, prompts, replays, standbys and moves
 
+> **Superseded** by [control-plane.md](control-plane.md), which rebuilt the control plane. File names and `--strategy` keys below are the old ones.
+> Commit 30e4102 holds the code that is described and measured here.
+
 **Problem.** A client has to start chains, repair them in mid-replay, race suspects, fill standbys and move, over
 connections that lose messages. Petals has a separate path for each, and its recovery is the broken one.
 

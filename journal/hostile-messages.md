@@ -1,5 +1,8 @@
 # Fuzzing with series of well-formed forgeries
 
+> **Partly superseded** by [control-plane.md](control-plane.md): the fuzzer stays, and the messages and fixes that are named here were replaced.
+> Commit 30e4102 has the defects, and 4fa81f7 the fixes.
+
 An audit of 30e4102 found three ways to abort any peer, a way to fill its memory, and a standby that could write the whole answer.
 Ten million fuzzed inputs had missed them all. They are fixed, and the `peer` and `client` targets of `crates/fuzz` are rebuilt so
 that they find each of them on 30e4102, starting from an empty corpus.

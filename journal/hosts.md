@@ -1,5 +1,8 @@
 # The lab on several machines
 
+> The lab's part stays. What the swarm did in these runs is the first control plane, which [control-plane.md](control-plane.md) superseded.
+> Commit 30e4102 holds the code that is described and measured here.
+
 **Problem.** On one machine every packet crosses loopback, and every delay is the lab's own arithmetic. That
 hides real handshakes, retransmission, slow start, and clocks that disagree.
 

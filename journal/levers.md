@@ -1,5 +1,8 @@
 # What each lever of pace is worth
 
+> **Superseded** by [control-plane.md](control-plane.md), which rebuilt the control plane. File names and `--strategy` keys below are the old ones.
+> Commit 30e4102 holds the code that is described and measured here.
+
 `relay lab run scenarios/lanternfish.toml --out DIR --simulate --strategy KEY=VALUE`, seed 1, at 8ed4fbb. Each row takes
 one lever away. The idle chain is 293 ms. Like runs differ by about 5 ms at p50 and 15 at p99.
 

@@ -1,5 +1,8 @@
 # Peers that compute wrongly
 
+> **Partly superseded** by [control-plane.md](control-plane.md): the design stays, and its code was rewritten.
+> Commit 30e4102 holds the code that is described and measured here.
+
 **Problem.** A wrong bit in one peer's output changes every later token, and nothing showed it unless that hop was
 replayed. `liars.toml` has the busiest peer lie from 120 s, and ten more at once from 180 s. A lie does not restart the
 10 s clock. [docs/VERIFIED.md](../docs/VERIFIED.md) says what was built.

@@ -1,5 +1,8 @@
 # A repair borrows cache that is reserved and not yet used
 
+> **Superseded** by [control-plane.md](control-plane.md), which rebuilt the control plane. File names and `--strategy` keys below are the old ones.
+> Commit 30e4102 holds the code that is described and measured here.
+
 **Problem.** As processes on 32 quiet cores, `overload.toml` at 11eb400 broke the 10 s promise ten times, each when the five rigs
 vanished. I had put that down to CPU (`strain.md`). Then I logged every refusal that a waiting session met. The 67 waits of over 8 s held:
 

@@ -1,5 +1,8 @@
 # A long prefill is seen through
 
+> **Superseded** by [control-plane.md](control-plane.md): the promise stays, and the rules that keep it were replaced.
+> Commit 4fa81f7 holds the code that is described and measured here.
+
 A session gets its first token or a refusal within 30 s, unless the wait is its prompt's own. At 28 s the client decides. If
 the adverts say that the prompt takes 14 s or more, or it has been advancing all along on peers with no crowd, it is admitted for
 good: it reports `progress` every 3 s, and stalls and is repaired like any session that has had a token.

@@ -1,5 +1,8 @@
 # Where the main job stands
 
+> These are the scores of the first control plane, which was superseded by [control-plane.md](control-plane.md).
+> Commit 30e4102 holds its code, and [docs/BENCHMARKS.md](../docs/BENCHMARKS.md) has today's figures.
+
 `relay lab run scenarios/lanternfish.toml --out DIR [--simulate] --set seed=N`. The idle chain is 293.0 ms, so the
 targets are 322 ms for `pace_p50` and 396 for `pace_p99`; `first_token_p99` is to be 8 s at most, and `pause_p99` 5 s.
 

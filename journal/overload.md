@@ -1,5 +1,8 @@
 # Letting a crowd in, and no more
 
+> **Superseded** by [control-plane.md](control-plane.md), which rebuilt the control plane. File names and `--strategy` keys below are the old ones.
+> Commit 30e4102 holds the code that is described and measured here.
+
 **Problem.** In `overload.toml` newcomers were refused 3.1 million hops and granted 1.2 million, for 3,800 sessions. Each
 refusal made a newcomer plan its whole chain again, and the hops that it held meanwhile made peers look busier still.
 

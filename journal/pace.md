@@ -1,5 +1,8 @@
 # The fast peers' room goes to those who are behind
 
+> **Superseded** by [control-plane.md](control-plane.md), which rebuilt the control plane. File names and `--strategy` keys below are the old ones.
+> Commit 30e4102 holds the code that is described and measured here.
+
 **Problem.** Rigs hold a little over half of all hops, and a chain of them is some 80 ms faster than one of desktops.
 Who got them was luck, and it is the unluckiest 1% that count. A session had counted as behind only against its own
 first chain, so one that began badly never did.

@@ -1,5 +1,8 @@
 # Through the client, relay or ring
 
+> **Superseded** by [control-plane.md](control-plane.md), which rebuilt the control plane. File names and `--strategy` keys below are the old ones.
+> Commit 30e4102 holds the code that is described and measured here.
+
 **Problem.** In the baseline 62% of a token's time is distance, because every hop costs a round trip to the client.
 
 All three ways are in the code: `--strategy path=client`, `relay` or `ring`. Each has batching, routing by distance

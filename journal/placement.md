@@ -1,5 +1,8 @@
 # Which blocks a peer takes
 
+> The design stays, but its files and words changed with [control-plane.md](control-plane.md).
+> Commit 30e4102 holds the code that is described and measured here.
+
 **Problem.** A ring is fast only if all its hops are near each other, and it has few hops only if their spans meet end
 to end. Peers know neither their region nor, for a second or two, each other's choices.
 

@@ -34,4 +34,4 @@ which is the dearer reading of the page.
 - No work shares pages between two caches yet, so nothing is counted as shared, and none copies a cache over a link, so nothing is
   charged the quarter that the page allows. `Hardware::charge` matches on every kind of work, so new work does not compile until
   it has a price.
-- The protocol keeps `charged_bytes` and `Cost::of_batch` as its own estimates, for pacing. Nothing is charged by them.
+- The protocol keeps its own estimates (`Message::wire_bytes`, `health/speed.rs`), for pacing. Nothing is charged by them.

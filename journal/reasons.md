@@ -1,5 +1,8 @@
 # Telling a user the truth about a wait
 
+> **Superseded** by [control-plane.md](control-plane.md), which rebuilt the control plane. File names and `--strategy` keys below are the old ones.
+> Commit 30e4102 holds the code that is described and measured here.
+
 **Problem.** The [audit](audit.md) failed four rounds on untrue `no_holder`, and 145 of 20,000 fuzzed seeds broke
 promise 3 or 4. The reason was worked out from cards, rumours of silence and a list of peers just found dead, with one
 more case for each finding. Any stale card turned `no_holder` back into `repairing`.

@@ -1,5 +1,8 @@
 # Cold, striped, staged, primed or twin
 
+> **Superseded** by [control-plane.md](control-plane.md), which rebuilt the control plane. File names and `--strategy` keys below are the old ones.
+> Commit 30e4102 holds the code that is described and measured here.
+
 **Problem.** A replay is 16 KB a position. A lost rig has 130 sessions of some 500 positions, which is a gigabyte to
 move and, on desktops, 30 s to compute, all at once.
 

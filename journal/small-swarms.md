@@ -1,5 +1,8 @@
 # Where a block has a handful of holders
 
+> **Partly superseded** by [control-plane.md](control-plane.md): the queue estimate and the headroom were replaced; placement by cache stays.
+> Commit 30e4102 holds the code that is described and measured here.
+
 **Problem.** Two small variants of `lanternfish.toml` broke promises: the one with no latency refused 2 of 43 sessions
 ([levers](levers.md)), and the one with 70 peers had over a hundred waits of more than 10 s ([cells](cells.md)). Each
 holder's room and lines were logged, and each block's cache was summed from the history.

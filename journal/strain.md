@@ -1,5 +1,8 @@
 # Nodes that are short of CPU
 
+> **Superseded** by [control-plane.md](control-plane.md), which rebuilt the control plane. File names and `--strategy` keys below are the old ones.
+> Commit 30e4102 holds the code that is described and measured here.
+
 **Problem.** The simulator charges nothing for a message or a handshake, and kept every promise. As processes the same
 scenarios collapsed and stayed down: two of three runs of the main job (`main-job.md`), and the flash crowd and the
 faults on several machines (`hosts.md`). A late node takes healthy peers for dead, and each repair makes it later.

@@ -1,5 +1,8 @@
 # Hostile peers and clients
 
+> **Partly superseded** by [control-plane.md](control-plane.md): knocks, rent and the stopwatch are gone; [SECURITY.md](../SECURITY.md) has today's defences.
+> Commit 30e4102 holds the code that is described and measured here.
+
 **Problem.** Whoever knew a hop's name could write to it, an order could aim rows anywhere, gossip was unsigned, and
 every claim of a client was believed. [SECURITY.md](../SECURITY.md) has what is defended now, and what is not.
 
