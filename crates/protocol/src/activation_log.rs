@@ -157,6 +157,12 @@ impl ActivationLog {
         let before = self.marks.last().map_or(self.hash_before_first, |mark| mark.hash);
         // The running hash of the tokens is what the rows of all other boundaries name as their prefix.
         let hash = chain(before, if self.holds_tokens { 0 } else { prefix }, row);
+        if self.marks.len() == self.marks.capacity() {
+            // Logs are most of a client's memory, so they grow by a quarter where a `Vec` would double.
+            let rows = self.marks.len() / 4 + 8;
+            self.marks.reserve_exact(rows);
+            self.values.reserve_exact(rows * self.width);
+        }
         self.marks.push(Mark { prefix: if self.holds_tokens { hash } else { prefix }, hash });
         self.values.extend_from_slice(row);
     }
