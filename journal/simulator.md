@@ -33,6 +33,21 @@ It peaks at 1.4 GB. A window ends with its slowest shard, so threads beyond 8 mo
 at once, give each a few. The number of shards follows from the scenario, never from the machine: the last
 two runs wrote the same bytes. The price is that a slot asks again up to 10 ms after its session ends.
 
+## Memory
+
+A world of 2,100 peers and 1,500 sessions after 90 s, by a sampling allocator; single runs.
+
+| | activation logs | membership tables | all that is allocated | resident |
+| --- | --- | --- | --- | --- |
+| the first control plane (1570edc) | 1.0 GB | 0.7 GB | 2.0 GB | 2.9 GB |
+| the same, with the tables stored densely | 0.9 GB | 0.5 GB | 1.8 GB | 2.5 GB |
+| the second, with dense tables and logs that grow by a quarter | 0.5 GB | 0.6 GB | 1.6 GB | 2.0 GB |
+
+The simulator's own share is under a tenth. The logs' growth was kept (2d65d7a). The dense table was not: it changes the order in which peers
+are visited, and so what every seed does, and one test of a cut then failed. **Whether `lanternfish-10x.toml` now fits in 24 GB was not measured.**
+A run with both changes was stopped 17 s into its 360, at 5.5 GB. About a fifth of its CPU then went to `Membership::make_room`, which counts a full
+table anew for each advert that is offered to it.
+
 ## What it leaves out
 
 - Kademlia's routing tables. Every node reads one true list of members, and a new replica catches up at no
