@@ -4,13 +4,13 @@
 formed while sampling. Every rule that needs no grammar is applied by the last peer. A prompt is scored from a *tap*: a
 session that only prefills, and returns one boundary's activations. Embeddings and hidden states use the same tap.
 
-| eight peers, `seeded:96`, 2 ms a block step | before (30e4102) | after |
+| eight peers, `seeded:96`, 2 ms a block step | before (30e4102) | after (e6f19f0) |
 | --- | --- | --- |
-| prefill 100 tokens | 0.59 s | 0.59 s |
-| score them (`echo`, `logprobs`) | 19.99 s | **0.59 s** |
-| generate 40 more | 8.50 s | 8.50 s |
-| the same with penalties | refused | 8.45 s |
-| the same under a JSON schema | refused | 8.54 s |
+| prefill 100 tokens | 0.59 s | 0.45 s |
+| score them (`echo`, `logprobs`) | 19.99 s | **0.45 s** |
+| generate 40 more | 8.50 s | 8.31 s |
+| the same with penalties | refused | 8.34 s |
+| the same under a JSON schema | refused | 8.24 s |
 
 `scripts/check-clients.py speed`, medians of three, on a loaded machine; the delays are emulated, so load hardly shows. This is
 loopback, where the extra leg of a constrained session costs nothing. For what it costs across the world, see the rows
@@ -67,5 +67,7 @@ in 32 bits, while our kernels round activations. For the seeded model, which rou
   recursion, so it runs on a large stack, and a schema's size is bounded. The release build aborts on a panic, so any panic
   that is left in that library would end the gateway.
 - OpenAI's library fails on a stream whose choices first appear out of order. A chat stream now opens all its choices at once.
+- A session that is still waiting to be admitted reports progress too. That began the stream, and turned a 503 into an error
+  event, which libraries do not retry. Progress now begins a stream only once the session has a chain.
 - lm-evaluation-harness 0.4.13 can use our tokenizer for everything but scoring with a chat template, where it fails before it
   sends a request. The example gives it the model's own tokenizer for that.
