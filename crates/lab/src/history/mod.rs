@@ -72,6 +72,7 @@ impl History {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "type", rename_all = "snake_case")]
 #[allow(missing_docs, reason = "each is documented at its type")]
+#[expect(clippy::large_enum_variant, reason = "each is read or written at once, and never stored")]
 pub enum Line {
     Run(Run),
     Peer(PeerChange),

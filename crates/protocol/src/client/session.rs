@@ -34,6 +34,8 @@ pub(super) struct Session {
     tokens: ActivationLog,
     digest: Digest,
     verifier: Verifier,
+    /// Whether only its stated limit can end it.
+    is_sure_to_last: bool,
     /// Breaks ties of rank.
     ticket: u32,
     /// The wait for a token.
@@ -87,6 +89,7 @@ pub(super) struct Progress<'a> {
     is_sampling: bool,
     /// How many tokens the ring may run ahead of the client.
     pub window: u32,
+    is_sure_to_last: bool,
     ticket: u32,
 }
 
@@ -101,6 +104,9 @@ impl Progress<'_> {
     }
 
     pub fn expected_length(&self) -> u32 {
+        if self.is_sure_to_last {
+            return self.request.positions();
+        }
         self.request.positions().min(self.length().saturating_add(self.delivered.max(GROWTH_POSITIONS)))
     }
 
@@ -161,6 +167,7 @@ macro_rules! progress {
             overdue_at: (!$session.is_held).then(|| $session.overdue_at($shared)),
             class: $session.class($now),
             may_start: true,
+            is_sure_to_last: $session.is_sure_to_last,
             is_sampling: $session.is_sampling,
             window: window(&$shared.config, &$session.request),
             ticket: $session.ticket,
@@ -182,8 +189,10 @@ impl Session {
         retained
             .into_iter()
             .for_each(|(retained, parent)| verifier.lead_mut().adopt(shared, id, retained, parent));
+        let model = &shared.config.model;
         Session {
             id,
+            is_sure_to_last: (request.ignore_eos || model.end_tokens.is_empty()) && request.positions() + 1 < model.context,
             request,
             state: State::Admitting,
             tokens,

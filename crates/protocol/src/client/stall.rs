@@ -123,7 +123,7 @@ mod tests {
     fn a_slow_model_s_ordinary_step_is_no_stall() {
         assert_eq!(notice_after(400.0, 300.0), NOTICE_AFTER);
         assert_eq!(notice_after(6000.0, 3000.0), LATEST_NOTICE);
-        assert_eq!(notice_after(60_000.0, 30_000.0), seconds(60));
+        assert_eq!(notice_after(64_000.0, 30_000.0).as_secs_f32().round(), 64.0);
     }
 
     #[test]

@@ -109,7 +109,7 @@ impl Admission {
             let peaks = span.blocks().zip(store.forecast(span, Some(growth), ignore));
             let mut full =
                 peaks.filter(|&(_, peak)| peak + kept(peak) > self.capacity.into()).map(|(block, _)| block);
-            full.next().map(|first| Span::new(first, full.last().unwrap_or(first) + 1))
+            full.next().map(|first| Span::new(first, full.next_back().unwrap_or(first) + 1))
         };
         if full_blocks(false).is_some() {
             return Err(full_blocks(true).map_or(Refusal::Backlogged, Refusal::Full));

@@ -101,6 +101,14 @@ impl<K: Copy + Ord + Hash> KvStore<K> {
         self.entries.get_mut(&key).expect("only stored replicas change").granted = length;
     }
 
+    /// Adds decoded positions to a grant. A session that simply lasts longer than forecast must not go before newer ones.
+    pub fn grant_more(&mut self, key: K, positions: u32) {
+        let entry = self.entries.get_mut(&key).expect("only stored replicas change");
+        if entry.positions >= entry.granted {
+            entry.granted += positions;
+        }
+    }
+
     /// Grants a running replica the length that it now expects, if the forecast has room for that.
     pub fn extend_grant(&mut self, key: K) {
         let Entry { span, granted, standing, .. } = self.entries[&key];

@@ -212,10 +212,10 @@ impl Pipeline {
 
     pub fn holdup(&self, shared: &Shared, length: u32) -> Holdup {
         let behind = || {
-            let hops = self.replicas.route.iter().filter_map(|hop| self.replicas.get(hop.epoch));
+            let mut hops = self.replicas.route.iter().filter_map(|hop| self.replicas.get(hop.epoch));
             hops.clone()
                 .find(|replica| replica.progress(length).1 < length)
-                .or(hops.last())
+                .or(hops.next_back())
                 .map_or(self.blocks, |it| it.span)
         };
         match (self.coverage.hole, self.lacking) {
@@ -254,7 +254,8 @@ impl Pipeline {
         }
         match message {
             Message::Outputs { serial, rows, is_forwarded, spent, .. } => {
-                if self.on_outputs(now, id.epoch, *serial, rows) {
+                let is_last = self.on_outputs(now, id.epoch, *serial, rows);
+                if is_last {
                     (self.is_forwarded, self.spent) = (*is_forwarded, *spent);
                     self.check_awaited(now, shared, progress);
                 }
@@ -703,7 +704,7 @@ impl Pipeline {
             && (is_review || has_news || !self.replicas.target.is_empty())
             && !shared.lag.is_busy()
             && shared.config.strategy.migration;
-        if !is_degraded && !is_migration_due && !(is_waiting && has_news) {
+        if !(is_degraded || is_migration_due || is_waiting && has_news) {
             self.token_ms = self.token_ms.min(route_ms);
             return;
         }
