@@ -160,6 +160,10 @@ impl Planner<'_> {
                 let delayed_steps =
                     1.5 * load.steps_per_s / 1e3 * f32::from(choice.advert.span.len()) * load.cost.step_ms;
                 candidate.per_block += delayed_steps * load.cost.position_ms / STANDBY_USE;
+                if choice.held.is_none() {
+                    // The fuller it is, the more standbys it may be called on to serve at once.
+                    candidate.per_block /= 1.0 - load.cache_share.min(0.9);
+                }
             }
             if choice.held.is_some() {
                 (candidate.fixed, candidate.per_block) =
@@ -244,12 +248,17 @@ impl Planner<'_> {
         // The way to a neighbour is part of what a hop costs, so the bias applies to that too.
         let neighbour_ms =
             1.0 + Coordinates::round_trip_ms(choice.advert.coordinates, choice.advert.coordinates) / 2.0;
+        // The fuller a KV cache is, the likelier this session's pages are to be evicted before its next turn.
+        let next_turn_rows = if urgency == Urgency::Failover { 0.0 } else { length * load.cache_share.powi(4) };
+        let next_turn_weight = *{static V: std::sync::OnceLock<f32> = std::sync::OnceLock::new(); V.get_or_init(|| std::env::var("NT").map_or(1.0, |v| v.parse::<f32>().unwrap()))} * FIRST_TOKEN_WEIGHT / self.needs.remaining_tokens as f32 * next_turn_rows;
         Candidate {
             fixed: bias * prediction.step_fixed
+                + next_turn_weight * prediction.row_send
                 + (bias - 1.0) * neighbour_ms
                 + CLIENT_DISTANCE * choice.round_trip_ms
                 + wait_weight * (waiting_ms + queue_ms + 2.0 * choice.stuck_ms),
             per_block: bias * prediction.step_per_block
+                + next_turn_weight * prediction.row_per_block
                 + wait_weight * crowding * uncomputed * prediction.row_per_block,
             missing_rows: missing,
             per_row_sent: wait_weight

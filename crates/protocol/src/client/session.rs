@@ -384,6 +384,8 @@ impl Session {
             self.rhythm.bound().max(2.0 * self.verifier.token_ms()),
             self.verifier.lead().idle_token_ms,
         );
+        // A late timer must not make the notice late.
+        let first_notice = first_notice.saturating_sub(shared.lag.slack()).max(NOTICE_AFTER);
         let look_from = self.waiting_since
             + if self.delivered() == 0 { Duration::ZERO } else { first_notice.min(NOTICE_AFTER) };
         if now < look_from {
