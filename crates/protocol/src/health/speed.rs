@@ -1,8 +1,8 @@
 //! A peer's own compute cost, fitted to the batches that it has timed.
 //!
 //! A batch takes `step_ms · blocks + position_ms · rows + context_ms · attended positions`. Each timing scales all three
-//! terms quickly, which follows a machine that slows down. It also shifts them slowly against each other, by the root of each
-//! term's share in that batch, which learns their proportions even where a term starts far too small.
+//! terms quickly, which follows a machine that slows down. It also shifts them slowly against each other, by each term's
+//! share in that batch, which learns their proportions.
 
 use std::time::Duration;
 
@@ -11,11 +11,11 @@ use crate::{Cost, Job};
 
 /// The share of an error that goes to all terms, and the share that goes to the terms which caused it.
 const SCALE_GAIN: f32 = 0.25;
-const SHAPE_GAIN: f32 = 0.2;
+const SHAPE_GAIN: f32 = 0.1;
 /// One timing counts as at most this many times too long or too short.
 const LARGEST_ERROR: f32 = 16.0;
 /// The first guess for a peer that was told nothing. A term that started at zero could never grow.
-const UNKNOWN: Cost = Cost { step_ms: 0.01, position_ms: 0.002, context_ms: 0.0002 };
+const UNKNOWN: Cost = Cost { step_ms: 0.01, position_ms: 0.002, context_ms: 0.0 };
 const LEAST_CONTEXT_SHARE: f32 = 0.01;
 
 /// What a batch's time depends on.
@@ -58,8 +58,7 @@ impl Speed {
     pub fn new(nominal: Cost) -> Speed {
         let known = |told: f32, guess| if told > 0.0 { told } else { guess };
         let position_ms = known(nominal.position_ms, UNKNOWN.position_ms);
-        let guess = if nominal.position_ms > 0.0 { LEAST_CONTEXT_SHARE * position_ms } else { UNKNOWN.context_ms };
-        let context_ms = nominal.context_ms.max(guess);
+        let context_ms = nominal.context_ms.max(LEAST_CONTEXT_SHARE * position_ms);
         Speed { cost: Cost { step_ms: known(nominal.step_ms, UNKNOWN.step_ms), position_ms, context_ms } }
     }
 
@@ -76,7 +75,7 @@ impl Speed {
         let error = (to_ms(took) / predicted).clamp(1.0 / LARGEST_ERROR, LARGEST_ERROR);
         let Cost { step_ms, position_ms, context_ms } = &mut self.cost;
         for (factor, term) in [step_ms, position_ms, context_ms].into_iter().zip(terms) {
-            *factor = (*factor * error.powf(SCALE_GAIN + SHAPE_GAIN * (term / predicted).sqrt())).clamp(1e-7, 1e7);
+            *factor = (*factor * error.powf(SCALE_GAIN + SHAPE_GAIN * term / predicted)).clamp(1e-7, 1e7);
         }
     }
 }
