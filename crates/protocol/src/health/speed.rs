@@ -1,8 +1,8 @@
 //! A peer's own compute cost, fitted to the batches that it has timed.
 //!
 //! A batch takes `step_ms · blocks + position_ms · rows + context_ms · attended positions`. Each timing scales all three
-//! terms quickly, which follows a machine that slows down. It also shifts them slowly against each other, by each term's
-//! share in that batch, which learns their proportions.
+//! terms quickly, which follows a machine that slows down. It also shifts them slowly against each other, by the square root of
+//! each term's share in that batch, which learns their proportions even for a term that was guessed far too small.
 
 use std::time::Duration;
 
@@ -11,7 +11,7 @@ use crate::{Cost, Job};
 
 /// The share of an error that goes to all terms, and the share that goes to the terms which caused it.
 const SCALE_GAIN: f32 = 0.25;
-const SHAPE_GAIN: f32 = 0.1;
+const SHAPE_GAIN: f32 = 0.25;
 /// One timing counts as at most this many times too long or too short.
 const LARGEST_ERROR: f32 = 16.0;
 /// The first guess for a peer that was told nothing. A term that started at zero could never grow.
@@ -75,7 +75,7 @@ impl Speed {
         let error = (to_ms(took) / predicted).clamp(1.0 / LARGEST_ERROR, LARGEST_ERROR);
         let Cost { step_ms, position_ms, context_ms } = &mut self.cost;
         for (factor, term) in [step_ms, position_ms, context_ms].into_iter().zip(terms) {
-            *factor = (*factor * error.powf(SCALE_GAIN + SHAPE_GAIN * term / predicted)).clamp(1e-7, 1e7);
+            *factor = (*factor * error.powf(SCALE_GAIN + SHAPE_GAIN * (term / predicted).sqrt())).clamp(1e-7, 1e7);
         }
     }
 }
