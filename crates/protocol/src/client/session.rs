@@ -481,7 +481,8 @@ impl Session {
             let error = self.verifier.explain(shared, error);
             return self.fail(now, shared, error);
         }
-        if now - self.told >= NOTICE_AFTER {
+        // A session that has heard from nobody has no prefill to report on, and will soon be refused.
+        if now - self.told >= NOTICE_AFTER && (is_in_touch || self.state != State::Admitting || waited >= LATEST_REFUSAL) {
             let event = match holdup {
                 Holdup::Hole(span) if is_in_touch => SessionEvent::Stalled(Stall::NoHolder(span)),
                 _ => {
