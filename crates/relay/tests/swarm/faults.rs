@@ -225,7 +225,8 @@ fn a_frozen_client_loses_its_room_when_its_lease_ends_and_goes_on_after_waking()
     // Room for one session.
     let mut swarm = Swarm::of("seeded:8", "--step-ms 2 --cache-positions 600");
     let _peers = swarm.pinned(&["0..4", "4..8"]);
-    let mut sleeper = swarm.generate(20, 400);
+    // A session that stands still holds only the positions that it has computed, so these are in its prompt.
+    let mut sleeper = swarm.generate(200, 220);
     sleeper.take_tokens(20);
 
     sleeper.process.signal(Signal::SIGSTOP);

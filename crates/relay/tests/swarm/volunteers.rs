@@ -160,11 +160,12 @@ fn an_address_is_all_that_a_volunteer_needs_and_memory_decides_its_span() {
     swarm.until_listed(&peer);
     let measured = &offer.json["measured"];
     assert!(measured["step_ms"].as_f64().unwrap() + measured["position_ms"].as_f64().unwrap() > 0.0);
-    assert_eq!(&status(&swarm.join)["peers"][0]["cost"], measured);
-    // Work on a busy machine makes a peer raise its cost, but nothing lowers it.
-    swarm.generate(20, 5).finish();
+    // It starts from that measurement. It has since timed a batch or two, each of which moves a term fourfold at most.
     let cost = &status(&swarm.join)["peers"][0]["cost"];
-    assert!(["step_ms", "position_ms"].iter().all(|it| cost[it].as_f64() >= measured[it].as_f64()), "{cost}");
+    let ratio = |term: &str| cost[term].as_f64().unwrap() / measured[term].as_f64().unwrap();
+    let is_near = |term| measured[term] == 0.0 || (0.06..16.0).contains(&ratio(term));
+    assert!(["step_ms", "position_ms"].into_iter().all(is_near), "{cost} against {measured}");
+    swarm.generate(20, 5).finish();
 
     // A block with 16,384 positions takes 9.9 MB.
     let small = swarm.serve("--memory 22MB");
