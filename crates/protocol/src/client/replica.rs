@@ -16,7 +16,7 @@ const READY_ROWS: u32 = 3 * BACKGROUND_ROWS;
 /// A peer that is not suspected, and has let this many repeats of a spec go unanswered, is taken to refuse it.
 const MOST_REPEATS: u32 = 2;
 /// Work that takes up to this many times its prediction is not stuck.
-const TOLERATED_SLOWNESS: f32 = 3.0;
+pub(super) const TOLERATED_SLOWNESS: f32 = 3.0;
 
 pub(super) struct Replica {
     pub id: ReplicaId,

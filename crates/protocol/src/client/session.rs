@@ -7,7 +7,7 @@ use relay_model::{Digest, History};
 
 use super::Shared;
 use super::pipeline::Holdup;
-use super::replica::Purpose;
+use super::replica::{Purpose, TOLERATED_SLOWNESS};
 use super::stall::{self, Wait};
 use super::verify::Verifier;
 use crate::activation_log::ActivationLog;
@@ -381,7 +381,7 @@ impl Session {
     /// Tells the user why the next token is not here, or refuses the session. Says when to look again.
     fn explain_wait(&mut self, now: Time, shared: &mut Shared) -> Time {
         let first_notice = stall::notice_after(
-            self.rhythm.bound().max(2.0 * self.verifier.token_ms()),
+            self.rhythm.bound().max(TOLERATED_SLOWNESS * self.verifier.token_ms()),
             self.verifier.lead().idle_token_ms,
         );
         // A late timer must not make the notice late.

@@ -50,10 +50,10 @@ impl Holdup {
 }
 
 /// The wait that counts as a stall. A step within its deadline is progress, however long it takes. But where tokens can come
-/// within the promised time for a notice, the notice is never later than that.
+/// in half the promised time for a notice, the notice is never later than that.
 pub(super) fn notice_after(deadline_ms: f32, idle_token_ms: f32) -> Duration {
     let deadline = from_ms(deadline_ms).max(NOTICE_AFTER);
-    let can_be_in_time = idle_token_ms.is_infinite() || from_ms(idle_token_ms) < LATEST_NOTICE;
+    let can_be_in_time = idle_token_ms.is_infinite() || 2 * from_ms(idle_token_ms) < LATEST_NOTICE;
     if can_be_in_time { deadline.min(LATEST_NOTICE) } else { deadline }
 }
 
@@ -122,8 +122,9 @@ mod tests {
     #[test]
     fn a_slow_model_s_ordinary_step_is_no_stall() {
         assert_eq!(notice_after(400.0, 300.0), NOTICE_AFTER);
-        assert_eq!(notice_after(6000.0, 3000.0), LATEST_NOTICE);
-        assert_eq!(notice_after(64_000.0, 30_000.0).as_secs_f32().round(), 64.0);
+        assert_eq!(notice_after(6000.0, 2000.0), LATEST_NOTICE);
+        assert_eq!(notice_after(9000.0, 3000.0).as_millis(), 9000);
+        assert_eq!(notice_after(60_000.0, 30_000.0).as_millis(), 60_000);
     }
 
     #[test]
