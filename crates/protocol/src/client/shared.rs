@@ -32,7 +32,8 @@ pub(super) struct Shared {
     pub secret: Secret,
     /// How many sessions share its link.
     pub sessions: usize,
-    /// The mean time between two decode steps of the swarm's sessions, by the adverts.
+    /// The mean time between two decode steps of the swarm's sessions, by the adverts. It is zero while they need not
+    /// share peers, since a session then takes nothing from others by being fast.
     pub typical_pace_ms: f32,
     /// When a node on another machine last answered.
     pub last_answer: Option<Time>,
@@ -198,8 +199,8 @@ impl Shared {
         self.discovery.locate(now);
         let loads = || self.discovery.membership().serving().map(|advert| &advert.load);
         let sessions: f32 = loads().map(|load| f32::from(load.sessions)).sum();
-        self.typical_pace_ms =
-            1e3 * sessions / loads().map(|load| load.steps_per_s).sum::<f32>().max(f32::EPSILON);
+        let pace_ms = 1e3 * sessions / loads().map(|load| load.steps_per_s).sum::<f32>().max(f32::EPSILON);
+        self.typical_pace_ms = if sessions > loads().count() as f32 { pace_ms } else { 0.0 };
     }
 
     pub fn expire(&mut self, now: Time) {
