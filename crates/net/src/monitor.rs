@@ -37,7 +37,7 @@ pub struct Report {
 /// What a node has done since it started.
 #[derive(Clone, Copy, Default)]
 pub struct Tally {
-    /// Batches computed.
+    /// Batches computed for sessions. The peer's self-tests do not count.
     pub batches: u64,
     /// Positions computed, once for each block that they passed.
     pub block_positions: u64,
@@ -54,7 +54,7 @@ impl Tally {
         match input {
             Input::Message { .. } => self.messages_received += 1,
             Input::Lost(_) => self.connections_lost += 1,
-            Input::Computed(Computed::Batch(jobs)) => {
+            Input::Computed(Computed::Batch(jobs)) if jobs.iter().any(|job| job.slot.is_replica()) => {
                 self.batches += 1;
                 self.block_positions +=
                     jobs.iter().map(|job| u64::from(job.positions) * u64::from(job.span.len())).sum::<u64>();
