@@ -19,10 +19,10 @@ pub(super) struct Coverage {
     pub since: Option<Time>,
     /// Since when some block has had no holder that answers.
     unconfirmed_since: Option<Time>,
-    /// It stands until every block has had a holder that answers for a while, as another holder may just have died.
+    /// It stands until every block has been confirmed twice. The first answers may have been long on their way, and another
+    /// holder may have died since it answered.
     pub hole: Option<Span>,
-    /// When some block last had no such holder.
-    last_unconfirmed: Time,
+    is_confirmed_once: bool,
 }
 
 impl Coverage {
@@ -46,10 +46,11 @@ impl Coverage {
             }
         }
         if unconfirmed.is_empty() {
-            self.hole = self.hole.filter(|_| now - self.last_unconfirmed < HOLE_PROOF + shared.lag.slack());
-            return self.unconfirmed_since = None;
+            if self.hole.is_some() && !std::mem::replace(&mut self.is_confirmed_once, true) {
+                return self.since = Some(now);
+            }
+            return *self = Coverage { since: self.since, ..Coverage::default() };
         }
-        self.last_unconfirmed = now;
         let waited = now - *self.unconfirmed_since.get_or_insert(now);
         let outage = shared.detector.outage(now);
         let mut found = None;
@@ -90,6 +91,7 @@ impl Coverage {
         }
         if waited >= HOLE_PROOF && !shared.is_finding_its_bearings() || self.hole.is_some() {
             self.hole = found.or(self.hole);
+            self.is_confirmed_once &= found.is_none();
         }
     }
 }

@@ -17,7 +17,6 @@ mod tracer;
 mod verify;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use self::agenda::Agenda;
 use self::session::Session;
@@ -201,12 +200,12 @@ impl Machine for Client {
     fn handle(&mut self, now: Time, input: Input) {
         let shared = &mut self.shared;
         if let Some(late) = self.wake.filter(|&wake| wake <= now).map(|wake| now - wake) {
+            // What peers sent meanwhile may be waiting to be read, so their silence proves nothing yet. Lateness that is
+            // usual on this machine is already part of every deadline.
+            let unusual = late.saturating_sub(shared.detector.slack / 2);
+            shared.detector.excuse(unusual + unusual.min(RETRY_AFTER));
             shared.lag.observe(now, late);
             shared.last_freeze = if late > RETRY_AFTER { now } else { shared.last_freeze };
-            // What peers sent meanwhile may be waiting to be read, so their silence proves nothing yet.
-            shared.detector.excuse(
-                if late > shared.lag.mean() { 2 * late } else { Duration::ZERO }.min(late + RETRY_AFTER),
-            );
             shared.detector.slack = shared.lag.slack();
             shared.discovery.set_lag(shared.lag.slack());
         }

@@ -13,6 +13,8 @@ use crate::{Advert, Coordinates, Span};
 
 /// A new session's wait for its first token counts this many times its share of the pace.
 const FIRST_TOKEN_WEIGHT: f32 = 4.0;
+/// Its prefill counts this many times more, as it also delays others. That makes retained KV cache worth a detour.
+const PREFILL_WORK_WEIGHT: f32 = 2.0;
 /// A failover can be improved on later, so its pause is weighed against the pace of this many tokens only.
 const FAILOVER_TOKENS: f32 = 12.0;
 /// Catching up in the background holds up others' steps for about this many times its own length.
@@ -238,6 +240,7 @@ impl Planner<'_> {
         // Others who lost the same peer are choosing too. Each takes a random number of them to be ahead of it at a stranger.
         let crowding = if choice.held.is_some() { 1.0 } else { 1.0 + choice.luck };
         let wait_weight = wait_weight * bias;
+        let work_weight = wait_weight * if urgency == Urgency::Start { PREFILL_WORK_WEIGHT } else { 1.0 };
         let quote_ms = choice.held.and_then(|held| held.queue_ms).filter(|_| urgency != Urgency::Migration);
         // Over a whole session, others' bulk slows its steps for as long as it lasts. A short replay passes that bulk.
         let queue_share =
@@ -248,20 +251,15 @@ impl Planner<'_> {
         // The way to a neighbour is part of what a hop costs, so the bias applies to that too.
         let neighbour_ms =
             1.0 + Coordinates::round_trip_ms(choice.advert.coordinates, choice.advert.coordinates) / 2.0;
-        // The fuller a KV cache is, the likelier this session's pages are to be evicted before its next turn.
-        let next_turn_rows = if urgency == Urgency::Failover { 0.0 } else { length * load.cache_share.powi(4) };
-        let next_turn_weight = *{static V: std::sync::OnceLock<f32> = std::sync::OnceLock::new(); V.get_or_init(|| std::env::var("NT").map_or(1.0, |v| v.parse::<f32>().unwrap()))} * FIRST_TOKEN_WEIGHT / self.needs.remaining_tokens as f32 * next_turn_rows;
         Candidate {
             fixed: bias * prediction.step_fixed
-                + next_turn_weight * prediction.row_send
                 + (bias - 1.0) * neighbour_ms
                 + CLIENT_DISTANCE * choice.round_trip_ms
                 + wait_weight * (waiting_ms + queue_ms + 2.0 * choice.stuck_ms),
             per_block: bias * prediction.step_per_block
-                + next_turn_weight * prediction.row_per_block
-                + wait_weight * crowding * uncomputed * prediction.row_per_block,
+                + work_weight * crowding * uncomputed * prediction.row_per_block,
             missing_rows: missing,
-            per_row_sent: wait_weight
+            per_row_sent: work_weight
                 * choice.held.and_then(|it| it.saved_row_ms).map_or(send_ms, |ms| ms.min(send_ms)),
             ..self.blank(choice)
         }

@@ -571,10 +571,6 @@ impl Pipeline {
         }
         let is_broken = !self.replicas.is_sound(shared, &self.replicas.route);
         if is_broken && self.timers.broken.is_none() {
-            if progress.delivered > 0 { for hop in self.replicas.route.iter().filter(|h| self.replicas.get(h.epoch).is_none() || shared.detector.is_suspect(h.peer)) {
-                let sb: Vec<_> = self.replicas.iter().filter(|it| it.purpose == Purpose::Standby && it.span.overlaps(hop.span)).map(|it| (it.phase, it.progress(progress.length()))).collect();
-                tracing::debug!(covered = self.replicas.is_covered(shared, hop.epoch), delivered = progress.delivered, left = progress.remaining_tokens(), length = progress.length(), saved = ?self.saved.end(hop.span.start), ?sb, "XBROKE");
-            } }
             // The best repair may use peers that have joined since the session began, in any blocks.
             shared.discovery.refresh(now);
         }
