@@ -113,3 +113,42 @@ fn a_reader_that_lacks_rows_which_its_source_never_keeps_does_not_ask_for_ever()
     }
     assert_eq!(asked, []);
 }
+
+#[test]
+fn rows_that_are_refused_or_cut_off_take_no_memory() {
+    let mut bench = Bench::new();
+    let parent = bench.open(CLIENT, 4000, NEWCOMER, 4000).unwrap();
+    bench.say(CLIENT, Message::Close { id: parent.id, retain: true });
+    let before = bench.peer.footprint().table_bytes;
+    for _ in 0..10 {
+        let mut child = ReplicaSpec { demand: demand(64), ..bench.spec(4000, STANDBY) };
+        let parent = Some(Parent { id: parent.id, positions: 64, is_kept: true });
+        child.open = child.open.map(|open| Open { parent, ..open });
+        assert_eq!(bench.give(CLIENT, &child).unwrap().computed, 64);
+        bench.say(CLIENT, inputs(child.id, Rows { hash: 0, ..tokens(1, 64..4000) }));
+    }
+    let each = (bench.peer.footprint().table_bytes - before) / 10;
+    assert!(each < 8192, "{each} bytes for a replica of 64 positions");
+}
+
+#[test]
+fn readers_that_have_gone_leave_the_queue_of_a_busy_uplink() {
+    let mut bench = Bench::new();
+    let [busy, _also_busy] = [(); 2].map(|()| {
+        let spec = ReplicaSpec { copy: Some(subscription(1, Class::Prefill)), ..bench.spec(2000, NEWCOMER) };
+        bench.start(CLIENT, spec, 2000).unwrap()
+    });
+    let spec = bench.spec(100, NEWCOMER);
+    bench.start(CLIENT, spec.clone(), 100).unwrap();
+    for epoch in 0..1000 {
+        let (reader, subscription) = (ReplicaId { epoch, ..spec.id }, subscription(1, Class::Prefill));
+        bench.say(
+            node(2),
+            Message::Subscribe(Box::new(Subscribe { reader, subscription, ..subscribe(&spec, node(2)) })),
+        );
+    }
+    bench.close(CLIENT, spec.id);
+    bench.wait(1.0);
+    let queue_ms = bench.give(CLIENT, &busy).unwrap().load.uplink_queue_ms;
+    assert!(queue_ms < 6000.0, "{queue_ms} ms for 4,000 rows of 1.3 ms");
+}
