@@ -209,6 +209,7 @@ impl ActivationLog {
         let kept = (position - self.first) as usize;
         self.marks.truncate(kept);
         self.values.truncate(kept * self.width);
+        self.trim();
     }
 
     /// Lets the log grow up to `limit`, for a session that continues an earlier one.
@@ -231,6 +232,11 @@ impl ActivationLog {
         }
         self.values.drain(..count * self.width);
         self.first = position;
+        self.trim();
+    }
+
+    /// Keeps its memory in proportion to its rows, which are all that a peer counts.
+    fn trim(&mut self) {
         let rows = 2 * self.marks.len() + 8;
         self.marks.shrink_to(rows);
         self.values.shrink_to(rows * self.width);
