@@ -49,6 +49,12 @@ impl<K: Copy + PartialEq> Scheduler<K> {
         self.queues[class as usize].retain(|job| job.key != key);
     }
 
+    pub fn retain(&mut self, mut is_wanted: impl FnMut(Class, K) -> bool) {
+        for class in [Class::Decode, Class::Repair, Class::Prefill, Class::Background] {
+            self.queues[class as usize].retain(|job| is_wanted(class, job.key));
+        }
+    }
+
     /// Offers each job of a class its turn, in order. A job that has used up its expected cost goes to the back.
     pub fn serve(&mut self, class: Class, mut offer: impl FnMut(K) -> Turn) {
         let queue = &mut self.queues[class as usize];

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
-use super::replica::{ReaderKey, Replica};
+use super::replica::{Reader, ReaderKey, Replica};
 use super::{Out, Replicas};
 use crate::feed::DECODE_ROWS;
 use crate::limits::RETRY_AFTER;
@@ -109,7 +109,12 @@ impl Uplink {
         self.wake = wake.map(|rested| out.outbox.next_chance(now, rested));
     }
 
-    pub fn expire(&mut self, now: Time) {
+    /// Drops the jobs of readers that have gone, as on a busy link their turn may never come.
+    pub fn expire(&mut self, now: Time, replicas: &Replicas) {
+        self.scheduler.retain(|class, (id, key)| {
+            let is_queued = |reader: &Reader| reader.key == key && reader.queued == Some(class);
+            replicas.get(&id).is_some_and(|replica| replica.readers.iter().any(is_queued))
+        });
         self.stepping.retain(|_, at| now - *at < RETRY_AFTER);
     }
 
