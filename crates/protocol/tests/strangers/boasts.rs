@@ -88,11 +88,20 @@ fn each_holder_that_a_stalled_client_hears_of_costs_it_at_most_one_question() {
 
 /// A peer that looks the best stops sending rows, from the start or after some tokens, and has its statuses changed or
 /// dropped by `lie`. Its blocks have a slower holder too, so no token may take longer than the 10 s that are promised.
-fn is_left(mut lie: impl FnMut(Status) -> Option<Message>) {
+fn is_left(lie: impl FnMut(Status) -> Option<Message>) {
+    is_left_among(1, lie)
+}
+
+/// The same, with so many honest `holders` of each block.
+fn is_left_among(holders: u16, mut lie: impl FnMut(Status) -> Option<Message>) {
     let (front, back) = (Span::new(0, 2), Span::new(2, 4));
     let places = [(BLOCKS, BLOCKS), (front, back), (back, front)];
     for ((span, rest), honest_for) in places.into_iter().flat_map(|place| [(place, 0), (place, 20)]) {
-        let others = [Bench::costing(node(2), span, 10.0), Bench::costing(node(3), rest, 10.0)];
+        let others = Vec::from_iter(
+            (2..)
+                .zip([span, rest].repeat(holders.into()))
+                .map(|(number, span)| Bench::costing(node(number), span, 10.0)),
+        );
         let mut liar = Bench::holding(PEER, span);
         for other in &others {
             liar.say(other.id(), Message::Ping { stamp: 0, advert: Some(other.peer.advert().clone()) });
@@ -201,5 +210,48 @@ fn short_messages_that_pass_for_long_ones_do_not_keep_a_dead_peer_from_being_sus
             _ => swarm.deliver(Envelope { from: node(9), to: CLIENT, message: bait.clone() }),
         }
         assert!(swarm.now - died < Duration::from_secs(10));
+    }
+}
+
+#[test]
+fn a_peer_that_reports_a_mismatch_which_is_not_there_is_left() {
+    // A dispute is decided by a chain without either party, so the accused must not be the only holder of its blocks.
+    is_left_among(2, |status| says(Status { has_mismatch: true, ..status }));
+}
+
+#[test]
+fn a_peer_that_is_always_backlogged_is_left() {
+    is_left(|status| refuses(&status, Refusal::Backlogged));
+    is_left(|status| says(Status { computed: 0, queue_ms: u32::MAX, ..status }));
+}
+
+#[test]
+fn a_peer_that_says_its_rows_take_very_long_is_left() {
+    for cost in [Cost { step_ms: 0.0, position_ms: 0.0, context_ms: 9e8 }, Cost::default()] {
+        is_left(|status| says(Status { computed: 0, load: Load { cost, ..status.load }, ..status }));
+    }
+}
+
+#[test]
+fn a_mismatch_that_is_reported_while_a_token_is_being_picked_does_not_end_the_client() {
+    let mut swarm = Swarm::new(vec![Bench::new()]);
+    swarm.ask(8, 20);
+    let (mut last_status, mut has_lied) = (None, false);
+    loop {
+        match swarm.next() {
+            Seen::Message(envelope) => {
+                if let Message::Status(status) = &envelope.message {
+                    last_status = Some(Status::clone(status));
+                }
+                let is_time = matches!(&envelope.message, Message::Outputs { rows, .. } if rows.end() == 12);
+                swarm.deliver(envelope);
+                if is_time && !std::mem::replace(&mut has_lied, true) {
+                    let lie = Status { has_mismatch: true, ..last_status.take().unwrap() };
+                    swarm.deliver(Envelope { from: PEER, to: CLIENT, message: says(lie).unwrap() });
+                }
+            }
+            Seen::Event(SessionEvent::Done(_)) => return assert!(has_lied),
+            _ => {}
+        }
     }
 }
