@@ -8,6 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Contact, Cost, Secret, SessionId, Span};
 
+/// A session that may end at any token asks for room for this many more positions, or for as many as it has generated.
+pub(crate) const GROWTH_POSITIONS: u32 = 1024;
+
 /// Names one replica of one session.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ReplicaId {

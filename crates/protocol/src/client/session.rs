@@ -14,11 +14,10 @@ use crate::activation_log::ActivationLog;
 use crate::config::transfer_ms;
 use crate::health::Estimate;
 use crate::limits::*;
+use crate::spec::GROWTH_POSITIONS;
 use crate::time::{from_ms, to_ms};
 use crate::*;
 
-/// Peers are asked to keep room for this many more positions, or for as many as have been generated if that is more.
-const GROWTH_POSITIONS: u32 = 1024;
 /// How many tokens a ring may run ahead of the client, if its downlink is fast enough that their rows make no long queue.
 /// In a verified session one chain must not get far ahead of the other.
 pub(super) const WINDOW: u32 = 32;
@@ -192,7 +191,8 @@ impl Session {
         let model = &shared.config.model;
         Session {
             id,
-            is_sure_to_last: (request.ignore_eos || model.end_tokens.is_empty()) && request.positions() + 1 < model.context,
+            is_sure_to_last: (request.ignore_eos || model.end_tokens.is_empty())
+                && request.positions() + 1 < model.context,
             request,
             state: State::Admitting,
             tokens,
@@ -482,7 +482,9 @@ impl Session {
             return self.fail(now, shared, error);
         }
         // A session that has heard from nobody has no prefill to report on, and will soon be refused.
-        if now - self.told >= NOTICE_AFTER && (is_in_touch || self.state != State::Admitting || waited >= LATEST_REFUSAL) {
+        if now - self.told >= NOTICE_AFTER
+            && (is_in_touch || self.state != State::Admitting || waited >= LATEST_REFUSAL)
+        {
             let event = match holdup {
                 Holdup::Hole(span) if is_in_touch => SessionEvent::Stalled(Stall::NoHolder(span)),
                 _ => {

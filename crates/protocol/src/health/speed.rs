@@ -75,7 +75,8 @@ impl Speed {
         let error = (to_ms(took) / predicted).clamp(1.0 / LARGEST_ERROR, LARGEST_ERROR);
         let Cost { step_ms, position_ms, context_ms } = &mut self.cost;
         for (factor, term) in [step_ms, position_ms, context_ms].into_iter().zip(terms) {
-            *factor = (*factor * error.powf(SCALE_GAIN + SHAPE_GAIN * (term / predicted).sqrt())).clamp(1e-7, 1e7);
+            *factor =
+                (*factor * error.powf(SCALE_GAIN + SHAPE_GAIN * (term / predicted).sqrt())).clamp(1e-7, 1e7);
         }
     }
 }

@@ -9,6 +9,7 @@ use std::hash::Hash;
 use relay_model::PAGE_POSITIONS;
 use rustc_hash::FxHashMap;
 
+use crate::spec::GROWTH_POSITIONS;
 use crate::{Span, Time};
 
 /// Beyond this many replicas, the next in the order of eviction goes.
@@ -102,9 +103,10 @@ impl<K: Copy + Ord + Hash> KvStore<K> {
     }
 
     /// Adds decoded positions to a grant. A session that simply lasts longer than forecast must not go before newer ones.
+    /// One that got in on less than an open-ended forecast has named its end, and is held to that.
     pub fn grant_more(&mut self, key: K, positions: u32) {
         let entry = self.entries.get_mut(&key).expect("only stored replicas change");
-        if entry.positions >= entry.granted {
+        if entry.positions >= entry.granted && entry.granted >= GROWTH_POSITIONS {
             entry.granted += positions;
         }
     }

@@ -109,9 +109,12 @@ impl Wirer<'_> {
         let hops = self.replicas.route.iter().skip(1);
         let is_bridged = |epoch| self.replicas.get(epoch).is_some_and(|replica| replica.is_bridged);
         // Fetching a conversation's whole history at every turn would cost more than the turns do.
-        let is_history = |epoch| self.replicas.get(epoch).is_some_and(|replica| replica.reused > progress.remaining_tokens());
-        let uncovered =
-            hops.clone().filter(|hop| !self.replicas.is_covered(shared, hop.epoch) && !is_bridged(hop.epoch) && !is_history(hop.epoch));
+        let is_history = |epoch| {
+            self.replicas.get(epoch).is_some_and(|replica| replica.reused > progress.remaining_tokens())
+        };
+        let uncovered = hops.clone().filter(|hop| {
+            !self.replicas.is_covered(shared, hop.epoch) && !is_bridged(hop.epoch) && !is_history(hop.epoch)
+        });
         let mut copied: Vec<u16> = uncovered.map(|hop| hop.span.start).collect();
         // A log that has been begun is the cheapest to keep up. None is begun for a session that is already waiting.
         copied.retain(|boundary| self.saved.0.contains_key(boundary) || !is_waiting);
