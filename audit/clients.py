@@ -8,13 +8,21 @@ import subprocess
 import threading
 
 from record import events, now
-from swarm import AUTHORIZATION, HTTP_PORT
+from swarm import API_KEYS, HTTP_PORT, authorization
 
-CALLERS_OF_EACH_DOOR = 120
-# These come on top, and do not count towards a full load.
-VERIFYING_CALLERS_OF_EACH_DOOR = 8
 RAMP_S = 12
 RETRY_S = 3
+
+
+def short_request(dice, tokens=(20, 60)):
+    return {
+        "prompt": [dice.randrange(256) for _ in range(dice.choice([1, 8, 30, 120]))],
+        "max_tokens": dice.randint(*tokens),
+        "seed": dice.randrange(2**32),
+        "temperature": dice.choice([0, 0.8, 1.3]),
+        "top_k": dice.choice([0, 0, 20]),
+        "top_p": dice.choice([1, 1, 0.9]),
+    }
 
 
 class Load:
@@ -23,12 +31,15 @@ class Load:
         self.numbers = itertools.count()
         self.closing = threading.Event()
         self.threads = []
+        self.all_verify = False
 
-    def start(self):
+    def start(self, callers, verifying=0, draw=short_request):
+        """So many callers for each door: `relay generate`, and every gateway."""
+        self.draw, self.all_verify = draw, not callers
         doors = [None, *self.swarm.gateways]
-        for number, gateway in enumerate(doors * CALLERS_OF_EACH_DOOR):
+        for number, gateway in enumerate(doors * callers):
             self.spawn(self.call, random.Random(f"{self.seed} {number}"), gateway, False)
-        for number, gateway in enumerate(doors * VERIFYING_CALLERS_OF_EACH_DOOR):
+        for number, gateway in enumerate(doors * verifying):
             self.spawn(self.call, random.Random(f"{self.seed} verifying {number}"), gateway, True)
 
     def spawn(self, work, *arguments):
@@ -36,8 +47,9 @@ class Load:
         self.threads[-1].start()
 
     def streaming(self):
-        ordinary = [s for s in self.swarm.record.all("session") if not s["verify"]]
-        return [s for s in ordinary if "ended" not in s and events(s, "token")]
+        """Verified sessions come on top of a full load, unless there are no others."""
+        counted = [s for s in self.swarm.record.all("session") if s["verify"] == self.all_verify]
+        return [s for s in counted if "ended" not in s and events(s, "token")]
 
     def call(self, dice, gateway, verify):
         self.closing.wait(dice.uniform(0, RAMP_S))
@@ -49,21 +61,20 @@ class Load:
             if not events(session, "token"):
                 self.closing.wait(dice.uniform(0.5, 1.5) * RETRY_S)
 
-    def begin(self, dice, door, **fields):
-        request = {
-            "prompt": [dice.randrange(256) for _ in range(dice.choice([1, 8, 30, 120]))],
-            "max_tokens": dice.randint(20, 60),
-            "seed": dice.randrange(2**32),
-            "temperature": dice.choice([0, 0.8, 1.3]),
-            "top_k": dice.choice([0, 0, 20]),
-            "top_p": dice.choice([1, 1, 0.9]),
-        }
+    def begin(self, door, request, **fields):
         return self.swarm.record.add("session", id=next(self.numbers), door=door, request=request, events=[], **fields)
 
     def generate(self, dice, join, verify=False):
         patience = dice.choice([600] * 19 + [6])
-        session = self.begin(dice, "generate", join=[node.name for node in join], patience=patience, verify=verify)
-        request = dict(session["request"])
+        return self.ask_generate(self.draw(dice), join, verify, patience)
+
+    def complete(self, dice, gateway, verify):
+        hang_up_after = dice.choice([None] * 19 + [5])
+        return self.ask_gateway(self.draw(dice), gateway, verify=verify, hang_up_after=hang_up_after)
+
+    def ask_generate(self, request, join, verify=False, patience=600):
+        session = self.begin("generate", request, join=[node.name for node in join], patience=patience, verify=verify)
+        request = dict(request)
         flags = ["--ids=" + ",".join(map(str, request.pop("prompt"))), f"--stall-timeout={patience}s"]
         flags += [f"--{name.replace('_', '-')}={value}" for name, value in request.items()]
         flags += ["--verify"] if verify else []
@@ -74,12 +85,13 @@ class Load:
         session.update(exit=process.returncode, ended=now())
         return session
 
-    def complete(self, dice, gateway, verify):
-        session = self.begin(dice, gateway.name, hang_up_after=dice.choice([None] * 19 + [5]), verify=verify)
+    def ask_gateway(self, request, gateway, key=API_KEYS[0], verify=False, hang_up_after=None):
+        session = self.begin(gateway.name, request, key=key, hang_up_after=hang_up_after, verify=verify)
         connection = http.client.HTTPConnection(gateway.host.ip, HTTP_PORT)
-        body = json.dumps({**session["request"], "stream": True, **({"verify": True} if verify else {})})
+        body = json.dumps({**request, "stream": True, "stream_options": {"include_usage": True}, "verify": verify})
+        path = "/v1/chat/completions" if "messages" in request else "/v1/completions"
         try:
-            connection.request("POST", "/v1/completions", body, AUTHORIZATION)
+            connection.request("POST", path, body, authorization(key))
             with connection.getresponse() as response:
                 session.update(status=response.status, retry_after=response.getheader("Retry-After"))
                 if response.status == 200:
@@ -108,10 +120,15 @@ def read_stream(session, response):
             part = json.loads(line[6:])
             if "error" in part:
                 note(session, event="error", **part["error"])
+            if part.get("usage"):
+                session["usage"] = part["usage"]
             for choice in part.get("choices", []):
-                for token in choice["token_ids"]:
+                text = choice.get("text") or choice.get("delta", {}).get("content") or ""
+                session["text"] = session.get("text", "") + text
+                for token in choice.get("token_ids", []):
                     note(session, event="token", id=token)
                 if choice["finish_reason"]:
-                    note(session, event="done", digest=part.get("digest"), seed=part.get("seed"))
+                    ending = {name: choice.get(name, part.get(name)) for name in ("digest", "seed", "finish_reason")}
+                    note(session, event="done", **ending)
         if session["hang_up_after"] and len(events(session, "token")) >= session["hang_up_after"]:
             return note(session, event="hung_up")

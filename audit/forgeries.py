@@ -3,7 +3,7 @@
 import json
 
 import promises
-from record import BLOCKS, Record, events
+from record import Record, events
 from truth import Truth
 
 
@@ -58,6 +58,12 @@ def invented_hole(truth):
     session["events"].insert(-1, {"event": "stalled", "reason": "no_holder", "blocks": [0, 1], "t": session["ended"]})
 
 
+def invented_shortage(truth):
+    session = finished(truth)
+    notice = {"event": "stalled", "reason": "capacity", "blocks": [0, truth.world.blocks], "t": session["ended"]}
+    session["events"].insert(-1, notice)
+
+
 def starvation(truth):
     session = finished(truth)
     session["events"].insert(-2, {"event": "stalled", "reason": "capacity", "t": session["events"][-3]["t"]})
@@ -67,7 +73,7 @@ def starvation(truth):
 def abandoned_session(truth):
     session = finished(truth)
     leaver = next(line for line in truth.record.all("node") if line["state"] == "leaving")
-    events(session, "route")[-1].update(chain=[[leaver["peer"], 0, BLOCKS]], t=leaver["t"])
+    events(session, "route")[-1].update(chain=[[leaver["peer"], 0, truth.world.blocks]], t=leaver["t"])
     session["ended"] = truth.end
 
 
@@ -109,7 +115,7 @@ def lone_token(truth):
 
 
 def slander(truth):
-    finished(truth)["events"].append({"event": "liar", "peer": "honest"})
+    finished(truth)["events"].append({"event": "liar", "peer": "honest", "t": truth.end})
 
 
 def ghost(truth):
@@ -130,7 +136,47 @@ def no_lone_holder(truth):
     truth.lone.clear()
 
 
-FORGERIES = [
+def longest_prefill(truth):
+    return max(truth.sessions, key=lambda session: len(events(session, "progress")))
+
+
+def silent_prefill(truth):
+    session = longest_prefill(truth)
+    session["events"] = [event for event in session["events"] if event["event"] not in ("progress", "stalled")]
+
+
+def falling_progress(truth):
+    events(longest_prefill(truth), "progress")[-1]["done"] = -1
+
+
+def late_refusal(truth):
+    session = longest_prefill(truth)
+    session["events"] = [{"event": "error", "code": "busy", "t": session["t"] + 31}]
+
+
+def shared_between_keys(truth):
+    """The session that reused most turns out to have had a key of its own."""
+    max(truth.sessions, key=promises.cached_tokens)["key"] = "a stranger's"
+
+
+def shared_between_gateways(truth):
+    max(truth.sessions, key=promises.cached_tokens)["door"] = "a stranger's"
+
+
+def wrong_chat_token(truth):
+    events(finished(truth, "gateway0"), "token")[-1]["id"] ^= 1
+
+
+def slandered_beside_liars(truth):
+    next(event for session in truth.sessions for event in events(session, "liar"))["peer"] = "honest"
+
+
+def broken_schema(truth):
+    for session in truth.sessions:
+        session["text"] = "{}"
+
+
+CROWD = [
     (wrong_token, promises.exact),
     (wrong_digest, promises.exact),
     (repeated_token, promises.in_order),
@@ -139,6 +185,7 @@ FORGERIES = [
     (long_silence, promises.stalls_are_told),
     (hidden_hole, promises.holes_are_told),
     (invented_hole, promises.reasons_are_true),
+    (invented_shortage, promises.reasons_are_true),
     (late_start, promises.answers_in_time),
     (starvation, promises.old_sessions_first),
     (abandoned_session, promises.leavers_hand_over),
@@ -152,18 +199,38 @@ FORGERIES = [
     (unconfirmed_tokens, promises.tokens_are_confirmed),
     (slander, promises.nobody_is_slandered),
     (ghost, promises.status_forgets_the_dead),
-    (failed_probe, promises.probes_hold),
     (thin_load, promises.audit_was_whole),
     (no_lone_holder, promises.audit_was_whole),
 ]
+FORGERIES = {
+    "crowd": CROWD,
+    "probes": [(failed_probe, promises.probes_hold)],
+    "trio": [(own_witness, promises.chains_are_apart)],
+    "liars": [(slandered_beside_liars, promises.nobody_is_slandered)],
+    "long-prompts": [
+        (silent_prefill, promises.progress_is_told),
+        (falling_progress, promises.progress_is_told),
+        (late_refusal, promises.answers_in_time),
+    ],
+    "conversations": [
+        (shared_between_keys, promises.usage_is_true),
+        (shared_between_keys, promises.timing_tells_nothing),
+        (shared_between_gateways, promises.usage_is_true),
+    ],
+    "checkpoint": [(wrong_chat_token, promises.exact), (broken_schema, promises.formats_are_kept)],
+}
 
 
-def unnoticed(truth):
+def unnoticed(truth, forgeries):
     """The forgeries after which their check has nothing new to say."""
     text = json.dumps(truth.record.lines)
-    for forge, check in FORGERIES:
+    for forge, check in forgeries:
         forged = Truth(Record(json.loads(text)), truth.answers)
-        forge(forged)
+        try:
+            forge(forged)
+        except (StopIteration, IndexError, ValueError):
+            yield f"the record has nothing to forge {forge.__name__} from"
+            continue
         if not complaints(check, forged) - complaints(check, truth):
             yield f"{check.__name__} missed {forge.__name__}"
 

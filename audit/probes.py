@@ -10,13 +10,27 @@ import subprocess
 import threading
 import time
 
-from record import BLOCKS, MODEL, now
-from story import wait_until
+from record import now
+from story import Story, wait_until
+from swarm import World
 
+MODEL = "seeded:24"
+BLOCKS = 24
 PROMPT = "a secret of the deep"
 REQUEST = {"prompt": PROMPT, "max_tokens": 8, "seed": 5, "temperature": 0.8}
 GENERATE = ["generate", PROMPT, "--max-tokens=8", "--seed=5", "--temperature=0.8"]
 PATIENCE_S = 60
+
+
+class Quiet(Story):
+    """The probes start their own nodes, so this world's swarm is never started."""
+
+    world = World(MODEL, blocks=BLOCKS, pins=[], full_load=0)
+    must_meet = ["probe"]
+
+    def tell(self):
+        Probes(self.swarm.relay, self.swarm.out / "probes", self.record).try_all()
+        self.record.add("rest", status={}, serving={}, still_open={})
 
 
 class Probes:
@@ -61,7 +75,12 @@ class Probes:
         self.expect("bad input exits with 2", self.ending("generate", "--ids=999999", *self.member), [2, "bad_input"])
         self.expect("one holder cannot verify", self.ending(*GENERATE, "--verify", *self.member), [4, "no_holder"])
         too_long = ["generate", PROMPT, "--max-tokens=5000"]
-        self.expect("no room exits with 3", self.ending(*too_long, *self.member), [3, "busy"])
+        self.expect("what no cache can hold is bad input", self.ending(*too_long, *self.member), [2, "bad_input"])
+        large = ["generate", "x" * 2500, "--max-tokens=1000", *self.member]
+        with self.launch(large, subprocess.DEVNULL) as first:
+            next(line for line in first.stdout if json.loads(line)["event"] == "token")
+            self.expect("no room exits with 3", self.ending(*large), [3, "busy"])
+            first.communicate()
 
     def api(self):
         self.expect("an unstreamed answer is exact", self.complete(), self.reference())
@@ -69,7 +88,13 @@ class Probes:
         messages = [{"role": "user", "content": PROMPT}]
         chat = self.complete("/v1/chat/completions", prompt=None, messages=messages)
         self.expect("so is a chat", chat, self.reference(prompt=messages))
-        refused = {"n": 2, "best_of": 2, "presence_penalty": 1, "logit_bias": {"1": 5}, "suffix": "."}
+        obeyed = {"presence_penalty": -2, "repetition_penalty": 1.5, "logit_bias": {"1": 5}, "min_p": 0.2}
+        for field, value in obeyed.items():
+            answer = self.reference(**{field: value})
+            got = [self.complete(**{field: value}), answer != self.reference()]
+            self.expect(f"{field} is obeyed, and changes the answer", got, [answer, True])
+        self.expect("what no cache can hold is a 400", self.complete(max_tokens=5000), [400, "context_length_exceeded"])
+        refused = {"n": 129, "best_of": 2, "typical_p": 0.5, "min_tokens": 3, "suffix": "."}
         for field, value in refused.items():
             self.expect(f"{field} is refused", self.complete(**{field: value}), [400, "bad_input"])
         self.expect("another model is a 404", self.complete(model="other"), [404, "model_not_found"])
@@ -177,4 +202,4 @@ class Probes:
             answer = json.load(response)
         if response.status != 200:
             return [response.status, answer["error"]["code"]]
-        return [answer["choices"][0]["token_ids"], answer["digest"]]
+        return [answer["choices"][0]["token_ids"], answer["choices"][0]["digest"]]

@@ -1,10 +1,12 @@
 """One check a promise. Each yields (the line of the record at fault, what is wrong)."""
 
 import bisect
+import collections
 import itertools
+import json
+import os
 
-from record import BLOCKS, STEP_MS, events
-from story import FULL_LOAD
+from record import events
 from truth import overlaps
 
 RESUME_S = 10
@@ -14,6 +16,9 @@ ANSWER_S = 30
 SILENCE_S = 4
 # The documents give no figure for how long `status` may list a dead peer.
 FORGET_S = 30
+# A prompt that alone takes this long through idle peers cannot be held to the 10 s or the 30 s (SCENARIOS.md's
+# `resume_s` and `first_token_s`). It gets that time on top, for each long prompt that it may queue behind.
+LONG_PREFILL_S = 10
 EXIT_CODES = {"done": 0, "bad_input": 2, "busy": 3, "no_holder": 4}
 
 
@@ -43,6 +48,56 @@ def longest_outside(spells, start, end):
         longest = max(longest, min(since, end) - start)
         start = max(start, until)
     return longest
+
+
+def allowance(truth, session):
+    if truth.prefill_s(session) < LONG_PREFILL_S:
+        return 0
+    beside = [s for s in truth.sessions if s["t"] <= truth.ended(session) and session["t"] <= truth.ended(s)]
+    return sum(cost for cost in map(truth.prefill_s, beside) if cost >= LONG_PREFILL_S)
+
+
+def first_answer(truth, session):
+    return min([event["t"] for event in events(session, "token", "error")] + [truth.ended(session)])
+
+
+def with_reusable_positions(truth):
+    """Each session, and how much of its prompt others of its gateway and API key can have computed before it."""
+    scopes = collections.defaultdict(list)
+    for session in truth.sessions:
+        scopes[(session["door"], session["key"]) if "key" in session else session["id"]].append(session)
+    for scope in scopes.values():
+        texts = [(s, truth.prompt(s) + truth.answers[s["id"]]["tokens"]) for s in scope]
+        for session in scope:
+            prompt, answered = truth.prompt(session), first_answer(truth, session)
+            alike = [text for s, text in texts if s is not session and s["t"] < answered and text[0] == prompt[0]]
+            yield session, max((len(os.path.commonprefix([prompt, text])) for text in alike), default=0)
+
+
+def cached_tokens(session):
+    return session.get("usage", {}).get("prompt_tokens_details", {}).get("cached_tokens", 0)
+
+
+def capacity_is_short(truth, session, stall, since):
+    """The three cases in which the documents call for `capacity` although the swarm as a whole has room."""
+    blocks, t = range(*stall["blocks"]), stall["t"]
+    # INTERFACE.md: the client itself was held up, and names all blocks.
+    if len(blocks) == truth.world.blocks and overlaps(truth.spells(session["door"], "paused"), since, t):
+        return True
+    # A lone holder has every session to replay, which takes it seconds where positions cost time.
+    if truth.world.position_ms and any(overlaps(truth.thin_at[block], since, t) for block in blocks):
+        return True
+    # VERIFIED.md: a block has under two holders, or only such as have been in the same one of the two chains.
+    sides = [peers_of(*(e for e in events(session, kind) if e["t"] <= t)) for kind in ("route", "witness")]
+    return session["verify"] and any(
+        len(holders) < 2 or any(holders <= side for side in sides)
+        for block in blocks
+        for holders in truth.holders(block, since, t)
+    )
+
+
+def peers_of(*chains):
+    return {hop[0] for event in chains for hop in event["chain"]}
 
 
 def exact(truth):
@@ -78,7 +133,7 @@ def resumes_in_time(truth):
         excused += [(t, t) for peer, a, b in hops(truth, session) for t in truth.faults[peer] if a <= t <= b]
         if overlaps(spells_under(truth, session, "capacity"), start, end):
             excused += truth.short
-        if (longest := longest_outside(excused, start, end)) > RESUME_S:
+        if (longest := longest_outside(excused, start, end)) > RESUME_S + allowance(truth, session):
             yield session, f"no token from {start} to {end}, {longest:.1f} s of it with every block held"
 
 
@@ -109,27 +164,81 @@ def reasons_are_true(truth):
             reason, t = event.get("reason") or event["code"], event["t"]
             since = (t if event["event"] == "stalled" else session["t"]) - NOTICE_S
             if reason == "no_holder":
-                blocks = range(*event.get("blocks", (0, BLOCKS)))
+                blocks = range(*event.get("blocks", (0, truth.world.blocks)))
                 holes_at = truth.thin_at if session["verify"] and event["event"] == "error" else truth.holes_at
                 true = any(overlaps(holes_at[block], since, t) for block in blocks)
                 # A stall has no word for being cut off, but a refusal has.
                 true |= event["event"] == "stalled" and overlaps(apart, since, t)
             elif reason in ("busy", "capacity"):
                 true = overlaps(truth.tight, t - RESUME_S, t)
+                true |= reason == "capacity" and capacity_is_short(truth, session, event, since)
             elif reason == "unreachable" and "join" in session:
                 away = [truth.spells(node, "down", "starting", "leaving", "paused", "cut") for node in session["join"]]
                 true = all(overlaps(spells, session["t"], t) for spells in away)
             else:
-                true = reason == "repairing" or reason == "unreachable" and overlaps(apart, since, t)
+                true = reason == "repairing" or reason == "unreachable" and overlaps(apart + truth.dark, since, t)
             if not true:
                 yield session, f"untrue: {event}"
 
 
 def answers_in_time(truth):
     for session in truth.sessions:
-        answered = min([event["t"] for event in events(session, "token", "error")] + [truth.ended(session)])
-        if answered - session["t"] > ANSWER_S:
+        answered = first_answer(truth, session)
+        if answered - session["t"] > ANSWER_S + allowance(truth, session):
             yield session, f"neither token nor refusal until {answered}"
+        elif answered - session["t"] > ANSWER_S and not events(session, "token") and events(session, "error"):
+            yield session, f"refused after {answered - session['t']:.1f} s"
+
+
+def progress_is_told(truth):
+    """SCENARIOS.md asks for it from 30 s on, and INTERFACE.md all through a long prompt's prefill."""
+    for session in truth.sessions:
+        answered, reports = first_answer(truth, session), events(session, "progress")
+        since = min([session["t"] + ANSWER_S, answered] + [report["t"] for report in reports])
+        notices = [event["t"] for event in events(session, "progress", "stalled") if since < event["t"] < answered]
+        for before, after in itertools.pairwise([since, *notices, answered]):
+            if longest_outside(truth.spells(session["door"], "paused"), before, after) > NOTICE_S:
+                yield session, f"no progress and no stall from {before} to {after}"
+        total, done = len(truth.prompt(session)), [report["done"] for report in reports]
+        if done != sorted(done) or any(r["total"] != total or r["done"] > total or r["t"] > answered for r in reports):
+            yield session, f"progress that falls, comes late or is not out of {total}: {done}"
+
+
+def usage_is_true(truth):
+    """Also the first way in which one caller could learn another's prompt."""
+    for session, reusable in with_reusable_positions(truth):
+        if cached_tokens(session) > reusable:
+            yield session, f"{cached_tokens(session)} cached tokens, where its gateway and key had sent {reusable}"
+        if cached_tokens(session) and session["verify"]:
+            yield session, "a verified session started from an earlier one's KV cache"
+        if events(session, "[DONE]"):
+            counts = [session.get("usage", {}).get(name) for name in ("prompt_tokens", "completion_tokens")]
+            if counts != [len(truth.prompt(session)), len(events(session, "token"))]:
+                yield session, f"usage counts {counts}"
+
+
+def timing_tells_nothing(truth):
+    """The second way. A chain's longest hop must spend its emulated delay on each position that is new to a key."""
+    for session, reusable in with_reusable_positions(truth):
+        if events(session, "token") and events(session, "route"):
+            blocks = min(max(end - start for _, start, end in route["chain"]) for route in events(session, "route"))
+            least = (len(truth.prompt(session)) - reusable) * blocks * truth.world.position_ms / 1000
+            if (took := first_answer(truth, session) - session["t"]) < least:
+                yield session, f"a first token after {took:.2f} s, though its prefill takes {least:.2f} s"
+
+
+def formats_are_kept(truth):
+    """Judged without the reference, which shares the gateway's grammar. Every schema here is a closed, flat object."""
+    kinds = {"string": str, "integer": int, "boolean": bool}
+    for session in truth.sessions:
+        schema = session["request"].get("response_format", {}).get("json_schema", {}).get("schema")
+        if schema and any(done["finish_reason"] == "stop" for done in events(session, "done")):
+            try:
+                found = {name: type(value) for name, value in json.loads(session["text"]).items()}
+            except (ValueError, AttributeError):
+                found = None
+            if found != {name: kinds[field["type"]] for name, field in schema["properties"].items()}:
+                yield session, f"does not follow its schema: {session['text']!r}"
 
 
 def old_sessions_first(truth):
@@ -168,7 +277,7 @@ def moves_leave_no_hole(truth):
 def interface_holds(truth):
     for session in truth.sessions:
         for route in events(session, "route", "witness"):
-            edges = [0, *(edge for hop in route["chain"] for edge in hop[1:]), BLOCKS]
+            edges = [0, *(edge for hop in route["chain"] for edge in hop[1:]), truth.world.blocks]
             if edges[::2] != edges[1::2]:
                 yield session, f"a chain that does not tile the model: {route}"
         for before, after in itertools.pairwise(events(session, "stalled", "resumed", "token")):
@@ -218,9 +327,14 @@ def comes_to_rest(truth):
 def chains_are_apart(truth):
     """Only `relay generate` promises to tell of the witness."""
     for session in truth.sessions:
-        route, witness = ({h[0] for e in events(session, kind) for h in e["chain"]} for kind in ("route", "witness"))
-        if route & witness:
-            yield session, f"{sorted(route & witness)} had a part in both chains"
+        if truth.world.few_holders:
+            told = itertools.pairwise(events(session, "route", "witness"))
+            pairs = [([a], [b]) for a, b in told if (a["event"], b["event"]) == ("route", "witness")]
+        else:
+            pairs = [(events(session, "route"), events(session, "witness"))]
+        for routes, witnesses in pairs:
+            if both := peers_of(*routes) & peers_of(*witnesses):
+                yield session, f"{sorted(both)} had a part in both chains"
         if session["verify"] and session["door"] == "generate":
             kinds = [event["event"] for event in session["events"]]
             if any(kind == "route" and after != "witness" for kind, after in itertools.pairwise(kinds)):
@@ -247,7 +361,7 @@ def tokens_are_confirmed(truth):
             if session["verify"] and overlaps(alone, token["t"], token["t"]):
                 asked, lost = session["t"], max(t for t in faults if t <= token["t"])
                 idle = sum(max(0, min(until, lost) - max(since, asked)) for since, until in truth.holes)
-                if (index + 1) * BLOCKS * STEP_MS / 1000 > lost - asked - idle:
+                if (index + 1) * truth.world.blocks * truth.world.step_ms / 1000 > lost - asked - idle:
                     yield session, f"token {index} at {token['t']}, which no second holder can have computed"
                     break
 
@@ -255,7 +369,8 @@ def tokens_are_confirmed(truth):
 def nobody_is_slandered(truth):
     for session in truth.sessions:
         for event in events(session, "liar"):
-            yield session, f"called {event['peer']} a liar, in a swarm that has none"
+            if not any(lie["peer"] == event["peer"] and lie["t"] < event["t"] for lie in truth.record.all("lie")):
+                yield session, f"called {event['peer']} a liar, which had told no lie"
 
 
 def status_forgets_the_dead(truth):
@@ -280,25 +395,39 @@ def probes_hold(truth):
 def audit_was_whole(truth):
     """A check that had nothing to look at would hold, and say nothing."""
     for act in truth.record.all("act"):
-        if act["open"] < FULL_LOAD or act["peers"] < 100:
+        peers = len(truth.world.pins) + len(truth.world.free_spans)
+        # Some may be loading: 4 of the crowd's 104, or one of a few.
+        if act["open"] < truth.world.full_load or act["peers"] < peers - max(1, peers // 25):
             yield act, f"{act['name']} began with {act['open']} sessions and {act['peers']} peers"
     verified = [s for s in truth.sessions if s["verify"]]
     for since, _ in truth.holes[1:2] + truth.lone:
-        if not any(s["t"] < since < truth.ended(s) for s in verified):
+        if "lone holder" in truth.must_meet and not any(s["t"] < since < truth.ended(s) for s in verified):
             yield {"type": "hole", "t": since}, "no verified session met it"
-    needed = {
-        "block without a holder": truth.holes[1:],
-        "block left with one holder": truth.lone,
+    repaired = [s for s in truth.sessions if events(s, "done") and len(events(s, "route")) > 1]
+    late = [s for s in truth.sessions if events(s, "done") and first_answer(truth, s) - s["t"] > ANSWER_S]
+    met = {
+        "hole": truth.holes[1:],
+        "lone holder": truth.lone,
+        "session that outlived every node": [
+            s for s in repaired for since, until in truth.dark[1:] if s["t"] < since and until < truth.ended(s)
+        ],
+        "repair": repaired,
+        "repair under a penalty": [s for s in repaired if any("penalty" in field for field in s["request"])],
+        "repair under a schema": [s for s in repaired if "response_format" in s["request"]],
+        "repair of reused KV cache": [s for s in repaired if cached_tokens(s)],
+        "prefill of over 30 s": late,
         "stall for capacity": [s for s in truth.sessions if not s["verify"] and spells_under(truth, s, "capacity")],
         "witness": [s for s in verified if events(s, "witness")],
-        "peer that was told to leave": [line for line in truth.record.all("node") if line["state"] == "leaving"],
-        "return on an old disk": [line for line in truth.record.all("identity") if line["disk"] == "old"],
-        "return on an empty disk": [line for line in truth.record.all("identity") if line["disk"] == "empty"],
-        "peer listed by status under load": [line for line in truth.record.all("status") if line["listed"]],
+        "liar that was named": [s for s in verified if events(s, "liar") and events(s, "done")],
+        "refusal": [s for s in truth.sessions if events(s, "error")],
+        "leaver": [line for line in truth.record.all("node") if line["state"] == "leaving"],
+        "old disk": [line for line in truth.record.all("identity") if line["disk"] == "old"],
+        "empty disk": [line for line in truth.record.all("identity") if line["disk"] == "empty"],
+        "status": [line for line in truth.record.all("status") if line["listed"]],
         "probe": truth.record.all("probe"),
     }
-    for what, found in needed.items():
-        if not found:
+    for what in truth.must_meet:
+        if not met[what]:
             yield truth.record.all("rest")[0], f"the record has no {what}"
 
 
@@ -311,6 +440,10 @@ CHECKS = [
     holes_are_told,
     reasons_are_true,
     answers_in_time,
+    progress_is_told,
+    usage_is_true,
+    timing_tells_nothing,
+    formats_are_kept,
     old_sessions_first,
     leavers_hand_over,
     moves_leave_no_hole,

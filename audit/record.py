@@ -3,10 +3,6 @@
 import json
 import time
 
-MODEL = "seeded:24"
-BLOCKS = 24
-STEP_MS = 20
-
 STARTED = time.monotonic()
 
 
@@ -17,14 +13,16 @@ def now():
 class Record:
     """Lines of JSON, each with a `type` and a time `t`.
 
+    world     the fields of the `World` that was built
     node      a change of `state`: starting, up, paused, cut, leaving or down; `blocks` is what it serves
     identity  the `peer` that a node became, on a new, an old or an empty `disk`
-    session   a `request`, whether to `verify` it, and the `events` that came back
+    session   a `request`, its `door` and API `key`, whether to `verify` it, and the `events` that came back
     act       the start of a part of the story, with the sessions then `open`
-    tight     a time `until` which few peers hold some block, so that room may truly be short
+    tight     a time `until` which room or compute may truly be short
+    lie       from now on, for a while, this `peer` computes wrongly
     rest      what `relay status` and the metrics said once all sessions had ended
     status    the peers that `relay status` `listed`, some time after it was `asked`
-    probe     what was `expected` and what was `got`, when a `promise` was tried on a small quiet swarm
+    probe     what was `expected` and what was `got`, when a `promise` was tried once
     lag       the audit itself woke `late`: the machine was busy
     """
 

@@ -1,44 +1,70 @@
 """Real `relay serve` and `relay gateway` processes, one a host, and the harm that can be done to them."""
 
 import http.client
+import itertools
 import json
 import shutil
 import signal
 import subprocess
 import threading
+from dataclasses import dataclass
 
 from network import Host
-from record import MODEL, STEP_MS
 
-PINNED_PEERS = 92
-FREE_PEERS = 12
-# Two ways to tile the model, so that a lost span is often replaced by parts of others.
-PINS = [(0, 6), (6, 12), (12, 18), (18, 24), (0, 8), (8, 16), (16, 24)]
-# Enough for one peer alone to hold every session.
-AMPLE_CACHE = 200_000
+PEER_PORT = 4001
 HTTP_PORT = 8080
-API_KEY = "audit"
-AUTHORIZATION = {"Authorization": f"Bearer {API_KEY}"}
+API_KEYS = ["audit", "second", "third"]
+
+
+def authorization(key=API_KEYS[0]):
+    return {"Authorization": f"Bearer {key}"}
+
+
+@dataclass
+class World:
+    """A swarm's make-up, and the least load under which each act must begin."""
+
+    model: str
+    blocks: int
+    pins: list
+    full_load: int
+    free_spans: tuple = ()
+    bootstraps: int = 1
+    gateways: int = 1
+    step_ms: float = 0
+    position_ms: float = 0
+    # Peers take these factors on both costs in turn.
+    slowness: tuple = (1,)
+    # By default, enough for one peer alone to hold every session.
+    cache_positions: int = 200_000
+    # Whether so few peers hold each block that VERIFIED.md lets a peer change chains.
+    few_holders: bool = True
 
 
 class Node:
-    def __init__(self, swarm, name, arguments):
-        self.swarm, self.name, self.arguments = swarm, name, arguments
+    def __init__(self, swarm, name, arguments, slowness=1):
+        self.swarm, self.name, self.arguments, self.slowness = swarm, name, arguments, slowness
         self.host = swarm.new_host()
         self.disk = swarm.out / "disks" / name
         self.state, self.blocks, self.peer, self.address = "down", None, None, None
         self.listening = threading.Event()
 
-    def start(self, join, wipe=False, cache=AMPLE_CACHE):
-        disk = "empty" if wipe else "old" if self.disk.exists() else "new"
+    def start(self, join, wipe=False, cache=None):
+        world = self.swarm.world
+        disk = "new" if not self.disk.exists() else "empty" if wipe else "old"
         if wipe:
-            shutil.rmtree(self.disk)
-        command = self.swarm.command(self.host, *self.arguments, "--listen", f"{self.host.ip}:4001", join=join)
+            shutil.rmtree(self.disk, ignore_errors=True)
+        command = self.swarm.command(self.host, *self.arguments, "--listen", f"{self.host.ip}:{PEER_PORT}", join=join)
         if self.arguments[0] == "serve":
-            command += ["--model", MODEL, "--data", self.disk, "--cache-positions", str(cache), f"--step-ms={STEP_MS}"]
+            command += ["--data", self.disk, f"--cache-positions={cache or world.cache_positions}"]
+            command += [f"--step-ms={world.step_ms * self.slowness}"]
+            command += [f"--position-ms={world.position_ms * self.slowness}"]
             command += ["--metrics", f"{self.host.ip}:{HTTP_PORT}"]
+            # Only the founder has a checkpoint's file. The others fetch their blocks from the swarm.
+            if world.model.startswith("seeded:") or self is self.swarm.founder:
+                command += ["--model", world.model]
         else:
-            command += ["--http", f"{self.host.ip}:{HTTP_PORT}", "--api-key", API_KEY]
+            command += ["--http", f"{self.host.ip}:{HTTP_PORT}", *(f"--api-key={key}" for key in API_KEYS)]
         self.listening.clear()
         self.blocks = None
         self.become("starting")
@@ -69,7 +95,7 @@ class Node:
 
     def metric(self, name):
         connection = http.client.HTTPConnection(self.host.ip, HTTP_PORT, timeout=30)
-        connection.request("GET", "/metrics", headers=AUTHORIZATION)
+        connection.request("GET", "/metrics", headers=authorization())
         lines = connection.getresponse().read().decode().splitlines()
         return next(float(line.split()[1]) for line in lines if line.startswith(name + " "))
 
@@ -104,34 +130,39 @@ class Node:
             self.become("up")
         elif self.state in ("down", "leaving"):
             self.kill()
-            self.start(self.swarm.entrances(), wipe)
+            self.start(self.swarm.entrances(but=self), wipe)
 
 
 class Swarm:
-    def __init__(self, relay, out, record):
-        self.relay, self.out, self.record = relay, out, record
+    def __init__(self, relay, out, record, world):
+        self.relay, self.out, self.record, self.world = relay, out, record, world
         self.hosts = 0
         self.callers = self.new_host()
-        self.bootstraps = [Node(self, f"bootstrap{n}", ["serve", "--span", "0"]) for n in range(3)]
-        pins = ["{}..{}".format(*PINS[n % len(PINS)]) for n in range(PINNED_PEERS)]
-        self.pinned = [Node(self, f"pinned{n}", ["serve", "--blocks", pin]) for n, pin in enumerate(pins)]
-        self.free = [Node(self, f"free{n}", ["serve", "--span", "6"]) for n in range(FREE_PEERS)]
+        self.bootstraps = [Node(self, f"bootstrap{n}", ["serve", "--span", "0"]) for n in range(world.bootstraps)]
+        self.pinned = [
+            Node(self, f"pinned{n}", ["serve", "--blocks={}..{}".format(*pin)], slowness)
+            for (n, pin), slowness in zip(enumerate(world.pins), itertools.cycle(world.slowness))
+        ]
+        self.free = [Node(self, f"free{n}", ["serve", f"--span={span}"]) for n, span in enumerate(world.free_spans)]
         self.peers = self.pinned + self.free
-        self.gateways = [Node(self, f"gateway{n}", ["gateway"]) for n in range(2)]
+        self.gateways = [Node(self, f"gateway{n}", ["gateway"]) for n in range(world.gateways)]
+        self.nodes = self.bootstraps + self.peers + self.gateways
+        self.founder = self.nodes[0]
 
     def new_host(self):
         self.hosts += 1
         return Host(self.hosts)
 
-    def entrances(self):
-        return [node for node in self.bootstraps if node.address]
+    def entrances(self, but=None):
+        """Where there are no bootstrap nodes, any peer will do to join by."""
+        return [node for node in self.bootstraps or self.peers if node.address and node is not but]
 
     def command(self, host, *arguments, join):
         joins = [f"--join={node.address}" for node in join]
         return [*host.prefix, self.relay, *arguments, *joins, "--json", "--threads", "1"]
 
     def start(self):
-        for node in self.bootstraps + self.peers + self.gateways:
+        for node in self.nodes:
             node.start(self.entrances())
             if not node.listening.wait(30):
                 raise SystemExit(f"{node.name} did not start; see {self.out}/logs")

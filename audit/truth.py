@@ -5,7 +5,7 @@ import json
 import math
 import subprocess
 
-from record import BLOCKS, MODEL
+from swarm import World
 
 
 def overlaps(spells, start, end):
@@ -27,11 +27,16 @@ def spells_of(changes):
 class Truth:
     def __init__(self, record, answers):
         self.record, self.answers = record, answers
+        self.world = World(**record.all("world")[0]["fields"])
+        self.must_meet = record.all("world")[0]["must_meet"]
+        every_block = range(self.world.blocks)
         self.sessions = record.all("session")
         self.end = record.all("rest")[0]["t"]
         self.changes = collections.defaultdict(list)
+        self.holdings = []
         self.faults = collections.defaultdict(list)
-        held, unheld, thin = {}, [], []
+        held, peers, reachable = {}, {}, {}
+        unheld, thin, dark = [], [], []
         for line in record.all("node"):
             if line["t"] > self.end:
                 break
@@ -40,23 +45,42 @@ class Truth:
                 self.faults[line["peer"]].append(line["t"])
             changes.append((line["t"], line["state"]))
             held[line["node"]] = range(*line["blocks"]) if line["blocks"] and line["state"] == "up" else ()
-            unheld.append((line["t"], set(range(BLOCKS)).difference(*held.values())))
+            peers[line["node"]] = line["peer"]
+            self.holdings.append((line["t"], {peers[node]: blocks for node, blocks in held.items() if blocks}))
+            unheld.append((line["t"], set(every_block).difference(*held.values())))
             holders = collections.Counter(block for blocks in held.values() for block in blocks)
-            thin.append((line["t"], {block for block in range(BLOCKS) if holders[block] < 2}))
+            thin.append((line["t"], {block for block in every_block if holders[block] < 2}))
+            reachable[line["node"]] = line["state"] == "up" and not line["node"].startswith("gateway")
+            dark.append((line["t"], not any(reachable.values())))
+        # When no node was there to answer a gateway.
+        self.dark = spells_of(dark)
         self.holes = spells_of(unheld)
-        self.holes_at = [spells_of((t, block in blocks) for t, blocks in unheld) for block in range(BLOCKS)]
+        self.holes_at = [spells_of((t, block in blocks) for t, blocks in unheld) for block in every_block]
         # Fewer than the two holders that a verified session needs.
         self.thin = spells_of(thin)
         self.lone = [spell for spell in self.thin if not overlaps(self.holes, *spell)]
-        self.thin_at = [spells_of((t, block in blocks) for t, blocks in thin) for block in range(BLOCKS)]
+        self.thin_at = [spells_of((t, block in blocks) for t, blocks in thin) for block in every_block]
         self.tight = [(line["t"], line["until"]) for line in record.all("tight")]
         self.short = [(line["short_from"], line["until"]) for line in record.all("tight") if "short_from" in line]
 
     def spells(self, node, *states):
         return spells_of((t, state in states) for t, state in self.changes[node])
 
+    def holders(self, block, since, until):
+        """Each set of peers that held it at some time in between."""
+        before = [held for t, held in self.holdings if t < since][-1:]
+        for held in before + [held for t, held in self.holdings if since <= t <= until]:
+            yield {peer for peer, blocks in held.items() if block in blocks}
+
     def uncovered(self, session):
         return self.thin if session["verify"] else self.holes
+
+    def prompt(self, session):
+        return self.answers[session["id"]].get("prompt") or session["request"]["prompt"]
+
+    def prefill_s(self, session):
+        """What its prompt alone takes through idle peers, one block after another."""
+        return len(self.prompt(session)) * self.world.position_ms * self.world.blocks / 1000
 
     def ended(self, session):
         return session.get("ended", self.end)
@@ -68,5 +92,6 @@ class Truth:
 def reference_answers(relay, record):
     sessions = record.all("session")
     requests = "".join(json.dumps(session["request"]) + "\n" for session in sessions)
-    answers = subprocess.check_output([relay, "reference", "--model", MODEL], input=requests, text=True)
+    model = record.all("world")[0]["fields"]["model"]
+    answers = subprocess.check_output([relay, "reference", "--model", model], input=requests, text=True)
     return {s["id"]: json.loads(line) for s, line in zip(sessions, answers.splitlines(), strict=True)}
