@@ -14,6 +14,11 @@ One file for each decision: the problem, the options with their numbers, and the
 | [packaging](packaging.md) | one binary for old glibc, in a wheel and an archive; Windows under Wine |
 | [seams](seams.md) | spans begin and end on an uneven grid |
 | [discovery](discovery.md) | why there is gossip beside the DHT |
+| [gossip-cost](gossip-cost.md) | Bloom filters in syncs, and loads published by how wrong the old advert is |
+| [dht-only](dht-only.md) | what stands in for gossip when it is off |
+| [membership-and-cuts](membership-and-cuts.md) | old reports of failure do not cross a healed cut; near contacts in other shards |
+| [coming-back](coming-back.md) | a peer returns with its clock set back, or at another address |
+| [sliding](sliding.md) | a sole holder slides to close a hole; why Asia's peers were idle |
 | [cells](cells.md) | a large swarm splits into shards; 70, 700 and 7,000 peers, and the arithmetic for 100,000 |
 | [liars](liars.md) | verified sessions: two chains with no peer in common, a known-answer test, and KV caches cut back |
 | [strangers](strangers.md) | hostile peers and clients: the first defences, and what they cost |

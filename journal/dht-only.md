@@ -11,7 +11,9 @@ finds no holder of some blocks asks the holders on either side of them.
 | with gossip, old sessions (1b3198c) | 0 | 308 / 348 | 34 |
 | without, old sessions (1b3198c) | 0 | 402 / 543 | 1,102 |
 | without, new sessions, half as many reads, `--set tail_s=30` | 1, a wait of 11.0 s | 487 / 674 | 326 |
-@ROW@
+| **the same, with the wait for landmarks below, and the whole tail** | 0 | 323 / 391 | 560 |
+
+The last two rows were measured on two different drafts of the new sessions.
 
 ## What gossip did, and what stands in for it
 

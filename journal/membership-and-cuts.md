@@ -1,16 +1,19 @@
 # Membership through a network cut
 
-**Decision.** A peer believes a report that another is down only while the report is under 5 s old. In each round it retries one peer
-that it has lost, and when that answers it retries them all. Peers also keep one *measured* near contact in every other shard.
+**Decision.** A peer believes a report that another is down only while the report is under 3 s old. In each round it retries one peer
+that it has reported, and when one is back it retries them all. Peers also keep one *measured* near contact in every other shard.
 
-`cargo test -p relay-protocol --lib a_cut_of_any_length`: 100 peers of membership alone, of which 20 are cut off. Single runs.
+The world of `cargo test -p relay-protocol --lib a_cut_of_any_length`: 100 peers of membership alone, of which 20 are cut off. Seeds 1 to 8.
 
-| cut | messages a second between the sides: before, during | until 99% of pairs see each other | pairs on the larger side hidden at the heal |
-| --- | --- | --- | --- |
-| 5 s | 106, 103 | 4.1 s | 41%, at the worst moment |
-| 30 s | 116, 46 | 4.1 s | none |
-| 180 s | 117, 31 | 1.6 s | none |
-| 400 s | 126, 20 | 3.3 s | none |
+| cut | until 99% of pairs see each other | pairs on the larger side that are hidden at the heal |
+| --- | --- | --- |
+| 5 s | 3.3 to 5.1 s | 21 to 36%, at the worst moment |
+| 30 s | 3.3 to 4.3 s | under 1% |
+| 180 s | 1.6 to 2.1 s | under 1% |
+| 400 s | 1.8 to 2.3 s | under 1% |
+
+There is no storm. Before a cut, about 115 messages a second passed between the sides; a cut of 30 s swallowed 46 a second, and one of 400 s
+swallowed 20 (one seed, with an earlier choice of whom to retry).
 
 ## The problem
 
@@ -49,9 +52,14 @@ started at once, the mean error within a region fell from 39 ms to 9. Between re
   Breaking that symmetry by a fixed rule helped within regions, and hurt between them.
 - **That a recent answer should outweigh a report.** A peer that had heard from the dead one in its last second then refused the report
   for good. In small swarms some holes stayed open for four minutes.
+- **That one seed shows how long a heal takes.** On eight, a cut of 30 s took up to 8 s, and one of 400 s up to 10. A refutation was no news
+  on its own side, so nobody pushed it across. It now goes straight back to the peer that brought the report. And a peer that finds a lost
+  bootstrap node tells it of its whole side.
+- **That everyone should ignore reports about a slandered peer.** `relay status` then listed such a peer for minutes after its death. Peers now
+  check those reports by a probe, and a client believes the peer that it has asked.
 - **That a client's nearest peers are on its side.** A client that happened to ping no near peer thinks that the far region is nearest.
 
 ## What it leaves
 
-- After a cut of a few seconds, up to two fifths of the peers are hidden from their own side for a moment.
-- A link that flaps looks like slander, so its peers ask for five minutes that reports about them be ignored.
+- After a cut of a few seconds, up to a third of the peers are hidden from their own side for a moment.
+- A link that flaps can look like slander. For five minutes, each peer then checks reports about its peers by itself, which is slower.

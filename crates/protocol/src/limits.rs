@@ -47,6 +47,8 @@ pub const DHT_READ_TIME_PER_PEER: Duration = ms(80);
 pub const GOSSIP_PERIOD: Duration = secs(2);
 /// Long enough for a pushed change to reach every peer, and for a newcomer to be redirected to its shard.
 pub const GOSSIP_SPREAD_TIME: Duration = secs(5);
+/// A peer takes another's report of a failure on trust only while it is this recent. A push reaches everyone sooner.
+pub const REPORT_LIFETIME: Duration = secs(3);
 /// A peer whose syncs have gone unanswered for this long falls back on the DHT.
 pub const GOSSIP_TIMEOUT: Duration = secs(10);
 /// How often a peer replaces one gossip partner, and how often it visits another shard.

@@ -32,7 +32,7 @@ pub struct Advert {
     pub cache_positions: u32,
     /// How fast and how busy it is.
     pub load: Load,
-    /// It has lately been reported down several times while it was up, and asks others to ignore such reports.
+    /// It has lately been reported down several times while it was up, and asks others not to take such reports on trust.
     pub is_slandered: bool,
     /// The peer's signature of all the fields above.
     pub signature: Signature,

@@ -34,11 +34,14 @@ pub(crate) struct Membership {
     pub(super) shard_contacts: ShardContacts,
     /// Blocks whose holders are taken in from any shard, and until when.
     sought: (Span, Time),
-    /// Clients take any report of a failure. Peers take only recent ones: see [`Membership::merge_same_version`].
-    takes_old_reports: bool,
+    /// A client takes any report of a failure from a peer that it has asked. Peers are warier:
+    /// see [`Membership::merge_same_version`].
+    is_client: bool,
     signatures: SignatureChecks,
     /// The earliest time of the next [`Update::AskPeer`].
     next_question: Time,
+    /// The table is full and has no entry that hearsay could displace, so it is not searched for one until then.
+    closed_until: Time,
     pub(super) locator: Locator,
     /// How late this node's own timers fire.
     pub(super) lag: Duration,
@@ -52,6 +55,8 @@ pub(crate) struct Entry {
     previous_version: u64,
     /// When a probe of the peer failed, here or elsewhere. A newer advert or any word from the peer clears it.
     down_since: Option<Time>,
+    /// The peer has answered since it was reported down, but others keep that report until they see a newer advert.
+    awaits_refutation: bool,
     /// The advert came from the peer itself, or its signature was checked.
     is_verified: bool,
     /// The advert came from the DHT, and the peer has not been heard from since.
@@ -84,8 +89,9 @@ pub(super) enum Update {
     /// The advert is older than the last one of a peer that was thought dead. Either it is a replay, or the peer is
     /// back with its clock set back. Only the peer can tell which, so it should be pinged.
     AskPeer(Contact),
-    /// The peer is said to have been down for some time. The table does not believe that without a probe.
-    OldReport(GossipEntry),
+    /// The peer is said to be down, but the report is old or the peer has been slandered. The table
+    /// does not believe that without a probe.
+    DoubtfulReport(GossipEntry),
 }
 
 impl Entry {
@@ -236,7 +242,7 @@ impl Membership {
 
 /// Taking in adverts and signs of life.
 impl Membership {
-    pub(super) fn new(config: &NodeConfig, takes_old_reports: bool) -> Membership {
+    pub(super) fn new(config: &NodeConfig, is_client: bool) -> Membership {
         Membership {
             me: config.id,
             model: config.model.id,
@@ -246,9 +252,10 @@ impl Membership {
             tombstones: FxHashMap::default(),
             shard_contacts: ShardContacts::default(),
             sought: (Span::EMPTY, Time::ZERO),
-            takes_old_reports,
+            is_client,
             signatures: SignatureChecks::new(config),
             next_question: Time::ZERO,
+            closed_until: Time::ZERO,
             locator: Locator::default(),
             lag: Duration::ZERO,
         }
@@ -304,7 +311,8 @@ impl Membership {
         let entry = Entry {
             issued: now.saturating_sub(age),
             previous_version: advert.version,
-            down_since: down_since.filter(|_| !advert.is_slandered),
+            down_since: down_since.filter(|_| self.is_client || !advert.is_slandered),
+            awaits_refutation: false,
             is_verified: needs_check || origin != Origin::Gossip,
             is_from_dht: origin == Origin::Dht,
             heard: None,
@@ -344,6 +352,7 @@ impl Membership {
     /// Notes that the peer itself has sent something.
     pub(super) fn mark_heard(&mut self, now: Time, id: NodeId) {
         if let Some(entry) = self.entries.get_mut(&id) {
+            entry.awaits_refutation |= entry.is_down();
             (entry.down_since, entry.is_from_dht, entry.heard) = (None, false, Some(now));
         }
     }
@@ -417,7 +426,7 @@ impl Membership {
     ///
     /// A true report reaches every peer within seconds. One that arrives later was probably held up behind a network
     /// cut, where each side reports the whole other side down. Peers do not take such a report on trust, or at the heal
-    /// everybody would be down everywhere.
+    /// everybody would be down everywhere. Nor do they trust a report about a peer that has been slandered.
     fn merge_same_version(
         &mut self,
         now: Time,
@@ -431,11 +440,11 @@ impl Membership {
         }
         match down_since {
             None => Update::Minor,
-            Some(since) if entry.is_down() || entry.advert.is_slandered || entry.heard > Some(since) => {
-                Update::Minor
-            }
-            Some(since) if !self.takes_old_reports && now - since > GOSSIP_SPREAD_TIME => {
-                Update::OldReport(GossipEntry {
+            Some(since) if entry.is_down() || entry.heard > Some(since) => Update::Minor,
+            Some(since)
+                if !self.is_client && (entry.advert.is_slandered || now - since > REPORT_LIFETIME) =>
+            {
+                Update::DoubtfulReport(GossipEntry {
                     down_for_ms: Some((now - since).as_millis() as u32),
                     ..entry.to_gossip(now)
                 })
@@ -479,14 +488,16 @@ impl Membership {
             self.shard_contacts.offer(&new.advert, new.issued, new.is_serving(), origin, self.shard.depth());
         }
         if let Some(known) = self.entries.get_mut(&id) {
-            let is_major = known.is_down() != new.is_down() || !known.advert.has_same_role(&new.advert);
+            let is_major = known.awaits_refutation
+                || known.is_down() != new.is_down()
+                || !known.advert.has_same_role(&new.advert);
             let Entry { heard, answered_ping, round_trip, .. } = *known;
             *known =
                 Entry { previous_version: known.advert.version, heard, answered_ping, round_trip, ..new };
             return if is_major { Update::Major } else { Update::Minor };
         }
         let is_wanted = self.shard.contains(id) || !new.is_down() && self.needs_outsider(now, &new.advert);
-        if !is_wanted || !self.make_room(&new.advert, origin) {
+        if !is_wanted || !self.make_room(now, &new.advert, origin) {
             return Update::Minor;
         }
         self.entries.insert(id, new);
@@ -495,9 +506,12 @@ impl Membership {
 
     /// In a full table, drops an entry that deserves its place less than `newcomer`: one that is down, one of the
     /// machine with the most identities, or, for a peer that has come in person, one that has never been heard from.
-    fn make_room(&mut self, newcomer: &Advert, origin: Origin) -> bool {
+    fn make_room(&mut self, now: Time, newcomer: &Advert, origin: Origin) -> bool {
         if self.entries.len() < MAX_ENTRIES {
             return true;
+        }
+        if origin != Origin::FirstHand && now < self.closed_until {
+            return false;
         }
         let mut identities = FxHashMap::<&str, usize>::default();
         for entry in self.entries() {
@@ -508,6 +522,9 @@ impl Membership {
         let rank = |entry: &Entry| (entry.is_down(), identities(&entry.advert), entry.heard.is_none());
         let worst = self.entries.iter().map(|(&id, entry)| (rank(entry), id)).max();
         let newcomers_rank = (false, identities(newcomer) + 1, origin != Origin::FirstHand);
+        if worst.is_some_and(|(rank, _)| rank <= (false, 1, true)) {
+            self.closed_until = now + GOSSIP_PERIOD;
+        }
         worst.is_some_and(|(rank, id)| rank > newcomers_rank && self.entries.remove(&id).is_some())
     }
 

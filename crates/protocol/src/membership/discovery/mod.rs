@@ -196,7 +196,10 @@ impl Discovery {
                 self.on_sync_reply(now, from, depth, is_complete, entries)
             }
             Message::Redirect { depth, entries } => self.on_redirect(now, from, depth, entries),
-            Message::Gossip(entries) => self.merge(now, entries),
+            // Anybody can send these unasked, so they may bring adverts but no reports of failure.
+            Message::Gossip(entries) => {
+                self.merge(now, entries.into_iter().filter(|entry| !entry.is_down()).collect())
+            }
             Message::Pong { stamp, depth, advert } if advert.contact.id == from => {
                 self.on_pong(now, Time::from_nanos(stamp), depth, advert);
             }

@@ -157,3 +157,28 @@ fn a_long_search_for_holders_costs_little() {
     }
     assert!(swarm.sent_far < 3 * 60, "{} messages in a minute", swarm.sent_far);
 }
+
+#[test]
+fn a_survey_lists_no_dead_peer_though_most_died_together_and_some_had_been_slandered() {
+    let mut swarm = Swarm::new(8, 1);
+    let peers: Vec<_> = (0..60).map(|nth| swarm.add_pinned(nth % 2, 0..8)).collect();
+    swarm.run_for(60.0);
+    let slanderer = swarm.id(peers[2]);
+    for node in [peers[0], peers[1], peers[0], peers[1]] {
+        swarm.with_member(node, |member, now| {
+            let report = GossipEntry { down_for_ms: Some(0), ..GossipEntry::new(member.advert().clone()) };
+            member.handle_message(now, slanderer, Message::Gossip(vec![report]));
+        });
+    }
+    swarm.run_for(20.0);
+    assert!(swarm.table(0).live().any(|advert| advert.is_slandered));
+    let (dead, alive) = peers.split_at(45);
+    dead.iter().for_each(|&node| swarm.kill(node));
+    swarm.run_for(60.0);
+
+    let client = swarm.add_client(0);
+    swarm.with_client(client, |discovery, now| discovery.survey(now));
+    swarm.run_until(|swarm| !swarm.with_client(client, |discovery, _| discovery.is_surveying()));
+    assert_eq!(dead.iter().filter(|&&node| swarm.sees(client, node)).count(), 0);
+    assert!(alive.iter().all(|&node| swarm.sees(client, node)));
+}

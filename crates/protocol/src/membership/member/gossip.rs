@@ -95,6 +95,14 @@ impl Gossip {
 
     /// Makes a partner of a peer that was lost and answers again. After a cut, this joins the two sides' gossip.
     pub fn adopt(&mut self, now: Time, local: &mut Local, contact: Contact) {
+        // A lost bootstrap node has restarted, or the cut has outlasted all adverts. Either way it knows nobody here.
+        if local.bootstrap.iter().any(|node| node.id == contact.id)
+            && local.table.shard().contains(contact.id)
+        {
+            let live = local.table.entries().filter(|entry| entry.is_live());
+            let entries = live.take(MAX_PUSHED).map(|entry| entry.to_gossip(now)).collect();
+            local.actions.send(&contact, Message::Gossip(entries));
+        }
         if self.partners.len() >= PARTNERS && !self.is_partner(contact.id) {
             self.partners.remove(0);
         }

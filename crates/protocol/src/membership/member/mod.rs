@@ -310,7 +310,7 @@ impl Member {
         if self.local.table.record_pong(now, &advert, sent) {
             self.local.actions.ping(now, &advert.contact);
         }
-        if self.probes.on_pong(now, &mut self.local, from, was_lost)
+        if self.probes.on_pong(from, was_lost)
             && let Some(gossip) = &mut self.gossip
         {
             gossip.adopt(now, &mut self.local, advert.contact.clone());
@@ -344,7 +344,10 @@ impl Member {
     fn merge(&mut self, now: Time, from: NodeId, entry: GossipEntry, pass_on: bool) {
         let id = entry.advert.contact.id;
         if id == self.local.id {
-            self.refute(now, &entry);
+            // The sender may be the only link to the side of a healed cut that holds the report.
+            if self.refute(now, &entry) {
+                self.local.actions.reply(from, Message::Gossip(vec![self.local.own.to_gossip(now)]));
+            }
         } else if id == from {
             self.merge_first_hand(now, from, entry, pass_on);
         } else {
@@ -364,22 +367,24 @@ impl Member {
     fn on_update(&mut self, now: Time, id: NodeId, update: Update, pass_on: bool) {
         match update {
             Update::Minor => {}
-            Update::OldReport(report) => self.probes.check_later(report),
+            Update::DoubtfulReport(report) => self.probes.check_later(report),
             Update::AskPeer(contact) => self.local.introduce(now, &contact),
             Update::Major => self.gossip.iter_mut().filter(|_| pass_on).for_each(|gossip| gossip.push(id)),
         }
     }
 
-    /// Publishes a newer advert if others hold something about this peer that outranks its own.
-    fn refute(&mut self, now: Time, entry: &GossipEntry) {
+    /// Publishes a newer advert if others hold something about this peer that outranks its own. True if it did.
+    fn refute(&mut self, now: Time, entry: &GossipEntry) -> bool {
         let Local { own, table, .. } = &mut self.local;
         let was_outbid = entry.advert.version > own.current().version;
-        if own.refute(now, entry, |advert| table.verify(now, advert)) {
+        let has_refuted = own.refute(now, entry, |advert| table.verify(now, advert));
+        if has_refuted {
             self.publish_urgently(now);
             if was_outbid {
                 self.dht.announce(now, &mut self.local);
             }
         }
+        has_refuted
     }
 
     fn publish_urgently(&mut self, now: Time) {

@@ -3,9 +3,9 @@
 //! The ids of a shard form a ring, and each peer pings its next two live *successors*. So every peer is watched by two
 //! others, whatever the size of the swarm. A peer that misses a ping is reported down by gossip.
 //!
-//! In each round a peer also pings one peer that it has lost: a successor that is down, or a bootstrap node. That is
-//! all the dialing that a network cut causes. When one of them answers, the cut may have healed, so the peer pings all
-//! its lost successors at once. Each is told that it was reported down, and refutes the report.
+//! In each round a peer also pings one peer that it has lost: one that it has reported down itself, or a bootstrap node.
+//! That is all the dialing that a network cut causes. When one of them is back, the cut may have healed, so the peer pings
+//! all the others at once. Each is told that it was reported down, and refutes the report.
 
 use std::time::Duration;
 
@@ -24,19 +24,28 @@ const BOOTSTRAP_CALLERS: u32 = 8;
 pub(super) struct Probes {
     /// Peers that owe a pong, and when it is overdue.
     pending: Vec<(NodeId, Time)>,
+    /// The peers that this one has reported down, for as long as the table holds them to be.
+    reported: Vec<NodeId>,
     /// The nearest live successor, as of this round.
     successor: Option<Contact>,
     /// The lost peer that was pinged in this round.
     retried: Option<NodeId>,
     /// A report to check in the next round.
-    old_report: Option<GossipEntry>,
+    doubtful: Option<GossipEntry>,
     next_round: Time,
 }
 
 impl Probes {
     pub fn new(now: Time, local: &mut Local) -> Probes {
         let next_round = now + GOSSIP_PERIOD.mul_f32(local.rng.random_range(1.0..2.0));
-        Probes { pending: Vec::new(), successor: None, retried: None, old_report: None, next_round }
+        Probes {
+            pending: Vec::new(),
+            reported: Vec::new(),
+            successor: None,
+            retried: None,
+            doubtful: None,
+            next_round,
+        }
     }
 
     pub fn successor(&self) -> Option<&Contact> {
@@ -44,14 +53,9 @@ impl Probes {
     }
 
     /// Takes a pong. True if it answers the retry of a lost peer, which should then become a gossip partner.
-    pub fn on_pong(&mut self, now: Time, local: &mut Local, from: NodeId, was_lost: bool) -> bool {
+    pub fn on_pong(&mut self, from: NodeId, was_lost: bool) -> bool {
         self.pending.retain(|&(id, _)| id != from);
-        let is_back = was_lost && self.retried.take_if(|id| *id == from).is_some();
-        if is_back {
-            // The peer that is back does not count, or it would hide the lost successors behind it.
-            successors(local, Some(from)).1.iter().for_each(|contact| local.introduce(now, contact));
-        }
-        is_back
+        was_lost && self.retried.take_if(|id| *id == from).is_some()
     }
 
     /// Probes a peer, unless it is reported down already.
@@ -61,24 +65,31 @@ impl Probes {
         }
     }
 
-    /// Takes a report that is too old to be taken on trust. In each round one such report is checked by a probe, and
+    /// Takes a report that is not to be taken on trust. In each round one such report is checked by a probe, and
     /// shown to its subject, which refutes it if it is alive.
     pub fn check_later(&mut self, report: GossipEntry) {
-        self.old_report = Some(report);
+        self.doubtful = Some(report);
     }
 
     /// Returns the peers that have just been found down. `late` is how much later than planned this tick runs.
     pub fn tick(&mut self, now: Time, late: Duration, local: &mut Local) -> Vec<NodeId> {
         self.pending.iter_mut().for_each(|(_, due)| *due += late);
         let overdue = self.pending.extract_if(.., |&mut (_, due)| due <= now);
-        let down = overdue.map(|(id, _)| id).filter(|&id| local.table.mark_down(now, id)).collect();
+        let down: Vec<NodeId> =
+            overdue.map(|(id, _)| id).filter(|&id| local.table.mark_down(now, id)).collect();
+        let is_back = |&id: &NodeId| local.table.get(id).is_some_and(|entry| entry.is_live());
+        let has_healed = self.reported.iter().any(is_back);
+        self.reported.retain(|&id| local.table.is_reported_down(id));
+        if has_healed {
+            self.lost(local).iter().for_each(|contact| local.introduce(now, contact));
+        }
+        self.reported.extend(&down);
         if now >= self.next_round {
             self.next_round = now + GOSSIP_PERIOD;
-            let (live, lost) = successors(local, None);
+            let (live, lost) = (successors(local), self.lost(local));
             live.iter().for_each(|contact| self.probe(now, local, contact));
-            self.successor =
-                live.into_iter().min_by_key(|contact| contact.id.short().wrapping_sub(local.id.short()));
-            if let Some(report) = self.old_report.take() {
+            self.successor = live.into_iter().next();
+            if let Some(report) = self.doubtful.take() {
                 let subject = report.advert.contact.clone();
                 self.probe_if_up(now, local, subject.id);
                 local.actions.send(&subject, Message::Gossip(vec![report]));
@@ -90,6 +101,15 @@ impl Probes {
         down
     }
 
+    /// The peers that this one has reported down, except those that had said they were leaving.
+    fn lost(&self, local: &Local) -> Vec<Contact> {
+        let adverts = self.reported.iter().filter_map(|&id| local.table.advert(id));
+        adverts
+            .filter(|advert| advert.state != PeerState::Gone)
+            .map(|advert| advert.contact.clone())
+            .collect()
+    }
+
     fn probe(&mut self, now: Time, local: &mut Local, contact: &Contact) {
         if self.pending.iter().all(|&(id, _)| id != contact.id) {
             // A false report costs its subject traffic, so a probe gets the slack twice.
@@ -99,31 +119,24 @@ impl Probes {
     }
 }
 
-/// The next [`WATCHED`] live peers in the ring of ids, and the peers before the last of them that are reported down.
-fn successors(local: &Local, except: Option<NodeId>) -> (Vec<Contact>, Vec<Contact>) {
+/// The next [`WATCHED`] live peers in the ring of ids, the nearest first.
+fn successors(local: &Local) -> Vec<Contact> {
     let distance = |id: &NodeId| id.short().wrapping_sub(local.id.short());
-    let ring = || local.table.entries_of(local.table.shard()).filter(|&(&id, _)| Some(id) != except);
-    let mut nearest = [u64::MAX; WATCHED];
-    for (id, entry) in ring() {
-        if distance(id) < nearest[WATCHED - 1] && entry.is_live() {
-            nearest[WATCHED - 1] = distance(id);
-            nearest.sort_unstable();
-        }
+    let live = local.table.entries_of(local.table.shard()).filter(|(_, entry)| entry.is_live());
+    let mut ring: Vec<_> = live.map(|(id, entry)| (distance(id), entry)).collect();
+    if ring.len() > WATCHED {
+        ring.select_nth_unstable_by_key(WATCHED, |&(distance, _)| distance);
+        ring.truncate(WATCHED);
     }
-    let (mut live, mut lost) = (Vec::new(), Vec::new());
-    for (_, entry) in ring().filter(|(id, _)| distance(id) <= nearest[WATCHED - 1]) {
-        if entry.advert.state != PeerState::Gone {
-            if entry.is_down() { &mut lost } else { &mut live }.push(entry.advert.contact.clone());
-        }
-    }
-    (live, lost)
+    ring.sort_unstable_by_key(|&(distance, _)| distance);
+    ring.into_iter().map(|(_, entry)| entry.advert.contact.clone()).collect()
 }
 
 /// A bootstrap node to try in this round, if one is lost. It knows nobody after a restart, and after a long cut it may
 /// be the only address that is left of the other side. One in another shard always seems lost.
 fn lost_bootstrap_node(local: &mut Local) -> Option<Contact> {
     let swarm_size = (local.table.adverts_kept() as u32).saturating_mul(1 << local.table.shard().depth());
-    // At most every other round, which leaves turns for the lost successors.
+    // At most every other round, which leaves turns for the other lost peers.
     if !local.rng.random_ratio(BOOTSTRAP_CALLERS, swarm_size.max(2 * BOOTSTRAP_CALLERS)) {
         return None;
     }
