@@ -1,7 +1,7 @@
 //! Faults that wait for a message of some kind, and so fall in the middle of an admission, a step or a
 //! replay. Faults at random times would seldom hit moments so short.
 
-use relay_protocol::{Kind, Message};
+use relay_protocol::{Kind, Message, Request};
 
 use super::world::{draw_fault, pick};
 use crate::link::Nanos;
@@ -14,11 +14,13 @@ pub(super) struct Ambushes {
     waiting: Vec<(Kind, u32)>,
     /// Nodes below this are clients and bootstrap nodes, which are never struck.
     first_peer: Node,
+    /// See [`Options::caller_chooses`](super::Options::caller_chooses).
+    caller_chooses: bool,
     draws: Draws,
 }
 
 impl Ambushes {
-    pub fn draw(director: &Director, mut draws: Draws) -> Ambushes {
+    pub fn draw(director: &Director, mut draws: Draws, caller_chooses: bool) -> Ambushes {
         // A replay needs an earlier fault, and a fault within it starts another: so several may wait.
         let kinds = [
             (Kind::Admission, 60),
@@ -35,11 +37,16 @@ impl Ambushes {
             (kind, draws.whole([0, most]))
         };
         let waiting = (0..count).map(ambush).collect();
-        Ambushes { waiting, first_peer: director.peers().next().expect("every world has peers"), draws }
+        let first_peer = director.peers().next().expect("every world has peers");
+        Ambushes { waiting, first_peer, caller_chooses, draws }
     }
 }
 
 impl Tap for Ambushes {
+    fn request(&mut self, request: &mut Request) {
+        request.caller_chooses |= self.caller_chooses;
+    }
+
     fn send(&mut self, from: Node, to: Node, message: &Message) -> Option<(Nanos, Mischief)> {
         let kind = message.kind();
         let Some(sprung) = self.waiting.iter().position(|&ambush| ambush == (kind, 0)) else {

@@ -1,7 +1,7 @@
 //! What a storm holds besides when its sessions are verified: peers that lie for a while, and single lies that no
 //! test of the peer would show.
 
-use relay_protocol::{Message, Work};
+use relay_protocol::{Message, Request, Work};
 
 use super::ambush::Ambushes;
 use super::world::{LONGEST_FAULT_S, pick};
@@ -45,6 +45,10 @@ impl SingleLies {
 }
 
 impl Tap for SingleLies {
+    fn request(&mut self, request: &mut Request) {
+        self.ambushes.request(request);
+    }
+
     fn send(&mut self, from: Node, to: Node, message: &Message) -> Option<(Nanos, Mischief)> {
         self.ambushes.send(from, to, message)
     }

@@ -41,6 +41,8 @@ pub struct Options {
     pub late: bool,
     /// In every seed, simulate the real transport.
     pub real_transport: bool,
+    /// Have every token pass through the client, as when its caller chooses them, and not round the ring.
+    pub caller_chooses: bool,
     /// `KEY=VALUE` settings that override each seed's strategy.
     pub strategy: Vec<String>,
     /// See [`sim::Options::trace`].
@@ -79,6 +81,7 @@ impl Options {
             (self.liars, " --liars"),
             (self.late, " --late"),
             (self.real_transport, " --real-transport"),
+            (self.caller_chooses, " --caller-chooses"),
         ];
         let flags: String = flags.into_iter().filter_map(|(is_set, flag)| is_set.then_some(flag)).collect();
         let settings: String =
@@ -115,7 +118,7 @@ pub fn trial(seed: u64, options: &Options) -> Result<Trial, ScenarioError> {
     let mut scenario = world(seed, options);
 
     name_replay_on_panic(Some(options.replay(seed)));
-    let history = weather(&scenario, &sim_options, key);
+    let history = weather(&scenario, &sim_options, key, options.caller_chooses);
     name_replay_on_panic(None);
 
     // A verified session that lacks a second holder is told `capacity`, and waits for one.
@@ -138,10 +141,10 @@ pub fn world(seed: u64, options: &Options) -> Scenario {
     scenario
 }
 
-fn weather(scenario: &Scenario, options: &sim::Options, key: Key) -> History {
+fn weather(scenario: &Scenario, options: &sim::Options, key: Key, caller_chooses: bool) -> History {
     let mut simulation = Simulation::new(scenario, options).expect("the hashed model always opens");
     simulation.run_until(|simulation| simulation.seconds().is_some());
-    let ambushes = Ambushes::draw(simulation.director(), key.child("ambushes", 0).draws());
+    let ambushes = Ambushes::draw(simulation.director(), key.child("ambushes", 0).draws(), caller_chooses);
     simulation.set_tap(Some(match scenario.expect.verified {
         true => Box::new(SingleLies::draw(ambushes, &mut key.child("sleights", 0).draws())),
         false => Box::new(ambushes),

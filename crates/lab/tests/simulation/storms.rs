@@ -16,6 +16,18 @@ pub fn are_outlived(seeds: Range<u64>, options: &Options) {
 }
 
 #[test]
+fn every_session_whose_caller_chooses_the_tokens_outlives_random_storms() {
+    are_outlived(0..150, &Options { caller_chooses: true, ..ordinary() });
+}
+
+#[test]
+fn every_session_outlives_random_storms_with_any_one_optimisation_off() {
+    for setting in ["standbys=false", "migration=false", "place_by_region=false"] {
+        are_outlived(0..60, &Options { strategy: vec![setting.into()], ..ordinary() });
+    }
+}
+
+#[test]
 fn every_promise_holds_in_a_few_hundred_extreme_worlds() {
     are_outlived(0..200, &Options::default());
 }

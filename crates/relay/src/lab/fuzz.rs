@@ -36,6 +36,9 @@ pub struct Args {
     /// In every seed, simulate the real transport
     #[arg(long)]
     real_transport: bool,
+    /// Have every token pass through the client, as when its caller chooses them
+    #[arg(long)]
+    caller_chooses: bool,
     /// Have every node follow a rival design; may repeat
     #[arg(long, value_name = "KEY=VALUE", env = "RELAY_STRATEGY")]
     strategy: Vec<String>,
@@ -48,8 +51,8 @@ pub struct Args {
 }
 
 pub fn run(args: Args, output: Output) -> anyhow::Result<bool> {
-    let Args { seeds, ordinary, liars, late, real_transport, strategy, trace, out } = args;
-    let options = Options { ordinary, liars, late, real_transport, strategy, trace };
+    let Args { seeds, ordinary, liars, late, real_transport, caller_chooses, strategy, trace, out } = args;
+    let options = Options { ordinary, liars, late, real_transport, caller_chooses, strategy, trace };
     if let Some(dir) = out {
         keep(seeds[0].start, &options, &dir, output)?;
     }
