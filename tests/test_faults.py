@@ -223,19 +223,21 @@ def test_a_gateway_that_is_stopped_says_so_to_its_streams(swarm):
 
 
 @pytest.mark.parametrize("streamed", [True, False])
-def test_a_full_swarm_is_busy_until_a_caller_hangs_up(swarm, streamed):
+@pytest.mark.parametrize("prompt_tokens, max_tokens", [(1, 8000), (6000, 3000)])
+def test_a_full_swarm_is_busy_until_a_caller_hangs_up(swarm, streamed, prompt_tokens, max_tokens):
     peer = swarm.serve("0..8", f"{SLOW} --cache-positions 10000")
     gateway = swarm.gateway()
-    # A session takes KV cache only as it grows, so it is the prompts that fill the peer.
-    caller = open_socket(gateway, {"prompt": [1] * 6000, "max_tokens": 3000, "stream": streamed})
+    # What fills the peer is either a prompt, or an answer that is sure to reach its limit.
+    caller = open_socket(gateway, {"prompt": [1] * prompt_tokens, "max_tokens": max_tokens, "stream": streamed})
+    newcomer = {"prompt": [2] * 6000} if prompt_tokens > 1 else {"max_tokens": max_tokens}
     until(lambda: gateway.metric("gateway_tokens_total") > 0)
-    assert refusal(gateway, prompt=[2] * 6000) == "busy"
+    assert refusal(gateway, **newcomer) == "busy"
 
     caller.close()
     # Far sooner than the session would have ended, or its lease.
     until(lambda: scrape(peer.metrics)["relay_peer_free_positions"] == 10000, within=2)
     assert gateway.metric("gateway_sessions_total hung_up") == 1
-    next(stream(gateway, prompt=[2] * 6000))
+    next(stream(gateway, **newcomer))
 
 
 def test_a_full_gateway_is_busy(swarm):

@@ -71,7 +71,7 @@ fn hoarders_that_take_turns_soon_hoard_nothing() {
     let mut bench = Bench::new();
     let mut kept_out = 0;
     for hoarder in 100..150 {
-        bench.open(node(hoarder), CACHE, REPAIR, 0);
+        bench.open(node(hoarder), CACHE, REPAIR, 0).unwrap();
         for _ in 0..2 {
             kept_out += u32::from(!bench.has_room_for(MODEST));
             bench.wait(1.0);
@@ -84,7 +84,7 @@ fn hoarders_that_take_turns_soon_hoard_nothing() {
 fn a_standby_that_is_called_on_computes_though_hoarders_have_made_the_peer_wary() {
     let mut bench = Bench::new();
     for hoarder in 100..103 {
-        bench.open(node(hoarder), CACHE, REPAIR, 0);
+        bench.open(node(hoarder), CACHE, REPAIR, 0).unwrap();
         bench.wait(2.0);
     }
     let mut spec = bench.open(MODEST, 500, STANDBY, 100).unwrap();
