@@ -113,7 +113,7 @@ the US shared a site, so the lab emulated what the real round trips (70, 130 and
 
 By our own rule those scores do not count: timers ran over 5 ms late. Of the 46 ms of pace, 40 are between hops, and
 compute, queues and links are within 7 ms of the prediction. The hypervisor took 21 cores' worth of time beside the 41
-that were used, and the smaller run (at def11a6), whose timers were on time, agrees on pace within 6%. So I put the gap
+that were used, and the smaller run, whose timers were on time, agrees on pace within 6%. So I put the gap
 down to waiting for a CPU, without having proved it. A real connection also takes two round trips to open where the
 scenario charges one, which may be part of the longer pauses and first tokens. I did not separate the two.
 
