@@ -1,6 +1,6 @@
 # Checkpoints: quantised weights, with the same bits everywhere
 
-**Superseded in part** by [cpu.md](cpu.md): since 1778ddb inputs have 12 bits, and the KV cache and activations are rounded to 16.
+**Superseded in part**: since 1778ddb inputs have 12 bits, and the KV cache and activations are rounded to 16.
 The speeds and the differences in logits below are from before that. On the tests' tiny model the greatest difference from
 llama.cpp on F32 weights is now 0.038, where it was under 0.002, and the test's tolerance rose from 0.002 to 0.05.
 
