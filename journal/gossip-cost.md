@@ -10,10 +10,9 @@ load only when its published advert has been wrong enough for long enough, and n
 | cursors, and every change of load published (ffe291d) | 110.5 | 163.6 | 353 | 309 / 348 |
 | filters, and a change of a tenth waits 105 s (1b3198c) | 16.2 | 34.5 | 201 | 308 / 348 |
 | **the same with a third of that budget, and the bucket** | 12.6 | 29.1 | 203 | 309 / 347 |
-| the same under the new sessions, with `--set tail_s=30` | 10.1 | 88.0 | 509 | 309 / 351 |
+| the same under the new sessions (a few commits before 869b564) | 12.0 | 39.7 | 209 | 304 / 341 |
 
-The figures include asking for room and the DHT, which are about 1 kB/s. The last row also includes the clients' probes. It was measured
-while the new sessions were being written, so its pace is not theirs.
+The figures include asking for room and the DHT, which were under 1 kB/s with the old sessions. The last row also includes the clients' probes.
 
 ## The problem
 
@@ -53,5 +52,5 @@ clients 5.4 (the bootstrap nodes' included), pushes 0.9, filters 0.6 and pings 0
 
 ## What it leaves
 
-- Membership still costs a median peer about 10 kB/s, where we had hoped for well under that. Patches would be the next step.
+- Membership still costs a median peer about 11 kB/s, where we had hoped for well under 10. Patches would be the next step.
 - A client's first sync is a whole table of 140 kB from a bootstrap node, which is most of those nodes' traffic.
