@@ -37,4 +37,4 @@ Every hole closed, most in 8 to 15 s and the slowest in 54 s, and no block lost 
 
 In `lanternfish.toml`, Asia's peers carried 1% of the blocks of first routes. Yet every block had at least seven holders there, and its rigs
 alone held a whole chain. The round trip within Asia is 40 ms against 20 elsewhere, which costs a chain of ten hops 100 ms a token. So
-placement by region was left as it was. With the same placement, the new planner gave Asia 7%.
+placement by region was left as it was. With the same placement, two drafts of the new planner gave Asia 7% and then 3%.
