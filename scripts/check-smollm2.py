@@ -3,11 +3,12 @@
 
     pip install gguf llama-cpp-python
     cargo build --release
-    scripts/check-smollm2.py [logits] [swarm] [speed]
+    scripts/check-smollm2.py [logits] [accuracy] [swarm] [speed]
 
-logits  prompts' ids and logits against llama.cpp's
-swarm   six volunteers fetch five blocks each; the founder goes; a chat keeps its digest through a kill
-speed   tokens/s of `relay reference` beside llama.cpp's, on one and four threads
+logits    prompts' ids and logits against llama.cpp's
+accuracy  what rounding costs us and llama.cpp, beside the same weights with nothing rounded
+swarm     six volunteers fetch five blocks each; the founder goes; a chat keeps its digest through a kill
+speed     tokens/s of `relay reference` beside llama.cpp's, on one and four threads
 """
 
 import contextlib
@@ -66,15 +67,20 @@ def their_logits(llama, ids):
     return np.ctypeslib.as_array(llama_cpp.llama_get_logits_ith(llama.ctx, -1), (llama.n_vocab(),)).copy()
 
 
-def logits(start):
-    """llama.cpp rounds activations to 8 bits for quantised weights, so it is also run on the same weights as F32."""
-    ours, widened = start("reference", "--model", MODEL), MODEL.with_name("f32.gguf")
-    params = llama_cpp.llama_model_quantize_default_params()
+def llamas(**options):
+    """llama.cpp on the file as it is, and on the same weights widened to F32, where it rounds nothing."""
+    widened, params = MODEL.with_name("f32.gguf"), llama_cpp.llama_model_quantize_default_params()
     params.ftype, params.allow_requantize = llama_cpp.LLAMA_FTYPE_ALL_F32, True
-    quick = llama_cpp.Llama(str(MODEL), n_ctx=1024, verbose=False)
+    options |= {"n_ctx": 1024, "n_threads": 2, "n_threads_batch": 2, "verbose": False}
+    quick = llama_cpp.Llama(str(MODEL), **options)
     assert llama_cpp.llama_model_quantize(bytes(MODEL), bytes(widened), ctypes.byref(params)) == 0
-    exact = llama_cpp.Llama(str(widened), n_ctx=1024, type_k=0, type_v=0, verbose=False)
+    exact = llama_cpp.Llama(str(widened), type_k=0, type_v=0, **options)
     widened.unlink()
+    return quick, exact
+
+
+def logits(start):
+    ours, (quick, exact) = start("reference", "--model", MODEL), llamas()
     for prompt in [*TEXTS, [{"role": "user", "content": QUESTION}]]:
         answer = ours.ask(prompt=prompt, max_tokens=1, logits=True)
         if not isinstance(prompt, str):
@@ -82,9 +88,31 @@ def logits(start):
             prompt = llama_cpp.llama_chat_format.Jinja2ChatFormatter(template, "", "")(messages=prompt).prompt
         ids = quick.tokenize(prompt.encode(), special=True)
         assert answer["prompt"] == ids
-        near, far = (np.abs(their_logits(llama, ids) - answer["logits"]).max() for llama in [exact, quick])
-        print(f"{len(ids):4} equal ids; logits within {near:.4f} of llama.cpp's as F32, {far:.2f} as Q4_1")
-        assert near < 0.02
+        unrounded = their_logits(exact, ids)
+        near, far = (np.abs(logits - unrounded).max() for logits in [answer["logits"], their_logits(quick, ids)])
+        print(f"{len(ids):4} equal ids; logits within {near:.3f} of the unrounded ones, llama.cpp's within {far:.3f}")
+        assert near < far
+
+
+def accuracy(start):
+    """At every fourth of the first 1,024 positions of a text: the Apache licence."""
+    def log_softmax(logits):
+        shifted = np.float64(logits) - np.max(logits, axis=1, keepdims=True)
+        return shifted - np.log(np.exp(shifted).sum(axis=1, keepdims=True))
+
+    ours, (quick, exact) = start("reference", "--model", MODEL), llamas(logits_all=True)
+    ids = quick.tokenize(" ".join((ROOT / "LICENSE-APACHE").read_text().split()).encode())[:1024]
+    positions = list(range(3, len(ids), 4))
+    for llama in [quick, exact]:
+        llama.eval(ids)
+    mine = [ours.ask(prompt=ids[: at + 1], max_tokens=1, logits=True)["logits"] for at in positions]
+    truth, divergences = log_softmax(exact.scores[positions]), []
+    for name, logits in [("relay", mine), ("llama.cpp", quick.scores[positions])]:
+        found = log_softmax(logits)
+        divergences.append((np.exp(truth) * (truth - found)).sum(axis=1).mean())
+        changed = (found.argmax(axis=1) != truth.argmax(axis=1)).sum()
+        print(f"{name}: mean KL divergence {divergences[-1]:.1e}; top token changed at {changed} of {len(positions)}")
+    assert divergences[0] < divergences[1]
 
 
 def swarm(start):
@@ -148,7 +176,7 @@ def speed(start):
 
 
 def main():
-    checks = {"logits": logits, "swarm": swarm, "speed": speed}
+    checks = {"logits": logits, "accuracy": accuracy, "swarm": swarm, "speed": speed}
     parser = checking.parser(__doc__, has_fixture=False)
     parser.add_argument("checks", nargs="*", help="which to run; all by default")
     args = parser.parse_args()
