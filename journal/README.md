@@ -24,6 +24,8 @@ One file for each decision: the problem, the options with their numbers, and the
 | [strangers](strangers.md) | hostile peers and clients: the first defences, and what they cost |
 | [kernels](kernels.md) | our own arithmetic, in one order on every CPU |
 | [checkpoints](checkpoints.md) | real models under the same promise |
+| [arithmetic](arithmetic.md) | inputs of 12 bits, and a KV cache and activations of 16 |
+| [speed](speed.md) | packed weights and waking threads: speed beside llama.cpp at the size of real models |
 | [families](families.md) | model families are settings for shared parts; latent attention is never expanded |
 | [web-models](web-models.md) | a founder streams a model once to hash it; requests for weights are pipelined |
 | [network](network.md) | how libp2p is driven |

@@ -3,6 +3,7 @@
 **Superseded in part**: since 1778ddb inputs have 12 bits, and the KV cache and activations are rounded to 16.
 The speeds and the differences in logits below are from before that. On the tests' tiny model the greatest difference from
 llama.cpp on F32 weights is now 0.038, where it was under 0.002, and the test's tolerance rose from 0.002 to 0.05.
+[arithmetic.md](arithmetic.md) and [speed.md](speed.md) have the present figures.
 
 **Problem.** Real models come quantised, and a step is bound by reading the weights, so they must stay small in
 memory. The result must still not depend on the CPU, the batch or the threads. The aim was 0.8 times llama.cpp's

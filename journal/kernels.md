@@ -13,7 +13,7 @@ scenario asks one machine for about 650,000 steps a second, each on a cache that
   The order of every sum follows from absolute positions. Pages also make memory follow the length:
   4 KB each in the seeded model, never moved, at most one partly empty.
 - **The cache stays `f32`.** Half floats would halve the memory traffic, which is most of a cold step, but
-  would round away small faults that the digest exists to catch. Not tried.
+  would round away small faults that the digest exists to catch. Checkpoints [now have 16 bits](arithmetic.md).
 - **No platform maths.** `exp` is our own polynomial; RoPE uses the `libm` crate. A block's NaNs are all
   made one NaN, so even a hostile input gives the same bits on each instruction set.
 - **The checker need not decode.** `Reference::rerun` passes the claimed tokens through each block together,
@@ -40,7 +40,7 @@ loop on that core read scattered pages at 8 GB/s, or 17 GB/s with prefetching. `
 
 Logits are within 2.6e-5 of Hugging Face transformers', after 96 blocks and at contexts up to 1,000, and 200
 greedy tokens agree (`scripts/check-transformers.py`). Scalar, SSE2, SSE4.2, AVX2 and AVX-512 give the same
-digests. NEON has not been run.
+digests. So does NEON, under emulation.
 
 ## Wrong guesses
 

@@ -32,8 +32,8 @@ STRETCH = {"rope_type": "llama3", "factor": 8.0, "low_freq_factor": 1.0, "high_f
 PROSE = "the lantern fish swims in the deep, and then the other lanterns shine 1234 times. It's there!\n"
 TEXTS = [PROSE * 3, "  two  spaces\n\nand\ttabs ", "né 🐟 12345678 THE'LL", "a</s>the <s> b"]
 # Each kind of file, and how far llama.cpp's own rounding may take its logits, whose deviation is 1.
-KINDS = {"ALL_F32": 0.01, "MOSTLY_F16": 0.01, "MOSTLY_BF16": 0.05, "MOSTLY_Q8_0": 0.15, "MOSTLY_Q4_0": 0.15,
-         "MOSTLY_Q4_1": 0.15, "MOSTLY_Q4_K_M": 0.15, "MOSTLY_Q5_K_M": 0.15, "MOSTLY_Q6_K": 0.15}
+KINDS = {"ALL_F32": 0.01, "MOSTLY_F16": 0.01, "MOSTLY_BF16": 0.05} | {
+    f"MOSTLY_{kind}": 0.15 for kind in "Q8_0 Q4_0 Q4_1 Q5_0 Q5_1 Q2_K Q3_K_M Q4_K_M Q5_K_M Q6_K IQ4_NL IQ4_XS".split()}
 NAMES = {"attn_norm": "input_layernorm", "attn_q": "self_attn.q_proj", "attn_k": "self_attn.k_proj",
          "attn_v": "self_attn.v_proj", "attn_output": "self_attn.o_proj", "ffn_gate": "mlp.gate_proj",
          "ffn_norm": "post_attention_layernorm", "ffn_up": "mlp.up_proj", "ffn_down": "mlp.down_proj"}

@@ -21,6 +21,8 @@ pub struct Footprint {
     pub ends: u64,
     /// For one position of one block's attention cache.
     pub position: u64,
+    /// For one position's activation, as a node saves it.
+    pub activation: u64,
 }
 
 /// The time that a batch takes to pass one block.
@@ -43,8 +45,9 @@ impl Model {
                 .max()
                 .expect("it has blocks")
         };
+        let activation = (self.info().width * size_of::<f32>()) as u64;
         match &self.origin {
-            Origin::Hashed => Footprint { block: 1, ends: 0, position: 0 },
+            Origin::Hashed => Footprint { block: 1, ends: 0, position: 0, activation },
             Origin::Seeded(config) => {
                 let bytes = |tensors: Vec<Tensor>| {
                     tensors
@@ -56,6 +59,7 @@ impl Model {
                     block: bytes(config.layer_tensors(0)),
                     ends: bytes(config.embedding_tensors()) + bytes(config.head_tensors()),
                     position: position(config),
+                    activation,
                 }
             }
             Origin::Checkpoint(checkpoint) => {
@@ -64,6 +68,7 @@ impl Model {
                     block: manifest.memory(Part::Block(self.largest_block())),
                     ends: manifest.memory(Part::Embedding) + manifest.memory(Part::Ends),
                     position: position(&manifest.config),
+                    activation,
                 }
             }
         }

@@ -186,3 +186,39 @@ impl Compute {
         computed
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use relay_model::{History, Sampling};
+    use relay_protocol::SessionId;
+
+    use super::*;
+    use crate::timer::Timer;
+
+    #[tokio::test]
+    async fn waiting_samples_are_drawn_together_and_each_gets_its_own_answer() {
+        let (model, timer) =
+            (Arc::new(Model::open(&"seeded:1".parse().unwrap()).unwrap()), Timer::start().unwrap());
+        let mut compute = Compute::new(model.clone(), None, Cost::default(), None, timer.alarm());
+        let mut expected = Vec::new();
+        for position in 0..5 {
+            let (session, sampling) = (SessionId(position.into()), Sampling::new(position.into(), 1.0));
+            let (mut activation, history) = (vec![0.0; model.info().width], History::default());
+            model.embed(position, &mut activation);
+            expected.push((session, position, model.sample(&activation, &sampling, position, &history)));
+            compute.push(Work::Sample {
+                session,
+                position,
+                activation: activation.into(),
+                sampling,
+                history,
+            });
+        }
+        for expected in expected {
+            let answer = std::future::poll_fn(|cx| compute.poll(cx)).await.unwrap();
+            let Computed::Sampled { session, position, token } = answer else { panic!("{answer:?}") };
+            assert_eq!((session, position, token), expected);
+            assert!(compute.queue.is_empty());
+        }
+    }
+}

@@ -193,3 +193,6 @@ pub const OVERLOADED_LAG: Duration = ms(20);
 pub const LONGEST_LAG_SAMPLE: Duration = ms(100);
 /// Lag lengthens a time-out by at most this, which leaves time to replace a dead peer within the 10 s that are promised.
 pub const LONGEST_LAG_SLACK: Duration = secs(1);
+
+/// Beside its KV cache, a peer may keep this many saved activations for each position of that cache.
+pub const SAVED_ROWS_PER_POSITION: u64 = 2;

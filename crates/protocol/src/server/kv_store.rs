@@ -9,13 +9,12 @@ use std::hash::Hash;
 use relay_model::PAGE_POSITIONS;
 use rustc_hash::FxHashMap;
 
+use crate::limits::SAVED_ROWS_PER_POSITION;
 use crate::spec::GROWTH_POSITIONS;
 use crate::{Span, Time};
 
 /// Beyond this many replicas, the next in the order of eviction goes.
 const MOST_REPLICAS: usize = 8192;
-/// Beside its KV cache, a peer may keep this many saved activations for each position of that cache.
-const SAVED_ROWS_PER_POSITION: u64 = 2;
 /// The forecast looks this far ahead first, and then half as far again each time. A replica counts until the
 /// look-ahead after its expected end, which is the slack for sessions that decode at different speeds.
 const FIRST_HORIZON_POSITIONS: u32 = 32;

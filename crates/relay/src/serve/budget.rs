@@ -2,7 +2,7 @@
 
 use bytesize::ByteSize;
 use relay_model::Footprint;
-use relay_protocol::Holding;
+use relay_protocol::{Holding, SAVED_ROWS_PER_POSITION};
 use sysinfo::{MemoryRefreshKind, RefreshKind, System};
 
 use crate::failure::BadInput;
@@ -52,14 +52,17 @@ impl Budget {
     }
 }
 
-/// The most that weights and caches will take, in a model of `blocks`.
+/// The most that weights, KV caches and saved activations will take, in a model of `blocks`.
 pub fn memory(footprint: Footprint, blocks: u16, holding: Holding, positions: u32) -> u64 {
     let may_hold_an_end = match holding {
         Holding::Any(len) => len > 0,
         Holding::Pinned(span) => span.start == 0 || span.end == blocks,
     };
     let block = footprint.block + u64::from(positions) * footprint.position;
-    u64::from(length(holding)) * block + u64::from(may_hold_an_end) * footprint.ends
+    let activations = u64::from(positions) * SAVED_ROWS_PER_POSITION * footprint.activation;
+    // Room for one more block holds a block's file while it is repacked, and at other times a batch's buffers.
+    let once = if length(holding) > 0 { activations + footprint.block } else { 0 };
+    u64::from(length(holding)) * block + u64::from(may_hold_an_end) * footprint.ends + once
 }
 
 pub fn length(holding: Holding) -> u16 {
@@ -85,8 +88,9 @@ mod tests {
 
     use super::*;
 
-    /// About a 70B model's at four bits. A block with a useful cache takes 634 MB.
-    const FOOTPRINT: Footprint = Footprint { block: 500_000_000, ends: 1_500_000_000, position: 8192 };
+    /// About a 70B model's at four bits. A block with a useful cache takes 567 MB, and that cache's activations 1,074 MB.
+    const FOOTPRINT: Footprint =
+        Footprint { block: 500_000_000, ends: 1_500_000_000, position: 4096, activation: 32_768 };
 
     fn size(megabytes: u64, holding: Option<Holding>, positions: Option<u32>) -> Option<(Holding, u32)> {
         Budget::new(Some(ByteSize::mb(megabytes)), FOOTPRINT, 80).size(holding, positions).ok()
@@ -94,19 +98,19 @@ mod tests {
 
     #[test]
     fn blocks_come_first_and_the_rest_goes_to_cache() {
-        assert_eq!(size(8000, None, None), Some((Holding::Any(10), 18_310)));
+        assert_eq!(size(8000, None, None), Some((Holding::Any(8), 20_345)));
         assert_eq!(size(900_000, None, None), Some((Holding::Any(80), MOST_POSITIONS)));
-        assert_eq!(size(2050, None, None), Some((Holding::Any(1), 6103)));
-        assert_eq!(size(2000, None, None), None);
+        assert_eq!(size(2700, None, None), Some((Holding::Any(1), 2872)));
+        assert_eq!(size(2550, None, None), None);
     }
 
     #[test]
     fn what_the_user_chose_stands_if_it_fits() {
-        assert_eq!(size(8000, None, Some(1)), Some((Holding::Any(12), 1)));
-        assert_eq!(size(8000, Some(Holding::Any(13)), None), None);
+        assert_eq!(size(8000, None, Some(1)), Some((Holding::Any(11), 1)));
+        assert_eq!(size(8000, Some(Holding::Any(12)), None), None);
         assert_eq!(size(0, Some(Holding::Any(0)), None), Some((Holding::Any(0), MOST_POSITIONS)));
         let (middle, last) = (Holding::Pinned(Span::new(1, 2)), Holding::Pinned(Span::new(79, 80)));
-        assert_eq!(size(600, Some(middle), None), Some((middle, 12_207)));
-        assert_eq!(size(600, Some(last), None), None);
+        assert_eq!(size(1600, Some(middle), None), Some((middle, 8616)));
+        assert_eq!(size(1600, Some(last), None), None);
     }
 }
