@@ -49,6 +49,9 @@ the host withheld CPU time and both programs took about 140 ms, is left out.
 `cargo bench -p relay-kernels` times every format on one core. On a heavily loaded Zen 5, Q4_K read 21 GB/s for one row and
 multiplied 110 to 150 billion weights a second for 128 rows with AVX-512; and 10 to 13 GB/s and 40 to 60 billion with AVX2.
 The whole comparison was not repeated on an idle machine with AVX-512, nor with long contexts or mixtures of experts.
+After the rewrite, at ff429be, three blocks of the 8B were tried on eight cores of that loaded machine. Single runs put decode
+level with `llama-server` at 1, 8 and 32 streams. Prefill of 512 was behind: 450 to 790 tokens/s through the gateway, against
+820 to 860, and 890 to 1,130 for `relay reference`. So the table needs measuring again.
 
 ## Wrong guesses, and what failed
 
