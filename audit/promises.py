@@ -79,13 +79,14 @@ def cached_tokens(session):
 
 
 def capacity_is_short(truth, session, stall, since):
-    """The three cases in which the documents call for `capacity` although the swarm as a whole has room."""
+    """The three cases in which `capacity` is true although the swarm as a whole has room."""
     blocks, t = range(*stall["blocks"]), stall["t"]
     # INTERFACE.md: the client itself was held up, and names all blocks.
     if len(blocks) == truth.world.blocks and overlaps(truth.spells(session["door"], "paused"), since, t):
         return True
-    # A lone holder has every session to replay, which takes it seconds where positions cost time.
-    if truth.world.position_ms and any(overlaps(truth.thin_at[block], since, t) for block in blocks):
+    # A lone holder is busy with replays, which take it seconds where positions cost time.
+    lone = {peer for block in blocks for held in truth.holders(block, since, t) if len(held) == 1 for peer in held}
+    if truth.world.position_ms and lone and any(is_replaying(other, lone, t) for other in truth.sessions):
         return True
     # VERIFIED.md: a block has under two holders, or only such as have been in the same one of the two chains.
     sides = [peers_of(*(e for e in events(session, kind) if e["t"] <= t)) for kind in ("route", "witness")]
@@ -94,6 +95,14 @@ def capacity_is_short(truth, session, stall, since):
         for block in blocks
         for holders in truth.holders(block, since, t)
     )
+
+
+def is_replaying(session, peers, t):
+    """It has had tokens, but none since it lately got a route through one of these peers."""
+    past = [event for event in events(session, "token", "route") if event["t"] <= t]
+    if not any(event["event"] == "token" for event in past):
+        return False
+    return past[-1]["event"] == "route" and t - past[-1]["t"] < RESUME_S and bool(peers_of(past[-1]) & peers)
 
 
 def peers_of(*chains):

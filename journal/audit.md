@@ -6,19 +6,19 @@ visit one large swarm, and passed while an idle swarm refused long prompts. It n
 
 | world | is | sessions | tokens | broken checks |
 | --- | --- | --- | --- | --- |
-| `crowd` | 104 peers, 384 callers | 2,504 | 79,723 | `reasons_are_true` 2, `old_sessions_first` 1, `chains_are_apart` 1, `status_forgets_the_dead` 32 |
-| `trio` | 3 peers that each hold all blocks, and no bootstrap node | 438 | 16,406 | `old_sessions_first` 2 |
-| `friends` | 20 peers that choose their blocks | 630 | 22,226 | none |
-| `slow` | 8 peers, 1.8 to 3.6 s a token | 48 | 410 | none |
-| `long-prompts` | 9 peers; 6,000 positions take 36 s a hop, with faults in mid-prefill | 93 | 3,816 | none |
-| `long-answers` | 3 peers whose KV caches cannot hold all that is asked | 43 | 10,200 | none |
-| `conversations` | 10 peers that reuse KV cache | 923 | 24,707 | none |
-| `checkpoint` | SmolLM2 on 6 peers | 183 | 4,420 | `reasons_are_true` 1, `status_forgets_the_dead` 8 |
-| `liars` | 13 peers, some computing wrongly; all sessions verified | 214 | 8,234 | none |
+| `crowd` | 104 peers, 384 callers | 2,432 | 78,245 | `comes_to_rest` 1, `chains_are_apart` 1, `status_forgets_the_dead` 1 |
+| `trio` | 3 peers that each hold all blocks, and no bootstrap node | 425 | 16,116 | `reasons_are_true` 1 |
+| `friends` | 20 peers that choose their blocks | 605 | 21,818 | none |
+| `slow` | 8 peers, 1.8 to 3.6 s a token | 38 | 419 | `stalls_are_told` 8, `answers_in_time` 1 |
+| `long-prompts` | 9 peers; 6,000 positions take 36 s a hop, with faults in mid-prefill | 98 | 4,175 | none |
+| `long-answers` | 3 peers whose KV caches cannot hold all that is asked | 43 | 8,400 | none |
+| `conversations` | 10 peers that reuse KV cache | 1,007 | 26,916 | none |
+| `checkpoint` | SmolLM2 on 6 peers | 196 | 4,867 | `status_forgets_the_dead` 8 |
+| `liars` | 13 peers, some computing wrongly; all sessions verified | 206 | 8,193 | none |
 | `probes` | 42 single questions to quiet nodes | 0 | 0 | none |
 
-That is one run of a development build of the new control plane, on 10 of 32 cores at a load average of 45. All 170,142 tokens
-were exact, and no wait broke the 10 s. **It fails**, on the findings [below](#what-it-found-in-the-new-control-plane) that are still open.
+That is one run at ff429be with `--seed 2`, on 10 of 32 cores of a loaded machine. All 169,149 tokens were exact, and no wait broke
+the 10 s. **It fails**, on the findings [below](#what-it-found-in-the-new-control-plane) that were still there. Later fixes are not in these figures.
 
 ```sh
 python3 audit                               # builds, runs for 5 minutes, and exits 1 on any finding
@@ -80,23 +80,25 @@ and in `long-prompts` once it is no longer idle; `repairing` always does. A prom
 
 No run had a wrong token, a failed session or a leak between keys.
 
-| finding | world | now |
+| finding | world | at ff429be |
 | --- | --- | --- |
 | With no fault, three answers of 3,000 tokens were admitted to a KV cache of 4,096. The oldest starved for 19 s and the second for 30 s, while the newest finished | `long-answers` | fixed |
-| After a restart of all nodes, every session queued on the first two peers to return, and waited 10 to over 16 s beside six idle ones | `slow` | not seen in the last run; 10.2 and 10.7 s in the one before |
+| After a restart of all nodes, every session queued on the first two peers to return, and waited 10 to over 16 s beside six idle ones | `slow` | not seen in the last two runs |
 | A verified session waited 12 s for its cut-off witness, and never tried a peer that had healed 3 s before | `trio` | not seen again |
-| A gateway that was paused blamed its first hops for `capacity`; one that was cut off said `capacity` for `no_holder` | `crowd` | fixed, but for two verified sessions that said so for 70 ms |
+| A gateway that was paused blamed its first hops for `capacity`, and one that was cut off said `capacity` for `no_holder` | `crowd` | fixed |
 | A stall before the first token had no `resumed` | most | fixed |
-| `status` listed a dead peer for as long as the run lasted, up to 173 s | `crowd`, `checkpoint` | open |
-| When holders return, a newcomer can get a token up to 0.5 s before a session that had starved | `crowd`, `trio` | open; within LIMITS.md |
-| A peer changed chains in a verified session that had met a hole. Both chains had probably started anew, which cannot be seen from outside | `crowd` | open; VERIFIED.md allows that |
-| Up to 3 s after a cut had healed, a verified session said `capacity` though there was room | `crowd`, `friends` | not seen in the last run; in LIMITS.md |
-| One stall of 1 s said `capacity` with no fault in its route. Its peer may truly have lacked CPU | `checkpoint` | cannot be told from outside |
+| `status` listed a dead peer for as long as the run lasted, up to 173 s | `crowd`, `checkpoint` | there; 869b564 is the fix |
+| Where tokens take seconds, waits of 5 to 11 s had no notice. An earlier build had given one | `slow` | there |
+| A session that was asked 3 s before all nodes died was not refused, and had its first token after 32 s | `slow` | there |
+| Within 3 s of a cut or a freeze beginning or ending, a stall says `capacity` though there is room | most | there, once |
+| The last lone holder still counts one hop 2 s after all sessions have ended | `crowd` | there, in two runs of five |
+| When holders return, a newcomer can get a token up to 0.5 s before a session that had starved | `crowd`, `trio` | not seen, but in earlier runs; LIMITS.md allows it |
+| A peer changed chains in a verified session that had met a hole. Both chains had probably started anew, which cannot be seen from outside | `crowd` | there; VERIFIED.md allows that |
 
 ## Checks that were wrong
 
-- `reasons_are_true` doubted `capacity` wherever the swarm had room. The pages call for it in three more cases, now listed in
-  `capacity_is_short`: a client that was itself held up, a lone holder that must replay every session, and a verified session whose
+- `reasons_are_true` doubted `capacity` wherever the swarm had room. It is true in three more cases, now listed in
+  `capacity_is_short`: a client that was itself held up, a lone holder that is busy with replays, and a verified session whose
   holders have all been in one of its chains. A new forgery shows that an invented shortage is still caught.
 - The probes expected penalties and `n` to be refused, and `busy` for a request that no KV cache can hold. The gateway now obeys
   the former, and the latter is `bad_input`. They now compare each field's answer with the reference, and fill a peer before they expect `busy`.
