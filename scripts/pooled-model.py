@@ -91,6 +91,7 @@ def stream(args, seed, on_token):
             at = round(time.time() - record["began"], 3)
             if line.startswith(b": {") and (notice := json.loads(line[2:]))["event"] not in ["waiting", "progress"]:
                 record["notices"].append({"at": at, **notice})
+                sys.stderr.write(f"seed {seed}, at {at:.1f} s and token {len(record['tokens'])}: {json.dumps(notice)}\n")
             elif line.startswith(b"data: {"):
                 chunk = json.loads(line[6:])
                 record |= {key: chunk[key] for key in ["digest", "error"] if chunk.get(key)}
