@@ -141,6 +141,14 @@ impl Checkpoint {
         store.write(chunk, bytes).map_err(|source| ModelError::Write { path: store.path(chunk.part), source })
     }
 
+    /// Deletes the fetched weights of all other blocks, as far as it can.
+    pub fn discard_blocks_outside(&self, kept: Range<u16>) {
+        let Some(store) = &self.store else { return };
+        for block in (0..self.manifest.config.blocks()).filter(|block| !kept.contains(block)) {
+            let _ = std::fs::remove_file(store.path(Part::Block(block)));
+        }
+    }
+
     /// A chunk from disk, or else from the web.
     fn read_into(&self, chunk: Chunk, bytes: &mut [u8]) -> Result<(), ModelError> {
         if self.read_from_disk(chunk, bytes) { Ok(()) } else { self.download(chunk, bytes) }

@@ -82,9 +82,21 @@ impl Fetcher {
         Some(Fetcher(options))
     }
 
-    /// Ends once all that a holder of `span` needs is on disk and undamaged.
+    /// Ends once all that a holder of `span` needs is on disk and undamaged. If the disk fills up, the blocks of earlier
+    /// spans make way.
     pub async fn fetch_span(self, span: Span) -> Result<(), NetError> {
-        self.fetch(self.checkpoint().parts_for(span.start..span.end), u32::MAX).await
+        let blocks = span.start..span.end;
+        let parts = self.checkpoint().parts_for(blocks.clone());
+        match self.fetch(parts.clone(), u32::MAX).await {
+            Err(NetError::Model(ModelError::Write { source, .. }))
+                if matches!(source.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) =>
+            {
+                tracing::warn!("the disk is full; deleting the weights of blocks outside {span}");
+                self.off_thread(|fetcher| fetcher.checkpoint().discard_blocks_outside(blocks)).await?;
+                self.fetch(parts, u32::MAX).await
+            }
+            result => result,
+        }
     }
 
     async fn fetch(&self, parts: Vec<Part>, most_fruitless: u32) -> Result<(), NetError> {

@@ -142,3 +142,29 @@ async fn requests_are_sent_ahead_of_their_answers() {
     let fetch = Fetcher::new(&options, None).unwrap().fetch_span(span);
     timeout(Duration::from_secs(120), fetch).await.unwrap().unwrap();
 }
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn an_earlier_spans_blocks_make_way_when_the_disk_is_full() {
+    let (files, disk) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let whole = whole_model(files.path());
+    let hash = whole.info().manifest.unwrap();
+    let giver = giver(whole).await;
+    let join = vec![giver.address().clone()];
+    let model = Arc::new(fetch_model(&join, None, "it", hash, disk.path()).await.unwrap());
+    let fetcher = Fetcher::new(&NodeOptions::new(model.clone(), join), None).unwrap();
+    let checkpoint = model.checkpoint().unwrap();
+
+    fetcher.clone().fetch_span(Span::new(0, 1)).await.unwrap();
+    fetcher.clone().fetch_span(Span::new(1, 2)).await.unwrap();
+    assert_eq!(checkpoint.lacking(Part::Block(0)), [], "while there is room, they stay");
+
+    // Writing block 1 fails for lack of space for as long as block 0's file exists.
+    let store = std::fs::read_dir(disk.path()).unwrap().next().unwrap().unwrap().path();
+    for (link, target) in [("block-0", "/dev/full"), ("block-1", "block-0")] {
+        std::fs::remove_file(store.join(link)).unwrap();
+        std::os::unix::fs::symlink(target, store.join(link)).unwrap();
+    }
+    fetcher.fetch_span(Span::new(1, 2)).await.unwrap();
+    assert_eq!(checkpoint.lacking(Part::Block(1)), []);
+}
