@@ -123,8 +123,8 @@ mod tests {
     fn a_slow_model_s_ordinary_step_is_no_stall() {
         assert_eq!(notice_after(400.0, 300.0), NOTICE_AFTER);
         assert_eq!(notice_after(6000.0, 2000.0), LATEST_NOTICE);
-        assert_eq!(notice_after(9000.0, 3000.0).as_millis(), 9000);
-        assert_eq!(notice_after(60_000.0, 30_000.0).as_millis(), 60_000);
+        assert_eq!(notice_after(9000.0, 3000.0), from_ms(9000.0));
+        assert_eq!(notice_after(60_000.0, 30_000.0), from_ms(60_000.0));
     }
 
     #[test]

@@ -624,7 +624,10 @@ impl Pipeline {
             broken.is_none().then_some(review),
             standbys,
             retry,
-            self.coverage.since.map(|_| coverage),
+            self.coverage
+                .since
+                .map(|_| coverage)
+                .or(self.unanswered_since().map(|at| at + *PROBE_PERIOD.start())),
         ];
         let probe = has_suspects.then(|| now + *PROBE_PERIOD.start());
         self.timers.tend =
@@ -839,6 +842,11 @@ impl Pipeline {
         }
     }
 
+    /// When the oldest spec was sent that an active replica has yet to answer.
+    fn unanswered_since(&self) -> Option<Time> {
+        self.replicas.iter().filter(|it| it.is_active()).filter_map(Replica::unanswered_since).min()
+    }
+
     fn watch_coverage(&mut self, now: Time, shared: &mut Shared) {
         for replica in self
             .replicas
@@ -849,8 +857,7 @@ impl Pipeline {
             shared.probe(now, &replica.advert);
         }
         // A standby that has just been called on may be dead too, so it closes a gap only once it has answered.
-        let unanswered =
-            self.replicas.iter().filter(|it| it.is_active()).filter_map(Replica::unanswered_since).min();
+        let unanswered = self.unanswered_since();
         let doubted = self
             .timers
             .broken
