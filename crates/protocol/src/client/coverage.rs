@@ -17,6 +17,8 @@ const FIRST_PROBES: usize = 2;
 pub(super) struct Coverage {
     /// When the chain broke, if it has not been seen whole since.
     pub since: Option<Time>,
+    /// Questions from before the session began prove nothing, as a cut may have ended since.
+    asked_from: Time,
     /// Since when some block has had no holder that answers.
     unconfirmed_since: Option<Time>,
     /// It stands until every block has been confirmed twice. The first answers may have been long on their way, and another
@@ -26,6 +28,10 @@ pub(super) struct Coverage {
 }
 
 impl Coverage {
+    pub fn new(now: Time) -> Coverage {
+        Coverage { asked_from: now, ..Coverage::default() }
+    }
+
     /// Probes the holders of `gaps` and judges their answers. The session has been waiting `since` then.
     pub fn check(&mut self, now: Time, shared: &mut Shared, gaps: &[Span], since: Time) {
         let mut unconfirmed = Vec::new();
@@ -57,7 +63,7 @@ impl Coverage {
         for gap in unconfirmed {
             let holders = shared.discovery.membership().possible_holders(gap).cloned();
             let (silent, mut unknown): (Vec<_>, Vec<_>) =
-                holders.partition(|advert| is_ruled_out(now, shared, advert));
+                holders.partition(|advert| is_ruled_out(now, shared, advert, self.asked_from));
             let is_unlikely = |advert: &Advert| {
                 let id = advert.contact.id;
                 shared.detector.is_suspect(id)
@@ -110,11 +116,13 @@ fn is_live(shared: &Shared, advert: &Advert, since: Time) -> bool {
 }
 
 /// Whether it has lately been asked, and has either been silent for a good while or said that it serves nothing.
-fn is_ruled_out(now: Time, shared: &Shared, advert: &Advert) -> bool {
+fn is_ruled_out(now: Time, shared: &Shared, advert: &Advert, asked_from: Time) -> bool {
     let fresh = *PROBE_PERIOD.end() + 2 * shared.timeout(now, advert);
     match shared.detector.suspicion(advert.contact.id) {
         Some(suspicion) => {
-            now - suspicion.since >= HOLE_PROOF / 2 + shared.lag.slack() && now - suspicion.confirmed <= fresh
+            now - suspicion.since >= HOLE_PROOF / 2 + shared.lag.slack()
+                && now - suspicion.confirmed <= fresh
+                && suspicion.confirmed >= asked_from
         }
         None => {
             !has_blocks(advert)

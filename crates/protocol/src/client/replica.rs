@@ -176,8 +176,8 @@ impl Replica {
     }
 
     /// Gives it the record of the replica that it was cut back from.
-    pub fn in_place_of(self, was_shown: bool, serves_from: u32) -> Replica {
-        Replica { was_shown, serves_from, ..self }
+    pub fn in_place_of(self, was_shown: bool, serves_from: u32, unshown_feeder: Option<u32>) -> Replica {
+        Replica { was_shown, serves_from, unshown_feeder, ..self }
     }
 
     /// Whether its peer turned out to have much less of its parent's KV cache than was hoped.

@@ -129,7 +129,7 @@ impl Pipeline {
             saved: SavedInputs::default(),
             excluded: FxHashSet::default(),
             refusals: Refusals::default(),
-            coverage: Coverage::default(),
+            coverage: Coverage::new(now),
             tracer: Tracer::new(0),
             salt: shared.rng.random(),
             is_ring: !request.caller_chooses && request.tap.is_none(),
