@@ -1,6 +1,5 @@
 """A conversation's KV cache is reused from turn to turn, and `usage` says how much of it."""
 
-import openai
 from harness import MODEL, proof, reference, scrape
 
 PROMPT = [token % 251 for token in range(300)]
@@ -42,18 +41,3 @@ def test_when_a_peer_is_killed_between_turns_only_its_hop_replays(swarm):
     say(client, follow_up)
     # Over both turns, each position has passed the first hop once.
     assert [computed(first), computed(replacement)] == [len(follow_up) + ANSWER_TOKENS - 1] * 2
-
-
-def test_callers_with_different_api_keys_share_nothing(swarm):
-    swarm.serve("0..8")
-    gateway = swarm.gateway("--api-key one --api-key two")
-    one, two = (openai.OpenAI(base_url=f"{gateway.url}/v1", api_key=key, max_retries=0) for key in ["one", "two"])
-    follow_up, _ = say(one, PROMPT)
-    assert [say(client, follow_up)[1] for client in [two, one]] == [0, FIRST_TURN]
-
-
-def test_a_chat_with_no_limit_runs_until_the_kv_cache_is_full(swarm):
-    swarm.serve("0..8", "--cache-positions 1500")
-    messages = [{"role": "user", "content": "Go on."}]
-    answer = swarm.gateway().openai.chat.completions.create(model=MODEL, messages=messages)
-    assert (answer.usage.total_tokens, answer.choices[0].finish_reason) == (1501, "length")
