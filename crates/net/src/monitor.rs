@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use relay_protocol::{Advert, Computed, Input};
+use relay_protocol::{Advert, Computed, Contact, Input};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::{About, JoinAddress};
@@ -24,6 +24,8 @@ impl Monitor {
 pub struct Report {
     /// What it tells the swarm.
     pub advert: Arc<Advert>,
+    /// Where another process has advertised itself with its key, if any has.
+    pub twin: Option<Contact>,
     /// What it tells whoever asks.
     pub about: About,
     /// What it has done.

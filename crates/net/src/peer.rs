@@ -134,6 +134,7 @@ async fn run(
         while let Poll::Ready(Some(answer)) = questions.poll_recv(cx) {
             let _ = answer.send(Report {
                 advert: node.machine.advert().clone(),
+                twin: node.machine.twin().cloned(),
                 about: node.about(),
                 tally: node.tally,
                 given_bytes: node.giver.given_bytes(),

@@ -10,18 +10,15 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail};
 use relay_net::settings::DIAL_TIMEOUT;
-use relay_net::{About, Client, Identity, Monitor, NodeOptions};
+use relay_net::{About, Client, Identity, Monitor, NodeOptions, Report};
 use relay_protocol::{Address, PeerState};
 use tokio::time::{sleep, timeout};
 
 use crate::failure::BadInput;
 use crate::output::Output;
 
-/// A slow search for a twin must not keep a returning holder from its sessions. Later searches take their time.
+/// A slow search for a twin must not keep a returning holder from its sessions. Gossip shows one that is missed.
 const LONGEST_DELAY: Duration = Duration::from_secs(2);
-
-/// Each search for a twin costs a membership sync, so the pauses between them double up to this.
-const LONGEST_PAUSE: Duration = Duration::from_secs(600);
 
 pub struct Data {
     dir: PathBuf,
@@ -48,9 +45,7 @@ impl Data {
     pub async fn identity(&self, node: &NodeOptions, output: Output) -> anyhow::Result<Identity> {
         let may_be_copied = Identity::is_kept_in(&self.dir);
         let identity = Identity::load_or_create(&self.dir)?;
-        if may_be_copied
-            && let Ok(Some((address, _))) = timeout(LONGEST_DELAY, find_twin(node, &identity)).await
-        {
+        if may_be_copied && let Ok(Some(address)) = timeout(LONGEST_DELAY, find_twin(node, &identity)).await {
             output.warn(format_args!("{}; this peer takes a new one", self.describe_twin(&address)));
             return Ok(Identity::renew(&self.dir)?);
         }
@@ -59,17 +54,15 @@ impl Data {
 
     /// Ends if a twin that started earlier turns up, as when copies start at the same moment or apart.
     pub async fn until_twin(&self, node: NodeOptions, own: Monitor) -> anyhow::Error {
-        let mut pause = DIAL_TIMEOUT;
         loop {
-            sleep(pause).await;
-            pause = (2 * pause).min(LONGEST_PAUSE);
-            if let Some((address, twin)) = find_twin(&node, &node.identity).await
-                && own.report().await.is_some_and(|own| twin.started_ms < own.about.started_ms)
+            sleep(DIAL_TIMEOUT).await;
+            if let Some(Report { twin: Some(contact), about, .. }) = own.report().await
+                && About::ask(&contact, node.key).await.is_ok_and(|twin| twin.started_ms < about.started_ms)
             {
                 return match Identity::renew(&self.dir) {
                     Ok(_) => anyhow!(
                         "{}; this peer now has a new one, so start it again",
-                        self.describe_twin(&address)
+                        self.describe_twin(&contact.address)
                     ),
                     Err(error) => error.into(),
                 };
@@ -85,13 +78,13 @@ impl Data {
     }
 }
 
-/// Whoever answers at the address that the swarm has for `identity`.
-async fn find_twin(node: &NodeOptions, identity: &Identity) -> Option<(Address, About)> {
+/// The address that the swarm has for `identity`, if somebody answers there.
+async fn find_twin(node: &NodeOptions, identity: &Identity) -> Option<Address> {
     if node.join.is_empty() {
         return None;
     }
     let scout = Client::start(NodeOptions { identity: Identity::random(), ..node.clone() }).ok()?;
     let mut adverts = scout.survey().await.into_iter();
     let advert = adverts.find(|it| it.contact.id == identity.id() && it.state != PeerState::Gone)?;
-    Some((advert.contact.address.clone(), About::ask(&advert.contact, node.key).await.ok()?))
+    About::ask(&advert.contact, node.key).await.ok().map(|_| advert.contact.address.clone())
 }

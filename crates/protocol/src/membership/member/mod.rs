@@ -112,6 +112,11 @@ impl Member {
         self.local.own.current()
     }
 
+    /// Where another process has advertised itself with this peer's key. It may have ended since.
+    pub fn twin(&self) -> Option<&Contact> {
+        self.local.own.twin()
+    }
+
     /// Changes the advert. A new span, state, intent or address is published at once, and anything else when it has
     /// drifted far enough from what was last published.
     pub fn update(&mut self, now: Time, change: impl FnOnce(&mut Advert)) {
@@ -377,7 +382,8 @@ impl Member {
     fn refute(&mut self, now: Time, entry: &GossipEntry) -> bool {
         let Local { own, table, .. } = &mut self.local;
         let was_outbid = entry.advert.version > own.current().version;
-        let has_refuted = own.refute(now, entry, |advert| table.verify(now, advert));
+        let has_met_twin = own.note_twin(&entry.advert, |advert| table.verify(now, advert));
+        let has_refuted = own.refute(now, entry, |advert| table.verify(now, advert)) || has_met_twin;
         if has_refuted {
             self.publish_urgently(now);
             if was_outbid {
