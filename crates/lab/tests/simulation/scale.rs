@@ -19,7 +19,9 @@ fn healthy_world(seed: u64, slowdown: f64) -> Scenario {
     for class in &mut world.clients {
         (class.up_mbit, class.down_mbit) = (class.up_mbit / slowdown, class.down_mbit / slowdown);
     }
-    [world.warmup_s, world.measure_s, world.tail_s] = [9.0, 12.0, 9.0].map(|seconds| seconds * slowdown);
+    // Round trips do not shrink, so a shorter run would hardly hold one whole session.
+    [world.warmup_s, world.measure_s, world.tail_s] =
+        [9.0 * slowdown, 12.0 * slowdown.max(1.0), 9.0 * slowdown];
     world
 }
 
@@ -40,7 +42,9 @@ fn sees_no_stall_refusal_or_repair(world: fn(u64, f64) -> Scenario, slowdown: f6
             assert_eq!((stall, &session.error), (None, &None), "{} of seed {seed}", session.id);
         }
         let done = history.sessions.iter().filter(|session| session.end == End::Done).count();
-        assert!(done >= world.load.open_sessions as usize, "only {done} sessions of seed {seed} ended");
+        // One session for each slot in every 30 s, as the world's compute counts time.
+        let due = f64::from(world.load.open_sessions) * world.end_s() / (30.0 * slowdown);
+        assert!(done as f64 >= due.round(), "only {done} sessions of seed {seed} ended");
         let violations = check(&world, &history).unwrap();
         assert_eq!(violations.iter().find(|violation| violation.promise <= Promise::InOrder), None);
     }
