@@ -274,6 +274,8 @@ impl Pipeline {
         for replica in self.replicas.iter_mut().filter(|replica| replica.peer() == peer) {
             replica.fall_behind(length);
             (replica.is_due, is_affected) = (true, true);
+            // After a peer's failure or return, a new plan is no change of mind.
+            self.changes_of_mind = self.changes_of_mind.saturating_sub(1);
         }
         if is_affected {
             self.replan_by(now);
@@ -667,6 +669,8 @@ impl Pipeline {
             && self.replicas.iter().any(|replica| replica.queue_ms > to_ms(NOTICE_AFTER))
         {
             shared.discovery.find_room(now, blocks);
+            self.is_surprised = true;
+            self.replan_by(now);
         }
         // The answers may show that a peer has slowed down.
         if is_stuck || progress.delivered > 0 && !self.is_recovering && self.timers.broken.is_none() {
