@@ -32,7 +32,9 @@ def circuits_carry_a_private_swarm_and_outlive_their_hosts(world):
     guests = [world.serve(world.internet.home(is_punchable=False), f"--blocks {blocks}") for blocks in ("0..4", "4..8")]
     client = world.internet.home(is_punchable=False)
     world.until_served(client, guests)
-    sessions = world.generate(client)
+    # Sessions resume seconds apart, and the first must still be running when the last has outlived both losses.
+    tokens = 1200
+    sessions = world.generate(client, tokens=tokens)
     flow(sessions, 30)
     assert not guests[0].machine.connections_to(guests[1].machine)
     assert [card["circuit"]["relayed_percent"] for card in world.status(client).values()] == [100, 100]
@@ -43,7 +45,7 @@ def circuits_carry_a_private_swarm_and_outlive_their_hosts(world):
         lose(lost)
         until(lambda: all(world.host_of(guest) is not lost for guest in guests))
         flow(sessions, 40)
-    check(sessions)
+    check(sessions, tokens=tokens)
 
 
 def a_forwarded_port_is_found_and_dialed_back(world):

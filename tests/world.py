@@ -91,8 +91,8 @@ class World:
         )
         until(lambda: sum(is_ready(*peer) for peer in self.status(machine).items() if peer[0] in names) == len(names))
 
-    def generate(self, machine, count=None):
-        ask = lambda seed: f"generate --ids {seed},2,3 --seed {seed} --temperature 0.8 --max-tokens {TOKENS}"
+    def generate(self, machine, count=None, tokens=TOKENS):
+        ask = lambda seed: f"generate --ids {seed},2,3 --seed {seed} --temperature 0.8 --max-tokens {tokens}"
         return [self.start(machine, ask(seed)) for seed in range(count or self.sessions)]
 
     def host_of(self, guest):
@@ -105,9 +105,9 @@ def flow(sessions, tokens=10):
         until(lambda: len(session.events("token")) >= had + tokens)
 
 
-def check(sessions, hole_s=0):
+def check(sessions, hole_s=0, tokens=TOKENS):
     for seed, session in enumerate(sessions):
-        expected = reference([seed, 2, 3], TOKENS, seed=seed, temperature=0.8)
+        expected = reference([seed, 2, 3], tokens, seed=seed, temperature=0.8)
         assert session.end()["digest"] == expected["digest"]
         delivered = session.events("token")
         assert [(token["index"], token["id"]) for token in delivered] == list(enumerate(expected["tokens"]))
