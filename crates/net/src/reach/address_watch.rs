@@ -29,6 +29,9 @@ pub struct AddressWatch {
     announced: SocketAddr,
     doubt: Option<Doubt>,
     rested: Instant,
+    /// The rest after the next probe. A new address often comes a moment before its route, so after a change of
+    /// interfaces the rest starts short, and doubles up to [`PROBE_PERIOD`].
+    rest: Duration,
     probes: FuturesUnordered<BoxFuture<'static, Option<SocketAddr>>>,
 }
 
@@ -48,6 +51,7 @@ impl AddressWatch {
             announced,
             doubt: None,
             rested: Instant::now(),
+            rest: PROBE_PERIOD,
             probes: FuturesUnordered::new(),
         }
     }
@@ -55,7 +59,7 @@ impl AddressWatch {
     pub fn on_interfaces_changed(&mut self) {
         // Probes that are under way may have left by an interface that is gone.
         self.probes.clear();
-        self.doubt = Some(Doubt::InterfacesChanged);
+        (self.doubt, self.rest) = (Some(Doubt::InterfacesChanged), CALL_WAIT);
     }
 
     pub fn on_connection_broke(&mut self) {
@@ -74,7 +78,8 @@ impl AddressWatch {
     ) -> Poll<(SocketAddr, SocketAddr)> {
         let is_due = |doubt: &mut Doubt| !matches!(*doubt, Doubt::ConnectionBroke(at) if Instant::now() < at);
         if self.probes.is_empty() && self.doubt.take_if(is_due).is_some() {
-            self.rested = Instant::now() + PROBE_PERIOD;
+            self.rested = Instant::now() + self.rest;
+            self.rest = (2 * self.rest).min(PROBE_PERIOD);
             self.start_probes(acquaintances);
         }
         while !self.probes.is_empty() {
