@@ -34,7 +34,7 @@ one constant or of a few lines, which is named.
 - **It is not smaller.** See the table below.
 - **The KV store accounts positions, and leaves the pages to the model.** Retained replicas are found by name, and not by content.
 - **A client does not save every hop's inputs.** Where a standby covers a hop, the hop upstream keeps them, and with every peer gone the
-  tokens are enough. Saving them all made the main job send about half as much again.
+  tokens are enough.
 
 | `crates/protocol/src` | 30e4102 | now | hoped for |
 | --- | --- | --- | --- |
@@ -67,7 +67,6 @@ Mechanisms were not counted again, and **they have not been switched off one by 
 | A price for scarce KV cache spreads the load. | Sessions went to slower rings in Asia. | Distance costs more than crowding. Removed. |
 | The planner will settle. | It changed its mind for ever. | A peer that has quoted its queue always looks worse than one that has not been asked. The gain needed doubles with each change. |
 | That damping may apply to all changes. | After a region's cut, sessions did not return to their old replicas for 12 to 23 s. | Only untried peers are overrated. |
-| It may be a small price on each untried block. | Hedges multiplied. | It must be a threshold for the whole change. |
 | A standby that has its inputs is warm. | When a rig died, dozens of its sessions waited 4 to 6 s on one desktop. | That desktop's KV cache was full, so it had stored their rows and computed none. |
 | A standby that is called on must pass admission like any repair. | Warm standbys refused, and sessions replayed from nothing. | It already holds what the session needs now. |
 | Most streams wait for their sources, so they need not share a downlink exactly. | `two-sites.toml`, whose downlinks are no faster than its uplinks, broke up to 120 promises a run. | Specs queued behind bulk, live peers were suspected, and the repairs brought more bulk. The main job hid it with downlinks five times its uplinks. |

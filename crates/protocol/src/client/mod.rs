@@ -115,7 +115,7 @@ impl Client {
         let shared = &mut self.shared;
         // Rows and gossip still arrive across a one-way cut, so only the rest shows that the sender hears the client.
         if !matches!(message, Message::Outputs { .. } | Message::Gossip(_)) && self.companion != Some(from) {
-            shared.last_answer = Some(now);
+            shared.on_heard(now);
         }
         // While this was on the downlink, answers may have been waiting behind it.
         let bytes = match &message {

@@ -401,7 +401,7 @@ impl Session {
         };
         if matches!(holdup, Holdup::Hole(_)) {
             // A holder may have been back for this long.
-            self.repairable_since = now.saturating_sub(HOLE_PROOF + *PROBE_PERIOD.end());
+            self.repairable_since = now.saturating_sub(*PROBE_PERIOD.start() + *PROBE_PERIOD.end());
         }
         if self.delivered() == 0 {
             self.explain_first_wait(now, shared, holdup);
@@ -453,9 +453,7 @@ impl Session {
     /// A session is refused early or not at all. Work that has begun is seen through, with its progress reported.
     fn explain_first_wait(&mut self, now: Time, shared: &mut Shared, holdup: Holdup) {
         let waited = now - self.waiting_since;
-        let is_in_touch = shared
-            .last_answer
-            .is_some_and(|at| at > self.waiting_since && now - at < 2 * *PROBE_PERIOD.end());
+        let is_in_touch = shared.is_in_touch(now, self.waiting_since);
         if self.state == State::Admitting
             && let Some(error) = self.fit_to_swarm(shared)
         {

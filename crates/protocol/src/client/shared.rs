@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 
 use super::prefix_cache::PrefixCache;
 use crate::health::{CostModel, EventLoopLag, FailureDetector};
-use crate::limits::{STARVING_LEASE, UNKNOWN_ROUND_TRIP};
+use crate::limits::{HOLE_PROOF, PROBE_PERIOD, STARVING_LEASE, UNKNOWN_ROUND_TRIP};
 use crate::membership::Discovery;
 use crate::outbox::Outbox;
 use crate::routing::holes;
@@ -35,8 +35,8 @@ pub(super) struct Shared {
     /// The mean time between two decode steps of the swarm's sessions, by the adverts. It is zero while they need not
     /// share peers, since a session then takes nothing from others by being fast.
     pub typical_pace_ms: f32,
-    /// When a node on another machine last answered.
-    pub last_answer: Option<Time>,
+    /// The first and the last answer from a node on another machine, since the last long silence.
+    answers: Option<(Time, Time)>,
     /// When the client itself was last held up for long enough to stall its sessions.
     pub last_freeze: Time,
     /// Peers that have become suspects or ceased to be, and of which the sessions have yet to hear.
@@ -59,7 +59,7 @@ impl Shared {
             secret: Secret::of_node(&config),
             sessions: 0,
             typical_pace_ms: 0.0,
-            last_answer: None,
+            answers: None,
             last_freeze: Time::ZERO,
             health_changes: Vec::new(),
             told_starving: FxHashMap::default(),
@@ -130,6 +130,19 @@ impl Shared {
         for advert in silent.cloned().sample(&mut self.rng, SILENT_PROBES) {
             self.probe(now, &advert);
         }
+    }
+
+    /// Notes that a node on another machine hears this client.
+    pub fn on_heard(&mut self, now: Time) {
+        let first = self.answers.filter(|&(_, last)| now - last < 2 * *PROBE_PERIOD.end()).map_or(now, |(first, _)| first);
+        self.answers = Some((first, now));
+    }
+
+    /// Whether the swarm has answered after `since`, and has been answering for long enough to have named its holders.
+    pub fn is_in_touch(&self, now: Time, since: Time) -> bool {
+        self.answers.is_some_and(|(first, last)| {
+            last > since && now - last < 2 * *PROBE_PERIOD.end() && now - first >= HOLE_PROOF
+        })
     }
 
     pub fn on_answer(&mut self, now: Time, peer: NodeId, asked: Option<Time>) {

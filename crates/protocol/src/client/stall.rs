@@ -10,7 +10,7 @@ use crate::{GenerateError, Span, Stall};
 /// A repair that takes this many times as long as it would on idle peers is waiting for other sessions.
 const SLOW_REPAIR: f32 = 1.5;
 /// In a healthy swarm, a token takes up to this many times as long as on idle peers.
-const LOADED_TOKEN: f32 = 1.5;
+const LOADED_TOKEN: f32 = 2.0;
 /// When a hole closes, a prefill takes this many times as long as it would alone.
 const QUEUE_AFTER_A_HOLE: f32 = 4.0;
 /// The swarm is out of reach once nobody has answered for this many time-outs.

@@ -5,9 +5,10 @@
 //! rate in each subscription, and the rates add up to less than the link.
 
 use crate::Class;
+use crate::config::transfer_ms;
 
 /// The shares of the downlink for prefills and replays, and for background work. The rest is for decode steps.
-const URGENT_SHARE: f32 = 0.6;
+const URGENT_SHARE: f32 = 0.65;
 const BACKGROUND_SHARE: f32 = 0.2;
 /// A source is told a new rate only if it differs by this factor.
 const NOTABLE_CHANGE: f32 = 1.3;
@@ -44,6 +45,11 @@ impl Downlink {
         share * self.mbit / f32::from(streams.max(1))
     }
 
+    /// How long `bytes` of a prefill or a replay would wait for other such streams, which lack `others` bytes each.
+    pub fn quote_ms(&self, bytes: f32, others: impl Iterator<Item = f32>) -> f32 {
+        others.map(|other| other.min(bytes)).sum::<f32>() * transfer_ms(1, URGENT_SHARE * self.mbit)
+    }
+
     /// Whether a source that was told `mbit` should be told again.
     pub fn is_outdated(&self, class: Class, mbit: f32) -> bool {
         !(1.0 / NOTABLE_CHANGE..NOTABLE_CHANGE).contains(&(mbit / self.rate_mbit(class)))
@@ -60,7 +66,7 @@ mod tests {
         let alone = downlink.rate_mbit(Class::Repair);
         let streams = [[Class::Repair; 9], [Class::Prefill; 9], [Class::Background; 9]].concat();
         downlink.recount(streams.iter().copied());
-        assert!(streams.iter().map(|&class| downlink.rate_mbit(class)).sum::<f32>() < 85.0);
+        assert!(streams.iter().map(|&class| downlink.rate_mbit(class)).sum::<f32>() < 90.0);
         assert!(downlink.is_outdated(Class::Repair, alone));
     }
 }
