@@ -125,6 +125,9 @@ fn is_ruled_out(now: Time, shared: &Shared, advert: &Advert, asked_from: Time) -
                 && suspicion.confirmed >= asked_from
         }
         None => {
+            // A deadline allows for the slowest dials that have been seen, and a user must hear of a hole sooner than that.
+            let patience = HOLE_PROOF + shared.detector.usual_dial(shared.dial_distance(advert)) + shared.rows_ahead(advert);
+            shared.detector.asked_at(advert.contact.id).is_some_and(|at| now - at >= patience) ||
             !has_blocks(advert)
                 && shared.detector.last_answer(advert.contact.id).is_some_and(|at| now - at <= fresh)
         }

@@ -470,7 +470,7 @@ impl Session {
                 Holdup::Hole(blocks) => shared.prefill_time(blocks, self.tokens.end()),
                 _ => from_ms(self.verifier.lead().prefill_ms),
             },
-            timeout: shared.typical_timeout(now),
+            timeout: shared.typical_timeout(),
         });
         if let Some(error) = refusal
             .or((waited >= self.request.stall_timeout && matches!(holdup, Holdup::Hole(_)))

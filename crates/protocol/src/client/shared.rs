@@ -88,8 +88,8 @@ impl Shared {
     }
 
     /// How long an answer may take from a peer of which nothing is known.
-    pub fn typical_timeout(&self, now: Time) -> Duration {
-        self.detector.timeout(now, self.config.id, None)
+    pub fn typical_timeout(&self) -> Duration {
+        2 * self.detector.usual_dial(None)
     }
 
     /// The time for the client to send one row, with its uplink shared among its sessions.
@@ -223,7 +223,7 @@ impl Shared {
     }
 
     /// An answer may have to wait for the rows that are on the peer's uplink, and then on the client's downlink.
-    fn rows_ahead(&self, advert: &Advert) -> Duration {
+    pub fn rows_ahead(&self, advert: &Advert) -> Duration {
         let mbit = advert.link.up_mbit.min(self.config.link.down_mbit / self.sessions.max(1) as f32);
         from_ms(crate::config::transfer_ms(2 * self.config.position_bytes, mbit))
     }
@@ -233,7 +233,7 @@ impl Shared {
         Some(from_ms(Coordinates::round_trip_ms(Some(mine), Some(its))))
     }
 
-    fn dial_distance(&self, advert: &Advert) -> Option<Duration> {
+    pub fn dial_distance(&self, advert: &Advert) -> Option<Duration> {
         match advert.circuit {
             Some(circuit) => {
                 Some((self.round_trip(advert) + from_ms(circuit.round_trip_ms.into())) * RELAYED_DIAL)

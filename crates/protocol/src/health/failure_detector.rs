@@ -210,6 +210,16 @@ impl FailureDetector {
         self.peers.contains_key(&id)
     }
 
+    /// When it was asked the question that it has yet to answer, if its deadline has not passed.
+    pub fn asked_at(&self, id: NodeId) -> Option<Time> {
+        self.peers.get(&id)?.question.map(|question| question.asked)
+    }
+
+    /// How long a first answer usually takes, from a peer that is `expected` away or else from any.
+    pub fn usual_dial(&self, expected: Option<Duration>) -> Duration {
+        from_ms(DIAL_ROUND_TRIPS * expected.map_or(self.any_round_trip.mean, to_ms)) + REPLY_SLACK + self.slack
+    }
+
     pub fn is_expecting(&self, id: NodeId) -> bool {
         self.peers.get(&id).is_some_and(|peer| peer.question.is_some())
     }

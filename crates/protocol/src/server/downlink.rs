@@ -8,8 +8,8 @@ use crate::Class;
 use crate::config::transfer_ms;
 
 /// The shares of the downlink for prefills and replays, and for background work. The rest is for decode steps.
-const URGENT_SHARE: f32 = 0.65;
-const BACKGROUND_SHARE: f32 = 0.2;
+const URGENT_SHARE: f32 = 0.6;
+const BACKGROUND_SHARE: f32 = 0.25;
 /// A source is told a new rate only if it differs by this factor.
 const NOTABLE_CHANGE: f32 = 1.3;
 

@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 use super::replica::{Reader, ReaderKey, Replica};
 use super::{Out, Replicas};
 use crate::feed::DECODE_ROWS;
-use crate::limits::RETRY_AFTER;
+use crate::limits::{NOTABLE_PAUSE, RETRY_AFTER};
 use crate::scheduler::{Scheduler, Turn};
 use crate::*;
 
@@ -76,6 +76,7 @@ impl Uplink {
                 let Some(replica) = replicas.get_mut(&id) else { return Turn::Done(0.0) };
                 let found = replica.readers.iter().position(|it| it.key == key && it.queued == Some(class));
                 let Some(index) = found else { return Turn::Done(0.0) };
+                let is_repeat = replica.is_repeat(index);
                 let (feed, mut used_ms) = (&mut replica.readers[index].feed, 0.0);
                 if feed.has_bulk(&replica.outputs) && !out.outbox.backpressured.contains(&key.0) {
                     let room = out.outbox.room(now, gap, row_bytes);
@@ -89,6 +90,10 @@ impl Uplink {
                         room
                     };
                     let rows = feed.take_bulk(now, &replica.outputs, room, row_bytes);
+                    // Asking again costs a client nothing, so it must not be able to keep the link and the CPU busy that way.
+                    if is_repeat && rows.is_some() {
+                        feed.rested = feed.rested.max(now + NOTABLE_PAUSE);
+                    }
                     if feed.has_bulk(&replica.outputs) {
                         wake = Some(wake.map_or(feed.rested, |wake: Time| wake.min(feed.rested)));
                     }
