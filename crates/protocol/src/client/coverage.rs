@@ -37,7 +37,8 @@ impl Coverage {
         let mut unconfirmed = Vec::new();
         for &gap in gaps {
             let holders = shared.discovery.membership().possible_holders(gap);
-            let mut live: Vec<_> = holders.filter(|advert| is_live(shared, advert, since)).cloned().collect();
+            let mut live: Vec<_> =
+                holders.filter(|advert| is_live(now, shared, advert, since)).cloned().collect();
             unconfirmed.extend(holes(gap, live.iter().map(|advert| advert.span)));
             // The proof must stay fresh, but one holder of each block is enough for that.
             live.sort_by_key(|advert| std::cmp::Reverse(shared.detector.last_answer(advert.contact.id)));
@@ -108,10 +109,12 @@ fn has_blocks(advert: &Advert) -> bool {
 }
 
 /// Only the answer to a ping says which blocks a peer has at this moment.
-fn is_live(shared: &Shared, advert: &Advert, since: Time) -> bool {
+fn is_live(now: Time, shared: &Shared, advert: &Advert, since: Time) -> bool {
     let id = advert.contact.id;
+    let patience = *PROBE_PERIOD.start() + shared.round_trip(advert) + shared.rows_ahead(advert);
     has_blocks(advert)
         && !shared.detector.is_suspect(id)
+        && shared.detector.asked_at(id).is_none_or(|at| now - at < patience)
         && shared.discovery.membership().has_answered_ping(id, since)
 }
 
@@ -126,10 +129,12 @@ fn is_ruled_out(now: Time, shared: &Shared, advert: &Advert, asked_from: Time) -
         }
         None => {
             // A deadline allows for the slowest dials that have been seen, and a user must hear of a hole sooner than that.
-            let patience = HOLE_PROOF + shared.detector.usual_dial(shared.dial_distance(advert)) + shared.rows_ahead(advert);
-            shared.detector.asked_at(advert.contact.id).is_some_and(|at| now - at >= patience) ||
-            !has_blocks(advert)
-                && shared.detector.last_answer(advert.contact.id).is_some_and(|at| now - at <= fresh)
+            let patience = HOLE_PROOF
+                + shared.detector.usual_dial(shared.dial_distance(advert))
+                + shared.rows_ahead(advert);
+            shared.detector.asked_at(advert.contact.id).is_some_and(|at| now - at >= patience)
+                || !has_blocks(advert)
+                    && shared.detector.last_answer(advert.contact.id).is_some_and(|at| now - at <= fresh)
         }
     }
 }

@@ -403,13 +403,30 @@ impl Session {
             // A holder may have been back for this long.
             self.repairable_since = now.saturating_sub(*PROBE_PERIOD.start() + *PROBE_PERIOD.end());
         }
+        // A peer that has only just missed its deadline may answer at any moment.
+        let sure_at = self
+            .verifier
+            .pipelines()
+            .filter_map(|it| it.broken_since())
+            .max()
+            .map(|at| at + *PROBE_PERIOD.start() / 2);
+        if let Some(sure_at) =
+            sure_at.filter(|&at| now < at && waited < LATEST_NOTICE && matches!(holdup, Holdup::Repair(..)))
+        {
+            return sure_at;
+        }
         if self.delivered() == 0 {
             self.explain_first_wait(now, shared, holdup);
         } else if waited >= first_notice
             || !matches!(holdup, Holdup::Slow(_)) && first_notice <= LATEST_NOTICE
             || matches!(holdup, Holdup::Hole(_))
         {
-            let stall = stall::reason(Wait { holdup, repairable_for: now - self.repairable_since });
+            let was_short_of_capacity = matches!(self.state, State::Stalled(Stall::Capacity(_)));
+            let stall = stall::reason(Wait {
+                holdup,
+                repairable_for: now - self.repairable_since,
+                was_short_of_capacity,
+            });
             self.count_starvation(now, shared, stall);
             // The blocks that first held a step up are to blame, not those that it passes next.
             let is_told =

@@ -134,8 +134,14 @@ impl Shared {
 
     /// Notes that a node on another machine hears this client.
     pub fn on_heard(&mut self, now: Time) {
-        let first = self.answers.filter(|&(_, last)| now - last < 2 * *PROBE_PERIOD.end()).map_or(now, |(first, _)| first);
+        let first = self
+            .answers
+            .filter(|&(_, last)| now - last < 2 * *PROBE_PERIOD.end())
+            .map_or(now, |(first, _)| first);
         self.answers = Some((first, now));
+        if first == now {
+            self.detector.probe_again(now);
+        }
     }
 
     /// Whether the swarm has answered after `since`, and has been answering for long enough to have named its holders.

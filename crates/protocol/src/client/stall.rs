@@ -21,6 +21,8 @@ pub(super) struct Wait {
     pub holdup: Holdup,
     /// For how long every block has had a holder.
     pub repairable_for: Duration,
+    /// Whether the user has last been told so. Each new plan of an overdue repair must not take that back.
+    pub was_short_of_capacity: bool,
 }
 
 /// A session that has had no token yet.
@@ -62,7 +64,10 @@ pub(super) fn notice_after(deadline_ms: f32, idle_token_ms: f32) -> Duration {
 pub(super) fn reason(wait: Wait) -> Stall {
     match wait.holdup {
         Holdup::Hole(blocks) => Stall::NoHolder(blocks),
-        Holdup::Repair(_, alone) if wait.repairable_for < LONGEST_REPAIR.max(alone.mul_f32(SLOW_REPAIR)) => {
+        Holdup::Repair(..) if wait.repairable_for < LONGEST_REPAIR => Stall::Repairing,
+        Holdup::Repair(_, alone)
+            if wait.repairable_for < alone.mul_f32(SLOW_REPAIR) && !wait.was_short_of_capacity =>
+        {
             Stall::Repairing
         }
         holdup => Stall::Capacity(holdup.blocks()),
@@ -116,7 +121,11 @@ mod tests {
     #[test]
     fn a_long_replay_is_a_repair_and_a_short_one_that_takes_long_is_short_of_capacity() {
         let after_20_s = |alone| {
-            reason(Wait { holdup: Holdup::Repair(BLOCKS, seconds(alone)), repairable_for: seconds(20) })
+            reason(Wait {
+                holdup: Holdup::Repair(BLOCKS, seconds(alone)),
+                repairable_for: seconds(20),
+                was_short_of_capacity: false,
+            })
         };
         assert_eq!([after_20_s(60), after_20_s(1)], [Stall::Repairing, Stall::Capacity(BLOCKS)]);
     }

@@ -152,12 +152,17 @@ impl FailureDetector {
         self.suspects -= usize::from(was_suspect);
         // If this was the end of a cut, the others are back too.
         if was_suspect && self.suspects + 1 >= SUSPECTS_OF_A_CUT {
-            let overdue = |peer: &&mut Peer| {
-                peer.suspicion.is_some() && peer.asked.is_some_and(|at| now - at > *PROBE_PERIOD.start())
-            };
-            self.peers.values_mut().filter(overdue).for_each(|peer| peer.asked = None);
+            self.probe_again(now);
         }
         was_suspect
+    }
+
+    /// Makes a probe of every suspect due, as a cut seems to have ended.
+    pub fn probe_again(&mut self, now: Time) {
+        let overdue = |peer: &&mut Peer| {
+            peer.suspicion.is_some() && peer.asked.is_some_and(|at| now - at > *PROBE_PERIOD.start())
+        };
+        self.peers.values_mut().filter(overdue).for_each(|peer| peer.asked = None);
     }
 
     /// Notes that a connection broke or a dial failed. True if that makes the peer a suspect.
@@ -217,7 +222,9 @@ impl FailureDetector {
 
     /// How long a first answer usually takes, from a peer that is `expected` away or else from any.
     pub fn usual_dial(&self, expected: Option<Duration>) -> Duration {
-        from_ms(DIAL_ROUND_TRIPS * expected.map_or(self.any_round_trip.mean, to_ms)) + REPLY_SLACK + self.slack
+        from_ms(DIAL_ROUND_TRIPS * expected.map_or(self.any_round_trip.mean, to_ms))
+            + REPLY_SLACK
+            + self.slack
     }
 
     pub fn is_expecting(&self, id: NodeId) -> bool {

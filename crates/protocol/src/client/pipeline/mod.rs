@@ -197,6 +197,10 @@ impl Pipeline {
         self.blocks
     }
 
+    pub fn broken_since(&self) -> Option<Time> {
+        self.timers.broken
+    }
+
     pub fn is_recovering(&self) -> bool {
         self.is_recovering
     }
