@@ -28,6 +28,7 @@ One file for each decision: the problem, the options with their numbers, and the
 | [speed](speed.md) | packed weights and waking threads: speed beside llama.cpp at the size of real models |
 | [families](families.md) | model families are settings for shared parts; latent attention is never expanded |
 | [web-models](web-models.md) | a founder streams a model once to hash it; requests for weights are pipelined |
+| [pooled-70b](pooled-70b.md) | a 70B on eight small machines, through power cuts; old blocks make way on a full disk |
 | [network](network.md) | how libp2p is driven |
 | [cpu](cpu.md) | fitting 700 processes on one machine; our own Noise and yamux |
 | [yamux](yamux.md) | ours stays, since libp2p's cannot bound what all connections leave unread |
