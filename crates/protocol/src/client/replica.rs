@@ -271,7 +271,9 @@ impl Replica {
                 || if sent.is_answered {
                     self.is_due
                 } else {
-                    self.retry_at(shared).is_some_and(|at| at <= now)
+                    // The answer to an earlier spec has satisfied the failure detector, so nothing watches this one.
+                    self.is_due && !shared.detector.is_expecting(self.peer())
+                        || self.retry_at(shared).is_some_and(|at| at <= now)
                 }
         })
     }
