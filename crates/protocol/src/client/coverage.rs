@@ -123,7 +123,7 @@ fn is_ruled_out(now: Time, shared: &Shared, advert: &Advert, asked_from: Time) -
     let fresh = *PROBE_PERIOD.end() + 2 * shared.timeout(now, advert);
     match shared.detector.suspicion(advert.contact.id) {
         Some(suspicion) => {
-            now - suspicion.since >= HOLE_PROOF / 2 + shared.lag.slack()
+            now - suspicion.since >= (HOLE_PROOF + shared.lag.slack()) / 2
                 && now - suspicion.confirmed <= fresh
                 && suspicion.confirmed >= asked_from
         }

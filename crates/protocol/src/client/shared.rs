@@ -108,9 +108,9 @@ impl Shared {
         );
     }
 
-    /// Asks a peer for its advert, unless it owes an answer already.
+    /// Asks a peer for its advert, unless that would tell nothing new.
     pub fn ping(&mut self, now: Time, advert: &Advert) {
-        if !self.detector.is_expecting(advert.contact.id) {
+        if self.detector.take_ping(now, advert.contact.id) {
             self.ask(now, advert, Message::Ping { stamp: now.as_nanos(), advert: None });
         }
     }

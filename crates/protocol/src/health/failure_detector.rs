@@ -45,6 +45,7 @@ struct Peer {
     asked: Option<Time>,
     answered: Option<Time>,
     suspicion: Option<Suspicion>,
+    pinged: Option<Time>,
     /// When it last ceased to be a suspect.
     revived: Time,
 }
@@ -225,6 +226,16 @@ impl FailureDetector {
         from_ms(DIAL_ROUND_TRIPS * expected.map_or(self.any_round_trip.mean, to_ms))
             + REPLY_SLACK
             + self.slack
+    }
+
+    /// Whether a peer should be pinged, which is then noted. One that owes an answer need not be, unless it has been
+    /// answering other questions since its last ping.
+    pub fn take_ping(&mut self, now: Time, id: NodeId) -> bool {
+        let peer = self.peers.entry(id).or_default();
+        let is_due = peer.question.is_none()
+            || peer.answered > peer.pinged && peer.pinged.is_none_or(|at| now - at >= *PROBE_PERIOD.start());
+        peer.pinged = if is_due { Some(now) } else { peer.pinged };
+        is_due
     }
 
     pub fn is_expecting(&self, id: NodeId) -> bool {

@@ -889,7 +889,7 @@ impl Pipeline {
         self.timers.coverage =
             self.timers.coverage.max(if is_planned { since + *PROBE_PERIOD.start() } else { now });
         if now >= self.timers.coverage {
-            self.timers.coverage = now + *PROBE_PERIOD.start() / 2 + shared.lag.slack() / 4;
+            self.timers.coverage = now + *PROBE_PERIOD.start() / 2;
             let gaps = gaps();
             self.coverage.check(now, shared, &gaps, since);
         }
