@@ -94,7 +94,7 @@ pub(super) fn refusal(newcomer: Newcomer) -> Option<GenerateError> {
         Holdup::Hole(missing) => {
             let is_too_late = !newcomer.is_admitted
                 && waited >= LONGEST_REPAIR
-                && waited + newcomer.prefill.mul_f32(QUEUE_AFTER_A_HOLE) >= LATEST_REFUSAL;
+                && waited + newcomer.timeout + newcomer.prefill.mul_f32(QUEUE_AFTER_A_HOLE) >= LATEST_REFUSAL;
             (!newcomer.had_holder || is_last_chance || is_too_late)
                 .then_some(GenerateError::NoHolder { missing })
         }
