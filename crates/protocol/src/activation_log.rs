@@ -2,7 +2,7 @@
 //!
 //! A log is a pure function of the session's tokens, so any node may supply any part of it, any number of times.
 //! The running hash is how a log knows that the rows it is given continue the rows it has. The hash is
-//! cryptographic: a peer that fed a log earlier cannot have planted other rows that end in the same hash.
+//! BLAKE3 cut to 64 bits, so a peer cannot find other rows that end in a given hash. SECURITY.md says what it can do.
 
 use std::ops::Range;
 

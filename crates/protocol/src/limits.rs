@@ -133,7 +133,7 @@ pub const STARVING_LEASE: Duration = secs(4);
 /// A replica that has had no inputs for this long, and for a few pages' time, is no longer believed to grow.
 pub const LAPSE: Duration = secs(5);
 /// How long a client that reserved room and never used it is not believed.
-pub const DEFAULT_MEMORY: Duration = secs(600);
+pub const DEFAULTER_MEMORY: Duration = secs(600);
 /// How long strangers can keep newcomers out of a peer that has room, on their word alone.
 pub const UNPROVEN_STARVING: Duration = secs(10);
 /// A client that was turned away is taken to want room for this long.

@@ -75,7 +75,7 @@ impl Coverage {
             // A search goes to every shard, so at first it leaves out blocks whose known holders will probably answer.
             let likely = unknown.iter().filter(|advert| waited < HOLE_PROOF / 3 && !is_unlikely(advert));
             for lacking in holes(gap, likely.map(|advert| advert.span)) {
-                if !shared.is_finding_its_bearings() {
+                if !shared.is_bootstrapping() {
                     shared.discovery.find_holders(now, lacking);
                 }
             }
@@ -96,7 +96,7 @@ impl Coverage {
                 }
             }
         }
-        if waited >= HOLE_PROOF && !shared.is_finding_its_bearings() || self.hole.is_some() {
+        if waited >= HOLE_PROOF && !shared.is_bootstrapping() || self.hole.is_some() {
             self.hole = found.or(self.hole);
             self.is_confirmed_once &= found.is_none();
         }

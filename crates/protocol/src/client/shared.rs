@@ -185,7 +185,7 @@ impl Shared {
     }
 
     /// Whether it has yet to learn enough of the swarm to choose a chain.
-    pub fn is_finding_its_bearings(&self) -> bool {
+    pub fn is_bootstrapping(&self) -> bool {
         self.discovery.is_refreshing() && self.discovery.membership().serving().next().is_none()
     }
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 
 use super::kv_store::{Growth, Ignore, KvStore};
-use crate::limits::{CONTENTION_MEMORY, DEFAULT_MEMORY, STARVING_LEASE, UNPROVEN_STARVING};
+use crate::limits::{CONTENTION_MEMORY, DEFAULTER_MEMORY, STARVING_LEASE, UNPROVEN_STARVING};
 use crate::*;
 
 /// When the line is full, the lowest in rank is forgotten.
@@ -225,8 +225,8 @@ impl Admission {
 
     pub fn expire(&mut self, now: Time) {
         self.starving.retain(|waiter| waiter.until > now);
-        self.defaulters.retain(|_, (_, at)| now - *at < DEFAULT_MEMORY);
-        self.defaults_by_address.retain(|_, (count, at)| *count > 0.0 && now - *at < DEFAULT_MEMORY);
+        self.defaulters.retain(|_, (_, at)| now - *at < DEFAULTER_MEMORY);
+        self.defaults_by_address.retain(|_, (count, at)| *count > 0.0 && now - *at < DEFAULTER_MEMORY);
     }
 
     /// Lengthens the places in line by a time in which they could not be renewed.

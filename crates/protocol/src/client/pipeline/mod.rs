@@ -692,7 +692,7 @@ impl Pipeline {
                 shared.discovery.refresh(now);
             }
         }
-        if progress.delivered == 0 && self.route().is_empty() && shared.is_finding_its_bearings() {
+        if progress.delivered == 0 && self.route().is_empty() && shared.is_bootstrapping() {
             return self.replan_by(now + *POLL_PERIOD.start());
         }
         let is_broken = self.timers.broken.is_some();
