@@ -22,7 +22,7 @@ use self::agenda::Agenda;
 use self::session::Session;
 use self::shared::Shared;
 use crate::config::transfer_ms;
-use crate::limits::RETRY_AFTER;
+use crate::limits::{NOTABLE_DELAY, RETRY_AFTER};
 use crate::time::from_ms;
 use crate::*;
 
@@ -201,8 +201,8 @@ impl Machine for Client {
         let shared = &mut self.shared;
         if let Some(late) = self.wake.filter(|&wake| wake <= now).map(|wake| now - wake) {
             // What peers sent meanwhile may be waiting to be read, so their silence proves nothing yet. Lateness that is
-            // usual on this machine is already part of every deadline.
-            let unusual = late.saturating_sub(shared.detector.slack / 2);
+            // usual is already part of every deadline. Excusing it would put a deadline off each time that it is reached.
+            let unusual = late.saturating_sub((shared.detector.slack / 2).max(NOTABLE_DELAY));
             shared.detector.excuse(unusual + unusual.min(RETRY_AFTER));
             shared.lag.observe(now, late);
             shared.last_freeze = if late > RETRY_AFTER { now } else { shared.last_freeze };
