@@ -76,7 +76,7 @@ impl Uplink {
                 let Some(replica) = replicas.get_mut(&id) else { return Turn::Done(0.0) };
                 let found = replica.readers.iter().position(|it| it.key == key && it.queued == Some(class));
                 let Some(index) = found else { return Turn::Done(0.0) };
-                let is_repeat = replica.is_repeat(index);
+                let is_abuse = replica.is_repeat(index) && replica.is_wasteful();
                 let (feed, mut used_ms) = (&mut replica.readers[index].feed, 0.0);
                 if feed.has_bulk(&replica.outputs) && !out.outbox.backpressured.contains(&key.0) {
                     let room = out.outbox.room(now, gap, row_bytes);
@@ -91,7 +91,7 @@ impl Uplink {
                     };
                     let rows = feed.take_bulk(now, &replica.outputs, room, row_bytes);
                     // Asking again costs a client nothing, so it must not be able to keep the link and the CPU busy that way.
-                    if is_repeat && rows.is_some() {
+                    if is_abuse && rows.is_some() {
                         feed.rested = feed.rested.max(now + NOTABLE_PAUSE);
                     }
                     if feed.has_bulk(&replica.outputs) {
