@@ -4,21 +4,21 @@ The lab was written with the protocol, and may share its blind spots. So `audit/
 time. It is written from the documents and `--help` alone, without reading the code, and shares none with the lab. It used to
 visit one large swarm, and passed while an idle swarm refused long prompts. It now visits ten worlds side by side.
 
-| world | is | sessions | tokens | broken checks |
-| --- | --- | --- | --- | --- |
-| `crowd` | 104 peers, 384 callers | 2,432 | 78,245 | `comes_to_rest` 1, `chains_are_apart` 1, `status_forgets_the_dead` 1 |
-| `trio` | 3 peers that each hold all blocks, and no bootstrap node | 425 | 16,116 | `reasons_are_true` 1 |
-| `friends` | 20 peers that choose their blocks | 605 | 21,818 | none |
-| `slow` | 8 peers, 1.8 to 3.6 s a token | 38 | 419 | `stalls_are_told` 8, `answers_in_time` 1 |
-| `long-prompts` | 9 peers; 6,000 positions take 36 s a hop, with faults in mid-prefill | 98 | 4,175 | none |
-| `long-answers` | 3 peers whose KV caches cannot hold all that is asked | 43 | 8,400 | none |
-| `conversations` | 10 peers that reuse KV cache | 1,007 | 26,916 | none |
-| `checkpoint` | SmolLM2 on 6 peers | 196 | 4,867 | `status_forgets_the_dead` 8 |
-| `liars` | 13 peers, some computing wrongly; all sessions verified | 206 | 8,193 | none |
-| `probes` | 42 single questions to quiet nodes | 0 | 0 | none |
+| world | is | sessions | tokens | broken checks, seed 1 | seed 2 |
+| --- | --- | --- | --- | --- | --- |
+| `crowd` | 104 peers, 384 callers | 4,618 | 150,580 | `comes_to_rest` 1, `chains_are_apart` 1, `tokens_are_confirmed` 1 | `old_sessions_first` 62, `chains_are_apart` 2 |
+| `trio` | 3 peers that each hold all blocks, and no bootstrap node | 837 | 32,065 | `old_sessions_first` 1 | `reasons_are_true` 1 |
+| `friends` | 20 peers that choose their blocks | 1,217 | 43,857 | `reasons_are_true` 1 | `reasons_are_true` 3 |
+| `slow` | 8 peers, 1.8 to 3.6 s a token | 82 | 822 | `resumes_in_time` 1, `stalls_are_told` 11, `answers_in_time` 1, `status_forgets_the_dead` 1 | `stalls_are_told` 5 |
+| `long-prompts` | 9 peers; 6,000 positions take 36 s a hop, with faults in mid-prefill | 181 | 7,561 | none | none |
+| `long-answers` | 3 peers whose KV caches cannot hold all that is asked | 86 | 20,400 | none | none |
+| `conversations` | 10 peers that reuse KV cache | 1,924 | 51,589 | `status_forgets_the_dead` 1 | `reasons_are_true` 2 |
+| `checkpoint` | SmolLM2 on 6 peers | 400 | 9,717 | `reasons_are_true` 1 | none |
+| `liars` | 13 peers, some computing wrongly; all sessions verified | 417 | 16,329 | none | none |
+| `probes` | 42 single questions to quiet nodes | 0 | 0 | none | none |
 
-That is one run at ff429be with `--seed 2`, on 10 of 32 cores of a loaded machine. All 169,149 tokens were exact, and no wait broke
-the 10 s. **It fails**, on the findings [below](#what-it-found-in-the-new-control-plane) that were still there. Later fixes are not in these figures.
+That is two runs at b10244b, on 10 of 32 cores at a load average of about 30. All 332,920 tokens were exact, and no session failed.
+**Both runs fail**, on the findings [below](#what-it-found-in-the-new-control-plane) that were still there. Later commits have not been audited.
 
 ```sh
 python3 audit                               # builds, runs for 5 minutes, and exits 1 on any finding
@@ -80,20 +80,21 @@ and in `long-prompts` once it is no longer idle; `repairing` always does. A prom
 
 No run had a wrong token, a failed session or a leak between keys.
 
-| finding | world | at ff429be |
+| finding | world | at b10244b |
 | --- | --- | --- |
+| When a block's holders returned, 61 starved sessions of one gateway stayed under `capacity` for 10 s more, until the next hole. From 7 s on, 109 newcomers got their first tokens | `crowd`, seed 2 | **there**, in one run of seven |
+| Where tokens take seconds, 16 waits of 5.2 to 10.7 s had no notice within 5 s. An earlier build had given one | `slow` | **there**; LIMITS.md names it |
+| After a restart of all nodes, sessions queue on the first two peers to return. Waits were once over 16 s | `slow` | **there**: one of 10.1 s, and one first token after 30.5 s |
+| A stall says `capacity` though there is room, in the seconds after a fault or a return | most | **there**, 8 times |
+| The last lone holder still counts hops 2 s after all sessions have ended | `crowd` | **there**, in one run |
+| `status` listed a dead peer for as long as the run lasted, up to 173 s | most | 869b564 ended that; two answers around a restart of all nodes still listed one |
+| As a second holder returns, a newcomer gets a token 0.3 s before a verified session that had starved | `trio` | there; LIMITS.md allows it |
+| Peers changed chains in three verified sessions that had lacked holders. Both chains had probably started anew, which cannot be seen from outside | `crowd` | there; VERIFIED.md allows that |
+| One verified token came while a block had one holder. Its witness had 0.33 s to pass that block before it froze, which may have been enough. No further token came | `crowd`, seed 1 | cannot be told from outside |
 | With no fault, three answers of 3,000 tokens were admitted to a KV cache of 4,096. The oldest starved for 19 s and the second for 30 s, while the newest finished | `long-answers` | fixed |
-| After a restart of all nodes, every session queued on the first two peers to return, and waited 10 to over 16 s beside six idle ones | `slow` | not seen in the last two runs |
 | A verified session waited 12 s for its cut-off witness, and never tried a peer that had healed 3 s before | `trio` | not seen again |
 | A gateway that was paused blamed its first hops for `capacity`, and one that was cut off said `capacity` for `no_holder` | `crowd` | fixed |
 | A stall before the first token had no `resumed` | most | fixed |
-| `status` listed a dead peer for as long as the run lasted, up to 173 s | `crowd`, `checkpoint` | there; 869b564 is the fix |
-| Where tokens take seconds, waits of 5 to 11 s had no notice. An earlier build had given one | `slow` | there |
-| A session that was asked 3 s before all nodes died was not refused, and had its first token after 32 s | `slow` | there |
-| Within 3 s of a cut or a freeze beginning or ending, a stall says `capacity` though there is room | most | there, once |
-| The last lone holder still counts one hop 2 s after all sessions have ended | `crowd` | there, in two runs of five |
-| When holders return, a newcomer can get a token up to 0.5 s before a session that had starved | `crowd`, `trio` | not seen, but in earlier runs; LIMITS.md allows it |
-| A peer changed chains in a verified session that had met a hole. Both chains had probably started anew, which cannot be seen from outside | `crowd` | there; VERIFIED.md allows that |
 
 ## Checks that were wrong
 
