@@ -410,9 +410,9 @@ impl Session {
             .filter_map(|it| it.broken_since())
             .max()
             .map(|at| at + *PROBE_PERIOD.start() / 2);
-        if let Some(sure_at) =
-            sure_at.filter(|&at| now < at && waited < LATEST_NOTICE && matches!(holdup, Holdup::Repair(..)))
-        {
+        if let Some(sure_at) = sure_at.filter(|&at| {
+            self.delivered() > 0 && now < at && waited < LATEST_NOTICE && matches!(holdup, Holdup::Repair(..))
+        }) {
             return sure_at;
         }
         if self.delivered() == 0 {
