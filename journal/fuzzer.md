@@ -2,7 +2,10 @@
 
 Each seed's world is now taken towards the extremes, and is held to every promise. A wait may pass the usual limit only up to twice
 what a cold start costs in that world. [docs/LAB.md](../docs/LAB.md) says how to run it. At c8b8743, `relay lab fuzz --seeds 0..20000`
-fails 659 seeds, which [failing-seeds.txt](failing-seeds.txt) lists. No token was wrong in any.
+failed 659 seeds, or 3.3%. With the new control plane, at 01bc920, `--seeds 50000..100000` fails 247, or 0.5%, which
+[failing-seeds.txt](failing-seeds.txt) lists. No token was wrong in any. But **20 of them leave a session stuck** after the storm, such as 75744,
+87505 and 91750, which all have clients with 0.5 Mbit/s up and 1 down. Some seeds below 50,000 ran so long that the runs were given up.
+The table is of the old control plane.
 
 | symptom | seeds | as in |
 | --- | --- | --- |

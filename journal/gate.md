@@ -1,31 +1,60 @@
-# The score gate, and the scores before the control plane was rebuilt
+# The score gate, and the scores before and after the control plane was rebuilt
 
 `relay lab gate` simulates every scenario on seeds 1 to 5, with and without `real_transport`, and fails if a median is worse than the
-recorded one by more than the recorded spread. [docs/LAB.md](../docs/LAB.md) says how to run it. [scores.jsonl](scores.jsonl) holds the
-scores of **a3db64e**, which has the old control plane and the new lab. `scripts/tabulate-scores.py` prints this table from it: the median
-of the five seeds, and their range. Pace is in ms.
+recorded one by more than the recorded spread. [docs/LAB.md](../docs/LAB.md) says how to run it, and `scripts/tabulate-scores.py` prints
+the recorded scores with their ranges.
 
-| scenario | transport | `violations` | `false_routes` | `refused_share` | `pace_p50` | `pace_p99` | `pause_p99`, s | `first_token_p99`, s |
-| --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| cpus | ideal | 1 (0 to 1) | 0 | 0.009 (0.000 to 0.018) | 1,499 (1,466 to 1,541) | 1,996 (1,901 to 2,065) | 69.0 (44.1 to 79.7) | 124.1 (120.5 to 127.5) |
-| cpus | real | 1 (0 to 2) | 0 | 0.027 (0.000 to 0.061) | 1,473 (1,458 to 1,525) | 2,095 (2,042 to 2,437) | 97.3 (54.0 to 129.3) | 126.5 (119.9 to 149.6) |
-| documents | ideal | 0 (0 to 1) | 0 (0 to 1) | 0.000 | 220 (205 to 224) | 383 (351 to 428) | 15.2 (9.9 to 30.0) | 60.1 (55.5 to 76.3) |
-| documents | real | 4 (1 to 7) | 0 (0 to 3) | 0.000 (0.000 to 0.010) | 310 (267 to 350) | 948 (802 to 973) | 47.6 (35.0 to 54.9) | 148.1 (91.6 to 183.5) |
-| friends | ideal | 59 (48 to 94) | 0 | 0.079 (0.053 to 0.156) | 268 (260 to 277) | 1,714 (1,359 to 5,154) | 325.7 (152.2 to 618.9) | 38.7 (33.2 to 53.3) |
-| friends | real | 97 (47 to 127) | 0 | 0.143 (0.044 to 0.255) | 293 (279 to 299) | 2,276 (1,382 to 4,899) | 361.4 (246.8 to 557.9) | 50.3 (31.7 to 56.1) |
-| lan | ideal | 0 | 0 | 0.000 | 113 (112 to 114) | 124 (121 to 128) | 1.5 (0.9 to 3.1) | 4.2 (3.7 to 4.4) |
-| lan | real | 0 (0 to 1) | 0 | 0.000 | 114 (112 to 115) | 125 (122 to 128) | 2.2 (1.8 to 4.9) | 4.3 (4.0 to 4.7) |
-| real-links | ideal | 0 | 0 | 0.000 | 445 (419 to 476) | 505 (487 to 587) | 2.9 (1.8 to 6.9) | 6.0 (5.7 to 8.0) |
-| real-links | real | 0 (0 to 1) | 0 | 0.000 | 430 (404 to 446) | 566 (460 to 591) | 5.0 (2.9 to 10.7) | 8.1 (5.8 to 21.1) |
-| return | ideal | 0 | 0 | 0.000 | 162 (106 to inf) | 162 (106 to inf) | 18.6 (18.4 to inf) | 0.5 (0.4 to inf) |
-| return | real | 0 | 0 | 0.000 | 167 (109 to inf) | 167 (110 to inf) | 18.9 (18.6 to inf) | 0.8 (0.5 to inf) |
-| smoke | ideal | 0 | 0 (0 to 8) | 0.000 | 71 (67 to 74) | 106 (84 to 138) | 0.7 (0.6 to 1.2) | 1.8 (1.2 to 2.5) |
-| smoke | real | 0 | 0 (0 to 3) | 0.000 | 81 (73 to 93) | 125 (98 to 142) | 1.3 (0.9 to 2.5) | 1.5 (1.1 to 2.0) |
-| two-sites | ideal | 0 (0 to 23) | 0 | 0.000 | 321 (315 to 378) | 348 (345 to 449) | 2.4 (1.7 to 15.6) | 7.9 (6.9 to 14.3) |
-| two-sites | real | 0 | 0 | 0.000 | 336 (326 to 359) | 375 (367 to 399) | 4.6 (3.7 to 7.6) | 7.4 (5.8 to 9.4) |
+Each cell is before → after. Before is **a3db64e**, the old control plane with the new lab ([scores-before.jsonl](scores-before.jsonl)).
+After is **9155d13** ([scores.jsonl](scores.jsonl)), or b10244b for `smoke` and `return`. A few small fixes have followed. Broken promises
+are summed over the seeds, and the rest are medians. No token was wrong. Seeds 1 to 5 of several scenarios were also used for debugging.
 
-Scenarios that the table lacks have not been recorded, and the gate counts their scores as `unrecorded`. To add them, run
-`relay lab gate SCENARIOS --record` with a build of a3db64e.
+| scenario | transport | broken promises | refused, % | `pace_p50`, ms | `pace_p99`, ms | `pause_p99`, s | `first_token_p99`, s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| chats | ideal, 2 seeds now | 23 → 15 | 2.6 → 0.0 | 443 → 425 | 636 → 701 | 7.3 → 6.8 | 26.3 → 12.4 |
+| chats | real | not run | | | | | |
+| cpus | ideal | 3 → 1 | 0.9 → 0.0 | 1,499 → 1,280 | 1,996 → 1,717 | 69.0 → 32.8 | 124.1 → 116.5 |
+| cpus | real | 5 → 0 | 2.7 → 0.0 | 1,473 → 1,275 | 2,095 → 1,644 | 97.3 → 22.4 | 126.5 → 112.9 |
+| documents | ideal | 1 → 0 | 0.0 → 0.0 | 220 → 207 | 383 → 396 | 15.2 → 3.1 | 60.1 → 56.6 |
+| documents | real | 19 → 0 | 0.0 → 0.0 | 310 → 236 | 948 → 423 | 47.6 → 11.3 | 148.1 → 55.9 |
+| friends | ideal | 337 → 0 | 7.9 → 0.0 | 268 → 256 | 1,714 → 308 | 325.7 → 9.3 | 38.7 → 22.1 |
+| friends | real | 465 → 1 | 14.3 → 0.0 | 293 → 262 | 2,276 → 321 | 361.4 → 15.3 | 50.3 → 23.4 |
+| herd | ideal | 0 → 0 | 0.0 → 0.0 | 335 → 323 | 390 → 383 | 3.8 → 5.0 | 7.2 → 6.5 |
+| herd | real | 497 → 41 | 3.0 → 0.0 | 480 → 358 | 810 → 424 | 13.1 → 7.3 | 26.6 → 12.0 |
+| holes | ideal | 0 → 0 | 4.5 → 1.9 | 412 → 422 | 495 → 549 | 32.1 → 39.4 | 18.5 → 19.0 |
+| holes | real | 6 → 10 | 13.5 → 4.9 | 502 → 496 | 660 → 676 | 42.2 → 46.5 | 18.3 → 23.6 |
+| hostile | ideal | 0 → 6 | 0.0 → 0.4 | 337 → 335 | 381 → 411 | 2.8 → 4.6 | 7.1 → 12.9 |
+| hostile | real | 88 → 82 | 0.0 → 0.0 | 491 → 383 | 739 → 470 | 10.0 → 7.6 | 20.9 → 16.8 |
+| lan | ideal | 0 → 0 | 0.0 → 0.0 | 113 → 115 | 124 → 126 | 1.5 → 0.4 | 4.2 → 3.9 |
+| lan | real | 1 → 0 | 0.0 → 0.0 | 114 → 115 | 125 → 126 | 2.2 → 0.4 | 4.3 → 3.7 |
+| lanternfish | ideal | 0 → 0 | 0.0 → 0.0 | 307 → 302 | 340 → 344 | 2.5 → 3.5 | 6.2 → 4.6 |
+| lanternfish | real | 264 → 0 | 0.8 → 0.0 | 388 → 317 | 558 → 360 | 10.0 → 3.6 | 24.4 → 5.5 |
+| liars | ideal | 0 → 0 | 0.0 → 0.0 | 321 → 322 | 377 → 373 | 3.2 → 4.2 | 6.4 → 5.5 |
+| liars | real | 102 → 2 | 0.0 → 0.0 | 400 → 347 | 516 → 406 | 16.1 → 5.9 | 24.7 → 6.3 |
+| long-prompts | ideal | 0 → 1 | 0.0 → 0.0 | 273 → 282 | 313 → 348 | 3.6 → 4.3 | 11.8 → 11.9 |
+| long-prompts | real | 443 → 4 | 0.8 → 0.0 | 342 → 293 | 477 → 365 | 15.4 → 4.4 | 32.1 → 11.0 |
+| overload | ideal | not run | | | | | |
+| overload | real | not run | | | | | |
+| partitions | ideal | 0 → 0 | 7.1 → 9.4 | 341 → 321 | 501 → 389 | 8.9 → 9.2 | 13.0 → 10.3 |
+| partitions | real | 0 → 0 | 6.8 → 9.2 | 477 → 341 | 712 → 406 | 17.1 → 10.1 | 21.6 → 9.4 |
+| real-links | ideal | 0 → 0 | 0.0 → 0.0 | 445 → 400 | 505 → 481 | 2.9 → 5.2 | 6.0 → 7.2 |
+| real-links | real | 1 → 0 | 0.0 → 0.0 | 430 → 413 | 566 → 473 | 5.0 → 5.0 | 8.1 → 4.7 |
+| region-cut | ideal | 49 → 48 | 4.5 → 3.3 | 315 → 304 | 533 → 409 | 38.8 → 30.3 | 20.8 → 14.4 |
+| region-cut | real | 1,137 → 933 | 12.2 → 3.9 | 382 → 317 | 947 → 452 | 56.6 → 32.5 | 26.6 → 17.9 |
+| return | ideal | 0 → 0 | 0.0 → 0.0 | 162 → 117 | 162 → 119 | 18.6 → 19.5 | 0.5 → 0.4 |
+| return | real | 0 → 0 | 0.0 → 0.0 | 167 → 168 | 167 → 168 | 18.9 → 19.7 | 0.8 → 0.7 |
+| smoke | ideal | 0 → 0 | 0.0 → 0.0 | 71 → 71 | 106 → 122 | 0.7 → 0.8 | 1.8 → 0.8 |
+| smoke | real | 0 → 0 | 0.0 → 0.0 | 81 → 73 | 125 → 123 | 1.3 → 1.2 | 1.5 → 1.1 |
+| soak | ideal | not run | | | | | |
+| stragglers | ideal | 0 → 0 | 0.0 → 0.0 | 344 → 337 | 427 → 411 | 3.1 → 3.4 | 7.6 → 8.1 |
+| stragglers | real | 301 → 29 | 1.1 → 0.0 | 492 → 377 | 699 → 461 | 11.4 → 6.1 | 25.7 → 11.0 |
+| two-sites | ideal | 23 → 11 | 0.0 → 0.0 | 321 → 302 | 348 → 329 | 2.4 → 4.9 | 7.9 → 4.8 |
+| two-sites | real | 0 → 26 | 0.0 → 0.0 | 336 → 306 | 375 → 332 | 4.6 → 6.9 | 7.4 → 5.0 |
+
+`heal_max` in `region-cut.toml` went from 18.8 to 7.6 s, and with `real_transport` from 39.6 to 13.5 s. `follow_up_p50` in `chats.toml` went
+from 11.5 to 3.9 s. Rows that were not run, or not on all seeds, count as `unrecorded` in the gate.
+
+**The new scores were recorded although some are worse.** On ideal links, pauses are longer in most scenarios, and `hostile`,
+`long-prompts`, `two-sites` and `holes` break promises that they kept, or more of them. `return` resumes 0.8 s later and sends 40% more.
 
 ## The problem
 
