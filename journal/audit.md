@@ -18,7 +18,19 @@ visit one large swarm, and passed while an idle swarm refused long prompts. It n
 | `probes` | 42 single questions to quiet nodes | 0 | 0 | none | none |
 
 That is two runs at b10244b, on 10 of 32 cores at a load average of about 30. All 332,920 tokens were exact, and no session failed.
-**Both runs fail**, on the findings [below](#what-it-found-in-the-new-control-plane) that were still there. Later commits have not been audited.
+**Both runs fail**, on the findings [below](#what-it-found-in-the-new-control-plane) that were still there.
+
+**It was repeated at db8346d, after the last fixes to fault handling, and failed again**, at a load average of about 50. All 319,099 tokens of 9,644
+sessions were exact and in order, and no session failed. `crowd` was much worse, and these runs cannot tell a regression from the higher load.
+
+| world | seed 1 | seed 2 |
+| --- | --- | --- |
+| `crowd` | `resumes_in_time` 54 (10.5 s at most), `reasons_are_true` 178, `comes_to_rest` 1 | `old_sessions_first` 115, `resumes_in_time` 98 (12.9 s), `reasons_are_true` 201, `answers_in_time` 1, `comes_to_rest` 1 |
+| `trio` | `reasons_are_true` 1 | none |
+| `friends` | none | `reasons_are_true` 1 |
+| `slow` | `stalls_are_told` 6, `resumes_in_time` 1 | `stalls_are_told` 5 |
+| `checkpoint` | `reasons_are_true` 6 | `reasons_are_true` 9, `status_forgets_the_dead` 1 |
+| `liars` | none | `probes_hold` 1: an unverified session that should have met a liar left it first, and its tokens were not compared |
 
 ```sh
 python3 audit                               # builds, runs for 5 minutes, and exits 1 on any finding
