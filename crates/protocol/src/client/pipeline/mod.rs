@@ -579,9 +579,7 @@ impl Pipeline {
         if is_broken && self.timers.broken.is_none() {
             // The best repair may use peers that have joined since the session began, in any blocks.
             shared.discovery.refresh(now);
-        }
-        // Peers that had no room for a standby or a migration may have it for a repair.
-        if is_broken && self.timers.broken.is_none() {
+            // Peers that had no room for a standby or a migration may have it for a repair.
             self.refusals.forget_background();
         }
         self.timers.broken = is_broken.then(|| self.timers.broken.unwrap_or(now));
