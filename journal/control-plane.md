@@ -41,7 +41,7 @@ one constant or of a few lines, which is named.
 | lines, unit tests included | 12,771 | about 16,100 | 8,000 |
 | of which membership and placement, and all unit tests | | about 5,600 | |
 | named constants | 355 | about 260 | |
-| absolute durations | 175, in many files | 75, all in `limits.rs` | a few dozen |
+| absolute durations | 175, in many files | 75 in `limits.rs`, and at least six beside the code that uses them | a few dozen |
 
 Mechanisms were not counted again, and **they have not been switched off one by one**. So some constants have no test that fails without them.
 

@@ -6,7 +6,7 @@ the recorded scores with their ranges.
 
 Each cell is before → after. Before is **a3db64e**, the old control plane with the new lab ([scores-before.jsonl](scores-before.jsonl)).
 After is **9155d13** ([scores.jsonl](scores.jsonl)), or b10244b for `smoke` and `return`. A few small fixes have followed. Broken promises
-are summed over the seeds, and the rest are medians. No token was wrong. Seeds 1 to 5 of several scenarios were also used for debugging.
+are summed over the seeds, and the rest are medians. The scores do not say which promise was broken. Seeds 1 to 5 of several scenarios were also used for debugging.
 
 | scenario | transport | broken promises | refused, % | `pace_p50`, ms | `pace_p99`, ms | `pause_p99`, s | `first_token_p99`, s |
 | --- | --- | --- | --- | --- | --- | --- | --- |

@@ -1,4 +1,4 @@
-//! Every absolute duration in the protocol. All other waits are derived from what a node measures.
+//! The protocol's leases, periods and promised times. Time-outs are derived from what a node measures.
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
