@@ -158,6 +158,9 @@ impl Driver<'_> {
         if let Some(trace) = &self.ground.trace {
             trace.input(&self.ground.director, self.now, self.node, &input);
         }
+        let director = &self.ground.director;
+        let ms = || (self.now - director.time_zero().unwrap_or(self.now)) / 1_000_000;
+        let _span = tracing::debug_span!("node", name = director.spec(self.node).name, ms = ms()).entered();
         self.process.handle(self.now, input);
     }
 

@@ -131,12 +131,9 @@ impl Delay {
 /// For the decision log.
 impl std::fmt::Debug for Replica {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let Replica { span, purpose, phase, received, computed, .. } = self;
-        write!(
-            f,
-            "{span} on {:?}: {purpose:?}, {phase:?}, {received} received, {computed} computed",
-            self.peer()
-        )
+        let Replica { span, purpose, phase, received, computed, seen_length, queue_ms, .. } = self;
+        write!(f, "{span} on {:?}: {purpose:?}, {phase:?}, ", self.peer())?;
+        write!(f, "{received} received and {computed} computed of {seen_length}, {queue_ms} ms queued")
     }
 }
 

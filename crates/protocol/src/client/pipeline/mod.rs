@@ -577,6 +577,15 @@ impl Pipeline {
         }
         let is_broken = !self.replicas.is_sound(shared, &self.replicas.route);
         if is_broken && self.timers.broken.is_none() {
+            if !self.route().is_empty() {
+                let (length, lost) = (progress.length(), self.gaps(shared));
+                let standbys = self
+                    .replicas
+                    .iter()
+                    .filter(|it| !it.is_active() && lost.iter().any(|gap| gap.overlaps(it.span)));
+                let waited = now - progress.waiting_since;
+                tracing::debug!(session = progress.id.0, length, ?waited, ?lost, standbys = ?standbys.collect::<Vec<_>>(), "the route is broken");
+            }
             // The best repair may use peers that have joined since the session began, in any blocks.
             shared.discovery.refresh(now);
             // Peers that had no room for a standby or a migration may have it for a repair.
@@ -661,10 +670,12 @@ impl Pipeline {
         }
         self.timers.poll =
             now + interval.clamp(*POLL_PERIOD.start(), *POLL_PERIOD.end()) + shared.lag.slack();
-        if now - progress.waiting_since >= NOTICE_AFTER {
-            let (waited, replicas) =
-                (now - progress.waiting_since, self.replicas.iter().filter(|it| it.is_active()));
-            tracing::trace!(session = progress.id.0, ?waited, delivered = progress.delivered, length, is_stuck, replicas = ?replicas.collect::<Vec<_>>(), "polling");
+        if self.timers.broken.is_some() || self.is_recovering || now - progress.waiting_since >= NOTICE_AFTER
+        {
+            let waited = now - progress.waiting_since;
+            let behind =
+                self.replicas.iter().filter(|it| it.is_active() && it.progress(length).1 + 1 < length);
+            tracing::trace!(session = progress.id.0, ?waited, delivered = progress.delivered, length, is_stuck, behind = ?behind.collect::<Vec<_>>(), "polling");
         }
         if let Holdup::Repair(blocks, _) = self.holdup(shared, length)
             && now - progress.waiting_since >= NOTICE_AFTER
