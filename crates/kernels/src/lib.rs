@@ -19,6 +19,7 @@
 //! ```
 
 mod attention;
+mod detect;
 mod exp;
 mod kv_cache;
 mod line;
@@ -44,12 +45,12 @@ pub struct Kernels(Level);
 impl Kernels {
     /// The fastest that this CPU has.
     pub fn best() -> Self {
-        Self(Level::new())
+        Self(detect::best_level())
     }
 
     /// All that this CPU has, from scalar up.
     pub fn available() -> Vec<Self> {
-        let best = Level::new();
+        let best = detect::best_level();
         let levels = [
             Some(Level::fallback()),
             #[cfg(target_arch = "x86_64")]
