@@ -75,6 +75,28 @@ fearless_simd::kernel!(
     }
 );
 
+/// The same, but only as far as the second-level cache.
+#[inline(always)]
+#[cfg_attr(
+    not(target_arch = "x86_64"),
+    expect(unused_variables, reason = "stable Rust has no portable prefetch")
+)]
+pub fn prefetch_far<S: Simd>(simd: S, line: *const Line) {
+    #[cfg(target_arch = "x86_64")]
+    if let Some(sse2) = simd.level().as_sse2() {
+        prefetch_far_x86(sse2, line);
+    }
+}
+
+#[cfg(target_arch = "x86_64")]
+fearless_simd::kernel!(
+    #[inline(always)]
+    fn prefetch_far_x86(_sse2: Sse2, line: *const Line) {
+        use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
+        _mm_prefetch::<_MM_HINT_T1>(line.cast());
+    }
+);
+
 /// The finite `f16` in each word's upper half, without passing through subnormals, on which some CPUs crawl.
 #[inline(always)]
 pub fn widen<S: Simd>(words: u32x16<S>) -> f32x16<S> {

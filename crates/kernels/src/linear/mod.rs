@@ -2,6 +2,7 @@
 
 mod floats;
 mod format;
+mod huge_pages;
 mod inputs;
 mod layout;
 mod quantised;
@@ -11,7 +12,7 @@ mod tile;
 
 pub use format::Format;
 
-use crate::line::{LANES, Line, prefetch};
+use crate::line::{LANES, Line, prefetch, prefetch_far};
 use crate::threads::share_out;
 use crate::{Kernels, Matrix};
 use fearless_simd::prelude::*;
@@ -25,8 +26,9 @@ use tile::Tile;
 const PANELS: usize = 2;
 const SLAB: usize = PANELS * LANES;
 
-/// How far ahead of the arithmetic weights are fetched. The CPU's own guesses stop at each page's end.
-const BYTES_AHEAD: usize = 4096;
+/// How far ahead of the arithmetic weights are fetched: into the second-level cache, which can wait for more lines at
+/// once, and from there into the first. The CPU's own guesses stop every 4 KB.
+const BYTES_AHEAD: [usize; 2] = [8192, 1024];
 
 /// A word or a float for each output of a slab.
 type Panels = [Line; PANELS];
@@ -119,7 +121,7 @@ impl Tensor {
     fn new(&Rows { format, ref rows }: &Rows<'_>, inputs: usize) -> Tensor {
         assert!(rows.iter().all(|row| Some(row.len()) == format.row_bytes(inputs)), "rows are whole");
         let slab_words = format.packed_bytes(inputs) / size_of::<u32>();
-        let mut words = vec![Panels::default(); rows.len().div_ceil(SLAB) * slab_words];
+        let mut words = huge_pages::filled(rows.len().div_ceil(SLAB) * slab_words);
         let pack = if Layout::of(format).is_some() { quantised::pack } else { floats::pack };
         let slabs = rows.par_chunks(SLAB).zip(words.par_chunks_mut(slab_words));
         slabs.for_each(|(rows, words)| pack(format, rows, words));
@@ -209,6 +211,8 @@ const fn most_rows<S: Simd>() -> usize {
 #[inline(always)]
 fn fetch_ahead<S: Simd, T>(simd: S, weights: &[T]) {
     for offset in (0..size_of_val(weights)).step_by(size_of::<Line>()) {
-        prefetch(simd, weights.as_ptr().wrapping_byte_add(BYTES_AHEAD + offset).cast());
+        let [far, near] = BYTES_AHEAD.map(|ahead| weights.as_ptr().wrapping_byte_add(ahead + offset).cast());
+        prefetch_far(simd, far);
+        prefetch(simd, near);
     }
 }
