@@ -1,6 +1,6 @@
 //! What a model needs of a machine, found without any of its weights.
 
-use crate::decoder::{Config, Tensor};
+use crate::decoder::{Config, LayerConfig, Tensor};
 use crate::model::Origin;
 use crate::{Block, Lane, Model, Part};
 use relay_kernels::Format;
@@ -72,6 +72,22 @@ impl Model {
                 }
             }
         }
+    }
+
+    /// How many blocks' weights the output head is worth, counting only the experts that one row passes. The heads of the
+    /// built-in models take microseconds, and count as none.
+    pub fn head_blocks(&self) -> f32 {
+        let Some(manifest) = self.checkpoint().map(|checkpoint| &checkpoint.manifest) else { return 0.0 };
+        let config = &manifest.config;
+        let read_bytes = |(index, layer): (u16, &LayerConfig)| {
+            let tensors = manifest.tensors(Part::Block(index));
+            tensors
+                .map(|(tensor, encoding)| layer.share_read(&tensor) * encoding.loaded_bytes(&tensor) as f32)
+                .sum::<f32>()
+        };
+        let head = manifest.memory(if config.tied_head { Part::Embedding } else { Part::Ends });
+        head as f32 * f32::from(config.blocks())
+            / (0..config.blocks()).zip(&config.layers).map(read_bytes).sum::<f32>()
     }
 
     fn largest_block(&self) -> u16 {

@@ -76,6 +76,7 @@ impl NodeOptions {
             bootstrap: self.join.iter().map(|address| address.0.clone()).collect(),
             link: self.link,
             position_bytes: self.position_bytes,
+            head_blocks: self.model.head_blocks(),
             strategy: self.strategy.clone(),
             seed: rand::random(),
         }

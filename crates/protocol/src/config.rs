@@ -26,6 +26,8 @@ pub struct NodeConfig {
     pub link: Link,
     /// What one position's activation costs on a link.
     pub position_bytes: u32,
+    /// How many blocks' time the output head takes.
+    pub head_blocks: f32,
     /// Which of the rival designs to follow.
     pub strategy: Strategy,
     /// The source of all its random choices. It must differ between two starts of one node.

@@ -326,6 +326,7 @@ impl Node {
             bootstrap: Vec::from_iter((node != PEERS.start).then(|| contact(PEERS.start))),
             link: LINK,
             position_bytes: 16 << 10,
+            head_blocks: MODEL.head_blocks(),
             strategy,
             seed: now.as_nanos() + node as u64,
         };

@@ -79,6 +79,7 @@ impl Swarm {
             bootstrap: self.bootstrap.iter().filter(|contact| contact.id != id).cloned().collect(),
             link: spec.link,
             position_bytes: self.position_bytes,
+            head_blocks: 0.0,
             strategy: self.strategy.clone(),
             seed,
         }

@@ -32,6 +32,18 @@ pub enum FeedForwardConfig {
     Experts(ExpertsConfig),
 }
 
+impl LayerConfig {
+    /// The share of one of its tensors that a single row is multiplied by.
+    pub fn share_read(&self, tensor: &Tensor) -> f32 {
+        match self.feed_forward {
+            FeedForwardConfig::Experts(ExpertsConfig { router, .. }) if tensor.name.contains("_exps.") => {
+                router.chosen as f32 / router.experts as f32
+            }
+            _ => 1.0,
+        }
+    }
+}
+
 impl Config {
     /// Whether the kernels can run such a model. A config may come from a stranger, so nothing that passes
     /// may make the arithmetic panic.

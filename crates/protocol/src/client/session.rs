@@ -43,6 +43,8 @@ pub(super) struct Session {
     waiting_since: Time,
     /// The next token is being picked.
     is_sampling: bool,
+    /// When that last began.
+    sampling_since: Time,
     /// Its reader lags, so no more is computed.
     is_held: bool,
     /// Whether this wait has had a repair in it.
@@ -202,6 +204,7 @@ impl Session {
             rhythm: Estimate::around(to_ms(UNKNOWN_ROUND_TRIP), 0.1),
             waiting_since: now,
             is_sampling: false,
+            sampling_since: now,
             is_held: false,
             was_repaired: false,
             is_follow_up,
@@ -248,6 +251,10 @@ impl Session {
         }
         if let Err(error) = shared.config.model.check_prompt(&[token], 1) {
             return self.fail(now, shared, error.into());
+        }
+        if !self.request.caller_chooses {
+            shared.head_ms =
+                Some(to_ms(now - self.sampling_since).min(shared.head_ms.unwrap_or(f32::INFINITY)));
         }
         let (index, wait_ms) = (self.delivered(), to_ms(now - self.waiting_since));
         let mut spent = self.verifier.lead().spent;
@@ -347,7 +354,7 @@ impl Session {
             self.tell(now, shared, SessionEvent::Activations { start: 0, values: row });
             return self.tell(now, shared, SessionEvent::Done(self.digest));
         }
-        self.is_sampling = true;
+        (self.is_sampling, self.sampling_since) = (true, now);
         self.digest.update(&row);
         let sample = Work::Sample {
             session: self.id,

@@ -35,6 +35,8 @@ pub(super) struct Shared {
     /// The mean time between two decode steps of the swarm's sessions, by the adverts. It is zero while they need not
     /// share peers, since a session then takes nothing from others by being fast.
     pub typical_pace_ms: f32,
+    /// The shortest time in which the client has picked a token.
+    pub head_ms: Option<f32>,
     /// The first and the last answer from a node on another machine, since the last long silence.
     answers: Option<(Time, Time)>,
     /// When the client itself was last held up for long enough to stall its sessions.
@@ -59,6 +61,7 @@ impl Shared {
             secret: Secret::of_node(&config),
             sessions: 0,
             typical_pace_ms: 0.0,
+            head_ms: None,
             answers: None,
             last_freeze: Time::ZERO,
             health_changes: Vec::new(),

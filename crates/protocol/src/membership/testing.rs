@@ -228,6 +228,7 @@ impl Swarm {
             bootstrap: (node > 0).then(|| self.contact(0)).into_iter().collect(),
             link: Link::default(),
             position_bytes: 16,
+            head_blocks: 0.0,
             strategy: self.strategy.clone(),
             seed: self.id(node).short() ^ self.now.as_nanos(),
         }

@@ -205,6 +205,7 @@ pub fn node_config(id: NodeId, bootstrap: Vec<Contact>) -> NodeConfig {
         bootstrap,
         link: Link { up_mbit: 100.0, down_mbit: 100.0 },
         position_bytes: 16384,
+        head_blocks: MODEL.head_blocks(),
         strategy: Strategy::default(),
         seed: id.short(),
     }

@@ -10,6 +10,7 @@ mod eviction;
 mod forks;
 mod gossip;
 mod known_answers;
+mod rings;
 mod shares;
 mod short_of_cpu;
 mod standbys;

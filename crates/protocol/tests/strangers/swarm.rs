@@ -19,6 +19,8 @@ pub struct Swarm {
     pub lag: Duration,
     /// How long a message is on its way.
     pub latency: Duration,
+    /// How long the client takes to pick a token. Nothing else happens meanwhile.
+    pub sampling: Duration,
     /// The client's own, which picks tokens.
     worker: Worker,
     network: VecDeque<(Time, Envelope)>,
@@ -42,7 +44,12 @@ impl Swarm {
     /// The client takes the model to end with the last of the peers' blocks. Short of the real end no peer has the
     /// output head, so there is no ring and the client picks every token.
     pub fn new(peers: Vec<Bench>) -> Swarm {
-        let mut config = node_config(CLIENT, vec![contact(peers[0].id())]);
+        Swarm::with_head(peers, MODEL.head_blocks())
+    }
+
+    /// The client also takes the output head to cost as much as so many blocks.
+    pub fn with_head(peers: Vec<Bench>, head_blocks: f32) -> Swarm {
+        let mut config = NodeConfig { head_blocks, ..node_config(CLIENT, vec![contact(peers[0].id())]) };
         config.model.blocks = peers.iter().map(|bench| bench.peer.advert().span.end).max().unwrap();
         Swarm {
             client: Client::new(config),
@@ -50,6 +57,7 @@ impl Swarm {
             peers,
             lag: Duration::ZERO,
             latency: Duration::ZERO,
+            sampling: Duration::ZERO,
             worker: Worker::new(MODEL.clone()),
             network: VecDeque::new(),
         }
@@ -105,6 +113,7 @@ impl Swarm {
                 Output::Event((_, event)) => return Seen::Event(event),
                 Output::Work(work) => {
                     let sampled = self.worker.run(work).unwrap().unwrap();
+                    self.now += self.sampling;
                     self.client.handle(self.now, Input::Computed(sampled));
                 }
                 Output::Announce { .. } | Output::Lookup(_) => {}

@@ -8,6 +8,7 @@
 
 mod choices;
 mod replicas;
+mod ring;
 mod wiring;
 
 use std::time::Duration;
@@ -55,6 +56,8 @@ pub(super) struct Pipeline {
     salt: u64,
     /// How often it has left a chain that was still possible, since the last token.
     changes_of_mind: u32,
+    /// Whether the last hop can pick the session's tokens, and has never picked a wrong one.
+    may_ring: bool,
     is_ring: bool,
     /// Whether the last hop has sent the newest token to the first.
     is_forwarded: bool,
@@ -122,6 +125,7 @@ pub(super) enum Holdup {
 impl Pipeline {
     /// A pipeline whose last outputs must continue `outputs`.
     pub fn new(now: Time, shared: &mut Shared, request: &Request, outputs: ActivationLog) -> Pipeline {
+        let may_ring = !request.caller_chooses && request.tap.is_none();
         Pipeline {
             blocks: Span::new(0, request.tap.unwrap_or(shared.config.model.blocks)),
             replicas: Replicas::default(),
@@ -132,7 +136,8 @@ impl Pipeline {
             coverage: Coverage::new(now),
             tracer: Tracer::new(0),
             salt: shared.rng.random(),
-            is_ring: !request.caller_chooses && request.tap.is_none(),
+            may_ring,
+            is_ring: may_ring,
             changes_of_mind: 0,
             is_forwarded: false,
             eager_until: 0,
@@ -330,8 +335,12 @@ impl Pipeline {
             (self.timers.standbys, self.timers.tend) = (Some(now), now);
         }
         let margin_ms = to_ms(NOTABLE_DELAY + shared.lag.slack());
-        if self.is_ring && self.tracer.on_token(length, progress.pace_ms, self.token_ms, margin_ms) {
+        if self.may_ring && self.tracer.on_token(length, progress.pace_ms, self.token_ms, margin_ms) {
             self.replan_by(now);
+        }
+        // The estimates change most at the start.
+        if progress.delivered.is_power_of_two() {
+            self.choose_sampler(now, shared, progress);
         }
         // The last hop needs the tokens for its penalties, and has missed this one.
         if !self.is_forwarded && self.is_ring && progress.request.sampling.needs_history() {
@@ -380,7 +389,8 @@ impl Pipeline {
     /// The ring has run ahead on a token that the client did not pick. Nothing of that was delivered, so the pipeline
     /// takes it back and goes on without the ring.
     fn on_wrong_token(&mut self, now: Time, shared: &mut Shared, progress: &Progress<'_>, boundary: u16) {
-        if std::mem::take(&mut self.is_ring) {
+        if std::mem::take(&mut self.may_ring) {
+            self.is_ring = false;
             self.cut_back(now, shared, progress);
         } else {
             self.outputs.truncate(progress.first_undelivered());
@@ -820,6 +830,7 @@ impl Pipeline {
         }
         (self.is_rerouted, self.lacking, self.refusals.full_count) = (true, None, 0);
         self.tracer = Tracer::new(length);
+        self.choose_sampler(now, shared, progress);
         self.eager_until = length + progress.window;
         (self.timers.broken, self.timers.standbys) = (None, Some(now));
         self.timers.poll = now + from_ms(self.token_ms).clamp(*POLL_PERIOD.start(), *POLL_PERIOD.end());
@@ -829,6 +840,18 @@ impl Pipeline {
             let (token_ms, idle_ms) =
                 (choices.planner().token_ms(&route), choices.planner().idle_token_ms(&route));
             (self.token_ms, self.idle_token_ms) = (token_ms, self.idle_token_ms.min(idle_ms));
+        }
+    }
+
+    /// Closes the route into a ring, or opens it, whichever is cheaper.
+    fn choose_sampler(&mut self, now: Time, shared: &Shared, progress: &Progress<'_>) {
+        let [first, last] =
+            [self.route().first(), self.route().last()].map(|hop| self.replicas.get(hop?.epoch));
+        let Some((first, last)) = first.zip(last) else { return };
+        let is_ring =
+            self.may_ring && ring::is_worthwhile(shared, &first.advert, &last.advert, progress.length());
+        if std::mem::replace(&mut self.is_ring, is_ring) != is_ring {
+            (self.eager_until, self.timers.tend) = (progress.length() + progress.window, now);
         }
     }
 
