@@ -15,6 +15,9 @@ use crate::scenario::Scenario;
 /// How many tokens a chain may have computed that its user has yet to get. This is twice what a ring may run ahead.
 const MOST_AHEAD: usize = 64;
 
+/// What a message is charged beside its one activation.
+const HEADER_BYTES: u32 = 106;
+
 /// How far out the times of a history may be: by rounding in a simulation, and otherwise by a process that waits
 /// for a core, or a clock that is skewed.
 fn clock_error_ms(run: &Run) -> f64 {
@@ -26,8 +29,38 @@ fn clock_error_ms(run: &Run) -> f64 {
 
 /// The first route that leaves out a block, or else the first token that the named peers could not have given.
 pub(super) fn check(facts: &Facts, session: &Session) -> Option<Violation> {
-    let (ms, problem) = gap(facts.scenario, session).or_else(|| outrun(facts, session))?;
+    let (ms, problem) = gap(facts.scenario, session).or_else(|| {
+        let mut queue_ms = 0.0;
+        loop {
+            let (ms, problem) = outrun(facts, session, queue_ms)?;
+            let longer_ms = longest_queue_ms(facts, session, ms);
+            if longer_ms <= queue_ms {
+                return Some((ms, problem));
+            }
+            queue_ms = longer_ms;
+        }
+    })?;
     Some(facts.broken(Promise::Explicit, session, ms, problem))
+}
+
+/// How long a token that was delivered at `ms` may have queued behind those of other sessions, on its last peer's uplink or on its
+/// client's downlink. Only tokens that were indeed delivered meanwhile count, so a link that is not full adds next to nothing.
+fn longest_queue_ms(facts: &Facts, session: &Session, ms: Ms) -> f64 {
+    fn last_peers(session: &Session) -> impl Iterator<Item = &String> {
+        session.routes.iter().filter_map(|route| Some(&route.chain.last()?.peer))
+    }
+    let shares_link = |other: &&Session| {
+        other.client == session.client
+            || last_peers(other).any(|peer| last_peers(session).any(|own| own == peer))
+    };
+    let others = facts.history.sessions.iter().filter(|other| other.id != session.id).filter(shares_link);
+    let mut ages: Vec<Ms> =
+        others.flat_map(|other| &other.tokens).map(|token| ms - token.ms).filter(|&age| age >= 0).collect();
+    ages.sort_unstable();
+    let (lag, row_ms) = (delivery_lag_ms(facts.scenario, session), row_ms(facts.scenario));
+    let ahead =
+        ages.iter().zip(1..).take_while(|&(&age, count)| age as f64 <= lag + f64::from(count) * row_ms);
+    ahead.count() as f64 * row_ms
 }
 
 fn gap(scenario: &Scenario, session: &Session) -> Option<(Ms, String)> {
@@ -40,7 +73,7 @@ fn gap(scenario: &Scenario, session: &Session) -> Option<(Ms, String)> {
     Some((route.ms, "its route does not pass each block once".into()))
 }
 
-fn outrun(facts: &Facts, session: &Session) -> Option<(Ms, String)> {
+fn outrun(facts: &Facts, session: &Session, queue_ms: f64) -> Option<(Ms, String)> {
     let client = Site::new(facts, &session.region, |cut| cut.holds(&session.region));
     let mut stages = BTreeMap::new();
     for hop in session.routes.iter().flat_map(|route| &route.chain) {
@@ -49,7 +82,7 @@ fn outrun(facts: &Facts, session: &Session) -> Option<(Ms, String)> {
     let chains: Vec<Vec<&Stage>> =
         session.routes.iter().map(|route| route.chain.iter().map(|hop| &stages[hop]).collect()).collect();
     let clock_error = clock_error_ms(&facts.history.run);
-    let lag = clock_error + delivery_lag_ms(facts.scenario, chains.iter().map(Vec::len).max().unwrap_or(0));
+    let lag = clock_error + delivery_lag_ms(facts.scenario, session);
     let race = Race { facts, client };
 
     // When the pass before could have ended, and when the token before was delivered.
@@ -57,6 +90,8 @@ fn outrun(facts: &Facts, session: &Session) -> Option<(Ms, String)> {
     // The last wait that was long enough for the chain to run ahead of the user: its start, and the token after it.
     let mut backlog: Option<(f64, usize)> = None;
     let mut named = Vec::new();
+    // For each hop, the last token for which it was named, and when that token's pass could have begun.
+    let mut last_named: BTreeMap<&Hop, (usize, f64)> = BTreeMap::new();
     for (index, token) in session.tokens.iter().enumerate() {
         let since =
             backlog.filter(|&(_, first)| index <= first + MOST_AHEAD).map_or(delivered, |(since, _)| since);
@@ -66,7 +101,7 @@ fn outrun(facts: &Facts, session: &Session) -> Option<(Ms, String)> {
             Some(earlier) => since.min(session.tokens[earlier].ms as f64),
             None => session.asked_ms as f64,
         };
-        let start = passed.max(since - lag);
+        let start = passed.max(since - lag - queue_ms);
         // A token that is under way when the route changes may have passed peers of either.
         let first = session.routes.partition_point(|route| (route.ms as f64) < start).saturating_sub(1);
         let routes = first..session.routes.partition_point(|route| route.ms <= token.ms);
@@ -74,6 +109,11 @@ fn outrun(facts: &Facts, session: &Session) -> Option<(Ms, String)> {
         named.extend(chains[routes].iter().flatten());
         named.sort_by_key(|stage: &&Stage| (stage.hop.start, stage.hop));
         named.dedup_by_key(|stage| stage.hop);
+        // A hop that the session returns to may have run ahead on its own while it was not named.
+        let left = named.iter().filter_map(|stage| last_named.get(stage.hop));
+        let ran_ahead = left.filter(|&&(last, _)| (last + 2..=last + MOST_AHEAD).contains(&index));
+        let start = ran_ahead.fold(start, |start, &(_, begun)| start.min(begun));
+        last_named.extend(named.iter().map(|stage| (stage.hop, (index, start))));
         let (end, arrival) = race.fastest_pass(&named, start);
         if arrival > token.ms as f64 + clock_error {
             let when = if arrival < facts.history.run.end_ms as f64 {
@@ -96,14 +136,19 @@ fn outrun(facts: &Facts, session: &Session) -> Option<(Ms, String)> {
 
 /// How long a computed token may take to reach its user while nothing fails: a round trip, and the time that the
 /// thinnest link needs for every hop's activations of all the tokens ahead of it.
-fn delivery_lag_ms(scenario: &Scenario, hops: usize) -> f64 {
+fn delivery_lag_ms(scenario: &Scenario, session: &Session) -> f64 {
+    let hops = session.routes.iter().map(|route| route.chain.len()).max().unwrap_or(0);
+    scenario.network.longest_round_trip_ms() + (MOST_AHEAD * hops) as f64 * row_ms(scenario)
+}
+
+/// The time that the thinnest link needs for a message with one activation.
+fn row_ms(scenario: &Scenario) -> f64 {
     let links = scenario
         .peers
         .iter()
         .map(|class| class.up_mbit)
         .chain(scenario.clients.iter().map(|class| class.down_mbit));
-    let activation_ms = scenario.activation_ms(links.fold(f64::INFINITY, f64::min));
-    scenario.network.longest_round_trip_ms() + (MOST_AHEAD * hops) as f64 * activation_ms
+    f64::from(scenario.model.position_bytes + HEADER_BYTES) * 8e-3 / links.fold(f64::INFINITY, f64::min)
 }
 
 /// Where a node is.
