@@ -29,6 +29,8 @@ pub(super) struct Batcher {
     /// Whether anything has been queued since it last found nothing to start.
     has_news: bool,
     background_served: Time,
+    /// How many batches with decode steps have followed each other without a gap.
+    steps_in_a_row: u16,
     /// How long it has spent on anything but decode steps.
     pub bulk_time: Duration,
 }
@@ -74,6 +76,7 @@ impl Batcher {
             running: None,
             has_news: false,
             background_served: Time::ZERO,
+            steps_in_a_row: 0,
             bulk_time: Duration::ZERO,
         }
     }
@@ -146,10 +149,14 @@ impl Batcher {
             Turn::Done(0.0)
         });
         let (has_steps, mut urgent_ms) = (!batch.is_empty(), 0.0);
+        self.steps_in_a_row = if has_steps { self.steps_in_a_row.saturating_add(1) } else { 0 };
+        // A ring that lies on this peer alone leaves no gap, however few its steps.
+        let is_gap_coming =
+            self.has_gaps(conditions) && (1..=conditions.sessions.max(1)).contains(&self.steps_in_a_row);
         for class in [Class::Repair, Class::Prefill] {
             let budget_ms = match class {
                 // Where steps come seldom, a prefill has the batches between them.
-                Class::Prefill if self.has_gaps(conditions) && has_steps => 0.0,
+                Class::Prefill if is_gap_coming => 0.0,
                 _ => self.bulk_budget_ms(conditions, class) - urgent_ms,
             };
             urgent_ms += self.add_bulk(now, replicas, conditions, class, budget_ms, &mut batch);
