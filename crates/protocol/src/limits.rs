@@ -88,7 +88,7 @@ pub const LEAVE_TIMEOUT: Duration = secs(8);
 
 // What users are promised.
 
-/// A wait this long is worth a notice, unless tokens take that long anyway. Progress is reported this often.
+/// A repair that takes this long is worth a notice. Progress is reported this often.
 pub const NOTICE_AFTER: Duration = secs(2);
 /// In good time for the promise of a notice within 5 s.
 pub const LATEST_NOTICE: Duration = ms(4500);
@@ -108,8 +108,10 @@ pub const NEWCOMER_QUEUE: Duration = secs(10);
 pub const REPAIR_QUEUE: Duration = secs(4);
 /// When a user who was refused is told to try again.
 pub const BUSY_RETRY: Duration = secs(5);
-/// Holders must have been sought for this long before a hole is reported, which leaves time for a notice within 5 s.
-pub const HOLE_PROOF: Duration = secs(2);
+/// A hole is reported once some block has not been seen to have a holder for this long, in time for a notice within 5 s.
+pub const HOLE_NOTICE: Duration = ms(4500);
+/// A token, or an answer from a holder of every block, is proof enough for this long that there is no hole.
+pub const WHOLE_FOR: Duration = secs(1);
 /// One token of all its sessions must not take longer than this, or a peer admits no more.
 pub const LONGEST_ROUND: Duration = ms(2500);
 /// No batch is filled with bulk for longer, since a failover may have to wait for it.

@@ -24,6 +24,8 @@ pub(crate) struct Outbox<E> {
     free_at: Time,
     /// How long the uplink has been kept busy in all.
     pub busy: Duration,
+    /// How late the node's timers fire. The link must have enough to send until the next one does.
+    pub lag: Duration,
     /// The connections that push back. They get no bulk for now, whatever room the link has.
     pub backpressured: FxHashSet<NodeId>,
 }
@@ -39,6 +41,7 @@ impl<E> Outbox<E> {
             most_rows_per_frame: (MAX_FRAME_BYTES / 2 / (4 * config.model.width + 10)).max(1) as u32,
             free_at: Time::ZERO,
             busy: Duration::ZERO,
+            lag: Duration::ZERO,
             backpressured: FxHashSet::default(),
         }
     }
@@ -79,7 +82,7 @@ impl<E> Outbox<E> {
     /// How many rows of `row_bytes` can be out within `gap`, which is the time until decode steps need the link.
     /// An idle link always takes one.
     pub fn room(&self, now: Time, gap: Duration, row_bytes: u32) -> u32 {
-        let horizon = now + gap.clamp(*UPLINK_GAP.start(), *UPLINK_GAP.end());
+        let horizon = now + gap.clamp(*UPLINK_GAP.start(), *UPLINK_GAP.end()) + 2 * self.lag;
         let rows = crate::time::to_ms(horizon - now.max(self.free_at)) / self.send_ms(row_bytes);
         (rows as u32).min(self.most_rows_per_frame).max(u32::from(self.free_at <= now))
     }

@@ -1,9 +1,11 @@
 //! The protocol is free of scale: a healthy world stays healthy however fast or slow it is.
 //!
 //! These tests read what users were told, and not the lab's fixed time limits, which a slow enough world must break.
+//!
+//! One notice is owed even in a healthy world. Where a token can come within 5 s, promise 4 wants to hear of any that does not.
 
 use relay_lab::check::{Promise, check};
-use relay_lab::history::End;
+use relay_lab::history::{End, Ms, Notice, Reason, Session};
 use relay_lab::scenario::Scenario;
 use relay_lab::sim::{Options, Simulation};
 
@@ -32,14 +34,47 @@ fn distant_world(seed: u64, slowdown: f64) -> Scenario {
     world
 }
 
-/// A repair is a `stalled` notice too. A move to a better chain is none, and is allowed.
+/// The same as [`healthy_world`], with a model and peers twice as large. Slowed a hundredfold, it needs over 5 s for any token.
+fn large_world(seed: u64, slowdown: f64) -> Scenario {
+    let mut world = healthy_world(seed, slowdown);
+    (world.model.blocks, world.peers[0].span) = (48, Some([10, 16]));
+    [world.warmup_s, world.measure_s, world.tail_s] = [world.warmup_s, 2.0 * world.measure_s, world.tail_s];
+    world
+}
+
+/// Whether `notice` says that a token is slow, no sooner than it must to be within the promised 5 s.
+fn is_owed(session: &Session, notice: &Notice) -> bool {
+    const DUE_AFTER: Ms = 4_500;
+    let last_token = session.tokens.iter().rfind(|token| token.ms < notice.ms);
+    notice.reason() == Some(Reason::Capacity)
+        && last_token.is_some_and(|token| notice.ms - token.ms >= DUE_AFTER)
+}
+
 fn sees_no_stall_refusal_or_repair(world: fn(u64, f64) -> Scenario, slowdown: f64) {
+    sees_no_refusal_and_no_stall_but(|_, _| false, world, slowdown);
+}
+
+/// A repair counts even if it is too short for a notice. A move to a better chain is none, and is allowed.
+fn sees_no_refusal_and_no_stall_but(
+    is_allowed: fn(&Session, &Notice) -> bool,
+    world: fn(u64, f64) -> Scenario,
+    slowdown: f64,
+) {
     for seed in 1..=3 {
         let world = world(seed, slowdown);
         let history = Simulation::new(&world, &Options::default()).unwrap().finish();
         for session in &history.sessions {
-            let stall = session.notices.iter().find(|notice| notice.reason().is_some());
+            let stall = session
+                .notices
+                .iter()
+                .find(|notice| notice.reason().is_some() && !is_allowed(session, notice));
             assert_eq!((stall, &session.error), (None, &None), "{} of seed {seed}", session.id);
+            assert_eq!(
+                session.spent.map_or(0.0, |it| it.repair_ms),
+                0.0,
+                "{} of seed {seed} was repaired",
+                session.id
+            );
         }
         let done = history.sessions.iter().filter(|session| session.end == End::Done).count();
         // One session for each slot in every 30 s, as the world's compute counts time.
@@ -57,7 +92,12 @@ fn a_healthy_world_sees_no_stall_refusal_or_repair() {
 
 #[test]
 fn nor_does_it_with_compute_and_links_a_hundred_times_slower() {
-    sees_no_stall_refusal_or_repair(healthy_world, 100.0);
+    sees_no_stall_refusal_or_repair(large_world, 100.0);
+}
+
+#[test]
+fn where_tokens_then_take_about_five_seconds_it_sees_only_the_notices_that_are_promised() {
+    sees_no_refusal_and_no_stall_but(is_owed, healthy_world, 100.0);
 }
 
 #[test]

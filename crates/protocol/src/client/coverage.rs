@@ -1,152 +1,233 @@
-//! Whether the blocks that a stalled session lacks have a live holder at all.
+//! Whether every block has a live holder, as far as a client can prove.
 //!
-//! Adverts and gossip prove nothing either way. A block is held if one of its holders has answered since the stall began,
-//! and it is a hole if all of them have been asked and are silent.
+//! Adverts and gossip prove nothing either way. A peer that keeps answering was *present* from its first answer until the
+//! last question that it answered, and the swarm was *whole* at any instant at which each block had a holder present. While
+//! a session waits, the client keeps proving that anew. A *hole* is reported once it has failed to for [`HOLE_NOTICE`].
+//! So no hole is reported late, even one that moves from block to block, and the pings only have to find live holders in time.
 
+use std::cmp::Reverse;
 use std::sync::Arc;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
 
 use super::Shared;
-use crate::limits::{HOLE_PROOF, PROBE_PERIOD};
+use crate::limits::{HOLE_NOTICE, PROBE_PERIOD, WHOLE_FOR};
 use crate::routing::holes;
 use crate::*;
 
-/// At first, this many holders of each block are probed, the likeliest first.
-const FIRST_PROBES: usize = 2;
+/// Of a block that has no holder present, this many holders are tried at a time, the likeliest first.
+const CANDIDATES: usize = 2;
+/// A proof takes a dial and two answers. Where that is longer than [`HOLE_NOTICE`], it gets its time.
+const PROOF_ROUND_TRIPS: u32 = 5;
 
-#[derive(Clone, Default)]
+/// All of a client's sessions share the evidence, and the pings that bring it.
+#[derive(Default)]
 pub(super) struct Coverage {
-    /// When the chain broke, if it has not been seen whole since.
-    pub since: Option<Time>,
-    /// Questions from before the session began prove nothing, as a cut may have ended since.
-    asked_from: Time,
-    /// Since when some block has had no holder that answers.
-    unconfirmed_since: Option<Time>,
-    /// It stands until every block has been confirmed twice. The first answers may have been long on their way, and another
-    /// holder may have died since it answered.
-    pub hole: Option<Span>,
-    is_confirmed_once: bool,
+    presences: FxHashMap<NodeId, Presence>,
+    /// By the end of the blocks that are needed, since a tap needs only the first few.
+    watches: FxHashMap<u16, Watch>,
+}
+
+#[derive(Clone, Copy)]
+struct Presence {
+    span: Span,
+    /// When its first answer came after a silence.
+    since: Time,
+    /// When the latest question was sent that it has answered.
+    until: Time,
+    answered: Time,
+    least_round_trip: Duration,
+}
+
+impl Presence {
+    /// Without another answer by then, the peer has been silent.
+    fn lapses(&self) -> Time {
+        self.answered + WHOLE_FOR + *PROBE_PERIOD.start() + 2 * self.least_round_trip
+    }
+}
+
+#[derive(Clone, Copy, Default)]
+struct Watch {
+    /// The latest instant at which the blocks are known to have been whole.
+    whole_at: Time,
+    /// The blocks that were last seen to have no holder present.
+    lacking: Option<Span>,
+    /// Since when sessions have been asking without a break, and when one last did. Nothing could be proved while none
+    /// asked, or while the client was frozen.
+    asked: (Time, Time),
+    next_round: Time,
 }
 
 impl Coverage {
-    pub fn new(now: Time) -> Coverage {
-        Coverage { asked_from: now, ..Coverage::default() }
+    /// Notes that a peer served `span` when it answered a question that was sent at `asked`.
+    pub fn on_answer(&mut self, now: Time, peer: NodeId, span: Span, asked: Time) {
+        let old = self.presences.get(&peer);
+        let least_round_trip = old.map_or(Duration::MAX, |old| old.least_round_trip).min(now - asked);
+        let unbroken = old
+            .filter(|&&old| now <= Presence { least_round_trip, ..old }.lapses() && old.span.overlaps(span));
+        let (since, until) = unbroken.map_or((now, asked), |old| (old.since, old.until.max(asked)));
+        self.presences.insert(peer, Presence { span, since, until, answered: now, least_round_trip });
     }
 
-    /// Probes the holders of `gaps` and judges their answers. The session has been waiting `since` then.
-    pub fn check(&mut self, now: Time, shared: &mut Shared, gaps: &[Span], since: Time) {
-        let mut unconfirmed = Vec::new();
-        for &gap in gaps {
-            let holders = shared.discovery.membership().possible_holders(gap);
-            let mut live: Vec<_> =
-                holders.filter(|advert| is_live(now, shared, advert, since)).cloned().collect();
-            unconfirmed.extend(holes(gap, live.iter().map(|advert| advert.span)));
-            // The proof must stay fresh, but one holder of each block is enough for that.
-            live.sort_by_key(|advert| std::cmp::Reverse(shared.detector.last_answer(advert.contact.id)));
-            for advert in covering(gap, live, 1) {
-                if shared
-                    .detector
-                    .last_answer(advert.contact.id)
-                    .is_some_and(|at| now - at >= 2 * *PROBE_PERIOD.start())
-                {
-                    shared.ping(now, &advert);
-                }
-            }
-        }
-        if unconfirmed.is_empty() {
-            if self.hole.is_some() && !std::mem::replace(&mut self.is_confirmed_once, true) {
-                return self.since = Some(now);
-            }
-            return *self = Coverage { since: self.since, ..Coverage::default() };
-        }
-        let waited = now - *self.unconfirmed_since.get_or_insert(now);
-        let outage = shared.detector.outage(now);
-        let mut found = None;
-        for gap in unconfirmed {
-            let holders = shared.discovery.membership().possible_holders(gap).cloned();
-            let (silent, mut unknown): (Vec<_>, Vec<_>) =
-                holders.partition(|advert| is_ruled_out(now, shared, advert, self.asked_from));
-            let is_unlikely = |advert: &Advert| {
-                let id = advert.contact.id;
-                shared.detector.is_suspect(id)
-                    || shared.discovery.membership().is_reported_down(id)
-                    || outage.doubt(id, advert.coordinates) > 0.0
-            };
-            unknown.sort_by_key(|advert| (is_unlikely(advert), shared.round_trip(advert)));
-            // A search goes to every shard, so at first it leaves out blocks whose known holders will probably answer.
-            let likely = unknown.iter().filter(|advert| waited < HOLE_PROOF / 3 && !is_unlikely(advert));
-            for lacking in holes(gap, likely.map(|advert| advert.span)) {
-                if !shared.is_bootstrapping() {
-                    shared.discovery.find_holders(now, lacking);
-                }
-            }
-            // One hole is enough to prove, so only the block with the fewest holders left has them all probed.
-            let left = |block: &u16| unknown.iter().filter(|advert| advert.span.contains(*block)).count();
-            let scarcest = gap.blocks().min_by_key(left).filter(|_| waited >= HOLE_PROOF / 3);
-            found = found.or(holes(gap, unknown.iter().map(|advert| advert.span)).first().copied());
-            let of_scarcest = silent
-                .iter()
-                .chain(&unknown)
-                .filter(|it| scarcest.is_some_and(|block| it.span.contains(block)));
-            let probed: Vec<_> = of_scarcest.cloned().collect();
-            for advert in covering(gap, unknown, FIRST_PROBES).iter().chain(&probed) {
-                if shared.detector.is_suspect(advert.contact.id) || !has_blocks(advert) {
-                    shared.probe(now, advert);
-                } else {
-                    shared.ping(now, advert);
-                }
-            }
-        }
-        if waited >= HOLE_PROOF && !shared.is_bootstrapping() || self.hole.is_some() {
-            self.hole = found.or(self.hole);
-            self.is_confirmed_once &= found.is_none();
-        }
+    pub fn expire(&mut self, now: Time) {
+        self.presences.retain(|_, presence| now < presence.lapses() + HOLE_NOTICE);
+    }
+
+    /// The latest instant at which each of `blocks` had a holder present.
+    fn whole_at(&self, blocks: Span) -> Option<Time> {
+        let mut instants: Vec<_> = self.presences.values().map(|presence| presence.until).collect();
+        instants.sort_unstable_by_key(|&at| Reverse(at));
+        instants.into_iter().find(|&at| {
+            let present = self.presences.values().filter(|it| (it.since..=it.until).contains(&at));
+            holes(blocks, present.map(|presence| presence.span)).is_empty()
+        })
     }
 }
 
-/// A peer that is leaving serves the sessions that it has for as long as it answers.
-fn has_blocks(advert: &Advert) -> bool {
-    advert.state != PeerState::Loading
+/// The hole in `blocks`, if there is one, for a session that has been waiting `since` then. The session must keep
+/// asking, from [`WHOLE_FOR`] into its wait.
+pub(super) fn find_hole(now: Time, shared: &mut Shared, blocks: Span, since: Time) -> Option<Span> {
+    let mut watch = shared.coverage.watches.get(&blocks.end).copied().unwrap_or_default();
+    let (began, last) = watch.asked;
+    watch.asked = (if now - last > 2 * WHOLE_FOR { now.saturating_sub(WHOLE_FOR) } else { began }, now);
+    if now >= watch.next_round && now - since.max(watch.whole_at) >= WHOLE_FOR {
+        watch.run_round(now, shared, blocks, since);
+    }
+    shared.coverage.watches.insert(blocks.end, watch);
+    // A late timer must not make the notice late.
+    let patience = (PROOF_ROUND_TRIPS * shared.far_round_trip).max(HOLE_NOTICE - shared.lag.slack() / 2);
+    (watch.unproven_for(now, since) >= patience).then(|| watch.lacking.unwrap_or(blocks))
 }
 
-/// Only the answer to a ping says which blocks a peer has at this moment.
-fn is_live(now: Time, shared: &Shared, advert: &Advert, since: Time) -> bool {
-    let id = advert.contact.id;
-    let patience = *PROBE_PERIOD.start() + shared.round_trip(advert) + shared.rows_ahead(advert);
-    has_blocks(advert)
-        && !shared.detector.is_suspect(id)
-        && shared.detector.asked_at(id).is_none_or(|at| now - at < patience)
-        && shared.discovery.membership().has_answered_ping(id, since)
-}
+impl Watch {
+    fn unproven_for(&self, now: Time, since: Time) -> Duration {
+        now - since.max(self.whole_at).max(self.asked.0)
+    }
 
-/// Whether it has lately been asked, and has either been silent for a good while or said that it serves nothing.
-fn is_ruled_out(now: Time, shared: &Shared, advert: &Advert, asked_from: Time) -> bool {
-    let fresh = *PROBE_PERIOD.end() + 2 * shared.timeout(now, advert);
-    match shared.detector.suspicion(advert.contact.id) {
-        Some(suspicion) => {
-            now - suspicion.since >= (HOLE_PROOF + shared.lag.slack()) / 2
-                && now - suspicion.confirmed <= fresh
-                && suspicion.confirmed >= asked_from
+    fn run_round(&mut self, now: Time, shared: &mut Shared, blocks: Span, since: Time) {
+        self.next_round = now + *PROBE_PERIOD.start() / 4;
+        self.whole_at = self.whole_at.max(shared.coverage.whole_at(blocks).unwrap_or_default());
+        let unproven_for = self.unproven_for(now, since);
+        if unproven_for < WHOLE_FOR {
+            return self.lacking = None;
         }
-        None => {
-            // A deadline allows for the slowest dials that have been seen, and a user must hear of a hole sooner than that.
-            let patience = HOLE_PROOF
-                + shared.detector.usual_dial(shared.dial_distance(advert))
-                + shared.rows_ahead(advert);
-            shared.detector.asked_at(advert.contact.id).is_some_and(|at| now - at >= patience)
-                || !has_blocks(advert)
-                    && shared.detector.last_answer(advert.contact.id).is_some_and(|at| now - at <= fresh)
+        // Once a hole has been reported there is no more hurry.
+        let rest = if unproven_for >= HOLE_NOTICE { WHOLE_FOR } else { *PROBE_PERIOD.start() };
+        let witnesses = witnesses(now, shared, blocks);
+        for (advert, presence) in &witnesses {
+            if presence.until < presence.since || now - presence.until >= rest {
+                shared.ping(now, advert);
+            }
+        }
+        let gaps = holes(blocks, witnesses.iter().map(|(_, presence)| presence.span));
+        self.lacking = gaps.first().copied().or(self.lacking);
+        gaps.into_iter().for_each(|gap| seek_holders(now, shared, gap, unproven_for));
+    }
+}
+
+/// Peers that are present and owe no answer for long, one for each of `blocks` as far as there are any.
+fn witnesses(now: Time, shared: &Shared, blocks: Span) -> Vec<(Arc<Advert>, Presence)> {
+    let present = shared.coverage.presences.iter().filter(|(_, presence)| now <= presence.lapses());
+    let mut witnesses: Vec<_> = present
+        .filter_map(|(&id, &presence)| Some((shared.discovery.membership().advert(id)?.clone(), presence)))
+        .filter(|(advert, _)| !shared.detector.is_suspect(advert.contact.id) && !is_late(now, shared, advert))
+        .collect();
+    witnesses.sort_by_key(|(advert, presence)| (Reverse(presence.until), advert.contact.id));
+    covering(blocks, witnesses, 1, |(_, presence)| presence.span)
+}
+
+/// Pings the likeliest holders of `gap`, and searches for others.
+fn seek_holders(now: Time, shared: &mut Shared, gap: Span, unproven_for: Duration) {
+    let (membership, outage) = (shared.discovery.membership(), shared.detector.outage(now));
+    let is_unlikely = |advert: &Advert| {
+        let id = advert.contact.id;
+        advert.state == PeerState::Loading
+            || shared.detector.is_suspect(id)
+            || is_late(now, shared, advert)
+            || membership.is_reported_down(id)
+            || outage.doubt(id, advert.coordinates) > 0.0
+    };
+    let mut holders: Vec<_> =
+        membership.possible_holders(gap).map(|it| (is_unlikely(it), it.clone())).collect();
+    holders.sort_by_cached_key(|(is_unlikely, advert)| (*is_unlikely, shared.round_trip(advert)));
+    let likely = holders.iter().filter(|(is_unlikely, _)| !is_unlikely).map(|(_, advert)| advert.clone());
+    let likely = covering(gap, likely.collect(), CANDIDATES, |advert| advert.span);
+    likely.iter().for_each(|advert| shared.ping(now, advert));
+
+    // A search goes to every shard, so at first it leaves out blocks whose known holders will probably answer.
+    let is_early = unproven_for < HOLE_NOTICE / 2;
+    let unheld = holes(gap, likely.iter().filter(|_| is_early).map(|advert| advert.span));
+    if !shared.is_bootstrapping() {
+        unheld.iter().for_each(|&blocks| shared.discovery.find_holders(now, blocks));
+    }
+    // While one block has no holder the others do not matter, so only the scarcest has all its holders tried.
+    let holders_of = |block| holders.iter().map(|(_, it)| it).filter(move |it| it.span.contains(block));
+    let scarcest = unheld.iter().flat_map(|it| it.blocks()).min_by_key(|&block| holders_of(block).count());
+    for advert in scarcest.into_iter().flat_map(holders_of) {
+        if unproven_for >= HOLE_NOTICE || advert.state == PeerState::Loading {
+            shared.probe(now, advert);
+        } else {
+            shared.ping(now, advert);
         }
     }
 }
 
-/// The first of `holders` that give each block of `gap` so many holders, as far as they can.
-fn covering(gap: Span, mut holders: Vec<Arc<Advert>>, each: usize) -> Vec<Arc<Advert>> {
-    let mut counts = vec![0; usize::from(gap.end)];
-    holders.retain(|advert| {
-        let counts = &mut counts[advert.span.intersect(gap).indices()];
+/// Whether it owes an answer that would usually have come. Its deadline allows for the slowest answers, and may be much later.
+fn is_late(now: Time, shared: &Shared, advert: &Advert) -> bool {
+    shared
+        .detector
+        .asked_at(advert.contact.id)
+        .is_some_and(|at| now - at >= 2 * shared.far_round_trip + *PROBE_PERIOD.start())
+}
+
+/// The first of `holders` that give each of `blocks` so many holders, as far as they can.
+fn covering<T>(blocks: Span, mut holders: Vec<T>, each: usize, span: impl Fn(&T) -> Span) -> Vec<T> {
+    let mut counts = vec![0; usize::from(blocks.end)];
+    holders.retain(|holder| {
+        let counts = &mut counts[span(holder).intersect(blocks).indices()];
         let is_needed = counts.iter().any(|&count| count < each);
         counts.iter_mut().for_each(|count| *count += usize::from(is_needed));
         is_needed
     });
     holders
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const ALL: Span = Span::new(0, 8);
+
+    fn at(ms: u64) -> Time {
+        Time::ZERO + Duration::from_millis(ms)
+    }
+
+    /// Has the holder of one half of the blocks answer a ping every 500 ms of `period`.
+    fn answer(coverage: &mut Coverage, half: u8, period: std::ops::RangeInclusive<u64>) {
+        let span = Span::new(4 * u16::from(half), 4 * u16::from(half) + 4);
+        for asked in period.step_by(500) {
+            coverage.on_answer(at(asked + 20), NodeId([half; 32]), span, at(asked));
+        }
+    }
+
+    #[test]
+    fn the_swarm_was_whole_until_its_first_holder_fell_silent() {
+        let mut coverage = Coverage::default();
+        answer(&mut coverage, 0, 0..=4000);
+        assert_eq!(coverage.whole_at(ALL), None);
+        answer(&mut coverage, 1, 0..=1500);
+        assert_eq!(coverage.whole_at(ALL), Some(at(1500)));
+    }
+
+    #[test]
+    fn a_hole_that_moves_to_other_blocks_is_still_the_same_hole() {
+        let mut coverage = Coverage::default();
+        answer(&mut coverage, 0, 0..=500);
+        answer(&mut coverage, 1, 0..=3000);
+        answer(&mut coverage, 0, 3000..=6000);
+        assert_eq!(coverage.whole_at(ALL), None);
+        answer(&mut coverage, 1, 5500..=6000);
+        assert_eq!(coverage.whole_at(ALL), Some(at(6000)));
+    }
 }

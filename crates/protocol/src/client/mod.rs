@@ -156,8 +156,16 @@ impl Client {
                 self.sessions.touch_all().for_each(|session| session.on_message(now, shared, from, &message))
             }
             _ => {
-                if let Message::Pong { stamp, .. } = message {
-                    shared.on_answer(now, from, Some(Time::from_nanos(stamp)).filter(|&asked| asked <= now));
+                if let Message::Pong { stamp, advert, .. } = &message {
+                    let asked = Some(Time::from_nanos(*stamp)).filter(|&asked| asked <= now);
+                    shared.on_answer(now, from, asked);
+                    if let Some(asked) =
+                        asked.filter(|_| advert.contact.id == from && shared.detector.knows(from))
+                    {
+                        // A peer that is leaving serves the sessions that it has for as long as it answers.
+                        let span = if advert.state == PeerState::Loading { Span::EMPTY } else { advert.span };
+                        shared.coverage.on_answer(now, from, span, asked);
+                    }
                 }
                 shared.discovery.handle_message(now, from, message);
             }
@@ -206,7 +214,7 @@ impl Machine for Client {
             shared.detector.excuse(unusual + unusual.min(RETRY_AFTER));
             shared.lag.observe(now, late);
             shared.last_freeze = if late > RETRY_AFTER { now } else { shared.last_freeze };
-            shared.detector.slack = shared.lag.slack();
+            (shared.detector.slack, shared.outbox.lag) = (shared.lag.slack(), shared.lag.mean());
             shared.discovery.set_lag(shared.lag.slack());
         }
         match input {

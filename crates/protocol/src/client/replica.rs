@@ -40,10 +40,8 @@ pub(super) struct Replica {
     /// Every token from this position on has passed through it.
     pub serves_from: u32,
     sent: Option<Sent>,
-    asked: Option<Time>,
     /// How often its spec has been repeated for want of an answer.
     repeats: u32,
-    answered: Option<Time>,
     /// Its spec should go out again, changed or not.
     pub is_due: bool,
     /// What the client itself sends it: tokens, or saved inputs.
@@ -157,9 +155,7 @@ impl Replica {
             unshown_feeder: None,
             serves_from: u32::MAX,
             sent: None,
-            asked: None,
             repeats: 0,
-            answered: None,
             is_due: false,
             feed: None,
             fed_until: if span.start == 0 { u32::MAX } else { 0 },
@@ -213,15 +209,6 @@ impl Replica {
     pub fn progress(&self, length: u32) -> (u32, u32) {
         let since = if self.phase == Phase::Ready { length.saturating_sub(self.seen_length) } else { 0 };
         ((self.received + since).min(length), (self.computed + since).min(length))
-    }
-
-    pub fn has_answered_since(&self, time: Time) -> bool {
-        self.answered.is_some_and(|at| at >= time)
-    }
-
-    /// When it was sent the first spec that it has yet to answer.
-    pub fn unanswered_since(&self) -> Option<Time> {
-        self.asked
     }
 
     pub fn has_rows(&self) -> bool {
@@ -311,7 +298,6 @@ impl Replica {
             }),
             false,
         );
-        self.asked.get_or_insert(now);
         shared.ask(now, &self.advert, Message::Spec(Box::new(spec)));
     }
 
@@ -338,9 +324,10 @@ impl Replica {
     ) {
         let is_answer = self.asked_at(status).is_some();
         let Some(sent) = &mut self.sent else { return };
+        let is_unasked = sent.is_answered;
         sent.is_answered |= is_answer;
         self.reported = (status.received, status.computed);
-        (self.asked, self.answered, self.repeats) = (None, Some(now), 0);
+        self.repeats = 0;
         if self.phase == Phase::Opening {
             self.reused = status.computed;
         }
@@ -368,7 +355,7 @@ impl Replica {
         let was_behind = self.phase == Phase::CatchingUp;
         self.phase = if status.computed + READY_ROWS >= length { Phase::Ready } else { Phase::CatchingUp };
         // It has reached the length of its last spec, but the session has gone on, so it must be told to report again.
-        self.is_due |= was_behind && !is_answer && self.phase == Phase::CatchingUp;
+        self.is_due |= was_behind && is_unasked && self.phase == Phase::CatchingUp;
         (self.received, self.computed, self.seen_length) = (status.received, status.computed, length);
     }
 

@@ -6,6 +6,7 @@ use rand::RngExt;
 use relay_model::{Digest, History};
 
 use super::Shared;
+use super::coverage::find_hole;
 use super::pipeline::Holdup;
 use super::replica::{Purpose, TOLERATED_SLOWNESS};
 use super::stall::{self, Wait};
@@ -84,6 +85,8 @@ pub(super) struct Progress<'a> {
     pub overdue_at: Option<Time>,
     /// How urgent catching up is, where the session waits for it.
     pub class: Class,
+    /// It has never had a chain.
+    pub may_be_refused: bool,
     /// False while another pipeline of the session has yet to be admitted, as a session that is refused should cost no work.
     pub may_start: bool,
     /// The next token is being picked, so the output that it is picked from cannot be taken back.
@@ -167,6 +170,7 @@ macro_rules! progress {
             waiting_since: $session.waiting_since,
             overdue_at: (!$session.is_held).then(|| $session.overdue_at($shared)),
             class: $session.class($now),
+            may_be_refused: $session.state == State::Admitting,
             may_start: true,
             is_sure_to_last: $session.is_sure_to_last,
             is_sampling: $session.is_sampling,
@@ -289,8 +293,10 @@ impl Session {
 
     /// Does all that is due, and says when to be called again: never, once the session is over.
     pub fn advance(&mut self, now: Time, shared: &mut Shared) -> Option<Time> {
-        if self.state == State::Admitting && shared.lag.is_overloaded() && shared.sessions > 1 {
-            return self.wait_for_cpu(now, shared);
+        if self.state == State::Admitting
+            && let Some(reason) = shared.holds_back_newcomers(now)
+        {
+            return self.hold_back(now, shared, reason);
         }
         if self.state == State::Closed {
             return None;
@@ -339,12 +345,11 @@ impl Session {
         if self.delivered() > 0 || has_waited { Class::Repair } else { Class::Prefill }
     }
 
-    /// A client that is short of CPU starts no session, so that it can see those through that it has.
-    fn wait_for_cpu(&mut self, now: Time, shared: &mut Shared) -> Option<Time> {
+    fn hold_back(&mut self, now: Time, shared: &mut Shared, reason: GenerateError) -> Option<Time> {
         if now - self.waiting_since < self.request.max_queue.min(ADMISSION_PATIENCE) {
             return Some(now + RETRY_AFTER);
         }
-        self.fail(now, shared, GenerateError::Overwhelmed { retry_after: BUSY_RETRY });
+        self.fail(now, shared, reason);
         None
     }
 
@@ -387,47 +392,27 @@ impl Session {
 
     /// Tells the user why the next token is not here, or refuses the session. Says when to look again.
     fn explain_wait(&mut self, now: Time, shared: &mut Shared) -> Time {
-        let first_notice = stall::notice_after(
-            self.rhythm.bound().max(TOLERATED_SLOWNESS * self.verifier.token_ms()),
-            self.verifier.lead().idle_token_ms,
-        );
-        // A late timer must not make the notice late.
-        let first_notice = first_notice.saturating_sub(shared.lag.slack()).max(NOTICE_AFTER);
-        let look_from = self.waiting_since
-            + if self.delivered() == 0 { Duration::ZERO } else { first_notice.min(NOTICE_AFTER) };
+        let look_from = self.waiting_since + if self.delivered() == 0 { Duration::ZERO } else { WHOLE_FOR };
         if now < look_from {
             return look_from;
         }
-        let (holdup, waited) = (self.verifier.holdup(shared, self.tokens.end()), now - self.waiting_since);
-        let holdup = match holdup {
-            // No peer is to blame for the client's own lateness.
-            Holdup::Slow(_) if shared.last_freeze > self.waiting_since => {
-                Holdup::Slow(self.verifier.lead().blocks())
-            }
-            holdup => holdup,
-        };
+        let (holdup, waited) = (self.holdup(now, shared), now - self.waiting_since);
         if matches!(holdup, Holdup::Hole(_)) {
             // A holder may have been back for this long.
             self.repairable_since = now.saturating_sub(*PROBE_PERIOD.start() + *PROBE_PERIOD.end());
         }
-        // A peer that has only just missed its deadline may answer at any moment.
-        let sure_at = self
-            .verifier
-            .pipelines()
-            .filter_map(|it| it.broken_since())
-            .max()
-            .map(|at| at + *PROBE_PERIOD.start() / 2);
-        if let Some(sure_at) = sure_at.filter(|&at| {
-            self.delivered() > 0 && now < at && waited < LATEST_NOTICE && matches!(holdup, Holdup::Repair(..))
-        }) {
-            return sure_at;
-        }
+        let notice_after = match holdup {
+            _ if matches!(self.state, State::Stalled(_)) => Duration::ZERO,
+            Holdup::Slow(_) => {
+                let deadline_ms = self.rhythm.bound().max(TOLERATED_SLOWNESS * self.verifier.token_ms());
+                // A late timer must not make the notice late.
+                stall::slow_after(deadline_ms, self.verifier.lead().idle_token_ms) - shared.lag.slack()
+            }
+            _ => NOTICE_AFTER,
+        };
         if self.delivered() == 0 {
             self.explain_first_wait(now, shared, holdup);
-        } else if waited >= first_notice
-            || !matches!(holdup, Holdup::Slow(_)) && first_notice <= LATEST_NOTICE
-            || matches!(holdup, Holdup::Hole(_))
-        {
+        } else if waited >= notice_after {
             let was_short_of_capacity = matches!(self.state, State::Stalled(Stall::Capacity(_)));
             let stall = stall::reason(Wait {
                 holdup,
@@ -453,7 +438,28 @@ impl Session {
             };
             self.fail(now, shared, error);
         }
-        now + *PROBE_PERIOD.start() / 2 + shared.lag.slack()
+        let next = now + *PROBE_PERIOD.start() / 2;
+        if waited < notice_after { next.min(self.waiting_since + notice_after) } else { next }
+    }
+
+    /// What the next token waits for.
+    fn holdup(&mut self, now: Time, shared: &mut Shared) -> Holdup {
+        let all = self.verifier.lead().blocks();
+        let is_oriented = self.state != State::Admitting || !shared.is_bootstrapping();
+        if is_oriented && let Some(hole) = find_hole(now, shared, all, self.waiting_since) {
+            return Holdup::Hole(hole);
+        }
+        // Tokens that were already past a peer still arrive after it has failed.
+        let has_failed =
+            |before| self.verifier.failed_at(now).is_some_and(|at| at + before > self.waiting_since);
+        match self.verifier.holdup(shared, self.tokens.end()) {
+            holdup if self.delivered() == 0 => holdup,
+            Holdup::Slow(blocks) if has_failed(Duration::ZERO) => Holdup::Repair(blocks, Duration::ZERO),
+            // No peer is to blame for the client's own lateness.
+            Holdup::Slow(_) if shared.last_freeze > self.waiting_since => Holdup::Slow(all),
+            Holdup::Repair(blocks, _) if !has_failed(NOTICE_AFTER) => Holdup::Slow(blocks),
+            holdup => holdup,
+        }
     }
 
     /// Once a session has starved for a while, the holders of its blocks are told to keep newcomers out.

@@ -6,9 +6,10 @@ use rand::SeedableRng;
 use rand::seq::IteratorRandom;
 use rustc_hash::FxHashMap;
 
+use super::coverage::Coverage;
 use super::prefix_cache::PrefixCache;
 use crate::health::{CostModel, EventLoopLag, FailureDetector};
-use crate::limits::{HOLE_PROOF, PROBE_PERIOD, STARVING_LEASE, UNKNOWN_ROUND_TRIP};
+use crate::limits::{BUSY_RETRY, NOTICE_AFTER, PROBE_PERIOD, STARVING_LEASE, UNKNOWN_ROUND_TRIP};
 use crate::membership::Discovery;
 use crate::outbox::Outbox;
 use crate::routing::holes;
@@ -17,6 +18,8 @@ use crate::*;
 
 /// Dialing a peer behind a relay takes about this many times the round trips of dialing it directly.
 const RELAYED_DIAL: u32 = 3;
+/// Where more sessions than this share a peer, its queue is steady enough to show in the measured round trips.
+const MOST_STEPS_AT_ONCE: u32 = 8;
 /// How many silent holders a session that lacks some blocks probes at a time.
 const SILENT_PROBES: usize = 2;
 
@@ -25,6 +28,7 @@ pub(super) struct Shared {
     pub discovery: Discovery,
     pub cost_model: CostModel,
     pub detector: FailureDetector,
+    pub coverage: Coverage,
     pub lag: EventLoopLag,
     pub prefix_cache: PrefixCache,
     pub outbox: Outbox<(SessionId, SessionEvent)>,
@@ -35,6 +39,8 @@ pub(super) struct Shared {
     /// The mean time between two decode steps of the swarm's sessions, by the adverts. It is zero while they need not
     /// share peers, since a session then takes nothing from others by being fast.
     pub typical_pace_ms: f32,
+    /// The round trip to a distant peer, by network coordinates. Unlike a mean of timings, no freeze or cut lengthens it.
+    pub far_round_trip: Duration,
     /// The shortest time in which the client has picked a token.
     pub head_ms: Option<f32>,
     /// The first and the last answer from a node on another machine, since the last long silence.
@@ -43,6 +49,8 @@ pub(super) struct Shared {
     pub last_freeze: Time,
     /// Peers that have become suspects or ceased to be, and of which the sessions have yet to hear.
     pub health_changes: Vec<NodeId>,
+    /// The blocks for which one of its sessions last starved, and when.
+    starving: Option<(Span, Time)>,
     /// When each peer was last told that a session starves.
     told_starving: FxHashMap<NodeId, Time>,
     last_epoch: u32,
@@ -54,6 +62,7 @@ impl Shared {
             discovery: Discovery::new(&config),
             cost_model: CostModel::new(config.position_bytes),
             detector: FailureDetector::new(),
+            coverage: Coverage::default(),
             lag: EventLoopLag::default(),
             prefix_cache: PrefixCache::default(),
             outbox: Outbox::new(&config),
@@ -61,10 +70,12 @@ impl Shared {
             secret: Secret::of_node(&config),
             sessions: 0,
             typical_pace_ms: 0.0,
+            far_round_trip: UNKNOWN_ROUND_TRIP,
             head_ms: None,
             answers: None,
             last_freeze: Time::ZERO,
             health_changes: Vec::new(),
+            starving: None,
             told_starving: FxHashMap::default(),
             last_epoch: 0,
             config,
@@ -150,7 +161,7 @@ impl Shared {
     /// Whether the swarm has answered after `since`, and has been answering for long enough to have named its holders.
     pub fn is_in_touch(&self, now: Time, since: Time) -> bool {
         self.answers.is_some_and(|(first, last)| {
-            last > since && now - last < 2 * *PROBE_PERIOD.end() && now - first >= HOLE_PROOF
+            last > since && now - last < 2 * *PROBE_PERIOD.end() && now - first >= NOTICE_AFTER
         })
     }
 
@@ -171,6 +182,7 @@ impl Shared {
     /// Tells the holders of one of its blocks that a session starves. That is enough to keep every newcomer out. Sessions are
     /// advanced oldest first, so each peer hears of the oldest.
     pub fn report_starving(&mut self, now: Time, starving: Starving) {
+        self.starving = Some((starving.span, now));
         let holders =
             self.discovery.membership().holders(Span::new(starving.span.start, starving.span.start + 1));
         let is_due = |peer| self.told_starving.get(&peer).is_none_or(|&at| now - at >= STARVING_LEASE / 3);
@@ -185,6 +197,15 @@ impl Shared {
             self.ask(now, &advert, Message::Starving(starving));
         }
         self.discovery.find_room(now, starving.span);
+    }
+
+    /// Why the client starts no new session now, if it does not: it must first see through those that it has.
+    pub fn holds_back_newcomers(&self, now: Time) -> Option<GenerateError> {
+        if self.lag.is_overloaded() && self.sessions > 1 {
+            return Some(GenerateError::Overwhelmed { retry_after: BUSY_RETRY });
+        }
+        let (full, _) = self.starving.filter(|&(_, at)| now - at < *PROBE_PERIOD.start())?;
+        Some(GenerateError::Busy { full, retry_after: BUSY_RETRY })
     }
 
     /// Whether it has yet to learn enough of the swarm to choose a chain.
@@ -219,6 +240,16 @@ impl Shared {
 
     pub fn on_membership_changed(&mut self, now: Time) {
         self.discovery.locate(now);
+        let membership = self.discovery.membership();
+        let places = || membership.live().filter_map(|advert| advert.coordinates);
+        // A few peers may be wrong about where they are.
+        let upper_quartile = |from: Coordinates| {
+            let mut distances: Vec<_> = places().map(|place| from.round_trip(&place)).collect();
+            let nth = distances.len().checked_sub(1)? * 3 / 4;
+            Some(*distances.select_nth_unstable(nth).1)
+        };
+        let origins = membership.coordinates().into_iter().chain(places().next());
+        self.far_round_trip = origins.filter_map(upper_quartile).max().unwrap_or(self.far_round_trip);
         let loads = || self.discovery.membership().serving().map(|advert| &advert.load);
         let sessions: f32 = loads().map(|load| f32::from(load.sessions)).sum();
         let pace_ms = 1e3 * sessions / loads().map(|load| load.steps_per_s).sum::<f32>().max(f32::EPSILON);
@@ -228,13 +259,17 @@ impl Shared {
     pub fn expire(&mut self, now: Time) {
         self.cost_model.expire(now);
         self.detector.expire(now);
+        self.coverage.expire(now);
         self.told_starving.retain(|_, at| now - *at < STARVING_LEASE);
     }
 
-    /// An answer may have to wait for the rows that are on the peer's uplink, and then on the client's downlink.
+    /// An answer may have to wait for the rows that are on the peer's uplink, and then on the client's downlink. A batch's
+    /// steps leave a peer all at once, each for two readers.
     pub fn rows_ahead(&self, advert: &Advert) -> Duration {
-        let mbit = advert.link.up_mbit.min(self.config.link.down_mbit / self.sessions.max(1) as f32);
-        from_ms(crate::config::transfer_ms(2 * self.config.position_bytes, mbit))
+        let steps = 1 + u32::from(self.cost_model.load(advert).sessions).min(MOST_STEPS_AT_ONCE);
+        let two_rows = |mbit| crate::config::transfer_ms(2 * self.config.position_bytes, mbit);
+        let downlink_ms = self.sessions.max(1) as f32 * two_rows(self.config.link.down_mbit);
+        from_ms(downlink_ms.max(steps as f32 * two_rows(advert.link.up_mbit)))
     }
 
     fn distance(&self, advert: &Advert) -> Option<Duration> {

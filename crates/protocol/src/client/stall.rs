@@ -9,8 +9,6 @@ use crate::{GenerateError, Span, Stall};
 
 /// A repair that takes this many times as long as it would on idle peers is waiting for other sessions.
 const SLOW_REPAIR: f32 = 1.5;
-/// In a healthy swarm, a token takes up to this many times as long as on idle peers.
-const LOADED_TOKEN: f32 = 2.0;
 /// When a hole closes, a prefill takes this many times as long as it would alone.
 const QUEUE_AFTER_A_HOLE: f32 = 4.0;
 /// The swarm is out of reach once nobody has answered for this many time-outs.
@@ -53,12 +51,11 @@ impl Holdup {
     }
 }
 
-/// The wait that counts as a stall. A step within its deadline is progress, however long it takes. But where tokens can come
-/// within the promised time for a notice, the notice is never later than that.
-pub(super) fn notice_after(deadline_ms: f32, idle_token_ms: f32) -> Duration {
-    let deadline = from_ms(deadline_ms).max(NOTICE_AFTER);
-    let can_be_in_time = idle_token_ms.is_infinite() || from_ms(LOADED_TOKEN * idle_token_ms) < LATEST_NOTICE;
-    if can_be_in_time { deadline.min(LATEST_NOTICE) } else { deadline }
+/// The wait that counts as a stall although nothing has failed. That is the promised time for a notice, unless even idle
+/// peers cannot give a token in that time. Then a step within its deadline is progress, however long it takes.
+pub(super) fn slow_after(deadline_ms: f32, idle_token_ms: f32) -> Duration {
+    let can_be_in_time = idle_token_ms.is_infinite() || from_ms(idle_token_ms) < LATEST_NOTICE;
+    if can_be_in_time { LATEST_NOTICE } else { from_ms(deadline_ms).max(LATEST_NOTICE) }
 }
 
 pub(super) fn reason(wait: Wait) -> Stall {
@@ -132,10 +129,9 @@ mod tests {
 
     #[test]
     fn a_slow_model_s_ordinary_step_is_no_stall() {
-        assert_eq!(notice_after(400.0, 300.0), NOTICE_AFTER);
-        assert_eq!(notice_after(6000.0, 2000.0), LATEST_NOTICE);
-        assert_eq!(notice_after(9000.0, 3500.0), from_ms(9000.0));
-        assert_eq!(notice_after(60_000.0, 30_000.0), from_ms(60_000.0));
+        assert_eq!(slow_after(400.0, 300.0), LATEST_NOTICE);
+        assert_eq!(slow_after(12_000.0, 4000.0), LATEST_NOTICE);
+        assert_eq!(slow_after(60_000.0, 30_000.0), from_ms(60_000.0));
     }
 
     #[test]

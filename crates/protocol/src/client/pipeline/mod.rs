@@ -21,7 +21,6 @@ pub(super) use self::replicas::Hop;
 use self::replicas::Replicas;
 use self::wiring::{SavedInputs, Wirer};
 use super::Shared;
-use super::coverage::Coverage;
 use super::planner::Urgency;
 use super::prefix_cache::Retained;
 use super::refusals::Refusals;
@@ -50,7 +49,6 @@ pub(super) struct Pipeline {
     /// Peers that it must not use.
     pub excluded: FxHashSet<NodeId>,
     refusals: Refusals,
-    coverage: Coverage,
     tracer: Tracer,
     /// Makes this pipeline's luck with each peer differ from others'.
     salt: u64,
@@ -67,6 +65,7 @@ pub(super) struct Pipeline {
     is_target_urgent: bool,
     /// The route has been repaired, and no token has come since.
     is_recovering: bool,
+    failed_at: Option<Time>,
     /// A replica has turned out to be much slower or faster, or further behind, than the last plan assumed.
     is_surprised: bool,
     /// The blocks for which the planner last found nobody.
@@ -74,7 +73,7 @@ pub(super) struct Pipeline {
     /// The time that a token should take through the route, and that the route should take to catch up.
     pub token_ms: f32,
     catch_up_ms: f32,
-    /// The time that its first route should take for the prompt.
+    /// The time that the prompt should take, through the slowest route that it has had.
     pub prefill_ms: f32,
     /// The least that a token would have taken through any of its routes, on idle peers.
     pub idle_token_ms: f32,
@@ -98,7 +97,6 @@ struct Timers {
     standbys: Option<Time>,
     poll: Time,
     renew: Time,
-    coverage: Time,
     /// Since when the route has been broken.
     broken: Option<Time>,
 }
@@ -118,7 +116,7 @@ pub(super) enum Holdup {
     Repair(Span, Duration),
     /// The holders of these blocks have refused it. If they are `full`, that will not soon change.
     Refused { blocks: Span, is_full: bool },
-    /// No holder of these blocks answers.
+    /// No holder of these blocks answers. Only [`coverage`](super::coverage) can tell that.
     Hole(Span),
 }
 
@@ -133,7 +131,6 @@ impl Pipeline {
             saved: SavedInputs::default(),
             excluded: FxHashSet::default(),
             refusals: Refusals::default(),
-            coverage: Coverage::new(now),
             tracer: Tracer::new(0),
             salt: shared.rng.random(),
             may_ring,
@@ -143,6 +140,7 @@ impl Pipeline {
             eager_until: 0,
             is_target_urgent: false,
             is_recovering: false,
+            failed_at: None,
             is_surprised: false,
             lacking: None,
             token_ms: 0.0,
@@ -159,7 +157,6 @@ impl Pipeline {
                 standbys: None,
                 poll: now,
                 renew: now + LEASE / 3,
-                coverage: now,
                 broken: None,
             },
         }
@@ -169,7 +166,7 @@ impl Pipeline {
     pub fn restarted(&self, now: Time, shared: &mut Shared, progress: &Progress<'_>) -> Pipeline {
         let mut outputs = self.outputs.clone();
         outputs.truncate(progress.first_undelivered());
-        Pipeline { coverage: self.coverage.clone(), ..Pipeline::new(now, shared, progress.request, outputs) }
+        Pipeline::new(now, shared, progress.request, outputs)
     }
 
     /// Offers the planner the KV cache that an earlier session left.
@@ -202,8 +199,11 @@ impl Pipeline {
         self.blocks
     }
 
-    pub fn broken_since(&self) -> Option<Time> {
-        self.timers.broken
+    /// When its route was last known to have failed. A peer that has only just missed its deadline may answer at any moment,
+    /// so that counts only once it has stayed silent, or has been replaced.
+    pub fn failed_at(&self, now: Time) -> Option<Time> {
+        let is_failing = self.timers.broken.is_some_and(|since| now - since >= *PROBE_PERIOD.start());
+        if is_failing { Some(now) } else { self.failed_at }
     }
 
     pub fn is_recovering(&self) -> bool {
@@ -227,9 +227,8 @@ impl Pipeline {
                 .or(hops.next_back())
                 .map_or(self.blocks, |it| it.span)
         };
-        match (self.coverage.hole, self.lacking) {
-            (Some(hole), _) => Holdup::Hole(hole),
-            (None, Some(Lack { blocks, is_full })) if self.timers.broken.is_some() => {
+        match self.lacking {
+            Some(Lack { blocks, is_full }) if self.timers.broken.is_some() => {
                 Holdup::Refused { blocks, is_full }
             }
             _ if self.timers.broken.is_some() || self.is_recovering => Holdup::Repair(
@@ -320,9 +319,6 @@ impl Pipeline {
         let length = progress.length();
         self.outputs.forget_before(length - 1);
         self.replicas.iter_mut().for_each(Replica::forgive);
-        if self.timers.broken.is_none() {
-            self.coverage = Coverage::default();
-        }
         self.changes_of_mind *= u32::from(!self.replicas.target.is_empty());
         let mut is_proven = self.timers.broken.is_none();
         for replica in self.replicas.iter_mut().filter(|replica| replica.purpose == Purpose::Route) {
@@ -415,6 +411,9 @@ impl Pipeline {
         let replica = self.replicas.get_mut(epoch).expect("just seen");
         let (asked, is_grant) = (replica.asked_at(status), !replica.is_granted());
         shared.on_answer(now, replica.peer(), asked);
+        if let Some(asked) = asked {
+            shared.coverage.on_answer(now, replica.peer(), replica.span.hull(replica.advert.span), asked);
+        }
         // A tap's outputs are bulk, which may take any time.
         let is_awaited = hop.is_some()
             && replica.span.end == self.blocks.end
@@ -601,6 +600,7 @@ impl Pipeline {
             // Peers that had no room for a standby or a migration may have it for a repair.
             self.refusals.forget_background();
         }
+        self.failed_at = self.failed_at(now);
         self.timers.broken = is_broken.then(|| self.timers.broken.unwrap_or(now));
         if is_polling {
             self.poll(now, shared, progress);
@@ -638,20 +638,15 @@ impl Pipeline {
                     is_waiting,
                 },
             );
-        self.watch_coverage(now, shared);
+        for replica in self.replicas.iter() {
+            if shared.detector.is_suspect(replica.peer()) {
+                shared.probe(now, &replica.advert);
+            }
+        }
 
-        let Timers { replan, review, standbys, renew, coverage, broken, .. } = self.timers;
+        let Timers { replan, review, standbys, renew, broken, .. } = self.timers;
         let has_suspects = self.replicas.iter().any(|replica| shared.detector.is_suspect(replica.peer()));
-        let times = [
-            replan,
-            broken.is_none().then_some(review),
-            standbys,
-            retry,
-            self.coverage
-                .since
-                .map(|_| coverage)
-                .or(self.unanswered_since().map(|at| at + *PROBE_PERIOD.start())),
-        ];
+        let times = [replan, broken.is_none().then_some(review), standbys, retry];
         let probe = has_suspects.then(|| now + *PROBE_PERIOD.start());
         self.timers.tend =
             times.into_iter().chain([probe]).flatten().filter(|&at| at > now).fold(renew, Time::min);
@@ -753,7 +748,8 @@ impl Pipeline {
         if !is_waiting && best == route {
             best = planner.chain(Urgency::Migration, current);
         }
-        let is_hopeless = is_newcomer
+        let is_hopeless = progress.may_be_refused
+            && is_newcomer
             && self.refusals.full_count
                 >= if best.as_ref().is_some_and(|path| choices.doubts_room(path)) {
                     FEW_FULL_REFUSALS
@@ -769,7 +765,11 @@ impl Pipeline {
             self.lacking = lacks_capacity
                 .then_some(Lack { blocks, is_full: is_hopeless || self.refusals.are_full(now, blocks) });
             self.replicas.set_target(Vec::new());
-            shared.discovery.find_room(now, blocks);
+            if lacks_capacity || shared.is_bootstrapping() {
+                shared.discovery.find_room(now, blocks);
+            } else {
+                shared.discovery.find_holders(now, blocks);
+            }
             shared.probe_silent_holders(now, blocks);
             return self.replan_by(now + RETRY_AFTER / 2 + shared.lag.slack());
         };
@@ -790,7 +790,9 @@ impl Pipeline {
             self.is_target_urgent = is_waiting || is_troubled || DEGRADED * best_ms < route_ms;
             self.catch_up_ms = catch_up_ms;
             self.changes_of_mind += u32::from(current.is_some());
-            self.prefill_ms = if is_newcomer { catch_up_ms } else { self.prefill_ms };
+            if progress.delivered == 0 {
+                self.prefill_ms = if is_newcomer { catch_up_ms } else { self.prefill_ms.max(catch_up_ms) };
+            }
         }
         self.token_ms = if is_broken { best_ms } else { route_ms };
         self.replicas.aim_at(shared, progress.id, hops);
@@ -825,8 +827,8 @@ impl Pipeline {
         let (length, is_first) = (progress.length(), self.route().is_empty() && progress.delivered == 0);
         self.replicas.switch(length, self.outputs.end().max(length - 1));
         self.is_recovering |= is_broken && !is_first;
-        if progress.delivered == 0 {
-            self.coverage.hole = None;
+        if is_broken && !is_first {
+            self.failed_at = Some(now);
         }
         (self.is_rerouted, self.lacking, self.refusals.full_count) = (true, None, 0);
         self.tracer = Tracer::new(length);
@@ -879,51 +881,6 @@ impl Pipeline {
         self.replicas.set_standbys(shared, progress.id, wanted);
         if self.replicas.close_orphans(now, shared) {
             self.plan_standbys(now, shared, progress);
-        }
-    }
-
-    /// When the oldest spec was sent that an active replica has yet to answer.
-    fn unanswered_since(&self) -> Option<Time> {
-        self.replicas.iter().filter(|it| it.is_active()).filter_map(Replica::unanswered_since).min()
-    }
-
-    fn watch_coverage(&mut self, now: Time, shared: &mut Shared) {
-        for replica in self
-            .replicas
-            .iter()
-            .filter(|replica| shared.detector.is_suspect(replica.peer()))
-            .collect::<Vec<_>>()
-        {
-            shared.probe(now, &replica.advert);
-        }
-        // A standby that has just been called on may be dead too, so it closes a gap only once it has answered.
-        let unanswered = self.unanswered_since();
-        let doubted = self
-            .timers
-            .broken
-            .into_iter()
-            .chain(unanswered.filter(|&at| now - at >= *PROBE_PERIOD.start()))
-            .min();
-        let Some(since) = self.coverage.since.or(doubted) else { return };
-        let is_proven = |it: &&Replica| {
-            it.is_active()
-                && it.has_answered_since(since)
-                && it.unanswered_since().is_none_or(|at| now - at < *PROBE_PERIOD.start())
-                && !shared.detector.is_suspect(it.peer())
-        };
-        let gaps = || holes(self.blocks, self.replicas.iter().filter(is_proven).map(|replica| replica.span));
-        if self.timers.broken.is_none() && self.coverage.hole.is_none() && gaps().is_empty() {
-            return self.coverage = Coverage::default();
-        }
-        self.coverage.since = Some(since);
-        // Most repairs are over before this, and their specs are probes enough.
-        let is_planned = !self.replicas.target.is_empty() || self.timers.broken.is_none();
-        self.timers.coverage =
-            self.timers.coverage.max(if is_planned { since + *PROBE_PERIOD.start() } else { now });
-        if now >= self.timers.coverage {
-            self.timers.coverage = now + *PROBE_PERIOD.start() / 2;
-            let gaps = gaps();
-            self.coverage.check(now, shared, &gaps, since);
         }
     }
 

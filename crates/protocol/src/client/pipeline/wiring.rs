@@ -12,6 +12,9 @@ use crate::*;
 
 /// The share of its downlink that a client's subscriptions may take together.
 const DOWNLINK_SHARE: f32 = 0.5;
+/// A boundary is not saved if the client would take this many times longer to replay it than peers to compute it again. The
+/// copies would only fill a thin downlink, in front of the answers that the client waits for.
+const SLOWEST_USEFUL_REPLAY: f32 = 10.0;
 /// The most that a client's saved inputs may take, in all its sessions together.
 const MOST_SAVED_BYTES: u64 = 2 << 30;
 
@@ -112,7 +115,15 @@ impl Wirer<'_> {
         let is_history = |epoch| {
             self.replicas.get(epoch).is_some_and(|replica| replica.reused > progress.remaining_tokens())
         };
-        let uncovered = hops.clone().filter(|hop| {
+        let is_quicker_recomputed = |boundary| {
+            let upstream = self.replicas.route.iter().find(|hop| hop.span.end == boundary);
+            upstream.and_then(|hop| self.replicas.get(hop.epoch)).is_some_and(|it| {
+                let prediction = shared.cost_model.predict(&it.advert, progress.length(), 0.0);
+                let row_ms = prediction.row_send + prediction.row_per_block * f32::from(it.span.len());
+                shared.outbox.send_ms(config.position_bytes) > SLOWEST_USEFUL_REPLAY * row_ms
+            })
+        };
+        let uncovered = hops.clone().filter(|hop| !is_quicker_recomputed(hop.span.start)).filter(|hop| {
             !self.replicas.is_covered(shared, hop.epoch) && !is_bridged(hop.epoch) && !is_history(hop.epoch)
         });
         let mut copied: Vec<u16> = uncovered.map(|hop| hop.span.start).collect();

@@ -135,6 +135,12 @@ impl Verifier {
         self.sides.iter().any(|side| side.pipeline.is_recovering())
     }
 
+    /// When a pipeline was last known to have failed, or to be in dispute.
+    pub fn failed_at(&self, now: Time) -> Option<Time> {
+        let failures = self.sides.iter().filter_map(|side| side.pipeline.failed_at(now));
+        self.dispute_ends.map(|_| now).or(failures.max())
+    }
+
     /// Whether it waits for another holder rather than for room, which refusing newcomers would not give it.
     pub fn lacks_witness(&self) -> bool {
         self.starved_since.is_some()
@@ -142,16 +148,14 @@ impl Verifier {
 
     /// The gravest holdup of the pipelines that the next token waits for.
     pub fn holdup(&self, shared: &Shared, length: u32) -> Holdup {
-        let holdups = self.sides.iter().map(|side| (side, side.pipeline.holdup(shared, length)));
-        let awaited = holdups.filter(|(side, holdup)| {
-            side.pipeline.outputs.end() < length || matches!(holdup, Holdup::Hole(_))
-        });
-        let gravest = awaited.map(|(_, holdup)| holdup).max_by_key(|holdup| match holdup {
-            Holdup::Slow(_) => 0,
-            Holdup::Repair(..) => 1,
-            Holdup::Refused { .. } => 2,
-            Holdup::Hole(_) => 3,
-        });
+        let awaited = self.sides.iter().filter(|side| side.pipeline.outputs.end() < length);
+        let gravest =
+            awaited.map(|side| side.pipeline.holdup(shared, length)).max_by_key(|holdup| match holdup {
+                Holdup::Slow(_) => 0,
+                Holdup::Repair(..) => 1,
+                Holdup::Refused { .. } => 2,
+                Holdup::Hole(_) => 3,
+            });
         let repair = |blocks| Holdup::Repair(blocks, std::time::Duration::ZERO);
         let is_under_way = self.sides.iter().all(|side| !side.pipeline.route().is_empty());
         match gravest {
@@ -453,6 +457,8 @@ impl Verifier {
             return Ok(());
         };
         self.starved_since = Some(since);
+        // Sharing the holders out anew takes a fresh view of all blocks, and not only of those that are lacking.
+        shared.discovery.refresh(now);
         if self.is_undecided() {
             let gives_up = now - progress.waiting_since >= LONGEST_REPAIR;
             return if gives_up {
