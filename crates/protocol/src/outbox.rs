@@ -49,7 +49,7 @@ impl<E> Outbox<E> {
     /// Queues an output, and charges the uplink if it is a message.
     pub fn push(&mut self, now: Time, output: Output<E>) {
         if let Output::Send { message, .. } = &output {
-            let time = self.link.up_time(message.wire_bytes(self.position_bytes));
+            let time = self.link.up_time(charged_bytes(message.wire_bytes(self.position_bytes)));
             self.free_at = self.free_at.max(now) + time;
             self.busy += time;
         }
@@ -97,6 +97,24 @@ impl<E> Outbox<E> {
             self.loopback.push_back(message);
         } else {
             self.push(now, Output::Send { to, address, message });
+        }
+    }
+}
+
+/// A link's nominal speed includes packet headers, acknowledgements and the DHT. If the account left them out, a link that it
+/// keeps full would grow a queue without end. So a message is charged the headers of one packet, and a twelfth on top.
+fn charged_bytes(bytes: u32) -> u32 {
+    bytes.saturating_add(100 + bytes / 12)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_message_is_charged_for_more_than_its_packets_take() {
+        for bytes in [1, 1448, 1449, 16384, 1 << 20] {
+            assert!(charged_bytes(bytes) > bytes + bytes.div_ceil(1448) * 66);
         }
     }
 }

@@ -8,6 +8,9 @@
 use crate::{Class, NodeId};
 
 const CLASSES: usize = Class::Background as usize + 1;
+/// A job does not wait behind its own client's if they are this many times as long. A gateway's warm standby would
+/// otherwise take over only after its other sessions' whole replays.
+const PASSES_OWN_JOB: f32 = 32.0;
 
 pub(crate) struct Scheduler<K> {
     /// For each class, in the order of their tags.
@@ -105,7 +108,8 @@ impl<K: Copy + PartialEq> Scheduler<K> {
     }
 
     fn tag(&self, class: Class, client: NodeId, cost_ms: f32) -> f64 {
-        let own = self.queues[class as usize].iter().filter(|job| job.client == client).map(|job| job.tag);
+        let is_ahead = |job: &&Job<K>| job.client == client && job.left_ms <= PASSES_OWN_JOB * cost_ms;
+        let own = self.queues[class as usize].iter().filter(is_ahead).map(|job| job.tag);
         own.fold(self.virtual_ms[class as usize], f64::max) + f64::from(cost_ms)
     }
 }
@@ -139,6 +143,15 @@ mod tests {
         push(&mut scheduler, 2, 'l', 25);
         push(&mut scheduler, 3, 's', 5);
         assert_eq!((0..5).map(|_| finish_one(&mut scheduler)).collect::<String>(), "sgglg");
+    }
+
+    #[test]
+    fn a_tiny_job_passes_its_own_clients_long_one() {
+        let mut scheduler = Scheduler::new();
+        push(&mut scheduler, 1, 'l', 100);
+        push(&mut scheduler, 1, 'm', 50);
+        push(&mut scheduler, 1, 't', 1);
+        assert_eq!((0..3).map(|_| finish_one(&mut scheduler)).collect::<String>(), "tlm");
     }
 
     #[test]

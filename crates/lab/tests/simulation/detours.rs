@@ -97,3 +97,17 @@ fn a_replay_that_slows_down_every_peer_that_takes_it_is_not_begun_again_for_ever
     }
     assert!(story.session().tokens.len() > 25, "no token came in {} routes", story.session().routes.len());
 }
+
+#[test]
+fn a_far_peer_is_not_suspected_for_answering_behind_the_inputs_that_the_client_saves() {
+    // Tokens come so seldom that TCP forgets its window between two batches of saved inputs, and each is overdue.
+    let settings = [
+        "network.real_transport=true",
+        "network.rtt_ms=[[200]]",
+        "peers.0.step_ms=250",
+        "peers.1.step_ms=250",
+        "load.output_tokens=[40, 40]",
+    ];
+    let session = Story::following(without_standbys(), TWO_OF_EACH, &settings).ends_well();
+    assert_eq!(session.routes.len(), 1);
+}

@@ -16,15 +16,18 @@ const FIRST_TOKEN_WEIGHT: f32 = 4.0;
 /// Its prefill counts this many times more, as it also delays others. That makes retained KV cache worth a detour.
 const PREFILL_WORK_WEIGHT: f32 = 2.0;
 /// A failover can be improved on later, so its pause is weighed against the pace of this many tokens only.
-const FAILOVER_TOKENS: f32 = 12.0;
+const FAILOVER_TOKENS: f32 = 4.0;
 /// Catching up in the background holds up others' steps for about this many times its own length.
 const BACKGROUND_WEIGHT: f32 = 10.0;
 /// Decode steps lose about this share of the time for which others' bulk shares their batches.
 const QUEUE_SLOWS_STEPS: f32 = 0.3;
-/// A chain that works is left only for one that is cheaper by this share.
-const LEAST_GAIN: f32 = 0.08;
-/// Time gained beyond the swarm's typical pace counts for this much.
-const GAIN_WHEN_AHEAD: f32 = 0.2;
+/// The error in a whole chain's price. A chain that works is left only for a larger gain. Hops err independently, so
+/// replacing a quarter of them takes half of it.
+const PRICE_ERROR: f32 = 0.08;
+/// It is the slowest sessions that count. A session's pace matters twice as much for each such share by which it is slower
+/// than the swarm's, within this range.
+const PACE_THAT_DOUBLES: f32 = 0.04;
+const PACE_WEIGHT: std::ops::RangeInclusive<f32> = 0.25..=4.0;
 /// How far chance may raise a stranger's price, so that equal views of the swarm do not make a herd. One peer's standbys
 /// are all called on at once, so they spread the widest.
 const NOISE: f32 = 0.12;
@@ -51,10 +54,11 @@ pub(super) struct Needs {
     pub length: u32,
     pub remaining_tokens: u32,
     pub pace_ms: f32,
-    /// The pace of the swarm's sessions.
-    pub typical_pace_ms: f32,
+
     /// How often the session has left a chain that was still possible, since its last token.
     pub changes_of_mind: u32,
+    /// How many other sessions may be choosing at this moment, because they depend on the same failing peer.
+    pub rivals: f32,
     /// Where the client is, if steps go through it instead of round a ring.
     pub through_client: Option<Option<Coordinates>>,
 }
@@ -114,7 +118,7 @@ impl Planner<'_> {
         let wait_weight = match urgency {
             Urgency::Start => FIRST_TOKEN_WEIGHT / self.needs.remaining_tokens as f32,
             Urgency::Failover => 1.0 / FAILOVER_TOKENS,
-            Urgency::Migration => BACKGROUND_WEIGHT / self.needs.remaining_tokens as f32,
+            Urgency::Migration => BACKGROUND_WEIGHT / self.needs.remaining_tokens as f32 / self.pace_weight(),
         };
         let candidates: Vec<_> =
             self.choices.iter().map(|choice| self.candidate(choice, urgency, wait_weight, NOISE)).collect();
@@ -123,22 +127,25 @@ impl Planner<'_> {
         let price = |path: &Path| routing::price(&candidates, path, self.needs.through_client);
         let is_worthwhile = |path: &Path| {
             let (old, new) = (price(current), price(path));
-            // It is the slowest sessions that count, and the fast peers' room is theirs first.
-            let ahead = match urgency {
-                Urgency::Migration => (self.needs.typical_pace_ms - new).clamp(0.0, (old - new).max(0.0)),
-                Urgency::Start | Urgency::Failover => 0.0,
-            };
             let has_strangers = path.iter().any(|&(index, _)| self.choices[index].held.is_none());
             let doublings = if has_strangers { self.needs.changes_of_mind.min(16) } else { 0 };
-            let least_gain = if urgency == Urgency::Start { 0.0 } else { LEAST_GAIN * old };
-            old - new - (1.0 - GAIN_WHEN_AHEAD) * ahead
-                >= least_gain + SWITCHING_MS * (1 << doublings) as f32 * wait_weight
+            let replaced: u16 =
+                path.iter().filter(|hop| !current.contains(hop)).map(|(_, span)| span.len()).sum();
+            let error = PRICE_ERROR * old * (f32::from(replaced) / f32::from(self.needs.blocks.len())).sqrt();
+            let least_gain = if urgency == Urgency::Start { 0.0 } else { error };
+            old - new >= least_gain + SWITCHING_MS * (1 << doublings) as f32 * wait_weight
         };
         let own = self.choices.iter().take_while(|choice| choice.held.is_some()).count();
         let best = Some(best)
             .filter(is_worthwhile)
             .or_else(|| self.cheapest(&candidates[..own]).filter(is_worthwhile));
         Some(best.unwrap_or_else(|| current.clone()))
+    }
+
+    fn pace_weight(&self) -> f32 {
+        let Some(typical_ms) = self.model.typical_pace_ms() else { return 1.0 };
+        let doublings = (self.needs.pace_ms / typical_ms - 1.0) / PACE_THAT_DOUBLES;
+        doublings.exp2().clamp(*PACE_WEIGHT.start(), *PACE_WEIGHT.end())
     }
 
     fn cheapest(&self, candidates: &[Candidate]) -> Option<Path> {
@@ -238,7 +245,8 @@ impl Planner<'_> {
         }
         bias *= 1.0 + LAST_RESORT * choice.doubt;
         // Others who lost the same peer are choosing too. Each takes a random number of them to be ahead of it at a stranger.
-        let crowding = if choice.held.is_some() { 1.0 } else { 1.0 + choice.luck };
+        let crowding =
+            if choice.held.is_some() { 1.0 } else { 1.0 + choice.luck * (1.0 + self.needs.rivals) };
         let wait_weight = wait_weight * bias;
         let work_weight = wait_weight * if urgency == Urgency::Start { PREFILL_WORK_WEIGHT } else { 1.0 };
         let quote_ms = choice.held.and_then(|held| held.queue_ms).filter(|_| urgency != Urgency::Migration);
@@ -279,5 +287,86 @@ impl Planner<'_> {
             missing_rows: 0.0,
             per_row_sent: 0.0,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Address, Contact, Cost, Link, Load, NodeId, PeerState, Signature, Time};
+
+    const ALL: Span = Span::new(0, 12);
+    const LENGTH: u32 = 600;
+
+    fn advert(name: u8, step_ms: f32) -> Arc<Advert> {
+        Arc::new(Advert {
+            contact: Contact { id: NodeId([name; 32]), address: Address("peer".into()) },
+            version: 0,
+            model: 0,
+            span: ALL,
+            state: PeerState::Serving,
+            next: None,
+            pinned: true,
+            link: Link { up_mbit: 500.0, down_mbit: 500.0 },
+            circuit: None,
+            coordinates: Some(Coordinates { point: [0.0; 3], height: 10.0 }),
+            cache_positions: 1 << 16,
+            load: Load::idle(Cost { step_ms, position_ms: 0.03, context_ms: 0.0 }, 1 << 16),
+            is_slandered: false,
+            signature: Signature::default(),
+        })
+    }
+
+    fn stranger(advert: &Arc<Advert>) -> Choice<'_> {
+        Choice { advert, span: ALL, held: None, round_trip_ms: 20.0, stuck_ms: 0.0, doubt: 0.0, luck: 0.0 }
+    }
+
+    fn warm(advert: &Arc<Advert>, is_current: bool) -> Choice<'_> {
+        let held = Held {
+            epoch: 0,
+            is_current,
+            is_active: is_current,
+            queue_ms: None,
+            missing_rows: 0,
+            uncomputed_rows: 0,
+            saved_row_ms: None,
+        };
+        Choice { held: Some(held), ..stranger(advert) }
+    }
+
+    /// The index of the choice that a session of this pace takes, in a swarm whose typical pace is 100 ms.
+    fn choose(choices: &[Choice<'_>], pace_ms: f32, urgency: Urgency) -> usize {
+        let mut model = CostModel::new(16384);
+        model.observe_load(
+            Time::ZERO,
+            NodeId([99; 32]),
+            None,
+            Load { sessions: 10, steps_per_s: 100.0, ..Load::default() },
+        );
+        let needs = Needs {
+            blocks: ALL,
+            length: LENGTH,
+            remaining_tokens: 300,
+            pace_ms,
+            changes_of_mind: 0,
+            rivals: 0.0,
+            through_client: None,
+        };
+        let current = vec![(0, ALL)];
+        let current = choices[0].held.filter(|held| held.is_current).map(|_| &current);
+        Planner { needs, model: &model, choices }.chain(urgency, current).unwrap()[0].0
+    }
+
+    #[test]
+    fn a_failover_takes_a_slower_standby_rather_than_replay_on_a_faster_stranger() {
+        let (slower, faster) = (advert(1, 4.0), advert(2, 1.0));
+        assert_eq!(choose(&[warm(&slower, false), stranger(&faster)], 100.0, Urgency::Failover), 0);
+    }
+
+    #[test]
+    fn only_a_session_that_is_slower_than_the_swarm_migrates_for_a_small_gain() {
+        let (slower, faster) = (advert(1, 2.0), advert(2, 1.0));
+        let choices = [warm(&slower, true), stranger(&faster)];
+        assert_eq!([100.0, 110.0].map(|pace_ms| choose(&choices, pace_ms, Urgency::Migration)), [0, 1]);
     }
 }

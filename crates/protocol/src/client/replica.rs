@@ -7,7 +7,7 @@ use relay_model::PAGE_POSITIONS;
 use super::Shared;
 use crate::activation_log::ActivationLog;
 use crate::feed::{BACKGROUND_ROWS, DECODE_ROWS, Feed};
-use crate::limits::LONGEST_BULK_BATCH;
+use crate::limits::{LEASE, LONGEST_BULK_BATCH, RETRY_AFTER};
 use crate::time::to_ms;
 use crate::*;
 
@@ -54,6 +54,8 @@ pub(super) struct Replica {
     pub is_bridged: bool,
     /// Its peer's quote of the wait for other sessions' work.
     pub queue_ms: f32,
+    /// The longest such quote since the last token. A wait that was announced is not being stuck.
+    pub longest_queue_ms: f32,
     /// The longest that it has held the session up since the last token, beyond all prediction.
     pub stuck_ms: f32,
     compute_delay: Delay,
@@ -162,6 +164,7 @@ impl Replica {
             copy_serial: 0,
             is_bridged: false,
             queue_ms: 0.0,
+            longest_queue_ms: 0.0,
             stuck_ms: 0.0,
             compute_delay: Delay::default(),
             input_delay: Delay::default(),
@@ -230,7 +233,8 @@ impl Replica {
 
     /// Notes that the wait is over, whichever replicas the token came through.
     pub fn forgive(&mut self) {
-        (self.compute_delay, self.input_delay, self.stuck_ms, self.queue_ms) = Default::default();
+        (self.compute_delay, self.input_delay, self.stuck_ms, self.queue_ms, self.longest_queue_ms) =
+            Default::default();
     }
 
     /// For how long its computing has held the session up, and its source's sending, beyond a batch or two of each.
@@ -244,6 +248,7 @@ impl Replica {
             * f32::from(self.span.len());
         let batch_ms = prediction.step(self.span) + backlog_ms.min(to_ms(LONGEST_BULK_BATCH));
         let allowance_ms = TOLERATED_SLOWNESS * batch_ms
+            + self.longest_queue_ms
             + to_ms(shared.timeout(self.sent.map_or(Time::ZERO, |it| it.at), &self.advert));
         ((self.compute_delay.ms - allowance_ms).max(0.0), (self.input_delay.ms - allowance_ms).max(0.0))
     }
@@ -299,6 +304,9 @@ impl Replica {
             false,
         );
         shared.ask(now, &self.advert, Message::Spec(Box::new(spec)));
+        if wiring.copy.is_some_and(|(_, is_background)| is_background) {
+            shared.expect_bulk(self.peer(), now + LEASE / 3);
+        }
     }
 
     /// Whether `status` takes back progress. It is then late or false, and must not wipe out the blame for a delay.
@@ -352,6 +360,7 @@ impl Replica {
         let (available, send_ms) = upstream.filter(|_| status.received >= self.fed_until).unwrap_or_default();
         self.input_delay.update(now, received as f32 * send_ms, status.received, available);
         self.queue_ms = status.queue_ms as f32;
+        self.longest_queue_ms = self.longest_queue_ms.max(self.queue_ms);
         let was_behind = self.phase == Phase::CatchingUp;
         self.phase = if status.computed + READY_ROWS >= length { Phase::Ready } else { Phase::CatchingUp };
         // It has reached the length of its last spec, but the session has gone on, so it must be told to report again.
@@ -370,6 +379,9 @@ impl Replica {
         let until = if self.is_bridged { u32::MAX } else { self.fed_until };
         let feed = self.feed.as_mut().filter(|feed| feed.next < until)?;
         feed.class = if is_eager { Class::Repair } else { Class::Background };
+        if self.span.start > 0 && feed.backlog(log) > DECODE_ROWS {
+            shared.expect_bulk(self.advert.contact.id, now + RETRY_AFTER);
+        }
         let outbox = &mut shared.outbox;
         let rows = match feed.take_step(log) {
             Some(step) => Some(step),

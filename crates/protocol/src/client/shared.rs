@@ -22,6 +22,8 @@ const RELAYED_DIAL: u32 = 3;
 const MOST_STEPS_AT_ONCE: u32 = 8;
 /// How many silent holders a session that lacks some blocks probes at a time.
 const SILENT_PROBES: usize = 2;
+/// The round trips in which a fresh TCP window, doubling from 14 KB, carries all the bulk that backpressure lets queue.
+const SLOW_START_ROUNDS: u32 = 4;
 
 pub(super) struct Shared {
     pub config: NodeConfig,
@@ -36,9 +38,6 @@ pub(super) struct Shared {
     pub secret: Secret,
     /// How many sessions share its link.
     pub sessions: usize,
-    /// The mean time between two decode steps of the swarm's sessions, by the adverts. It is zero while they need not
-    /// share peers, since a session then takes nothing from others by being fast.
-    pub typical_pace_ms: f32,
     /// The round trip to a distant peer, by network coordinates. Unlike a mean of timings, no freeze or cut lengthens it.
     pub far_round_trip: Duration,
     /// The shortest time in which the client has picked a token.
@@ -53,6 +52,8 @@ pub(super) struct Shared {
     starving: Option<(Span, Time)>,
     /// When each peer was last told that a session starves.
     told_starving: FxHashMap<NodeId, Time>,
+    /// The connections that carry bulk rows, and until when.
+    bulk_until: FxHashMap<NodeId, Time>,
     last_epoch: u32,
 }
 
@@ -69,7 +70,7 @@ impl Shared {
             rng: Rng::seed_from_u64(config.seed),
             secret: Secret::of_node(&config),
             sessions: 0,
-            typical_pace_ms: 0.0,
+
             far_round_trip: UNKNOWN_ROUND_TRIP,
             head_ms: None,
             answers: None,
@@ -77,6 +78,7 @@ impl Shared {
             health_changes: Vec::new(),
             starving: None,
             told_starving: FxHashMap::default(),
+            bulk_until: FxHashMap::default(),
             last_epoch: 0,
             config,
         }
@@ -250,26 +252,31 @@ impl Shared {
         };
         let origins = membership.coordinates().into_iter().chain(places().next());
         self.far_round_trip = origins.filter_map(upper_quartile).max().unwrap_or(self.far_round_trip);
-        let loads = || self.discovery.membership().serving().map(|advert| &advert.load);
-        let sessions: f32 = loads().map(|load| f32::from(load.sessions)).sum();
-        let pace_ms = 1e3 * sessions / loads().map(|load| load.steps_per_s).sum::<f32>().max(f32::EPSILON);
-        self.typical_pace_ms = if sessions > loads().count() as f32 { pace_ms } else { 0.0 };
     }
 
     pub fn expire(&mut self, now: Time) {
         self.cost_model.expire(now);
         self.detector.expire(now);
         self.coverage.expire(now);
+        self.bulk_until.retain(|_, until| now < *until);
         self.told_starving.retain(|_, at| now - *at < STARVING_LEASE);
     }
 
+    /// Notes that bulk rows will share the connection to `peer` until then.
+    pub fn expect_bulk(&mut self, peer: NodeId, until: Time) {
+        let latest = self.bulk_until.entry(peer).or_insert(until);
+        *latest = until.max(*latest);
+    }
+
     /// An answer may have to wait for the rows that are on the peer's uplink, and then on the client's downlink. A batch's
-    /// steps leave a peer all at once, each for two readers.
+    /// steps leave a peer all at once, each for two readers. Bulk on the same connection may also find TCP in slow start.
     pub fn rows_ahead(&self, advert: &Advert) -> Duration {
         let steps = 1 + u32::from(self.cost_model.load(advert).sessions).min(MOST_STEPS_AT_ONCE);
         let two_rows = |mbit| crate::config::transfer_ms(2 * self.config.position_bytes, mbit);
         let downlink_ms = self.sessions.max(1) as f32 * two_rows(self.config.link.down_mbit);
+        let rounds = if self.bulk_until.contains_key(&advert.contact.id) { SLOW_START_ROUNDS } else { 0 };
         from_ms(downlink_ms.max(steps as f32 * two_rows(advert.link.up_mbit)))
+            + rounds * self.round_trip(advert)
     }
 
     fn distance(&self, advert: &Advert) -> Option<Duration> {

@@ -71,6 +71,15 @@ impl CostModel {
         self.loads.get(&advert.contact.id).map_or(&advert.load, |(load, _)| load)
     }
 
+    /// The mean time between two decode steps of the sessions on the peers that it has lately heard from. There is none while
+    /// sessions need not share peers, since one then takes nothing from others by being fast.
+    pub fn typical_pace_ms(&self) -> Option<f32> {
+        let loads = || self.loads.values().map(|(load, _)| load);
+        let sessions: f32 = loads().map(|load| f32::from(load.sessions)).sum();
+        let steps_per_s: f32 = loads().map(|load| load.steps_per_s).sum();
+        (sessions > self.loads.len() as f32 && steps_per_s > 0.0).then(|| 1e3 * sessions / steps_per_s)
+    }
+
     /// Predicts work at `context` positions, once the peer has `more_steps_per_ms` on top of its load.
     ///
     /// A step that finds the peer idle passes its own blocks at once. Otherwise it waits for half a batch and then rides a

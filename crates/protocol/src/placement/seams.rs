@@ -6,17 +6,20 @@
 
 use crate::Span;
 
-/// The blocks from each seam to the next, over and over.
+/// The blocks from each seam to the next, over and over, from both ends of the model towards its middle. Only one seam can be
+/// the other end of a span that holds an end, so that is where the steps must be short.
 const STEPS: [u16; 6] = [4, 3, 4, 4, 5, 4];
 
 /// The longest part of `span` that runs from one seam to another, in a model of `blocks`. It may be empty.
 pub(super) fn core(span: Span, blocks: u16) -> Span {
-    let all =
-        STEPS.iter().cycle().scan(0u16, |end, &step| Some(std::mem::replace(end, end.saturating_add(step))));
-    let mut seams =
-        all.take_while(|&seam| seam < blocks).chain([blocks]).skip_while(|&seam| seam < span.start);
-    let start = seams.next().unwrap_or(blocks);
-    Span::new(start, seams.take_while(|&seam| seam <= span.end).last().unwrap_or(start))
+    let mut seams = (span.start..=span.end).filter(|&boundary| is_seam(boundary.min(blocks - boundary)));
+    let start = seams.next().unwrap_or(span.end);
+    Span::new(start, seams.next_back().unwrap_or(start))
+}
+
+fn is_seam(from_end: u16) -> bool {
+    let offsets = STEPS.iter().scan(0, |end, &step| Some(std::mem::replace(end, *end + step)));
+    offsets.into_iter().any(|offset| offset == from_end % STEPS.iter().sum::<u16>())
 }
 
 #[cfg(test)]

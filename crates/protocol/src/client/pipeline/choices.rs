@@ -52,7 +52,8 @@ impl<'a> Choices<'a> {
             remaining_tokens: progress.remaining_tokens(),
             pace_ms: progress.pace_ms,
             changes_of_mind: context.changes_of_mind,
-            typical_pace_ms: shared.typical_pace_ms,
+            rivals: rivals(shared, context.replicas),
+
             through_client: (!context.is_ring).then(|| shared.discovery.membership().coordinates()),
         };
         let (expected_length, outage) = (progress.expected_length(), shared.detector.outage(now));
@@ -225,4 +226,10 @@ impl<'a> Choices<'a> {
             luck: (draw >> 40) as f32 / (1 << 24) as f32,
         }
     }
+}
+
+/// About how many sessions of the route's failed peers need a replay too. Most have a warm standby.
+fn rivals(shared: &Shared, replicas: &Replicas) -> f32 {
+    let failed = replicas.iter().filter(|it| it.was_shown && shared.detector.is_suspect(it.peer()));
+    failed.map(|it| f32::from(shared.cost_model.load(&it.advert).sessions)).fold(0.0, f32::max).sqrt()
 }

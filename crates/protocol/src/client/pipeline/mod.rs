@@ -410,6 +410,7 @@ impl Pipeline {
         let hop = self.replicas.route.iter().position(|hop| hop.epoch == epoch);
         let replica = self.replicas.get_mut(epoch).expect("just seen");
         let (asked, is_grant) = (replica.asked_at(status), !replica.is_granted());
+        let is_first_quote = replica.longest_queue_ms == 0.0;
         shared.on_answer(now, replica.peer(), asked);
         if let Some(asked) = asked {
             shared.coverage.on_answer(now, replica.peer(), replica.span.hull(replica.advert.span), asked);
@@ -445,8 +446,8 @@ impl Pipeline {
                 self.time_hop(now, shared, hop, status.computed, length)
             }
             _ if !is_standby
-                && is_grant
-                && (replica.has_lost_parent() || replica.queue_ms > to_ms(NOTABLE_PAUSE)) =>
+                && (is_grant && replica.has_lost_parent()
+                    || is_first_quote && replica.queue_ms > to_ms(NOTABLE_PAUSE)) =>
             {
                 self.is_surprised = true;
                 self.replan_by(now);
@@ -635,7 +636,7 @@ impl Pipeline {
                     is_ring: self.is_ring,
                     is_traced: self.tracer.is_on,
                     is_target_urgent: self.is_target_urgent,
-                    is_waiting,
+                    is_unsettled: is_waiting || self.timers.standbys.is_some(),
                 },
             );
         for replica in self.replicas.iter() {
@@ -789,7 +790,8 @@ impl Pipeline {
             );
             self.is_target_urgent = is_waiting || is_troubled || DEGRADED * best_ms < route_ms;
             self.catch_up_ms = catch_up_ms;
-            self.changes_of_mind += u32::from(current.is_some());
+            self.changes_of_mind +=
+                u32::from(current.is_some() && hops.iter().any(|hop| hop.epoch.is_none()));
             if progress.delivered == 0 {
                 self.prefill_ms = if is_newcomer { catch_up_ms } else { self.prefill_ms.max(catch_up_ms) };
             }

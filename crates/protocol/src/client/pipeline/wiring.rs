@@ -48,8 +48,8 @@ pub(super) struct Mode {
     pub is_ring: bool,
     pub is_traced: bool,
     pub is_target_urgent: bool,
-    /// The session waits for a repair.
-    pub is_waiting: bool,
+    /// The session waits for a repair, or is about to replace some standbys.
+    pub is_unsettled: bool,
 }
 
 pub(super) struct Wirer<'a> {
@@ -67,7 +67,7 @@ impl Wirer<'_> {
         progress: &Progress<'_>,
         mode: Mode,
     ) -> Option<Time> {
-        let copied = self.choose_copies(shared, progress, mode.is_waiting);
+        let copied = self.choose_copies(shared, progress, mode.is_unsettled);
         let epochs: Vec<u32> = self.replicas.iter().map(|replica| replica.id.epoch).collect();
         let mut retry = None;
         for epoch in epochs {
@@ -103,7 +103,7 @@ impl Wirer<'_> {
     }
 
     /// The boundaries that the client should be sent copies of. Logs that nothing needs any more are dropped.
-    fn choose_copies(&mut self, shared: &Shared, progress: &Progress<'_>, is_waiting: bool) -> Vec<u16> {
+    fn choose_copies(&mut self, shared: &Shared, progress: &Progress<'_>, is_unsettled: bool) -> Vec<u16> {
         let (config, sessions) = (&shared.config, shared.sessions.max(1) as f32);
         let row_ms = transfer_ms(config.position_bytes, DOWNLINK_SHARE * config.link.down_mbit / sessions);
         let by_link = ((progress.pace_ms / row_ms) as usize).saturating_sub(1);
@@ -127,8 +127,8 @@ impl Wirer<'_> {
             !self.replicas.is_covered(shared, hop.epoch) && !is_bridged(hop.epoch) && !is_history(hop.epoch)
         });
         let mut copied: Vec<u16> = uncovered.map(|hop| hop.span.start).collect();
-        // A log that has been begun is the cheapest to keep up. None is begun for a session that is already waiting.
-        copied.retain(|boundary| self.saved.0.contains_key(boundary) || !is_waiting);
+        // A log that has been begun is the cheapest to keep up. None is begun that would compete with a repair, or soon be dropped.
+        copied.retain(|boundary| self.saved.0.contains_key(boundary) || !is_unsettled);
         copied.sort_by_key(|boundary| !self.saved.0.contains_key(boundary));
         copied.truncate(if progress.request.tap.is_some() { 0 } else { by_link.min(by_memory) });
         copied.extend(hops.filter(|hop| is_bridged(hop.epoch)).map(|hop| hop.span.start));
