@@ -1,6 +1,6 @@
 //! A linear layer's speed on one core, for every format: `cargo bench -p relay-kernels [FORMAT…]`.
 
-use relay_kernels::{Format, Kernels, Linear, Rows};
+use relay_kernels::{Arena, Format, Kernels, Linear, Rows};
 use std::{hint::black_box, time::Instant};
 
 /// The gate and up projections of a Llama 8B, which are too large for the CPU's caches.
@@ -22,8 +22,8 @@ fn main() {
         let row = vec![0x2c; format.row_bytes(INPUTS).unwrap()];
         let tensor = [Rows { format, rows: vec![&row; OUTPUTS] }];
         let gigabytes = (row.len() * OUTPUTS) as f64 / 1e9;
-        let packing = gigabytes / least_seconds(|| Linear::new(&tensor, INPUTS));
-        let layer = Linear::new(&tensor, INPUTS);
+        let pack = || Linear::new_in(&Arena::new(format.packed_bytes(INPUTS * OUTPUTS)), &tensor, INPUTS);
+        let (packing, layer) = (gigabytes / least_seconds(pack), pack());
         for kernels in Kernels::available().into_iter().rev().take(2) {
             let seconds = |rows: usize| {
                 let inputs = Vec::from_iter((0..rows * INPUTS).map(|at| (at % 97) as f32));

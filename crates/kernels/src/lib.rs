@@ -31,10 +31,10 @@ mod threads;
 
 pub use attention::{Attention, AttentionScratch};
 pub use kv_cache::{KvCache, KvShape};
-pub use linear::{Format, Linear, Rows};
+pub use linear::{Arena, Format, Linear, Rows};
 pub use matmul::Matrix;
 pub use precision::{Precision, ShortFloat};
-pub use threads::{keep_threads_awake, on_threads, share_out};
+pub use threads::{LARGE_TASK, keep_threads_awake, on_threads, share_out};
 
 use fearless_simd::Level;
 

@@ -12,6 +12,9 @@ use std::time::{Duration, Instant};
 /// Less than this is not worth handing to another thread: it takes a few microseconds to read.
 const LEAST_SHARE_BYTES: usize = 64 << 10;
 
+/// What [`share_out`] is told of an item that is worth a thread by itself.
+pub const LARGE_TASK: usize = usize::MAX;
+
 /// How long a thread waits awake. Beside a longer gap, waking it costs little.
 const LONGEST_SPIN: Duration = Duration::from_millis(1);
 

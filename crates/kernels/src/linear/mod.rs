@@ -1,8 +1,8 @@
 //! Linear layers of any size and format.
 
+mod arena;
 mod floats;
 mod format;
-mod huge_pages;
 mod inputs;
 mod layout;
 mod quantised;
@@ -10,11 +10,13 @@ mod single;
 mod stored;
 mod tile;
 
+pub use arena::Arena;
 pub use format::Format;
 
 use crate::line::{LANES, Line, prefetch, prefetch_far};
 use crate::threads::share_out;
 use crate::{Kernels, Matrix};
+use arena::Words;
 use fearless_simd::prelude::*;
 use layout::Layout;
 use quantised::QuantisedSlab;
@@ -67,7 +69,7 @@ struct Tensor {
     outputs: usize,
     slab_words: usize,
     /// Slab after slab. The last is padded with outputs that nothing reads.
-    words: Box<[Panels]>,
+    words: Words,
 }
 
 /// A view of one slab of a tensor.
@@ -87,9 +89,14 @@ impl From<Matrix> for Linear {
 impl Linear {
     /// Packs tensors that take the same inputs, so that their outputs follow each other.
     pub fn new(tensors: &[Rows<'_>], inputs: usize) -> Linear {
+        Linear::new_in(&Arena::default(), tensors, inputs)
+    }
+
+    /// The same, with the weights in `arena`.
+    pub fn new_in(arena: &Arena, tensors: &[Rows<'_>], inputs: usize) -> Linear {
         Linear(Weights::Tensors {
             inputs,
-            tensors: tensors.iter().map(|rows| Tensor::new(rows, inputs)).collect(),
+            tensors: tensors.iter().map(|rows| Tensor::new(arena, rows, inputs)).collect(),
         })
     }
 
@@ -118,14 +125,14 @@ impl Linear {
 }
 
 impl Tensor {
-    fn new(&Rows { format, ref rows }: &Rows<'_>, inputs: usize) -> Tensor {
+    fn new(arena: &Arena, &Rows { format, ref rows }: &Rows<'_>, inputs: usize) -> Tensor {
         assert!(rows.iter().all(|row| Some(row.len()) == format.row_bytes(inputs)), "rows are whole");
         let slab_words = format.packed_bytes(inputs) / size_of::<u32>();
-        let mut words = huge_pages::filled(rows.len().div_ceil(SLAB) * slab_words);
+        let mut words = arena.take(rows.len().div_ceil(SLAB) * slab_words);
         let pack = if Layout::of(format).is_some() { quantised::pack } else { floats::pack };
-        let slabs = rows.par_chunks(SLAB).zip(words.par_chunks_mut(slab_words));
+        let slabs = rows.par_chunks(SLAB).zip(words.get_mut().par_chunks_mut(slab_words));
         slabs.for_each(|(rows, words)| pack(format, rows, words));
-        Tensor { format, outputs: rows.len(), slab_words, words: words.into() }
+        Tensor { format, outputs: rows.len(), slab_words, words }
     }
 
     fn is_quantised(&self) -> bool {
@@ -133,7 +140,7 @@ impl Tensor {
     }
 
     fn slab(&self, index: usize) -> Slab<'_> {
-        let words = &self.words[index * self.slab_words..][..self.slab_words];
+        let words = &self.words.get()[index * self.slab_words..][..self.slab_words];
         Slab { format: self.format, outputs: SLAB.min(self.outputs - index * SLAB), words }
     }
 

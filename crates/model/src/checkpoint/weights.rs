@@ -6,6 +6,7 @@ use super::{CHUNK_BYTES, Checkpoint, Chunk, Part};
 use crate::ModelError;
 use crate::decoder::{Source, Table, Tensor};
 use rayon::prelude::*;
+use relay_kernels::{Arena, Linear, Rows};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::{Mutex, OnceLock};
@@ -17,6 +18,8 @@ pub struct PartWeights<'a> {
     is_blank: bool,
     /// Each with its place in the part.
     tensors: Vec<(Tensor, Encoding, Range<usize>)>,
+    /// For its matrices, once packed.
+    arena: Arena,
     /// The chunks that several tensors share, by their indices, each with how many of its bytes are still to be used.
     shared: Mutex<BTreeMap<u32, (Vec<u8>, usize)>>,
     /// Once a chunk has failed, the rest are not read, and what was built of them is thrown away.
@@ -45,7 +48,16 @@ impl<'a> PartWeights<'a> {
             (tensor, encoding, start..end)
         };
         let tensors = checkpoint.manifest.tensors(part).map(place).collect();
-        Self { checkpoint, part, is_blank: true, tensors, shared: Mutex::default(), failure: OnceLock::new() }
+        let arena = Arena::new(checkpoint.manifest.memory(part) as usize);
+        Self {
+            checkpoint,
+            part,
+            is_blank: true,
+            tensors,
+            arena,
+            shared: Mutex::default(),
+            failure: OnceLock::new(),
+        }
     }
 
     /// What follows the tensors.
@@ -115,6 +127,10 @@ impl Source for PartWeights<'_> {
         let pieces = ranges.map(|range| self.read(place.start + range.start..place.start + range.end));
         let stored = pieces.reduce(|first, second| [first, second].concat()).unwrap_or_default();
         encoding.table(&Tensor::matrix(stem, &stack.shape[1..]), stored)
+    }
+
+    fn pack(&self, rows: &[Rows<'_>], inputs: usize) -> Linear {
+        Linear::new_in(&self.arena, rows, inputs)
     }
 
     fn vector(&self, stem: &str) -> Vec<f32> {

@@ -5,7 +5,9 @@ use super::grouped::Grouped;
 use super::latent::Latent;
 use super::{Config, GroupedConfig, LatentConfig, Rope, Source, Tensor, first};
 use crate::Lane;
-use relay_kernels::{self as kernels, AttentionScratch, Kernels, KvCache, KvShape, Precision, share_out};
+use relay_kernels::{
+    self as kernels, AttentionScratch, Kernels, KvCache, KvShape, LARGE_TASK, Precision, share_out,
+};
 use serde::{Deserialize, Serialize};
 
 /// A narrower model attends in less time than another thread takes to begin.
@@ -13,9 +15,6 @@ pub const THREADED_WIDTH: usize = 256;
 
 /// So many query heads share each read of the KV cache, and so are worth giving to one thread.
 const HEADS_TOGETHER: usize = 4;
-
-/// What [`share_out`] is told of a task that is worth a thread by itself.
-const LARGE_TASK: usize = usize::MAX;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct AttentionConfig {

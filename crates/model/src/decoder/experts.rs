@@ -3,8 +3,7 @@
 use super::affine::Affine;
 use super::feed_forward::FeedForward;
 use super::{Activation, RouterConfig, Source, Tensor, add, check_sizes, first};
-use rayon::prelude::*;
-use relay_kernels::Kernels;
+use relay_kernels::{Kernels, LARGE_TASK, share_out};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -105,19 +104,17 @@ impl Experts {
     /// shared network's. Threads only compute the terms, so the order owes nothing to them or to the batch.
     pub fn apply<'a>(&self, kernels: Kernels, rows: &[f32], product: &'a mut Vec<f32>) -> &'a mut [f32] {
         let row = |index: usize| index * self.width..(index + 1) * self.width;
-        let work = self.assign(kernels, rows, product);
-        let compute = |(network, visitors): &(&FeedForward, Vec<(usize, f32)>)| {
-            let inputs = Vec::from_iter(visitors.iter().map(|&(index, _)| &rows[row(index)])).concat();
-            let mut outputs = Vec::new();
-            network.apply(kernels, &inputs, &mut Vec::new(), &mut outputs);
-            outputs.truncate(inputs.len());
-            outputs
-        };
-        let terms: Vec<Vec<f32>> = work.par_iter().map(compute).collect();
+        let mut terms = self.assign(kernels, rows, product);
+        share_out(&mut terms, LARGE_TASK, |_, terms| {
+            for Term { network, visitors, outputs } in terms {
+                let inputs = Vec::from_iter(visitors.iter().map(|&(index, _)| &rows[row(index)])).concat();
+                network.apply(kernels, &inputs, &mut Vec::new(), outputs);
+            }
+        });
 
         let sums = first(product, rows.len());
         sums.fill(0.0);
-        for ((_, visitors), mut outputs) in work.into_iter().zip(terms) {
+        for Term { visitors, mut outputs, .. } in terms {
             for ((index, weight), output) in visitors.into_iter().zip(outputs.chunks_exact_mut(self.width)) {
                 output.iter_mut().for_each(|value| *value *= weight);
                 add(&mut sums[row(index)], output);
@@ -126,25 +123,30 @@ impl Experts {
         sums
     }
 
-    /// Each network that has work, with the index and the weight of each row that goes to it.
-    fn assign(
-        &self,
-        kernels: Kernels,
-        rows: &[f32],
-        buffer: &mut Vec<f32>,
-    ) -> Vec<(&FeedForward, Vec<(usize, f32)>)> {
-        let mut work: Vec<_> = self.experts.iter().map(|expert| (expert, Vec::new())).collect();
+    /// Each network that has work.
+    fn assign(&self, kernels: Kernels, rows: &[f32], buffer: &mut Vec<f32>) -> Vec<Term<'_>> {
+        let term = |network, visitors| Term { network, visitors, outputs: Vec::new() };
+        let mut work: Vec<_> = self.experts.iter().map(|expert| term(expert, Vec::new())).collect();
         let logits = self.router.apply(kernels, rows, buffer).chunks_exact(self.experts.len());
         for (index, logits) in logits.enumerate() {
             for (expert, weight) in self.config.route(logits, &self.corrections) {
-                work[expert].1.push((index, weight));
+                work[expert].visitors.push((index, weight));
             }
         }
-        work.retain(|(_, visitors)| !visitors.is_empty());
+        work.retain(|term| !term.visitors.is_empty());
         let all = || (0..rows.len() / self.width).map(|index| (index, 1.0)).collect();
-        work.extend(self.shared.iter().map(|shared| (shared, all())));
+        work.extend(self.shared.iter().map(|shared| term(shared, all())));
         work
     }
+}
+
+/// One network's part in a pass.
+struct Term<'a> {
+    network: &'a FeedForward,
+    /// The index and the weight of each row that goes to it.
+    visitors: Vec<(usize, f32)>,
+    /// Starts with `[visitors][width]`.
+    outputs: Vec<f32>,
 }
 
 /// One matrix of every expert, with their biases if they have any.

@@ -82,9 +82,7 @@ pub trait Source: Sync {
     fn bias(&self, stem: &str) -> Vec<f32>;
 
     /// One linear layer, whose outputs are those of each set of rows in turn.
-    fn pack(&self, rows: &[Rows<'_>], inputs: usize) -> Linear {
-        Linear::new(rows, inputs)
-    }
+    fn pack(&self, rows: &[Rows<'_>], inputs: usize) -> Linear;
 
     /// One linear layer, whose outputs are those of each matrix in turn.
     fn linear(&self, stems: &[&str]) -> Linear {
