@@ -9,7 +9,7 @@ use super::affine::{Affine, Norm};
 use super::attention::Geometry;
 use super::{Source, Table, Tensor, check_sizes, first};
 use rayon::prelude::*;
-use relay_kernels::{Kernels, Linear, Rows};
+use relay_kernels::{Kernels, LARGE_TASK, Linear, Rows, share_out};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -169,13 +169,15 @@ impl Latent {
 
 /// Multiplies each of `inputs[rows][heads]` by its head's matrix, giving `[heads][rows][outputs]`.
 fn by_heads(kernels: Kernels, matrices: &[Linear], inputs: &[&[f32]]) -> Vec<Vec<f32>> {
-    let multiply = |(head, matrix): (usize, &Linear)| {
-        let rows: Vec<&[f32]> = inputs[head..].iter().step_by(matrices.len()).copied().collect();
-        let mut outputs = vec![0.0; rows.len() * matrix.outputs()];
-        kernels.linear(matrix, &rows.concat(), &mut outputs);
-        outputs
-    };
-    matrices.par_iter().enumerate().map(multiply).collect()
+    let mut products = vec![Vec::new(); matrices.len()];
+    share_out(&mut products, LARGE_TASK, |first, products| {
+        for (head, product) in (first..).zip(products) {
+            let rows: Vec<&[f32]> = inputs[head..].iter().step_by(matrices.len()).copied().collect();
+            product.resize(rows.len() * matrices[head].outputs(), 0.0);
+            kernels.linear(&matrices[head], &rows.concat(), product);
+        }
+    });
+    products
 }
 
 /// As floats, since a quantised matrix shares its scales along rows.
