@@ -7,26 +7,40 @@ use relay_protocol::*;
 use crate::bench::*;
 use crate::swarm::*;
 
-const TOKENS: u32 = 64;
+/// One peer with every block. The head is worth six of them: about 6 ms.
+fn swarm(latency_ms: u64, client_head_ms: u64) -> Swarm {
+    let mut swarm = Swarm::with_head(vec![Bench::holding(PEER, Span::new(0, 8))], 6.0);
+    swarm.latency = Duration::from_millis(latency_ms);
+    swarm.sampling = Duration::from_millis(client_head_ms);
+    swarm
+}
 
-/// One peer with every block, of which the head is worth twenty: about 20 ms. Returns whether the peer picked the last token,
-/// and the digest.
-fn run(latency_ms: u64, client_head_ms: u64) -> (bool, relay_model::Digest) {
-    let mut swarm = Swarm::with_head(vec![Bench::holding(PEER, Span::new(0, 8))], 20.0);
-    (swarm.latency, swarm.sampling) =
-        (Duration::from_millis(latency_ms), Duration::from_millis(client_head_ms));
-    swarm.ask(4, TOKENS);
-    let mut is_ring = false;
-    loop {
+/// Runs until `session` has had so many more tokens, and says whether the peer had picked the last of them.
+fn is_ring_after(swarm: &mut Swarm, session: SessionId, mut tokens: u32) -> bool {
+    let mut was_picked = false;
+    while tokens > 0 {
         match swarm.next() {
             Seen::Message(envelope) => {
-                if let Message::Spec(spec) = &envelope.message {
-                    is_ring = spec.sampler.is_some();
+                if let Message::Outputs { from, is_forwarded, .. } = envelope.message
+                    && from.session == session
+                {
+                    (was_picked, tokens) = (is_forwarded, tokens - 1);
                 }
                 swarm.deliver(envelope);
             }
-            Seen::Event(SessionEvent::Done(digest)) => return (is_ring, digest),
             Seen::Event(event @ (SessionEvent::Failed(_) | SessionEvent::Stalled(_))) => panic!("{event:?}"),
+            _ => {}
+        }
+    }
+    was_picked
+}
+
+/// Runs until a session ends, which must be the shortest.
+fn digest(swarm: &mut Swarm) -> relay_model::Digest {
+    loop {
+        match swarm.next() {
+            Seen::Message(envelope) => swarm.deliver(envelope),
+            Seen::Event(SessionEvent::Done(digest)) => return digest,
             _ => {}
         }
     }
@@ -34,7 +48,23 @@ fn run(latency_ms: u64, client_head_ms: u64) -> (bool, relay_model::Digest) {
 
 #[test]
 fn a_near_client_picks_alone_unless_it_is_slow_and_a_far_one_has_a_ring() {
-    let [near, near_and_slow, far] = [run(1, 20), run(1, 80), run(30, 20)];
+    let run = |latency_ms, client_head_ms| {
+        let mut swarm = swarm(latency_ms, client_head_ms);
+        let session = swarm.ask(4, 100);
+        (is_ring_after(&mut swarm, session, 20), digest(&mut swarm))
+    };
+    let [near, near_and_slow, far] = [run(1, 6), run(1, 24), run(10, 6)];
     assert_eq!([near.0, near_and_slow.0, far.0], [false, true, true]);
     assert_eq!([near.1, near_and_slow.1], [far.1; 2]);
+}
+
+#[test]
+fn a_session_on_a_single_peer_becomes_a_ring_when_it_shares_batches_and_keeps_its_digest() {
+    let (mut alone, mut shared) = (swarm(1, 1), swarm(1, 1));
+    alone.ask(4, 200);
+    let first = shared.ask(4, 200);
+    assert!(!is_ring_after(&mut shared, first, 20));
+    shared.ask(4, 400);
+    assert!(is_ring_after(&mut shared, first, 20));
+    assert_eq!(digest(&mut shared), digest(&mut alone));
 }

@@ -334,8 +334,7 @@ impl Pipeline {
         if self.may_ring && self.tracer.on_token(length, progress.pace_ms, self.token_ms, margin_ms) {
             self.replan_by(now);
         }
-        // The estimates change most at the start.
-        if progress.delivered.is_power_of_two() {
+        if progress.delivered % ring::TOKENS_PER_CHOICE == 1 {
             self.choose_sampler(now, shared, progress);
         }
         // The last hop needs the tokens for its penalties, and has missed this one.
@@ -852,8 +851,7 @@ impl Pipeline {
         let [first, last] =
             [self.route().first(), self.route().last()].map(|hop| self.replicas.get(hop?.epoch));
         let Some((first, last)) = first.zip(last) else { return };
-        let is_ring =
-            self.may_ring && ring::is_worthwhile(shared, &first.advert, &last.advert, progress.length());
+        let is_ring = self.may_ring && ring::is_worthwhile(shared, &first.advert, &last.advert);
         if std::mem::replace(&mut self.is_ring, is_ring) != is_ring {
             (self.eager_until, self.timers.tend) = (progress.length() + progress.window, now);
         }
