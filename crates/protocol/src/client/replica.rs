@@ -54,8 +54,6 @@ pub(super) struct Replica {
     pub is_bridged: bool,
     /// Its peer's quote of the wait for other sessions' work.
     pub queue_ms: f32,
-    /// The longest such quote since the last token. A wait that was announced is not being stuck.
-    pub longest_queue_ms: f32,
     /// The longest that it has held the session up since the last token, beyond all prediction.
     pub stuck_ms: f32,
     compute_delay: Delay,
@@ -164,7 +162,6 @@ impl Replica {
             copy_serial: 0,
             is_bridged: false,
             queue_ms: 0.0,
-            longest_queue_ms: 0.0,
             stuck_ms: 0.0,
             compute_delay: Delay::default(),
             input_delay: Delay::default(),
@@ -233,8 +230,7 @@ impl Replica {
 
     /// Notes that the wait is over, whichever replicas the token came through.
     pub fn forgive(&mut self) {
-        (self.compute_delay, self.input_delay, self.stuck_ms, self.queue_ms, self.longest_queue_ms) =
-            Default::default();
+        (self.compute_delay, self.input_delay, self.stuck_ms, self.queue_ms) = Default::default();
     }
 
     /// For how long its computing has held the session up, and its source's sending, beyond a batch or two of each.
@@ -248,7 +244,6 @@ impl Replica {
             * f32::from(self.span.len());
         let batch_ms = prediction.step(self.span) + backlog_ms.min(to_ms(LONGEST_BULK_BATCH));
         let allowance_ms = TOLERATED_SLOWNESS * batch_ms
-            + self.longest_queue_ms
             + to_ms(shared.timeout(self.sent.map_or(Time::ZERO, |it| it.at), &self.advert));
         ((self.compute_delay.ms - allowance_ms).max(0.0), (self.input_delay.ms - allowance_ms).max(0.0))
     }
@@ -360,7 +355,6 @@ impl Replica {
         let (available, send_ms) = upstream.filter(|_| status.received >= self.fed_until).unwrap_or_default();
         self.input_delay.update(now, received as f32 * send_ms, status.received, available);
         self.queue_ms = status.queue_ms as f32;
-        self.longest_queue_ms = self.longest_queue_ms.max(self.queue_ms);
         let was_behind = self.phase == Phase::CatchingUp;
         self.phase = if status.computed + READY_ROWS >= length { Phase::Ready } else { Phase::CatchingUp };
         // It has reached the length of its last spec, but the session has gone on, so it must be told to report again.

@@ -409,7 +409,7 @@ impl Pipeline {
         let hop = self.replicas.route.iter().position(|hop| hop.epoch == epoch);
         let replica = self.replicas.get_mut(epoch).expect("just seen");
         let (asked, is_grant) = (replica.asked_at(status), !replica.is_granted());
-        let is_first_quote = replica.longest_queue_ms == 0.0;
+        let is_first_quote = replica.queue_ms == 0.0;
         shared.on_answer(now, replica.peer(), asked);
         if let Some(asked) = asked {
             shared.coverage.on_answer(now, replica.peer(), replica.span.hull(replica.advert.span), asked);
@@ -660,9 +660,11 @@ impl Pipeline {
             replica.is_due = true;
             interval = interval.max(shared.round_trip(&replica.advert));
             let (compute_ms, input_ms) = replica.overruns_ms(shared, length);
-            // Rows that do not arrive are more likely their sender's fault, but their reader may be denying them.
+            // Rows that do not arrive are more likely their sender's fault, but their reader may be denying them. One that
+            // reports a queue is rationing them.
+            let source = replica.source().filter(|_| replica.queue_ms < to_ms(NOTABLE_PAUSE));
             blamed.extend(
-                [(Some(replica.id.epoch), compute_ms.max(input_ms / 2.0)), (replica.source(), input_ms)]
+                [(Some(replica.id.epoch), compute_ms.max(input_ms / 2.0)), (source, input_ms)]
                     .into_iter()
                     .filter(|it| it.1 > 0.0),
             );
