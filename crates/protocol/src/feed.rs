@@ -21,18 +21,26 @@ pub(crate) struct Feed {
     mbit: f32,
     /// When the reader's rate limit lets more bulk go.
     pub rested: Time,
+    /// The most rows in its next message of bulk. It doubles with each.
+    most_rows: u32,
 }
 
 impl Feed {
     pub fn new(subscription: Subscription) -> Feed {
         let Subscription { serial, from, class, mbit } = subscription;
-        Feed { serial, next: from, class: class.max(Class::Repair), mbit, rested: Time::ZERO }
+        let class = class.max(Class::Repair);
+        Feed { serial, next: from, class, mbit, rested: Time::ZERO, most_rows: u32::MAX }
+    }
+
+    /// Makes its messages start small and grow as TCP's congestion window does, so that one arrives in every round trip.
+    pub fn starting_slowly(self) -> Feed {
+        Feed { most_rows: 1, ..self }
     }
 
     /// Follows a repeated subscription, which restarts the stream only if its serial is new.
     pub fn renew(&mut self, subscription: Subscription) {
         let next = if subscription.serial == self.serial { self.next } else { subscription.from };
-        *self = Feed { next, rested: self.rested, ..Feed::new(subscription) };
+        *self = Feed { next, rested: self.rested, most_rows: self.most_rows, ..Feed::new(subscription) };
     }
 
     /// How many of the log's rows have yet to be sent.
@@ -63,7 +71,9 @@ impl Feed {
         // A long message would keep all answers off a slow reader's downlink.
         let row_ms = transfer_ms(log.row_bytes(position_bytes), self.mbit);
         let count = self.backlog(log).min(most).min((to_ms(NOTABLE_PAUSE) / row_ms).max(1.0) as u32);
+        let count = count.min(self.most_rows);
         (count > 0 && now >= self.rested).then(|| {
+            self.most_rows = self.most_rows.max(2 * count);
             self.rested = now + from_ms(count as f32 * row_ms);
             self.take(log, count)
         })

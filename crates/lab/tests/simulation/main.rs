@@ -1,6 +1,7 @@
 //! The protocol in the simulator, and the simulator itself.
 
 mod charges;
+mod cuts;
 mod detours;
 mod hostile;
 mod liars;

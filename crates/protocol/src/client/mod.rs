@@ -128,6 +128,9 @@ impl Client {
             _ => message.wire_bytes(shared.config.position_bytes),
         };
         shared.detector.excuse(from_ms(EXCUSED_DOWNLINK * transfer_ms(bytes, shared.config.link.down_mbit)));
+        if matches!(message, Message::Outputs { .. }) {
+            shared.detector.on_rows(now, from);
+        }
         let load = match &message {
             Message::Status(status) => Some(status.load),
             Message::Refused { load, .. } | Message::Load(load) => Some(*load),

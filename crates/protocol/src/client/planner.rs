@@ -239,8 +239,8 @@ impl Planner<'_> {
             }
             None => (length, length, OPENING_ROUND_TRIPS * choice.round_trip_ms, 1.0 + noise * choice.luck),
         };
-        // A whole chain is opened in one round.
-        if urgency != Urgency::Failover && choice.held.is_none() {
+        // A whole chain is opened, or switched to, in one round.
+        if urgency != Urgency::Failover || choice.held.is_some() {
             waiting_ms *= f32::from(choice.span.len()) / f32::from(self.needs.blocks.len());
         }
         bias *= 1.0 + LAST_RESORT * choice.doubt;
@@ -267,6 +267,12 @@ impl Planner<'_> {
             per_block: bias * prediction.step_per_block
                 + work_weight * crowding * uncomputed * prediction.row_per_block,
             missing_rows: missing,
+            // Waiting for a congestion window holds up nobody but the session itself.
+            slow_start: if urgency == Urgency::Migration {
+                0.0
+            } else {
+                wait_weight * self.model.slow_start_round_trips(missing)
+            },
             per_row_sent: work_weight
                 * choice.held.and_then(|it| it.saved_row_ms).map_or(send_ms, |ms| ms.min(send_ms)),
             ..self.blank(choice)
@@ -285,6 +291,7 @@ impl Planner<'_> {
             fixed: 0.0,
             per_block: 0.0,
             missing_rows: 0.0,
+            slow_start: 0.0,
             per_row_sent: 0.0,
         }
     }

@@ -37,6 +37,8 @@ pub(super) struct Replica {
     pub was_shown: bool,
     /// The epoch of a replica that has fed it and was not in a route at the time.
     pub unshown_feeder: Option<u32>,
+    /// The inputs that it is known to have had before any came from such a replica.
+    pub trusted_rows: u32,
     /// Every token from this position on has passed through it.
     pub serves_from: u32,
     sent: Option<Sent>,
@@ -153,6 +155,7 @@ impl Replica {
             reused: 0,
             was_shown: false,
             unshown_feeder: None,
+            trusted_rows: 0,
             serves_from: u32::MAX,
             sent: None,
             repeats: 0,
@@ -211,6 +214,11 @@ impl Replica {
         ((self.received + since).min(length), (self.computed + since).min(length))
     }
 
+    /// Whether it is at most a few rows behind a session that is `length` long.
+    pub fn is_warm(&self, length: u32) -> bool {
+        self.progress(length).1 + READY_ROWS >= length
+    }
+
     pub fn has_rows(&self) -> bool {
         self.received > 0 || self.phase == Phase::Ready
     }
@@ -226,6 +234,7 @@ impl Replica {
     pub fn on_token(&mut self, length: u32) {
         (self.phase, self.received, self.computed, self.seen_length) =
             (Phase::Ready, length - 1, length - 1, length);
+        self.trusted_rows = length - 1;
     }
 
     /// Notes that the wait is over, whichever replicas the token came through.
@@ -330,6 +339,9 @@ impl Replica {
         let is_unasked = sent.is_answered;
         sent.is_answered |= is_answer;
         self.reported = (status.received, status.computed);
+        if self.unshown_feeder.is_none() {
+            self.trusted_rows = status.received;
+        }
         self.repeats = 0;
         if self.phase == Phase::Opening {
             self.reused = status.computed;

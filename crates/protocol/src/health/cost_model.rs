@@ -14,6 +14,8 @@ const MOST_BUSY: f32 = 0.9;
 const MOST_LASTING_BULK: f32 = 0.2;
 /// A step leaves a peer twice: for the next hop, and for that hop's standby.
 const STREAMS_PER_STEP: f32 = 2.0;
+/// TCP's first congestion window, of ten segments.
+const FIRST_WINDOW_BYTES: f32 = 14_480.0;
 
 pub(crate) struct CostModel {
     position_bytes: u32,
@@ -110,6 +112,11 @@ impl CostModel {
             row_per_block: (load.cost.position_ms + row_ms) / 2.0 / (1.0 - decode_share),
             row_send: send_ms / (1.0 - (steps_per_ms * send_ms * STREAMS_PER_STEP).min(MOST_BUSY)),
         }
+    }
+
+    /// The round trips that `rows` take beyond their time on the link, while TCP doubles a new congestion window.
+    pub fn slow_start_round_trips(&self, rows: f32) -> f32 {
+        (1.0 + rows * self.position_bytes as f32 / FIRST_WINDOW_BYTES).log2()
     }
 
     /// A decode step through `span` if the peer had nothing else to do.

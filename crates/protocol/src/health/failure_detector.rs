@@ -63,6 +63,8 @@ struct Question {
 pub(crate) struct Suspicion {
     pub since: Time,
     pub confirmed: Time,
+    /// When a like silence of another peer ended, which may have been the end of a cut.
+    healed: Option<Time>,
 }
 
 /// The part of the network that has fallen silent, if the suspects lie together.
@@ -133,7 +135,8 @@ impl FailureDetector {
     pub fn on_answer(&mut self, now: Time, id: NodeId, asked: Option<Time>) -> bool {
         let timeout = self.timeout(now, id, None);
         let Some(peer) = self.peers.get_mut(&id) else { return false };
-        let (question, was_suspect) = (peer.question.take(), peer.suspicion.take().is_some());
+        let (question, suspicion) = (peer.question.take(), peer.suspicion.take());
+        let was_suspect = suspicion.is_some();
         let was_connected = peer.answered.replace(now).is_some_and(|at| now - at < CONNECTED);
         // All that was asked during one silence is answered at once, and counts as one sample.
         let revived = peer.revived;
@@ -155,7 +158,39 @@ impl FailureDetector {
         if was_suspect && self.suspects + 1 >= SUSPECTS_OF_A_CUT {
             self.probe_again(now);
         }
+        if let Some(silence) = suspicion.map(|it| now - it.since).filter(|&silence| silence > 2 * timeout) {
+            self.expect_others_back(now, silence);
+        }
         was_suspect
+    }
+
+    /// Suspects that have been silent for about as long as one that is back were probably behind the same cut.
+    fn expect_others_back(&mut self, now: Time, silence: Duration) {
+        for other in self.peers.values_mut().filter_map(|peer| peer.suspicion.as_mut()) {
+            // All the answers after one heal are one event, or a dead peer would be waited for anew at each.
+            let is_news = other.healed.is_none_or(|at| now - at > *PROBE_PERIOD.end());
+            if is_news && (silence / 2..silence * 2).contains(&(now - other.since)) {
+                other.healed = Some(now);
+            }
+        }
+    }
+
+    /// By when a suspect should answer, if a cut seems to have just ended. It must be probed first, and perhaps dialed.
+    pub fn expected_back(&self, now: Time, id: NodeId, expected: Option<Duration>) -> Option<Time> {
+        let healed = self.suspicion(id)?.healed?;
+        Some(healed + *PROBE_PERIOD.start() + self.usual_dial(expected)).filter(|&at| now < at)
+    }
+
+    /// Notes that rows have come from a peer, whose answer may be behind more of them on the same connection. Rows also
+    /// come from a peer that cannot hear, so they put its deadline off only so far.
+    pub fn on_rows(&mut self, now: Time, id: NodeId) {
+        if self.is_expecting(id) {
+            let timeout = self.timeout(now, id, None);
+            let question =
+                self.peers.get_mut(&id).and_then(|peer| peer.question.as_mut()).expect("just seen");
+            let due = (now + timeout).min(question.asked + MISSED_TIMEOUTS * timeout);
+            question.deadline = question.deadline.max(due.saturating_sub(self.excused));
+        }
     }
 
     /// Makes a probe of every suspect due, as a cut seems to have ended.
@@ -171,11 +206,12 @@ impl FailureDetector {
         let Some(peer) = self.peers.get_mut(&id) else { return false };
         (peer.question, peer.answered) = (None, None);
         let is_new = peer.suspect(now);
-        if is_new {
-            // The connection alone may have broken, so the first probe goes at once.
+        // The connection alone may have broken, or the dial may date from before a heal. So the next probe goes at once.
+        let healed = peer.suspicion.and_then(|it| it.healed);
+        if is_new || healed.is_some_and(|at| now - at < *PROBE_PERIOD.start()) {
             peer.asked = None;
-            self.suspects += 1;
         }
+        self.suspects += usize::from(is_new);
         is_new
     }
 
@@ -305,8 +341,8 @@ impl FailureDetector {
 impl Peer {
     /// True if it was not a suspect before.
     fn suspect(&mut self, asked: Time) -> bool {
-        let since = self.suspicion.map_or(asked, |suspicion| suspicion.since);
-        self.suspicion.replace(Suspicion { since, confirmed: asked }).is_none()
+        let so_far = self.suspicion.unwrap_or(Suspicion { since: asked, confirmed: asked, healed: None });
+        self.suspicion.replace(Suspicion { confirmed: asked, ..so_far }).is_none()
     }
 }
 
@@ -364,6 +400,31 @@ mod tests {
         detector.excuse(Duration::from_secs(5));
         assert_eq!(detector.poll(at(25_020)), []);
         assert_eq!(detector.poll(at(25_200)), [PEER]);
+    }
+
+    #[test]
+    fn an_answer_may_wait_behind_its_peer_s_rows_but_not_for_ever() {
+        let mut detector = acquainted(200);
+        detector.expect(at(20_000), PEER, None, None);
+        let suspected = (20_000..30_000).step_by(200).find(|&ms| {
+            detector.on_rows(at(ms), PEER);
+            !detector.poll(at(ms)).is_empty()
+        });
+        assert!(suspected.is_some_and(|ms| (21_000..22_000).contains(&ms)), "{suspected:?}");
+    }
+
+    #[test]
+    fn peers_that_fell_silent_together_are_expected_back_together() {
+        let (mut detector, [long_dead, cut_off, last]) =
+            (acquainted(20), [2, 3, 4].map(|nth| NodeId([nth; 32])));
+        detector.expect(at(20_000), long_dead, None, None);
+        [PEER, cut_off, last].into_iter().for_each(|id| detector.expect(at(50_000), id, None, None));
+        assert_eq!(detector.poll(at(55_000)).len(), 4);
+        detector.on_answer(at(60_000), PEER, None);
+        let until = detector.expected_back(at(60_000), last, None).expect("it was silent for as long");
+        assert_eq!(detector.expected_back(at(60_000), long_dead, None), None);
+        detector.on_answer(at(60_400), cut_off, None);
+        assert_eq!(detector.expected_back(until, last, None), None);
     }
 
     #[test]

@@ -54,7 +54,8 @@ impl Exits {
         for (index, group) in self.groups.iter().enumerate() {
             let trips = group.round_trips(to.coordinates);
             let prices: [f32; LANES] = from_fn(|lane| {
-                group.prices[lane] + trips[lane] / 2.0 + group.per_row_sent[lane] * to.missing_rows + to.fixed
+                let rows = group.per_row_sent[lane] * to.missing_rows;
+                group.prices[lane] + trips[lane] * (0.5 + to.slow_start) + rows + to.fixed
             });
             if prices.iter().fold(false, |any, &price| any | (price < bar)) {
                 for (lane, price) in prices.into_iter().enumerate() {

@@ -21,6 +21,8 @@ pub(crate) struct Candidate {
     pub per_block: f32,
     /// The rows that the hop before must send it first.
     pub missing_rows: f32,
+    /// What getting those rows adds, in round trips to the hop before.
+    pub slow_start: f32,
     /// For each row that it must send the next hop first.
     pub per_row_sent: f32,
 }
@@ -143,7 +145,8 @@ pub(crate) fn price(
     };
     let link = |pair: &[(usize, Span)]| {
         let (from, to) = (&candidates[pair[0].0], &candidates[pair[1].0]);
-        leg(from.coordinates, to.coordinates) + from.per_row_sent * to.missing_rows
+        let round_trip_ms = Coordinates::round_trip_ms(from.coordinates, to.coordinates);
+        round_trip_ms * (0.5 + to.slow_start) + from.per_row_sent * to.missing_rows
     };
     let [first, last] = [path[0], path[path.len() - 1]].map(|(index, _)| candidates[index].coordinates);
     let back = match client {
@@ -187,6 +190,7 @@ mod tests {
             fixed: 0.0,
             per_block,
             missing_rows: 0.0,
+            slow_start: 0.0,
             per_row_sent: 0.0,
         }
     }
@@ -205,6 +209,15 @@ mod tests {
             [peer(0, 4, 0.0, 1.0), peer(4, 8, 0.0, 5.0), peer(0, 4, 100.0, 4.0), peer(4, 8, 100.0, 1.0)];
         let hops: Vec<_> = cheapest_ring(ALL, &candidates).unwrap().iter().map(|hop| hop.0).collect();
         assert_eq!(hops, [2, 3]);
+    }
+
+    #[test]
+    fn a_replay_is_not_sent_far_for_a_small_gain() {
+        let second = |slow_start| {
+            let cold = |x, per_block| Candidate { slow_start, ..peer(4, 8, x, per_block) };
+            cheapest_ring(ALL, &[peer(0, 4, 0.0, 1.0), cold(0.0, 30.0), cold(100.0, 1.0)]).unwrap()[1].0
+        };
+        assert_eq!([second(0.0), second(0.5)], [2, 1]);
     }
 
     #[test]

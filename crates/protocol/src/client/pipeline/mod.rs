@@ -523,7 +523,7 @@ impl Pipeline {
         let position = progress.first_undelivered();
         self.outputs.truncate(position);
         (self.saved, self.dispute, self.is_recovering) = (SavedInputs::default(), None, true);
-        self.replicas.reopen_all(now, shared, progress.id, position);
+        self.replicas.reopen_all(now, shared, position);
         self.eager_until = progress.length() + progress.window;
         self.replan_by(now);
     }
@@ -614,18 +614,12 @@ impl Pipeline {
             self.plan(now, shared, progress);
         }
         self.switch_if_ready(now, shared, progress);
-        if self.timers.standbys.is_some_and(|at| at <= now)
-            && self.timers.broken.is_none()
-            && !self.is_recovering
-        {
+        let is_waiting = self.timers.broken.is_some() || self.is_recovering;
+        let is_unsettled = is_waiting || self.replicas.expected_back(now, shared).is_some();
+        if self.timers.standbys.is_some_and(|at| at <= now) && !is_unsettled {
             self.plan_standbys(now, shared, progress);
         }
-        let is_waiting = self.timers.broken.is_some() || self.is_recovering;
-        self.replicas.close_unneeded(
-            now,
-            shared,
-            is_waiting || self.timers.standbys.is_some_and(|at| at <= now),
-        );
+        self.replicas.close_unneeded(now, shared, is_unsettled);
         let retry = Wirer { replicas: &mut self.replicas, saved: &mut self.saved, outputs: &self.outputs }
             .send_specs(
                 now,
@@ -736,11 +730,11 @@ impl Pipeline {
             return;
         }
         let is_urgent = is_degraded || is_waiting;
-        choices.add_strangers(
-            self.blocks,
-            if is_urgent && !is_newcomer { Role::Active } else { Role::Standby },
-            is_urgent,
-        );
+        let expected_back = self.replicas.expected_back(now, shared);
+        if expected_back.is_none() {
+            let role = if is_urgent && !is_newcomer { Role::Active } else { Role::Standby };
+            choices.add_strangers(self.blocks, role, is_urgent);
+        }
         let (planner, current) = (choices.planner(), target.as_ref().or(route.as_ref()));
         let mut best = match is_urgent {
             true if progress.delivered == 0 => planner.chain(Urgency::Start, current),
@@ -749,6 +743,15 @@ impl Pipeline {
         };
         if !is_waiting && best == route {
             best = planner.chain(Urgency::Migration, current);
+        }
+        // After a cut, answers trickle in. A chain through the first few would need replays that the rest make needless.
+        if let Some(until) = expected_back
+            && best
+                .as_ref()
+                .is_none_or(|best| Some(best) == current || planner.catch_up_ms(best) > to_ms(NOTABLE_PAUSE))
+        {
+            self.is_surprised = true;
+            return self.replan_by(until);
         }
         let is_hopeless = progress.may_be_refused
             && is_newcomer
@@ -803,7 +806,7 @@ impl Pipeline {
             self.lacking = None;
         }
         // A replica whose inputs came from a peer that the user never saw may serve only behind that same peer.
-        if self.replicas.close_orphans(now, shared) {
+        if self.replicas.cut_back_orphans(now, shared) {
             self.replan_by(now);
             self.plan(now, shared, progress);
         }
@@ -818,7 +821,9 @@ impl Pipeline {
             return;
         }
         let is_broken = self.timers.broken.is_some();
-        if !is_broken {
+        // A repair that has yet to yield a token is not worth keeping beside a chain that has little to catch up on.
+        let is_shortcut = self.is_recovering && joining.clone().all(|it| it.is_warm(progress.length()));
+        if !is_broken && !is_shortcut {
             if !joining.clone().all(|replica| replica.phase == Phase::Ready) {
                 return;
             }
@@ -881,7 +886,7 @@ impl Pipeline {
             wanted.push((hop.epoch, choices.planner().fallback(anchor).map(|path| choices.hops(&path))));
         }
         self.replicas.set_standbys(shared, progress.id, wanted);
-        if self.replicas.close_orphans(now, shared) {
+        if self.replicas.cut_back_orphans(now, shared) {
             self.plan_standbys(now, shared, progress);
         }
     }

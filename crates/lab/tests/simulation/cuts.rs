@@ -1,0 +1,82 @@
+//! A region that is cut off from its sessions' chains, and cannot replay them itself.
+
+use relay_lab::check::check;
+use relay_lab::scenario::Scenario;
+use relay_lab::score::Scores;
+use relay_lab::sim::{Options, Simulation};
+
+/// The peers at home hold every block too, but their uplinks would take a minute to replay all sessions.
+const WORLD: &str = r#"
+    seed = 1
+    warmup_s = 15
+    measure_s = 60
+    tail_s = 0
+    model = { blocks = 24, position_bytes = 16384 }
+    network = { regions = ["abroad", "home"], rtt_ms = [[20, 200], [200, 30]], jitter = 0.1, dht_lag_s = 30 }
+    clients = [{ class = "user", count = 40, share = 1, regions = [0, 1], up_mbit = 20, down_mbit = 300 }]
+    expect = { refused_max = 1, capacity_stalls = true }
+    [load]
+    open_sessions = 40
+    prompt_tokens = { median = 600, sigma = 0, max = 600 }
+    output_tokens = [4000, 4000]
+    temperature = 0.8
+    [[peers]]
+    class = "abroad"
+    count = 24
+    regions = [1, 0]
+    span = [3, 5]
+    step_ms = 6
+    position_ms = 0.05
+    cache_positions = 65536
+    load_s = 0.1
+    up_mbit = 200
+    down_mbit = 500
+    [[peers]]
+    class = "home"
+    count = 16
+    regions = [0, 1]
+    span = [3, 5]
+    step_ms = 24
+    position_ms = 0.05
+    cache_positions = 65536
+    load_s = 0.1
+    up_mbit = 25
+    down_mbit = 100
+"#;
+
+/// The longest that a session waited after a heal. The cuts are given by their beginnings and lengths in seconds.
+fn heal_ms(cuts: &[(u32, u32)], is_one_way: bool, is_real: bool) -> f64 {
+    let event = |(at_s, for_s): &(u32, u32)| {
+        format!(
+            "{{ at_s = {at_s}, do = 'cut', who = {{ region = 'home' }}, for_s = {for_s}, one_way = {is_one_way} }}"
+        )
+    };
+    let (last_at_s, last_for_s) = cuts[cuts.len() - 1];
+    let settings = [
+        format!("events=[{}]", cuts.iter().map(event).collect::<Vec<_>>().join(", ")),
+        format!("measure_s={}", last_at_s + last_for_s + 10),
+        format!("network.real_transport={is_real}"),
+    ];
+    let scenario = Scenario::parse(WORLD, &settings).unwrap();
+    let history = Simulation::new(&scenario, &Options::default()).unwrap().finish();
+    let violations = check(&scenario, &history).unwrap();
+    assert!(violations.is_empty(), "{}", violations[0]);
+    Scores::of(&scenario, &history, &violations).heal_max.expect("there was a cut").0
+}
+
+#[test]
+fn a_cut_costs_its_own_length_and_three_seconds() {
+    for (for_s, is_real) in [(5, true), (30, false), (30, true), (180, true)] {
+        let heal_ms = heal_ms(&[(20, for_s)], false, is_real);
+        assert!(heal_ms <= 3000.0, "{heal_ms} ms after a cut of {for_s} s");
+    }
+}
+
+#[test]
+fn so_does_a_one_way_cut_and_a_link_that_flaps() {
+    for is_real in [false, true] {
+        let heals_ms =
+            [heal_ms(&[(20, 30)], true, is_real), heal_ms(&[(20, 4), (36, 2), (50, 9)], false, is_real)];
+        assert!(heals_ms.iter().all(|&ms| ms <= 3000.0), "{heals_ms:?}");
+    }
+}
