@@ -148,6 +148,10 @@ pub const FIRST_HAND_LOAD: Duration = secs(15);
 pub const SLOWNESS_MEMORY: Duration = secs(300);
 /// How long a suspect is remembered, and its replicas kept by a session that does without them.
 pub const SUSPICION_MEMORY: Duration = secs(60);
+/// How long a peer expects a client that has gone silent to come back from beyond a cut.
+pub const LONGEST_CUT: Duration = secs(300);
+/// How long newcomers wait while many clients are silent. TCP repeats a SYN this often, so a heal is heard of within it.
+pub const PROBATION: Duration = secs(1);
 /// A peer that answered this recently is taken to be connected still.
 pub const CONNECTED: Duration = secs(40);
 /// Event-loop lag is averaged over at most about this long.

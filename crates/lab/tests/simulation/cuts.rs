@@ -5,7 +5,6 @@ use relay_lab::scenario::Scenario;
 use relay_lab::score::Scores;
 use relay_lab::sim::{Options, Simulation};
 
-/// The peers at home hold every block too, but their uplinks would take a minute to replay all sessions.
 const WORLD: &str = r#"
     seed = 1
     warmup_s = 15
@@ -20,29 +19,26 @@ const WORLD: &str = r#"
     prompt_tokens = { median = 600, sigma = 0, max = 600 }
     output_tokens = [4000, 4000]
     temperature = 0.8
-    [[peers]]
-    class = "abroad"
-    count = 24
-    regions = [1, 0]
-    span = [3, 5]
-    step_ms = 6
-    position_ms = 0.05
-    cache_positions = 65536
-    load_s = 0.1
-    up_mbit = 200
-    down_mbit = 500
-    [[peers]]
-    class = "home"
-    count = 16
-    regions = [0, 1]
-    span = [3, 5]
-    step_ms = 24
-    position_ms = 0.05
-    cache_positions = 65536
-    load_s = 0.1
-    up_mbit = 25
-    down_mbit = 100
 "#;
+
+/// Sessions prefer the faster peers abroad. Those at home hold every block too, but would take a minute to replay all.
+fn peers() -> String {
+    let classes = |start: u16| {
+        let shared = format!(
+            "pin = [{start}, {}], position_ms = 0.05, cache_positions = 65536, load_s = 0.1, down_mbit = 500",
+            start + 4
+        );
+        [
+            format!(
+                "{{ class = 'abroad{start}', count = 4, regions = [1, 0], step_ms = 6, up_mbit = 200, {shared} }}"
+            ),
+            format!(
+                "{{ class = 'home{start}', count = 2, regions = [0, 1], step_ms = 24, up_mbit = 25, {shared} }}"
+            ),
+        ]
+    };
+    format!("peers=[{}]", (0..24).step_by(4).flat_map(classes).collect::<Vec<_>>().join(", "))
+}
 
 /// The longest that a session waited after a heal. The cuts are given by their beginnings and lengths in seconds.
 fn heal_ms(cuts: &[(u32, u32)], is_one_way: bool, is_real: bool) -> f64 {
@@ -53,6 +49,7 @@ fn heal_ms(cuts: &[(u32, u32)], is_one_way: bool, is_real: bool) -> f64 {
     };
     let (last_at_s, last_for_s) = cuts[cuts.len() - 1];
     let settings = [
+        peers(),
         format!("events=[{}]", cuts.iter().map(event).collect::<Vec<_>>().join(", ")),
         format!("measure_s={}", last_at_s + last_for_s + 10),
         format!("network.real_transport={is_real}"),

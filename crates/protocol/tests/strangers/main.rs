@@ -1,6 +1,7 @@
 //! Honest nodes, and strangers who say to them whatever they like.
 
 mod aborts;
+mod absentees;
 mod access;
 mod bench;
 mod boasts;

@@ -1,0 +1,36 @@
+//! Sessions that may starve beyond a cut are not passed by a newcomer that asks just as it heals.
+
+use relay_protocol::*;
+
+use crate::bench::*;
+
+const LATECOMER: NodeId = node(99);
+
+/// A peer with so many clients that have been silent for 20 s, and a newcomer that has just sent its prompt.
+fn beside_silent_clients(count: u16) -> (Bench, Vec<ReplicaSpec>, ReplicaSpec) {
+    let mut bench = Bench::new();
+    let silent = (1..=count).map(|nth| bench.open(node(nth), 100, NEWCOMER, 50).unwrap()).collect();
+    bench.wait(20.0);
+    let newcomer = bench.open(LATECOMER, 100, NEWCOMER, 50).unwrap();
+    (bench, silent, newcomer)
+}
+
+#[test]
+fn a_newcomer_waits_for_a_moment_only_if_many_clients_are_silent() {
+    for (count, at_once) in [(1, 50), (4, 0)] {
+        let (mut bench, _, newcomer) = beside_silent_clients(count);
+        assert_eq!(bench.give(LATECOMER, &newcomer).unwrap().computed, at_once);
+        bench.wait(1.5);
+        assert_eq!(bench.give(LATECOMER, &newcomer).unwrap().computed, 50);
+    }
+}
+
+#[test]
+fn a_session_that_comes_back_meanwhile_goes_first() {
+    let (mut bench, silent, newcomer) = beside_silent_clients(4);
+    bench.wait(0.6);
+    assert_eq!(bench.give(node(1), &silent[0]).unwrap().computed, 50);
+    assert!(bench.give(LATECOMER, &newcomer).is_none() && bench.open(LATECOMER, 100, NEWCOMER, 50).is_none());
+    bench.wait(5.0);
+    assert!(bench.open(LATECOMER, 100, NEWCOMER, 50).is_some());
+}
