@@ -218,12 +218,12 @@ impl Planner<'_> {
         let (mut slowest, mut row_send) = (0.0_f32, 0.0);
         for &(index, span) in path {
             let (choice, length) = (&self.choices[index], self.needs.length);
-            let prediction = self.model.predict(choice.advert, length, 0.0);
+            let (row_per_block, idle_row_send) = self.model.idle_row_ms(choice.advert, length);
             let (missing, uncomputed) =
                 choice.held.map_or((length, length), |it| (it.missing_rows, it.uncomputed_rows));
-            let compute_ms = uncomputed as f32 * prediction.row_per_block * f32::from(span.len());
+            let compute_ms = uncomputed as f32 * row_per_block * f32::from(span.len());
             slowest = slowest.max(compute_ms).max(missing as f32 * row_send);
-            row_send = prediction.row_send;
+            row_send = idle_row_send;
         }
         slowest
     }

@@ -124,6 +124,12 @@ impl CostModel {
         f32::from(span.len()) * self.load(advert).cost.block_ms(1.0) + advert.link.up_ms(self.position_bytes)
     }
 
+    /// [`Prediction::row_per_block`] and [`Prediction::row_send`] if the peer had nothing else to do.
+    pub fn idle_row_ms(&self, advert: &Advert, context: u32) -> (f32, f32) {
+        let cost = self.load(advert).cost;
+        (cost.position_ms + cost.context_ms * context as f32 / 2e3, advert.link.up_ms(self.position_bytes))
+    }
+
     /// Forgets what is too old to be better than an advert.
     pub fn expire(&mut self, now: Time) {
         self.loads.retain(|_, (_, at)| now - *at < FIRST_HAND_LOAD);

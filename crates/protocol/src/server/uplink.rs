@@ -35,8 +35,12 @@ impl Uplink {
     /// Sends a replica's decode steps, and queues whatever else its readers lack or have been promised.
     pub fn enqueue(&mut self, now: Time, out: &mut Out, replica: &mut Replica) {
         for index in 0..replica.readers.len() {
-            if let Some(rows) = replica.readers[index].feed.take_step(&replica.outputs) {
-                self.stepping.insert(replica.readers[index].key.0, now);
+            // A ring runs on while its client is cut off. Answers must not find all those rows ahead of them at the heal.
+            let node = replica.readers[index].key.0;
+            if !(node == replica.client && out.outbox.backpressured.contains(&node))
+                && let Some(rows) = replica.readers[index].feed.take_step(&replica.outputs)
+            {
+                self.stepping.insert(node, now);
                 replica.send(now, out, index, rows);
             }
             let (owed, class, reader) =
