@@ -9,7 +9,9 @@ use rustc_hash::FxHashMap;
 use super::coverage::Coverage;
 use super::prefix_cache::PrefixCache;
 use crate::health::{CostModel, EventLoopLag, FailureDetector};
-use crate::limits::{BUSY_RETRY, NOTICE_AFTER, PROBE_PERIOD, STARVING_LEASE, UNKNOWN_ROUND_TRIP};
+use crate::limits::{
+    BUSY_RETRY, LAPSE, NOTICE_AFTER, PROBE_PERIOD, RETRY_AFTER, STARVING_LEASE, UNKNOWN_ROUND_TRIP,
+};
 use crate::membership::Discovery;
 use crate::outbox::Outbox;
 use crate::routing::holes;
@@ -177,6 +179,10 @@ impl Shared {
             (self.detector.suspicion(peer), self.detector.is_connected(now, peer));
         if self.detector.on_answer(now, peer, asked) {
             tracing::debug!(?peer, silence = ?suspicion.map(|it| now - it.since), was_connected, "a suspect has answered");
+            // TCP starts again from one segment after a long silence, so even one row is bulk.
+            if suspicion.is_some_and(|it| now - it.since > RETRY_AFTER) {
+                self.expect_bulk(peer, now + LAPSE);
+            }
             self.health_changes.push(peer);
         }
     }
