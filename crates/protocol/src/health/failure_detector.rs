@@ -178,7 +178,8 @@ impl FailureDetector {
     /// By when a suspect should answer, if a cut seems to have just ended. It must be probed first, and perhaps dialed.
     pub fn expected_back(&self, now: Time, id: NodeId, expected: Option<Duration>) -> Option<Time> {
         let healed = self.suspicion(id)?.healed?;
-        Some(healed + *PROBE_PERIOD.start() + self.usual_dial(expected)).filter(|&at| now < at)
+        let wait = *PROBE_PERIOD.start() + self.usual_dial(self.round_trip(id).or(expected));
+        Some(healed + wait.min(*PROBE_PERIOD.end())).filter(|&at| now < at)
     }
 
     /// Notes that rows have come from a peer, whose answer may be behind more of them on the same connection. Rows also
