@@ -148,7 +148,9 @@ impl FailureDetector {
             if let Some(dialed_ms) = question.and_then(|question| question.dialed_ms) {
                 self.dial.observe(took_ms / dialed_ms);
                 self.any_round_trip.observe(took_ms / DIAL_ROUND_TRIPS);
-                peer.round_trip.get_or_insert(Estimate::around(took_ms / 2.0, 0.25));
+                // A late answer may have been held up by a cut, and must not be all that is known of its peer.
+                let guess = Estimate::around(took_ms / 2.0, 0.25);
+                peer.round_trip = peer.round_trip.or((!was_suspect).then_some(guess));
             } else if was_connected || was_suspect {
                 peer.round_trip.get_or_insert(Estimate::around(took_ms, 0.25)).observe(took_ms);
             }
