@@ -779,7 +779,7 @@ impl Pipeline {
             return self.replan_by(now + RETRY_AFTER / 2 + shared.lag.slack());
         };
         let (best_ms, catch_up_ms) = (planner.token_ms(&best), planner.catch_up_ms(&best));
-        let hops = choices.hops(&best);
+        let (hops, prefill_ms) = (choices.hops(&best), catch_up_ms + planner.idle_token_ms(&best));
         if Some(&best) != current {
             tracing::debug!(
                 session = progress.id.0,
@@ -797,7 +797,7 @@ impl Pipeline {
             self.changes_of_mind +=
                 u32::from(current.is_some() && hops.iter().any(|hop| hop.epoch.is_none()));
             if progress.delivered == 0 {
-                self.prefill_ms = if is_newcomer { catch_up_ms } else { self.prefill_ms.max(catch_up_ms) };
+                self.prefill_ms = if is_newcomer { prefill_ms } else { self.prefill_ms.max(prefill_ms) };
             }
         }
         self.token_ms = if is_broken { best_ms } else { route_ms };
