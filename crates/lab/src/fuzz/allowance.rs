@@ -18,6 +18,9 @@ const SETUP_ROUND_TRIPS: f64 = 3.0;
 /// The real transport adds a handshake, and the round trips in which a congestion window opens.
 const REAL_SETUP_ROUND_TRIPS: f64 = 10.0;
 
+/// A batch may hold the prefills and replays of the open sessions, but only this much of them at the peer's usual speed.
+const LONGEST_BULK_MS: f64 = 2_000.0;
+
 /// After this a session can no longer be refused, and must sit out whatever happens.
 const REFUSAL_WITHIN: Ms = 30_000;
 /// A hole that begins this shortly before then cannot be known of in time.
@@ -61,11 +64,14 @@ impl<'a> Allowance<'a> {
     pub fn cold_start_ms(&self, wait: Wait) -> f64 {
         let Scenario { model, network, expect, .. } = self.scenario;
         let is_open = |session: &&Session| session.asked_ms <= wait.end && wait.start <= session.ended_ms;
-        let context = |session: &Session| {
-            session.prompt.len() + session.tokens.partition_point(|token| token.ms <= wait.end)
-        };
-        let contexts: Vec<f64> =
-            self.timeline.history.sessions.iter().filter(is_open).map(|it| context(it) as f64).collect();
+        let contexts: Vec<f64> = self
+            .timeline
+            .history
+            .sessions
+            .iter()
+            .filter(is_open)
+            .map(|it| context(it, wait.end) as f64)
+            .collect();
         let (sessions, positions) = (contexts.len() as f64, contexts.iter().sum::<f64>());
         let attended = contexts.iter().map(|length| length * length / 2000.0).sum::<f64>();
 
@@ -98,8 +104,12 @@ impl<'a> Allowance<'a> {
             for fault in self.timeline.history.faults.iter().filter(|fault| fault.peer == line.peer) {
                 let FaultKind::Slow { factor } = fault.kind else { continue };
                 // A batch that begins in the spell is slow to its end.
-                let batch_ms =
-                    factor * (line.served().len() + 1) as f64 * (class.step_ms + class.position_ms);
+                let is_open = |it: &&Session| it.asked_ms <= fault.until_ms && fault.ms <= it.ended_ms;
+                let open = self.timeline.history.sessions.iter().filter(is_open);
+                let positions: usize = open.map(|session| context(session, fault.until_ms)).sum();
+                let blocks = (line.served().len() + 1) as f64;
+                let bulk_ms = (blocks * positions as f64 * class.position_ms).min(LONGEST_BULK_MS);
+                let batch_ms = factor * (blocks * (class.step_ms + class.position_ms) + bulk_ms);
                 spells.push((&line.peer, fault.ms..fault.until_ms + batch_ms as Ms, factor));
             }
         }
@@ -125,6 +135,11 @@ impl<'a> Allowance<'a> {
             })
             .filter_map(|(line, _)| Some((line, self.scenario.peer_class(&line.class)?)))
     }
+}
+
+/// How many positions `session` has at `ms`.
+fn context(session: &Session, ms: Ms) -> usize {
+    session.prompt.len() + session.tokens.partition_point(|token| token.ms <= ms)
 }
 
 fn length(periods: &Periods, window: Range<Ms>) -> Ms {
