@@ -40,6 +40,8 @@ pub(crate) struct FailureDetector {
 #[derive(Default)]
 struct Peer {
     coordinates: Option<Coordinates>,
+    /// The round trip by network coordinates.
+    expected: Option<Duration>,
     round_trip: Option<Estimate>,
     question: Option<Question>,
     asked: Option<Time>,
@@ -99,7 +101,7 @@ impl FailureDetector {
         let (timeout, dialed_ms) = self.patience(sent, id, expected);
         let deadline = (sent + timeout).saturating_sub(self.excused);
         let peer = self.peers.entry(id).or_default();
-        (peer.coordinates, peer.asked) = (coordinates, Some(sent));
+        (peer.coordinates, peer.expected, peer.asked) = (coordinates, expected, Some(sent));
         if peer.question.is_none() {
             peer.question = Some(Question { asked: sent, deadline, dialed_ms });
             self.first_deadline = Some(self.first_deadline.map_or(deadline, |first| first.min(deadline)));
@@ -145,14 +147,16 @@ impl FailureDetector {
             asked.filter(|&asked| asked >= revived && now - asked < MISSED_TIMEOUTS * timeout)
         {
             let took_ms = to_ms(now - asked);
+            // A first answer may have waited for the end of a freeze, so it must not set the estimate alone.
+            let most_ms = peer.expected.map_or(f32::INFINITY, |it| 2.0 * to_ms(it + REPLY_SLACK));
             if let Some(dialed_ms) = question.and_then(|question| question.dialed_ms) {
                 self.dial.observe(took_ms / dialed_ms);
                 self.any_round_trip.observe(took_ms / DIAL_ROUND_TRIPS);
                 // A late answer may have been held up by a cut, and must not be all that is known of its peer.
-                let guess = Estimate::around(took_ms / 2.0, 0.25);
+                let guess = Estimate::around(most_ms.min(took_ms / 2.0), 0.25);
                 peer.round_trip = peer.round_trip.or((!was_suspect).then_some(guess));
             } else if was_connected || was_suspect {
-                peer.round_trip.get_or_insert(Estimate::around(took_ms, 0.25)).observe(took_ms);
+                peer.round_trip.get_or_insert(Estimate::around(most_ms.min(took_ms), 0.25)).observe(took_ms);
             }
         }
         self.suspects -= usize::from(was_suspect);

@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 use super::replica::{Reader, ReaderKey, Replica};
 use super::{Out, Replicas};
 use crate::feed::DECODE_ROWS;
-use crate::limits::{NOTABLE_PAUSE, RETRY_AFTER};
+use crate::limits::{NOTABLE_PAUSE, RETRY_AFTER, UPLINK_GAP};
 use crate::scheduler::{Scheduler, Turn};
 use crate::*;
 
@@ -37,7 +37,9 @@ impl Uplink {
         for index in 0..replica.readers.len() {
             // A ring runs on while its client is cut off. Answers must not find all those rows ahead of them at the heal.
             let node = replica.readers[index].key.0;
+            // And a prefill may come a row or two at a time, faster than the uplink can pass it on.
             if !(node == replica.client && out.outbox.backpressured.contains(&node))
+                && (out.outbox.free_at() <= now + *UPLINK_GAP.end() || owed(replica, index) <= DECODE_ROWS)
                 && let Some(rows) = replica.readers[index].feed.take_step(&replica.outputs)
             {
                 self.stepping.insert(node, now);
