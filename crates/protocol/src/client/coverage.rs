@@ -27,6 +27,8 @@ pub(super) struct Coverage {
     presences: FxHashMap<NodeId, Presence>,
     /// By the end of the blocks that are needed, since a tap needs only the first few.
     watches: FxHashMap<u16, Watch>,
+    /// When a link of half the downlink's speed would have carried all that has lately come.
+    busy_until: Time,
 }
 
 #[derive(Clone, Copy)]
@@ -37,6 +39,7 @@ struct Presence {
     /// When the latest question was sent that it has answered.
     until: Time,
     answered: Time,
+    is_broken: bool,
     least_round_trip: Duration,
 }
 
@@ -64,10 +67,27 @@ impl Coverage {
     pub fn on_answer(&mut self, now: Time, peer: NodeId, span: Span, asked: Time) {
         let old = self.presences.get(&peer);
         let least_round_trip = old.map_or(Duration::MAX, |old| old.least_round_trip).min(now - asked);
-        let unbroken = old
-            .filter(|&&old| now <= Presence { least_round_trip, ..old }.lapses() && old.span.overlaps(span));
+        let unbroken = old.filter(|&&old| {
+            !old.is_broken && now <= Presence { least_round_trip, ..old }.lapses() && old.span.covers(span)
+        });
         let (since, until) = unbroken.map_or((now, asked), |old| (old.since, old.until.max(asked)));
-        self.presences.insert(peer, Presence { span, since, until, answered: now, least_round_trip });
+        self.presences
+            .insert(peer, Presence { span, since, until, answered: now, is_broken: false, least_round_trip });
+    }
+
+    /// Notes that a peer has missed a deadline, so that its next answer begins a new presence.
+    pub fn on_suspect(&mut self, peer: NodeId) {
+        self.presences.entry(peer).and_modify(|presence| presence.is_broken = true);
+    }
+
+    /// Notes that a message `took` so long on the client's downlink.
+    pub fn on_received(&mut self, now: Time, took: Duration) {
+        self.busy_until = (self.busy_until.max(now) + 2 * took).min(now + WHOLE_FOR + took);
+    }
+
+    /// Whether answers may be queueing behind rows. In a hole, rows soon stop coming.
+    fn is_downlink_full(&self, now: Time) -> bool {
+        self.busy_until - now > WHOLE_FOR / 2
     }
 
     pub fn expire(&mut self, now: Time) {
@@ -97,7 +117,8 @@ pub(super) fn find_hole(now: Time, shared: &mut Shared, blocks: Span, since: Tim
     shared.coverage.watches.insert(blocks.end, watch);
     // A late timer must not make the notice late.
     let patience = (PROOF_ROUND_TRIPS * shared.far_round_trip).max(HOLE_NOTICE - shared.lag.slack() / 2);
-    (watch.unproven_for(now, since) >= patience).then(|| watch.lacking.unwrap_or(blocks))
+    let is_hole = watch.unproven_for(now, since) >= patience && !shared.coverage.is_downlink_full(now);
+    is_hole.then(|| watch.lacking.unwrap_or(blocks))
 }
 
 impl Watch {

@@ -127,7 +127,9 @@ impl Client {
             }
             _ => message.wire_bytes(shared.config.position_bytes),
         };
-        shared.detector.excuse(from_ms(EXCUSED_DOWNLINK * transfer_ms(bytes, shared.config.link.down_mbit)));
+        let took = from_ms(transfer_ms(bytes, shared.config.link.down_mbit));
+        shared.detector.excuse(took.mul_f32(EXCUSED_DOWNLINK));
+        shared.coverage.on_received(now, took);
         if matches!(message, Message::Outputs { .. }) {
             shared.detector.on_rows(now, from);
         }
@@ -194,6 +196,9 @@ impl Client {
             self.sessions.touch_all().for_each(|session| session.on_membership_changed(now, shared));
         }
         for peer in std::mem::take(&mut shared.health_changes) {
+            if shared.detector.is_suspect(peer) {
+                shared.coverage.on_suspect(peer);
+            }
             self.sessions.touch_all().for_each(|session| session.on_health_changed(now, peer));
         }
         self.sessions.advance(now, |session| session.advance(now, shared));

@@ -23,6 +23,8 @@ use crate::*;
 /// In a verified session one chain must not get far ahead of the other.
 pub(super) const WINDOW: u32 = 32;
 const VERIFIED_WINDOW: u32 = 4;
+/// About what it takes to find a chain, dial it and get a first token through it.
+const OPENING_ROUND_TRIPS: u32 = 6;
 /// A token is overdue once it has taken so many times the usual wait: the more that waits scatter, the later.
 const OVERDUE: std::ops::RangeInclusive<f32> = 1.15..=1.4;
 
@@ -398,8 +400,8 @@ impl Session {
         }
         let (holdup, waited) = (self.holdup(now, shared), now - self.waiting_since);
         if matches!(holdup, Holdup::Hole(_)) {
-            // A holder may have been back for this long.
-            self.repairable_since = now.saturating_sub(*PROBE_PERIOD.start() + *PROBE_PERIOD.end());
+            // A holder may have been back for some time. `LONGEST_REPAIR` leaves a margin for the rest of that.
+            self.repairable_since = now.saturating_sub(*PROBE_PERIOD.end() - WHOLE_FOR);
         }
         let notice_after = match holdup {
             _ if matches!(self.state, State::Stalled(_)) => Duration::ZERO,
@@ -453,6 +455,9 @@ impl Session {
         let has_failed =
             |before| self.verifier.failed_at(now).is_some_and(|at| at + before > self.waiting_since);
         match self.verifier.holdup(shared, self.tokens.end()) {
+            Holdup::Repair(blocks, _) if self.delivered() == 0 && self.verifier.lacks_witness() => {
+                Holdup::Refused { blocks, is_full: false }
+            }
             holdup if self.delivered() == 0 => holdup,
             Holdup::Slow(blocks) if has_failed(Duration::ZERO) => Holdup::Repair(blocks, Duration::ZERO),
             // No peer is to blame for the client's own lateness.
@@ -498,7 +503,11 @@ impl Session {
             max_queue: self.request.max_queue,
             prefill: match holdup {
                 Holdup::Hole(blocks) => shared.prefill_time(blocks, self.tokens.end()),
-                _ => from_ms(self.verifier.lead().prefill_ms),
+                _ => {
+                    let prompt_bytes = self.tokens.end().saturating_mul(self.tokens.row_bytes(0));
+                    let work_ms = self.verifier.lead().prefill_ms.max(shared.outbox.send_ms(prompt_bytes));
+                    from_ms(work_ms).max(OPENING_ROUND_TRIPS * shared.far_round_trip)
+                }
             },
             timeout: shared.typical_timeout(),
         });
@@ -509,12 +518,25 @@ impl Session {
             let error = self.verifier.explain(shared, error);
             return self.fail(now, shared, error);
         }
+        // Once it can no longer be refused, it waits for room as any other session does.
+        if waited > LATEST_REFUSAL && self.state != State::Admitting {
+            self.state = match holdup {
+                Holdup::Refused { blocks, .. } => {
+                    self.count_starvation(now, shared, Stall::Capacity(blocks));
+                    State::Stalled(Stall::Capacity(blocks))
+                }
+                _ => State::Prefilling,
+            };
+        }
         // A session that has heard from nobody has no prefill to report on, and will soon be refused.
         if now - self.told >= NOTICE_AFTER
             && (is_in_touch || self.state != State::Admitting || waited >= LATEST_REFUSAL)
         {
             let event = match holdup {
                 Holdup::Hole(span) if is_in_touch => SessionEvent::Stalled(Stall::NoHolder(span)),
+                Holdup::Refused { blocks, .. } if waited > LATEST_REFUSAL => {
+                    SessionEvent::Stalled(Stall::Capacity(blocks))
+                }
                 _ => {
                     self.prefilled = self.prefilled.max(self.verifier.prefilled(self.tokens.end()));
                     SessionEvent::Progress { done: self.prefilled, total: self.tokens.end() }

@@ -98,8 +98,7 @@ pub(super) fn refusal(newcomer: Newcomer) -> Option<GenerateError> {
         Holdup::Refused { is_full, .. } => (is_full && !newcomer.is_admitted || is_impatient).then_some(busy),
         // It is not a short prompt's own work that takes so long, so its user is better off asking again.
         Holdup::Slow(_) | Holdup::Repair(..) => {
-            let is_short =
-                newcomer.prefill.max(newcomer.timeout) < SHORT_PREFILL && newcomer.max_queue < LATEST_REFUSAL;
+            let is_short = newcomer.prefill < SHORT_PREFILL && newcomer.max_queue < LATEST_REFUSAL;
             (is_last_chance && is_short).then_some(busy)
         }
     }

@@ -412,7 +412,9 @@ impl Pipeline {
         let is_first_quote = replica.queue_ms == 0.0;
         shared.on_answer(now, replica.peer(), asked);
         if let Some(asked) = asked {
-            shared.coverage.on_answer(now, replica.peer(), replica.span.hull(replica.advert.span), asked);
+            let advertised = shared.discovery.membership().advert(replica.peer()).map(|advert| advert.span);
+            let span = advertised.filter(|span| span.covers(replica.span)).unwrap_or(replica.span);
+            shared.coverage.on_answer(now, replica.peer(), span, asked);
         }
         // A tap's outputs are bulk, which may take any time.
         let is_awaited = hop.is_some()
@@ -685,6 +687,11 @@ impl Pipeline {
             shared.discovery.find_room(now, blocks);
             self.is_surprised = true;
             self.replan_by(now);
+        }
+        if is_stuck {
+            // The way round may lead through a peer that is new, or that was silent when the client last heard.
+            shared.discovery.refresh(now);
+            shared.probe_silent_holders(now, self.blocks);
         }
         // The answers may show that a peer has slowed down.
         if is_stuck || progress.delivered > 0 && !self.is_recovering && self.timers.broken.is_none() {
