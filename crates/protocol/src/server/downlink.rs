@@ -7,26 +7,31 @@
 use crate::Class;
 use crate::config::transfer_ms;
 
-/// The shares of the downlink for prefills and replays, and for background work. The rest is for decode steps.
-const URGENT_SHARE: f32 = 0.6;
-const BACKGROUND_SHARE: f32 = 0.25;
+/// The share of the link that rows may take. The rest is for packet headers, control messages and bursts.
+const MOST_SHARE: f32 = 0.85;
+/// However much the steady streams take, bulk gets this share of the link, or no repair would end.
+const LEAST_BULK_SHARE: f32 = 0.3;
+/// While a session waits for some bulk, background work gets this share of the room for bulk.
+const BACKGROUND_SHARE: f32 = 0.1;
 /// A source is told a new rate only if it differs by this factor.
 const NOTABLE_CHANGE: f32 = 1.3;
 
 pub(super) struct Downlink {
     mbit: f32,
+    /// What decode steps and the standbys' share of them take.
+    steady_mbit: f32,
     urgent_streams: u16,
     background_streams: u16,
 }
 
 impl Downlink {
     pub fn new(mbit: f32) -> Downlink {
-        Downlink { mbit, urgent_streams: 0, background_streams: 0 }
+        Downlink { mbit, steady_mbit: 0.0, urgent_streams: 0, background_streams: 0 }
     }
 
     /// Counts anew the streams of bulk that are arriving.
-    pub fn recount(&mut self, streams: impl Iterator<Item = Class>) {
-        *self = Downlink::new(self.mbit);
+    pub fn recount(&mut self, steady_mbit: f32, streams: impl Iterator<Item = Class>) {
+        *self = Downlink { steady_mbit, ..Downlink::new(self.mbit) };
         streams.for_each(|class| self.add(class));
     }
 
@@ -36,18 +41,24 @@ impl Downlink {
         *streams = streams.saturating_add(1);
     }
 
-    /// The rate at which one stream of `class` may come.
+    /// The rate at which one stream of `class` may catch up.
     pub fn rate_mbit(&self, class: Class) -> f32 {
         let (share, streams) = match class {
+            Class::Background if self.urgent_streams == 0 => (1.0, self.background_streams),
             Class::Background => (BACKGROUND_SHARE, self.background_streams),
-            _ => (URGENT_SHARE, self.urgent_streams),
+            _ => (1.0 - BACKGROUND_SHARE, self.urgent_streams),
         };
-        share * self.mbit / f32::from(streams.max(1))
+        share * self.bulk_mbit() / f32::from(streams.max(1))
+    }
+
+    fn bulk_mbit(&self) -> f32 {
+        (MOST_SHARE * self.mbit - self.steady_mbit).max(LEAST_BULK_SHARE * self.mbit)
     }
 
     /// How long `bytes` of a prefill or a replay would wait for other such streams, which lack `others` bytes each.
     pub fn quote_ms(&self, bytes: f32, others: impl Iterator<Item = f32>) -> f32 {
-        others.map(|other| other.min(bytes)).sum::<f32>() * transfer_ms(1, URGENT_SHARE * self.mbit)
+        others.map(|other| other.min(bytes)).sum::<f32>()
+            * transfer_ms(1, (1.0 - BACKGROUND_SHARE) * self.bulk_mbit())
     }
 
     /// Whether a source that was told `mbit` should be told again.
@@ -65,8 +76,15 @@ mod tests {
         let mut downlink = Downlink::new(100.0);
         let alone = downlink.rate_mbit(Class::Repair);
         let streams = [[Class::Repair; 9], [Class::Prefill; 9], [Class::Background; 9]].concat();
-        downlink.recount(streams.iter().copied());
-        assert!(streams.iter().map(|&class| downlink.rate_mbit(class)).sum::<f32>() < 90.0);
+        downlink.recount(30.0, streams.iter().copied());
+        assert!(streams.iter().map(|&class| downlink.rate_mbit(class)).sum::<f32>() < 60.0);
         assert!(downlink.is_outdated(Class::Repair, alone));
+    }
+
+    #[test]
+    fn standbys_fill_at_full_speed_while_no_session_waits() {
+        let mut downlink = Downlink::new(100.0);
+        downlink.recount(30.0, [Class::Background].into_iter());
+        assert!(downlink.rate_mbit(Class::Background) > 50.0);
     }
 }

@@ -231,5 +231,8 @@ impl<'a> Choices<'a> {
 /// About how many sessions of the route's failed peers need a replay too. Most have a warm standby.
 fn rivals(shared: &Shared, replicas: &Replicas) -> f32 {
     let failed = replicas.iter().filter(|it| it.was_shown && shared.detector.is_suspect(it.peer()));
-    failed.map(|it| f32::from(shared.cost_model.load(&it.advert).sessions)).fold(0.0, f32::max).sqrt()
+    failed
+        .map(|it| f32::from(shared.cost_model.load(&it.advert).sessions.saturating_sub(1)))
+        .fold(0.0, f32::max)
+        .sqrt()
 }

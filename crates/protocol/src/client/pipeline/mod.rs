@@ -299,10 +299,9 @@ impl Pipeline {
 
     pub fn on_membership_changed(&mut self, now: Time, shared: &Shared) {
         // A replay that is under way may be overtaken on a peer that has just appeared.
-        self.is_surprised |= self.is_recovering;
-        let mut is_affected = self.is_recovering
-            || self.lacking.is_some()
-            || self.replicas.target.is_empty() && self.timers.broken.is_some();
+        let is_repairing = self.is_recovering || self.timers.broken.is_some();
+        self.is_surprised |= is_repairing;
+        let mut is_affected = is_repairing || self.lacking.is_some();
         for replica in self.replicas.iter_mut() {
             if let Some(advert) = shared.discovery.membership().advert(replica.peer()) {
                 is_affected |= (advert.state, advert.span) != (replica.advert.state, replica.advert.span);
