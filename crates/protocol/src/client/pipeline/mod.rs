@@ -36,7 +36,7 @@ use crate::*;
 /// A route whose predicted token time has risen by this factor is left as urgently as a broken one.
 const DEGRADED: f32 = 1.15;
 /// A new session gives up after this many refusals as full, or after the first few if it would have to try peers whose
-/// adverts say the same.
+/// adverts say the same, and none has said that its trouble will soon pass.
 const MOST_FULL_REFUSALS: u32 = 48;
 const FEW_FULL_REFUSALS: u32 = 4;
 
@@ -762,7 +762,9 @@ impl Pipeline {
         let is_hopeless = progress.may_be_refused
             && is_newcomer
             && self.refusals.full_count
-                >= if best.as_ref().is_some_and(|path| choices.doubts_room(path)) {
+                >= if best.as_ref().is_some_and(|path| choices.doubts_room(path))
+                    && self.refusals.are_full(now, self.blocks)
+                {
                     FEW_FULL_REFUSALS
                 } else {
                     MOST_FULL_REFUSALS
