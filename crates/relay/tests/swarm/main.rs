@@ -2,6 +2,7 @@
 
 mod bad_input;
 mod commands;
+mod families;
 mod faults;
 mod harness;
 mod hostile;

@@ -7,12 +7,11 @@ use std::process::Command;
 use serde_json::Value;
 use tempfile::{TempDir, tempdir};
 
-use crate::harness::{Node, Process, Swarm, relay};
+use crate::harness::{FAMILIES, Node, Process, Swarm, relay};
 use crate::tiny::Gguf;
 use crate::web_server::{Hub, TOKEN};
 
 const CHUNK: u64 = relay_model::CHUNK_BYTES as u64;
-const FAMILIES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../model/tests/fixtures/families");
 
 fn with_hub(hub: &Hub, args: &str) -> Command {
     let mut command = relay(args);

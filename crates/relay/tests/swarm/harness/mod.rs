@@ -11,6 +11,9 @@ use serde_json::Value;
 pub use process::{Line, PATIENCE, Process, relay};
 pub use session::{LONGEST_PAUSE, LONGEST_START, Session};
 
+/// A tiny checkpoint of each model family.
+pub const FAMILIES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../model/tests/fixtures/families");
+
 /// A bootstrap node, and what those who join it have in common.
 pub struct Swarm {
     pub bootstrap: Node,
