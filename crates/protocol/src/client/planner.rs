@@ -84,6 +84,9 @@ pub(super) struct Choice<'a> {
     pub round_trip_ms: f32,
     /// For how long its peer has held the session up beyond all prediction. A new replica there would fare no better.
     pub stuck_ms: f32,
+    /// The longest queue that its peer has quoted to the session. That is fresher than the peer's load, and a new replica
+    /// there would wait no less.
+    pub quoted_ms: f32,
     /// How likely it is to be of no use, from 0 to 1.
     pub doubt: f32,
     /// This session's own draw for the peer, from 0 to 1.
@@ -253,7 +256,8 @@ impl Planner<'_> {
         // Over a whole session, others' bulk slows its steps for as long as it lasts. A short replay passes that bulk.
         let queue_share =
             (uncomputed / length).max(if urgency == Urgency::Failover { 0.0 } else { QUEUE_SLOWS_STEPS });
-        let queue_ms = quote_ms.unwrap_or(queue_share * load.compute_queue_ms);
+        let least_ms = if choice.held.is_none() { choice.quoted_ms } else { 0.0 };
+        let queue_ms = quote_ms.unwrap_or(least_ms.max(queue_share * load.compute_queue_ms));
         let send_ms =
             prediction.row_send * crowding + quote_ms.map_or(load.uplink_queue_ms / length, |_| 0.0);
         // The way to a neighbour is part of what a hop costs, so the bias applies to that too.
@@ -325,7 +329,16 @@ mod tests {
     }
 
     fn stranger(advert: &Arc<Advert>) -> Choice<'_> {
-        Choice { advert, span: ALL, held: None, round_trip_ms: 20.0, stuck_ms: 0.0, doubt: 0.0, luck: 0.0 }
+        Choice {
+            advert,
+            span: ALL,
+            held: None,
+            round_trip_ms: 20.0,
+            stuck_ms: 0.0,
+            quoted_ms: 0.0,
+            doubt: 0.0,
+            luck: 0.0,
+        }
     }
 
     fn warm(advert: &Arc<Advert>, is_current: bool) -> Choice<'_> {

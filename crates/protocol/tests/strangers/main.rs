@@ -5,6 +5,7 @@ mod absentees;
 mod access;
 mod bench;
 mod boasts;
+mod bursts;
 mod census;
 mod circuits;
 mod eviction;

@@ -203,7 +203,7 @@ impl<'a> Choices<'a> {
             epoch: replica.id.epoch,
             is_current: replica.is_active(),
             is_active: replica.is_active() && replica.is_granted(),
-            queue_ms: (replica.is_active() && replica.is_granted()).then_some(replica.queue_ms),
+            queue_ms: quote_ms(replica),
             missing_rows: length - received,
             uncomputed_rows: length - computed,
             saved_row_ms: is_saved.then(|| shared.own_row_ms()),
@@ -215,9 +215,14 @@ impl<'a> Choices<'a> {
     fn choice(&self, advert: &'a std::sync::Arc<Advert>, span: Span, doubt: f32) -> Choice<'a> {
         let peer = advert.contact.id;
         let draw = xxh3_64_with_seed(&peer.0[..8], self.context.salt);
-        let on_peer = self.context.replicas.iter().filter(|it| it.stuck_ms > 0.0 && it.peer() == peer);
+        let (mut stuck_ms, mut quoted_ms) = (0.0_f32, 0.0_f32);
+        for replica in self.context.replicas.iter().filter(|it| it.peer() == peer) {
+            stuck_ms = stuck_ms.max(replica.stuck_ms);
+            quoted_ms = quoted_ms.max(quote_ms(replica).unwrap_or(0.0));
+        }
         Choice {
-            stuck_ms: on_peer.map(|it| it.stuck_ms).fold(0.0, f32::max),
+            stuck_ms,
+            quoted_ms,
             advert,
             span,
             held: None,
@@ -226,6 +231,10 @@ impl<'a> Choices<'a> {
             luck: (draw >> 40) as f32 / (1 << 24) as f32,
         }
     }
+}
+
+fn quote_ms(replica: &Replica) -> Option<f32> {
+    (replica.is_active() && replica.is_granted()).then_some(replica.queue_ms)
 }
 
 /// About how many sessions of the route's failed peers need a replay too. Most have a warm standby.
