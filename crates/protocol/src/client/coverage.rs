@@ -105,9 +105,15 @@ impl Coverage {
     }
 }
 
-/// The hole in `blocks`, if there is one, for a session that has been waiting `since` then. The session must keep
+/// The hole in `blocks`, if there is one, for a session that has been waiting `since` then and has so much `patience`. The session must keep
 /// asking, from [`WHOLE_FOR`] into its wait.
-pub(super) fn find_hole(now: Time, shared: &mut Shared, blocks: Span, since: Time) -> Option<Span> {
+pub(super) fn find_hole(
+    now: Time,
+    shared: &mut Shared,
+    blocks: Span,
+    since: Time,
+    patience: Duration,
+) -> Option<Span> {
     let mut watch = shared.coverage.watches.get(&blocks.end).copied().unwrap_or_default();
     let (began, last) = watch.asked;
     watch.asked = (if now - last > 2 * WHOLE_FOR { now.saturating_sub(WHOLE_FOR) } else { began }, now);
@@ -116,7 +122,7 @@ pub(super) fn find_hole(now: Time, shared: &mut Shared, blocks: Span, since: Tim
     }
     shared.coverage.watches.insert(blocks.end, watch);
     // A late timer must not make the notice late.
-    let patience = (PROOF_ROUND_TRIPS * shared.far_round_trip).max(HOLE_NOTICE - shared.lag.slack() / 2);
+    let patience = (PROOF_ROUND_TRIPS * shared.far_round_trip).max(patience - shared.lag.slack() / 2);
     let is_hole = watch.unproven_for(now, since) >= patience && !shared.coverage.is_downlink_full(now);
     is_hole.then(|| watch.lacking.unwrap_or(blocks))
 }

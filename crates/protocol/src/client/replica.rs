@@ -219,6 +219,10 @@ impl Replica {
         self.progress(length).1 + READY_ROWS >= length
     }
 
+    pub fn was_asked_twice_to_open(&self) -> bool {
+        !self.is_granted() && self.sent.is_some_and(|sent| sent.serial > 1)
+    }
+
     pub fn has_rows(&self) -> bool {
         self.received > 0 || self.phase == Phase::Ready
     }

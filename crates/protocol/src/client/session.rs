@@ -447,8 +447,10 @@ impl Session {
     /// What the next token waits for.
     fn holdup(&mut self, now: Time, shared: &mut Shared) -> Holdup {
         let all = self.verifier.lead().blocks();
+        // Answers may queue behind a prefill's rows, and no time has been promised for this notice before the first token.
+        let patience = if self.state == State::Prefilling { LONGEST_REPAIR } else { HOLE_NOTICE };
         let is_oriented = self.state != State::Admitting || !shared.is_bootstrapping();
-        if is_oriented && let Some(hole) = find_hole(now, shared, all, self.waiting_since) {
+        if is_oriented && let Some(hole) = find_hole(now, shared, all, self.waiting_since, patience) {
             return Holdup::Hole(hole);
         }
         // Tokens that were already past a peer still arrive after it has failed.

@@ -271,7 +271,13 @@ impl Pipeline {
             Message::Status(status) if status.received.max(status.computed) <= self.outputs.limit() => {
                 self.on_status(now, shared, progress, status);
             }
-            Message::Refused { reason, .. } => self.on_refused(now, shared, progress, id.epoch, *reason),
+            Message::Refused { reason, .. } => {
+                // A later spec that is still on its way would open the replica after all, with nobody to close it.
+                if let Some(replica) = self.replicas.get(id.epoch).filter(|it| it.was_asked_twice_to_open()) {
+                    replica.close(now, shared, false);
+                }
+                self.on_refused(now, shared, progress, id.epoch, *reason);
+            }
             _ => {}
         }
     }
