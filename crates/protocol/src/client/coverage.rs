@@ -86,7 +86,7 @@ impl Coverage {
     }
 
     /// Whether answers may be queueing behind rows. In a hole, rows soon stop coming.
-    fn is_downlink_full(&self, now: Time) -> bool {
+    pub fn is_downlink_full(&self, now: Time) -> bool {
         self.busy_until - now > WHOLE_FOR / 2
     }
 
@@ -123,8 +123,7 @@ pub(super) fn find_hole(
     shared.coverage.watches.insert(blocks.end, watch);
     // A late timer must not make the notice late.
     let patience = (PROOF_ROUND_TRIPS * shared.far_round_trip).max(patience - shared.lag.slack() / 2);
-    let is_hole = watch.unproven_for(now, since) >= patience && !shared.coverage.is_downlink_full(now);
-    is_hole.then(|| watch.lacking.unwrap_or(blocks))
+    (watch.unproven_for(now, since) >= patience).then(|| watch.lacking.unwrap_or(blocks))
 }
 
 impl Watch {

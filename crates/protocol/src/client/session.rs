@@ -450,7 +450,11 @@ impl Session {
         // Answers may queue behind a prefill's rows, and no time has been promised for this notice before the first token.
         let patience = if self.state == State::Prefilling { LONGEST_REPAIR } else { HOLE_NOTICE };
         let is_oriented = self.state != State::Admitting || !shared.is_bootstrapping();
-        if is_oriented && let Some(hole) = find_hole(now, shared, all, self.waiting_since, patience) {
+        if is_oriented
+            && let Some(hole) = find_hole(now, shared, all, self.waiting_since, patience)
+            && (matches!(self.state, State::Stalled(Stall::NoHolder(_)))
+                || !shared.coverage.is_downlink_full(now))
+        {
             return Holdup::Hole(hole);
         }
         // Tokens that were already past a peer still arrive after it has failed.
