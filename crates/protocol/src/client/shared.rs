@@ -6,6 +6,7 @@ use rand::SeedableRng;
 use rand::seq::IteratorRandom;
 use rustc_hash::FxHashMap;
 
+use super::EXCUSED_DOWNLINK;
 use super::coverage::Coverage;
 use super::prefix_cache::PrefixCache;
 use crate::health::{CostModel, EventLoopLag, FailureDetector};
@@ -102,7 +103,8 @@ impl Shared {
 
     /// How long a peer's answer may take.
     pub fn timeout(&self, now: Time, advert: &Advert) -> Duration {
-        self.detector.timeout(now, advert.contact.id, self.dial_distance(advert)) + self.rows_ahead(advert)
+        self.detector.timeout(now, advert.contact.id, self.dial_distance(advert))
+            + self.rows_ahead(advert, 1.0)
     }
 
     /// How long an answer may take from a peer of which nothing is known.
@@ -119,7 +121,7 @@ impl Shared {
     pub fn ask(&mut self, now: Time, advert: &Advert, message: Message) {
         self.outbox.send(now, &advert.contact, message);
         self.detector.expect(
-            self.outbox.free_at() + self.rows_ahead(advert),
+            self.outbox.free_at() + self.rows_ahead(advert, 1.0 - EXCUSED_DOWNLINK),
             advert.contact.id,
             advert.coordinates,
             self.dial_distance(advert),
@@ -276,10 +278,11 @@ impl Shared {
 
     /// An answer may have to wait for the rows that are on the peer's uplink, and then on the client's downlink. A batch's
     /// steps leave a peer all at once, each for two readers. Bulk on the same connection may also find TCP in slow start.
-    pub fn rows_ahead(&self, advert: &Advert) -> Duration {
+    /// The downlink's time counts for `downlink_share`.
+    fn rows_ahead(&self, advert: &Advert, downlink_share: f32) -> Duration {
         let steps = 1 + u32::from(self.cost_model.load(advert).sessions).min(MOST_STEPS_AT_ONCE);
         let two_rows = |mbit| crate::config::transfer_ms(2 * self.config.position_bytes, mbit);
-        let downlink_ms = self.sessions.max(1) as f32 * two_rows(self.config.link.down_mbit);
+        let downlink_ms = downlink_share * self.sessions.max(1) as f32 * two_rows(self.config.link.down_mbit);
         let rounds = if self.bulk_until.contains_key(&advert.contact.id) { SLOW_START_ROUNDS } else { 0 };
         from_ms(downlink_ms.max(steps as f32 * two_rows(advert.link.up_mbit)))
             + rounds * self.round_trip(advert)

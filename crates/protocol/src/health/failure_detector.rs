@@ -56,6 +56,8 @@ struct Peer {
 struct Question {
     asked: Time,
     deadline: Time,
+    /// All the time that had been excused before it was asked.
+    excused: Duration,
     /// If it had to wait for a dial: the round trip that was expected.
     dialed_ms: Option<f32>,
 }
@@ -103,7 +105,7 @@ impl FailureDetector {
         let peer = self.peers.entry(id).or_default();
         (peer.coordinates, peer.expected, peer.asked) = (coordinates, expected, Some(sent));
         if peer.question.is_none() {
-            peer.question = Some(Question { asked: sent, deadline, dialed_ms });
+            peer.question = Some(Question { asked: sent, deadline, excused: self.excused, dialed_ms });
             self.first_deadline = Some(self.first_deadline.map_or(deadline, |first| first.min(deadline)));
         }
     }
@@ -146,7 +148,9 @@ impl FailureDetector {
         if let Some(asked) =
             asked.filter(|&asked| asked >= revived && now - asked < MISSED_TIMEOUTS * timeout)
         {
-            let took_ms = to_ms(now - asked);
+            // Deadlines leave out the time that is excused, so samples must too, or a full downlink would count twice.
+            let excused = question.map_or(Duration::ZERO, |question| self.excused - question.excused);
+            let took_ms = to_ms((now - asked).saturating_sub(excused).max((now - asked) / 4));
             // A first answer may have waited for the end of a freeze, so it must not set the estimate alone.
             let most_ms = peer.expected.map_or(f32::INFINITY, |it| 2.0 * to_ms(it + REPLY_SLACK));
             if let Some(dialed_ms) = question.and_then(|question| question.dialed_ms) {
