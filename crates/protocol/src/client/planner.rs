@@ -46,6 +46,9 @@ const SWITCHING_ROUND_TRIPS: f32 = 1.0;
 const SWITCHING_MS: f32 = 200.0;
 /// The share of a round trip to the client that each hop adds to a token, by way of the pauses that it will cause.
 const CLIENT_DISTANCE: f32 = 0.003;
+/// Repairs split hops in two, so over its life a chain has about this many more for each that it began with. That costs most
+/// where peers are far apart.
+const REPAIR_HOPS: f32 = 0.3;
 
 /// What the session needs.
 #[derive(Clone, Copy)]
@@ -254,8 +257,13 @@ impl Planner<'_> {
         let work_weight = wait_weight * if urgency == Urgency::Start { PREFILL_WORK_WEIGHT } else { 1.0 };
         let quote_ms = choice.held.and_then(|held| held.queue_ms).filter(|_| urgency != Urgency::Migration);
         // Over a whole session, others' bulk slows its steps for as long as it lasts. A short replay passes that bulk.
-        let queue_share =
-            (uncomputed / length).max(if urgency == Urgency::Failover { 0.0 } else { QUEUE_SLOWS_STEPS });
+        let slowed_share = match urgency {
+            Urgency::Failover => 0.0,
+            // By staying it adds nothing to that queue, so only its own loss counts.
+            Urgency::Migration if choice.held.is_some() => QUEUE_SLOWS_STEPS / BACKGROUND_WEIGHT,
+            Urgency::Start | Urgency::Migration => QUEUE_SLOWS_STEPS,
+        };
+        let queue_share = (uncomputed / length).max(slowed_share);
         let least_ms = if choice.held.is_none() { choice.quoted_ms } else { 0.0 };
         let queue_ms = quote_ms.unwrap_or(least_ms.max(queue_share * load.compute_queue_ms));
         let send_ms =
@@ -265,7 +273,7 @@ impl Planner<'_> {
             1.0 + Coordinates::round_trip_ms(choice.advert.coordinates, choice.advert.coordinates) / 2.0;
         Candidate {
             fixed: bias * prediction.step_fixed
-                + (bias - 1.0) * neighbour_ms
+                + (bias - 1.0 + REPAIR_HOPS) * neighbour_ms
                 + CLIENT_DISTANCE * choice.round_trip_ms
                 + wait_weight * (waiting_ms + queue_ms + 2.0 * choice.stuck_ms),
             per_block: bias * prediction.step_per_block

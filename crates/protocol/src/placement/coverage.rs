@@ -13,6 +13,9 @@ use crate::{Advert, Rng, Span};
 const HOLE_WORTH: f32 = 1000.0;
 /// Added to the usual worth of 1 for a second holder, against 1/4 for a third.
 const SECOND_HOLDER_WORTH: f32 = 3.0;
+/// Beyond this many holders in the whole swarm, one more soon matters less than where they are: a region's thinnest block
+/// decides how many of its sessions one failure strikes.
+const ENOUGH_HOLDERS: f32 = 4.0;
 /// Makes a gap in the region's chains count for less than a block with one holder in the whole swarm, and for more
 /// than a block with two.
 const REGIONAL_WORTH: f32 = 0.1;
@@ -139,7 +142,7 @@ impl Coverage {
         match self.holders[usize::from(block)] {
             0 => HOLE_WORTH,
             count => {
-                f32::from(count).powi(-2)
+                f32::from(count).powi(-2) * (ENOUGH_HOLDERS / f32::from(count)).min(1.0).powi(2)
                     + self.need[usize::from(block)]
                     + REGIONAL_WORTH * (self.similar[usize::from(block)] + 0.5).powi(-2)
             }
@@ -178,6 +181,14 @@ mod tests {
     use rand::SeedableRng;
 
     use super::*;
+
+    #[test]
+    fn in_a_well_held_swarm_a_block_is_worth_what_it_is_to_the_peer_s_own_region() {
+        let (thin, thick) = (Span::new(0, 8), Span::new(8, 16));
+        let holders = |span, near, far| [vec![(span, 1.0); near], vec![(span, 0.0); far]].concat();
+        let coverage = Coverage::new(16, [holders(thin, 3, 7), holders(thick, 6, 4)].concat().into_iter());
+        assert!(coverage.worth(thin) > 2.0 * coverage.worth(thick));
+    }
 
     #[test]
     fn just_enough_peers_tile_the_model() {
