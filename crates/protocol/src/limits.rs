@@ -150,8 +150,8 @@ pub const SLOWNESS_MEMORY: Duration = secs(300);
 pub const SUSPICION_MEMORY: Duration = secs(60);
 /// How long a peer expects a client that has gone silent to come back from beyond a cut.
 pub const LONGEST_CUT: Duration = secs(300);
-/// How long newcomers wait while many clients are silent. TCP repeats a SYN this often, so a heal is heard of within it.
-pub const PROBATION: Duration = secs(1);
+/// TCP repeats a SYN this often, so all the dials into a cut get through within this time of each other.
+pub const SYN_PERIOD: Duration = secs(1);
 /// A peer that answered this recently is taken to be connected still.
 pub const CONNECTED: Duration = secs(40);
 /// Event-loop lag is averaged over at most about this long.
@@ -161,7 +161,11 @@ pub const LAG_MEMORY: Duration = secs(6);
 
 /// The least and the most time between two polls of a chain whose token is overdue.
 pub const POLL_PERIOD: RangeInclusive<Duration> = ms(50)..=secs(1);
-/// The same for two probes of one suspect.
+/// A client asks one question in this time at most. With its answer, a question takes about half of that in CPU time.
+pub const QUESTION_SPACING: Duration = Duration::from_micros(300);
+/// Polls get only a part of that, as it is the other questions that end a wait.
+pub const POLL_SPACING: Duration = ms(1);
+/// The least and the most time between two probes of one suspect.
 pub const PROBE_PERIOD: RangeInclusive<Duration> = ms(500)..=secs(3);
 /// A session looks for a better chain and better standbys about this often.
 pub const REVIEW: Duration = secs(12);

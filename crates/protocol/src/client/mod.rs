@@ -5,6 +5,7 @@
 
 mod agenda;
 mod coverage;
+mod pacer;
 mod pipeline;
 mod planner;
 mod prefix_cache;

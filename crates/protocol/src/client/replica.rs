@@ -203,6 +203,11 @@ impl Replica {
         })
     }
 
+    /// Whether it was last told that it reserves no room.
+    pub fn was_standby(&self) -> bool {
+        self.sent.is_some_and(|sent| sent.wiring.role == Role::Standby)
+    }
+
     /// The epoch of the source that it was last told to read.
     pub fn source(&self) -> Option<u32> {
         self.sent?.wiring.source

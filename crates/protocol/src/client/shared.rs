@@ -8,10 +8,12 @@ use rustc_hash::FxHashMap;
 
 use super::EXCUSED_DOWNLINK;
 use super::coverage::Coverage;
+use super::pacer::Pacer;
 use super::prefix_cache::PrefixCache;
 use crate::health::{CostModel, EventLoopLag, FailureDetector};
 use crate::limits::{
-    BUSY_RETRY, LAPSE, NOTICE_AFTER, PROBE_PERIOD, RETRY_AFTER, STARVING_LEASE, UNKNOWN_ROUND_TRIP,
+    BUSY_RETRY, LAPSE, NOTICE_AFTER, POLL_SPACING, PROBE_PERIOD, QUESTION_SPACING, RETRY_AFTER,
+    STARVING_LEASE, UNKNOWN_ROUND_TRIP,
 };
 use crate::membership::Discovery;
 use crate::outbox::Outbox;
@@ -57,6 +59,9 @@ pub(super) struct Shared {
     told_starving: FxHashMap<NodeId, Time>,
     /// The connections that carry bulk rows, and until when.
     bulk_until: FxHashMap<NodeId, Time>,
+    /// Limits on all its questions, and on the part of them that only polls.
+    pub questions: Pacer,
+    pub polls: Pacer,
     last_epoch: u32,
 }
 
@@ -82,6 +87,8 @@ impl Shared {
             starving: None,
             told_starving: FxHashMap::default(),
             bulk_until: FxHashMap::default(),
+            questions: Pacer::new(QUESTION_SPACING),
+            polls: Pacer::new(POLL_SPACING),
             last_epoch: 0,
             config,
         }
@@ -120,6 +127,7 @@ impl Shared {
     /// Sends a message that the peer must answer, or else become a suspect.
     pub fn ask(&mut self, now: Time, advert: &Advert, message: Message) {
         self.outbox.send(now, &advert.contact, message);
+        self.questions.charge(now, 1);
         self.detector.expect(
             self.outbox.free_at() + self.rows_ahead(advert, 1.0 - EXCUSED_DOWNLINK),
             advert.contact.id,

@@ -9,7 +9,9 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 
 use super::Estimate;
-use crate::limits::{CONNECTED, PROBE_PERIOD, REPLY_SLACK, SUSPICION_MEMORY, UNKNOWN_ROUND_TRIP};
+use crate::limits::{
+    CONNECTED, NOTABLE_PAUSE, PROBE_PERIOD, REPLY_SLACK, SUSPICION_MEMORY, SYN_PERIOD, UNKNOWN_ROUND_TRIP,
+};
 use crate::time::{from_ms, to_ms};
 use crate::{Coordinates, NodeId, Time};
 
@@ -188,7 +190,8 @@ impl FailureDetector {
     /// By when a suspect should answer, if a cut seems to have just ended. It must be probed first, and perhaps dialed.
     pub fn expected_back(&self, now: Time, id: NodeId, expected: Option<Duration>) -> Option<Time> {
         let healed = self.suspicion(id)?.healed?;
-        let wait = *PROBE_PERIOD.start() + self.usual_dial(self.round_trip(id).or(expected));
+        let dial = self.usual_dial(self.round_trip(id).or(expected));
+        let wait = dial.max(SYN_PERIOD + self.slack) + NOTABLE_PAUSE;
         Some(healed + wait.min(*PROBE_PERIOD.end())).filter(|&at| now < at)
     }
 

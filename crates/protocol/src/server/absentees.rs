@@ -6,7 +6,7 @@
 
 use rustc_hash::FxHashSet;
 
-use crate::limits::{PROBATION, STARVING_LEASE};
+use crate::limits::{STARVING_LEASE, SYN_PERIOD};
 use crate::{NodeId, ReplicaId, Time};
 
 /// Clients vanish all the time. It is taken for a cut if this many are silent, and they have this share of the replicas.
@@ -36,7 +36,7 @@ impl Absentees {
 
     /// Notes that a newcomer has been admitted. True if it must not start yet.
     pub fn on_newcomer(&mut self, now: Time, id: ReplicaId) -> bool {
-        self.on_probation.extend(self.is_cut.then_some((id, now + PROBATION)));
+        self.on_probation.extend(self.is_cut.then_some((id, now + SYN_PERIOD)));
         self.is_cut
     }
 

@@ -577,9 +577,19 @@ impl Pipeline {
         let is_waiting = self.outputs.end() < progress.length() && !self.route().is_empty();
         let poll_at =
             |timers: &Timers| progress.overdue_at.filter(|_| is_waiting).map(|at| at.max(timers.poll));
-        let is_polling = poll_at(&self.timers).is_some_and(|at| at <= now);
+        let mut is_polling = poll_at(&self.timers).is_some_and(|at| at <= now);
+        if let Some(turn) = shared.polls.full_until(now, true).filter(|_| is_polling) {
+            (is_polling, self.timers.poll) = (false, turn + POLL_PERIOD.end().mul_f32(shared.rng.random()));
+        }
         if is_polling || now >= self.timers.tend {
-            self.tend(now, shared, progress, is_polling);
+            let is_stalled = self.timers.broken.is_some() || now - progress.waiting_since >= NOTICE_AFTER;
+            match shared.questions.full_until(now, is_stalled && progress.delivered > 0) {
+                Some(turn) => {
+                    (is_polling, self.timers.tend, self.timers.poll) =
+                        (false, turn, self.timers.poll.max(turn))
+                }
+                None => self.tend(now, shared, progress, is_polling),
+            }
         }
         let is_eager = !self.is_forwarded || progress.length() < self.eager_until || progress.window < WINDOW;
         let more = self.feed(now, shared, progress, is_eager || is_polling);
@@ -657,6 +667,9 @@ impl Pipeline {
     fn poll(&mut self, now: Time, shared: &mut Shared, progress: &Progress<'_>) {
         let (mut interval, length) = ((now - progress.waiting_since) / 4, progress.length());
         let mut blamed = Vec::new();
+        let asked =
+            self.replicas.iter().filter(|it| it.is_active() && !shared.detector.is_suspect(it.peer()));
+        shared.polls.charge(now, asked.count() as u32);
         for replica in self.replicas.iter_mut().filter(|replica| replica.is_active()) {
             replica.is_due = true;
             interval = interval.max(shared.round_trip(&replica.advert));
@@ -717,6 +730,11 @@ impl Pipeline {
         if progress.delivered == 0 && self.route().is_empty() && shared.is_bootstrapping() {
             return self.replan_by(now + *POLL_PERIOD.start());
         }
+        let expected_back = self.replicas.expected_back(now, shared);
+        if let Some(until) = expected_back.filter(|_| shared.lag.is_busy()) {
+            self.is_surprised = true;
+            return self.replan_by(until);
+        }
         let is_broken = self.timers.broken.is_some();
         let is_waiting = is_broken || self.is_recovering || progress.delivered == 0;
         let is_newcomer = progress.delivered == 0 && self.route().is_empty();
@@ -742,7 +760,6 @@ impl Pipeline {
             return;
         }
         let is_urgent = is_degraded || is_waiting;
-        let expected_back = self.replicas.expected_back(now, shared);
         if expected_back.is_none() {
             let role = if is_urgent && !is_newcomer { Role::Active } else { Role::Standby };
             choices.add_strangers(self.blocks, role, is_urgent);

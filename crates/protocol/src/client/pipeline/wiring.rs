@@ -8,6 +8,7 @@ use crate::client::Shared;
 use crate::client::replica::{Phase, Purpose, Replica, Wiring};
 use crate::client::session::Progress;
 use crate::config::transfer_ms;
+use crate::limits::NOTICE_AFTER;
 use crate::*;
 
 /// The share of its downlink that a client's subscriptions may take together.
@@ -69,11 +70,14 @@ impl Wirer<'_> {
     ) -> Option<Time> {
         let copied = self.choose_copies(shared, progress, mode.is_unsettled);
         let epochs: Vec<u32> = self.replicas.iter().map(|replica| replica.id.epoch).collect();
+        // After a cut, a client that is short of CPU first brings back the replicas that its sessions wait for.
+        let is_shedding = shared.lag.is_busy() && now - progress.waiting_since > NOTICE_AFTER;
         let mut retry = None;
         for epoch in epochs {
             let replica = self.replicas.get(epoch).expect("just seen");
             if shared.detector.is_suspect(replica.peer())
                 || replica.phase == Phase::Cached && replica.purpose == Purpose::Idle
+                || is_shedding && !replica.is_active() && replica.was_standby()
             {
                 continue;
             }
