@@ -6,7 +6,9 @@
 
 use std::ops::Range;
 
-use crate::history::{FaultKind, History, Ms, PeerChange, Periods, Reason, Session, Timeline, Wait};
+use crate::history::{
+    Fault, FaultKind, History, Ms, PeerChange, Periods, Reason, Route, Session, Timeline, Wait,
+};
 use crate::scenario::{PeerClass, Scenario};
 
 /// Work is allowed this many times its bare cost, since a design must first notice that it is needed, and must go on
@@ -45,7 +47,7 @@ impl<'a> Allowance<'a> {
             return work_ms as Ms;
         }
         // Promise 3's clock starts again at each loss, and stands still in a hole. A first token's does neither.
-        let attempts = 1 + self.timeline.losses(wait.session, wait.period()).len();
+        let attempts = 1 + self.timeline.losses(wait.session, wait.period()).len() + self.lies(wait);
         let committed = wait.start + REFUSAL_WITHIN - HOLE_KNOWN_WITHIN;
         let holes = self.timeline.holes(Some(&wait.session.region)).any;
         let full = if self.scenario.expect.capacity_stalls {
@@ -94,6 +96,23 @@ impl<'a> Allowance<'a> {
             + sessions * (hops * send_ms + self.scenario.activation_ms(downlink));
         // A verified session has two chains, which may have to share the bottleneck with each other's neighbours.
         (replay_ms + step_ms) * if expect.verified { 2.0 } else { 1.0 }
+    }
+
+    /// How many spells of lying the session's chains met during `wait`. A liar must be replaced as a lost peer must.
+    fn lies(&self, wait: Wait) -> usize {
+        let chains =
+            || wait.session.routes.iter().chain(&wait.session.witnesses).filter(|route| route.ms < wait.end);
+        let is_met = |fault: &&Fault| {
+            let names_liar = |route: &&Route| route.chain.iter().any(|hop| hop.peer == fault.peer);
+            fault.ms < wait.end && chains().filter(names_liar).any(|route| route.ms < fault.until_ms)
+        };
+        self.timeline
+            .history
+            .faults
+            .iter()
+            .filter(|fault| matches!(fault.kind, FaultKind::Lie))
+            .filter(is_met)
+            .count()
     }
 
     /// What slow spells add to `work_ms`, while they leave a block no healthy holder in reach. A verified session needs
