@@ -9,7 +9,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use libp2p::core::upgrade::NegotiationError;
 use libp2p::swarm::dial_opts::DialOpts;
-use libp2p::swarm::{NetworkBehaviour, SwarmEvent};
+use libp2p::swarm::{DialError, NetworkBehaviour, SwarmEvent};
 use libp2p::{Stream, StreamProtocol, Swarm, relay};
 use relay_model::ModelInfo;
 use relay_protocol::{Contact, NodeId};
@@ -124,6 +124,14 @@ struct Caller {
     relay: relay::client::Behaviour,
 }
 
+/// `ConnectionRefused` if the machine says that the node is not there: nothing listens, or another node does.
+fn kind_of(error: &DialError) -> io::ErrorKind {
+    // libp2p wraps the socket's error in types that `source` does not see through.
+    let is_absent =
+        matches!(error, DialError::WrongPeerId { .. }) || format!("{error:?}").contains("ConnectionRefused");
+    if is_absent { io::ErrorKind::ConnectionRefused } else { io::ErrorKind::Other }
+}
+
 impl Call {
     pub async fn make(
         to: &Contact,
@@ -157,7 +165,9 @@ impl Call {
                 SwarmEvent::Behaviour(CallerEvent::Opener(opened)) if opened.connection == connection => {
                     return Ok(Call { node: node.ok_or(io::ErrorKind::InvalidData)?, opened, _swarm: swarm });
                 }
-                SwarmEvent::OutgoingConnectionError { error, .. } => return Err(io::Error::other(error)),
+                SwarmEvent::OutgoingConnectionError { error, .. } => {
+                    return Err(io::Error::new(kind_of(&error), error));
+                }
                 SwarmEvent::ConnectionClosed { .. } => return Err(io::ErrorKind::ConnectionAborted.into()),
                 _ => {}
             }

@@ -1,6 +1,8 @@
 //! `relay status`: the peers of a swarm, and the holders and free KV cache of each block.
 
+use std::collections::HashMap;
 use std::fmt::{self, Display};
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,7 +12,7 @@ use futures::{StreamExt, stream};
 use indicatif::HumanCount;
 use relay_model::ModelInfo;
 use relay_net::{About, Client, SwarmKey, circuit_relay, peer_name};
-use relay_protocol::{Advert, Circuit, Contact, Cost, PeerState, Span};
+use relay_protocol::{Advert, Circuit, Contact, Cost, NodeId, PeerState, Span};
 use serde::Serialize;
 use tokio::time::timeout;
 
@@ -32,14 +34,35 @@ const LONGEST_SILENCE: Duration = Duration::from_secs(1);
 pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     let options = args.swarm.node_options(&args.swarm.cached_memory(), output).await?;
     let (key, client) = (options.key, Client::start(options)?);
-    let mut status = Status::of(client.model().info(), client.survey().await);
-    status.ask_peers(key).await;
+    let mut adverts = client.survey().await;
+    let mut answers = ask_peers(&adverts, key).await;
+    // The swarm may take a while to forget a peer, above all after many have restarted together.
+    let is_absent = |error: &io::Error| error.kind() == io::ErrorKind::ConnectionRefused;
+    adverts.retain(|advert| {
+        !answers.get(&advert.contact.id).is_some_and(|it| it.as_ref().is_err_and(is_absent))
+    });
+    let mut status = Status::of(client.model().info(), adverts);
+    for peer in &mut status.peers {
+        peer.about = answers.remove(&peer.contact.id).and_then(Result::ok);
+    }
     output.text(format_args!("{}\n{}", status.block_table(), status.peer_table()))?;
     if output.json {
         json_line(&status)?;
     }
     client.close().await;
     Ok(())
+}
+
+/// What each holder says of itself, or why it could not be asked.
+async fn ask_peers(adverts: &[Arc<Advert>], key: Option<SwarmKey>) -> HashMap<NodeId, io::Result<About>> {
+    let ask = async |advert: &Arc<Advert>| (advert.contact.id, About::ask(&advert.contact, key).await);
+    let holders = adverts.iter().filter(|advert| !advert.span.is_empty());
+    let (mut asking, mut answers) =
+        (stream::iter(holders).map(ask).buffer_unordered(ASKED_AT_ONCE), HashMap::new());
+    while let Ok(Some((peer, answer))) = timeout(LONGEST_SILENCE, asking.next()).await {
+        answers.insert(peer, answer);
+    }
+    answers
 }
 
 /// What the peers' adverts say of a swarm.
@@ -106,12 +129,6 @@ impl Status {
     pub fn is_ready(&self, peers: usize) -> bool {
         self.peers.iter().filter(|peer| peer.state == "serving").count() >= peers
             && self.blocks.iter().all(|block| block.holders > 0)
-    }
-
-    async fn ask_peers(&mut self, key: Option<SwarmKey>) {
-        let ask = async |peer: &mut Peer| peer.about = About::ask(&peer.contact, key).await.ok();
-        let mut answers = stream::iter(&mut self.peers).map(ask).buffer_unordered(ASKED_AT_ONCE);
-        while let Ok(Some(())) = timeout(LONGEST_SILENCE, answers.next()).await {}
     }
 
     /// One line for each run of blocks that are alike.

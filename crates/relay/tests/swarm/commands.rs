@@ -126,6 +126,14 @@ fn status_shows_holders_free_room_and_holes() {
 }
 
 #[test]
+fn status_leaves_out_a_dead_peer_that_the_swarm_has_yet_to_forget() {
+    let swarm = Swarm::of("seeded:4", "");
+    let mut peers = swarm.pinned(&["0..2", "2..4"]);
+    peers[0].process.kill();
+    assert_eq!(status(&swarm.join)["peers"].as_array().unwrap().len(), 1);
+}
+
+#[test]
 fn peers_that_join_together_cover_every_block_evenly() {
     let mut swarm = Swarm::of("seeded:24", "");
     let _peers: Vec<Node> = (0..8).map(|_| Node::start(&format!("--join {} --span 6", swarm.join))).collect();
