@@ -89,3 +89,14 @@ fn a_request_larger_than_any_kv_cache_is_told_what_would_fit() {
     assert_eq!(session.end, End::Refused);
     assert!(error.contains("4..8") && error.contains("within 4096") && !error.contains("retry"), "{error}");
 }
+
+#[test]
+fn a_prefill_does_not_starve_behind_a_ring_that_lies_on_one_peer() {
+    let ask = |at_s| format!("{{ at_s = {at_s}, do = 'surge', sessions = 1, for_s = 0 }}");
+    // The first session keeps the peer busy for 200 s, and claims a pace that would leave gaps.
+    let slow = ["peers.0.step_ms=100", &format!("events=[{}, {}]", ask(0), ask(20))];
+    let mut story = Story::with(&[[0, 8]], &slow);
+    story.simulation.run_for(21.0);
+    let second = &story.judge().0.sessions[1];
+    assert!(second.tokens.first().is_some_and(|token| token.ms < 25_000), "{:?}", second.notices);
+}

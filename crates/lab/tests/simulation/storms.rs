@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use relay_lab::fuzz::{self, Options};
+use relay_lab::fuzz::{self, Options, Symptom};
 use relay_lab::scenario::Scenario;
 
 pub fn ordinary() -> Options {
@@ -30,6 +30,15 @@ fn every_session_outlives_random_storms_with_any_one_optimisation_off() {
 #[test]
 fn every_promise_holds_in_a_few_hundred_extreme_worlds() {
     are_outlived(0..200, &Options::default());
+}
+
+/// Specs and statuses chased each other on the first three's thin links. The others are verified sessions, of which one
+/// never looked at the blocks that it did not lack, and one had been refused too often to ask again.
+#[test]
+fn no_session_sticks_in_the_worlds_where_some_once_did() {
+    let failures = fuzz::run(vec![75_744, 91_750, 98_600, 64_254, 3_620], &Options::default()).unwrap();
+    let mut problems = failures.iter().flat_map(|failure| &failure.problems);
+    assert_eq!(problems.find(|problem| problem.symptom == Symptom::Stuck), None);
 }
 
 #[test]

@@ -27,7 +27,7 @@ pub(super) struct Coverage {
     presences: FxHashMap<NodeId, Presence>,
     /// By the end of the blocks that are needed, since a tap needs only the first few.
     watches: FxHashMap<u16, Watch>,
-    /// When a link of half the downlink's speed would have carried all that has lately come.
+    /// When a link of three quarters of the downlink's speed would have carried all that has lately come.
     busy_until: Time,
 }
 
@@ -82,7 +82,7 @@ impl Coverage {
 
     /// Notes that a message `took` so long on the client's downlink.
     pub fn on_received(&mut self, now: Time, took: Duration) {
-        self.busy_until = (self.busy_until.max(now) + 2 * took).min(now + WHOLE_FOR + took);
+        self.busy_until = (self.busy_until.max(now) + took * 4 / 3).min(now + WHOLE_FOR + took);
     }
 
     /// Whether answers may be queueing behind rows. In a hole, rows soon stop coming.

@@ -59,7 +59,7 @@ pub(super) struct Session {
     /// When the user was last told anything.
     told: Time,
     was_told_of_stall: bool,
-    /// When the present repair could begin: at the last token, or at the end of a hole.
+    /// When the present repair could begin: at the last token or the end of a hole, but for the time spent short of capacity.
     repairable_since: Time,
     /// How much of this wait has been for lack of capacity, and when that was last added to.
     starved: (Duration, Time),
@@ -97,6 +97,7 @@ pub(super) struct Progress<'a> {
     pub window: u32,
     is_sure_to_last: bool,
     ticket: u32,
+    max_queue: Duration,
 }
 
 impl Progress<'_> {
@@ -121,8 +122,7 @@ impl Progress<'_> {
     }
 
     pub fn demand(&self, is_background: bool) -> Demand {
-        let max_queue =
-            if self.delivered == 0 && !is_background { self.request.max_queue } else { REPAIR_QUEUE };
+        let max_queue = if is_background { REPAIR_QUEUE } else { self.max_queue };
         Demand {
             length: self.length(),
             expected_length: self.expected_length(),
@@ -178,6 +178,7 @@ macro_rules! progress {
             is_sampling: $session.is_sampling,
             window: window(&$shared.config, &$session.request),
             ticket: $session.ticket,
+            max_queue: $session.max_queue($now),
         }
     };
 }
@@ -339,6 +340,17 @@ impl Session {
             + shared.lag.slack() / 2
     }
 
+    /// The longest queue that it joins. A newcomer that has lost time, as in a hole, must still get its token before it would be
+    /// refused, although those who waited with it join the same queues.
+    fn max_queue(&self, now: Time) -> Duration {
+        let time_left = LATEST_REFUSAL.saturating_sub(now - self.waiting_since);
+        match self.request.max_queue {
+            _ if self.delivered() > 0 => REPAIR_QUEUE,
+            most if self.state == State::Admitting && most < LATEST_REFUSAL => most.min(time_left / 2),
+            most => most,
+        }
+    }
+
     /// A prefill that has had its time in the queue counts as a session under way.
     fn class(&self, now: Time) -> Class {
         let has_waited = self.state != State::Admitting
@@ -477,7 +489,10 @@ impl Session {
     fn count_starvation(&mut self, now: Time, shared: &mut Shared, stall: Stall) {
         let (starved, counted) = self.starved;
         let was_starving = matches!(self.state, State::Stalled(Stall::Capacity(_)));
-        self.starved = (starved + if was_starving { now - counted } else { Duration::ZERO }, now);
+        let more = if was_starving { now - counted } else { Duration::ZERO };
+        self.starved = (starved + more, now);
+        // A repair that finds room at last has the rest of its time.
+        self.repairable_since = (self.repairable_since + more).min(now);
         let blocks = match stall {
             Stall::Capacity(blocks) => blocks,
             Stall::Repairing => self.verifier.holdup(shared, self.tokens.end()).blocks(),

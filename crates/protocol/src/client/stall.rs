@@ -17,7 +17,7 @@ const SILENT_TIMEOUTS: u32 = 3;
 /// A wait for a token after the first.
 pub(super) struct Wait {
     pub holdup: Holdup,
-    /// For how long every block has had a holder.
+    /// For how long every block has had a holder, and the user has not been told that capacity is short.
     pub repairable_for: Duration,
     /// Whether the user has last been told so. Each new plan of an overdue repair must not take that back.
     pub was_short_of_capacity: bool,
