@@ -1,5 +1,7 @@
 //! The sending end of a subscription: a cursor into one activation log.
 
+use std::time::Duration;
+
 use crate::activation_log::ActivationLog;
 use crate::config::transfer_ms;
 use crate::limits::NOTABLE_PAUSE;
@@ -70,13 +72,18 @@ impl Feed {
     ) -> Option<Rows> {
         // A long message would keep all answers off a slow reader's downlink.
         let row_ms = transfer_ms(log.row_bytes(position_bytes), self.mbit);
-        let count = self.backlog(log).min(most).min((to_ms(NOTABLE_PAUSE) / row_ms).max(1.0) as u32);
-        let count = count.min(self.most_rows);
+        let most = most.min(self.most_rows).min(self.rows_within(NOTABLE_PAUSE, log.row_bytes(position_bytes)));
+        let count = self.backlog(log).min(most);
         (count > 0 && now >= self.rested).then(|| {
             self.most_rows = self.most_rows.max(2 * count);
             self.rested = now + from_ms(count as f32 * row_ms);
             self.take(log, count)
         })
+    }
+
+    /// How many rows the reader's rate limit lets through in `time`, and at least one.
+    pub fn rows_within(&self, time: Duration, row_bytes: u32) -> u32 {
+        (to_ms(time) / transfer_ms(row_bytes, self.mbit)).max(1.0) as u32
     }
 
     fn take(&mut self, log: &ActivationLog, count: u32) -> Rows {

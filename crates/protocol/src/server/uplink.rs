@@ -9,14 +9,14 @@ use rustc_hash::FxHashMap;
 
 use super::replica::{Reader, ReaderKey, Replica};
 use super::{Out, Replicas};
-use crate::feed::DECODE_ROWS;
+use crate::feed::{BACKGROUND_ROWS, DECODE_ROWS};
 use crate::limits::{NOTABLE_PAUSE, RETRY_AFTER, UPLINK_GAP};
 use crate::scheduler::{Scheduler, Turn};
 use crate::*;
 
 /// On a connection that also carries decode steps, bulk goes in pieces of this size, so that backpressure can stop it before
 /// much stands in their way. A congestion window may be far smaller than the link.
-const BESIDE_STEPS_BYTES: u32 = 32 << 10;
+const BESIDE_STEPS_BYTES: u32 = 128 << 10;
 
 pub(super) struct Uplink {
     /// A job whose reader has gone, or has changed its class, is dropped when its turn comes.
@@ -63,7 +63,8 @@ impl Uplink {
     }
 
     /// Fills the uplink for the `gap` until the next steps come out. Background rows go only in a lull, when a batch has
-    /// just begun or none is running, as the gap is then at its longest.
+    /// just begun or none is running, as the gap is then at its longest. They leave the end of a gap unused rather than go a
+    /// row or two at a time, since a message costs both ends more CPU than its rows do.
     pub fn send_bulk(
         &mut self,
         now: Time,
@@ -71,13 +72,15 @@ impl Uplink {
         replicas: &mut Replicas,
         gap: Duration,
         is_lull: bool,
+        is_computing: bool,
     ) {
         let row_bytes = out.outbox.position_bytes;
-        let mut wake = None;
+        let (mut wake, mut has_sent) = (None, false);
         let classes = [Class::Repair, Class::Prefill, Class::Background];
         for class in classes.into_iter().filter(|&class| is_lull || class != Class::Background) {
             // A more urgent stream that rests for its reader's rate limit needs the link again when that ends.
             let gap = wake.map_or(gap, |wake: Time| gap.min(wake - now));
+            let urgent_wake = wake;
             self.scheduler.serve(class, |(id, key)| {
                 let Some(replica) = replicas.get_mut(&id) else { return Turn::Done(0.0) };
                 let found = replica.readers.iter().position(|it| it.key == key && it.queued == Some(class));
@@ -86,12 +89,13 @@ impl Uplink {
                 let (feed, mut used_ms) = (&mut replica.readers[index].feed, 0.0);
                 if feed.has_bulk(&replica.outputs) && !out.outbox.backpressured.contains(&key.0) {
                     let room = out.outbox.room(now, gap, row_bytes);
-                    if room == 0 {
+                    if room == 0 || class == Class::Background && has_sent && room < BACKGROUND_ROWS / 2 {
                         wake = Some(now);
                         return Turn::NoRoom;
                     }
                     let room = if self.stepping.contains_key(&key.0) {
                         room.min((BESIDE_STEPS_BYTES / row_bytes).max(1))
+                            .min(feed.rows_within(*UPLINK_GAP.end() / 2, row_bytes).max(2))
                     } else {
                         room
                     };
@@ -106,6 +110,7 @@ impl Uplink {
                     if let Some(rows) = rows {
                         used_ms = rows.count() as f32 * out.outbox.send_ms(row_bytes);
                         replica.send(now, out, index, rows);
+                        has_sent = true;
                     }
                 }
                 let (owed, reader) = (owed(replica, index), &mut replica.readers[index]);
@@ -116,6 +121,10 @@ impl Uplink {
                 reader.queued = None;
                 Turn::Done(used_ms)
             });
+            // The end of the batch is the next lull, and needs no timer.
+            if class == Class::Background && is_computing && gap <= *UPLINK_GAP.end() {
+                wake = urgent_wake;
+            }
         }
         self.wake = wake.map(|rested| out.outbox.next_chance(now, rested));
     }

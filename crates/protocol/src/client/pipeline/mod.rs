@@ -874,7 +874,8 @@ impl Pipeline {
         self.choose_sampler(now, shared, progress);
         self.eager_until = length + progress.window;
         (self.timers.broken, self.timers.standbys) = (None, Some(now));
-        self.timers.poll = now + from_ms(self.token_ms).clamp(*POLL_PERIOD.start(), *POLL_PERIOD.end());
+        let due_ms = self.token_ms + if is_first { self.catch_up_ms } else { 0.0 };
+        self.timers.poll = now + from_ms(due_ms).clamp(*POLL_PERIOD.start(), *POLL_PERIOD.end());
         self.timers.review = now + REVIEW.mul_f32(shared.rng.random_range(0.3..1.0));
         let choices = Choices::new(now, shared, progress, self.context());
         if let Some(route) = choices.path_of(&self.replicas.route) {
