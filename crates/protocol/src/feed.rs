@@ -72,7 +72,8 @@ impl Feed {
     ) -> Option<Rows> {
         // A long message would keep all answers off a slow reader's downlink.
         let row_ms = transfer_ms(log.row_bytes(position_bytes), self.mbit);
-        let most = most.min(self.most_rows).min(self.rows_within(NOTABLE_PAUSE, log.row_bytes(position_bytes)));
+        let most =
+            most.min(self.most_rows).min(self.rows_within(NOTABLE_PAUSE, log.row_bytes(position_bytes)));
         let count = self.backlog(log).min(most);
         (count > 0 && now >= self.rested).then(|| {
             self.most_rows = self.most_rows.max(2 * count);

@@ -19,6 +19,9 @@ pub trait Machine {
     /// Takes one input. `now` never runs backwards.
     fn handle(&mut self, now: Time, input: Input);
 
+    /// Says that the driver has just spent this long on its inputs, and meanwhile neither read nor wrote a socket.
+    fn on_busy(&mut self, _time: std::time::Duration) {}
+
     /// The next thing for the driver to do.
     fn poll_output(&mut self) -> Option<Output<Self::Event>>;
 

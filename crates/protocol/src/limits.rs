@@ -202,6 +202,7 @@ pub const OVERLOADED_LAG: Duration = ms(20);
 /// One freeze of the machine must not count as lag for long.
 pub const LONGEST_LAG_SAMPLE: Duration = ms(100);
 /// Lag lengthens a time-out by at most this, which leaves time to replace a dead peer within the 10 s that are promised.
+/// The exception is a node so late that no dial could succeed in that time.
 pub const LONGEST_LAG_SLACK: Duration = secs(1);
 
 /// Beside its KV cache, a peer may keep this many saved activations for each position of that cache.

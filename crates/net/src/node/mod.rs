@@ -38,6 +38,9 @@ const SWEEP_EVERY: Duration = Duration::from_secs(5);
 /// After this many inputs of one kind, the node yields to the runtime's other tasks.
 const INPUTS_A_TURN: usize = 64;
 
+/// A machine is told of a turn that lasts longer than this.
+const LONG_TURN: Duration = Duration::from_millis(1);
+
 /// How many peers' addresses are remembered for rejoining. Some of that many will still be up after a long absence.
 const MOST_ACQUAINTANCES: usize = 32;
 
@@ -109,6 +112,8 @@ pub struct Node<M: Machine> {
     compute: Compute,
     /// When the machine's clock read zero.
     started: Instant,
+    /// During [`Node::drive`]: since when it has been busy without telling the machine.
+    busy_since: Option<Time>,
     next_sweep: Instant,
     last_heartbeat: Instant,
     alarm: Alarm,
@@ -152,6 +157,7 @@ impl<M: Machine> Node<M> {
             ),
             compute: Compute::new(options.model, fetcher, emulated, options.edge, timer.alarm()),
             started,
+            busy_since: None,
             next_sweep: started + SWEEP_EVERY,
             last_heartbeat: started,
             alarm: timer.alarm(),
@@ -169,12 +175,22 @@ impl<M: Machine> Node<M> {
 
     pub fn feed(&mut self, input: Input) {
         self.tally.count(&input);
-        self.machine.handle(self.now(), input);
+        let now = self.now();
+        self.report_long_turn(now);
+        self.machine.handle(now, input);
         self.carry_out();
+    }
+
+    /// Sockets are read and written by other tasks, which wait until this one's turn is over.
+    fn report_long_turn(&mut self, now: Time) {
+        if let Some(since) = self.busy_since.as_mut().filter(|since| now - **since > LONG_TURN) {
+            self.machine.on_busy(now - std::mem::replace(since, now));
+        }
     }
 
     /// Does all that can be done now, and has the task woken when there is more.
     pub fn drive(&mut self, cx: &mut Context<'_>) -> Result<(), NetError> {
+        self.busy_since = Some(self.now());
         self.carry_out();
         self.poll_swarm(cx);
         self.wire.poll(cx);
@@ -189,6 +205,8 @@ impl<M: Machine> Node<M> {
                 cx.waker().wake_by_ref();
             }
         }
+        self.report_long_turn(self.now());
+        self.busy_since = None;
         let deadline = self
             .machine_deadline()
             .into_iter()

@@ -25,13 +25,21 @@ use crate::{Edge, Identity, JoinAddress, Substream};
 struct Puppet {
     inputs: VecDeque<Input>,
     outputs: VecDeque<Output<()>>,
+    /// How long it takes over each input, and for how long it has been told that it was busy.
+    work: Duration,
+    busy: Duration,
 }
 
 impl Machine for Puppet {
     type Event = ();
 
     fn handle(&mut self, _: Time, input: Input) {
+        std::thread::sleep(self.work);
         self.inputs.push_back(input);
+    }
+
+    fn on_busy(&mut self, time: Duration) {
+        self.busy += time;
     }
 
     fn poll_output(&mut self) -> Option<Output<()>> {
@@ -339,4 +347,13 @@ async fn readers_that_stop_are_dropped_once_too_much_waits_for_them_all() {
     assert!(matches!(test_swarm.input(0).await, Input::Lost(lost) if deaf.iter().any(|(id, _)| *id == lost)));
     test_swarm.send(0, 1, 2);
     assert_eq!(test_swarm.receive(1).await, 2);
+}
+
+#[tokio::test]
+async fn a_machine_is_told_how_long_it_has_kept_the_sockets_waiting() {
+    let (mut test_swarm, work) = (TestSwarm::with_a_client().await, Duration::from_millis(200));
+    (test_swarm.node(0).machine.work, test_swarm.node(0).machine.busy) = (work, Duration::ZERO);
+    test_swarm.send(1, 0, 1);
+    test_swarm.receive(0).await;
+    assert!(test_swarm.node(0).machine.busy >= work);
 }

@@ -12,7 +12,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 
 use super::Shared;
-use crate::limits::{HOLE_NOTICE, PROBE_PERIOD, WHOLE_FOR};
+use crate::limits::{HOLE_NOTICE, LONGEST_LAG_SLACK, PROBE_PERIOD, WHOLE_FOR};
 use crate::routing::holes;
 use crate::*;
 
@@ -122,7 +122,8 @@ pub(super) fn find_hole(
     }
     shared.coverage.watches.insert(blocks.end, watch);
     // A late timer must not make the notice late.
-    let patience = (PROOF_ROUND_TRIPS * shared.far_round_trip).max(patience - shared.lag.slack() / 2);
+    let patience = (PROOF_ROUND_TRIPS * shared.far_round_trip)
+        .max(patience - shared.lag.slack().min(LONGEST_LAG_SLACK) / 2);
     (watch.unproven_for(now, since) >= patience).then(|| watch.lacking.unwrap_or(blocks))
 }
 

@@ -27,8 +27,10 @@ use crate::limits::{NOTABLE_DELAY, RETRY_AFTER};
 use crate::time::from_ms;
 use crate::*;
 
-/// The share of a busy downlink's time that does not count against peers. If all of it did, nobody would ever be suspected.
+/// The shares of a busy downlink's time, and of a busy event loop's, that do not count against peers. If all of it did, a
+/// flood would keep anybody from being suspected.
 const EXCUSED_DOWNLINK: f32 = 0.75;
+const EXCUSED_WORK: f32 = 0.9;
 
 /// A researcher's node. It says nothing until it is first asked something.
 pub struct Client {
@@ -193,7 +195,7 @@ impl Client {
             shared.health_changes.push(peer);
         }
         if shared.discovery.take_changed() && shared.sessions > 0 {
-            shared.on_membership_changed(now);
+            shared.on_membership_changed();
             self.sessions.touch_all().for_each(|session| session.on_membership_changed(now, shared));
         }
         for peer in std::mem::take(&mut shared.health_changes) {
@@ -248,6 +250,11 @@ impl Machine for Client {
             Input::Computed(_) | Input::Timeout => {}
         }
         self.advance(now);
+    }
+
+    /// Otherwise the plans that one suspect brings would make others miss their deadlines, and bring more plans.
+    fn on_busy(&mut self, time: std::time::Duration) {
+        self.shared.detector.excuse(time.mul_f32(EXCUSED_WORK));
     }
 
     fn poll_output(&mut self) -> Option<Output<Self::Event>> {

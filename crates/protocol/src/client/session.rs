@@ -56,6 +56,8 @@ pub(super) struct Session {
     is_follow_up: bool,
     /// The progress that the user was last told of.
     prefilled: u32,
+    /// When the client itself last kept it from starting.
+    held_back: Time,
     /// When the user was last told anything.
     told: Time,
     was_told_of_stall: bool,
@@ -216,6 +218,7 @@ impl Session {
             was_repaired: false,
             is_follow_up,
             prefilled: 0,
+            held_back: now,
             told: now,
             was_told_of_stall: false,
             repairable_since: now,
@@ -296,10 +299,11 @@ impl Session {
 
     /// Does all that is due, and says when to be called again: never, once the session is over.
     pub fn advance(&mut self, now: Time, shared: &mut Shared) -> Option<Time> {
-        if self.state == State::Admitting
-            && let Some(reason) = shared.holds_back_newcomers(now)
-        {
-            return self.hold_back(now, shared, reason);
+        if self.state == State::Admitting {
+            if let Some(reason) = shared.holds_back_newcomers(now) {
+                return self.hold_back(now, shared, reason);
+            }
+            shared.discovery.locate(now);
         }
         if self.state == State::Closed {
             return None;
@@ -361,7 +365,9 @@ impl Session {
 
     fn hold_back(&mut self, now: Time, shared: &mut Shared, reason: GenerateError) -> Option<Time> {
         if now - self.waiting_since < self.request.max_queue.min(ADMISSION_PATIENCE) {
-            return Some(now + RETRY_AFTER);
+            self.held_back = now;
+            // These wake-ups are all that a client with no other session can measure its lag by.
+            return Some(now + RETRY_AFTER / 8);
         }
         self.fail(now, shared, reason);
         None
@@ -420,7 +426,8 @@ impl Session {
             Holdup::Slow(_) => {
                 let deadline_ms = self.rhythm.bound().max(TOLERATED_SLOWNESS * self.verifier.token_ms());
                 // A late timer must not make the notice late.
-                stall::slow_after(deadline_ms, self.verifier.lead().idle_token_ms) - shared.lag.slack()
+                stall::slow_after(deadline_ms, self.verifier.lead().idle_token_ms)
+                    - shared.lag.slack().min(LONGEST_LAG_SLACK)
             }
             _ => NOTICE_AFTER,
         };
@@ -463,6 +470,7 @@ impl Session {
         let patience = if self.state == State::Prefilling { LONGEST_REPAIR } else { HOLE_NOTICE };
         let is_oriented = self.state != State::Admitting || !shared.is_bootstrapping();
         if is_oriented
+            && !shared.lag.is_deaf()
             && let Some(hole) = find_hole(now, shared, all, self.waiting_since, patience)
             && (matches!(self.state, State::Stalled(Stall::NoHolder(_)))
                 || !shared.coverage.is_downlink_full(now))
@@ -518,6 +526,7 @@ impl Session {
         let refusal = stall::refusal(stall::Newcomer {
             holdup,
             waited,
+            tried_for: now - self.held_back,
             is_admitted: self.state != State::Admitting,
             is_in_touch,
             had_holder: shared.discovery.membership().possible_holders(holdup.blocks()).next().is_some(),

@@ -219,7 +219,7 @@ impl Shared {
 
     /// Why the client starts no new session now, if it does not: it must first see through those that it has.
     pub fn holds_back_newcomers(&self, now: Time) -> Option<GenerateError> {
-        if self.lag.is_overloaded() && self.sessions > 1 {
+        if self.lag.is_overloaded() {
             return Some(GenerateError::Overwhelmed { retry_after: BUSY_RETRY });
         }
         let (full, _) = self.starving.filter(|&(_, at)| now - at < *PROBE_PERIOD.start())?;
@@ -256,8 +256,7 @@ impl Shared {
         Some((least, holes(blocks, roomier.map(|block| Span::new(block, block + 1)))[0]))
     }
 
-    pub fn on_membership_changed(&mut self, now: Time) {
-        self.discovery.locate(now);
+    pub fn on_membership_changed(&mut self) {
         let membership = self.discovery.membership();
         let places = || membership.live().filter_map(|advert| advert.coordinates);
         // A few peers may be wrong about where they are.

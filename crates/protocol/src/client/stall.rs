@@ -27,6 +27,8 @@ pub(super) struct Wait {
 pub(super) struct Newcomer {
     pub holdup: Holdup,
     pub waited: Duration,
+    /// The part of that since its own client let it start.
+    pub tried_for: Duration,
     /// Whether it has had a whole chain.
     pub is_admitted: bool,
     /// Whether any node of the swarm answers.
@@ -78,7 +80,8 @@ pub(super) fn refusal(newcomer: Newcomer) -> Option<GenerateError> {
     let is_impatient =
         is_last_chance || !newcomer.is_admitted && waited >= ADMISSION_PATIENCE.max(newcomer.max_queue);
     let busy = GenerateError::Busy { full: holdup.blocks(), retry_after: BUSY_RETRY };
-    let is_silent = !newcomer.is_in_touch && waited >= LONGEST_REPAIR.max(SILENT_TIMEOUTS * newcomer.timeout);
+    let is_silent =
+        !newcomer.is_in_touch && newcomer.tried_for >= LONGEST_REPAIR.max(SILENT_TIMEOUTS * newcomer.timeout);
     match holdup {
         Holdup::Hole(_) | Holdup::Repair(..) if is_silent && !newcomer.is_admitted => {
             Some(GenerateError::Unreachable)
@@ -138,6 +141,7 @@ mod tests {
         let newcomer = |holdup, waited, is_admitted| Newcomer {
             holdup,
             waited: seconds(waited),
+            tried_for: seconds(waited),
             is_admitted,
             is_in_touch: true,
             had_holder: true,

@@ -6,13 +6,19 @@
 use std::time::Duration;
 
 use crate::Time;
-use crate::limits::{BUSY_LAG, IDLE_LAG, LAG_MEMORY, LONGEST_LAG_SAMPLE, LONGEST_LAG_SLACK, OVERLOADED_LAG};
+use crate::limits::{
+    BUSY_LAG, HOLE_NOTICE, IDLE_LAG, LAG_MEMORY, LONGEST_LAG_SAMPLE, LONGEST_LAG_SLACK, OVERLOADED_LAG,
+};
 use crate::time::{from_ms, to_ms};
 
 /// The mean is over at most this many wake-ups.
 const SAMPLES: f32 = 24.0;
 /// On a busy machine the longest delays are about this many times the mean.
 const TAIL: f32 = 30.0;
+/// A dial and its answer wait for the event loop about this many times.
+const TURNS_OF_A_DIAL: u32 = 8;
+/// One freeze counts for no more than this many times the mean, so that only lateness which lasts raises that much.
+const LARGEST_SAMPLE: u32 = 8;
 
 #[derive(Default)]
 pub(crate) struct EventLoopLag {
@@ -24,9 +30,10 @@ pub(crate) struct EventLoopLag {
 impl EventLoopLag {
     /// Notes that a timer fired `late`.
     pub fn observe(&mut self, now: Time, late: Duration) {
-        let slept = (now - std::mem::replace(&mut self.last_wake, now)).saturating_sub(late);
-        self.samples = (self.samples + 1.0).min(LAG_MEMORY.div_duration_f32(slept).clamp(1.0, SAMPLES));
-        self.mean_ms += (to_ms(late.min(LONGEST_LAG_SAMPLE)) - self.mean_ms) / self.samples;
+        let counted = late.min(LONGEST_LAG_SAMPLE.max(LARGEST_SAMPLE * self.mean())).min(LAG_MEMORY);
+        let elapsed = (now - std::mem::replace(&mut self.last_wake, now)).saturating_sub(late) + counted;
+        self.samples = (self.samples + 1.0).min(LAG_MEMORY.div_duration_f32(elapsed).clamp(1.0, SAMPLES));
+        self.mean_ms += (to_ms(counted) - self.mean_ms) / self.samples;
     }
 
     pub fn mean(&self) -> Duration {
@@ -35,7 +42,8 @@ impl EventLoopLag {
 
     /// How much longer an answer may take because of this node's own lag.
     pub fn slack(&self) -> Duration {
-        self.mean().saturating_sub(IDLE_LAG).mul_f32(TAIL).min(LONGEST_LAG_SLACK)
+        let longest = LONGEST_LAG_SLACK.max(TURNS_OF_A_DIAL * self.mean());
+        self.mean().saturating_sub(IDLE_LAG).mul_f32(TAIL).min(longest)
     }
 
     /// Whether it should do without work that no session waits for.
@@ -45,7 +53,17 @@ impl EventLoopLag {
 
     /// Whether it should take on no new session.
     pub fn is_overloaded(&self) -> bool {
-        self.mean() > OVERLOADED_LAG
+        self.mean().mul_f32(self.uncertainty()) > OVERLOADED_LAG
+    }
+
+    /// Whether it is too late to tell a silent peer from one whose answer it has yet to read.
+    pub fn is_deaf(&self) -> bool {
+        TURNS_OF_A_DIAL * self.mean().div_f32(self.uncertainty()) > HOLE_NOTICE / 2
+    }
+
+    /// The factor by which the mean may be off by chance: two standard errors.
+    fn uncertainty(&self) -> f32 {
+        1.0 + 2.0 / self.samples.max(1.0).sqrt()
     }
 }
 
@@ -65,6 +83,8 @@ mod tests {
         wake(&mut lag, 20_000);
         assert!(!lag.is_overloaded());
         (0..50).for_each(|_| wake(&mut lag, 40));
-        assert!(lag.is_overloaded() && lag.slack() == LONGEST_LAG_SLACK);
+        assert!(lag.is_overloaded() && lag.slack() == LONGEST_LAG_SLACK && !lag.is_deaf());
+        (0..10).for_each(|_| wake(&mut lag, 1500));
+        assert!(lag.is_deaf() && lag.slack() > 3 * LONGEST_LAG_SLACK);
     }
 }

@@ -142,3 +142,45 @@ fn a_late_client_does_not_wait_long_for_a_silent_stranger_when_there_is_another_
     let waited = silent[2].1 - silent[1].1;
     assert!(waited < Duration::from_millis(1500), "{waited:?}");
 }
+
+/// When a client gives up a peer that has fallen silent, if it is `busy` for so long after its first unanswered spec.
+fn patience(busy: Duration) -> Duration {
+    let mut swarm = Swarm::new([PEER, node(2)].map(Bench::of).into());
+    swarm.ask(1, 100);
+    swarm.run_for_tokens(50);
+    swarm.gossip([swarm.peers[1].peer.advert().clone()]);
+    let mut asked = None;
+    loop {
+        let Seen::Message(envelope) = swarm.next() else { continue };
+        if envelope.opening().is_some_and(|spec| spec.class == Class::Repair) {
+            return swarm.now - asked.unwrap();
+        } else if envelope.to == PEER && envelope.is_question() && asked.is_none() {
+            asked = Some(swarm.now);
+            swarm.client.on_busy(busy);
+        } else if ![envelope.from, envelope.to].contains(&PEER) {
+            swarm.deliver(envelope);
+        }
+    }
+}
+
+#[test]
+fn the_time_that_a_client_spends_on_its_own_work_does_not_count_against_a_peer() {
+    let busy = Duration::from_millis(400);
+    assert!(patience(busy) > patience(Duration::ZERO) + busy / 2);
+}
+
+#[test]
+fn a_late_peer_puts_off_its_standbys_and_takes_no_more_but_still_repairs() {
+    let mut bench = Bench::new();
+    let standby = bench.open(node(2), 1000, STANDBY, 0).unwrap();
+    for _ in 0..30 {
+        bench.now = bench.peer.poll_timeout().unwrap() + Duration::from_millis(15);
+        bench.feed(Input::Timeout);
+    }
+    bench.say(node(2), prompt(standby.id, 500));
+    assert_eq!(bench.give(node(2), &standby).unwrap().computed, 0);
+    assert!(bench.open(node(3), 1000, STANDBY, 0).is_none());
+    assert!(bench.open(node(4), 1000, REPAIR, 0).is_some());
+    bench.wait(10.0);
+    assert_eq!(bench.give(node(2), &standby).unwrap().computed, 500);
+}

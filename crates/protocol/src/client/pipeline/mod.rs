@@ -747,14 +747,11 @@ impl Pipeline {
         let target = choices.path_of(&self.replicas.target);
         let route_ms = route.as_ref().map_or(f32::INFINITY, |route| choices.planner().token_ms(route));
         let is_troubled = route.as_ref().is_none_or(|route| choices.is_troubled(route));
-        let is_degraded = is_troubled
-            || !is_waiting && route_ms > DEGRADED * self.token_ms && shared.config.strategy.migration;
+        let may_migrate = !is_waiting && !shared.lag.is_busy() && shared.config.strategy.migration;
+        let is_degraded = is_troubled || may_migrate && route_ms > DEGRADED * self.token_ms;
         let has_news = is_surprised
             || self.replicas.iter().any(|it| it.purpose == Purpose::Idle && it.is_granted() && it.is_due);
-        let is_migration_due = !is_waiting
-            && (is_review || has_news || !self.replicas.target.is_empty())
-            && !shared.lag.is_busy()
-            && shared.config.strategy.migration;
+        let is_migration_due = may_migrate && (is_review || has_news || !self.replicas.target.is_empty());
         if !(is_degraded || is_migration_due || is_waiting && has_news) {
             self.token_ms = self.token_ms.min(route_ms);
             return;
