@@ -13,6 +13,8 @@ const USEFUL_POSITIONS: u32 = 16_384;
 const LEAST_POSITIONS: u32 = 1024;
 /// Compute runs out before a larger cache does.
 const MOST_POSITIONS: u32 = 65_536;
+/// For the program's code, its messages, and what the allocator keeps. Busy peers were seen to take 54 MB.
+const PROGRAM_BYTES: u64 = 80_000_000;
 
 pub struct Budget {
     bytes: u64,
@@ -52,7 +54,7 @@ impl Budget {
     }
 }
 
-/// The most that weights, KV caches and saved activations will take, in a model of `blocks`.
+/// The most that the program, weights, KV caches and saved activations will take, in a model of `blocks`.
 pub fn memory(footprint: Footprint, blocks: u16, holding: Holding, positions: u32) -> u64 {
     let may_hold_an_end = match holding {
         Holding::Any(len) => len > 0,
@@ -61,7 +63,7 @@ pub fn memory(footprint: Footprint, blocks: u16, holding: Holding, positions: u3
     let block = footprint.block + u64::from(positions) * footprint.position;
     let activations = u64::from(positions) * SAVED_ROWS_PER_POSITION * footprint.activation;
     // Room for one more block holds a block's file while it is repacked, and at other times a batch's buffers.
-    let once = if length(holding) > 0 { activations + footprint.block } else { 0 };
+    let once = if length(holding) > 0 { PROGRAM_BYTES + activations + footprint.block } else { 0 };
     u64::from(length(holding)) * block + u64::from(may_hold_an_end) * footprint.ends + once
 }
 
@@ -92,8 +94,11 @@ mod tests {
     const FOOTPRINT: Footprint =
         Footprint { block: 500_000_000, ends: 1_500_000_000, position: 4096, activation: 32_768 };
 
+    /// With `megabytes` beyond what the program takes.
     fn size(megabytes: u64, holding: Option<Holding>, positions: Option<u32>) -> Option<(Holding, u32)> {
-        Budget::new(Some(ByteSize::mb(megabytes)), FOOTPRINT, 80).size(holding, positions).ok()
+        Budget::new(Some(ByteSize::mb(megabytes) + PROGRAM_BYTES), FOOTPRINT, 80)
+            .size(holding, positions)
+            .ok()
     }
 
     #[test]

@@ -49,7 +49,7 @@ pub struct Args {
     /// Pass on the traffic of at most this many peers that cannot be dialed
     #[arg(long, env = "RELAY_GUESTS", value_name = "N", default_value_t = PeerOptions::GUESTS)]
     guests: usize,
-    /// Use this much memory for weights and KV cache, such as 4GB [default: half of what is free]
+    /// Use at most this much memory, such as 4GB [default: half of what is free]
     #[arg(long, env = "RELAY_MEMORY", value_name = "SIZE")]
     memory: Option<ByteSize>,
     /// Send at most this many Mbit/s, and receive at most as many
