@@ -210,6 +210,15 @@ pub enum SessionEvent {
     },
     /// The next token is held up, or is now held up for another reason.
     Stalled(Stall),
+    /// A stalled session's KV cache is being rebuilt. This comes every few seconds, and does not end the stall.
+    Replaying {
+        /// How many positions the hop that is furthest behind has computed. It falls if that hop is lost too.
+        done: u32,
+        /// The session's length.
+        total: u32,
+        /// About how much longer it will take.
+        left: std::time::Duration,
+    },
     /// The stall is over.
     Resumed,
     /// All tokens have been delivered.

@@ -136,6 +136,8 @@ pub const STARVING_LEASE: Duration = secs(4);
 pub const LAPSE: Duration = secs(5);
 /// How long a client that reserved room and never used it is not believed.
 pub const DEFAULTER_MEMORY: Duration = secs(600);
+/// A peer holds room for the next turn of a conversation for at most about this long.
+pub const LONGEST_THINKING: Duration = secs(300);
 /// How long strangers can keep newcomers out of a peer that has room, on their word alone.
 pub const UNPROVEN_STARVING: Duration = secs(10);
 /// A client that was turned away is taken to want room for this long.

@@ -11,6 +11,9 @@ use crate::{Contact, Cost, Secret, SessionId, Span};
 /// A session that may end at any token asks for room for this many more positions, or for as many as it has generated.
 pub(crate) const GROWTH_POSITIONS: u32 = 1024;
 
+/// Standbys are taken until replicas hold this share of the KV cache. The rest is for their growth.
+const STANDBYS_FILL: f32 = 0.75;
+
 /// Names one replica of one session.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ReplicaId {
@@ -220,7 +223,7 @@ pub struct Load {
     pub free_positions: u32,
     /// The same for a repair, which may use the reserve.
     pub spare_positions: u32,
-    /// The share of its KV cache that sessions and standbys fill.
+    /// The share of its KV cache that sessions, standbys and awaited replicas will fill once they have caught up.
     pub cache_share: f32,
     /// How many active replicas it has.
     pub sessions: u16,
@@ -280,6 +283,12 @@ impl Load {
     /// The load of a peer that serves nobody.
     pub fn idle(cost: Cost, cache_positions: u32) -> Load {
         Load { cost, free_positions: cache_positions, spare_positions: cache_positions, ..Load::default() }
+    }
+
+    /// Whether one more standby, for this share of the KV cache, would find room to compute. One that does not only seems to
+    /// cover its hop.
+    pub(crate) fn has_room_for_standby(&self, share: f32) -> bool {
+        self.cache_share + share <= STANDBYS_FILL
     }
 
     pub(crate) fn is_valid(&self) -> bool {

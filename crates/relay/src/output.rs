@@ -104,6 +104,12 @@ pub enum Event {
         #[serde(skip_serializing_if = "Option::is_none")]
         blocks: Option<[u16; 2]>,
     },
+    /// So many positions of a lost KV cache have been rebuilt.
+    Replaying {
+        done: u32,
+        total: u32,
+        left_s: u64,
+    },
     Resumed,
     Done {
         digest: String,

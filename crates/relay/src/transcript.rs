@@ -131,6 +131,15 @@ impl Transcript {
             SessionEvent::Token { index, id, .. } => self.on_token(index, id)?,
             SessionEvent::Cached { .. } | SessionEvent::Activations { .. } => {}
             SessionEvent::Stalled(stall) => self.on_stall(stall)?,
+            SessionEvent::Replaying { done, total, left } => {
+                let left_s = left.as_secs();
+                self.output.event(&Event::Replaying { done, total, left_s })?;
+                let text = format!("replaying: {done} of {total} positions, about {left_s} s left");
+                match &mut self.live {
+                    Some(live) => live.stall(Some(text)),
+                    None => self.note(text)?,
+                }
+            }
             SessionEvent::Resumed => {
                 self.output.event(&Event::Resumed)?;
                 match &mut self.live {

@@ -153,6 +153,9 @@ fn translate(event: SessionEvent) -> Result<Event, ApiError> {
             }
             notice
         }
+        SessionEvent::Replaying { done, total, left } => {
+            json!({"event": "replaying", "done": done, "total": total, "left_s": left.as_secs()})
+        }
         SessionEvent::Resumed => json!({"event": "resumed"}),
     };
     Ok(Event::Notice(json))

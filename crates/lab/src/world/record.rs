@@ -181,6 +181,8 @@ impl Director {
             }
             Progress::Stalled(stall) => line.notices.push(Notice { ms, kind: stalled(stall) }),
             Progress::Cached(positions) => line.cached = Some(positions),
+            // A notice in the history would end the stall that this belongs to.
+            Progress::Replaying => {}
             Progress::Resumed => line.notices.push(Notice { ms, kind: NoticeKind::Resumed }),
             Progress::Done(digest) => (asked.digest, end) = (digest, Some(End::Done)),
             Progress::Failed { refusal, error } => {

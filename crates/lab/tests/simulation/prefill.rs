@@ -1,7 +1,11 @@
 //! A prompt that takes long is seen through, and one that can never fit is told so.
 
+use std::sync::{Arc, Mutex};
+
 use relay_lab::history::{End, NoticeKind, Session};
 use relay_lab::scenario::Fault;
+use relay_lab::sim::Tap;
+use relay_protocol::SessionEvent;
 
 use crate::story::{Story, TWO_OF_EACH};
 
@@ -40,6 +44,32 @@ fn a_prefill_that_keeps_advancing_is_seen_through_though_the_adverts_make_it_loo
     let costs = ["peers.0.step_ms=400", "peers.0.position_ms=0.05", "peers.0.cache_positions=32768"];
     let session = slow(&[[0, 8]], 20_000, &costs).ends_well();
     assert!(session.tokens[0].ms - session.asked_ms > 30_000);
+}
+
+#[test]
+fn a_user_in_a_long_replay_sees_its_progress_and_a_true_estimate() {
+    #[derive(Clone, Default)]
+    struct Reports(Arc<Mutex<Vec<(u32, u64)>>>);
+    impl Tap for Reports {
+        fn event(&mut self, event: SessionEvent) -> Vec<SessionEvent> {
+            if let SessionEvent::Replaying { done, left, .. } = event {
+                self.0.lock().unwrap().push((done, left.as_secs()));
+            }
+            vec![event]
+        }
+    }
+    let reports = Reports::default();
+    let settings = ["load.output_tokens=[20, 20]", "expect.resume_s=100"];
+    let mut story = slow(&[[0, 4], [4, 8]], 1000, &settings).tapped(reports.clone());
+    story.run_until_delivered(5);
+    story.strike_server_of(7, Fault::Restart { for_s: 0.1, wipe: false });
+    story.ends_well();
+
+    // A position takes 40 ms, and a little more for each batch's fixed cost.
+    let reports = reports.0.lock().unwrap();
+    assert!(reports.len() >= 10 && reports.is_sorted_by_key(|it| it.0), "{reports:?}");
+    let is_true = |&(done, left_s): &(u32, u64)| left_s.abs_diff(u64::from(1005 - done) / 22) <= 10;
+    assert!(reports.iter().all(is_true), "{reports:?}");
 }
 
 #[test]

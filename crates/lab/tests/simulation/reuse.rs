@@ -6,11 +6,12 @@ use std::sync::{Arc, Mutex};
 
 use relay_lab::check::{Promise, Violation};
 use relay_lab::history::{End, Session};
+use relay_lab::link::Nanos;
 use relay_lab::scenario::Fault;
-use relay_lab::sim::Tap;
+use relay_lab::sim::{Mischief, Tap};
 use relay_lab::world::Node;
 use relay_model::{PAGE_POSITIONS, Sampling};
-use relay_protocol::{Request, Slot, Strategy, Work};
+use relay_protocol::{Message, Request, Slot, Strategy, Work};
 
 use crate::story::{Story, TWO_OF_EACH, without_standbys};
 
@@ -29,10 +30,19 @@ struct Chat {
 #[derive(Clone)]
 struct Meter {
     positions: Arc<Mutex<[u32; 2]>>,
+    /// The rows that clients were sent.
+    copied: Arc<Mutex<u32>>,
     bug: fn(&mut Work),
 }
 
 impl Tap for Meter {
+    fn send(&mut self, _: Node, _: Node, message: &Message) -> Option<(Nanos, Mischief)> {
+        if let Message::Outputs { rows, .. } = message {
+            *self.copied.lock().unwrap() += rows.count();
+        }
+        None
+    }
+
     fn work(&mut self, work: &mut Work) {
         (self.bug)(work);
         let Work::Batch(jobs) = work else { return };
@@ -57,7 +67,7 @@ impl Chat {
     }
 
     fn with(strategy: Strategy, pins: &[[u16; 2]], bug: fn(&mut Work)) -> Chat {
-        let meter = Meter { positions: Arc::default(), bug };
+        let meter = Meter { positions: Arc::default(), copied: Arc::default(), bug };
         let mut story =
             Story::unstarted(strategy, pins, &["events=[]", "clients.0.count=2"]).tapped(meter.clone());
         story.simulation.run_until(|simulation| simulation.seconds().is_some());
@@ -213,6 +223,58 @@ fn retained_pages_give_way_to_new_sessions_and_an_evicted_conversation_is_comput
         chat.ask(topic as usize % 2, request).assert_reused(0);
     }
     chat.say(&first.followed_by(30)).assert_reused(0);
+    chat.ends_well();
+}
+
+/// A conversation that has 3,000 of the first peer's 4,096 positions and is between turns, and a stranger who wants 2,000.
+fn stranger_beside_a_conversation(pins: &[[u16; 2]]) -> (Chat, Turn, Turn) {
+    let mut chat = Chat::new(pins);
+    let first = chat.say(&text(0, 2900));
+    chat.story.simulation.run_for(40.0);
+    let second = chat.say(&first.followed_by(30));
+    let request = chat.request(&text(9, 2000));
+    let stranger = chat.ask(1, request);
+    (chat, second, stranger)
+}
+
+#[test]
+fn a_new_session_takes_a_slower_peer_and_leaves_a_conversation_its_pages() {
+    let (mut chat, second, stranger) = stranger_beside_a_conversation(&[[0, 8], [0, 4], [4, 8]]);
+    assert_eq!([&second, &stranger].map(|turn| turn.session.routes[0].chain.len()), [1, 2]);
+    chat.say(&second.followed_by(30)).assert_reused(second.length());
+    chat.ends_well();
+}
+
+#[test]
+fn a_new_session_that_has_nowhere_else_to_go_displaces_a_conversation() {
+    let (mut chat, second, stranger) = stranger_beside_a_conversation(&[[0, 8]]);
+    let waited_ms = stranger.session.routes[0].ms - stranger.session.asked_ms;
+    assert!(waited_ms < 3000, "{waited_ms} ms");
+    chat.say(&second.followed_by(30)).assert_reused(0);
+    chat.ends_well();
+}
+
+#[test]
+fn a_turn_that_is_refused_finds_the_earlier_turns_when_it_is_asked_again() {
+    let mut chat = Chat::new(ONE_OF_EACH);
+    let first = chat.say(&text(0, 1000));
+    chat.strike_last_hop(Fault::Restart { for_s: 60.0, wipe: false });
+    assert_eq!(chat.say(&first.followed_by(30)).session.end, End::Refused);
+    chat.story.simulation.run_for(60.0);
+    let again = chat.say(&first.followed_by(30));
+    assert_eq!(again.computed, [again.length() - first.length(), again.length()]);
+}
+
+#[test]
+fn a_client_is_not_sent_a_conversation_s_saved_inputs_again_at_each_turn() {
+    let mut chat = Chat::new(ONE_OF_EACH);
+    let mut turn = chat.say(&text(0, 300));
+    for _ in 0..3 {
+        *chat.meter.copied.lock().unwrap() = 0;
+        turn = chat.say(&turn.followed_by(30));
+    }
+    let copied = *chat.meter.copied.lock().unwrap();
+    assert!((30..3 * (30 + ANSWER_TOKENS)).contains(&copied), "{copied} rows");
     chat.ends_well();
 }
 

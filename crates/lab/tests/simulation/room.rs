@@ -52,5 +52,5 @@ fn an_idle_peer_moves_to_the_blocks_that_are_short_of_cache_though_they_have_mor
 
     let served_by =
         |ms| history.peers.iter().rfind(|line| line.class == "free" && line.ms <= ms).unwrap().served();
-    assert_eq!([served_by(0), served_by(35_000)], [4..8, 0..4]);
+    assert_eq!([served_by(0), served_by(35_000)], [0..4, 0..4], "it should not wait for the crowd");
 }

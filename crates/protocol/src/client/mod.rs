@@ -10,6 +10,7 @@ mod pipeline;
 mod planner;
 mod prefix_cache;
 mod refusals;
+mod replay_progress;
 mod replica;
 mod session;
 mod shared;

@@ -10,17 +10,20 @@ use std::sync::Arc;
 
 use relay_model::PAGE_POSITIONS;
 
+use crate::activation_log::ActivationLog;
 use crate::{Advert, Footprint, Parent, ReplicaId, Span};
 
 /// Beyond either, the least recently used session is forgotten.
 const MOST_SESSIONS: usize = 1024;
 const MOST_TOKENS: usize = 1 << 22;
+/// Beyond this, the least recently used session's saved inputs are dropped.
+const MOST_SAVED_BYTES: u64 = 512 << 20;
 
-#[derive(Default)]
 pub(super) struct PrefixCache {
     /// The least recently used first.
     sessions: VecDeque<Finished>,
     tokens: usize,
+    most_saved_rows: u64,
 }
 
 struct Finished {
@@ -31,19 +34,30 @@ struct Finished {
 }
 
 /// A closed replica that its peer was asked to retain.
-#[derive(Clone)]
 pub(super) struct Retained {
     pub id: ReplicaId,
     pub advert: Arc<Advert>,
     pub span: Span,
+    /// The client's own copy of its inputs.
+    pub inputs: Option<ActivationLog>,
 }
 
 impl PrefixCache {
+    pub fn new(position_bytes: u32) -> PrefixCache {
+        let most_saved_rows = MOST_SAVED_BYTES / u64::from(position_bytes.max(1));
+        PrefixCache { sessions: VecDeque::new(), tokens: 0, most_saved_rows }
+    }
+
     pub fn insert(&mut self, scope: u64, tokens: Vec<u32>, replicas: Vec<Retained>) {
         self.tokens += tokens.len();
         self.sessions.push_back(Finished { scope, tokens, replicas });
         while self.sessions.len() > MOST_SESSIONS || self.tokens > MOST_TOKENS {
             self.tokens -= self.sessions.pop_front().expect("it is over its limit").tokens.len();
+        }
+        let mut saved_rows = 0;
+        for replica in self.sessions.iter_mut().rev().flat_map(|session| &mut session.replicas) {
+            saved_rows += replica.inputs.as_ref().map_or(0, |log| u64::from(log.end()));
+            replica.inputs.take_if(|_| saved_rows > self.most_saved_rows);
         }
     }
 
@@ -59,11 +73,17 @@ impl PrefixCache {
                 common >= PAGE_POSITIONS as usize || common == self.sessions[index].tokens.len()
             });
         let Some((common, index)) = worthwhile.max() else { return Vec::new() };
-        let session = self.sessions.remove(index).expect("just seen");
+        let mut session = self.sessions.remove(index).expect("just seen");
         self.tokens -= session.tokens.len();
         let is_kept = common + (PAGE_POSITIONS as usize) <= session.tokens.len();
-        let parent = |it: &Retained| Parent { id: it.id, positions: common as u32, is_kept };
-        let parents = session.replicas.iter().map(|it| (it.clone(), parent(it))).collect();
+        let child = |it: &mut Retained| {
+            let inputs = it.inputs.take_if(|_| !is_kept);
+            (
+                Retained { advert: it.advert.clone(), inputs, ..*it },
+                Parent { id: it.id, positions: common as u32, is_kept },
+            )
+        };
+        let parents = session.replicas.iter_mut().map(child).collect();
         if is_kept {
             self.insert(scope, session.tokens, session.replicas);
         }
@@ -71,7 +91,8 @@ impl PrefixCache {
     }
 
     pub fn footprint(&self) -> Footprint {
-        let replicas = self.sessions.iter().map(|session| session.replicas.len()).sum();
-        Footprint::of::<u32>(self.tokens) + Footprint::of::<Retained>(replicas)
+        let replicas = || self.sessions.iter().flat_map(|session| &session.replicas);
+        let saved = replicas().flat_map(|it| &it.inputs).map(ActivationLog::footprint).sum();
+        Footprint::of::<u32>(self.tokens) + Footprint::of::<Retained>(replicas().count()) + saved
     }
 }

@@ -181,6 +181,12 @@ impl Replica {
         self.parent.is_some_and(|parent| self.reused + 2 * PAGE_POSITIONS < parent.positions)
     }
 
+    /// The name under which its peer has KV cache that an earlier session left, if it used that up or was about to.
+    pub fn inherited(&self) -> Option<ReplicaId> {
+        let parent = self.parent.filter(|parent| !parent.is_kept && parent.id.session != self.id.session)?;
+        Some(if self.phase == Phase::Cached { parent.id } else { self.id })
+    }
+
     pub fn peer(&self) -> NodeId {
         self.advert.contact.id
     }

@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use rand::RngExt;
-use relay_model::{Digest, History};
+use relay_model::{Digest, History, PAGE_POSITIONS};
 
 use super::Shared;
 use super::coverage::find_hole;
 use super::pipeline::Holdup;
+use super::replay_progress::ReplayProgress;
 use super::replica::{Purpose, TOLERATED_SLOWNESS};
 use super::stall::{self, Wait};
 use super::verify::Verifier;
@@ -52,8 +53,8 @@ pub(super) struct Session {
     is_held: bool,
     /// Whether this wait has had a repair in it.
     was_repaired: bool,
-    /// Whether it continues an earlier session, and so is likely to be continued.
-    is_follow_up: bool,
+    /// The positions that it shares with an earlier session. With any, it is likely to be continued.
+    inherited: u32,
     /// The progress that the user was last told of.
     prefilled: u32,
     /// When the client itself last kept it from starting.
@@ -61,6 +62,7 @@ pub(super) struct Session {
     /// When the user was last told anything.
     told: Time,
     was_told_of_stall: bool,
+    replay: ReplayProgress,
     /// When the present repair could begin: at the last token or the end of a hole, but for the time spent short of capacity.
     repairable_since: Time,
     /// How much of this wait has been for lack of capacity, and when that was last added to.
@@ -195,7 +197,7 @@ impl Session {
         } else {
             Vec::new()
         };
-        let is_follow_up = !retained.is_empty();
+        let inherited = retained.first().map_or(0, |(_, parent)| parent.positions);
         retained
             .into_iter()
             .for_each(|(retained, parent)| verifier.lead_mut().adopt(shared, id, retained, parent));
@@ -216,11 +218,12 @@ impl Session {
             sampling_since: now,
             is_held: false,
             was_repaired: false,
-            is_follow_up,
+            inherited,
             prefilled: 0,
             held_back: now,
             told: now,
             was_told_of_stall: false,
+            replay: ReplayProgress::default(),
             repairable_since: now,
             starved: (Duration::ZERO, now),
         }
@@ -279,6 +282,7 @@ impl Session {
         }
         self.state = State::Decoding;
         if std::mem::take(&mut self.was_told_of_stall) {
+            self.replay = ReplayProgress::default();
             self.tell(now, shared, SessionEvent::Resumed);
         }
         self.tell(now, shared, SessionEvent::Token { index, id: token, digest: self.digest, spent });
@@ -329,6 +333,9 @@ impl Session {
         } else {
             Some(self.explain_wait(now, shared))
         };
+        if notice.is_some() {
+            self.report_replay(now, shared);
+        }
         (self.state != State::Closed).then(|| notice.map_or(wake, |notice| notice.min(wake)))
     }
 
@@ -493,6 +500,19 @@ impl Session {
         }
     }
 
+    fn report_replay(&mut self, now: Time, shared: &mut Shared) {
+        let total = self.tokens.end();
+        if matches!(self.state, State::Stalled(Stall::Repairing | Stall::Capacity(_)))
+            && self.verifier.lead().gaps(shared).is_empty()
+            && let Holdup::Repair(_, predicted) = self.verifier.holdup(shared, total)
+            && let done = self.verifier.prefilled(total)
+            && done + PAGE_POSITIONS < total
+            && let Some(event) = self.replay.report(now, done, total, predicted)
+        {
+            self.tell(now, shared, event);
+        }
+    }
+
     /// Once a session has starved for a while, the holders of its blocks are told to keep newcomers out.
     fn count_starvation(&mut self, now: Time, shared: &mut Shared, stall: Stall) {
         let (starved, counted) = self.starved;
@@ -592,13 +612,23 @@ impl Session {
 
     /// Frees the chain. Its peers retain the KV cache of the first `positions`, for a session that continues this one.
     fn close(&mut self, now: Time, shared: &mut Shared, positions: u32) {
-        let is_reusable = self.request.reuses_cache() && positions > 0 && self.state != State::Admitting;
-        // Refilling standbys at every turn of a conversation would cost more than the turns do.
-        let retained = self.verifier.close(now, shared, |replica| {
+        // A turn that is refused will be asked again, and must then still find the turns before it.
+        let is_unstarted = self.state == State::Admitting;
+        let positions = if is_unstarted { self.inherited } else { positions };
+        let is_reusable = self.request.reuses_cache() && positions > 0;
+        // Refilling standbys and saved inputs at every turn of a conversation would cost more than the turns do.
+        let mut retained = self.verifier.close(now, shared, |replica| {
             is_reusable
-                && (replica.purpose == Purpose::Route
-                    || replica.purpose == Purpose::Standby && self.is_follow_up)
+                && match replica.purpose {
+                    _ if is_unstarted => replica.inherited().is_some(),
+                    Purpose::Route => true,
+                    Purpose::Standby => self.inherited > 0,
+                    Purpose::Target | Purpose::Idle => false,
+                }
         });
+        if self.inherited == 0 {
+            retained.iter_mut().for_each(|it| it.inputs = None);
+        }
         if !retained.is_empty() {
             shared.prefix_cache.insert(
                 self.request.cache_scope,

@@ -73,7 +73,7 @@ impl Shared {
             detector: FailureDetector::new(),
             coverage: Coverage::default(),
             lag: EventLoopLag::default(),
-            prefix_cache: PrefixCache::default(),
+            prefix_cache: PrefixCache::new(config.position_bytes),
             outbox: Outbox::new(&config),
             rng: Rng::seed_from_u64(config.seed),
             secret: Secret::of_node(&config),

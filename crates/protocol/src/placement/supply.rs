@@ -7,6 +7,8 @@ use crate::{Advert, Span};
 
 /// A block is short once its sessions would fill this share of the cache that its largest holder would leave behind.
 const TIGHT: f32 = 0.55;
+/// A block is thin if its largest holder would leave less than this share of what the mean block's would.
+const THIN: f32 = 0.85;
 /// If no holder has this share of a block's cache, the reserves that all holders keep cover the loss of any one.
 const NOTABLE_SHARE: f32 = 0.15;
 /// At least this share of a block's cache is counted as left, or one session would make a lone holder's blocks short.
@@ -48,6 +50,9 @@ pub(super) fn shortages<'a>(
     // fullest block, which overstates the others, so a low quantile is taken.
     let mut used: Vec<f32> = supply.iter().map(|block| block.used).collect();
     let demand = *used.select_nth_unstable_by(supply.len() / 4, f32::total_cmp).1;
+    // A swarm that is not yet busy will be limited by its thinnest blocks when it is, so those count as short already.
+    let mean_left = supply.iter().map(|block| block.total - block.largest).sum::<f32>() / f32::from(blocks);
+    let demand = demand.max(THIN * TIGHT * mean_left);
     let shortage = |block: &Supply| {
         let left = (block.total - block.largest).max(MIN_LEFT * block.total).max(MIN_LEFT * demand);
         let depends_on_one = block.largest >= NOTABLE_SHARE * block.total;

@@ -57,6 +57,8 @@ pub(super) struct Applicant {
     pub role: Role,
     pub class: Class,
     pub demand: Demand,
+    /// Most of its KV cache is here already, from an earlier turn of its conversation.
+    pub is_continued: bool,
     /// How long its catching up would wait for other work.
     pub queue_ms: f32,
     /// How long it would take alone.
@@ -99,6 +101,8 @@ impl Admission {
             .filter(|it| it.rank > demand.rank && it.expected_length <= self.capacity);
         let kept = match is_repair {
             true => older.map(|it| u64::from(it.expected_length)).sum(),
+            // Sending it away would free little room, and cost a replay.
+            false if applicant.is_continued => self.least_reserve(),
             false => self.reserve(),
         };
         let growth = Growth { length: demand.length, end: demand.expected_length };
@@ -122,9 +126,31 @@ impl Admission {
         if !is_repair && applicant.is_saturated { Err(Refusal::Full(span)) } else { Ok(()) }
     }
 
+    /// Whether a replica would take the room of awaited ones. The reserve may hold those, since a repair can evict them.
+    pub fn displaces<K: Copy + Ord + std::hash::Hash>(
+        &self,
+        store: &KvStore<K>,
+        span: Span,
+        demand: Demand,
+    ) -> bool {
+        let (awaited, growth) =
+            (store.awaited(span), Growth { length: demand.length, end: demand.expected_length });
+        let peaks = || store.forecast(span, Some(growth), Ignore::default()).into_iter();
+        awaited > 0 && peaks().any(|peak| peak + self.kept_from_newcomers(awaited) > self.capacity.into())
+    }
+
+    /// The positions that a new session should leave free, beside so many that are `awaited`.
+    pub fn kept_from_newcomers(&self, awaited: u64) -> u64 {
+        self.reserve().max(awaited + self.least_reserve())
+    }
+
     /// The positions that newcomers must leave free.
-    pub fn reserve(&self) -> u64 {
+    fn reserve(&self) -> u64 {
         (self.reserve_share * self.capacity as f32) as u64
+    }
+
+    pub fn least_reserve(&self) -> u64 {
+        (LEAST_RESERVE * self.capacity as f32) as u64
     }
 
     pub fn has_starving(&self) -> bool {
@@ -237,7 +263,7 @@ impl Admission {
 
 /// The share of its KV cache that a holder of `span` keeps for the sessions of holders that may be lost. While the
 /// other holders have room, a fast peer is better full.
-pub(crate) fn reserve_share(span: Span, holders: &[&Advert]) -> f32 {
+pub(super) fn reserve_share(span: Span, holders: &[&Advert]) -> f32 {
     let for_block = |block| {
         let (mut count, mut total, mut used, mut largest) = (0, 0.0, 0.0, 0.0_f32);
         for holder in holders.iter().filter(|holder| holder.span.contains(block)) {
@@ -276,6 +302,7 @@ mod tests {
             role: Role::Active,
             class,
             demand,
+            is_continued: false,
             queue_ms: 0.0,
             work_ms: 0.0,
             is_saturated: false,
@@ -303,6 +330,15 @@ mod tests {
             admission.check(&KvStore::<u8>::new(2, 1000), &applicant(Class::Prefill, 1000, 0)),
             Ok(())
         );
+    }
+
+    #[test]
+    fn a_conversation_s_next_turn_may_use_the_reserve_that_its_pages_are_in() {
+        let admission = Admission { reserve_share: MOST_RESERVE, ..Admission::new(1000) };
+        let check = |is_continued| {
+            admission.check(&half_full(500), &Applicant { is_continued, ..applicant(Class::Prefill, 400, 0) })
+        };
+        assert_eq!([check(false), check(true)], [Err(Refusal::Full(ALL)), Ok(())]);
     }
 
     #[test]

@@ -24,8 +24,9 @@ pub(super) struct KvStore<K> {
     entries: FxHashMap<K, Entry>,
     /// Positions in each block of the model, of all entries.
     used: Vec<u64>,
-    /// The part of `used` that is only retained.
+    /// The parts of `used` that are only retained, and that are awaited.
     retained: Vec<u64>,
+    awaited: Vec<u64>,
     saved_rows: u64,
 }
 
@@ -54,6 +55,9 @@ pub(super) enum Standing {
     Retained { since: Time },
     /// The newest goes first.
     Standby { admitted: Reverse<Time> },
+    /// Its session has ended, and is likely to be continued. The shortest goes first. It is the cheapest to compute again, and
+    /// since all the peers of a chain choose alike, few conversations lose any hop.
+    Awaited { length: u32 },
     /// It is active, but has stopped computing. The youngest session goes first.
     Stalled { rank: u64 },
     /// It goes only if the forecast was wrong. The last to be admitted goes first.
@@ -84,7 +88,8 @@ impl<K: Copy + Ord + Hash> KvStore<K> {
             capacity: capacity.into(),
             entries,
             used: columns.clone(),
-            retained: columns,
+            retained: columns.clone(),
+            awaited: columns,
             saved_rows: 0,
         }
     }
@@ -133,25 +138,46 @@ impl<K: Copy + Ord + Hash> KvStore<K> {
         entry.saved_rows = saved_rows;
         let change = i64::from(positions) - i64::from(std::mem::replace(&mut entry.positions, positions));
         if change != 0 {
-            add(&mut self.used, entry.span, change);
-            if matches!(entry.standing, Standing::Retained { .. }) {
-                add(&mut self.retained, entry.span, change);
-            }
+            let Entry { span, standing, .. } = *entry;
+            add(&mut self.used, span, change);
+            self.count_closed(standing, span, change);
         }
     }
 
     pub fn set_standing(&mut self, key: K, standing: Standing) {
         let entry = self.entries.get_mut(&key).expect("only stored replicas change");
-        let is_retained = |standing| i64::from(matches!(standing, Standing::Retained { .. }));
-        let change = is_retained(standing) - is_retained(std::mem::replace(&mut entry.standing, standing));
-        if change != 0 {
-            add(&mut self.retained, entry.span, change * i64::from(entry.positions));
+        let (span, positions) = (entry.span, i64::from(entry.positions));
+        let old = std::mem::replace(&mut entry.standing, standing);
+        self.count_closed(old, span, -positions);
+        self.count_closed(standing, span, positions);
+    }
+
+    /// Makes a retained replica the most recently used.
+    pub fn touch(&mut self, key: K, now: Time) {
+        if matches!(self.entries[&key].standing, Standing::Retained { .. }) {
+            self.set_standing(key, Standing::Retained { since: now });
+        }
+    }
+
+    fn count_closed(&mut self, standing: Standing, span: Span, change: i64) {
+        match standing {
+            Standing::Retained { .. } => add(&mut self.retained, span, change),
+            Standing::Awaited { .. } => add(&mut self.awaited, span, change),
+            _ => {}
         }
     }
 
     /// The replica to evict next, while a block of `span` has fewer than `spare` positions free, or the saved rows or
     /// the table are over their limits.
     pub fn victim(&self, span: Span, spare: u32) -> Option<K> {
+        self.victim_among(span, spare, |_| true)
+    }
+
+    pub fn victim_other_than(&self, spared: K, span: Span, spare: u32) -> Option<K> {
+        self.victim_among(span, spare, |key| key != spared)
+    }
+
+    fn victim_among(&self, span: Span, spare: u32, may_go: impl Fn(K) -> bool) -> Option<K> {
         let full_block =
             span.blocks().find(|&block| self.used[usize::from(block)] + u64::from(spare) > self.capacity);
         let has_too_many_rows = self.saved_rows > SAVED_ROWS_PER_POSITION * self.capacity;
@@ -170,7 +196,11 @@ impl<K: Copy + Ord + Hash> KvStore<K> {
         };
         let order =
             |(key, entry): &(&K, &Entry)| (entry.is_protected(), is_large(entry), entry.standing, **key);
-        self.entries.iter().filter(|(_, entry)| frees_room(entry)).min_by_key(order).map(|(&key, _)| key)
+        self.entries
+            .iter()
+            .filter(|&(&key, entry)| may_go(key) && frees_room(entry))
+            .min_by_key(order)
+            .map(|(&key, _)| key)
     }
 
     /// The positions that could be added to every block of `span` by evicting only retained replicas.
@@ -179,9 +209,9 @@ impl<K: Copy + Ord + Hash> KvStore<K> {
         self.capacity.saturating_sub(span.indices().map(live).max().unwrap_or(0)) as u32
     }
 
-    /// Whether `span` has room for `positions` more without any eviction.
-    pub fn has_free(&self, span: Span, positions: u32) -> bool {
-        self.used[span.indices()].iter().all(|&used| used + u64::from(positions) <= self.capacity)
+    /// The most positions that awaited replicas hold in a block of `span`.
+    pub fn awaited(&self, span: Span) -> u64 {
+        self.awaited[span.indices()].iter().copied().max().unwrap_or(0)
     }
 
     /// For each block of `span`, the most positions that active replicas will hold there if `newcomer` joins them.
@@ -261,7 +291,7 @@ mod tests {
     }
 
     #[test]
-    fn eviction_takes_retained_then_standby_then_stalled_then_the_last_admitted() {
+    fn eviction_takes_retained_then_standby_then_awaited_then_stalled_then_the_last_admitted() {
         let standings = [
             running(1, 0, 0),
             Standing::Stalled { rank: 5 },
@@ -269,10 +299,11 @@ mod tests {
             running(2, 0, 0),
             Standing::Standby { admitted: Reverse(at(0)) },
             Standing::Retained { since: at(3) },
+            Standing::Awaited { length: 1000 },
         ];
         let mut store = holding(&standings.map(|standing| (ALL, 1000, standing)));
         let evicted = std::iter::from_fn(|| store.victim(ALL, 0).inspect(|&key| store.remove(key)));
-        assert_eq!(evicted.collect::<Vec<_>>(), [5, 2, 4, 1, 3]);
+        assert_eq!(evicted.collect::<Vec<_>>(), [5, 2, 4, 6, 1, 3]);
     }
 
     #[test]

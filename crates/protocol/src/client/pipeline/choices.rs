@@ -83,8 +83,11 @@ impl<'a> Choices<'a> {
             let has_room = self.expected_length
                 <= if role == Role::Active { load.spare_positions } else { load.free_positions };
             let is_left_out = self.left_out.is_some_and(|hop| hop.peer == peer);
+            let would_stay_cold = self.left_out.is_some()
+                && !load.has_room_for_standby(self.needs.length as f32 / advert.cache_positions as f32);
             if !self.is_usable(peer)
                 || is_left_out
+                || would_stay_cold
                 || advert.cache_positions < self.expected_length
                 || !has_room && !even_if_full
             {

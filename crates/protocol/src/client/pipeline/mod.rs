@@ -171,6 +171,12 @@ impl Pipeline {
 
     /// Offers the planner the KV cache that an earlier session left.
     pub fn adopt(&mut self, shared: &mut Shared, session: SessionId, retained: Retained, parent: Parent) {
+        if let Some(mut inputs) = retained.inputs {
+            // The last of the common rows may have come from a token that a ring picked and the client did not.
+            inputs.truncate((parent.positions - 1).min(inputs.end()));
+            inputs.set_limit(self.outputs.limit());
+            self.saved.insert(retained.span.start, inputs);
+        }
         self.replicas.add(Replica::new(
             shared.next_replica(session),
             retained.advert,
@@ -556,12 +562,14 @@ impl Pipeline {
     ) -> Vec<Retained> {
         let mut retained = Vec::new();
         for replica in std::mem::take(&mut self.replicas).iter() {
-            let is_retained = replica.is_granted() && replica.unshown_feeder.is_none() && retain(replica);
-            replica.close(now, shared, is_retained);
-            retained.extend(is_retained.then(|| Retained {
-                id: replica.id,
+            let id = if replica.is_granted() { Some(replica.id) } else { replica.inherited() };
+            let id = id.filter(|_| replica.unshown_feeder.is_none() && retain(replica));
+            replica.close(now, shared, id.is_some());
+            retained.extend(id.map(|id| Retained {
+                id,
                 advert: replica.advert.clone(),
                 span: replica.span,
+                inputs: self.saved.remove(replica.span.start),
             }));
         }
         retained
@@ -904,10 +912,7 @@ impl Pipeline {
             let mut choices = Choices::new(now, shared, progress, self.context());
             let cold_ms = choices.cold_replay_ms(index);
             choices.leave_out(hop);
-            // A standby that would still be filling when the session ends is no use.
-            let is_worthwhile = cold_ms > to_ms(NOTABLE_PAUSE)
-                && progress.remaining_tokens() as f32 * progress.pace_ms > cold_ms;
-            if is_worthwhile && !shared.lag.is_busy() {
+            if cold_ms > to_ms(NOTABLE_PAUSE) && !shared.lag.is_busy() {
                 choices.add_strangers(hop.span, Role::Standby, false);
             }
             let anchor =

@@ -35,6 +35,14 @@ impl SavedInputs {
         self.0.get_mut(&boundary)
     }
 
+    pub fn insert(&mut self, boundary: u16, log: ActivationLog) {
+        self.0.insert(boundary, log);
+    }
+
+    pub fn remove(&mut self, boundary: u16) -> Option<ActivationLog> {
+        self.0.remove(&boundary)
+    }
+
     pub fn end(&self, boundary: u16) -> Option<u32> {
         self.get(boundary).map(ActivationLog::end)
     }
@@ -115,10 +123,6 @@ impl Wirer<'_> {
         let by_memory = (MOST_SAVED_BYTES / sessions as u64 / log_bytes.max(1)) as usize;
         let hops = self.replicas.route.iter().skip(1);
         let is_bridged = |epoch| self.replicas.get(epoch).is_some_and(|replica| replica.is_bridged);
-        // Fetching a conversation's whole history at every turn would cost more than the turns do.
-        let is_history = |epoch| {
-            self.replicas.get(epoch).is_some_and(|replica| replica.reused > progress.remaining_tokens())
-        };
         let is_quicker_recomputed = |boundary| {
             let upstream = self.replicas.route.iter().find(|hop| hop.span.end == boundary);
             upstream.and_then(|hop| self.replicas.get(hop.epoch)).is_some_and(|it| {
@@ -128,7 +132,10 @@ impl Wirer<'_> {
             })
         };
         let uncovered = hops.clone().filter(|hop| !is_quicker_recomputed(hop.span.start)).filter(|hop| {
-            !self.replicas.is_covered(shared, hop.epoch) && !is_bridged(hop.epoch) && !is_history(hop.epoch)
+            // A log that has been begun is kept up until the standbys are warm, as they may yet be refused.
+            let is_warm = |it: &Replica| 2 * it.progress(progress.length()).1 > progress.length();
+            let is_enough = |it: &Replica| is_warm(it) || !self.saved.0.contains_key(&hop.span.start);
+            !self.replicas.is_covered(shared, hop.epoch, is_enough) && !is_bridged(hop.epoch)
         });
         let mut copied: Vec<u16> = uncovered.map(|hop| hop.span.start).collect();
         // A log that has been begun is the cheapest to keep up. None is begun that would compete with a repair, or soon be dropped.
@@ -136,7 +143,7 @@ impl Wirer<'_> {
             .retain(|boundary| self.saved.0.contains_key(boundary) || !is_unsettled && !shared.lag.is_busy());
         copied.sort_by_key(|boundary| !self.saved.0.contains_key(boundary));
         copied.truncate(if progress.request.tap.is_some() { 0 } else { by_link.min(by_memory) });
-        copied.extend(hops.filter(|hop| is_bridged(hop.epoch)).map(|hop| hop.span.start));
+        copied.extend(hops.clone().filter(|hop| is_bridged(hop.epoch)).map(|hop| hop.span.start));
 
         let length = progress.length();
         let is_replayed = |boundary: u16| {
@@ -144,7 +151,14 @@ impl Wirer<'_> {
                 self.replicas.iter().filter(|it| it.span.start == boundary && it.purpose != Purpose::Idle);
             readers.any(|it| !it.is_granted() || it.progress(length).0 < it.fed_until)
         };
-        self.saved.0.retain(|boundary, _| copied.contains(boundary) || is_replayed(*boundary));
+        // Standbys come and go. A log that stays can then be continued, where otherwise all of it would be fetched again.
+        let paused =
+            hops.map(|hop| hop.span.start).filter(|it| self.saved.0.contains_key(it) && !copied.contains(it));
+        let paused: Vec<u16> = paused.take(by_memory.saturating_sub(copied.len())).collect();
+        let has_begun = !self.replicas.route.is_empty();
+        self.saved
+            .0
+            .retain(|it, _| !has_begun || copied.contains(it) || paused.contains(it) || is_replayed(*it));
         for &boundary in &copied {
             self.saved
                 .0
@@ -158,7 +172,7 @@ impl Wirer<'_> {
         let closes_ring = mode.is_ring && replica.purpose == Purpose::Route && replica.span.start == 0;
         let last = || self.replicas.route.last().and_then(|hop| self.replicas.get(hop.epoch));
         if closes_ring { last() } else { self.replicas.source_of(replica) }
-            .filter(|source| source.is_granted())
+            .filter(|source| source.is_granted() && !self.replicas.is_unconfirmed(replica))
     }
 
     fn wiring(&self, replica: &Replica, source: Option<&Replica>, copied: &[u16], mode: Mode) -> Wiring {

@@ -1,0 +1,54 @@
+//! What a user is told while a long replay holds the session up: how far it has come, and how much longer it will take.
+
+use std::time::Duration;
+
+use crate::limits::NOTICE_AFTER;
+use crate::{SessionEvent, Time};
+
+/// The prediction weighs as much in the estimate as this share of the replay does.
+const PREDICTION_WEIGHT: f32 = 0.15;
+
+/// The progress of one wait.
+#[derive(Default)]
+pub(super) struct ReplayProgress {
+    /// When the replay was first seen, and how far it had come.
+    begun: Option<(Time, u32)>,
+    told: Option<Time>,
+}
+
+impl ReplayProgress {
+    /// The event that is due, if any, now that `done` of `total` positions have been replayed. The estimate starts from the
+    /// `predicted` time, and moves towards the speed that the replay shows.
+    pub fn report(&mut self, now: Time, done: u32, total: u32, predicted: Duration) -> Option<SessionEvent> {
+        if self.told.is_some_and(|at| now - at < NOTICE_AFTER) {
+            return None;
+        }
+        self.told = Some(now);
+        self.begun.take_if(|(_, first)| done < *first);
+        let (since, first) = *self.begun.get_or_insert((now, done));
+        let took = now - since + predicted.mul_f32(PREDICTION_WEIGHT);
+        let rows = (done - first) as f32 + PREDICTION_WEIGHT * (total - first) as f32;
+        let left = took.mul_f32((total - done) as f32 / rows);
+        Some(SessionEvent::Replaying { done, total, left })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_estimate_follows_the_measured_speed_and_starts_again_with_the_replay() {
+        let mut progress = ReplayProgress::default();
+        let mut left_s = |second, done| {
+            let event =
+                progress.report(Time::ZERO + Duration::from_secs(second), done, 1000, Duration::from_secs(7));
+            event.map(|event| match event {
+                SessionEvent::Replaying { left, .. } => left.as_secs_f32().round() as u32,
+                other => panic!("{other:?}"),
+            })
+        };
+        let told = [(0, 100), (1, 100), (45, 550), (50, 0)].map(|(at, done)| left_s(at, done));
+        assert_eq!(told, [Some(7), None, Some(35), Some(7)]);
+    }
+}
