@@ -19,6 +19,9 @@ const PREFILL_WORK_WEIGHT: f32 = 2.0;
 const FAILOVER_TOKENS: f32 = 4.0;
 /// Catching up in the background holds up others' steps for about this many times its own length.
 const BACKGROUND_WEIGHT: f32 = 10.0;
+/// In a failover, a peer that has not been asked is taken to have this share of the longest queue that others have quoted.
+/// Its advert is older than the failure, and a second replay would only lengthen everybody's wait.
+const UNASKED_QUEUE: f32 = 0.9;
 /// Decode steps lose about this share of the time for which others' bulk shares their batches.
 const QUEUE_SLOWS_STEPS: f32 = 0.3;
 /// The error in a whole chain's price. A chain that works is left only for a larger gain. Hops err independently, so
@@ -62,6 +65,8 @@ pub(super) struct Needs {
     pub changes_of_mind: u32,
     /// How many other sessions may be choosing at this moment, because they depend on the same failing peer.
     pub rivals: f32,
+    /// The longest queue that it has been quoted since its last token.
+    pub longest_quote_ms: f32,
     /// Where the client is, if steps go through it instead of round a ring.
     pub through_client: Option<Option<Coordinates>>,
 }
@@ -264,7 +269,9 @@ impl Planner<'_> {
             Urgency::Start | Urgency::Migration => QUEUE_SLOWS_STEPS,
         };
         let queue_share = (uncomputed / length).max(slowed_share);
-        let least_ms = if choice.held.is_none() { choice.quoted_ms } else { 0.0 };
+        let unasked_ms =
+            if urgency == Urgency::Failover { UNASKED_QUEUE * self.needs.longest_quote_ms } else { 0.0 };
+        let least_ms = if choice.held.is_none() { choice.quoted_ms.max(unasked_ms) } else { 0.0 };
         let queue_ms = quote_ms.unwrap_or(least_ms.max(queue_share * load.compute_queue_ms));
         let send_ms =
             prediction.row_send * crowding + quote_ms.map_or(load.uplink_queue_ms / length, |_| 0.0);
@@ -362,6 +369,10 @@ mod tests {
         Choice { held: Some(held), ..stranger(advert) }
     }
 
+    fn quote_ms(choices: &[Choice<'_>]) -> f32 {
+        choices[0].held.and_then(|held| held.queue_ms).unwrap_or(0.0)
+    }
+
     /// The index of the choice that a session of this pace takes, in a swarm whose typical pace is 100 ms.
     fn choose(choices: &[Choice<'_>], pace_ms: f32, urgency: Urgency) -> usize {
         let mut model = CostModel::new(16384);
@@ -378,6 +389,7 @@ mod tests {
             pace_ms,
             changes_of_mind: 0,
             rivals: 0.0,
+            longest_quote_ms: quote_ms(choices),
             through_client: None,
         };
         let current = vec![(0, ALL)];
@@ -389,6 +401,15 @@ mod tests {
     fn a_failover_takes_a_slower_standby_rather_than_replay_on_a_faster_stranger() {
         let (slower, faster) = (advert(1, 4.0), advert(2, 1.0));
         assert_eq!(choose(&[warm(&slower, false), stranger(&faster)], 100.0, Urgency::Failover), 0);
+    }
+
+    #[test]
+    fn a_replay_keeps_its_place_in_a_queue_that_other_holders_probably_have_too() {
+        let (asked, unasked) = (advert(1, 1.0), advert(2, 1.0));
+        let mut queued = warm(&asked, true);
+        queued.held =
+            queued.held.map(|held| Held { queue_ms: Some(2000.0), uncomputed_rows: LENGTH, ..held });
+        assert_eq!(choose(&[queued, stranger(&unasked)], 100.0, Urgency::Failover), 0);
     }
 
     #[test]

@@ -7,7 +7,7 @@ use relay_model::PAGE_POSITIONS;
 use super::Shared;
 use crate::activation_log::ActivationLog;
 use crate::feed::{BACKGROUND_ROWS, DECODE_ROWS, Feed};
-use crate::limits::{LEASE, LONGEST_BULK_BATCH, RETRY_AFTER};
+use crate::limits::{LEASE, LONGEST_BULK_BATCH, REPAIR_QUEUE, RETRY_AFTER};
 use crate::time::to_ms;
 use crate::*;
 
@@ -56,6 +56,8 @@ pub(super) struct Replica {
     pub is_bridged: bool,
     /// Its peer's quote of the wait for other sessions' work.
     pub queue_ms: f32,
+    /// The longest such quote since the last token, as far as a repair would bear it.
+    pub longest_queue_ms: f32,
     /// The longest that it has held the session up since the last token, beyond all prediction.
     pub stuck_ms: f32,
     compute_delay: Delay,
@@ -165,6 +167,7 @@ impl Replica {
             copy_serial: 0,
             is_bridged: false,
             queue_ms: 0.0,
+            longest_queue_ms: 0.0,
             stuck_ms: 0.0,
             compute_delay: Delay::default(),
             input_delay: Delay::default(),
@@ -254,7 +257,8 @@ impl Replica {
 
     /// Notes that the wait is over, whichever replicas the token came through.
     pub fn forgive(&mut self) {
-        (self.compute_delay, self.input_delay, self.stuck_ms, self.queue_ms) = Default::default();
+        (self.compute_delay, self.input_delay, self.stuck_ms, self.queue_ms, self.longest_queue_ms) =
+            Default::default();
     }
 
     /// For how long its computing has held the session up, and its source's sending, beyond a batch or two of each.
@@ -382,6 +386,7 @@ impl Replica {
         let (available, send_ms) = upstream.filter(|_| status.received >= self.fed_until).unwrap_or_default();
         self.input_delay.update(now, received as f32 * send_ms, status.received, available);
         self.queue_ms = status.queue_ms as f32;
+        self.longest_queue_ms = self.longest_queue_ms.max(self.queue_ms).min(to_ms(REPAIR_QUEUE));
         let was_behind = self.phase == Phase::CatchingUp;
         self.phase = if status.computed + READY_ROWS >= length { Phase::Ready } else { Phase::CatchingUp };
         // It has reached the length of its last spec, but the session has gone on, so it must be told to report again.

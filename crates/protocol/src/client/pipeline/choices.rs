@@ -53,6 +53,7 @@ impl<'a> Choices<'a> {
             pace_ms: progress.pace_ms,
             changes_of_mind: context.changes_of_mind,
             rivals: rivals(shared, context.replicas),
+            longest_quote_ms: context.replicas.longest_quote_ms(),
 
             through_client: (!context.is_ring).then(|| shared.discovery.membership().coordinates()),
         };

@@ -691,10 +691,12 @@ impl Pipeline {
                     .filter(|it| it.1 > 0.0),
             );
         }
-        let is_stuck = !blamed.is_empty();
+        // A queue that was announced holds up the hops behind it too, and is nobody's fault.
+        let announced_ms = self.replicas.longest_quote_ms();
+        let is_stuck = blamed.iter().any(|it| it.1 > announced_ms);
         for (epoch, stuck_ms) in blamed {
             if let Some(replica) = epoch.and_then(|epoch| self.replicas.get_mut(epoch)) {
-                replica.stuck_ms = replica.stuck_ms.max(stuck_ms);
+                replica.stuck_ms = replica.stuck_ms.max(stuck_ms - announced_ms);
             }
         }
         self.timers.poll =
