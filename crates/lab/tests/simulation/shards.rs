@@ -84,3 +84,13 @@ fn every_session_outlives_random_storms_in_tiny_shards() {
     let options = fuzz::Options { strategy: vec!["shard_size=4".into()], ..storms::ordinary() };
     storms::are_outlived(0..100, &options);
 }
+
+#[test]
+fn a_new_client_waits_for_its_own_shard_and_does_not_collect_the_others() {
+    let strategy = Strategy { shard_size: 60, ..Strategy::default() };
+    let settings = ["peers.0.count=100", "peers.1.count=100", "clients.0.count=20", "events.0.sessions=20"];
+    let history = Story::following(strategy, &[[0, 4], [4, 8]], &settings).judge().0;
+    let clients = history.upkeep.iter().filter(|node| node.role == Role::Client);
+    let most = clients.map(|client| client.adverts).max();
+    assert!(most.is_some_and(|most| most < 80), "{most:?}");
+}

@@ -228,7 +228,8 @@ impl Shared {
 
     /// Whether it has yet to learn enough of the swarm to choose a chain.
     pub fn is_bootstrapping(&self) -> bool {
-        self.discovery.is_refreshing() && self.discovery.membership().serving().next().is_none()
+        self.discovery.awaits_first_sync()
+            || self.discovery.is_refreshing() && self.discovery.membership().serving().next().is_none()
     }
 
     /// How long a prompt would take if all peers were like the slowest known holder of `blocks`.

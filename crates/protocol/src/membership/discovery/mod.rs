@@ -122,6 +122,11 @@ impl Discovery {
         self.refresh.is_some()
     }
 
+    /// Whether the table has only what redirects have brought, and one peer is about to send all of the client's shard.
+    pub fn awaits_first_sync(&self) -> bool {
+        self.fresh_until == Time::ZERO && self.refresh.is_some_and(|refresh| refresh.stage != Stage::Everyone)
+    }
+
     /// Looks for holders of blocks that seem to have none: in the client's shard, in all others, and in the DHT.
     /// A stalled session may call this as often as it likes. Calls are merged, and sent on at a bounded rate.
     pub fn find_holders(&mut self, now: Time, span: Span) {
