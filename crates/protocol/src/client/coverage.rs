@@ -12,12 +12,14 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 
 use super::Shared;
-use crate::limits::{HOLE_NOTICE, LONGEST_LAG_SLACK, PROBE_PERIOD, WHOLE_FOR};
+use crate::limits::{HOLE_NOTICE, LONGEST_LAG_SLACK, NOTABLE_DELAY, PROBE_PERIOD, WHOLE_FOR};
 use crate::routing::holes;
 use crate::*;
 
-/// Of a block that has no holder present, this many holders are tried at a time, the likeliest first.
+/// Of a block that has no holder present, this many holders are tried at a time, the likeliest first: usually, and
+/// once time is running out.
 const CANDIDATES: usize = 2;
+const CANDIDATES_IN_A_HURRY: usize = 6;
 /// A proof takes a dial and two answers. Where that is longer than [`HOLE_NOTICE`], it gets its time.
 const PROOF_ROUND_TRIPS: u32 = 5;
 
@@ -25,6 +27,8 @@ const PROOF_ROUND_TRIPS: u32 = 5;
 #[derive(Default)]
 pub(super) struct Coverage {
     presences: FxHashMap<NodeId, Presence>,
+    /// How many answers there have been.
+    answers: u64,
     /// By the end of the blocks that are needed, since a tap needs only the first few.
     watches: FxHashMap<u16, Watch>,
     /// When a link of three quarters of the downlink's speed would have carried all that has lately come.
@@ -40,10 +44,16 @@ struct Presence {
     until: Time,
     answered: Time,
     is_broken: bool,
+    /// When it last owed an answer for much longer than usual. It may have been away meanwhile, too briefly to be suspected.
+    pause: (Time, Time),
     least_round_trip: Duration,
 }
 
 impl Presence {
+    fn covers(&self, at: Time) -> bool {
+        (self.since..=self.until).contains(&at) && (at <= self.pause.0 || self.pause.1 <= at)
+    }
+
     /// Without another answer by then, the peer has been silent.
     fn lapses(&self) -> Time {
         self.answered + WHOLE_FOR + *PROBE_PERIOD.start() + 2 * self.least_round_trip
@@ -60,6 +70,8 @@ struct Watch {
     /// asked, or while the client was frozen.
     asked: (Time, Time),
     next_round: Time,
+    /// How many answers `whole_at` takes into account.
+    answers: u64,
 }
 
 impl Coverage {
@@ -71,8 +83,16 @@ impl Coverage {
             !old.is_broken && now <= Presence { least_round_trip, ..old }.lapses() && old.span.covers(span)
         });
         let (since, until) = unbroken.map_or((now, asked), |old| (old.since, old.until.max(asked)));
-        self.presences
-            .insert(peer, Presence { span, since, until, answered: now, is_broken: false, least_round_trip });
+        let mut pause = unbroken.map_or_else(Default::default, |old| old.pause);
+        if now - asked > 2 * least_round_trip + *PROBE_PERIOD.start() {
+            // All that was asked during one pause is answered at once.
+            pause = (if now - pause.1 < NOTABLE_DELAY { pause.0.min(asked) } else { asked }, now);
+        }
+        self.answers += 1;
+        self.presences.insert(
+            peer,
+            Presence { span, since, until, answered: now, is_broken: false, pause, least_round_trip },
+        );
     }
 
     /// Notes that a peer has missed a deadline, so that its next answer begins a new presence.
@@ -96,10 +116,10 @@ impl Coverage {
 
     /// The latest instant at which each of `blocks` had a holder present.
     fn whole_at(&self, blocks: Span) -> Option<Time> {
-        let mut instants: Vec<_> = self.presences.values().map(|presence| presence.until).collect();
+        let mut instants: Vec<_> = self.presences.values().flat_map(|it| [it.until, it.pause.0]).collect();
         instants.sort_unstable_by_key(|&at| Reverse(at));
         instants.into_iter().find(|&at| {
-            let present = self.presences.values().filter(|it| (it.since..=it.until).contains(&at));
+            let present = self.presences.values().filter(|presence| presence.covers(at));
             holes(blocks, present.map(|presence| presence.span)).is_empty()
         })
     }
@@ -117,7 +137,15 @@ pub(super) fn find_hole(
     let mut watch = shared.coverage.watches.get(&blocks.end).copied().unwrap_or_default();
     let (began, last) = watch.asked;
     watch.asked = (if now - last > 2 * WHOLE_FOR { now.saturating_sub(WHOLE_FOR) } else { began }, now);
-    if now >= watch.next_round && now - since.max(watch.whole_at) >= WHOLE_FOR {
+    let is_due = now >= watch.next_round && now - since.max(watch.whole_at) >= WHOLE_FOR;
+    // An answer that has only just come must not be too late to count.
+    let is_close =
+        (HOLE_NOTICE - WHOLE_FOR..HOLE_NOTICE + WHOLE_FOR).contains(&watch.unproven_for(now, since));
+    if (is_due || is_close) && shared.coverage.answers > watch.answers {
+        watch.whole_at = watch.whole_at.max(shared.coverage.whole_at(blocks).unwrap_or_default());
+        watch.answers = shared.coverage.answers;
+    }
+    if is_due {
         watch.run_round(now, shared, blocks, since);
     }
     shared.coverage.watches.insert(blocks.end, watch);
@@ -134,7 +162,6 @@ impl Watch {
 
     fn run_round(&mut self, now: Time, shared: &mut Shared, blocks: Span, since: Time) {
         self.next_round = now + *PROBE_PERIOD.start() / 4;
-        self.whole_at = self.whole_at.max(shared.coverage.whole_at(blocks).unwrap_or_default());
         let unproven_for = self.unproven_for(now, since);
         if unproven_for < WHOLE_FOR {
             return self.lacking = None;
@@ -179,11 +206,12 @@ fn seek_holders(now: Time, shared: &mut Shared, gap: Span, unproven_for: Duratio
         membership.possible_holders(gap).map(|it| (is_unlikely(it), it.clone())).collect();
     holders.sort_by_cached_key(|(is_unlikely, advert)| (*is_unlikely, shared.round_trip(advert)));
     let likely = holders.iter().filter(|(is_unlikely, _)| !is_unlikely).map(|(_, advert)| advert.clone());
-    let likely = covering(gap, likely.collect(), CANDIDATES, |advert| advert.span);
+    let is_early = unproven_for < HOLE_NOTICE / 3;
+    let each = if is_early || unproven_for >= HOLE_NOTICE { CANDIDATES } else { CANDIDATES_IN_A_HURRY };
+    let likely = covering(gap, likely.collect(), each, |advert| advert.span);
     likely.iter().for_each(|advert| shared.ping(now, advert));
 
     // A search goes to every shard, so at first it leaves out blocks whose known holders will probably answer.
-    let is_early = unproven_for < HOLE_NOTICE / 2;
     let unheld = holes(gap, likely.iter().filter(|_| is_early).map(|advert| advert.span));
     if !shared.is_bootstrapping() {
         unheld.iter().for_each(|&blocks| shared.discovery.find_holders(now, blocks));
