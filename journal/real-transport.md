@@ -34,7 +34,7 @@ The code is in `lab/src/sim/network`, and each row has a known-answer test in `t
 | a window of 10 segments, slow start with HyStart, CUBIC, and halving for each timeout's worth of idling | Linux's defaults |
 | 66 bytes of headers for each 1,448 | Ethernet, IP and TCP |
 | a lost packet costs a round trip, two, or a timeout, and 30% of the window | RFC 8985 and 9438; throughput is within 25% of Mathis's formula |
-| `Clogged` above 96 KB unsent; a queue on the receiver's downlink delays acknowledgements | the buffers of the kernel, Noise and yamux |
+| `Backpressured` above 96 KB unsent; a queue on the receiver's downlink delays acknowledgements | the buffers of the kernel, Noise and yamux |
 | in a cut, retransmissions back off, the connection ends after 8 s, and its other end is left half open | [cuts](cuts.md) |
 | 75 µs a message and 650 µs a connection, at each end, on one core a node; timers wait for the core | measured, below |
 
@@ -45,7 +45,7 @@ together, in four runs on a loaded machine. A swarm's processes are colder than 
 [network](network.md) measured in a swarm.
 
 **Left out.** Links have endless queues and serve in order. Acknowledgements do not queue on the receiver's uplink. A one-way cut stalls
-both directions at once, where real TCP would deliver one more window. The real driver also reports `Clogged` and at once `Cleared` when one
+both directions at once, where real TCP would deliver one more window. The real driver also reports `Backpressured` and at once `Drained` when one
 turn writes over 32 KB. A node shares neither its core nor its open files with another.
 
 ## What it does to the main job
@@ -87,7 +87,7 @@ leaving BBR is bulk on lossy paths, where it is faster. That was not measured, a
 | without `real_transport` | 317 / 360 | 1.6 s | 135 | 22.5 |
 | no fillers | 371 / 498 | 7.4 s | 174 | 29.9 |
 | **fillers** | **350 / 492** | 9.7 s | **158** | 31.9 |
-| fillers, and `Clogged` at 32 KB (not built) | 351 / 453 | 5.4 s | 162 | 30.7 |
+| fillers, and `Backpressured` at 32 KB (not built) | 351 / 453 | 5.4 s | 162 | 30.7 |
 
 ## CPU a token: no gain in the transport
 

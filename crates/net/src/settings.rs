@@ -18,7 +18,7 @@ pub const USER_TIMEOUT: Duration = Duration::from_secs(8);
 /// cut lasted. This is the lowest cap on that wait that Linux accepts.
 pub const LONGEST_RETRANSMISSION_WAIT: Duration = Duration::from_secs(1);
 
-/// How much a connection takes beyond what TCP has sent, before the state machine is told that it is clogged. The
+/// How much a connection takes beyond what TCP has sent, before the state machine is told that it is backpressured. The
 /// kernel, Noise and yamux each hold about a third.
 pub const BUFFERED_BYTES: usize = 96 << 10;
 

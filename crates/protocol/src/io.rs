@@ -44,9 +44,9 @@ pub enum Input {
     /// A dial to this node failed, or its connection broke. Closing an idle one is no loss.
     Lost(NodeId),
     /// The connection to this node carries less than it is given. Bulk for it should wait, or steps will.
-    Clogged(NodeId),
+    Backpressured(NodeId),
     /// It has caught up, or ended.
-    Cleared(NodeId),
+    Drained(NodeId),
     /// An [`Output::Lookup`] ended, within a few seconds.
     Found {
         /// What was asked for.

@@ -183,9 +183,9 @@ pub const SELF_TEST_REST: Duration = ms(200);
 /// Time for a known-answer test across the world, and a second opinion. Nothing is repaired meanwhile.
 pub const LONGEST_DISPUTE: Duration = ms(1500);
 /// A session that cannot go on without a liar lets it take the test again after this long.
-pub const DISGRACE: Duration = secs(5);
+pub const LIAR_RETEST: Duration = secs(5);
 /// Time for holders that come back together to be heard of, before a peer may change sides.
-pub const SIDE_LOYALTY: Duration = secs(4);
+pub const CHAIN_SWITCH_DELAY: Duration = secs(4);
 
 // Timers and first guesses.
 

@@ -113,8 +113,8 @@ impl Driver<'_> {
                 let other = other.id(self.ground.key.0);
                 self.feed(match notice {
                     Notice::Lost => Input::Lost(other),
-                    Notice::Clogged => Input::Clogged(other),
-                    Notice::Cleared => Input::Cleared(other),
+                    Notice::Backpressured => Input::Backpressured(other),
+                    Notice::Drained => Input::Drained(other),
                 });
             }
             Stimulus::Arrival(Arrival::Owner(alarm)) => match alarm {

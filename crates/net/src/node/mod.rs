@@ -274,8 +274,8 @@ impl<M: Machine> Node<M> {
                     self.address_watch.iter_mut().for_each(AddressWatch::on_connection_broke);
                     self.feed(Input::Lost(node));
                 }
-                WireEvent::Clogged(node) => self.feed(Input::Clogged(node)),
-                WireEvent::Cleared(node) => self.feed(Input::Cleared(node)),
+                WireEvent::Backpressured(node) => self.feed(Input::Backpressured(node)),
+                WireEvent::Drained(node) => self.feed(Input::Drained(node)),
                 WireEvent::Listens(node, socket) => {
                     self.acquaintances.retain(|known| known.0.id != node);
                     self.acquaintances.push_front(JoinAddress::new(node, socket));

@@ -202,14 +202,14 @@ async fn messages_keep_their_order_though_both_sides_dial_at_once() {
 }
 
 #[tokio::test]
-async fn a_connection_that_falls_behind_is_clogged_until_it_catches_up() {
+async fn a_connection_that_falls_behind_is_backpressured_until_it_catches_up() {
     let mut test_swarm = TestSwarm::of(2, Duration::ZERO).await;
     test_swarm.send(1, 0, 0);
     test_swarm.receive(0).await;
     (1..20_000).for_each(|stamp| test_swarm.send(1, 0, stamp));
 
-    assert!(matches!(test_swarm.input(1).await, Input::Clogged(node) if node == test_swarm.id(0)));
-    assert!(matches!(test_swarm.input(1).await, Input::Cleared(node) if node == test_swarm.id(0)));
+    assert!(matches!(test_swarm.input(1).await, Input::Backpressured(node) if node == test_swarm.id(0)));
+    assert!(matches!(test_swarm.input(1).await, Input::Drained(node) if node == test_swarm.id(0)));
     for stamp in 1..20_000 {
         assert_eq!(test_swarm.receive(0).await, stamp);
     }
@@ -342,7 +342,9 @@ async fn readers_that_stop_are_dropped_once_too_much_waits_for_them_all() {
         }
     }
     for (id, _) in &deaf {
-        assert!(matches!(test_swarm.input(0).await, Input::Clogged(clogged) if clogged == *id));
+        assert!(
+            matches!(test_swarm.input(0).await, Input::Backpressured(backpressured) if backpressured == *id)
+        );
     }
     assert!(matches!(test_swarm.input(0).await, Input::Lost(lost) if deaf.iter().any(|(id, _)| *id == lost)));
     test_swarm.send(0, 1, 2);

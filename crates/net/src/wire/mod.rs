@@ -44,8 +44,8 @@ pub enum WireEvent {
     Wanted(NodeId, Contact),
     /// A heartbeat has said at which address the other side sees this node.
     Seen(ConnectionId, SocketAddr),
-    Clogged(NodeId),
-    Cleared(NodeId),
+    Backpressured(NodeId),
+    Drained(NodeId),
     /// A connection has failed or is finished, and libp2p should close it.
     Broken(ConnectionId),
 }
@@ -63,8 +63,8 @@ pub struct Wire {
     keep_warm: KeepWarm<ConnectionId>,
     /// The channels that have a heartbeat.
     watched: Vec<ConnectionId>,
-    /// The nodes that were last said to be clogged.
-    clogged: Vec<NodeId>,
+    /// The nodes that were last said to be backpressured.
+    backpressured: Vec<NodeId>,
     wakeups: Wakeups<ConnectionId>,
     woken: Vec<ConnectionId>,
     scratch: Box<[u8]>,
@@ -82,7 +82,7 @@ impl Wire {
             dialing: FxHashMap::default(),
             keep_warm: KeepWarm::default(),
             watched: Vec::new(),
-            clogged: Vec::new(),
+            backpressured: Vec::new(),
             wakeups: Wakeups::new(),
             woken: Vec::new(),
             scratch: vec![0; 16 << 10].into(),
@@ -195,7 +195,7 @@ impl Wire {
             }
         }
         self.woken = woken;
-        self.report_cleared();
+        self.report_drained();
     }
 
     pub fn next_event(&mut self) -> Option<WireEvent> {

@@ -237,8 +237,8 @@ impl Machine for Client {
                     shared.health_changes.push(peer);
                 }
             }
-            Input::Clogged(peer) => drop(shared.outbox.backpressured.insert(peer)),
-            Input::Cleared(peer) => {
+            Input::Backpressured(peer) => drop(shared.outbox.backpressured.insert(peer)),
+            Input::Drained(peer) => {
                 shared.outbox.backpressured.remove(&peer);
                 self.sessions.touch_all().for_each(drop);
             }

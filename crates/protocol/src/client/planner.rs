@@ -31,7 +31,7 @@ const PRICE_ERROR: f32 = 0.08;
 /// than the swarm's, within this range.
 const PACE_THAT_DOUBLES: f32 = 0.04;
 const PACE_WEIGHT: std::ops::RangeInclusive<f32> = 0.25..=4.0;
-/// How far chance may raise a stranger's price, so that equal views of the swarm do not make a herd. One peer's standbys
+/// How far noise may raise a new replica's price, so that equal views of the swarm do not make a herd. One peer's standbys
 /// are all called on at once, so they spread the widest.
 const NOISE: f32 = 0.12;
 const STANDBY_NOISE: f32 = 0.4;
@@ -44,8 +44,8 @@ const KEPT_STANDBY: f32 = 0.4;
 /// The round trips between the client and a peer that it takes to open a replica there, and to switch to one.
 const OPENING_ROUND_TRIPS: f32 = 3.0;
 const SWITCHING_ROUND_TRIPS: f32 = 1.0;
-/// What any change of chain must be worth in all, in ms. For a chain with strangers it doubles with each change of mind,
-/// since strangers always look better than peers that have told the truth.
+/// What any change of chain must be worth in all, in ms. For a chain with new replicas it doubles with each plan that is
+/// abandoned, since a peer that has not been asked always looks better than one that has quoted its queue.
 const SWITCHING_MS: f32 = 200.0;
 /// The share of a round trip to the client that each hop adds to a token, by way of the pauses that it will cause.
 const CLIENT_DISTANCE: f32 = 0.003;
@@ -62,7 +62,7 @@ pub(super) struct Needs {
     pub pace_ms: f32,
 
     /// How often the session has left a chain that was still possible, since its last token.
-    pub changes_of_mind: u32,
+    pub abandoned_plans: u32,
     /// How many other sessions may be choosing at this moment, because they depend on the same failing peer.
     pub rivals: f32,
     /// The longest queue that it has been quoted since its last token.
@@ -98,7 +98,7 @@ pub(super) struct Choice<'a> {
     /// How likely it is to be of no use, from 0 to 1.
     pub doubt: f32,
     /// This session's own draw for the peer, from 0 to 1.
-    pub luck: f32,
+    pub draw: f32,
 }
 
 #[derive(Clone, Copy)]
@@ -138,8 +138,8 @@ impl Planner<'_> {
         let price = |path: &Path| routing::price(&candidates, path, self.needs.through_client);
         let is_worthwhile = |path: &Path| {
             let (old, new) = (price(current), price(path));
-            let has_strangers = path.iter().any(|&(index, _)| self.choices[index].held.is_none());
-            let doublings = if has_strangers { self.needs.changes_of_mind.min(16) } else { 0 };
+            let opens_replicas = path.iter().any(|&(index, _)| self.choices[index].held.is_none());
+            let doublings = if opens_replicas { self.needs.abandoned_plans.min(16) } else { 0 };
             let replaced: u16 =
                 path.iter().filter(|hop| !current.contains(hop)).map(|(_, span)| span.len()).sum();
             let error = PRICE_ERROR * old * (f32::from(replaced) / f32::from(self.needs.blocks.len())).sqrt();
@@ -248,16 +248,16 @@ impl Planner<'_> {
                     if held.is_current { 0.0 } else { SWITCHING_ROUND_TRIPS * choice.round_trip_ms };
                 (held.missing_rows as f32, held.uncomputed_rows as f32, switching_ms, 1.0)
             }
-            None => (length, length, OPENING_ROUND_TRIPS * choice.round_trip_ms, 1.0 + noise * choice.luck),
+            None => (length, length, OPENING_ROUND_TRIPS * choice.round_trip_ms, 1.0 + noise * choice.draw),
         };
         // A whole chain is opened, or switched to, in one round.
         if urgency != Urgency::Failover || choice.held.is_some() {
             waiting_ms *= f32::from(choice.span.len()) / f32::from(self.needs.blocks.len());
         }
         bias *= 1.0 + LAST_RESORT * choice.doubt;
-        // Others who lost the same peer are choosing too. Each takes a random number of them to be ahead of it at a stranger.
+        // Others who lost the same peer are choosing too. Each expects a random number of them ahead of it at a new peer.
         let crowding =
-            if choice.held.is_some() { 1.0 } else { 1.0 + choice.luck * (1.0 + self.needs.rivals) };
+            if choice.held.is_some() { 1.0 } else { 1.0 + choice.draw * (1.0 + self.needs.rivals) };
         let wait_weight = wait_weight * bias;
         let work_weight = wait_weight * if urgency == Urgency::Start { PREFILL_WORK_WEIGHT } else { 1.0 };
         let quote_ms = choice.held.and_then(|held| held.queue_ms).filter(|_| urgency != Urgency::Migration);
@@ -343,7 +343,7 @@ mod tests {
         })
     }
 
-    fn stranger(advert: &Arc<Advert>) -> Choice<'_> {
+    fn cold(advert: &Arc<Advert>) -> Choice<'_> {
         Choice {
             advert,
             span: ALL,
@@ -352,7 +352,7 @@ mod tests {
             stuck_ms: 0.0,
             quoted_ms: 0.0,
             doubt: 0.0,
-            luck: 0.0,
+            draw: 0.0,
         }
     }
 
@@ -366,7 +366,7 @@ mod tests {
             uncomputed_rows: 0,
             saved_row_ms: None,
         };
-        Choice { held: Some(held), ..stranger(advert) }
+        Choice { held: Some(held), ..cold(advert) }
     }
 
     fn quote_ms(choices: &[Choice<'_>]) -> f32 {
@@ -387,7 +387,7 @@ mod tests {
             length: LENGTH,
             remaining_tokens: 300,
             pace_ms,
-            changes_of_mind: 0,
+            abandoned_plans: 0,
             rivals: 0.0,
             longest_quote_ms: quote_ms(choices),
             through_client: None,
@@ -398,9 +398,9 @@ mod tests {
     }
 
     #[test]
-    fn a_failover_takes_a_slower_standby_rather_than_replay_on_a_faster_stranger() {
+    fn a_failover_takes_a_slower_standby_rather_than_replay_on_a_faster_peer() {
         let (slower, faster) = (advert(1, 4.0), advert(2, 1.0));
-        assert_eq!(choose(&[warm(&slower, false), stranger(&faster)], 100.0, Urgency::Failover), 0);
+        assert_eq!(choose(&[warm(&slower, false), cold(&faster)], 100.0, Urgency::Failover), 0);
     }
 
     #[test]
@@ -409,13 +409,13 @@ mod tests {
         let mut queued = warm(&asked, true);
         queued.held =
             queued.held.map(|held| Held { queue_ms: Some(2000.0), uncomputed_rows: LENGTH, ..held });
-        assert_eq!(choose(&[queued, stranger(&unasked)], 100.0, Urgency::Failover), 0);
+        assert_eq!(choose(&[queued, cold(&unasked)], 100.0, Urgency::Failover), 0);
     }
 
     #[test]
     fn only_a_session_that_is_slower_than_the_swarm_migrates_for_a_small_gain() {
         let (slower, faster) = (advert(1, 2.0), advert(2, 1.0));
-        let choices = [warm(&slower, true), stranger(&faster)];
+        let choices = [warm(&slower, true), cold(&faster)];
         assert_eq!([100.0, 110.0].map(|pace_ms| choose(&choices, pace_ms, Urgency::Migration)), [0, 1]);
     }
 }

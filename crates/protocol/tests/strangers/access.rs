@@ -82,10 +82,10 @@ fn a_connection_that_pushes_back_gets_no_bulk_until_it_clears() {
     let mut bench = Bench::new();
     let spec = ReplicaSpec { copy: Some(subscription(1, Class::Repair)), ..bench.spec(100, NEWCOMER) };
     bench.give(CLIENT, &spec).unwrap();
-    bench.feed(Input::Clogged(CLIENT));
+    bench.feed(Input::Backpressured(CLIENT));
 
     assert_eq!(rows_to(CLIENT, &[bench.say(CLIENT, prompt(spec.id, 40)), bench.wait(1.0)].concat()), 0);
-    assert_eq!(rows_to(CLIENT, &[bench.feed(Input::Cleared(CLIENT)), bench.wait(1.0)].concat()), 40);
+    assert_eq!(rows_to(CLIENT, &[bench.feed(Input::Drained(CLIENT)), bench.wait(1.0)].concat()), 40);
 }
 
 #[test]

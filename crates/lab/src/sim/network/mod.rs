@@ -98,9 +98,9 @@ pub(super) enum Notice {
     /// It broke, or the dial failed.
     Lost,
     /// It carries less than it is given.
-    Clogged,
+    Backpressured,
     /// It has caught up, or ended.
-    Cleared,
+    Drained,
 }
 
 /// What is sent.
@@ -265,8 +265,8 @@ impl<P, E> Network<P, E> {
         let Some(connection) = self.ports[self.layout.seat(node)].connections.remove(&other) else {
             return false;
         };
-        if connection.sender.as_ref().is_some_and(|sender| sender.is_clogged()) {
-            self.queue.push(self.queue.now(), Wake::Notice(node, other, Notice::Cleared));
+        if connection.sender.as_ref().is_some_and(|sender| sender.is_backpressured()) {
+            self.queue.push(self.queue.now(), Wake::Notice(node, other, Notice::Drained));
         }
         connection.is_open(self.queue.now())
     }

@@ -72,8 +72,8 @@ impl<P, E> Network<P, E> {
                 Step::Idle => break,
             }
         }
-        if let Some(is_clogged) = sender.clog_change() {
-            let notice = if is_clogged { Notice::Clogged } else { Notice::Cleared };
+        if let Some(is_backpressured) = sender.backpressure_change() {
+            let notice = if is_backpressured { Notice::Backpressured } else { Notice::Drained };
             self.queue.push(now, Wake::Notice(from, to, notice));
         }
     }

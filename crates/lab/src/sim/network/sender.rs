@@ -33,7 +33,7 @@ pub(super) struct Sender<P> {
     /// What has been sent since the receiver stopped reading.
     unread_bytes: u32,
     stall: Option<Stall>,
-    is_clogged: bool,
+    is_backpressured: bool,
 }
 
 /// Nothing is being acknowledged.
@@ -96,7 +96,7 @@ impl<P> Sender<P> {
             sent_of_first: 0,
             unread_bytes: 0,
             stall: None,
-            is_clogged: false,
+            is_backpressured: false,
         }
     }
 
@@ -110,16 +110,17 @@ impl<P> Sender<P> {
         !self.waiting.is_empty()
     }
 
-    pub fn is_clogged(&self) -> bool {
-        self.is_clogged
+    pub fn is_backpressured(&self) -> bool {
+        self.is_backpressured
     }
 
-    /// Says whether the connection is clogged, if that has changed since this was last asked.
-    pub fn clog_change(&mut self) -> Option<bool> {
+    /// Says whether the connection is backpressured, if that has changed since this was last asked.
+    pub fn backpressure_change(&mut self) -> Option<bool> {
         let unsent =
             self.waiting_bytes.saturating_sub(self.stall.as_ref().map_or(0, |stall| stall.lost_bytes));
-        let is_clogged = unsent > settings::BUFFERED_BYTES as u64;
-        (std::mem::replace(&mut self.is_clogged, is_clogged) != is_clogged).then_some(is_clogged)
+        let is_backpressured = unsent > settings::BUFFERED_BYTES as u64;
+        (std::mem::replace(&mut self.is_backpressured, is_backpressured) != is_backpressured)
+            .then_some(is_backpressured)
     }
 
     /// All that waits, each charged only for what has yet to leave.

@@ -72,7 +72,7 @@ impl Bench {
         self.network.release_held(&self.terrain);
     }
 
-    /// Runs until nothing is left. Says who gets what, how many ms from now. A loss is `!`, a clog `+`, its end `-`,
+    /// Runs until nothing is left. Says who gets what, how many ms from now. A loss is `!`, backpressure `+`, its end `-`,
     /// and a timer `@`.
     fn run(&mut self) -> Vec<(Node, char, u64)> {
         self.run_until(Nanos::MAX).into_iter().map(|(to, payload, after)| (to, payload, after / MS)).collect()
@@ -94,8 +94,8 @@ impl Bench {
                 let payload = match arrival {
                     Arrival::Payload(_, payload) => payload,
                     Arrival::Notice(_, Notice::Lost) => '!',
-                    Arrival::Notice(_, Notice::Clogged) => '+',
-                    Arrival::Notice(_, Notice::Cleared) => '-',
+                    Arrival::Notice(_, Notice::Backpressured) => '+',
+                    Arrival::Notice(_, Notice::Drained) => '-',
                     Arrival::Owner(()) => '@',
                 };
                 deliveries.push((to, payload, self.network.queue.now() - start));

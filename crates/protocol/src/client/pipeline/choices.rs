@@ -28,7 +28,7 @@ pub(super) struct Context<'a> {
     pub refusals: &'a Refusals,
     pub excluded: &'a FxHashSet<NodeId>,
     pub salt: u64,
-    pub changes_of_mind: u32,
+    pub abandoned_plans: u32,
     pub is_ring: bool,
 }
 
@@ -51,7 +51,7 @@ impl<'a> Choices<'a> {
             length: progress.length(),
             remaining_tokens: progress.remaining_tokens(),
             pace_ms: progress.pace_ms,
-            changes_of_mind: context.changes_of_mind,
+            abandoned_plans: context.abandoned_plans,
             rivals: rivals(shared, context.replicas),
             longest_quote_ms: context.replicas.longest_quote_ms(),
 
@@ -76,7 +76,7 @@ impl<'a> Choices<'a> {
 
     /// Adds the holders of `blocks` that have not refused. A replica in `role` needs a repair's room if it is active, and a
     /// newcomer's otherwise. With `even_if_full`, those whose adverts show no such room are a last resort.
-    pub fn add_strangers(&mut self, blocks: Span, role: Role, even_if_full: bool) {
+    pub fn add_holders(&mut self, blocks: Span, role: Role, even_if_full: bool) {
         let shared = self.shared;
         let membership = shared.discovery.membership();
         for advert in membership.holders(blocks) {
@@ -146,7 +146,7 @@ impl<'a> Choices<'a> {
         path.iter().map(|&(index, _)| &self.list[index]).any(|it| it.doubt >= 1.0 || it.stuck_ms > 0.0)
     }
 
-    /// Whether the path has a stranger that is probably full.
+    /// Whether the path needs a new replica on a peer that is probably full.
     pub fn doubts_room(&self, path: &Path) -> bool {
         path.iter()
             .any(|&(index, _)| self.list[index].held.is_none() && self.list[index].doubt == DOUBT_OF_ROOM)
@@ -232,7 +232,7 @@ impl<'a> Choices<'a> {
             held: None,
             round_trip_ms: to_ms(self.shared.round_trip(advert)),
             doubt: doubt.max(self.outage.doubt(peer, advert.coordinates)),
-            luck: (draw >> 40) as f32 / (1 << 24) as f32,
+            draw: (draw >> 40) as f32 / (1 << 24) as f32,
         }
     }
 }

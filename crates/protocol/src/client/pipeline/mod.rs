@@ -50,10 +50,10 @@ pub(super) struct Pipeline {
     pub excluded: FxHashSet<NodeId>,
     refusals: Refusals,
     tracer: Tracer,
-    /// Makes this pipeline's luck with each peer differ from others'.
+    /// Makes the noise on each peer's price differ from other pipelines'.
     salt: u64,
     /// How often it has left a chain that was still possible, since the last token.
-    changes_of_mind: u32,
+    abandoned_plans: u32,
     /// Whether the last hop can pick the session's tokens, and has never picked a wrong one.
     may_ring: bool,
     is_ring: bool,
@@ -135,7 +135,7 @@ impl Pipeline {
             salt: shared.rng.random(),
             may_ring,
             is_ring: may_ring,
-            changes_of_mind: 0,
+            abandoned_plans: 0,
             is_forwarded: false,
             eager_until: 0,
             is_target_urgent: false,
@@ -294,8 +294,8 @@ impl Pipeline {
         for replica in self.replicas.iter_mut().filter(|replica| replica.peer() == peer) {
             replica.fall_behind(length);
             (replica.is_due, is_affected) = (true, true);
-            // After a peer's failure or return, a new plan is no change of mind.
-            self.changes_of_mind = self.changes_of_mind.saturating_sub(1);
+            // After a peer's failure or return, the old plan is not counted as abandoned.
+            self.abandoned_plans = self.abandoned_plans.saturating_sub(1);
         }
         if is_affected {
             self.replan_by(now);
@@ -330,7 +330,7 @@ impl Pipeline {
         let length = progress.length();
         self.outputs.forget_before(length - 1);
         self.replicas.iter_mut().for_each(Replica::forgive);
-        self.changes_of_mind *= u32::from(!self.replicas.target.is_empty());
+        self.abandoned_plans *= u32::from(!self.replicas.target.is_empty());
         let mut is_proven = self.timers.broken.is_none();
         for replica in self.replicas.iter_mut().filter(|replica| replica.purpose == Purpose::Route) {
             is_proven &= replica.serves_from < length - 1;
@@ -769,7 +769,7 @@ impl Pipeline {
         let is_urgent = is_degraded || is_waiting;
         if expected_back.is_none() {
             let role = if is_urgent && !is_newcomer { Role::Active } else { Role::Standby };
-            choices.add_strangers(self.blocks, role, is_urgent);
+            choices.add_holders(self.blocks, role, is_urgent);
         }
         let (planner, current) = (choices.planner(), target.as_ref().or(route.as_ref()));
         let mut best = match is_urgent {
@@ -832,7 +832,7 @@ impl Pipeline {
             );
             self.is_target_urgent = is_waiting || is_troubled || DEGRADED * best_ms < route_ms;
             self.catch_up_ms = catch_up_ms;
-            self.changes_of_mind +=
+            self.abandoned_plans +=
                 u32::from(current.is_some() && hops.iter().any(|hop| hop.epoch.is_none()));
             if progress.delivered == 0 {
                 self.prefill_ms = if is_newcomer { prefill_ms } else { self.prefill_ms.max(prefill_ms) };
@@ -915,7 +915,7 @@ impl Pipeline {
             let cold_ms = choices.cold_replay_ms(index);
             choices.leave_out(hop);
             if cold_ms > to_ms(NOTABLE_PAUSE) && !shared.lag.is_busy() {
-                choices.add_strangers(hop.span, Role::Standby, false);
+                choices.add_holders(hop.span, Role::Standby, false);
             }
             let anchor =
                 self.replicas.get(self.replicas.route[0].epoch).and_then(|first| first.advert.coordinates);
@@ -969,7 +969,7 @@ impl Pipeline {
             refusals: &self.refusals,
             excluded: &self.excluded,
             salt: self.salt,
-            changes_of_mind: self.changes_of_mind,
+            abandoned_plans: self.abandoned_plans,
             is_ring: self.is_ring,
         }
     }

@@ -21,7 +21,7 @@ use super::prefix_cache::Retained;
 use super::replica::Replica;
 use super::session::Progress;
 use crate::activation_log::ActivationLog;
-use crate::limits::{DISGRACE, LONGEST_DISPUTE, LONGEST_REPAIR, PROBE_PERIOD, SIDE_LOYALTY};
+use crate::limits::{CHAIN_SWITCH_DELAY, LIAR_RETEST, LONGEST_DISPUTE, LONGEST_REPAIR, PROBE_PERIOD};
 use crate::routing::holes;
 use crate::*;
 
@@ -485,7 +485,7 @@ impl Verifier {
         };
         let changes_side = |side, peer| self.shown.get(peer).is_some_and(|&old| old != side);
         if sets.iter().enumerate().any(|(side, set)| set.iter().any(|peer| changes_side(side, peer))) {
-            if now - since < SIDE_LOYALTY {
+            if now - since < CHAIN_SWITCH_DELAY {
                 return Ok(());
             }
             self.shown.clear();
@@ -502,7 +502,7 @@ impl Verifier {
     /// Lets liars take the test again. That is safe, as the other side still has to agree with all that they do.
     fn pardon(&mut self, now: Time) {
         if let Some(test) = self.known_answers.as_mut().filter(|_| self.quorum > 1)
-            && self.liars.extract_if(|_, &mut at| now - at >= DISGRACE).count() > 0
+            && self.liars.extract_if(|_, &mut at| now - at >= LIAR_RETEST).count() > 0
         {
             test.repeat(now);
         }

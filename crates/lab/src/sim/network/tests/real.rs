@@ -85,7 +85,7 @@ fn an_idle_window_shrinks_as_it_did_on_real_sockets() {
 }
 
 #[test]
-fn a_connection_is_clogged_while_more_waits_than_its_buffers_hold() {
+fn a_connection_is_backpressured_while_more_waits_than_its_buffers_hold() {
     let fits = settings::BUFFERED_BYTES as u32 + 10 * SEGMENT_BYTES;
     let notices = |bytes| {
         let mut bench = Bench::real(0.0).dialed();

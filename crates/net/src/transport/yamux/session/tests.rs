@@ -8,7 +8,7 @@ use super::*;
 use crate::transport::puppet::Sleeper;
 
 /// One that has a stream, and a socket that takes nothing.
-fn clogged() -> Session {
+fn backpressured() -> Session {
     let mut session = Session::new(false);
     session.receive(&header(CREDIT, SYN, 1, 0)).unwrap();
     assert!(session.write(1, &[0; FULL], Waker::noop()).is_ready());
@@ -51,7 +51,7 @@ fn a_half_closed_stream_takes_credit_and_no_data() {
 
 #[test]
 fn a_reset_wakes_a_writer_that_waits_for_the_socket() {
-    let (mut session, (sleeper, waker)) = (clogged(), Sleeper::with_waker());
+    let (mut session, (sleeper, waker)) = (backpressured(), Sleeper::with_waker());
     assert!(session.write(1, &[0], &waker).is_pending());
     session.receive(&header(CREDIT, RST, 1, 0)).unwrap();
     assert!(sleeper.was_woken());
@@ -60,7 +60,7 @@ fn a_reset_wakes_a_writer_that_waits_for_the_socket() {
 
 #[test]
 fn a_drained_socket_wakes_its_writers() {
-    let (mut session, (sleeper, waker)) = (clogged(), Sleeper::with_waker());
+    let (mut session, (sleeper, waker)) = (backpressured(), Sleeper::with_waker());
     assert!(session.write(1, &[0], &waker).is_pending());
     session.unsent = Queue::default();
     session.on_sent();
@@ -69,7 +69,7 @@ fn a_drained_socket_wakes_its_writers() {
 
 #[test]
 fn a_released_stream_leaves_no_waker_behind() {
-    let (mut session, (sleeper, waker)) = (clogged(), Sleeper::with_waker());
+    let (mut session, (sleeper, waker)) = (backpressured(), Sleeper::with_waker());
     assert!(session.write(1, &[0], &waker).is_pending());
     session.release(1);
     drop(waker);
