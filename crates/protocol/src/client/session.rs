@@ -474,7 +474,11 @@ impl Session {
     fn holdup(&mut self, now: Time, shared: &mut Shared) -> Holdup {
         let all = self.verifier.lead().blocks();
         // Answers may queue behind a prefill's rows, and no time has been promised for this notice before the first token.
-        let patience = if self.state == State::Prefilling { LONGEST_REPAIR } else { HOLE_NOTICE };
+        // But the last chance to refuse the session must not be missed.
+        let is_last_chance =
+            (LATEST_REFUSAL..LATEST_REFUSAL + NOTICE_AFTER).contains(&(now - self.waiting_since));
+        let patience =
+            if self.state == State::Prefilling && !is_last_chance { LONGEST_REPAIR } else { HOLE_NOTICE };
         let is_oriented = self.state != State::Admitting || !shared.is_bootstrapping();
         if is_oriented
             && !shared.lag.is_deaf()
