@@ -717,7 +717,8 @@ impl Pipeline {
             self.replan_by(now);
         }
         if is_stuck {
-            // The way round may lead through a peer that is new, or that was silent when the client last heard.
+            // The way round may lead through a peer that is new, that was silent, or that had no room for a standby.
+            self.refusals.forget_background();
             shared.discovery.refresh(now);
             shared.probe_silent_holders(now, self.blocks);
         }
