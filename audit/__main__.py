@@ -12,6 +12,7 @@ import threading
 import time
 
 import network
+from busy_gateway import BusyGateway
 from conversations import Checkpoint, Conversations
 from crowd import Crowd
 from forgeries import FORGERIES, unnoticed
@@ -26,6 +27,7 @@ from truth import Truth, reference_answers
 ROOT = pathlib.Path(__file__).resolve().parent.parent
 STORIES = {
     "crowd": Crowd,
+    "busy-gateway": BusyGateway,
     "trio": Trio,
     "friends": Friends,
     "slow": Slow,

@@ -154,6 +154,23 @@ def late_refusal(truth):
     session["events"] = [{"event": "error", "code": "busy", "t": session["t"] + 31}]
 
 
+def longest_replay(truth):
+    return max(truth.sessions, key=lambda session: len(events(session, "replaying")))
+
+
+def silent_replay(truth):
+    session = longest_replay(truth)
+    session["events"] = [event for event in session["events"] if event["event"] != "replaying"]
+
+
+def endless_replay(truth):
+    events(longest_replay(truth), "replaying")[-1]["total"] *= 2
+
+
+def wild_estimate(truth):
+    events(longest_replay(truth), "replaying")[-1]["left_s"] = 600
+
+
 def shared_between_keys(truth):
     """The session that reused most turns out to have had a key of its own."""
     max(truth.sessions, key=promises.cached_tokens)["key"] = "a stranger's"
@@ -211,6 +228,9 @@ FORGERIES = {
         (silent_prefill, promises.progress_is_told),
         (falling_progress, promises.progress_is_told),
         (late_refusal, promises.answers_in_time),
+        (silent_replay, promises.replays_are_told),
+        (endless_replay, promises.replays_are_told),
+        (wild_estimate, promises.estimates_are_near),
     ],
     "conversations": [
         (shared_between_keys, promises.usage_is_true),

@@ -16,6 +16,8 @@ ANSWER_S = 30
 SILENCE_S = 4
 # The documents give no figure for how long `status` may list a dead peer.
 FORGET_S = 30
+# Nor for how good the estimate of a replay is. It may be out by this factor, and by 10 s besides.
+ESTIMATE_FACTOR = 3
 # A prompt that alone takes this long through idle peers cannot be held to the 10 s or the 30 s (SCENARIOS.md's
 # `resume_s` and `first_token_s`). It gets that time on top, for each long prompt that it may queue behind.
 LONG_PREFILL_S = 10
@@ -211,6 +213,49 @@ def progress_is_told(truth):
         total, done = len(truth.prompt(session)), [report["done"] for report in reports]
         if done != sorted(done) or any(r["total"] != total or r["done"] > total or r["t"] > answered for r in reports):
             yield session, f"progress that falls, comes late or is not out of {total}: {done}"
+
+
+def replays_are_told(truth):
+    """A replay cannot be seen from outside. But a session whose context takes seconds on any hop, and that stays
+    stalled on a new and sound route, is in one."""
+    for session in truth.sessions:
+        is_stalled, context = False, len(truth.prompt(session))
+        for event in session["events"]:
+            is_stalled = {"stalled": True, "resumed": False, "token": False}.get(event["event"], is_stalled)
+            context += event["event"] == "token"
+            if event["event"] == "replaying":
+                if not (is_stalled and event["done"] <= event["total"] <= context and event["left_s"] >= 0):
+                    yield session, f"outside a stall, or not out of its {context} positions: {event}"
+        if truth.prefill_s(session) >= LONG_PREFILL_S:
+            for start, end in stalls_on_new_routes(truth, session):
+                reports = [event["t"] for event in events(session, "replaying") if start < event["t"] < end]
+                for before, after in itertools.pairwise([start, *reports, end]):
+                    if after - before > NOTICE_S:
+                        yield session, f"no word of its replay from {before} to {after}"
+
+
+def stalls_on_new_routes(truth, session):
+    """After its first token: from a route to the next route, token or fault in it, for as long as it was stalled."""
+    changes = events(session, "route", "token") + [{"t": truth.ended(session)}]
+    stalls = [spell for reason in ("repairing", "capacity") for spell in spells_under(truth, session, reason)]
+    for route, after in itertools.pairwise(changes):
+        if "chain" in route and route["t"] > first_answer(truth, session):
+            faults = [t for peer in peers_of(route) for t in truth.faults[peer] if t > route["t"]]
+            end = min([after["t"], *faults])
+            if starts := [max(since, route["t"]) for since, until in stalls if route["t"] < until and since < end]:
+                yield min(starts), end
+
+
+def estimates_are_near(truth):
+    """Only where nothing else failed before the next token."""
+    faults = [(t, t) for times in truth.faults.values() for t in times]
+    for session in truth.sessions:
+        for report in events(session, "replaying"):
+            end = next((token["t"] for token in events(session, "token") if token["t"] >= report["t"]), None)
+            if end and not overlaps(faults + truth.uncovered(session), report["t"], end):
+                least, most = sorted([report["left_s"], end - report["t"]])
+                if most > ESTIMATE_FACTOR * least + RESUME_S:
+                    yield session, f"{report['left_s']} s were said to be left at {report['t']}, until {end}"
 
 
 def usage_is_true(truth):
@@ -425,6 +470,7 @@ def audit_was_whole(truth):
         "repair under a schema": [s for s in repaired if "response_format" in s["request"]],
         "repair of reused KV cache": [s for s in repaired if cached_tokens(s)],
         "prefill of over 30 s": late,
+        "replay that was told": [s for s in repaired if len(events(s, "replaying")) > 1],
         "stall for capacity": [s for s in truth.sessions if not s["verify"] and spells_under(truth, s, "capacity")],
         "witness": [s for s in verified if events(s, "witness")],
         "liar that was named": [s for s in verified if events(s, "liar") and events(s, "done")],
@@ -450,6 +496,8 @@ CHECKS = [
     reasons_are_true,
     answers_in_time,
     progress_is_told,
+    replays_are_told,
+    estimates_are_near,
     usage_is_true,
     timing_tells_nothing,
     formats_are_kept,

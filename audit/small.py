@@ -125,13 +125,13 @@ class LongPrompts(Story):
     """6,000 positions take 36 s on each of three hops. Short sessions beside them keep all their promises."""
 
     world = World("seeded:12", blocks=12, pins=THIRDS * 3, step_ms=5, position_ms=1.5, full_load=0)
-    must_meet = ["prefill of over 30 s", "repair"]
+    must_meet = ["prefill of over 30 s", "repair", "replay that was told"]
 
     def start_load(self):
         """The first act needs an idle swarm."""
 
     def acts(self):
-        return [self.idle_swarm, self.prefill_is_harmed, self.long_session_is_harmed]
+        return [self.idle_swarm, self.prefill_is_harmed, self.long_session_is_harmed, self.standbys_die_too]
 
     def ask(self, length, gateway=None, tokens=8):
         request = short_request(self.dice) | {"max_tokens": tokens}
@@ -167,6 +167,16 @@ class LongPrompts(Story):
         session = self.ask(3000, tokens=200)
         wait_until(lambda: len(events(session, "token")) >= 20 or "ended" in session, 90)
         self.harm_hop(session, -1, Node.cut)
+        self.finish(session)
+
+    def standbys_die_too(self):
+        """All holders of the middle blocks restart, so that only a replay of 12 s can help."""
+        session = self.ask(2000, tokens=100)
+        wait_until(lambda: len(events(session, "token")) >= 5 or "ended" in session, 90)
+        holders = [peer for peer in self.swarm.peers if peer.holds(5)]
+        for peer in holders:
+            peer.kill()
+        self.restore(holders)
         self.finish(session)
 
 
