@@ -9,7 +9,7 @@ One file for each decision: the problem, the options with their numbers, and the
 | [prefix-reuse](prefix-reuse.md) | a session starts from the KV cache that an earlier one of its client left |
 | [baseline](baseline.md) | the plain design's scores, which all else is measured against |
 | [main-job](main-job.md) | where the main job stood under the first control plane, simulated and as processes |
-| [small swarms](small-swarms.md) | placement by cache, and room for the loss of the largest holder |
+| [small swarms](small-swarms.md) | placement by cache, room for the loss of the largest holder, and the small scenarios beside their targets |
 | [placement](placement.md) | peers tile the model with their near and equally fast kin |
 | [restarts](restarts.md) | `--data` pins the model; copies are found through the swarm; versions are asked for in JSON |
 | [packaging](packaging.md) | one binary for old glibc, in a wheel and an archive; Windows under Wine |
