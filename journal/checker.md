@@ -33,8 +33,9 @@ dead, frozen, moved, slow, cut off or far away. In `smoke.toml`, simulated and a
 region while tokens go on at the old pace.
 
 It must not flag a token that was computed early and delivered late. So it allows a round trip and the links' time for that, and 64 tokens
-after any longer wait, or always in a verified session. A false route therefore goes unseen if it lasts under about half a second, or if the
+after any longer wait, or always in a verified session. It also allows for the tokens of other sessions that were delivered over the same link
+meanwhile, and for a hop that ran ahead while the session did without it. Before that, 27 fuzzed seeds of 50,000 were flagged, many with no change of route at all. A false route therefore goes unseen if it lasts under about half a second, or if the
 peer that it names is alive and no slower. Exact provenance, from the simulator's own record of who computed which bits, would see those too.
 It was not built: it would not work on a history, or for processes.
 
-False routes are scored apart from `violations`, because the protocol still has them and the tests' runs must keep the six promises.
+False routes are scored apart from `violations`, because the page's six promises do not include them.

@@ -88,13 +88,13 @@ forecast was evicted before newer ones.
   detector's deadlines. The full run has not been repeated since it was fixed, but at a quarter of the size the new code still needs more CPU and
   still runs late. **The cause is not known.** The simulator did not show it, since it gives each node a core of its own. Likely
   suspects are the polls of all hops that each late token brings, the replanning of refused standbys, and the refresh of membership at each review.
-- **Sessions of a client on a very thin link can stall for good.** See [fuzzer.md](fuzzer.md).
+- Sessions of a client on a very thin link could stall for good, which has been fixed. See [fuzzer.md](fuzzer.md).
 - A swarm of a tenth of the main job's size breaks 61 promises and refuses 20% on seed 11.
 - **A far client fails over more slowly.** Peers used to watch their neighbours. Now only the client suspects a peer, so at a round
   trip of 400 ms the switch takes 645 ms where it took 294, and the pause 1,086 where it was 733.
 - **Pauses in a herd** are longer on ideal links. See [gate.md](gate.md).
 - **Two requirements conflict** where an ordinary token takes 3 to 5 s. A healthy slow world must see no stall notice, and any wait of
-  5 s must have one. The notice is promised where a token on idle peers takes under 3 s. Beyond, it comes at three times the expected wait.
+  5 s must have one. [stalls.md](stalls.md) says which wins where.
 
 ## What was not tried
 
