@@ -10,7 +10,7 @@ use std::ops::Range;
 use super::violation::Seconds;
 use super::{Facts, Promise, Violation};
 use crate::history::{Cut, FaultKind, Hop, Mode, Ms, Periods, Run, Session};
-use crate::scenario::Scenario;
+use crate::scenario::{ClientClass, Scenario};
 
 /// How many tokens a chain may have computed that its user has yet to get. This is twice what a ring may run ahead.
 const MOST_AHEAD: usize = 64;
@@ -46,21 +46,37 @@ pub(super) fn check(facts: &Facts, session: &Session) -> Option<Violation> {
 /// How long a token that was delivered at `ms` may have queued behind those of other sessions, on its last peer's uplink or on its
 /// client's downlink. Only tokens that were indeed delivered meanwhile count, so a link that is not full adds next to nothing.
 fn longest_queue_ms(facts: &Facts, session: &Session, ms: Ms) -> f64 {
-    fn last_peers(session: &Session) -> impl Iterator<Item = &String> {
-        session.routes.iter().filter_map(|route| Some(&route.chain.last()?.peer))
+    fn last_peer(session: &Session, ms: Ms) -> Option<&str> {
+        Some(&session.routes.iter().rfind(|route| route.ms <= ms)?.chain.last()?.peer)
     }
-    let shares_link = |other: &&Session| {
-        other.client == session.client
-            || last_peers(other).any(|peer| last_peers(session).any(|own| own == peer))
+    let (scenario, peer) = (facts.scenario, last_peer(session, ms));
+    let lag = delivery_lag_ms(scenario, session);
+    let queue_ms = |mbit: f64, shares_link: &dyn Fn(&Session, Ms) -> bool| {
+        let mut ages = Vec::new();
+        for other in facts.history.sessions.iter().filter(|other| other.id != session.id) {
+            let before = &other.tokens[..other.tokens.partition_point(|token| token.ms <= ms)];
+            if before.last().is_some_and(|token| shares_link(other, token.ms)) {
+                let newest = before.iter().rev().take(MOST_AHEAD);
+                ages.extend(newest.filter(|token| shares_link(other, token.ms)).map(|token| ms - token.ms));
+            }
+        }
+        ages.sort_unstable();
+        let row_ms = row_ms(scenario, mbit);
+        let is_ahead = |&(&age, count): &(&Ms, u32)| age as f64 <= lag + f64::from(count) * row_ms;
+        ages.iter().zip(1..).take_while(is_ahead).count() as f64 * row_ms
     };
-    let others = facts.history.sessions.iter().filter(|other| other.id != session.id).filter(shares_link);
-    let mut ages: Vec<Ms> =
-        others.flat_map(|other| &other.tokens).map(|token| ms - token.ms).filter(|&age| age >= 0).collect();
-    ages.sort_unstable();
-    let (lag, row_ms) = (delivery_lag_ms(facts.scenario, session), row_ms(facts.scenario));
-    let ahead =
-        ages.iter().zip(1..).take_while(|&(&age, count)| age as f64 <= lag + f64::from(count) * row_ms);
-    ahead.count() as f64 * row_ms
+    let peer_class = peer.and_then(|peer| scenario.peer_class(&facts.timeline.lines(peer).first()?.class));
+    let uplink = peer_class.map(|class| queue_ms(class.up_mbit, &|other, at| last_peer(other, at) == peer));
+    let downlink = client_class(scenario, &session.client)
+        .map(|class| queue_ms(class.down_mbit, &|other, _| other.client == session.client));
+    uplink.into_iter().chain(downlink).fold(0.0, f64::max)
+}
+
+/// Clients are numbered in the order of their classes.
+fn client_class<'a>(scenario: &'a Scenario, name: &str) -> Option<&'a ClientClass> {
+    let mut classes =
+        scenario.clients.iter().flat_map(|class| std::iter::repeat_n(class, class.count as usize));
+    classes.nth(name.strip_prefix('c')?.parse().ok()?)
 }
 
 fn gap(scenario: &Scenario, session: &Session) -> Option<(Ms, String)> {
@@ -138,17 +154,15 @@ fn outrun(facts: &Facts, session: &Session, queue_ms: f64) -> Option<(Ms, String
 /// thinnest link needs for every hop's activations of all the tokens ahead of it.
 fn delivery_lag_ms(scenario: &Scenario, session: &Session) -> f64 {
     let hops = session.routes.iter().map(|route| route.chain.len()).max().unwrap_or(0);
-    scenario.network.longest_round_trip_ms() + (MOST_AHEAD * hops) as f64 * row_ms(scenario)
+    let uplinks = scenario.peers.iter().map(|class| class.up_mbit);
+    let thinnest =
+        uplinks.chain(scenario.clients.iter().map(|class| class.down_mbit)).fold(f64::INFINITY, f64::min);
+    scenario.network.longest_round_trip_ms() + (MOST_AHEAD * hops) as f64 * row_ms(scenario, thinnest)
 }
 
-/// The time that the thinnest link needs for a message with one activation.
-fn row_ms(scenario: &Scenario) -> f64 {
-    let links = scenario
-        .peers
-        .iter()
-        .map(|class| class.up_mbit)
-        .chain(scenario.clients.iter().map(|class| class.down_mbit));
-    f64::from(scenario.model.position_bytes + HEADER_BYTES) * 8e-3 / links.fold(f64::INFINITY, f64::min)
+/// The time that a link needs for a message with one activation.
+fn row_ms(scenario: &Scenario, mbit: f64) -> f64 {
+    f64::from(scenario.model.position_bytes + HEADER_BYTES) * 8e-3 / mbit
 }
 
 /// Where a node is.

@@ -20,7 +20,7 @@ const SETUP_ROUND_TRIPS: f64 = 3.0;
 /// The real transport adds a handshake, and the round trips in which a congestion window opens.
 const REAL_SETUP_ROUND_TRIPS: f64 = 10.0;
 
-/// A batch may hold the prefills and replays of the open sessions, but only this much of them at the peer's usual speed.
+/// A batch may hold the prefills and replays that are under way, but only this much of them at the peer's usual speed.
 const LONGEST_BULK_MS: f64 = 2_000.0;
 
 /// After this a session can no longer be refused, and must sit out whatever happens.
@@ -123,9 +123,9 @@ impl<'a> Allowance<'a> {
             for fault in self.timeline.history.faults.iter().filter(|fault| fault.peer == line.peer) {
                 let FaultKind::Slow { factor } = fault.kind else { continue };
                 // A batch that begins in the spell is slow to its end.
-                let is_open = |it: &&Session| it.asked_ms <= fault.until_ms && fault.ms <= it.ended_ms;
-                let open = self.timeline.history.sessions.iter().filter(is_open);
-                let positions: usize = open.map(|session| context(session, fault.until_ms)).sum();
+                let sessions = self.timeline.history.sessions.iter();
+                let catching_up = sessions.filter(|it| has_bulk(it, &line.peer, fault.ms..fault.until_ms));
+                let positions: usize = catching_up.map(|session| context(session, fault.until_ms)).sum();
                 let blocks = (line.served().len() + 1) as f64;
                 let bulk_ms = (blocks * positions as f64 * class.position_ms).min(LONGEST_BULK_MS);
                 let batch_ms = factor * (blocks * (class.step_ms + class.position_ms) + bulk_ms);
@@ -154,6 +154,13 @@ impl<'a> Allowance<'a> {
             })
             .filter_map(|(line, _)| Some((line, self.scenario.peer_class(&line.class)?)))
     }
+}
+
+/// Whether `session` had a prefill or a replay on `peer` during `spell`: it had a new route through it, and no token since.
+fn has_bulk(session: &Session, peer: &str, spell: Range<Ms>) -> bool {
+    let last_token = session.tokens.iter().rfind(|token| token.ms < spell.start).map_or(Ms::MIN, |it| it.ms);
+    let mut new_routes = session.routes.iter().filter(|route| (last_token..spell.end).contains(&route.ms));
+    spell.start <= session.ended_ms && new_routes.any(|route| route.chain.iter().any(|hop| hop.peer == peer))
 }
 
 /// How many positions `session` has at `ms`.
