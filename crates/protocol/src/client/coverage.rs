@@ -175,7 +175,10 @@ impl Watch {
             }
         }
         let gaps = holes(blocks, witnesses.iter().map(|(_, presence)| presence.span));
-        self.lacking = gaps.first().copied().or(self.lacking);
+        // Holders of other blocks may be late for a moment, so the blocks that have been lacking all along are named.
+        let still =
+            self.lacking.and_then(|old| Some(gaps.iter().find(|gap| gap.overlaps(old))?.intersect(old)));
+        self.lacking = still.or(gaps.first().copied()).or(self.lacking);
         gaps.into_iter().for_each(|gap| seek_holders(now, shared, gap, unproven_for));
     }
 }

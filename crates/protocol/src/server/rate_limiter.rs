@@ -65,7 +65,9 @@ impl RateLimiter {
             _ => MESSAGE_HANDLING,
         };
         let loads = if is_sync { &self.syncs } else { &self.others };
-        (!loads.is_over_share(from, address)).then_some(Permit { from: (from, address), is_sync, time })
+        // Nobody repeats a close, and it needs no answer.
+        let is_admitted = matches!(message, Message::Close { .. }) || !loads.is_over_share(from, address);
+        is_admitted.then_some(Permit { from: (from, address), is_sync, time })
     }
 
     /// Notes that a message kept the uplink busy for `answering`.
