@@ -45,7 +45,10 @@ its range. Our format gives up one bit for that range, and its error is still a 
 The wire needs no flag: `wire_floats.rs` sends 16 bits whenever that is lossless. Nodes still keep saved activations as
 `f32`, which for a short span is more memory than the KV cache. `--memory` now counts them, and one block's worth of
 working memory. A peer with one block of an 8B and room for 8,192 positions peaked at 378 MB through a prompt of 4,000;
-its budget was 173 MB, and is now 579.
+its budget was 173 MB, and is now 659.
+
+The budget also counts 80 MB for the program. Without that, three peers of SmolLM2 with `--memory 300MB` peaked at 304 to 353 MB under
+36 prompts of 1,500 tokens. With it they peak at 240 to 294 MB.
 
 ## What keeps 32 bits
 

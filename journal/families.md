@@ -22,6 +22,7 @@ made of it, at widths of 32 and 256. Positions go up to 149, and windows are 24 
 | DeepSeek-V3 in FP8, from a folder only | 2.6e-6 | 2.4e-3 |
 
 `scripts/check-families.py PATH/TO/llama.cpp` measures the second column. No real weights of these families have been run.
+`cargo test -p relay --test swarm families` runs each checkpoint as a swarm, kills both hops in turn, and checks the digest.
 
 ## The problem
 
@@ -64,7 +65,5 @@ Seven real chat templates, of Llama 3, Mistral, Qwen, gpt-oss and DeepSeek, give
 ## Left out
 
 - A window does not free the KV cache behind it, because sessions are cut back to earlier positions. gpt-oss could save half.
-- Mixtures of experts have been timed only once, on a loaded machine: four random blocks in the shape of Qwen3-30B-A3B in Q4_K, on
-  four threads, in turn with `llama-server`. Prefill ran at 626 to 816 tokens/s against its 447 to 537, and decode at 191 to 206
-  against its 228 to 272.
+- Of the mixtures of experts, only the shape of Qwen3-30B-A3B [has been timed](speed.md).
 - A peer times itself on weights of zero, with which every row picks the same experts. That must understate the cost of a batch.

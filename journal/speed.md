@@ -1,63 +1,98 @@
 # Speed at the size of real models, beside llama.cpp
 
-**Decision.** Weights stay packed, and are unpacked a tile at a time for a batch, or multiplied as bytes for a single row.
-Threads stay awake through a step, and the head is read once for a batch. The aim was 0.95 times `llama-server` on the same
-cores. Prefill and batches exceed it. **A single stream misses it.**
+**Decision.** Weights stay packed in huge pages, and are unpacked a tile at a time for a batch, or multiplied as bytes for a single
+row. Threads stay awake through a step. The output head is read once for a batch, and a chain is a ring only if that saves more than
+a second head costs. The aim was 0.95 times `llama-server` on the same cores. **On four cores with AVX-512, every load exceeds it.**
+[A machine whose memory is the limit](#where-memory-is-the-limit) has not been measured again.
 
-| tokens/s: median (range) of three turns | 8B: ours | llama-server | ratio | 8 blocks of a 70B: ours | llama-server | ratio |
-| --- | --- | --- | --- | --- | --- | --- |
-| 1 stream | 11.8 (10.3 to 13.1) | 13.8 (13.3 to 14.8) | **0.85** | 12.7 (12.6 to 13.2) | 17.0 (15.9 to 17.5) | **0.75** |
-| 8 streams | 36.5 (32.8 to 38.3) | 23.7 (22.6 to 26.6) | 1.54 | 38.5 (35.4 to 39.1) | 27.7 (26.8 to 28.9) | 1.39 |
-| 32 streams | 44.1 (40.0 to 44.1) | 34.8 (33.3 to 35.0) | 1.27 | 44.4 (43.8 to 47.5) | 39.5 (38.2 to 41.6) | 1.12 |
-| prefill of 512 | 61.2 (57.2 to 68.9) | 50.8 (42.4 to 52.4) | 1.20 | 81.2 (72.0 to 85.1) | 68.2 (60.1 to 68.4) | 1.19 |
+| tokens/s: median (range) of three turns | | ours | llama-server | ratio |
+| --- | --- | --- | --- | --- |
+| Llama 3.1 8B | 1 stream | 8.6 (8.0 to 8.8) | 4.6 (4.4 to 4.9) | 1.9 |
+| | 8 streams | 24.7 (23.0 to 26.6) | 11.4 (11.4 to 13.2) | 2.2 |
+| | 32 streams | 33.6 (31.4 to 33.7) | 19.4 (19.0 to 22.2) | 1.7 |
+| | prefill of 512 | 58.8 (57.2 to 59.6) | 31.4 (27.5 to 36.5) | 1.9 |
+| | prefill of 2,048 | 51.1 (49.3 to 57.3) | 33.1 (27.9 to 34.0) | 1.5 |
+| | decode after that | 8.8 (6.1 to 9.3) | 3.6 (3.4 to 3.7) | 2.4 |
+| | 16 streams on four nodes, against its RPC back end | 11.0 (10.6 to 12.2) | 3.9 (3.7 to 3.9) | 2.8 |
+| 8 blocks of Llama 3.3 70B | 1 stream | 7.2 (6.0 to 10.3) | 4.2 (4.0 to 4.5) | 1.7 |
+| | 8 streams | 22.5 (20.8 to 23.2) | 12.2 (11.3 to 12.3) | 1.9 |
+| | 32 streams | 32.1 (30.7 to 33.1) | 24.2 (19.4 to 24.6) | 1.3 |
+| | prefill of 512 | 61.3 (54.4 to 63.4) | 39.7 (33.6 to 40.3) | 1.5 |
+| 16 blocks of Qwen3-30B-A3B, a mixture of experts | 1 stream | 34.0 (30.7 to 39.9) | 22.6 (22.1 to 23.7) | 1.5 |
+| | 8 streams | 64.4 (63.0 to 68.3) | 39.0 (36.6 to 40.6) | 1.7 |
+| | 32 streams | 73.3 (67.5 to 74.8) | 51.7 (47.9 to 57.5) | 1.4 |
+| | prefill of 512 | 159 (157 to 185) | 102 (83 to 103) | 1.6 |
 
-Measured at bffaf8a, which is before the client and the serving side were rewritten. Random weights in the shapes and formats
-of Llama 3.1 8B and Llama 3.3 70B `Q4_K_M`. One `relay serve` and one `relay gateway`, or `llama-server`, had the same 12
-cores of an otherwise idle virtual AMD EPYC (Zen 3, AVX2), and got the same streamed `/v1/completions` requests in turn.
-Prompts had 4 tokens; one stream asked for 32 more, and several for 16 each. The rates include the time to the first token.
+Measured at 0f73665, and the mixture of experts at 005a6f1, each before it was rebased on other changes to the control plane.
+The weights are random, in those models' shapes and in `Q4_K_M`.
+One `relay serve` and one `relay gateway`, or `llama-server` (from the source in llama-cpp-python 0.3.38, built for this CPU), had the same four cores of a virtual
+Intel Xeon (Emerald Rapids, AVX-512, no AMX), and got the same streamed `/v1/completions` requests in turn. **The machine was shared:** other
+work kept its other 28 cores busy, and the four could read between 32 and 61 GB/s from one turn to the next.
 
-As four nodes of three cores, with 16 streams of 16 + 32 tokens of the 8B, we gave 18.0 tokens/s and llama.cpp's RPC back end
-8.5: 2.1 times, in a single turn. `relay reference` holds the 8B's 4.9 GB in 5.1 GB, where it took 1.45 times the file.
+Streams had prompts of 4 tokens and asked for 16 to 64 more, and their rates include the time to the first token. The four nodes had
+one core each, and 16 + 32 tokens a stream. The RPC back end runs its nodes one after another, where ours work at the same time.
 
-## Why a single stream misses
+A peer holds the 8B's 4.92 GB in 5.1 to 5.2 GB, and the 70B's 5.56 GB in 5.7 GB. The gateway holds the head again, in 0.5 and 0.9 GB,
+and twice that while it loads. We start more slowly, since the file is hashed and repacked: 9 to 13 s for the 8B and 21 to 25 s for the
+mixture of experts, against 6 s.
 
-The last peer samples a token so as to start the next step at once, and the client samples it again to check it. Here they
-share their cores, so the head (430 MB of the 8B, 860 MB of the 70B) is read twice, by two sets of threads that hold each
+## Where memory is the limit
+
+Four cores cannot use up this machine's memory bandwidth, so the table rewards whoever gets more out of each core. With more cores,
+both programs wait for the same memory, and the ratio for a single stream should fall towards 1. The last such measurement is of bffaf8a, on
+12 idle cores of a Zen 3 with AVX2, before the last three steps below. A single stream missed the aim there:
+
+| times llama-server | 1 stream | 8 streams | 32 streams | prefill of 512 | four nodes (one turn) |
+| --- | --- | --- | --- | --- | --- |
+| 8B | **0.85** | 1.54 | 1.27 | 1.20 | 2.1 |
+| 8 blocks of a 70B | **0.75** | 1.39 | 1.12 | 1.19 | |
+
+The cause was the ring. The last peer samples a token so as to start the next step at once, and the client samples it again to check it.
+Where they share their cores, the head (430 MB of the 8B, 860 MB of the 70B) is read twice, by two sets of threads that hold each
 other up. With the ring turned off by a patch at 858cbf7, a token of the 8B took 59 and 66 ms; with the ring, 84 and 87; and
-`llama-server` took 62 to 74 in other runs on such machines. A client on another machine does not compete in that way. Not
-using the ring when the last peer is on the client's machine should close the gap, and has not been built.
+`llama-server` took 62 to 74 in other runs on such machines.
+
+The client now weighs a second head against the trip that a ring saves (`client/pipeline/ring.rs`), and needs no rule about which
+machine a peer is on. Sessions that share a single peer stay rings, since a step that goes by way of the client misses the next batch.
 
 ## What was done
 
-| step | 8B, one stream, ms a token | commit |
+| step | 8B, one stream, ms a token | machine |
 | --- | --- | --- |
-| packed weights; the head once a batch | 129 to 143 | 5c6a80c |
-| threads stand by during a step, and take ever shorter runs of slabs | 110 to 115 | 10ff81a |
-| a single row is multiplied as bytes | 109 to 129 | dea330b |
-| threads are roused again at each block; attention is shared out likewise | 74 to 97 | 858cbf7 |
+| packed weights; the head once a batch (5c6a80c) | 129 to 143 | Zen 3, 12 cores |
+| threads stand by during a step, and take ever shorter runs of slabs (10ff81a) | 110 to 115 | |
+| a single row is multiplied as bytes (dea330b) | 109 to 129 | |
+| threads are roused again at each block; attention is shared out likewise (858cbf7) | 74 to 97 | |
+| the same arithmetic (4600bb0) | 172 to 198 | Xeon, 4 cores |
+| AVX-512 is recognised; huge pages and prefetching; no needless ring (07dcf3f) | 104 to 113 | |
 
-Each row is from a fresh machine, whose memory gave between 58 and 84 GB/s from one minute to the next. One run, in which
-the host withheld CPU time and both programs took about 140 ms, is left out.
+Each Zen 3 row is from a fresh machine, whose memory gave between 58 and 84 GB/s from one minute to the next. One run, in which
+the host withheld CPU time and both programs took about 140 ms, is left out. The Xeon's two rows were run in turn, and give the
+same digest. Prefill of 512 went from 24 to 29 tokens/s to 53 to 61.
 
 - **A batch** unpacks 256 inputs of 32 outputs into 16 KB of 16-bit integers, and multiplies up to eight rows at a time by
   them. One loop serves every format.
 - **A single row** cuts each input into two bytes instead, which gives the same integer sums in fewer instructions. On 12
   threads that kernel alone reads weights at 63 to 68 GB/s, which is what the memory gives.
-- **Threads.** Rayon's threads sleep after some tens of idle microseconds, and a step has 160 or more parallel sections.
+- **Threads.** Rayon's threads sleep after some tens of idle microseconds, and a step has 160 or more parallel sections. Experts and
+  latent attention's heads are shared out in the same way.
 - **The head** is a tenth of the 8B. It was read once for each session, on the peer and again on the client.
+- **AVX-512.** Our SIMD library takes it only with every feature of an Ice Lake, and this virtual machine lacks one that only an
+  operating system may use. So we ran AVX2 beside llama.cpp's AVX-512, and prefill was behind.
+- **Huge pages.** A block's weights share one mapping, since one expert fills only part of a huge page.
 
 `cargo bench -p relay-kernels` times every format on one core. On a heavily loaded Zen 5, Q4_K read 21 GB/s for one row and
 multiplied 110 to 150 billion weights a second for 128 rows with AVX-512; and 10 to 13 GB/s and 40 to 60 billion with AVX2.
-The whole comparison was not repeated on an idle machine with AVX-512, nor with long contexts or mixtures of experts.
-After the rewrite, at ff429be, three blocks of the 8B were tried on eight cores of that loaded machine. Single runs put decode
-level with `llama-server` at 1, 8 and 32 streams. Prefill of 512 was behind: 450 to 790 tokens/s through the gateway, against
-820 to 860, and 890 to 1,130 for `relay reference`. So the table needs measuring again.
 
 ## Wrong guesses, and what failed
 
 - The kernel for a single row was blamed for the slow single stream, and its rewrite gained nothing that could be seen at
   first. Threads stood by only until their first idle millisecond, and the client's sampling caused one in every step.
 - Standing by for 20 ms instead of 1 gave 71 to 93 ms a token, against 74 to 97: no difference.
-- Huge pages gave 99 to 104 ms against 110 to 115 in one run, and nothing in the next. They stay off.
-- Prefetching 1, 4 or 16 KB ahead made no difference beyond the noise.
+- Huge pages and prefetching were first tried where memory was the limit, showed nothing beyond the noise, and were left out.
+- Prefill looked slower after the control plane was rewritten, in single runs on a loaded machine. That is not seen now, and
+  the scheduler needed no change for it.
+- The first three turns of the 70B, at 005a6f1, refused 3, 1 and 0 of the 32 streams as busy, and gave 24 to 25 tokens/s against 19 to 20. The
+  planner charged a waiting replica its peer's fresh quote, and a new replica on the same peer only that peer's stale load. So sessions
+  swapped one for the other again and again, and the peer counted 103 sessions where there were fewer than 32. Nothing was refused after that fix.
 - Unrolling the batch's loop for AVX2 made the compiler stop using AVX-512's fused dot product. It stays rolled.

@@ -8,6 +8,7 @@ delivered in the last second.
 | --- | --- | --- |
 | fetching 507 MB from one peer, 200 Mbit/s at a round trip of 100 ms | 6.5 MB/s, 26% of the link | 22.1 MB/s, 89% |
 | the same, 1,498 MB | | 22.8 MB/s, 91%; 93% after the first chunk |
+| the same, 1,620 MB, with the new control plane (0f73665) | | 23.5 MB/s, 94%; 96% after the first chunk |
 | founding a swarm of 42.5 GB from a server on loopback | needs it on disk | 40 s, 79 MB of memory, 1.5 MB of disk |
 | founding it again | | 0.7 s |
 | a volunteer with two of its blocks stores | | 965 MB |
