@@ -67,7 +67,7 @@ The order of its sums is that of [the first kernel](kernels.md). Three things ch
 ## Other machines
 
 Scalar code, SSE2, SSE4.2, AVX2 and AVX-512 give the same digests. So does NEON: every test of `relay-kernels` and
-`relay-model` passed under `qemu-aarch64` at dea330b. No real ARM machine was used, and its speed is unknown. With Rust's
+`relay-model` passed under `qemu-aarch64` at dea330b, and again at be2b6ae. No real ARM machine was used, and its speed is unknown. With Rust's
 standard library for that target, a cross compiler and `qemu-user` installed:
 
 ```sh
