@@ -28,6 +28,7 @@ error: finding a live holder within 4.5 s. All sessions of a client share the ev
 | Scale the 4.5 s by measured round trips, for distant worlds | One answer after a freeze made it 8 s, and 29 seeds of 8,000 had a hidden hole. The scale now comes from network coordinates. |
 | Count a peer as present between any two answers that are under 1.5 s apart | A cut of 0.85 s, followed at once by a freeze of other peers, was taken for two holes. An answer that comes late now leaves a gap. |
 | Claim a hole whatever the downlink is doing | On links of 1 Mbit/s, answers queue for 3 s behind rows. No hole is claimed while the downlink is full. In a true hole it soon empties. |
+| Claim a hole although every block's holder is answering, late | In `holes.toml` on seed 5, 200 sessions turn to one laptop, whose answers take 2 s. 37 were told `no_holder`. No hole is claimed until some block has been silent for 1.5 s. |
 | Use 4.5 s during a prefill too | Answers queue behind its rows. No time is promised before the first token, so it is 8 s there. |
 
 A session whose blocks were never held is now refused after 4.5 s, where it took a little over 2.

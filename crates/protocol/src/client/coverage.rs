@@ -105,9 +105,12 @@ impl Coverage {
         self.busy_until = (self.busy_until.max(now) + took * 4 / 3).min(now + WHOLE_FOR + took);
     }
 
-    /// Whether answers may be queueing behind rows. In a hole, rows soon stop coming.
-    pub fn is_downlink_full(&self, now: Time) -> bool {
-        self.busy_until - now > WHOLE_FOR / 2
+    /// Whether the proof may only be held up by queues: rows fill the client's downlink, or holders of all `blocks` are still
+    /// answering, however late. In a hole, neither lasts.
+    pub fn is_congested(&self, now: Time, blocks: Span) -> bool {
+        let answering =
+            self.presences.values().filter(|it| now - it.answered < WHOLE_FOR + *PROBE_PERIOD.start());
+        self.busy_until - now > WHOLE_FOR / 2 || holes(blocks, answering.map(|it| it.span)).is_empty()
     }
 
     pub fn expire(&mut self, now: Time) {

@@ -484,7 +484,7 @@ impl Session {
             && !shared.lag.is_deaf()
             && let Some(hole) = find_hole(now, shared, all, self.waiting_since, patience)
             && (matches!(self.state, State::Stalled(Stall::NoHolder(_)))
-                || !shared.coverage.is_downlink_full(now))
+                || !shared.coverage.is_congested(now, all))
         {
             return Holdup::Hole(hole);
         }
