@@ -428,6 +428,10 @@ impl Session {
             // A holder may have been back for some time. `LONGEST_REPAIR` leaves a margin for the rest of that.
             self.repairable_since = now.saturating_sub(*PROBE_PERIOD.end() - WHOLE_FOR);
         }
+        if matches!(holdup, Holdup::Hole(_) | Holdup::Refused { .. }) {
+            // This time says nothing of a replay's speed.
+            self.replay = ReplayProgress::default();
+        }
         let notice_after = match holdup {
             _ if matches!(self.state, State::Stalled(_)) => Duration::ZERO,
             Holdup::Slow(_) => {
