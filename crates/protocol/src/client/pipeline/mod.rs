@@ -638,6 +638,10 @@ impl Pipeline {
         if is_review || self.timers.replan.is_some_and(|at| at <= now) {
             self.plan(now, shared, progress);
         }
+        // A feeder that the user never saw may have gone since the last plan, and its readers are about to be rewired.
+        if self.replicas.cut_back_orphans(now, shared) {
+            self.replan_by(now + *POLL_PERIOD.start());
+        }
         self.switch_if_ready(now, shared, progress);
         let is_waiting = self.timers.broken.is_some() || self.is_recovering;
         let is_unsettled = is_waiting || self.replicas.expected_back(now, shared).is_some();
