@@ -2,7 +2,7 @@
 
 **Decision.** A connection still ends after 8 s without an acknowledgement, and the transport now makes sure that the first message after a
 heal arrives within about a second. A process that runs short of open files closes idle connections early. The storm of dials itself is the
-protocol's to prevent. **The worst failure seen on real machines was reproduced only in part.**
+protocol's to prevent. **The worst failure seen on real machines was reproduced only in part.** [heal.md](heal.md) has what the protocol does.
 
 | the first message after a cut of | 1.7 s | 3.4 s | 4.1 s | 6.7 s | 9 s | 12.3 s | 17.3 s | 30 s | 180 s |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |

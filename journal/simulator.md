@@ -44,7 +44,7 @@ A world of 2,100 peers and 1,500 sessions after 90 s, by a sampling allocator; s
 | the second, with dense tables and logs that grow by a quarter | 0.5 GB | 0.6 GB | 1.6 GB | 2.0 GB |
 
 The simulator's own share is under a tenth. The logs' growth was kept (2d65d7a). The dense table was not: it changes the order in which peers
-are visited, and so what every seed does, and one test of a cut then failed. **Whether `lanternfish-10x.toml` now fits in 24 GB was not measured.**
+are visited, and so what every seed does, and one test of a cut then failed. **`lanternfish-10x.toml` does not fit in 24 GB:** half of it [took 27](heal.md).
 A run with both changes was stopped 17 s into its 360, at 5.5 GB. About a fifth of its CPU then went to `Membership::make_room`, which counts a full
 table anew for each advert that is offered to it.
 
