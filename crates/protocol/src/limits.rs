@@ -196,8 +196,8 @@ pub const ADVERT_HANDLING: Duration = Duration::from_micros(20);
 pub const UPLINK_GAP: RangeInclusive<Duration> = ms(2)..=ms(25);
 /// Beyond its round trip, an answer may wait this long behind such bulk, and for the peer's event loop.
 pub const REPLY_SLACK: Duration = ms(60);
-/// An idle machine wakes a process well within this.
-pub const IDLE_LAG: Duration = Duration::from_micros(300);
+/// An idle machine wakes a process well within this. Only on Linux does the driver have timers finer than a ms.
+pub const IDLE_LAG: Duration = if cfg!(target_os = "linux") { Duration::from_micros(300) } else { ms(2) };
 /// Beyond the first of these, a node sheds optional work. Beyond the second, work is arriving faster than it is done.
 pub const BUSY_LAG: Duration = ms(8);
 pub const OVERLOADED_LAG: Duration = ms(20);

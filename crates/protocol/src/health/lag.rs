@@ -46,6 +46,12 @@ impl EventLoopLag {
         self.mean().saturating_sub(IDLE_LAG).mul_f32(TAIL).min(longest)
     }
 
+    /// Whether it has begun to wait for a core, and should do without standbys and saved inputs. They are half of a
+    /// session's work, and each ms of lag is added to every step, twice at each hop.
+    pub fn is_contended(&self) -> bool {
+        self.is_busy() || self.mean().div_f32(self.uncertainty()) > 2 * IDLE_LAG
+    }
+
     /// Whether it should do without work that no session waits for.
     pub fn is_busy(&self) -> bool {
         self.mean() > BUSY_LAG

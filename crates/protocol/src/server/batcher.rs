@@ -49,12 +49,10 @@ pub(super) struct Conditions {
     /// The peer's blocks.
     pub span: Span,
     pub model_blocks: u16,
-    /// Background work waits while this holds.
-    pub is_short_of_cpu: bool,
     /// The sessions that are decoding, and the steps that they bring.
     pub sessions: u16,
     pub steps_per_ms: f32,
-    /// The positions that standbys may add to the KV cache.
+    /// The positions that standbys may add to the KV cache: none while the peer waits for a core.
     pub standby_room: u32,
 }
 
@@ -278,7 +276,7 @@ impl Batcher {
             self.speed.cost().rows_ms(replica.open.span, replica.begun, computable(replica, conditions))
         };
         match (self.has_gaps(conditions), has_jobs) {
-            _ if conditions.is_short_of_cpu || self.scheduler.jobs(Class::Background).next().is_none() => 0.0,
+            _ if self.scheduler.jobs(Class::Background).next().is_none() => 0.0,
             _ if has_bulk => budget_ms.min(BACKGROUND_BESIDE_BULK * fixed_ms),
             (true, true) => 0.0,
             (true, false) => {
@@ -350,7 +348,6 @@ mod tests {
         let batcher = Batcher::new(Cost { step_ms: 1.0, position_ms: 0.05, context_ms: 0.0 });
         let budget = |steps_per_ms, class| {
             let conditions = Conditions {
-                is_short_of_cpu: false,
                 span: Span::new(0, 8),
                 model_blocks: 96,
                 sessions: 9,

@@ -919,7 +919,7 @@ impl Pipeline {
             let mut choices = Choices::new(now, shared, progress, self.context());
             let cold_ms = choices.cold_replay_ms(index);
             choices.leave_out(hop);
-            if cold_ms > to_ms(NOTABLE_PAUSE) && !shared.lag.is_busy() {
+            if cold_ms > to_ms(NOTABLE_PAUSE) && !shared.lag.is_contended() {
                 choices.add_holders(hop.span, Role::Standby, false);
             }
             let anchor =

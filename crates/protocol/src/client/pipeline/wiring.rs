@@ -139,8 +139,9 @@ impl Wirer<'_> {
         });
         let mut copied: Vec<u16> = uncovered.map(|hop| hop.span.start).collect();
         // A log that has been begun is the cheapest to keep up. None is begun that would compete with a repair, or soon be dropped.
-        copied
-            .retain(|boundary| self.saved.0.contains_key(boundary) || !is_unsettled && !shared.lag.is_busy());
+        copied.retain(|boundary| {
+            self.saved.0.contains_key(boundary) || !is_unsettled && !shared.lag.is_contended()
+        });
         copied.sort_by_key(|boundary| !self.saved.0.contains_key(boundary));
         copied.truncate(if progress.request.tap.is_some() { 0 } else { by_link.min(by_memory) });
         copied.extend(hops.clone().filter(|hop| is_bridged(hop.epoch)).map(|hop| hop.span.start));
