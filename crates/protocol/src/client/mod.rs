@@ -24,7 +24,7 @@ use self::agenda::Agenda;
 use self::session::Session;
 use self::shared::Shared;
 use crate::config::transfer_ms;
-use crate::limits::{NOTABLE_DELAY, RETRY_AFTER};
+use crate::limits::{NOTABLE_DELAY, NOTABLE_PAUSE, RETRY_AFTER};
 use crate::time::from_ms;
 use crate::*;
 
@@ -222,7 +222,9 @@ impl Machine for Client {
         if let Some(late) = self.wake.filter(|&wake| wake <= now).map(|wake| now - wake) {
             // What peers sent meanwhile may be waiting to be read, so their silence proves nothing yet. Lateness that is
             // usual is already part of every deadline. Excusing it would put a deadline off each time that it is reached.
+            // Lateness of a whole pause is never usual: a question and its answer each wait as long again for their turn.
             let unusual = late.saturating_sub((shared.detector.slack / 2).max(NOTABLE_DELAY));
+            let unusual = if late > NOTABLE_PAUSE { late } else { unusual };
             shared.detector.excuse(unusual + unusual.min(RETRY_AFTER));
             shared.lag.observe(now, late);
             shared.last_freeze = if late > RETRY_AFTER { now } else { shared.last_freeze };
