@@ -67,7 +67,8 @@ impl Span {
 
     /// The same blocks, for slicing a table that has an entry for each.
     pub fn indices(self) -> Range<usize> {
-        usize::from(self.start)..usize::from(self.end)
+        // An empty span may lie beyond the table's end.
+        if self.is_empty() { 0..0 } else { usize::from(self.start)..usize::from(self.end) }
     }
 }
 
@@ -96,5 +97,16 @@ impl FromStr for Span {
             .and_then(|(start, end)| Some(Span::new(start.parse().ok()?, end.parse().ok()?)))
             .filter(|span| !span.is_empty())
             .ok_or_else(|| BadSpan(text.into()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn spans_that_have_nothing_in_common_slice_any_table() {
+        let table = [0; 4];
+        assert!(table[Span::new(100, 104).intersect(Span::new(0, 4)).indices()].is_empty());
     }
 }

@@ -39,7 +39,7 @@ fn three_holders_let_in_no_more_than_two_could_carry() {
 }
 
 #[test]
-fn an_idle_peer_moves_to_the_blocks_that_are_short_of_cache_though_they_have_more_holders() {
+fn a_peer_takes_the_blocks_that_have_least_cache_though_they_have_more_holders() {
     let classes = [
         class("small", 3, "pin = [0, 4]", 2048, 20),
         class("large", 2, "pin = [4, 8]", 16384, 20),
@@ -53,4 +53,23 @@ fn an_idle_peer_moves_to_the_blocks_that_are_short_of_cache_though_they_have_mor
     let served_by =
         |ms| history.peers.iter().rfind(|line| line.class == "free" && line.ms <= ms).unwrap().served();
     assert_eq!([served_by(0), served_by(35_000)], [0..4, 0..4], "it should not wait for the crowd");
+}
+
+#[test]
+fn an_idle_peer_moves_to_the_blocks_that_a_crowd_makes_short_of_cache_though_they_have_more_holders() {
+    // Each half would keep as much without its largest holder, but only the first depends on one.
+    let classes = [
+        class("large", 1, "pin = [0, 4]", 4096, 20),
+        class("small", 7, "pin = [0, 4]", 600, 20),
+        class("even", 7, "pin = [4, 8]", 700, 20),
+        class("free", 1, "span = [4, 4]", 2048, 100),
+    ];
+    let mut story = crowded(&classes, 15);
+    story.simulation.run_for(35.0);
+    let (history, violations) = story.judge();
+    assert_eq!(violations, []);
+
+    let served_by =
+        |ms| history.peers.iter().rfind(|line| line.class == "free" && line.ms <= ms).unwrap().served();
+    assert_eq!([served_by(0), served_by(35_000)], [4..8, 0..4]);
 }

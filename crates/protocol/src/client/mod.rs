@@ -168,9 +168,11 @@ impl Client {
                 if let Message::Pong { stamp, advert, .. } = &message {
                     let asked = Some(Time::from_nanos(*stamp)).filter(|&asked| asked <= now);
                     shared.on_answer(now, from, asked);
-                    if let Some(asked) =
-                        asked.filter(|_| advert.contact.id == from && shared.detector.knows(from))
-                    {
+                    if let Some(asked) = asked.filter(|_| {
+                        advert.contact.id == from
+                            && advert.is_sane(shared.config.model.blocks)
+                            && shared.detector.knows(from)
+                    }) {
                         // A peer that is leaving serves the sessions that it has for as long as it answers.
                         let span = if advert.state == PeerState::Loading { Span::EMPTY } else { advert.span };
                         shared.coverage.on_answer(now, from, span, asked);
