@@ -84,10 +84,8 @@ forecast was evicted before newer ones.
 ## What got worse
 
 - **As 700 processes on 32 cores, the main job collapsed** at 869b564, in three runs of three, where 30e4102 kept every promise on 27 of those
-  cores. [docs/BENCHMARKS.md](../docs/BENCHMARKS.md) has the runs. That commit had a bug by which late timers kept putting off the failure
-  detector's deadlines. The full run has not been repeated since it was fixed, but at a quarter of the size the new code still needs more CPU and
-  still runs late. **The cause is not known.** The simulator did not show it, since it gives each node a core of its own. Likely
-  suspects are the polls of all hops that each late token brings, the replanning of refused standbys, and the refresh of membership at each review.
+  cores. [docs/BENCHMARKS.md](../docs/BENCHMARKS.md) has the runs. The simulator did not show it, since it gives each node a core of its own.
+  [cpu.md](cpu.md) has the causes that were found. The job still does not fit.
 - Sessions of a client on a very thin link could stall for good, which has been fixed. See [fuzzer.md](fuzzer.md).
 - A swarm of a tenth of the main job's size breaks 61 promises and refuses 20% on seed 11.
 - **A far client fails over more slowly.** Peers used to watch their neighbours. Now only the client suspects a peer, so at a round
@@ -98,5 +96,5 @@ forecast was evicted before newer ones.
 
 ## What was not tried
 
-One frame for each neighbour and batch, which is the likeliest way to less CPU a token. A separate connection for bulk. A way to make
+A separate connection for bulk. A way to make
 use of Asia's peers, which carry 3% of the blocks of first routes.

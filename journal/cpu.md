@@ -1,5 +1,81 @@
 # Fitting the ring on one machine
 
+**Decision.** Bulk rows travel in larger pieces, a client's own work never counts against a peer, and a node that waits for a core
+sheds standbys first and newcomers last. That ended the lasting collapse of the second control plane. **The main job still does not
+fit 32 cores, and a swarm that is short of CPU still breaks promises of time and notice.** The first control plane did better at both.
+
+`relay lab run scenarios/lanternfish.toml --out DIR --settle-s 30 --set tail_s=60`, release builds, 32 virtual cores of an AMD EPYC:
+
+| | CPU a token, ms | tokens a second | refused | broken promises | timers late, p99 |
+| --- | --- | --- | --- | --- | --- |
+| 30e4102, the first control plane (three runs, on an earlier day) | 5.1 | | none | 0 | 4 to 6 ms |
+| 869b564, the second (likewise) | | | 76 to 83% | 5,647 to 6,269 | 7 to 8 s |
+| larger pieces, own work excused, shedding from 8 ms of lag (one run) | 7.7 | 4,715 | 63% | 1,739 | 1.5 s |
+| and standbys shed from about 1 ms, just before 8037acc (one run) | 6.3 | 5,550 | 17% | 817 | 119 ms |
+
+Other changes landed between the last two rows, and one more (f420535) after them. The two were not run in turn with 30e4102, so the
+machine may account for some of the difference.
+
+## The second control plane
+
+The *quarter world* below is the main job with a quarter of each count. It ran on five or eight cores of a busy Xeon, in development builds.
+All figures are single runs.
+
+### Messages
+
+Counted in the simulator, in the quarter world, for each token once all sessions were open:
+
+| | at 4600bb0 | after |
+| --- | --- | --- |
+| decode steps | 10.5 | 11 |
+| pieces of standbys' rows | 10.6, of 2 rows | 6.2, of 4 rows |
+| pieces of prompts | 1.8 | 1.0 |
+| subscriptions, and the markers that answer them | 2.4 | 1.1 |
+| specs and statuses | 3.0 | 2.9 |
+
+While sessions were being opened, rows took 33 messages a token before and 25 after. The whole main job now sends 26 a token, and 30e4102 sent 21.
+
+- Beside decode steps, bulk went in pieces of 32 KB, and standbys' rows filled the crumbs at the end of each gap. A piece is now up to
+  128 KB, and no more than the reader's rate carries in 12 ms. Without that second limit, `pace_p50` in `two-sites.toml` rose by 3 to 11 ms
+  on three seeds, as steps waited on its thin downlinks. With it the change was between -2 and +3.
+- Every spec made its replica subscribe again and ask for a marker. Now only one whose rows are late does.
+
+A median peer's control traffic is 12 kB/s in the simulated main job, against a target of 20.
+
+### Why it collapsed
+
+1. **A client's own work looked like its peers' silence.** Sockets are read only between a client's turns. When a frozen peer woke,
+   a client with twenty sessions planned for a tenth of a second, judged deadlines in the middle of that, suspected live peers, and planned
+   again. This happened even with cores to spare. Each input was handled promptly, so no timer seemed late. The driver now reports long turns.
+2. **Lateness was counted only up to 100 ms.** A client that ran seconds late suspected thousands of peers. A sample may now be eight times the mean, and
+   all of a lateness over 300 ms is excused. On five cores, that last change cut missed deadlines from up to 7,900 in 5 s to 350.
+3. **A client with no session let a newcomer in however late it ran**, and dialed ten landmarks first. A client that did without standbys
+   began to save every boundary instead, which takes as many messages.
+
+### What is left
+
+On five cores, the quarter world breaks 165 promises and refuses a third of its sessions. **30e4102, in a release build, keeps every promise there**, at 4.3 ms a token.
+On eight cores both keep every promise, at 5.8 ms (development build) against 5.0 (release).
+
+After a rig vanishes or freezes, the processes that hold a hundred clients each run 2 to 5 s late for ten seconds or more, and few peers do. Linux gives such a
+process no larger share than one peer. The likeliest cause is the proof that every block has a holder (`client/coverage.rs`): a session that has waited 1 s dials
+up to two holders of each block. That was seen in counts of dials, and has not been removed. Newcomers also go round peers that refuse them as backlogged,
+with up to 2,900 specs in 5 s.
+
+At full size, what seems to be the attention kernel takes 22% of all CPU, whether or not standbys are shed. It was not compared with 30e4102 on that machine. The planner and the rest of the
+client's protocol code take 1 to 3%.
+
+| tried, and left out | result |
+| --- | --- |
+| a batch's steps for one neighbour in one write | 4% fewer wake-ups and the same CPU, in a world of 87 peers |
+| huge pages for the heap of the lab's processes | 6.60 against 6.74 ms a token at full size, for 59 GB against 32 |
+| huge pages for the program's code | 2% less CPU a wake-up, which is noise |
+| giving a late client's witnesses of coverage longer to answer | no clear gain, and 8 of 4,000 fuzzer seeds with late timers failed, against 2 of 2,000 |
+
+**Wrong guesses:** that polls of overdue tokens, syncs at each review, or scans in admission were the cost. Together they are a few percent.
+
+## The first control plane
+
 **Problem.** The ring delivers five times the tokens of the plain design, and its first run as 700 processes
 collapsed at 800 sessions: 2,000 tokens a second, no idle core, timers seconds late. At 2,000 sessions the swarm
 sends about 140,000 messages a second and makes up to 2,000 new connections.
