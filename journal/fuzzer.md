@@ -1,21 +1,25 @@
 # The fuzzer draws every speed, and excuses a wait only by its cost
 
 Each seed's world is now taken towards the extremes, and is held to every promise. A wait may pass the usual limit only up to twice
-what a cold start costs in that world. [docs/LAB.md](../docs/LAB.md) says how to run it. At c8b8743, `relay lab fuzz --seeds 0..20000`
-failed 659 seeds, or 3.3%. With the new control plane, at 01bc920, `--seeds 50000..100000` fails 247, or 0.5%, which
-[failing-seeds.txt](failing-seeds.txt) lists. No token was wrong in any. But **20 of them leave a session stuck** after the storm, such as 75744,
-87505 and 91750, which all have clients with 0.5 Mbit/s up and 1 down. Some seeds below 50,000 ran so long that the runs were given up.
-The table is of the old control plane.
+what a cold start costs in that world. [docs/LAB.md](../docs/LAB.md) says how to run it. At 022614d, `relay lab fuzz --seeds 50000..100000` fails
+**57 seeds, or 0.11%**, which [failing-seeds.txt](failing-seeds.txt) lists. No token was wrong, and no session failed or stuck. The goal of a million seeds
+without a failure has not been reached. The old control plane, at c8b8743, failed 3.3% of seeds 0 to 20,000, and the new one, at 01bc920, 247 of these 50,000.
 
-| symptom | seeds | as in |
-| --- | --- | --- |
-| promise 4: a notice that is missing, late or false | 277 | `no_holder` while every block has a holder in reach |
-| promise 3: a wait that the world's costs do not excuse | 221 | a repair of 24 s, where a cold start takes under 5 |
-| promise 4: a lasting hole not called `no_holder` | 141 | every peer has vanished, and the user is told `capacity` |
-| a refusal without a cause | 140 | a prefill is begun, and then refused as "full" |
-| a false route | 59 | a dead peer is named, while tokens come through the old one |
-| promise 5: a starving session is overtaken | 7 | |
-| stuck after the storm | 6 | seed 7319: a prefill that costs 1,500 s is still going after 31,000 s |
+| symptom | of those 247, at 4600bb0 | of all 50,000, at 022614d | what is left |
+| --- | --- | --- | --- |
+| stuck after the storm | 17 | 0 | |
+| a refusal after the prefill had begun | 49 | 25 | a short prompt that still queues at 28 s. Seeing it through would break the 30 s instead |
+| a lasting hole not called `no_holder` | 21 | 10 | a dead holder's last answers arrive as a cut heals, or rows fill a thin downlink |
+| a wait that the world's costs do not excuse | 22 | 6 | mostly a step of a second on a peer that has become 10 or 100 times slower |
+| a false route | 27 | 6 | those that were traced are the judge's: a first hop had run ahead in the ring that it left |
+| a first token too late | 18 | 5 | a long prefill begins again after a hole, or a thin client sends a long prompt |
+| a starving session is overtaken | 0 | 3 | mostly verified sessions, as a second holder returns |
+| `repairing` of a sound chain | 19 | 2 | |
+| `no_holder` without a hole | 16 | 1 | |
+| a wait with no notice | 26 | 0 | |
+
+The 247 were used to find causes, so the range is not wholly fresh. Fresh ranges gave 0.06% to 0.17% on the way. With `--liars --late --real-transport
+--caller-chooses` together, 3 of seeds 50,000 to 53,000 failed, somewhat earlier.
 
 A seed may have several symptoms. The list is of that commit: any change to the protocol reshuffles which seeds fail, so it is
 empty only once the whole range passes.
@@ -44,6 +48,25 @@ software's choices it reads the length of the chain and, for a first token, the 
 In 4,000 seeds, on the protocol of 3dbab79, 123 had a wait that broke promise 3 as the page states it. The rule excused all such waits
 in 77 of them.
 
+Two things have since been added. A batch that begins in a slow spell may hold up to 2 s of the prefills and replays that are under way on that peer,
+where it was priced at one position. And a first token gets another cold start for each liar that its chains meet, as for each lost peer. A first version of the
+former counted all open sessions, and would have excused a session that stuck after any spell.
+
+## What it found in the new control plane
+
+| cause | showed as |
+| --- | --- |
+| The answer to an older spec was taken for a report, and brought a new spec. The two chased each other, and a thin uplink carried nothing else. | stuck sessions, most needless refusals, and runs that took very long |
+| A verified session searched only the blocks that it lacked, and so never learned that it could share the holders out anew. | stuck |
+| A pipeline that had been refused 48 times stopped asking, although its session could no longer be refused. | stuck |
+| A chain passed one peer twice, which refused the second hop for the first one's queue. | stuck |
+| Holes were proved, with time-outs that a freeze could stretch. [stalls.md](stalls.md) has the new rule. | late and untrue notices |
+| Each wake-up handed an uplink 2 ms of rows, however late timers fired. | replays at a few percent of the link |
+| A prefill that came two rows at a time passed for decode steps, and queued without limit on the uplink. | answers 3 s late |
+| A full downlink counted three times in a deadline, and a freeze could be a peer's first round trip. | dead peers unsuspected for 13 to 35 s |
+| A hedge passed over peers that had been silent, or had refused a standby. | long waits behind a stuck batch |
+| A prefill waited for a gap between steps that a ring on one peer never leaves. | late first tokens |
+
 ## Keeping it cheap
 
 A world's cost is guessed before it is run. One that costs ten times the budget is drawn a tenth as often, and a swarm that is very fast
@@ -71,5 +94,5 @@ The profile is flat, with no function over 5%.
 ## The tests
 
 The storms that the tests ran before are unchanged, as `--ordinary`: the same seeds and worlds, and all that they were held to. They no
-longer excuse a session that distance keeps from finishing, which only two seeds of 100,000 needed. 200 extreme seeds are held to right
-tokens and to coverage. Neither is yet held to the symptoms that the protocol is known to have.
+longer excuse a session that distance keeps from finishing, which only two seeds of 100,000 needed. 200 extreme seeds are held to every
+promise, and five worlds in which sessions once stuck must end.

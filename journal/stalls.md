@@ -3,12 +3,12 @@
 A waiting client keeps proving that every block has a holder that answers, and says `no_holder` once it has failed to for 4.5 s.
 Any other wait is told at 2 s if something has failed, and at 4.5 s if nothing has, unless even idle peers need longer than that for a token.
 
-| seeds of 50,000 to 100,000 that failed before, run again | at 4600bb0 | with the new rules |
+| of seeds 50,000 to 100,000 | at 4600bb0, among the 247 that were known to fail | at 022614d |
 | --- | --- | --- |
-| a hole that was not called `no_holder` within 5 s | 21 | see [fuzzer.md](fuzzer.md) |
-| `no_holder` without a hole | 16 | |
-| `repairing` of a chain that stayed sound | 19 | |
-| a wait of over 5 s with no notice | 26 | |
+| a hole that was not called `no_holder` within 5 s | 21 | 10 |
+| `no_holder` without a hole | 16 | 1 |
+| `repairing` of a chain that stayed sound | 19 | 2 |
+| a wait of over 5 s with no notice | 26 | 0 |
 
 ## The problem
 
@@ -28,7 +28,7 @@ error: finding a live holder within 4.5 s. All sessions of a client share the ev
 | Scale the 4.5 s by measured round trips, for distant worlds | One answer after a freeze made it 8 s, and 29 seeds of 8,000 had a hidden hole. The scale now comes from network coordinates. |
 | Count a peer as present between any two answers that are under 1.5 s apart | A cut of 0.85 s, followed at once by a freeze of other peers, was taken for two holes. An answer that comes late now leaves a gap. |
 | Claim a hole whatever the downlink is doing | On links of 1 Mbit/s, answers queue for 3 s behind rows. No hole is claimed while the downlink is full. In a true hole it soon empties. |
-| Claim a hole although every block's holder is answering, late | In `holes.toml` on seed 5, 200 sessions turn to one laptop, whose answers take 2 s. 37 were told `no_holder`. No hole is claimed until some block has been silent for 1.5 s. |
+| Claim a hole although every block's holder is answering, late | In `holes.toml` on seed 5, 200 sessions turn to one laptop, whose answers take 2 s. 37 were told `no_holder`. No hole is claimed until some block has been silent for 1.5 s. That has a price: where a dead holder's last answers arrive as a cut heals, the hole is told late. |
 | Use 4.5 s during a prefill too | Answers queue behind its rows. No time is promised before the first token, so it is 8 s there. |
 
 A session whose blocks were never held is now refused after 4.5 s, where it took a little over 2.

@@ -3,7 +3,7 @@
 //! Adverts and gossip prove nothing either way. A peer that keeps answering was *present* from its first answer until the
 //! last question that it answered, and the swarm was *whole* at any instant at which each block had a holder present. While
 //! a session waits, the client keeps proving that anew. A *hole* is reported once it has failed to for [`HOLE_NOTICE`].
-//! So no hole is reported late, even one that moves from block to block, and the pings only have to find live holders in time.
+//! So even a hole that moves from block to block is reported in time, and the pings only have to find live holders soon enough.
 
 use std::cmp::Reverse;
 use std::sync::Arc;
