@@ -1,6 +1,6 @@
 # A hole is what remains when the swarm cannot be proved whole
 
-A waiting client keeps proving that every block has a holder that answers, and says `no_holder` once it has failed to for 4.5 s.
+A waiting client keeps proving that every block has a holder that answers, and says `no_holder` once it has failed to for 4 s.
 Any other wait is told at 2 s if something has failed, and at 4.5 s if nothing has, unless even idle peers need longer than that for a token.
 
 | of seeds 50,000 to 100,000 | at 4600bb0, among the 247 that were known to fail | at 022614d |
@@ -21,7 +21,7 @@ late case had gained a rule of its own, in three files. Each pipeline of each se
 Promise 4 is about the times at which *some* block lacks a holder. `client/coverage.rs` follows that definition. A peer is present from its
 first answer to the last question that it answered, and the swarm was whole at an instant that such intervals cover for every block. The client keeps
 only the latest such instant. So a hole can be told late only if a holder was wrongly taken to be present, and the effort goes into the opposite
-error: finding a live holder within 4.5 s. All sessions of a client share the evidence, and the answers to their specs count.
+error: finding a live holder within 4 s. All sessions of a client share the evidence, and the answers to their specs count.
 
 | option | what happened |
 | --- | --- |
@@ -30,8 +30,9 @@ error: finding a live holder within 4.5 s. All sessions of a client share the ev
 | Claim a hole whatever the downlink is doing | On links of 1 Mbit/s, answers queue for 3 s behind rows. No hole is claimed while the downlink is full. In a true hole it soon empties. |
 | Claim a hole although every block's holder is answering, late | In `holes.toml` on seed 5, 200 sessions turn to one laptop, whose answers take 2 s. 37 were told `no_holder`. No hole is claimed until some block has been silent for 1.5 s. That has a price: where a dead holder's last answers arrive as a cut heals, the hole is told late. |
 | Use 4.5 s during a prefill too | Answers queue behind its rows. No time is promised before the first token, so it is 8 s there. |
+| Report a hole after 4.5 s | A holder can be away unseen between two answers. A cut of 0.85 s followed by a freeze was told after 5.3 s. The margin is now the second that lies between two rounds of pings. |
 
-A session whose blocks were never held is now refused after 4.5 s, where it took a little over 2.
+A session whose blocks were never held is now refused after 4 s, where it took a little over 2.
 
 ## Slow worlds
 

@@ -108,8 +108,9 @@ pub const NEWCOMER_QUEUE: Duration = secs(10);
 pub const REPAIR_QUEUE: Duration = secs(4);
 /// When a user who was refused is told to try again.
 pub const BUSY_RETRY: Duration = secs(5);
-/// A hole is reported once some block has not been seen to have a holder for this long, in time for a notice within 5 s.
-pub const HOLE_NOTICE: Duration = ms(4500);
+/// A hole is reported once some block has not been seen to have a holder for this long, in time for a notice within 5 s:
+/// a holder may have been away unseen between two of its answers, for about [`WHOLE_FOR`] more.
+pub const HOLE_NOTICE: Duration = secs(4);
 /// A token, or an answer from a holder of every block, is proof enough for this long that there is no hole.
 pub const WHOLE_FOR: Duration = secs(1);
 /// One token of all its sessions must not take longer than this, or a peer admits no more.
