@@ -1,5 +1,6 @@
 """Peers that compute wrongly. No flag makes one, so the audit overwrites a weight in its own peers' memory."""
 
+import contextlib
 import json
 import pathlib
 import struct
@@ -91,8 +92,10 @@ def find_in_memory(pid, wanted):
             start, end = (int(address, 16) for address in addresses.split("-"))
             if permissions.startswith("rw"):
                 memory.seek(start)
-                if (offset := memory.read(end - start).find(wanted)) >= 0:
-                    yield start + offset
+                # The peer runs on, and may have unmapped this since. Its weights stay.
+                with contextlib.suppress(OSError):
+                    if (offset := memory.read(end - start).find(wanted)) >= 0:
+                        yield start + offset
 
 
 def write_to_memory(pid, places, content):
