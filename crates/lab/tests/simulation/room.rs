@@ -38,6 +38,16 @@ fn three_holders_let_in_no_more_than_two_could_carry() {
     }
 }
 
+/// The blocks that the peer of class `free` serves before a small crowd comes, and 35 s later.
+fn free_peer_s_blocks(classes: &[String]) -> [std::ops::Range<u16>; 2] {
+    let mut story = crowded(classes, 15);
+    story.simulation.run_for(35.0);
+    let (history, violations) = story.judge();
+    assert_eq!(violations, []);
+    [0, 35_000]
+        .map(|ms| history.peers.iter().rfind(|line| line.class == "free" && line.ms <= ms).unwrap().served())
+}
+
 #[test]
 fn a_peer_takes_the_blocks_that_have_least_cache_though_they_have_more_holders() {
     let classes = [
@@ -45,14 +55,7 @@ fn a_peer_takes_the_blocks_that_have_least_cache_though_they_have_more_holders()
         class("large", 2, "pin = [4, 8]", 16384, 20),
         class("free", 1, "span = [4, 4]", 2048, 100),
     ];
-    let mut story = crowded(&classes, 15);
-    story.simulation.run_for(35.0);
-    let (history, violations) = story.judge();
-    assert_eq!(violations, []);
-
-    let served_by =
-        |ms| history.peers.iter().rfind(|line| line.class == "free" && line.ms <= ms).unwrap().served();
-    assert_eq!([served_by(0), served_by(35_000)], [0..4, 0..4], "it should not wait for the crowd");
+    assert_eq!(free_peer_s_blocks(&classes), [0..4, 0..4], "it should not wait for the crowd");
 }
 
 #[test]
@@ -64,12 +67,5 @@ fn an_idle_peer_moves_to_the_blocks_that_a_crowd_makes_short_of_cache_though_the
         class("even", 7, "pin = [4, 8]", 700, 20),
         class("free", 1, "span = [4, 4]", 2048, 100),
     ];
-    let mut story = crowded(&classes, 15);
-    story.simulation.run_for(35.0);
-    let (history, violations) = story.judge();
-    assert_eq!(violations, []);
-
-    let served_by =
-        |ms| history.peers.iter().rfind(|line| line.class == "free" && line.ms <= ms).unwrap().served();
-    assert_eq!([served_by(0), served_by(35_000)], [4..8, 0..4]);
+    assert_eq!(free_peer_s_blocks(&classes), [4..8, 0..4]);
 }
