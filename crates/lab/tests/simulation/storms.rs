@@ -41,6 +41,12 @@ fn no_session_sticks_in_the_worlds_where_some_once_did() {
     assert_eq!(problems.find(|problem| problem.symptom == Symptom::Stuck), None);
 }
 
+/// In this world a prefill starts again after 30 s, and reports of a replay once took the place of its own.
+#[test]
+fn a_prefill_that_starts_again_goes_on_reporting_its_progress() {
+    are_outlived(324_821..324_822, &Options::default());
+}
+
 #[test]
 fn a_thousand_seeds_reach_every_extreme() {
     let worlds: Vec<_> = (0..1000).map(|seed| fuzz::world(seed, &Options::default())).collect();

@@ -17,6 +17,10 @@ pub(super) struct ReplayProgress {
 }
 
 impl ReplayProgress {
+    /// Forgets the speed that the replay has shown so far.
+    pub fn restart(&mut self) {
+        self.begun = None;
+    }
     /// The event that is due, if any, now that `done` of `total` positions have been replayed. The estimate starts from the
     /// `predicted` time, and moves towards the speed that the replay shows.
     pub fn report(&mut self, now: Time, done: u32, total: u32, predicted: Duration) -> Option<SessionEvent> {

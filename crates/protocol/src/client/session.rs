@@ -430,7 +430,7 @@ impl Session {
         }
         if matches!(holdup, Holdup::Hole(_) | Holdup::Refused { .. }) {
             // This time says nothing of a replay's speed.
-            self.replay = ReplayProgress::default();
+            self.replay.restart();
         }
         let notice_after = match holdup {
             _ if matches!(self.state, State::Stalled(_)) => Duration::ZERO,
@@ -510,7 +510,9 @@ impl Session {
 
     fn report_replay(&mut self, now: Time, shared: &mut Shared) {
         let total = self.tokens.end();
-        if matches!(self.state, State::Stalled(Stall::Repairing | Stall::Capacity(_)))
+        // Before the first token, the prefill's own progress is reported.
+        if self.delivered() > 0
+            && matches!(self.state, State::Stalled(Stall::Repairing | Stall::Capacity(_)))
             && self.verifier.lead().gaps(shared).is_empty()
             && let Holdup::Repair(_, predicted) = self.verifier.holdup(shared, total)
             && let done = self.verifier.prefilled(total)
