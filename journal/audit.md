@@ -2,24 +2,26 @@
 
 The lab was written with the protocol, and may share its blind spots. So `audit/` holds real processes to the promises a second
 time. It is written from the documents and `--help` alone, without reading the code, and shares none with the lab. It visits eleven
-worlds side by side. **Its last run, at 63fef36, failed 3 of its 28 checks.** All 212,321 tokens of 6,152 sessions were exact and in order, and no session failed.
+worlds side by side. **Its last run, at 6d5efae, failed 4 of its 28 checks.** All 213,687 tokens of 6,167 sessions were exact and in order, and no session failed.
 
-| world | is | sessions | tokens | broken checks, at 63fef36 | in the run before, at 5fa5610 |
+| world | is | sessions | tokens | broken checks, at 6d5efae | in the run before, at 63fef36 |
 | --- | --- | --- | --- | --- | --- |
-| `crowd` | 104 peers, 384 callers | 2,319 | 76,419 | `estimates_are_near` 2, `comes_to_rest` 1, `chains_are_apart` 1 | `estimates_are_near` 84, `reasons_are_true` 74, `comes_to_rest` 1, `chains_are_apart` 3 |
-| `busy-gateway` | 1,000 streams on one gateway, which is cut off for 30 s | 1,270 | 45,869 | none | `reasons_are_true` 188 |
-| `trio` | 3 peers that each hold all blocks, and no bootstrap node | 427 | 15,983 | none | none |
-| `friends` | 20 peers that choose their blocks | 617 | 22,127 | none | none |
-| `slow` | 8 peers, 1.8 to 3.6 s a token | 45 | 410 | `estimates_are_near` 5 | `estimates_are_near` 10, `resumes_in_time` 1 |
-| `long-prompts` | 9 peers; 6,000 positions take 36 s a hop, with faults in mid-prefill | 93 | 3,872 | none | none |
+| `crowd` | 104 peers, 384 callers | 2,252 | 75,354 | `estimates_are_near` 1, `comes_to_rest` 1 | `estimates_are_near` 2, `comes_to_rest` 1, `chains_are_apart` 1 |
+| `busy-gateway` | 1,000 streams on one gateway, which is cut off for 30 s | 1,302 | 46,779 | none | none |
+| `trio` | 3 peers that each hold all blocks, and no bootstrap node | 446 | 16,792 | `old_sessions_first` 1 | none |
+| `friends` | 20 peers that choose their blocks | 623 | 22,681 | none | none |
+| `slow` | 8 peers, 1.8 to 3.6 s a token | 45 | 395 | `estimates_are_near` 3, `resumes_in_time` 1 | `estimates_are_near` 5 |
+| `long-prompts` | 9 peers; 6,000 positions take 36 s a hop, with faults in mid-prefill | 100 | 4,139 | none | none |
 | `long-answers` | 3 peers whose KV caches cannot hold all that is asked | 43 | 10,200 | none | none |
-| `conversations` | 10 peers that reuse KV cache | 943 | 25,140 | `estimates_are_near` 6 | `estimates_are_near` 8, `reasons_are_true` 4 |
-| `checkpoint` | SmolLM2 on 6 peers | 198 | 4,725 | none | `reasons_are_true` 1 |
-| `liars` | 13 peers, some computing wrongly; all sessions verified | 197 | 7,576 | none | none |
+| `conversations` | 10 peers that reuse KV cache | 960 | 25,145 | `estimates_are_near` 7 | `estimates_are_near` 6 |
+| `checkpoint` | SmolLM2 on 6 peers | 200 | 4,647 | none | none |
+| `liars` | 13 peers, some computing wrongly; all sessions verified | 196 | 7,555 | none | none |
 | `probes` | 42 single questions to quiet nodes | 0 | 0 | none | none |
 
-Each is one run of seed 1, on 20 of 32 cores that had other work too. The load average was about 35 in the last run, and about 80 in the one before.
-**So the findings that went away may have gone with the load**, and not with the fixes between the two.
+Each is one run of seed 1, on 20 of 32 cores that had other work too. The load average was about 35 in both, and between 19 and 59 in the last.
+The run before failed 3 checks, and its 212,321 tokens of 6,152 sessions were exact. The one fix between the two changes only when `progress` and
+`replaying` are sent, so the findings that came or went are probably races that both commits have.
+An earlier run, at 5fa5610 and a load average of about 80, also broke `reasons_are_true` 267 times. **That may have gone with the load**, and not with the fixes since.
 
 ```sh
 python3 audit                               # builds, runs for 5 minutes, and exits 1 on any finding
@@ -39,8 +41,8 @@ that goes unnoticed fails the run, and so does a world that never met what it wa
 
 - **`crowd`** has the acts, load and limits of the earlier audit: the busiest peers, all bootstrap nodes and the gateways fail;
   a block loses all holders, and gets back one with too little room; free peers must fill a hole; one holder is left.
-- **`busy-gateway`** has one holder of each block, so the peers' own count of positions shows any replay. In the last run all 1,005 streams
-  resumed within 1.5 s of the heal, and the peers computed 2% more than the sessions needed. The run before had 4.4 s and 2%.
+- **`busy-gateway`** has one holder of each block, so the peers' own count of positions shows any replay. In the last run all 1,007 streams that were under way
+  resumed within 1.5 s of the heal, and the peers computed 2% more than the sessions needed. The run before had 1.5 s and 2%.
 - **`trio`, `friends`, `slow`, `conversations` and `checkpoint`** share a story. The busiest peer is killed, paused, cut off both
   ways and one way, and told to leave, each for 12 s, and is restarted at once on an old and on an empty disk. Then 14 faults overlap.
   Then every node but the gateways is down for 15 s, and comes back without `--join`. Last, the gateways die too, and half of the disks are lost.
@@ -85,18 +87,19 @@ in `long-prompts` once it is no longer idle, and in `busy-gateway` while its cal
 
 No run had a wrong token, a failed session or a leak between keys.
 
-| finding | world | at 63fef36 |
+| finding | world | at 6d5efae |
 | --- | --- | --- |
-| `replaying` says that 18 to 108 s are left, and the token comes within 2.4 s. The replays of 12 and 18 s in `long-prompts` were estimated well | `crowd`, `slow`, `conversations` | **there**, 13 times; 102 before 6fd6bfb |
-| The last lone holder still counts a hop 2 s after all sessions have ended | `crowd` | **there**, in both runs |
-| Peers changed chains in a verified session that had lacked holders. Both chains had probably started anew, which cannot be seen from outside | `crowd` | **there**, once; VERIFIED.md allows that |
-| From 3 to 10 s after the heal, 188 newcomers were told that every holder was full. The KV caches were at most a quarter full, and the last old session had resumed after 4.4 s | `busy-gateway` | not seen, and no fix was aimed at it |
-| A stall says `capacity` or `no_holder`, or a refusal `busy`, though there are holders with room. Most came in 8 s in which the machine was very busy, the others in the seconds after a fault or a return | `crowd`, `conversations`, `checkpoint` | not seen; 79 times in the run before |
-| After a restart of all nodes, sessions queue on the first two peers to return. One waited 10.3 s in the run before | `slow` | not seen, and not fixed |
+| A session had no token for 12.7 s, 10.1 s of them after a peer of its route was killed. It moved to one holder, stalled for `capacity` there, and moved again | `slow` | **there**, once; not in the run before |
+| As a second holder returns, a newcomer gets a token 0.08 s before a verified session that had starved | `trio` | **there**, once; not in the run before. LIMITS.md allows it |
+| `replaying` says that 13 to 108 s are left, and the token comes within 2.1 s. The estimates in `long-prompts` held | `crowd`, `slow`, `conversations` | **there**, 11 times; 13 in the run before, and 102 at 5fa5610 |
+| The last lone holder still counts two hops 2 s after all sessions have ended | `crowd` | **there**; one hop in the run before |
+| Peers changed chains in a verified session that had lacked holders. Both chains had probably started anew, which cannot be seen from outside | `crowd` | not seen; once in the run before. VERIFIED.md allows it |
+| From 3 to 10 s after the heal, 188 newcomers were told that every holder was full. The KV caches were at most a quarter full, and the last old session had resumed after 4.4 s | `busy-gateway` | in neither run; seen at 5fa5610, and no fix was aimed at it |
+| A stall says `capacity` or `no_holder`, or a refusal `busy`, though there are holders with room. Most came in 8 s in which the machine was very busy, the others in the seconds after a fault or a return | `crowd`, `conversations`, `checkpoint` | in neither run; 79 times at 5fa5610 |
+| After a restart of all nodes, sessions queue on the first two peers to return. One waited 10.3 s at 5fa5610 | `slow` | in neither run, and not fixed |
 | When a block's holders returned, starved sessions of one gateway waited for up to 13 s, and newcomers passed them | `crowd` | in neither run; last seen at db8346d |
 | Where tokens take seconds, waits of 5 to 11 s had no notice within 5 s | `slow` | [fixed](stalls.md) |
 | `status` listed a dead peer | most | fixed |
-| As a second holder returns, a newcomer gets a token 0.3 s before a verified session that had starved | `trio` | in neither run; LIMITS.md allows it |
 | With no fault, three answers of 3,000 tokens were admitted to a KV cache of 4,096, and the oldest starved | `long-answers` | fixed |
 | A gateway that was paused blamed its first hops for `capacity`, and one that was cut off said `capacity` for `no_holder` | `crowd` | fixed |
 | A stall before the first token had no `resumed` | most | fixed |
