@@ -38,10 +38,9 @@ one constant or of a few lines, which is named.
 
 | `crates/protocol/src` | 30e4102 | now | hoped for |
 | --- | --- | --- | --- |
-| lines, unit tests included | 12,771 | about 16,100 | 8,000 |
-| of which membership and placement, and all unit tests | | about 5,600 | |
-| named constants | 355 | about 260 | |
-| absolute durations | 175, in many files | 75 in `limits.rs`, and at least six beside the code that uses them | a few dozen |
+| lines, unit tests included | 12,771 | about 17,700 | 8,000 |
+| named constants | 355 | about 300 | |
+| absolute durations | 175, in many files | 80 in `limits.rs`, and at least six beside the code that uses them | a few dozen |
 
 Mechanisms were not counted again, and **they have not been switched off one by one**. So some constants have no test that fails without them.
 
@@ -87,7 +86,7 @@ forecast was evicted before newer ones.
   cores. [docs/BENCHMARKS.md](../docs/BENCHMARKS.md) has the runs. The simulator did not show it, since it gives each node a core of its own.
   [cpu.md](cpu.md) has the causes that were found. The job still does not fit.
 - Sessions of a client on a very thin link could stall for good, which has been fixed. See [fuzzer.md](fuzzer.md).
-- A swarm of a tenth of the main job's size breaks 61 promises and refuses 20% on seed 11.
+- A swarm of a tenth of the main job's size has waits of over 10 s on about half of all seeds. See [small-swarms.md](small-swarms.md).
 - **A far client fails over more slowly.** Peers used to watch their neighbours. Now only the client suspects a peer, so at a round
   trip of 400 ms the switch takes 645 ms where it took 294, and the pause 1,086 where it was 733.
 - **Pauses in a herd** are longer on ideal links. See [gate.md](gate.md).

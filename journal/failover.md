@@ -27,7 +27,7 @@ Three small worlds stood in for the large ones. Each is `lanternfish.toml` with 
 A session of the main job meets 2.2 faults, so `pause_p99` is the worst failover in 220. A warm failover takes 0.6 to 1.1 s: the token's
 own 0.3 s, a poll, its deadline, and the switch. But in *one*, 12 to 14% of failovers found no standby, or one that had yet to report that it was full. The session was young, or had just changed
 its route, or the standby's peer had failed in the last few seconds. A few more found their standby dead. So `pause_p99` is the time of a cold replay
-in a herd, 2 to 4 s. Reaching 1.5 s would take a second standby for every hop, which is another 270 KB a token, and more KV cache than the desktops have.
+in a herd, 2 to 4 s. Reaching 1.5 s would probably take a second standby for every hop, which is another 270 KB a token, and more KV cache than the desktops have.
 
 ## When 10 s is impossible
 

@@ -5,56 +5,70 @@ recorded one by more than the recorded spread. [docs/LAB.md](../docs/LAB.md) say
 the recorded scores with their ranges.
 
 Each cell is before → after. Before is **a3db64e**, the old control plane with the new lab ([scores-before.jsonl](scores-before.jsonl)).
-After is **9155d13** ([scores.jsonl](scores.jsonl)), or b10244b for `smoke` and `return`. A few small fixes have followed. Broken promises
+After is **1348dec** ([scores.jsonl](scores.jsonl)), or 63fef36 for `smoke` and `return`. Two changes to when notices are sent have followed. Broken promises
 are summed over the seeds, and the rest are medians. The scores do not say which promise was broken. Seeds 1 to 5 of several scenarios were also used for debugging.
+`chats` and `overload` have been run on seed 1 only, so their sums are not comparable. `soak`, `lanternfish-10x` and `region-cut-sharded` have not been run on this commit.
 
 | scenario | transport | broken promises | refused, % | `pace_p50`, ms | `pace_p99`, ms | `pause_p99`, s | `first_token_p99`, s |
 | --- | --- | --- | --- | --- | --- | --- | --- |
-| chats | ideal, 2 seeds now | 23 → 15 | 2.6 → 0.0 | 443 → 425 | 636 → 701 | 7.3 → 6.8 | 26.3 → 12.4 |
-| chats | real | not run | | | | | |
-| cpus | ideal | 3 → 1 | 0.9 → 0.0 | 1,499 → 1,280 | 1,996 → 1,717 | 69.0 → 32.8 | 124.1 → 116.5 |
-| cpus | real | 5 → 0 | 2.7 → 0.0 | 1,473 → 1,275 | 2,095 → 1,644 | 97.3 → 22.4 | 126.5 → 112.9 |
-| documents | ideal | 1 → 0 | 0.0 → 0.0 | 220 → 207 | 383 → 396 | 15.2 → 3.1 | 60.1 → 56.6 |
-| documents | real | 19 → 0 | 0.0 → 0.0 | 310 → 236 | 948 → 423 | 47.6 → 11.3 | 148.1 → 55.9 |
-| friends | ideal | 337 → 0 | 7.9 → 0.0 | 268 → 256 | 1,714 → 308 | 325.7 → 9.3 | 38.7 → 22.1 |
-| friends | real | 465 → 1 | 14.3 → 0.0 | 293 → 262 | 2,276 → 321 | 361.4 → 15.3 | 50.3 → 23.4 |
-| herd | ideal | 0 → 0 | 0.0 → 0.0 | 335 → 323 | 390 → 383 | 3.8 → 5.0 | 7.2 → 6.5 |
-| herd | real | 497 → 41 | 3.0 → 0.0 | 480 → 358 | 810 → 424 | 13.1 → 7.3 | 26.6 → 12.0 |
-| holes | ideal | 0 → 0 | 4.5 → 1.9 | 412 → 422 | 495 → 549 | 32.1 → 39.4 | 18.5 → 19.0 |
-| holes | real | 6 → 10 | 13.5 → 4.9 | 502 → 496 | 660 → 676 | 42.2 → 46.5 | 18.3 → 23.6 |
-| hostile | ideal | 0 → 6 | 0.0 → 0.4 | 337 → 335 | 381 → 411 | 2.8 → 4.6 | 7.1 → 12.9 |
-| hostile | real | 88 → 82 | 0.0 → 0.0 | 491 → 383 | 739 → 470 | 10.0 → 7.6 | 20.9 → 16.8 |
-| lan | ideal | 0 → 0 | 0.0 → 0.0 | 113 → 115 | 124 → 126 | 1.5 → 0.4 | 4.2 → 3.9 |
-| lan | real | 1 → 0 | 0.0 → 0.0 | 114 → 115 | 125 → 126 | 2.2 → 0.4 | 4.3 → 3.7 |
-| lanternfish | ideal | 0 → 0 | 0.0 → 0.0 | 307 → 302 | 340 → 344 | 2.5 → 3.5 | 6.2 → 4.6 |
-| lanternfish | real | 264 → 0 | 0.8 → 0.0 | 388 → 317 | 558 → 360 | 10.0 → 3.6 | 24.4 → 5.5 |
-| liars | ideal | 0 → 0 | 0.0 → 0.0 | 321 → 322 | 377 → 373 | 3.2 → 4.2 | 6.4 → 5.5 |
-| liars | real | 102 → 2 | 0.0 → 0.0 | 400 → 347 | 516 → 406 | 16.1 → 5.9 | 24.7 → 6.3 |
-| long-prompts | ideal | 0 → 1 | 0.0 → 0.0 | 273 → 282 | 313 → 348 | 3.6 → 4.3 | 11.8 → 11.9 |
-| long-prompts | real | 443 → 4 | 0.8 → 0.0 | 342 → 293 | 477 → 365 | 15.4 → 4.4 | 32.1 → 11.0 |
-| overload | ideal | not run | | | | | |
-| overload | real | not run | | | | | |
-| partitions | ideal | 0 → 0 | 7.1 → 9.4 | 341 → 321 | 501 → 389 | 8.9 → 9.2 | 13.0 → 10.3 |
-| partitions | real | 0 → 0 | 6.8 → 9.2 | 477 → 341 | 712 → 406 | 17.1 → 10.1 | 21.6 → 9.4 |
-| real-links | ideal | 0 → 0 | 0.0 → 0.0 | 445 → 400 | 505 → 481 | 2.9 → 5.2 | 6.0 → 7.2 |
-| real-links | real | 1 → 0 | 0.0 → 0.0 | 430 → 413 | 566 → 473 | 5.0 → 5.0 | 8.1 → 4.7 |
-| region-cut | ideal | 49 → 48 | 4.5 → 3.3 | 315 → 304 | 533 → 409 | 38.8 → 30.3 | 20.8 → 14.4 |
-| region-cut | real | 1,137 → 933 | 12.2 → 3.9 | 382 → 317 | 947 → 452 | 56.6 → 32.5 | 26.6 → 17.9 |
-| return | ideal | 0 → 0 | 0.0 → 0.0 | 162 → 117 | 162 → 119 | 18.6 → 19.5 | 0.5 → 0.4 |
-| return | real | 0 → 0 | 0.0 → 0.0 | 167 → 168 | 167 → 168 | 18.9 → 19.7 | 0.8 → 0.7 |
-| smoke | ideal | 0 → 0 | 0.0 → 0.0 | 71 → 71 | 106 → 122 | 0.7 → 0.8 | 1.8 → 0.8 |
-| smoke | real | 0 → 0 | 0.0 → 0.0 | 81 → 73 | 125 → 123 | 1.3 → 1.2 | 1.5 → 1.1 |
-| soak | ideal | not run | | | | | |
-| stragglers | ideal | 0 → 0 | 0.0 → 0.0 | 344 → 337 | 427 → 411 | 3.1 → 3.4 | 7.6 → 8.1 |
-| stragglers | real | 301 → 29 | 1.1 → 0.0 | 492 → 377 | 699 → 461 | 11.4 → 6.1 | 25.7 → 11.0 |
-| two-sites | ideal | 23 → 11 | 0.0 → 0.0 | 321 → 302 | 348 → 329 | 2.4 → 4.9 | 7.9 → 4.8 |
-| two-sites | real | 0 → 26 | 0.0 → 0.0 | 336 → 306 | 375 → 332 | 4.6 → 6.9 | 7.4 → 5.0 |
+| chats | ideal, 1 seed now | 23 → 49 | 2.6 → 0.1 | 443 → 355 | 636 → 611 | 7.3 → 10.7 | 26.3 → 16.6 |
+| chats | real, 1 seed now | 5,855 → 116 | 50.7 → 0.3 | 915 → 370 | 1,632 → 684 | 20.7 → 11.8 | 69.4 → 22.6 |
+| cpus | ideal | 3 → 0 | 0.9 → 0.0 | 1,499 → 1,268 | 1,996 → 1,618 | 69.0 → 26.0 | 124.1 → 116.8 |
+| cpus | real | 5 → 0 | 2.7 → 0.0 | 1,473 → 1,289 | 2,095 → 1,633 | 97.3 → 27.1 | 126.5 → 109.5 |
+| documents | ideal | 1 → 0 | 0.0 → 0.0 | 220 → 193 | 383 → 376 | 15.2 → 10.4 | 60.1 → 53.9 |
+| documents | real | 19 → 0 | 0.0 → 0.0 | 310 → 205 | 948 → 386 | 47.6 → 8.9 | 148.1 → 55.5 |
+| friends | ideal | 337 → 1 | 7.9 → 0.0 | 268 → 252 | 1,714 → 310 | 325.7 → 9.8 | 38.7 → 26.2 |
+| friends | real | 465 → 0 | 14.3 → 0.0 | 293 → 257 | 2,276 → 312 | 361.4 → 9.7 | 50.3 → 22.5 |
+| herd | ideal | 0 → 23 | 0.0 → 0.0 | 335 → 322 | 390 → 371 | 3.8 → 6.0 | 7.2 → 8.0 |
+| herd | real | 497 → 74 | 3.0 → 0.0 | 480 → 330 | 810 → 379 | 13.1 → 7.7 | 26.6 → 9.3 |
+| holes | ideal | 0 → 1 | 4.5 → 1.0 | 412 → 399 | 495 → 501 | 32.1 → 38.1 | 18.5 → 16.8 |
+| holes | real | 6 → 0 | 13.5 → 0.0 | 502 → 412 | 660 → 511 | 42.2 → 34.0 | 18.3 → 21.0 |
+| hostile | ideal | 0 → 5 | 0.0 → 0.0 | 337 → 329 | 381 → 369 | 2.8 → 4.1 | 7.1 → 14.4 |
+| hostile | real | 88 → 16 | 0.0 → 0.0 | 491 → 339 | 739 → 380 | 10.0 → 7.7 | 20.9 → 15.6 |
+| lan | ideal | 0 → 0 | 0.0 → 0.0 | 113 → 116 | 124 → 126 | 1.5 → 0.4 | 4.2 → 3.7 |
+| lan | real | 1 → 0 | 0.0 → 0.0 | 114 → 115 | 125 → 127 | 2.2 → 0.4 | 4.3 → 3.8 |
+| lanternfish | ideal | 0 → 0 | 0.0 → 0.0 | 307 → 304 | 340 → 332 | 2.5 → 3.9 | 6.2 → 7.0 |
+| lanternfish | real | 264 → 3 | 0.8 → 0.0 | 388 → 310 | 558 → 338 | 10.0 → 4.7 | 24.4 → 6.1 |
+| liars | ideal | 0 → 4 | 0.0 → 0.0 | 321 → 315 | 377 → 343 | 3.2 → 7.1 | 6.4 → 6.4 |
+| liars | real | 102 → 29 | 0.0 → 0.0 | 400 → 323 | 516 → 366 | 16.1 → 8.0 | 24.7 → 8.1 |
+| long-prompts | ideal | 0 → 0 | 0.0 → 0.0 | 273 → 279 | 313 → 320 | 3.6 → 2.9 | 11.8 → 13.6 |
+| long-prompts | real | 443 → 1 | 0.8 → 0.0 | 342 → 281 | 477 → 329 | 15.4 → 4.1 | 32.1 → 12.9 |
+| overload | ideal, 1 seed now | 0 → 49 | 81.9 → 59.2 | 379 → 399 | 643 → 650 | 3.9 → 9.7 | 26.6 → 23.3 |
+| overload | real, 1 seed now | 936 → 106 | 77.6 → 58.7 | 558 → 406 | 931 → 656 | 11.8 → 11.5 | 39.4 → 22.8 |
+| partitions | ideal | 0 → 0 | 7.1 → 8.8 | 341 → 317 | 501 → 370 | 8.9 → 8.8 | 13.0 → 8.5 |
+| partitions | real | 0 → 0 | 6.8 → 8.8 | 477 → 327 | 712 → 381 | 17.1 → 10.2 | 21.6 → 12.9 |
+| real-links | ideal | 0 → 0 | 0.0 → 0.0 | 445 → 425 | 505 → 523 | 2.9 → 3.0 | 6.0 → 4.9 |
+| real-links | real | 1 → 0 | 0.0 → 0.0 | 430 → 410 | 566 → 472 | 5.0 → 3.1 | 8.1 → 5.1 |
+| region-cut | ideal | 49 → 0 | 4.5 → 2.7 | 315 → 306 | 533 → 364 | 38.8 → 30.4 | 20.8 → 14.0 |
+| region-cut | real | 1,137 → 0 | 12.2 → 3.2 | 382 → 309 | 947 → 382 | 56.6 → 31.7 | 26.6 → 15.1 |
+| return | ideal | 0 → 0 | 0.0 → 0.0 | 162 → 119 | 162 → 126 | 18.6 → 19.3 | 0.5 → 0.5 |
+| return | real | 0 → 0 | 0.0 → 0.0 | 167 → 170 | 167 → 170 | 18.9 → 19.3 | 0.8 → 19.1 |
+| smoke | ideal | 0 → 0 | 0.0 → 0.0 | 71 → 71 | 106 → 120 | 0.7 → 0.8 | 1.8 → 0.9 |
+| smoke | real | 0 → 0 | 0.0 → 0.0 | 81 → 71 | 125 → 129 | 1.3 → 1.2 | 1.5 → 1.0 |
+| stragglers | ideal | 0 → 0 | 0.0 → 0.0 | 344 → 342 | 427 → 392 | 3.1 → 3.8 | 7.6 → 12.5 |
+| stragglers | real | 301 → 2 | 1.1 → 0.0 | 492 → 349 | 699 → 395 | 11.4 → 4.6 | 25.7 → 12.6 |
+| two-sites | ideal | 23 → 0 | 0.0 → 0.0 | 321 → 307 | 348 → 335 | 2.4 → 7.4 | 7.9 → 5.1 |
+| two-sites | real | 0 → 14 | 0.0 → 0.0 | 336 → 308 | 375 → 326 | 4.6 → 2.3 | 7.4 → 4.6 |
 
-`heal_max` in `region-cut.toml` went from 18.8 to 7.6 s, and with `real_transport` from 39.6 to 13.5 s. `follow_up_p50` in `chats.toml` went
-from 11.5 to 3.9 s. Rows that were not run, or not on all seeds, count as `unrecorded` in the gate.
+`heal_max` in `region-cut.toml` went from 18.8 to 2.6 s, and with `real_transport` from 39.6 to 4.2 s. `follow_up_p50` in `chats.toml` went
+from 11.5 to 2.4 s. Rows that were not run, or not on all seeds, count as `unrecorded` in the gate.
 
-**The new scores were recorded although some are worse.** On ideal links, pauses are longer in most scenarios, and `hostile`,
-`long-prompts`, `two-sites` and `holes` break promises that they kept, or more of them. `return` resumes 0.8 s later and sends 40% more.
+**The new scores were recorded although some are worse.** `pace_p99` is lower nearly everywhere, and with `real_transport` far fewer promises are broken.
+But on ideal links pauses are longer in most scenarios, and **`herd`, `hostile`, `liars`, `holes` and `overload` break promises that they kept**, as does
+`two-sites` with `real_transport` on one seed. In `return`, a first token takes 0.3 s or, if it is asked for during the hole, 19 s, and the median falls on either.
+
+Against the new control plane's first record (9155d13), these got worse:
+
+| | then | now |
+| --- | --- | --- |
+| `herd`: broken promises, ideal and real | 0 and 41 | 23 and 74 |
+| `liars`: the same | 0 and 2 | 4 and 29 |
+| `chats`: broken promises a run | 7 or 8 | 49 |
+| `lanternfish`: broken promises with `real_transport` | 0 | 3 |
+| `lanternfish`: `first_token_p99` on ideal links | 4.6 s | 7.0 s |
+| `smoke`: `pause_p50` | | about 30% longer |
+
+Many changes landed in between, and these losses have not been bisected. The waits over 10 s that were traced are cold replays that queue for one uplink: see [failover.md](failover.md).
 
 ## The problem
 

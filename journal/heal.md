@@ -8,11 +8,11 @@ before it plans any replay. Peers hold newcomers back for a second while many of
 | --- | --- | --- |
 | before (4600bb0), seeds 1 to 5 | 48 in all | 7.6 |
 | the same with `real_transport` | 933 in all | 13.5 |
-| **now, seeds 1 to 5** | **0** | 1.8, 4.3, 2.8, 4.1, 2.5 |
-| **the same with `real_transport`** | **0** | 2.5, 6.7, 7.5, 7.1, 3.7 |
+| **now, seeds 1 to 5** | **0** | 2.6, 1.3, 3.7, 3.8, 2.2 |
+| **the same with `real_transport`** | **0** | 3.4, 4.6, 4.2, 8.8, 2.7 |
 
-"Now" is 0f73665 with 75dce96 and 3283654 picked onto it; the ten runs were not repeated on later commits. Seed 3 was, with the back-off that was not kept, and told one
-newcomer `no_holder` wrongly. The design was tuned on smaller worlds. In the three worst runs half of the held-up
+"Now" is 1348dec. The rest of this entry is of 0f73665 with 75dce96 and 3283654 picked onto it, where `heal_max` was 1.8 to 7.5 s.
+The design was tuned on smaller worlds. In the three worst runs half of the held-up
 sessions resumed within 1.7 s, and nine in ten within 2.5 s. Of the 5 to 13 that took over 3 s, those that were looked at had a peer in their chain that
 had itself failed, frozen or moved.
 
