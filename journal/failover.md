@@ -29,6 +29,16 @@ own 0.3 s, a poll, its deadline, and the switch. But in *one*, 12 to 14% of fail
 its route, or the standby's peer had failed in the last few seconds. A few more found their standby dead. So `pause_p99` is the time of a cold replay
 in a herd, 2 to 4 s. Reaching 1.5 s would probably take a second standby for every hop, which is another 270 KB a token, and more KV cache than the desktops have.
 
+## What still takes over 10 s
+
+The waits that were traced in `herd.toml` (seed 5) and `liars.toml` (seed 2, with `real_transport`) have one shape. A peer and some of its standbys fail together.
+The replacement then gets no row for 5 to 9 s, while its source, often a desktop that has just taken over as a standby, sends other sessions' replays first.
+The client has no saved inputs there, since a standby covered that hop. Two things have not been tried: admitting a standby only if its uplink could
+feed the replays that its takeover may bring, and saving the boundaries behind such peers at the client.
+
+`liars.toml` with `real_transport` broke 0, 0 and 1 promises on seeds 1 to 3 at 4600bb0; 0, 0 and 33 at about 0c7a064; and 0, 5 and 9 at about 5f06fa6.
+Its `pace_p99` fell by 20 to 45 ms meanwhile. So the changes above may have bought pace with longer worst pauses there. Three seeds cannot tell.
+
 ## When 10 s is impossible
 
 In `two-sites.toml` a peer sends or receives 700 rows a second. Suppose that two of a region's three holders of a block freeze within 20 s, as
