@@ -1,8 +1,8 @@
 # Fitting the ring on one machine
 
 **Decision.** Bulk rows travel in larger pieces, a client's own work never counts against a peer, and a node that waits for a core
-sheds standbys first and newcomers last. That ended the lasting collapse of the second control plane. **The main job still does not
-fit 32 cores, and a swarm that is short of CPU still breaks promises of time and notice.** The first control plane did better at both.
+sheds standbys first and newcomers last. That ended the lasting collapse of the second control plane. **The main job only just
+fits 32 cores, and a swarm that is short of CPU still breaks promises of time and notice.** The first control plane did better at both.
 
 `relay lab run scenarios/lanternfish.toml --out DIR --settle-s 30 --set tail_s=60`, release builds, 32 virtual cores of an AMD EPYC:
 
@@ -12,8 +12,9 @@ fit 32 cores, and a swarm that is short of CPU still breaks promises of time and
 | 869b564, the second (likewise) | | | 76 to 83% | 5,647 to 6,269 | 7 to 8 s |
 | larger pieces, own work excused, shedding from 8 ms of lag (one run) | 7.7 | 4,715 | 63% | 1,739 | 1.5 s |
 | and standbys shed from about 1 ms, just before 8037acc (one run) | 6.3 | 5,550 | 17% | 817 | 119 ms |
+| **1348dec** (three runs, in turn with 30e4102, which took 5.0 to 5.1 ms when it had its cores) | 5.7 to 5.8 | 6,066 to 6,132 | none | 4, 5 and 0 | 11 to 16 ms |
 
-Other changes landed between the last two rows, and one more (f420535) after them. The two were not run in turn with 30e4102, so the
+Other changes landed between the two single runs, and more (such as f420535) after them. The two were not run in turn with 30e4102, so the
 machine may account for some of the difference.
 
 ## The second control plane
