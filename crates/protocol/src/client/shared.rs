@@ -78,7 +78,6 @@ impl Shared {
             rng: Rng::seed_from_u64(config.seed),
             secret: Secret::of_node(&config),
             sessions: 0,
-
             far_round_trip: UNKNOWN_ROUND_TRIP,
             head_ms: None,
             answers: None,

@@ -55,7 +55,7 @@ impl Downlink {
         (MOST_SHARE * self.mbit - self.steady_mbit).max(LEAST_BULK_SHARE * self.mbit)
     }
 
-    /// How long `bytes` of a prefill or a replay would wait for other such streams, which lack `others` bytes each.
+    /// How long `bytes` of bulk would wait for other streams, which lack `others` bytes each.
     pub fn quote_ms(&self, bytes: f32, others: impl Iterator<Item = f32>) -> f32 {
         others.map(|other| other.min(bytes)).sum::<f32>()
             * transfer_ms(1, (1.0 - BACKGROUND_SHARE) * self.bulk_mbit())

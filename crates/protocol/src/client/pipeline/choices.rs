@@ -54,7 +54,6 @@ impl<'a> Choices<'a> {
             abandoned_plans: context.abandoned_plans,
             rivals: rivals(shared, context.replicas),
             longest_quote_ms: context.replicas.longest_quote_ms(),
-
             through_client: (!context.is_ring).then(|| shared.discovery.membership().coordinates()),
         };
         let (expected_length, outage) = (progress.expected_length(), shared.detector.outage(now));

@@ -212,6 +212,11 @@ impl Pipeline {
         if is_failing { Some(now) } else { self.failed_at }
     }
 
+    /// Whether its route is broken, or has yet to yield a token since it was.
+    fn is_repairing(&self) -> bool {
+        self.timers.broken.is_some() || self.is_recovering
+    }
+
     pub fn is_recovering(&self) -> bool {
         self.is_recovering
     }
@@ -237,7 +242,7 @@ impl Pipeline {
             Some(Lack { blocks, is_full }) if self.timers.broken.is_some() => {
                 Holdup::Refused { blocks, is_full }
             }
-            _ if self.timers.broken.is_some() || self.is_recovering => Holdup::Repair(
+            _ if self.is_repairing() => Holdup::Repair(
                 self.gaps(shared).first().copied().unwrap_or_else(behind),
                 from_ms(self.catch_up_ms),
             ),
@@ -311,9 +316,8 @@ impl Pipeline {
 
     pub fn on_membership_changed(&mut self, now: Time, shared: &Shared) {
         // A replay that is under way may be overtaken on a peer that has just appeared.
-        let is_repairing = self.is_recovering || self.timers.broken.is_some();
-        self.is_surprised |= is_repairing;
-        let mut is_affected = is_repairing || self.lacking.is_some();
+        self.is_surprised |= self.is_repairing();
+        let mut is_affected = self.is_repairing() || self.lacking.is_some();
         for replica in self.replicas.iter_mut() {
             if let Some(advert) = shared.discovery.membership().advert(replica.peer()) {
                 is_affected |= (advert.state, advert.span) != (replica.advert.state, replica.advert.span);
@@ -611,15 +615,7 @@ impl Pipeline {
         }
         let is_broken = !self.replicas.is_sound(shared, &self.replicas.route);
         if is_broken && self.timers.broken.is_none() {
-            if !self.route().is_empty() {
-                let (length, lost) = (progress.length(), self.gaps(shared));
-                let standbys = self
-                    .replicas
-                    .iter()
-                    .filter(|it| !it.is_active() && lost.iter().any(|gap| gap.overlaps(it.span)));
-                let waited = now - progress.waiting_since;
-                tracing::debug!(session = progress.id.0, length, ?waited, ?lost, standbys = ?standbys.collect::<Vec<_>>(), "the route is broken");
-            }
+            self.log_break(now, shared, progress);
             // The best repair may use peers that have joined since the session began, in any blocks.
             shared.discovery.refresh(now);
             // Peers that had no room for a standby or a migration may have it for a repair.
@@ -643,7 +639,7 @@ impl Pipeline {
             self.replan_by(now + *POLL_PERIOD.start());
         }
         self.switch_if_ready(now, shared, progress);
-        let is_waiting = self.timers.broken.is_some() || self.is_recovering;
+        let is_waiting = self.is_repairing();
         let is_unsettled = is_waiting || self.replicas.expected_back(now, shared).is_some();
         if self.timers.standbys.is_some_and(|at| at <= now) && !is_unsettled {
             self.plan_standbys(now, shared, progress);
@@ -658,7 +654,7 @@ impl Pipeline {
                     is_ring: self.is_ring,
                     is_traced: self.tracer.is_on,
                     is_target_urgent: self.is_target_urgent,
-                    is_unsettled: is_waiting || self.timers.standbys.is_some(),
+                    defers_copies: is_waiting || self.timers.standbys.is_some(),
                 },
             );
         for replica in self.replicas.iter() {
@@ -673,6 +669,16 @@ impl Pipeline {
         let probe = has_suspects.then(|| now + *PROBE_PERIOD.start());
         self.timers.tend =
             times.into_iter().chain([probe]).flatten().filter(|&at| at > now).fold(renew, Time::min);
+    }
+
+    fn log_break(&self, now: Time, shared: &Shared, progress: &Progress<'_>) {
+        if self.route().is_empty() || !tracing::enabled!(tracing::Level::DEBUG) {
+            return;
+        }
+        let (length, lost, waited) = (progress.length(), self.gaps(shared), now - progress.waiting_since);
+        let could_replace = |it: &&Replica| !it.is_active() && lost.iter().any(|gap| gap.overlaps(it.span));
+        let standbys: Vec<_> = self.replicas.iter().filter(could_replace).collect();
+        tracing::debug!(session = progress.id.0, length, ?waited, ?lost, ?standbys, "the route is broken");
     }
 
     /// Asks every active replica how far it has come. That finds dead peers, lost rows and stragglers alike.
@@ -705,8 +711,7 @@ impl Pipeline {
         }
         self.timers.poll =
             now + interval.clamp(*POLL_PERIOD.start(), *POLL_PERIOD.end()) + shared.lag.slack();
-        if self.timers.broken.is_some() || self.is_recovering || now - progress.waiting_since >= NOTICE_AFTER
-        {
+        if self.is_repairing() || now - progress.waiting_since >= NOTICE_AFTER {
             let waited = now - progress.waiting_since;
             let behind =
                 self.replicas.iter().filter(|it| it.is_active() && it.progress(length).1 + 1 < length);
@@ -727,7 +732,7 @@ impl Pipeline {
             shared.probe_silent_holders(now, self.blocks);
         }
         // The answers may show that a peer has slowed down.
-        if is_stuck || progress.delivered > 0 && !self.is_recovering && self.timers.broken.is_none() {
+        if is_stuck || progress.delivered > 0 && !self.is_repairing() {
             self.replan_by(if is_stuck { now } else { self.timers.poll });
         }
     }
@@ -751,7 +756,7 @@ impl Pipeline {
             return self.replan_by(until);
         }
         let is_broken = self.timers.broken.is_some();
-        let is_waiting = is_broken || self.is_recovering || progress.delivered == 0;
+        let is_waiting = self.is_repairing() || progress.delivered == 0;
         let is_newcomer = progress.delivered == 0 && self.route().is_empty();
         self.timers.standbys = self
             .timers

@@ -57,8 +57,8 @@ pub(super) struct Mode {
     pub is_ring: bool,
     pub is_traced: bool,
     pub is_target_urgent: bool,
-    /// The session waits for a repair, or is about to replace some standbys.
-    pub is_unsettled: bool,
+    /// The client begins to save no further boundary, as the session waits for a repair or is about to replace some standbys.
+    pub defers_copies: bool,
 }
 
 pub(super) struct Wirer<'a> {
@@ -76,7 +76,7 @@ impl Wirer<'_> {
         progress: &Progress<'_>,
         mode: Mode,
     ) -> Option<Time> {
-        let copied = self.choose_copies(shared, progress, mode.is_unsettled);
+        let copied = self.choose_copies(shared, progress, mode.defers_copies);
         let epochs: Vec<u32> = self.replicas.iter().map(|replica| replica.id.epoch).collect();
         // After a cut, a client that is short of CPU first brings back the replicas that its sessions wait for.
         let is_shedding = shared.lag.is_busy() && now - progress.waiting_since > NOTICE_AFTER;
@@ -115,7 +115,7 @@ impl Wirer<'_> {
     }
 
     /// The boundaries that the client should be sent copies of. Logs that nothing needs any more are dropped.
-    fn choose_copies(&mut self, shared: &Shared, progress: &Progress<'_>, is_unsettled: bool) -> Vec<u16> {
+    fn choose_copies(&mut self, shared: &Shared, progress: &Progress<'_>, defers_copies: bool) -> Vec<u16> {
         let (config, sessions) = (&shared.config, shared.sessions.max(1) as f32);
         let row_ms = transfer_ms(config.position_bytes, DOWNLINK_SHARE * config.link.down_mbit / sessions);
         let by_link = ((progress.pace_ms / row_ms) as usize).saturating_sub(1);
@@ -140,7 +140,7 @@ impl Wirer<'_> {
         let mut copied: Vec<u16> = uncovered.map(|hop| hop.span.start).collect();
         // A log that has been begun is the cheapest to keep up. None is begun that would compete with a repair, or soon be dropped.
         copied.retain(|boundary| {
-            self.saved.0.contains_key(boundary) || !is_unsettled && !shared.lag.is_contended()
+            self.saved.0.contains_key(boundary) || !defers_copies && !shared.lag.is_contended()
         });
         copied.sort_by_key(|boundary| !self.saved.0.contains_key(boundary));
         copied.truncate(if progress.request.tap.is_some() { 0 } else { by_link.min(by_memory) });
