@@ -26,6 +26,7 @@ One file for each decision: the problem, the options with their numbers, and the
 | [kernels](kernels.md) | our own arithmetic, in one order on every CPU |
 | [checkpoints](checkpoints.md) | real models under the same promise |
 | [arithmetic](arithmetic.md) | inputs of 12 bits, and a KV cache and activations of 16 |
+| [not-finite](not-finite.md) | a NaN or an overflow spreads to the end of the model, and is an error there |
 | [speed](speed.md) | packed weights and waking threads: speed beside llama.cpp at the size of real models |
 | [families](families.md) | model families are settings for shared parts; latent attention is never expanded |
 | [web-models](web-models.md) | a founder streams a model once to hash it; requests for weights are pipelined |

@@ -7,7 +7,7 @@ use axum::http::header::{CONTENT_LENGTH, RETRY_AFTER};
 use axum::http::{Method, StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
-use relay_model::GrammarError;
+use relay_model::{GrammarError, NotFinite, PickError};
 use relay_protocol::GenerateError;
 use serde_json::{Value, json};
 
@@ -108,6 +108,21 @@ impl From<GenerateError> for ApiError {
 impl From<GrammarError> for ApiError {
     fn from(error: GrammarError) -> ApiError {
         ApiError::bad_field(error.field, error.problem)
+    }
+}
+
+impl From<NotFinite> for ApiError {
+    fn from(error: NotFinite) -> ApiError {
+        ApiError::new(StatusCode::BAD_GATEWAY, "failed", error)
+    }
+}
+
+impl From<PickError> for ApiError {
+    fn from(error: PickError) -> ApiError {
+        match error {
+            PickError::Grammar(error) => error.into(),
+            PickError::NotFinite(error) => error.into(),
+        }
     }
 }
 

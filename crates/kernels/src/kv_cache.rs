@@ -9,6 +9,9 @@ use std::sync::Arc;
 pub const PAGE_VECTORS: usize = 4;
 pub const PAGE_POSITIONS: usize = PAGE_VECTORS * LANES;
 
+/// The largest query, key or value that attention takes as it is.
+pub const MOST_ATTENDED: f32 = (1u64 << 40) as f32;
+
 /// The lines that one dimension of a page takes.
 pub const fn strip_lines(precision: Precision) -> usize {
     PAGE_POSITIONS * precision.bytes() / size_of::<Line>()
@@ -78,6 +81,11 @@ impl KvCache {
         self.positions
     }
 
+    /// How it stores keys and values.
+    pub fn precision(&self) -> Precision {
+        self.shape.precision
+    }
+
     /// Appends one position. `value` is ignored if it [is in the key](KvShape::value_is_in_key).
     pub fn push(&mut self, key: &[f32], value: &[f32]) {
         let shape = self.shape;
@@ -111,8 +119,7 @@ impl KvCache {
 /// on the maximum of a NaN, and a weight of zero would not hide one.
 #[inline(always)]
 pub fn bounded(float: f32) -> f32 {
-    const MOST: f32 = (1u64 << 40) as f32;
-    if float.is_nan() { 0.0 } else { float.clamp(-MOST, MOST) }
+    if float.is_nan() { 0.0 } else { float.clamp(-MOST_ATTENDED, MOST_ATTENDED) }
 }
 
 #[cfg(test)]

@@ -30,7 +30,7 @@ mod precision;
 mod threads;
 
 pub use attention::{Attention, AttentionScratch};
-pub use kv_cache::{KvCache, KvShape};
+pub use kv_cache::{KvCache, KvShape, MOST_ATTENDED};
 pub use linear::{Arena, Format, Linear, Rows};
 pub use matmul::Matrix;
 pub use precision::{Precision, ShortFloat};

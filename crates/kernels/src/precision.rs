@@ -1,5 +1,7 @@
 //! How many bits a model keeps of what it stores and sends.
 
+use crate::kv_cache::MOST_ATTENDED;
+use half::f16;
 use serde::{Deserialize, Serialize};
 
 /// The size of a model's cached keys and values, and of the activations between its blocks.
@@ -7,7 +9,7 @@ use serde::{Deserialize, Serialize};
 pub enum Precision {
     /// 32 bits.
     Full,
-    /// 16 bits. Keys and values are IEEE half floats, and saturate at 65,504. Activations are [`ShortFloat`]s.
+    /// 16 bits. Keys and values are IEEE half floats. Activations are [`ShortFloat`]s.
     Half,
 }
 
@@ -20,13 +22,22 @@ impl Precision {
         }
     }
 
-    /// Copies a block's `activations` to `outputs` in this precision. CPUs differ in which NaN they produce,
-    /// so all become the same one.
+    /// The largest key or value that a KV cache stores. It clamps any beyond.
+    pub const fn largest_cached(self) -> f32 {
+        match self {
+            Precision::Full => MOST_ATTENDED,
+            Precision::Half => f16::MAX.to_f32_const(),
+        }
+    }
+
+    /// Copies a block's `activations` to `outputs` in this precision. What it cannot hold becomes a NaN. CPUs differ in
+    /// which NaN they produce, so all become the same one.
     #[inline]
     pub fn round(self, activations: &[f32], outputs: &mut [f32]) {
+        let largest = if self == Precision::Half { ShortFloat(MAGNITUDE as u16).into() } else { f32::MAX };
         for (output, &value) in outputs.iter_mut().zip(activations) {
             let rounded = if self == Precision::Half { ShortFloat::nearest(value).into() } else { value };
-            *output = if value.is_nan() { f32::NAN } else { rounded };
+            *output = if value.abs() <= largest { rounded } else { f32::NAN };
         }
     }
 }
@@ -85,12 +96,14 @@ mod tests {
     }
 
     #[test]
-    fn rounding_goes_to_the_nearest_and_saturates() {
+    fn rounding_goes_to_the_nearest_and_what_is_too_large_is_not_a_number() {
         let largest = 1023.0 * (1 << 22) as f32;
-        let mut rounded = [0.0; 8];
-        Precision::Half
-            .round(&[1025.0, 1027.0, -1025.1, 1e-12, 0.0, 1e12, f32::NEG_INFINITY, -f32::NAN], &mut rounded);
-        let expected = [1024.0, 1028.0, -1026.0, 0.0, 0.0, largest, -largest, f32::NAN];
+        let mut rounded = [0.0; 9];
+        Precision::Half.round(
+            &[1025.0, 1027.0, -1025.1, 1e-12, 0.0, -largest, 1e12, f32::NEG_INFINITY, -f32::NAN],
+            &mut rounded,
+        );
+        let expected = [1024.0, 1028.0, -1026.0, 0.0, 0.0, -largest, f32::NAN, f32::NAN, f32::NAN];
         assert_eq!(rounded.map(f32::to_bits), expected.map(f32::to_bits));
     }
 }

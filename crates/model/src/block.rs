@@ -1,6 +1,6 @@
 //! The unit that peers serve.
 
-use crate::{decoder::Layer, hashed::RunningHash};
+use crate::{NotFinite, decoder::Layer, hashed, hashed::RunningHash};
 use relay_kernels::KvCache;
 use smallvec::SmallVec;
 
@@ -19,7 +19,11 @@ pub(crate) enum Weights {
 
 /// What one block remembers of one session.
 #[derive(Clone, Debug)]
-pub struct Cache(Memory);
+pub struct Cache {
+    memory: Memory,
+    /// The first position whose output was not finite.
+    spoilt_from: Option<u32>,
+}
 
 #[derive(Clone, Debug)]
 enum Memory {
@@ -40,23 +44,48 @@ pub struct Lane<'a> {
 impl Block {
     /// The cache of a session that has not begun.
     pub fn new_cache(&self) -> Cache {
-        Cache(match &self.0 {
+        let memory = match &self.0 {
             Weights::Decoder(layer) => Memory::Decoder(layer.new_caches().collect()),
             Weights::Hashed { index } => Memory::Hashed(RunningHash::new(*index)),
-        })
+        };
+        Cache { memory, spoilt_from: None }
     }
 
     /// Passes each lane's rows through the block in place, and appends them to the lane's cache.
     /// A lane's outputs do not depend on the other lanes, nor on how its rows were split between calls.
     ///
+    /// From a session's first row that is not finite, or that overflows on its way, all its outputs are NaN.
+    ///
     /// # Panics
     /// If a lane holds part of a row, or another model's cache. No value of a float panics.
     #[inline]
     pub fn forward(&self, lanes: &mut [Lane<'_>]) {
-        match &self.0 {
-            Weights::Decoder(layer) => layer.forward(lanes),
+        let width = match &self.0 {
+            Weights::Decoder(layer) => {
+                layer.forward(lanes);
+                layer.width
+            }
             Weights::Hashed { .. } => {
-                lanes.iter_mut().for_each(|lane| lane.cache.running_hash().forward(lane.rows))
+                lanes.iter_mut().for_each(|lane| lane.cache.running_hash().forward(lane.rows));
+                hashed::WIDTH
+            }
+        };
+        lanes.iter_mut().for_each(|lane| lane.spread_nan(width));
+    }
+}
+
+impl Lane<'_> {
+    /// Later positions attend to a spoilt one, but the KV cache holds no NaN to tell them so.
+    #[inline]
+    fn spread_nan(&mut self, width: usize) {
+        if self.cache.spoilt_from.is_none() && NotFinite::check(self.rows).is_ok() {
+            return;
+        }
+        let start = self.cache.positions() - (self.rows.len() / width) as u32;
+        for (position, row) in (start..).zip(self.rows.chunks_exact_mut(width)) {
+            if self.cache.spoilt_from.is_some() || NotFinite::check(row).is_err() {
+                self.cache.spoilt_from.get_or_insert(position);
+                row.fill(f32::NAN);
             }
         }
     }
@@ -66,7 +95,7 @@ impl Cache {
     /// How many positions it holds, which is also the position of the next row.
     #[inline]
     pub fn positions(&self) -> u32 {
-        match &self.0 {
+        match &self.memory {
             Memory::Decoder(heads) => heads[0].positions() as u32,
             Memory::Hashed(hash) => hash.positions,
         }
@@ -79,7 +108,8 @@ impl Cache {
     #[inline]
     pub fn truncate(&mut self, positions: u32) {
         if self.positions() > positions {
-            match &mut self.0 {
+            self.spoilt_from.take_if(|first| *first >= positions);
+            match &mut self.memory {
                 Memory::Decoder(heads) => heads.iter_mut().for_each(|head| head.truncate(positions as usize)),
                 Memory::Hashed(hash) => hash.truncate(positions),
             }
@@ -88,18 +118,18 @@ impl Cache {
 
     /// The KV cache of each key-value head.
     pub(crate) fn kv_heads(&self) -> &[KvCache] {
-        let Memory::Decoder(heads) = &self.0 else { panic!("the cache is another model's") };
+        let Memory::Decoder(heads) = &self.memory else { panic!("the cache is another model's") };
         heads
     }
 
     pub(crate) fn kv_heads_mut(&mut self) -> &mut [KvCache] {
-        let Memory::Decoder(heads) = &mut self.0 else { panic!("the cache is another model's") };
+        let Memory::Decoder(heads) = &mut self.memory else { panic!("the cache is another model's") };
         heads
     }
 
     #[inline]
     fn running_hash(&mut self) -> &mut RunningHash {
-        let Memory::Hashed(hash) = &mut self.0 else { panic!("the cache is another model's") };
+        let Memory::Hashed(hash) = &mut self.memory else { panic!("the cache is another model's") };
         hash
     }
 }

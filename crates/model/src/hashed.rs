@@ -1,7 +1,7 @@
 //! `hashed:N`: a running hash in place of attention. It costs nanoseconds, yet like a real model it
 //! betrays any position that was skipped, repeated, reordered or altered, and any block left out.
 
-use crate::{PAGE_POSITIONS, Sampling, random};
+use crate::{NotFinite, PAGE_POSITIONS, Sampling, random};
 
 pub const WIDTH: usize = 4;
 pub const VOCABULARY: u32 = 256;
@@ -29,7 +29,7 @@ impl RunningHash {
         self.page_starts.truncate(pages);
     }
 
-    /// Absorbs each row, and replaces it with the hash so far.
+    /// Absorbs each row, and replaces it with the hash so far. One that is not finite stays so, as in a real model.
     #[inline]
     pub fn forward(&mut self, rows: &mut [f32]) {
         let (rows, []) = rows.as_chunks_mut() else { panic!("a lane holds whole rows") };
@@ -39,7 +39,9 @@ impl RunningHash {
             }
             self.positions += 1;
             self.hash = absorb(self.hash, *row);
-            *row = spread(self.hash);
+            if NotFinite::check(row).is_ok() {
+                *row = spread(self.hash);
+            }
         }
     }
 }

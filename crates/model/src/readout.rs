@@ -1,6 +1,6 @@
 //! What can be read off the last block's outputs, besides tokens: log probabilities and embeddings.
 
-use crate::{Kernels, Model};
+use crate::{Kernels, Model, NotFinite};
 use serde::Deserialize;
 
 /// How many positions pass the head together. That reads its weights once for all of them, and their logits still
@@ -38,17 +38,23 @@ impl Logprobs {
 
     /// Scores known text: `activations` are the last block's outputs, and `next` the token that follows each.
     /// An activation beyond the end of `next` is left out.
-    pub fn of_text(model: &Model, activations: &[f32], next: &[u32], top: usize) -> Vec<Logprobs> {
+    pub fn of_text(
+        model: &Model,
+        activations: &[f32],
+        next: &[u32],
+        top: usize,
+    ) -> Result<Vec<Logprobs>, NotFinite> {
         let (width, vocabulary) = (model.info().width, model.info().vocabulary as usize);
         let mut scores = Vec::new();
         for (activations, next) in
             activations.chunks(SCORED_TOGETHER * width).zip(next.chunks(SCORED_TOGETHER))
         {
             let logits = model.logits(activations);
+            NotFinite::check(&logits)?;
             let pairs = next.iter().zip(logits.chunks(vocabulary));
             scores.extend(pairs.map(|(&token, logits)| Logprobs::of(token, logits, top)));
         }
-        scores
+        Ok(scores)
     }
 }
 
@@ -86,9 +92,10 @@ impl Pooler {
     }
 
     /// The embedding, scaled to length 1.
-    pub fn finish(&self) -> Vec<f32> {
+    pub fn finish(&self) -> Result<Vec<f32>, NotFinite> {
         let length = self.sum.iter().map(|value| value * value).sum::<f64>().sqrt().max(f64::MIN_POSITIVE);
-        self.sum.iter().map(|value| (value / length) as f32).collect()
+        let embedding = Vec::from_iter(self.sum.iter().map(|value| (value / length) as f32));
+        NotFinite::check(&embedding).map(|()| embedding)
     }
 }
 

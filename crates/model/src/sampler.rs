@@ -1,6 +1,6 @@
 //! One answer's choices, for sessions whose client has to see each token's logits.
 
-use crate::{Grammar, GrammarError, History, Logprobs, Model, Sampling};
+use crate::{Grammar, GrammarError, History, Logprobs, Model, NotFinite, Sampling};
 
 /// Picks the tokens of one answer in turn. The gateway and the reference run use the same one.
 #[derive(Clone)]
@@ -22,6 +22,17 @@ pub struct Pick {
     pub is_last: bool,
 }
 
+/// Why a [`Sampler`] has no choice.
+#[derive(Debug, thiserror::Error)]
+pub enum PickError {
+    /// The grammar cannot go on.
+    #[error(transparent)]
+    Grammar(#[from] GrammarError),
+    /// The logits are no numbers.
+    #[error(transparent)]
+    NotFinite(#[from] NotFinite),
+}
+
 impl Sampler {
     /// With `top_logprobs`, each pick comes with its log probability, and those of so many alternatives.
     pub fn new(
@@ -34,10 +45,11 @@ impl Sampler {
     }
 
     /// Picks the next token from the last block's output for the token before it.
-    pub fn pick(&mut self, model: &Model, activation: &[f32]) -> Result<Pick, GrammarError> {
+    pub fn pick(&mut self, model: &Model, activation: &[f32]) -> Result<Pick, PickError> {
         let (sampling, history) = (&self.sampling, &self.history);
         let position = history.tokens.len() as u32 - 1;
         let logits = model.logits(activation);
+        NotFinite::check(&logits)?;
         let (token, is_last) = match &mut self.grammar {
             None => (model.sample_from(activation, || &logits, sampling, position, history), false),
             Some(grammar) => {
@@ -46,7 +58,7 @@ impl Sampler {
                 let masked: Vec<f32> = logits.iter().zip(&allowed).map(mask).collect();
                 let token = sampling.pick(&masked, position, history);
                 if !allowed[token as usize] {
-                    return Err(grammar.stuck("no token is allowed"));
+                    return Err(grammar.stuck("no token is allowed").into());
                 }
                 (token, grammar.advance(token)?)
             }

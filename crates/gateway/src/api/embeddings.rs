@@ -37,14 +37,15 @@ pub async fn create(caller: Caller, mut fields: Fields) -> Result<Response, ApiE
     batch::collect(poolers.len(), start, |index, activations| poolers[index].push(&model, &activations))
         .await?;
 
-    let entry = |(index, pooler): (usize, &Pooler)| {
+    let embeddings = poolers.iter().map(Pooler::finish).collect::<Result<Vec<_>, _>>()?;
+    let entry = |(index, embedding): (usize, Vec<f32>)| {
         let embedding: Value = match encoding {
-            Encoding::Float => pooler.finish().into(),
-            Encoding::Base64 => BASE64_STANDARD.encode(little_endian(&pooler.finish())).into(),
+            Encoding::Float => embedding.into(),
+            Encoding::Base64 => BASE64_STANDARD.encode(little_endian(&embedding)).into(),
         };
         json!({"object": "embedding", "index": index, "embedding": embedding})
     };
-    let data: Value = poolers.iter().enumerate().map(entry).collect();
+    let data: Value = embeddings.into_iter().enumerate().map(entry).collect();
     let usage = json!({"prompt_tokens": tokens, "total_tokens": tokens});
     Ok(ignored
         .tell(Json(json!({"object": "list", "model": model.info().name, "data": data, "usage": usage}))))

@@ -8,6 +8,7 @@ use axum::body::Body;
 use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use axum::response::Response;
 use futures::{StreamExt, TryStreamExt, stream};
+use relay_model::NotFinite;
 
 use super::Fields;
 use super::order::Prompt;
@@ -29,11 +30,12 @@ pub async fn fetch(caller: Caller, mut fields: Fields) -> Result<Response, ApiEr
     let header = npy_header(prompt.len(), width);
     let length = header.len() + prompt.len() * width * size_of::<f32>();
     let mut chunks = caller.tap(0, prompt, block + 1, verify).try_filter_map(move |step| {
-        std::future::ready(Ok(match step {
-            Step::Output(activations) if final_norm => Some(little_endian(&model.final_norm(&activations))),
-            Step::Output(activations) => Some(little_endian(&activations)),
-            Step::Notice(_) => None,
-        }))
+        let encode = |states: &[f32]| Ok(NotFinite::check(states).map(|()| Some(little_endian(states)))?);
+        std::future::ready(match step {
+            Step::Output(activations) if final_norm => encode(&model.final_norm(&activations)),
+            Step::Output(activations) => encode(&activations),
+            Step::Notice(_) => Ok(None),
+        })
     });
     // A refusal comes before the first activations. A later failure breaks the body off short of its length.
     let first = chunks.try_next().await?.unwrap_or_default();

@@ -170,7 +170,7 @@ impl Generation {
                 order.logprobs.unwrap_or(0),
             )
         };
-        let scores = self.caller.compute(score).await?;
+        let scores = self.caller.compute(score).await??;
         for (&token, logprobs) in self.order.prompt_of(self.choice)[next..].iter().zip(scores) {
             self.writer.echo(token, Some(logprobs));
         }

@@ -5,6 +5,7 @@
 mod common;
 mod exactness;
 mod families;
+mod not_finite;
 mod refusals;
 mod text;
 mod tiny;

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
 use relay_model::{
-    Chat, ChatMessage, Generated, Grammar, GrammarCompiler, Logprobs, Model, Pick, Pooler, Pooling,
+    Chat, ChatMessage, Generated, Grammar, GrammarCompiler, Logprobs, Model, NotFinite, Pick, PickError,
+    Pooler, Pooling,
 };
 use relay_model::{Reference, Sampler, Sampling};
 use serde::{Deserialize, Serialize};
@@ -125,7 +126,7 @@ impl Question {
         let (info, mut logprobs, mut failure) = (model.info(), Vec::new(), None);
         let last_outputs = || reference.activations(&prompt, info.blocks);
         if line.echo && line.logprobs {
-            let scores = Logprobs::of_text(model, &last_outputs(), &prompt[1..], 0);
+            let scores = Logprobs::of_text(model, &last_outputs(), &prompt[1..], 0)?;
             logprobs.extend([None].into_iter().chain(scores.iter().map(|scores| Some(scores.logprob))));
         }
 
@@ -137,7 +138,10 @@ impl Question {
                 if is_last { ControlFlow::Break(token) } else { ControlFlow::Continue(token) }
             }
             Err(error) => {
-                failure = Some(BadInput(format!("`{}`: {error}", error.field)));
+                failure = Some(match error {
+                    PickError::Grammar(error) => BadInput(format!("`{}`: {error}", error.field)).into(),
+                    PickError::NotFinite(error) => anyhow::Error::from(error),
+                });
                 ControlFlow::Break(0)
             }
         };
@@ -149,14 +153,16 @@ impl Question {
             pooler.push(model, &last_outputs());
             pooler.finish()
         });
+        let embedding = embedding.transpose()?;
         let states_after = |&block: &u16| {
             let outputs = reference.activations(&prompt, block + 1);
             let is_normed = line.final_norm.unwrap_or(block + 1 == info.blocks);
             let states = if is_normed { model.final_norm(&outputs) } else { outputs };
-            states.chunks(info.width).map(<[f32]>::to_vec).collect()
+            NotFinite::check(&states).map(|()| states.chunks(info.width).map(<[f32]>::to_vec).collect())
         };
-        let hidden_states = line.hidden_states.iter().map(states_after).collect();
+        let hidden_states = line.hidden_states.iter().map(states_after).collect::<Result<_, _>>()?;
         let logits = line.logits.then(|| reference.logits(&prompt));
+        NotFinite::check(logits.as_deref().unwrap_or_default())?;
         let words = (!matches!(line.prompt, Prompt::Ids(_))).then(|| {
             let bytes: Vec<u8> = tokens.iter().flat_map(|&token| model.token_bytes(token)).collect();
             Words { prompt, text: String::from_utf8_lossy(&bytes).into() }

@@ -7,6 +7,7 @@ mod faults;
 mod harness;
 mod hostile;
 mod liars;
+mod not_finite;
 mod prefill;
 mod private;
 mod restarts;
