@@ -145,6 +145,8 @@ def test_with_tools_and_a_schema_the_answer_is_a_call_or_follows_the_schema(talk
         {"type": "string", "pattern": "("},
         {"const": 2**64 - 1},
         {"allOf": [{"multipleOf": 9999}, {"multipleOf": 9998}]},
+        {"allOf": [{"multipleOf": 0.000001}, {"multipleOf": 5000}], "minimum": 1, "maximum": 6000},
+        {"type": "object", "patternProperties": {"^[ab]$": {"const": 1}}, "additionalProperties": False, "minProperties": 2},
         {"$ref": "http://example.com/schema"},
     ],
     ids=str,

@@ -27,7 +27,7 @@ pub fn request(input: &[u8], model: &Arc<Model>) {
     is_let_in(Vec::new());
     assert!(!is_let_in(vec!["key".into()]) || input.windows(4).any(|bytes| bytes == b" key"));
 
-    let served = Served::new(model.clone(), Vec::new());
+    let served = Served::new(model.clone(), &Options::default());
     for read in [read::<Completion>, read::<ChatCompletion>, read::<ResponseObject>, read::<Message>] {
         if let Err(error) = read(body, &served) {
             assert!(error.into_response().status().is_client_error());

@@ -26,11 +26,13 @@ mod generation;
 mod health;
 mod metrics;
 mod peer_metrics;
+mod schema;
 mod session;
 mod surveyor;
 
 use std::io;
 use std::net::SocketAddr;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -49,6 +51,7 @@ pub use crate::dashboard::{Button, Press};
 use crate::dashboard::{Directory, Invitation};
 use crate::error::ApiError;
 pub use crate::peer_metrics::serve_peer_metrics;
+pub use crate::schema::sandbox;
 use crate::surveyor::Surveyor;
 
 /// Left to itself the kernel buffers megabytes: thousands of tokens computed for a caller who is not reading.
@@ -74,6 +77,9 @@ pub struct Options {
     pub stall_timeout: Duration,
     /// If set, the dashboard has buttons that start and kill peers, and their presses go here.
     pub buttons: Option<mpsc::Sender<Press>>,
+    /// A program that calls [`sandbox::main`] when it is given [`sandbox::SUBCOMMAND`]. Without one, nothing limits what
+    /// a caller's JSON schema may cost.
+    pub sandbox: Option<PathBuf>,
 }
 
 impl Default for Options {
@@ -86,6 +92,7 @@ impl Default for Options {
             max_sessions: 4096,
             stall_timeout: Duration::from_secs(600),
             buttons: None,
+            sandbox: None,
         }
     }
 }
@@ -127,7 +134,7 @@ impl Gateway {
         let is_local = listener.local_addr().is_ok_and(|socket| socket.ip().is_loopback());
         let app = Arc::new(App {
             client: client.clone(),
-            served: Served::new(client.model().clone(), options.model_aliases.clone()),
+            served: Served::new(client.model().clone(), &options),
             access: Access::new(&options, is_local),
             surveyor,
             directory,

@@ -2,6 +2,7 @@
 
 use std::io::ErrorKind;
 use std::net::{Ipv4Addr, SocketAddr};
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Context;
@@ -124,6 +125,10 @@ impl Http {
             max_sessions,
             stall_timeout,
             buttons: None,
+            // Linux's name for this program holds even after an upgrade has replaced its file.
+            sandbox: Some("/proc/self/exe".into())
+                .filter(|path: &PathBuf| path.exists())
+                .or_else(|| std::env::current_exe().ok()),
         }
     }
 }

@@ -86,6 +86,9 @@ enum Command {
     #[command(name = processes::SUBCOMMAND, hide = true)]
     #[cfg(target_os = "linux")]
     LabNode,
+    /// The process in which a gateway works on a caller's JSON schemas
+    #[command(name = relay_gateway::sandbox::SUBCOMMAND, hide = true)]
+    SchemaSandbox,
 }
 
 fn main() -> ExitCode {
@@ -116,6 +119,7 @@ fn main() -> ExitCode {
         Command::Lab(args) => {
             return lab::run(args, output).unwrap_or_else(|error| failure::report(&error, output));
         }
+        Command::SchemaSandbox => relay_gateway::sandbox::main().map_err(Into::into),
         Command::Export(args) => export::run(args, output),
     };
     result.map_or_else(|error| failure::report(&error, output), |()| ExitCode::SUCCESS)

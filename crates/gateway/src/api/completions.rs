@@ -20,12 +20,14 @@ pub struct Completion(Frame);
 impl Reply for Completion {
     fn read(fields: &mut Fields, served: &Served, id: u64) -> Result<(Order, Completion), ApiError> {
         let prompts = order::prompts(fields, "prompt", &served.model)?;
-        let max_tokens = fields.take("max_tokens")?.unwrap_or(COMPLETION_TOKENS);
+        let own_limit = (fields.take("max_tokens")?, "max_tokens");
+        let (max_tokens, limit_field) = order::limit(fields, own_limit)?;
+        let max_tokens = max_tokens.unwrap_or(COMPLETION_TOKENS);
         let (logprobs, echo) = (fields.within("logprobs", 0..=order::MOST_LOGPROBS)?, fields.flag("echo")?);
         // Scoring a prompt is work enough, with no token to follow.
         let limit = max_tokens.max((echo && logprobs.is_some()).into());
         for prompt in &prompts {
-            order::check_length(&served.model, (prompt, "prompt"), (limit, "max_tokens"))?;
+            order::check_length(&served.model, (prompt, "prompt"), (limit, limit_field))?;
         }
         let response_format = fields.take("response_format")?.unwrap_or(ResponseFormat::Text);
         let form = Chat { response_format, ..Chat::default() };

@@ -40,6 +40,31 @@ const UNSUPPORTED: [(&str, &str); 7] = [
     ("prompt_logprobs previous_response_id conversation audio web_search_options", "[]"),
 ];
 
+/// Likewise, but these change nothing where no text is generated, and clients send them to `/tokenize` too. They are what
+/// one endpoint here takes and another does not, and other APIs' names and wrappers for the same settings.
+const SETTINGS: [(&str, &str); 6] = [
+    (
+        "system instructions text output_format output_config chat_template_kwargs logit_bias \
+         reasoning reasoning_effort thinking options parameters generation_config sampling_params inference_config \
+         extra_body format response_schema regex ebnf stop_strings stop_words sequence_bias suppress_tokens \
+         bad_words_ids eos_token_id",
+        r#"["", [], {}, "none", {"type": "disabled"}]"#,
+    ),
+    (
+        "max_tokens max_completion_tokens max_output_tokens max_tokens_to_sample num_predict max_length max_gen_len \
+         max_token_count max_time max_tool_calls t_max_predict_ms temperature temp seed random_seed",
+        "[-1]",
+    ),
+    ("top_p repetition_penalty rep_pen candidate_count n_cmpl", "[1]"),
+    (
+        "top_k min_p presence_penalty frequency_penalty ignore_eos add_special_tokens continue_final_message \
+         return_full_text raw no_stop_trim",
+        "[0, false]",
+    ),
+    ("enable_thinking think", "[]"),
+    ("verbosity", r#"["medium"]"#),
+];
+
 pub struct Fields(Map<String, Value>);
 
 /// Whatever the content type: `curl -d` calls JSON a form.
@@ -96,16 +121,39 @@ impl Fields {
     /// Ends the reading, and returns the names of the fields that nobody took. It refuses those that would have
     /// changed the answer, unless they are set to change nothing.
     pub fn finish(self) -> Result<Vec<String>, ApiError> {
-        let mut ignored = Vec::new();
-        for (name, value) in self.0.into_iter().filter(|(_, value)| !value.is_null()) {
-            match UNSUPPORTED.iter().find(|(names, _)| names.split(' ').any(|known| known == name)) {
-                None => ignored.push(name),
-                Some((_, neutral)) if is_among(&value, neutral) => {}
-                Some(_) => return Err(ApiError::bad_field(name, "this is not supported here; leave it out")),
-            }
-        }
-        Ok(ignored)
+        self.refuse(&UNSUPPORTED)?;
+        let is_ignored = |(name, value): &(String, Value)| {
+            !value.is_null() && neutral_values(&UNSUPPORTED, name).is_none()
+        };
+        Ok(self.0.into_iter().filter(is_ignored).map(|(name, _)| name).collect())
     }
+
+    /// For an endpoint that generates text, once it has taken all that it obeys.
+    pub fn refuse_unread_settings(&self) -> Result<(), ApiError> {
+        self.refuse(&SETTINGS)
+    }
+
+    fn refuse(&self, table: &Table) -> Result<(), ApiError> {
+        let matters = |(name, value): &(&String, &Value)| {
+            !value.is_null() && neutral_values(table, name).is_some_and(|neutral| !is_among(value, neutral))
+        };
+        match self.0.iter().find(matters) {
+            Some((name, _)) => Err(ApiError::bad_field(name, "this is not supported here; leave it out")),
+            None => Ok(()),
+        }
+    }
+}
+
+/// Names, and a JSON list of the values at which they change nothing.
+type Table = [(&'static str, &'static str)];
+
+/// `maxTokens` is found under `max_tokens`.
+fn neutral_values(table: &Table, name: &str) -> Option<&'static str> {
+    fn letters(name: &str) -> impl Iterator<Item = u8> {
+        name.bytes().filter(|byte| !b"_-".contains(byte)).map(|byte| byte.to_ascii_lowercase())
+    }
+    let lists_it = |names: &str| names.split(' ').any(|known| letters(known).eq(letters(name)));
+    table.iter().find(|(names, _)| lists_it(names)).map(|&(_, neutral)| neutral)
 }
 
 /// Whether `value` is in the JSON list `neutral`. 1 and 1.0 are the same.

@@ -32,8 +32,9 @@ pub use self::messages::Message;
 pub use self::reply::Reply;
 pub use self::responses::ResponseObject;
 use crate::error::ApiError;
+use crate::schema::SchemaChecker;
 use crate::session::Caller;
-use crate::{App, access};
+use crate::{App, Options, access};
 
 pub fn routes() -> Router<Arc<App>> {
     Router::new()
@@ -56,11 +57,13 @@ pub struct Served {
     pub model: Arc<Model>,
     aliases: Vec<String>,
     grammars: GrammarCompiler,
+    pub schemas: SchemaChecker,
 }
 
 impl Served {
-    pub fn new(model: Arc<Model>, aliases: Vec<String>) -> Served {
-        Served { grammars: GrammarCompiler::new(model.clone()), model, aliases }
+    pub fn new(model: Arc<Model>, options: &Options) -> Served {
+        let (aliases, schemas) = (options.model_aliases.clone(), SchemaChecker::new(options.sandbox.clone()));
+        Served { grammars: GrammarCompiler::new(model.clone()), model, aliases, schemas }
     }
 
     fn check_name(&self, name: &str) -> Result<(), ApiError> {

@@ -18,6 +18,16 @@ const MOST_CHOICES: usize = 2048;
 /// These bound the search that each token costs.
 const MOST_STOPS: usize = 64;
 const LONGEST_STOP: usize = 256;
+/// What OpenAI, Anthropic, transformers, llama.cpp and Ollama call the most tokens that an answer may have.
+const LIMIT_NAMES: [&str; 7] = [
+    "max_tokens",
+    "max_completion_tokens",
+    "max_output_tokens",
+    "max_tokens_to_sample",
+    "max_new_tokens",
+    "n_predict",
+    "num_predict",
+];
 
 /// A value, and the name of the field that it came from.
 pub type Named<T> = (T, &'static str);
@@ -74,6 +84,20 @@ pub fn choices(fields: &mut Fields, prompts: usize) -> Result<usize, ApiError> {
     Ok(fields.within("n", 1..=MOST_N.min(MOST_CHOICES / prompts))?.unwrap_or(1))
 }
 
+/// The lowest limit on the answer's length, whichever API's name it came under. `own` is the endpoint's own.
+pub fn limit(fields: &mut Fields, own: Named<Option<u32>>) -> Result<Named<Option<u32>>, ApiError> {
+    let mut lowest = own;
+    for name in LIMIT_NAMES {
+        // For llama.cpp and Ollama, a negative number means no limit.
+        let count = fields.take::<i64>(name)?.filter(|&count| count >= 0);
+        let count = count.map(|count| u32::try_from(count).unwrap_or(u32::MAX));
+        if count.is_some_and(|count| lowest.0.is_none_or(|lowest| count < lowest)) {
+            lowest = (count, name);
+        }
+    }
+    Ok(lowest)
+}
+
 /// Checks a prompt, and the number of tokens that may follow it.
 pub fn check_length(model: &Model, prompt: Named<&[u32]>, limit: Named<u32>) -> Result<(), ApiError> {
     model.info().check_prompt(prompt.0, limit.0).map_err(|error| match error {
@@ -94,7 +118,7 @@ pub fn for_chat(
     (chat, field): Named<&Chat>,
     limit: Named<Option<u32>>,
 ) -> Result<Order, ApiError> {
-    let model = &served.model;
+    let (model, limit) = (&served.model, self::limit(fields, limit)?);
     let prompt = chat.prompt(model).map_err(|error| ApiError::bad_field(field, error))?;
     let room = model.info().context.saturating_sub(prompt.len() as u32);
     // A session that asks for the whole context is given as much of it as the swarm's KV caches can hold.
@@ -121,6 +145,7 @@ pub fn nested_format(format: &Value, field: &'static str) -> Result<ResponseForm
 
 /// How to pick tokens and when to stop, for one choice. `chat` says what form the answer must have.
 pub fn common(fields: &mut Fields, served: &Served, chat: &Chat) -> Result<Order, ApiError> {
+    let schemas = served.schemas.admit(chat)?;
     let (grammar, ignore_eos) = (served.grammars.compile(chat)?, fields.flag("ignore_eos")?);
     if ignore_eos && grammar.is_some() {
         return Err(ApiError::bad_field(
@@ -129,7 +154,7 @@ pub fn common(fields: &mut Fields, served: &Served, chat: &Chat) -> Result<Order
         ));
     }
     let (sampling, verify) = (sampling(fields, &served.model)?, fields.flag("verify")?);
-    Ok(Order { n: 1, sampling, ignore_eos, grammar, verify, ..Order::default() })
+    Ok(Order { n: 1, sampling, ignore_eos, grammar, schemas, verify, ..Order::default() })
 }
 
 fn sampling(fields: &mut Fields, model: &Model) -> Result<Sampling, ApiError> {

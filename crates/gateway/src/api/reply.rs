@@ -13,6 +13,7 @@ use serde_json::Value;
 use super::{Fields, Served};
 use crate::error::ApiError;
 use crate::generation::{self, Order, Piece};
+use crate::schema;
 use crate::session::{Caller, Step, batch};
 
 /// A stall may last minutes, and proxies and libraries give up on a silent stream well before that.
@@ -45,10 +46,16 @@ pub trait Reply: Sized + Send + 'static {
 
 pub async fn generate<R: Reply>(caller: Caller, mut fields: Fields) -> Result<Response, ApiError> {
     let (id, is_streamed) = (caller.id, fields.flag("stream")?);
-    let ((order, reply), ignored) =
-        super::read(&caller, fields, move |fields, served| R::read(fields, served, id)).await?;
+    let ((order, reply), ignored) = super::read(&caller, fields, move |fields, served| {
+        let read = R::read(fields, served, id)?;
+        fields.refuse_unread_settings().map(|()| read)
+    })
+    .await?;
     let (count, order) = (order.choices(), Arc::new(order));
-    let start = move |choice| generation::start(caller.clone(), order.clone(), choice);
+    let start = move |choice| {
+        let pieces = generation::start(caller.clone(), order.clone(), choice);
+        schema::checked(caller.clone(), order.clone(), pieces)
+    };
     if !is_streamed {
         let mut choices: Vec<Piece> = std::iter::repeat_with(Piece::default).take(count).collect();
         batch::collect(count, start, |choice, piece| choices[choice].append(piece)).await?;

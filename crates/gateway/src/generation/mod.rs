@@ -11,6 +11,7 @@ use relay_protocol::{Floats, Request};
 use self::writer::Writer;
 pub use self::writer::{Finish, Piece, Token, Usage};
 use crate::error::ApiError;
+use crate::schema::Schemas;
 use crate::session::batch::{self, Task};
 use crate::session::{Caller, Event, Session, Step};
 
@@ -24,6 +25,7 @@ pub struct Order {
     pub sampling: Sampling,
     pub ignore_eos: bool,
     pub grammar: Option<Grammar>,
+    pub schemas: Schemas,
     pub stops: Vec<String>,
     /// If set, each token comes with its log probability, and with so many alternatives.
     pub logprobs: Option<usize>,

@@ -141,7 +141,7 @@ impl GrammarCompiler {
 
     /// A rule's body for JSON that follows `schema`. Unless `is_strict`, keywords that cannot be enforced are skipped.
     fn json_rule(&self, schema: &Value, is_strict: bool) -> Result<String, String> {
-        schema_limits::check(schema)
+        schema_limits::check(schema, is_strict)
             .map_err(|problem| format!("the schema cannot be enforced: {problem}"))?;
         let mut schema = schema.clone();
         // Free whitespace would let a weak model write nothing else, and each token costs a turn of the ring.

@@ -1,6 +1,7 @@
 //! Refuses the JSON schemas that the grammar compiler would accept and then mishandle. They come from strangers.
 
 use serde_json::Value;
+use std::collections::BTreeSet;
 
 /// The compiler follows each `$ref` by recursion, so the size of a schema bounds its stack. OpenAI allows 5,000
 /// properties.
@@ -15,13 +16,17 @@ const MOST_REMAINDERS: u64 = 10_000;
 /// A finer `multipleOf` overflows the automaton's arithmetic.
 const MOST_STEP_DIGITS: usize = 8;
 
-pub fn check(schema: &Value) -> Result<(), String> {
-    Tally { objects: 0, remainders: 1 }.visit(schema, false)
+/// Unless `is_strict`, keywords that can be enforced only in part are let through.
+pub fn check(schema: &Value, is_strict: bool) -> Result<(), String> {
+    Tally { is_strict, objects: 0, remainders: 1, steps: BTreeSet::new() }.visit(schema, false)
 }
 
 struct Tally {
+    is_strict: bool,
     objects: usize,
     remainders: u64,
+    /// Each `multipleOf` as its digits, and how many of them follow the point.
+    steps: BTreeSet<(u64, u32)>,
 }
 
 impl Tally {
@@ -38,6 +43,11 @@ impl Tally {
                     return Err(format!("it has more than {MOST_OBJECTS} parts"));
                 }
                 json["multipleOf"].as_f64().map_or(Ok(()), |step| self.add_step(step))?;
+                if self.is_strict && counts_unnamed_keys(json) {
+                    return Err(
+                        "`minProperties` could be met by repeating a key; name them in `required`".into()
+                    );
+                }
                 let is_numeric = |key: &str| constrains || NUMERIC_KEYWORDS.contains(&key);
                 fields.iter().try_for_each(|(key, value)| self.visit(value, is_numeric(key)))
             }
@@ -52,7 +62,26 @@ impl Tally {
         let mut multiples =
             modulus.into_iter().flat_map(|modulus| (modulus..=MOST_REMAINDERS).step_by(modulus as usize));
         let common = multiples.find(|multiple| multiple.is_multiple_of(self.remainders));
-        self.remainders = common.ok_or_else(|| format!("`multipleOf` {step} is too costly to check"))?;
+        let (modulus, common) =
+            modulus.zip(common).ok_or_else(|| format!("`multipleOf` {step} is too costly to check"))?;
+        let decimals = step.to_string().split_once('.').map_or(0, |(_, decimals)| decimals.len() as u32);
+        // To combine two steps, the compiler brings them to one scale and multiplies them in 32 bits.
+        let overflows = |&(other, scale): &(u64, u32)| {
+            (other, scale) != (modulus, decimals)
+                && modulus * other * 10u64.pow(decimals.abs_diff(scale)) > u32::MAX.into()
+        };
+        if self.steps.iter().any(overflows) {
+            return Err(format!("`multipleOf` {step} is too far in scale from another"));
+        }
+        self.remainders = common;
+        self.steps.insert((modulus, decimals));
         Ok(())
     }
+}
+
+/// Whether an object needs two or more keys that the schema does not name. No grammar can keep those distinct.
+fn counts_unnamed_keys(schema: &Value) -> bool {
+    let required = schema["required"].as_array().into_iter().flatten().filter_map(Value::as_str);
+    let named = required.collect::<BTreeSet<_>>().len() as u64;
+    schema["minProperties"].as_u64().is_some_and(|least| least > named + 1)
 }

@@ -1,0 +1,83 @@
+"""What one caller can and cannot make a gateway do."""
+
+import json
+
+import pytest
+from harness import request
+
+HELLO = [{"role": "user", "content": "Hello"}]
+ENDPOINTS = {"completions": {"prompt": "a"}, "chat/completions": {"messages": HELLO}, "responses": {"input": "a"}, "messages": {"messages": HELLO}}
+
+
+def form(schema):
+    return {"type": "json_schema", "json_schema": {"name": "it", "schema": schema}}
+
+
+def refusal(response):
+    error = json.load(response).get("error") or {}
+    return response.status, error.get("code"), error.get("param")
+
+
+@pytest.mark.parametrize("path", ENDPOINTS)
+def test_a_limit_is_obeyed_under_any_apis_name(gateway, path):
+    def tokens(**limits):
+        answer = json.load(gateway.post(path, **ENDPOINTS[path], **limits))
+        return len(answer.get("choices", [answer])[0]["token_ids"])
+
+    for name in ["max_tokens", "max_completion_tokens", "max_output_tokens", "max_new_tokens", "n_predict"]:
+        assert tokens(**{name: 3}) == 3
+    assert tokens(max_tokens=5, max_output_tokens=2, n_predict=-1) == 2
+
+
+@pytest.mark.parametrize(
+    "path, field, value",
+    [
+        ("completions", "maxTokens", 3),
+        ("completions", "options", {"num_predict": 3}),
+        ("chat/completions", "system", "Be brief."),
+        ("chat/completions", "text", {"format": {"type": "json_object"}}),
+        ("responses", "stopSequences", ["a"]),
+        ("messages", "instructions", "Be brief."),
+    ],
+)
+def test_another_apis_setting_is_refused_where_it_is_not_obeyed(gateway, path, field, value):
+    assert refusal(gateway.post(path, **ENDPOINTS[path], max_tokens=1, **{field: value})) == (400, "bad_input", field)
+
+
+def test_settings_do_not_stop_a_request_that_generates_nothing(gateway):
+    assert request(f"{gateway.url}/tokenize", "POST", {"prompt": "a", "max_tokens": 3, "temperature": 0}).status == 200
+
+
+def test_an_answer_that_slips_through_its_grammar_is_an_error_and_never_finished(talker):
+    # The grammar compiler overlooks `prefixItems` beside `additionalItems`.
+    schema = {"type": "array", "prefixItems": [{"const": 1}], "additionalItems": False, "items": {"const": 2}, "minItems": 1, "maxItems": 1}
+    for echo in [False, True]:
+        response = talker.post(prompt="né", response_format=form(schema), echo=echo)
+        assert refusal(response) == (400, "schema_not_followed", "response_format")
+    stream = talker.post(prompt="a", response_format=form(schema), stream=True).read().decode()
+    assert "schema_not_followed" in stream and '"stop"' not in stream and "[DONE]" not in stream
+
+    def call(strict):
+        function = {"name": "f", "strict": strict, "parameters": {"properties": {"x": schema}, "required": ["x"]}}
+        return talker.post("chat/completions", messages=HELLO, tools=[function], tool_choice="required", parallel_tool_calls=False)
+
+    assert [refusal(call(True)), call(False).status] == [(400, "schema_not_followed", "tools"), 200]
+
+
+def doubling(keyword, last):
+    """A schema of 60 parts that refer to the next one twice."""
+    refs = lambda i: [{"$ref": f"#/$defs/{i + 1}"}] * 2
+    return {"$ref": "#/$defs/0", "$defs": {str(i): keyword(refs(i)) for i in range(60)} | {"60": last}}
+
+
+COSTLY = {
+    "pairs of properties": {"type": "object", "properties": {f"{i:x}": True for i in range(40000)}, "additionalProperties": False, "minProperties": 1},
+    "pairs of patterns": {"type": "object", "patternProperties": {f"^{i}x": {} for i in range(4900)}},
+    "copies of references": doubling(lambda refs: {"prefixItems": [{"title": "a", "type": "array", **ref} for ref in refs], "type": "array"}, {}),
+}
+
+
+@pytest.mark.parametrize("kind", COSTLY)
+def test_a_schema_that_is_too_costly_to_compile_is_refused(talker, kind):
+    response = talker.post(prompt="a", response_format=form(COSTLY[kind]))
+    assert response.status == 400 and "simplify it" in response.read().decode()
