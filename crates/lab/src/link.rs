@@ -18,22 +18,44 @@ pub struct Passage {
     pub last: Nanos,
 }
 
+/// Something that does one piece of work at a time, in the order given: a wire, a core, a peer's compute.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Resource {
+    free_at: Nanos,
+    /// The time that all its work takes, done or not.
+    booked: Nanos,
+}
+
+impl Resource {
+    /// Queues work that takes `time`, and says when it will be done.
+    pub fn work(&mut self, now: Nanos, time: Nanos) -> Nanos {
+        self.free_at = self.free_at.max(now) + time;
+        self.booked += time;
+        self.free_at
+    }
+
+    /// For how long it has been in use by `now`.
+    pub fn used(&self, now: Nanos) -> Nanos {
+        self.booked.saturating_sub(self.free_at.saturating_sub(now))
+    }
+}
+
 /// One direction of a link, which carries one message at a time in the order offered.
 #[derive(Clone, Debug)]
 struct Wire {
     nanos_per_byte: f64,
-    free_at: Nanos,
+    queue: Resource,
 }
 
 impl Wire {
     fn new(mbit: f64) -> Self {
-        Self { nanos_per_byte: 8000.0 / mbit, free_at: 0 }
+        Self { nanos_per_byte: 8000.0 / mbit, queue: Resource::default() }
     }
 
     fn carry(&mut self, now: Nanos, bytes: u64) -> Passage {
-        let first = now.max(self.free_at);
-        self.free_at = first + (bytes as f64 * self.nanos_per_byte) as Nanos;
-        Passage { first, last: self.free_at }
+        let time = (bytes as f64 * self.nanos_per_byte) as Nanos;
+        let last = self.queue.work(now, time);
+        Passage { first: last - time, last }
     }
 }
 
@@ -54,12 +76,17 @@ impl Uplink {
 
     /// When everything queued so far will have left.
     pub fn free_at(&self) -> Nanos {
-        self.0.free_at
+        self.0.queue.free_at
+    }
+
+    /// For how long it has been sending by `now`, since it was last cleared.
+    pub fn used(&self, now: Nanos) -> Nanos {
+        self.0.queue.used(now)
     }
 
     /// Drops what is queued, as the end of a process does.
     pub fn clear(&mut self) {
-        self.0.free_at = 0;
+        self.0.queue = Resource::default();
     }
 }
 
@@ -102,6 +129,11 @@ impl Downlink {
     /// links and not for both, and a slow sender does not hold the downlink while its bytes trickle in.
     pub fn receive(&mut self, arrival: Passage, bytes: u64) -> Nanos {
         self.0.carry(arrival.first, bytes).last.max(arrival.last)
+    }
+
+    /// For how long it has been receiving by `now`.
+    pub fn used(&self, now: Nanos) -> Nanos {
+        self.0.queue.used(now)
     }
 }
 

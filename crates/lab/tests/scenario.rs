@@ -35,6 +35,8 @@ fn errors_name_the_field() {
         ("peers.0.pin=[0, 8]", "`peers.0.span`: give either"),
         ("peers.2.up_mbit=0", "`peers.2.up_mbit`: must be more than 0"),
         ("network.rtt_ms.0.1=71", "`network.rtt_ms.0.1`: must equal"),
+        ("network.clients_per_core=0", "`network.clients_per_core`: must be 1 or more"),
+        ("network.clients_per_core=2", "`network.clients_per_core`: needs real_transport"),
         ("churn.freeze.for_s=[9, 1]", "`churn.freeze.for_s`: must be [lo, hi]"),
         ("peers.0.context_ms=-1", "`peers.0.context_ms`: must be from 0"),
         ("load.turns={ count = [0, 2], think_s = [1, 2] }", "`load.turns.count`: must be [lo, hi]"),

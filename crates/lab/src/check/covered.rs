@@ -1,6 +1,6 @@
 //! Promise 6: no peer moves away from a block of which it is the last serving holder.
 
-use super::{Facts, Promise, Violation};
+use super::{Breach, Facts, Promise, Violation};
 use crate::history::{Ms, PeerChange};
 
 /// A mover cannot know of a loss this recent.
@@ -24,10 +24,10 @@ pub(super) fn check(facts: &Facts) -> Vec<Violation> {
             format!("{} moved from {:?}, leaving block {block} no holder", moved.peer, before.served());
         Some(Violation {
             promise: Promise::Covered,
+            kind: Breach::Uncovered,
             session: None,
             ms: moved.ms,
             problem,
-            may_be_forced: false,
             circumstances,
         })
     };

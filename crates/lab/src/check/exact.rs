@@ -2,7 +2,7 @@
 
 use relay_model::{ModelInfo, Reference, Sampling};
 
-use super::{Facts, Promise, Violation};
+use super::{Breach, Facts, Violation};
 use crate::history::{End, Session};
 
 pub(super) fn check(
@@ -11,7 +11,7 @@ pub(super) fn check(
     model: &ModelInfo,
     reference: &Reference,
 ) -> Option<Violation> {
-    let broken = |ms, problem| Some(facts.broken(Promise::Exact, session, ms, problem));
+    let broken = |ms, problem| Some(facts.broken(Breach::WrongToken, session, ms, problem));
     let Session { tokens, max_tokens, ended_ms, .. } = session;
     let delivered = tokens.len() as u32;
     let stopped = tokens.last().is_some_and(|last| model.end_tokens.contains(&last.id));

@@ -1,7 +1,7 @@
 //! Promise 5: few are refused, and nobody is admitted past a session that starves.
 
 use super::violation::Seconds;
-use super::{Facts, Promise, Violation};
+use super::{Breach, Facts, Promise, Violation};
 use crate::history::{End, Ms, Periods, Reason, Wait};
 
 const STARVES_AFTER: Ms = 10_000;
@@ -21,10 +21,10 @@ fn refusals(facts: &Facts) -> Option<Violation> {
     let (refused, scored, most) = (refused.count(), scored.count(), facts.scenario.expect.refused_max);
     (refused as f64 / scored as f64 > most).then(|| Violation {
         promise: Promise::ExistingFirst,
+        kind: Breach::Refusals,
         session: None,
         ms: first.ended_ms,
         problem: format!("{refused} of {scored} scored sessions were refused, and refused_max is {most}"),
-        may_be_forced: false,
         circumstances: vec![(
             first.ended_ms,
             format!("{} was the first: {}", first.id, first.error.as_deref().unwrap_or("no reason given")),
@@ -46,7 +46,7 @@ fn overtaken(facts: &Facts, wait: Wait) -> Option<Violation> {
     let (id, asked) = (&newcomer.id, Seconds(newcomer.asked_ms));
     let problem =
         format!("it had been 10 s under capacity by {since}, yet {id} asked at {asked} and got a token");
-    Some(facts.broken(Promise::ExistingFirst, wait.session, admitted_ms, problem))
+    Some(facts.broken(Breach::Overtaken, wait.session, admitted_ms, problem))
 }
 
 /// The time under `capacity`, less its first 10 s.

@@ -1,7 +1,7 @@
 //! Promise 4: nobody waits long without being told why, and what they are told is true.
 
 use super::violation::Seconds;
-use super::{Allowance, Facts, Promise, Violation};
+use super::{Allowance, Breach, Facts, Violation};
 use crate::history::{End, Ms, NoticeKind, Reason, Session, Wait};
 use crate::scenario::to_ms;
 
@@ -14,21 +14,22 @@ const REFUSAL_WITHIN: Ms = 30_000;
 type Problem = (Ms, String);
 
 pub(super) fn check(facts: &Facts, session: &Session, allowance: &Allowance) -> Vec<Violation> {
-    let broken = |(ms, problem)| facts.broken(Promise::Explicit, session, ms, problem);
+    let broken = |kind, problem: Option<Problem>| {
+        problem.map(|(ms, problem)| facts.broken(kind, session, ms, problem))
+    };
     let of_long_waits = session.waits().filter(|wait| wait.length() > NOTICE_WITHIN).filter_map(|wait| {
-        // A client cannot be sure of a hole that moves from block to block, or whose dead holder's words still arrive.
-        let hidden_hole = || hidden_hole(facts, wait).map(broken).map(Violation::maybe_forced);
-        silence(wait).map(broken).or_else(hidden_hole).or_else(|| false_repair(facts, wait).map(broken))
+        broken(Breach::SilentWait, silence(wait))
+            .or_else(|| broken(Breach::HiddenHole, hidden_hole(facts, wait)))
+            .or_else(|| broken(Breach::FalseRepairing, false_repair(facts, wait)))
     });
     [
-        unanswered(facts, session, allowance),
-        silent_prefill(session),
-        false_progress(session),
-        false_hole(facts, session),
+        broken(Breach::LateAnswer, unanswered(facts, session, allowance)),
+        broken(Breach::SilentPrefill, silent_prefill(session)),
+        broken(Breach::FalseProgress, false_progress(session)),
+        broken(Breach::FalseNoHolder, false_hole(facts, session)),
     ]
     .into_iter()
     .flatten()
-    .map(broken)
     .chain(of_long_waits)
     .collect()
 }

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use super::violation::Seconds;
-use super::{Facts, Promise, Violation};
+use super::{Breach, Facts, Violation};
 use crate::history::{Cut, FaultKind, Hop, Mode, Ms, Periods, Run, Session};
 use crate::scenario::{ClientClass, Scenario};
 
@@ -40,7 +40,7 @@ pub(super) fn check(facts: &Facts, session: &Session) -> Option<Violation> {
             queue_ms = longer_ms;
         }
     })?;
-    Some(facts.broken(Promise::Explicit, session, ms, problem))
+    Some(facts.broken(Breach::FalseRoute, session, ms, problem))
 }
 
 /// How long a token that was delivered at `ms` may have queued behind those of other sessions, on its last peer's uplink or on its
@@ -98,7 +98,9 @@ fn outrun(facts: &Facts, session: &Session, queue_ms: f64) -> Option<(Ms, String
     let chains: Vec<Vec<&Stage>> =
         session.routes.iter().map(|route| route.chain.iter().map(|hop| &stages[hop]).collect()).collect();
     let clock_error = clock_error_ms(&facts.history.run);
-    let lag = clock_error + delivery_lag_ms(facts.scenario, session);
+    // A token may wait once for a shared core, and once more behind its client's timer.
+    let core_queue = 2.0 * facts.history.run.core_queue_max_ms.unwrap_or(0) as f64;
+    let lag = clock_error + core_queue + delivery_lag_ms(facts.scenario, session);
     let race = Race { facts, client };
 
     // When the pass before could have ended, and when the token before was delivered.

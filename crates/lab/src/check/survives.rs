@@ -1,22 +1,19 @@
 //! Promise 3: no session fails, or waits over `resume_s` without an excuse.
 
+use std::ops::Range;
+
 use super::violation::Seconds;
-use super::{Allowance, Facts, Promise, Violation};
+use super::{Allowance, Breach, Facts, Violation};
 use crate::history::{End, Ms, Periods, Reason, Session, Wait};
 use crate::scenario::to_ms;
 
 pub(super) fn check(facts: &Facts, session: &Session, allowance: &Allowance) -> Vec<Violation> {
-    let broken = |(ms, problem)| facts.broken(Promise::Survives, session, ms, problem);
-    let failure = failure(facts, session).map(|problem| broken((session.ended_ms, problem)));
+    let failure = failure(facts, session)
+        .map(|problem| facts.broken(Breach::Failed, session, session.ended_ms, problem));
     let limit = to_ms(facts.scenario.expect.resume_s);
     let long_waits = session.waits().filter(|wait| wait.length() > limit);
     // A block's only holder may be too slow, or a link too thin for the replays.
-    long_waits
-        .filter_map(|wait| overrun(facts, wait, limit.max(allowance(wait))))
-        .map(broken)
-        .map(Violation::maybe_forced)
-        .chain(failure)
-        .collect()
+    long_waits.filter_map(|wait| overrun(facts, wait, limit.max(allowance(wait)))).chain(failure).collect()
 }
 
 /// Calling a failure by another name does not make it less of one.
@@ -31,29 +28,63 @@ fn failure(facts: &Facts, session: &Session) -> Option<String> {
     Some(format!("it {how} after {} tokens{error}", session.tokens.len()))
 }
 
-/// When the clock ran out, if it did. It stands still in a hole, and starts again after it and at each loss.
-fn overrun(facts: &Facts, wait: Wait, limit: Ms) -> Option<(Ms, String)> {
-    let excused =
-        if facts.scenario.expect.capacity_stalls { wait.under(Reason::Capacity) } else { Periods::default() };
-    let mut losses = facts.timeline.losses(wait.session, wait.period());
-    losses.sort_unstable();
+fn overrun(facts: &Facts, wait: Wait, limit: Ms) -> Option<Violation> {
+    let (start, ms) = Clock::of(facts, wait).runs_out(limit)?;
+    let (length, index, start, limit_s) =
+        (Seconds(wait.length()), wait.index, Seconds(start), limit as f64 / 1e3);
+    let problem = format!("it waited {length} for token {index}, over {limit_s} s from {start} on");
+    Some(facts.broken(Breach::LongWait, wait.session, ms, problem))
+}
 
-    for covered in facts.holes(wait.session).any.gaps(wait.period()) {
-        let restarts = losses.iter().copied().filter(|ms| covered.contains(ms));
-        let starts = std::iter::once(covered.start).chain(restarts.clone());
-        for (start, end) in starts.zip(restarts.chain([covered.end])) {
+/// How one wait is timed. The clock stands still in a hole, and starts again after it and at each loss.
+pub(crate) struct Clock {
+    /// From each start of the clock until the next, or until a hole.
+    laps: Vec<Range<Ms>>,
+    /// The time under `capacity`, where the scenario does not count that.
+    excused: Periods,
+}
+
+impl Clock {
+    pub(super) fn of(facts: &Facts, wait: Wait) -> Clock {
+        let excused = if facts.scenario.expect.capacity_stalls {
+            wait.under(Reason::Capacity)
+        } else {
+            Periods::default()
+        };
+        let mut losses = facts.timeline.losses(wait.session, wait.period());
+        losses.sort_unstable();
+        let mut laps = Vec::new();
+        for covered in facts.holes(wait.session).any.gaps(wait.period()) {
+            let restarts = losses.iter().copied().filter(|ms| covered.contains(ms));
+            let starts = std::iter::once(covered.start).chain(restarts.clone());
+            laps.extend(starts.zip(restarts.chain([covered.end])).map(|(start, end)| start..end));
+        }
+        Clock { laps, excused }
+    }
+
+    /// The most that it ever showed.
+    pub fn counted(&self) -> Ms {
+        let counted =
+            |lap: &Range<Ms>| self.excused.gaps(lap.clone()).map(|part| part.end - part.start).sum();
+        self.laps.iter().map(counted).max().unwrap_or(0)
+    }
+
+    /// The same, had no notice excused anything.
+    pub fn unexcused(&self) -> Ms {
+        self.laps.iter().map(|lap| lap.end - lap.start).max().unwrap_or(0)
+    }
+
+    /// If it passed `limit`: when it had started, and when it did.
+    fn runs_out(&self, limit: Ms) -> Option<(Ms, Ms)> {
+        for lap in &self.laps {
             let mut left = limit;
-            for counted in excused.gaps(start..end) {
+            for counted in self.excused.gaps(lap.clone()) {
                 if counted.end - counted.start > left {
-                    let (length, index, start) = (Seconds(wait.length()), wait.index, Seconds(start));
-                    let limit_s = limit as f64 / 1e3;
-                    let problem =
-                        format!("it waited {length} for token {index}, over {limit_s} s from {start} on");
-                    return Some((counted.start + left, problem));
+                    return Some((lap.start, counted.start + left));
                 }
                 left -= counted.end - counted.start;
             }
         }
+        None
     }
-    None
 }

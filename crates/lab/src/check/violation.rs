@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use serde::Serialize;
 
-use super::Facts;
+use super::{Breach, Facts};
 use crate::history::{FaultKind, Hop, Ms, NoticeKind, Reason, Session};
 
 /// A violation tells of what happened this long before it: the longest that any promise waits.
@@ -19,14 +19,14 @@ const MOST_CIRCUMSTANCES: usize = 12;
 pub struct Violation {
     /// Which.
     pub promise: Promise,
+    /// In what way.
+    pub kind: Breach,
     /// To whom, unless to everyone.
     pub session: Option<String>,
     /// When it was broken.
     pub ms: Ms,
-    /// How.
+    /// The same in words, with the figures.
     pub problem: String,
-    /// Whether it is a limit that some worlds leave no way to keep.
-    pub may_be_forced: bool,
     /// What led up to it, in order of time.
     pub circumstances: Vec<(Ms, String)>,
 }
@@ -68,12 +68,6 @@ impl fmt::Display for Promise {
     }
 }
 
-impl Violation {
-    pub(super) fn maybe_forced(self) -> Violation {
-        Violation { may_be_forced: true, ..self }
-    }
-}
-
 impl fmt::Display for Violation {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "promise {} ({}) broken at {}", self.promise as u8, self.promise, Seconds(self.ms))?;
@@ -96,7 +90,7 @@ impl fmt::Display for Seconds {
 
 impl Facts<'_> {
     /// A promise broken to `session`, with what had befallen the session and its peers by then.
-    pub(super) fn broken(&self, promise: Promise, session: &Session, ms: Ms, problem: String) -> Violation {
+    pub(super) fn broken(&self, kind: Breach, session: &Session, ms: Ms, problem: String) -> Violation {
         let window = (ms - LOOK_BACK).max(session.asked_ms)..ms + 1;
         let mut all = self.mishaps(session, window.clone());
         all.extend(seen_by_user(session, window.clone()));
@@ -109,11 +103,11 @@ impl Facts<'_> {
         all.dedup();
         let circumstances = all.split_off(all.len().saturating_sub(MOST_CIRCUMSTANCES));
         Violation {
-            promise,
+            promise: kind.promise(),
+            kind,
             session: Some(session.id.clone()),
             ms,
             problem,
-            may_be_forced: false,
             circumstances,
         }
     }

@@ -6,7 +6,7 @@ use serde::Serialize;
 
 use super::allowance::Allowance;
 use super::{Options, liars};
-use crate::check::{Promise, Violation, abandoned, check_allowing, false_routes};
+use crate::check::{Breach, Promise, Violation, abandoned, check_allowing, false_routes};
 use crate::history::{End, History, Ms, Session, Timeline, Wait};
 use crate::scenario::{Action, Scenario};
 
@@ -58,12 +58,12 @@ impl fmt::Display for Problem {
 
 impl From<Violation> for Problem {
     fn from(violation: Violation) -> Problem {
-        let symptom = match (violation.promise, violation.may_be_forced) {
+        let symptom = match (violation.promise, violation.kind) {
             (Promise::Exact | Promise::InOrder, _) => Symptom::WrongTokens,
-            (Promise::Survives, false) => Symptom::Failed,
-            (Promise::Survives, true) => Symptom::LongWait,
-            (Promise::Explicit, false) => Symptom::NotExplicit,
-            (Promise::Explicit, true) => Symptom::HiddenHole,
+            (_, Breach::LongWait) => Symptom::LongWait,
+            (Promise::Survives, _) => Symptom::Failed,
+            (_, Breach::HiddenHole) => Symptom::HiddenHole,
+            (Promise::Explicit, _) => Symptom::NotExplicit,
             (Promise::ExistingFirst, _) => Symptom::Overtaken,
             (Promise::Covered, _) => Symptom::Uncovered,
         };

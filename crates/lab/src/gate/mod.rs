@@ -73,8 +73,10 @@ impl Job {
     pub fn settings(&self) -> Vec<String> {
         let mut settings =
             vec![format!("seed={}", self.seed), format!("network.real_transport={}", self.real_transport)];
-        // Only the real transport can lose packets.
-        settings.extend((!self.real_transport).then(|| "network.loss=0".into()));
+        if !self.real_transport {
+            // Only the real transport loses packets, and takes CPU time.
+            settings.extend(["network.loss=0".into(), "network.clients_per_core=1".into()]);
+        }
         settings
     }
 

@@ -64,6 +64,7 @@ impl History {
             .chain(self.faults.iter().cloned().map(Line::Fault))
             .chain(self.sessions.iter().cloned().map(Line::Session))
             .chain(self.stocks.iter().copied().map(Line::Stock))
+            .chain(self.shortages.iter().cloned().map(Line::Shortage))
             .chain(self.upkeep.iter().cloned().map(Line::Upkeep));
         for line in lines {
             serde_json::to_writer(&mut out, &line)?;

@@ -5,6 +5,7 @@
 mod file;
 mod periods;
 mod session;
+mod shortage;
 mod stock;
 mod timeline;
 mod upkeep;
@@ -20,6 +21,7 @@ pub use file::HistoryError;
 pub(crate) use periods::Periods;
 pub use relay_protocol::Spent;
 pub use session::{End, Hop, Notice, NoticeKind, Reason, Route, Session, Token};
+pub use shortage::Shortage;
 pub use stock::{Kept, Stock};
 pub(crate) use timeline::{Holes, Timeline};
 pub use upkeep::{Role, Upkeep};
@@ -43,6 +45,8 @@ pub struct History {
     pub sessions: Vec<Session>,
     /// What the nodes kept in memory.
     pub stocks: Vec<Stock>,
+    /// What was short.
+    pub shortages: Vec<Shortage>,
     /// What each node paid to belong to the swarm.
     pub upkeep: Vec<Upkeep>,
 }
@@ -62,6 +66,7 @@ impl History {
             Line::Fault(fault) => self.faults.push(fault),
             Line::Session(session) => self.sessions.push(session),
             Line::Stock(stock) => self.stocks.push(stock),
+            Line::Shortage(shortage) => self.shortages.push(shortage),
             Line::Upkeep(upkeep) => self.upkeep.push(upkeep),
             Line::Unknown => {}
         }
@@ -72,7 +77,6 @@ impl History {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "type", rename_all = "snake_case")]
 #[allow(missing_docs, reason = "each is documented at its type")]
-#[expect(clippy::large_enum_variant, reason = "each is read or written at once, and never stored")]
 pub enum Line {
     Run(Run),
     Peer(PeerChange),
@@ -80,6 +84,7 @@ pub enum Line {
     Fault(Fault),
     Session(Session),
     Stock(Stock),
+    Shortage(Shortage),
     Upkeep(Upkeep),
     /// The format allows more types than we know.
     #[serde(other)]
@@ -115,6 +120,9 @@ pub struct Run {
     /// In a simulation, the bytes that all nodes sent in the scored window.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub scored_bytes: Option<u64>,
+    /// Where simulated clients share cores, the longest queue that such a core had.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub core_queue_max_ms: Option<Ms>,
 }
 
 /// How a scenario was run.

@@ -17,7 +17,6 @@ const RECORD: &str = "part.jsonl";
 /// One line.
 #[derive(Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-#[expect(clippy::large_enum_variant, reason = "each is read or written at once, and never stored")]
 pub(crate) enum Entry {
     /// The lab has started on this host, perhaps not for the first time.
     Began(Part),

@@ -18,6 +18,8 @@ pub struct Hardware {
     /// Every KV cache that has been written and not freed, whatever it is kept for: its blocks and its length.
     /// A fork that keeps its parent is counted in full, although the two share their pages.
     caches: FxHashMap<Slot, (Span, u32)>,
+    /// The lengths that some of those had when a session of that length ended. One that has grown since was another's.
+    ended: FxHashMap<Slot, u32>,
     /// The positions cached in each block.
     cached: Vec<u64>,
 }
@@ -31,7 +33,14 @@ impl Hardware {
     /// An empty machine that makes `offer`, in a world of so many `blocks`.
     pub fn new(offer: Option<Offer>, blocks: u16) -> Hardware {
         let cached = if offer.is_some() { vec![0; blocks.into()] } else { Vec::new() };
-        Hardware { offer, slowdown: 1.0, loaded: Span::EMPTY, caches: FxHashMap::default(), cached }
+        Hardware {
+            offer,
+            slowdown: 1.0,
+            loaded: Span::EMPTY,
+            caches: FxHashMap::default(),
+            ended: FxHashMap::default(),
+            cached,
+        }
     }
 
     /// Accounts for `work`, and says how long it takes.
@@ -70,6 +79,26 @@ impl Hardware {
     /// The positions cached in the fullest block.
     pub fn cached_positions(&self) -> u64 {
         self.cached.iter().copied().max().unwrap_or(0)
+    }
+
+    /// Notes that a session which this peer served has ended with `length` positions. Work does not say whose it is, so the
+    /// session's KV cache is known by its length. The last token need not have passed.
+    pub fn on_session_ended(&mut self, length: u32) {
+        self.ended.retain(|slot, _| self.caches.contains_key(slot));
+        let lengths = self.caches.iter().map(|(&slot, &(_, held))| (slot, held));
+        self.ended.extend(lengths.filter(|&(_, held)| held == length || held + 1 == length));
+    }
+
+    /// The positions that each block of the model has room for, if the KV caches of ended sessions count as free.
+    pub fn room(&self) -> Vec<u64> {
+        let capacity = self.offer.map_or(0, |offer| u64::from(offer.cache_positions));
+        let mut room = vec![capacity; self.cached.len()];
+        for (slot, &(span, length)) in &self.caches {
+            if self.ended.get(slot) != Some(&length) {
+                span.blocks().for_each(|block| room[usize::from(block)] -= u64::from(length));
+            }
+        }
+        room
     }
 
     /// Returns how many blocks of `span` were not loaded yet.
@@ -195,6 +224,16 @@ mod tests {
         assert_eq!(peer.cached_positions(), 2500);
         assert!(ms(&mut peer, vec![job(1, [1, 3], 1000, 500)]).is_ok());
         assert!(ms(&mut peer, vec![job(3, [1, 2], 0, 1)]).is_err());
+    }
+
+    #[test]
+    fn the_cache_of_an_ended_session_counts_as_room_but_not_another_of_its_length() {
+        let mut peer = peer();
+        ms(&mut peer, vec![job(0, [0, 2], 0, 999), job(1, [1, 3], 0, 999), job(2, [2, 3], 0, 500)]).unwrap();
+        assert_eq!(peer.room()[..4], [2001, 1002, 1501, 3000]);
+        peer.on_session_ended(1000);
+        ms(&mut peer, vec![job(1, [1, 3], 999, 1)]).unwrap();
+        assert_eq!(peer.room()[..4], [3000, 2000, 1500, 3000]);
     }
 
     #[test]

@@ -42,6 +42,8 @@ function tiles() {
     ["Pause p99", duration(scores.pause_p99), `longest ${duration(scores.pause_max)}`],
     ["First token p99", duration(scores.first_token_p99), `p50 ${duration(scores.first_token_p50)}`],
     ["Tokens a second", count(scores.tokens_per_s), `longest hole ${duration(scores.hole_max)}`],
+    ["Near misses", count(scores.near_misses), `longest ${duration(scores.near_miss_max)}`],
+    ["Excused waits", count(scores.excused_waits), "unfounded_waits" in scores ? `${count(scores.unfounded_waits)} unfounded` : ""],
     ["Scored sessions", count(scores.sessions), `${count(100 * scores.refused_share)}% refused`],
   ]) {
     const tile = element(byId("tiles"), "div");

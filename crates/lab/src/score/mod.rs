@@ -4,6 +4,7 @@ mod figure;
 mod heal;
 mod idle_chain;
 mod session;
+mod slack;
 mod upkeep;
 mod wear;
 
@@ -11,7 +12,7 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 
-use crate::check::{Promise, Violation, false_routes};
+use crate::check::{Breach, Promise, Violation, false_routes};
 use crate::history::{End, History, Role, Session, Timeline};
 use crate::scenario::Scenario;
 pub use figure::Figure;
@@ -19,6 +20,7 @@ pub(crate) use figure::Ranked;
 pub use idle_chain::idle_chain_ms;
 pub use session::Parts;
 pub(crate) use session::{Scored, slowest};
+pub use slack::Slack;
 pub use upkeep::{Costs, Spread};
 pub use wear::{Memory, Stretch, Wear};
 
@@ -63,6 +65,9 @@ pub struct Scores {
     /// The longest that a session which a cut held up still had to wait after the cut.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub heal_max: Option<Figure>,
+    /// How near promise 3 came to breaking.
+    #[serde(flatten)]
+    pub slack: Slack,
     /// The median time from asking to a whole chain, granted.
     pub pick_chain_p50: Figure,
     /// Its 99th percentile.
@@ -71,6 +76,8 @@ pub struct Scores {
     pub hole_max: Figure,
     /// The same count as `violations`, for each promise.
     pub violations_by_promise: BTreeMap<Promise, usize>,
+    /// And for each way in which one was broken.
+    pub violations_by_kind: BTreeMap<Breach, usize>,
     /// The mean length of a session's last chain.
     pub hops_mean: Option<Figure>,
     /// Where a token's time went.
@@ -144,6 +151,8 @@ impl Scores {
             scored.iter().filter_map(|it| Some(it.session.routes.last()?.chain.len())).collect();
         let holes = timeline.holes(None).any;
         let broken = |promise| violations.iter().filter(|violation| violation.promise == promise).count();
+        let mut violations_by_kind = BTreeMap::new();
+        violations.iter().for_each(|violation| *violations_by_kind.entry(violation.kind).or_default() += 1);
 
         Scores {
             violations: violations.len(),
@@ -162,6 +171,7 @@ impl Scores {
             follow_up_p50: follow_up.as_ref().map(|waits| waits.percentile(50)),
             follow_up_p99: follow_up.as_ref().map(|waits| waits.percentile(99)),
             heal_max: heal::heal_max(history).map(|ms| Figure(ms as f64)),
+            slack: Slack::of(scenario, history),
             pick_chain_p50: pick_chain.percentile(50),
             pick_chain_p99: pick_chain.percentile(99),
             hole_max: Figure(
@@ -171,6 +181,7 @@ impl Scores {
                 .into_iter()
                 .map(|promise| (promise, broken(promise)))
                 .collect(),
+            violations_by_kind,
             hops_mean: (!hops.is_empty())
                 .then(|| Figure(hops.iter().sum::<usize>() as f64 / hops.len() as f64)),
             token_ms: Parts::of(&scored),

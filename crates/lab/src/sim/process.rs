@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 use super::dht::{Dht, Packet, Wave};
 use super::identity::Identity;
 use super::network::Arrival;
-use crate::link::Nanos;
+use crate::link::{Nanos, Resource};
 use crate::prices::Hardware;
 use crate::rogue::Rogue;
 use crate::world::{Node, Offer, Session, skew};
@@ -32,6 +32,8 @@ pub(super) struct Process {
     pub has_left: bool,
     /// While it is frozen, all that has happened to it since.
     pub frozen: Option<Vec<Stimulus>>,
+    /// On a shared core, what has come since its timer fell due, and waits with that timer for its turn.
+    pub behind_timer: Vec<Stimulus>,
     pub software: Software,
     pub processor: Processor,
     pub dht: Dht,
@@ -92,6 +94,7 @@ impl Process {
             waiting: VecDeque::new(),
             running: None,
             hardware: Hardware::new(offer, model.info().blocks),
+            compute: Resource::default(),
             saved_room: offer.map_or(0, |offer| 2 * u64::from(offer.cache_positions)),
             lie: None,
         };
@@ -103,6 +106,7 @@ impl Process {
             next_count: now,
             has_left: false,
             frozen: None,
+            behind_timer: Vec::new(),
             software,
             processor,
             dht: Dht::new(node),
@@ -147,6 +151,8 @@ pub(super) struct Processor {
     /// The answer to the piece under way, kept until its time is up.
     pub running: Option<Computed>,
     pub hardware: Hardware,
+    /// The account of its time.
+    pub compute: Resource,
     /// How many activations it may keep beside its KV caches.
     saved_room: u64,
     pub lie: Option<u32>,

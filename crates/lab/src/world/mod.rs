@@ -230,6 +230,21 @@ impl Director {
         self.peers().filter(move |&node| self.member(node).blocks.contains(block))
     }
 
+    /// The blocks that `peer` serves, frozen or not.
+    pub fn served_by(&self, peer: Node) -> Span {
+        self.member(peer).blocks
+    }
+
+    /// Whether no cut now lies between `peer` and the clients of a region.
+    pub fn reaches(&self, region: usize, peer: Node) -> bool {
+        self.cuts.iter().all(|active| active.cut.inside.contains(&peer) == (active.region == Some(region)))
+    }
+
+    /// Whether `node` is of one of the scenario's classes of clients.
+    pub fn is_client(&self, node: Node) -> bool {
+        self.clients.iter().any(|class| class.contains(&node.0))
+    }
+
     /// Every node so far, running or not.
     pub fn nodes(&self) -> impl Iterator<Item = (Node, &NodeSpec)> {
         self.members.iter().enumerate().map(|(index, member)| (Node(index as u32), &member.spec))

@@ -5,4 +5,5 @@ mod promises;
 mod report;
 mod routes;
 mod scores;
+mod slack;
 mod story;

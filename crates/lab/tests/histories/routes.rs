@@ -44,6 +44,13 @@ fn tokens_that_were_already_past_a_lost_peer_still_arrive() {
 }
 
 #[test]
+fn tokens_may_be_held_up_in_the_queue_of_a_shared_core() {
+    let mut story = streaming();
+    story.crashes(5_000, "back").history.run.core_queue_max_ms = Some(1_000);
+    assert_caught_within(&story, 7_000, 7_400);
+}
+
+#[test]
 fn a_route_does_not_name_a_dead_peer_while_the_old_one_still_serves() {
     let mut story = streaming();
     story.serves(0, "heir", [12, 24]).routed(5_000, "heir");

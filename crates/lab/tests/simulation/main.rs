@@ -16,6 +16,7 @@ mod reuse;
 mod room;
 mod scale;
 mod shards;
+mod shortages;
 mod stories;
 mod storms;
 mod story;
