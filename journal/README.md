@@ -29,6 +29,7 @@ One file for each decision: the problem, the options with their numbers, and the
 | [not-finite](not-finite.md) | a NaN or an overflow spreads to the end of the model, and is an error there |
 | [speed](speed.md) | packed weights and waking threads: speed beside llama.cpp at the size of real models |
 | [families](families.md) | model families are settings for shared parts; latent attention is never expanded |
+| [settings](settings.md) | a checkpoint's setting that nothing has read is refused, unless it is known to change nothing |
 | [web-models](web-models.md) | a founder streams a model once to hash it; requests for weights are pipelined |
 | [pooled-70b](pooled-70b.md) | a 70B on eight small machines, through power cuts; old blocks make way on a full disk |
 | [network](network.md) | how libp2p is driven |

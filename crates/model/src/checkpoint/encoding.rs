@@ -20,9 +20,9 @@ pub enum Encoding {
     Columns(Format),
     /// The codes of the whole stack and then its scales, as in gpt-oss's safetensors.
     SplitMxfp4,
-    /// For each matrix, 8-bit floats (E4M3) and then an `f32` scale for each tile of this many outputs and inputs,
+    /// For each matrix, 8-bit floats (E4M3) and then a scale, itself a float, for each tile of this many outputs and inputs,
     /// as in DeepSeek-V3's safetensors. It is loaded as BF16, as DeepSeek's own conversion does.
-    Fp8 { tile: [u16; 2] },
+    Fp8 { tile: [u16; 2], scales: Format },
 }
 
 impl Encoding {
@@ -37,10 +37,10 @@ impl Encoding {
         match self {
             Encoding::Rows(_) | Encoding::SplitMxfp4 => Some(as_rows),
             Encoding::Columns(format) => float_bytes(format).map(|_| as_rows),
-            Encoding::Fp8 { tile } if tile.contains(&0) => None,
-            Encoding::Fp8 { tile } => {
-                let scales: usize = tiles(tensor, tile).iter().product();
-                Some(weights + weights / (outputs(tensor) * inputs) * scales * size_of::<f32>())
+            Encoding::Fp8 { tile, .. } if tile.contains(&0) => None,
+            Encoding::Fp8 { tile, scales } => {
+                let scale_bytes = tiles(tensor, tile).iter().product::<usize>() * float_bytes(scales)?;
+                Some(weights + weights / (outputs(tensor) * inputs) * scale_bytes)
             }
         }
     }
@@ -73,7 +73,7 @@ impl Encoding {
                 transpose(tensor, &stored, float_bytes(format).expect("it was checked"))
             }
             Encoding::SplitMxfp4 => join_mxfp4(&stored),
-            Encoding::Fp8 { tile } => widen_fp8(tensor, &stored, tile),
+            Encoding::Fp8 { tile, scales } => widen_fp8(tensor, &stored, tile, scales),
         };
         Table { format: self.format(), inputs: tensor.inputs(), bytes }
     }
@@ -144,19 +144,20 @@ fn join_mxfp4(stored: &[u8]) -> Vec<u8> {
     units
 }
 
-fn widen_fp8(tensor: &Tensor, stored: &[u8], tile: [u16; 2]) -> Vec<u8> {
+fn widen_fp8(tensor: &Tensor, stored: &[u8], tile: [u16; 2], scales: Format) -> Vec<u8> {
     let (outputs, inputs, [down, across]) = (outputs(tensor), tensor.inputs(), tiles(tensor, tile));
-    let matrix_bytes = outputs * inputs + down * across * size_of::<f32>();
+    let matrix_bytes = outputs * inputs + down * across * float_bytes(scales).expect("it was checked");
+    let scales_of = |matrix: &[u8]| Encoding::Rows(scales).floats(&matrix[outputs * inputs..]);
+    let scales = Vec::from_iter(stored.chunks_exact(matrix_bytes).map(scales_of));
     let mut rows = vec![0; tensor.weights() * size_of::<bf16>()];
     rows.par_chunks_exact_mut(inputs * size_of::<bf16>()).enumerate().for_each(|(index, row)| {
-        let (codes, scales) =
-            stored[index / outputs * matrix_bytes..][..matrix_bytes].split_at(outputs * inputs);
-        let (output, scales) = (index % outputs, scales.as_chunks().0);
+        let (matrix, output) = (index / outputs, index % outputs);
+        let (codes, scales) = (&stored[matrix * matrix_bytes..], &scales[matrix]);
         for (input, (weight, &code)) in
             row.as_chunks_mut().0.iter_mut().zip(&codes[output * inputs..]).enumerate()
         {
             let scale = scales[output / usize::from(tile[0]) * across + input / usize::from(tile[1])];
-            *weight = bf16::from_f32(e4m3(code) * f32::from_le_bytes(scale)).to_le_bytes();
+            *weight = bf16::from_f32(e4m3(code) * scale).to_le_bytes();
         }
     });
     rows

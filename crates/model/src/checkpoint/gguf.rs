@@ -4,7 +4,7 @@ use super::files::Folder;
 use super::gguf_header::Header;
 use super::gguf_tokenizer::Vocabulary;
 use super::import::{Contents, Stored, Tensors};
-use crate::family::{Dialect, Family, Settings};
+use crate::family::{Dialect, Family, Reader, Settings};
 use serde_json::Value;
 use std::collections::BTreeMap;
 
@@ -18,7 +18,7 @@ pub fn read(folder: &Folder, name: &str) -> Result<Contents, String> {
     let tensors = Tensors { dialect: Dialect::Gguf, stored, fp8_block: None };
     let settings = Settings {
         dialect: Dialect::Gguf,
-        json: &metadata,
+        reader: Reader::new(Dialect::Gguf, &metadata),
         vocabulary: vocabulary.len(),
         tied_head,
         rope_divisors: rope_divisors.as_deref(),

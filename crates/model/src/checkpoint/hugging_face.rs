@@ -2,7 +2,7 @@
 
 use super::files::{File, Folder};
 use super::import::{Contents, Stored, Tensors};
-use crate::family::{Dialect, Family, Settings};
+use crate::family::{Dialect, Family, Reader, Settings};
 use crate::text::TextSettings;
 use crate::tokenizer::with_first_token;
 use safetensors::tensor::Metadata;
@@ -21,7 +21,7 @@ pub fn read(folder: &Folder) -> Result<Contents, String> {
     if let Some(other) =
         quantisation["quant_method"].as_str().filter(|method| !["fp8", "mxfp4"].contains(method))
     {
-        return Err(format!("it is quantised with `{other}`; use the original, or a GGUF file"));
+        return Err(format!("its `quant_method` is `{other}`; use the original, or a GGUF file"));
     }
     let vocabulary =
         usize::deserialize(&json["vocab_size"]).map_err(|_| "it lacks the setting `vocab_size`")?;
@@ -36,7 +36,7 @@ pub fn read(folder: &Folder) -> Result<Contents, String> {
     let tensors = Tensors { dialect: Dialect::HuggingFace, stored, fp8_block };
     let settings = Settings {
         dialect: Dialect::HuggingFace,
-        json: &json,
+        reader: Reader::new(Dialect::HuggingFace, &json),
         vocabulary,
         tied_head,
         rope_divisors: None,

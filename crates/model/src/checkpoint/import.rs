@@ -29,6 +29,7 @@ pub struct Tensors {
 }
 
 /// A tensor in a file.
+#[derive(Clone)]
 pub struct Stored {
     /// The name of its format, which we may lack.
     pub kind: String,
@@ -83,6 +84,7 @@ impl Tensors {
         let names = stored_names(self.dialect, block, &tensor.name);
         let name = names.iter().find(|name| self.has(name)).unwrap_or(&names[0]);
         if !name.contains(EXPERT) {
+            self.unfuse(name, tensor);
             return self.take_named(name, tensor, extents);
         }
         let one = Tensor { shape: tensor.shape[1..].into(), ..tensor.clone() };
@@ -93,6 +95,24 @@ impl Tensors {
             [encoding @ (Encoding::Rows(_) | Encoding::Fp8 { .. })] => Ok(encoding),
             _ => Err(format!("its tensors `{name}` are not all stored alike")),
         }
+    }
+
+    /// Gives `name` the first rows that are left of a tensor which holds queries, keys and values, one after another.
+    fn unfuse(&mut self, name: &str, tensor: &Tensor) -> Option<()> {
+        let stem = ["attn_q.", "attn_k.", "attn_v."].into_iter().find(|stem| name.contains(stem))?;
+        let fused_name = (!self.has(name)).then(|| name.replace(stem, "attn_qkv."))?;
+        let mut own = self.stored.remove(&fused_name)?;
+        let (mut rest, rows) = (own.clone(), tensor.shape[0]);
+        if *own.shape.first()? > rows {
+            let bytes =
+                format_named(&own.kind).and_then(|format| Encoding::Rows(format).stored_bytes(tensor));
+            (own.shape[0], rest.shape[0]) = (rows, rest.shape[0] - rows);
+            // A format that has no size is refused next.
+            rest.offset = rest.offset.saturating_add(bytes.unwrap_or(0) as u64);
+            self.stored.insert(fused_name, rest);
+        }
+        self.stored.insert(name.into(), own);
+        Some(())
     }
 
     fn take_named(
@@ -114,11 +134,13 @@ impl Tensors {
         if let ("F8_E4M3", Some(tile), [_, _]) = (kind.as_str(), self.fp8_block, &shape[..]) {
             let tiles = encoding::tiles(tensor, tile);
             extents.push(self.extent(name, &kind, &shape, weights)?);
-            let scale_bytes = tiles[0] * tiles[1] * size_of::<f32>();
-            extents.push(self.extent(&format!("{name}_scale_inv"), "F32", &tiles, scale_bytes)?);
-            return Ok(Encoding::Fp8 { tile });
+            let name = format!("{name}_scale_inv");
+            let is_short = self.stored.get(&name).is_some_and(|scales| scales.kind == "BF16");
+            let (scales, size) = if is_short { (Format::BF16, 2) } else { (Format::F32, 4) };
+            extents.push(self.extent(&name, &format!("{scales:?}"), &tiles, tiles[0] * tiles[1] * size)?);
+            return Ok(Encoding::Fp8 { tile, scales });
         }
-        let Some(&format) = Format::ALL.iter().find(|format| format!("{format:?}") == kind) else {
+        let Some(format) = format_named(&kind) else {
             return Err(format!(
                 "`{name}` is stored as {kind}, and only these are supported: {:?}",
                 Format::ALL
@@ -154,6 +176,10 @@ impl Tensors {
         }
         Ok(Extent::File { file: stored.file, offset: stored.offset, length: bytes as u64 })
     }
+}
+
+fn format_named(kind: &str) -> Option<Format> {
+    Format::ALL.into_iter().find(|format| format!("{format:?}") == kind)
 }
 
 fn lacks(name: &str) -> String {

@@ -16,10 +16,13 @@ fn configure(settings: &Settings<'_>) -> Result<Config, String> {
     let mut rope =
         settings.rope(latent.rotary_width, if neighbours { Pairing::Neighbours } else { Pairing::Halves })?;
     // YaRN's gain goes to whole heads, through the scale of the scores, and not only to their rotary parts.
-    if let Some((factor, strength)) = settings.optional("rope.factor").zip(yarn_strength(settings)) {
-        let gain = yarn_gain(factor, strength);
+    if let Some(strength) = yarn_strength(settings) {
+        let gain = yarn_gain(settings.required("rope.factor")?, strength);
         attention.scale *= gain * gain;
-        rope.gain = yarn_gain(factor, settings.optional("rope.mscale").unwrap_or(strength)) / gain;
+        // GGUF has no `mscale`. In every published model it is `mscale_all_dim`, which cancels it.
+        if settings.dialect == Dialect::Gguf {
+            rope.gain = 1.0;
+        }
     }
     let dense = FeedForwardConfig::Dense(settings.count("intermediate_size")?);
     let dense_blocks = settings.count("first_k_dense_replace")?;
@@ -47,8 +50,9 @@ fn latent(settings: &Settings<'_>) -> Result<LatentConfig, String> {
 }
 
 fn yarn_strength(settings: &Settings<'_>) -> Option<f32> {
-    let in_gguf = || settings.optional("rope.scaling.yarn_log_multiplier").map(|tenth: f32| 10.0 * tenth);
-    settings.optional("rope.mscale_all_dim").or_else(in_gguf).filter(|&strength| strength != 0.0)
+    settings.optional("rope.rope_type").filter(|kind: &String| kind == "yarn")?;
+    let in_gguf = || settings.nonzero("rope.scaling.yarn_log_multiplier").map(|tenth| 10.0 * tenth);
+    settings.nonzero("rope.mscale_all_dim").or_else(in_gguf)
 }
 
 fn experts(settings: &Settings<'_>, first_block: usize) -> Result<ExpertsConfig, String> {
@@ -56,17 +60,46 @@ fn experts(settings: &Settings<'_>, first_block: usize) -> Result<ExpertsConfig,
     if !settings.has_tensor(first_block, "exp_probs_b.bias") {
         return Err("its router is DeepSeek-V2's, and only DeepSeek-V3's is supported".into());
     }
+    settings.expect("topk_method", "noaux_tc".to_owned())?;
+    let plain = settings.router()?.ok_or("it has no experts")?;
+    let (groups, chosen_groups) = groups(settings, plain.experts)?;
     let router = RouterConfig {
-        scoring: Scoring::Sigmoid,
+        scoring: scoring(settings)?,
         corrected: true,
-        groups: settings.optional("n_group").unwrap_or(1),
-        chosen_groups: settings.optional("topk_group").unwrap_or(1),
+        groups,
+        chosen_groups,
         normalised: settings.optional("norm_topk_prob").unwrap_or(false),
-        scale: settings.optional("routed_scaling_factor").unwrap_or(1.0),
-        ..settings.router()?.ok_or("it has no experts")?
+        scale: settings.nonzero("routed_scaling_factor").unwrap_or(1.0),
+        ..plain
     };
     let inner_width = settings.count("moe_intermediate_size")?;
     let shared = settings.optional("n_shared_experts").filter(|&count: &usize| count > 0);
     let shared_width = shared.map(|count| count.saturating_mul(inner_width));
     Ok(ExpertsConfig { shared_width, ..ExpertsConfig::plain(router, inner_width) })
+}
+
+fn scoring(settings: &Settings<'_>) -> Result<Scoring, String> {
+    const KEY: &str = "expert_gating_func";
+    if settings.dialect == Dialect::HuggingFace {
+        return settings.expect("scoring_func", "sigmoid".to_owned()).map(|()| Scoring::Sigmoid);
+    }
+    // Without the key llama.cpp takes a softmax, although the file's original had a sigmoid.
+    match settings.count(KEY)? {
+        1 => Ok(Scoring::Softmax),
+        2 => Ok(Scoring::Sigmoid),
+        _ => Err(settings.reader.unsupported(KEY)),
+    }
+}
+
+/// How many groups the experts form, and how many of those a row may use.
+fn groups(settings: &Settings<'_>, experts: usize) -> Result<(usize, usize), String> {
+    /// The experts, the width and the vocabulary of DeepSeek-V3 and R1.
+    const PUBLISHED: [usize; 3] = [256, 7168, 129_280];
+    let shape = [experts, settings.count("hidden_size")?, settings.vocabulary];
+    match (settings.optional::<usize>("n_group"), settings.optional("topk_group")) {
+        // Their best-known GGUF files are older than these keys. Of any other model we cannot know what was dropped.
+        (None, None) if shape == PUBLISHED => Ok((8, 4)),
+        (Some(0 | 1), None | Some(0 | 1)) => Ok((1, 1)),
+        _ => Ok((settings.count("n_group")?, settings.count("topk_group")?)),
+    }
 }

@@ -9,6 +9,10 @@ use crate::decoder::{
 pub const GPT_OSS: Family = Family { hugging_face: &["gpt_oss"], gguf: &["gpt-oss"], configure };
 
 fn configure(settings: &Settings<'_>) -> Result<Config, String> {
+    settings.expect("attention_bias", true)?;
+    settings.expect("attention.sliding_window_pattern", 2)?;
+    // Without this, transformers takes the published model's YaRN, and llama.cpp none.
+    settings.required::<String>("rope.rope_type")?;
     let grouped = GroupedConfig { biased: true, ..settings.grouped()? };
     let attention = AttentionConfig { sinks: true, output_biased: true, ..settings.attention(grouped)? };
     let feed_forward = FeedForwardConfig::Experts(ExpertsConfig {
@@ -26,8 +30,9 @@ fn configure(settings: &Settings<'_>) -> Result<Config, String> {
     // It was trained with YaRN's ramp unrounded, which older GGUF files cannot say.
     let rope =
         settings.rope_with(grouped.head_width, Pairing::Halves, settings.dialect == Dialect::HuggingFace)?;
+    let (window, sliding) = (settings.window(), settings.sliding_blocks());
     settings.config(rope, |index| {
-        let window = settings.window().filter(|_| settings.slides(index).unwrap_or(index % 2 == 0));
+        let window = window.filter(|_| sliding.get(index).copied().unwrap_or(index % 2 == 0));
         LayerConfig { attention: AttentionConfig { window, ..attention }, feed_forward }
     })
 }

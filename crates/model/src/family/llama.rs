@@ -15,7 +15,7 @@ pub const MISTRAL: Family = Family {
 
 fn configure(settings: &Settings<'_>, window: Option<usize>) -> Result<Config, String> {
     let grouped = settings.grouped()?;
-    let attention = AttentionConfig { window, ..settings.attention(grouped)? };
+    let (attention, sliding) = (settings.attention(grouped)?, settings.sliding_blocks());
     let inner_width = settings.count("intermediate_size")?;
     let feed_forward = match settings.router()? {
         Some(router) => FeedForwardConfig::Experts(ExpertsConfig::plain(router, inner_width)),
@@ -23,5 +23,8 @@ fn configure(settings: &Settings<'_>, window: Option<usize>) -> Result<Config, S
     };
     // llama.cpp's converter reorders the rows of queries and keys.
     let pairing = if settings.dialect == Dialect::Gguf { Pairing::Neighbours } else { Pairing::Halves };
-    settings.config(settings.rope(grouped.head_width, pairing)?, |_| LayerConfig { attention, feed_forward })
+    settings.config(settings.rope(grouped.head_width, pairing)?, |index| {
+        let window = window.filter(|_| sliding.get(index).copied().unwrap_or(true));
+        LayerConfig { attention: AttentionConfig { window, ..attention }, feed_forward }
+    })
 }

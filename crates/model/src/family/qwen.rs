@@ -9,7 +9,11 @@ use crate::decoder::{
 pub const QWEN_2: Family = Family {
     hugging_face: &["qwen2"],
     gguf: &["qwen2"],
-    configure: |settings| dense(settings, GroupedConfig { biased: true, ..settings.grouped()? }),
+    configure: |settings| {
+        // It has its biases whatever this says.
+        settings.optional::<bool>("attention_bias");
+        dense(settings, GroupedConfig { biased: true, ..settings.grouped()? })
+    },
 };
 
 pub const QWEN_3: Family = Family {
@@ -24,9 +28,10 @@ pub const QWEN_3_MOE: Family =
 fn dense(settings: &Settings<'_>, grouped: GroupedConfig) -> Result<Config, String> {
     let attention = settings.attention(grouped)?;
     let feed_forward = FeedForwardConfig::Dense(settings.count("intermediate_size")?);
+    let (window, sliding) = (window(settings), settings.sliding_blocks());
     let first_sliding = settings.optional("max_window_layers").unwrap_or(0);
     settings.config(settings.rope(grouped.head_width, Pairing::Halves)?, |index| {
-        let window = window(settings).filter(|_| settings.slides(index).unwrap_or(index >= first_sliding));
+        let window = window.filter(|_| sliding.get(index).copied().unwrap_or(index >= first_sliding));
         LayerConfig { attention: AttentionConfig { window, ..attention }, feed_forward }
     })
 }
@@ -49,5 +54,6 @@ fn mixture(settings: &Settings<'_>) -> Result<Config, String> {
 
 /// Qwen's settings name a window even when it is not used.
 fn window(settings: &Settings<'_>) -> Option<usize> {
-    settings.window().filter(|_| settings.optional("use_sliding_window") == Some(true))
+    let is_used = settings.optional("use_sliding_window") == Some(true);
+    settings.window().filter(|_| is_used)
 }

@@ -1,6 +1,6 @@
 //! The ways in which checkpoints stretch RoPE to a longer context than they were first trained on.
 
-use super::Settings;
+use super::{Dialect, Settings};
 use crate::decoder::{Pairing, Rope};
 use std::f32::consts::TAU;
 
@@ -17,25 +17,21 @@ impl Settings<'_> {
         if width > MOST_WIDTH {
             return Err(format!("its head width is {width}, and must be at most {MOST_WIDTH}"));
         }
-        let share = self.optional("rope.partial_rotary_factor").unwrap_or(1.0);
-        if share != 1.0 || self.optional("qk_rope_head_dim").is_some_and(|turned: usize| turned != width) {
-            return Err("its RoPE turns only part of each head, which is not supported".into());
-        }
+        self.expect("rope.partial_rotary_factor", 1.0)?;
+        self.expect("qk_rope_head_dim", width)?;
         let theta = self.optional("rope.rope_theta").unwrap_or(10_000.0);
         let mut rope = Rope::plain(theta, width, pairing);
-        let kind: Option<String> = self.optional("rope.rope_type").or_else(|| self.optional("rope.type"));
+        let kind: Option<String> = self.optional("rope.rope_type");
         let divisors = match kind.as_deref() {
             Some("default" | "none") => vec![1.0; width / 2],
-            None | Some("linear") => {
-                vec![self.optional("rope.factor").filter(|&factor| factor != 0.0).unwrap_or(1.0); width / 2]
-            }
+            None if self.dialect == Dialect::HuggingFace => vec![1.0; width / 2],
+            None | Some("linear") => vec![self.nonzero("rope.factor").unwrap_or(1.0); width / 2],
             Some("llama3") => self.llama_3_divisors(&rope)?,
             Some("yarn") => {
-                let usual = yarn_gain(self.required("rope.factor")?, 1.0);
-                rope.gain = self.optional("rope.attention_factor").unwrap_or(usual);
+                rope.gain = self.yarn_rope_gain()?;
                 self.yarn_divisors(theta, width, self.optional("rope.truncate").unwrap_or(whole_pairs))?
             }
-            Some(other) => return Err(format!("its RoPE scaling, `{other}`, is not supported")),
+            Some(_) => return Err(self.reader.unsupported("rope.rope_type")),
         };
         for divisors in [Some(&divisors[..]), self.rope_divisors].into_iter().flatten() {
             if divisors.len() != rope.frequencies.len() {
@@ -48,6 +44,25 @@ impl Settings<'_> {
             return Err("its RoPE settings give no finite frequencies".into());
         }
         Ok(rope)
+    }
+
+    /// What YaRN multiplies the turned dimensions by.
+    fn yarn_rope_gain(&self) -> Result<f32, String> {
+        const AMBIGUOUS: &str = "rope.scaling.yarn_attn_factor";
+        let factor = self.required("rope.factor")?;
+        let gain = match self.nonzero("rope.mscale").zip(self.nonzero("rope.mscale_all_dim")) {
+            Some((turned, all)) => yarn_gain(factor, turned) / yarn_gain(factor, all),
+            None => yarn_gain(factor, 1.0),
+        };
+        // The converter writes this key both for transformers' `attention_factor`, which replaces the gain, and for
+        // vLLM's `attn_factor`, which transformers ignores. The usual gain is right either way. Its inverse is how
+        // `attn_factor` cancels it, as in DeepSeek-R1-0528-Qwen3-8B. Any other value could be either.
+        let leaves_gain =
+            |value: f32| [value / gain, value * gain].iter().any(|ratio| (ratio - 1.0).abs() < 1e-4);
+        if self.dialect == Dialect::Gguf && !self.optional(AMBIGUOUS).is_none_or(leaves_gain) {
+            return Err(self.reader.unsupported(AMBIGUOUS) + "; use the original folder");
+        }
+        Ok(self.optional("rope.attention_factor").unwrap_or(gain))
     }
 
     /// Slows the pairs that turned little in training, leaves those that turned often, and blends between.
@@ -66,8 +81,8 @@ impl Settings<'_> {
         let context: f32 = self.required("rope.original_max_position_embeddings")?;
         let pair_with =
             |turns: f32| width as f32 * libm::logf(context / (turns * TAU)) / (2.0 * libm::logf(theta));
-        let low = pair_with(self.optional("rope.beta_fast").unwrap_or(32.0));
-        let high = pair_with(self.optional("rope.beta_slow").unwrap_or(1.0));
+        let low = pair_with(self.nonzero("rope.beta_fast").unwrap_or(32.0));
+        let high = pair_with(self.nonzero("rope.beta_slow").unwrap_or(1.0));
         let (low, high) = if whole_pairs { (low.floor(), high.ceil()) } else { (low, high) };
         let (low, high) = (low.max(0.0), high.min(width as f32 - 1.0));
         let kept = |pair: usize| 1.0 - (pair as f32 - low) / (high - low).max(1e-3);

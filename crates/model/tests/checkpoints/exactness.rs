@@ -1,5 +1,5 @@
 use crate::common::{self, embed, forward, step};
-use crate::tiny::Gguf;
+use crate::tiny::{Gguf, Tensor};
 use crate::{open, run};
 use relay_model::{
     Checkpoint, History, Kernels, Lane, Model, ModelError, Part, Sampling, ShortFloat, export,
@@ -175,4 +175,23 @@ fn damage_to_any_tensor_is_noticed_however_it_lies_across_chunks() {
             assert!(matches!(model.load_block(0), Err(ModelError::Damaged { .. })), "{name}");
         }
     }
+}
+
+#[test]
+fn a_file_with_fused_queries_keys_and_values_is_the_same_model() {
+    let (dir, mut gguf) = (tempdir().unwrap(), Gguf::tiny(1));
+    // A fused tensor has one format, so all three become rows of one that is large enough.
+    let mut fused = gguf.tensors["blk.0.ffn_down.weight"].clone();
+    let row_bytes = 256 / 32 * 34;
+    (fused.shape, fused.bytes) = (vec![256, 512], fused.bytes[..512 * row_bytes].into());
+    let parts = [("q", 0..256), ("k", 256..384), ("v", 384..512)];
+    for (letter, rows) in parts {
+        let (shape, bytes) =
+            (vec![256, rows.len() as u64], fused.bytes[rows.start * row_bytes..rows.end * row_bytes].into());
+        gguf.tensors.insert(format!("blk.0.attn_{letter}.weight"), Tensor { kind: fused.kind, shape, bytes });
+    }
+    let apart = open(&gguf.write(dir.path(), "apart.gguf"));
+    gguf.tensors.retain(|name, _| !["attn_q.", "attn_k.", "attn_v."].iter().any(|stem| name.contains(stem)));
+    gguf.tensors.insert("blk.0.attn_qkv.weight".into(), fused);
+    assert_eq!(open(&gguf.write(dir.path(), "fused.gguf")).info().id, apart.info().id);
 }

@@ -3,6 +3,7 @@
 
 use crate::common::{self, embed, forward, step};
 use relay_model::{Checkpoint, Kernels, Lane, Model};
+use safetensors::{Dtype, SafeTensors, tensor::TensorView};
 use serde::Deserialize;
 use std::collections::BTreeMap;
 use std::fs;
@@ -145,4 +146,38 @@ fn no_change_to_one_byte_of_a_manifest_makes_a_volunteer_panic() {
         }
     }
     assert!(accepted > 0);
+}
+
+#[test]
+fn fp8_scales_may_be_bf16() {
+    let source = fixtures().join("deepseek-v3-fp8/folder");
+    // Both copies keep only the upper half of each scale.
+    let outputs = [Dtype::F32, Dtype::BF16].map(|dtype| {
+        let copy = tempfile::tempdir().unwrap();
+        for entry in fs::read_dir(&source).unwrap().map(Result::unwrap) {
+            let (name, bytes) = (entry.file_name(), fs::read(entry.path()).unwrap());
+            let is_weights = name.to_string_lossy().ends_with(".safetensors");
+            fs::write(
+                copy.path().join(name),
+                if is_weights { with_short_scales(&bytes, dtype) } else { bytes },
+            )
+            .unwrap();
+        }
+        let model = crate::open(copy.path());
+        forward(&model, embed(&model, &[1, 2, 3]))
+    });
+    assert_eq!(outputs[0], outputs[1]);
+}
+
+fn with_short_scales(file: &[u8], dtype: Dtype) -> Vec<u8> {
+    let tensors = SafeTensors::deserialize(file).unwrap().tensors();
+    let shorten = |scale: &[u8]| [0, 0, scale[2], scale[3]].into_iter().skip(4 - dtype.bitsize() / 8);
+    let stored = Vec::from_iter(tensors.iter().map(|(name, view)| match name.ends_with("_scale_inv") {
+        true => (dtype, view.data().chunks(4).flat_map(shorten).collect()),
+        false => (view.dtype(), view.data().to_vec()),
+    }));
+    let views = tensors.iter().zip(&stored).map(|((name, view), (dtype, bytes))| {
+        (name, TensorView::new(*dtype, view.shape().into(), bytes).unwrap())
+    });
+    safetensors::serialize(views, None).unwrap()
 }

@@ -13,6 +13,7 @@ pub struct Gguf {
     pub tensors: BTreeMap<String, Tensor>,
 }
 
+#[derive(Clone)]
 pub struct Tensor {
     /// GGUF's number for its format.
     pub kind: u32,

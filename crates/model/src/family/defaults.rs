@@ -1,0 +1,18 @@
+//! What transformers takes for a field that a `config.json` leaves out.
+
+use serde_json::{Value, json};
+
+/// Only those whose lack the tensors' shapes would not betray.
+pub fn of(model_type: &str) -> Value {
+    match model_type {
+        "mistral" => json!({"rms_norm_eps": 1e-6, "sliding_window": 4096}),
+        "mixtral" => json!({"rms_norm_eps": 1e-5, "rope.rope_theta": 1e6}),
+        "qwen2" | "qwen3" => json!({"rms_norm_eps": 1e-6, "sliding_window": 4096, "max_window_layers": 28}),
+        "qwen3_moe" => json!({"rms_norm_eps": 1e-6, "sliding_window": 4096, "norm_topk_prob": false}),
+        "gpt_oss" => json!({"rms_norm_eps": 1e-5, "sliding_window": 128, "rope.rope_theta": 150_000}),
+        "deepseek_v3" => json!({
+            "rms_norm_eps": 1e-6, "n_group": 8, "topk_group": 4, "norm_topk_prob": true, "routed_scaling_factor": 2.5,
+        }),
+        _ => json!({"rms_norm_eps": 1e-6}),
+    }
+}

@@ -1,0 +1,152 @@
+//! Each setting that changes the arithmetic is obeyed, or refused by its name.
+
+use super::{Dialect, Family, Reader, Settings};
+use crate::decoder::{Config, FeedForwardConfig, RouterConfig, Scoring};
+use serde_json::{Value, json};
+
+fn config(dialect: Dialect, architecture: &str, json: &Value) -> Result<Config, String> {
+    let settings = Settings {
+        dialect,
+        reader: Reader::new(dialect, json),
+        vocabulary: 129_280,
+        tied_head: false,
+        rope_divisors: None,
+        tensor_exists: &|_, name| name != "attn_kv_b.weight",
+    };
+    Family::named(dialect, architecture)?.config(&settings)
+}
+
+/// Joins objects. A later one's `"absent"` removes a key.
+fn joined(objects: &[Value]) -> serde_json::Map<String, Value> {
+    let mut all: serde_json::Map<_, _> =
+        objects.iter().flat_map(|it| it.as_object().unwrap().clone()).collect();
+    all.retain(|_, value| value != "absent");
+    all
+}
+
+/// A family's recorded `config.json`, with `changes`.
+fn folder(family: &str, changes: Value) -> Result<Config, String> {
+    let path = format!("{}/tests/fixtures/families/{family}/folder/config.json", env!("CARGO_MANIFEST_DIR"));
+    let json =
+        Value::from(joined(&[serde_json::from_slice(&std::fs::read(path).unwrap()).unwrap(), changes]));
+    config(Dialect::HuggingFace, json["model_type"].as_str().unwrap(), &json)
+}
+
+fn gguf(architecture: &str, keys: &[Value]) -> Result<Config, String> {
+    let usual = json!({
+        "block_count": 2, "context_length": 512, "embedding_length": 64, "feed_forward_length": 64,
+        "attention.head_count": 2, "attention.layer_norm_rms_epsilon": 1e-6,
+    });
+    let keys = joined(&[&[usual], keys].concat()).into_iter();
+    let mut json: Value = keys.map(|(key, value)| (format!("{architecture}.{key}"), value)).collect();
+    json["general.architecture"] = architecture.into();
+    config(Dialect::Gguf, architecture, &json)
+}
+
+fn deepseek(changes: Value) -> Result<RouterConfig, String> {
+    let keys = json!({
+        "attention.kv_lora_rank": 32, "attention.key_length_mla": 40, "attention.value_length_mla": 16,
+        "rope.dimension_count": 8, "leading_dense_block_count": 1, "expert_feed_forward_length": 32, "expert_count": 256,
+        "expert_used_count": 8, "expert_group_count": 4, "expert_group_used_count": 2, "expert_gating_func": 2,
+    });
+    gguf("deepseek2", &[keys, changes]).map(router)
+}
+
+fn router(config: Config) -> RouterConfig {
+    let FeedForwardConfig::Experts(experts) = config.layers[1].feed_forward else { panic!("it is dense") };
+    experts.router
+}
+
+#[track_caller]
+fn assert_names<T: std::fmt::Debug>(result: Result<T, String>, key: &str) {
+    let error = result.unwrap_err();
+    assert!(error.contains(&format!("{key}`")), "{error}");
+}
+
+#[test]
+fn yarn_attn_factor_never_replaces_the_gain() {
+    let yarn = json!({"rope.scaling.type": "yarn", "rope.scaling.factor": 4.0, "rope.scaling.original_context_length": 128});
+    let with =
+        |factor: Value| gguf("qwen3", &[yarn.clone(), json!({"rope.scaling.yarn_attn_factor": factor})]);
+    for harmless in [0.878_248_8, 1.138_629_4] {
+        assert_eq!(with(harmless.into()).unwrap(), with("absent".into()).unwrap());
+    }
+    assert_names(with(1.5.into()), "qwen3.rope.scaling.yarn_attn_factor");
+}
+
+#[test]
+fn deepseek_s_router_is_never_guessed() {
+    assert_eq!(deepseek(json!({"expert_gating_func": 1})).unwrap().scoring, Scoring::Softmax);
+    assert_names(deepseek(json!({"expert_gating_func": 4})), "expert_gating_func");
+    for key in ["expert_gating_func", "expert_group_count", "expert_group_used_count"] {
+        assert_names(deepseek(json!({key: "absent"})), key);
+    }
+    let old = |width| {
+        deepseek(
+            json!({"embedding_length": width, "expert_group_count": "absent", "expert_group_used_count": "absent"}),
+        )
+    };
+    assert_names(old(64), "expert_group_count");
+    assert_eq!(old(7168).map(|router| (router.groups, router.chosen_groups)), Ok((8, 4)));
+}
+
+#[test]
+fn a_gguf_key_that_is_not_obeyed_is_refused_unless_it_changes_nothing() {
+    for (key, neutral, other) in [
+        ("attention.causal", json!(true), json!(false)),
+        ("rope.scaling.attn_factor", json!(1.0), json!(1.2)),
+        ("rope.dimension_count", json!(32), json!(16)),
+        ("rope.freq_base", json!(10_000), json!("high")),
+        ("attention.head_count_kv", json!(2), json!([2, 1])),
+        ("expert_group_count", json!(0), json!(2)),
+        ("invented_next_year", json!("absent"), json!(1)),
+    ] {
+        assert_eq!(gguf("llama", &[json!({key: neutral})]).unwrap(), gguf("llama", &[]).unwrap(), "{key}");
+        assert_names(gguf("llama", &[json!({key: other})]), key);
+    }
+    let [old, new] =
+        ["rope.scale_linear", "rope.scaling.factor"].map(|key| gguf("llama", &[json!({key: 4.0})]).unwrap());
+    assert_eq!(old, new);
+}
+
+#[test]
+fn a_field_that_is_not_obeyed_is_refused_and_a_note_is_not() {
+    for (family, key, value) in [
+        ("llama-3", "is_causal", json!(false)),
+        ("llama-3", "mlp_bias", json!(true)),
+        ("llama-3", "sliding_window", json!(16)),
+        ("llama-3", "final_logit_softcapping", json!(30)),
+        ("llama-3", "partial_rotary_factor", json!(0.5)),
+        ("llama-3", "rope_theta", json!(77)),
+        ("qwen3", "layer_types", json!(["full_attention", "chunked_attention"])),
+        ("qwen3-moe", "layer_types", json!(["full_attention", "sliding_attention"])),
+        ("deepseek-v3", "scoring_func", json!("softmax")),
+        ("deepseek-v3", "topk_method", json!("greedy")),
+    ] {
+        assert_names(folder(family, json!({key: value})), key);
+    }
+    assert_names(folder("mistral", json!({"rope_scaling": {"factor": 2}})), "rope_scaling.factor");
+    let notes =
+        json!({"_name_or_path": "x", "unsloth_fixed": true, "trained_by": "me", "rope_interleaved": false});
+    assert_eq!(folder("llama-3", notes).unwrap(), folder("llama-3", json!({})).unwrap());
+}
+
+#[test]
+fn fields_mean_what_they_do_in_transformers() {
+    let without = |family, key: &str| folder(family, json!({key: "absent"})).unwrap();
+    assert_eq!(without("llama-3", "rms_norm_eps").norm_epsilon, 1e-6);
+    assert_eq!(without("mistral", "sliding_window").layers[0].attention.window, Some(4096));
+    assert_eq!(without("mixtral", "rope_parameters"), folder("mixtral", json!({})).unwrap());
+    assert!(!router(without("qwen3-moe", "norm_topk_prob")).normalised);
+    assert_eq!(router(without("deepseek-v3", "routed_scaling_factor")).scale, 2.5);
+
+    let alternating =
+        folder("mistral", json!({"layer_types": ["full_attention", "sliding_attention"]})).unwrap();
+    assert_eq!(Vec::from_iter(alternating.layers.iter().map(|it| it.attention.window)), [None, Some(24)]);
+    let gain = |family, more: Value| {
+        let yarn = json!({"type": "yarn", "factor": 8, "original_max_position_embeddings": 64, "mscale": 2, "mscale_all_dim": 2});
+        folder(family, json!({"rope_parameters": joined(&[yarn, more])})).unwrap().rope.gain
+    };
+    assert_eq!(gain("qwen2", json!({})), 1.0);
+    assert_eq!(gain("deepseek-v3", json!({"attention_factor": 1.5})), 1.5);
+}

@@ -1,0 +1,37 @@
+# Settings that nobody reads
+
+**A checkpoint's settings are asked for through one reader, which remembers what was read. Whatever is left over is refused by
+its name, unless it is known to change nothing.**
+
+## The problem
+
+A family asked for the settings that it knew, and took a default if one was absent or of another type. An audit found three files that
+gave wrong logits in silence. We then went through what llama.cpp (as in llama-cpp-python 0.3.38) and transformers 5.27 read for our families, and found more:
+
+- **Ignored:** `attention.causal`, `is_causal`, `rope.scale_linear`, `rope.scaling.attn_factor`, `rope.freq_base_swa`,
+  `attention.sliding_window_pattern`, `attention.temperature_scale`, `prism.hadamard.*`, Mistral's `layer_types`, and YaRN's `mscale` outside DeepSeek.
+- **Another default than transformers':** `rms_norm_eps`, `rope_theta`, `sliding_window`, `max_window_layers`, `norm_topk_prob`, `n_group`,
+  `topk_group` and `routed_scaling_factor`.
+
+## Options
+
+| | why not |
+| --- | --- |
+| list the keys to refuse | next year's key passes in silence |
+| refuse every key that is not listed | publishers add notes such as `unsloth_fixed`, and nobody can edit a file on the Hub |
+| **refuse what is unread, and tell notes by where they stand and by their words** | chosen. A note that is not listed gets a warning |
+
+The words are a guess, and can err both ways. They decide only for keys outside the architecture's own and RoPE's.
+
+## `yarn_attn_factor`
+
+We took it for transformers' `attention_factor`, which replaces YaRN's gain. But the converter also writes it for vLLM's `attn_factor`, which
+transformers ignores, and llama.cpp reads the key for none of our families. Ignoring it too would be wrong for a model of the first kind, and
+refusing it would shut out DeepSeek-R1-0528-Qwen3-8B. So two values pass: the usual gain, and its inverse, by which that model's
+`attn_factor` cancels the gain in vLLM.
+
+## DeepSeek's groups
+
+llama.cpp's converter began to write them long after DeepSeek-V3 and R1 were converted, and llama.cpp runs such files without groups.
+On random weights in V3's layout that moves a token's log probability by a median of 0.18, where rounding moves it by 0.005.
+A file with V3's 256 experts, width and vocabulary gets V3's groups. Any other is refused, since Kimi K2 has the same architecture and no groups.
