@@ -19,10 +19,10 @@ The audit also scaled keys and values by 2¹⁶, which leaves the model's functi
 | **pass it on as a value** | chosen: logs stay a pure function of the tokens, so the reference and a swarm fail at the same token |
 
 The attention kernel still takes in no NaN, since CPUs disagree on the maximum of one. Instead each block's cache remembers its first
-spoilt position. No output changes that was computed without clamping, so the golden digests and the models' ids stay.
+spoilt position. Likewise the linear kernels widen only finite half floats, so a matrix lists the rows whose weights or scales
+are not, and makes their outputs NaN. No output changes that was computed without clamping, so the golden digests and the models' ids stay.
 
 ## What it does not catch
 
 - A value too small for 16 bits becomes zero, as in any engine with such a cache.
-- A NaN or an infinity that a file stores in an F16 matrix is loaded as a large finite number.
 - A NaN among the attention sinks, or in one expert's sigmoid score, counts as zero or as last.

@@ -68,6 +68,33 @@ fn every_format_is_read_as_llama_cpp_reads_it() {
 }
 
 #[test]
+fn a_stored_half_that_is_not_finite_spoils_its_own_output_and_no_other() {
+    // MXFP4 has no half floats, and the other two multiply as they are.
+    let has_halves = |format: &Format| ![Format::F32, Format::BF16, Format::MXFP4].contains(format);
+    for (format, sound, weights) in recorded_rows().into_iter().filter(|row| has_halves(&row.0)) {
+        let mut spoilt = 0;
+        for at in (0..sound.len()).step_by(2) {
+            let (mut damaged, depth) = (sound.clone(), weights.len());
+            damaged[at..at + 2].copy_from_slice(&f16::INFINITY.to_le_bytes());
+            let tensors = [[&damaged, &sound], [&sound, &damaged]];
+            let layer = Linear::new(
+                &tensors.map(|rows| Rows { format, rows: rows.map(Vec::as_slice).into() }),
+                depth,
+            );
+            let (mut row, mut outputs) = (vec![0.0; depth], [0.0; 8]);
+            layer.row(0, &mut row);
+            Kernels::best().linear(&layer, &values(1, 2 * depth), &mut outputs);
+            // Two bytes of codes leave the weights small. A half that is taken for a number makes them 65,504 times its codes.
+            let is_half = row[0].is_nan();
+            assert!(is_half || row.iter().all(|weight| weight.abs() < 3e4), "{format:?} at {at}");
+            assert_eq!(outputs.map(f32::is_nan)[..], [is_half, false, false, is_half].repeat(2));
+            spoilt += usize::from(is_half);
+        }
+        assert!(spoilt > 0, "{format:?}");
+    }
+}
+
+#[test]
 fn no_format_takes_much_more_memory_than_its_file() {
     for format in Format::ALL {
         for inputs in [256, 576, 2880, 8192] {

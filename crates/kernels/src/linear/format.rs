@@ -46,6 +46,22 @@ impl Format {
         }
     }
 
+    /// Whether every half float of a stored row is finite, be it a weight or a scale.
+    pub(super) fn has_finite_halves(self, row: &[u8]) -> bool {
+        const EXPONENT: u16 = 0x7c00;
+        let bytes = self.unit().1;
+        let halves = match self {
+            Format::F32 | Format::BF16 | Format::MXFP4 => return true,
+            Format::F16 => 0..bytes,
+            Format::Q8_0 | Format::Q4_0 | Format::Q5_0 | Format::IQ4_NL | Format::IQ4_XS => 0..2,
+            Format::Q4_1 | Format::Q5_1 | Format::Q4_K | Format::Q5_K => 0..4,
+            Format::Q3_K | Format::Q6_K => bytes - 2..bytes,
+            Format::Q2_K => bytes - 4..bytes,
+        };
+        let halves = row.chunks_exact(bytes).flat_map(|unit| unit[halves.clone()].as_chunks().0);
+        halves.fold(true, |all, &half| all & (u16::from_le_bytes(half) & EXPONENT != EXPONENT))
+    }
+
     /// The weights and bytes of the smallest piece that can be read alone.
     pub(super) const fn unit(self) -> (usize, usize) {
         match self {

@@ -70,6 +70,9 @@ struct Tensor {
     slab_words: usize,
     /// Slab after slab. The last is padded with outputs that nothing reads.
     words: Words,
+    /// The outputs whose rows have a half float that is not finite. The kernels take that for a large number, so these
+    /// outputs are made NaN afterwards.
+    spoilt: Vec<usize>,
 }
 
 /// A view of one slab of a tensor.
@@ -115,6 +118,9 @@ impl Linear {
             Weights::Small(matrix) => return matrix.row(output, weights),
             Weights::Tensors { inputs, tensors } => (*inputs, &tensors[0]),
         };
+        if tensor.spoilt.binary_search(&output).is_ok() {
+            return weights.fill(f32::NAN);
+        }
         let Slab { format, words, .. } = tensor.slab(output / SLAB);
         let (kernels, output) = (Kernels::best(), output % SLAB);
         match QuantisedSlab::new(format, words, inputs) {
@@ -132,7 +138,9 @@ impl Tensor {
         let pack = if Layout::of(format).is_some() { quantised::pack } else { floats::pack };
         let slabs = rows.par_chunks(SLAB).zip(words.get_mut().par_chunks_mut(slab_words));
         slabs.for_each(|(rows, words)| pack(format, rows, words));
-        Tensor { format, outputs: rows.len(), slab_words, words }
+        let spoilt =
+            (0..rows.len()).into_par_iter().filter(|&output| !format.has_finite_halves(rows[output]));
+        Tensor { format, outputs: rows.len(), slab_words, words, spoilt: spoilt.collect() }
     }
 
     fn is_quantised(&self) -> bool {
@@ -167,6 +175,7 @@ impl Kernels {
             Weights::Tensors { inputs: depth, tensors } => {
                 assert_eq!(inputs.len() * layer.outputs(), outputs.len() * depth);
                 self.by_slabs(tensors, *depth, inputs, outputs);
+                spoil(tensors, layer.outputs(), outputs);
             }
         }
     }
@@ -206,6 +215,17 @@ impl Kernels {
                 }
             });
         });
+    }
+}
+
+/// Makes each tensor's spoilt outputs NaN, in every row of `outputs[rows][width]`.
+fn spoil(tensors: &[Tensor], width: usize, outputs: &mut [f32]) {
+    let mut first = 0;
+    for tensor in tensors {
+        for output in &tensor.spoilt {
+            outputs.chunks_exact_mut(width).for_each(|row| row[first + output] = f32::NAN);
+        }
+        first += tensor.outputs;
     }
 }
 

@@ -163,7 +163,10 @@ fn widen_fp8(tensor: &Tensor, stored: &[u8], tile: [u16; 2], scales: Format) -> 
     rows
 }
 
-/// Its sign, exponent and mantissa, placed in an `f16`, give the same number divided by 256.
+/// Its sign, exponent and mantissa, placed in an `f16`, give the same number divided by 256. The last code is a NaN.
 fn e4m3(code: u8) -> f32 {
+    if code & 0x7f == 0x7f {
+        return f32::NAN;
+    }
     256.0 * f16::from_bits(u16::from(code & 0x80) << 8 | u16::from(code & 0x7f) << 7).to_f32()
 }
