@@ -6,6 +6,7 @@ One file for each decision: the problem, the options with their numbers, and the
 | --- | --- |
 | [control-plane](control-plane.md) | the control plane is a cost model, a failure detector, a planner, a scheduler and a KV store |
 | [failover](failover.md) | five wrong estimates behind long pauses; the slowest sessions migrate first |
+| [grants](grants.md) | room is granted for a length and a pace, and counted in pages; a peer's figure cannot become a session's pace |
 | [prefix-reuse](prefix-reuse.md) | a session starts from the KV cache that an earlier one of its client left |
 | [baseline](baseline.md) | the plain design's scores, which all else is measured against |
 | [main-job](main-job.md) | where the main job stood under the first control plane, simulated and as processes |

@@ -56,7 +56,7 @@ impl Holdup {
 /// The wait that counts as a stall although nothing has failed. That is the promised time for a notice, unless even idle
 /// peers cannot give a token in that time. Then a step within its deadline is progress, however long it takes.
 pub(super) fn slow_after(deadline_ms: f32, idle_token_ms: f32) -> Duration {
-    let can_be_in_time = idle_token_ms.is_infinite() || from_ms(idle_token_ms) < LATEST_NOTICE;
+    let can_be_in_time = from_ms(idle_token_ms) < LATEST_NOTICE;
     if can_be_in_time { LATEST_NOTICE } else { from_ms(deadline_ms).max(LATEST_NOTICE) }
 }
 

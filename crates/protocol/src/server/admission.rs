@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
-use super::kv_store::{Growth, Ignore, KvStore};
+use super::grant::Growth;
+use super::kv_store::{Ignore, KvStore};
 use crate::limits::{CONTENTION_MEMORY, DEFAULTER_MEMORY, STARVING_LEASE, UNPROVEN_STARVING};
 use crate::*;
 
@@ -105,11 +106,11 @@ impl Admission {
             false if applicant.is_continued => self.least_reserve(),
             false => self.reserve(),
         };
-        let growth = Growth { length: demand.length, end: demand.expected_length };
+        let growth = Growth::from(demand);
         let full_blocks = |unstarted| {
             let ignore = Ignore { stalled_below: if is_repair { demand.rank } else { 0 }, unstarted };
             // Alone, a session leaves nobody short, so it may take the reserve too.
-            let kept = |peak| if !is_repair && peak <= u64::from(growth.end) { 0 } else { kept };
+            let kept = |peak| if !is_repair && peak <= store.charge(growth.end).into() { 0 } else { kept };
             let peaks = span.blocks().zip(store.forecast(span, Some(growth), ignore));
             let mut full =
                 peaks.filter(|&(_, peak)| peak + kept(peak) > self.capacity.into()).map(|(block, _)| block);
@@ -133,8 +134,7 @@ impl Admission {
         span: Span,
         demand: Demand,
     ) -> bool {
-        let (awaited, growth) =
-            (store.awaited(span), Growth { length: demand.length, end: demand.expected_length });
+        let (awaited, growth) = (store.awaited(span), Growth::from(demand));
         let peaks = || store.forecast(span, Some(growth), Ignore::default()).into_iter();
         awaited > 0 && peaks().any(|peak| peak + self.kept_from_newcomers(awaited) > self.capacity.into())
     }
@@ -312,7 +312,7 @@ mod tests {
     /// A cache of 1,000 positions, with one replica that has computed so many of its 500.
     fn half_full(computed: u32) -> KvStore<u8> {
         let mut store = KvStore::new(2, 1000);
-        let growth = Growth { length: 500, end: 500 };
+        let growth = demand(500, 0).into();
         store.insert(0, ALL, Standing::Running { admitted: Reverse(Time::ZERO), growth });
         store.resize(0, computed, 0);
         store

@@ -5,12 +5,13 @@
 
 use std::cmp::Reverse;
 use std::hash::Hash;
+use std::time::Duration;
 
 use relay_model::PAGE_POSITIONS;
 use rustc_hash::FxHashMap;
 
+use super::grant::{Grant, Growth, PACE_TOLERANCE};
 use crate::limits::SAVED_ROWS_PER_POSITION;
-use crate::spec::GROWTH_POSITIONS;
 use crate::{Span, Time};
 
 /// Beyond this many replicas, the next in the order of eviction goes.
@@ -18,11 +19,19 @@ const MOST_REPLICAS: usize = 8192;
 /// The forecast looks this far ahead first, and then half as far again each time. A replica counts until the
 /// look-ahead after its expected end, which is the slack for sessions that decode at different speeds.
 const FIRST_HORIZON_POSITIONS: u32 = 32;
+/// Memory comes in whole pages, and a replica seldom fills its last. A peer has one spare position for this many to allow for that.
+const POSITIONS_PER_SPARE: u64 = 8;
+
+/// The positions' worth of memory that a KV cache of `capacity` positions can take in each block.
+pub fn allocated_positions(capacity: u32) -> u64 {
+    let capacity = u64::from(capacity);
+    (capacity + capacity.div_ceil(POSITIONS_PER_SPARE)).max(capacity.next_multiple_of(PAGE_POSITIONS.into()))
+}
 
 pub(super) struct KvStore<K> {
     capacity: u64,
     entries: FxHashMap<K, Entry>,
-    /// Positions in each block of the model, of all entries.
+    /// What all entries are [charged](Self::charge) in each block of the model.
     used: Vec<u64>,
     /// The parts of `used` that are only retained, and that are awaited.
     retained: Vec<u64>,
@@ -34,18 +43,32 @@ struct Entry {
     span: Span,
     positions: u32,
     saved_rows: u32,
-    /// The length that a forecast has found room for.
-    granted: u32,
+    grant: Option<Grant>,
     standing: Standing,
 }
 
 impl Entry {
-    /// Whether it keeps its place in the order of eviction. One that has outgrown its grant goes right after the standbys,
-    /// or a client could get in on a small claim and then push out all who came later.
-    fn is_protected(&self) -> bool {
-        let is_within = self.positions <= self.granted && self.saved_rows / 3 <= self.granted;
-        is_within && matches!(self.standing, Standing::Stalled { .. } | Standing::Running { .. })
+    fn protection(&self) -> Protection {
+        let size = self.positions.max(self.saved_rows / 3);
+        match (self.standing, self.grant) {
+            (_, Some(grant)) if size > grant.end() => Protection::None,
+            (Standing::Stalled { .. }, _) => Protection::Size,
+            (Standing::Running { .. }, Some(grant)) if size > grant.positions() => Protection::Size,
+            (Standing::Running { .. }, _) => Protection::Course,
+            _ => Protection::None,
+        }
     }
+}
+
+/// How much of a grant a replica has kept to. It comes before the [`Standing`] in the order of eviction, or a client could get in
+/// on a small or a slow claim, and then push out all who came later.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Protection {
+    /// It has no grant in force, or has outgrown it.
+    None,
+    /// It is no larger than it was to become, but has stopped or is ahead of its course.
+    Size,
+    Course,
 }
 
 /// A replica's claim to its room. The variants are in the order of eviction.
@@ -64,13 +87,6 @@ pub(super) enum Standing {
     Running { admitted: Reverse<Time>, growth: Growth },
 }
 
-/// The length that a replica is catching up to, and the length at which it is expected to end.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Growth {
-    pub length: u32,
-    pub end: u32,
-}
-
 /// Which entries a forecast leaves out.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Ignore {
@@ -78,6 +94,16 @@ pub(super) struct Ignore {
     pub stalled_below: u64,
     /// Running replicas that have computed nothing yet, and may never.
     pub unstarted: bool,
+}
+
+/// A replica as a forecast sees it.
+struct Tenant {
+    span: Span,
+    length: u32,
+    /// The steps until it ends. A stalled replica neither grows nor ends.
+    left: Option<u32>,
+    /// The positions that it adds in one of the forecast's steps.
+    speed: f32,
 }
 
 impl<K: Copy + Ord + Hash> KvStore<K> {
@@ -95,35 +121,48 @@ impl<K: Copy + Ord + Hash> KvStore<K> {
     }
 
     pub fn insert(&mut self, key: K, span: Span, standing: Standing) {
-        let old = self
-            .entries
-            .insert(key, Entry { span, positions: 0, saved_rows: 0, granted: u32::MAX, standing });
+        let old =
+            self.entries.insert(key, Entry { span, positions: 0, saved_rows: 0, grant: None, standing });
         assert!(old.is_none(), "a key names one replica");
     }
 
-    /// Notes the length that a replica has been admitted for.
-    pub fn grant(&mut self, key: K, length: u32) {
-        self.entries.get_mut(&key).expect("only stored replicas change").granted = length;
+    /// Notes the course that a replica has been admitted for.
+    pub fn grant(&mut self, key: K, growth: Growth) {
+        self.entries.get_mut(&key).expect("only stored replicas change").grant = Some(Grant::new(growth));
     }
 
-    /// Adds decoded positions to a grant. A session that simply lasts longer than forecast must not go before newer ones.
-    /// One that got in on less than an open-ended forecast has named its end, and is held to that.
-    pub fn grant_more(&mut self, key: K, positions: u32) {
-        let entry = self.entries.get_mut(&key).expect("only stored replicas change");
-        if entry.positions >= entry.granted && entry.granted >= GROWTH_POSITIONS {
-            entry.granted += positions;
+    /// Lets the running replicas go so much further along their courses.
+    pub fn advance_grants(&mut self, elapsed: Duration) {
+        for entry in self.entries.values_mut() {
+            if let (Standing::Running { growth, .. }, Some(grant)) = (entry.standing, &mut entry.grant) {
+                grant.advance(elapsed, entry.positions.max(growth.length));
+            }
         }
     }
 
-    /// Grants a running replica the length that it now expects, if the forecast has room for that.
+    /// Grants a running replica the course that it now names, if that leaves room for all the others, however slow they are.
     pub fn extend_grant(&mut self, key: K) {
-        let Entry { span, granted, standing, .. } = self.entries[&key];
-        if let Standing::Running { growth, .. } = standing
-            && growth.end > granted
-            && self.forecast(span, None, Ignore::default()).iter().all(|&peak| peak <= self.capacity)
-        {
-            self.grant(key, growth.end);
+        let Entry { span, grant, standing, .. } = self.entries[&key];
+        let Standing::Running { growth, .. } = standing else { return };
+        if grant.is_none_or(|grant| grant.covers(growth)) {
+            return;
         }
+        let pace = |entry: &Entry| match entry.standing {
+            Standing::Running { growth, .. } => growth.pace,
+            _ => Duration::ZERO,
+        };
+        let slowest = self.entries.values().map(pace).max().unwrap_or_default();
+        if self.peaks(span, None, Ignore::default(), slowest).iter().all(|&peak| peak <= self.capacity) {
+            self.grant(key, growth);
+        }
+    }
+
+    /// The room that a replica of so many positions takes. That is more than its positions if it wastes more of its last page
+    /// than the spare memory allows for, as a short one does. A lone replica that fits by its positions always fits.
+    pub fn charge(&self, positions: u32) -> u32 {
+        let allocated = u64::from(positions).next_multiple_of(PAGE_POSITIONS.into());
+        let by_pages = (allocated * POSITIONS_PER_SPARE).div_ceil(POSITIONS_PER_SPARE + 1);
+        positions.max(by_pages.min(self.capacity) as u32)
     }
 
     pub fn remove(&mut self, key: K) {
@@ -136,9 +175,10 @@ impl<K: Copy + Ord + Hash> KvStore<K> {
         let entry = self.entries.get_mut(&key).expect("only stored replicas change");
         self.saved_rows = self.saved_rows - u64::from(entry.saved_rows) + u64::from(saved_rows);
         entry.saved_rows = saved_rows;
-        let change = i64::from(positions) - i64::from(std::mem::replace(&mut entry.positions, positions));
+        let (span, standing) = (entry.span, entry.standing);
+        let before = std::mem::replace(&mut entry.positions, positions);
+        let change = i64::from(self.charge(positions)) - i64::from(self.charge(before));
         if change != 0 {
-            let Entry { span, standing, .. } = *entry;
             add(&mut self.used, span, change);
             self.count_closed(standing, span, change);
         }
@@ -146,10 +186,14 @@ impl<K: Copy + Ord + Hash> KvStore<K> {
 
     pub fn set_standing(&mut self, key: K, standing: Standing) {
         let entry = self.entries.get_mut(&key).expect("only stored replicas change");
-        let (span, positions) = (entry.span, i64::from(entry.positions));
+        let (span, positions) = (entry.span, entry.positions);
         let old = std::mem::replace(&mut entry.standing, standing);
-        self.count_closed(old, span, -positions);
-        self.count_closed(standing, span, positions);
+        if let (Standing::Stalled { .. }, Some(grant)) = (standing, &mut entry.grant) {
+            grant.suspend(positions);
+        }
+        let charge = i64::from(self.charge(positions));
+        self.count_closed(old, span, -charge);
+        self.count_closed(standing, span, charge);
     }
 
     /// Makes a retained replica the most recently used.
@@ -195,7 +239,7 @@ impl<K: Copy + Ord + Hash> KvStore<K> {
                 || entry.positions.max(entry.saved_rows) > PAGE_POSITIONS
         };
         let order =
-            |(key, entry): &(&K, &Entry)| (entry.is_protected(), is_large(entry), entry.standing, **key);
+            |(key, entry): &(&K, &Entry)| (entry.protection(), is_large(entry), entry.standing, **key);
         self.entries
             .iter()
             .filter(|&(&key, entry)| may_go(key) && frees_room(entry))
@@ -217,21 +261,28 @@ impl<K: Copy + Ord + Hash> KvStore<K> {
     /// For each block of `span`, the most positions that active replicas will hold there if `newcomer` joins them.
     /// Too many saved rows count against every block.
     pub fn forecast(&self, span: Span, newcomer: Option<Growth>, ignore: Ignore) -> Vec<u64> {
-        // A stalled replica neither grows nor ends.
+        self.peaks(span, newcomer, ignore, newcomer.map_or(Duration::ZERO, |growth| growth.pace))
+    }
+
+    /// The forecast, with time counted in steps at `pace`. A faster replica grows sooner, but is not trusted to end sooner.
+    fn peaks(&self, span: Span, newcomer: Option<Growth>, ignore: Ignore, pace: Duration) -> Vec<u64> {
+        let growing = |span, length: u32, growth: Growth| {
+            let speed = (pace.div_duration_f32(growth.pace) / PACE_TOLERANCE).max(1.0);
+            Tenant { span, length, left: Some(growth.end.saturating_sub(length)), speed }
+        };
         let tenant = |entry: &Entry| match entry.standing {
             Standing::Running { .. } if ignore.unstarted && entry.positions == 0 => None,
             Standing::Running { growth, .. } => {
-                let length = growth.length.max(entry.positions);
-                Some((entry.span, length, Some(growth.end.saturating_sub(length))))
+                Some(growing(entry.span, growth.length.max(entry.positions), growth))
             }
             Standing::Stalled { rank } if rank >= ignore.stalled_below => {
-                Some((entry.span, entry.positions, None))
+                Some(Tenant { span: entry.span, length: entry.positions, left: None, speed: 0.0 })
             }
             _ => None,
         };
-        let newcomer = newcomer.map(|growth| (span, growth.length, Some(growth.end - growth.length)));
+        let newcomer = newcomer.map(|growth| growing(span, growth.length, growth));
         let tenants: Vec<_> = self.entries.values().filter_map(tenant).chain(newcomer).collect();
-        let furthest = tenants.iter().filter_map(|&(_, _, left)| left).max().unwrap_or(0);
+        let furthest = tenants.iter().filter_map(|it| it.left).max().unwrap_or(0);
 
         let mut peaks = vec![0; span.len().into()];
         // How the sum changes from each block to the next.
@@ -240,11 +291,10 @@ impl<K: Copy + Ord + Hash> KvStore<K> {
         while from <= furthest {
             steps.fill(0);
             let mut saved_rows = 0;
-            for &(held, length, left) in
-                tenants.iter().filter(|(_, _, left)| left.is_none_or(|left| left >= from))
-            {
-                let (positions, shared) = (length + left.unwrap_or(0).min(to), held.intersect(span));
-                saved_rows += u64::from(positions);
+            for tenant in tenants.iter().filter(|it| it.left.is_none_or(|left| left >= from)) {
+                let length = tenant.length + tenant.left.unwrap_or(0).min((to as f32 * tenant.speed) as u32);
+                let (positions, shared) = (self.charge(length), tenant.span.intersect(span));
+                saved_rows += u64::from(length);
                 if !shared.is_empty() {
                     steps[usize::from(shared.start - span.start)] += i64::from(positions);
                     steps[usize::from(shared.end - span.start)] -= i64::from(positions);
@@ -277,8 +327,12 @@ mod tests {
         Time::from_nanos(nanos)
     }
 
+    fn growth(length: u32, end: u32) -> Growth {
+        Growth { length, end, pace: Duration::from_millis(100) }
+    }
+
     fn running(admitted: u64, length: u32, end: u32) -> Standing {
-        Standing::Running { admitted: Reverse(at(admitted)), growth: Growth { length, end } }
+        Standing::Running { admitted: Reverse(at(admitted)), growth: growth(length, end) }
     }
 
     fn holding(entries: &[(Span, u32, Standing)]) -> KvStore<usize> {
@@ -315,6 +369,27 @@ mod tests {
     }
 
     #[test]
+    fn replicas_of_any_length_fit_in_the_memory_that_is_set_aside() {
+        for (capacity, length) in
+            [10, 70, 1000, 5000].into_iter().flat_map(|it| (1..=it).map(move |n| (it, n)))
+        {
+            let fit = capacity / KvStore::<u8>::new(1, capacity).charge(length);
+            let allocated = u64::from(fit * length.next_multiple_of(PAGE_POSITIONS));
+            assert!(fit >= 1 && allocated <= allocated_positions(capacity), "{length} in {capacity}");
+        }
+    }
+
+    #[test]
+    fn a_session_that_is_much_faster_than_a_newcomer_counts_in_full() {
+        let store = holding(&[(ALL, 1, running(0, 1, 900))]);
+        let peak = |ms| {
+            let newcomer = Growth { pace: Duration::from_millis(ms), ..growth(512, 512) };
+            store.forecast(ALL, Some(newcomer), Ignore::default())[0]
+        };
+        assert!(peak(100) < 1000 && peak(10_000) > 1400);
+    }
+
+    #[test]
     fn saved_rows_are_bounded_too() {
         let mut store = holding(&[(ALL, 0, running(0, 0, 0))]);
         store.resize(0, 0, 2000);
@@ -325,7 +400,7 @@ mod tests {
 
     #[test]
     fn a_newcomer_may_grow_into_the_room_of_a_session_that_will_have_ended() {
-        let newcomer = Some(Growth { length: 10, end: 800 });
+        let newcomer = Some(growth(10, 800));
         let peak =
             |end| holding(&[(ALL, 500, running(0, 500, end))]).forecast(ALL, newcomer, Ignore::default());
         assert_eq!(peak(550), [800, 800]);
@@ -335,7 +410,7 @@ mod tests {
     #[test]
     fn a_stalled_session_keeps_its_room_from_all_but_an_older_one() {
         let store = holding(&[(Span::new(0, 1), 600, Standing::Stalled { rank: 5 })]);
-        let newcomer = Some(Growth { length: 600, end: 600 });
+        let newcomer = Some(growth(600, 600));
         let peak = |stalled_below| store.forecast(ALL, newcomer, Ignore { stalled_below, unstarted: false });
         assert_eq!([peak(5), peak(6)], [[1200, 600], [600, 600]]);
     }

@@ -60,11 +60,15 @@ impl Bench {
 
     /// A peer that says that a batch takes `step_ms` for each block.
     pub fn costing(id: NodeId, span: Span, step_ms: f32) -> Bench {
+        Bench::sized(id, span, step_ms, CACHE)
+    }
+
+    pub fn sized(id: NodeId, span: Span, step_ms: f32, cache_positions: u32) -> Bench {
         let config = PeerConfig {
             node: node_config(id, Vec::new()),
             address: contact(id).address,
             holding: Holding::Pinned(span),
-            cache_positions: CACHE,
+            cache_positions,
             cost: Cost { step_ms, position_ms: 0.05, context_ms: 0.0 },
             started_ms: 1_000_000,
         };

@@ -255,3 +255,42 @@ fn a_mismatch_that_is_reported_while_a_token_is_being_picked_does_not_end_the_cl
         }
     }
 }
+
+#[test]
+fn a_false_figure_does_not_become_the_session_s_pace() {
+    let mut swarm = Swarm::new(vec![Bench::new(), Bench::costing(LIAR, BLOCKS, 10.0)]);
+    swarm.latency = Duration::from_millis(10);
+    swarm.ask(600, 50);
+    let mut last_token = None;
+    loop {
+        match swarm.next() {
+            // The first peer gives one token, and is then gone.
+            Seen::Message(envelope) if last_token.is_some() && envelope.from == PEER => {}
+            Seen::Message(mut envelope) => {
+                match &mut envelope.message {
+                    Message::Status(status) if envelope.from == PEER => status.load.cost.context_ms = 9e8,
+                    Message::Spec(spec) if last_token.is_some() => assert!(spec.demand.pace_ms < 10_000.0),
+                    _ => {}
+                }
+                swarm.deliver(envelope);
+            }
+            Seen::Event(SessionEvent::Token { .. }) => {
+                last_token = Some(swarm.now);
+                let message = Message::Gossip(vec![GossipEntry::new(swarm.peers[1].peer.advert().clone())]);
+                swarm.deliver(Envelope { from: PEER, to: CLIENT, message });
+            }
+            Seen::Event(SessionEvent::Done(_)) => return,
+            _ => {}
+        }
+        assert!(last_token.is_none_or(|at| swarm.now - at < Duration::from_secs(10)));
+    }
+}
+
+#[test]
+fn a_spec_that_is_not_valid_is_refused_and_not_ignored() {
+    let mut bench = Bench::new();
+    let mut spec = bench.spec(100, NEWCOMER);
+    spec.demand.pace_ms = f32::INFINITY;
+    let answers = bench.say(LIAR, message(&spec));
+    assert!(matches!(answers[..], [(LIAR, Message::Refused { reason: Refusal::NotHeld, .. })]));
+}

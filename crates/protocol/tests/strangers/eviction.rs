@@ -129,7 +129,8 @@ fn a_newcomer_that_understates_its_length_does_not_displace_a_stalled_session() 
 #[test]
 fn a_table_that_is_full_of_tiny_idle_replicas_has_room_for_a_newcomer_and_keeps_a_stalled_session() {
     for is_closed in [true, false] {
-        let mut bench = Bench::new();
+        // Each takes a whole page.
+        let mut bench = Bench::sized(PEER, BLOCKS, 1.0, 64 * CACHE);
         let stalled = bench.open_growing(OWNER, 500, 500, NEWCOMER).unwrap();
         for nth in 0..9000 {
             // Half of them use one block and half another, so that the table fills before the KV cache does.
@@ -150,4 +151,44 @@ fn a_table_that_is_full_of_tiny_idle_replicas_has_room_for_a_newcomer_and_keeps_
         assert_eq!(bench.give(node(3), &newcomer).unwrap().computed, 8);
         assert!(bench.give(OWNER, &stalled).is_some());
     }
+}
+
+#[test]
+fn a_replica_that_runs_ahead_of_its_course_goes_before_those_that_came_later() {
+    // It sleeps, and then takes all that it once claimed, whichever pace it has named. Or it stays awake on a small claim.
+    for (end, pace_ms, sleeps) in
+        [(7000, 1e4, true), (7000, 1.0, true), (7000, 1e4, false), (1024, 1.0, false)]
+    {
+        let mut bench = Bench::new();
+        let mut spec = bench.spec(CACHE, NEWCOMER);
+        spec.demand = Demand { length: 1, pace_ms, ..demand(end) };
+        spec.open = spec.open.map(|open| Open { window: u32::MAX, ..open });
+        let stranger = bench.start(OWNER, spec, 1).unwrap();
+        for _ in 0..10 {
+            bench.wait(1.0);
+            if !sleeps {
+                bench.step(OWNER, &stranger);
+            }
+        }
+        let honest = [(); 4].map(|()| bench.open_growing(LATECOMER, 1000, 1100, NEWCOMER).unwrap());
+        for length in (2..CACHE / 2 + 200).step_by(2) {
+            bench.say(OWNER, inputs(stranger.id, tokens(1, length.saturating_sub(20)..length)));
+            if length % 500 == 0 {
+                bench.wait(0.25);
+                bench.give(OWNER, &stranger);
+            }
+        }
+        assert!(honest.iter().all(|spec| bench.give(LATECOMER, spec).is_some()), "{end} at {pace_ms} ms");
+        assert!(bench.give(OWNER, &stranger).is_none());
+    }
+}
+
+#[test]
+fn short_sessions_are_counted_by_the_pages_that_they_take() {
+    let mut bench = Bench::new();
+    let mut pages = 0;
+    while bench.open(OWNER, 4, REPAIR, 4).is_some() {
+        pages += 1;
+    }
+    assert!((CACHE / 64..=allocated_positions(CACHE) as u32 / 64).contains(&pages), "{pages}");
 }

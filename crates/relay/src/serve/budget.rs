@@ -2,7 +2,7 @@
 
 use bytesize::ByteSize;
 use relay_model::Footprint;
-use relay_protocol::{Holding, SAVED_ROWS_PER_POSITION};
+use relay_protocol::{Holding, SAVED_ROWS_PER_POSITION, allocated_positions};
 use sysinfo::{MemoryRefreshKind, RefreshKind, System};
 
 use crate::failure::BadInput;
@@ -60,7 +60,7 @@ pub fn memory(footprint: Footprint, blocks: u16, holding: Holding, positions: u3
         Holding::Any(len) => len > 0,
         Holding::Pinned(span) => span.start == 0 || span.end == blocks,
     };
-    let block = footprint.block + u64::from(positions) * footprint.position;
+    let block = footprint.block + allocated_positions(positions) * footprint.position;
     let activations = u64::from(positions) * SAVED_ROWS_PER_POSITION * footprint.activation;
     // Room for one more block holds a block's file while it is repacked, and at other times a batch's buffers.
     let once = if length(holding) > 0 { PROGRAM_BYTES + activations + footprint.block } else { 0 };
@@ -103,9 +103,9 @@ mod tests {
 
     #[test]
     fn blocks_come_first_and_the_rest_goes_to_cache() {
-        assert_eq!(size(8000, None, None), Some((Holding::Any(8), 20_345)));
+        assert_eq!(size(8000, None, None), Some((Holding::Any(8), 19_531)));
         assert_eq!(size(900_000, None, None), Some((Holding::Any(80), MOST_POSITIONS)));
-        assert_eq!(size(2700, None, None), Some((Holding::Any(1), 2872)));
+        assert_eq!(size(2700, None, None), Some((Holding::Any(1), 2851)));
         assert_eq!(size(2550, None, None), None);
     }
 
@@ -115,7 +115,7 @@ mod tests {
         assert_eq!(size(8000, Some(Holding::Any(12)), None), None);
         assert_eq!(size(0, Some(Holding::Any(0)), None), Some((Holding::Any(0), MOST_POSITIONS)));
         let (middle, last) = (Holding::Pinned(Span::new(1, 2)), Holding::Pinned(Span::new(79, 80)));
-        assert_eq!(size(1600, Some(middle), None), Some((middle, 8616)));
+        assert_eq!(size(1600, Some(middle), None), Some((middle, 8553)));
         assert_eq!(size(1600, Some(last), None), None);
     }
 }
