@@ -92,7 +92,9 @@ fn open_and_run(path: &Path) {
     let prompts = [chat.unwrap_or_default(), model.encode("hi é1</s>"), vec![0]];
     let prompt = prompts.iter().find(|prompt| model.info().check_prompt(prompt, 1).is_ok());
     if let Some(prompt) = prompt {
-        model.token_bytes(reference.run(&prompt[..1], &Sampling::new(7, 0.8), 1).tokens[0]);
+        for token in reference.run(&prompt[..1], &Sampling::new(7, 0.8), 1).tokens {
+            model.token_bytes(token);
+        }
     }
 }
 

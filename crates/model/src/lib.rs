@@ -16,7 +16,7 @@
 //!     let block = model.load_block(index)?;
 //!     block.forward(&mut [Lane { cache: &mut block.new_cache(), rows: &mut activation }]);
 //! }
-//! let token = model.sample(&activation, &sampling, 0, &History::default());
+//! let token = model.sample(&activation, &sampling, 0, &History::default()).unwrap();
 //!
 //! assert_eq!(Reference::new(model)?.run(&[42], &sampling, 1).tokens, [token]);
 //! # Ok::<(), relay_model::ModelError>(())

@@ -9,7 +9,7 @@ use crate::{
     Block, Chat, ChatMessage, ChatTemplate, Checkpoint, History, InputError, Kernels, ModelError, ModelInfo,
     ModelSpec,
 };
-use crate::{Outline, Part, Precision, Sampling, hashed, known_answer, seeded};
+use crate::{NotFinite, Outline, Part, Precision, Sampling, hashed, known_answer, seeded};
 use rayon::prelude::*;
 use std::sync::{LazyLock, OnceLock};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -181,7 +181,13 @@ impl Model {
     }
 
     /// The token that follows the last block's output at `position`.
-    pub fn sample(&self, activation: &[f32], sampling: &Sampling, position: u32, history: &History) -> u32 {
+    pub fn sample(
+        &self,
+        activation: &[f32],
+        sampling: &Sampling,
+        position: u32,
+        history: &History,
+    ) -> Result<u32, NotFinite> {
         self.sample_from(activation, || self.logits(activation), sampling, position, history)
     }
 
@@ -193,23 +199,25 @@ impl Model {
         sampling: &Sampling,
         position: u32,
         history: &History,
-    ) -> u32 {
+    ) -> Result<u32, NotFinite> {
         // The hashed model's shortcut knows nothing of biases and penalties.
         if self.head().is_none() && sampling.logit_bias.is_empty() && !sampling.needs_history() {
-            return hashed::sample(activation, sampling, position);
+            return NotFinite::check(activation).map(|()| hashed::sample(activation, sampling, position));
         }
-        sampling.pick(logits().as_ref(), position, history)
+        let logits = logits();
+        NotFinite::check(logits.as_ref()).map(|()| sampling.pick(logits.as_ref(), position, history))
     }
 
     /// What [`sample`](Self::sample) gives for each set of arguments. A real model's head is as large as several
     /// blocks, and this reads it only once.
-    pub fn sample_each(&self, draws: &[(&[f32], &Sampling, u32, &History)]) -> Vec<u32> {
+    pub fn sample_each(&self, draws: &[(&[f32], &Sampling, u32, &History)]) -> Vec<Result<u32, NotFinite>> {
         if self.checkpoint().is_none() || draws.is_empty() {
             return draws.iter().map(|&(row, how, at, history)| self.sample(row, how, at, history)).collect();
         }
         let logits = self.logits(&Vec::from_iter(draws.iter().map(|draw| draw.0)).concat());
         let rows = logits.par_chunks_exact(self.info.vocabulary as usize).zip(draws);
-        rows.map(|(logits, &(_, how, at, history))| how.pick(logits, at, history)).collect()
+        rows.map(|(logits, &(row, how, at, history))| self.sample_from(row, || logits, how, at, history))
+            .collect()
     }
 
     /// Turns text into tokens, after the token that the model starts texts with, if it has one.

@@ -44,7 +44,7 @@ impl Reference {
         self.resident.len() == usize::from(self.model.info().blocks)
     }
 
-    /// Generates `max_tokens` tokens, or fewer if an end token comes.
+    /// Generates `max_tokens` tokens, or fewer if an end token comes or the logits are not finite.
     ///
     /// # Panics
     /// If the prompt is empty or has an unknown id: see [`check_prompt`](crate::ModelInfo::check_prompt).
@@ -53,7 +53,7 @@ impl Reference {
     }
 
     /// Generates up to `max_tokens` tokens, each of which `choose` picks from the last block's output. It breaks with
-    /// the token that is to be the last.
+    /// the token that is to be the last, or with none if it cannot choose.
     ///
     /// `claimed` changes no result. While the tokens turn out to be those, they all take one pass through the model.
     pub fn steer(
@@ -61,7 +61,7 @@ impl Reference {
         prompt: &[u32],
         claimed: &[u32],
         max_tokens: u32,
-        mut choose: impl FnMut(&[f32]) -> ControlFlow<u32, u32> + Send,
+        mut choose: impl FnMut(&[f32]) -> ControlFlow<Option<u32>, u32> + Send,
     ) -> Generated {
         let (mut generated, max_tokens) = (Generated::default(), max_tokens as usize);
         let claimed = &claimed[..claimed.len().min(max_tokens)];
@@ -85,7 +85,7 @@ impl Reference {
         prompt: &[u32],
         max_tokens: usize,
         generated: &mut Generated,
-        mut choose: impl FnMut(&[f32]) -> ControlFlow<u32, u32>,
+        mut choose: impl FnMut(&[f32]) -> ControlFlow<Option<u32>, u32>,
     ) {
         let info = self.model.info();
         let mut caches: Vec<Option<Cache>> = vec![None; info.blocks.into()];
@@ -114,8 +114,8 @@ impl Reference {
         prompt: &[u32],
         claimed: &[u32],
         generated: &mut Generated,
-        mut choose: impl FnMut(&[f32]) -> ControlFlow<u32, u32>,
-    ) -> ControlFlow<u32> {
+        mut choose: impl FnMut(&[f32]) -> ControlFlow<Option<u32>, u32>,
+    ) -> ControlFlow<Option<u32>> {
         let info = self.model.info();
         let inputs = claimed.split_last().map(|(_, before)| [prompt, before].concat());
         if let Some(inputs) = inputs.filter(|inputs| info.check_prompt(inputs, 1).is_ok()) {
@@ -169,13 +169,14 @@ impl Reference {
         &self,
         prompt: &[u32],
         sampling: &Sampling,
-    ) -> impl FnMut(&[f32]) -> ControlFlow<u32, u32> + Send {
+    ) -> impl FnMut(&[f32]) -> ControlFlow<Option<u32>, u32> + Send {
         let mut history = History::of_prompt(prompt);
         move |activation| {
             let token = self.model.sample(activation, sampling, last_position(&history.tokens), &history);
+            let Ok(token) = token else { return ControlFlow::Break(None) };
             history.tokens.push(token);
             if self.model.info().end_tokens.contains(&token) {
-                ControlFlow::Break(token)
+                ControlFlow::Break(Some(token))
             } else {
                 ControlFlow::Continue(token)
             }
@@ -185,10 +186,15 @@ impl Reference {
 
 impl Generated {
     /// Adds the token that was chosen from `activation`, and passes the choice on.
-    fn add(&mut self, activation: &[f32], choice: ControlFlow<u32, u32>) -> ControlFlow<u32, u32> {
-        let (ControlFlow::Continue(token) | ControlFlow::Break(token)) = choice;
-        self.digest.update(activation);
-        self.tokens.push(token);
+    fn add(
+        &mut self,
+        activation: &[f32],
+        choice: ControlFlow<Option<u32>, u32>,
+    ) -> ControlFlow<Option<u32>, u32> {
+        if let ControlFlow::Continue(token) | ControlFlow::Break(Some(token)) = choice {
+            self.digest.update(activation);
+            self.tokens.push(token);
+        }
         choice
     }
 }

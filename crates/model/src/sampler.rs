@@ -51,7 +51,7 @@ impl Sampler {
         let logits = model.logits(activation);
         NotFinite::check(&logits)?;
         let (token, is_last) = match &mut self.grammar {
-            None => (model.sample_from(activation, || &logits, sampling, position, history), false),
+            None => (model.sample_from(activation, || &logits, sampling, position, history)?, false),
             Some(grammar) => {
                 let allowed = grammar.allowed(model.info().vocabulary)?;
                 let mask = |(&logit, &is_allowed)| if is_allowed { logit } else { f32::NEG_INFINITY };

@@ -115,8 +115,9 @@ fn both_models_sample_by_seed_temperature_and_position() {
         let mut activation = vec![0.0; model.info().width];
         model.embed(5, &mut activation);
         let draws = |seed, temperature, first: u32| -> Vec<u32> {
-            let sample =
-                |position| model.sample(&activation, &Sampling::new(seed, temperature), position, NO_HISTORY);
+            let sample = |position| {
+                model.sample(&activation, &Sampling::new(seed, temperature), position, NO_HISTORY).unwrap()
+            };
             (first..first + 50).map(sample).collect()
         };
         assert_ne!(draws(1, 0.8, 0), draws(2, 0.8, 0));

@@ -186,7 +186,7 @@ impl Task {
                 }
             }
             Command::Pick { session, position, token } => {
-                self.node.feed(Input::Computed(Computed::Sampled { session, position, token }));
+                self.node.feed(Input::Computed(Computed::Sampled { session, position, token: Ok(token) }));
             }
             Command::Cancel(ticket) => {
                 let Some(&session) = self.sessions.get(&ticket) else { return };

@@ -176,7 +176,9 @@ impl ActivationLog {
     pub fn accept(&mut self, rows: &Rows) -> Result<(), Rejected> {
         let is_shaped = rows.values.len() == rows.prefixes.len() * self.width;
         let is_within = self.bounds.start <= rows.start && rows.end() <= self.bounds.end;
-        if !(is_shaped && is_within && rows.values.iter().all(|value| value.is_finite())) {
+        // An honest block may give a NaN. It is passed on like any row, and the client judges it at the chain's end.
+        let is_valid = !self.holds_tokens || rows.values.iter().all(|token| token.is_finite());
+        if !(is_shaped && is_within && is_valid) {
             return Err(Rejected::Mismatch);
         }
         let end = self.end();

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use relay_model::{Digest, InputError, ModelInfo, Sampling};
+use relay_model::{Digest, InputError, ModelInfo, NotFinite, Sampling};
 use serde::{Deserialize, Serialize};
 
 use crate::{Address, Advert, Computed, DhtKey, Floats, Message, NodeId, SourceIp, Span, Time, Work};
@@ -301,6 +301,9 @@ pub enum GenerateError {
     /// Nobody answers.
     #[error("no node of the swarm answers; check the address given to --join, and the network")]
     Unreachable,
+    /// The model gives no number for this text, on any chain.
+    #[error(transparent)]
+    NotFinite(#[from] NotFinite),
     /// In an ordinary session, what was delivered has been outvoted.
     #[error(
         "a peer computed wrongly, so the tokens delivered so far are not to be trusted; ask again, verified"

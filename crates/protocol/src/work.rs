@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use relay_model::{Block, Cache, History, Lane, Model, ModelError, Sampling};
+use relay_model::{Block, Cache, History, Lane, Model, ModelError, NotFinite, Sampling};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
@@ -80,7 +80,7 @@ pub enum Computed {
         /// Of the activation.
         position: u32,
         /// The pick.
-        token: u32,
+        token: Result<u32, NotFinite>,
     },
 }
 
@@ -211,7 +211,7 @@ impl Worker {
         let mut tokens = self.model.sample_each(&draws.collect::<SmallVec<[_; 8]>>()).into_iter();
         for (job, caches) in jobs.iter_mut().zip(taken) {
             assert_eq!(caches.span, job.span, "a slot keeps its blocks");
-            job.token = job.sampler.as_ref().and_then(|_| tokens.next());
+            job.token = job.sampler.as_ref().and_then(|_| tokens.next()?.ok());
             self.caches.insert(job.slot, caches);
         }
     }

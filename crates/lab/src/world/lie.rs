@@ -10,5 +10,6 @@ pub(crate) fn skew(job: &mut Job, salt: u32, model: &Model) {
     }
     let last = &job.values[job.values.len() - model.info().width..];
     let position = job.start + job.positions - 1;
-    job.token = job.sampler.as_ref().map(|it| model.sample(last, &it.sampling, position, &it.history));
+    job.token =
+        job.sampler.as_ref().and_then(|it| model.sample(last, &it.sampling, position, &it.history).ok());
 }

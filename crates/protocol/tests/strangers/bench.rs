@@ -40,6 +40,8 @@ pub struct Bench {
     pub source: Option<SourceIp>,
     /// While this is set, work waits here, as if a batch were taking its time.
     pub held_work: Option<Vec<Work>>,
+    /// Turns its sessions' outputs into NaN from this position on. Its known answers stay right.
+    pub nan_from: Option<u32>,
     worker: Worker,
     sent: Sent,
     replicas: u32,
@@ -77,6 +79,7 @@ impl Bench {
             now: Time::ZERO,
             source: None,
             held_work: None,
+            nan_from: None,
             worker: Worker::new(MODEL.clone()),
             sent: Vec::new(),
             replicas: 0,
@@ -195,7 +198,13 @@ impl Bench {
     fn run(&mut self, work: Work) {
         if let Some(held) = &mut self.held_work {
             held.push(work);
-        } else if let Some(computed) = self.worker.run(work).unwrap() {
+        } else if let Some(mut computed) = self.worker.run(work).unwrap() {
+            if let (Computed::Batch(jobs), Some(first)) = (&mut computed, self.nan_from) {
+                for job in jobs.iter_mut().filter(|job| job.slot.is_replica()) {
+                    let sound = first.saturating_sub(job.start) as usize * MODEL.info().width;
+                    job.values.iter_mut().skip(sound).for_each(|value| *value = f32::NAN);
+                }
+            }
             self.peer.handle(self.now, Input::Computed(computed));
         }
     }

@@ -12,6 +12,7 @@ mod eviction;
 mod forks;
 mod gossip;
 mod known_answers;
+mod not_finite;
 mod rings;
 mod shares;
 mod short_of_cpu;

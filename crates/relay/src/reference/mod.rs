@@ -75,7 +75,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         anyhow::Ok(())
     });
     for answer in answers {
-        json_line(&answer.recv()??)?;
+        let answer = answer.recv()??;
+        json_line(&answer)?;
+        answer.error.map_or(Ok(()), Err)?;
     }
     reader.join().expect("the reader does not panic")
 }

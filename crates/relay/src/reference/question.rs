@@ -8,7 +8,7 @@ use relay_model::{
     Pooler, Pooling,
 };
 use relay_model::{Reference, Sampler, Sampling};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 
 use super::EXAMPLE;
 use crate::failure::BadInput;
@@ -66,7 +66,7 @@ pub struct Question {
     grammar: Option<Grammar>,
 }
 
-#[derive(Serialize)]
+#[derive(Default, Serialize)]
 pub struct Answer {
     tokens: Vec<u32>,
     digest: String,
@@ -82,6 +82,13 @@ pub struct Answer {
     /// `[blocks][positions][width]`.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     hidden_states: Vec<Vec<Vec<f32>>>,
+    /// What ended it early. A swarm delivers the tokens before that, so they can still be checked.
+    #[serde(skip_serializing_if = "Option::is_none", serialize_with = "as_message")]
+    pub error: Option<NotFinite>,
+}
+
+fn as_message<S: Serializer>(error: &Option<NotFinite>, serializer: S) -> Result<S::Ok, S::Error> {
+    error.map(|error| error.to_string()).serialize(serializer)
 }
 
 /// For a prompt that was not given as ids.
@@ -135,18 +142,22 @@ impl Question {
             Ok(Pick { token, logprobs: scores, is_last }) => {
                 logprobs.extend(scores.map(|scores| Some(scores.logprob)));
                 let is_last = is_last || info.end_tokens.contains(&token) && !line.ignore_eos;
-                if is_last { ControlFlow::Break(token) } else { ControlFlow::Continue(token) }
+                if is_last { ControlFlow::Break(Some(token)) } else { ControlFlow::Continue(token) }
             }
             Err(error) => {
-                failure = Some(match error {
-                    PickError::Grammar(error) => BadInput(format!("`{}`: {error}", error.field)).into(),
-                    PickError::NotFinite(error) => anyhow::Error::from(error),
-                });
-                ControlFlow::Break(0)
+                failure = Some(error);
+                ControlFlow::Break(None)
             }
         };
         let Generated { tokens, digest } = reference.steer(&prompt, &line.claimed, line.max_tokens, choose);
-        failure.map_or(Ok(()), Err)?;
+        let answer = Answer { tokens, digest: digest.to_string(), ..Answer::default() };
+        match failure {
+            Some(PickError::Grammar(error)) => {
+                return Err(BadInput(format!("`{}`: {error}", error.field)).into());
+            }
+            Some(PickError::NotFinite(error)) => return Ok(Answer { error: Some(error), ..answer }),
+            None => {}
+        }
 
         let embedding = line.embedding.map(|pooling| {
             let mut pooler = Pooler::new(model, pooling);
@@ -164,11 +175,11 @@ impl Question {
         let logits = line.logits.then(|| reference.logits(&prompt));
         NotFinite::check(logits.as_deref().unwrap_or_default())?;
         let words = (!matches!(line.prompt, Prompt::Ids(_))).then(|| {
-            let bytes: Vec<u8> = tokens.iter().flat_map(|&token| model.token_bytes(token)).collect();
+            let bytes: Vec<u8> = answer.tokens.iter().flat_map(|&token| model.token_bytes(token)).collect();
             Words { prompt, text: String::from_utf8_lossy(&bytes).into() }
         });
         let logprobs = line.logprobs.then_some(logprobs);
-        Ok(Answer { tokens, digest: digest.to_string(), words, logits, logprobs, embedding, hidden_states })
+        Ok(Answer { words, logits, logprobs, embedding, hidden_states, ..answer })
     }
 }
 

@@ -6,15 +6,20 @@
 //! When pipelines differ, or one contradicts itself, there is a *dispute*. All their peers take a known-answer test, and
 //! those that fail are dropped. If none fails, the lie was deliberate or has passed, and a new pipeline decides by computing
 //! everything again from the tokens. No token rests on finding out who lied, so there hashes and hearsay will do.
+//!
+//! An output that is not finite is a dispute too. It ends the session only once another chain has given the same.
 
 mod known_answers;
 mod partition;
+mod second_opinion;
 
 use rand::seq::SliceRandom;
+use relay_model::NotFinite;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::known_answers::KnownAnswers;
 use self::partition::partition;
+use self::second_opinion::SecondOpinion;
 use super::Shared;
 use super::pipeline::{Holdup, Pipeline};
 use super::prefix_cache::Retained;
@@ -42,6 +47,9 @@ pub(super) struct Verifier {
     dispute_ends: Option<Time>,
     /// How often all of three pipelines have differed.
     deadlocks: usize,
+    /// How many disputes have ended in a new pipeline.
+    retries: usize,
+    second_opinion: SecondOpinion,
     /// Peers that failed the test, and when.
     liars: FxHashMap<NodeId, Time>,
     /// Peers among which a liar must be. They are used only for want of others.
@@ -80,6 +88,11 @@ impl Side {
         self.vote(progress).is_some_and(|own| bits(own) == bits(rows))
     }
 
+    fn gives_nan(&self, progress: &Progress<'_>) -> bool {
+        self.pipeline.has_replayed_nan
+            || self.vote(progress).is_some_and(|rows| NotFinite::check(rows).is_err())
+    }
+
     fn all_peers(&self) -> impl Iterator<Item = NodeId> {
         self.peers.iter().copied().chain(self.pipeline.replicas().map(Replica::peer))
     }
@@ -100,6 +113,8 @@ impl Verifier {
             shown: FxHashMap::default(),
             dispute_ends: None,
             deadlocks: 0,
+            retries: 0,
+            second_opinion: SecondOpinion::default(),
             liars: FxHashMap::default(),
             doubted: FxHashSet::default(),
             starved_since: None,
@@ -316,7 +331,8 @@ impl Verifier {
 
     fn agreed(&self, progress: &Progress<'_>) -> Option<&[f32]> {
         let backers = |rows: &[f32]| self.sides.iter().filter(|side| side.backs(progress, rows)).count();
-        self.sides.iter().filter_map(|side| side.vote(progress)).find(|rows| backers(rows) >= self.quorum)
+        let mut votes = self.sides.iter().filter_map(|side| side.vote(progress));
+        votes.find(|rows| backers(rows) >= self.quorum && NotFinite::check(rows).is_ok())
     }
 
     /// Whether this is an ordinary session whose delivered tokens are in question.
@@ -346,9 +362,9 @@ impl Verifier {
                 self.drop_liar(now, shared, progress, liar);
             }
         }
-        let all_differ =
+        let lacks_agreement =
             self.sides.iter().all(|side| side.vote(progress).is_some()) && self.agreed(progress).is_none();
-        if !all_differ && self.sides.iter().all(|side| side.pipeline.dispute.is_none()) {
+        if !lacks_agreement && self.sides.iter().all(|side| side.pipeline.dispute.is_none()) {
             self.dispute_ends = None;
             return self.partition_if_starved(now, shared, progress);
         }
@@ -393,10 +409,16 @@ impl Verifier {
         shared: &mut Shared,
         progress: &Progress<'_>,
     ) -> Result<(), GenerateError> {
+        if self.sides.iter().filter(|side| side.gives_nan(progress)).count() >= self.quorum {
+            return self.retry_nan(now, shared, progress);
+        }
         let disputed =
             self.sides.iter().enumerate().find_map(|(index, side)| Some((index, side.pipeline.dispute?)));
         let last = self.lead().blocks().end;
-        if progress.delivered > 0 && now - progress.waiting_since >= progress.request.stall_timeout {
+        // A long prefill may take all that time before its first dispute.
+        let has_tried = progress.delivered > 0 || self.retries >= MOST_SIDES;
+        self.retries += 1;
+        if has_tried && now - progress.waiting_since >= progress.request.stall_timeout {
             return Err(GenerateError::Contradiction {
                 boundary: disputed.map_or(last, |(_, boundary)| boundary),
             });
@@ -430,6 +452,26 @@ impl Verifier {
                 .sides
                 .push(Side::new(self.lead().restarted(now, shared, progress), progress.delivered > 0)),
         }
+        Ok(())
+    }
+
+    /// Starts again without the peers that may have made the NaN. A verified session has had its second opinion.
+    fn retry_nan(
+        &mut self,
+        now: Time,
+        shared: &mut Shared,
+        progress: &Progress<'_>,
+    ) -> Result<(), GenerateError> {
+        self.doubted.retain(|peer| !self.second_opinion.avoided.contains(peer));
+        let is_trusted = |(peer, _): &_| !self.liars.contains_key(peer) && !self.doubted.contains(peer);
+        let holders = Vec::from_iter(holders(shared, progress.expected_length()).filter(is_trusted));
+        let (chain, blocks) = (self.sides[0].servers.iter().map(|hop| hop.0).collect(), self.lead().blocks());
+        if self.quorum > 1 || !self.second_opinion.is_wanted(progress.length(), chain, blocks, &holders) {
+            return Err(NotFinite.into());
+        }
+        self.doubted.extend(&self.second_opinion.avoided);
+        shared.discovery.refresh(now);
+        self.restart(now, shared, progress, 0);
         Ok(())
     }
 
