@@ -24,6 +24,7 @@ One file for each decision: the problem, the options with their numbers, and the
 | [cells](cells.md) | a large swarm splits into shards; 70, 700 and 7,000 peers, and the arithmetic for 100,000 |
 | [liars](liars.md) | verified sessions: two chains with no peer in common, a known-answer test, and KV caches cut back |
 | [strangers](strangers.md) | hostile peers and clients: the first defences, and what they cost |
+| [limits](limits.md) | schemas are tried in a process with limits, answers are validated, requests share a budget, and slow sources are overtaken |
 | [kernels](kernels.md) | our own arithmetic, in one order on every CPU |
 | [checkpoints](checkpoints.md) | real models under the same promise |
 | [arithmetic](arithmetic.md) | inputs of 12 bits, and a KV cache and activations of 16 |

@@ -64,8 +64,8 @@ in 32 bits, while our kernels round activations. For the seeded model, which rou
 - We expected the grammar compiler to refuse what it cannot do. Of about 9,000 random schemas, those with numbers beyond 2^53
   or a very fine `multipleOf` made it overflow or allow a wrong constant, and `multipleOf: 999983` took 22 s and 600 MB. We now
   refuse those first. It also follows `$ref` by
-  recursion, so it runs on a large stack, and a schema's size is bounded. The release build aborts on a panic, so any panic
-  that is left in that library would end the gateway.
+  recursion, so it runs on a large stack, and a schema's size is bounded. The release build aborts on a panic, so a panic
+  in that library would end the gateway. Schemas are now [compiled in a child process first](limits.md).
 - OpenAI's library fails on a stream whose choices first appear out of order. A chat stream now opens all its choices at once.
 - A session that is still waiting to be admitted reports progress too. That began the stream, and turned a 503 into an error
   event, which libraries do not retry. Progress now begins a stream only once the session has a chain.

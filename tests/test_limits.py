@@ -81,3 +81,23 @@ COSTLY = {
 def test_a_schema_that_is_too_costly_to_compile_is_refused(talker, kind):
     response = talker.post(prompt="a", response_format=form(COSTLY[kind]))
     assert response.status == 400 and "simplify it" in response.read().decode()
+
+
+def test_a_request_that_is_too_much_to_tokenize_is_refused_first(talker):
+    tokenize = lambda **body: refusal(request(f"{talker.url}/tokenize", "POST", body))
+    assert tokenize(prompt="1" * 100_000) == (200, None, None)
+    assert tokenize(prompt="1" * 600_000) == (400, "context_length_exceeded", "prompt")
+    # A template may indent each of these numbers by its depth.
+    deep = json.loads("[" * 100 + ",".join("1" * 10_000) + "]" * 100)
+    assert tokenize(messages=HELLO, tools=[{"name": "f", "parameters": {"default": deep}}]) == (400, "context_length_exceeded", "tools")
+
+
+def test_an_answer_that_is_too_large_to_hold_is_refused_but_can_be_streamed(gateway):
+    echoes = {"prompt": [[1] * 1000] * 16, "n": 128, "echo": True, "max_tokens": 1}
+    assert refusal(gateway.post(**echoes)) == (400, "too_large", None)
+    with gateway.post(**echoes, stream=True) as response:
+        assert response.status == 200
+
+    # Its size shows only as it is generated.
+    odds = {"messages": HELLO, "n": 64, "max_tokens": 200, "logprobs": True, "top_logprobs": 20}
+    assert refusal(gateway.post("chat/completions", **odds)) == (400, "too_large", None)

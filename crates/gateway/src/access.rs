@@ -13,6 +13,7 @@ use subtle::ConstantTimeEq;
 use tower_http::cors::{AllowHeaders, AllowOrigin, CorsLayer};
 
 use crate::error::ApiError;
+use crate::server::Standing;
 use crate::{App, Options};
 
 pub struct Access {
@@ -39,6 +40,9 @@ pub async fn guard(
     next: Next,
 ) -> Result<Response, ApiError> {
     app.access.check(request.headers(), area)?;
+    if let Some(standing) = request.extensions().get::<Standing>() {
+        standing.trust();
+    }
     Ok(next.run(request).await)
 }
 

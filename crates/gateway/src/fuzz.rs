@@ -2,11 +2,9 @@
 
 use std::sync::Arc;
 
-use axum::extract::{FromRequest, Request};
 use axum::http::header::{AUTHORIZATION, HOST, ORIGIN};
 use axum::http::{HeaderMap, HeaderValue};
 use axum::response::IntoResponse;
-use futures::FutureExt;
 use relay_model::Model;
 
 use crate::Options;
@@ -36,8 +34,7 @@ pub fn request(input: &[u8], model: &Arc<Model>) {
 }
 
 fn read<R: Reply>(body: &[u8], served: &Served) -> Result<(), ApiError> {
-    let fields = Fields::from_request(Request::new(body.to_vec().into()), &()).now_or_never();
-    let mut fields = fields.expect("the body is all there")?;
+    let mut fields = Fields::parse(body)?;
     let (order, _) = R::read(&mut fields, served, 0)?;
     let model = served.model.info();
     assert!(order.choices() > 0 && order.sampling.check(model.vocabulary).is_ok());

@@ -18,6 +18,7 @@
 mod access;
 mod activity;
 mod api;
+mod budget;
 mod dashboard;
 mod error;
 #[cfg(feature = "fuzz")]
@@ -27,6 +28,7 @@ mod health;
 mod metrics;
 mod peer_metrics;
 mod schema;
+mod server;
 mod session;
 mod surveyor;
 
@@ -36,7 +38,6 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::serve::ListenerExt;
 use axum::{Router, middleware};
 use relay_net::{Client, Identity, NetError, NodeOptions};
 use tokio::net::{TcpListener, TcpSocket};
@@ -46,7 +47,8 @@ use tokio_util::sync::CancellationToken;
 
 use crate::access::{Access, Area};
 use crate::activity::Activity;
-use crate::api::Served;
+use crate::api::{Lanes, Served};
+use crate::budget::Budget;
 pub use crate::dashboard::{Button, Press};
 use crate::dashboard::{Directory, Invitation};
 use crate::error::ApiError;
@@ -56,7 +58,7 @@ use crate::surveyor::Surveyor;
 
 /// Left to itself the kernel buffers megabytes: thousands of tokens computed for a caller who is not reading.
 const SEND_BUFFER_BYTES: u32 = 32 * 1024;
-/// Enough for all of a gateway's callers to connect at once.
+/// Enough for all of a gateway's callers to connect at once. So many may also be connected beside its sessions' callers.
 const BACKLOG: u32 = 4096;
 /// How long callers get to read that the gateway is stopping.
 const LAST_WORDS: Duration = Duration::from_secs(1);
@@ -101,7 +103,7 @@ impl Default for Options {
 pub struct Gateway {
     client: Client,
     stopping: CancellationToken,
-    server: JoinHandle<io::Result<()>>,
+    server: JoinHandle<()>,
 }
 
 /// What all requests share.
@@ -109,6 +111,8 @@ struct App {
     client: Client,
     served: Served,
     access: Access,
+    budget: Budget,
+    lanes: Lanes,
     surveyor: Surveyor,
     directory: Directory,
     invitation: Invitation,
@@ -132,10 +136,13 @@ impl Gateway {
         let client = Client::start(node)?;
 
         let is_local = listener.local_addr().is_ok_and(|socket| socket.ip().is_loopback());
+        let most_connections = options.max_sessions.saturating_add(BACKLOG as usize);
         let app = Arc::new(App {
             client: client.clone(),
             served: Served::new(client.model().clone(), &options),
             access: Access::new(&options, is_local),
+            budget: Budget::default(),
+            lanes: Lanes::default(),
             surveyor,
             directory,
             invitation,
@@ -155,10 +162,8 @@ impl Gateway {
             .layer(app.access.cors())
             .with_state(app);
 
-        // A token must not wait for the one before it to be acknowledged.
-        let listener = listener.tap_io(|stream| drop(stream.set_nodelay(true)));
-        let server = axum::serve(listener, router).with_graceful_shutdown(stopping.clone().cancelled_owned());
-        Ok(Gateway { client, stopping, server: tokio::spawn(server.into_future()) })
+        let server = server::serve(listener, router, most_connections, stopping.clone());
+        Ok(Gateway { client, stopping, server: tokio::spawn(server) })
     }
 
     /// Ends every open response with an error, and frees its chain.

@@ -1,7 +1,5 @@
 //! A peer's `/metrics`.
 
-use std::io;
-
 use axum::Router;
 use axum::extract::State;
 use axum::http::StatusCode;
@@ -13,12 +11,18 @@ use prometheus_client::registry::Registry;
 use relay_net::{Monitor, Report};
 use relay_protocol::PeerState;
 use tokio::net::TcpListener;
+use tokio_util::sync::CancellationToken;
 
 use crate::metrics::exposition;
+use crate::server;
+
+/// Scrapers are few.
+const MOST_CONNECTIONS: usize = 64;
 
 /// Answers Prometheus for one peer, until it is dropped.
-pub async fn serve_peer_metrics(listener: TcpListener, peer: Monitor) -> io::Result<()> {
-    axum::serve(listener, Router::new().route("/metrics", get(scrape)).with_state(peer)).await
+pub async fn serve_peer_metrics(listener: TcpListener, peer: Monitor) {
+    let router = Router::new().route("/metrics", get(scrape)).with_state(peer);
+    server::serve(listener, router, MOST_CONNECTIONS, CancellationToken::new()).await
 }
 
 async fn scrape(State(peer): State<Monitor>) -> Result<Response, StatusCode> {

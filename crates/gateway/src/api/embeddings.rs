@@ -1,6 +1,5 @@
 //! OpenAI's `/v1/embeddings`: the model's last hidden states, pooled and scaled to length 1.
 
-use axum::Json;
 use axum::response::Response;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use relay_model::{Pooler, Pooling};
@@ -8,7 +7,8 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::hidden_states::little_endian;
-use super::{Fields, order};
+use super::{Answer, Fields, order};
+use crate::budget::VALUE_BYTES;
 use crate::error::ApiError;
 use crate::session::{Caller, batch};
 
@@ -31,11 +31,18 @@ pub async fn create(caller: Caller, mut fields: Fields) -> Result<Response, ApiE
     let (prompts, ignored) =
         super::read(&caller, fields, |fields, served| order::prompts(fields, "input", &served.model)).await?;
     let tokens: usize = prompts.iter().map(Vec::len).sum();
+    // Each number is summed, and then is either a JSON value or a few bytes of text.
+    let number_bytes = 20 + if matches!(encoding, Encoding::Float) { VALUE_BYTES } else { 0 };
+    let charge = caller.charge.clone();
+    charge.add(prompts.len() * width * number_bytes)?;
 
     let mut poolers: Vec<Pooler> = prompts.iter().map(|_| Pooler::new(&model, pooling)).collect();
     let start = move |index: usize| caller.tap(index, prompts[index].clone(), blocks, verify);
-    batch::collect(poolers.len(), start, |index, activations| poolers[index].push(&model, &activations))
-        .await?;
+    batch::collect(poolers.len(), start, |index, activations| {
+        poolers[index].push(&model, &activations);
+        Ok(())
+    })
+    .await?;
 
     let embeddings = poolers.iter().map(Pooler::finish).collect::<Result<Vec<_>, _>>()?;
     let entry = |(index, embedding): (usize, Vec<f32>)| {
@@ -47,6 +54,7 @@ pub async fn create(caller: Caller, mut fields: Fields) -> Result<Response, ApiE
     };
     let data: Value = embeddings.into_iter().enumerate().map(entry).collect();
     let usage = json!({"prompt_tokens": tokens, "total_tokens": tokens});
-    Ok(ignored
-        .tell(Json(json!({"object": "list", "model": model.info().name, "data": data, "usage": usage}))))
+    let mut answer = json!({"object": "list", "model": model.info().name, "usage": usage});
+    answer["data"] = data;
+    Ok(ignored.tell(Answer::new(&answer, charge)))
 }

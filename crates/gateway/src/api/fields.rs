@@ -3,11 +3,10 @@
 use std::fmt::Display;
 use std::ops::RangeInclusive;
 
-use axum::body::Bytes;
-use axum::extract::{FromRequest, Request};
 use axum::http::StatusCode;
 use serde::de::DeserializeOwned;
 use serde_json::{Map, Value};
+use tokio::sync::OwnedSemaphorePermit;
 
 use crate::error::ApiError;
 
@@ -65,35 +64,42 @@ const SETTINGS: [(&str, &str); 6] = [
     ("verbosity", r#"["medium"]"#),
 ];
 
-pub struct Fields(Map<String, Value>);
+pub struct Fields {
+    values: Map<String, Value>,
+    /// The request's turn to be read. It lasts as long as the reading, even if the caller hangs up.
+    _turn: Option<OwnedSemaphorePermit>,
+}
 
-/// Whatever the content type: `curl -d` calls JSON a form.
-impl<S: Send + Sync> FromRequest<S> for Fields {
-    type Rejection = ApiError;
-
-    async fn from_request(request: Request, state: &S) -> Result<Fields, ApiError> {
-        let body = Bytes::from_request(request, state).await;
-        let body = body.map_err(|error| ApiError::new(error.status(), "bad_input", error.body_text()))?;
-        serde_json::from_slice(&body).map(Fields).map_err(|error| {
+impl Fields {
+    pub fn parse(body: &[u8]) -> Result<Fields, ApiError> {
+        let values = serde_json::from_slice(body).map_err(|error| {
             ApiError::new(
                 StatusCode::BAD_REQUEST,
                 "bad_input",
                 format_args!("the body is no JSON object: {error}"),
             )
-        })
+        })?;
+        Ok(Fields { values, _turn: None })
     }
-}
 
-impl Fields {
+    pub fn holding(self, turn: OwnedSemaphorePermit) -> Fields {
+        Fields { _turn: Some(turn), ..self }
+    }
+
+    /// Those that have not been taken.
+    pub fn iter(&self) -> impl Iterator<Item = (&String, &Value)> {
+        self.values.iter()
+    }
+
     /// A field that is null counts as left out.
     pub fn take<T: DeserializeOwned>(&mut self, name: &'static str) -> Result<Option<T>, ApiError> {
-        let value = self.0.shift_remove(name).unwrap_or_default();
+        let value = self.values.shift_remove(name).unwrap_or_default();
         serde_json::from_value(value).map_err(|error| ApiError::bad_field(name, error))
     }
 
     /// Looks at a field without taking it.
     pub fn peek(&self, name: &str) -> Option<&Value> {
-        self.0.get(name).filter(|value| !value.is_null())
+        self.values.get(name).filter(|value| !value.is_null())
     }
 
     pub fn require<T: DeserializeOwned>(&mut self, name: &'static str) -> Result<T, ApiError> {
@@ -125,7 +131,7 @@ impl Fields {
         let is_ignored = |(name, value): &(String, Value)| {
             !value.is_null() && neutral_values(&UNSUPPORTED, name).is_none()
         };
-        Ok(self.0.into_iter().filter(is_ignored).map(|(name, _)| name).collect())
+        Ok(self.values.into_iter().filter(is_ignored).map(|(name, _)| name).collect())
     }
 
     /// For an endpoint that generates text, once it has taken all that it obeys.
@@ -137,7 +143,7 @@ impl Fields {
         let matters = |(name, value): &(&String, &Value)| {
             !value.is_null() && neutral_values(table, name).is_some_and(|neutral| !is_among(value, neutral))
         };
-        match self.0.iter().find(matters) {
+        match self.values.iter().find(matters) {
             Some((name, _)) => Err(ApiError::bad_field(name, "this is not supported here; leave it out")),
             None => Ok(()),
         }

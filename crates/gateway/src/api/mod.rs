@@ -8,6 +8,7 @@ mod completions;
 mod embeddings;
 mod fields;
 mod hidden_states;
+mod intake;
 mod messages;
 mod models;
 mod order;
@@ -19,18 +20,23 @@ mod tokens;
 use std::sync::Arc;
 
 use axum::Router;
+use axum::body::Bytes;
+use axum::http::header::CONTENT_TYPE;
 use axum::http::{HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use relay_model::{GrammarCompiler, Model};
+use serde_json::Value;
 
 pub use self::chat::ChatCompletion;
 pub use self::completions::Completion;
 pub use self::fields::Fields;
+pub use self::intake::Lanes;
 pub use self::messages::Message;
 #[cfg(feature = "fuzz")]
 pub use self::reply::Reply;
 pub use self::responses::ResponseObject;
+use crate::budget::Charge;
 use crate::error::ApiError;
 use crate::schema::SchemaChecker;
 use crate::session::Caller;
@@ -95,6 +101,32 @@ impl Ignored {
     }
 }
 
+/// A JSON answer, which stays charged to its request until the caller has read it.
+struct Answer {
+    text: String,
+    _charge: Arc<Charge>,
+}
+
+impl Answer {
+    fn new(json: &Value, charge: Arc<Charge>) -> Answer {
+        let text = json.to_string();
+        charge.settle(text.len());
+        Answer { text, _charge: charge }
+    }
+}
+
+impl AsRef<[u8]> for Answer {
+    fn as_ref(&self) -> &[u8] {
+        self.text.as_bytes()
+    }
+}
+
+impl IntoResponse for Answer {
+    fn into_response(self) -> Response {
+        ([(CONTENT_TYPE, "application/json")], Bytes::from_owner(self)).into_response()
+    }
+}
+
 /// Reads a request with `read`, off the runtime's thread, and deals with `model` and with the fields that are left.
 async fn read<T: Send + 'static>(
     caller: &Caller,
@@ -103,5 +135,9 @@ async fn read<T: Send + 'static>(
 ) -> Result<(T, Ignored), ApiError> {
     let app = caller.app.clone();
     app.served.check_name(&fields.take::<String>("model")?.unwrap_or_default())?;
-    caller.compute(move |_| Ok((read(&mut fields, &app.served)?, Ignored(fields.finish()?)))).await?
+    let read_all = move |model: &Model| {
+        intake::check_tokens(&fields, model)?;
+        Ok((read(&mut fields, &app.served)?, Ignored(fields.finish()?)))
+    };
+    caller.compute(read_all).await?
 }

@@ -4,13 +4,13 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::Json;
 use axum::response::sse::{Event, KeepAlive};
 use axum::response::{Response, Sse};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use serde_json::Value;
 
-use super::{Fields, Served};
+use super::{Answer, Fields, Served};
+use crate::budget::VALUE_BYTES;
 use crate::error::ApiError;
 use crate::generation::{self, Order, Piece};
 use crate::schema;
@@ -18,6 +18,10 @@ use crate::session::{Caller, Step, batch};
 
 /// A stall may last minutes, and proxies and libraries give up on a silent stream well before that.
 const KEEP_ALIVE: Duration = Duration::from_secs(3);
+/// In a chat, each alternative to a token is an object with a list of bytes. Only completions echo, and there it is a key
+/// and a number.
+const ALTERNATIVE_BYTES: usize = 10 * VALUE_BYTES;
+const ECHOED_ALTERNATIVE_BYTES: usize = 2 * VALUE_BYTES;
 
 /// One API's way to ask for generated text, and to answer.
 pub trait Reply: Sized + Send + 'static {
@@ -51,6 +55,9 @@ pub async fn generate<R: Reply>(caller: Caller, mut fields: Fields) -> Result<Re
         fields.refuse_unread_settings().map(|()| read)
     })
     .await?;
+    let charge = caller.charge.clone();
+    charge.add(echo_bytes(&order, is_streamed))?;
+    let token_bytes = token_bytes(&order, ALTERNATIVE_BYTES);
     let (count, order) = (order.choices(), Arc::new(order));
     let start = move |choice| {
         let pieces = generation::start(caller.clone(), order.clone(), choice);
@@ -58,8 +65,13 @@ pub async fn generate<R: Reply>(caller: Caller, mut fields: Fields) -> Result<Re
     };
     if !is_streamed {
         let mut choices: Vec<Piece> = std::iter::repeat_with(Piece::default).take(count).collect();
-        batch::collect(count, start, |choice, piece| choices[choice].append(piece)).await?;
-        return Ok(ignored.tell(Json(reply.whole(choices))));
+        let keep = |choice: usize, piece| {
+            choices[choice].append(piece);
+            // A piece has one generated token at most.
+            charge.add(token_bytes)
+        };
+        batch::collect(count, start, keep).await?;
+        return Ok(ignored.tell(Answer::new(&reply.whole(choices), charge)));
     }
 
     // The status waits for the first token, since a session may be refused up to then. But a long prefill must not pass
@@ -81,6 +93,22 @@ pub async fn generate<R: Reply>(caller: Caller, mut fields: Fields) -> Result<Re
     let events = events(reply, count, stream::iter(first_steps).chain(steps));
     let keep_alive = KeepAlive::new().interval(KEEP_ALIVE).text(r#"{"event":"waiting"}"#);
     Ok(ignored.tell(Sse::new(events.map(Ok::<_, Infallible>)).keep_alive(keep_alive)))
+}
+
+/// The memory that a token takes in an answer that is being built.
+fn token_bytes(order: &Order, alternative_bytes: usize) -> usize {
+    2 * VALUE_BYTES + order.logprobs.map_or(0, |alternatives| (alternatives + 2) * alternative_bytes)
+}
+
+/// The memory that the repeated prompts take. A stream holds only those of the choices that are running.
+fn echo_bytes(order: &Order, is_streamed: bool) -> usize {
+    let lengths = order.prompts.iter().map(Vec::len);
+    let tokens = match (order.echo, is_streamed) {
+        (false, _) => 0,
+        (true, false) => lengths.sum::<usize>() * order.n,
+        (true, true) => lengths.max().unwrap_or(0) * order.choices().min(batch::MOST_AT_ONCE),
+    };
+    tokens.saturating_mul(token_bytes(order, ECHOED_ALTERNATIVE_BYTES))
 }
 
 /// Only a stream whose choices have all ended gets its reply's end.

@@ -10,29 +10,34 @@ use axum::response::Response;
 use relay_model::InputError;
 use serde_json::{Value, json};
 
-use super::{Fields, Served, chat};
+use super::{Answer, Fields, Served, chat};
 use crate::App;
+use crate::budget::VALUE_BYTES;
 use crate::error::ApiError;
 use crate::session::Caller;
 
 pub async fn tokenize(caller: Caller, fields: Fields) -> Result<Response, ApiError> {
+    let charge = caller.charge.clone();
     let (answer, ignored) = super::read(&caller, fields, |fields, served| {
         let (tokens, model) = (encode(fields, served)?, &served.model);
+        let (as_strings, as_objects) = (fields.flag("return_token_strs")?, fields.flag("with_pieces")?);
+        charge
+            .add(tokens.len() * VALUE_BYTES * (1 + usize::from(as_strings) + 4 * usize::from(as_objects)))?;
         let pieces =
             || tokens.iter().map(|&token| String::from_utf8_lossy(&model.token_spelling(token)).into_owned());
         let mut answer =
             json!({"tokens": tokens, "count": tokens.len(), "max_model_len": model.info().context});
-        if fields.flag("return_token_strs")? {
+        if as_strings {
             answer["token_strs"] = pieces().collect();
         }
-        if fields.flag("with_pieces")? {
+        if as_objects {
             answer["tokens"] =
                 tokens.iter().zip(pieces()).map(|(id, piece)| json!({"id": id, "piece": piece})).collect();
         }
-        Ok(answer)
+        Ok(Answer::new(&answer, charge))
     })
     .await?;
-    Ok(ignored.tell(Json(answer)))
+    Ok(ignored.tell(answer))
 }
 
 fn encode(fields: &mut Fields, Served { model, .. }: &Served) -> Result<Vec<u32>, ApiError> {
@@ -60,7 +65,9 @@ pub async fn detokenize(caller: Caller, fields: Fields) -> Result<Response, ApiE
     })
     .await?;
     let text = String::from_utf8_lossy(&bytes);
-    Ok(ignored.tell(Json(json!({"prompt": text, "content": text}))))
+    // The text is in the answer twice, and the answer is first built and then written.
+    caller.charge.add(5 * text.len())?;
+    Ok(ignored.tell(Answer::new(&json!({"prompt": text, "content": text}), caller.charge)))
 }
 
 /// What lm-evaluation-harness needs in order to do without a tokenizer of its own.

@@ -12,7 +12,7 @@ use super::Step;
 use crate::error::ApiError;
 
 /// Enough for peers to batch, and few enough to leave the gateway's other callers their turn.
-const MOST_AT_ONCE: usize = 16;
+pub const MOST_AT_ONCE: usize = 16;
 
 /// The steps of one choice or one prompt. Nothing follows an error.
 pub type Task<T> = BoxStream<'static, Result<Step<T>, ApiError>>;
@@ -47,16 +47,17 @@ pub fn run<T: Send + 'static>(
     stream::try_unfold(batch, next).boxed()
 }
 
-/// Runs tasks `0..count` to their ends, and gives each output to `take` with its task's number.
+/// Runs tasks `0..count` to their ends, and gives each output to `take` with its task's number. Its error
+/// ends them all.
 pub async fn collect<T: Send + 'static>(
     count: usize,
     start: impl FnMut(usize) -> Task<T> + Send + 'static,
-    mut take: impl FnMut(usize, T),
+    mut take: impl FnMut(usize, T) -> Result<(), ApiError>,
 ) -> Result<(), ApiError> {
     let mut steps = run(count, start);
     while let Some((index, step)) = steps.try_next().await? {
         if let Step::Output(output) = step {
-            take(index, output);
+            take(index, output)?;
         }
     }
     Ok(())
@@ -136,7 +137,11 @@ mod tests {
             })
         };
         let mut outputs = Vec::new();
-        collect(40, start, |_, output| outputs.push(output)).await?;
+        collect(40, start, |_, output| {
+            outputs.push(output);
+            Ok(())
+        })
+        .await?;
         outputs.sort_unstable();
         Ok(outputs)
     }

@@ -18,6 +18,7 @@ use serde_json::{Value, json};
 use tokio_util::sync::CancellationToken;
 
 use crate::activity::Record;
+use crate::budget::Charge;
 use crate::error::ApiError;
 use crate::{App, access};
 
@@ -27,6 +28,8 @@ pub struct Caller {
     pub app: Arc<App>,
     /// Names the request in its answer and in the log. Its sessions count up from here.
     pub id: u64,
+    /// The memory that it holds.
+    pub charge: Arc<Charge>,
     /// Follows from its API key.
     cache_scope: u64,
 }
@@ -36,7 +39,8 @@ impl FromRequestParts<Arc<App>> for Caller {
 
     async fn from_request_parts(parts: &mut Parts, app: &Arc<App>) -> Result<Caller, Infallible> {
         let cache_scope = app.access.cache_scope(access::keys_given(&parts.headers));
-        Ok(Caller { app: app.clone(), id: rand::random(), cache_scope })
+        let charge = parts.extensions.get_or_insert_with(|| app.budget.open()).clone();
+        Ok(Caller { app: app.clone(), id: rand::random(), charge, cache_scope })
     }
 }
 

@@ -8,6 +8,9 @@ use std::collections::BTreeSet;
 use std::env;
 use std::path::Path;
 
+/// For a folder at the root of its server.
+const UNNAMED: &str = "model";
+
 pub struct Location {
     pub folder: Folder,
     /// A GGUF file in it. Without one, it is a Hugging Face folder.
@@ -34,12 +37,15 @@ impl Location {
     }
 
     pub fn at_url(url: &str) -> Location {
+        let url = url.split('#').next().unwrap_or(url);
         let (path, query) = url.split_at(url.find('?').unwrap_or(url.len()));
         let hub = Hub::from_environment();
         let token = hub.token.filter(|_| url.starts_with(&hub.endpoint));
         let folder = |prefix: &str| Folder::Web(WebFolder::new(format!("{prefix}/"), query.into(), token));
         let path = path.trim_end_matches("config.json").trim_end_matches('/');
         match path.rsplit_once('/').unwrap_or_default() {
+            // The name is told to everyone, so it never comes from the user, the password or the host.
+            ("http:/" | "https:/", _) => Location { folder: folder(path), gguf: None, name: UNNAMED.into() },
             (prefix, file) if file.ends_with(".gguf") => Location::of_gguf(folder(prefix), file),
             (_, last) => Location { folder: folder(path), gguf: None, name: last.into() },
         }
@@ -120,4 +126,20 @@ fn choose<'a>(files: &'a [String], quantisation: Option<&str>) -> Result<&'a str
 /// A GGUF file's name without its extension, and without its number if it is one of several.
 fn stem(file: &str) -> &str {
     split_name(file).map_or(file.trim_end_matches(".gguf"), |(stem, _)| stem)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_model_is_named_by_its_urls_path_alone() {
+        let name = |rest: &str| Location::at_url(&format!("https://ada:secret@host.gguf{rest}")).name;
+        for root in ["", "/", "//", "/config.json", "?key=secret", "/?key=a/secret", "/#secret"] {
+            assert_eq!(name(root), UNNAMED, "{root}");
+        }
+        for path in ["/fish", "/fish/config.json?secret", "/a/fish.gguf#secret"] {
+            assert_eq!(name(path), "fish", "{path}");
+        }
+    }
 }

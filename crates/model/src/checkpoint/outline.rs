@@ -25,7 +25,7 @@ pub struct Outline {
 /// The files that a checkpoint came in.
 #[derive(Debug)]
 pub struct Origin {
-    /// As the user named them.
+    /// As the user named them, less any secret in a URL.
     pub path: PathBuf,
     pub is_remote: bool,
     /// For each part.
@@ -35,7 +35,10 @@ pub struct Origin {
 impl Outline {
     /// Reads the settings and headers of a GGUF file or a Hugging Face folder, on disk or on the web.
     pub fn read(spec: &ModelSpec) -> Result<Outline, ModelError> {
-        let path = PathBuf::from(spec.to_string());
+        let path = PathBuf::from(match spec {
+            ModelSpec::Url(url) => super::web::without_secrets(url),
+            _ => spec.to_string(),
+        });
         let read = || {
             let Location { folder, gguf, name } = match spec {
                 ModelSpec::Path(path) => Location::on_disk(path),

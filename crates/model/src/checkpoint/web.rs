@@ -3,19 +3,23 @@
 use rustls::crypto::ring;
 use std::io::{self, ErrorKind, Read};
 use std::sync::Mutex;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fmt, thread};
-use ureq::config::RedirectAuthHeaders;
 use ureq::http::{Response, Uri};
 use ureq::tls::TlsConfig;
 use ureq::{Agent, Body, ResponseExt};
+use url::Url;
 
 /// How many requests a node has under way at once. Each is for a chunk, so eight fill 600 Mbit/s at a round trip of 100 ms.
 pub const PARALLEL_REQUESTS: usize = 8;
 
-/// A request is given up after so many attempts in a row that brought nothing. The wait between them doubles.
+/// A request is given up after so many attempts in a row that brought next to nothing. The wait between them doubles.
 const ATTEMPTS: u32 = 6;
 const FIRST_WAIT: Duration = Duration::from_millis(250);
+/// An attempt that brought less counts as fruitless, so that a server cannot hold a request for hours by dripping.
+const LEAST_BYTES_PER_SECOND: f64 = 2000.0;
+
+const MOST_REDIRECTS: usize = 10;
 
 /// For each stage of a request. A body that takes longer is asked for again from where it stopped.
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -60,7 +64,7 @@ impl WebFolder {
         let config = Agent::config_builder()
             .tls_config(tls.build())
             .http_status_as_error(false)
-            .redirect_auth_headers(RedirectAuthHeaders::SameHost)
+            .max_redirects(0)
             .user_agent(concat!("relay-chain/", env!("CARGO_PKG_VERSION")))
             .max_idle_connections_per_host(PARALLEL_REQUESTS)
             .timeout_resolve(Some(PATIENCE))
@@ -83,7 +87,7 @@ impl WebFolder {
     /// All of a file. Servers need not take ranges for this.
     pub fn text(&self, name: &str) -> io::Result<String> {
         let (url, mut text) = (self.url(name), Vec::new());
-        persevere(|advanced| {
+        persevere(|brought| {
             let before = text.len();
             let mut response = self.get(&url, true, (before > 0).then_some((before as u64, 0)))?;
             if !content_range(&response).is_ok_and(|(start, _)| start == before as u64) {
@@ -91,7 +95,7 @@ impl WebFolder {
             }
             let room = (MOST_TEXT_BYTES - text.len()) as u64;
             let read = response.body_mut().as_reader().take(room).read_to_end(&mut text);
-            *advanced = text.len() > before;
+            *brought = text.len().saturating_sub(before);
             read.map_err(Failure::Passing)
         })?;
         if text.len() == MOST_TEXT_BYTES {
@@ -104,9 +108,9 @@ impl WebFolder {
         format!("{}{name}{}", self.prefix, self.query)
     }
 
-    /// `range` is an offset and a length, where a length of 0 means the rest.
-    fn get(&self, url: &str, is_own: bool, range: Option<(u64, u64)>) -> Result<Response<Body>, Failure> {
-        let mut request = self.agent.get(url).header("accept-encoding", "identity");
+    /// One request. `range` is an offset and a length, where a length of 0 means the rest.
+    fn ask(&self, url: &Url, is_own: bool, range: Option<(u64, u64)>) -> Result<Response<Body>, Failure> {
+        let mut request = self.agent.get(url.as_str()).header("accept-encoding", "identity");
         if let Some((offset, length)) = range {
             let last = if length == 0 { String::new() } else { (offset + length - 1).to_string() };
             request = request.header("range", format!("bytes={offset}-{last}"));
@@ -114,7 +118,37 @@ impl WebFolder {
         if let Some(token) = self.token.as_ref().filter(|_| is_own) {
             request = request.header("authorization", format!("Bearer {token}"));
         }
-        let response = request.call().map_err(|error| Failure::Passing(io::Error::other(error)))?;
+        request.call().map_err(|error| Failure::Passing(io::Error::other(error)))
+    }
+
+    /// Follows redirects. The library would too, but it sends credentials on to any port of the same host.
+    fn follow(
+        &self,
+        url: &str,
+        mut is_own: bool,
+        range: Option<(u64, u64)>,
+    ) -> Result<Response<Body>, Failure> {
+        let malformed = |error: url::ParseError| Failure::Final(io::Error::other(error));
+        let mut url = Url::parse(url).map_err(malformed)?;
+        for _ in 0..=MOST_REDIRECTS {
+            let mut response = self.ask(&url, is_own, range)?;
+            let target = header(&response, "location").filter(|_| response.status().is_redirection());
+            let Some(target) = target else { return Ok(response) };
+            let mut next = url.join(target).map_err(malformed)?;
+            is_own &= is_same_server(&url, &next);
+            if is_own {
+                let _ = (next.set_username(url.username()), next.set_password(url.password()));
+            }
+            // Reading the body frees the connection for the next request.
+            let _ = response.body_mut().with_config().limit(1 << 16).read_to_vec();
+            url = next;
+        }
+        Err(Failure::Final(io::Error::other("the server redirects without end")))
+    }
+
+    /// A response with some of the file.
+    fn get(&self, url: &str, is_own: bool, range: Option<(u64, u64)>) -> Result<Response<Body>, Failure> {
+        let response = self.follow(url, is_own, range)?;
         let status = response.status();
         let refusal = |kind, advice| io::Error::new(kind, format!("the server answered {status}{advice}"));
         match status.as_u16() {
@@ -137,7 +171,7 @@ impl WebFile {
 
     pub fn read_exact_at(&self, bytes: &mut [u8], offset: u64) -> io::Result<()> {
         let mut filled = 0;
-        persevere(|advanced| {
+        persevere(|brought| {
             if filled == bytes.len() {
                 return Ok(());
             }
@@ -146,7 +180,7 @@ impl WebFile {
             while filled < bytes.len() {
                 match body.read(&mut bytes[filled..]).map_err(Failure::Passing)? {
                     0 => return Err(Failure::Passing(ErrorKind::ConnectionAborted.into())),
-                    count => (filled, *advanced) = (filled + count, true),
+                    count => (filled, *brought) = (filled + count, *brought + count),
                 }
             }
             // Seeing the end of the body frees the connection for the next request.
@@ -178,20 +212,26 @@ impl WebFile {
 }
 
 impl fmt::Debug for WebFile {
-    /// Leaves out the token.
+    /// Leaves out the secrets.
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.url.fmt(f)
+        without_secrets(&self.url).fmt(f)
     }
 }
 
-/// Repeats `attempt` until it succeeds or fails for good. It sets its argument if it brought any bytes.
-fn persevere<T>(mut attempt: impl FnMut(&mut bool) -> Result<T, Failure>) -> io::Result<T> {
+/// A URL without its user, password and query, for messages.
+pub fn without_secrets(url: &str) -> String {
+    let shown = |url: Url| url.origin().ascii_serialization() + url.path();
+    Url::parse(url).map_or_else(|_| "the URL".into(), shown)
+}
+
+/// Repeats `attempt` until it succeeds or fails for good. It counts the bytes that it brings in its argument.
+fn persevere<T>(mut attempt: impl FnMut(&mut usize) -> Result<T, Failure>) -> io::Result<T> {
     let mut fruitless = 0;
     loop {
-        let mut advanced = false;
-        match attempt(&mut advanced) {
+        let (mut brought, started) = (0, Instant::now());
+        match attempt(&mut brought) {
             Ok(result) => return Ok(result),
-            Err(Failure::Passing(_)) if advanced => fruitless = 0,
+            Err(Failure::Passing(_)) if is_fruitful(brought, started.elapsed()) => fruitless = 0,
             Err(Failure::Passing(_)) if fruitless + 1 < ATTEMPTS => {
                 thread::sleep(FIRST_WAIT * (1 << fruitless));
                 fruitless += 1;
@@ -201,6 +241,16 @@ fn persevere<T>(mut attempt: impl FnMut(&mut bool) -> Result<T, Failure>) -> io:
             Err(Failure::Final(error)) => return Err(error),
         }
     }
+}
+
+fn is_fruitful(bytes: usize, time: Duration) -> bool {
+    bytes as f64 > LEAST_BYTES_PER_SECOND * time.as_secs_f64()
+}
+
+/// Whether credentials for `from` may go to `to`: the same server, or its usual port for HTTPS in place of that for HTTP.
+fn is_same_server(from: &Url, to: &Url) -> bool {
+    let is_upgrade = (from.scheme(), from.port(), to.scheme(), to.port()) == ("http", None, "https", None);
+    from.origin() == to.origin() || is_upgrade && from.host() == to.host()
 }
 
 /// Where the body begins in its file, and the file's length.
@@ -226,4 +276,29 @@ fn redirection(response: &Response<Body>, url: &str) -> Option<Uri> {
 
 fn header<'a>(response: &'a Response<Body>, name: &str) -> Option<&'a str> {
     response.headers().get(name)?.to_str().ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn credentials_stay_with_their_host_port_and_scheme() {
+        let stays = |from: &str, to: &str| is_same_server(&from.parse().unwrap(), &to.parse().unwrap());
+        assert!(stays("https://a/x", "https://A:443/y") && stays("http://a", "https://a"));
+        for other in ["https://a:8443", "http://a", "http://a:443", "https://b.a", "https://a@b"] {
+            assert!(!stays("https://a", other), "{other}");
+        }
+    }
+
+    #[test]
+    fn a_server_that_drips_is_given_up() {
+        let mut attempts = 0;
+        let dripped = persevere(|brought| {
+            thread::sleep(Duration::from_millis(2));
+            (*brought, attempts) = (1, attempts + 1);
+            if attempts > ATTEMPTS { Ok(()) } else { Err(Failure::Passing(ErrorKind::TimedOut.into())) }
+        });
+        assert!(dripped.is_err());
+    }
 }

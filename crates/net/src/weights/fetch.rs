@@ -5,19 +5,30 @@ use std::io;
 use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-use futures::future::try_join_all;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use rand::seq::SliceRandom;
 use relay_model::{CHUNK_BYTES, Checkpoint, Chunk, ModelError, PARALLEL_REQUESTS, Part};
 use relay_protocol::{Advert, Contact, PeerState, Span};
 use tokio::task::spawn_blocking;
+use tokio::time::sleep;
 
+use super::wanted::{OVERDUE, Wanted};
 use super::{Ask, WEIGHTS_PROTOCOL, read, send};
 use crate::introduction::Call;
 use crate::{Client, Identity, JoinAddress, NetError, NodeOptions, peer_name};
 
 /// How many nodes are fetched from at once. Homes download several times faster than they upload.
 const SOURCES: usize = 4;
+
+/// While no chunk comes, ever more nodes are asked, up to so many at once.
+const MOST_SOURCES: usize = 64;
+
+/// Once all known nodes have been tried and no chunk comes, the swarm is surveyed again this often.
+const SURVEY_EVERY: Duration = Duration::from_secs(15);
+
+/// How often an idle source looks for work.
+const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(100);
 
 /// How many peers are tried in one round, beside those that the node joined by.
 const MOST_TRIED: usize = 48;
@@ -58,13 +69,6 @@ pub async fn fetch_ends(options: &NodeOptions) -> Result<(), NetError> {
 #[derive(Clone)]
 pub struct Fetcher(NodeOptions);
 
-/// The chunks that no source is working on.
-struct Wanted {
-    chunks: VecDeque<Chunk>,
-    bytes: u64,
-    total_bytes: u64,
-}
-
 /// The requests under way to one node, which answers them in order.
 #[derive(Default)]
 struct Pipeline {
@@ -103,25 +107,66 @@ impl Fetcher {
         let wanted = Mutex::new(self.off_thread(|fetcher| fetcher.take_stock(parts)).await?);
         let mut fruitless = 0;
         loop {
-            let Some(&Chunk { part, .. }) = lock(&wanted).chunks.front() else { return Ok(()) };
+            let Some(Chunk { part, .. }) = lock(&wanted).lacking().next() else { return Ok(()) };
             if fruitless == most_fruitless {
                 return Err(NetError::NoWeights(part));
             }
             if fruitless == 2 {
                 self.tell(FetchEvent::Waiting(part));
             }
-            tokio::time::sleep(RETRY_AFTER * fruitless.min(10)).await;
+            sleep(RETRY_AFTER * fruitless.min(10)).await;
 
             let before = lock(&wanted).bytes;
-            if self.checkpoint().is_on_the_web() {
-                try_join_all((0..PARALLEL_REQUESTS).map(|_| self.download(&wanted))).await?;
-            }
-            if !lock(&wanted).chunks.is_empty() {
-                let sources = stream::iter(self.sources(&wanted).await?).map(Ok);
-                sources.try_for_each_concurrent(SOURCES, |source| self.fetch_from(source, &wanted)).await?;
-            }
+            self.round(&wanted).await?;
             fruitless = if lock(&wanted).bytes == before { fruitless + 1 } else { 0 };
         }
+    }
+
+    /// Fetches until nothing is lacking, or every source has ended. Nodes are asked only once the web server has failed,
+    /// if there is one. But whenever no chunk has come for a while, some more are asked beside the slow sources.
+    async fn round(&self, wanted: &Mutex<Wanted>) -> Result<(), NetError> {
+        let requests = if self.checkpoint().is_on_the_web() { PARALLEL_REQUESTS } else { 0 };
+        let mut downloads: FuturesUnordered<_> = (0..requests).map(|_| self.download(wanted)).collect();
+        let (mut survey, mut calls) = (FuturesUnordered::new(), FuturesUnordered::new());
+        let (mut untried, mut called) = (VecDeque::<Contact>::new(), Vec::new());
+        let (mut extra, mut surveyed) = (0, None::<Instant>);
+        let (mut checked, mut bytes) = (Instant::now(), lock(wanted).bytes);
+        while lock(wanted).lacking().next().is_some() {
+            let width = (extra + if downloads.is_empty() { SOURCES } else { 0 }).min(MOST_SOURCES);
+            if width > 0 && surveyed.is_none() {
+                surveyed = Some(Instant::now());
+                survey.push(self.sources(wanted));
+            }
+            while calls.len() < width
+                && let Some(source) = untried.pop_front()
+            {
+                let id = source.id;
+                if !called.contains(&id) {
+                    called.push(id);
+                    calls.push(async move { self.fetch_from(source, wanted).await.map(|()| id) });
+                }
+            }
+            if downloads.is_empty() && survey.is_empty() && calls.is_empty() {
+                break;
+            }
+            tokio::select! {
+                Some(ended) = downloads.next() => ended?,
+                Some(sources) = survey.next() => untried = sources?.into(),
+                Some(ended) = calls.next() => {
+                    let ended = ended?;
+                    called.retain(|&id| id != ended);
+                }
+                () = sleep(OVERDUE.saturating_sub(checked.elapsed())) => {
+                    let before = std::mem::replace(&mut bytes, lock(wanted).bytes);
+                    checked = Instant::now();
+                    if bytes == before {
+                        extra += SOURCES;
+                        surveyed.take_if(|at| untried.is_empty() && survey.is_empty() && at.elapsed() > SURVEY_EVERY);
+                    }
+                }
+            }
+        }
+        Ok(())
     }
 
     fn take_stock(&self, parts: Vec<Part>) -> Wanted {
@@ -138,7 +183,7 @@ impl Fetcher {
         if total_bytes > 0 {
             self.tell(FetchEvent::Progress { bytes: 0, total_bytes });
         }
-        Wanted { chunks, bytes: 0, total_bytes }
+        Wanted::new(chunks, total_bytes)
     }
 
     /// Holders of what is wanted come first, which spares the founder. Any other node may have it too,
@@ -146,7 +191,7 @@ impl Fetcher {
     async fn sources(&self, wanted: &Mutex<Wanted>) -> Result<Vec<Contact>, NetError> {
         let scout = Client::start(NodeOptions { identity: Identity::random(), ..self.0.clone() })?;
         let mut adverts = scout.survey().await;
-        let mut parts: Vec<Part> = lock(wanted).chunks.iter().map(|chunk| chunk.part).collect();
+        let mut parts: Vec<Part> = lock(wanted).lacking().map(|chunk| chunk.part).collect();
         parts.dedup();
         let holds = |advert: &Advert| {
             let held = self.checkpoint().parts_for(advert.span.start..advert.span.end);
@@ -168,7 +213,7 @@ impl Fetcher {
     /// Takes chunks from the web server until it fails, or none is wanted. Only our own disk's failing is an error.
     async fn download(&self, wanted: &Mutex<Wanted>) -> Result<(), NetError> {
         loop {
-            let Some(chunk) = lock(wanted).take(&[]) else { return Ok(()) };
+            let Some(chunk) = next_chunk(wanted, &[]).await else { return Ok(()) };
             match self.off_thread(move |fetcher| fetcher.checkpoint().download_chunk(chunk)).await? {
                 Ok(bytes) => {
                     if let Some(bandwidth) = &self.0.bandwidth {
@@ -178,7 +223,7 @@ impl Fetcher {
                 }
                 Err(error) => {
                     tracing::warn!("{error}");
-                    lock(wanted).chunks.push_back(chunk);
+                    lock(wanted).give_back(chunk);
                     return Ok(());
                 }
             }
@@ -190,16 +235,19 @@ impl Fetcher {
     async fn fetch_from(&self, source: Contact, wanted: &Mutex<Wanted>) -> Result<(), NetError> {
         let (mut pipeline, mut lacks) = (Pipeline::default(), Vec::new());
         loop {
-            let more: Vec<Chunk> = (0..pipeline.room()).map_while(|_| lock(wanted).take(&lacks)).collect();
+            let take = |_| lock(wanted).take(&lacks, Instant::now());
+            let mut more: Vec<Chunk> = (0..pipeline.room()).map_while(take).collect();
             if more.is_empty() && pipeline.asked.is_empty() {
-                return Ok(());
+                // The wait is shorter than the giver's patience, so the call stays open.
+                let Some(chunk) = next_chunk(wanted, &lacks).await else { return Ok(()) };
+                more.push(chunk);
             }
             let answer = pipeline.exchange(more, &source, &self.0).await;
             let chunk = pipeline.asked.pop_front().expect("something was asked");
             let kept = match answer {
                 Ok(bytes) if bytes.is_empty() => {
                     lacks.push(chunk.part);
-                    lock(wanted).chunks.push_back(chunk);
+                    lock(wanted).give_back(chunk);
                     continue;
                 }
                 Ok(bytes) => self.keep(chunk, bytes, wanted).await?,
@@ -207,7 +255,7 @@ impl Fetcher {
             };
             if !kept {
                 tracing::info!("{} failed to give a chunk of {}", peer_name(source.id), chunk.part);
-                lock(wanted).chunks.extend([chunk].into_iter().chain(pipeline.asked));
+                pipeline.asked.into_iter().chain([chunk]).for_each(|chunk| lock(wanted).give_back(chunk));
                 return Ok(());
             }
             pipeline.arrivals.push_back(Instant::now());
@@ -222,8 +270,9 @@ impl Fetcher {
             written => written?,
         }
         let wanted = &mut lock(wanted);
-        wanted.bytes += length;
-        self.tell(FetchEvent::Progress { bytes: wanted.bytes, total_bytes: wanted.total_bytes });
+        if wanted.arrived(chunk, length) {
+            self.tell(FetchEvent::Progress { bytes: wanted.bytes, total_bytes: wanted.total_bytes });
+        }
         Ok(true)
     }
 
@@ -272,9 +321,17 @@ impl Pipeline {
     }
 }
 
-impl Wanted {
-    fn take(&mut self, except: &[Part]) -> Option<Chunk> {
-        self.chunks.remove(self.chunks.iter().position(|chunk| !except.contains(&chunk.part))?)
+/// A chunk for a source that has nothing to do. `None` once only parts that it `lacks` are wanted.
+async fn next_chunk(wanted: &Mutex<Wanted>, lacks: &[Part]) -> Option<Chunk> {
+    loop {
+        {
+            let (mut wanted, now) = (lock(wanted), Instant::now());
+            wanted.lacking().find(|chunk| !lacks.contains(&chunk.part))?;
+            if let Some(chunk) = wanted.take(lacks, now).or_else(|| wanted.take_overdue(lacks, now)) {
+                return Some(chunk);
+            }
+        }
+        sleep(LOOK_AGAIN_AFTER).await;
     }
 }
 

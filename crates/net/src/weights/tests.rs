@@ -168,3 +168,41 @@ async fn an_earlier_spans_blocks_make_way_when_the_disk_is_full() {
     fetcher.fetch_span(Span::new(1, 2)).await.unwrap();
     assert_eq!(checkpoint.lacking(Part::Block(1)), []);
 }
+
+#[tokio::test]
+async fn sources_that_drip_do_not_hold_up_a_fetch() {
+    let (files, disk) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let whole = whole_model(files.path());
+    let checkpoint = whole.checkpoint().unwrap();
+    let copy = Checkpoint::fetched("it", checkpoint.hash(), checkpoint.manifest_bytes().into(), disk.path());
+    // More of them than are asked at first, and all before the one that gives.
+    let mut sources = Vec::new();
+    for _ in 0..6 {
+        let drip = async |mut stream| {
+            write(&mut stream, &(relay_model::CHUNK_BYTES as u32).to_le_bytes()).await?;
+            loop {
+                write(&mut stream, &[0; PIECE_BYTES]).await?;
+                tokio::time::sleep(PATIENCE / 2).await;
+            }
+        };
+        sources.push(fake_giver(drip).await);
+    }
+    let give = move |mut stream| {
+        let whole = whole.clone();
+        async move {
+            loop {
+                let answer = true_answer(&whole, &read(&mut stream, 16).await?);
+                write(&mut stream, &framed(&answer)).await?;
+            }
+        }
+    };
+    sources.push(fake_giver(give).await);
+
+    let (listener, mut events) = tokio::sync::mpsc::channel(100);
+    let options =
+        NodeOptions { fetches: Some(listener), ..NodeOptions::new(Arc::new(copy.unwrap().into()), sources) };
+    let fetch = Fetcher::new(&options, None).unwrap().fetch_span(Span::new(0, 2));
+    timeout(Duration::from_secs(120), fetch).await.unwrap().unwrap();
+    let last = std::iter::from_fn(|| events.try_recv().ok()).last();
+    assert!(matches!(last, Some(FetchEvent::Progress { bytes, total_bytes }) if bytes == total_bytes));
+}

@@ -1,5 +1,5 @@
-//! A stand-in for the Hugging Face Hub, on a bad line. The Hub wants a token, and redirects to a file server that
-//! must not get it. Links to that server expire, and it breaks off transfers and sometimes has no room.
+//! A stand-in for the Hugging Face Hub, on a bad line. The Hub wants a token, and redirects to a file server on
+//! another port, which must not get it. Links to that server expire, and it breaks off transfers and sometimes has no room.
 
 use std::io::{BufRead, BufReader, Write};
 use std::net::{TcpListener, TcpStream};
@@ -41,7 +41,7 @@ impl Hub {
         let [hub, files] = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
         let state = Arc::new(State {
             dir: dir.into(),
-            file_server: format!("http://localhost:{}", files.local_addr().unwrap().port()),
+            file_server: format!("http://{}", files.local_addr().unwrap()),
             requests: 0.into(),
             sent_bytes: 0.into(),
             quota: u64::MAX.into(),

@@ -1,0 +1,132 @@
+//! Receives a request's body, and gives it a turn to be read.
+//!
+//! Parsing, the chat template and tokenizing take up to several hundred times a body's size for a moment, so only a few
+//! requests are read at once. They wait in three lanes, so that the costly kinds hold up only their own.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::extract::{FromRequest, Request};
+use axum::http::StatusCode;
+use futures::StreamExt;
+use relay_model::Model;
+use serde_json::Value;
+use tokio::sync::Semaphore;
+
+use super::Fields;
+use crate::App;
+use crate::budget::{Charge, VALUE_BYTES};
+use crate::error::ApiError;
+
+const MOST_BODY_BYTES: usize = 2 << 20;
+/// For all of a body: the largest needs 140 kbit/s.
+const BODY_TIMEOUT: Duration = Duration::from_secs(120);
+/// A longer body takes the lane for large ones.
+const SMALL_BODY_BYTES: usize = 128 << 10;
+/// The fields that can hold a JSON schema, which may take seconds to compile.
+const SCHEMA_FIELDS: [&str; 5] = ["tools", "response_format", "text", "output_format", "output_config"];
+
+/// For all texts of a request, unless the model's context asks for more. A tokenizer takes about 500 bytes for each.
+/// The largest body holds about as many tokens of English.
+const MOST_TOKENS: usize = 1 << 19;
+/// Texts are counted in pieces of this size.
+const PIECE_BYTES: usize = 32 << 10;
+
+pub struct Lanes {
+    small: Arc<Semaphore>,
+    with_schemas: Arc<Semaphore>,
+    large: Arc<Semaphore>,
+}
+
+impl Default for Lanes {
+    fn default() -> Lanes {
+        let [small, with_schemas, large] = [4, 2, 1].map(|at_once| Arc::new(Semaphore::new(at_once)));
+        Lanes { small, with_schemas, large }
+    }
+}
+
+/// Whatever the content type: `curl -d` calls JSON a form.
+impl FromRequest<Arc<App>> for Fields {
+    type Rejection = ApiError;
+
+    async fn from_request(mut request: Request, app: &Arc<App>) -> Result<Fields, ApiError> {
+        let charge = request.extensions_mut().get_or_insert_with(|| app.budget.open()).clone();
+        let late =
+            |_| ApiError::new(StatusCode::REQUEST_TIMEOUT, "bad_input", "the body took too long to come");
+        let body = tokio::time::timeout(BODY_TIMEOUT, receive(request.into_body(), &charge))
+            .await
+            .map_err(late)??;
+
+        let Lanes { small, with_schemas, large } = &app.lanes;
+        let parse_in = async |lane: &Arc<Semaphore>| {
+            let turn = lane.clone().acquire_owned().await.expect("a lane is never closed");
+            Fields::parse(&body).map(|fields| fields.holding(turn))
+        };
+        let is_small = body.len() <= SMALL_BODY_BYTES;
+        let mut fields = parse_in(if is_small { small } else { large }).await?;
+        if is_small && SCHEMA_FIELDS.iter().any(|name| fields.peek(name).is_some()) {
+            // It waits as bytes, which are far smaller.
+            drop(fields);
+            fields = parse_in(with_schemas).await?;
+        }
+        // Some of it is kept, as a prompt's ids or a schema.
+        charge.add(fields.iter().map(|(_, value)| count_values(value)).sum::<usize>() * VALUE_BYTES)?;
+        Ok(fields)
+    }
+}
+
+async fn receive(body: Body, charge: &Charge) -> Result<Vec<u8>, ApiError> {
+    let (mut pieces, mut bytes) = (body.into_data_stream(), Vec::new());
+    while let Some(piece) = pieces.next().await {
+        let piece = piece.map_err(|error| ApiError::new(StatusCode::BAD_REQUEST, "bad_input", error))?;
+        if bytes.len() + piece.len() > MOST_BODY_BYTES {
+            let advice = format!("a body may have up to {MOST_BODY_BYTES} bytes");
+            return Err(ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, "bad_input", advice));
+        }
+        charge.add(piece.len())?;
+        bytes.extend_from_slice(&piece);
+    }
+    Ok(bytes)
+}
+
+fn count_values(json: &Value) -> usize {
+    1 + match json {
+        Value::Array(items) => items.iter().map(count_values).sum(),
+        Value::Object(fields) => fields.values().map(count_values).sum(),
+        _ => 0,
+    }
+}
+
+/// Refuses a request that is too much to tokenize at once, by counting it in pieces.
+pub fn check_tokens(fields: &Fields, model: &Model) -> Result<(), ApiError> {
+    let most = MOST_TOKENS.max(2 * model.info().context as usize);
+    let field_over = |count: &dyn Fn(&str) -> usize| {
+        let mut total = 0;
+        fields.iter().find(|(_, value)| {
+            total += count_tokens(value, 0, count);
+            total > most
+        })
+    };
+    let in_pieces = |text: &str| {
+        let encode = |piece| model.encode_bare(&String::from_utf8_lossy(piece)).len();
+        text.as_bytes().chunks(PIECE_BYTES).map(encode).sum()
+    };
+    // A token has at least one byte, which spares nearly every request the counting.
+    let Some((name, _)) = field_over(&str::len).and_then(|_| field_over(&in_pieces)) else { return Ok(()) };
+    let problem = format!("the request's texts have over {most} tokens together");
+    Err(ApiError::bad_field(name, problem).with_code("context_length_exceeded"))
+}
+
+/// A chat template may write a tool's schema with each value indented by its depth. Lists of token ids are not that deep.
+fn count_tokens(json: &Value, depth: usize, count: &dyn Fn(&str) -> usize) -> usize {
+    let inner = |value| count_tokens(value, depth + 1, count);
+    let indentation = if depth > 2 { depth } else { 0 };
+    indentation
+        + match json {
+            Value::String(text) => count(text),
+            Value::Array(items) => items.iter().map(inner).sum(),
+            Value::Object(fields) => fields.iter().map(|(key, value)| count(key) + inner(value)).sum(),
+            _ => 0,
+        }
+}

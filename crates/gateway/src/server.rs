@@ -1,0 +1,159 @@
+//! Accepts HTTP connections, and limits what they can hold before any key has been checked.
+
+use std::collections::VecDeque;
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use axum::Router;
+use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::{AbortHandle, JoinSet};
+use tokio_util::sync::CancellationToken;
+
+/// For a request's line and headers together, as in Node.js. A longer one is answered with 431.
+const MOST_HEAD_BYTES: usize = 16 << 10;
+/// For a request's headers, counted from the connection's start or from the answer before. As in nginx.
+const HEAD_TIMEOUT: Duration = Duration::from_secs(60);
+/// After an error in accepting, which is mostly a lack of file descriptors.
+const ACCEPT_AGAIN_AFTER: Duration = Duration::from_millis(10);
+
+/// Comes with each request of a connection.
+#[derive(Clone, Default)]
+pub struct Standing(Arc<AtomicBool>);
+
+impl Standing {
+    /// A request has been let in, so its connection no longer makes way for new ones.
+    pub fn trust(&self) {
+        self.0.store(true, Ordering::Relaxed);
+    }
+}
+
+#[derive(Default)]
+struct Connections {
+    all: JoinSet<()>,
+    /// Oldest first. Some have been trusted since, or have ended.
+    strangers: VecDeque<(Standing, AbortHandle)>,
+}
+
+/// Answers until `stopping`, and then until the answers under way are sent. At `most_connections`, the oldest stranger's
+/// makes way for a new one. If there is none, the new one is closed.
+pub async fn serve(
+    listener: TcpListener,
+    router: Router,
+    most_connections: usize,
+    stopping: CancellationToken,
+) {
+    let mut connections = Connections::default();
+    while let Some(accepted) = stopping.run_until_cancelled(listener.accept()).await {
+        connections.forget_ended();
+        let Ok((stream, _)) = accepted else {
+            connections.close_a_stranger().await;
+            tokio::time::sleep(ACCEPT_AGAIN_AFTER).await;
+            continue;
+        };
+        if connections.all.len() < most_connections || connections.close_a_stranger().await {
+            let standing = Standing::default();
+            let task =
+                connections.all.spawn(answer(stream, router.clone(), standing.clone(), stopping.clone()));
+            connections.strangers.push_back((standing, task));
+        }
+    }
+    drop(listener);
+    while connections.all.join_next().await.is_some() {}
+}
+
+impl Connections {
+    fn forget_ended(&mut self) {
+        while self.all.try_join_next().is_some() {}
+        if self.strangers.len() > 2 * self.all.len() {
+            self.strangers.retain(|(_, task)| !task.is_finished());
+        }
+    }
+
+    /// False if there is none.
+    async fn close_a_stranger(&mut self) -> bool {
+        while let Some((Standing(is_trusted), task)) = self.strangers.pop_front() {
+            if !is_trusted.load(Ordering::Relaxed) && !task.is_finished() {
+                task.abort();
+                self.all.join_next().await;
+                return true;
+            }
+        }
+        false
+    }
+}
+
+async fn answer(stream: TcpStream, router: Router, standing: Standing, stopping: CancellationToken) {
+    // A token must not wait for the one before it to be acknowledged.
+    let _ = stream.set_nodelay(true);
+    let router = TowerToHyperService::new(router);
+    let service = service_fn(move |mut request| {
+        request.extensions_mut().insert(standing.clone());
+        router.call(request)
+    });
+    let mut http = http1::Builder::new();
+    http.timer(TokioTimer::new()).header_read_timeout(HEAD_TIMEOUT).max_buf_size(MOST_HEAD_BYTES);
+    let mut connection = pin!(http.serve_connection(TokioIo::new(stream), service));
+    if stopping.run_until_cancelled(connection.as_mut()).await.is_none() {
+        connection.as_mut().graceful_shutdown();
+        let _ = connection.await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use axum::Extension;
+    use axum::routing::get;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    use super::*;
+
+    /// Starts a server whose `/key` lets a caller in, and gives the way to connect to it.
+    async fn server(most_connections: usize) -> impl AsyncFn() -> TcpStream {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        let router = Router::new().route("/key", get(async |standing: Extension<Standing>| standing.trust()));
+        tokio::spawn(serve(listener, router, most_connections, CancellationToken::new()));
+        async move || TcpStream::connect(address).await.unwrap()
+    }
+
+    /// The answer's status, or nothing if the connection is closed.
+    async fn status(stream: &mut TcpStream, path: &str) -> String {
+        let _ = stream.write_all(format!("GET {path} HTTP/1.1\r\n\r\n").as_bytes()).await;
+        let mut head = [0; 1000];
+        let length = stream.read(&mut head).await.unwrap_or(0);
+        String::from_utf8_lossy(&head[..length]).split(' ').nth(1).unwrap_or_default().into()
+    }
+
+    #[tokio::test]
+    async fn strangers_make_way_and_callers_who_were_let_in_do_not() {
+        let connect = server(2).await;
+        let (mut first, mut stranger) = (connect().await, connect().await);
+        assert_eq!([status(&mut first, "/key").await, status(&mut stranger, "/").await], ["200", "404"]);
+        let mut second = connect().await;
+        assert_eq!([status(&mut second, "/key").await, status(&mut stranger, "/").await], ["200", ""]);
+        assert_eq!(
+            [status(&mut connect().await, "/key").await, status(&mut first, "/key").await],
+            ["", "200"]
+        );
+    }
+
+    #[tokio::test]
+    async fn a_head_is_limited_in_size_and_in_time() {
+        let connect = server(2).await;
+        assert_ne!(status(&mut connect().await, &format!("/key?{}", "a".repeat(20_000))).await, "200");
+
+        let mut idle = connect().await;
+        idle.write_all(b"GET /key HTTP/1.1\r\nX: ").await.unwrap();
+        assert_eq!(status(&mut connect().await, "/key").await, "200");
+        tokio::time::pause();
+        tokio::time::sleep(2 * HEAD_TIMEOUT).await;
+        tokio::time::resume();
+        tokio::time::timeout(HEAD_TIMEOUT / 2, idle.read_to_end(&mut Vec::new())).await.unwrap().unwrap();
+    }
+}
