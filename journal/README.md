@@ -52,6 +52,7 @@ One file for each decision: the problem, the options with their numbers, and the
 | [command-line](command-line.md) | the commands, and the loopback benchmark |
 | [gateway](gateway.md) | the OpenAI API and the dashboard |
 | [api](api.md) | tool calls read off the chat template and enforced by a grammar; scoring at the speed of prefill |
+| [answer-formats](answer-formats.md) | one description of an answer's markup gives both its grammar and its reader; why no parser library |
 | [volunteers](volunteers.md) | joining with one command, and fetching weights |
 | [decoders](decoders.md) | fuzzing every decoder and both state machines |
 | [hostile-messages](hostile-messages.md) | only shown peers influence a token; a fuzzer that forges series of well-formed messages |

@@ -22,16 +22,28 @@ TEMPLATE = """\
 {% if add_generation_prompt %}assistant: {% endif %}"""
 
 
-def write_talker(folder):
+# The thinker is a talker whose every turn opens with thoughts.
+THINK, THOUGHT = 246, 247
+THINKING_TEMPLATE = TEMPLATE.replace(
+    "{{ message.content }}",
+    "{% if message.reasoning_content %}<think>{{ message.reasoning_content }}</think>{% endif %}{{ message.content }}",
+).replace("assistant: {% endif %}", "assistant: <think>{% if enable_thinking is false %}</think>{% endif %}{% endif %}")
+
+
+def write_thinker(folder):
+    return write_talker(folder, THINKING_TEMPLATE, CONTROL_TOKENS | {THINK: "<think>", THOUGHT: "</think>"})
+
+
+def write_talker(folder, template=TEMPLATE, controls=CONTROL_TOKENS):
     run("export", folder, "--model", MODEL)
-    vocabulary = {f"<0x{byte:02X}>": byte for byte in range(min(LONG_TOKENS))}
-    vocabulary |= {text: id for id, text in (LONG_TOKENS | CONTROL_TOKENS).items()}
+    vocabulary = {f"<0x{byte:02X}>": byte for byte in range(min(LONG_TOKENS | controls))}
+    vocabulary |= {text: id for id, text in (LONG_TOKENS | controls).items()}
     flags = {"special": True, "single_word": False, "lstrip": False, "rstrip": False, "normalized": False}
     start, text = {"SpecialToken": {"id": "<|start|>", "type_id": 0}}, {"Sequence": {"id": "A", "type_id": 0}}
     files = {
         "tokenizer.json": {
             "model": {"type": "BPE", "vocab": vocabulary, "merges": [], "byte_fallback": True},
-            "added_tokens": [{"id": id, "content": text, **flags} for id, text in CONTROL_TOKENS.items()],
+            "added_tokens": [{"id": id, "content": text, **flags} for id, text in controls.items()],
             "post_processor": {
                 "type": "TemplateProcessing",
                 "single": [start, text],
@@ -39,7 +51,7 @@ def write_talker(folder):
                 "special_tokens": {"<|start|>": {"id": "<|start|>", "ids": [START], "tokens": ["<|start|>"]}},
             },
         },
-        "tokenizer_config.json": {"chat_template": TEMPLATE, "bos_token": "<|start|>", "eos_token": "<|end|>"},
+        "tokenizer_config.json": {"chat_template": template, "bos_token": "<|start|>", "eos_token": "<|end|>"},
         "generation_config.json": {"eos_token_id": END},
     }
     for name, content in files.items():

@@ -88,7 +88,7 @@ pub fn manifest(input: &[u8]) {
 fn open_and_run(path: &Path) {
     let Ok(model) = Model::open(&ModelSpec::Path(path.into())).map(Arc::new) else { return };
     let Ok(reference) = Reference::new(model.clone()) else { return };
-    let chat = model.chat_prompt(&[ChatMessage::new("user", " hi")]);
+    let chat = model.chat_prompt(&[ChatMessage::new("user", " hi")]).map(|(prompt, _)| prompt);
     let prompts = [chat.unwrap_or_default(), model.encode("hi é1</s>"), vec![0]];
     let prompt = prompts.iter().find(|prompt| model.info().check_prompt(prompt, 1).is_ok());
     if let Some(prompt) = prompt {

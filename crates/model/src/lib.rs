@@ -50,7 +50,8 @@ mod utf8;
 
 pub use block::{Block, Cache, Lane, PAGE_POSITIONS};
 pub use chat::{
-    CallParser, CallPiece, Chat, ChatMessage, ChatTemplate, ResponseFormat, Tool, ToolCall, ToolChoice,
+    AnswerFormat, AnswerReader, CallPiece, Chat, ChatMessage, ChatTemplate, Parts, ResponseFormat, Tool,
+    ToolCall, ToolChoice,
 };
 pub use checkpoint::{CHUNK_BYTES, Checkpoint, Chunk, Outline, PARALLEL_REQUESTS, Part};
 pub use digest::Digest;

@@ -6,8 +6,8 @@ use crate::decoder::{Config, Embedding, Head, Layer, Source};
 use crate::seeded::Seeded;
 use crate::text::Text;
 use crate::{
-    Block, Chat, ChatMessage, ChatTemplate, Checkpoint, History, InputError, Kernels, ModelError, ModelInfo,
-    ModelSpec,
+    AnswerFormat, Block, Chat, ChatMessage, ChatTemplate, Checkpoint, History, InputError, Kernels,
+    ModelError, ModelInfo, ModelSpec,
 };
 use crate::{NotFinite, Outline, Part, Precision, Sampling, hashed, known_answer, seeded};
 use rayon::prelude::*;
@@ -231,8 +231,8 @@ impl Model {
         self.text().tokens(text, false)
     }
 
-    /// The tokens after which the model gives the assistant's next turn.
-    pub fn chat_prompt(&self, messages: &[ChatMessage]) -> Result<Vec<u32>, InputError> {
+    /// The tokens after which the model gives the assistant's next turn, and how that turn is written.
+    pub fn chat_prompt(&self, messages: &[ChatMessage]) -> Result<(Vec<u32>, AnswerFormat), InputError> {
         Chat { messages: messages.to_vec(), ..Chat::default() }.prompt(self)
     }
 

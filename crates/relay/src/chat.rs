@@ -4,7 +4,7 @@ use std::io::{self, IsTerminal};
 use std::path::PathBuf;
 
 use clap::builder::BoolishValueParser;
-use relay_model::{ChatMessage, InputError, Model};
+use relay_model::{AnswerFormat, ChatMessage, InputError, Model};
 use relay_net::Client;
 use rustyline::DefaultEditor;
 use rustyline::error::ReadlineError;
@@ -80,7 +80,7 @@ async fn answer(
 ) -> anyhow::Result<()> {
     let model = client.model();
     conversation.messages.push(ChatMessage::new("user", question));
-    let (prompt, forgotten) = conversation.fit(model, generation.max_tokens)?;
+    let (prompt, format, forgotten) = conversation.fit(model, generation.max_tokens)?;
     if forgotten > 0 {
         output.note(format_args!(
             "forgot the oldest {} to fit the model's context",
@@ -91,13 +91,13 @@ async fn answer(
     let room = model.info().context.saturating_sub(request.prompt.len() as u32);
     request.max_tokens = request.max_tokens.min(room.max(1));
 
-    let mut transcript = Transcript::start(client, request, Show::Answer, output);
+    let mut transcript = Transcript::start(client, request, format, Show::Answer, output);
     tokio::select! {
         result = transcript.until_end() => result?,
         _ = tokio::signal::ctrl_c(), if may_interrupt => transcript.interrupt()?,
     }
     transcript.tell_if_cut_short();
-    conversation.messages.push(ChatMessage::new("assistant", transcript.text()));
+    conversation.messages.push(transcript.into_message());
     Ok(())
 }
 
@@ -114,16 +114,16 @@ impl Conversation {
         Conversation { first_question: messages.len(), messages }
     }
 
-    /// The prompt, and how many of the oldest exchanges were forgotten to leave room for an answer.
-    fn fit(&mut self, model: &Model, max_tokens: u32) -> Result<(Vec<u32>, usize), InputError> {
+    /// The prompt, its answer's format, and how many of the oldest exchanges were forgotten to leave room for an answer.
+    fn fit(&mut self, model: &Model, max_tokens: u32) -> Result<(Vec<u32>, AnswerFormat, usize), InputError> {
         let context = model.info().context;
         // An answer is seldom as long as it may be, so it is not worth more than half of the context.
         let most = (context - max_tokens.min(context / 2)) as usize;
         let mut forgotten = 0;
         loop {
-            let prompt = model.chat_prompt(&self.messages)?;
+            let (prompt, format) = model.chat_prompt(&self.messages)?;
             if prompt.len() <= most || self.messages.len() == self.first_question + 1 {
-                return Ok((prompt, forgotten));
+                return Ok((prompt, format, forgotten));
             }
             self.messages.drain(self.first_question..self.first_question + 2);
             forgotten += 1;
@@ -182,7 +182,7 @@ mod tests {
         {
             conversation.messages.push(ChatMessage::new(role, letter.repeat(quarter)));
         }
-        let (prompt, forgotten) = conversation.fit(&model, 10).unwrap();
+        let (prompt, _, forgotten) = conversation.fit(&model, 10).unwrap();
         let text = String::from_iter(prompt.iter().map(|&byte| char::from(byte as u8)));
         assert!(text.starts_with("system: Be brief.\nuser: ccc") && text.ends_with("eee\nassistant:"));
         assert_eq!(forgotten, 1);

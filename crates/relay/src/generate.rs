@@ -4,7 +4,7 @@ use std::io::{self, IsTerminal};
 
 use anyhow::ensure;
 use clap::builder::BoolishValueParser;
-use relay_model::ChatMessage;
+use relay_model::{AnswerFormat, ChatMessage};
 use relay_net::Client;
 
 use crate::failure::BadInput;
@@ -41,15 +41,18 @@ pub async fn run(Args { swarm, text, chat, ids, generation }: Args, output: Outp
         text => text,
     };
     let client = Client::start(swarm.client_options(&swarm.cached_memory(), output).await?)?;
+    let mut format = AnswerFormat::default();
     let (prompt, show) = match text {
         Some(content) if chat => {
-            (client.model().chat_prompt(&[ChatMessage::new("user", content)])?, Show::Text)
+            let prompt;
+            (prompt, format) = client.model().chat_prompt(&[ChatMessage::new("user", content)])?;
+            (prompt, Show::Text)
         }
         Some(text) => (client.model().encode(&text), Show::Text),
         None => (ids, Show::Ids),
     };
 
-    let mut transcript = Transcript::start(&client, generation.request(prompt), show, output);
+    let mut transcript = Transcript::start(&client, generation.request(prompt), format, show, output);
     let result = transcript.until_end().await;
     transcript.tell_if_cut_short();
     drop(transcript);

@@ -18,6 +18,8 @@ pub struct Live {
     screen: ProgressBar,
     /// The last line of text, which is still growing.
     line: String,
+    /// Whether that line is the model's thoughts, which are dim.
+    is_thought: bool,
     chain: Vec<(NodeId, Span)>,
     /// The hops that repairs have brought in.
     replacements: Vec<(NodeId, Span)>,
@@ -46,6 +48,7 @@ impl Live {
         Some(Live {
             screen,
             line: String::new(),
+            is_thought: false,
             chain: Vec::new(),
             replacements: Vec::new(),
             repairs: 0,
@@ -77,14 +80,35 @@ impl Live {
         let now = Instant::now();
         self.times = Some((self.times.map_or(now, |(first, _)| first), now));
         self.tokens += 1;
+        self.write(text, false)?;
+        self.redraw();
+        Ok(())
+    }
+
+    /// Adds the thoughts of the token that comes next.
+    pub fn thoughts(&mut self, text: &str) -> io::Result<()> {
+        self.write(text, true)
+    }
+
+    /// A blank line parts thoughts from text.
+    fn write(&mut self, text: &str, is_thought: bool) -> io::Result<()> {
+        if !text.is_empty() && is_thought != self.is_thought {
+            if !self.line.is_empty() {
+                self.write("\n\n", self.is_thought)?;
+            }
+            self.is_thought = is_thought;
+        }
         self.line += &text.replace('\t', "    ");
         let columns = columns();
         while let Some(finished) = take_line(&mut self.line, columns) {
             self.screen.set_prefix("");
-            self.screen.suspend(|| writeln!(io::stdout(), "{finished}"))?;
+            self.screen.suspend(|| writeln!(io::stdout(), "{}", self.styled(&finished)))?;
         }
-        self.redraw();
         Ok(())
+    }
+
+    fn styled(&self, line: &str) -> String {
+        if self.is_thought { style(line).dim().italic().to_string() } else { line.to_owned() }
     }
 
     pub fn stall(&mut self, advice: Option<String>) {
@@ -106,7 +130,7 @@ impl Live {
     pub fn finish(self, rest: &str, always_details: bool) -> io::Result<()> {
         self.screen.finish_and_clear();
         if self.tokens > 0 {
-            writeln!(io::stdout(), "{}{rest}", self.line)?;
+            writeln!(io::stdout(), "{}{rest}", self.styled(&self.line))?;
             if always_details || self.repairs > 0 {
                 writeln!(io::stderr(), "\n{}", self.details(self.notes.len()))?;
             }
@@ -125,7 +149,7 @@ impl Live {
             Some(advice) => style(format!("stalled: {advice}")).yellow().for_stderr().to_string(),
             None => self.pace().or(self.prefill.clone()).unwrap_or_else(|| "no pace yet".to_owned()),
         };
-        self.screen.set_prefix(format!("{}\n\n{}", self.line, self.details(NOTES_SHOWN)));
+        self.screen.set_prefix(format!("{}\n\n{}", self.styled(&self.line), self.details(NOTES_SHOWN)));
         self.screen.set_message(format!(
             "{}, {}, {state}",
             count(self.tokens, "token"),

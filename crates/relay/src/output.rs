@@ -98,6 +98,8 @@ pub enum Event {
         index: u32,
         id: u32,
         text: String,
+        #[serde(skip_serializing_if = "String::is_empty")]
+        reasoning_content: String,
     },
     Stalled {
         reason: &'static str,
@@ -140,6 +142,13 @@ impl Output {
     /// Tells of something that the user should fix, even under `--quiet`.
     pub fn warn(self, text: impl Display) {
         let _ = writeln!(io::stderr(), "warning: {text}");
+    }
+
+    /// Shows a model's thoughts as they come. They are no part of the result, so they go to stderr.
+    pub fn thoughts(self, text: &str) {
+        if !self.quiet && !self.json {
+            let _ = write!(io::stderr(), "{}", console::style(text).for_stderr().dim());
+        }
     }
 
     /// Tells of progress. That nobody listens is no reason to stop.

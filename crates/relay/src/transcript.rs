@@ -1,4 +1,4 @@
-//! Shows a session as it runs: tokens on stdout, routes and stalls on stderr, or all as JSON events.
+//! Shows a session as it runs: tokens on stdout, thoughts, routes and stalls on stderr, or all as JSON events.
 
 use std::fmt::Display;
 use std::io::{self, IsTerminal};
@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use console::style;
 use futures::StreamExt;
-use relay_model::{Generated, Model, Utf8Stream};
+use relay_model::{AnswerFormat, AnswerReader, ChatMessage, Generated, Model, Parts};
 use relay_net::{Client, NetError, Session, peer_name};
 use relay_protocol::{NodeId, Request, SessionEvent, Span, Stall};
 
@@ -27,29 +27,41 @@ pub struct Transcript {
     model: Arc<Model>,
     show: Show,
     output: Output,
-    text: Utf8Stream,
+    reader: AnswerReader,
+    /// All that has been shown.
+    answer: Parts,
     on_terminal: bool,
     /// On a terminal this takes the place of notes, until the session ends.
     live: Option<Live>,
     /// Whether tokens have been written since the last line break of ours.
     mid_line: bool,
+    /// The same for thoughts.
+    mid_thought: bool,
     chain: Vec<(NodeId, Span)>,
     generated: Generated,
     max_tokens: u32,
 }
 
 impl Transcript {
-    pub fn start(client: &Client, request: Request, show: Show, output: Output) -> Transcript {
+    pub fn start(
+        client: &Client,
+        request: Request,
+        format: AnswerFormat,
+        show: Show,
+        output: Output,
+    ) -> Transcript {
         Transcript {
             max_tokens: request.max_tokens,
             session: client.generate(request),
             model: client.model().clone(),
             show,
             output,
-            text: Utf8Stream::default(),
+            reader: AnswerReader::new(format),
+            answer: Parts::default(),
             on_terminal: io::stdout().is_terminal(),
             live: if output.json || output.quiet { None } else { Live::start() },
             mid_line: false,
+            mid_thought: false,
             chain: Vec::new(),
             generated: Generated::default(),
         }
@@ -77,10 +89,9 @@ impl Transcript {
         &self.generated
     }
 
-    /// The same as text.
-    pub fn text(&self) -> String {
-        let bytes = self.generated.tokens.iter().flat_map(|&token| self.model.token_bytes(token));
-        String::from_utf8_lossy(&Vec::from_iter(bytes)).into_owned()
+    /// The same as the assistant's turn.
+    pub fn into_message(self) -> ChatMessage {
+        ChatMessage { thoughts: self.answer.thoughts, ..ChatMessage::new("assistant", self.answer.text) }
     }
 
     pub fn tell_if_cut_short(&self) {
@@ -101,6 +112,7 @@ impl Transcript {
             live.note(text.to_string());
             return Ok(());
         }
+        self.end_thought();
         if self.on_terminal || self.show == Show::Ids {
             self.end_line()?;
         }
@@ -177,21 +189,40 @@ impl Transcript {
 
     fn on_token(&mut self, index: u32, id: u32) -> io::Result<()> {
         self.generated.tokens.push(id);
-        let text = self.text.push(&self.model.token_bytes(id));
+        let parts = self.reader.push(&self.model, id);
         let shown = match self.show {
             Show::Ids => format!("{}{id}", if self.mid_line { " " } else { "" }),
-            // Strangers' peers computed this: it must not get to steer the terminal.
-            _ if self.on_terminal => {
-                text.replace(|c: char| c.is_control() && c != '\n' && c != '\t', "\u{fffd}")
-            }
-            _ => text.clone(),
+            _ if self.on_terminal => harmless(&parts.text),
+            _ => parts.text.clone(),
         };
+        self.show_thoughts(&parts.thoughts)?;
         match &mut self.live {
             Some(live) => live.token(&shown)?,
-            None => self.output.text(shown)?,
+            None => self.show_text(&shown)?,
         }
-        self.mid_line = true;
-        self.output.event(&Event::Token { index, id, text })
+        self.mid_line |= !shown.is_empty();
+        self.answer.append(parts.clone());
+        self.output.event(&Event::Token { index, id, text: parts.text, reasoning_content: parts.thoughts })
+    }
+
+    fn show_thoughts(&mut self, thoughts: &str) -> io::Result<()> {
+        match &mut self.live {
+            _ if thoughts.is_empty() => {}
+            Some(live) => live.thoughts(&harmless(thoughts))?,
+            None => {
+                self.output.thoughts(&harmless(thoughts));
+                self.mid_thought = true;
+            }
+        }
+        Ok(())
+    }
+
+    fn show_text(&mut self, text: &str) -> io::Result<()> {
+        if !text.is_empty() {
+            self.end_thought();
+            self.mid_line = true;
+        }
+        self.output.text(text)
     }
 
     fn on_stall(&mut self, stall: Stall) -> io::Result<()> {
@@ -211,18 +242,35 @@ impl Transcript {
     }
 
     fn end_tokens(&mut self) -> io::Result<()> {
-        let rest = if self.show != Show::Ids { self.text.finish() } else { String::new() };
+        let rest = if self.show != Show::Ids { self.reader.finish() } else { Parts::default() };
+        self.show_thoughts(&rest.thoughts)?;
+        self.answer.append(rest.clone());
         if let Some(live) = self.live.take() {
             self.mid_line = false;
-            return live.finish(&rest, self.show != Show::Answer);
+            return live.finish(&rest.text, self.show != Show::Answer);
         }
-        self.output.text(rest)?;
+        self.show_text(&rest.text)?;
+        self.end_thought();
+        // An answer with no text still has its line.
+        self.mid_line |=
+            self.show != Show::Ids && self.answer.text.is_empty() && !self.generated.tokens.is_empty();
         self.end_line()
+    }
+
+    fn end_thought(&mut self) {
+        if std::mem::take(&mut self.mid_thought) {
+            self.output.thoughts("\n");
+        }
     }
 
     fn end_line(&mut self) -> io::Result<()> {
         if std::mem::take(&mut self.mid_line) { self.output.text('\n') } else { Ok(()) }
     }
+}
+
+/// Strangers' peers computed `text`: it must not get to steer the terminal.
+fn harmless(text: &str) -> String {
+    text.replace(|c: char| c.is_control() && c != '\n' && c != '\t', "\u{fffd}")
 }
 
 fn named(chain: &[(NodeId, Span)]) -> Vec<(String, u16, u16)> {

@@ -62,10 +62,11 @@ impl Reply for ChatCompletion {
 
     fn whole(mut self, choices: Vec<Piece>) -> Value {
         let whole_choice = |(index, piece): (usize, &Piece)| {
-            let calls = piece.whole_calls(|call| self.call_id(index, call));
-            let content = (calls.is_empty() || !piece.text.is_empty()).then_some(&piece.text);
+            let calls = piece.parts.whole_calls(|call| self.call_id(index, call));
+            let content = (calls.is_empty() || !piece.parts.text.is_empty()).then_some(&piece.parts.text);
             let mut choice = self.choice(index, piece);
             choice["message"] = json!({"role": "assistant", "content": content});
+            add_thoughts(&mut choice["message"], &piece.parts.thoughts);
             if !calls.is_empty() {
                 choice["message"]["tool_calls"] = calls.into_iter().map(call_json).collect();
             }
@@ -89,9 +90,10 @@ impl Reply for ChatCompletion {
     fn piece(&mut self, index: usize, piece: Piece) -> Vec<Event> {
         let (mut choice, mut calls_made) = (self.choice(index, &piece), self.calls_made[index]);
         let delta = &mut choice["delta"];
-        delta["content"] = piece.text.into();
+        delta["content"] = piece.parts.text.into();
+        add_thoughts(delta, &piece.parts.thoughts);
         let mut calls: Vec<Value> = Vec::new();
-        for call in piece.calls {
+        for call in piece.parts.calls {
             match call {
                 CallPiece::Begin(name) => {
                     let mut call = call_json(ToolCall {
@@ -146,6 +148,12 @@ impl ChatCompletion {
 
     fn call_id(&self, choice: usize, call: usize) -> String {
         format!("call_{:016x}_{choice}_{call}", self.id)
+    }
+}
+
+fn add_thoughts(message: &mut Value, thoughts: &str) {
+    if !thoughts.is_empty() {
+        message["reasoning_content"] = thoughts.into();
     }
 }
 

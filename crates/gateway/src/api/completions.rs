@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use axum::response::sse::Event;
-use relay_model::{Chat, Model, ResponseFormat};
+use relay_model::{AnswerFormat, Chat, Model, ResponseFormat};
 use serde::Deserialize;
 use serde_json::{Map, Value, json};
 
@@ -32,8 +32,15 @@ impl Reply for Completion {
         let response_format = fields.take("response_format")?.unwrap_or(ResponseFormat::Text);
         let form = Chat { response_format, ..Chat::default() };
         let (n, stops) = (order::choices(fields, prompts.len())?, order::stops(fields, "stop")?);
-        let order =
-            Order { prompts, n, max_tokens, stops, logprobs, echo, ..order::common(fields, served, &form)? };
+        let order = Order {
+            prompts,
+            n,
+            max_tokens,
+            stops,
+            logprobs,
+            echo,
+            ..order::common(fields, served, &form, AnswerFormat::default())?
+        };
         let frame = Frame::read(fields, served, format!("cmpl-{id:016x}"), form.created, &order)?;
         Ok((order, Completion(frame)))
     }
@@ -60,7 +67,7 @@ impl Reply for Completion {
 impl Completion {
     fn choice(&mut self, index: usize, piece: &Piece) -> Value {
         let mut choice = self.0.choice(index, piece);
-        choice["text"] = piece.text.as_str().into();
+        choice["text"] = piece.parts.text.as_str().into();
         if self.0.has_logprobs {
             let column = |cell: &dyn Fn(&Token) -> Value| piece.tokens.iter().map(cell).collect::<Value>();
             choice["logprobs"] = json!({
@@ -144,13 +151,17 @@ impl Frame {
     }
 
     pub fn whole(&self, object: &str, choices: Vec<Value>) -> Value {
-        let (mut answer, Usage { prompt, cached, generated }) = (self.around(object, choices), self.usage);
+        let (mut answer, Usage { prompt, cached, generated, thought }) =
+            (self.around(object, choices), self.usage);
         answer["usage"] = json!({
             "prompt_tokens": prompt,
             "completion_tokens": generated,
             "total_tokens": prompt + generated,
             "prompt_tokens_details": {"cached_tokens": cached},
         });
+        if thought > 0 {
+            answer["usage"]["completion_tokens_details"] = json!({"reasoning_tokens": thought});
+        }
         answer
     }
 

@@ -21,7 +21,7 @@ struct Turn {
 }
 
 #[derive(Deserialize)]
-#[serde(untagged, expecting = "content must be text, or blocks of text, tool_use and tool_result")]
+#[serde(untagged, expecting = "content must be text, or blocks of text, thinking, tool_use and tool_result")]
 enum Content {
     Text(String),
     Blocks(Vec<Block>),
@@ -33,7 +33,7 @@ enum Block {
     Text { text: String },
     ToolUse { id: String, name: String, input: Value },
     ToolResult { tool_use_id: String, content: Option<Content> },
-    Thinking {},
+    Thinking { thinking: String },
     RedactedThinking {},
 }
 
@@ -69,6 +69,7 @@ impl Content {
             Content::Blocks(blocks) => blocks,
         };
         let (mut messages, mut texts, mut tool_calls) = (Vec::new(), Vec::new(), Vec::new());
+        let mut thoughts = Vec::new();
         for block in blocks {
             match block {
                 Block::Text { text } => texts.push(text),
@@ -80,11 +81,13 @@ impl Content {
                     let result = result.unwrap_or_else(|| ChatMessage::new("tool", ""));
                     messages.push(ChatMessage { tool_call_id: Some(tool_use_id), ..result });
                 }
-                Block::Thinking {} | Block::RedactedThinking {} => {}
+                Block::Thinking { thinking } => thoughts.push(thinking),
+                Block::RedactedThinking {} => {}
             }
         }
         if messages.is_empty() || !texts.is_empty() || !tool_calls.is_empty() {
-            messages.push(ChatMessage { tool_calls, ..ChatMessage::new(role, texts.join("\n")) });
+            let thoughts = thoughts.join("\n\n");
+            messages.push(ChatMessage { thoughts, tool_calls, ..ChatMessage::new(role, texts.join("\n")) });
         }
         messages
     }
@@ -121,13 +124,16 @@ fn read_chat(fields: &mut Fields) -> Result<Chat, ApiError> {
         None => order::nested_format(&config["format"], "output_config")?,
     };
     if let Some(thinking) = fields.take::<Value>("thinking")? {
-        chat.chat_template_kwargs.insert("enable_thinking".into(), (thinking["type"] != "disabled").into());
+        // The second is DeepSeek's name.
+        for name in ["enable_thinking", "thinking"] {
+            chat.chat_template_kwargs.insert(name.into(), (thinking["type"] != "disabled").into());
+        }
     }
     Ok(chat)
 }
 
 pub async fn count_tokens(caller: Caller, fields: Fields) -> Result<Response, ApiError> {
-    let (prompt, ignored) = super::read(&caller, fields, |fields, served| {
+    let ((prompt, _), ignored) = super::read(&caller, fields, |fields, served| {
         read_chat(fields)?.prompt(&served.model).map_err(|error| ApiError::bad_field("messages", error))
     })
     .await?;
@@ -170,6 +176,10 @@ impl Reply for Message {
         let event = |change| match change {
             Change::Opened(index, item) => {
                 typed("content_block_start", json!({"index": index, "content_block": block(&item)}))
+            }
+            Change::MoreThoughts(index, more) => {
+                let delta = json!({"type": "thinking_delta", "thinking": more});
+                typed("content_block_delta", json!({"index": index, "delta": delta}))
             }
             Change::MoreText(index, text) => typed(
                 "content_block_delta",
@@ -227,6 +237,8 @@ impl Message {
 
 fn block(item: &Item) -> Value {
     match item {
+        // Clients demand a signature. Ours is empty, since thoughts that come back are taken as they are.
+        Item::Thoughts(thoughts) => json!({"type": "thinking", "thinking": thoughts, "signature": ""}),
         Item::Text(text) => json!({"type": "text", "text": text}),
         Item::Call(call) => {
             json!({"type": "tool_use", "id": call.id, "name": call.name, "input": call.parsed_arguments()})

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use relay_model::{Chat, InputError, Model, ResponseFormat, Sampling};
+use relay_model::{AnswerFormat, Chat, InputError, Model, ResponseFormat, Sampling};
 use serde::Deserialize;
 use serde_json::Value;
 
@@ -119,12 +119,12 @@ pub fn for_chat(
     limit: Named<Option<u32>>,
 ) -> Result<Order, ApiError> {
     let (model, limit) = (&served.model, self::limit(fields, limit)?);
-    let prompt = chat.prompt(model).map_err(|error| ApiError::bad_field(field, error))?;
+    let (prompt, format) = chat.prompt(model).map_err(|error| ApiError::bad_field(field, error))?;
     let room = model.info().context.saturating_sub(prompt.len() as u32);
     // A session that asks for the whole context is given as much of it as the swarm's KV caches can hold.
     let max_tokens = limit.0.unwrap_or(room.max(1));
     check_length(model, (&prompt, field), (max_tokens, limit.1))?;
-    Ok(Order { prompts: vec![prompt], max_tokens, ..common(fields, served, chat)? })
+    Ok(Order { prompts: vec![prompt], max_tokens, ..common(fields, served, chat, format)? })
 }
 
 /// A conversation with no messages yet, and the settings that are the same in every API.
@@ -144,9 +144,14 @@ pub fn nested_format(format: &Value, field: &'static str) -> Result<ResponseForm
 }
 
 /// How to pick tokens and when to stop, for one choice. `chat` says what form the answer must have.
-pub fn common(fields: &mut Fields, served: &Served, chat: &Chat) -> Result<Order, ApiError> {
-    let schemas = served.schemas.admit(chat)?;
-    let (grammar, ignore_eos) = (served.grammars.compile(chat)?, fields.flag("ignore_eos")?);
+pub fn common(
+    fields: &mut Fields,
+    served: &Served,
+    chat: &Chat,
+    format: AnswerFormat,
+) -> Result<Order, ApiError> {
+    let schemas = served.schemas.admit(chat, &format)?;
+    let (grammar, ignore_eos) = (served.grammars.compile(chat, &format)?, fields.flag("ignore_eos")?);
     if ignore_eos && grammar.is_some() {
         return Err(ApiError::bad_field(
             "ignore_eos",
@@ -154,7 +159,7 @@ pub fn common(fields: &mut Fields, served: &Served, chat: &Chat) -> Result<Order
         ));
     }
     let (sampling, verify) = (sampling(fields, &served.model)?, fields.flag("verify")?);
-    Ok(Order { n: 1, sampling, ignore_eos, grammar, schemas, verify, ..Order::default() })
+    Ok(Order { n: 1, sampling, ignore_eos, format, grammar, schemas, verify, ..Order::default() })
 }
 
 fn sampling(fields: &mut Fields, model: &Model) -> Result<Sampling, ApiError> {

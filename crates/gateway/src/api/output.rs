@@ -1,11 +1,14 @@
-//! An answer as a list of items, which is how the Responses API and Anthropic's see it: text, and then tool calls.
+//! An answer as a list of items, which is how the Responses API and Anthropic's see it: thoughts, text and tool calls.
 
-use relay_model::{CallPiece, ToolCall};
+use std::mem::discriminant;
+
+use relay_model::{CallPiece, Parts, ToolCall};
 
 use crate::generation::Piece;
 
 #[derive(Clone)]
 pub enum Item {
+    Thoughts(String),
     Text(String),
     Call(ToolCall),
 }
@@ -14,6 +17,7 @@ pub enum Item {
 pub enum Change {
     /// The item is still empty.
     Opened(usize, Item),
+    MoreThoughts(usize, String),
     MoreText(usize, String),
     MoreArguments(usize, String),
     Closed(usize, Item),
@@ -34,14 +38,17 @@ impl Output {
     }
 
     /// Takes the choice's next piece. The last one closes the last item; an answer has at least one.
-    pub fn push(&mut self, Piece { text, calls, tokens, end }: Piece) -> Vec<Change> {
-        let mut changes = Vec::new();
-        if self.items.is_empty() && (!text.is_empty() || calls.is_empty() && end.is_some()) {
-            self.open(Item::Text(String::new()), &mut changes);
+    pub fn push(&mut self, Piece { parts, tokens, end }: Piece) -> Vec<Change> {
+        let (Parts { thoughts, text, calls }, mut changes) = (parts, Vec::new());
+        if !thoughts.is_empty() {
+            let index = self.add_words(Item::Thoughts(String::new()), &thoughts, &mut changes);
+            changes.push(Change::MoreThoughts(index, thoughts));
         }
-        if let Some(Item::Text(whole)) = self.items.first_mut().filter(|_| !text.is_empty()) {
-            *whole += &text;
-            changes.push(Change::MoreText(0, text));
+        if !text.is_empty() {
+            let index = self.add_words(Item::Text(String::new()), &text, &mut changes);
+            changes.push(Change::MoreText(index, text));
+        } else if self.items.is_empty() && calls.is_empty() && end.is_some() {
+            self.open(Item::Text(String::new()), &mut changes);
         }
         for call in calls {
             let count = self.items.len();
@@ -64,6 +71,17 @@ impl Output {
         changes.extend(end.as_ref().and_then(|_| self.close()));
         self.whole.append(Piece { tokens, end, ..Piece::default() });
         changes
+    }
+
+    /// Adds `more` to the last item, after opening `empty` if that is of another kind. Gives the item's index.
+    fn add_words(&mut self, empty: Item, more: &str, changes: &mut Vec<Change>) -> usize {
+        if self.items.last().map(discriminant) != Some(discriminant(&empty)) {
+            self.open(empty, changes);
+        }
+        if let Some(Item::Thoughts(words) | Item::Text(words)) = self.items.last_mut() {
+            *words += more;
+        }
+        self.items.len() - 1
     }
 
     fn open(&mut self, item: Item, changes: &mut Vec<Change>) {

@@ -52,7 +52,13 @@ fn read_chat(fields: &mut Fields) -> Result<Chat, ApiError> {
 
 fn add_item(messages: &mut Vec<ChatMessage>, item: Value) -> Result<(), serde_json::Error> {
     match item["type"].as_str().unwrap_or("message") {
-        "message" => messages.push(ChatMessage::deserialize(item)?),
+        "message" => {
+            let message = ChatMessage::deserialize(item)?;
+            match messages.last_mut().filter(|last| message.role == "assistant" && is_only_thoughts(last)) {
+                Some(turn) => turn.content = message.content,
+                None => messages.push(message),
+            }
+        }
         "function_call" => {
             let call = ToolCall::deserialize(json!({"id": item["call_id"], "function": item}))?;
             match messages.last_mut().filter(|last| last.role == "assistant") {
@@ -66,12 +72,26 @@ fn add_item(messages: &mut Vec<ChatMessage>, item: Value) -> Result<(), serde_js
             let result = json!({"role": "tool", "tool_call_id": item["call_id"], "content": item["output"]});
             messages.push(ChatMessage::deserialize(result)?);
         }
-        "reasoning" => {}
+        "reasoning" => {
+            let mut lists = ["content", "summary"].into_iter().filter_map(|field| item[field].as_array());
+            let parts = lists.find(|parts| !parts.is_empty()).into_iter().flatten();
+            let thoughts = parts.filter_map(|part| part["text"].as_str()).collect::<Vec<_>>().join("\n\n");
+            match messages.last_mut().filter(|last| last.role == "assistant") {
+                _ if thoughts.is_empty() => {}
+                Some(turn) if turn.thoughts.is_empty() => turn.thoughts = thoughts,
+                Some(turn) => turn.thoughts += &format!("\n\n{thoughts}"),
+                None => messages.push(ChatMessage { thoughts, ..ChatMessage::new("assistant", "") }),
+            }
+        }
         other => {
             return Err(serde::de::Error::custom(format_args!("items of type `{other}` are not supported")));
         }
     }
     Ok(())
+}
+
+fn is_only_thoughts(message: &ChatMessage) -> bool {
+    !message.thoughts.is_empty() && message.content.is_empty() && message.tool_calls.is_empty()
 }
 
 pub struct ResponseObject {
@@ -146,6 +166,9 @@ impl ResponseObject {
                 let part = part.map(|part| ("content_part.added", json!({"content_index": 0, "part": part})));
                 (index, [("output_item.added", json!({"item": added}))].into_iter().chain(part).collect())
             }
+            Change::MoreThoughts(index, more) => {
+                (index, vec![("reasoning_text.delta", json!({"content_index": 0, "delta": more}))])
+            }
             Change::MoreText(index, text) => (
                 index,
                 vec![("output_text.delta", json!({"content_index": 0, "delta": text, "logprobs": []}))],
@@ -156,6 +179,10 @@ impl ResponseObject {
             Change::Closed(index, item) => {
                 let done = self.item(index, &item, self.status_of(index));
                 let mut events = match item {
+                    Item::Thoughts(text) => vec![
+                        ("reasoning_text.done", json!({"content_index": 0, "text": text})),
+                        ("content_part.done", json!({"content_index": 0, "part": done["content"][0]})),
+                    ],
                     Item::Text(text) => vec![
                         ("output_text.done", json!({"content_index": 0, "text": text, "logprobs": []})),
                         ("content_part.done", json!({"content_index": 0, "part": done["content"][0]})),
@@ -185,10 +212,10 @@ impl ResponseObject {
         response["incomplete_details"] =
             (status == "incomplete").then(|| json!({"reason": "max_output_tokens"})).into();
         if let Some(end) = &self.output.whole.end {
-            let Usage { prompt, cached, generated } = end.usage;
+            let Usage { prompt, cached, generated, thought } = end.usage;
             response["usage"] = json!({
                 "input_tokens": prompt, "input_tokens_details": {"cached_tokens": cached},
-                "output_tokens": generated, "output_tokens_details": {"reasoning_tokens": 0},
+                "output_tokens": generated, "output_tokens_details": {"reasoning_tokens": thought},
                 "total_tokens": prompt + generated,
             });
             add_proof(&mut response, &self.output.whole);
@@ -199,6 +226,10 @@ impl ResponseObject {
     fn item(&self, index: usize, item: &Item, status: &str) -> Value {
         let id = self.item_id(index);
         match item {
+            Item::Thoughts(text) => {
+                let part = json!({"type": "reasoning_text", "text": text});
+                json!({"type": "reasoning", "id": id, "status": status, "summary": [], "content": [part]})
+            }
             Item::Text(text) => {
                 let part = json!({"type": "output_text", "text": text, "annotations": []});
                 json!({"type": "message", "id": id, "status": status, "role": "assistant", "content": [part]})
@@ -210,7 +241,11 @@ impl ResponseObject {
     }
 
     fn item_id(&self, index: usize) -> String {
-        let prefix = if matches!(self.output.items[index], Item::Text(_)) { "msg" } else { "fc" };
+        let prefix = match self.output.items[index] {
+            Item::Thoughts(_) => "rs",
+            Item::Text(_) => "msg",
+            Item::Call(_) => "fc",
+        };
         format!("{prefix}_{:016x}_{index}", self.id)
     }
 

@@ -44,6 +44,7 @@ fn encode(fields: &mut Fields, Served { model, .. }: &Served) -> Result<Vec<u32>
     if fields.peek("messages").is_some() {
         return chat::read_chat(fields)?
             .prompt(model)
+            .map(|(prompt, _)| prompt)
             .map_err(|error| ApiError::bad_field("messages", error));
     }
     let (text, add_start) = match fields.take::<String>("content")? {

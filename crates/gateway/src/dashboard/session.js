@@ -77,6 +77,8 @@ class Run {
   text = "";
   /** Text that waits for the next frame: tokens can come much faster than frames. */
   unwritten = "";
+  unwrittenThoughts = "";
+  thoughts = html("p", { className: "thoughts" });
   answer = html("p", { className: "answer" });
 
   constructor(model, page, sabotages) {
@@ -127,8 +129,9 @@ class Run {
   onChunk({ choices: [choice], seed, digest }) {
     this.firstToken ??= performance.now();
     this.tokens += choice.token_ids.length;
-    if (!this.unwritten) requestAnimationFrame(() => this.flush());
+    if (!this.unwritten && !this.unwrittenThoughts) requestAnimationFrame(() => this.flush());
     const text = this.model.chats ? (choice.delta.content ?? "") : choice.token_ids.map((id) => `${id} `).join("");
+    this.unwrittenThoughts += choice.delta?.reasoning_content ?? "";
     this.unwritten += text;
     this.text += text;
     if (this.sabotages && this.tokens >= KILL_AT_TOKEN) this.sabotage();
@@ -144,9 +147,13 @@ class Run {
   }
 
   flush() {
-    if (!this.unwritten) return;
-    append(this.answer, this.unwritten);
-    this.unwritten = "";
+    if (!this.unwritten && !this.unwrittenThoughts) return;
+    if (this.unwrittenThoughts) {
+      if (!this.thoughts.isConnected) this.answer.before(this.thoughts);
+      append(this.thoughts, this.unwrittenThoughts);
+    }
+    if (this.unwritten) append(this.answer, this.unwritten);
+    this.unwritten = this.unwrittenThoughts = "";
     const pace =
       this.tokens > 1 ? `, ${time((performance.now() - this.firstToken) / (this.tokens - 1))} each` : "";
     write($("#progress"), count(this.tokens, "token") + pace);

@@ -5,7 +5,7 @@ mod writer;
 
 use std::sync::Arc;
 
-use relay_model::{Digest, Grammar, Logprobs, Pick, Sampler, Sampling};
+use relay_model::{AnswerFormat, Digest, Grammar, Logprobs, Pick, Sampler, Sampling};
 use relay_protocol::{Floats, Request};
 
 use self::writer::Writer;
@@ -24,6 +24,7 @@ pub struct Order {
     pub max_tokens: u32,
     pub sampling: Sampling,
     pub ignore_eos: bool,
+    pub format: AnswerFormat,
     pub grammar: Option<Grammar>,
     pub schemas: Schemas,
     pub stops: Vec<String>,

@@ -1,19 +1,17 @@
-//! From tokens to the text and the tool calls of an answer.
+//! From tokens to the thoughts, the text and the tool calls of an answer.
 
 use std::ops::AddAssign;
 use std::sync::Arc;
 
-use relay_model::{CallParser, CallPiece, Digest, Grammar, Logprobs, Model, Pick, ToolCall, Utf8Stream};
+use relay_model::{AnswerReader, Digest, Logprobs, Model, Parts, Pick, Utf8Stream};
 
 use super::Order;
 use super::stop::StopFilter;
 
-/// Some of a choice. Its text and calls may lag behind its tokens.
+/// Some of a choice. Its parts may lag behind its tokens.
 #[derive(Default)]
 pub struct Piece {
-    pub text: String,
-    /// No text comes after a call.
-    pub calls: Vec<CallPiece>,
+    pub parts: Parts,
     pub tokens: Vec<Token>,
     /// Set on the last.
     pub end: Option<End>,
@@ -54,6 +52,8 @@ pub struct Usage {
     /// Of the prompt's, those whose KV cache was reused.
     pub cached: u32,
     pub generated: u32,
+    /// Of those generated, the ones in thoughts.
+    pub thought: u32,
 }
 
 impl AddAssign for Usage {
@@ -61,35 +61,15 @@ impl AddAssign for Usage {
         self.prompt += other.prompt;
         self.cached += other.cached;
         self.generated += other.generated;
+        self.thought += other.thought;
     }
 }
 
 impl Piece {
     pub fn append(&mut self, next: Piece) {
-        self.text += &next.text;
-        self.calls.extend(next.calls);
+        self.parts.append(next.parts);
         self.tokens.extend(next.tokens);
         self.end = next.end;
-    }
-
-    /// The calls of a piece that is a whole choice, each with the id that `id_of` gives for its number.
-    pub fn whole_calls(&self, id_of: impl Fn(usize) -> String) -> Vec<ToolCall> {
-        let mut calls: Vec<ToolCall> = Vec::new();
-        for piece in &self.calls {
-            match piece {
-                CallPiece::Begin(name) => {
-                    calls.push(ToolCall {
-                        id: id_of(calls.len()),
-                        name: name.clone(),
-                        arguments: String::new(),
-                    });
-                }
-                CallPiece::Arguments(more) => {
-                    calls.last_mut().expect("a call begins first").arguments += more
-                }
-            }
-        }
-        calls
     }
 }
 
@@ -98,8 +78,9 @@ pub struct Writer {
     model: Arc<Model>,
     ignore_eos: bool,
     seed: u64,
+    /// Counts characters for the offsets.
     utf8: Utf8Stream,
-    parser: Option<CallParser>,
+    reader: AnswerReader,
     stop: StopFilter,
     /// Echoed prompt, which goes out with the next piece.
     echoed: Piece,
@@ -117,7 +98,7 @@ impl Writer {
             ignore_eos: order.ignore_eos,
             seed,
             utf8: Utf8Stream::default(),
-            parser: order.grammar.as_ref().and_then(Grammar::call_parser),
+            reader: AnswerReader::new(order.format.clone()),
             stop: StopFilter::new(order.stops.clone()),
             echoed: Piece::default(),
             offset: 0,
@@ -137,8 +118,8 @@ impl Writer {
 
     /// Adds a token of the prompt. Stop strings do not apply to it.
     pub fn echo(&mut self, id: u32, logprobs: Option<Logprobs>) {
-        let (text, token) = self.spell(id, &self.model.token_bytes(id), logprobs);
-        self.echoed.text += &text;
+        let token = self.place(id, logprobs);
+        self.echoed.parts.append(self.reader.push(&self.model, id));
         self.echoed.tokens.push(token);
     }
 
@@ -146,16 +127,13 @@ impl Writer {
     pub fn write(&mut self, id: u32, pick: Option<Pick>, digest: Digest) -> Piece {
         let is_end_token = self.model.info().end_tokens.contains(&id);
         let (logprobs, is_last) = pick.map_or((None, false), |pick| (pick.logprobs, pick.is_last));
-        // Control tokens may be part of a call's format.
-        let bytes = match self.parser.is_some() && !is_end_token {
-            true => self.model.token_spelling(id),
-            false => self.model.token_bytes(id),
-        };
-        let (text, token) = self.spell(id, &bytes, logprobs);
+        let (token, was_thinking) = (self.place(id, logprobs), self.reader.is_thinking());
+        let parts = self.reader.push(&self.model, id);
+        self.usage.thought += u32::from(was_thinking || self.reader.is_thinking());
         self.usage.generated += 1;
         self.is_complete = is_last || is_end_token && !self.ignore_eos;
 
-        let mut piece = self.split(&text);
+        let mut piece = self.until_stop(parts);
         piece.tokens.push(token);
         if is_last || self.stop.found().is_some() {
             piece.append(self.finish(digest));
@@ -165,10 +143,9 @@ impl Writer {
 
     /// The last piece, with all that was held back.
     pub fn finish(&mut self, digest: Digest) -> Piece {
-        let rest = self.utf8.finish();
-        let mut piece = self.split(&rest);
-        let rest = self.parser.as_mut().map(CallParser::finish).unwrap_or_default();
-        piece.text += &(self.stop.push(&rest) + &self.stop.finish());
+        let rest = self.reader.finish();
+        let mut piece = self.until_stop(rest);
+        piece.parts.text += &self.stop.finish();
         let finish = match self.stop.found() {
             Some(stop) => Finish::Stopped(stop.into()),
             None if !self.is_complete => Finish::Length,
@@ -178,24 +155,23 @@ impl Writer {
         Piece { end: Some(End { finish, usage: self.usage, seed: self.seed, digest }), ..piece }
     }
 
-    fn spell(&mut self, id: u32, bytes: &[u8], logprobs: Option<Logprobs>) -> (String, Token) {
-        let (text, offset) = (self.utf8.push(bytes), self.offset);
-        self.offset += text.chars().count();
-        (text, Token { id, offset, logprobs })
+    fn place(&mut self, id: u32, logprobs: Option<Logprobs>) -> Token {
+        let offset = self.offset;
+        self.offset += self.utf8.push(&self.model.token_bytes(id)).chars().count();
+        Token { id, offset, logprobs }
     }
 
-    /// Parts generated text into calls, and text that is sure to come before any stop string.
-    fn split(&mut self, text: &str) -> Piece {
-        let (text, calls) = match &mut self.parser {
-            Some(parser) => parser.push(text),
-            None => (text.to_owned(), Vec::new()),
-        };
-        let mut piece = std::mem::take(&mut self.echoed);
-        piece.text += &self.stop.push(&text);
-        if !calls.is_empty() && self.stop.found().is_none() {
-            piece.text += &self.stop.finish();
-            (piece.calls, self.has_calls) = (calls, true);
+    /// What is sure to come before any stop string. Those apply to the text alone.
+    fn until_stop(&mut self, Parts { thoughts, text, mut calls }: Parts) -> Piece {
+        let mut text = self.stop.push(&text);
+        if self.stop.found().is_some() {
+            calls.clear();
+        } else if !calls.is_empty() {
+            text += &self.stop.finish();
+            self.has_calls = true;
         }
+        let mut piece = std::mem::take(&mut self.echoed);
+        piece.parts.append(Parts { thoughts, text, calls });
         piece
     }
 }

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use axum::http::StatusCode;
 use futures::TryStreamExt;
 use futures::stream::StreamExt;
-use relay_model::{Chat, GrammarCompiler, Model, ModelSpec, ResponseFormat, Tool, ToolChoice};
+use relay_model::{AnswerFormat, Chat, GrammarCompiler, Model, ModelSpec, ResponseFormat, Tool, ToolChoice};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use tokio::sync::Semaphore;
@@ -33,6 +33,8 @@ enum Job {
     Compile {
         answer: Option<Value>,
         tools: Vec<Value>,
+        must_call: bool,
+        format: Box<AnswerFormat>,
     },
     /// Schemas, each with a text that should follow it.
     Validate(Vec<(Value, String)>),
@@ -42,15 +44,16 @@ impl Job {
     /// Gives what is wrong with a text. What is wrong with a schema is left for the real compilation to say.
     fn run(self) -> Option<String> {
         match self {
-            Job::Compile { answer, tools } => {
+            Job::Compile { answer, tools, must_call, format } => {
                 let chat = Chat {
                     tools: tools.into_iter().filter_map(|tool| Tool::try_from(tool).ok()).collect(),
                     response_format: answer.map_or(ResponseFormat::Text, ResponseFormat::Json),
+                    tool_choice: if must_call { ToolChoice::Required } else { ToolChoice::Auto },
                     ..Chat::default()
                 };
                 // The compiler does have a budget for all that depends on the vocabulary, so any model will do.
                 let model = Model::open(&ModelSpec::Seeded(1)).expect("the seeded model needs no files");
-                drop(GrammarCompiler::new(Arc::new(model)).compile(&chat));
+                drop(GrammarCompiler::new(Arc::new(model)).compile(&chat, &format));
                 None
             }
             Job::Validate(pairs) => pairs.iter().find_map(|(schema, text)| validate::breach(schema, text)),
@@ -68,9 +71,9 @@ pub struct Schemas {
 impl Schemas {
     /// Each text of a whole choice that is bound by a schema, with that schema.
     fn bind(&self, choice: Piece) -> Vec<(Value, String)> {
-        let calls = choice.whole_calls(|_| String::new());
+        let calls = choice.parts.whole_calls(|_| String::new());
         if calls.is_empty() {
-            return self.answer.clone().map(|schema| (schema, choice.text)).into_iter().collect();
+            return self.answer.clone().map(|schema| (schema, choice.parts.text)).into_iter().collect();
         }
         let schema_of = |name: &str| {
             // Where several tools share a name, a call need only fit one.
@@ -94,18 +97,19 @@ impl SchemaChecker {
     }
 
     /// Refuses a chat whose grammar is too costly to compile. It blocks while it finds out.
-    pub fn admit(&self, chat: &Chat) -> Result<Schemas, ApiError> {
+    pub fn admit(&self, chat: &Chat, format: &AnswerFormat) -> Result<Schemas, ApiError> {
         let answer = match &chat.response_format {
             ResponseFormat::Text => None,
             ResponseFormat::Json(schema) => Some(schema.clone()),
         };
-        let callable = chat.tools.iter().filter(|_| chat.tool_choice != ToolChoice::None);
+        let callable = chat.callable_tools();
         let to_json =
             |tool: &Tool| json!({"name": tool.name, "parameters": tool.parameters, "strict": tool.strict});
         let tools: Vec<Value> = callable.clone().map(to_json).collect();
         if self.sandbox.is_some() && (answer.is_some() || !tools.is_empty()) {
             let field = if answer.is_some() { "response_format" } else { "tools" };
-            self.run(Job::Compile { answer: answer.clone(), tools }, field)?;
+            let (must_call, format) = (chat.must_call(), Box::new(format.clone()));
+            self.run(Job::Compile { answer: answer.clone(), tools, must_call, format }, field)?;
         }
         Ok(Schemas { answer, strict_tools: callable.filter(|tool| tool.strict).cloned().collect() })
     }
@@ -130,8 +134,12 @@ pub fn checked(caller: Caller, order: Arc<Order>, pieces: Task<Piece>) -> Task<P
     let inspect = move |step: Step<Piece>| {
         let mut pairs = Vec::new();
         if let Step::Output(piece) = &step {
-            so_far.text += if so_far.text.is_empty() && order.echo { after_echo(piece) } else { &piece.text };
-            so_far.calls.extend(piece.calls.iter().cloned());
+            so_far.parts.text += if so_far.parts.text.is_empty() && order.echo {
+                after_echo(piece)
+            } else {
+                &piece.parts.text
+            };
+            so_far.parts.calls.extend(piece.parts.calls.iter().cloned());
             if piece.end.as_ref().is_some_and(|end| matches!(end.finish, Finish::Complete | Finish::Called)) {
                 pairs = order.schemas.bind(std::mem::take(&mut so_far));
             }
@@ -145,8 +153,15 @@ pub fn checked(caller: Caller, order: Arc<Order>, pieces: Task<Piece>) -> Task<P
 
 /// The text of a piece's last token. An echoed prompt comes in one piece with the first generated token.
 fn after_echo(piece: &Piece) -> &str {
-    let (Some(first), Some(last)) = (piece.tokens.first(), piece.tokens.last()) else { return &piece.text };
-    piece.text.char_indices().nth(last.offset - first.offset).map_or("", |(start, _)| &piece.text[start..])
+    let (Some(first), Some(last)) = (piece.tokens.first(), piece.tokens.last()) else {
+        return &piece.parts.text;
+    };
+    piece
+        .parts
+        .text
+        .char_indices()
+        .nth(last.offset - first.offset)
+        .map_or("", |(start, _)| &piece.parts.text[start..])
 }
 
 async fn check(caller: Caller, pairs: Vec<(Value, String)>, field: &'static str) -> Result<(), ApiError> {

@@ -1,23 +1,50 @@
 //! The parts of a conversation. They read OpenAI's JSON.
 
+use super::call_format::CallShape;
 use serde::{Deserialize, Deserializer};
 use serde_json::{Value, json};
 
 /// One turn of a conversation.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
+#[serde(from = "MessageJson")]
 pub struct ChatMessage {
     /// Who speaks: usually `system`, `user`, `assistant` or `tool`.
     pub role: String,
     /// What they say.
-    #[serde(default, deserialize_with = "text_of_content")]
     pub content: String,
+    /// What the assistant thought first. The template decides whether the model sees it again.
+    pub thoughts: String,
     /// The tools that the assistant calls.
-    #[serde(default, deserialize_with = "default_if_null")]
     pub tool_calls: Vec<ToolCall>,
     /// The call whose result this is.
     pub tool_call_id: Option<String>,
     /// The speaker's or the tool's name.
     pub name: Option<String>,
+}
+
+#[derive(Deserialize)]
+struct MessageJson {
+    role: String,
+    #[serde(default, deserialize_with = "text_of_content")]
+    content: String,
+    /// DeepSeek's, vLLM's and Ollama's names for the thoughts. Some clients send several.
+    reasoning_content: Option<String>,
+    reasoning: Option<Value>,
+    thinking: Option<Value>,
+    tool_calls: Option<Vec<ToolCall>>,
+    tool_call_id: Option<String>,
+    name: Option<String>,
+}
+
+impl From<MessageJson> for ChatMessage {
+    fn from(json: MessageJson) -> ChatMessage {
+        let MessageJson { role, content, tool_calls, tool_call_id, name, .. } = json;
+        let others =
+            [json.reasoning, json.thinking].into_iter().filter_map(|it| Some(it?.as_str()?.to_owned()));
+        let thoughts = json.reasoning_content.into_iter().chain(others).find(|text| !text.is_empty());
+        let (thoughts, tool_calls) = (thoughts.unwrap_or_default(), tool_calls.unwrap_or_default());
+        ChatMessage { role, content, thoughts, tool_calls, tool_call_id, name }
+    }
 }
 
 impl ChatMessage {
@@ -27,13 +54,22 @@ impl ChatMessage {
     }
 
     /// Templates test whether a field is there, so empty ones are left out.
-    pub(super) fn to_json(&self, has_string_arguments: bool) -> Value {
+    pub(super) fn to_json(&self, shape: CallShape) -> Value {
         // `developer` is OpenAI's newer name for the same thing, and few templates know it.
         let role = if self.role == "developer" { "system" } else { &self.role };
         let mut json = json!({"role": role, "content": self.content});
         if !self.tool_calls.is_empty() {
             json["tool_calls"] =
-                self.tool_calls.iter().map(|call| call.to_json(has_string_arguments)).collect();
+                self.tool_calls.iter().map(|call| call.to_json(shape.has_string_arguments)).collect();
+            if shape.has_null_content {
+                json["content"] = Value::Null;
+            }
+        }
+        if !self.thoughts.is_empty() {
+            // gpt-oss's template reads the second, and most others the first.
+            for field in ["reasoning_content", "thinking"] {
+                json[field] = self.thoughts.as_str().into();
+            }
         }
         for (field, value) in [("tool_call_id", &self.tool_call_id), ("name", &self.name)] {
             if let Some(value) = value {
@@ -212,10 +248,4 @@ fn text_of_content<'de, D: Deserializer<'de>>(deserializer: D) -> Result<String,
         Some(Content::Text(text)) => text,
         Some(Content::Parts(parts)) => parts.into_iter().map(|part| part.text).collect::<Vec<_>>().join("\n"),
     })
-}
-
-fn default_if_null<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
-    deserializer: D,
-) -> Result<T, D::Error> {
-    Ok(Option::deserialize(deserializer)?.unwrap_or_default())
 }

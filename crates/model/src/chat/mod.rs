@@ -1,19 +1,27 @@
-//! From a conversation to a prompt, and from an answer to the tool calls in it.
+//! From a conversation to a prompt, and from an answer to the thoughts, the text and the tool calls in it.
 
+mod answer_format;
 mod call_format;
-mod call_parser;
+pub(crate) mod harmony;
 mod message;
+pub(crate) mod parameter;
+mod probe;
+mod reader;
 mod template;
+mod thoughts;
 
 use crate::{InputError, Model};
+use call_format::{CallShape, Support};
 use serde::Deserialize;
 use serde_json::{Map, Value};
 use std::time::SystemTime;
 
-pub(crate) use call_format::CallFormat;
-pub use call_parser::{CallParser, CallPiece};
+pub use answer_format::AnswerFormat;
+pub(crate) use call_format::{ArgumentTags, CallFormat};
 pub use message::{ChatMessage, ResponseFormat, Tool, ToolCall, ToolChoice};
+pub use reader::{AnswerReader, CallPiece, Parts};
 pub use template::ChatTemplate;
+pub(crate) use thoughts::{Start, ThoughtFormat};
 
 /// A conversation, and what its next turn must look like. In JSON it has the fields of OpenAI's chat request.
 #[derive(Clone, Debug, Deserialize)]
@@ -53,43 +61,85 @@ impl Default for Chat {
 }
 
 impl Chat {
-    /// The tokens after which `model` gives the assistant's next turn.
-    pub fn prompt(&self, model: &Model) -> Result<Vec<u32>, InputError> {
+    /// The tokens after which `model` gives the assistant's next turn, and how that turn is written.
+    pub fn prompt(&self, model: &Model) -> Result<(Vec<u32>, AnswerFormat), InputError> {
         let template = model.chat_template();
-        let text = self.prompt_text(&template).map_err(|reason| InputError::Chat { reason })?;
+        let (text, format) = self.prompt_text(&template).map_err(|reason| InputError::Chat { reason })?;
         // A checkpoint's template writes the first token itself.
-        Ok(if template.is_plain() { model.encode(&text) } else { model.encode_bare(&text) })
+        Ok((if template.is_plain() { model.encode(&text) } else { model.encode_bare(&text) }, format))
     }
 
-    fn prompt_text(&self, template: &ChatTemplate) -> Result<String, String> {
+    /// The tools that `tool_choice` leaves.
+    pub fn callable_tools(&self) -> impl Iterator<Item = &Tool> + Clone {
+        self.tools.iter().filter(|tool| match &self.tool_choice {
+            ToolChoice::None => false,
+            ToolChoice::Auto | ToolChoice::Required => true,
+            ToolChoice::Named(name) => *name == tool.name,
+        })
+    }
+
+    /// Whether the answer must be a tool call.
+    pub fn must_call(&self) -> bool {
+        matches!(self.tool_choice, ToolChoice::Required | ToolChoice::Named(_))
+    }
+
+    fn prompt_text(&self, template: &ChatTemplate) -> Result<(String, AnswerFormat), String> {
         let (earlier, begun) = match self.messages.split_last() {
             None => return Err("there are no messages".into()),
-            Some((last, earlier)) if self.continue_final_message => (earlier, last.content.as_str()),
-            Some(_) => (&self.messages[..], ""),
+            Some((last, earlier)) if self.continue_final_message => (earlier, Some(last)),
+            Some(_) => (&self.messages[..], None),
         };
-        let (mut messages, mut tools) = (number_calls(earlier), &self.tools[..]);
-        let mut has_string_arguments = false;
-        if !tools.is_empty() || messages.iter().any(|message| !message.tool_calls.is_empty()) {
-            match CallFormat::of_template(template) {
-                Some(format) => has_string_arguments = format.has_string_arguments,
-                None => messages = CallFormat::generic().spell_out(messages, std::mem::take(&mut tools)),
+        let thoughts = ThoughtFormat::of_template(template);
+        let (mut messages, calls) = (number_calls(earlier), self.call_format(template, thoughts));
+        if thoughts == ThoughtFormat::Harmony {
+            messages.iter_mut().for_each(harmony::merge_preamble);
+        }
+        let mut text = self.render(template, messages, calls.as_ref())?;
+        let start = match begun {
+            Some(begun) => thoughts.resume(&mut text, begun),
+            None => thoughts.start_after(&text),
+        };
+        Ok((text, AnswerFormat::new(self, thoughts, start, calls)))
+    }
+
+    /// `None` if the conversation has no tools, or if its calls are harmony's messages.
+    fn call_format(&self, template: &ChatTemplate, thoughts: ThoughtFormat) -> Option<CallFormat> {
+        let has_tools = !self.tools.is_empty() || self.messages.iter().any(|it| !it.tool_calls.is_empty());
+        (has_tools && thoughts != ThoughtFormat::Harmony)
+            .then(|| probe::call_format(template).unwrap_or_else(CallFormat::generic))
+    }
+
+    /// The text up to the assistant's next turn. What the template leaves undone about tools is done for it.
+    fn render(
+        &self,
+        template: &ChatTemplate,
+        mut messages: Vec<ChatMessage>,
+        calls: Option<&CallFormat>,
+    ) -> Result<String, String> {
+        let (mut tools, mut shape) = (&self.tools[..], CallShape::default());
+        if let Some(calls) = calls {
+            match calls.support {
+                Support::None => messages = calls.spell_out(messages),
+                Support::History(wanted) | Support::Full(wanted) => shape = wanted,
+            }
+            if !matches!(calls.support, Support::Full(_)) && !tools.is_empty() {
+                calls.describe(std::mem::take(&mut tools), &mut messages);
             }
         }
         let render = |messages: &[ChatMessage]| {
             let mut variables = self.chat_template_kwargs.clone();
-            variables.extend(template_variables(messages, tools, has_string_arguments));
+            variables.extend(template_variables(messages, tools, shape));
             variables.insert("add_generation_prompt".into(), true.into());
             template.render(variables, self.created)
         };
         // Some templates refuse a system message, and nearly every client sends one.
-        let text = render(&messages).or_else(|reason| match &messages[..] {
+        render(&messages).or_else(|reason| match &messages[..] {
             [system, first, rest @ ..] if system.role == "system" => {
                 let content = format!("{}\n\n{}", system.content, first.content);
                 render(&[&[ChatMessage { content, ..first.clone() }], rest].concat()).map_err(|_| reason)
             }
             _ => Err(reason),
-        })?;
-        Ok(text + begun)
+        })
     }
 }
 
@@ -112,12 +162,8 @@ fn number_calls(messages: &[ChatMessage]) -> Vec<ChatMessage> {
 }
 
 /// `messages` and `tools`, in the shapes that transformers gives a template.
-fn template_variables(
-    messages: &[ChatMessage],
-    tools: &[Tool],
-    has_string_arguments: bool,
-) -> Map<String, Value> {
-    let messages: Value = messages.iter().map(|message| message.to_json(has_string_arguments)).collect();
+fn template_variables(messages: &[ChatMessage], tools: &[Tool], shape: CallShape) -> Map<String, Value> {
+    let messages: Value = messages.iter().map(|message| message.to_json(shape)).collect();
     let mut variables = Map::from_iter([("messages".to_owned(), messages)]);
     if !tools.is_empty() {
         variables.insert("tools".into(), tools.iter().map(Tool::to_json).collect());

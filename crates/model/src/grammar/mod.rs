@@ -4,9 +4,15 @@
 //! request and the tokens so far, so a constrained session is as repeatable as any other.
 
 mod schema_limits;
+mod tagged;
+#[cfg(test)]
+mod tests;
+mod turn;
 
-use crate::chat::CallFormat;
-use crate::{CallParser, Chat, Model, ResponseFormat, Tool, ToolChoice};
+use self::tagged::{Rigour, TaggedRules};
+use self::turn::Ending;
+use crate::chat::ArgumentTags;
+use crate::{AnswerFormat, Chat, Model, ResponseFormat, Tool, ToolChoice};
 use llguidance::api::TopLevelGrammar;
 use llguidance::toktrie::{ApproximateTokEnv, TokEnv, TokRxInfo, TokTrie};
 use llguidance::{Matcher, ParserFactory};
@@ -46,10 +52,9 @@ pub struct Grammar {
     matcher: Matcher,
     /// What to blame if the matcher fails.
     field: &'static str,
-    /// Control tokens that are no part of the call format.
+    /// Control tokens that are no part of the answer's markup.
     banned: Vec<u32>,
     end_tokens: Vec<u32>,
-    parser: Option<CallParser>,
 }
 
 impl GrammarCompiler {
@@ -58,15 +63,19 @@ impl GrammarCompiler {
         GrammarCompiler { model, vocabulary: OnceLock::new() }
     }
 
-    /// The grammar of the answer to `chat`, whose messages do not matter. `None` if any answer will do.
-    pub fn compile(&self, chat: &Chat) -> Result<Option<Grammar>, GrammarError> {
-        let tools = callable_tools(chat)?;
+    /// The grammar of the answer to `chat`, which is written in `format`. `None` if any answer will do.
+    pub fn compile(&self, chat: &Chat, format: &AnswerFormat) -> Result<Option<Grammar>, GrammarError> {
+        let tools: Vec<_> = chat.callable_tools().collect();
+        if tools.is_empty() && chat.must_call() {
+            return Err(error("tool_choice", "it asks for a tool that is not among `tools`"));
+        }
         if tools.is_empty() && chat.response_format == ResponseFormat::Text {
             return Ok(None);
         }
         thread::scope(|scope| {
             let builder = thread::Builder::new().stack_size(COMPILER_STACK_BYTES);
-            match builder.spawn_scoped(scope, || self.build(chat, &tools)).map(|thread| thread.join()) {
+            match builder.spawn_scoped(scope, || self.build(chat, format, &tools)).map(|thread| thread.join())
+            {
                 Ok(Ok(grammar)) => grammar.map(Some),
                 _ => Err(error(
                     if tools.is_empty() { "response_format" } else { "tools" },
@@ -76,51 +85,54 @@ impl GrammarCompiler {
         })
     }
 
-    fn build(&self, chat: &Chat, tools: &[&Tool]) -> Result<Grammar, GrammarError> {
-        let answer = match &chat.response_format {
+    fn build(&self, chat: &Chat, format: &AnswerFormat, tools: &[&Tool]) -> Result<Grammar, GrammarError> {
+        let json = match &chat.response_format {
             ResponseFormat::Text => None,
             ResponseFormat::Json(schema) => {
                 Some(self.json_rule(schema, true).map_err(|problem| error("response_format", problem))?)
             }
         };
-        let format = (!tools.is_empty()).then(|| {
-            CallFormat::of_template(&self.model.chat_template()).unwrap_or_else(CallFormat::generic)
-        });
-        let (field, lark, parser) = match &format {
-            None => ("response_format", format!("start: {}", answer.unwrap_or_default()), None),
-            Some(format) => {
-                let (start, allows_preamble) = start_rule(format, &chat.tool_choice, answer)?;
-                let parser = CallParser::new(format.clone(), allows_preamble);
-                ("tools", start + &self.calls_rule(format, chat, tools)?, Some(parser))
-            }
-        };
-        let is_banned = |spelling: &str| format.as_ref().is_none_or(|format| !format.mentions(spelling));
-        let banned = self.vocabulary().control_tokens.iter().filter(|(_, spelling)| is_banned(spelling));
+        // A model with no end token could never say that it has made its last call.
+        let may_repeat = chat.parallel_tool_calls
+            && !matches!(chat.tool_choice, ToolChoice::Named(_))
+            && !self.model.info().end_tokens.is_empty();
+        let names = tools.iter().map(|tool| tool.name.clone()).collect();
+        let mut lark = turn::rules(chat, format, &Ending { json, tools: names, may_repeat })?;
+        for (index, tool) in tools.iter().enumerate() {
+            let name = format!("arguments_{index}");
+            lark += &match format.calls.as_ref().and_then(|calls| calls.tags.as_ref()) {
+                Some(tags) => self.tagged_rules(&name, tool, tags)?,
+                None => format!("{name}: {}\n", self.arguments_rule(tool)?),
+            };
+        }
+        let field = if tools.is_empty() { "response_format" } else { "tools" };
+        let banned =
+            self.vocabulary().control_tokens.iter().filter(|(_, spelling)| !format.mentions(spelling));
         Ok(Grammar {
             matcher: self.matcher(lark).map_err(|problem| error(field, problem))?,
             field,
             banned: banned.map(|&(token, _)| token).collect(),
             end_tokens: self.model.info().end_tokens.clone(),
-            parser,
         })
     }
 
-    /// Defines `calls`: all that follows the format's `open`.
-    fn calls_rule(&self, format: &CallFormat, chat: &Chat, tools: &[&Tool]) -> Result<String, GrammarError> {
-        // A model with no end token could never say that it has made its last call.
-        let may_repeat = chat.parallel_tool_calls
-            && !matches!(chat.tool_choice, ToolChoice::Named(_))
-            && !self.model.info().end_tokens.is_empty();
-        let between = format.between.as_deref().filter(|_| may_repeat);
-        let more = between.map(|between| format!("({} call)*", literal(between))).unwrap_or_default();
-        let mut rules = format!("calls: call {more} {}\n", literal(&format.close));
-        let mut alternatives = Vec::new();
-        for (index, tool) in tools.iter().enumerate() {
-            alternatives
-                .push(format!("{} arguments_{index}", literal(&format!("{}{}", tool.name, format.middle))));
-            rules += &format!("arguments_{index}: {}\n", self.arguments_rule(tool)?);
-        }
-        Ok(format!("{rules}call: {}\n", alternatives.join(" | ")))
+    /// Defines `name` as the arguments of `tool`, each in `tags`.
+    fn tagged_rules(&self, name: &str, tool: &Tool, tags: &ArgumentTags) -> Result<String, GrammarError> {
+        let define = |rigour| {
+            // The limits hold for the schema as a whole, though its parameters are compiled one by one.
+            if rigour != Rigour::Names {
+                self.json_rule(&tool.parameters, tool.strict)?;
+            }
+            let json_rule = &|schema: &Value| self.json_rule(schema, tool.strict);
+            let rules = TaggedRules { tags, schema: &tool.parameters, rigour, json_rule }.define(name)?;
+            self.matcher(format!("start: {name}\n{rules}{}", turn::TEXT)).map(|_| rules)
+        };
+        let rules = if tool.strict {
+            define(Rigour::Strict)
+        } else {
+            define(Rigour::Lax).or_else(|_| define(Rigour::Names))
+        };
+        rules.map_err(|problem| error("tools", format_args!("`{}`: {problem}", tool.name)))
     }
 
     fn arguments_rule(&self, tool: &Tool) -> Result<String, GrammarError> {
@@ -196,12 +208,6 @@ impl Vocabulary {
 }
 
 impl Grammar {
-    /// Finds the tool calls in the answer, if it may have any. It must be given the tokens'
-    /// [spellings](Model::token_spelling), since control tokens may be part of a call.
-    pub fn call_parser(&self) -> Option<CallParser> {
-        self.parser.clone()
-    }
-
     /// Whether each token of a vocabulary of this size may come next.
     pub(crate) fn allowed(&mut self, vocabulary: u32) -> Result<Vec<bool>, GrammarError> {
         let mask = self.matcher.compute_mask_or_eos().map_err(|problem| self.stuck(problem))?;
@@ -230,50 +236,15 @@ impl Grammar {
 /// For another answer to the same request. The two share no lock, and no budget of states.
 impl Clone for Grammar {
     fn clone(&self) -> Grammar {
-        let Grammar { matcher, field, banned, end_tokens, parser } = self;
-        let (banned, end_tokens, parser) = (banned.clone(), end_tokens.clone(), parser.clone());
-        Grammar { matcher: matcher.deep_clone(), field, banned, end_tokens, parser }
+        let Grammar { matcher, field, banned, end_tokens } = self;
+        let (banned, end_tokens) = (banned.clone(), end_tokens.clone());
+        Grammar { matcher: matcher.deep_clone(), field, banned, end_tokens }
     }
 }
 
-fn callable_tools(chat: &Chat) -> Result<Vec<&Tool>, GrammarError> {
-    let is_callable = |tool: &&Tool| match &chat.tool_choice {
-        ToolChoice::None => false,
-        ToolChoice::Auto | ToolChoice::Required => true,
-        ToolChoice::Named(name) => *name == tool.name,
-    };
-    let tools: Vec<_> = chat.tools.iter().filter(is_callable).collect();
-    if tools.is_empty() && matches!(chat.tool_choice, ToolChoice::Required | ToolChoice::Named(_)) {
-        return Err(error("tool_choice", "it asks for a tool that is not among `tools`"));
-    }
-    Ok(tools)
-}
-
-/// Defines `start` in terms of `calls`, and says whether text may come before a call. `answer` is the rule for an
-/// answer with no call, if that is not free text.
-fn start_rule(
-    format: &CallFormat,
-    choice: &ToolChoice,
-    answer: Option<String>,
-) -> Result<(String, bool), GrammarError> {
-    const TEXT: &str = "TEXT: /(?s:.*)/";
-    let open = literal(&format.open);
-    Ok(match (choice, answer, format.marker()) {
-        (ToolChoice::Required | ToolChoice::Named(_), ..) => (format!("start: {open} calls\n"), false),
-        (_, Some(answer), Some(_)) => (format!("start: answer | {open} calls\nanswer: {answer}\n"), false),
-        (_, Some(_), None) => {
-            let problem =
-                "this model's tool calls are bare JSON, so it cannot choose between them and a JSON answer";
-            return Err(error("response_format", problem));
-        }
-        (_, None, Some(marker)) => {
-            let (marker, rest) = (literal(marker), literal(&format.open[marker.len()..]));
-            (format!("start: TEXT | preamble {rest} calls\npreamble[lazy]: TEXT {marker}\n{TEXT}\n"), true)
-        }
-        (_, None, None) => {
-            (format!("start: ANSWER | {open} calls\nANSWER: TEXT & ~({open} TEXT)\n{TEXT}\n"), false)
-        }
-    })
+/// Lark for any one of `texts`.
+fn any_of(texts: &[impl AsRef<str>]) -> String {
+    format!("({})", texts.iter().map(|text| literal(text.as_ref())).collect::<Vec<_>>().join(" | "))
 }
 
 /// Lark's strings are JSON's.

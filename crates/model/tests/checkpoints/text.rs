@@ -11,7 +11,7 @@ fn decode(model: &Model, tokens: &[u32]) -> String {
 }
 
 fn chat(model: &Model, role: &str) -> Result<Vec<u32>, InputError> {
-    model.chat_prompt(&[ChatMessage::new(role, " hi ")])
+    model.chat_prompt(&[ChatMessage::new(role, " hi ")]).map(|(prompt, _)| prompt)
 }
 
 #[test]

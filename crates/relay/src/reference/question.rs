@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
 use relay_model::{
-    Chat, ChatMessage, Generated, Grammar, GrammarCompiler, Logprobs, Model, NotFinite, Pick, PickError,
-    Pooler, Pooling,
+    AnswerFormat, AnswerReader, Chat, ChatMessage, Generated, Grammar, GrammarCompiler, Logprobs, Model,
+    NotFinite, Pick, PickError, Pooler, Pooling,
 };
 use relay_model::{Reference, Sampler, Sampling};
 use serde::{Deserialize, Serialize, Serializer};
@@ -63,6 +63,7 @@ pub struct Question {
     line: Line,
     prompt: Vec<u32>,
     sampling: Sampling,
+    format: AnswerFormat,
     grammar: Option<Grammar>,
 }
 
@@ -96,6 +97,16 @@ fn as_message<S: Serializer>(error: &Option<NotFinite>, serializer: S) -> Result
 struct Words {
     prompt: Vec<u32>,
     text: String,
+    #[serde(skip_serializing_if = "String::is_empty")]
+    reasoning_content: String,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    tool_calls: Vec<Call>,
+}
+
+#[derive(Serialize)]
+struct Call {
+    name: String,
+    arguments: String,
 }
 
 impl Question {
@@ -103,9 +114,10 @@ impl Question {
         let malformed = |error| BadInput(format!("{error}; write lines like {EXAMPLE}"));
         let line: Line = serde_json::from_slice(bytes).map_err(malformed)?;
         let mut chat: Chat = serde_json::from_slice(bytes).map_err(malformed)?;
-        let prompt = match &line.prompt {
-            Prompt::Ids(ids) => ids.clone(),
-            Prompt::Text(text) => model.encode(text),
+        let raw = |prompt| (prompt, AnswerFormat::of_raw_prompt(&chat, model));
+        let (prompt, format) = match &line.prompt {
+            Prompt::Ids(ids) => raw(ids.clone()),
+            Prompt::Text(text) => raw(model.encode(text)),
             Prompt::Chat(messages) => {
                 chat.messages.clone_from(messages);
                 chat.prompt(model)?
@@ -123,13 +135,14 @@ impl Question {
         }
         let sampling = line.sampling();
         sampling.check(info.vocabulary)?;
-        let grammar =
-            grammars.compile(&chat).map_err(|error| BadInput(format!("`{}`: {error}", error.field)))?;
-        Ok(Question { line, prompt, sampling, grammar })
+        let grammar = grammars
+            .compile(&chat, &format)
+            .map_err(|error| BadInput(format!("`{}`: {error}", error.field)))?;
+        Ok(Question { line, prompt, sampling, format, grammar })
     }
 
     pub fn answer(self, model: &Model, reference: &Reference) -> anyhow::Result<Answer> {
-        let Question { line, prompt, sampling, grammar } = self;
+        let Question { line, prompt, sampling, format, grammar } = self;
         let (info, mut logprobs, mut failure) = (model.info(), Vec::new(), None);
         let last_outputs = || reference.activations(&prompt, info.blocks);
         if line.echo && line.logprobs {
@@ -175,8 +188,10 @@ impl Question {
         let logits = line.logits.then(|| reference.logits(&prompt));
         NotFinite::check(logits.as_deref().unwrap_or_default())?;
         let words = (!matches!(line.prompt, Prompt::Ids(_))).then(|| {
-            let bytes: Vec<u8> = answer.tokens.iter().flat_map(|&token| model.token_bytes(token)).collect();
-            Words { prompt, text: String::from_utf8_lossy(&bytes).into() }
+            let parts = AnswerReader::new(format).read_whole(model, &answer.tokens);
+            let calls = parts.whole_calls(|_| String::new()).into_iter();
+            let tool_calls = calls.map(|call| Call { name: call.name, arguments: call.arguments }).collect();
+            Words { prompt, text: parts.text, reasoning_content: parts.thoughts, tool_calls }
         });
         let logprobs = line.logprobs.then_some(logprobs);
         Ok(Answer { words, logits, logprobs, embedding, hidden_states, ..answer })

@@ -1,7 +1,7 @@
 //! `relay up --demo`: the promise, shown once. A session loses a peer, and not one bit changes.
 
 use anyhow::ensure;
-use relay_model::{Reference, Sampling};
+use relay_model::{AnswerFormat, Reference, Sampling};
 use relay_net::{Client, peer_name};
 use relay_protocol::Request;
 
@@ -20,7 +20,7 @@ pub async fn run(client: &Client, peers: &mut Peers, output: Output) -> anyhow::
     };
     output.note(format_args!("\n{TOKENS} tokens after \"{PROMPT}\"{how}:"));
     let request = Request::new(prompt.clone(), TOKENS, sampling.clone());
-    let mut transcript = Transcript::start(client, request, show, output);
+    let mut transcript = Transcript::start(client, request, AnswerFormat::default(), show, output);
 
     let chain = transcript.until_token(TOKENS as usize / 2).await?;
     let (victim, span) = chain[chain.len() / 2];

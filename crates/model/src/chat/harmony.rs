@@ -1,0 +1,34 @@
+//! The markup of gpt-oss, which OpenAI calls harmony.
+//!
+//! A turn is a series of messages. Each has a header, which names its channel and perhaps a function as its recipient.
+//! The template cannot teach us this, since the model writes headers in more ways than the template does.
+
+use super::ChatMessage;
+
+pub const START: &str = "<|start|>";
+pub const CHANNEL: &str = "<|channel|>";
+pub const MESSAGE: &str = "<|message|>";
+pub const END: &str = "<|end|>";
+pub const CONTROLS: [&str; 5] = [END, START, CHANNEL, MESSAGE, "<|constrain|>"];
+pub const NEXT_MESSAGE: &str = "<|end|><|start|>assistant";
+
+/// The header of thoughts.
+pub const THOUGHTS: &str = "<|channel|>analysis<|message|>";
+/// The header of what the model tells the user before a call.
+pub const PREAMBLE: &str = "<|channel|>commentary<|message|>";
+/// The headers of an answer. The second is for JSON.
+pub const ANSWERS: [&str; 2] =
+    ["<|channel|>final<|message|>", "<|channel|>final <|constrain|>json<|message|>"];
+
+/// A call's header has this and the function's name, before or after one of these channels, and then one of these ends.
+pub const RECIPIENT: &str = " to=functions.";
+pub const CALL_CHANNELS: [&str; 2] = ["<|channel|>commentary", "<|channel|>analysis"];
+pub const CALL_HEADER_ENDS: [&str; 4] =
+    [" <|constrain|>json<|message|>", "<|constrain|>json<|message|>", " json<|message|>", MESSAGE];
+
+/// The template refuses a call that has both thoughts and a preamble, and writes either one as thoughts.
+pub(super) fn merge_preamble(message: &mut ChatMessage) {
+    if !message.tool_calls.is_empty() && !message.thoughts.is_empty() && !message.content.is_empty() {
+        message.thoughts = format!("{}\n\n{}", message.thoughts, std::mem::take(&mut message.content));
+    }
+}

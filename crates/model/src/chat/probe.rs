@@ -1,0 +1,209 @@
+//! Learns how a model writes tool calls.
+//!
+//! Every family has its own way, and its chat template is the only record of it that ships with a checkpoint. So we
+//! have the template write out made-up calls, and read off what it puts around their names and arguments.
+
+use super::call_format::{ArgumentTags, CallShape, Support};
+use super::{
+    CallFormat, ChatMessage, ChatTemplate, ThoughtFormat, Tool, ToolCall, number_calls, template_variables,
+};
+use serde_json::json;
+
+/// The made-up calls. No template has these words in it.
+const NAMES: [&str; 2] = ["zq_first", "zq_second"];
+const DESCRIPTION: &str = "zq_description";
+const ARGUMENTS: &str = r#"{"zq_key":"zq_value"}"#;
+const TWO_ARGUMENTS: &str = r#"{"zq_key":"zq_value","zq_count":7315}"#;
+const ANSWER: &str = "Zq_Z";
+
+/// `None` unless the template writes a call as a name, and then JSON or a pair of tags for each argument.
+pub(super) fn call_format(template: &ChatTemplate) -> Option<CallFormat> {
+    let shapes = [(false, false), (true, false), (false, true), (true, true)];
+    shapes.into_iter().find_map(|(has_string_arguments, has_null_content)| {
+        let probe = Probe { template, shape: CallShape { has_string_arguments, has_null_content } };
+        probe.format(ARGUMENTS, split_at_arguments).or_else(|| probe.format_with_tags())
+    })
+}
+
+struct Probe<'a> {
+    template: &'a ChatTemplate,
+    shape: CallShape,
+}
+
+impl Probe<'_> {
+    /// `split` parts the text after a name into what comes before and after these `arguments`.
+    fn format(&self, arguments: &str, split: impl Fn(&str) -> Option<(&str, &str)>) -> Option<CallFormat> {
+        let (answered, called) = (self.render(ANSWER, &[])?, self.render("", &[arguments])?);
+        let (before_answer, after_answer) = answered.split_once(ANSWER)?;
+        let start = common_prefix(before_answer, &called);
+        let (open, rest) = called[start..].split_once(NAMES[0])?;
+        let (middle, tail) = split(rest)?;
+        let open = match ThoughtFormat::of_template(self.template) {
+            ThoughtFormat::Tags(tags) => open.rsplit(tags.close()).next()?,
+            _ => open,
+        };
+
+        let twice = self.render("", &[arguments; 2]);
+        let around_second = twice
+            .as_ref()
+            .and_then(|twice| split(twice.get(start..)?.split_once(NAMES[0])?.1)?.1.split_once(NAMES[1]));
+
+        // The model writes up to the token that ends its turn. DeepSeek R1's template has that only after a second call.
+        let close_of =
+            |tail| self.turn_ends(tail).min().map(|end| &tail[..end]).or(tail.strip_suffix(after_answer));
+        let close = close_of(tail).or_else(|| close_of(split(around_second?.1)?.1))?.trim_end();
+        let between = around_second.map(|(between, _)| between).filter(|between| {
+            self.turn_ends(between).next().is_none() && !between.is_empty() && !close.starts_with(between)
+        });
+
+        // A name must have an end, and the model cannot be made to repeat it or the question. Some templates take an
+        // empty content for a turn of its own.
+        let is_usable = !open.trim().is_empty()
+            && middle.starts_with(|letter: char| !letter.is_alphanumeric() && !"_-.:/".contains(letter))
+            && [open, middle, close].iter().all(|part| !part.contains("zq_"))
+            && self.turn_ends(tail).count() <= self.turn_ends(after_answer).count().max(1);
+        let support = if called.contains(DESCRIPTION) { Support::Full } else { Support::History };
+        is_usable.then(|| CallFormat {
+            open: open.trim_start().into(),
+            middle: middle.into(),
+            tags: None,
+            between: between.map(Into::into),
+            close: close.into(),
+            support: support(self.shape),
+        })
+    }
+
+    /// Compares a call that has a string and a number with a call that has no arguments.
+    fn format_with_tags(&self) -> Option<CallFormat> {
+        let (bare, full) = (self.render("", &["{}"])?, self.render("", &[TWO_ARGUMENTS])?);
+        let (bare, full) = (bare.rsplit_once(NAMES[0])?.1, full.rsplit_once(NAMES[0])?.1);
+        let (middle, tail) = bare.split_at(common_prefix(bare, full));
+        let (open, rest) = full[middle.len()..].split_once("zq_key")?;
+        let (before_string, rest) = rest.split_once("zq_value")?;
+        let (between, rest) = rest.split_once("zq_count")?;
+        let (before_json, rest) = rest.split_once("7315")?;
+        let close = between.strip_suffix(open).filter(|&close| rest.strip_suffix(tail) == Some(close))?;
+
+        let format = self.format("{}", |rest| rest.split_at_checked(middle.len()))?;
+        // A value must end with a tag, and with a letter that JSON does not have outside its strings.
+        let is_usable = close.trim_start_matches('\n').starts_with('<')
+            && [open, before_string, before_json, &format.close].iter().all(|part| !part.is_empty());
+        let [open, before_string, before_json, close] =
+            [open, before_string, before_json, close].map(Into::into);
+        is_usable.then_some(CallFormat {
+            tags: Some(ArgumentTags { open, before_string, before_json, close }),
+            ..format
+        })
+    }
+
+    /// Where `text` has tokens that end a turn.
+    fn turn_ends(&self, text: &str) -> impl Iterator<Item = usize> {
+        self.template.end_tokens.iter().flat_map(move |token| text.match_indices(token).map(|(at, _)| at))
+    }
+
+    /// A question, and the assistant's turn with this `content` and a call for each of these `arguments`.
+    fn render(&self, content: &str, arguments: &[&str]) -> Option<String> {
+        let parameters =
+            json!({"type": "object", "properties": {"zq_key": {"type": "string", "description": ""}}});
+        let tool = |name: &str| Tool {
+            name: name.into(),
+            description: DESCRIPTION.into(),
+            parameters: parameters.clone(),
+            strict: false,
+        };
+        let call = |(name, &arguments): (&str, &&str)| ToolCall {
+            id: String::new(),
+            name: name.into(),
+            arguments: arguments.into(),
+        };
+        let tool_calls = NAMES.into_iter().zip(arguments).map(call).collect();
+        let turn = ChatMessage { tool_calls, ..ChatMessage::new("assistant", content) };
+        let messages = number_calls(&[ChatMessage::new("user", "zq_question"), turn]);
+        let mut variables = template_variables(&messages, &NAMES.map(tool), self.shape);
+        variables.insert("add_generation_prompt".into(), false.into());
+        self.template.render(variables, 0).ok()
+    }
+}
+
+/// What comes before and after the made-up arguments, however they are spaced.
+fn split_at_arguments(text: &str) -> Option<(&str, &str)> {
+    let start = text[..text.find("\"zq_key\"")?].rfind('{')?;
+    let end = start + text[start..].find('}')? + 1;
+    let is_verbatim = text[start..end].split_whitespace().collect::<String>() == ARGUMENTS;
+    is_verbatim.then(|| (&text[..start], &text[end..]))
+}
+
+/// The length of what both texts start with, short of a `<tag>` in which they part.
+fn common_prefix(one: &str, other: &str) -> usize {
+    let same = one.chars().zip(other.chars()).take_while(|(a, b)| a == b).map(|(a, _)| a.len_utf8()).sum();
+    one[..same].rfind('<').filter(|&tag| !one[tag..same].contains('>')).unwrap_or(same)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The format of a template that lists the tools, and writes each turn's calls with `calls`.
+    fn format_of(calls: &str) -> Option<CallFormat> {
+        let source = format!(
+            "{{{{ tools | tojson }}}}{{% for m in messages %}}<|{{{{ m.role }}}}|>{{% if m.tool_calls %}}{calls}\
+             {{% else %}}<|text|>{{{{ m.content }}}}{{% endif %}}<|end|>\n{{% endfor %}}"
+        );
+        call_format(&ChatTemplate::new(Some(&source), "", "", vec!["<|end|>".into()]))
+    }
+
+    #[test]
+    fn calls_in_tags_are_read_off_the_template() {
+        let calls = "{% for c in m.tool_calls %}{{ '\\n<tool_call>\\n' + c.function | tojson + '\\n</tool_call>' }}\
+                     {% endfor %}";
+        let support = Support::Full(CallShape::default());
+        assert_eq!(format_of(calls), Some(CallFormat { support, ..CallFormat::generic() }));
+        assert_eq!(CallFormat::generic().marker(), Some("<tool_call>"));
+    }
+
+    #[test]
+    fn a_template_may_allow_one_bare_call() {
+        let calls = "{% if m.tool_calls | length > 1 %}{{ raise_exception('one only') }}{% endif %}\
+                     {{ m.tool_calls[0].function | tojson }}";
+        let format = format_of(calls).unwrap();
+        assert_eq!(
+            (format.write("f", "{}").as_str(), &format.between),
+            (r#"{"name": "f", "arguments": {}}"#, &None)
+        );
+        assert_eq!(format.marker(), None);
+    }
+
+    #[test]
+    fn a_template_may_want_arguments_as_text() {
+        let calls = "<|calls|>{% for c in m.tool_calls %}{{ c.function.name + '<|is|>' + c.function.arguments }};\
+                     {% endfor %}";
+        let format = format_of(calls).unwrap();
+        assert_eq!(
+            (format.write("f", "{}").as_str(), format.support),
+            (
+                "<|calls|>f<|is|>{};",
+                Support::Full(CallShape { has_string_arguments: true, has_null_content: false })
+            )
+        );
+    }
+
+    #[test]
+    fn a_template_may_end_the_turn_only_after_a_second_call() {
+        let source = "{% for m in messages %}{% for c in m.tool_calls %}<c>{{ c.function.name }} \
+                      {{ c.function.arguments | tojson }}</c>{{ '.<|end|>' if not loop.first }}\
+                      {% else %}{{ m.content }}<|end|>{% endfor %}{% endfor %}";
+        let format = call_format(&ChatTemplate::new(Some(source), "", "", vec!["<|end|>".into()])).unwrap();
+        assert_eq!(
+            (format.write("f", "{}").as_str(), format.between.as_deref()),
+            ("<c>f {}</c>.", Some("</c><c>"))
+        );
+    }
+
+    #[test]
+    fn arguments_whose_values_have_no_end_are_no_format() {
+        let calls = "{% for c in m.tool_calls %}<f={{ c.function.name }}>{% for k, v in c.function.arguments | items %}\
+                     <p={{ k }}>{{ v }}{% endfor %}{% endfor %}";
+        assert_eq!(format_of(calls), None);
+        assert_eq!(call_format(&ChatTemplate::new(None, "", "", Vec::new())), None);
+    }
+}

@@ -1,0 +1,105 @@
+//! Reads an answer in [`harmony`](crate::chat::harmony).
+
+use super::json::JsonScanner;
+use super::{Parts, Unread};
+use crate::chat::harmony::{CHANNEL, CONTROLS, END, MESSAGE, RECIPIENT};
+use crate::chat::{AnswerFormat, CallPiece, Start};
+
+#[derive(Clone, Debug)]
+pub struct HarmonyReader {
+    state: State,
+    /// Whether earlier messages had thoughts, and text. A blank line parts them from more.
+    has_thoughts: bool,
+    has_text: bool,
+}
+
+#[derive(Clone, Debug)]
+enum State {
+    BetweenMessages,
+    Header,
+    Thoughts,
+    Text,
+    /// An answer whose strings may spell out anything.
+    Json,
+    Arguments(JsonScanner),
+    /// Nothing follows a call.
+    Ended,
+}
+
+impl State {
+    fn of_answer(format: &AnswerFormat) -> State {
+        if format.has_free_text { State::Text } else { State::Json }
+    }
+}
+
+impl HarmonyReader {
+    pub fn new(format: &AnswerFormat) -> HarmonyReader {
+        let state = match format.start {
+            Start::InThoughts => State::Thoughts,
+            Start::AfterThoughts | Start::InAnswer if format.has_free_text => State::Text,
+            _ => State::BetweenMessages,
+        };
+        HarmonyReader { state, has_thoughts: false, has_text: false }
+    }
+
+    pub fn is_thinking(&self) -> bool {
+        matches!(self.state, State::Thoughts)
+    }
+
+    /// Reads up to the end of its state. `None` if that takes more text.
+    pub fn step(&mut self, format: &AnswerFormat, unread: &mut Unread, parts: &mut Parts) -> Option<()> {
+        self.state = match &mut self.state {
+            State::BetweenMessages if unread.skip(&[END]).is_some() => State::BetweenMessages,
+            State::BetweenMessages if unread.is_at(&[&CONTROLS[..], &[" to="]].concat())? => State::Header,
+            // With no grammar, nothing makes a model write a header.
+            State::BetweenMessages => State::of_answer(format),
+            State::Header => {
+                let header = unread.take_whole(&[MESSAGE])?;
+                unread.skip(&[MESSAGE]);
+                self.open_message(&header, format, parts)
+            }
+            State::Thoughts => {
+                unread.move_until(&CONTROLS, &mut parts.thoughts).map(|()| State::BetweenMessages)?
+            }
+            State::Json => {
+                parts.text += &unread.take_all();
+                return None;
+            }
+            State::Text => unread.move_until(&CONTROLS, &mut parts.text).map(|()| State::BetweenMessages)?,
+            State::Arguments(scanner) => {
+                let mut arguments = String::new();
+                let end = unread.move_json(|more| scanner.end_of_object(more), &mut arguments);
+                parts.add_arguments(arguments);
+                end.map(|()| State::Ended)?
+            }
+            State::Ended => return None,
+        };
+        Some(())
+    }
+
+    /// Gives out what was still held back when the answer ended.
+    pub fn finish(&self, rest: &str, parts: &mut Parts) {
+        match self.state {
+            State::Thoughts => parts.thoughts += rest,
+            State::Text => parts.text += rest,
+            _ => {}
+        }
+    }
+
+    fn open_message(&mut self, header: &str, format: &AnswerFormat, parts: &mut Parts) -> State {
+        if let Some((_, recipient)) = header.split_once(RECIPIENT).filter(|_| format.may_call) {
+            parts.calls.push(CallPiece::Begin(recipient.split([' ', '<']).next().unwrap_or_default().into()));
+            return State::Arguments(JsonScanner::default());
+        }
+        let channel = header.split_once(CHANNEL).map_or("", |(_, channel)| channel);
+        // A message to a tool that nobody offered is not meant for the user either.
+        let (state, has_earlier, words) = match channel.starts_with("analysis") || header.contains(" to=") {
+            true => (State::Thoughts, &mut self.has_thoughts, &mut parts.thoughts),
+            false => (State::of_answer(format), &mut self.has_text, &mut parts.text),
+        };
+        if std::mem::replace(has_earlier, true) {
+            *words += "\n\n";
+        }
+        state
+    }
+}

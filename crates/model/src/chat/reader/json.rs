@@ -1,0 +1,38 @@
+//! Finds where JSON ends, as it streams.
+
+#[derive(Clone, Debug, Default)]
+pub struct JsonScanner {
+    depth: i32,
+    in_string: bool,
+    is_escaped: bool,
+}
+
+impl JsonScanner {
+    /// Takes more of an object. If that ends within `more`, it says after how many bytes.
+    pub fn end_of_object(&mut self, more: &str) -> Option<usize> {
+        let last = more.bytes().position(|byte| {
+            self.scan(byte);
+            self.depth == 0
+        });
+        last.map(|at| at + 1)
+    }
+
+    /// The same for any value on one line, if a tag or a line break follows it.
+    pub fn end_of_value(&mut self, more: &str) -> Option<usize> {
+        more.bytes().position(|byte| {
+            self.scan(byte);
+            !self.in_string && b"\n<".contains(&byte)
+        })
+    }
+
+    fn scan(&mut self, byte: u8) {
+        match byte {
+            _ if std::mem::take(&mut self.is_escaped) => {}
+            b'\\' => self.is_escaped = true,
+            b'"' => self.in_string = !self.in_string,
+            b'{' if !self.in_string => self.depth += 1,
+            b'}' if !self.in_string => self.depth -= 1,
+            _ => {}
+        }
+    }
+}

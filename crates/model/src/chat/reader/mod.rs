@@ -1,0 +1,164 @@
+//! Takes an answer apart as it streams: into thoughts, text and tool calls.
+//!
+//! An answer that may have calls was sampled under a [`Grammar`](crate::Grammar), so a call that has begun is well
+//! formed, and only calls follow it. Any other answer may be anything. Nothing that was given out is ever taken back.
+
+mod calls;
+mod harmony;
+mod inline;
+mod json;
+mod unread;
+
+use super::{AnswerFormat, ThoughtFormat, ToolCall};
+use crate::{Model, Utf8Stream};
+use harmony::HarmonyReader;
+use inline::InlineReader;
+use unread::Unread;
+
+/// Reads one answer.
+pub struct AnswerReader {
+    format: AnswerFormat,
+    utf8: Utf8Stream,
+    unread: Unread,
+    markup: Markup,
+}
+
+enum Markup {
+    Inline(InlineReader),
+    Harmony(HarmonyReader),
+}
+
+/// Some of an answer, without its markup.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Parts {
+    /// What the model thinks, which is not meant for the user.
+    pub thoughts: String,
+    /// What it says.
+    pub text: String,
+    /// Nothing but calls comes after a call.
+    pub calls: Vec<CallPiece>,
+}
+
+/// The next part of a tool call.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum CallPiece {
+    /// A call of the tool with this name begins.
+    Begin(String),
+    /// More of the latest call's arguments, as JSON. Two of these never follow each other in one [`Parts`].
+    Arguments(String),
+}
+
+impl AnswerReader {
+    /// For an answer that has not begun.
+    pub fn new(format: AnswerFormat) -> AnswerReader {
+        let markup = match format.thoughts {
+            ThoughtFormat::Harmony => Markup::Harmony(HarmonyReader::new(&format)),
+            _ => Markup::Inline(InlineReader::new(format.start)),
+        };
+        AnswerReader { format, utf8: Utf8Stream::default(), unread: Unread::default(), markup }
+    }
+
+    /// Takes the answer's next token, and gives what is now sure.
+    pub fn push(&mut self, model: &Model, token: u32) -> Parts {
+        let spelling = model.token_spelling(token);
+        let is_markup = self.expects_markup()
+            && !model.info().end_tokens.contains(&token)
+            && str::from_utf8(&spelling).is_ok_and(|spelling| self.format.mentions(spelling));
+        let text = self.utf8.push(&if is_markup { spelling } else { model.token_bytes(token) });
+        self.read(&text)
+    }
+
+    /// Whether the tokens so far end within thoughts.
+    pub fn is_thinking(&self) -> bool {
+        match &self.markup {
+            Markup::Inline(reader) => reader.is_thinking(),
+            Markup::Harmony(reader) => reader.is_thinking(),
+        }
+    }
+
+    /// What was still held back when the answer ended.
+    pub fn finish(&mut self) -> Parts {
+        let rest = self.utf8.finish();
+        let (mut parts, rest) = (self.read(&rest), self.unread.take_all());
+        match &self.markup {
+            Markup::Inline(reader) => reader.finish(&rest, &mut parts),
+            Markup::Harmony(reader) => reader.finish(&rest, &mut parts),
+        }
+        parts
+    }
+
+    /// Reads all the tokens of an answer at once.
+    pub fn read_whole(mut self, model: &Model, tokens: &[u32]) -> Parts {
+        let mut whole = Parts::default();
+        tokens.iter().for_each(|&token| whole.append(self.push(model, token)));
+        whole.append(self.finish());
+        whole
+    }
+
+    /// As if all of an answer were one token.
+    #[cfg(test)]
+    pub(crate) fn read_at_once(mut self, text: &str) -> Parts {
+        let mut whole = self.read(text);
+        whole.append(self.finish());
+        whole
+    }
+
+    /// A grammar takes a control token for its spelling, and so must we. Without one, markup ends with the thoughts.
+    fn expects_markup(&self) -> bool {
+        let is_in_text =
+            matches!(self.markup, Markup::Inline(InlineReader::BeforeText | InlineReader::OnlyText));
+        !is_in_text || self.format.may_call || !self.format.has_free_text
+    }
+
+    fn read(&mut self, text: &str) -> Parts {
+        let (AnswerReader { format, unread, markup, .. }, mut parts) = (self, Parts::default());
+        unread.push(text);
+        while match markup {
+            Markup::Inline(reader) => reader.step(format, unread, &mut parts).is_some(),
+            Markup::Harmony(reader) => reader.step(format, unread, &mut parts).is_some(),
+        } {}
+        parts
+    }
+}
+
+impl Parts {
+    /// Adds the parts that came next.
+    pub fn append(&mut self, next: Parts) {
+        self.thoughts += &next.thoughts;
+        self.text += &next.text;
+        for piece in next.calls {
+            match piece {
+                CallPiece::Arguments(more) => self.add_arguments(more),
+                begin => self.calls.push(begin),
+            }
+        }
+    }
+
+    /// The calls of a whole answer, each with the id that `id_of` gives for its number.
+    pub fn whole_calls(&self, id_of: impl Fn(usize) -> String) -> Vec<ToolCall> {
+        let mut calls: Vec<ToolCall> = Vec::new();
+        for piece in &self.calls {
+            match piece {
+                CallPiece::Begin(name) => {
+                    calls.push(ToolCall {
+                        id: id_of(calls.len()),
+                        name: name.clone(),
+                        arguments: String::new(),
+                    });
+                }
+                CallPiece::Arguments(more) => {
+                    calls.last_mut().expect("a call begins first").arguments += more
+                }
+            }
+        }
+        calls
+    }
+
+    fn add_arguments(&mut self, more: String) {
+        match self.calls.last_mut() {
+            _ if more.is_empty() => {}
+            Some(CallPiece::Arguments(arguments)) => *arguments += &more,
+            _ => self.calls.push(CallPiece::Arguments(more)),
+        }
+    }
+}

@@ -1,0 +1,116 @@
+//! How a model sets its thoughts apart from its answer.
+
+use super::{ChatMessage, ChatTemplate, harmony};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) enum ThoughtFormat {
+    /// The model does not think aloud.
+    #[default]
+    None,
+    /// At most once, before all else.
+    Tags(ThoughtTags),
+    /// In a channel of their own: see [`harmony`].
+    Harmony,
+}
+
+/// A model thinks between such a pair of tags if its template knows the closing one.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum ThoughtTags {
+    Angled,
+    /// Mistral's.
+    Square,
+}
+
+impl ThoughtTags {
+    pub fn open(self) -> &'static str {
+        match self {
+            ThoughtTags::Angled => "<think>",
+            ThoughtTags::Square => "[THINK]",
+        }
+    }
+
+    pub fn close(self) -> &'static str {
+        match self {
+            ThoughtTags::Angled => "</think>",
+            ThoughtTags::Square => "[/THINK]",
+        }
+    }
+
+    /// The ways in which thoughts begin. GLM's have a line of their own.
+    pub fn openings(self) -> [String; 2] {
+        [self.open().into(), format!("\n{}", self.open())]
+    }
+}
+
+/// Where in the assistant's turn a prompt ends.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Start {
+    /// The model decides whether to think.
+    BeforeThoughts,
+    InThoughts,
+    /// Templates turn thinking off by writing empty thoughts.
+    AfterThoughts,
+    #[default]
+    InAnswer,
+}
+
+impl ThoughtFormat {
+    pub fn of_template(template: &ChatTemplate) -> ThoughtFormat {
+        if template.source.contains(harmony::THOUGHTS) {
+            return ThoughtFormat::Harmony;
+        }
+        let tags = [ThoughtTags::Angled, ThoughtTags::Square]
+            .into_iter()
+            .find(|tags| template.source.contains(tags.close()));
+        tags.map_or(ThoughtFormat::None, ThoughtFormat::Tags)
+    }
+
+    /// Where `prompt` ends, which is a template's text up to the assistant's turn.
+    pub fn start_after(self, prompt: &str) -> Start {
+        match self {
+            ThoughtFormat::None => Start::InAnswer,
+            ThoughtFormat::Tags(tags) if prompt.trim_end().ends_with(tags.open()) => Start::InThoughts,
+            ThoughtFormat::Tags(tags) if prompt.trim_end().ends_with(tags.close()) => Start::AfterThoughts,
+            _ => Start::BeforeThoughts,
+        }
+    }
+
+    /// Adds the turn that the caller has `begun` to such a `prompt`, and says where it then ends.
+    pub fn resume(self, prompt: &mut String, begun: &ChatMessage) -> Start {
+        let (open, close, answer) = match self {
+            ThoughtFormat::None => ("", "", ""),
+            ThoughtFormat::Tags(tags) => (tags.open(), tags.close(), "\n\n"),
+            ThoughtFormat::Harmony => (harmony::THOUGHTS, harmony::NEXT_MESSAGE, harmony::ANSWERS[0]),
+        };
+        let (thoughts, content) = self.split(begun);
+        let mut start = self.start_after(prompt);
+        if let (Some(thoughts), Start::BeforeThoughts | Start::InThoughts) = (thoughts, start) {
+            prompt.extend([if start == Start::BeforeThoughts { open } else { "" }, thoughts]);
+            start = Start::InThoughts;
+        }
+        let Some(content) = content else { return start };
+        if start == Start::InThoughts {
+            prompt.extend([close, answer]);
+        } else if self == ThoughtFormat::Harmony {
+            *prompt += answer;
+        }
+        *prompt += content;
+        if content.is_empty() { Start::AfterThoughts } else { Start::InAnswer }
+    }
+
+    /// The thoughts and the answer that a message has begun. Some callers write the tags into its content.
+    fn split(self, message: &ChatMessage) -> (Option<&str>, Option<&str>) {
+        if let ThoughtFormat::Tags(tags) = self
+            && let Some(rest) = message.content.strip_prefix(tags.open())
+        {
+            return match rest.split_once(tags.close()) {
+                Some((thoughts, content)) => (Some(thoughts), Some(content.trim_start_matches('\n'))),
+                None => (Some(rest), None),
+            };
+        }
+        let [thoughts, content] =
+            [&message.thoughts, &message.content].map(|text| (!text.is_empty()).then_some(text.as_str()));
+        (thoughts, content)
+    }
+}

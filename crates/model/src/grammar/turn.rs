@@ -1,0 +1,110 @@
+//! The rules for a whole turn: its thoughts, which nothing binds, and then an answer or calls.
+
+use super::{GrammarError, any_of, error, literal};
+use crate::chat::{CallFormat, Start, ThoughtFormat, harmony};
+use crate::{AnswerFormat, Chat};
+
+pub const TEXT: &str = "TEXT: /(?s:.*)/\n";
+
+/// What may follow the thoughts.
+pub struct Ending {
+    /// The rule for a JSON answer, if the answer is not free text.
+    pub json: Option<String>,
+    /// The names of the tools that may be called. The rule `arguments_N` is defined for each.
+    pub tools: Vec<String>,
+    /// Whether one call may follow another.
+    pub may_repeat: bool,
+}
+
+/// Defines `start`.
+pub fn rules(chat: &Chat, format: &AnswerFormat, ending: &Ending) -> Result<String, GrammarError> {
+    if format.thoughts == ThoughtFormat::Harmony {
+        return Ok(harmony_rules(chat, format, ending) + TEXT);
+    }
+    let start = match (format.thoughts, format.start) {
+        (ThoughtFormat::Tags(tags), Start::BeforeThoughts | Start::InThoughts) => {
+            let thoughts = format!("thoughts[lazy]: TEXT {}\n", literal(tags.close()));
+            match format.start {
+                Start::InThoughts => format!("start: thoughts body\n{thoughts}"),
+                // Being lazy, the opening wins over free text that starts alike.
+                _ => format!(
+                    "start: (opening thoughts)? body\nopening[lazy]: {}\n{thoughts}",
+                    any_of(&tags.openings())
+                ),
+            }
+        }
+        _ => "start: body\n".into(),
+    };
+    Ok(start + &body_rules(chat, format, ending)? + TEXT)
+}
+
+/// Defines `body`: all that follows thoughts in tags.
+fn body_rules(chat: &Chat, format: &AnswerFormat, ending: &Ending) -> Result<String, GrammarError> {
+    // A blank line may follow thoughts. More would let a weak model write nothing else.
+    let (gap, any_gap) = if format.start == Start::InAnswer { ("", "") } else { (r"/\n{1,2}/?", r"/\n*/") };
+    let json = ending.json.as_ref().map(|json| format!("answer: {gap} json\njson: {json}\n"));
+    let Some(calls) = &format.calls else { return Ok(format!("body: answer\n{}", json.unwrap_or_default())) };
+    let openings = any_of(&calls.openings());
+    let open = format!("OPEN: {gap} {openings}\n");
+    let body = match (json, calls.marker()) {
+        _ if chat.must_call() => format!("body: OPEN calls\n{open}"),
+        (Some(json), Some(_)) => format!("body: answer | OPEN calls\n{open}{json}"),
+        (Some(_), None) => {
+            let problem =
+                "this model's tool calls are bare JSON, so it cannot choose between them and a JSON answer";
+            return Err(error("response_format", problem));
+        }
+        (None, Some(marker)) => {
+            let (marker, rest) = (literal(marker), literal(&calls.open[marker.len()..]));
+            format!("body: TEXT | preamble {rest} calls\npreamble[lazy]: TEXT {marker}\n")
+        }
+        (None, None) => {
+            format!("body: ANSWER | OPEN calls\nANSWER: TEXT & ~({any_gap} {openings} TEXT)\n{open}")
+        }
+    };
+    Ok(body + &calls_rules(calls, ending))
+}
+
+/// Defines `calls`: all that follows the format's `open`.
+fn calls_rules(format: &CallFormat, ending: &Ending) -> String {
+    let between = format.between.as_deref().filter(|_| ending.may_repeat);
+    let more = between.map(|between| format!("({} call)*", literal(between))).unwrap_or_default();
+    let call = each_tool(ending, |name| literal(&format!("{name}{}", format.middle)));
+    format!("calls: call {more} {}\ncall: {call}\n", literal(&format.close))
+}
+
+/// A choice of any tool's `header`, followed by its arguments.
+fn each_tool(ending: &Ending, header: impl Fn(&str) -> String) -> String {
+    let calls =
+        ending.tools.iter().enumerate().map(|(index, name)| format!("{} arguments_{index}", header(name)));
+    calls.collect::<Vec<_>>().join(" | ")
+}
+
+/// Any number of thoughts and preambles, and then one answer or one call.
+fn harmony_rules(chat: &Chat, format: &AnswerFormat, ending: &Ending) -> String {
+    let (answer, header) = (ending.json.as_deref().unwrap_or("WORDS"), any_of(&harmony::ANSWERS));
+    let (channel, end) = (any_of(&harmony::CALL_CHANNELS), any_of(&harmony::CALL_HEADER_ENDS));
+    let call_header = |name: &str| {
+        let recipient = literal(&format!("{}{name}", harmony::RECIPIENT));
+        format!("({channel} {recipient} | {recipient} {channel}) {end}")
+    };
+    let next = literal(harmony::NEXT_MESSAGE);
+    let last = match each_tool(ending, call_header) {
+        calls if chat.must_call() => calls,
+        calls if calls.is_empty() => format!("{header} answer"),
+        calls => format!("{header} answer | {calls}"),
+    };
+    let start = match format.start {
+        Start::BeforeThoughts => "turn".into(),
+        Start::InThoughts => "message turn".into(),
+        _ if chat.must_call() => format!("{next} turn"),
+        _ => "answer".into(),
+    };
+    let asides = [harmony::THOUGHTS, harmony::PREAMBLE];
+    let aside = any_of(&asides[..if format.has_free_text { 2 } else { 1 }]);
+    format!(
+        "start: {start}\nturn: ({aside} message)* ({last})\nanswer: {answer}\nmessage[lazy]: WORDS {next}\n\
+         WORDS: TEXT & ~(TEXT {} TEXT)\n",
+        any_of(&harmony::CONTROLS)
+    )
+}
