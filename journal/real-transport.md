@@ -26,14 +26,15 @@ and two of the five seeds broke a promise, where the machines broke none, so the
 
 ## What is modelled
 
-The code is in `lab/src/sim/network`, and each row has a known-answer test in `tests/real.rs` there.
+The code is in `lab/src/sim/network`, and each row has a known-answer test in `tests/real.rs` or `tests/replays.rs` there.
+Every run in this entry, real or simulated, predates [slow-start](slow-start.md), and had CUBIC from a connection's first packet.
 
 | mechanism | from |
 | --- | --- |
 | a dial takes two round trips, repeats its SYN each second, and fails after 5 s | TCP, then Noise with lazy negotiation; `net/src/settings.rs` |
-| a window of 10 segments, slow start with HyStart, CUBIC, and halving for each timeout's worth of idling | Linux's defaults |
+| a window of 10 segments, Reno until the first loss or long queue, then CUBIC with HyStart, and halving for each timeout's worth of idling | Linux's defaults, and [slow-start](slow-start.md) |
 | 66 bytes of headers for each 1,448 | Ethernet, IP and TCP |
-| a lost packet costs a round trip, two, or a timeout, and 30% of the window | RFC 8985 and 9438; throughput is within 25% of Mathis's formula |
+| a lost packet costs a round trip, two, or a timeout, and 30% of the window, or half under Reno | RFC 8985 and 9438; throughput is within 25% of Mathis's formula |
 | `Backpressured` above 96 KB unsent; a queue on the receiver's downlink delays acknowledgements | the buffers of the kernel, Noise and yamux |
 | in a cut, retransmissions back off, the connection ends after 8 s, and its other end is left half open | [cuts](cuts.md) |
 | 75 µs a message and 650 µs a connection, at each end, on one core a node; timers wait for the core | measured, below |

@@ -22,6 +22,14 @@ pub const LONGEST_RETRANSMISSION_WAIT: Duration = Duration::from_secs(1);
 /// kernel, Noise and yamux each hold about a third.
 pub const BUFFERED_BYTES: usize = 96 << 10;
 
+/// A connection does without HyStart until its packets queue for this long. That is well above what a node keeps
+/// queued on its own uplink, which is 25 ms of bulk and the steps of a batch.
+pub const SLOW_START_QUEUE: Duration = Duration::from_millis(60);
+
+/// A queue counts only at a congestion window of so many segments. A smaller window is too little to cause one, and its
+/// few round trips are lengthened by delayed acknowledgements.
+pub const SLOW_START_WINDOW: u32 = 64;
+
 /// How long an idle connection is kept: enough to outlast any pause within a session, and the time
 /// between two announcements.
 pub const IDLE: Duration = Duration::from_secs(60);

@@ -5,6 +5,8 @@ pub mod noise;
 #[cfg(any(test, feature = "fuzz"))]
 pub mod puppet;
 mod queue;
+#[cfg(target_os = "linux")]
+mod slow_start;
 mod socket;
 #[cfg(test)]
 mod tests;

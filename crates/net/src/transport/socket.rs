@@ -4,16 +4,23 @@ use libp2p::core::transport::Boxed;
 use libp2p::tcp::tokio::TcpStream;
 use libp2p::{Transport, tcp};
 
+#[cfg(target_os = "linux")]
+use super::slow_start::Stream;
 use crate::open_files;
 
+#[cfg(not(target_os = "linux"))]
+type Stream = TcpStream;
+
 /// Sockets that send at once, buffer little, and recover quickly from a cut.
-pub fn sockets() -> Boxed<TcpStream> {
+pub fn sockets() -> Boxed<Stream> {
     let sockets = tcp::tokio::Transport::new(tcp::Config::new().nodelay(true));
     let prepare = |socket: TcpStream, _| {
         #[cfg(unix)]
         open_files::on_opened(&socket.0);
         #[cfg(target_os = "linux")]
         linux::tune(&socket2::SockRef::from(&socket.0));
+        #[cfg(target_os = "linux")]
+        let socket = Stream::new(socket);
         socket
     };
     let watch = |error| {

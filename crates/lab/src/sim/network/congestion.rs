@@ -1,9 +1,12 @@
-//! The congestion window of one direction of a TCP connection, kept as Linux keeps it under CUBIC.
+//! The congestion window of one direction of a TCP connection, kept as Linux keeps it for `relay-net`: under Reno
+//! until the first loss or long queue, and under CUBIC from then on.
 //!
 //! Acknowledgements are not simulated as packets. The sender works out when each burst will be acknowledged, and the
 //! window takes in those that are due whenever it is asked for room. Sizes are in segments.
 
 use std::collections::VecDeque;
+
+use relay_net::settings::{SLOW_START_QUEUE, SLOW_START_WINDOW};
 
 use crate::link::Nanos;
 
@@ -14,6 +17,8 @@ const TIMEOUT_MARGIN: Nanos = 200_000_000;
 /// CUBIC's share of the window that is kept after a loss, and the scale of its growth curve (RFC 9438).
 const KEPT_AFTER_LOSS: f32 = 0.7;
 const CUBIC_SCALE: f32 = 0.4;
+/// Reno's share of the window that is kept after a loss (RFC 5681).
+const KEPT_BY_RENO: f32 = 0.5;
 /// HyStart ends slow start only at this window or above.
 const HYSTART_WINDOW: f32 = 16.0;
 
@@ -21,6 +26,7 @@ pub(super) struct Window {
     size: f32,
     /// Slow start lasts while the window is below this.
     threshold: f32,
+    is_cubic: bool,
     round_trip: Nanos,
     /// Oldest first.
     unacknowledged: VecDeque<Burst>,
@@ -28,7 +34,7 @@ pub(super) struct Window {
     last_sent: Nanos,
     /// The window grows only through acknowledgements that come by this time: those of a flight that filled it.
     filled_until: Nanos,
-    /// The size at the last loss, to which the growth curve returns. Zero if there has been none.
+    /// The size at the last loss under CUBIC, to which the growth curve returns. Zero if there has been none.
     size_at_loss: f32,
     /// When the growth curve began, and the size then.
     curve: Option<(Nanos, f32)>,
@@ -53,6 +59,7 @@ impl Window {
         Window {
             size: INITIAL_WINDOW,
             threshold: f32::INFINITY,
+            is_cubic: false,
             round_trip,
             unacknowledged: VecDeque::new(),
             in_flight: 0.0,
@@ -116,10 +123,14 @@ impl Window {
 
     fn on_acknowledged(&mut self, burst: &Burst) {
         self.in_flight -= burst.segments;
+        let is_long_queue = burst.queued > SLOW_START_QUEUE.as_nanos() as Nanos;
+        self.is_cubic |= is_long_queue && self.size >= SLOW_START_WINDOW as f32;
         if burst.has_loss {
             self.on_loss(burst.acknowledged);
         } else if burst.acknowledged > self.filled_until {
             // A window that is not in full use does not grow.
+        } else if !self.is_cubic {
+            self.size += burst.segments;
         } else if self.size < self.threshold {
             self.slow_start(burst);
         } else {
@@ -152,8 +163,11 @@ impl Window {
 
     fn on_loss(&mut self, now: Nanos) {
         if now >= self.recovering_until {
-            (self.size_at_loss, self.curve) = (self.size, None);
-            self.size = (self.size * KEPT_AFTER_LOSS).max(2.0);
+            // CUBIC knows nothing of a loss that came before it took over.
+            let (size_at_loss, kept) =
+                if self.is_cubic { (self.size, KEPT_AFTER_LOSS) } else { (0.0, KEPT_BY_RENO) };
+            (self.size_at_loss, self.curve, self.is_cubic) = (size_at_loss, None, true);
+            self.size = (self.size * kept).max(2.0);
             (self.threshold, self.recovering_until) = (self.size, now + self.round_trip);
         }
     }

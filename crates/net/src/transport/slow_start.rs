@@ -1,0 +1,166 @@
+//! CUBIC without HyStart: a socket has Reno for its first slow start, and CUBIC from then on.
+//!
+//! HyStart ends slow start once the round trip has grown by 4 to 16 ms. A busy peer keeps more than that queued on its
+//! uplink, so a connection that carries decode steps soon leaves slow start for good, at a window of two steps. A replay
+//! on it then takes seconds to reach the link's speed. No socket option turns HyStart off, but any process may choose
+//! Reno, which has none. See journal/slow-start.md.
+
+use std::io;
+use std::os::fd::AsRawFd;
+use std::pin::Pin;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use futures::{AsyncRead, AsyncWrite};
+use libp2p::tcp::tokio::TcpStream;
+use nix::libc;
+use socket2::{SockRef, Socket};
+
+use crate::settings::{SLOW_START_QUEUE, SLOW_START_WINDOW};
+
+/// The slow start threshold of a connection that has met no congestion.
+const NO_THRESHOLD: u32 = i32::MAX as u32;
+
+/// A socket that looks, before each write, whether it is time to return to CUBIC.
+pub struct Stream {
+    socket: TcpStream,
+    has_left_cubic: bool,
+}
+
+impl Stream {
+    /// A socket with any other algorithm than CUBIC keeps it.
+    pub fn new(socket: TcpStream) -> Stream {
+        let options = SockRef::from(&socket.0);
+        let has_left_cubic = uses(&options, "cubic") && choose(&options, "reno");
+        Stream { socket, has_left_cubic }
+    }
+}
+
+impl AsyncWrite for Stream {
+    fn poll_write(self: Pin<&mut Self>, cx: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        let Stream { socket, has_left_cubic } = self.get_mut();
+        let options = SockRef::from(&socket.0);
+        if *has_left_cubic && Congestion::of(&options).is_none_or(|it| it.has_found_limit()) {
+            choose(&options, "cubic");
+            *has_left_cubic = false;
+        }
+        Pin::new(socket).poll_write(cx, bytes)
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.socket).poll_flush(cx)
+    }
+
+    fn poll_close(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.socket).poll_close(cx)
+    }
+}
+
+impl AsyncRead for Stream {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        buffer: &mut [u8],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.socket).poll_read(cx, buffer)
+    }
+}
+
+/// What the kernel knows of a connection's path. Sizes are in segments.
+struct Congestion {
+    window: u32,
+    threshold: u32,
+    /// How much longer the smoothed round trip is than the shortest.
+    queue: Duration,
+}
+
+impl Congestion {
+    #[allow(unsafe_code, reason = "no library wraps this option")]
+    fn of(socket: &Socket) -> Option<Congestion> {
+        let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
+        // SAFETY: `tcp_info` is all integers, the descriptor is open while `socket` is borrowed, and `value` points to
+        // `length` bytes.
+        let (status, info) = unsafe {
+            let mut info: libc::tcp_info = std::mem::zeroed();
+            let (descriptor, value) = (socket.as_raw_fd(), (&raw mut info).cast());
+            (libc::getsockopt(descriptor, libc::IPPROTO_TCP, libc::TCP_INFO, value, &raw mut length), info)
+        };
+        (status == 0).then(|| Congestion {
+            window: info.tcpi_snd_cwnd,
+            threshold: info.tcpi_snd_ssthresh,
+            queue: Duration::from_micros(info.tcpi_rtt.saturating_sub(info.tcpi_min_rtt).into()),
+        })
+    }
+
+    /// After a loss, CUBIC regains a large window far sooner than Reno. And where a slower link on the path has a deep
+    /// buffer, Reno would fill it with seconds of bulk, which HyStart prevents.
+    fn has_found_limit(&self) -> bool {
+        self.threshold < NO_THRESHOLD || (self.window >= SLOW_START_WINDOW && self.queue > SLOW_START_QUEUE)
+    }
+}
+
+fn uses(socket: &Socket, algorithm: &str) -> bool {
+    socket.tcp_congestion().is_ok_and(|name| name.starts_with(algorithm.as_bytes()))
+}
+
+fn choose(socket: &Socket, algorithm: &str) -> bool {
+    let outcome = socket.set_tcp_congestion(algorithm.as_bytes());
+    outcome.inspect_err(|error| tracing::debug!(%error, "a connection does without {algorithm}")).is_ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+
+    use futures::AsyncWriteExt;
+    use libp2p::Transport;
+    use libp2p::core::Endpoint;
+    use libp2p::core::transport::{DialOpts, PortUse};
+    use socket2::SockFilter;
+
+    use super::*;
+    use crate::transport::socket::sockets;
+
+    /// One of the transport's sockets, and its other end.
+    async fn connection() -> (Stream, Socket) {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = format!("/ip4/127.0.0.1/tcp/{}", listener.local_addr().unwrap().port());
+        let options = DialOpts { role: Endpoint::Dialer, port_use: PortUse::New };
+        let stream = sockets().dial(address.parse().unwrap(), options).unwrap().await.unwrap();
+        (stream, listener.accept().unwrap().0.into())
+    }
+
+    fn congestion(stream: &Stream) -> Congestion {
+        Congestion::of(&SockRef::from(&stream.socket.0)).unwrap()
+    }
+
+    #[tokio::test]
+    async fn a_socket_has_reno_until_it_loses_a_packet_and_then_cubic() {
+        let (mut stream, receiver) = connection().await;
+        let fresh = congestion(&stream);
+        // The handshake is the only round trip so far, so it is also the shortest.
+        assert_eq!((fresh.window, fresh.threshold, fresh.queue), (10, NO_THRESHOLD, Duration::ZERO));
+        stream.write_all(b"arrives").await.unwrap();
+        assert!(uses(&SockRef::from(&stream.socket.0), "reno"));
+
+        let drop_all = SockFilter::new((libc::BPF_RET | libc::BPF_K) as u16, 0, 0, 0);
+        receiver.attach_filter(&[drop_all]).unwrap();
+        stream.write_all(b"is lost").await.unwrap();
+        while congestion(&stream).threshold == NO_THRESHOLD {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        stream.write_all(b"follows").await.unwrap();
+        // A system whose default is BBR may allow a process nothing else but Reno.
+        let allows_cubic = receiver.set_tcp_congestion(b"cubic").is_ok();
+        assert_eq!(uses(&SockRef::from(&stream.socket.0), "cubic"), allows_cubic);
+    }
+
+    #[test]
+    fn a_queue_counts_only_if_it_is_long_and_the_window_could_have_caused_it() {
+        let has_found_limit = |(window, queue_ms)| {
+            let queue = Duration::from_millis(queue_ms);
+            Congestion { window, threshold: NO_THRESHOLD, queue }.has_found_limit()
+        };
+        assert_eq!([(1000, 45), (24, 200), (100, 70)].map(has_found_limit), [false, false, true]);
+    }
+}
