@@ -41,6 +41,9 @@ the rest. Where it cannot judge, as with `1e999` or a multiple with 30 digits, t
 A limit on a prompt's bytes would have to refuse 2 MB of English, which is half a million tokens and harmless, in order to refuse 2 MB of
 digits. So long texts are counted in pieces first. Tokenizing in pieces for good would be cheaper, but can change the tokens at the seams.
 
+Each running choice has a copy of its grammar: about 4 MB for an `enum` of 40,000 words, whose compilation makes the child grow by 94 MB.
+Each copy is charged a quarter of the child's growth beyond 16 MiB, which errs on the high side.
+
 One queue for reading would let a few costly schemas hold up every request, so there are three.
 
 ## Weights

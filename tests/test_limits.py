@@ -101,3 +101,9 @@ def test_an_answer_that_is_too_large_to_hold_is_refused_but_can_be_streamed(gate
     # Its size shows only as it is generated.
     odds = {"messages": HELLO, "n": 64, "max_tokens": 200, "logprobs": True, "top_logprobs": 20}
     assert refusal(gateway.post("chat/completions", **odds)) == (400, "too_large", None)
+
+
+def test_a_large_grammar_is_charged_for_each_choice_that_runs(talker):
+    words = form({"enum": [f"x{i}" for i in range(40_000)]})
+    ask = lambda n: refusal(talker.post(prompt="a", response_format=words, max_tokens=1, n=n))
+    assert [ask(1), ask(16)] == [(200, None, None), (400, "too_large", None)]

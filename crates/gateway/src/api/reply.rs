@@ -57,6 +57,8 @@ pub async fn generate<R: Reply>(caller: Caller, mut fields: Fields) -> Result<Re
     .await?;
     let charge = caller.charge.clone();
     charge.add(echo_bytes(&order, is_streamed))?;
+    // Each running choice has a copy of the order's grammar.
+    charge.add(order.schemas.grammar_bytes * (1 + order.choices().min(batch::MOST_AT_ONCE)))?;
     let token_bytes = token_bytes(&order, ALTERNATIVE_BYTES);
     let (count, order) = (order.choices(), Arc::new(order));
     let start = move |choice| {

@@ -26,6 +26,10 @@ use crate::session::{Caller, Step};
 
 /// An honest check takes milliseconds. A hostile one takes all that the sandbox allows.
 const MOST_CHECKS_AT_ONCE: usize = 4;
+/// Even the smallest schema makes a new process grow by up to this much.
+const ANY_COMPILATION_BYTES: usize = 16 << 20;
+/// Most of what compiling takes is scratch.
+const GROWTH_PER_KEPT_BYTE: usize = 4;
 
 /// Work whose cost a caller's schema decides.
 #[derive(Serialize, Deserialize)]
@@ -40,9 +44,17 @@ enum Job {
     Validate(Vec<(Value, String)>),
 }
 
+/// What came of a job.
+#[derive(Default, Serialize, Deserialize)]
+struct Outcome {
+    /// What is wrong with a text. What is wrong with a schema is left for the real compilation to say.
+    breach: Option<String>,
+    /// By how much compiling made the process grow.
+    grown_bytes: usize,
+}
+
 impl Job {
-    /// Gives what is wrong with a text. What is wrong with a schema is left for the real compilation to say.
-    fn run(self) -> Option<String> {
+    fn run(self) -> Outcome {
         match self {
             Job::Compile { answer, tools, must_call, format } => {
                 let chat = Chat {
@@ -53,10 +65,14 @@ impl Job {
                 };
                 // The compiler does have a budget for all that depends on the vocabulary, so any model will do.
                 let model = Model::open(&ModelSpec::Seeded(1)).expect("the seeded model needs no files");
-                drop(GrammarCompiler::new(Arc::new(model)).compile(&chat, &format));
-                None
+                let (compiler, before) = (GrammarCompiler::new(Arc::new(model)), sandbox::resident_bytes());
+                let _grammar = compiler.compile(&chat, &format);
+                Outcome { breach: None, grown_bytes: sandbox::resident_bytes().saturating_sub(before) }
             }
-            Job::Validate(pairs) => pairs.iter().find_map(|(schema, text)| validate::breach(schema, text)),
+            Job::Validate(pairs) => {
+                let breach = pairs.iter().find_map(|(schema, text)| validate::breach(schema, text));
+                Outcome { breach, ..Outcome::default() }
+            }
         }
     }
 }
@@ -66,6 +82,8 @@ impl Job {
 pub struct Schemas {
     answer: Option<Value>,
     strict_tools: Vec<Tool>,
+    /// An estimate of the memory that each copy of their grammar takes.
+    pub grammar_bytes: usize,
 }
 
 impl Schemas {
@@ -106,15 +124,22 @@ impl SchemaChecker {
         let to_json =
             |tool: &Tool| json!({"name": tool.name, "parameters": tool.parameters, "strict": tool.strict});
         let tools: Vec<Value> = callable.clone().map(to_json).collect();
+        let mut grammar_bytes = 0;
         if self.sandbox.is_some() && (answer.is_some() || !tools.is_empty()) {
             let field = if answer.is_some() { "response_format" } else { "tools" };
             let (must_call, format) = (chat.must_call(), Box::new(format.clone()));
-            self.run(Job::Compile { answer: answer.clone(), tools, must_call, format }, field)?;
+            let Outcome { grown_bytes, .. } =
+                self.run(Job::Compile { answer: answer.clone(), tools, must_call, format }, field)?;
+            grammar_bytes = grown_bytes.saturating_sub(ANY_COMPILATION_BYTES) / GROWTH_PER_KEPT_BYTE;
         }
-        Ok(Schemas { answer, strict_tools: callable.filter(|tool| tool.strict).cloned().collect() })
+        Ok(Schemas {
+            answer,
+            grammar_bytes,
+            strict_tools: callable.filter(|tool| tool.strict).cloned().collect(),
+        })
     }
 
-    fn run(&self, job: Job, field: &'static str) -> Result<Option<String>, ApiError> {
+    fn run(&self, job: Job, field: &'static str) -> Result<Outcome, ApiError> {
         let Some(program) = &self.sandbox else { return Ok(job.run()) };
         sandbox::run(program, &job).map_err(|failure| match failure {
             Failure::CannotStart(_) => ApiError::unavailable("busy", failure),
@@ -174,7 +199,7 @@ async fn check(caller: Caller, pairs: Vec<(Value, String)>, field: &'static str)
         let _turn = turn;
         app.served.schemas.run(Job::Validate(pairs), field)
     };
-    let Some(breach) = caller.compute(validate).await?? else { return Ok(()) };
+    let Some(breach) = caller.compute(validate).await??.breach else { return Ok(()) };
     let message = format!("the answer breaks its schema, which could not be enforced in full: {breach}");
     Err(ApiError::new(StatusCode::BAD_REQUEST, "schema_not_followed", message).of(field))
 }

@@ -7,7 +7,7 @@ use std::process::{self, Command, Stdio};
 use std::time::{Duration, Instant};
 use std::{fmt, thread};
 
-use super::Job;
+use super::{Job, Outcome};
 
 /// The argument with which the gateway starts [`Options::sandbox`](crate::Options::sandbox).
 pub const SUBCOMMAND: &str = "schema-sandbox";
@@ -39,7 +39,7 @@ impl fmt::Display for Failure {
 }
 
 /// Has `program` do `job`, and waits for its result.
-pub(super) fn run(program: &Path, job: &Job) -> Result<Option<String>, Failure> {
+pub(super) fn run(program: &Path, job: &Job) -> Result<Outcome, Failure> {
     let mut command = Command::new(program);
     command.arg(SUBCOMMAND).stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null());
     let mut child = command.spawn().map_err(Failure::CannotStart)?;
@@ -63,11 +63,16 @@ pub fn main() -> io::Result<()> {
 
 fn watch() {
     let started = Instant::now();
-    let megabytes = || memory_stats::memory_stats().map_or(0, |stats| stats.physical_mem / 1_000_000);
-    while cpu_time().unwrap_or_else(|| started.elapsed()) < MOST_CPU && megabytes() < MOST_MEGABYTES {
+    while cpu_time().unwrap_or_else(|| started.elapsed()) < MOST_CPU
+        && resident_bytes() / 1_000_000 < MOST_MEGABYTES
+    {
         thread::sleep(WATCH_EVERY);
     }
     process::exit(1);
+}
+
+pub(super) fn resident_bytes() -> usize {
+    memory_stats::memory_stats().map_or(0, |stats| stats.physical_mem)
 }
 
 #[cfg(unix)]
