@@ -23,6 +23,18 @@ jobs:
       - run: sudo sysctl kernel.apparmor_restrict_unprivileged_userns=0
       - run: scripts/test
 
+  # On a runner with few cores this runs only the cheap scenarios.
+  gate:
+    runs-on: ubuntu-24.04
+    timeout-minutes: 60
+    steps:
+      - uses: actions/checkout@v4
+        with:
+          # The gate reads the history of its own records.
+          fetch-depth: 0
+      - uses: ./.github/actions/tools
+      - run: scripts/gate
+
   package:
     runs-on: ubuntu-24.04
     timeout-minutes: 60

@@ -11,8 +11,9 @@ fn with(settings: &[&str]) -> Result<Scenario, String> {
 
 #[test]
 fn every_scenario_survives_being_written_back() {
-    for entry in std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios")).unwrap() {
-        let scenario = Scenario::read(&entry.unwrap().path(), &[]).unwrap();
+    let entries = std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios")).unwrap();
+    for path in entries.map(|entry| entry.unwrap().path()).filter(|path| path.is_file()) {
+        let scenario = Scenario::read(&path, &[]).unwrap();
         assert_eq!(Scenario::parse(&scenario.to_toml(), &[]).unwrap(), scenario);
     }
 }

@@ -6,7 +6,7 @@ use serde::Serialize;
 
 use super::allowance::Allowance;
 use super::{Options, liars};
-use crate::check::{Breach, Promise, Violation, abandoned, check_allowing, false_routes};
+use crate::check::{Breach, Promise, Violation, abandoned, allowed_waits, check_allowing, false_routes};
 use crate::history::{End, History, Ms, Session, Timeline, Wait};
 use crate::scenario::{Action, Scenario};
 
@@ -74,9 +74,7 @@ impl From<Violation> for Problem {
 /// All the problems of a fuzzed world's history, the gravest first. `options` say how it was run.
 pub fn judge(scenario: &Scenario, history: &History, options: &Options) -> Vec<Problem> {
     let allowance = Allowance::new(scenario, history);
-    // An ordinary prompt is so short that a session can always be answered, or refused, in time.
-    let limit = |wait: Wait| if options.ordinary && wait.index == 0 { 0 } else { allowance.of(wait) };
-    let violations = check_allowing(scenario, history, &limit);
+    let violations = check_allowing(scenario, history, &|wait| limit(&allowance, options, wait));
     let mut problems: Vec<_> =
         violations.expect("the history is this scenario's").into_iter().map(Problem::from).collect();
     let mut add =
@@ -108,6 +106,17 @@ pub fn judge(scenario: &Scenario, history: &History, options: &Options) -> Vec<P
     }
     problems.sort_by_key(|problem| problem.symptom);
     problems
+}
+
+/// How many waits were over the usual limits, and passed [`judge`] only because of what their world costs.
+pub fn excused_waits(scenario: &Scenario, history: &History, options: &Options) -> usize {
+    let allowance = Allowance::new(scenario, history);
+    allowed_waits(scenario, history, &|wait| limit(&allowance, options, wait))
+}
+
+/// An ordinary prompt is so short that a session can always be answered, or refused, in time.
+fn limit(allowance: &Allowance, options: &Options, wait: Wait) -> Ms {
+    if options.ordinary && wait.index == 0 { 0 } else { allowance.of(wait) }
 }
 
 fn stuck(session: &Session) -> String {

@@ -16,7 +16,7 @@ use rayon::prelude::*;
 use relay_protocol::{Span, Strategy};
 
 use self::ambush::Ambushes;
-pub use self::judge::{Problem, Symptom, judge};
+pub use self::judge::{Problem, Symptom, excused_waits, judge};
 use self::liars::SingleLies;
 use crate::history::History;
 use crate::scenario::{Scenario, ScenarioError, with_settings};
@@ -59,6 +59,15 @@ pub struct Trial {
     pub problems: Vec<Problem>,
 }
 
+/// What a number of seeds showed.
+#[derive(Debug)]
+pub struct Findings {
+    /// In the order of the seeds.
+    pub failures: Vec<Failure>,
+    /// See [`excused_waits`].
+    pub excused_waits: usize,
+}
+
 /// A seed that went wrong.
 #[derive(Debug)]
 pub struct Failure {
@@ -96,16 +105,20 @@ thread_local! {
     static REPLAY: Cell<Option<String>> = const { Cell::new(None) };
 }
 
-/// Tries every seed, on all cores, and returns the failures in order.
+/// Tries every seed, on all cores.
 pub fn run(
     seeds: impl IntoParallelIterator<Item = u64>,
     options: &Options,
-) -> Result<Vec<Failure>, ScenarioError> {
+) -> Result<Findings, ScenarioError> {
     let outcome = |seed| {
-        let problems = trial(seed, options)?.problems;
-        Ok((!problems.is_empty()).then(|| Failure { seed, problems, replay: options.replay(seed) }))
+        let Trial { scenario, history, problems } = trial(seed, options)?;
+        let failure =
+            (!problems.is_empty()).then(|| Failure { seed, problems, replay: options.replay(seed) });
+        Ok((failure, excused_waits(&scenario, &history, options)))
     };
-    seeds.into_par_iter().map(outcome).filter_map(Result::transpose).collect()
+    let (failures, excused): (Vec<_>, Vec<_>) =
+        seeds.into_par_iter().map(outcome).collect::<Result<_, ScenarioError>>()?;
+    Ok(Findings { failures: failures.into_iter().flatten().collect(), excused_waits: excused.iter().sum() })
 }
 
 /// Tries one seed. Only a bad strategy setting is an error.

@@ -1,7 +1,7 @@
 //! What the fuzzer excuses, and what it does not.
 
 use relay_lab::fuzz::Symptom::{self, LongWait, NeedlessRefusal, NotExplicit};
-use relay_lab::fuzz::judge;
+use relay_lab::fuzz::{excused_waits, judge};
 use relay_lab::history::Reason::{Capacity, Repairing};
 use relay_lab::history::{End, Fault, FaultKind, Ms};
 
@@ -42,6 +42,18 @@ fn a_slow_world_excuses_twice_what_a_cold_start_costs_there() {
     // round trips take 297 ms, and three links 3 ms.
     assert_eq!(slow_repair_of(2 * 8_825), []);
     assert_eq!(slow_repair_of(2 * 8_825 + 1), [LongWait]);
+}
+
+#[test]
+fn the_waits_that_only_the_allowance_lets_pass_are_counted() {
+    let excused = |mut story: Story| {
+        story.scenario.peers[0].position_ms = 300.0;
+        excused_waits(&story.scenario, &story.history, &Default::default())
+    };
+    assert_eq!([10_000, 10_001, 54_000].map(|ms| excused(repair_of(ms))), [0, 1, 0]);
+    let mut story = Story::new();
+    story.session(0, &[34_000]);
+    assert_eq!(excused(story), 1);
 }
 
 #[test]

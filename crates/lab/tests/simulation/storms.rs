@@ -11,7 +11,7 @@ pub fn ordinary() -> Options {
 
 /// No seed has any problem.
 pub fn are_outlived(seeds: Range<u64>, options: &Options) {
-    let failures = fuzz::run(seeds, options).unwrap();
+    let failures = fuzz::run(seeds, options).unwrap().failures;
     assert!(failures.is_empty(), "{failures:#?}");
 }
 
@@ -36,7 +36,8 @@ fn every_promise_holds_in_a_few_hundred_extreme_worlds() {
 /// never looked at the blocks that it did not lack, and one had been refused too often to ask again.
 #[test]
 fn no_session_sticks_in_the_worlds_where_some_once_did() {
-    let failures = fuzz::run(vec![75_744, 91_750, 98_600, 64_254, 3_620], &Options::default()).unwrap();
+    let failures =
+        fuzz::run(vec![75_744, 91_750, 98_600, 64_254, 3_620], &Options::default()).unwrap().failures;
     let mut problems = failures.iter().flat_map(|failure| &failure.problems);
     assert_eq!(problems.find(|problem| problem.symptom == Symptom::Stuck), None);
 }

@@ -59,11 +59,13 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<bool> {
     let count: u64 = seeds.iter().map(|range| range.end - range.start).sum();
     let shown = if count == 1 { usize::MAX } else { SHOWN_OF_EACH_SEED };
     let (mut waiting, mut tried) = (seeds.into_iter().flatten(), 0);
-    let (mut failed, mut by_symptom) = (Vec::new(), BTreeMap::<_, u64>::new());
+    let (mut failed, mut by_symptom, mut excused) = (Vec::new(), BTreeMap::<_, u64>::new(), 0);
     while tried < count {
         let batch: Vec<u64> = waiting.by_ref().take(BATCH).collect();
         tried += batch.len() as u64;
-        for failure in fuzz::run(batch, &options).map_err(bad_strategy)? {
+        let findings = fuzz::run(batch, &options).map_err(bad_strategy)?;
+        excused += findings.excused_waits;
+        for failure in findings.failures {
             output.note(format_args!("seed {} failed; replay it with: {}", failure.seed, failure.replay));
             failure.problems.iter().take(shown).for_each(|problem| output.note(format_args!("  {problem}")));
             for alike in failure.problems.chunk_by(|one, other| one.symptom == other.symptom) {
@@ -71,11 +73,18 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<bool> {
             }
             failed.push(failure.seed);
         }
-        output.note(format_args!("{tried} of {count} seeds tried, {} failed", failed.len()));
+        output.note(format_args!(
+            "{tried} of {count} seeds tried, {} failed, {excused} long waits excused",
+            failed.len()
+        ));
     }
-    json_line(
-        &json!({ "seeds": count, "failures": failed.len(), "by_symptom": by_symptom, "failed_seeds": failed }),
-    )?;
+    json_line(&json!({
+        "seeds": count,
+        "failures": failed.len(),
+        "by_symptom": by_symptom,
+        "excused_by_allowance": excused,
+        "failed_seeds": failed,
+    }))?;
     Ok(failed.is_empty())
 }
 

@@ -1,0 +1,108 @@
+"""Which simulations the gate runs, and what each costs."""
+
+import tomllib
+from dataclasses import dataclass
+
+COSTS = "scenarios/recorded/costs.toml"
+
+# What each variant adds to `relay lab run`.
+VARIANTS = {
+    "real": ["--set", "network.real_transport=true"],
+    "ideal": ["--set", "network.real_transport=false"],
+    "no-gossip": ["--set", "network.real_transport=true", "--strategy", "gossip=false"],
+}
+
+MAIN_JOB = "lanternfish"
+# The soak and the two largest take longer than all the rest together. They run only when they are named.
+TOO_LARGE = {"soak", "lanternfish-10x", "region-cut-sharded"}
+CHEAP_CPU_S = 60
+CHEAP_SEEDS = range(1, 6)
+FEWEST_CORES_FOR_ALL = 16
+
+
+@dataclass(frozen=True, order=True)
+class Job:
+    """One simulation. It displays as `smoke:real:3`."""
+
+    scenario: str
+    variant: str
+    seed: int
+
+    def __str__(self):
+        return f"{self.scenario}:{self.variant}:{self.seed}"
+
+    def arguments(self):
+        path = f"scenarios/{self.scenario}.toml"
+        return ["lab", "run", path, "--simulate", "--set", f"seed={self.seed}", *VARIANTS[self.variant]]
+
+    def command(self):
+        """What repeats it."""
+        return " ".join(["relay", *self.arguments(), "--out", "run"])
+
+
+# The runs whose mean `pace_p99` is held to the best recorded.
+MAIN_JOBS = [Job(MAIN_JOB, *run) for run in [("real", 1), ("real", 2), ("ideal", 1), ("no-gossip", 1)]]
+
+
+@dataclass(frozen=True)
+class Scenario:
+    """What the gate needs to know of one. The costs are those of one run on one core."""
+
+    name: str
+    cpu_s: float
+    memory_mb: int
+    needs_real_transport: bool = False
+
+    @property
+    def is_cheap(self):
+        return self.cpu_s <= CHEAP_CPU_S
+
+    def jobs(self, variant=None, seeds=None):
+        """Its usual jobs, unless a variant or seeds are given."""
+        if self.name == MAIN_JOB:
+            usual = [(job.variant, job.seed) for job in MAIN_JOBS]
+        elif self.is_cheap:
+            variants = ["real"] if self.needs_real_transport else ["real", "ideal"]
+            usual = [(each, seed) for each in variants for seed in CHEAP_SEEDS]
+        else:
+            usual = [("real", 1)]
+        if variant == "ideal" and self.needs_real_transport:
+            return set()
+        if variant:
+            usual = [run for run in usual if run[0] == variant] or [(variant, seed) for _, seed in usual]
+        return {Job(self.name, each, seed) for each, own in usual for seed in seeds or [own]}
+
+
+def read_scenarios(root):
+    """Every scenario in the folder, by name. None can be left out by having no cost recorded."""
+    costs, scenarios = tomllib.loads((root / COSTS).read_text()), {}
+    for path in sorted(root.glob("scenarios/*.toml")):
+        if path.stem not in costs:
+            raise ValueError(f"{path.stem} needs a line in {COSTS}, whose first lines say how to measure it")
+        is_real = tomllib.loads(path.read_text())["network"].get("real_transport", False)
+        scenarios[path.stem] = Scenario(path.stem, **costs[path.stem], needs_real_transport=is_real)
+    return scenarios
+
+
+def select(scenarios, patterns, seeds=None):
+    """The jobs that patterns of the form SCENARIO[:VARIANT[:SEEDS]] name. `*` stands for the usual ones of a part."""
+    jobs = set()
+    for pattern in patterns:
+        name, variant, own_seeds = [None if part == "*" else part for part in f"{pattern}:*:*".split(":")[:3]]
+        if variant and variant not in VARIANTS:
+            raise ValueError(f"`{pattern}`: the variants are {', '.join(VARIANTS)}")
+        names = scenarios.keys() & {name} if name else scenarios.keys() - TOO_LARGE
+        wanted = parse_seeds(own_seeds) if own_seeds else seeds
+        found = {job for each in names for job in scenarios[each].jobs(variant, wanted)}
+        if not found:
+            raise ValueError(f"`{pattern}` names no job; `scripts/gate --list` names the usual ones")
+        jobs |= found
+    return sorted(jobs)
+
+
+def parse_seeds(text):
+    """From seeds and ranges of them, ends included, as in `1-5,9`."""
+    ranges = [[int(end) for end in part.split("-")] for part in text.split(",")]
+    if any(ends[0] > ends[-1] for ends in ranges):
+        raise ValueError(f"`{text}` has a range with no seed in it")
+    return [seed for ends in ranges for seed in range(ends[0], ends[-1] + 1)]

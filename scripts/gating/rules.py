@@ -1,0 +1,137 @@
+"""What fails the gate, and how far a set of runs lets its records be tightened."""
+
+import dataclasses
+import statistics
+from dataclasses import dataclass, field
+
+from .plan import MAIN_JOB, MAIN_JOBS, Job
+from .records import Records
+
+# A wrong, repeated or missing token, which no list excuses. A session that fails is missing the rest of its tokens.
+FATAL_KINDS = ["wrong_token", "out_of_order", "failed"]
+PACE_MARGIN = 0.05
+# A run of an unlisted scenario that breaks more than this is no accident.
+MOST_BY_CHANCE = 5
+FURTHER_SEEDS = range(101, 111)
+SEEDS_TO_LOWER = range(1, 6)
+SEEDS_TO_LEAVE = range(1, 11)
+
+
+@dataclass(frozen=True)
+class Result:
+    """A run's last line, or why it has none."""
+
+    job: Job
+    scores: dict
+    error: str = ""
+
+    @property
+    def kinds(self):
+        """How many promises it broke in each way. False routes count."""
+        kinds = {**self.scores.get("violations_by_kind", {}), "false_route": self.scores.get("false_routes", 0)}
+        return {kind: count for kind, count in kinds.items() if count}
+
+    @property
+    def broken(self):
+        return sum(self.kinds.values())
+
+    @property
+    def is_clean(self):
+        return not self.error and not self.broken
+
+    def __str__(self):
+        if self.error:
+            return f"{self.job} gave no scores ({self.error})"
+        return f"{self.job} broke {self.broken} ({', '.join(f'{count} {kind}' for kind, count in self.kinds.items())})"
+
+
+@dataclass
+class Verdict:
+    failures: list[str] = field(default_factory=list)
+    warnings: list[str] = field(default_factory=list)
+    unchecked: list[str] = field(default_factory=list)
+    gains: list[str] = field(default_factory=list)
+
+
+def judge(results, recorded, run_further, verdict):
+    """Adds what the runs show to `verdict`. `run_further` is as `Runner.run`, or None if no more may be run."""
+    in_doubt = {}
+    for result in results:
+        if why := _why_it_fails(result, recorded.breakers.get(result.job.scenario)):
+            verdict.failures.append(f"{result}, {why}\n  {result.job.command()}")
+        elif result.broken and result.job.scenario not in recorded.breakers:
+            in_doubt.setdefault((result.job.scenario, result.job.variant), []).append(result)
+    _judge_pace(results, recorded.best_pace, verdict)
+    for doubtful in in_doubt.values():
+        # Further seeds are dear, and cannot save a gate that has failed.
+        _settle_doubt(doubtful, results, None if verdict.failures else run_further, verdict)
+    verdict.gains += _gains(recorded, results)
+
+
+def _why_it_fails(result, breaker):
+    if result.error:
+        return "and so has shown nothing"
+    if any(kind in result.kinds for kind in FATAL_KINDS):
+        return "and a wrong, missing or repeated token is never excused"
+    if breaker and result.broken > breaker.limit:
+        return f"over twice its recorded {breaker.worst} plus 10"
+    if not breaker and result.broken > MOST_BY_CHANCE:
+        return f"over {MOST_BY_CHANCE}, and is not a known breaker"
+    return None
+
+
+def _settle_doubt(doubtful, results, run_further, verdict):
+    """For runs of one unlisted scenario and variant that broke a few promises."""
+    story = "; ".join(map(str, doubtful))
+    commands = "".join(f"\n  {result.job.command()}" for result in doubtful)
+    if not run_further:
+        verdict.failures.append(f"{story}, is not a known breaker, and no further seeds were run{commands}")
+        return
+    jobs = [dataclasses.replace(doubtful[0].job, seed=seed) for seed in FURTHER_SEEDS]
+    known = [result for result in results if result.job in jobs]
+    rest = [job for job in jobs if all(job != result.job for result in known)]
+    further = known + run_further(rest, lambda result: not result.is_clean)
+    if again := next((result for result in further if not result.is_clean), None):
+        verdict.failures.append(f"{story}, and of ten further seeds {again}{commands}\n  {again.job.command()}")
+    else:
+        verdict.warnings.append(f"{story}. Ten further seeds broke none, but this is a bug, to be traced and mended{commands}")
+
+
+def _judge_pace(results, best, verdict):
+    pace = mean_pace(results)
+    if pace is None:
+        verdict.unchecked.append(f"the main job's pace, which needs all of `scripts/gate {MAIN_JOB}`")
+    elif pace > (1 + PACE_MARGIN) * best:
+        verdict.failures.append(f"the main job's mean pace_p99 is {pace} ms, over {PACE_MARGIN:.0%} worse than the best recorded, {best} ms")
+
+
+def mean_pace(results):
+    """Over the main job's usual runs, or None if one is missing. Single seeds differ by nearly as much as the margin."""
+    paces = [float(result.scores["pace_p99"]) for result in results if result.job in MAIN_JOBS and not result.error]
+    return round(statistics.mean(paces), 1) if len(paces) == len(MAIN_JOBS) else None
+
+
+def tightened(recorded, results):
+    """The records, with every gain that these runs prove."""
+    breakers = {}
+    for name, breaker in recorded.breakers.items():
+        runs = [result for result in results if result.job.scenario == name and not result.error]
+        seeds = {result.job.seed for result in runs if result.job.variant == "real"}
+        worst = max((result.broken for result in runs), default=0)
+        if seeds >= set(SEEDS_TO_LOWER):
+            breaker = dataclasses.replace(breaker, worst=min(breaker.worst, worst))
+        if worst or not seeds >= set(SEEDS_TO_LEAVE):
+            breakers[name] = breaker
+    return Records(breakers, min(recorded.best_pace, mean_pace(results) or recorded.best_pace))
+
+
+def _gains(recorded, results):
+    """What could be tightened, and with which command."""
+    for name, breaker in recorded.breakers.items():
+        counts = [result.broken for result in results if result.job.scenario == name and not result.error]
+        if counts and not any(counts):
+            yield f"{name} was clean. To take it off the list: scripts/gate {name}:real:1-10 --record"
+        elif counts and 2 * max(counts) <= breaker.worst:
+            yield f"{name} broke at most {max(counts)}, of a recorded {breaker.worst}. To lower that: scripts/gate {name}:real:1-5 --record"
+    if (pace := mean_pace(results)) and pace < recorded.best_pace:
+        yield f"the main job's mean pace_p99 is {pace} ms, from {recorded.best_pace}. To keep that: scripts/gate {MAIN_JOB} --record"

@@ -1,0 +1,268 @@
+"""The rules of scripts/gate, on made-up results and in made-up repositories. Nothing here simulates."""
+
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+from gating import ancestry, plan, records, rules
+from gating.plan import MAIN_JOBS, Job, Scenario
+from gating.records import Breaker, Records
+from gating.rules import Result
+from gating.schedule import Schedule
+
+ROOT = Path(__file__).resolve().parent.parent
+RECORDED = Records({"herd": Breaker(20, "replays queue")}, best_pace=300)
+
+
+def run(name, seed=1, false_routes=0, **kinds):
+    return Result(Job(name, "real", seed), {"violations_by_kind": kinds, "false_routes": false_routes})
+
+
+def main_job(*paces):
+    return [Result(job, {"pace_p99": pace}) for job, pace in zip(MAIN_JOBS, paces)]
+
+
+def judged(*results, further=lambda jobs, is_enough: pytest.fail("no further seeds are needed")):
+    verdict = rules.Verdict()
+    rules.judge(results, RECORDED, further, verdict)
+    return verdict
+
+
+@pytest.mark.parametrize("kind", ["wrong_token", "out_of_order", "failed"])
+@pytest.mark.parametrize("name", ["herd", "lan"])
+def test_a_wrong_missing_or_repeated_token_always_fails(name, kind):
+    assert judged(run(name, **{kind: 1})).failures
+
+
+def test_a_job_without_scores_fails():
+    assert judged(Result(Job("herd", "real", 1), {}, error="it panicked")).failures
+
+
+def test_a_listed_scenario_fails_at_over_twice_its_count_plus_ten_and_false_routes_count():
+    assert not judged(run("herd", long_wait=30, silent_wait=20)).failures
+    assert judged(run("herd", long_wait=30, silent_wait=20, false_routes=1)).failures
+
+
+def test_one_bad_seed_is_not_hidden_by_good_ones():
+    assert judged(*(run("herd", seed) for seed in range(1, 5)), run("herd", 5, long_wait=1009)).failures
+
+
+def test_an_unlisted_scenario_that_breaks_over_five_fails_at_once():
+    assert judged(run("lan", long_wait=6)).failures
+
+
+@pytest.mark.parametrize("bad_seed, fails", [(None, False), (101, True), (110, True)])
+def test_ten_further_seeds_decide_about_an_unlisted_scenario_that_breaks_a_few(bad_seed, fails):
+    asked = []
+
+    def further(jobs, is_enough):
+        asked.extend(jobs)
+        return [run(job.scenario, job.seed, false_routes=int(job.seed == bad_seed)) for job in jobs]
+
+    verdict = judged(run("lan", 3, long_wait=5), run("smoke"), further=further)
+    assert asked == [Job("lan", "real", seed) for seed in range(101, 111)]
+    assert (bool(verdict.failures), bool(verdict.warnings)) == (fails, not fails)
+    assert "relay lab run scenarios/lan.toml --simulate --set seed=3" in (verdict.failures + verdict.warnings)[0]
+
+
+def test_a_doubt_that_further_seeds_may_not_settle_fails():
+    assert judged(run("lan", long_wait=1), further=None).failures
+
+
+def test_the_main_jobs_mean_pace_may_be_five_percent_worse_than_the_best():
+    assert not judged(*main_job(300, 300, 330, 330)).failures
+    assert judged(*main_job(300, 300, 330, 331)).failures
+    assert judged(*main_job(1, 1, 1, "inf")).failures
+    partial = judged(*main_job(999, 999))
+    assert not partial.failures and "pace" in partial.unchecked[0]
+
+
+def test_a_count_falls_on_five_seeds_and_never_rises():
+    def worst(*counts):
+        results = [run("herd", seed, long_wait=count) for seed, count in enumerate(counts, 1)]
+        return rules.tightened(RECORDED, results).breakers["herd"].worst
+
+    assert [worst(1, 7, 0, 0), worst(1, 7, 0, 0, 2), worst(1, 30, 0, 0, 2)] == [20, 7, 20]
+
+
+def test_a_scenario_leaves_the_list_once_it_is_clean_on_ten_seeds():
+    clean = [run("herd", seed) for seed in range(1, 10)]
+    assert rules.tightened(RECORDED, clean).breakers["herd"].worst == 0
+    assert rules.tightened(RECORDED, [*clean, run("herd", 10, long_wait=1)]).breakers["herd"].worst == 1
+    assert rules.tightened(RECORDED, [*clean, run("herd", 10)]).breakers == {}
+    assert "scripts/gate herd:real:1-10 --record" in judged(*clean).gains[0]
+
+
+def test_the_best_pace_only_falls():
+    paces = [rules.tightened(RECORDED, main_job(*paces)).best_pace for paces in ([290] * 4, [310] * 4, [1])]
+    assert paces == [290, 300, 300]
+
+
+def test_the_plan_has_the_main_job_four_times_the_cheap_on_five_seeds_and_the_rest_once():
+    scenarios = plan.read_scenarios(ROOT)
+    jobs = plan.select(scenarios, ["*"])
+    of = lambda name: [f"{job.variant}:{job.seed}" for job in jobs if job.scenario == name]
+    assert of("lanternfish") == ["ideal:1", "no-gossip:1", "real:1", "real:2"]
+    assert of("smoke") == [f"{variant}:{seed}" for variant in ("ideal", "real") for seed in range(1, 6)]
+    assert of("herd") == ["real:1"]
+    assert {name for name in scenarios if not of(name)} == {"soak", "lanternfish-10x", "region-cut-sharded"}
+    assert sum(scenarios[job.scenario].cpu_s for job in jobs) <= 15 * 60 * 32, "it must fit in 20 minutes on 32 cores"
+
+
+def test_patterns_name_scenarios_variants_and_seeds():
+    scenarios = {"herd": Scenario("herd", 900, 1), "lossy": Scenario("lossy", 90, 1, needs_real_transport=True)}
+    named = lambda pattern, seeds=None: [str(job) for job in plan.select(scenarios, [pattern], seeds)]
+    assert named("herd:real:2-3,7") == named("herd", [2, 3, 7]) == ["herd:real:2", "herd:real:3", "herd:real:7"]
+    assert named("*:ideal") == ["herd:ideal:1"]
+    for wrong in ["heard", "herd:reel", "lossy:ideal", "herd:real:5-1"]:
+        with pytest.raises(ValueError):
+            named(wrong)
+
+
+def schedule(cores, memory_mb):
+    scenarios = {"large": Scenario("large", 1200, 3000), "small": Scenario("small", 50, 100)}
+    return Schedule([Job(name, "real", seed) for name in scenarios for seed in range(3)], scenarios, cores, memory_mb)
+
+
+def started(schedule):
+    return [(job.scenario, threads) for job, threads in iter(schedule.start, None)]
+
+
+def test_the_longest_jobs_start_first_on_more_threads_and_within_the_cores():
+    eight = schedule(8, 100_000)
+    assert started(eight) == [("large", 6)]
+    eight.end(Job("large", "real", 0))
+    assert started(eight) == [("large", 6)]
+    assert started(schedule(26, 100_000)) == [("large", 8)] * 3 + [("small", 1)] * 2
+
+
+def test_jobs_stay_within_memory_but_one_that_is_too_large_runs_alone():
+    assert started(schedule(32, 5_000)) == [("large", 8)] + [("small", 1)] * 3
+    assert started(schedule(32, 1_000)) == [("large", 8)]
+
+
+class Repository:
+    """Three scenarios, of which `herd` is a known breaker, and one commit."""
+
+    def __init__(self, root):
+        self.root = root
+        (root / records.FOLDER).mkdir(parents=True)
+        for name in ["herd", "lan", "smoke"]:
+            shutil.copy(ROOT / f"scenarios/{name}.toml", self.scenario(name))
+        for path in (records.BREAKERS, records.PACE):
+            (root / path).write_text("# A comment.\n")
+        self.git("init")
+        self.record(herd=20).commit()
+
+    def scenario(self, name):
+        return self.root / f"scenarios/{name}.toml"
+
+    def record(self, pace=300, **counts):
+        records.write(self.root, Records({name: Breaker(worst, "why") for name, worst in counts.items()}, pace))
+        return self
+
+    def git(self, *arguments):
+        identity = ["-c", "user.name=A", "-c", "user.email=a@example.org", "-c", "commit.gpgsign=false"]
+        subprocess.run(["git", *identity, *arguments], cwd=self.root, check=True, capture_output=True)
+
+    def commit(self):
+        self.git("add", "--all")
+        self.git("commit", "--allow-empty", "--message", "A change")
+        return self
+
+    def verdict(self):
+        verdict = rules.Verdict()
+        ancestry.judge(self.root, verdict)
+        return verdict
+
+    def passes(self):
+        """It makes no difference whether the change has been committed, or how long ago."""
+        answers = {not self.verdict().failures, not self.commit().verdict().failures, not self.commit().verdict().failures}
+        assert len(answers) == 1
+        return answers.pop()
+
+
+@pytest.fixture
+def repository(tmp_path):
+    return Repository(tmp_path)
+
+
+def test_a_recorded_count_or_pace_may_only_fall(repository):
+    assert repository.record(herd=10, pace=290).passes()
+    assert not repository.record(herd=11, pace=290).passes()
+    assert not repository.record(herd=10, pace=291).passes()
+    assert repository.record(herd=10, pace=290).passes(), "what was taken back is forgiven"
+
+
+def test_a_name_may_not_be_added_or_put_back(repository):
+    assert not repository.record(herd=20, lan=1).passes()
+    assert not repository.record(herd=19, lan=1).passes(), "a later change does not hide it"
+    assert repository.record().passes()
+    assert not repository.record(herd=1).passes()
+
+
+def test_deleting_the_list_does_not_start_it_afresh(repository):
+    (repository.root / records.BREAKERS).unlink()
+    repository.commit()
+    (repository.root / records.BREAKERS).touch()
+    assert not repository.record(herd=20, lan=1).passes()
+
+
+def test_a_new_scenario_may_be_listed_as_it_is_added_but_not_later(repository):
+    herd = repository.scenario("herd").read_text()
+    repository.scenario("gust").write_text(herd.replace("jitter = 0.1", "jitter = 0.2"))
+    repository.scenario("storm").write_text(herd.replace("jitter = 0.1", "jitter = 0.3"))
+    assert repository.record(herd=20, gust=99).passes()
+    assert not repository.record(herd=20, gust=99, storm=1).passes()
+
+
+@pytest.mark.parametrize("how", ["renamed", "renamed and changed", "copied", "deleted and restored"])
+def test_renaming_does_not_make_a_scenario_new(repository, how):
+    text = repository.scenario("lan").read_text().replace("seed = 1", "seed = 2 # Another.")
+    if how != "copied":
+        repository.scenario("lan").unlink()
+    if how == "deleted and restored":
+        repository.commit()
+    repository.scenario("office").write_text(text.replace("warmup_s = 60", "warmup_s = 61") if "changed" in how else text)
+    assert not repository.record(herd=20, office=1).passes()
+
+
+def test_a_listed_scenario_keeps_its_count_when_it_is_renamed(repository):
+    repository.scenario("herd").rename(repository.scenario("crowd"))
+    assert repository.verdict().failures, "the list names a scenario that is no more"
+    assert repository.record(crowd=20).passes()
+    assert not repository.record(crowd=21).passes()
+
+
+def test_a_checkout_without_history_says_what_it_could_not_check(repository):
+    shutil.rmtree(repository.root / ".git")
+    verdict = repository.record(herd=99).verdict()
+    assert not verdict.failures and "no git history" in verdict.unchecked[0]
+
+
+def test_the_whole_gate_runs_a_binary_judges_it_and_records_its_gains(repository):
+    root = repository.root
+    shutil.copytree(ROOT / "scripts/gating", root / "scripts/gating")
+    shutil.copy(ROOT / "scripts/gate", root / "scripts")
+    shutil.copy(ROOT / plan.COSTS, root / plan.COSTS)
+
+    def gate(relay, *arguments):
+        (root / "relay").write_text(f"#!/bin/sh\n{relay}\n")
+        (root / "relay").chmod(0o755)
+        command = [sys.executable, "scripts/gate", "--relay", "relay", "--results", "results", *arguments]
+        return subprocess.run(command, cwd=root, capture_output=True, text=True)
+
+    def breaking(seeds):
+        return f"""case "$6" in {seeds}) n=1 ;; *) n=0 ;; esac; echo $6 >>ran; echo '{{"false_routes":'$n'}}'; exit $n"""
+
+    once = gate(breaking("seed=2"), "lan:real")
+    assert (once.returncode, "WARNING: lan:real:2 broke 1" in once.stdout) == (0, True)
+    assert gate(breaking("seed=2"), "lan:real").stdout == once.stdout
+    assert len((root / "ran").read_text().split()) == 15, "the second time, every result was reused"
+    assert gate(breaking("seed=2|seed=107"), "lan:real").returncode == 1
+    assert "panicked" in gate("echo panicked >&2; exit 101", "smoke:real:1").stdout
+
+    assert gate(breaking("none"), "herd:real:1-10", "--record").returncode == 0
+    assert (root / records.BREAKERS).read_text() == "# A comment.\n"
