@@ -55,8 +55,8 @@ table anew for each advert that is offered to it.
 - The handshake's bytes. Without [`real_transport`](real-transport.md), also TCP's windows, loss and back-off, and the CPU time of
   messages: what a cut held then arrives the moment it heals.
 - The CPU time of the protocol's own logic.
-- Of fair play, it asserts saved activations only five times a second, and by the peer's own count. Runs as processes
-  do not assert them. The span and the KV cache are counted by the lab in both modes ([prices](prices.md)).
+- Of fair play, saved activations are checked only five times a second, and by the peer's own count, here and as
+  processes. The span and the KV cache are counted by the lab in both modes ([prices](prices.md)).
 - A node's `memory` in the scores is counted from its cards, hops, tapes and shelves. A leak elsewhere would not show.
 
 ## The fuzzer

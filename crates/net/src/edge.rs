@@ -43,6 +43,9 @@ pub trait Edge: Send + Sync {
         nominal
     }
 
+    /// A peer has had a turn. `count` says how many activations it keeps, and takes a while.
+    fn saved_activations(&self, _count: &dyn Fn() -> u64) {}
+
     /// Sees a batch's outputs, and may change them.
     fn batch(&self, _jobs: &mut [Job]) {}
 

@@ -3,6 +3,7 @@
 use std::future::poll_fn;
 use std::io;
 use std::net::{SocketAddr, TcpListener};
+use std::sync::Arc;
 use std::task::Poll;
 use std::time::{Duration, SystemTime};
 
@@ -18,7 +19,7 @@ use crate::address::{multiaddr, socket_of};
 use crate::introduction::check_swarm;
 use crate::node::{self, Behaviour, Node, NodeEvent, SHUTDOWN_GRACE};
 use crate::reach::{AddressWatch, Reachability, RelayedPeer, probe, start_relaying};
-use crate::{JoinAddress, Monitor, NetError, PeerOptions, Report};
+use crate::{Edge, JoinAddress, Monitor, NetError, PeerOptions, Report};
 
 /// An owner who lets so many events pile up misses the later ones.
 const MOST_EVENTS: usize = 256;
@@ -81,6 +82,7 @@ impl Peer {
         }
         let found = public.filter(|socket| options.announce.is_none() && !socket.ip().is_loopback());
         let watch = found.map(|socket| AddressWatch::new(options.node.clone(), bound, socket));
+        let edge = options.node.edge.clone();
         let mut node = Node::new(machine, swarm, options.node, Some(socket), reachability, options.cost)?;
         node.address_watch = watch;
 
@@ -88,7 +90,7 @@ impl Peer {
         let (monitor, questions) = mpsc::channel(1);
         let (sender, events) = mpsc::channel(MOST_EVENTS);
         tokio::spawn(async move {
-            let end = run(node, commands, questions, &sender).await;
+            let end = run(node, edge, commands, questions, &sender).await;
             let _ = sender.send(end.map(|()| PeerEvent::Left)).await;
         });
         Ok(Peer { address, joined_by, leave, monitor: Monitor(monitor), events })
@@ -122,6 +124,7 @@ impl Peer {
 
 async fn run(
     mut node: Node<relay_protocol::Peer>,
+    edge: Option<Arc<dyn Edge>>,
     mut commands: mpsc::Receiver<()>,
     mut questions: mpsc::Receiver<oneshot::Sender<Report>>,
     events: &Events,
@@ -142,6 +145,9 @@ async fn run(
             });
         }
         node.drive(cx)?;
+        if let Some(edge) = &edge {
+            edge.saved_activations(&|| node.machine.footprint().activations);
+        }
         if let Some((address, circuit)) = node.reach.relayed_peer().and_then(RelayedPeer::news) {
             node.machine.set_address(node.now(), address, Some(circuit));
             cx.waker().wake_by_ref();

@@ -29,7 +29,7 @@ pub struct NodeEdge {
     arrivals: Arc<Arrivals>,
     tariff: Tariff,
     hardware: Mutex<Hardware>,
-    /// The first work that broke the rules of fair play.
+    /// The first breach of the rules of fair play.
     foul: watch::Sender<Option<Foul>>,
     lie: Mutex<Option<u32>>,
 }
@@ -76,6 +76,10 @@ impl NodeEdge {
         let mut fouls = self.foul.subscribe();
         let foul = fouls.wait_for(Option::is_some).await.expect("the edge holds the sender");
         foul.clone().expect("it was waited for")
+    }
+
+    fn call_foul(&self, foul: Foul) {
+        self.foul.send_modify(|first| _ = first.get_or_insert(foul));
     }
 
     /// From now on, what is sent to it piles up at the senders.
@@ -128,9 +132,13 @@ impl Edge for NodeEdge {
 
     fn work(&self, work: &Work, _nominal: Duration) -> Duration {
         lock(&self.hardware).charge(work).unwrap_or_else(|foul| {
-            self.foul.send_modify(|first| _ = first.get_or_insert(foul));
+            self.call_foul(foul);
             Duration::ZERO
         })
+    }
+
+    fn saved_activations(&self, count: &dyn Fn() -> u64) {
+        lock(&self.hardware).check_saved(now(), count).unwrap_or_else(|foul| self.call_foul(foul));
     }
 
     fn batch(&self, jobs: &mut [Job]) {

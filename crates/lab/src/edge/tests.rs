@@ -47,9 +47,8 @@ impl World {
     /// A peer with the whole model, and a client beside it. The peer is told neither its cost nor how small its cache is.
     async fn swarm(&mut self, cost: Cost, up_mbit: f32) -> (Peer, Arc<NodeEdge>, Client) {
         let (edge, node, place) = self.attach(0, up_mbit, 1e3);
-        let holding = Holding::Pinned(Span::new(0, 4));
-        edge.set_offer(Offer { holding, cache_positions: CACHE_POSITIONS, cost, load_s: 0.0, boasts: false });
-        let mut options = PeerOptions::new(node, holding);
+        edge.set_offer(offer(cost));
+        let mut options = PeerOptions::new(node, offer(cost).holding);
         options.listen = (place.ip(), 0).into();
         let mut peer = Peer::start(options).await.unwrap();
         while !matches!(peer.next_event().await.unwrap(), PeerEvent::Serving(_)) {}
@@ -63,6 +62,11 @@ impl World {
         let (took, late) = (elapsed_ms(start), self.stage.take_lateness().quantile_ms(1.0));
         assert!(took >= expected_ms && took - late < expected_ms + 45.0, "{took} ms, {late} of them late");
     }
+}
+
+fn offer(cost: Cost) -> Offer {
+    let holding = Holding::Pinned(Span::new(0, 4));
+    Offer { holding, cache_positions: CACHE_POSITIONS, cost, load_s: 0.0, boasts: false }
 }
 
 fn elapsed_ms(start: Instant) -> f64 {
@@ -204,6 +208,18 @@ async fn a_peer_that_caches_more_than_it_has_room_for_is_caught() {
     assert_eq!(edge.foul().now_or_never(), None);
     generate(&client, 2 * CACHE_POSITIONS).await;
     assert!(edge.foul().now_or_never().unwrap().to_string().contains("with room for 100"));
+}
+
+#[tokio::test]
+async fn a_peer_that_saves_more_activations_than_it_has_room_for_is_caught() {
+    let mut world = World::new(0.0, Duration::ZERO);
+    let (_peer, edge, client) = world.swarm(Cost::default(), 1e3).await;
+    generate(&client, CACHE_POSITIONS / 2).await;
+    assert_eq!(edge.foul().now_or_never(), None);
+    // An honest peer fills its cache first, so its machine is swapped for a smaller one while it keeps that session.
+    edge.set_offer(Offer { cache_positions: 1, ..offer(Cost::default()) });
+    let foul = tokio::time::timeout(Duration::from_secs(30), edge.foul()).await.expect("no foul was called");
+    assert!(foul.to_string().ends_with("activations, and may keep 2"), "{foul}");
 }
 
 #[tokio::test]

@@ -6,7 +6,11 @@ use relay_protocol::{Cost, Holding, Job, Slot, Span, Work};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
+use crate::link::Nanos;
 use crate::world::Offer;
+
+/// Counting a peer's saved activations is too slow to do at every input.
+const COUNT_SAVED_EVERY: Nanos = 200_000_000;
 
 /// Sees every piece of work that a node issues, in order, and keeps its own account of what the node holds.
 pub struct Hardware {
@@ -22,9 +26,11 @@ pub struct Hardware {
     ended: FxHashMap<Slot, u32>,
     /// The positions cached in each block.
     cached: Vec<u64>,
+    /// When its saved activations are next to be counted.
+    next_count: Nanos,
 }
 
-/// Work that breaks the rules of fair play. It ends the run, whose scores would mean nothing.
+/// A breach of the rules of fair play. It ends the run, whose scores would mean nothing.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
 #[error("fair play: {0}")]
 pub struct Foul(String);
@@ -40,6 +46,7 @@ impl Hardware {
             caches: FxHashMap::default(),
             ended: FxHashMap::default(),
             cached,
+            next_count: 0,
         }
     }
 
@@ -74,6 +81,19 @@ impl Hardware {
             }
         };
         Ok(Duration::from_secs_f64(seconds))
+    }
+
+    /// Holds a peer to the activations that it may keep beside its KV caches. `count` is called only now and then.
+    pub fn check_saved(&mut self, now: Nanos, count: impl FnOnce() -> u64) -> Result<(), Foul> {
+        if now < self.next_count {
+            return Ok(());
+        }
+        self.next_count = now + COUNT_SAVED_EVERY;
+        let (saved, room) = (count(), self.offer.map_or(0, |offer| 2 * u64::from(offer.cache_positions)));
+        if saved > room {
+            return Err(Foul(format!("a peer keeps {saved} activations, and may keep {room}")));
+        }
+        Ok(())
     }
 
     /// The positions cached in the fullest block.
@@ -234,6 +254,14 @@ mod tests {
         peer.on_session_ended(1000);
         ms(&mut peer, vec![job(1, [1, 3], 999, 1)]).unwrap();
         assert_eq!(peer.room()[..4], [3000, 2000, 1500, 3000]);
+    }
+
+    #[test]
+    fn twice_the_cache_may_be_saved_and_it_is_counted_five_times_a_second() {
+        let mut peer = peer();
+        assert!(peer.check_saved(0, || 6000).is_ok());
+        assert!(peer.check_saved(199_000_000, || 6001).is_ok());
+        assert!(peer.check_saved(200_000_000, || 6001).is_err());
     }
 
     #[test]

@@ -16,9 +16,6 @@ use crate::prices::Hardware;
 use crate::rogue::Rogue;
 use crate::world::{Node, Offer, Session, skew};
 
-/// Counting a peer's saved activations is too slow to do at every input.
-const COUNT_SAVED_EVERY: Nanos = 200_000_000;
-
 pub(super) struct Process {
     /// Its clock counts from here, so no two clocks agree.
     pub started: Nanos,
@@ -27,7 +24,6 @@ pub(super) struct Process {
     /// When it last timed out, and how often it had already at that instant.
     pub timed_out: Nanos,
     pub spins: u32,
-    next_count: Nanos,
     /// It has said its last, and is taken away when the window ends.
     pub has_left: bool,
     /// While it is frozen, all that has happened to it since.
@@ -95,7 +91,6 @@ impl Process {
             running: None,
             hardware: Hardware::new(offer, model.info().blocks),
             compute: Resource::default(),
-            saved_room: offer.map_or(0, |offer| 2 * u64::from(offer.cache_positions)),
             lie: None,
         };
         Process {
@@ -103,7 +98,6 @@ impl Process {
             armed: Nanos::MAX,
             timed_out: 0,
             spins: 0,
-            next_count: now,
             has_left: false,
             frozen: None,
             behind_timer: Vec::new(),
@@ -119,11 +113,9 @@ impl Process {
     }
 
     pub fn handle(&mut self, now: Nanos, input: Input) {
-        if let Software::Peer(peer) = &self.software
-            && now >= self.next_count
-        {
-            self.next_count = now + COUNT_SAVED_EVERY;
-            self.processor.check_saved(peer.footprint().activations);
+        if let Software::Peer(peer) = &self.software {
+            let verdict = self.processor.hardware.check_saved(now, || peer.footprint().activations);
+            verdict.unwrap_or_else(|foul| panic!("{foul}"));
         }
         let now = self.clock(now);
         match &mut self.software {
@@ -153,8 +145,6 @@ pub(super) struct Processor {
     pub hardware: Hardware,
     /// The account of its time.
     pub compute: Resource,
-    /// How many activations it may keep beside its KV caches.
-    saved_room: u64,
     pub lie: Option<u32>,
 }
 
@@ -173,10 +163,5 @@ impl Processor {
             }
         }
         None
-    }
-
-    fn check_saved(&self, saved: u64) {
-        let room = self.saved_room;
-        assert!(saved <= room, "fair play: a peer keeps {saved} activations, and may keep {room}");
     }
 }
