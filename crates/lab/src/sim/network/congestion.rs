@@ -4,7 +4,7 @@
 //! Acknowledgements are not simulated as packets. The sender works out when each burst will be acknowledged, and the
 //! window takes in those that are due whenever it is asked for room. Sizes are in segments.
 
-use std::collections::VecDeque;
+use smallvec::SmallVec;
 
 use relay_net::settings::{SLOW_START_QUEUE, SLOW_START_WINDOW};
 
@@ -28,8 +28,8 @@ pub(super) struct Window {
     threshold: f32,
     is_cubic: bool,
     round_trip: Nanos,
-    /// Oldest first.
-    unacknowledged: VecDeque<Burst>,
+    /// Oldest first. Mostly there are one or two, which then take no cache miss of their own.
+    unacknowledged: SmallVec<[Burst; 2]>,
     in_flight: f32,
     last_sent: Nanos,
     /// The window grows only through acknowledgements that come by this time: those of a flight that filled it.
@@ -43,6 +43,7 @@ pub(super) struct Window {
 }
 
 /// Segments that are sent back to back.
+#[derive(Clone, Copy)]
 pub(super) struct Burst {
     pub segments: f32,
     /// When the first acknowledgement returns. The rest follow at the link's speed, as does what they release.
@@ -61,7 +62,7 @@ impl Window {
             threshold: f32::INFINITY,
             is_cubic: false,
             round_trip,
-            unacknowledged: VecDeque::new(),
+            unacknowledged: SmallVec::new(),
             in_flight: 0.0,
             last_sent: now,
             filled_until: 0,
@@ -81,9 +82,9 @@ impl Window {
 
     /// How many whole segments may be sent now.
     pub fn room(&mut self, now: Nanos) -> f32 {
-        while let Some(burst) = self.unacknowledged.pop_front_if(|burst| burst.acknowledged <= now) {
-            self.on_acknowledged(&burst);
-        }
+        let due = self.unacknowledged.partition_point(|burst| burst.acknowledged <= now);
+        (0..due).for_each(|nth| self.on_acknowledged(self.unacknowledged[nth]));
+        self.unacknowledged.drain(..due);
         if self.unacknowledged.is_empty() {
             self.in_flight = 0.0;
             self.restart_after_idling(now);
@@ -93,13 +94,13 @@ impl Window {
 
     /// When the next acknowledgement makes room.
     pub fn next_acknowledgement(&self) -> Option<Nanos> {
-        self.unacknowledged.front().map(|burst| burst.acknowledged)
+        self.unacknowledged.first().map(|burst| burst.acknowledged)
     }
 
     pub fn on_sent(&mut self, now: Nanos, mut burst: Burst) {
         // Acknowledgements are cumulative, so none overtakes an earlier one.
         burst.acknowledged =
-            self.unacknowledged.back().map_or(0, |last| last.acknowledged).max(burst.acknowledged);
+            self.unacknowledged.last().map_or(0, |last| last.acknowledged).max(burst.acknowledged);
         if let Some((began, _)) = self.curve.as_mut().filter(|_| self.unacknowledged.is_empty()) {
             // The growth curve stands still while nothing is in flight.
             *began = now.min(*began + (now - self.last_sent));
@@ -112,7 +113,7 @@ impl Window {
         if is_full {
             self.filled_until = burst.acknowledged;
         }
-        self.unacknowledged.push_back(burst);
+        self.unacknowledged.push(burst);
     }
 
     /// The retransmission timer has run out, so sending starts again from one segment.
@@ -121,7 +122,7 @@ impl Window {
         (self.size, self.last_sent) = (1.0, now);
     }
 
-    fn on_acknowledged(&mut self, burst: &Burst) {
+    fn on_acknowledged(&mut self, burst: Burst) {
         self.in_flight -= burst.segments;
         let is_long_queue = burst.queued > SLOW_START_QUEUE.as_nanos() as Nanos;
         self.is_cubic |= is_long_queue && self.size >= SLOW_START_WINDOW as f32;
@@ -139,7 +140,7 @@ impl Window {
     }
 
     /// HyStart ends slow start once the window fills half the path, or the round trip has grown.
-    fn slow_start(&mut self, burst: &Burst) {
+    fn slow_start(&mut self, burst: Burst) {
         let half_the_path = (self.round_trip / 2) as f32 / burst.segment_time.max(1) as f32;
         let is_queueing = burst.queued > (self.round_trip / 8).clamp(4_000_000, 16_000_000);
         let limit = if is_queueing { self.size } else { half_the_path.max(self.size) }.max(HYSTART_WINDOW);
@@ -149,7 +150,7 @@ impl Window {
         self.size = (self.size + burst.segments).min(self.threshold);
     }
 
-    fn follow_curve(&mut self, burst: &Burst) {
+    fn follow_curve(&mut self, burst: Burst) {
         let (began, first_size) = *self.curve.get_or_insert((burst.acknowledged, self.size));
         let plateau = self.size_at_loss.max(first_size);
         let plateau_s = ((plateau - first_size) / CUBIC_SCALE).cbrt();

@@ -19,10 +19,6 @@ const RECEIVE_BUFFER_BYTES: u32 = 128 << 10;
 const USER_TIMEOUT: Nanos = settings::USER_TIMEOUT.as_nanos() as Nanos;
 
 pub(super) struct Sender<P> {
-    /// When the handshake ended. It tells this connection from others between the same two processes.
-    pub opened: Nanos,
-    /// Whether a message of the protocol has passed. The end of a connection that only the DHT used is no news.
-    pub is_used: bool,
     /// When it has asked to be resumed. Any other wake is stale.
     pub resumes: Option<Nanos>,
     window: Window,
@@ -85,10 +81,8 @@ pub(super) enum Step<P> {
 }
 
 impl<P> Sender<P> {
-    pub fn new(now: Nanos, opened: Nanos, round_trip: Nanos) -> Sender<P> {
+    pub fn new(now: Nanos, round_trip: Nanos) -> Sender<P> {
         Sender {
-            opened,
-            is_used: false,
             resumes: None,
             window: Window::new(now, round_trip),
             waiting: VecDeque::new(),
@@ -101,7 +95,6 @@ impl<P> Sender<P> {
     }
 
     pub fn push(&mut self, parcel: Parcel<P>) {
-        self.is_used |= parcel.is_message;
         self.waiting_bytes += u64::from(parcel.bytes);
         self.waiting.push_back(parcel);
     }
@@ -164,6 +157,10 @@ impl<P> Sender<P> {
             Some(parcel) => Cargo::Parcel(Parcel { bytes: wire_bytes, ..parcel }),
             None => Cargo::Fragment(wire_bytes),
         };
+        if self.waiting.is_empty() {
+            // The next message gets a buffer that was just in use, where this one would have left the processor's cache.
+            self.waiting = VecDeque::new();
+        }
         Step::Launch { cargo, left, arrival }
     }
 
