@@ -43,6 +43,7 @@ One file for each decision: the problem, the options with their numbers, and the
 | [heal](heal.md) | after a cut, sessions go back to their old chains; newcomers wait; real machines still fail |
 | [cuts](cuts.md) | the first message after a heal arrives within a second; why a region was slow to resume |
 | [simulator](simulator.md) | the protocol in virtual time |
+| [simulator-speed](simulator-speed.md) | where a simulation's time goes; a native build saves 8%, and little else does |
 | [processes](processes.md) | the lab's runs with real processes |
 | [hosts](hosts.md) | the lab on several machines; what real networks showed, and a site that cannot carry its own sessions |
 | [prices](prices.md) | the lab prices messages and batches, and counts KV caches, by itself |
