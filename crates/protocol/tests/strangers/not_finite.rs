@@ -94,18 +94,22 @@ fn a_nan_in_place_of_delivered_outputs_does_not_disprove_them() {
 }
 
 #[test]
-fn a_sole_holder_that_garbles_every_prefill_is_given_up() {
-    let mut swarm = swarm(2, false);
-    swarm.client.ask(swarm.now, request(PROMPT, TOKENS).waiting_up_to(Duration::from_secs(40)));
+fn a_dispute_before_the_first_token_that_nobody_can_decide_comes_to_an_end() {
+    let mut swarm = swarm(4, false);
+    swarm.peers[0].nan_from = Some(0);
+    let request = Request { verified: true, ..request(PROMPT, TOKENS) };
+    swarm.client.ask(swarm.now, request.waiting_up_to(Duration::from_secs(60)));
+    // The prefill ends only when the session can no longer be refused.
+    swarm.peers.iter_mut().for_each(Bench::hold_work);
+    let prefilled = swarm.now + Duration::from_secs(35);
     loop {
+        let held = swarm.peers.iter_mut().filter(|bench| bench.held_work.is_some() && swarm.now > prefilled);
+        held.for_each(Bench::release_work);
         match swarm.next() {
-            Seen::Message(mut envelope) => {
-                if let Message::Outputs { rows, .. } = &mut envelope.message {
-                    rows.hash ^= 1;
-                }
-                swarm.deliver(envelope);
+            Seen::Message(envelope) => swarm.deliver(envelope),
+            Seen::Event(SessionEvent::Failed(error)) => {
+                return assert_eq!(error, GenerateError::Contradiction { boundary: 8 });
             }
-            Seen::Event(SessionEvent::Failed(_)) => return,
             _ => {}
         }
     }
