@@ -23,6 +23,7 @@
 //! ```
 
 mod block;
+mod blocks;
 mod chat;
 mod checkpoint;
 mod decoder;
@@ -49,6 +50,7 @@ mod tokenizer;
 mod utf8;
 
 pub use block::{Block, Cache, Lane, PAGE_POSITIONS};
+pub use blocks::{Blocks, SpanLane};
 pub use chat::{
     AnswerFormat, AnswerReader, CallPiece, Chat, ChatMessage, ChatTemplate, Parts, ResponseFormat, Tool,
     ToolCall, ToolChoice,

@@ -1,10 +1,9 @@
 //! Computation, which state machines ask for and drivers carry out.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use relay_model::{Block, Cache, History, Lane, Model, ModelError, NotFinite, Sampling};
+use relay_model::{Blocks, Cache, History, Model, ModelError, NotFinite, Sampling, SpanLane};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
@@ -113,7 +112,7 @@ impl Cost {
 /// Holds a node's blocks and caches, and does its [`Work`].
 pub struct Worker {
     model: Arc<Model>,
-    blocks: BTreeMap<u16, Block>,
+    blocks: Blocks,
     caches: FxHashMap<Slot, Caches>,
 }
 
@@ -127,10 +126,10 @@ struct Caches {
 impl Worker {
     /// A worker that holds no blocks yet.
     pub fn new(model: Arc<Model>) -> Worker {
-        Worker { model, blocks: BTreeMap::new(), caches: FxHashMap::default() }
+        Worker { blocks: Blocks::new(model.clone()), model, caches: FxHashMap::default() }
     }
 
-    /// Does one piece of work. Only loading can fail.
+    /// Does one piece of work. Loading can fail, and so can a batch whose device is lost. The node must then stop.
     pub fn run(&mut self, work: Work) -> Result<Option<Computed>, ModelError> {
         Ok(match work {
             Work::Load(span) => {
@@ -138,7 +137,7 @@ impl Worker {
                 Some(Computed::Loaded(span))
             }
             Work::Batch(mut jobs) => {
-                self.compute(&mut jobs);
+                self.compute(&mut jobs)?;
                 Some(Computed::Batch(jobs))
             }
             Work::Free(slot) => {
@@ -175,16 +174,10 @@ impl Worker {
 
     fn load(&mut self, span: Span) -> Result<(), ModelError> {
         self.model.check_arithmetic()?;
-        self.blocks.retain(|&block, _| span.contains(block));
-        for index in span.blocks() {
-            if !self.blocks.contains_key(&index) {
-                self.blocks.insert(index, self.model.load_block(index)?);
-            }
-        }
-        Ok(())
+        self.blocks.hold(span.blocks())
     }
 
-    fn compute(&mut self, jobs: &mut [Job]) {
+    fn compute(&mut self, jobs: &mut [Job]) -> Result<(), ModelError> {
         let width = self.model.info().width;
         let mut taken: SmallVec<[Caches; 8]> = jobs.iter().map(|job| self.take_caches(job)).collect();
         for job in jobs.iter_mut().filter(|job| job.span.start == 0) {
@@ -194,15 +187,15 @@ impl Worker {
                 self.model.embed(token as u32, row);
             }
         }
-        for (&index, block) in &self.blocks {
-            let mut lanes: SmallVec<[Lane<'_>; 8]> = SmallVec::new();
-            for (job, caches) in jobs.iter_mut().zip(&mut taken).filter(|(job, _)| job.span.contains(index)) {
-                let cache = &mut caches.blocks[usize::from(index - job.span.start)];
-                assert_eq!(cache.positions(), job.start, "a job must continue its cache");
-                lanes.push(Lane { cache, rows: &mut job.values });
-            }
-            block.forward(&mut lanes);
-        }
+        let lanes = jobs.iter_mut().zip(&mut taken).map(|(job, caches)| {
+            assert_eq!(caches.span, job.span, "a slot keeps its blocks");
+            assert!(
+                caches.blocks.iter().all(|it| it.positions() == job.start),
+                "a job must continue its cache"
+            );
+            SpanLane { blocks: job.span.blocks(), caches: &mut caches.blocks, rows: &mut job.values }
+        });
+        self.blocks.forward(&mut lanes.collect::<SmallVec<[_; 8]>>())?;
         let draws = jobs.iter().filter_map(|job| {
             let last = &job.values[job.values.len() - width..];
             let Sampler { sampling, history } = job.sampler.as_deref()?;
@@ -210,16 +203,15 @@ impl Worker {
         });
         let mut tokens = self.model.sample_each(&draws.collect::<SmallVec<[_; 8]>>()).into_iter();
         for (job, caches) in jobs.iter_mut().zip(taken) {
-            assert_eq!(caches.span, job.span, "a slot keeps its blocks");
             job.token = job.sampler.as_ref().and_then(|_| tokens.next()?.ok());
             self.caches.insert(job.slot, caches);
         }
+        Ok(())
     }
 
     fn take_caches(&mut self, job: &Job) -> Caches {
-        self.caches.remove(&job.slot).unwrap_or_else(|| Caches {
-            span: job.span,
-            blocks: job.span.blocks().map(|block| self.blocks[&block].new_cache()).collect(),
-        })
+        self.caches
+            .remove(&job.slot)
+            .unwrap_or_else(|| Caches { span: job.span, blocks: self.blocks.new_caches(job.span.blocks()) })
     }
 }

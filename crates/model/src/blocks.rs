@@ -1,0 +1,113 @@
+//! A span of blocks, which a batch passes in one call.
+
+use crate::{Block, Cache, Lane, Model, ModelError};
+use smallvec::SmallVec;
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// The blocks that a node holds. They hold no session's state, so sessions and threads may share them.
+#[derive(Debug)]
+pub struct Blocks {
+    model: Arc<Model>,
+    held: BTreeMap<u16, Block>,
+}
+
+/// One session's share of a batch that passes several blocks.
+#[derive(Debug)]
+pub struct SpanLane<'a> {
+    /// The blocks to pass. Each lane of a batch may name others.
+    pub blocks: Range<u16>,
+    /// The session's cache for each of them. All hold the same number of positions.
+    pub caches: &'a mut [Cache],
+    /// `[positions][width]`: the inputs that follow those in the caches, replaced by the last block's outputs.
+    pub rows: &'a mut [f32],
+}
+
+impl Blocks {
+    /// Holds none yet.
+    pub fn new(model: Arc<Model>) -> Blocks {
+        Blocks { model, held: BTreeMap::new() }
+    }
+
+    /// Drops all blocks outside `span`, and loads those within that are missing.
+    pub fn hold(&mut self, span: Range<u16>) -> Result<(), ModelError> {
+        self.held.retain(|index, _| span.contains(index));
+        for index in span {
+            if !self.held.contains_key(&index) {
+                self.held.insert(index, self.model.load_block(index)?);
+            }
+        }
+        Ok(())
+    }
+
+    /// The caches of a session that has not begun, for blocks that are held.
+    pub fn new_caches(&self, span: Range<u16>) -> Vec<Cache> {
+        span.map(|index| self.held[&index].new_cache()).collect()
+    }
+
+    /// What it costs to cut one call of [`forward`](Self::forward) in two, between two blocks.
+    pub fn call_cost(&self) -> Duration {
+        Duration::ZERO
+    }
+
+    /// Passes each lane through its blocks, as [`Block::forward`] would one block at a time. After an error the lanes'
+    /// rows and caches are of no use.
+    ///
+    /// # Panics
+    /// If a lane names a block that is not held.
+    pub fn forward(&self, lanes: &mut [SpanLane<'_>]) -> Result<(), ModelError> {
+        for SpanLane { blocks, caches, .. } in &*lanes {
+            assert_eq!(blocks.len(), caches.len(), "a lane has a cache for each block");
+            let is_held = |index| self.held.contains_key(&index);
+            assert!(
+                blocks.is_empty() || is_held(blocks.start) && is_held(blocks.end - 1),
+                "its blocks are held"
+            );
+        }
+        for (&index, block) in &self.held {
+            let passing = lanes.iter_mut().filter(|lane| lane.blocks.contains(&index));
+            let mut passing: SmallVec<[_; 8]> = passing.map(|lane| lane.in_block(index)).collect();
+            block.forward(&mut passing);
+        }
+        Ok(())
+    }
+}
+
+impl SpanLane<'_> {
+    fn in_block(&mut self, index: u16) -> Lane<'_> {
+        Lane { cache: &mut self.caches[usize::from(index - self.blocks.start)], rows: self.rows }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::question;
+
+    #[test]
+    fn each_lane_passes_its_own_blocks_in_any_number_of_calls() {
+        let model = Arc::new(Model::open(&"seeded:4".parse().unwrap()).unwrap());
+        let inputs = Vec::from_iter(question(3 * model.info().width));
+        let by_hand = |span: Range<u16>| {
+            let mut rows = inputs.clone();
+            for block in span.map(|index| model.load_block(index).unwrap()) {
+                block.forward(&mut [Lane { cache: &mut block.new_cache(), rows: &mut rows }]);
+            }
+            rows
+        };
+        let mut blocks = Blocks::new(model.clone());
+        blocks.hold(1..4).unwrap();
+        let [mut long, mut short] = [1..4, 2..3].map(|span| (blocks.new_caches(span), inputs.clone()));
+        let mut lanes = [
+            SpanLane { blocks: 1..3, caches: &mut long.0[..2], rows: &mut long.1 },
+            SpanLane { blocks: 2..3, caches: &mut short.0, rows: &mut short.1 },
+        ];
+        blocks.forward(&mut lanes).unwrap();
+        blocks
+            .forward(&mut [SpanLane { blocks: 3..4, caches: &mut long.0[2..], rows: &mut long.1 }])
+            .unwrap();
+        assert_eq!([long.1, short.1], [by_hand(1..4), by_hand(2..3)]);
+    }
+}
