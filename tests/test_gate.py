@@ -13,7 +13,8 @@ from gating.rules import Result
 from gating.schedule import Schedule
 
 ROOT = Path(__file__).resolve().parent.parent
-RECORDED = Records({"herd": Breaker(20, "replays queue")}, best_pace=300)
+BEST = {"lanternfish_pace_p99": 300, "smoke_pause_p99": 1000}
+RECORDED = Records({"herd": Breaker(20, "replays queue")}, BEST)
 
 
 def run(name, seed=1, false_routes=0, **kinds):
@@ -61,7 +62,7 @@ def test_ten_further_seeds_decide_about_an_unlisted_scenario_that_breaks_a_few(b
         asked.extend(jobs)
         return [run(job.scenario, job.seed, false_routes=int(job.seed == bad_seed)) for job in jobs]
 
-    verdict = judged(run("lan", 3, long_wait=5), run("smoke"), further=further)
+    verdict = judged(run("lan", 3, long_wait=5), run("cpus"), further=further)
     assert asked == [Job("lan", "real", seed) for seed in range(101, 111)]
     assert (bool(verdict.failures), bool(verdict.warnings)) == (fails, not fails)
     assert "relay lab run scenarios/lan.toml --simulate --set seed=3" in (verdict.failures + verdict.warnings)[0]
@@ -77,6 +78,12 @@ def test_the_main_jobs_mean_pace_may_be_five_percent_worse_than_the_best():
     assert judged(*main_job(1, 1, 1, "inf")).failures
     partial = judged(*main_job(999, 999))
     assert not partial.failures and "pace" in partial.unchecked[0]
+
+
+def test_pauses_may_not_double_even_if_they_break_no_promise():
+    smoke = lambda pause: [Result(job, {"pause_p99": pause}) for job in Scenario("smoke", 1, 1).jobs()]
+    assert not judged(*smoke(2000)).failures
+    assert judged(*smoke(2001)).failures
 
 
 def test_a_count_falls_on_five_seeds_and_never_rises():
@@ -96,7 +103,7 @@ def test_a_scenario_leaves_the_list_once_it_is_clean_on_ten_seeds():
 
 
 def test_the_best_pace_only_falls():
-    paces = [rules.tightened(RECORDED, main_job(*paces)).best_pace for paces in ([290] * 4, [310] * 4, [1])]
+    paces = [rules.tightened(RECORDED, main_job(*paces)).best["lanternfish_pace_p99"] for paces in ([290] * 4, [310] * 4, [1])]
     assert paces == [290, 300, 300]
 
 
@@ -151,7 +158,7 @@ class Repository:
         (root / records.FOLDER).mkdir(parents=True)
         for name in ["herd", "lan", "smoke"]:
             shutil.copy(ROOT / f"scenarios/{name}.toml", self.scenario(name))
-        for path in (records.BREAKERS, records.PACE):
+        for path in (records.BREAKERS, records.BEST):
             (root / path).write_text("# A comment.\n")
         self.git("init")
         self.record(herd=20).commit()
@@ -160,7 +167,8 @@ class Repository:
         return self.root / f"scenarios/{name}.toml"
 
     def record(self, pace=300, **counts):
-        records.write(self.root, Records({name: Breaker(worst, "why") for name, worst in counts.items()}, pace))
+        breakers = {name: Breaker(worst, "why") for name, worst in counts.items()}
+        records.write(self.root, Records(breakers, {**BEST, "lanternfish_pace_p99": pace}))
         return self
 
     def git(self, *arguments):

@@ -25,9 +25,10 @@ def judge(root, verdict):
     if git.is_shallow():
         verdict.unchecked.append("the records' versions from before this shallow clone; `git fetch --unshallow` gets them")
 
-    paces = [pace for _, pace in git.versions(records.PACE, records.parse_pace) if pace]
-    if recorded.best_pace > min(paces, default=recorded.best_pace):
-        verdict.failures.append(f"the best pace has been {min(paces)} ms, and may not rise to {recorded.best_pace}")
+    for commit, best in git.versions(records.BEST, tomllib.loads):
+        if risen := [name for name, now in recorded.best.items() if now > (best or {}).get(name, now)]:
+            verdict.failures += [f"the best {name} was {best[name]} at {commit[:7]}, and may not rise" for name in risen]
+            break
     lists = [(commit, listed or {}) for commit, listed in git.versions(records.BREAKERS, records.parse_breakers)]
     for name, breaker in recorded.breakers.items():
         if name in names and (problem := _loosening(git, lists, name, breaker.worst)):

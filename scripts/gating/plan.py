@@ -40,7 +40,6 @@ class Job:
         return " ".join(["relay", *self.arguments(), "--out", "run"])
 
 
-# The runs whose mean `pace_p99` is held to the best recorded.
 MAIN_JOBS = [Job(MAIN_JOB, *run) for run in [("real", 1), ("real", 2), ("ideal", 1), ("no-gossip", 1)]]
 
 

@@ -1,13 +1,15 @@
-"""The two files that the gate holds a change to: the known breakers, and the main job's best pace."""
+"""The two files that the gate holds a change to: the known breakers, and the best scores."""
 
 import itertools
 import json
 import tomllib
 from dataclasses import dataclass
 
+from .means import MEANS
+
 FOLDER = "scenarios/recorded"
 BREAKERS = f"{FOLDER}/known-breakers.toml"
-PACE = f"{FOLDER}/best-pace.toml"
+BEST = f"{FOLDER}/best-scores.toml"
 
 
 @dataclass(frozen=True)
@@ -26,11 +28,11 @@ class Breaker:
 @dataclass(frozen=True)
 class Records:
     breakers: dict[str, Breaker]
-    best_pace: float
+    best: dict[str, float]
 
 
 def read(root):
-    return Records(parse_breakers((root / BREAKERS).read_text()), parse_pace((root / PACE).read_text()))
+    return Records(parse_breakers((root / BREAKERS).read_text()), parse_best((root / BEST).read_text()))
 
 
 def parse_breakers(text):
@@ -42,17 +44,18 @@ def parse_breakers(text):
     return breakers
 
 
-def parse_pace(text):
-    pace = tomllib.loads(text).get("mean_pace_p99")
-    if not (isinstance(pace, int | float) and pace > 0):
-        raise ValueError(f"{PACE} needs a number as `mean_pace_p99`")
-    return pace
+def parse_best(text):
+    best = tomllib.loads(text)
+    for mean in MEANS:
+        if not isinstance(best.get(mean.name), int | float):
+            raise ValueError(f"{BEST} needs a number as `{mean.name}`")
+    return best
 
 
 def write(root, records):
     tables = [f"\n[{name}]\nworst = {it.worst}\nreason = {json.dumps(it.reason)}\n" for name, it in records.breakers.items()]
     _replace_after_comments(root / BREAKERS, "".join(tables))
-    _replace_after_comments(root / PACE, f"mean_pace_p99 = {records.best_pace}\n")
+    _replace_after_comments(root / BEST, "".join(f"{name} = {best}\n" for name, best in records.best.items()))
 
 
 def _replace_after_comments(path, text):

@@ -1,15 +1,14 @@
 """What fails the gate, and how far a set of runs lets its records be tightened."""
 
 import dataclasses
-import statistics
 from dataclasses import dataclass, field
 
-from .plan import MAIN_JOB, MAIN_JOBS, Job
+from .means import MEANS
+from .plan import Job
 from .records import Records
 
 # A wrong, repeated or missing token, which no list excuses. A session that fails is missing the rest of its tokens.
 FATAL_KINDS = ["wrong_token", "out_of_order", "failed"]
-PACE_MARGIN = 0.05
 # A run of an unlisted scenario that breaks more than this is no accident.
 MOST_BY_CHANCE = 5
 FURTHER_SEEDS = range(101, 111)
@@ -61,7 +60,7 @@ def judge(results, recorded, run_further, verdict):
             verdict.failures.append(f"{result}, {why}\n  {result.job.command()}")
         elif result.broken and result.job.scenario not in recorded.breakers:
             in_doubt.setdefault((result.job.scenario, result.job.variant), []).append(result)
-    _judge_pace(results, recorded.best_pace, verdict)
+    _judge_means(results, recorded.best, verdict)
     for doubtful in in_doubt.values():
         # Further seeds are dear, and cannot save a gate that has failed.
         _settle_doubt(doubtful, results, None if verdict.failures else run_further, verdict)
@@ -97,18 +96,13 @@ def _settle_doubt(doubtful, results, run_further, verdict):
         verdict.warnings.append(f"{story}. Ten further seeds broke none, but this is a bug, to be traced and mended{commands}")
 
 
-def _judge_pace(results, best, verdict):
-    pace = mean_pace(results)
-    if pace is None:
-        verdict.unchecked.append(f"the main job's pace, which needs all of `scripts/gate {MAIN_JOB}`")
-    elif pace > (1 + PACE_MARGIN) * best:
-        verdict.failures.append(f"the main job's mean pace_p99 is {pace} ms, over {PACE_MARGIN:.0%} worse than the best recorded, {best} ms")
-
-
-def mean_pace(results):
-    """Over the main job's usual runs, or None if one is missing. Single seeds differ by nearly as much as the margin."""
-    paces = [float(result.scores["pace_p99"]) for result in results if result.job in MAIN_JOBS and not result.error]
-    return round(statistics.mean(paces), 1) if len(paces) == len(MAIN_JOBS) else None
+def _judge_means(results, best, verdict):
+    for mean in MEANS:
+        now = mean.of(results)
+        if now is None:
+            verdict.unchecked.append(f"{mean.name}, which needs all of `scripts/gate {mean.scenario}`")
+        elif now > (1 + mean.margin) * best[mean.name]:
+            verdict.failures.append(f"{mean.name} is {now} ms, over {mean.margin:.0%} worse than the best recorded, {best[mean.name]}")
 
 
 def tightened(recorded, results):
@@ -122,7 +116,8 @@ def tightened(recorded, results):
             breaker = dataclasses.replace(breaker, worst=min(breaker.worst, worst))
         if worst or not seeds >= set(SEEDS_TO_LEAVE):
             breakers[name] = breaker
-    return Records(breakers, min(recorded.best_pace, mean_pace(results) or recorded.best_pace))
+    reached = {mean.name: now for mean in MEANS if (now := mean.of(results)) is not None}
+    return Records(breakers, {name: min(best, reached.get(name, best)) for name, best in recorded.best.items()})
 
 
 def _gains(recorded, results):
@@ -133,5 +128,6 @@ def _gains(recorded, results):
             yield f"{name} was clean. To take it off the list: scripts/gate {name}:real:1-10 --record"
         elif counts and 2 * max(counts) <= breaker.worst:
             yield f"{name} broke at most {max(counts)}, of a recorded {breaker.worst}. To lower that: scripts/gate {name}:real:1-5 --record"
-    if (pace := mean_pace(results)) and pace < recorded.best_pace:
-        yield f"the main job's mean pace_p99 is {pace} ms, from {recorded.best_pace}. To keep that: scripts/gate {MAIN_JOB} --record"
+    for mean in MEANS:
+        if (now := mean.of(results)) is not None and now < recorded.best[mean.name]:
+            yield f"{mean.name} is {now} ms, from {recorded.best[mean.name]}. To keep that: scripts/gate {mean.scenario} --record"

@@ -1,6 +1,6 @@
 """What the gate prints."""
 
-from .rules import mean_pace
+from .means import MEANS
 
 # A column's score, its title, what its values are divided by, and how many decimals it shows.
 COLUMNS = [
@@ -28,8 +28,8 @@ def of_results(results, breakers):
         cells = [f"{float(scores[name]) / unit:.{decimals}f}" if name in scores else "" for name, _, unit, decimals in COLUMNS]
         kinds = ", ".join(f"{count} {kind}" for kind, count in result.kinds.items())
         rows.append([result.job, "no scores" if result.error else result.broken, breaker.limit if breaker else 0, *cells, kinds])
-    pace = mean_pace(results)
-    return _aligned(rows, left=(0, len(rows[0]) - 1)) + (f"\nthe main job's mean pace_p99: {pace} ms" if pace else "")
+    means = [f"{mean.name}: {now} ms in the mean" for mean in MEANS if (now := mean.of(results)) is not None]
+    return "\n".join([_aligned(rows, left=(0, len(rows[0]) - 1)), *means])
 
 
 def of_verdict(verdict):
