@@ -91,6 +91,7 @@ for that timer's turn, and the protocol is told nothing.
 
 `region-cut-shared-cores.toml` breaks 300 promises on seed 1: 185 false `no_holder` notices and 115 long waits. As processes on six cores a cut broke 185 to 324.
 **But its `heal_max` is 10.0 s, where real machines took 29 to 45 s**, and where a trial in which clients could not see the queue took 43.5 s.
+One shorter run with 200 clients a core and the cut at 65 s broke 96 and healed in 3.0 s, so a larger value is not the obvious cure. The simulator does not yet reproduce that slow heal.
 
 At first the check of routes flagged four sessions on seed 2. It had not allowed for tokens that wait seconds for their client's core.
 It now allows twice the run's longest queue, so with shared cores a false route must last longer to be seen.
