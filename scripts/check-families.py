@@ -43,6 +43,9 @@ DEEPSEEK = {
     "n_routed_experts": 8, "num_experts_per_tok": 3, "n_group": 4, "topk_group": 2, "moe_intermediate_size": 32,
     "scoring_func": "sigmoid", "rope_parameters": {**YARN, "mscale": 1.0, "mscale_all_dim": 1.0},
 }
+UNGROUPED = {"n_group": 1, "topk_group": 1, "routed_scaling_factor": 2.827}
+GLM = {**UNGROUPED, "n_routed_experts": 8, "num_experts_per_tok": 3, "moe_intermediate_size": 32, "first_k_dense_replace": 1,
+       "num_nextn_predict_layers": 0}
 # Each checkpoint's `model_type` and settings.
 CHECKPOINTS = {
     "llama-3": ("llama", {"rope_parameters": LLAMA_3}),
@@ -56,10 +59,19 @@ CHECKPOINTS = {
     "gpt-oss": ("gpt_oss", GPT_OSS),
     "gpt-oss-mxfp4": ("gpt_oss", GPT_OSS),
     "deepseek-v3": ("deepseek_v3", DEEPSEEK),
+    "gemma3": ("gemma3_text", {
+        "sliding_window": WINDOW, "layer_types": ["sliding_attention", "full_attention"],
+        "query_pre_attn_scalar": 16, "tie_word_embeddings": True,
+        "rope_parameters": {"full_attention": {"rope_type": "linear", "rope_theta": 5000.0, "factor": 8.0},
+                            "sliding_attention": {"rope_type": "default", "rope_theta": 10000.0}}}),
+    "glm-4.5": ("glm4_moe", {**GLM, "attention_bias": True, "use_qk_norm": True}),
+    "kimi-k2": ("deepseek_v3", {**DEEPSEEK, **UNGROUPED,
+                                "rope_parameters": {**DEEPSEEK["rope_parameters"], "beta_fast": 1.0, "beta_slow": 1.0}}),
     "deepseek-v3-fp8": ("deepseek_v3", {**DEEPSEEK, "q_lora_rank": None}),
 }
-# The converter drops the windows of these, so their GGUF files are other models.
-WITHOUT_WINDOW = {"mistral": {"sliding_window": None}, "qwen2": {"use_sliding_window": False}}
+# The converter drops the windows of these, or which blocks have one, so their GGUF files are other models.
+WITHOUT_WINDOW = {"mistral": {"sliding_window": None}, "qwen2": {"use_sliding_window": False},
+                  "gemma3": {"layer_types": ["sliding_attention"] * 2}}
 
 # The converter knows tokenizers by a hash, and ours is none of them.
 CONVERT = """
@@ -67,6 +79,7 @@ import runpy, sys
 sys.path[:0] = [sys.argv[1], sys.argv[1] + "/gguf-py"]
 import conversion.base
 conversion.base.TextModel.get_vocab_base_pre = lambda *_: "gpt-2"
+conversion.base.TextModel._set_vocab_glm = conversion.base.TextModel._set_vocab_gpt2
 sys.argv[:2] = [sys.argv[1] + "/convert_hf_to_gguf.py"]
 runpy.run_path(sys.argv[0], run_name="__main__")
 """
@@ -84,7 +97,7 @@ def make_model(name, width, **changes):
     for key, tensor in model.state_dict().items():
         steps = torch.randint(-3, 4, tensor.shape) / 2
         if "norm" in key:
-            tensor.copy_(1 + steps / 8)
+            tensor.copy_((kind != "gemma3_text") + steps / 8)
         elif "correction" in key:
             tensor.copy_((torch.randn(tensor.shape) / 8).bfloat16())
         elif "bias" in key or "sinks" in key:
@@ -185,6 +198,8 @@ def build(name, width, llama_cpp, out):
     flags = ["--outtype", "bf16", "--split-max-tensors", "16", "--outfile", out / "model.gguf"]
     run = subprocess.run([sys.executable, "-c", CONVERT, llama_cpp, folder, *flags], capture_output=True, text=True)
     assert run.returncode == 0, run.stderr
+    if name == "kimi-k2":  # transformers knows it only by DeepSeek's name.
+        rewrite(folder, {"model_type": "kimi_k2"}, lambda key, tensor: {key: tensor})
     converted = make_model(name, width, **WITHOUT_WINDOW[name]) if name in WITHOUT_WINDOW else model
     return {"folder": logits(model), min(out.glob("*.gguf")).name: logits(converted)}
 

@@ -9,6 +9,7 @@
 
 Each vocabulary goes into a GGUF file with a model of zeros, and `relay reference` must cut texts into the same ids
 as the original. llama.cpp's tree has Llama's and Qwen's vocabularies with known answers, and the chat templates.
+Its `llama-tokenize` must be on the PATH.
 `--write` records, for `cargo test`, as much of each vocabulary as one hard text needs.
 """
 
@@ -104,6 +105,24 @@ def mistral(data):
     return Vocabulary(None, [*map(model.id_to_piece, ids)], kinds, [], [*map(model.get_score, ids)], model.encode)
 
 
+def glm(args, scratch):
+    """No package has its vocabulary, or Kimi's. So Llama's is cut by their rules, which are what we could get wrong."""
+    vocabulary = replace(from_gguf(args.llama_cpp / "models/ggml-vocab-llama-bpe.gguf"), pre="glm4")
+    path = write_gguf(scratch / "theirs.gguf", vocabulary)
+    command = ["llama-tokenize", "-m", path, "--stdin", "--ids", "--no-escape", "--no-bos", "--log-disable"]
+    return replace(vocabulary, encode=lambda text: json.loads(subprocess.check_output(command, input=text.encode())))
+
+
+def kimi(args):
+    """Moonshot's own pattern. llama.cpp differs from it, in that it does not cut where a capital follows a small letter."""
+    upper, lower = r"[\p{Lu}\p{Lt}\p{Lm}\p{Lo}\p{M}&&[^\p{Han}]]", r"[\p{Ll}\p{Lm}\p{Lo}\p{M}&&[^\p{Han}]]"
+    words = [rf"[^\r\n\p{{L}}\p{{N}}]?{letters}(?i:'s|'t|'re|'ve|'m|'ll|'d)?" for letters in [f"{upper}*{lower}+", f"{upper}+{lower}*"]]
+    pattern = "|".join([r"[\p{Han}]+", *words, r"\p{N}{1,3}| ?[^\s\p{L}\p{N}]+[\r\n]*|\s*[\r\n]+|\s+(?!\S)|\s+"])
+    byte_of = {letter: byte for byte, letter in LETTERS.items()}
+    tokens = from_gguf(args.llama_cpp / "models/ggml-vocab-llama-bpe.gguf").tokens[:128_000]
+    return from_tiktoken("kimi-k2", pattern, {bytes(map(byte_of.get, token)): rank for rank, token in enumerate(tokens)})
+
+
 def write_gguf(path, vocabulary):
     writer = gguf.GGUFWriter(path, "llama")
     for add in [writer.add_embedding_length, writer.add_feed_forward_length]:
@@ -157,7 +176,10 @@ def write_fixture(name, vocabulary, answers):
 
 def check_tokenizers(args, scratch):
     for name, make in [("llama-bpe", None), ("llama-spm", None), ("qwen2", None), ("gpt-2", None), ("tekken", tekken),
-                       ("gpt-4o", o200k), ("deepseek-v3", deepseek), ("mistral", mistral)]:
+                       ("gpt-4o", o200k), ("deepseek-v3", deepseek), ("mistral", mistral),
+                       ("glm4", lambda _: glm(args, scratch)), ("kimi-k2", lambda _: kimi(args))]:
+        if args.names and name not in args.names:
+            continue
         path = args.llama_cpp / f"models/ggml-vocab-{name}.gguf"
         vocabulary = make(args.data) if make else from_gguf(path)
         answers = known_answers(path if path.exists() else path.with_name("ggml-vocab-qwen2.gguf"))
@@ -167,7 +189,7 @@ def check_tokenizers(args, scratch):
         for (text, theirs), ours in zip(answers.items(), ours, strict=True):
             assert ours == theirs, f"{name} cuts {text[:200]!r} into\n{ours[:200]}, and not\n{theirs[:200]}"
         print(f"{name}: the same {sum(map(len, answers.values()))} ids for {len(answers)} texts", flush=True)
-        if args.write and name in ["llama-bpe", "qwen2", "tekken", "gpt-4o", "deepseek-v3", "mistral"]:
+        if args.write and name in ["llama-bpe", "qwen2", "tekken", "gpt-4o", "deepseek-v3", "mistral", "glm4", "kimi-k2"]:
             hard = HARD_TEXT if make else max(answers, key=len)
             write_fixture(name, vocabulary, {hard: answers[hard]})
 
@@ -193,6 +215,7 @@ def main():
     parser = checking.parser(__doc__)
     parser.add_argument("llama_cpp", type=Path, help="llama.cpp's source tree")
     parser.add_argument("data", type=Path, help="where the three packages with vocabularies were installed")
+    parser.add_argument("names", nargs="*", help="only these tokenizers")
     args = parser.parse_args()
     with tempfile.TemporaryDirectory() as scratch:
         check_tokenizers(args, Path(scratch))

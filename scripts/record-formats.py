@@ -6,6 +6,7 @@
 
 For each format: 256 weights as llama.cpp's quantiser stores them, then 256 of random bits under the same
 half floats, so that every code and scale occurs; and all of them as llama.cpp reads them back.
+It also writes the codebooks that define IQ2 and IQ3.
 """
 
 import ctypes
@@ -20,10 +21,12 @@ import numpy as np
 from checking import ROOT
 
 FIXTURE = ROOT / "crates/kernels/tests/fixtures/formats.jsonl"
+CODEBOOKS = ROOT / "crates/kernels/src/linear/codebooks.bin"
+WITH_CODEBOOK = ["IQ2_XXS", "IQ2_XS", "IQ2_S", "IQ3_XXS", "IQ3_S"]
 # The bytes of a block that hold floats.
 FLOATS = {"Q8_0": (0, 2), "Q4_0": (0, 2), "Q4_1": (0, 4), "Q5_0": (0, 2), "Q5_1": (0, 4), "IQ4_NL": (0, 2),
           "MXFP4": (0, 1), "Q2_K": (80, 84), "Q3_K": (108, 110), "Q4_K": (0, 4), "Q5_K": (0, 4),
-          "Q6_K": (208, 210), "IQ4_XS": (0, 2)}
+          "Q6_K": (208, 210), "IQ4_XS": (0, 2), **dict.fromkeys(WITH_CODEBOOK, (0, 2))}
 
 
 def library():
@@ -42,7 +45,8 @@ def record(ggml, random, name):
     weights = random.normal(0, 0.05, 256).astype(np.float32)
     block_weights, block_bytes = gguf.GGML_QUANT_SIZES[kind]
     stored = np.zeros((256 // block_weights, block_bytes), np.uint8)
-    ggml.ggml_quantize_chunk(int(kind), pointer(weights), pointer(stored), size(0), size(1), size(256), None)
+    importance = pointer(np.ones(256, np.float32)) if name in WITH_CODEBOOK else None
+    ggml.ggml_quantize_chunk(int(kind), pointer(weights), pointer(stored), size(0), size(1), size(256), importance)
     if name == "F32":
         return stored[:64], weights[:64]
     if name == "F16":
@@ -61,7 +65,14 @@ def record(ggml, random, name):
     return stored, weights
 
 
+def codebook(name):
+    quantiser = getattr(gguf.quants, name)
+    quantiser.init_grid()
+    return quantiser.grid.astype(np.uint8).tobytes()
+
+
 def main():
+    CODEBOOKS.write_bytes(b"".join(map(codebook, WITH_CODEBOOK)))
     ggml, random = library(), np.random.default_rng(7)
     with FIXTURE.open("w") as out:
         for name in ["F32", "F16", "BF16", *FLOATS]:

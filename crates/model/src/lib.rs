@@ -40,6 +40,7 @@ mod model;
 mod needs;
 mod random;
 mod readout;
+mod recommended;
 mod reference;
 mod sampler;
 mod sampling;

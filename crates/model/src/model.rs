@@ -241,6 +241,11 @@ impl Model {
         self.text().chat_template(&self.info.end_tokens)
     }
 
+    /// How its files say to sample from it, with the seed 0. Like a request's settings, these are a stranger's word.
+    pub fn recommended_sampling(&self) -> Option<Sampling> {
+        self.text().recommended_sampling().filter(|it| it.check(self.info.vocabulary).is_ok()).cloned()
+    }
+
     /// A token's text, which may be only part of a UTF-8 character. It does not depend on the tokens
     /// around it, so a stream never takes text back. Empty for control tokens and outside the vocabulary.
     pub fn token_bytes(&self, token: u32) -> Vec<u8> {

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 const TIMED_BYTES: u64 = 96 << 20;
 /// The larger of the two batches that are timed.
 const BATCH: u32 = 8;
+const PREFILL_ROWS: u32 = 128;
 const ROUNDS: usize = 5;
 
 /// Bytes of memory.
@@ -23,6 +24,16 @@ pub struct Footprint {
     pub position: u64,
     /// For one position's activation, as a node saves it.
     pub activation: u64,
+}
+
+impl Footprint {
+    /// A volunteer takes a block only if it comes with this much KV cache: room for a few long sessions.
+    pub const USEFUL_POSITIONS: u32 = 16_384;
+
+    /// What holding one more block takes, with a useful KV cache.
+    pub fn held_block(&self) -> u64 {
+        self.block + u64::from(Footprint::USEFUL_POSITIONS) * self.position
+    }
 }
 
 /// The time that a batch takes to pass one block.
@@ -103,14 +114,24 @@ impl Model {
         let timed = u64::from(blocks).min(TIMED_BYTES / self.footprint().block).max(1) as u32;
         let index = self.largest_block();
         let blocks: Vec<Block> = (0..timed).map(|_| self.block_without_files(index)).collect();
-        let time = |batch| {
-            let mut times = [(); ROUNDS].map(|()| self.on_threads(|| self.time(&blocks, batch)));
-            times.sort();
-            times[ROUNDS / 2] / timed
-        };
+        let time =
+            |batch| median([(); ROUNDS].map(|()| self.on_threads(|| self.time(&blocks, batch)))) / timed;
         let (alone, together) = (time(1), time(BATCH));
         let position = (together.saturating_sub(alone) / (BATCH - 1)).min(alone);
         Speed { step: alone - position, position }
+    }
+
+    /// Times one position of a prompt through one block, likewise.
+    pub fn measure_prefill(&self) -> Duration {
+        let block = self.block_without_files(self.largest_block());
+        let time = |()| {
+            let (mut cache, mut rows) =
+                (block.new_cache(), vec![1.0; PREFILL_ROWS as usize * self.info().width]);
+            let start = Instant::now();
+            self.on_threads(|| block.forward(&mut [Lane { cache: &mut cache, rows: &mut rows }]));
+            start.elapsed()
+        };
+        median([(); ROUNDS].map(time)) / PREFILL_ROWS
     }
 
     fn time(&self, blocks: &[Block], batch: u32) -> Duration {
@@ -128,4 +149,9 @@ impl Model {
         });
         second
     }
+}
+
+fn median(mut times: [Duration; ROUNDS]) -> Duration {
+    times.sort();
+    times[ROUNDS / 2]
 }

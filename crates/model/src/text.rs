@@ -1,6 +1,6 @@
 //! Between text and tokens.
 
-use crate::{ChatTemplate, tokenizer};
+use crate::{ChatTemplate, Sampling, tokenizer};
 use serde::{Deserialize, Serialize};
 use tokenizers::Tokenizer;
 
@@ -12,6 +12,8 @@ pub struct TextSettings {
     pub chat_template: Option<String>,
     pub bos_token: String,
     pub eos_token: String,
+    /// What its files recommend.
+    pub sampling: Option<Sampling>,
 }
 
 /// The default has bytes for tokens, and no chat template.
@@ -39,6 +41,10 @@ impl Text {
         };
         let pieces = (0..vocabulary).map(bytes).collect();
         Ok(Text { tokenizer: Some((tokenizer, pieces)), settings })
+    }
+
+    pub fn recommended_sampling(&self) -> Option<&Sampling> {
+        self.settings.sampling.as_ref()
     }
 
     pub fn encode(&self, text: &str) -> Vec<u32> {

@@ -1,5 +1,6 @@
 //! How checkpoints store weights.
 
+use super::codebook;
 use super::layout::{GROUP, Layout, SUPERBLOCK};
 use serde::{Deserialize, Serialize};
 
@@ -23,13 +24,21 @@ pub enum Format {
     IQ4_NL,
     IQ4_XS,
     MXFP4,
+    IQ2_XXS,
+    IQ2_XS,
+    IQ2_S,
+    IQ3_XXS,
+    IQ3_S,
 }
 
 impl Format {
     /// Every format. Their `Debug` names are ggml's.
-    pub const ALL: [Format; 16] = {
+    pub const ALL: [Format; 21] = {
         use Format::*;
-        [F32, F16, BF16, Q8_0, Q4_0, Q4_1, Q4_K, Q6_K, Q5_K, Q5_0, Q5_1, Q2_K, Q3_K, IQ4_NL, IQ4_XS, MXFP4]
+        [
+            F32, F16, BF16, Q8_0, Q4_0, Q4_1, Q4_K, Q6_K, Q5_K, Q5_0, Q5_1, Q2_K, Q3_K, IQ4_NL, IQ4_XS,
+            MXFP4, IQ2_XXS, IQ2_XS, IQ2_S, IQ3_XXS, IQ3_S,
+        ]
     };
 
     /// The bytes of a stored row of `inputs` weights, if the format allows such a row.
@@ -42,8 +51,13 @@ impl Format {
     pub fn packed_bytes(self, weights: usize) -> usize {
         match Layout::of(self) {
             Some(layout) => layout.row_words(weights) * size_of::<u32>(),
+            None if self.has_codebook() => weights / SUPERBLOCK * codebook::words(self) * size_of::<u32>(),
             None => weights * self.unit().1 / GROUP,
         }
+    }
+
+    pub(super) const fn has_codebook(self) -> bool {
+        matches!(self, Format::IQ2_XXS | Format::IQ2_XS | Format::IQ2_S | Format::IQ3_XXS | Format::IQ3_S)
     }
 
     /// Whether every half float of a stored row is finite, be it a weight or a scale.
@@ -54,6 +68,7 @@ impl Format {
             Format::F32 | Format::BF16 | Format::MXFP4 => return true,
             Format::F16 => 0..bytes,
             Format::Q8_0 | Format::Q4_0 | Format::Q5_0 | Format::IQ4_NL | Format::IQ4_XS => 0..2,
+            Format::IQ2_XXS | Format::IQ2_XS | Format::IQ2_S | Format::IQ3_XXS | Format::IQ3_S => 0..2,
             Format::Q4_1 | Format::Q5_1 | Format::Q4_K | Format::Q5_K => 0..4,
             Format::Q3_K | Format::Q6_K => bytes - 2..bytes,
             Format::Q2_K => bytes - 4..bytes,
@@ -74,16 +89,20 @@ impl Format {
             Format::Q5_1 => (GROUP, 24),
             Format::MXFP4 => (GROUP, 17),
             Format::Q2_K => (SUPERBLOCK, 84),
-            Format::Q3_K => (SUPERBLOCK, 110),
+            Format::Q3_K | Format::IQ3_S => (SUPERBLOCK, 110),
             Format::Q4_K => (SUPERBLOCK, 144),
             Format::Q5_K => (SUPERBLOCK, 176),
             Format::Q6_K => (SUPERBLOCK, 210),
             Format::IQ4_XS => (SUPERBLOCK, 136),
+            Format::IQ2_XXS => (SUPERBLOCK, 66),
+            Format::IQ2_XS => (SUPERBLOCK, 74),
+            Format::IQ2_S => (SUPERBLOCK, 82),
+            Format::IQ3_XXS => (SUPERBLOCK, 98),
         }
     }
 }
 
-/// Calls `$function::<FORMAT>` for a quantised format, where `FORMAT` is its place in [`Format::ALL`].
+/// Calls `$function::<FORMAT>` for a format that has a [`Layout`], where `FORMAT` is its place in [`Format::ALL`].
 /// Each format so gets its own code, in which every shift and mask is a constant.
 macro_rules! specialise {
     ($format:expr, $function:ident $arguments:tt) => {
@@ -92,7 +111,7 @@ macro_rules! specialise {
     ($format:expr, $function:ident $arguments:tt, $($name:ident)*) => {
         match $format {
             $(Format::$name => $function::<{ Format::$name as usize }> $arguments,)*
-            Format::F32 | Format::F16 | Format::BF16 => unreachable!("floats are not quantised"),
+            _ => unreachable!("the format has a layout"),
         }
     };
 }

@@ -44,11 +44,14 @@ const IQ4: [u8; 16] = [1, 24, 45, 63, 79, 93, 106, 118, 129, 141, 153, 166, 181,
 const FP4: [u8; 16] = [12, 13, 14, 15, 16, 18, 20, 24, 12, 11, 10, 9, 8, 6, 4, 0];
 
 impl Layout {
-    /// `None` for floats.
+    /// `None` for floats, and for the formats that have a codebook.
     pub const fn of(format: Format) -> Option<Layout> {
         use Scales::*;
         let (bits, table, zero, scales, has_offsets) = match format {
             Format::F32 | Format::F16 | Format::BF16 => return None,
+            Format::IQ2_XXS | Format::IQ2_XS | Format::IQ2_S | Format::IQ3_XXS | Format::IQ3_S => {
+                return None;
+            }
             Format::Q4_0 => (4, None, 8, Halves, false),
             Format::Q4_1 => (4, None, 0, Halves, true),
             Format::Q5_0 => (5, None, 16, Halves, false),

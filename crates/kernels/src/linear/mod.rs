@@ -1,6 +1,7 @@
 //! Linear layers of any size and format.
 
 mod arena;
+mod codebook;
 mod floats;
 mod format;
 mod inputs;
@@ -135,7 +136,11 @@ impl Tensor {
         assert!(rows.iter().all(|row| Some(row.len()) == format.row_bytes(inputs)), "rows are whole");
         let slab_words = format.packed_bytes(inputs) / size_of::<u32>();
         let mut words = arena.take(rows.len().div_ceil(SLAB) * slab_words);
-        let pack = if Layout::of(format).is_some() { quantised::pack } else { floats::pack };
+        let pack = match Layout::of(format) {
+            Some(_) => quantised::pack,
+            None if format.has_codebook() => codebook::pack,
+            None => floats::pack,
+        };
         let slabs = rows.par_chunks(SLAB).zip(words.get_mut().par_chunks_mut(slab_words));
         slabs.for_each(|(rows, words)| pack(format, rows, words));
         let spoilt =
@@ -144,7 +149,7 @@ impl Tensor {
     }
 
     fn is_quantised(&self) -> bool {
-        Layout::of(self.format).is_some()
+        Layout::of(self.format).is_some() || self.format.has_codebook()
     }
 
     fn slab(&self, index: usize) -> Slab<'_> {
@@ -164,7 +169,7 @@ impl Kernels {
     /// With floats for weights, the sums are those of [`matmul`](Self::matmul).
     ///
     /// For quantised weights, each 256 inputs are rounded to 12-bit integers under one scale. A *run* is the
-    /// weights that share a float for a scale: 256 in the K-quants and IQ4_XS, and otherwise 32. Within a
+    /// weights that share a float for a scale: 256 in the K-quants, IQ2, IQ3 and IQ4_XS, and otherwise 32. Within a
     /// run, products are summed exactly as integers, and so are those of the offsets. The two sums are
     /// multiplied by their floats, added, and multiplied by the inputs' scale. These terms are added in
     /// order, from zero. Each operation is rounded by itself, so no fused multiply-add is needed.
@@ -203,7 +208,7 @@ impl Kernels {
                     sums.clear();
                     sums.resize(rows, Panels::default());
                     match QuantisedSlab::new(slab.format, slab.words, depth) {
-                        Some(slab) if rows == 1 => {
+                        Some(slab) if rows == 1 && !slab.format.has_codebook() => {
                             single::multiply(self, slab, tile, (&rounded, &digits), &mut sums[0])
                         }
                         Some(slab) => slab.multiply(self, tile, &rounded, sums),

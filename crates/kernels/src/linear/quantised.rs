@@ -8,7 +8,7 @@ use super::inputs::Rounded;
 use super::layout::{GROUP, GROUPS, Layout, PAIRS, SUPERBLOCK};
 use super::stored::Fields;
 use super::tile::Tile;
-use super::{Format, PANELS, Panels, most_rows};
+use super::{Format, PANELS, Panels, codebook, most_rows};
 use crate::Kernels;
 use crate::line::LANES;
 use fearless_simd::{dispatch, f32x16, i16x32, i32x16, prelude::*, u32x16};
@@ -37,7 +37,9 @@ fn pack_as<const FORMAT: usize>(rows: &[&[u8]], words: &mut [Panels]) {
 #[derive(Clone, Copy)]
 pub struct QuantisedSlab<'a> {
     pub format: Format,
-    layout: Layout,
+    is_nested: bool,
+    has_offsets: bool,
+    superblock_words: usize,
     words: &'a [Panels],
     depth: usize,
 }
@@ -45,12 +47,17 @@ pub struct QuantisedSlab<'a> {
 impl<'a> QuantisedSlab<'a> {
     /// `None` if the format is one of floats.
     pub fn new(format: Format, words: &'a [Panels], depth: usize) -> Option<Self> {
-        Some(QuantisedSlab { format, layout: Layout::of(format)?, words, depth })
+        let (is_nested, has_offsets, superblock_words) = match Layout::of(format) {
+            Some(layout) => (layout.is_nested(), layout.has_offsets, layout.words(GROUPS)),
+            None if format.has_codebook() => (true, false, codebook::words(format)),
+            None => return None,
+        };
+        Some(QuantisedSlab { format, is_nested, has_offsets, superblock_words, words, depth })
     }
 
     /// Adds the products with `inputs[superblocks][rows]` to `sums[rows]`.
     pub fn multiply(self, kernels: Kernels, tile: &mut Tile, inputs: &[Rounded], sums: &mut [Panels]) {
-        let multiply = match (self.layout.is_nested(), self.layout.has_offsets) {
+        let multiply = match (self.is_nested, self.has_offsets) {
             (true, true) => multiply::<GROUPS, true>,
             (true, false) => multiply::<GROUPS, false>,
             (false, true) => multiply::<1, true>,
@@ -70,9 +77,9 @@ impl<'a> QuantisedSlab<'a> {
             for (at, weight) in weights.iter_mut().enumerate() {
                 let (group, side) = (at / GROUP, at % GROUP / PAIRS);
                 let integer = |panels| f32::from((float(panels).to_bits() >> (16 * side)) as i16);
-                let run = if self.layout.is_nested() { 0 } else { group };
+                let run = if self.is_nested { 0 } else { group };
                 *weight = integer(&tile.weights[group][at % PAIRS]) * float(&tile.scales[run]);
-                if self.layout.has_offsets {
+                if self.has_offsets {
                     *weight += integer(&tile.minimums[group]) * float(&tile.offsets[run]);
                 }
             }
@@ -83,7 +90,7 @@ impl<'a> QuantisedSlab<'a> {
     #[inline(always)]
     pub fn superblocks(self) -> impl Iterator<Item = (usize, &'a [Panels])> {
         let groups = (0..).map(move |index| (self.depth / GROUP - index * GROUPS).min(GROUPS));
-        self.words.chunks(self.layout.words(GROUPS)).zip(groups).map(|(words, groups)| (groups, words))
+        self.words.chunks(self.superblock_words).zip(groups).map(|(words, groups)| (groups, words))
     }
 }
 

@@ -2,7 +2,7 @@
 
 use super::format::specialise;
 use super::layout::{GROUPS, Layout, PAIRS, Plane, Scales};
-use super::{Format, PANELS, Panels, fetch_ahead};
+use super::{Format, PANELS, Panels, codebook, fetch_ahead};
 use crate::Kernels;
 use crate::line::widen;
 use fearless_simd::{dispatch, i16x32, i32x16, prelude::*, u8x64, u32x16};
@@ -23,6 +23,9 @@ pub struct Tile {
 
 impl Tile {
     pub fn unpack(&mut self, kernels: Kernels, format: Format, groups: usize, words: &[Panels]) {
+        if format.has_codebook() {
+            return codebook::unpack(kernels, format, self, words);
+        }
         specialise!(format, unpack(kernels, self, groups, words))
     }
 

@@ -53,10 +53,14 @@ impl ChatMessage {
         ChatMessage { role: role.into(), content: content.into(), ..ChatMessage::default() }
     }
 
+    /// `developer` is OpenAI's newer name for the same thing, and few templates know it.
+    pub(super) fn is_system(&self) -> bool {
+        self.role == "system" || self.role == "developer"
+    }
+
     /// Templates test whether a field is there, so empty ones are left out.
     pub(super) fn to_json(&self, shape: CallShape) -> Value {
-        // `developer` is OpenAI's newer name for the same thing, and few templates know it.
-        let role = if self.role == "developer" { "system" } else { &self.role };
+        let role = if self.is_system() { "system" } else { &self.role };
         let mut json = json!({"role": role, "content": self.content});
         if !self.tool_calls.is_empty() {
             json["tool_calls"] =

@@ -132,15 +132,30 @@ impl Chat {
             variables.insert("add_generation_prompt".into(), true.into());
             template.render(variables, self.created)
         };
-        // Some templates refuse a system message, and nearly every client sends one.
-        render(&messages).or_else(|reason| match &messages[..] {
-            [system, first, rest @ ..] if system.role == "system" => {
-                let content = format!("{}\n\n{}", system.content, first.content);
-                render(&[&[ChatMessage { content, ..first.clone() }], rest].concat()).map_err(|_| reason)
-            }
-            _ => Err(reason),
+        // Some templates refuse a system message, or a second one, or two turns of one speaker. Agents send all three.
+        render(&messages).or_else(|reason| {
+            let attempt = |has_system| render(&alternating(&messages, has_system));
+            attempt(true).or_else(|_| attempt(false)).map_err(|_| reason)
         })
     }
+}
+
+/// Joins each run of system or user messages. A system message becomes the user's, unless it may open the conversation.
+fn alternating(messages: &[ChatMessage], has_system: bool) -> Vec<ChatMessage> {
+    let opening = messages.iter().take_while(|it| has_system && it.is_system()).count();
+    let mut joined: Vec<ChatMessage> = Vec::new();
+    for (index, message) in messages.iter().enumerate() {
+        if !message.is_system() && message.role != "user" {
+            joined.push(message.clone());
+            continue;
+        }
+        let role = if index < opening { "system" } else { "user" };
+        match joined.last_mut().filter(|last| last.role == role) {
+            Some(last) => last.content += &format!("\n\n{}", message.content),
+            None => joined.push(ChatMessage { role: role.into(), ..message.clone() }),
+        }
+    }
+    joined
 }
 
 /// Gives the calls the ids `call00001`, `call00002` and so on, and each result the name of its tool. The prompt then

@@ -1,6 +1,7 @@
 //! From a GGUF file's vocabulary to the `tokenizer.json` that it was made from.
 
 use super::pre_tokenizers::{PreTokenizer, byte_level};
+use crate::recommended;
 use crate::text::TextSettings;
 use crate::tokenizer::starting_with;
 use serde_json::{Value, json};
@@ -13,8 +14,16 @@ const CONTROL: i64 = 3;
 const USER_DEFINED: i64 = 4;
 
 /// Chat models end their turn with one of these, which their files often fail to say.
-const TURN_ENDS: [&str; 7] =
-    ["<|eot_id|>", "<|eom_id|>", "<|im_end|>", "<|end_of_text|>", "<|endoftext|>", "<|return|>", "<|call|>"];
+const TURN_ENDS: [&str; 8] = [
+    "<|eot_id|>",
+    "<|eom_id|>",
+    "<|im_end|>",
+    "<|end_of_text|>",
+    "<|endoftext|>",
+    "<|return|>",
+    "<|call|>",
+    "<end_of_turn>",
+];
 
 pub struct Vocabulary<'a> {
     metadata: &'a Value,
@@ -71,6 +80,7 @@ impl<'a> Vocabulary<'a> {
             chat_template: self.metadata["tokenizer.chat_template"].as_str().map(str::to_owned),
             bos_token: text("bos"),
             eos_token: text("eos"),
+            sampling: Some(recommended::in_gguf(self.metadata)),
         })
     }
 

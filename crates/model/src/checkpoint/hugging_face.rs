@@ -3,6 +3,7 @@
 use super::files::{File, Folder};
 use super::import::{Contents, Stored, Tensors};
 use crate::family::{Dialect, Family, Reader, Settings};
+use crate::recommended;
 use crate::text::TextSettings;
 use crate::tokenizer::with_first_token;
 use safetensors::tensor::Metadata;
@@ -25,7 +26,7 @@ pub fn read(folder: &Folder) -> Result<Contents, String> {
     }
     let vocabulary =
         usize::deserialize(&json["vocab_size"]).map_err(|_| "it lacks the setting `vocab_size`")?;
-    let tied_head = json["tie_word_embeddings"] == true;
+    let tied_head = json["tie_word_embeddings"].as_bool().unwrap_or(json["model_type"] == "gemma3_text");
 
     let mut stored = tensors(folder)?;
     // Older checkpoints carry RoPE's frequencies, which follow from the settings.
@@ -42,12 +43,16 @@ pub fn read(folder: &Folder) -> Result<Contents, String> {
         rope_divisors: None,
         tensor_exists: &|block, name| tensors.exists(block, name),
     };
-    let ends = [&json, &json_file(folder, "generation_config.json")?].map(|json| ids(&json["eos_token_id"]));
+    let generation = json_file(folder, "generation_config.json")?;
+    let ends = [&json, &generation].map(|json| ids(&json["eos_token_id"]));
     Ok(Contents {
         config: family.config(&settings)?,
         draft_blocks: settings.draft_blocks(),
         end_tokens: BTreeSet::from_iter(ends.concat()).into_iter().collect(),
-        text: text(folder, vocabulary)?,
+        text: TextSettings {
+            sampling: recommended::in_generation_config(&generation),
+            ..text(folder, vocabulary)?
+        },
         tensors,
     })
 }
@@ -79,6 +84,7 @@ fn text(folder: &Folder, vocabulary: usize) -> Result<TextSettings, String> {
         chat_template: folder.text("chat_template.jinja")?.or(template),
         bos_token: token("bos_token"),
         eos_token: token("eos_token"),
+        sampling: None,
     })
 }
 

@@ -82,7 +82,10 @@ impl Tensors {
     fn take(&mut self, part: Part, tensor: &Tensor, extents: &mut Vec<Extent>) -> Result<Encoding, String> {
         let block = if let Part::Block(index) = part { Some(index.into()) } else { None };
         let names = stored_names(self.dialect, block, &tensor.name);
-        let name = names.iter().find(|name| self.has(name)).unwrap_or(&names[0]);
+        // Gemma has two of the names of `ffn_norm`, and its norm after attention is another tensor.
+        let found =
+            names.iter().filter(|name| self.has(name)).min_by_key(|name| name.contains("post_attention"));
+        let name = found.unwrap_or(&names[0]);
         if !name.contains(EXPERT) {
             self.unfuse(name, tensor);
             return self.take_named(name, tensor, extents);

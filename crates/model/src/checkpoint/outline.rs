@@ -6,7 +6,7 @@ use super::manifest::{CHUNK_BYTES, Manifest};
 use super::store::Store;
 use super::web::PARALLEL_REQUESTS;
 use super::{Checkpoint, Chunk, gguf, hugging_face};
-use crate::{ModelError, ModelSpec};
+use crate::{Model, ModelError, ModelSpec};
 use rayon::prelude::*;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
@@ -99,6 +99,14 @@ impl Outline {
         let hash = blake3::hash(&manifest_bytes).into();
         let store = dir.map(|dir| Store::new(dir, hash));
         Ok(Checkpoint { name, manifest, manifest_bytes, hash, store, origin: Some(origin) })
+    }
+
+    /// A model of this shape with no weights and no identity, which is good only for its
+    /// [footprint](Model::footprint) and for [timing](Model::measure).
+    pub fn into_sketch(self) -> Model {
+        let Outline { name, manifest, .. } = self;
+        Checkpoint { name, manifest, manifest_bytes: Vec::new(), hash: [0; 32], store: None, origin: None }
+            .into()
     }
 
     /// The error for files that are not of the swarm's model.

@@ -38,6 +38,14 @@ impl PreTokenizer {
                 starts_with_bos: true,
                 ..splitting(&[&words(THREE_DIGITS)])
             },
+            "glm4" => PreTokenizer { ignores_merges: true, ..splitting(&[&words(THREE_DIGITS)]) },
+            "kimi-k2" => {
+                let cases = [UPPER, LOWER].map(|letters| format!(r"[{letters}&&[^\p{{Han}}]]"));
+                let words = cased_letters(&cases[0], &cases[1], &format!("{CONTRACTION}?"));
+                let pattern =
+                    format!(r"\p{{Han}}+|{words}|{THREE_DIGITS}| ?[^\s\p{{L}}\p{{N}}]+[\r\n]*|{SPACES}");
+                PreTokenizer { ignores_merges: true, ..splitting(&[&pattern]) }
+            }
             "qwen2" | "deepseek-r1-qwen" => {
                 PreTokenizer { normalizer: json!({"type": "NFC"}), ..splitting(&[&words(ONE_DIGIT)]) }
             }
@@ -79,6 +87,10 @@ fn words(digits: &str) -> String {
 
 /// Also cuts where a capital follows a small letter.
 fn cased_words(ending: &str, digits: &str) -> String {
-    let words = format!("{BEFORE_WORD}{UPPER}*{LOWER}+{ending}|{BEFORE_WORD}{UPPER}+{LOWER}*{ending}");
+    let words = cased_letters(UPPER, LOWER, ending);
     format!(r"{words}|{digits}| ?[^\s\p{{L}}\p{{N}}]+[\r\n/]*|{SPACES}")
+}
+
+fn cased_letters(upper: &str, lower: &str, ending: &str) -> String {
+    format!("{BEFORE_WORD}{upper}*{lower}+{ending}|{BEFORE_WORD}{upper}+{lower}*{ending}")
 }

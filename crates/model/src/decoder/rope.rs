@@ -11,6 +11,8 @@ pub struct Rope {
     /// What the turned dimensions are multiplied by. Only YaRN has another than 1.
     pub gain: f32,
     pub pairing: Pairing,
+    /// So many dimensions at the end of a head are not turned.
+    pub unturned: usize,
 }
 
 /// Which two dimensions turn together.
@@ -27,15 +29,15 @@ impl Rope {
     pub fn plain(theta: f32, width: usize, pairing: Pairing) -> Rope {
         let pairs = width / 2;
         let frequencies = (0..pairs).map(|pair| 1.0 / libm::powf(theta, pair as f32 / pairs as f32));
-        Rope { frequencies: frequencies.collect(), gain: 1.0, pairing }
+        Rope { frequencies: frequencies.collect(), gain: 1.0, pairing, unturned: 0 }
     }
 
-    /// How many dimensions of a head it turns.
+    /// How many dimensions of a head it turns, or leaves unturned after those.
     pub fn width(&self) -> usize {
-        2 * self.frequencies.len()
+        self.unturned.saturating_add(2 * self.frequencies.len())
     }
 
-    /// Turns the last [`width`](Self::width) dimensions of each of `heads[any number][head_width]`.
+    /// Applies to the last [`width`](Self::width) dimensions of each of `heads[any number][head_width]`.
     pub fn rotate(&self, position: usize, heads: &mut [f32], head_width: usize) {
         let (pairs, start) = (self.frequencies.len(), head_width - self.width());
         for (pair, frequency) in self.frequencies.iter().enumerate() {

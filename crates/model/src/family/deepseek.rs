@@ -1,4 +1,4 @@
-//! DeepSeek-V3 and R1: latent attention, a few dense blocks, and then routed experts in groups beside a shared one.
+//! DeepSeek-V3, R1 and Kimi K2: latent attention, a few dense blocks, and then routed experts in groups beside a shared one.
 
 use super::rope::yarn_gain;
 use super::{Dialect, Family, Settings};
@@ -7,7 +7,8 @@ use crate::decoder::{
     Projection, RouterConfig, Scoring,
 };
 
-pub const DEEPSEEK_V3: Family = Family { hugging_face: &["deepseek_v3"], gguf: &["deepseek2"], configure };
+pub const DEEPSEEK_V3: Family =
+    Family { hugging_face: &["deepseek_v3", "kimi_k2"], gguf: &["deepseek2"], configure };
 
 fn configure(settings: &Settings<'_>) -> Result<Config, String> {
     let latent = latent(settings)?;
@@ -26,7 +27,7 @@ fn configure(settings: &Settings<'_>) -> Result<Config, String> {
     }
     let dense = FeedForwardConfig::Dense(settings.count("intermediate_size")?);
     let dense_blocks = settings.count("first_k_dense_replace")?;
-    let experts = FeedForwardConfig::Experts(experts(settings, dense_blocks)?);
+    let experts = FeedForwardConfig::Experts(experts(settings, dense_blocks, published_groups(settings)?)?);
     settings.config(rope, |index| LayerConfig {
         attention,
         feed_forward: if index < dense_blocks { dense } else { experts },
@@ -55,14 +56,19 @@ fn yarn_strength(settings: &Settings<'_>) -> Option<f32> {
     settings.nonzero("rope.mscale_all_dim").or_else(in_gguf)
 }
 
-fn experts(settings: &Settings<'_>, first_block: usize) -> Result<ExpertsConfig, String> {
+/// `usual_groups` stand in where the settings name none.
+pub fn experts(
+    settings: &Settings<'_>,
+    first_block: usize,
+    usual_groups: Option<(usize, usize)>,
+) -> Result<ExpertsConfig, String> {
     // GGUF's `deepseek2` is also DeepSeek-V2, whose router differs and has no corrections.
     if !settings.has_tensor(first_block, "exp_probs_b.bias") {
         return Err("its router is DeepSeek-V2's, and only DeepSeek-V3's is supported".into());
     }
     settings.expect("topk_method", "noaux_tc".to_owned())?;
     let plain = settings.router()?.ok_or("it has no experts")?;
-    let (groups, chosen_groups) = groups(settings, plain.experts)?;
+    let (groups, chosen_groups) = groups(settings, usual_groups)?;
     let router = RouterConfig {
         scoring: scoring(settings)?,
         corrected: true,
@@ -91,15 +97,23 @@ fn scoring(settings: &Settings<'_>) -> Result<Scoring, String> {
     }
 }
 
+/// The best-known GGUF files are older than the keys for groups. Of any other model we cannot know what was dropped.
+fn published_groups(settings: &Settings<'_>) -> Result<Option<(usize, usize)>, String> {
+    let experts = settings.router()?.map(|router| router.experts);
+    Ok(match (experts, settings.count("hidden_size")?, settings.vocabulary) {
+        // DeepSeek-V3 and R1.
+        (Some(256), 7168, 129_280) => Some((8, 4)),
+        // Kimi K2.
+        (Some(384), 7168, 163_840) => Some((1, 1)),
+        _ => None,
+    })
+}
+
 /// How many groups the experts form, and how many of those a row may use.
-fn groups(settings: &Settings<'_>, experts: usize) -> Result<(usize, usize), String> {
-    /// The experts, the width and the vocabulary of DeepSeek-V3 and R1.
-    const PUBLISHED: [usize; 3] = [256, 7168, 129_280];
-    let shape = [experts, settings.count("hidden_size")?, settings.vocabulary];
-    match (settings.optional::<usize>("n_group"), settings.optional("topk_group")) {
-        // Their best-known GGUF files are older than these keys. Of any other model we cannot know what was dropped.
-        (None, None) if shape == PUBLISHED => Ok((8, 4)),
-        (Some(0 | 1), None | Some(0 | 1)) => Ok((1, 1)),
+fn groups(settings: &Settings<'_>, usual: Option<(usize, usize)>) -> Result<(usize, usize), String> {
+    match (settings.optional::<usize>("n_group"), settings.optional("topk_group"), usual) {
+        (None, None, Some(usual)) => Ok(usual),
+        (Some(0 | 1), None | Some(0 | 1), _) => Ok((1, 1)),
         _ => Ok((settings.count("n_group")?, settings.count("topk_group")?)),
     }
 }

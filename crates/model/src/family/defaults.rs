@@ -10,7 +10,13 @@ pub fn of(model_type: &str) -> Value {
         "qwen2" | "qwen3" => json!({"rms_norm_eps": 1e-6, "sliding_window": 4096, "max_window_layers": 28}),
         "qwen3_moe" => json!({"rms_norm_eps": 1e-6, "sliding_window": 4096, "norm_topk_prob": false}),
         "gpt_oss" => json!({"rms_norm_eps": 1e-5, "sliding_window": 128, "rope.rope_theta": 150_000}),
-        "deepseek_v3" => json!({
+        "gemma3_text" => json!({
+            "rms_norm_eps": 1e-6, "sliding_window": 4096, "rope.rope_theta": 1e6, "query_pre_attn_scalar": 256,
+        }),
+        "glm4_moe" => {
+            json!({"rms_norm_eps": 1e-5, "rope.partial_rotary_factor": 0.5, "norm_topk_prob": true})
+        }
+        "deepseek_v3" | "kimi_k2" => json!({
             "rms_norm_eps": 1e-6, "n_group": 8, "topk_group": 4, "norm_topk_prob": true, "routed_scaling_factor": 2.5,
         }),
         _ => json!({"rms_norm_eps": 1e-6}),

@@ -12,12 +12,27 @@ impl Settings<'_> {
 
     /// The same, with another default for whether YaRN's ramp begins and ends at whole pairs.
     pub fn rope_with(&self, width: usize, pairing: Pairing, whole_pairs: bool) -> Result<Rope, String> {
+        self.expect("rope.partial_rotary_factor", 1.0)?;
+        self.rope_over(width, pairing, whole_pairs)
+    }
+
+    /// RoPE for the first dimensions of a head of `head_width`, as many as the settings say.
+    pub fn partial_rope(&self, head_width: usize, pairing: Pairing) -> Result<Rope, String> {
+        let width = match self.dialect {
+            Dialect::Gguf => self.count("qk_rope_head_dim")?,
+            Dialect::HuggingFace => {
+                (self.required::<f32>("rope.partial_rotary_factor")? * head_width as f32) as usize
+            }
+        };
+        Ok(Rope { unturned: head_width.saturating_sub(width), ..self.rope_over(width, pairing, true)? })
+    }
+
+    fn rope_over(&self, width: usize, pairing: Pairing, whole_pairs: bool) -> Result<Rope, String> {
         /// Far more than any model turns. A stranger's setting must not size an allocation.
         const MOST_WIDTH: usize = 4096;
         if width > MOST_WIDTH {
             return Err(format!("its head width is {width}, and must be at most {MOST_WIDTH}"));
         }
-        self.expect("rope.partial_rotary_factor", 1.0)?;
         self.expect("qk_rope_head_dim", width)?;
         let theta = self.optional("rope.rope_theta").unwrap_or(10_000.0);
         let mut rope = Rope::plain(theta, width, pairing);

@@ -19,7 +19,7 @@ const INERT_FIELDS: &[&str] = &[
     "gradient_checkpointing", "rope.finetuned",
     // Where it came from, and how transformers runs it.
     "_*", "*_version", "unsloth_*", "architectures", "auto_map", "is_llama_config", "transformers.js_config", "*dtype",
-    "use_cache", "output_*", "pretraining_tp", "ep_size", "attn_implementation",
+    "use_cache", "output_*", "pretraining_tp", "ep_size", "attn_implementation", "cache_implementation",
     // vLLM's name, which transformers and llama.cpp ignore.
     "rope.attn_factor",
 ];

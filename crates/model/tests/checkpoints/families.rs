@@ -41,7 +41,7 @@ fn cases() -> Vec<Case> {
             logits: positions.iter().copied().zip(rows).collect(),
         }));
     }
-    assert_eq!(cases.len(), 19);
+    assert_eq!(cases.len(), 25);
     cases
 }
 
@@ -131,7 +131,9 @@ fn a_split_gguf_opens_by_any_of_its_files_and_names_one_that_is_missing() {
 #[test]
 fn no_change_to_one_byte_of_a_manifest_makes_a_volunteer_panic() {
     let mut accepted = 0;
-    for name in ["qwen3/folder", "gpt-oss/folder", "gpt-oss-mxfp4/folder", "deepseek-v3-fp8/folder"] {
+    for name in
+        ["qwen3/folder", "gpt-oss/folder", "gpt-oss-mxfp4/folder", "deepseek-v3-fp8/folder", "glm-4.5/folder"]
+    {
         let model = common::open(fixtures().join(name).to_str().unwrap(), Kernels::best());
         let manifest = model.checkpoint().unwrap().manifest_bytes();
         for (at, byte) in (0..manifest.len()).flat_map(|at| [0, 1, 3, 32, 127].map(|byte| (at, byte))) {

@@ -92,7 +92,7 @@ fn a_folder_s_settings_may_ask_for_a_first_token() {
 /// `scripts/check-tokenizers.py` records the part of each real vocabulary that a text needs, and the original's ids.
 #[test]
 fn each_family_s_tokenizer_cuts_a_hard_text_as_the_original_does() {
-    for name in ["llama-bpe", "mistral", "tekken", "qwen2", "gpt-4o", "deepseek-v3"] {
+    for name in ["llama-bpe", "mistral", "tekken", "qwen2", "gpt-4o", "deepseek-v3", "glm4", "kimi-k2"] {
         let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/tokenizers").join(name);
         let model = open(&path.with_extension("gguf"));
         let answers: BTreeMap<String, Vec<u32>> =
@@ -101,4 +101,24 @@ fn each_family_s_tokenizer_cuts_a_hard_text_as_the_original_does() {
         assert_eq!(&model.encode(text), ids, "{name}");
         assert_eq!(decode(&model, ids).trim_start(), text.trim_start(), "{name}");
     }
+}
+
+#[test]
+fn an_agent_s_instructions_are_joined_for_a_template_that_wants_users_and_assistants_in_turn() {
+    let dir = tempdir().unwrap();
+    export(&Model::open(&ModelSpec::Seeded(1)).unwrap(), dir.path()).unwrap();
+    let template = "{% for m in messages %}{% if m.role != ['user', 'assistant'][loop.index0 % 2] %}\
+                    {{ raise_exception('out of turn') }}{% endif %}[{{ m.content }}]{% endfor %}";
+    fs::write(dir.path().join("chat_template.jinja"), template).unwrap();
+    let turns = [
+        ("developer", "a"),
+        ("developer", "b"),
+        ("user", "c"),
+        ("user", "d"),
+        ("assistant", "e"),
+        ("user", "f"),
+    ];
+    let model = open(dir.path());
+    let (prompt, _) = model.chat_prompt(&turns.map(|(role, text)| ChatMessage::new(role, text))).unwrap();
+    assert_eq!(decode(&model, &prompt), "[a\n\nb\n\nc\n\nd][e][f]");
 }
