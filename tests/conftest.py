@@ -1,4 +1,5 @@
 import pytest
+from actor import write_actor
 from harness import Swarm
 from talker import write_talker
 
@@ -44,3 +45,17 @@ def talker(talker_folder):
         gateway = swarm.gateway()
         gateway.folder = talker_folder
         yield gateway
+
+
+@pytest.fixture(scope="session")
+def actor_folder(tmp_path_factory):
+    return write_actor(tmp_path_factory.mktemp("models") / "actor")
+
+
+@pytest.fixture(scope="session")
+def actor(actor_folder):
+    """A gateway to a calm swarm whose model greets, calls tools and reports their results."""
+    with Swarm(actor_folder) as swarm:
+        swarm.serve("0..4", "--name Ada")
+        swarm.serve("4..8", "--name Ben")
+        yield swarm.gateway()

@@ -16,6 +16,7 @@ import openai
 from prometheus_client.openmetrics.parser import text_string_to_metric_families
 
 TARGET = Path(os.environ.get("CARGO_TARGET_DIR", Path(__file__).parent.parent / "target"))
+EXAMPLES = Path(__file__).parent.parent / "examples"
 RELAY = str(TARGET / "debug" / "relay")
 ENVIRONMENT = {name: value for name, value in os.environ.items() if not name.startswith("RELAY_")}
 ENVIRONMENT["XDG_CACHE_HOME"] = str(TARGET.resolve() / "tmp")

@@ -7,6 +7,7 @@ import shutil
 from itertools import combinations
 
 import pytest
+from actor import GREETING, THOUGHTS
 from harness import PATIENCE, TARGET, Swarm, reference, request
 from playwright.sync_api import expect, sync_playwright
 
@@ -111,28 +112,81 @@ def test_it_names_peers_as_text_and_shows_their_speed_and_what_they_have_given(s
     expect(cells.nth(6)).to_have_text(str(8 * (len(PROMPT) + 4)))
 
 
-def test_a_conversation_sends_its_earlier_turns_until_it_is_started_over(gateway, page):
-    """Random weights are taken for a model that talks, so that the page uses the real chat endpoint."""
-    picture = json.load(request(f"{gateway.url}/swarm"))
-    picture["model"]["chats"] = True
-    page.route("**/swarm", lambda call: call.fulfill(json=picture))
-    page.goto(gateway.url)
-    expect(page.get_by_label("Tokens")).to_have_value("512")
-    page.get_by_label("Tokens").fill("9")
+def say(page, act):
+    """Does what makes the page ask, and returns what it sent once the answer is whole."""
+    with page.expect_request("**/v1/chat/completions") as call:
+        act()
+    expect(page.get_by_role("button", name="Send")).to_be_visible()
+    return [(message["role"], message["content"]) for message in call.value.post_data_json["messages"]]
 
-    def say(text):
-        page.get_by_label("Prompt").fill(text)
-        with page.expect_request("**/v1/chat/completions") as call:
-            page.get_by_label("Prompt").press("Enter")
-        expect(page.get_by_role("button", name="Start over")).to_be_visible()
-        return [(message["role"], message["content"]) for message in call.value.post_data_json["messages"]]
 
-    assert say("one") == [("user", "one")]
-    answer = page.text_content(".answer")
-    assert say("two") == [("user", "one"), ("assistant", answer), ("user", "two")]
-    expect(page.locator("#talk p")).to_have_count(4)
-    page.get_by_role("button", name="Start over").click()
-    assert say("three") == [("user", "three")]
+def type_in(page, text):
+    page.get_by_label("Prompt").fill(text)
+    return say(page, lambda: page.get_by_label("Prompt").press("Enter"))
+
+
+def test_a_conversation_is_edited_regenerated_and_kept_until_it_is_deleted(actor, page):
+    page.goto(actor.url)
+    expect(page.get_by_role("button", name="Send")).to_be_visible()
+    first = [("user", "one"), ("assistant", "".join(GREETING))]
+    assert type_in(page, "one") == first[:1]
+    assert type_in(page, "two") == [*first, ("user", "two")]
+    assert say(page, page.get_by_role("button", name="Regenerate").last.click) == [*first, ("user", "two")]
+    page.get_by_role("button", name="Edit").last.click()
+    page.get_by_label("Your question").fill("three")
+    assert say(page, page.get_by_role("button", name="Save").click) == [*first, ("user", "three")]
+
+    page.reload()
+    texts = [first[0][1], first[1][1], "three", first[1][1]]
+    expect(page.locator(".question, .answer")).to_have_text(texts)
+    page.get_by_role("button", name="New chat").click()
+    assert type_in(page, "four") == [("user", "four")]
+    page.get_by_role("button", name="Delete").click()
+    expect(page.locator("#chats option")).to_have_text(["New chat", "one"])
+    page.get_by_label("Earlier conversations").select_option(label="one")
+    expect(page.locator(".question, .answer")).to_have_text(texts)
+
+
+@pytest.mark.parametrize("width, height", [(1440, 860), (390, 780)])
+def test_an_answer_is_formatted_with_its_thoughts_folded_and_runs_and_loads_nothing(actor, page, width, height):
+    fetched = []
+    page.on("request", lambda call: fetched.append(call.url))
+    page.set_viewport_size({"width": width, "height": height})
+    page.goto(actor.url)
+    say(page, page.get_by_role("button", name="Send").click)
+    answer = page.locator(".answer")
+    expect(answer.locator("strong")).to_have_text("their own light")
+    expect(answer.locator("pre code")).to_contain_text("def depth(hour):")
+    expect(answer.locator("td")).to_have_count(4)
+    expect(answer).to_contain_text("<img src=x onerror=alert(1)>")
+    assert answer.locator("img, [href^=javascript]").count() == 0 and all(url.startswith(actor.url) for url in fetched)
+    expect(page.locator("#route")).to_have_text("Ada 0..4 → Ben 4..8")
+
+    [talk], [send] = boxes(page, "#talk"), boxes(page, "#run")
+    assert talk["height"] > height / 2 and send["bottom"] <= height
+    assert page.evaluate("document.documentElement.scrollWidth") <= width
+    shoot(page, f"chat-{width}")
+    expect(page.get_by_text("".join(THOUGHTS))).to_be_hidden()
+    page.get_by_text("Thoughts").click()
+    expect(page.get_by_text("".join(THOUGHTS))).to_be_visible()
+
+
+def test_a_replay_shows_its_progress_and_a_stopped_answer_stays(actor_folder, page):
+    with Swarm(actor_folder) as swarm:
+        swarm.serve("0..4", "--step-ms 100")
+        victim = swarm.serve("4..8")
+        page.goto(swarm.gateway().url)
+        page.get_by_label("Prompt").fill("lanternfish " * 100)
+        page.get_by_role("button", name="Send").click()
+        expect(page.locator(".answer")).to_contain_text("Lanternfish")
+        victim.kill()
+        expect(page.locator("#missing")).to_contain_text(re.compile("4 of 8 blocks have no holder: .* MB more"))
+        swarm.serve("4..8", "--position-ms 10")
+        expect(page.locator("#progress")).to_contain_text(re.compile(r"replaying: \d+ of 1,2\d\d positions, about \d+ s left"))
+        shoot(page, "replay")
+        page.get_by_role("button", name="Stop").click()
+        expect(page.locator(".turn footer").last).to_contain_text("Stopped")
+        expect(page.locator(".answer")).to_contain_text("Lanternfish")
 
 
 def test_a_gateway_shows_a_hole_and_a_stall_and_kills_nobody(swarm, page):

@@ -116,7 +116,7 @@ impl Access {
             move |origin: &HeaderValue, _: &_| origin.to_str().is_ok_and(|origin| lists(&origins, origin));
         CorsLayer::new()
             .allow_origin(AllowOrigin::predicate(is_listed))
-            .allow_methods([Method::GET, Method::POST])
+            .allow_methods([Method::GET, Method::POST, Method::DELETE])
             .allow_headers(AllowHeaders::mirror_request())
             .allow_private_network(true)
             .expose_headers([RETRY_AFTER])

@@ -1,4 +1,4 @@
-//! Refusals and failures, in OpenAI's envelope or in Anthropic's.
+//! Refusals and failures, in OpenAI's envelope, Anthropic's or Ollama's.
 
 use std::fmt::Display;
 use std::time::Duration;
@@ -22,12 +22,21 @@ pub struct ApiError {
     /// The request's field that is at fault.
     param: Option<String>,
     retry_after: Option<Duration>,
+    /// What the swarm's KV caches can hold of a session, if that is why it was refused.
+    pub most_positions: Option<u32>,
 }
 
 impl ApiError {
     pub fn new(status: StatusCode, code: &'static str, message: impl Display) -> ApiError {
         let retry_after = (status == StatusCode::SERVICE_UNAVAILABLE).then_some(RETRY_LATER);
-        ApiError { status, code, message: message.to_string(), param: None, retry_after }
+        ApiError {
+            status,
+            code,
+            message: message.to_string(),
+            param: None,
+            retry_after,
+            most_positions: None,
+        }
     }
 
     pub fn bad_field(field: impl Display, problem: impl Display) -> ApiError {
@@ -70,6 +79,10 @@ impl ApiError {
         json!({"error": {"message": self.message, "type": kind, "param": self.param, "code": self.code}})
     }
 
+    pub fn ollama_envelope(&self) -> Value {
+        json!({"error": self.message, "code": self.code})
+    }
+
     pub fn anthropic_envelope(&self) -> Value {
         let kind = match self.status {
             StatusCode::UNAUTHORIZED => "authentication_error",
@@ -90,9 +103,10 @@ impl From<GenerateError> for ApiError {
     fn from(error: GenerateError) -> ApiError {
         match error {
             GenerateError::Input(_) => ApiError::new(StatusCode::BAD_REQUEST, "bad_input", error),
-            GenerateError::TooLarge { .. } => {
-                ApiError::new(StatusCode::BAD_REQUEST, "context_length_exceeded", error)
-            }
+            GenerateError::TooLarge { most_positions, .. } => ApiError {
+                most_positions: Some(most_positions),
+                ..ApiError::new(StatusCode::BAD_REQUEST, "context_length_exceeded", error)
+            },
             GenerateError::Busy { retry_after, .. } | GenerateError::Overwhelmed { retry_after } => {
                 ApiError { retry_after: Some(retry_after), ..ApiError::unavailable("busy", error) }
             }
@@ -134,13 +148,16 @@ impl IntoResponse for ApiError {
     }
 }
 
-/// A middleware that puts whatever goes wrong under Anthropic's path into Anthropic's envelope.
-pub async fn rewrap_for_anthropic(uri: Uri, mut response: Response) -> Response {
-    if uri.path().starts_with("/v1/messages")
-        && let Some(error) = response.extensions_mut().remove::<ApiError>()
-    {
+/// A middleware that puts whatever goes wrong under Anthropic's path or Ollama's into their envelope.
+pub async fn rewrap(uri: Uri, mut response: Response) -> Response {
+    let envelope = match uri.path() {
+        path if path.starts_with("/v1/messages") => ApiError::anthropic_envelope,
+        path if path.starts_with("/api/") => ApiError::ollama_envelope,
+        _ => return response,
+    };
+    if let Some(error) = response.extensions_mut().remove::<ApiError>() {
         response.headers_mut().remove(CONTENT_LENGTH);
-        *response.body_mut() = error.anthropic_envelope().to_string().into();
+        *response.body_mut() = envelope(&error).to_string().into();
     }
     response
 }

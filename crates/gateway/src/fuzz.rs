@@ -9,7 +9,7 @@ use relay_model::Model;
 
 use crate::Options;
 use crate::access::{Access, Area};
-use crate::api::{ChatCompletion, Completion, Fields, Message, Reply, ResponseObject, Served};
+use crate::api::{Answering, ChatCompletion, Completion, Fields, Message, Reply, ResponseObject, Served};
 use crate::error::ApiError;
 
 /// A body and then three headers, with a zero between each. What is accepted must be fit for a session, and
@@ -26,7 +26,14 @@ pub fn request(input: &[u8], model: &Arc<Model>) {
     assert!(!is_let_in(vec!["key".into()]) || input.windows(4).any(|bytes| bytes == b" key"));
 
     let served = Served::new(model.clone(), &Options::default());
-    for read in [read::<Completion>, read::<ChatCompletion>, read::<ResponseObject>, read::<Message>] {
+    for read in [
+        read::<Completion>,
+        read::<ChatCompletion>,
+        read::<ResponseObject>,
+        read::<Message>,
+        read::<Answering<true>>,
+        read::<Answering<false>>,
+    ] {
         if let Err(error) = read(body, &served) {
             assert!(error.into_response().status().is_client_error());
         }

@@ -1,4 +1,4 @@
-//! A swarm over HTTP: OpenAI's and Anthropic's APIs under `/v1`, a dashboard at `/`, and Prometheus metrics at `/metrics`.
+//! A swarm over HTTP: OpenAI's and Anthropic's APIs under `/v1`, Ollama's under `/api`, a dashboard at `/`, and Prometheus metrics at `/metrics`.
 //!
 //! ```no_run
 //! use relay_gateway::{Gateway, Options, listen};
@@ -47,7 +47,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::access::{Access, Area};
 use crate::activity::Activity;
-use crate::api::{Lanes, Served};
+use crate::api::{Lanes, ResponseStore, Served};
 use crate::budget::Budget;
 pub use crate::dashboard::{Button, Press};
 use crate::dashboard::{Directory, Invitation};
@@ -113,6 +113,7 @@ struct App {
     access: Access,
     budget: Budget,
     lanes: Lanes,
+    responses: ResponseStore,
     surveyor: Surveyor,
     directory: Directory,
     invitation: Invitation,
@@ -143,6 +144,7 @@ impl Gateway {
             access: Access::new(&options, is_local),
             budget: Budget::default(),
             lanes: Lanes::default(),
+            responses: ResponseStore::default(),
             surveyor,
             directory,
             invitation,
@@ -158,7 +160,7 @@ impl Gateway {
             .merge(health::routes())
             .fallback(ApiError::no_such_path)
             .method_not_allowed_fallback(ApiError::wrong_method)
-            .layer(middleware::map_response(error::rewrap_for_anthropic))
+            .layer(middleware::map_response(error::rewrap))
             .layer(app.access.cors())
             .with_state(app);
 

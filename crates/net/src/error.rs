@@ -23,7 +23,7 @@ pub enum NetError {
     OtherVersion { address: String, ours: String, theirs: String },
     #[error(
         "no node answers at {0}; check that it is running, that this is the address it printed, \
-         and that both have the same --swarm-key or none"
+         and that both have the same invitation or --swarm-key, or none"
     )]
     Unreachable(String),
     #[error(

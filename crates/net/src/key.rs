@@ -31,6 +31,20 @@ impl SwarmKey {
         key.map(SwarmKey).map_err(|source| NetError::BadKey { path: path.into(), source })
     }
 
+    /// The secret itself, for passing it on.
+    pub fn to_bytes(self) -> [u8; 32] {
+        let file = self.0.to_key_file();
+        let digits = file.lines().last().expect("a key's file ends with its digits");
+        std::array::from_fn(|at| {
+            u8::from_str_radix(&digits[2 * at..][..2], 16).expect("they are hexadecimal")
+        })
+    }
+
+    /// The inverse of [`to_bytes`](Self::to_bytes).
+    pub fn from_bytes(bytes: [u8; 32]) -> SwarmKey {
+        SwarmKey(PreSharedKey::new(bytes))
+    }
+
     /// What both sides of a Noise handshake must agree on. libp2p's own layer only scrambles, and one who has
     /// seen a connection can forge bytes in it.
     pub(crate) fn prologue(self) -> Vec<u8> {

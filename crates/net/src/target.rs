@@ -78,6 +78,12 @@ impl From<&JoinAddress> for JoinTarget {
     }
 }
 
+impl From<SocketAddr> for JoinTarget {
+    fn from(socket: SocketAddr) -> JoinTarget {
+        JoinTarget { text: socket.to_string(), place: socket.to_string(), id: None }
+    }
+}
+
 impl fmt::Display for JoinTarget {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(&self.text)

@@ -39,6 +39,8 @@ pub fn read_chat(fields: &mut Fields) -> Result<Chat, ApiError> {
 }
 
 impl Reply for ChatCompletion {
+    type Event = Event;
+
     fn read(fields: &mut Fields, served: &Served, id: u64) -> Result<(Order, ChatCompletion), ApiError> {
         let chat = read_chat(fields)?;
         let limit = match (fields.take("max_completion_tokens")?, fields.take("max_tokens")?) {

@@ -18,6 +18,8 @@ const COMPLETION_TOKENS: u32 = 16;
 pub struct Completion(Frame);
 
 impl Reply for Completion {
+    type Event = Event;
+
     fn read(fields: &mut Fields, served: &Served, id: u64) -> Result<(Order, Completion), ApiError> {
         let prompts = order::prompts(fields, "prompt", &served.model)?;
         let own_limit = (fields.take("max_tokens")?, "max_tokens");

@@ -97,6 +97,11 @@ impl Fields {
         serde_json::from_value(value).map_err(|error| ApiError::bad_field(name, error))
     }
 
+    /// Sets a field, for an endpoint that first rewrites its request.
+    pub fn put(&mut self, name: &str, value: Value) {
+        self.values.insert(name.into(), value);
+    }
+
     /// Looks at a field without taking it.
     pub fn peek(&self, name: &str) -> Option<&Value> {
         self.values.get(name).filter(|value| !value.is_null())

@@ -19,13 +19,14 @@ use crate::App;
 use crate::budget::{Charge, VALUE_BYTES};
 use crate::error::ApiError;
 
-const MOST_BODY_BYTES: usize = 2 << 20;
+pub const MOST_BODY_BYTES: usize = 2 << 20;
 /// For all of a body: the largest needs 140 kbit/s.
 const BODY_TIMEOUT: Duration = Duration::from_secs(120);
 /// A longer body takes the lane for large ones.
 const SMALL_BODY_BYTES: usize = 128 << 10;
 /// The fields that can hold a JSON schema, which may take seconds to compile.
-const SCHEMA_FIELDS: [&str; 5] = ["tools", "response_format", "text", "output_format", "output_config"];
+const SCHEMA_FIELDS: [&str; 6] =
+    ["tools", "response_format", "text", "output_format", "output_config", "format"];
 
 /// For all texts of a request, unless the model's context asks for more. A tokenizer takes about 500 bytes for each.
 /// The largest body holds about as many tokens of English.
@@ -90,7 +91,7 @@ async fn receive(body: Body, charge: &Charge) -> Result<Vec<u8>, ApiError> {
     Ok(bytes)
 }
 
-fn count_values(json: &Value) -> usize {
+pub fn count_values(json: &Value) -> usize {
     1 + match json {
         Value::Array(items) => items.iter().map(count_values).sum(),
         Value::Object(fields) => fields.values().map(count_values).sum(),

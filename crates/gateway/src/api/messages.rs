@@ -149,6 +149,8 @@ pub struct Message {
 }
 
 impl Reply for Message {
+    type Event = Event;
+
     fn read(fields: &mut Fields, served: &Served, id: u64) -> Result<(Order, Message), ApiError> {
         let (chat, limit) = (read_chat(fields)?, (fields.take("max_tokens")?, "max_tokens"));
         let stops = order::stops(fields, "stop_sequences")?;

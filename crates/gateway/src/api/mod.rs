@@ -1,6 +1,6 @@
 //! The HTTP APIs. Each endpoint has a file, which reads its request and writes its reply.
 //!
-//! The four that generate text read their request into one [`Order`](crate::generation::Order), with the help of
+//! Those that generate text read their request into one [`Order`](crate::generation::Order), with the help of
 //! `order.rs`, and `reply.rs` runs it.
 
 mod chat;
@@ -11,6 +11,7 @@ mod hidden_states;
 mod intake;
 mod messages;
 mod models;
+mod ollama;
 mod order;
 mod output;
 mod reply;
@@ -35,7 +36,9 @@ pub use self::intake::Lanes;
 pub use self::messages::Message;
 #[cfg(feature = "fuzz")]
 pub use self::reply::Reply;
-pub use self::responses::ResponseObject;
+pub use self::responses::ResponseStore;
+#[cfg(feature = "fuzz")]
+pub use self::{ollama::Answering, responses::ResponseObject};
 use crate::budget::Charge;
 use crate::error::ApiError;
 use crate::schema::SchemaChecker;
@@ -48,7 +51,8 @@ pub fn routes() -> Router<Arc<App>> {
         .route("/v1/models/{*name}", get(models::retrieve))
         .route("/v1/completions", post(reply::generate::<Completion>))
         .route("/v1/chat/completions", post(reply::generate::<ChatCompletion>))
-        .route("/v1/responses", post(reply::generate::<ResponseObject>))
+        .route("/v1/responses", post(responses::create))
+        .route("/v1/responses/{id}", get(responses::retrieve).delete(responses::delete))
         .route("/v1/messages", post(reply::generate::<Message>))
         .route("/v1/messages/count_tokens", post(messages::count_tokens))
         .route("/v1/embeddings", post(embeddings::create))
@@ -56,6 +60,7 @@ pub fn routes() -> Router<Arc<App>> {
         .route("/tokenize", post(tokens::tokenize))
         .route("/detokenize", post(tokens::detokenize))
         .route("/tokenizer_info", get(tokens::info))
+        .merge(ollama::routes())
 }
 
 /// What it takes to read a request.
@@ -74,7 +79,12 @@ impl Served {
 
     fn check_name(&self, name: &str) -> Result<(), ApiError> {
         let ours = &self.model.info().name;
-        if name == ours || name.is_empty() || access::lists(&self.aliases, name) {
+        // Ollama's clients add its default tag.
+        if name == ours
+            || name.strip_suffix(":latest") == Some(ours)
+            || name.is_empty()
+            || access::lists(&self.aliases, name)
+        {
             return Ok(());
         }
         let message = format!(

@@ -4,15 +4,16 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::{Path, State};
-use relay_model::ModelInfo;
+use relay_model::{Model, Sampling};
 use serde_json::{Value, json};
 
+use super::order;
 use crate::App;
 use crate::error::ApiError;
 
 pub async fn list(State(app): State<Arc<App>>) -> Json<Value> {
-    let model = app.client.model().info();
-    let (name, data) = (&model.name, [describe(model)]);
+    let model = app.client.model();
+    let (name, data) = (&model.info().name, [describe(model)]);
     Json(json!({"object": "list", "data": data, "has_more": false, "first_id": name, "last_id": name}))
 }
 
@@ -21,14 +22,20 @@ pub async fn retrieve(
     Path(name): Path<String>,
 ) -> Result<Json<Value>, ApiError> {
     app.served.check_name(&name)?;
-    Ok(Json(describe(app.client.model().info())))
+    Ok(Json(describe(app.client.model())))
 }
 
-fn describe(model: &ModelInfo) -> Value {
+fn describe(model: &Model) -> Value {
+    let Sampling { temperature, top_k, top_p, min_p, repetition_penalty, .. } =
+        order::default_sampling(model);
+    let model = model.info();
     json!({
         "id": model.name,
         "object": "model", "created": 0, "owned_by": "relay",
         "type": "model", "created_at": "1970-01-01T00:00:00Z", "display_name": model.name,
         "context_length": model.context, "blocks": model.blocks, "width": model.width, "vocabulary": model.vocabulary,
+        "default_sampling": {
+            "temperature": temperature, "top_k": top_k, "top_p": top_p, "min_p": min_p, "repetition_penalty": repetition_penalty,
+        },
     })
 }

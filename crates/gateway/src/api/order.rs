@@ -118,13 +118,29 @@ pub fn for_chat(
     (chat, field): Named<&Chat>,
     limit: Named<Option<u32>>,
 ) -> Result<Order, ApiError> {
+    let prompt = chat.prompt(&served.model).map_err(|error| ApiError::bad_field(field, error))?;
+    for_prompt(fields, served, (chat, field), prompt, limit)
+}
+
+/// The same for a prompt that is already made. `chat` only says what form the answer must have.
+pub fn for_prompt(
+    fields: &mut Fields,
+    served: &Served,
+    (chat, field): Named<&Chat>,
+    (prompt, format): (Vec<u32>, AnswerFormat),
+    limit: Named<Option<u32>>,
+) -> Result<Order, ApiError> {
     let (model, limit) = (&served.model, self::limit(fields, limit)?);
-    let (prompt, format) = chat.prompt(model).map_err(|error| ApiError::bad_field(field, error))?;
     let room = model.info().context.saturating_sub(prompt.len() as u32);
-    // A session that asks for the whole context is given as much of it as the swarm's KV caches can hold.
-    let max_tokens = limit.0.unwrap_or(room.max(1));
+    // Agents ask for more than any answer needs, with no thought of the context.
+    let max_tokens = limit.0.unwrap_or(u32::MAX).min(room.max(1));
     check_length(model, (&prompt, field), (max_tokens, limit.1))?;
-    Ok(Order { prompts: vec![prompt], max_tokens, ..common(fields, served, chat, format)? })
+    Ok(Order {
+        prompts: vec![prompt],
+        max_tokens,
+        is_cut_to_fit: true,
+        ..common(fields, served, chat, format)?
+    })
 }
 
 /// A conversation with no messages yet, and the settings that are the same in every API.
@@ -162,20 +178,33 @@ pub fn common(
     Ok(Order { n: 1, sampling, ignore_eos, format, grammar, schemas, verify, ..Order::default() })
 }
 
+/// For a request that names no temperature: what the model's files recommend, or else OpenAI's default.
+pub fn default_sampling(model: &Model) -> Sampling {
+    model.recommended_sampling().unwrap_or(Sampling::new(0, 1.0))
+}
+
 fn sampling(fields: &mut Fields, model: &Model) -> Result<Sampling, ApiError> {
     let seed = fields.within("seed", i64::MIN.into()..=i128::from(u64::MAX))?;
+    // The recommended settings were tuned together, and a caller who names a temperature has tuned their own.
+    let temperature = fields.within("temperature", 0.0..=2.0)?;
+    let usual =
+        temperature.map_or_else(|| default_sampling(model), |temperature| Sampling::new(0, temperature));
     let sampling = Sampling {
         // The answer tells it, so it is kept small enough for JavaScript to read exactly.
         seed: seed.map_or_else(|| rand::random::<u32>().into(), |seed| seed as u64),
         logit_bias: fields.take::<BTreeMap<u32, f32>>("logit_bias")?.into_iter().flatten().collect(),
-        repetition_penalty: fields.within("repetition_penalty", 0.01..=100.0)?.unwrap_or(1.0),
+        repetition_penalty: fields
+            .within("repetition_penalty", 0.01..=100.0)?
+            .unwrap_or(usual.repetition_penalty),
         presence_penalty: fields.within("presence_penalty", -2.0..=2.0)?.unwrap_or(0.0),
         frequency_penalty: fields.within("frequency_penalty", -2.0..=2.0)?.unwrap_or(0.0),
-        temperature: fields.within("temperature", 0.0..=2.0)?.unwrap_or(1.0),
+        temperature: usual.temperature,
         // vLLM's clients turn it off with -1.
-        top_k: fields.within("top_k", -1..=i64::from(u32::MAX))?.unwrap_or(0).max(0) as u32,
-        top_p: fields.within("top_p", 0.0..=1.0)?.unwrap_or(1.0),
-        min_p: fields.within("min_p", 0.0..=1.0)?.unwrap_or(0.0),
+        top_k: fields
+            .within("top_k", -1..=i64::from(u32::MAX))?
+            .map_or(usual.top_k, |count| count.max(0) as u32),
+        top_p: fields.within("top_p", 0.0..=1.0)?.unwrap_or(usual.top_p),
+        min_p: fields.within("min_p", 0.0..=1.0)?.unwrap_or(usual.min_p),
     };
     if sampling.logit_bias.iter().any(|(_, bias)| bias.abs() > 100.0) {
         return Err(ApiError::bad_field("logit_bias", "give biases from -100 to 100"));

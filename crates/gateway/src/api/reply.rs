@@ -1,11 +1,11 @@
-//! Runs an order, and sends its answer whole or as server-sent events.
+//! Runs an order, and sends its answer whole or as a stream.
 
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::response::sse::{Event, KeepAlive};
-use axum::response::{Response, Sse};
+use axum::response::{IntoResponse, Response, Sse};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use serde_json::Value;
 
@@ -25,6 +25,9 @@ const ECHOED_ALTERNATIVE_BYTES: usize = 2 * VALUE_BYTES;
 
 /// One API's way to ask for generated text, and to answer.
 pub trait Reply: Sized + Send + 'static {
+    /// What its streams are made of.
+    type Event: Streamed;
+
     /// Reads the request that has this `id`.
     fn read(fields: &mut Fields, served: &Served, id: u64) -> Result<(Order, Self), ApiError>;
 
@@ -32,29 +35,59 @@ pub trait Reply: Sized + Send + 'static {
     fn whole(self, choices: Vec<Piece>) -> Value;
 
     /// The events that a stream starts with.
-    fn begin(&mut self) -> Vec<Event> {
+    fn begin(&mut self) -> Vec<Self::Event> {
         Vec::new()
     }
 
     /// The events for the next piece of a choice.
-    fn piece(&mut self, choice: usize, piece: Piece) -> Vec<Event>;
+    fn piece(&mut self, choice: usize, piece: Piece) -> Vec<Self::Event>;
 
     /// The events after every choice has ended.
-    fn end(&mut self) -> Vec<Event> {
+    fn end(&mut self) -> Vec<Self::Event> {
         Vec::new()
     }
 
     /// The event that ends a stream which has failed.
-    fn failure(&mut self, error: &ApiError) -> Event;
+    fn failure(&mut self, error: &ApiError) -> Self::Event;
 }
 
-pub async fn generate<R: Reply>(caller: Caller, mut fields: Fields) -> Result<Response, ApiError> {
+/// One way to frame a stream.
+pub trait Streamed: Sized + Send + 'static {
+    /// Tells of a route, progress or a stall, if there is a way that clients will skip.
+    fn notice(json: &Value) -> Option<Self>;
+
+    fn respond(events: impl Stream<Item = Self> + Send + 'static) -> Response;
+}
+
+impl Streamed for Event {
+    /// Every library skips comments, so they can tell what the formats have no place for.
+    fn notice(json: &Value) -> Option<Event> {
+        Some(Event::default().comment(json.to_string()))
+    }
+
+    fn respond(events: impl Stream<Item = Event> + Send + 'static) -> Response {
+        let keep_alive = KeepAlive::new().interval(KEEP_ALIVE).text(r#"{"event":"waiting"}"#);
+        Sse::new(events.map(Ok::<_, Infallible>)).keep_alive(keep_alive).into_response()
+    }
+}
+
+pub async fn generate<R: Reply>(caller: Caller, fields: Fields) -> Result<Response, ApiError> {
+    generate_with::<R>(caller, fields, |_| ()).await
+}
+
+/// The same, and `prepare` gets the reply before it begins.
+pub async fn generate_with<R: Reply>(
+    caller: Caller,
+    mut fields: Fields,
+    prepare: impl FnOnce(&mut R),
+) -> Result<Response, ApiError> {
     let (id, is_streamed) = (caller.id, fields.flag("stream")?);
-    let ((order, reply), ignored) = super::read(&caller, fields, move |fields, served| {
+    let ((order, mut reply), ignored) = super::read(&caller, fields, move |fields, served| {
         let read = R::read(fields, served, id)?;
         fields.refuse_unread_settings().map(|()| read)
     })
     .await?;
+    prepare(&mut reply);
     let charge = caller.charge.clone();
     charge.add(echo_bytes(&order, is_streamed))?;
     // Each running choice has a copy of the order's grammar.
@@ -93,8 +126,7 @@ pub async fn generate<R: Reply>(caller: Caller, mut fields: Fields) -> Result<Re
         }
     }
     let events = events(reply, count, stream::iter(first_steps).chain(steps));
-    let keep_alive = KeepAlive::new().interval(KEEP_ALIVE).text(r#"{"event":"waiting"}"#);
-    Ok(ignored.tell(Sse::new(events.map(Ok::<_, Infallible>)).keep_alive(keep_alive)))
+    Ok(ignored.tell(R::Event::respond(events)))
 }
 
 /// The memory that a token takes in an answer that is being built.
@@ -118,7 +150,7 @@ fn events<R: Reply>(
     mut reply: R,
     choices: usize,
     steps: impl Stream<Item = Result<(usize, Step<Piece>), ApiError>>,
-) -> impl Stream<Item = Event> {
+) -> impl Stream<Item = R::Event> {
     let (first, mut unfinished) = (reply.begin(), choices);
     let rest = steps.map(move |step| match step {
         Ok((choice, Step::Output(piece))) => {
@@ -127,12 +159,11 @@ fn events<R: Reply>(
             events.extend(if unfinished == 0 { reply.end() } else { Vec::new() });
             events
         }
-        // Every library skips comments, so they can tell what the formats have no place for.
         Ok((choice, Step::Notice(mut json))) => {
             if choices > 1 {
                 json["choice"] = choice.into();
             }
-            vec![Event::default().comment(json.to_string())]
+            Vec::from_iter(R::Event::notice(&json))
         }
         Err(error) => vec![reply.failure(&error)],
     });

@@ -58,3 +58,11 @@ export function load(peers) {
   const sum = (field) => peers.reduce((total, peer) => total + peer[field], 0);
   return Math.round(100 * Math.max(0, 1 - sum("free_positions") / sum("cache_positions"))) || 0;
 }
+
+/** Makes a change. Both boxes follow their ends unless the reader has scrolled away: as one grows, the other may shrink. */
+export function following(change) {
+  const isAtEnd = (box) => box.scrollHeight - box.scrollTop - box.clientHeight < 24;
+  const boxes = [$("#talk"), $("#story")].filter(isAtEnd);
+  change();
+  boxes.forEach((box) => (box.scrollTop = box.scrollHeight));
+}

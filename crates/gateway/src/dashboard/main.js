@@ -2,9 +2,10 @@
 
 import { call, useKey } from "./api.js";
 import { drawTiles } from "./charts.js";
+import { offerChat } from "./chat.js";
 import { $, bytes, compact, holds, html, keep, load, nameOf, set, shortName, span, write } from "./draw.js";
 import { drawMap, holes } from "./map.js";
-import { offerPrompt, session } from "./session.js";
+import { session } from "./session.js";
 
 const POLL_MS = 500;
 /** How long a peer that has gone stays on the map. */
@@ -19,14 +20,14 @@ const killed = new Set();
 async function poll() {
   try {
     const next = await (await call("swarm")).json();
-    if (!picture) offerPrompt(next, { redraw: draw, name, kill: next.has_buttons && kill });
+    if (!picture) offerChat(next, { redraw: draw, name, kill: next.has_buttons && kill });
     picture = next;
     $("#login").hidden = true;
-    document.body.className = "";
+    document.body.classList.remove("offline");
     draw();
   } catch (error) {
     $("#login").hidden = error.code !== "invalid_api_key";
-    document.body.className = "offline";
+    document.body.classList.add("offline");
     showHealth(
       error.code === "invalid_api_key" ? "Locked" : error.code ? error.message : "No answer from the gateway",
       "bad",
@@ -49,14 +50,17 @@ function draw() {
   write($("#model"), model.name);
   if (unheld.length > 0) showHealth(`No holder for ${unheld.join(", ")}`, "bad");
   else showHealth(`All ${model.blocks} blocks are held`, "");
+  write($("#missing"), picture.missing ?? "");
+  write($("#route"), session.chain.map(([peer, ...blocks]) => `${name(peer)} ${span(blocks)}`).join(" → "));
   drawTiles({ peers, activity }, holders);
-  drawMap(model.blocks, withAbsent(peers), holders, session);
+  drawMap(model.blocks, withAbsent(peers), holders, { ...session, label: name });
   drawPeers(peers, has_buttons);
   drawInvitation(picture.join);
 }
 
 function drawInvitation({ address, is_local, needs_key }) {
-  const flags = `--join ${address}${needs_key ? " --swarm-key FILE" : ""}`;
+  const flags = needs_key ? "INVITATION" : `--join ${address}`;
+  $("#private").hidden = !needs_key;
   write($("#serve"), `relay serve --name NAME ${flags}`);
   write($("#chat"), `relay chat ${flags}`);
   write($("#api"), new URL("v1", location.href));

@@ -1,7 +1,7 @@
 // The map. Blocks run from left to right. On top is each block's number of holders, and below that each peer
 // is a bar in a lane. A session is a line through its peers' bars.
 
-import { $, count, keep, load, nameOf, set, shortName, span, svg, write } from "./draw.js";
+import { $, count, keep, load, nameOf, set, span, svg, write } from "./draw.js";
 
 const LEFT = 52;
 const HOLDERS = { top: 6, height: 40 };
@@ -137,7 +137,7 @@ function drawHoles({ x, height, blocks }, holes) {
   $("#holes").replaceChildren(...marks);
 }
 
-function drawChain({ x, y, lane, isCrowded }, { chain, replacements }) {
+function drawChain({ x, y, lane, isCrowded }, { chain, replacements, label }) {
   const hops = chain.map(([name, start, end]) => {
     const bend = Math.min(26, (x(end) - x(start)) / 3);
     return {
@@ -160,7 +160,7 @@ function drawChain({ x, y, lane, isCrowded }, { chain, replacements }) {
     const stop = svg("g", { "data-peer": name }, svg("circle", { cx: middle, cy: y, r: 4.5 }));
     if (replacements.has(name)) set(stop, { class: "repaired" });
     if (isCrowded && right - left > 12) {
-      stop.append(svg("text", { x: middle, y: y - 13, "text-anchor": "middle" }, shortName(name)));
+      stop.append(svg("text", { x: middle, y: y - 13, "text-anchor": "middle" }, label(name).slice(0, 8)));
     }
     return stop;
   });

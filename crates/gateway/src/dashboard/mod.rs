@@ -2,6 +2,7 @@
 //! is a caller of `/v1` like any other.
 
 mod directory;
+mod markdown;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -11,7 +12,7 @@ use axum::http::StatusCode;
 use axum::http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE};
 use axum::routing::{delete, get, post};
 use axum::{Json, Router};
-use relay_net::{NodeOptions, peer_name};
+use relay_net::{Gap, NodeOptions, peer_name};
 use relay_protocol::Advert;
 use serde::Serialize;
 use serde_json::{Value, json};
@@ -24,13 +25,16 @@ use crate::error::ApiError;
 /// The page shows what strangers' peers say, so it may run and load nothing but its own files.
 const POLICY: &str = "default-src 'self'; frame-ancestors 'none'";
 
-const FILES: [(&str, &str, &str); 9] = [
+const FILES: [(&str, &str, &str); 12] = [
     ("/", "text/html", include_str!("page.html")),
     ("/icon.svg", "image/svg+xml", include_str!("icon.svg")),
     ("/style.css", "text/css", include_str!("style.css")),
     ("/main.js", "text/javascript", include_str!("main.js")),
     ("/api.js", "text/javascript", include_str!("api.js")),
     ("/charts.js", "text/javascript", include_str!("charts.js")),
+    ("/chat.css", "text/css", include_str!("chat.css")),
+    ("/chat.js", "text/javascript", include_str!("chat.js")),
+    ("/turn.js", "text/javascript", include_str!("turn.js")),
     ("/draw.js", "text/javascript", include_str!("draw.js")),
     ("/map.js", "text/javascript", include_str!("map.js")),
     ("/session.js", "text/javascript", include_str!("session.js")),
@@ -77,6 +81,7 @@ pub fn page() -> Router<Arc<App>> {
 pub fn routes() -> Router<Arc<App>> {
     Router::new()
         .route("/swarm", get(picture))
+        .route("/markdown", post(markdown::render))
         .route("/swarm/peers", post(|State(app)| press(app, Button::Start)))
         .route("/swarm/peers/{name}", delete(|State(app), Path(name)| press(app, Button::Kill(name))))
 }
@@ -101,6 +106,7 @@ async fn picture(State(app): State<Arc<App>>) -> Json<Value> {
     Json(json!({
         // A model that never ends a text has random weights, and writes no prose.
         "model": {"name": model.name, "blocks": model.blocks, "context": model.context, "chats": !model.end_tokens.is_empty()},
+        "missing": Gap::of(app.client.model(), &peers).map(|gap| gap.to_string()),
         "has_buttons": app.options.buttons.is_some(),
         "join": app.invitation,
         "peers": peers.iter().map(describe).collect::<Value>(),

@@ -22,6 +22,8 @@ pub struct Order {
     /// Choices for each prompt. Their seeds count up from `sampling.seed`.
     pub n: usize,
     pub max_tokens: u32,
+    /// Whether `max_tokens` is lowered to what the swarm's KV caches hold, where it would be refused.
+    pub is_cut_to_fit: bool,
     pub sampling: Sampling,
     pub ignore_eos: bool,
     pub format: AnswerFormat,
@@ -66,6 +68,8 @@ struct Generation {
     caller: Caller,
     order: Arc<Order>,
     choice: usize,
+    /// The order's, unless it has been cut to fit.
+    max_tokens: u32,
     /// `None` once the choice has ended.
     session: Option<Session>,
     /// Set while the session is a tap that scores the prompt.
@@ -98,8 +102,17 @@ impl Generation {
         let sampler = (order.grammar.is_some() || order.logprobs.is_some())
             .then(|| Sampler::new(prompt, sampling, order.grammar.clone(), order.logprobs));
         let scoring = order.scores_prompt().then(Scoring::default);
-        let mut generation =
-            Generation { caller, order, choice, session: None, scoring, sampler, pick: None, writer };
+        let mut generation = Generation {
+            max_tokens: order.max_tokens,
+            caller,
+            order,
+            choice,
+            session: None,
+            scoring,
+            sampler,
+            pick: None,
+            writer,
+        };
         generation.open_session()?;
         Ok(generation)
     }
@@ -111,7 +124,7 @@ impl Generation {
             None => Request {
                 ignore_eos: order.ignore_eos,
                 caller_chooses: self.sampler.is_some(),
-                ..Request::new(prompt, order.max_tokens, order.sampling_of(self.choice))
+                ..Request::new(prompt, self.max_tokens, order.sampling_of(self.choice))
             },
         };
         // The session before this one must give up its place first.
@@ -135,7 +148,14 @@ impl Generation {
 
     async fn advance(&mut self) -> Result<Option<Step<Piece>>, ApiError> {
         while let Some(session) = &mut self.session {
-            match session.next().await? {
+            let event = match session.next().await {
+                Ok(event) => event,
+                Err(error) => {
+                    self.cut_to_fit(error)?;
+                    continue;
+                }
+            };
+            match event {
                 Event::Notice(notice) => return Ok(Some(Step::Notice(notice))),
                 Event::Cached(positions) => self.writer.count_cached(positions),
                 Event::Activations(values) => self.score(values).await?,
@@ -154,6 +174,15 @@ impl Generation {
             }
         }
         Ok(None)
+    }
+
+    /// Starts again with a lower limit if that answers `error`, and else passes the error on.
+    fn cut_to_fit(&mut self, error: ApiError) -> Result<(), ApiError> {
+        let prompt = self.order.prompt_of(self.choice).len() as u32;
+        let room =
+            error.most_positions.filter(|_| self.order.is_cut_to_fit).map(|most| most.saturating_sub(prompt));
+        self.max_tokens = room.filter(|room| (1..self.max_tokens).contains(room)).ok_or(error)?;
+        self.open_session()
     }
 
     /// Scores the prompt tokens that follow these activations.

@@ -31,7 +31,7 @@ pub struct Caller {
     /// The memory that it holds.
     pub charge: Arc<Charge>,
     /// Follows from its API key.
-    cache_scope: u64,
+    pub cache_scope: u64,
 }
 
 impl FromRequestParts<Arc<App>> for Caller {

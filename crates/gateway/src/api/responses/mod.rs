@@ -1,15 +1,26 @@
-//! OpenAI's `/v1/responses`. The gateway stores nothing, so each request brings its whole conversation.
+//! OpenAI's `/v1/responses`.
 
+mod input;
+mod store;
+mod tools;
+
+use axum::Json;
+use axum::extract::Path;
+use axum::http::StatusCode;
 use axum::response::sse::Event;
-use relay_model::{Chat, ChatMessage, ToolCall, ToolChoice};
-use serde::Deserialize;
+use axum::response::{IntoResponse, Response};
+use relay_model::ToolCall;
 use serde_json::{Value, json};
 
+pub use self::store::ResponseStore;
+use self::tools::Namespaces;
 use super::output::{Change, Item, Output};
-use super::reply::{Reply, add_proof, typed};
-use super::{Fields, Served, order};
+use super::reply::{self, Reply, add_proof, typed};
+use super::{Answer, Fields, Served, intake, order};
+use crate::budget::VALUE_BYTES;
 use crate::error::ApiError;
 use crate::generation::{Finish, Order, Piece, Usage};
+use crate::session::Caller;
 
 /// Fields of a request that its response repeats.
 const ECHOED: [&str; 9] = [
@@ -24,74 +35,44 @@ const ECHOED: [&str; 9] = [
     "top_p",
 ];
 
-fn read_chat(fields: &mut Fields) -> Result<Chat, ApiError> {
-    let instructions = fields.take::<String>("instructions")?;
-    let mut messages = Vec::from_iter(instructions.map(|text| ChatMessage::new("system", text)));
-    match fields.require("input")? {
-        Value::String(text) => messages.push(ChatMessage::new("user", text)),
-        Value::Array(items) => {
-            for item in items {
-                add_item(&mut messages, item).map_err(|problem| ApiError::bad_field("input", problem))?;
-            }
-        }
-        _ => return Err(ApiError::bad_field("input", "give a text, or a list of items")),
-    }
-    let text: Value = fields.take("text")?.unwrap_or_default();
-    let mut chat = Chat {
-        messages,
-        tools: fields.take("tools")?.unwrap_or_default(),
-        tool_choice: fields.take("tool_choice")?.unwrap_or(ToolChoice::Auto),
-        response_format: order::nested_format(&text["format"], "text")?,
-        ..order::chat_settings(fields)?
-    };
-    if let Some(effort) = fields.take::<Value>("reasoning")?.unwrap_or_default()["effort"].as_str() {
-        chat.chat_template_kwargs.insert("reasoning_effort".into(), effort.into());
-    }
-    Ok(chat)
+pub async fn create(caller: Caller, mut fields: Fields) -> Result<Response, ApiError> {
+    let previous = fields.take::<String>("previous_response_id")?;
+    let items =
+        caller.app.responses.expand(caller.cache_scope, previous.as_deref(), fields.require("input")?)?;
+    let items = Value::Array(items);
+    let text = items.to_string();
+    caller.charge.add(2 * text.len() + intake::count_values(&items) * VALUE_BYTES)?;
+    fields.put("input", items);
+
+    let is_stored = fields.take("store")?.unwrap_or(true);
+    let keeping = is_stored.then(|| Keeping { caller: caller.clone(), input: text });
+    reply::generate_with(caller, fields, |reply: &mut ResponseObject| {
+        (reply.fixed["store"], reply.fixed["previous_response_id"]) = (is_stored.into(), previous.into());
+        reply.keeping = keeping;
+    })
+    .await
 }
 
-fn add_item(messages: &mut Vec<ChatMessage>, item: Value) -> Result<(), serde_json::Error> {
-    match item["type"].as_str().unwrap_or("message") {
-        "message" => {
-            let message = ChatMessage::deserialize(item)?;
-            match messages.last_mut().filter(|last| message.role == "assistant" && is_only_thoughts(last)) {
-                Some(turn) => turn.content = message.content,
-                None => messages.push(message),
-            }
-        }
-        "function_call" => {
-            let call = ToolCall::deserialize(json!({"id": item["call_id"], "function": item}))?;
-            match messages.last_mut().filter(|last| last.role == "assistant") {
-                Some(turn) => turn.tool_calls.push(call),
-                None => {
-                    messages.push(ChatMessage { tool_calls: vec![call], ..ChatMessage::new("assistant", "") })
-                }
-            }
-        }
-        "function_call_output" => {
-            let result = json!({"role": "tool", "tool_call_id": item["call_id"], "content": item["output"]});
-            messages.push(ChatMessage::deserialize(result)?);
-        }
-        "reasoning" => {
-            let mut lists = ["content", "summary"].into_iter().filter_map(|field| item[field].as_array());
-            let parts = lists.find(|parts| !parts.is_empty()).into_iter().flatten();
-            let thoughts = parts.filter_map(|part| part["text"].as_str()).collect::<Vec<_>>().join("\n\n");
-            match messages.last_mut().filter(|last| last.role == "assistant") {
-                _ if thoughts.is_empty() => {}
-                Some(turn) if turn.thoughts.is_empty() => turn.thoughts = thoughts,
-                Some(turn) => turn.thoughts += &format!("\n\n{thoughts}"),
-                None => messages.push(ChatMessage { thoughts, ..ChatMessage::new("assistant", "") }),
-            }
-        }
-        other => {
-            return Err(serde::de::Error::custom(format_args!("items of type `{other}` are not supported")));
-        }
-    }
-    Ok(())
+pub async fn retrieve(caller: Caller, Path(id): Path<String>) -> Result<Response, ApiError> {
+    let body = caller.app.responses.body(caller.cache_scope, &id).ok_or_else(not_stored)?;
+    caller.charge.add(intake::count_values(&body) * VALUE_BYTES)?;
+    Ok(Answer::new(&body, caller.charge).into_response())
 }
 
-fn is_only_thoughts(message: &ChatMessage) -> bool {
-    !message.thoughts.is_empty() && message.content.is_empty() && message.tool_calls.is_empty()
+pub async fn delete(caller: Caller, Path(id): Path<String>) -> Result<Json<Value>, ApiError> {
+    caller.app.responses.remove(caller.cache_scope, &id).ok_or_else(not_stored)?;
+    Ok(Json(json!({"id": id, "object": "response", "deleted": true})))
+}
+
+fn not_stored() -> ApiError {
+    ApiError::new(StatusCode::NOT_FOUND, "not_found", "no response with that id is stored for this API key")
+}
+
+/// What it takes to store a response once it is finished.
+struct Keeping {
+    caller: Caller,
+    /// The list of items that it answers, as JSON.
+    input: String,
 }
 
 pub struct ResponseObject {
@@ -99,30 +80,42 @@ pub struct ResponseObject {
     /// The fields that do not change.
     fixed: Value,
     output: Output,
+    namespaces: Namespaces,
+    keeping: Option<Keeping>,
     events_sent: u64,
 }
 
 impl Reply for ResponseObject {
+    type Event = Event;
+
     fn read(fields: &mut Fields, served: &Served, id: u64) -> Result<(Order, ResponseObject), ApiError> {
         let mut fixed = json!({
-            "id": format!("resp_{id:016x}"), "object": "response", "model": served.model.info().name, "store": false,
+            "id": format!("resp_{id:016x}"), "object": "response", "model": served.model.info().name,
             "parallel_tool_calls": true, "tool_choice": "auto", "tools": [],
         });
         for (name, value) in ECHOED.into_iter().filter_map(|name| Some((name, fields.peek(name)?))) {
             fixed[name] = value.clone();
         }
-        let (chat, limit) = (read_chat(fields)?, (fields.take("max_output_tokens")?, "max_output_tokens"));
+        let (chat, namespaces) = input::read_chat(fields)?;
+        let limit = (fields.take("max_output_tokens")?, "max_output_tokens");
         fixed["created_at"] = chat.created.into();
         let order = order::for_chat(fields, served, (&chat, "input"), limit)?;
         Ok((
             order,
-            ResponseObject { id, fixed, output: Output::new(format!("call_{id:016x}")), events_sent: 0 },
+            ResponseObject {
+                id,
+                fixed,
+                output: Output::new(format!("call_{id:016x}")),
+                namespaces,
+                keeping: None,
+                events_sent: 0,
+            },
         ))
     }
 
     fn whole(mut self, choices: Vec<Piece>) -> Value {
         choices.into_iter().for_each(|piece| drop(self.output.push(piece)));
-        self.so_far()
+        self.finish()
     }
 
     fn begin(&mut self) -> Vec<Event> {
@@ -143,7 +136,7 @@ impl Reply for ResponseObject {
     }
 
     fn end(&mut self) -> Vec<Event> {
-        let body = json!({"response": self.so_far()});
+        let body = json!({"response": self.finish()});
         vec![self.event(&format!("response.{}", self.status()), body)]
     }
 
@@ -187,8 +180,11 @@ impl ResponseObject {
                         ("output_text.done", json!({"content_index": 0, "text": text, "logprobs": []})),
                         ("content_part.done", json!({"content_index": 0, "part": done["content"][0]})),
                     ],
-                    Item::Call(ToolCall { name, arguments, .. }) => {
-                        vec![("function_call_arguments.done", json!({"name": name, "arguments": arguments}))]
+                    Item::Call(ToolCall { arguments, .. }) => {
+                        vec![(
+                            "function_call_arguments.done",
+                            json!({"name": done["name"], "arguments": arguments}),
+                        )]
                     }
                 };
                 events.push(("output_item.done", json!({"item": done})));
@@ -201,6 +197,15 @@ impl ResponseObject {
         body["sequence_number"] = self.events_sent.into();
         self.events_sent += 1;
         typed(kind, body)
+    }
+
+    /// The whole response. It is stored before the caller has it, so that their next request finds it.
+    fn finish(&mut self) -> Value {
+        let response = self.so_far();
+        if let Some(Keeping { caller, input }) = self.keeping.take() {
+            caller.app.responses.insert(caller.cache_scope, self.id, input, response.clone());
+        }
+        response
     }
 
     fn so_far(&self) -> Value {
@@ -234,9 +239,15 @@ impl ResponseObject {
                 let part = json!({"type": "output_text", "text": text, "annotations": []});
                 json!({"type": "message", "id": id, "status": status, "role": "assistant", "content": [part]})
             }
-            Item::Call(ToolCall { id: call_id, name, arguments }) => json!({
-                "type": "function_call", "id": id, "status": status, "call_id": call_id, "name": name, "arguments": arguments,
-            }),
+            Item::Call(ToolCall { id: call_id, name, arguments }) => {
+                let mut call = json!({
+                    "type": "function_call", "id": id, "status": status, "call_id": call_id, "name": name, "arguments": arguments,
+                });
+                if let Some((namespace, name)) = self.namespaces.get(name).cloned() {
+                    (call["namespace"], call["name"]) = (namespace.into(), name.into());
+                }
+                call
+            }
         }
     }
 

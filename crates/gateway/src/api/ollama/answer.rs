@@ -1,0 +1,124 @@
+//! The answers of `/api/chat` and `/api/generate`, which differ only in where their text goes.
+
+use std::convert::Infallible;
+use std::time::{Instant, SystemTime};
+
+use axum::body::Body;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::{IntoResponse, Response};
+use futures::{Stream, StreamExt};
+use relay_model::Parts;
+use serde_json::{Value, json};
+
+use crate::api::reply::{Reply, Streamed, add_proof};
+use crate::api::{Fields, Served};
+use crate::error::ApiError;
+use crate::generation::{Finish, Order, Piece};
+
+pub struct Answering<const IS_CHAT: bool> {
+    model: String,
+    id: u64,
+    started: Instant,
+    /// Only a stream knows it.
+    first_token: Option<Instant>,
+    so_far: Piece,
+}
+
+pub struct Line(Value);
+
+impl Streamed for Line {
+    /// Clients take every line for a piece of the answer.
+    fn notice(_: &Value) -> Option<Line> {
+        None
+    }
+
+    fn respond(lines: impl Stream<Item = Line> + Send + 'static) -> Response {
+        let lines = lines.map(|Line(json)| Ok::<_, Infallible>(format!("{json}\n")));
+        ([(CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(lines)).into_response()
+    }
+}
+
+impl<const IS_CHAT: bool> Reply for Answering<IS_CHAT> {
+    type Event = Line;
+
+    fn read(fields: &mut Fields, served: &Served, id: u64) -> Result<(Order, Self), ApiError> {
+        Ok((super::read_order(fields, served, IS_CHAT)?, Answering::new(served, id)))
+    }
+
+    fn whole(mut self, choices: Vec<Piece>) -> Value {
+        choices.into_iter().for_each(|piece| self.so_far.append(piece));
+        self.last(self.part(&self.so_far.parts))
+    }
+
+    /// Calls are never sent in pieces, so they wait for the end.
+    fn piece(&mut self, _: usize, piece: Piece) -> Vec<Line> {
+        self.first_token.get_or_insert_with(Instant::now);
+        let has_words = !piece.parts.text.is_empty() || !piece.parts.thoughts.is_empty();
+        let line = has_words.then(|| Line(self.part(&piece.parts)));
+        self.so_far.append(piece);
+        Vec::from_iter(line)
+    }
+
+    fn end(&mut self) -> Vec<Line> {
+        vec![Line(self.last(self.part(&Parts::default())))]
+    }
+
+    fn failure(&mut self, error: &ApiError) -> Line {
+        Line(error.ollama_envelope())
+    }
+}
+
+impl<const IS_CHAT: bool> Answering<IS_CHAT> {
+    pub(super) fn new(served: &Served, id: u64) -> Self {
+        let model = served.model.info().name.clone();
+        Answering { model, id, started: Instant::now(), first_token: None, so_far: Piece::default() }
+    }
+
+    /// The answer to a request that asks for nothing.
+    pub(super) fn loaded(&self) -> Value {
+        let mut json = self.part(&Parts::default());
+        (json["done"], json["done_reason"]) = (true.into(), "load".into());
+        json
+    }
+
+    fn part(&self, Parts { text, thoughts, .. }: &Parts) -> Value {
+        let now = humantime::format_rfc3339_millis(SystemTime::now()).to_string();
+        let mut json = json!({"model": self.model, "created_at": now, "done": false});
+        let words = if IS_CHAT {
+            json["message"] = json!({"role": "assistant", "content": text});
+            &mut json["message"]
+        } else {
+            json["response"] = text.as_str().into();
+            &mut json
+        };
+        if !thoughts.is_empty() {
+            words["thinking"] = thoughts.as_str().into();
+        }
+        json
+    }
+
+    /// Adds the calls and the counts to the last part.
+    fn last(&self, mut json: Value) -> Value {
+        let end = self.so_far.end.as_ref().expect("the answer has ended");
+        let mut calls = self.so_far.parts.whole_calls(|call| format!("call_{:016x}_{call}", self.id));
+        // Arguments are objects here, so those of a call that was cut short would pass for none.
+        calls.retain(|call| serde_json::from_str::<Value>(&call.arguments).is_ok());
+        if !calls.is_empty() {
+            let calls = calls.iter().enumerate().map(|(index, call)| {
+                json!({"id": call.id, "function": {"index": index, "name": call.name, "arguments": call.parsed_arguments()}})
+            });
+            json["message"]["tool_calls"] = calls.collect();
+        }
+        let (total, generating) =
+            (self.started.elapsed(), self.first_token.unwrap_or(self.started).elapsed());
+        let counts = json!({
+            "done": true, "done_reason": if end.finish == Finish::Length { "length" } else { "stop" },
+            "total_duration": total.as_nanos() as u64, "load_duration": 0,
+            "prompt_eval_count": end.usage.prompt, "prompt_eval_duration": total.saturating_sub(generating).as_nanos() as u64,
+            "eval_count": end.usage.generated, "eval_duration": generating.as_nanos() as u64,
+        });
+        counts.as_object().into_iter().flatten().for_each(|(name, value)| json[name] = value.clone());
+        add_proof(&mut json, &self.so_far);
+        json
+    }
+}
