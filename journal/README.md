@@ -56,6 +56,8 @@ One file for each decision: the problem, the options with their numbers, and the
 | [gateway](gateway.md) | the OpenAI API and the dashboard |
 | [api](api.md) | tool calls read off the chat template and enforced by a grammar; scoring at the speed of prefill |
 | [answer-formats](answer-formats.md) | one description of an answer's markup gives both its grammar and its reader; why no parser library |
+| [friends](friends.md) | one invitation; what the local network is asked; what agents needed; whose sampling settings count |
+| [codebooks](codebooks.md) | IQ2 and IQ3 stay as small as their files, and are looked up at each multiplication |
 | [volunteers](volunteers.md) | joining with one command, and fetching weights |
 | [decoders](decoders.md) | fuzzing every decoder and both state machines |
 | [hostile-messages](hostile-messages.md) | only shown peers influence a token; a fuzzer that forges series of well-formed messages |

@@ -97,8 +97,18 @@ class Internet:
         router.plug(machine, "home", "192.168.0.1", AT_HOME)
         forward = f"iifname up0 tcp dport {forwarded_port} dnat to {AT_HOME};" if forwarded_port else ""
         router.run("nft", "-f", "-", input=ROUTER.format(ports="" if is_punchable else "fully-random", forward=forward))
-        machine.public_ip = router.public_ip
+        machine.public_ip, machine.router = router.public_ip, router
         return machine
+
+    def neighbours(self, count):
+        """Machines on one switch, which leads nowhere."""
+        self.core.ip("link add name switch type bridge mcast_snooping 0", "link set switch up")
+        machines = [self.machine() for _ in range(count)]
+        for number, machine in enumerate(machines, 1):
+            machine.public_ip = f"192.168.7.{number}"
+            self.core.ip(f"link add name port{number} type veth peer name up0 netns {machine.keeper.pid}", f"link set port{number} master switch up")
+            machine.ip(f"address add {machine.public_ip}/24 dev up0", "link set up0 up")
+        return machines
 
     def renumber(self, machine):
         """Gives a server another address, as a new DHCP lease would. Packets to the old one vanish."""

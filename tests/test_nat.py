@@ -1,12 +1,10 @@
 """Peers and clients behind real NAT. Each story has an internet of its own, and all run at once."""
 
 import time
-from concurrent.futures import ThreadPoolExecutor
 
-import internet
 import pytest
 from harness import MODEL, run, until
-from world import World, check, flow
+from world import all_at_once, check, flow
 
 
 def holes_are_punched_and_then_no_host_is_needed(world):
@@ -115,22 +113,9 @@ STORIES = [
 
 @pytest.fixture(scope="module")
 def running(request, tmp_path_factory):
-    if reason := internet.why_not():
-        pytest.skip(f"NAT needs network namespaces, iproute2 and nftables: {reason}")
-    chosen = [item.callspec.params["story"] for item in request.session.items if item.module is request.module]
-    worlds = {story: World(tmp_path_factory.mktemp("nat"), request.config.option) for story in chosen}
-    with ThreadPoolExecutor(len(worlds)) as pool:
-        try:
-            yield {story: (world, pool.submit(story, world)) for story, world in worlds.items()}
-        finally:
-            for world in worlds.values():
-                world.close()
+    yield from all_at_once(request, tmp_path_factory)
 
 
 @pytest.mark.parametrize("story", STORIES)
 def test_behind_nat(running, story):
-    world, outcome = running[story]
-    try:
-        outcome.result()
-    finally:
-        world.tell()
+    running(story)

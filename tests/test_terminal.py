@@ -1,6 +1,7 @@
 """What a person sees on a terminal, and what a pipe gets."""
 
 import contextlib
+import json
 import os
 import pty
 import re
@@ -10,7 +11,7 @@ import termios
 from pathlib import Path
 
 import pyte
-from harness import ENVIRONMENT, PATIENCE, RELAY, reference, run
+from harness import ENVIRONMENT, PATIENCE, RELAY, Process, reference, run, until
 
 ROWS, COLUMNS = 50, 72
 
@@ -117,3 +118,21 @@ def test_bash_completes_commands_and_flags():
 
     assert complete("gat") == ["gateway"]
     assert complete("gateway", "--api") == ["--api-key"]
+
+
+def test_peers_go_by_their_names(actor):
+    piped = lambda: run("generate", "--join", actor.address, "--chat", "Hello", text=True).stderr
+    # A name that is slow to come does not hold an answer up.
+    until(lambda: "route: Ada 0..4 > Ben 4..8" in piped())
+
+
+def test_a_plan_says_what_is_missing_and_its_spans_are_those_that_peers_take(swarm, actor_folder):
+    plan = lambda *memory: json.loads(run("plan", "--json", actor_folder, *memory).stdout)
+    short = plan("92MB", "1MB")
+    [span, none] = [machine["span"] for machine in short["machines"]]
+    assert (none, short["fits"], short["unheld"], short["speed"]) == (0, False, 8 - span, None)
+    assert swarm.keep(Process(f"serve --model {actor_folder} --memory 92MB")).until("offer")["span"] == span
+
+    whole = plan("92MB", str(short["missing_bytes"]))
+    assert (whole["fits"], whole["standbys"], whole["hops"]) == (True, 0, 2) and whole["speed"]["token_ms"] > 30
+    assert "It fits, with 1 standby" in run("plan", actor_folder, "1GB,1GB", text=True).stdout

@@ -1,13 +1,16 @@
 """A swarm on an internet of its own, and the promises to its sessions."""
 
 import json
+import os
 import subprocess
 import tempfile
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
+import pytest
 from harness import ENVIRONMENT, MODEL, PATIENCE, RELAY, reference, until
-from internet import Internet
+from internet import Internet, why_not
 
 # A session goes on within so many seconds, if every block has a live holder.
 LONGEST_PAUSE = 10
@@ -17,10 +20,10 @@ TOKENS = 400
 class Command:
     """One `relay --json` command on some machine, and each of its events with the time at which it came."""
 
-    def __init__(self, machine, args):
+    def __init__(self, machine, args, environment=ENVIRONMENT):
         self.machine, self.args, self.log, self.lines = machine, args, tempfile.TemporaryFile("w+"), []
         command = [*machine.prefix, RELAY, "--json", "--threads", "1", *args.split()]
-        self.child = subprocess.Popen(command, env=ENVIRONMENT, stdout=subprocess.PIPE, stderr=self.log)
+        self.child = subprocess.Popen(command, env=environment, stdout=subprocess.PIPE, stderr=self.log)
         self.reader = threading.Thread(target=self.read, daemon=True)
         self.reader.start()
 
@@ -33,6 +36,10 @@ class Command:
 
     def latest(self, name):
         return until(lambda: self.events(name))[-1]
+
+    def said(self):
+        """Its stderr so far."""
+        return os.pread(self.log.fileno(), 1 << 20, 0).decode()
 
     def pauses(self):
         """Between its tokens, the shortest first."""
@@ -77,6 +84,12 @@ class World:
         self.commands.append(Command(machine, f"{args} {self.flags}"))
         return self.commands[-1]
 
+    def type(self, machine, args):
+        """Starts a command with no further flags, as a user with a home folder of their own on that machine."""
+        environment = {**ENVIRONMENT, "XDG_CACHE_HOME": str(self.folder / machine.public_ip)}
+        self.commands.append(Command(machine, args, environment))
+        return self.commands[-1]
+
     def serve(self, machine, args):
         return self.start(machine, f"serve --step-ms 1 --data {tempfile.mkdtemp(dir=self.folder)} {args}")
 
@@ -97,6 +110,28 @@ class World:
 
     def host_of(self, guest):
         return self.hosts[guest.latest("circuit")["host"]]
+
+
+def all_at_once(request, tmp_path_factory):
+    """For a module's fixture. Starts each chosen `story` in a world of its own, and gives a function that awaits one."""
+    if reason := why_not():
+        pytest.skip(f"NAT needs network namespaces, iproute2 and nftables: {reason}")
+    chosen = [item.callspec.params["story"] for item in request.session.items if item.module is request.module]
+    worlds = {story: World(tmp_path_factory.mktemp("nat"), request.config.option) for story in chosen}
+
+    def finish(story):
+        try:
+            outcomes[story].result()
+        finally:
+            worlds[story].tell()
+
+    with ThreadPoolExecutor(len(worlds)) as pool:
+        try:
+            outcomes = {story: pool.submit(story, world) for story, world in worlds.items()}
+            yield finish
+        finally:
+            for world in worlds.values():
+                world.close()
 
 
 def flow(sessions, tokens=10):

@@ -4,25 +4,27 @@ use std::io::{self, IsTerminal};
 use std::path::PathBuf;
 
 use clap::builder::BoolishValueParser;
-use relay_model::{AnswerFormat, ChatMessage, InputError, Model};
+use relay_model::{AnswerFormat, ChatMessage, InputError, Model, Sampling};
 use relay_net::Client;
 use rustyline::DefaultEditor;
 use rustyline::error::ReadlineError;
 
 use crate::flags::{self, Generation};
-use crate::output::{Output, count};
-use crate::swarm::Swarm;
+use crate::output::{Event, Output, count};
+use crate::swarm::{Invited, WAYS_IN};
 use crate::transcript::{Show, Transcript};
+use crate::watch::{self, Watch};
 
-const HELP: &str = "/clear starts a new conversation, and /exit or Ctrl-D leaves. Ctrl-C stops an answer.";
+const HELP: &str = "/clear starts a new conversation, /seed shows the last answer's seed, and /exit or Ctrl-D leaves. Ctrl-C stops an answer.";
+/// For a model whose files recommend nothing.
+const TEMPERATURE: f32 = 0.7;
 
 #[derive(clap::Args)]
-#[command(mut_arg("join", |join| join.required(true)))]
+#[command(mut_arg("join", |join| join.required_unless_present_any(WAYS_IN)))]
 #[command(mut_arg("max_tokens", |it| it.default_value("1024")))]
-#[command(mut_arg("temperature", |it| it.default_value("0.7")))]
 pub struct Args {
     #[command(flatten)]
-    swarm: Swarm,
+    swarm: Invited,
     /// Instructions that come before the conversation
     #[arg(long, env = "RELAY_SYSTEM", value_name = "TEXT")]
     system: Option<String>,
@@ -34,29 +36,44 @@ pub struct Args {
 }
 
 pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
-    let client = Client::start(args.swarm.client_options(&args.swarm.cached_memory(), output).await?)?;
-    let result = converse(&client, &args, output).await;
+    let swarm = args.swarm.resolve(output).await?;
+    let node = swarm.client_options(&swarm.cached_memory(), output).await?;
+    let (watch, client) = (Watch::start(&node)?, Client::start(node)?);
+    let result = converse(&client, &watch, &args, output).await;
     client.close().await;
     result
 }
 
-async fn converse(client: &Client, args: &Args, output: Output) -> anyhow::Result<()> {
+async fn converse(client: &Client, watch: &Watch, args: &Args, output: Output) -> anyhow::Result<()> {
     let mut keyboard = Keyboard::open(!args.no_history)?;
     let mut conversation = Conversation::new(args.system.as_deref());
     if keyboard.is_terminal {
         let name = &client.model().info().name;
         output.note(format_args!("Chatting with {name}. Its peers can read what you write.\n{HELP}"));
+        watch.gap().await.map(|gap| watch::tell(gap, output)).transpose()?;
     }
     while let Some(line) = keyboard.read_line()? {
         match line.trim() {
             "" => {}
             "/exit" => break,
+            "/seed" => output.note(match conversation.last_seed {
+                Some(seed) => format!("the last answer's seed was {seed}; --seed {seed} gives it again"),
+                None => "there is no answer yet".into(),
+            }),
             "/help" => output.note(HELP),
             "/clear" => conversation = Conversation::new(args.system.as_deref()),
             question => {
                 let mut next = conversation.clone();
-                match answer(client, &mut next, question, &args.generation, keyboard.is_terminal, output)
-                    .await
+                match answer(
+                    client,
+                    watch,
+                    &mut next,
+                    question,
+                    &args.generation,
+                    keyboard.is_terminal,
+                    output,
+                )
+                .await
                 {
                     Ok(()) => conversation = next,
                     // A person can ask again, but a script's later lines would rest on an answer that is missing.
@@ -72,6 +89,7 @@ async fn converse(client: &Client, args: &Args, output: Output) -> anyhow::Resul
 /// Adds `question` and its answer to `conversation`. Of an answer that is interrupted, it adds what was shown.
 async fn answer(
     client: &Client,
+    watch: &Watch,
     conversation: &mut Conversation,
     question: &str,
     generation: &Generation,
@@ -87,11 +105,14 @@ async fn answer(
             count(forgotten, "exchange")
         ));
     }
-    let mut request = generation.request(prompt);
+    let usual = model.recommended_sampling().unwrap_or(Sampling::new(0, TEMPERATURE));
+    let mut request = generation.request(prompt, Sampling { seed: rand::random::<u32>().into(), ..usual });
+    conversation.last_seed = Some(request.sampling.seed);
+    output.event(&Event::Seed { seed: request.sampling.seed })?;
     let room = model.info().context.saturating_sub(request.prompt.len() as u32);
     request.max_tokens = request.max_tokens.min(room.max(1));
 
-    let mut transcript = Transcript::start(client, request, format, Show::Answer, output);
+    let mut transcript = Transcript::start(client, watch, request, format, Show::Answer, output);
     tokio::select! {
         result = transcript.until_end() => result?,
         _ = tokio::signal::ctrl_c(), if may_interrupt => transcript.interrupt()?,
@@ -106,12 +127,13 @@ struct Conversation {
     messages: Vec<ChatMessage>,
     /// Where the first question is. The system message before it is never forgotten.
     first_question: usize,
+    last_seed: Option<u64>,
 }
 
 impl Conversation {
     fn new(system: Option<&str>) -> Conversation {
         let messages = Vec::from_iter(system.map(|text| ChatMessage::new("system", text)));
-        Conversation { first_question: messages.len(), messages }
+        Conversation { first_question: messages.len(), messages, last_seed: None }
     }
 
     /// The prompt, its answer's format, and how many of the oldest exchanges were forgotten to leave room for an answer.

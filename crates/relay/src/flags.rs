@@ -53,18 +53,18 @@ pub struct Generation {
     /// The most tokens that an answer may have
     #[arg(long, env = "RELAY_MAX_TOKENS", value_name = "N", default_value = "128")]
     pub max_tokens: u32,
-    /// The same seed gives the same tokens
-    #[arg(long, env = "RELAY_SEED", value_name = "N", default_value_t = 0)]
-    seed: u64,
-    /// 0 always picks the likeliest token
-    #[arg(long, env = "RELAY_TEMPERATURE", value_name = "X", default_value = "0", value_parser = temperature)]
-    temperature: f32,
+    /// The same seed gives the same tokens [default: 0; in a chat, a new one for each answer]
+    #[arg(long, env = "RELAY_SEED", value_name = "N")]
+    seed: Option<u64>,
+    /// 0 always picks the likeliest token [default: 0; in a chat, the model's own settings]
+    #[arg(long, env = "RELAY_TEMPERATURE", value_name = "X", value_parser = temperature)]
+    temperature: Option<f32>,
     /// Sample from only this many of the likeliest tokens; 0 keeps all
-    #[arg(long, env = "RELAY_TOP_K", value_name = "N", default_value_t = 0)]
-    top_k: u32,
+    #[arg(long, env = "RELAY_TOP_K", value_name = "N")]
+    top_k: Option<u32>,
     /// Sample from only the likeliest tokens that hold this share of the probability
-    #[arg(long, env = "RELAY_TOP_P", value_name = "X", default_value_t = 1.0, value_parser = share)]
-    top_p: f32,
+    #[arg(long, env = "RELAY_TOP_P", value_name = "X", value_parser = share)]
+    top_p: Option<f32>,
     /// Compute all twice, on different peers, and deliver a token only once both agree
     #[arg(long, env = "RELAY_VERIFY", value_parser = BoolishValueParser::new())]
     verify: bool,
@@ -74,9 +74,17 @@ pub struct Generation {
 }
 
 impl Generation {
-    pub fn request(&self, prompt: Vec<u32>) -> Request {
+    /// `usual` gives what the user has not. One who names a temperature gets only its seed.
+    pub fn request(&self, prompt: Vec<u32>, usual: Sampling) -> Request {
         let Generation { max_tokens, seed, temperature, top_k, top_p, verify, stall_timeout } = *self;
-        let sampling = Sampling { top_k, top_p, ..Sampling::new(seed, temperature) };
+        let seed = seed.unwrap_or(usual.seed);
+        let usual = temperature.map_or(usual, |temperature| Sampling::new(seed, temperature));
+        let sampling = Sampling {
+            seed,
+            top_k: top_k.unwrap_or(usual.top_k),
+            top_p: top_p.unwrap_or(usual.top_p),
+            ..usual
+        };
         Request {
             verified: verify,
             ..Request::new(prompt, max_tokens, sampling).waiting_up_to(stall_timeout)

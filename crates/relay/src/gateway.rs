@@ -15,16 +15,17 @@ use tokio::net::TcpListener;
 use crate::flags;
 use crate::output::{Event, Output};
 use crate::serve::{REVIEW_EVERY, default_socket};
-use crate::swarm::Swarm;
+use crate::swarm::{Invited, WAYS_IN};
 use crate::system::StopSignals;
+use crate::watch::Watch;
 
 const DEFAULT_PORT: u16 = 8080;
 
 #[derive(clap::Args)]
-#[command(mut_arg("join", |join| join.required(true)))]
+#[command(mut_arg("join", |join| join.required_unless_present_any(WAYS_IN)))]
 pub struct Args {
     #[command(flatten)]
-    swarm: Swarm,
+    swarm: Invited,
     /// Where to listen for other nodes, which can join the swarm through it [default: as for `serve`]
     #[arg(long, env = "RELAY_LISTEN", value_name = "HOST:PORT", value_parser = flags::socket)]
     listen: Option<SocketAddr>,
@@ -63,9 +64,10 @@ pub struct Http {
 
 pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     let (listener, url) = args.http.listen(output)?;
-    let mut memory = args.swarm.cached_memory();
-    let mut node = args.swarm.client_options(&memory, output).await?;
-    memory.pin(&args.swarm, &node)?;
+    let swarm = args.swarm.resolve(output).await?;
+    let mut memory = swarm.cached_memory();
+    let mut node = swarm.client_options(&memory, output).await?;
+    memory.pin(&swarm, &node)?;
     let listen = args.listen.unwrap_or_else(|| default_socket(&node.join));
     let mut signals = StopSignals::catch()?;
 
@@ -77,10 +79,16 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     node.join.push(member.address().clone());
 
     let usage = usage(&url, &node.model.info().name);
+    let watch = Watch::start(&node)?;
     let gateway = Gateway::start(listener, node, args.http.options()).await?;
     output.event(&Event::Ready { http: url })?;
     output.text(usage)?;
 
+    let tell_gaps = async {
+        // That nobody reads its output is no reason to stop serving.
+        let _ = watch.tell_gaps(output).await;
+        std::future::pending().await
+    };
     let remember_peers = async {
         while let Some(report) = member.monitor().report().await {
             memory.remember(&report.acquaintances);
@@ -90,6 +98,7 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     };
     tokio::select! {
         () = remember_peers => {}
+        () = tell_gaps => {}
         () = signals.next() => {}
     }
     gateway.stop().await;
@@ -135,5 +144,5 @@ impl Http {
 
 /// What a gateway offers.
 pub fn usage(url: &str, model: &str) -> String {
-    format!("Dashboard   {url}\nOpenAI API  {url}/v1, with the model {model}\n")
+    format!("Dashboard   {url}\nOpenAI API  {url}/v1, with the model {model}\nOllama API  {url}\n")
 }

@@ -4,20 +4,21 @@ use std::io::{self, IsTerminal};
 
 use anyhow::ensure;
 use clap::builder::BoolishValueParser;
-use relay_model::{AnswerFormat, ChatMessage};
+use relay_model::{AnswerFormat, ChatMessage, Sampling};
 use relay_net::Client;
 
 use crate::failure::BadInput;
 use crate::flags::Generation;
 use crate::output::Output;
-use crate::swarm::Swarm;
+use crate::swarm::SwarmFlags;
 use crate::transcript::{Show, Transcript};
+use crate::watch::Watch;
 
 #[derive(clap::Args)]
-#[command(mut_arg("join", |join| join.required(true)))]
+#[command(mut_arg("join", |join| join.required_unless_present("nearby")))]
 pub struct Args {
     #[command(flatten)]
-    swarm: Swarm,
+    swarm: SwarmFlags,
     /// The prompt [default, or `-`: all of stdin, less a final line break]
     text: Option<String>,
     /// Take the prompt as a user's message, and give the assistant's answer
@@ -40,7 +41,9 @@ pub async fn run(Args { swarm, text, chat, ids, generation }: Args, output: Outp
         }
         text => text,
     };
-    let client = Client::start(swarm.client_options(&swarm.cached_memory(), output).await?)?;
+    let swarm = swarm.resolve(output).await?;
+    let node = swarm.client_options(&swarm.cached_memory(), output).await?;
+    let (watch, client) = (Watch::start(&node)?, Client::start(node)?);
     let mut format = AnswerFormat::default();
     let (prompt, show) = match text {
         Some(content) if chat => {
@@ -52,7 +55,14 @@ pub async fn run(Args { swarm, text, chat, ids, generation }: Args, output: Outp
         None => (ids, Show::Ids),
     };
 
-    let mut transcript = Transcript::start(&client, generation.request(prompt), format, show, output);
+    let mut transcript = Transcript::start(
+        &client,
+        &watch,
+        generation.request(prompt, Sampling::default()),
+        format,
+        show,
+        output,
+    );
     let result = transcript.until_end().await;
     transcript.tell_if_cut_short();
     drop(transcript);

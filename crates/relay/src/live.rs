@@ -7,7 +7,8 @@ use console::{Term, measure_text_width, style};
 use indicatif::{ProgressBar, ProgressDrawTarget, ProgressStyle};
 use relay_protocol::{NodeId, Span};
 
-use crate::output::{count, short_name};
+use crate::output::count;
+use crate::watch::Names;
 
 const REDRAW_EVERY: Duration = Duration::from_millis(80);
 /// More would push the text off the screen.
@@ -16,6 +17,7 @@ const NOTES_SHOWN: usize = 4;
 /// Finished lines of text are written once. All below them is redrawn.
 pub struct Live {
     screen: ProgressBar,
+    names: Names,
     /// The last line of text, which is still growing.
     line: String,
     /// Whether that line is the model's thoughts, which are dim.
@@ -35,7 +37,7 @@ pub struct Live {
 
 impl Live {
     /// `None` unless both stdout and stderr are a terminal that can be redrawn.
-    pub fn start() -> Option<Live> {
+    pub fn start(names: Names) -> Option<Live> {
         let target = ProgressDrawTarget::stderr();
         if target.is_hidden() || !io::stdout().is_terminal() {
             return None;
@@ -47,6 +49,7 @@ impl Live {
         screen.enable_steady_tick(REDRAW_EVERY);
         Some(Live {
             screen,
+            names,
             line: String::new(),
             is_thought: false,
             chain: Vec::new(),
@@ -64,7 +67,7 @@ impl Live {
         if self.tokens > 0 {
             let new: Vec<_> = chain.iter().copied().filter(|hop| !self.chain.contains(hop)).collect();
             let moves: Vec<_> =
-                new.iter().map(|&(peer, span)| format!("{} took over {span}", short_name(peer))).collect();
+                new.iter().map(|&(peer, span)| format!("{} took over {span}", self.names.of(peer))).collect();
             let how =
                 if moves.is_empty() { "replayed into the same peers".to_owned() } else { moves.join(", ") };
             self.notes.push(format!("repaired after token {}: {how}", self.tokens));
@@ -161,7 +164,7 @@ impl Live {
     fn details(&self, notes: usize) -> String {
         let notes = &self.notes[self.notes.len().saturating_sub(notes)..];
         let hops = self.chain.iter().map(|hop| {
-            let name = style(short_name(hop.0)).for_stderr();
+            let name = style(self.names.of(hop.0)).for_stderr();
             let name = if self.replacements.contains(hop) { name.yellow() } else { name.cyan() };
             format!("{name} {}", hop.1)
         });

@@ -11,8 +11,10 @@ mod generate;
 mod key;
 #[cfg(target_os = "linux")]
 mod lab;
+mod lan;
 mod live;
 mod output;
+mod plan;
 mod reference;
 mod runtime;
 mod serve;
@@ -21,6 +23,7 @@ mod swarm;
 mod system;
 mod transcript;
 mod up;
+mod watch;
 
 use std::num::NonZeroUsize;
 use std::process::ExitCode;
@@ -61,7 +64,7 @@ struct Cli {
 enum Command {
     /// Start a whole swarm on this machine
     Up(up::Args),
-    /// Volunteer this machine; without --join it founds a swarm
+    /// Volunteer this machine; without an invitation or --join it founds a swarm
     Serve(serve::Args),
     /// Hold a conversation with a swarm's model
     Chat(chat::Args),
@@ -71,6 +74,10 @@ enum Command {
     Gateway(gateway::Args),
     /// List a swarm's peers, and the holders and free KV cache of each block
     Status(status::Args),
+    /// Say whether a model fits some machines, and about how fast it will be
+    Plan(plan::Args),
+    /// List the swarms on this local network
+    Nearby,
     /// Write a new key, for founding a private swarm
     Key(key::Args),
     /// Run sessions on this machine alone: what every swarm must equal
@@ -110,6 +117,8 @@ fn main() -> ExitCode {
         Command::Generate(args) => block_on(generate::run(args, output)),
         Command::Gateway(args) => block_on_cores(gateway::run(args, output)),
         Command::Status(args) => block_on(status::run(args, output)),
+        Command::Plan(args) => plan::run(args, output),
+        Command::Nearby => block_on(lan::mdns::list(output)),
         Command::Key(args) => key::run(args, output),
         Command::Reference(args) => reference::run(args),
         Command::Completions(args) => completions::run(args, Cli::command()),

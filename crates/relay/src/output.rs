@@ -5,7 +5,7 @@ use std::io::{self, Write};
 
 use clap::builder::BoolishValueParser;
 use indicatif::HumanCount;
-use relay_net::{Peer, peer_name};
+use relay_net::{Gap, Peer, peer_name};
 use relay_protocol::{Cost, NodeId, Span};
 use serde::Serialize;
 
@@ -30,6 +30,22 @@ pub enum Event {
     Listening {
         peer: String,
         address: String,
+    },
+    /// What `serve --invite` gives to friends.
+    Invitation {
+        invitation: String,
+    },
+    /// A swarm on the local network. Private ones name no model.
+    Nearby {
+        model: Option<String>,
+        addresses: Vec<String>,
+    },
+    Missing(Gap),
+    /// Every block has a holder.
+    Complete,
+    /// That of `chat`'s next answer.
+    Seed {
+        seed: u64,
     },
     Loading {
         blocks: [u16; 2],

@@ -10,20 +10,20 @@ use bytesize::ByteSize;
 use console::{Alignment, measure_text_width, pad_str};
 use futures::{StreamExt, stream};
 use indicatif::HumanCount;
-use relay_model::ModelInfo;
-use relay_net::{About, Client, SwarmKey, circuit_relay, peer_name};
+use relay_model::Model;
+use relay_net::{About, Client, Gap, SwarmKey, circuit_relay, peer_name};
 use relay_protocol::{Advert, Circuit, Contact, Cost, NodeId, PeerState, Span};
 use serde::Serialize;
 use tokio::time::timeout;
 
 use crate::output::{Output, count, ends, json_line, short_name};
-use crate::swarm::Swarm;
+use crate::swarm::{Invited, WAYS_IN};
 
 #[derive(clap::Args)]
-#[command(mut_arg("join", |join| join.required(true)))]
+#[command(mut_arg("join", |join| join.required_unless_present_any(WAYS_IN)))]
 pub struct Args {
     #[command(flatten)]
-    swarm: Swarm,
+    swarm: Invited,
 }
 
 /// How many peers are asked for their names at once.
@@ -32,7 +32,8 @@ const ASKED_AT_ONCE: usize = 32;
 const LONGEST_SILENCE: Duration = Duration::from_secs(1);
 
 pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
-    let options = args.swarm.node_options(&args.swarm.cached_memory(), output).await?;
+    let swarm = args.swarm.resolve(output).await?;
+    let options = swarm.node_options(&swarm.cached_memory(), output).await?;
     let (key, client) = (options.key, Client::start(options)?);
     let mut adverts = client.survey().await;
     let mut answers = ask_peers(&adverts, key).await;
@@ -41,7 +42,7 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     adverts.retain(|advert| {
         !answers.get(&advert.contact.id).is_some_and(|it| it.as_ref().is_err_and(is_absent))
     });
-    let mut status = Status::of(client.model().info(), adverts);
+    let mut status = Status::of(client.model(), adverts);
     for peer in &mut status.peers {
         peer.about = answers.remove(&peer.contact.id).and_then(Result::ok);
     }
@@ -70,6 +71,7 @@ async fn ask_peers(adverts: &[Arc<Advert>], key: Option<SwarmKey>) -> HashMap<No
 #[serde(tag = "event", rename = "status")]
 pub struct Status {
     model: String,
+    missing: Option<Gap>,
     blocks: Vec<Block>,
     peers: Vec<Peer>,
 }
@@ -101,7 +103,8 @@ struct Peer {
 }
 
 impl Status {
-    pub fn of(model: &ModelInfo, mut adverts: Vec<Arc<Advert>>) -> Status {
+    pub fn of(model: &Model, mut adverts: Vec<Arc<Advert>>) -> Status {
+        let (missing, model) = (Gap::of(model, &adverts), model.info());
         adverts.retain(|advert| advert.state != PeerState::Gone && !advert.span.is_empty());
         adverts.sort_by_key(|advert| (advert.span, advert.contact.id));
         let blocks = (0..model.blocks).map(|block| {
@@ -122,7 +125,7 @@ impl Status {
             host: circuit_relay(&advert.contact.address).map(|host| peer_name(host.0.id)),
             circuit: advert.circuit,
         });
-        Status { model: model.name.clone(), blocks: blocks.collect(), peers: peers.collect() }
+        Status { model: model.name.clone(), missing, blocks: blocks.collect(), peers: peers.collect() }
     }
 
     /// Whether at least `peers` peers serve, and every block has a holder.
@@ -147,7 +150,7 @@ impl Status {
                 }
                 writeln!(f)?;
             }
-            Ok(())
+            self.missing.map_or(Ok(()), |gap| writeln!(f, "{gap}"))
         })
     }
 

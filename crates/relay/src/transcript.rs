@@ -11,7 +11,8 @@ use relay_net::{Client, NetError, Session, peer_name};
 use relay_protocol::{NodeId, Request, SessionEvent, Span, Stall};
 
 use crate::live::Live;
-use crate::output::{Event, Output, count, ends, short_name};
+use crate::output::{Event, Output, count, ends};
+use crate::watch::{Names, Watch};
 
 /// How tokens are written for people.
 #[derive(Clone, Copy, PartialEq)]
@@ -25,6 +26,7 @@ pub enum Show {
 pub struct Transcript {
     session: Session,
     model: Arc<Model>,
+    watch: Watch,
     show: Show,
     output: Output,
     reader: AnswerReader,
@@ -45,6 +47,7 @@ pub struct Transcript {
 impl Transcript {
     pub fn start(
         client: &Client,
+        watch: &Watch,
         request: Request,
         format: AnswerFormat,
         show: Show,
@@ -54,12 +57,13 @@ impl Transcript {
             max_tokens: request.max_tokens,
             session: client.generate(request),
             model: client.model().clone(),
+            watch: watch.clone(),
             show,
             output,
             reader: AnswerReader::new(format),
             answer: Parts::default(),
             on_terminal: io::stdout().is_terminal(),
-            live: if output.json || output.quiet { None } else { Live::start() },
+            live: if output.json || output.quiet { None } else { Live::start(watch.names().clone()) },
             mid_line: false,
             mid_thought: false,
             chain: Vec::new(),
@@ -73,7 +77,7 @@ impl Transcript {
         Ok(&self.chain)
     }
 
-    /// Shows the rest. Safe to cancel.
+    /// Shows the rest. Cancelling it loses no token.
     pub async fn until_end(&mut self) -> anyhow::Result<()> {
         while self.show_next().await? {}
         Ok(())
@@ -123,14 +127,18 @@ impl Transcript {
     /// Says whether more is to come.
     async fn show_next(&mut self) -> anyhow::Result<bool> {
         match self.session.next().await.ok_or(NetError::Stopped)? {
-            SessionEvent::Route(chain) => self.on_route(chain)?,
+            SessionEvent::Route(chain) => {
+                self.learn_names(&chain).await;
+                self.on_route(chain)?;
+            }
             SessionEvent::Witness(chain) => {
+                self.learn_names(&chain).await;
                 self.output.event(&Event::Witness { chain: named(&chain) })?;
-                self.note(format_args!("witness: {}", spelt(&chain)))?;
+                self.note(format_args!("witness: {}", spelt(&chain, self.watch.names())))?;
             }
             SessionEvent::Liar(peer) => {
                 self.output.event(&Event::Liar { peer: peer_name(peer) })?;
-                self.note(format_args!("dropped {}: its arithmetic is wrong", short_name(peer)))?;
+                self.note(format_args!("dropped {}: its arithmetic is wrong", self.watch.names().of(peer)))?;
             }
             SessionEvent::Progress { done, total } => {
                 self.output.event(&Event::Progress { done, total })?;
@@ -177,12 +185,19 @@ impl Transcript {
         Ok(true)
     }
 
+    /// Scripts are given ids, and do not wait for names.
+    async fn learn_names(&mut self, chain: &[(NodeId, Span)]) {
+        if !self.output.json && !self.output.quiet {
+            self.watch.learn_names(chain.iter().map(|hop| hop.0)).await;
+        }
+    }
+
     fn on_route(&mut self, chain: Vec<(NodeId, Span)>) -> io::Result<()> {
         self.output.event(&Event::Route { chain: named(&chain) })?;
         self.chain = chain;
         match &mut self.live {
             Some(live) => live.route(&self.chain),
-            None => self.note(format_args!("route: {}", spelt(&self.chain)))?,
+            None => self.note(format_args!("route: {}", spelt(&self.chain, self.watch.names())))?,
         }
         Ok(())
     }
@@ -277,6 +292,6 @@ fn named(chain: &[(NodeId, Span)]) -> Vec<(String, u16, u16)> {
     chain.iter().map(|&(peer, span)| (peer_name(peer), span.start, span.end)).collect()
 }
 
-fn spelt(chain: &[(NodeId, Span)]) -> String {
-    chain.iter().map(|&(peer, span)| format!("{} {span}", short_name(peer))).collect::<Vec<_>>().join(" > ")
+fn spelt(chain: &[(NodeId, Span)], names: &Names) -> String {
+    chain.iter().map(|&(peer, span)| format!("{} {span}", names.of(peer))).collect::<Vec<_>>().join(" > ")
 }

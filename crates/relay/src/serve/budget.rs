@@ -7,8 +7,6 @@ use sysinfo::{MemoryRefreshKind, RefreshKind, System};
 
 use crate::failure::BadInput;
 
-/// A block is taken only if it comes with this much cache: room for a few long sessions.
-const USEFUL_POSITIONS: u32 = 16_384;
 /// Less would not fit one session of ordinary length.
 const LEAST_POSITIONS: u32 = 1024;
 /// Compute runs out before a larger cache does.
@@ -33,8 +31,10 @@ impl Budget {
     /// Chooses what the user has not: the longest span with a useful cache, then the largest cache for it.
     pub fn size(&self, holding: Option<Holding>, positions: Option<u32>) -> Result<(Holding, u32), BadInput> {
         let fits = |holding, positions| memory(self.footprint, self.blocks, holding, positions) <= self.bytes;
-        let longest =
-            || (1..=self.blocks).rfind(|&len| fits(Holding::Any(len), positions.unwrap_or(USEFUL_POSITIONS)));
+        let longest = || {
+            (1..=self.blocks)
+                .rfind(|&len| fits(Holding::Any(len), positions.unwrap_or(Footprint::USEFUL_POSITIONS)))
+        };
         let chosen = match holding {
             Some(Holding::Any(len)) => Holding::Any(len.min(self.blocks)),
             Some(pinned) => pinned,

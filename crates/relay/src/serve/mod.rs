@@ -1,42 +1,50 @@
 //! `relay serve`: volunteers this machine.
 
-mod budget;
+pub mod budget;
 mod contribution;
 mod data;
+mod door;
 mod offer;
 mod relayed;
 
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener};
 use std::path::PathBuf;
-use std::pin::pin;
 use std::time::Duration;
 use std::{io, process, thread};
 
 use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
-use relay_net::{JoinAddress, Peer, PeerOptions};
+use relay_net::{JoinAddress, NodeOptions, Peer, PeerOptions, SwarmKey};
 use relay_protocol::{Cost, Holding, PeerEvent, Span};
 
 use self::budget::Budget;
 pub use self::budget::free_bytes;
 use self::contribution::Contribution;
 use self::data::Data;
+use self::door::Door;
 use self::offer::Offer;
 use self::relayed::Relayed;
 use crate::failure::BadInput;
 use crate::fetches::Fetches;
 use crate::flags::{self, Capacity};
+use crate::lan::Lan;
 use crate::output::{Event, Output, ends};
-use crate::swarm::{Memory, Swarm};
+use crate::swarm::{Invited, Memory, Swarm};
 use crate::system::{self, StopSignals};
+use crate::watch::Watch;
 
 /// How often the peer is asked what it has done and whom it knows.
 pub const REVIEW_EVERY: Duration = Duration::from_secs(1);
+/// An invitation names a port, so a founder must come back on the same one.
+const INVITING_PORT: u16 = 4001;
 
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
-    swarm: Swarm,
+    swarm: Invited,
+    /// Print an invitation for friends. A founder also makes its swarm private, and listens on 0.0.0.0:4001
+    #[arg(long, env = "RELAY_INVITE", value_parser = clap::builder::BoolishValueParser::new())]
+    invite: bool,
     /// What to call this peer on dashboards and in `relay status`
     #[arg(long, env = "RELAY_NAME", value_parser = flags::name)]
     name: Option<String>,
@@ -46,6 +54,8 @@ pub struct Args {
     /// Where others should dial, if not where it listens: a router's forwarded port, say [default: found out]
     #[arg(long, env = "RELAY_ANNOUNCE", value_name = "HOST:PORT", value_parser = flags::socket)]
     announce: Option<SocketAddr>,
+    #[command(flatten)]
+    lan: Lan,
     /// Pass on the traffic of at most this many peers that cannot be dialed
     #[arg(long, env = "RELAY_GUESTS", value_name = "N", default_value_t = PeerOptions::GUESTS)]
     guests: usize,
@@ -87,7 +97,7 @@ enum Priority {
     Normal,
 }
 
-pub async fn run(mut args: Args, output: Output) -> anyhow::Result<()> {
+pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     if args.die_with_parent {
         thread::spawn(|| {
             let _ = io::copy(&mut io::stdin(), &mut io::sink());
@@ -97,31 +107,49 @@ pub async fn run(mut args: Args, output: Output) -> anyhow::Result<()> {
     let metrics = args.metrics.map(relay_gateway::listen).transpose();
     let metrics = metrics.context("cannot serve metrics there; choose another place with --metrics")?;
     let data = args.data.as_deref().map(Data::lock).transpose()?;
+    let mut swarm = args.swarm.resolve(output).await?;
     let mut memory = match &args.data {
         Some(dir) => Memory::binding(dir.clone()),
         None if args.die_with_parent => Memory::default(),
-        None => args.swarm.cached_memory(),
+        None => swarm.cached_memory(),
     };
-    args.swarm.weights = args.swarm.weights.or(args.data.as_ref().map(|dir| dir.join("weights")));
-    let mut relayed = Relayed::default();
-    let mut contribution = Contribution::new(args.report_every, output);
-    let mut options = args.peer_options(&memory, output).await?;
+    swarm.weights = swarm.weights.or(args.data.as_ref().map(|dir| dir.join("weights")));
+    let founds_by_invitation = args.invite && !swarm.is_named() && !memory.has_joined();
+    let mut key_file = None;
+    if founds_by_invitation && swarm.key.is_none() {
+        (swarm.key, key_file) = Some(door::founders_key(args.data.as_deref())?).unzip();
+    }
+    let listen = args.listen.or(founds_by_invitation.then(|| (Ipv4Addr::UNSPECIFIED, INVITING_PORT).into()));
+    let mut options = args.peer_options(&swarm, listen, &memory, output).await?;
     if let Some(data) = &data {
         options.node.identity = data.identity(&options.node, output).await?;
     }
-    memory.pin(&args.swarm, &options.node)?;
+    memory.pin(&swarm, &options.node)?;
     let node = options.node.clone();
-    let mut fetches = Fetches::of(&mut options.node, output);
-    let (model, offer) = (options.node.model.info().name.clone(), Offer::of(&options));
-    let key = if options.node.key.is_some() { " --swarm-key FILE" } else { "" };
-    let mut peer = Peer::start(options).await?;
+    let fetches = Fetches::of(&mut options.node, output);
+    let offer = Offer::of(&options);
+    let is_public = (listen.is_some() || swarm.is_invited()) && !args.die_with_parent;
+    let door = if is_public { Door::open(&mut options, &args.lan, output).await } else { Door::default() };
+    let is_probed = options.announce.is_none() && !node.join.is_empty();
+    let peer = Peer::start(options).await?;
     memory.pin_place(&peer)?;
-    let mut signals = StopSignals::catch()?;
+    let signals = StopSignals::catch()?;
 
-    let address = peer.join_address();
     output.event(&Event::listening(&peer))?;
-    output.note(format_args!("In a swarm that runs {model}. Others can join it, or use it:"));
-    output.note(format_args!("  relay serve --join {address}{key}\n  relay chat --join {address}{key}"));
+    let (model, address) = (&node.model.info().name, peer.join_address());
+    if args.invite {
+        output.note(format_args!("In a swarm that runs {model}."));
+        door.invite(&node, &peer, key_file.as_deref(), output)?;
+    } else if swarm.is_invited() {
+        output.note(format_args!(
+            "In a swarm that runs {model}. To use it, give the same invitation to `relay chat`."
+        ));
+    } else {
+        let key = if node.key.is_some() { " --swarm-key FILE" } else { "" };
+        output.note(format_args!("In a swarm that runs {model}. Others can join it, or use it:"));
+        output.note(format_args!("  relay serve --join {address}{key}\n  relay chat --join {address}{key}"));
+    }
+    door::tell_reach(&peer, is_probed, output);
     offer.tell(output)?;
     if let Some(listener) = metrics {
         let http = format!("http://{}/metrics", listener.local_addr()?);
@@ -131,12 +159,38 @@ pub async fn run(mut args: Args, output: Output) -> anyhow::Result<()> {
     }
 
     let monitor = peer.monitor();
-    let mut twin = pin!(async {
+    let twin = async {
         match &data {
-            Some(data) => data.until_twin(node, monitor).await,
+            Some(data) => data.until_twin(node.clone(), monitor).await,
             None => std::future::pending().await,
         }
-    });
+    };
+    // Its own table is the freshest that it can ask, and is there when nobody else is.
+    let watched = NodeOptions { join: [&[peer.address().clone()], &node.join[..]].concat(), ..node.clone() };
+    let watch = Watch::start(&watched)?;
+    let contribution = Contribution::new(args.report_every, output);
+    let result = tokio::select! {
+        result = follow(peer, fetches, signals, contribution, memory, node.key, output) => result,
+        error = twin => Err(error),
+        // `relay up` looks at its swarm itself.
+        Err(error) = watch.tell_gaps(output), if !args.die_with_parent => Err(error.into()),
+        () = door.keep_open() => Ok(()),
+    };
+    door.close().await;
+    result
+}
+
+/// Tells what the peer does until it has left.
+async fn follow(
+    mut peer: Peer,
+    mut fetches: Fetches,
+    mut signals: StopSignals,
+    mut contribution: Contribution,
+    mut memory: Memory,
+    key: Option<SwarmKey>,
+    output: Output,
+) -> anyhow::Result<()> {
+    let mut relayed = Relayed::default();
     let (mut leaving, mut reviews) = (false, tokio::time::interval(REVIEW_EVERY));
     loop {
         tokio::select! {
@@ -157,10 +211,9 @@ pub async fn run(mut args: Args, output: Output) -> anyhow::Result<()> {
             _ = reviews.tick() => {
                 let Some(report) = peer.monitor().report().await else { continue };
                 memory.remember(&report.acquaintances);
-                relayed.update(&report.advert, output)?;
+                relayed.update(&report.advert, key, output).await?;
                 contribution.update(report)?;
             }
-            error = &mut twin => return Err(error),
             () = signals.next() => {
                 if std::mem::replace(&mut leaving, true) {
                     bail!("stopped before all sessions were handed over");
@@ -186,12 +239,18 @@ impl Args {
         }
     }
 
-    async fn peer_options(&self, memory: &Memory, output: Output) -> anyhow::Result<PeerOptions> {
+    async fn peer_options(
+        &self,
+        swarm: &Swarm,
+        listen: Option<SocketAddr>,
+        memory: &Memory,
+        output: Output,
+    ) -> anyhow::Result<PeerOptions> {
         // If all peers waited for another to answer, none would come back from a power cut. But only one that
         // knows where it is dialed can start alone: the others must ask the swarm.
         let own_ip = memory.own_ip();
         let may_start_alone = own_ip.is_some() || self.announce.is_some();
-        let (mut node, is_alone) = self.swarm.find(memory, may_start_alone, output).await?;
+        let (mut node, is_alone) = swarm.find(memory, may_start_alone, output).await?;
         node.name = self.name.clone();
         if let Some(mbit) = self.bandwidth {
             node.limit_bandwidth(mbit);
@@ -209,7 +268,7 @@ impl Args {
         let (holding, cache_positions) =
             budget.size(self.blocks.map(Holding::Pinned).or(self.span.map(Holding::Any)), cache_positions)?;
         Ok(PeerOptions {
-            listen: self.listen.unwrap_or_else(|| socket_for(&node.join, memory)),
+            listen: listen.unwrap_or_else(|| socket_for(&node.join, memory)),
             announce: self.announce.or(own_ip.filter(|_| is_alone).map(|ip| (ip, 0).into())),
             guests: self.guests,
             cache_positions,

@@ -70,6 +70,11 @@ impl Memory {
         self.is_binding
     }
 
+    /// Whether its swarm is one that somebody else founded.
+    pub fn has_joined(&self) -> bool {
+        self.pin.as_ref().is_some_and(|pin| !pin.join.is_empty())
+    }
+
     pub fn binds_to(&self, model: &ModelInfo) -> bool {
         self.is_binding && self.pin_of(model).is_some()
     }
@@ -77,7 +82,8 @@ impl Memory {
     /// Without its key, a private swarm's peer would offer the swarm's weights to anyone.
     pub fn check_key(&self, key: Option<SwarmKey>) -> anyhow::Result<()> {
         let needs_key = self.is_binding && self.pin.as_ref().is_some_and(|pin| pin.is_private);
-        let advice = "--data belongs to a private swarm; give its --swarm-key, or another --data";
+        let advice =
+            "--data belongs to a private swarm; give its invitation or --swarm-key, or another --data";
         ensure!(key.is_some() || !needs_key, BadInput(advice.into()));
         Ok(())
     }

@@ -1,9 +1,11 @@
-//! From `--join`, `--model` and what an earlier run remembers, to a swarm and its model.
+//! From an invitation or `--join`, `--model` and what an earlier run remembers, to a swarm and its model.
 //!
 //! Only the user, or a node that the user named, ever chooses the model. Remembered peers are strangers: they
 //! are asked only whether they still run the model that is already known.
 
 mod acquaintances;
+mod flags;
+mod invitation;
 mod memory;
 
 use std::path::{Path, PathBuf};
@@ -18,10 +20,12 @@ use relay_net::{
 };
 use relay_protocol::Strategy;
 
+pub use self::flags::{Invited, SwarmFlags, WAYS_IN};
+pub use self::invitation::Invitation;
 pub use self::memory::Memory;
 use crate::failure::BadInput;
 use crate::fetches::{Fetches, bar};
-use crate::flags::{self, Private};
+use crate::flags::{DEFAULT_MODEL, cache_dir};
 use crate::output::Output;
 
 /// The pause between tries, for a peer that waits for its swarm.
@@ -31,32 +35,31 @@ const RETRY_EVERY: Duration = Duration::from_secs(2);
 const MOST_CALLED: usize = 8;
 
 /// Which swarm to be part of.
-#[derive(clap::Args)]
 pub struct Swarm {
-    /// An address that a node of the swarm printed, or its HOST:PORT; may repeat
-    #[arg(long, env = "RELAY_JOIN", value_name = "ADDRESS", value_delimiter = ',')]
     join: Vec<JoinTarget>,
-    /// A .gguf file or a Hugging Face folder, by path or URL; a Hugging Face name; seeded:N or hashed:N [default: the joined swarm's, else seeded:96]
-    #[arg(long, env = "RELAY_MODEL")]
     model: Option<ModelSpec>,
-    /// Keep weights that were fetched from the swarm here [default: in --data, else in ~/.cache/relay]
-    #[arg(long, env = "RELAY_WEIGHTS", value_name = "DIR")]
+    /// The model that the user's invitation is to.
+    invited_to: Option<u64>,
+    pub key: Option<SwarmKey>,
     pub weights: Option<PathBuf>,
-    /// Learn of peers from the DHT alone, where joins and failures show later
-    #[arg(long, env = "RELAY_NO_GOSSIP", value_parser = clap::builder::BoolishValueParser::new())]
     no_gossip: bool,
-    #[command(flatten)]
-    private: Private,
 }
 
 impl Swarm {
+    pub fn is_invited(&self) -> bool {
+        self.invited_to.is_some()
+    }
+
+    /// Whether the user has said how to find an existing swarm.
+    pub fn is_named(&self) -> bool {
+        !self.join.is_empty()
+    }
+
     /// What this machine remembers of the first node at `--join`, so that the same command works once it is gone.
     pub fn cached_memory(&self) -> Memory {
         let Some(first) = self.join.first() else { return Memory::default() };
         let as_file_name = || first.to_string().replace(|c: char| !c.is_ascii_alphanumeric(), "-");
-        Memory::cached(
-            flags::cache_dir().join("swarms").join(first.id().map_or_else(as_file_name, peer_name)),
-        )
+        Memory::cached(cache_dir().join("swarms").join(first.id().map_or_else(as_file_name, peer_name)))
     }
 
     /// Finds the swarm and opens its model, without fetching any weights.
@@ -81,7 +84,7 @@ impl Swarm {
         may_start_alone: bool,
         output: Output,
     ) -> anyhow::Result<(NodeOptions, bool)> {
-        let key = self.private.key()?;
+        let key = self.key;
         memory.check_key(key)?;
         let ours = match &self.model {
             Some(spec) if spec.is_remote() && !self.join.is_empty() => {
@@ -101,6 +104,7 @@ impl Swarm {
 
         let silence = match find_swarm(&named, key, ours.as_ref().map(Model::info)).await {
             Ok((found, theirs)) => {
+                self.check_invitation(&theirs)?;
                 let join = with_resolved(vec![found], &named).await;
                 let model = match ours {
                     Some(ours) => ours,
@@ -112,14 +116,15 @@ impl Swarm {
                 bail!(memory.mismatch(&theirs))
             }
             Err(error) if error.is_silence() => error,
-            Err(error) => return Err(error).context("cannot --join"),
+            Err(error) => return Err(error).context(self.cannot_join()),
         };
 
         let model = match ours.map_or_else(|| memory.open_model(&self.weights_dir()), |it| Ok(Some(it)))? {
             Some(model) => model,
             None if named.is_empty() => return Ok((options(default_model(memory)?, Vec::new()), false)),
-            None => return Err(silence).context("cannot --join"),
+            None => return Err(silence).context(self.cannot_join()),
         };
+        self.check_invitation(model.info())?;
         let peers = memory.peers_running(model.info());
         let mut candidates: Vec<_> = peers.iter().map(JoinTarget::from).collect();
         for attempt in 0.. {
@@ -131,7 +136,7 @@ impl Swarm {
                 break;
             }
             if !memory.binds_to(model.info()) {
-                return Err(silence).context("cannot --join");
+                return Err(silence).context(self.cannot_join());
             }
             if attempt == 0 {
                 let name = &model.info().name;
@@ -147,6 +152,24 @@ impl Swarm {
             tokio::time::sleep(RETRY_EVERY).await;
         }
         Ok((options(model, Vec::new()), false))
+    }
+
+    fn check_invitation(&self, model: &ModelInfo) -> Result<(), BadInput> {
+        if self.invited_to.is_none_or(|id| id == model.id) {
+            return Ok(());
+        }
+        Err(BadInput(format!(
+            "the invitation is to another model than the swarm's `{}`; ask for a new one",
+            model.name
+        )))
+    }
+
+    fn cannot_join(&self) -> &'static str {
+        if self.is_invited() {
+            "cannot join by this invitation, which may have been replaced"
+        } else {
+            "cannot --join"
+        }
     }
 
     /// The nodes that the user named, now or when `--data` was last used.
@@ -172,7 +195,7 @@ impl Swarm {
         let files = Outline::read(spec)?;
         let model = match find_swarm(&self.join, key, None).await {
             Ok((found, theirs)) => self.open_theirs(&theirs, &[found], key).await?,
-            Err(error) => memory.open_model(&self.weights_dir())?.ok_or(error).context("cannot --join")?,
+            Err(error) => memory.open_model(&self.weights_dir())?.ok_or(error).context(self.cannot_join())?,
         };
         Ok(model.with_origin(files)?)
     }
@@ -198,7 +221,7 @@ impl Swarm {
 
 /// Where fetched weights are kept unless the user names a place.
 pub fn default_weights_dir() -> PathBuf {
-    flags::cache_dir().join("weights")
+    cache_dir().join("weights")
 }
 
 /// Opens a model without a swarm's help. One on the web is read through once, for its hashes, which are kept in `dir`.
@@ -229,7 +252,7 @@ fn default_model(memory: &Memory) -> anyhow::Result<Model> {
             "--data names no swarm yet; give --join ADDRESS to join one, or --model to found one".into()
         )
     );
-    open_built_in(flags::DEFAULT_MODEL)
+    open_built_in(DEFAULT_MODEL)
 }
 
 /// A name that came from another node must not be taken for a file of ours.

@@ -6,13 +6,14 @@ use relay_net::{Client, peer_name};
 use relay_protocol::Request;
 
 use super::Peers;
-use crate::output::{Output, short_name};
+use crate::output::Output;
 use crate::transcript::{Show, Transcript};
+use crate::watch::Watch;
 
 const PROMPT: &str = "Lanternfish";
 const TOKENS: u32 = 48;
 
-pub async fn run(client: &Client, peers: &mut Peers, output: Output) -> anyhow::Result<()> {
+pub async fn run(client: &Client, watch: &Watch, peers: &mut Peers, output: Output) -> anyhow::Result<()> {
     let (prompt, sampling) = (client.model().encode(PROMPT), Sampling::new(7, 0.8));
     let (show, how) = match client.model().checkpoint() {
         Some(_) => (Show::Text, ""),
@@ -20,12 +21,12 @@ pub async fn run(client: &Client, peers: &mut Peers, output: Output) -> anyhow::
     };
     output.note(format_args!("\n{TOKENS} tokens after \"{PROMPT}\"{how}:"));
     let request = Request::new(prompt.clone(), TOKENS, sampling.clone());
-    let mut transcript = Transcript::start(client, request, AnswerFormat::default(), show, output);
+    let mut transcript = Transcript::start(client, watch, request, AnswerFormat::default(), show, output);
 
     let chain = transcript.until_token(TOKENS as usize / 2).await?;
     let (victim, span) = chain[chain.len() / 2];
     peers.kill(&peer_name(victim)).await?;
-    transcript.note(format_args!("killed {}, which ran blocks {span}", short_name(victim)))?;
+    transcript.note(format_args!("killed {}, which ran blocks {span}", watch.names().of(victim)))?;
     // The swarm is left as large as it was asked to be.
     let (started, ended) = tokio::join!(peers.start_one(), transcript.until_end());
     started.and(ended)?;

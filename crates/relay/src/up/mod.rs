@@ -22,6 +22,7 @@ use crate::output::{Event, Output, count};
 use crate::status::Status;
 use crate::swarm;
 use crate::system::StopSignals;
+use crate::watch::Watch;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -83,7 +84,7 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
         gateway = Some(Gateway::start(listener, node(), options).await?);
         output.event(&Event::Ready { http: url.clone() })?;
         if args.demo {
-            demo::run(&client, &mut peers, output).await?;
+            demo::run(&client, &Watch::start(&node())?, &mut peers, output).await?;
         }
         output.text(format_args!(
             "\n{}{}",
@@ -110,7 +111,7 @@ async fn settle(wanted: u16, client: &Client, peers: &mut Peers, output: Output)
         peers.start_one().await?;
     }
     loop {
-        let status = Status::of(client.model().info(), client.survey().await);
+        let status = Status::of(client.model(), client.survey().await);
         if status.is_ready(wanted.into()) {
             return Ok(output.text(status.block_table())?);
         }

@@ -61,7 +61,7 @@ fn generate_reads_stdin_and_says_that_it_was_cut_short() {
 fn chat_answers_each_line_in_the_light_of_the_earlier_ones_until_they_are_cleared() {
     let swarm = Swarm::of("seeded:4", "");
     let _peers = swarm.pinned(&["0..4"]);
-    let command = format!("chat --join {} --system Brief --max-tokens 9", swarm.join);
+    let command = format!("chat --join {} --system Brief --max-tokens 9 --seed 0", swarm.join);
     let mut chat = Process::start(&mut relay(&command)).fed("one\ntwo\n/clear\none\n");
     let digests =
         chat.expect_exit(0).iter().filter(|line| line.is("done")).map(|line| line.json["digest"].clone());

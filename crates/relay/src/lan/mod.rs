@@ -1,0 +1,16 @@
+//! What a node does on its local network. One that listens only on loopback does none of it.
+
+pub mod mdns;
+pub mod port_mapping;
+
+use clap::builder::BoolishValueParser;
+
+#[derive(clap::Args)]
+pub struct Lan {
+    /// Do not tell the local network of this node, as --listen and an invitation otherwise do
+    #[arg(long, env = "RELAY_NO_MDNS", value_parser = BoolishValueParser::new())]
+    pub no_mdns: bool,
+    /// Do not ask the router to forward the port (UPnP, NAT-PMP), as --listen and an invitation otherwise do
+    #[arg(long, env = "RELAY_NO_PORT_MAPPING", value_parser = BoolishValueParser::new())]
+    pub no_port_mapping: bool,
+}

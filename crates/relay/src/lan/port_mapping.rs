@@ -1,0 +1,154 @@
+//! Asks a home router to forward a port, by UPnP and by NAT-PMP at once.
+
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, SocketAddrV4, UdpSocket};
+use std::num::NonZeroU16;
+use std::time::Duration;
+
+use crab_nat::{InternetProtocol, PortMappingOptions, natpmp};
+use futures::FutureExt;
+use futures::future::select_ok;
+use igd_next::aio::Gateway;
+use igd_next::aio::tokio::{Tokio, search_gateway};
+use igd_next::{PortMappingProtocol, SearchOptions};
+use tokio::time::{sleep, timeout};
+
+/// A router that knows neither protocol says nothing, and delays the peer's start by this much.
+const PATIENCE: Duration = Duration::from_secs(2);
+/// The port closes by itself so long after a crash.
+const LEASE: Duration = Duration::from_secs(1200);
+/// Often, since a router that restarts forgets its mappings.
+const RENEW_EVERY: Duration = Duration::from_secs(60);
+
+/// A port that the router forwards, under the same number, to this machine.
+pub struct Mapping {
+    router: Router,
+    pub inside: SocketAddrV4,
+    outside_ip: Ipv4Addr,
+}
+
+enum Router {
+    Upnp(Box<Gateway<Tokio>>),
+    NatPmp(Ipv4Addr),
+}
+
+impl Mapping {
+    /// `None` unless this machine is on a private network whose router agrees.
+    pub async fn request(listen: SocketAddr) -> Option<Mapping> {
+        let inside = SocketAddrV4::new(own_ip(listen.ip()).filter(Ipv4Addr::is_private)?, listen.port());
+        let by_upnp = async {
+            let mut options = SearchOptions::default();
+            options.bind_addr = (*inside.ip(), 0).into();
+            let gateway = search_gateway(options).await?;
+            let IpAddr::V4(outside_ip) = gateway.get_external_ip().await? else {
+                anyhow::bail!("it has no IPv4")
+            };
+            Ok((Router::Upnp(gateway.into()), outside_ip))
+        };
+        let by_nat_pmp = async {
+            let gateway = default_gateway().ok_or(anyhow::anyhow!("no router is known"))?;
+            Ok((Router::NatPmp(gateway), natpmp::external_address(gateway.into(), None).await?))
+        };
+        let open = async |found: anyhow::Result<(Router, Ipv4Addr)>| {
+            let (router, outside_ip) = found?;
+            let mapping = Mapping { router, inside, outside_ip };
+            mapping.renew().await.map(|()| mapping)
+        };
+        let attempts = select_ok([by_upnp.then(open).boxed_local(), by_nat_pmp.then(open).boxed_local()]);
+        let outcome = timeout(PATIENCE, attempts).await.ok()?;
+        outcome
+            .inspect_err(|error| tracing::debug!("the router forwards no port: {error}"))
+            .ok()
+            .map(|it| it.0)
+    }
+
+    /// Where the internet reaches the port. `None` if the router is itself behind another, as a provider's.
+    pub fn outside(&self) -> Option<SocketAddr> {
+        let ip = self.outside_ip;
+        let is_providers = matches!(ip.octets(), [100, 64..128, ..]);
+        let is_public = !(ip.is_private() || is_providers || ip.is_unspecified() || ip.is_loopback());
+        is_public.then(|| (ip, self.inside.port()).into())
+    }
+
+    pub fn protocol(&self) -> &'static str {
+        if matches!(self.router, Router::Upnp(_)) { "UPnP" } else { "NAT-PMP" }
+    }
+
+    /// Never ends.
+    pub async fn keep(&self) {
+        loop {
+            sleep(RENEW_EVERY).await;
+            if !matches!(timeout(RENEW_EVERY, self.renew()).await, Ok(Ok(()))) {
+                tracing::warn!("the router did not renew the forwarding of port {}", self.inside.port());
+            }
+        }
+    }
+
+    /// Closes the port, as far as the router will.
+    pub async fn close(&self) {
+        let port = self.inside.port();
+        let close = async {
+            match &self.router {
+                Router::Upnp(gateway) => drop(gateway.remove_port(PortMappingProtocol::TCP, port).await),
+                &Router::NatPmp(gateway) => drop(
+                    natpmp::try_drop_mapping(
+                        gateway.into(),
+                        InternetProtocol::Tcp,
+                        NonZeroU16::new(port),
+                        None,
+                    )
+                    .await,
+                ),
+            }
+        };
+        let _ = timeout(PATIENCE, close).await;
+    }
+
+    async fn renew(&self) -> anyhow::Result<()> {
+        let (port, seconds) = (NonZeroU16::try_from(self.inside.port())?, LEASE.as_secs() as u32);
+        match &self.router {
+            Router::Upnp(gateway) => {
+                gateway
+                    .add_port(
+                        PortMappingProtocol::TCP,
+                        port.get(),
+                        self.inside.into(),
+                        seconds,
+                        "Relay Chain",
+                    )
+                    .await?
+            }
+            &Router::NatPmp(gateway) => {
+                let options = PortMappingOptions {
+                    external_port: Some(port),
+                    lifetime_seconds: Some(seconds),
+                    timeout_config: None,
+                };
+                let granted =
+                    natpmp::port_mapping(gateway.into(), InternetProtocol::Tcp, port, options).await?;
+                // Whoever checks that a peer can be dialed tries the port that it listens on.
+                if granted.external_port() != port {
+                    let _ = granted.try_drop().await;
+                    anyhow::bail!("port {port} of the router is taken");
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The address by which a listener on `ip` is known to its local network. Connecting a UDP socket sends nothing.
+fn own_ip(ip: IpAddr) -> Option<Ipv4Addr> {
+    const SSDP: (Ipv4Addr, u16) = (Ipv4Addr::new(239, 255, 255, 250), 1900);
+    let socket = UdpSocket::bind((ip, 0)).ok()?;
+    socket.connect(SSDP).ok()?;
+    if let IpAddr::V4(own) = socket.local_addr().ok()?.ip() { Some(own) } else { None }
+}
+
+/// NAT-PMP has no search, and only Linux is asked for its router. Elsewhere UPnP must do.
+fn default_gateway() -> Option<Ipv4Addr> {
+    let routes = std::fs::read_to_string("/proc/net/route").ok()?;
+    routes.lines().find_map(|route| {
+        let [_, "00000000", gateway, ..] = route.split('\t').collect::<Vec<_>>()[..] else { return None };
+        Some(u32::from_str_radix(gateway, 16).ok()?.to_ne_bytes().into())
+    })
+}

@@ -1,0 +1,177 @@
+//! `relay plan`: whether a model fits some machines, and about how fast it will be. It reads no weights.
+
+use std::fmt;
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use relay_model::{Footprint, Model, ModelSpec, Outline};
+use relay_protocol::Holding;
+use serde::Serialize;
+
+use crate::output::{Output, count, json_line};
+use crate::serve::budget::{Budget, free_bytes, length, memory};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// A .gguf file or a Hugging Face folder, by path or URL, or a Hugging Face name; only its header is read
+    model: ModelSpec,
+    /// What each machine would give to `relay serve --memory`, such as 24GB 16GB 12GB
+    #[arg(value_name = "MEMORY", required = true, value_delimiter = ',')]
+    memory: Vec<ByteSize>,
+    /// The round trip between two of them, in milliseconds: about 1 in a house, and 30 across a country
+    #[arg(long, env = "RELAY_RTT_MS", value_name = "MS", default_value_t = 30)]
+    rtt_ms: u16,
+}
+
+#[derive(Serialize)]
+#[serde(tag = "event", rename = "plan")]
+struct Plan {
+    model: String,
+    blocks: u16,
+    machines: Vec<Machine>,
+    #[serde(flatten)]
+    fit: Fit,
+    /// The memory that one more machine would need to complete the swarm.
+    missing_bytes: u64,
+    /// `None` if it does not fit, or if this machine has no room to time a block.
+    speed: Option<Speed>,
+}
+
+#[derive(Serialize)]
+struct Machine {
+    memory_bytes: u64,
+    span: u16,
+    cache_positions: u32,
+}
+
+#[derive(Debug, PartialEq, Serialize)]
+struct Fit {
+    fits: bool,
+    unheld: u16,
+    /// Holders of every block beyond its first.
+    standbys: u32,
+    /// Whether the others can hold all blocks without the largest machine.
+    survives_any_loss: bool,
+    /// The fewest machines that hold all blocks.
+    hops: usize,
+}
+
+#[derive(Serialize)]
+struct Speed {
+    token_ms: f32,
+    /// Of that, on the network.
+    network_ms: f32,
+    /// For each token of a prompt, with no overlap between the hops.
+    prefill_ms: f32,
+}
+
+pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
+    let model = match args.model {
+        ModelSpec::Seeded(_) | ModelSpec::Hashed(_) => Model::open(&args.model)?,
+        _ => Outline::read(&args.model)?.into_sketch(),
+    };
+    let (footprint, blocks) = (model.footprint(), model.info().blocks);
+    let machines = Vec::from_iter(args.memory.iter().map(|&given| {
+        let size = Budget::new(Some(given), footprint, blocks).size(None, None);
+        let (holding, cache_positions) = size.unwrap_or((Holding::Any(0), 0));
+        Machine { memory_bytes: given.0, span: length(holding), cache_positions }
+    }));
+    let fit = Fit::of(machines.iter().map(|machine| machine.span).collect(), blocks);
+    let missing_bytes = match fit.unheld {
+        0 => 0,
+        unheld => memory(footprint, blocks, Holding::Any(unheld), Footprint::USEFUL_POSITIONS),
+    };
+    let can_time = fit.fits && 2 * footprint.block < free_bytes();
+    let speed = can_time.then(|| Speed::of(&model, fit.hops, args.rtt_ms.into()));
+    let plan = Plan { model: model.info().name.clone(), blocks, machines, fit, missing_bytes, speed };
+    if output.json {
+        json_line(&plan)?
+    } else {
+        output.text(&plan)?
+    }
+    Ok(())
+}
+
+impl Fit {
+    fn of(mut spans: Vec<u16>, blocks: u16) -> Fit {
+        spans.sort_unstable_by(|a, b| b.cmp(a));
+        let (sum, all) =
+            (|spans: &[u16]| spans.iter().copied().map(u32::from).sum::<u32>(), u32::from(blocks));
+        Fit {
+            fits: sum(&spans) >= all,
+            unheld: all.saturating_sub(sum(&spans)) as u16,
+            standbys: (sum(&spans) / all).saturating_sub(1),
+            survives_any_loss: sum(&spans[1..]) >= all,
+            hops: (1..spans.len()).find(|&hops| sum(&spans[..hops]) >= all).unwrap_or(spans.len()),
+        }
+    }
+}
+
+impl Speed {
+    /// If every machine is like this one.
+    fn of(model: &Model, hops: usize, rtt_ms: f32) -> Speed {
+        let (blocks, ms) = (model.info().blocks, |time: Duration| time.as_secs_f32() * 1e3);
+        let block = model.measure(blocks);
+        // The last hop sends each token straight to the first.
+        let network_ms = if hops > 1 { hops as f32 * rtt_ms / 2.0 } else { 0.0 };
+        let token_ms =
+            (f32::from(blocks) + model.head_blocks()) * ms(block.step + block.position) + network_ms;
+        Speed { token_ms, network_ms, prefill_ms: f32::from(blocks) * ms(model.measure_prefill()) }
+    }
+}
+
+impl fmt::Display for Plan {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (Plan { model, blocks, fit, .. }, size) = (self, |bytes| ByteSize(bytes).display().si());
+        writeln!(f, "{model} has {}", count(*blocks, "block"))?;
+        for machine in &self.machines {
+            let (memory, held) = (size(machine.memory_bytes).to_string(), count(machine.span, "block"));
+            writeln!(
+                f,
+                "  {memory:>9} holds {held}, with {} of KV cache",
+                count(machine.cache_positions, "position")
+            )?;
+        }
+        if !fit.fits {
+            let more = size(self.missing_bytes);
+            return writeln!(
+                f,
+                "It does not fit: {} of {blocks} blocks have no holder. One more machine with {more} would do.",
+                fit.unheld
+            );
+        }
+        let loss = match (fit.standbys, fit.survives_any_loss) {
+            (1.., _) => "An answer goes on if a machine is lost.",
+            (0, true) => "If a machine is lost, answers wait while the others take over its blocks.",
+            (0, false) => "If the largest machine is lost, answers wait until it is back.",
+        };
+        writeln!(f, "It fits, with {} for each block. {loss}", count(fit.standbys, "standby"))?;
+        let Some(Speed { token_ms, network_ms, prefill_ms }) = self.speed else {
+            return writeln!(f, "This machine has too little free memory to time a block.");
+        };
+        writeln!(f, "On machines like this one, through {}:", count(fit.hops, "hop"))?;
+        writeln!(
+            f,
+            "  about {:.1} tokens a second ({token_ms:.0} ms each, {network_ms:.0} of them on the network)",
+            1e3 / token_ms
+        )?;
+        writeln!(f, "  up to {prefill_ms:.1} s for each 1,000 tokens of a prompt")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_standby_needs_room_for_every_block_twice() {
+        let fit = |spans: &[u16]| {
+            let Fit { unheld, standbys, survives_any_loss, hops, .. } = Fit::of(spans.into(), 80);
+            (unheld, standbys, survives_any_loss, hops)
+        };
+        assert_eq!(fit(&[20, 29]), (31, 0, false, 2));
+        assert_eq!(fit(&[10, 60, 20]), (0, 0, false, 2));
+        assert_eq!(fit(&[40, 40, 40]), (0, 0, true, 2));
+        assert_eq!(fit(&[80, 50, 30]), (0, 1, true, 1));
+    }
+}

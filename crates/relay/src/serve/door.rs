@@ -1,0 +1,121 @@
+//! How others find this peer and reach it: the router's port, the local network, and the invitation.
+
+use std::net::{SocketAddr, TcpListener};
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use relay_net::{NodeOptions, Peer, PeerOptions, SwarmKey};
+
+use crate::flags::cache_dir;
+use crate::lan::Lan;
+use crate::lan::mdns::Beacon;
+use crate::lan::port_mapping::Mapping;
+use crate::output::{Event, Output};
+use crate::swarm::Invitation;
+
+/// The default is that of a peer which asks nothing of its local network.
+#[derive(Default)]
+pub struct Door {
+    mapping: Option<Mapping>,
+    _beacon: Option<Beacon>,
+}
+
+impl Door {
+    /// Before the peer starts, so that it finds its port open when it asks whether it can be dialed.
+    pub async fn open(options: &mut PeerOptions, lan: &Lan, output: Output) -> Door {
+        // The router is told the port, so it is chosen now. If it cannot be had, the peer's start says so.
+        let free = TcpListener::bind(options.listen).and_then(|listener| listener.local_addr());
+        let Some(socket) = free.ok().filter(|socket| !socket.ip().is_loopback()) else {
+            return Door::default();
+        };
+        options.listen = socket;
+        let is_wanted = !lan.no_port_mapping && options.announce.is_none_or(|at| at.port() == 0);
+        let mapping = if is_wanted { Mapping::request(socket).await } else { None };
+        if let Some(mapping) = &mapping {
+            output.note(format_args!(
+                "the router now forwards port {} here, by {}",
+                socket.port(),
+                mapping.protocol()
+            ));
+            // Others ask the swarm where they can be dialed. A founder has only the router's word.
+            if options.node.join.is_empty() || options.announce.is_some() {
+                options.announce = mapping.outside().or(options.announce);
+            }
+        }
+        let beacon = (!lan.no_mdns).then(|| Beacon::start(&options.node, socket)).transpose();
+        let beacon =
+            beacon.inspect_err(|error| output.warn(format_args!("cannot be found by --nearby: {error}")));
+        Door { mapping, _beacon: beacon.ok().flatten() }
+    }
+
+    /// Never ends.
+    pub async fn keep_open(&self) {
+        match &self.mapping {
+            Some(mapping) => mapping.keep().await,
+            None => std::future::pending().await,
+        }
+    }
+
+    pub async fn close(&self) {
+        if let Some(mapping) = &self.mapping {
+            mapping.close().await;
+        }
+    }
+
+    /// `key_file` is where a founder keeps the key that it made.
+    pub fn invite(
+        &self,
+        node: &NodeOptions,
+        peer: &Peer,
+        key_file: Option<&Path>,
+        output: Output,
+    ) -> io::Result<()> {
+        let host = &peer.join_address().0;
+        // Not every router lets those inside it call its outside address.
+        let inside = self.mapping.as_ref().filter(|_| peer.join_address() == peer.address());
+        let sockets =
+            host.address.0.parse().ok().into_iter().chain(inside.map(|it| SocketAddr::from(it.inside)));
+        let invitation = Invitation::new(node, host.id, sockets.collect());
+        output.event(&Event::Invitation { invitation: invitation.to_string() })?;
+        output.text(format_args!("\n  {invitation}\n\n"))?;
+        output.note("With this INVITATION a friend can run any of these, and so can you:");
+        output.note("  relay serve INVITATION --name NAME   # lend a machine");
+        output.note("  relay chat INVITATION                # talk to the model");
+        output.note("  relay gateway INVITATION             # serve the API and the dashboard");
+        if node.key.is_some() {
+            output.note(
+                "It is a secret: whoever has it can use the swarm, and read what passes their machine.",
+            );
+        }
+        if let Some(file) = key_file {
+            let file = file.display();
+            output.note(format_args!(
+                "To shut somebody out, delete {file}, start again, and have the others join by the new one."
+            ));
+        }
+        Ok(())
+    }
+}
+
+/// A founder's key, and its file. The key outlasts a restart, and so the invitation does.
+pub fn founders_key(data: Option<&Path>) -> anyhow::Result<(SwarmKey, PathBuf)> {
+    let folder = data.map_or_else(cache_dir, Path::to_owned);
+    // If this fails, so does the next step, with a better message.
+    let _ = fs::create_dir_all(&folder);
+    let file = folder.join("swarm.key");
+    Ok((if file.exists() { SwarmKey::load(&file) } else { SwarmKey::create(&file) }?, file))
+}
+
+/// Says whether others can dial a peer that has started. One that they cannot is told when it has a relay.
+pub fn tell_reach(peer: &Peer, was_dialed: bool, output: Output) {
+    let Ok(socket) = peer.address().0.address.0.parse::<SocketAddr>() else { return };
+    match socket {
+        _ if socket.ip().is_loopback() || peer.join_address() != peer.address() => {}
+        _ if was_dialed => output.note(format_args!("others can dial this machine directly, at {socket}")),
+        SocketAddr::V4(local) if local.ip().is_private() => output.note(format_args!(
+            "only this network can dial {socket}; for friends elsewhere, forward that port on your router, \
+             and give its outside address to --announce"
+        )),
+        _ => output.note(format_args!("others are told to dial {socket}, which nobody has tried yet")),
+    }
+}

@@ -1,0 +1,140 @@
+//! One word that holds all that a friend needs to join a swarm.
+//!
+//! It is `relay1`, and then in base 32 its contents and four bytes of their hash. Letters and digits alone survive
+//! a chat's formatting, and a double click selects them all.
+
+use std::fmt;
+use std::net::SocketAddr;
+use std::str::FromStr;
+
+use data_encoding::BASE32_NOPAD;
+use relay_net::{JoinAddress, JoinTarget, NodeOptions, SwarmKey};
+use relay_protocol::NodeId;
+use serde::{Deserialize, Serialize};
+
+use crate::failure::BadInput;
+
+const PREFIX: &str = "relay";
+/// Of this encoding, and not of the protocol: the nodes themselves say if they differ in that.
+const VERSION: char = '1';
+/// Room for several addresses. A longer text is not decoded, which also bounds how many are dialed.
+const MOST_CHARS: usize = 300;
+const CHECK_BYTES: usize = 4;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Invitation {
+    trust: Trust,
+    model: [u8; 8],
+    sockets: Vec<SocketAddr>,
+}
+
+/// What shows that the right node has answered.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+enum Trust {
+    /// A private swarm's key. Any member may answer, so the invitation outlasts its maker's identity.
+    Key([u8; 32]),
+    /// In a public swarm, the id of the node.
+    Node([u8; 32]),
+}
+
+impl Invitation {
+    /// To the swarm of `node`, through the node `host`, which listens at `sockets`.
+    pub fn new(node: &NodeOptions, host: NodeId, mut sockets: Vec<SocketAddr>) -> Invitation {
+        sockets.dedup();
+        let trust = node.key.map_or(Trust::Node(host.0), |key| Trust::Key(key.to_bytes()));
+        Invitation { trust, model: node.model.info().id.to_le_bytes(), sockets }
+    }
+
+    /// Whether `text` is meant as one. Addresses have a slash or a colon.
+    pub fn is_meant_by(text: &str) -> bool {
+        text.trim_start().starts_with(PREFIX) && !text.contains(['/', ':'])
+    }
+
+    pub fn key(&self) -> Option<SwarmKey> {
+        if let Trust::Key(key) = self.trust { Some(SwarmKey::from_bytes(key)) } else { None }
+    }
+
+    pub fn model_id(&self) -> u64 {
+        u64::from_le_bytes(self.model)
+    }
+
+    pub fn targets(&self) -> impl Iterator<Item = JoinTarget> {
+        self.sockets.iter().map(|&socket| match self.trust {
+            Trust::Key(_) => JoinTarget::from(socket),
+            Trust::Node(id) => JoinTarget::from(&JoinAddress::new(NodeId(id), socket)),
+        })
+    }
+
+    fn decode(letters: &str) -> Option<Invitation> {
+        let bytes = BASE32_NOPAD.decode(letters.to_ascii_uppercase().as_bytes()).ok()?;
+        let (contents, check) = bytes.split_last_chunk::<CHECK_BYTES>()?;
+        let is_whole = blake3::hash(contents).as_bytes().starts_with(check);
+        postcard::from_bytes(contents).ok().filter(|it: &Invitation| is_whole && !it.sockets.is_empty())
+    }
+}
+
+impl fmt::Display for Invitation {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut bytes = postcard::to_stdvec(self).expect("it is plain data");
+        bytes.extend_from_slice(&blake3::hash(&bytes).as_bytes()[..CHECK_BYTES]);
+        write!(f, "{PREFIX}{VERSION}{}", BASE32_NOPAD.encode(&bytes).to_ascii_lowercase())
+    }
+}
+
+/// No error repeats the text, since most of a secret may be in it.
+impl FromStr for Invitation {
+    type Err = BadInput;
+
+    fn from_str(text: &str) -> Result<Invitation, BadInput> {
+        // Mail programs break long lines.
+        let word: String = text.chars().filter(|c| !c.is_whitespace()).take(MOST_CHARS).collect();
+        let problem = match word.strip_prefix(PREFIX).and_then(|rest| rest.split_at_checked(1)) {
+            Some((version, letters)) if version.starts_with(VERSION) => match Invitation::decode(letters) {
+                Some(invitation) => return Ok(invitation),
+                None => "this invitation is cut off or mistyped; copy all of it again",
+            },
+            Some((version, _)) if version.parse::<u8>().is_ok() => {
+                "this invitation was made by a later release of relay; upgrade"
+            }
+            _ => {
+                "that is no invitation, which would begin with `relay1`; an address goes after --join, and a model after --model"
+            }
+        };
+        Err(BadInput(problem.into()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn example() -> Invitation {
+        Invitation {
+            trust: Trust::Key([7; 32]),
+            model: [9; 8],
+            sockets: vec!["192.0.2.1:4001".parse().unwrap()],
+        }
+    }
+
+    #[test]
+    fn it_is_one_short_word_that_survives_a_line_break() {
+        let word = example().to_string();
+        assert!(word.len() < 100 && word.chars().all(|c| c.is_ascii_alphanumeric()));
+        let broken = format!(" {}\n{}\n", &word[..40], &word[40..]);
+        assert_eq!(broken.parse::<Invitation>().unwrap(), example());
+        assert_eq!(example().key().unwrap().to_bytes(), [7; 32]);
+    }
+
+    #[test]
+    fn every_cut_and_every_wrong_letter_is_noticed() {
+        let word = example().to_string();
+        let refusal = |text: &str| text.parse::<Invitation>().unwrap_err().0;
+        for at in 6..word.len() {
+            let other = if word[at..].starts_with('a') { 'b' } else { 'a' };
+            assert!(refusal(&word[..at]).contains("cut off"));
+            assert!(refusal(&format!("{}{other}{}", &word[..at], &word[at + 1..])).contains("mistyped"));
+        }
+        assert!(refusal(&word.replacen('1', "2", 1)).contains("upgrade"));
+        assert!(refusal("relayé").contains("no invitation"));
+    }
+}

@@ -1,0 +1,186 @@
+"""Getting a swarm together, in network namespaces: invitations, the local network, and the home router. All run at once."""
+
+import json
+import os
+import re
+import shutil
+import subprocess
+import sys
+
+import pytest
+from actor import REPORT, write_actor
+from harness import EXAMPLES, PATIENCE, RELAY, TARGET, until
+from world import all_at_once
+
+FETCH = """
+import sys, urllib.request as web
+print(web.urlopen(web.Request(sys.argv[1], headers={"Authorization": "Bearer unused"})).read().decode())
+"""
+
+
+def fails(command, code):
+    command.reader.join(PATIENCE)
+    assert command.child.wait(PATIENCE) == code
+    return command.said()
+
+
+def three_friends_go_from_an_invitation_to_an_agent_s_tool_call_while_one_is_killed(world):
+    actor_folder = write_actor(world.folder / "actor")
+    ada, ben, cy = world.internet.server(), world.internet.server(), world.internet.home(is_punchable=False)
+    founder = world.type(ada, f"serve --invite --model {actor_folder} --name Ada --span 4 --step-ms 60")
+    invitation = founder.latest("invitation")["invitation"]
+    until(lambda: re.search(r"4 of 8 blocks have no holder: [\d.]+ MB more", founder.said()))
+    assert len(invitation) < 100 and "secret" in founder.said() and "shut somebody out" in founder.said()
+
+    victim = world.type(ben, f"serve {invitation} --name Ben --span 4")
+    until(lambda: founder.events("complete") and "dial this machine directly" in victim.said())
+    gateway = world.type(cy, f"gateway {invitation}")
+    url = gateway.latest("ready")["http"]
+    get = lambda path: json.loads(cy.run(sys.executable, "-c", FETCH, f"{url}/{path}"))
+
+    def start_agent():
+        command = [*cy.prefix, sys.executable, EXAMPLES / "openai_agents.py"]
+        return subprocess.Popen(command, env={"PATH": os.environ["PATH"]}, stdout=subprocess.PIPE, text=True)
+
+    def digests(agent):
+        said, responses = agent.communicate(timeout=2 * PATIENCE)[0].splitlines()
+        assert said == "".join(REPORT)
+        return [get(f"v1/responses/{id}")["digest"] for id in responses.split()[1:]]
+
+    # Cy's peer comes only once the agent's answer runs through Ben's, so the kill is sure to break its chain.
+    agent = start_agent()
+    runs_through_ben = lambda peer: peer["peer"] == victim.latest("listening")["peer"] and peer["our_sessions"]
+    until(lambda: any(map(runs_through_ben, get("swarm")["peers"])))
+    victim.child.kill()
+    until(lambda: get("swarm")["activity"]["stalled"])
+    heir = world.type(cy, f"serve {invitation} --name Cy --span 4")
+    disturbed = digests(agent)
+    assert len(disturbed) == 2 and disturbed == digests(start_agent())
+    until(lambda: "reached through Ada" in heir.said())
+
+    options = dict(env={"PATH": os.environ["PATH"], "XDG_CACHE_HOME": world.folder}, text=True, timeout=PATIENCE)
+    chat = subprocess.run([*ben.prefix, RELAY, "chat", invitation], input="Hi\n/seed\n" * 2, capture_output=True, **options)
+    assert chat.stdout == "Hello from a swarm!\n" * 2
+    assert len(set(re.findall(r"seed was (\d+)", chat.stderr))) == 2
+
+
+def an_invitation_outlasts_a_restart_but_not_a_new_key_or_another_model(world):
+    ada, ben = world.internet.server(), world.internet.server()
+
+    def found(model):
+        for command in world.commands:
+            command.child.kill(), command.child.wait()
+        founder = world.type(ada, f"serve --invite --model {model}")
+        founder.latest("serving")
+        return founder.latest("invitation")["invitation"]
+
+    invitation = found("seeded:4")
+    assert "cut off" in (said := fails(world.type(ben, f"chat {invitation[:-9]}"), 2)) and invitation[:30] not in said
+    assert found("seeded:4") == invitation
+    assert world.type(ben, f"generate --join {invitation} --max-tokens 3 Hello").end()["event"] == "done"
+    found("seeded:5")
+    assert "to another model" in fails(world.type(ben, f"status {invitation}"), 2)
+    (world.folder / ada.public_ip / "relay/swarm.key").unlink()
+    assert found("seeded:4") != invitation
+    assert "may have been replaced" in fails(world.type(ben, f"status {invitation}"), 1)
+
+
+def neighbours_find_a_swarm_with_no_address_and_join_only_when_told(world):
+    ada, ben, cy = world.internet.neighbours(3)
+    founder = world.type(ada, "serve --model seeded:8 --span 4 --listen 0.0.0.0:4001")
+    hidden = [world.type(cy, "serve --model seeded:3"), world.type(cy, "serve --model seeded:5 --listen 0.0.0.0:0 --no-mdns")]
+    world.type(cy, "serve --model seeded:6 --invite").latest("invitation")
+    [command.latest("listening") for command in [founder, *hidden]]
+
+    listing = world.type(ben, "nearby")
+    listing.end()
+    assert [found["model"] for found in listing.events("nearby")] == [None, "seeded:8"]
+    assert listing.latest("nearby")["addresses"] == [founder.latest("listening")["address"]]
+    until(lambda: founder.latest("missing")["unheld"] == 4)
+    assert not founder.events("complete")
+    world.type(ben, "serve --nearby")
+    founder.latest("complete")
+
+    world.type(cy, "serve --model seeded:7 --listen 0.0.0.0:0").latest("listening")
+    assert "several swarms" in fails(world.type(ben, "status --nearby"), 2)
+
+
+def a_node_on_loopback_sends_nothing_to_its_network(world):
+    machine = world.internet.home(is_punchable=True)
+    machine.run("nft", "add table ip spy; add chain ip spy out { type filter hook output priority 0; }; add rule ip spy out oifname up0 counter")
+    sent = lambda: int(re.search(r"packets (\d+)", machine.run("nft", "list ruleset"))[1])
+    world.type(machine, "serve --model seeded:4 --invite --listen 127.0.0.1:4001").latest("complete")
+    assert sent() == 0
+    world.type(machine, "serve --model seeded:4 --listen 0.0.0.0:4002").latest("listening")
+    assert sent() > 0
+
+
+MINIUPNPD = shutil.which("miniupnpd", path=f"{TARGET}/miniupnpd/usr/sbin:/usr/sbin")
+# What the router claims as its outside address. miniupnpd refuses all that are set aside for tests, and nothing dials this.
+CLAIMED = "192.175.49.1"
+FORWARDING = """
+flush ruleset
+table inet filter {
+    chain miniupnpd {}
+    chain prerouting_miniupnpd {}
+    chain postrouting_miniupnpd {}
+    chain inward { type nat hook prerouting priority dstnat; jump prerouting_miniupnpd; }
+    chain outward { type nat hook postrouting priority srcnat; oifname up0 masquerade fully-random; }
+    chain itself { type filter hook input priority filter; iifname up0 drop; }
+}
+"""
+
+
+def a_home_router_is_asked_for_a_port_which_is_closed_again(world, protocol, settings):
+    if not MINIUPNPD:
+        pytest.skip("miniupnpd is not installed")
+    server, machine = world.internet.server(), world.internet.home(is_punchable=False)
+    router, config = machine.router, world.folder / "miniupnpd.conf"
+    router.ip("address del 192.168.0.1/32 dev home", "address add 192.168.0.1/24 dev home")
+    router.run("nft", "-f", "-", input=FORWARDING)
+    config.write_text(f"ext_ifname=up0\next_ip={CLAIMED}\nlistening_ip=home\nipv6_disable=yes\nsecure_mode=yes\n{settings}\n")
+    daemon = subprocess.Popen([*router.prefix, MINIUPNPD, "-d", "-f", config, "-P", world.folder / "pid"], stderr=subprocess.DEVNULL)
+    world.internet.processes.append(daemon)
+    until(lambda: re.search(":1900|:5351", router.run("ss", "-uln")))
+
+    invitation = world.type(server, "serve --model seeded:8 --span 0 --invite").latest("invitation")["invitation"]
+    peer = world.type(machine, f"serve {invitation}")
+    assert peer.latest("listening")["address"].startswith(f"/ip4/{machine.public_ip}/")
+    peer.latest("complete")
+    assert world.type(server, f"generate --join {invitation} --max-tokens 3 Hello").end()["event"] == "done"
+    assert f"by {protocol}" in peer.said() and "directly" in peer.said() and not peer.events("circuit")
+    assert "dnat" in router.run("nft", "list chain inet filter prerouting_miniupnpd")
+    peer.child.terminate()
+    peer.end()
+    assert "dnat" not in router.run("nft", "list chain inet filter prerouting_miniupnpd")
+
+    founder = world.type(machine, "serve --model seeded:8 --invite")
+    assert founder.latest("listening")["address"].startswith(f"/ip4/{CLAIMED}/tcp/4001/")
+
+
+def by_upnp(world):
+    a_home_router_is_asked_for_a_port_which_is_closed_again(world, "UPnP", "enable_upnp=yes\nenable_natpmp=no")
+
+
+def by_nat_pmp(world):
+    a_home_router_is_asked_for_a_port_which_is_closed_again(world, "NAT-PMP", "enable_upnp=no\nenable_natpmp=yes")
+
+
+STORIES = [
+    three_friends_go_from_an_invitation_to_an_agent_s_tool_call_while_one_is_killed,
+    an_invitation_outlasts_a_restart_but_not_a_new_key_or_another_model,
+    neighbours_find_a_swarm_with_no_address_and_join_only_when_told,
+    a_node_on_loopback_sends_nothing_to_its_network,
+    by_upnp,
+    by_nat_pmp,
+]
+
+
+@pytest.fixture(scope="module")
+def running(request, tmp_path_factory):
+    yield from all_at_once(request, tmp_path_factory)
+
+
+@pytest.mark.parametrize("story", STORIES)
+def test_getting_together(running, story):
+    running(story)
