@@ -14,8 +14,12 @@ A block of Llama 3.1 8B's shape, with as many key heads as query heads, on one c
 
 | | a decode step | a position of a prefill |
 | --- | --- | --- |
-| Q4_K | 7.0 ms | 2.0 ms |
-| IQ2 and IQ3 | 73 to 77 ms | 2.2 to 2.3 ms |
+| Q4_K | 7 to 10 ms | 2.0 ms |
+| IQ2 | 43 to 44 ms | 2.0 to 2.2 ms |
+| IQ3 | 51 to 54 ms | 2.1 ms |
+
+The first version took 73 to 77 ms. It looked up four magnitudes at a time in the midst of the vector code, and chose the format there too.
+Now each format has its own code, an IQ2 entry takes one look-up, and all of a superblock's are done in one plain loop.
 
 Random models in each of the five formats gave log probabilities within 0.006 of llama.cpp's on the same weights widened to F32.
 llama.cpp's own speed with these formats was not measured. IQ1 is still refused.

@@ -7,12 +7,30 @@ use super::layout::{GROUPS, PAIRS};
 use super::tile::Tile;
 use super::{Format, PANELS, Panels, fetch_ahead};
 use crate::Kernels;
-use crate::line::LANES;
-use crate::line::widen;
-use fearless_simd::{dispatch, i16x32, prelude::*, u32x16};
+use crate::line::{LANES, Line, widen};
+use fearless_simd::{dispatch, i16x32, prelude::*, u8x64, u32x16};
 
-/// ggml's five codebooks, one after another, as `scripts/record-formats.py` writes them.
-const QUADS: &[[u8; 4]] = include_bytes!("codebooks.bin").as_chunks().0;
+/// ggml's five codebooks, one after another, as `scripts/record-formats.py` writes them. An entry has a byte for each magnitude.
+const CODEBOOKS: &[u8] = include_bytes!("codebooks.bin");
+/// IQ2's three come first. Their entries have eight magnitudes, and IQ3's four.
+const IQ2_ENTRIES: usize = 256 + 512 + 1024;
+const IQ2_LEVELS: [u8; 3] = [8, 25, 43];
+
+/// Each entry as one word, so that it takes one look-up. The low halves of an IQ2 entry's bytes name the levels of its first
+/// four magnitudes, and the high halves those of the rest. The length spares a check of each index.
+static ENTRIES: [u32; 4096] = {
+    let (mut entries, mut at) = ([0; 4096], 0);
+    while at < CODEBOOKS.len() {
+        let magnitude = CODEBOOKS[at] as u32;
+        if at < 8 * IQ2_ENTRIES {
+            entries[at / 8] |= (magnitude / 16) << (at % 4 * 8 + at % 8 / 4 * 4);
+        } else {
+            entries[at / 4 - IQ2_ENTRIES] |= magnitude << (at % 4 * 8);
+        }
+        at += 1;
+    }
+    entries
+};
 
 /// The words of a superblock: one for its half float, and then the rest of its bytes.
 pub const fn words(format: Format) -> usize {
@@ -34,21 +52,50 @@ pub fn pack(format: Format, rows: &[&[u8]], words: &mut [Panels]) {
 
 /// Fills `tile` with the weights and the scale of one superblock.
 pub fn unpack(kernels: Kernels, format: Format, tile: &mut Tile, words: &[Panels]) {
-    let step = match format {
-        Format::IQ3_S => 1.0,
-        Format::IQ3_XXS => 0.25,
-        _ => 0.125,
+    let unpack = match format {
+        Format::IQ2_XXS => unpack_as::<{ Format::IQ2_XXS as usize }>,
+        Format::IQ2_XS => unpack_as::<{ Format::IQ2_XS as usize }>,
+        Format::IQ2_S => unpack_as::<{ Format::IQ2_S as usize }>,
+        Format::IQ3_XXS => unpack_as::<{ Format::IQ3_XXS as usize }>,
+        _ => unpack_as::<{ Format::IQ3_S as usize }>,
     };
+    unpack(kernels, tile, words)
+}
+
+fn unpack_as<const FORMAT: usize>(kernels: Kernels, tile: &mut Tile, words: &[Panels]) {
     dispatch!(kernels.0, simd => {
+        let format = const { Format::ALL[FORMAT] };
+        let (step, entries_a_group) = match format {
+            Format::IQ3_S => (1.0, 8),
+            Format::IQ3_XXS => (0.25, 8),
+            _ => (0.125, 4),
+        };
         fetch_ahead(simd, words);
         for panel in 0..PANELS {
             tile.scales[0][panel].store(widen(words[0][panel].load_words(simd)) * step);
-            let stored = Stored { simd, words: &words[1..], panel };
-            for group in 0..GROUPS {
-                stored.group(format, group).write(&mut tile.weights[group], panel);
+            let stored = Stored { simd, words: &words[1..const { self::words(Format::ALL[FORMAT]) }], panel };
+            let entries = &mut tile.entries.as_flattened_mut()[..GROUPS * entries_a_group];
+            for (group, places) in entries.chunks_exact_mut(entries_a_group).enumerate() {
+                for (entry, line) in places.iter_mut().enumerate() {
+                    line.store(stored.place(format, group, entry).bitcast());
+                }
+            }
+            look_up(entries);
+            for (group, entries) in entries.chunks_exact(entries_a_group).enumerate() {
+                stored.group(format, group, entries).write(&mut tile.weights[group], panel);
             }
         }
     })
+}
+
+/// Replaces places with what is there. It is kept apart from the vector code, so that it stays plain loads.
+#[inline(never)]
+fn look_up(lines: &mut [Line]) {
+    for line in lines {
+        for word in &mut line.0 {
+            *word = f32::from_bits(ENTRIES[word.to_bits() as usize % ENTRIES.len()]);
+        }
+    }
 }
 
 /// The bits of a superblock that follow its half float, for the 16 outputs of a panel.
@@ -71,11 +118,20 @@ struct Group<S: Simd> {
 
 impl<S: Simd> Stored<'_, S> {
     #[inline(always)]
-    fn group(self, format: Format, group: usize) -> Group<S> {
+    fn group(self, format: Format, group: usize, entries: &[Line]) -> Group<S> {
+        let levels = const {
+            let [low, middle, high] = IQ2_LEVELS;
+            u32::from_le_bytes([low, middle, high, 0])
+        };
+        let levels: u8x64<S> = u32x16::splat(self.simd, levels).bitcast();
         let mut magnitudes = [u32x16::splat(self.simd, 0); 8];
-        for (eighth, quads) in magnitudes.as_chunks_mut::<2>().0.iter_mut().enumerate() {
-            let places = self.places(format, group, eighth);
-            *quads = [look_up(places[0]), look_up(places[1])];
+        for (quad, magnitudes) in magnitudes.iter_mut().enumerate() {
+            *magnitudes = if entries.len() == 8 {
+                entries[quad].load_words(self.simd)
+            } else {
+                let codes = entries[quad / 2].load_words(self.simd) >> (quad as u32 % 2 * 4) & 0x0303_0303;
+                levels.swizzle_dyn_within_blocks(codes.bitcast::<u8x64<S>>()).bitcast()
+            };
         }
         let (signs, scale_at, scale_step) = match format {
             Format::IQ2_XXS => (self.even_signs(64 * group + 32, 7), 64 * group + 60, 0),
@@ -87,27 +143,19 @@ impl<S: Simd> Stored<'_, S> {
         Group { magnitudes, signs, scales: [self.bits(scale_at, 4), self.bits(scale_at + scale_step, 4)] }
     }
 
-    /// Where in [`QUADS`] the magnitudes of eight weights are.
+    /// Where in [`ENTRIES`] one of a group's four or eight is.
     #[inline(always)]
-    fn places(self, format: Format, group: usize, eighth: usize) -> [u32x16<S>; 2] {
-        let at = 64 * group + 16 * eighth;
-        let first = match format {
-            Format::IQ2_XXS => self.bits(64 * group + 8 * eighth, 8) << 1,
-            Format::IQ2_XS => (self.bits(at, 9) << 1) + 512,
+    fn place(self, format: Format, group: usize, entry: usize) -> u32x16<S> {
+        let low = self.bits(64 * group + 8 * entry, 8);
+        match format {
+            Format::IQ2_XXS => low,
+            Format::IQ2_XS => self.bits(64 * group + 16 * entry, 9) + 256,
             Format::IQ2_S => {
-                let high = self.bits(512 + 8 * group + 2 * eighth, 2);
-                ((self.bits(32 * group + 8 * eighth, 8) | high << 8) << 1) + 1536
+                (self.bits(32 * group + 8 * entry, 8) | self.bits(512 + 8 * group + 2 * entry, 2) << 8) + 768
             }
-            Format::IQ3_XXS => return [self.bits(at, 8) + 3584, self.bits(at + 8, 8) + 3584],
-            _ => {
-                let high = 512 + 8 * group + 2 * eighth;
-                return [
-                    (self.bits(at, 8) | self.bits(high, 1) << 8) + 3840,
-                    (self.bits(at + 8, 8) | self.bits(high + 1, 1) << 8) + 3840,
-                ];
-            }
-        };
-        [first, first + 1]
+            Format::IQ3_XXS => low + 1792,
+            _ => (low | self.bits(512 + 8 * group + entry, 1) << 8) + 2048,
+        }
     }
 
     /// 32 signs from four fields of seven, `step` bits apart. Each eighth sign makes the number of minuses even.
@@ -144,13 +192,4 @@ impl<S: Simd> Group<S> {
             weights[panel].store(((unsigned ^ minus) - minus).bitcast());
         }
     }
-}
-
-#[inline(always)]
-fn look_up<S: Simd>(places: u32x16<S>) -> u32x16<S> {
-    let mut quads: [u32; LANES] = places.into();
-    for quad in &mut quads {
-        *quad = u32::from_le_bytes(QUADS[(*quad as usize).min(QUADS.len() - 1)]);
-    }
-    u32x16::load_array(places.simd, quads)
 }

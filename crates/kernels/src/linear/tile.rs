@@ -4,7 +4,7 @@ use super::format::specialise;
 use super::layout::{GROUPS, Layout, PAIRS, Plane, Scales};
 use super::{Format, PANELS, Panels, codebook, fetch_ahead};
 use crate::Kernels;
-use crate::line::widen;
+use crate::line::{Line, widen};
 use fearless_simd::{dispatch, i16x32, i32x16, prelude::*, u8x64, u32x16};
 
 /// One superblock of a slab. A weight is `weights * scales + minimums * offsets`, where a *run* of groups
@@ -19,6 +19,8 @@ pub struct Tile {
     /// Floats, for each run.
     pub scales: [Panels; GROUPS],
     pub offsets: [Panels; GROUPS],
+    /// Where [`codebook::unpack`] looks up one panel's entries.
+    pub entries: [[Line; 8]; GROUPS],
 }
 
 impl Tile {
