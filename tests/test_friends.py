@@ -16,6 +16,11 @@ FETCH = """
 import sys, urllib.request as web
 print(web.urlopen(web.Request(sys.argv[1], headers={"Authorization": "Bearer unused"})).read().decode())
 """
+UNTIL_A_TOKEN = """
+import sys, time, urllib.request as web
+while b"relay_gateway_tokens_total 0" in web.urlopen(sys.argv[1]).read():
+    time.sleep(0.02)
+"""
 
 
 def fails(command, code):
@@ -27,9 +32,10 @@ def fails(command, code):
 def three_friends_go_from_an_invitation_to_an_agent_s_tool_call_while_one_is_killed(world):
     actor_folder = write_actor(world.folder / "actor")
     ada, ben, cy = world.internet.server(), world.internet.server(), world.internet.home(is_punchable=False)
-    founder = world.type(ada, f"serve --invite --model {actor_folder} --name Ada --span 4 --step-ms 60")
+    founder = world.type(ada, f"serve --invite --model {actor_folder} --name Ada --span 4 --step-ms 100")
     invitation = founder.latest("invitation")["invitation"]
     until(lambda: re.search(r"4 of 8 blocks have no holder: [\d.]+ MB more", founder.said()))
+    assert founder.events("missing")[0]["unheld"] - founder.events("missing")[0]["loading"] == 4
     assert len(invitation) < 100 and "secret" in founder.said() and "shut somebody out" in founder.said()
 
     victim = world.type(ben, f"serve {invitation} --name Ben --span 4")
@@ -47,15 +53,15 @@ def three_friends_go_from_an_invitation_to_an_agent_s_tool_call_while_one_is_kil
         assert said == "".join(REPORT)
         return [get(f"v1/responses/{id}")["digest"] for id in responses.split()[1:]]
 
-    # Cy's peer comes only once the agent's answer runs through Ben's, so the kill is sure to break its chain.
+    # Cy's peer comes only once the tool call has begun through Ben's, so the kill is sure to break its chain.
     agent = start_agent()
-    runs_through_ben = lambda peer: peer["peer"] == victim.latest("listening")["peer"] and peer["our_sessions"]
-    until(lambda: any(map(runs_through_ben, get("swarm")["peers"])))
+    cy.run(sys.executable, "-c", UNTIL_A_TOKEN, f"{url}/metrics")
     victim.child.kill()
     until(lambda: get("swarm")["activity"]["stalled"])
     heir = world.type(cy, f"serve {invitation} --name Cy --span 4")
     disturbed = digests(agent)
     assert len(disturbed) == 2 and disturbed == digests(start_agent())
+    assert get("swarm")["activity"]["repairs"] >= 1
     until(lambda: "reached through Ada" in heir.said())
 
     options = dict(env={"PATH": os.environ["PATH"], "XDG_CACHE_HOME": world.folder}, text=True, timeout=PATIENCE)

@@ -130,6 +130,7 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     let offer = Offer::of(&options);
     let is_public = (listen.is_some() || swarm.is_invited()) && !args.die_with_parent;
     let door = if is_public { Door::open(&mut options, &args.lan, output).await } else { Door::default() };
+    let holds_blocks = budget::length(options.holding) > 0;
     let is_probed = options.announce.is_none() && !node.join.is_empty();
     let peer = Peer::start(options).await?;
     memory.pin_place(&peer)?;
@@ -168,12 +169,20 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     // Its own table is the freshest that it can ask, and is there when nobody else is.
     let watched = NodeOptions { join: [&[peer.address().clone()], &node.join[..]].concat(), ..node.clone() };
     let watch = Watch::start(&watched)?;
+    let monitor = peer.monitor();
+    let tell_gaps = async {
+        // Until it has chosen its blocks, they would count as missing.
+        while holds_blocks && monitor.report().await.is_some_and(|report| report.advert.span.is_empty()) {
+            tokio::time::sleep(REVIEW_EVERY).await;
+        }
+        watch.tell_gaps(output).await
+    };
     let contribution = Contribution::new(args.report_every, output);
     let result = tokio::select! {
         result = follow(peer, fetches, signals, contribution, memory, node.key, output) => result,
         error = twin => Err(error),
         // `relay up` looks at its swarm itself.
-        Err(error) = watch.tell_gaps(output), if !args.die_with_parent => Err(error.into()),
+        Err(error) = tell_gaps, if !args.die_with_parent => Err(error.into()),
         () = door.keep_open() => Ok(()),
     };
     door.close().await;

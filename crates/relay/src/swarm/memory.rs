@@ -82,8 +82,7 @@ impl Memory {
     /// Without its key, a private swarm's peer would offer the swarm's weights to anyone.
     pub fn check_key(&self, key: Option<SwarmKey>) -> anyhow::Result<()> {
         let needs_key = self.is_binding && self.pin.as_ref().is_some_and(|pin| pin.is_private);
-        let advice =
-            "--data belongs to a private swarm; give its invitation or --swarm-key, or another --data";
+        let advice = "--data belongs to a private swarm; give its invitation or --swarm-key, --invite if you founded it so, or another --data";
         ensure!(key.is_some() || !needs_key, BadInput(advice.into()));
         Ok(())
     }
