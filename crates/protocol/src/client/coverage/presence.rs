@@ -1,0 +1,147 @@
+//! When each peer is known to have been there.
+//!
+//! A peer that keeps answering was *present* from its first answer until the last question that it answered. The swarm was
+//! *whole* at any instant at which each block had a holder present.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+
+use crate::limits::{HOLE_NOTICE, LONGEST_SILENCE, NOTABLE_DELAY, UNUSUAL_DELAY};
+use crate::routing::holes;
+use crate::{NodeId, Span, Time};
+
+#[derive(Default)]
+pub(in crate::client) struct Presences {
+    peers: FxHashMap<NodeId, Presence>,
+    /// How many answers there have been.
+    answers: u64,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Presence {
+    pub span: Span,
+    /// When its first answer came after a silence.
+    since: Time,
+    /// When the latest question was sent that it has answered.
+    pub until: Time,
+    answered: Time,
+    is_broken: bool,
+    /// When it last owed an answer for much longer than usual. It may have been away meanwhile, too briefly to be suspected.
+    pause: (Time, Time),
+    least_round_trip: Duration,
+}
+
+impl Presence {
+    /// One answer shows no instant, since it is not known when the peer gave it.
+    pub fn needs_second_answer(&self) -> bool {
+        self.until < self.since
+    }
+
+    fn covers(&self, at: Time) -> bool {
+        (self.since..=self.until).contains(&at) && (at <= self.pause.0 || self.pause.1 <= at)
+    }
+
+    /// Without another answer by then, the peer has been silent.
+    fn lapses(&self) -> Time {
+        self.answered + LONGEST_SILENCE + 2 * self.least_round_trip
+    }
+}
+
+impl Presences {
+    /// Notes that a peer served `span` when it answered a question that was sent at `asked`.
+    pub fn on_answer(&mut self, now: Time, peer: NodeId, span: Span, asked: Time) {
+        let old = self.peers.get(&peer);
+        let least_round_trip = old.map_or(Duration::MAX, |old| old.least_round_trip).min(now - asked);
+        let unbroken = old.filter(|&&old| {
+            !old.is_broken && now <= Presence { least_round_trip, ..old }.lapses() && old.span.covers(span)
+        });
+        let (since, until) = unbroken.map_or((now, asked), |old| (old.since, old.until.max(asked)));
+        let mut pause = unbroken.map_or_else(Default::default, |old| old.pause);
+        if now - asked > 2 * least_round_trip + UNUSUAL_DELAY {
+            // All that was asked during one pause is answered at once.
+            pause = (if now - pause.1 < NOTABLE_DELAY { pause.0.min(asked) } else { asked }, now);
+        }
+        self.answers += 1;
+        let presence =
+            Presence { span, since, until, answered: now, is_broken: false, pause, least_round_trip };
+        self.peers.insert(peer, presence);
+    }
+
+    /// Notes that a peer has missed a deadline, so that its next answer begins a new presence.
+    pub fn on_suspect(&mut self, peer: NodeId) {
+        self.peers.entry(peer).and_modify(|presence| presence.is_broken = true);
+    }
+
+    pub fn expire(&mut self, now: Time) {
+        self.peers.retain(|_, presence| now < presence.lapses() + HOLE_NOTICE);
+    }
+
+    pub(super) fn answers(&self) -> u64 {
+        self.answers
+    }
+
+    /// The peers that had yet to fall silent `at` that time, the latest to be asked first.
+    pub(super) fn present(&self, at: Time) -> Vec<(NodeId, Presence)> {
+        let mut present: Vec<_> =
+            self.peers.iter().filter(|(_, it)| at <= it.lapses()).map(|(&id, &it)| (id, it)).collect();
+        present.sort_unstable_by_key(|&(id, presence)| (Reverse(presence.until), id));
+        present
+    }
+
+    /// Whether holders of all `blocks` are still answering, however late. In a hole that does not last.
+    pub(super) fn are_answering(&self, now: Time, blocks: Span) -> bool {
+        let answering = self.peers.values().filter(|it| now - it.answered < LONGEST_SILENCE);
+        holes(blocks, answering.map(|it| it.span)).is_empty()
+    }
+
+    /// The latest instant at which each of `blocks` had a holder present.
+    pub(super) fn whole_at(&self, blocks: Span) -> Option<Time> {
+        let mut instants: Vec<_> = self.peers.values().flat_map(|it| [it.until, it.pause.0]).collect();
+        instants.sort_unstable_by_key(|&at| Reverse(at));
+        instants.into_iter().find(|&at| {
+            let present = self.peers.values().filter(|presence| presence.covers(at));
+            holes(blocks, present.map(|presence| presence.span)).is_empty()
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const ALL: Span = Span::new(0, 8);
+
+    fn at(ms: u64) -> Time {
+        Time::ZERO + Duration::from_millis(ms)
+    }
+
+    /// Has the holder of one half of the blocks answer a ping every 500 ms of `period`.
+    fn answer(presences: &mut Presences, half: u8, period: std::ops::RangeInclusive<u64>) {
+        let span = Span::new(4 * u16::from(half), 4 * u16::from(half) + 4);
+        for asked in period.step_by(500) {
+            presences.on_answer(at(asked + 20), NodeId([half; 32]), span, at(asked));
+        }
+    }
+
+    #[test]
+    fn the_swarm_was_whole_until_its_first_holder_fell_silent() {
+        let mut presences = Presences::default();
+        answer(&mut presences, 0, 0..=4000);
+        assert_eq!(presences.whole_at(ALL), None);
+        answer(&mut presences, 1, 0..=1500);
+        assert_eq!(presences.whole_at(ALL), Some(at(1500)));
+    }
+
+    #[test]
+    fn a_hole_that_moves_to_other_blocks_is_still_the_same_hole() {
+        let mut presences = Presences::default();
+        answer(&mut presences, 0, 0..=500);
+        answer(&mut presences, 1, 0..=3000);
+        answer(&mut presences, 0, 3000..=6000);
+        assert_eq!(presences.whole_at(ALL), None);
+        answer(&mut presences, 1, 5500..=6000);
+        assert_eq!(presences.whole_at(ALL), Some(at(6000)));
+    }
+}

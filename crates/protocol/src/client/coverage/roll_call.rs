@@ -1,0 +1,124 @@
+//! Whom to ask about blocks for which nobody has answered, as a pure function of what has become of their holders.
+//!
+//! A question that is under way is as good as a new one, whoever sent it and why. So a session's own polls and specs usually
+//! leave nobody to ask, and a late answer never brings a further question. Only a missed one does.
+
+use crate::Span;
+use crate::routing::holes;
+
+/// A peer whose advert names some of the blocks.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Holder {
+    pub span: Span,
+    pub answer: Answer,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Answer {
+    /// It has not been asked, and would probably answer.
+    Likely,
+    /// It has not been asked, but is loading, is reported down, or lies among peers that have fallen silent.
+    Unlikely,
+    /// It owes an answer that may yet come.
+    Awaited,
+    Missed,
+}
+
+#[derive(Debug, Default, PartialEq)]
+pub(super) struct RollCall {
+    /// The indices of the holders to ask, the likeliest first.
+    pub ask: Vec<usize>,
+    /// The blocks whose known holders have had their chance.
+    pub silent: Vec<Span>,
+    /// The blocks for which other holders should be searched.
+    pub doubtful: Vec<Span>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Tally {
+    likely: usize,
+    awaited: usize,
+    missed: usize,
+}
+
+/// Keeps a question under way for each block of `gaps`, and two where a holder has missed one. `holders` come in the order in
+/// which they should be asked. One block without a holder is a hole, so `in_a_hurry` the scarcest alone has all its holders asked.
+pub(super) fn roll_call(gaps: &[Span], holders: &[Holder], in_a_hurry: bool) -> RollCall {
+    let Some(all) = gaps.iter().copied().reduce(Span::hull) else { return RollCall::default() };
+    let mut tallies = vec![None; usize::from(all.end)];
+    gaps.iter().for_each(|gap| tallies[gap.indices()].fill(Some(Tally::default())));
+    for holder in holders {
+        for tally in tallies[holder.span.intersect(all).indices()].iter_mut().flatten() {
+            tally.likely += usize::from(holder.answer == Answer::Likely);
+            tally.awaited += usize::from(holder.answer == Answer::Awaited);
+            tally.missed += usize::from(holder.answer == Answer::Missed);
+        }
+    }
+    let lacking = |it: Tally| (1 + usize::from(it.missed > 0)).saturating_sub(it.awaited);
+    let mut wanted: Vec<usize> = tallies.iter().map(|tally| tally.map_or(0, lacking)).collect();
+    let hope = |tally: &Tally| tally.likely + tally.awaited;
+    let is_doubtful = |tally: &Tally| hope(tally) == 0 || in_a_hurry && tally.missed > 0;
+    let doubted = tallies
+        .iter()
+        .zip(&mut wanted)
+        .filter_map(|(tally, wanted)| Some((tally.filter(is_doubtful)?, wanted)));
+    if let Some((_, wanted)) = doubted.min_by_key(|(tally, _)| hope(tally)) {
+        *wanted = usize::MAX;
+    }
+    let is_wanted = |&index: &usize| {
+        holders[index].answer != Answer::Awaited && take(&mut wanted, holders[index].span.intersect(all))
+    };
+    let blocks_that = |is_so: &dyn Fn(&Tally) -> bool| {
+        let others = all.blocks().filter(|&block| !tallies[usize::from(block)].as_ref().is_some_and(is_so));
+        holes(all, others.map(|block| Span::new(block, block + 1)))
+    };
+    RollCall {
+        ask: (0..holders.len()).filter(is_wanted).collect(),
+        silent: blocks_that(&|tally| hope(tally) == 0),
+        doubtful: blocks_that(&is_doubtful),
+    }
+}
+
+/// Whether a holder of `span` is `wanted` for some block. If so, one fewer is wanted for each.
+pub(super) fn take(wanted: &mut [usize], span: Span) -> bool {
+    let counts = &mut wanted[span.indices()];
+    let is_wanted = counts.iter().any(|&count| count > 0);
+    counts.iter_mut().for_each(|count| *count = count.saturating_sub(1));
+    is_wanted
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Answer::*;
+    use super::*;
+
+    const FRONT: Span = Span::new(0, 4);
+    const BACK: Span = Span::new(4, 8);
+
+    fn call(front: &[Answer], back: &[Answer], in_a_hurry: bool) -> RollCall {
+        let front = front.iter().map(|&answer| Holder { span: FRONT, answer });
+        let holders: Vec<_> = front.chain(back.iter().map(|&answer| Holder { span: BACK, answer })).collect();
+        roll_call(&[FRONT.hull(BACK)], &holders, in_a_hurry)
+    }
+
+    #[test]
+    fn an_answer_that_is_only_late_brings_no_further_question() {
+        for in_a_hurry in [false, true] {
+            assert_eq!(call(&[Likely, Awaited], &[Likely, Awaited], in_a_hurry), RollCall::default());
+        }
+    }
+
+    #[test]
+    fn a_missed_answer_brings_two_questions_and_in_a_hurry_all_for_the_scarcest_block() {
+        let (front, back) = ([Likely, Likely, Likely, Likely, Missed], [Likely, Likely, Likely, Missed]);
+        assert_eq!(call(&front, &back, false).ask, [0, 1, 5, 6]);
+        assert_eq!(call(&front, &back, true).ask, [0, 1, 5, 6, 7, 8]);
+    }
+
+    #[test]
+    fn blocks_are_silent_only_once_no_holder_is_likely_to_answer() {
+        assert_eq!(call(&[Missed, Likely], &[Missed, Awaited], true).silent, []);
+        assert_eq!(call(&[Missed, Likely], &[Missed, Unlikely], false).silent, [BACK]);
+        assert_eq!(call(&[], &[Likely], false).silent, [FRONT]);
+    }
+}
