@@ -4,6 +4,9 @@
 //! time at which it would finish if all clients shared the resource equally, and the lowest tag goes first. So a short
 //! job passes a long one, a long one is never starved, a client gains nothing by queueing more, and jobs finish one
 //! after another instead of all crawling.
+//!
+//! Repairs are different, since all have the same time from their start. Those of ordinary length go in the order of their
+//! coming, so that a quote holds however many shorter replays follow.
 
 use crate::{Class, NodeId};
 
@@ -11,6 +14,9 @@ const CLASSES: usize = Class::Background as usize + 1;
 /// A job does not wait behind its own client's if they are this many times as long. A gateway's warm standby would
 /// otherwise take over only after its other sessions' whole replays.
 const PASSES_OWN_JOB: f32 = 32.0;
+/// Repairs that take between these two count as equally long. A shorter one is a warm standby's, and delays nobody much. A longer
+/// one has more time, in proportion to its length.
+const ORDINARY_REPAIR_MS: std::ops::RangeInclusive<f32> = 100.0..=1500.0;
 
 pub(crate) struct Scheduler<K> {
     /// For each class, in the order of their tags.
@@ -22,6 +28,8 @@ struct Job<K> {
     key: K,
     client: NodeId,
     tag: f64,
+    /// The virtual time at which its client's next job may begin.
+    frees_client: f64,
     left_ms: f32,
 }
 
@@ -43,9 +51,11 @@ impl<K: Copy + PartialEq> Scheduler<K> {
     /// Queues a job that is expected to take `cost_ms`.
     pub fn push(&mut self, class: Class, client: NodeId, key: K, cost_ms: f32) {
         // Every waiting decode step joins the next batch, so their order does not matter.
-        let tag = if class == Class::Decode { 0.0 } else { self.tag(class, client, cost_ms) };
-        let queue = &mut self.queues[class as usize];
-        queue.insert(queue.partition_point(|job| job.tag <= tag), Job { key, client, tag, left_ms: cost_ms });
+        let (tag, frees_client) =
+            if class == Class::Decode { (0.0, 0.0) } else { self.tags(class, client, cost_ms) };
+        let (queue, job) =
+            (&mut self.queues[class as usize], Job { key, client, tag, frees_client, left_ms: cost_ms });
+        queue.insert(queue.partition_point(|job| job.tag <= tag), job);
     }
 
     pub fn remove(&mut self, class: Class, key: K) {
@@ -86,7 +96,7 @@ impl<K: Copy + PartialEq> Scheduler<K> {
 
     /// How much queued work would be done before a new job of `cost_ms` is: the basis of admission control.
     pub fn quote_ms(&self, class: Class, client: NodeId, cost_ms: f32) -> f32 {
-        let tag = self.tag(class, client, cost_ms);
+        let (tag, _) = self.tags(class, client, cost_ms);
         let ahead = self.queues[class as usize].iter().filter(|job| job.tag <= tag);
         self.queues[..class as usize].iter().flatten().chain(ahead).map(|job| job.left_ms).sum()
     }
@@ -107,10 +117,19 @@ impl<K: Copy + PartialEq> Scheduler<K> {
             .sum()
     }
 
-    fn tag(&self, class: Class, client: NodeId, cost_ms: f32) -> f64 {
+    /// A new job's [`Job::tag`] and [`Job::frees_client`].
+    fn tags(&self, class: Class, client: NodeId, cost_ms: f32) -> (f64, f64) {
         let is_ahead = |job: &&Job<K>| job.client == client && job.left_ms <= PASSES_OWN_JOB * cost_ms;
-        let own = self.queues[class as usize].iter().filter(is_ahead).map(|job| job.tag);
-        own.fold(self.virtual_ms[class as usize], f64::max) + f64::from(cost_ms)
+        let own = self.queues[class as usize].iter().filter(is_ahead).map(|job| job.frees_client);
+        let start = own.fold(self.virtual_ms[class as usize], f64::max);
+        let (&shortest_ms, &longest_ms) = (ORDINARY_REPAIR_MS.start(), ORDINARY_REPAIR_MS.end());
+        let (counted_ms, charged_ms) = match class {
+            Class::Repair if cost_ms > shortest_ms => {
+                (cost_ms.max(longest_ms), shortest_ms.max(cost_ms - longest_ms))
+            }
+            _ => (cost_ms, cost_ms),
+        };
+        (start + f64::from(counted_ms), start + f64::from(charged_ms))
     }
 }
 
@@ -163,6 +182,24 @@ mod tests {
             finish_one(&mut scheduler) == 's'
         });
         assert_eq!(passed.count(), 18);
+    }
+
+    #[test]
+    fn a_replay_is_passed_by_a_warm_standby_s_few_rows_but_not_by_a_shorter_replay() {
+        let mut scheduler = Scheduler::new();
+        push(&mut scheduler, 1, 'h', 30_000);
+        for (owner, name, cost) in [(2, 'a', 1200), (3, 'b', 300), (4, 'w', 10)] {
+            push(&mut scheduler, owner, name, cost);
+        }
+        assert_eq!((0..4).map(|_| finish_one(&mut scheduler)).collect::<String>(), "wabh");
+    }
+
+    #[test]
+    fn a_client_that_queues_many_replays_still_gets_one_turn_in_each_round() {
+        let mut scheduler = Scheduler::new();
+        (0..3).for_each(|_| push(&mut scheduler, 1, 'g', 1000));
+        push(&mut scheduler, 2, 'm', 1000);
+        assert_eq!((0..4).map(|_| finish_one(&mut scheduler)).collect::<String>(), "gmgg");
     }
 
     #[test]

@@ -34,8 +34,14 @@ impl Rogue {
                     subscription,
                     wants_marker: true,
                 };
-                let demand =
-                    Demand { length: 1, expected_length: 1, pace_ms: 1.0, rank: 0, max_queue_ms: 0.0 };
+                let demand = Demand {
+                    length: 1,
+                    expected_length: 1,
+                    pace_ms: 1.0,
+                    rank: 0,
+                    max_queue_ms: 0.0,
+                    owed_rows: 0,
+                };
                 let (role, class) = (Role::Active, Class::Repair);
                 let spec = ReplicaSpec {
                     id,

@@ -18,7 +18,14 @@ impl Rogue {
         for advert in due.cloned().collect::<Vec<_>>() {
             let demand = |part: u32| {
                 let length = (advert.cache_positions / part).clamp(1, self.config.model.context);
-                Demand { length, expected_length: length, pace_ms: 1.0, rank: u64::MAX, max_queue_ms: 9e8 }
+                Demand {
+                    length,
+                    expected_length: length,
+                    pace_ms: 1.0,
+                    rank: u64::MAX,
+                    max_queue_ms: 9e8,
+                    owed_rows: 0,
+                }
             };
             let mut messages =
                 vec![Message::Starving(Starving { span: advert.span, demand: demand(PARTS[2]) })];

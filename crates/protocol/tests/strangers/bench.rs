@@ -225,7 +225,14 @@ pub fn node_config(id: NodeId, bootstrap: Vec<Contact>) -> NodeConfig {
 }
 
 pub fn demand(positions: u32) -> Demand {
-    Demand { length: positions, expected_length: positions, pace_ms: 333.0, rank: 1, max_queue_ms: 10_000.0 }
+    Demand {
+        length: positions,
+        expected_length: positions,
+        pace_ms: 333.0,
+        rank: 1,
+        max_queue_ms: 10_000.0,
+        owed_rows: 0,
+    }
 }
 
 pub fn message(spec: &ReplicaSpec) -> Message {
