@@ -14,9 +14,12 @@ const CLASSES: usize = Class::Background as usize + 1;
 /// A job does not wait behind its own client's if they are this many times as long. A gateway's warm standby would
 /// otherwise take over only after its other sessions' whole replays.
 const PASSES_OWN_JOB: f32 = 32.0;
-/// Repairs that take between these two count as equally long. A shorter one is a warm standby's, and delays nobody much. A longer
-/// one has more time, in proportion to its length.
-const ORDINARY_REPAIR_MS: std::ops::RangeInclusive<f32> = 100.0..=1500.0;
+/// A shorter repair is a warm standby's few rows, which delay nobody much. A longer one has more time than the 10 s of all others,
+/// in proportion to its length.
+const ORDINARY_REPAIR_MS: std::ops::RangeInclusive<f32> = 100.0..=5000.0;
+/// How long an ordinary repair lets the short ones pass, and the share of its length for which it lets shorter ones of its like.
+const REPAIR_YIELDS_MS: f32 = 1500.0;
+const REPAIR_YIELDS_SHARE: f32 = 1.0 / 16.0;
 
 pub(crate) struct Scheduler<K> {
     /// For each class, in the order of their tags.
@@ -125,7 +128,8 @@ impl<K: Copy + PartialEq> Scheduler<K> {
         let (&shortest_ms, &longest_ms) = (ORDINARY_REPAIR_MS.start(), ORDINARY_REPAIR_MS.end());
         let (counted_ms, charged_ms) = match class {
             Class::Repair if cost_ms > shortest_ms => {
-                (cost_ms.max(longest_ms), shortest_ms.max(cost_ms - longest_ms))
+                let excess_ms = (cost_ms - longest_ms).max(0.0);
+                (REPAIR_YIELDS_MS + REPAIR_YIELDS_SHARE * cost_ms + excess_ms, shortest_ms + excess_ms)
             }
             _ => (cost_ms, cost_ms),
         };
@@ -188,9 +192,11 @@ mod tests {
     fn a_replay_is_passed_by_a_warm_standby_s_few_rows_but_not_by_a_shorter_replay() {
         let mut scheduler = Scheduler::new();
         push(&mut scheduler, 1, 'h', 30_000);
-        for (owner, name, cost) in [(2, 'a', 1200), (3, 'b', 300), (4, 'w', 10)] {
-            push(&mut scheduler, owner, name, cost);
-        }
+        push(&mut scheduler, 2, 'a', 3000);
+        scheduler
+            .serve(Class::Repair, |(name, _)| if name == 'a' { Turn::Used(400.0) } else { Turn::NoRoom });
+        push(&mut scheduler, 3, 'b', 300);
+        push(&mut scheduler, 4, 'w', 10);
         assert_eq!((0..4).map(|_| finish_one(&mut scheduler)).collect::<String>(), "wabh");
     }
 

@@ -19,7 +19,9 @@ pub(super) struct Wait {
     pub holdup: Holdup,
     /// For how long every block has had a holder, and the user has not been told that capacity is short.
     pub repairable_for: Duration,
-    /// Whether the user has last been told so. Each new plan of an overdue repair must not take that back.
+    /// The queue that its peers now quote, if since its last token it has been refused or has met a queue or a full link.
+    pub queue: Option<Duration>,
+    /// Whether the user has last been told that capacity is short. Each new plan of an overdue repair must not take that back.
     pub was_short_of_capacity: bool,
 }
 
@@ -63,13 +65,18 @@ pub(super) fn slow_after(deadline_ms: f32, idle_token_ms: f32) -> Duration {
 pub(super) fn reason(wait: Wait) -> Stall {
     match wait.holdup {
         Holdup::Hole(blocks) => Stall::NoHolder(blocks),
-        Holdup::Repair(..) if wait.repairable_for < LONGEST_REPAIR => Stall::Repairing,
-        Holdup::Repair(_, alone)
-            if wait.repairable_for < alone.mul_f32(SLOW_REPAIR) && !wait.was_short_of_capacity =>
-        {
-            Stall::Repairing
+        Holdup::Repair(blocks, alone) => {
+            let in_time = if wait.was_short_of_capacity {
+                LONGEST_REPAIR
+            } else {
+                LONGEST_REPAIR.max(alone.mul_f32(SLOW_REPAIR))
+            };
+            // A shortage that it has met stays the cause of this wait, though the queue has drained.
+            let queue = wait.queue.or(wait.was_short_of_capacity.then_some(Duration::ZERO));
+            let is_held_up = queue.is_some_and(|queue| wait.repairable_for + queue >= in_time);
+            if is_held_up { Stall::Capacity(blocks) } else { Stall::Repairing }
         }
-        holdup => Stall::Capacity(holdup.blocks()),
+        Holdup::Refused { blocks, .. } | Holdup::Slow(blocks) => Stall::Capacity(blocks),
     }
 }
 
@@ -118,15 +125,21 @@ mod tests {
     }
 
     #[test]
-    fn a_long_replay_is_a_repair_and_a_short_one_that_takes_long_is_short_of_capacity() {
-        let after_20_s = |alone| {
+    fn a_long_replay_is_a_repair_and_a_short_one_that_waits_long_in_a_queue_is_short_of_capacity() {
+        let after = |waited, alone, queue: Option<u64>| {
             reason(Wait {
                 holdup: Holdup::Repair(BLOCKS, seconds(alone)),
-                repairable_for: seconds(20),
+                repairable_for: seconds(waited),
+                queue: queue.map(seconds),
                 was_short_of_capacity: false,
             })
         };
-        assert_eq!([after_20_s(60), after_20_s(1)], [Stall::Repairing, Stall::Capacity(BLOCKS)]);
+        assert_eq!(
+            [after(20, 60, Some(1)), after(20, 1, Some(1))],
+            [Stall::Repairing, Stall::Capacity(BLOCKS)]
+        );
+        assert_eq!([after(3, 1, Some(1)), after(3, 1, Some(9))], [Stall::Repairing, Stall::Capacity(BLOCKS)]);
+        assert_eq!(after(600, 1, None), Stall::Repairing, "time alone shows no shortage");
     }
 
     #[test]

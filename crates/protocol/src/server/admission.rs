@@ -10,6 +10,7 @@ use rustc_hash::FxHashMap;
 
 use super::grant::Growth;
 use super::kv_store::{Ignore, KvStore};
+use super::reserve::LEAST_RESERVE;
 use crate::limits::{CONTENTION_MEMORY, DEFAULTER_MEMORY, STARVING_LEASE, UNPROVEN_STARVING};
 use crate::*;
 
@@ -23,14 +24,8 @@ const MOST_DEFAULTS_PER_ADDRESS: f32 = 16.0;
 const DEFAULTERS_OF_AN_ATTACK: usize = 2;
 /// Belief in strangers who say that they starve comes back this many times more slowly than it is used up.
 const BELIEF_RETURNS: u32 = 20;
-/// The share of the KV cache that newcomers leave free: at least, when all holders are full, and at most.
-const LEAST_RESERVE: f32 = 0.04;
-const CROWDED_RESERVE: f32 = 0.3;
-const MOST_RESERVE: f32 = 0.35;
 /// Long work bears a queue of this many times its own length.
 const BEARABLE_QUEUE: f32 = 2.0;
-/// This many holders keep room for the sessions of the largest. Fewer would have to stay half empty.
-const HOLDERS_TO_SPARE_ONE: usize = 3;
 
 pub(super) struct Admission {
     capacity: u32,
@@ -261,26 +256,6 @@ impl Admission {
     }
 }
 
-/// The share of its KV cache that a holder of `span` keeps for the sessions of holders that may be lost. While the
-/// other holders have room, a fast peer is better full.
-pub(super) fn reserve_share(span: Span, holders: &[&Advert]) -> f32 {
-    let for_block = |block| {
-        let (mut count, mut total, mut used, mut largest) = (0, 0.0, 0.0, 0.0_f32);
-        for holder in holders.iter().filter(|holder| holder.span.contains(block)) {
-            let cache = holder.cache_positions as f32;
-            (count, total, largest) = (count + 1, total + cache, largest.max(cache));
-            used += (cache - holder.load.spare_positions as f32).max(0.0);
-        }
-        let total = f32::max(total, 1.0);
-        if count < HOLDERS_TO_SPARE_ONE {
-            0.0
-        } else {
-            (largest / total).max(CROWDED_RESERVE * (used / total).powi(2))
-        }
-    };
-    span.blocks().map(for_block).fold(LEAST_RESERVE, f32::max).min(MOST_RESERVE)
-}
-
 #[cfg(test)]
 mod tests {
     use std::cmp::Reverse;
@@ -334,7 +309,7 @@ mod tests {
 
     #[test]
     fn a_conversation_s_next_turn_may_use_the_reserve_that_its_pages_are_in() {
-        let admission = Admission { reserve_share: MOST_RESERVE, ..Admission::new(1000) };
+        let admission = Admission { reserve_share: 0.35, ..Admission::new(1000) };
         let check = |is_continued| {
             admission.check(&half_full(500), &Applicant { is_continued, ..applicant(Class::Prefill, 400, 0) })
         };

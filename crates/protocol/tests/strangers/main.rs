@@ -11,6 +11,7 @@ mod circuits;
 mod eviction;
 mod forks;
 mod gossip;
+mod herds;
 mod known_answers;
 mod not_finite;
 mod rings;

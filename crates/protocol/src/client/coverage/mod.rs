@@ -9,6 +9,7 @@
 
 mod presence;
 mod roll_call;
+mod watch;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,11 +18,12 @@ use rustc_hash::FxHashMap;
 
 use self::presence::Presences;
 use self::roll_call::{Answer, Holder, roll_call, take};
-use super::Shared;
-use crate::health::Outage;
+use self::watch::Watch;
+use crate::health::{EventLoopLag, FailureDetector, Outage};
 use crate::limits::{HOLE_NOTICE, LONGEST_LAG_SLACK, ROLL_CALL_PERIOD, UNUSUAL_DELAY, WHOLE_FOR};
+use crate::membership::Membership;
 use crate::routing::holes;
-use crate::*;
+use crate::{Advert, NodeId, PeerState, Span, Time};
 
 /// A holder that is unlikely to answer is asked after those that are up to this many times as far away.
 const UNLIKELY: u32 = 4;
@@ -32,8 +34,10 @@ const PROOF_ROUND_TRIPS: u32 = 5;
 #[derive(Default)]
 pub(super) struct Coverage {
     pub presences: Presences,
-    /// By the end of the blocks that are needed, since a tap needs only the first few.
-    watches: FxHashMap<u16, Watch>,
+    /// By the end of the blocks that are needed, since a tap needs only the first few. Each with the answers that it has seen.
+    watches: FxHashMap<u16, (Watch, u64)>,
+    /// When the budget last kept a likely holder from being asked.
+    rationed_at: Option<Time>,
     /// When a link of three quarters of the downlink's speed would have carried all that has lately come.
     busy_until: Time,
 }
@@ -49,21 +53,24 @@ pub(super) struct Query {
     pub is_told: bool,
 }
 
-#[derive(Clone, Copy, Default)]
-struct Watch {
-    /// The latest instant at which the blocks are known to have been whole.
-    whole_at: Time,
-    /// The blocks for which nobody was last seen to answer, and when holders had last had their chance.
-    lacking: Option<Span>,
-    silent_at: Option<Time>,
-    /// When the budget last kept a likely holder from being asked.
-    rationed_at: Option<Time>,
-    /// Since when sessions have been asking without a break, and when one last did. Nothing could be proved while none
-    /// asked, or while the client was frozen.
-    asked: (Time, Time),
-    last_round: Time,
-    /// How many answers `whole_at` takes into account.
-    answers: u64,
+/// What else the client knows.
+#[derive(Clone, Copy)]
+pub(super) struct View<'a> {
+    pub membership: &'a Membership,
+    pub detector: &'a FailureDetector,
+    pub lag: &'a EventLoopLag,
+    pub far_round_trip: Duration,
+}
+
+/// What the client should ask now.
+#[derive(Default)]
+pub(super) struct Questions {
+    /// Peers that are present, and should go on answering.
+    pub witnesses: Vec<Arc<Advert>>,
+    /// Holders of blocks that have no witness, and whether each is likely to answer.
+    pub candidates: Vec<(Arc<Advert>, bool)>,
+    /// Blocks for which other holders should be searched.
+    pub searches: Vec<Span>,
 }
 
 impl Coverage {
@@ -72,153 +79,123 @@ impl Coverage {
         self.busy_until = (self.busy_until.max(now) + took * 4 / 3).min(now + WHOLE_FOR + took);
     }
 
-    /// Whether the proof may only be held up by queues: rows fill the client's downlink, or holders are still answering.
-    fn is_congested(&self, now: Time, blocks: Span) -> bool {
-        self.busy_until - now > WHOLE_FOR / 2 || self.presences.are_answering(now, blocks)
-    }
-}
-
-/// The hole that a session waits in, if there is one. The session must keep asking, from [`WHOLE_FOR`] into its wait.
-pub(super) fn find_hole(now: Time, shared: &mut Shared, query: Query) -> Option<Span> {
-    let Query { blocks, since, .. } = query;
-    let mut watch = shared.coverage.watches.get(&blocks.end).copied().unwrap_or_default();
-    let (began, last) = watch.asked;
-    watch.asked = (if now - last > 2 * WHOLE_FOR { now.saturating_sub(WHOLE_FOR) } else { began }, now);
-    let is_due = now - watch.last_round >= ROLL_CALL_PERIOD && now - since.max(watch.whole_at) >= WHOLE_FOR;
-    // An answer that has only just come must not be too late to count.
-    let is_close =
-        (HOLE_NOTICE - WHOLE_FOR..HOLE_NOTICE + WHOLE_FOR).contains(&watch.unproven_for(now, since));
-    let presences = &shared.coverage.presences;
-    if (is_due || is_close) && presences.answers() > watch.answers {
-        watch.whole_at = watch.whole_at.max(presences.whole_at(blocks).unwrap_or_default());
-        watch.answers = presences.answers();
-    }
-    if is_due {
-        watch.run_round(now, shared, query);
-    }
-    shared.coverage.watches.insert(blocks.end, watch);
-    watch.hole(now, shared, query)
-}
-
-impl Watch {
-    fn unproven_for(&self, now: Time, since: Time) -> Duration {
-        now - since.max(self.whole_at).max(self.asked.0)
+    pub fn is_downlink_full(&self, now: Time) -> bool {
+        self.busy_until - now > WHOLE_FOR / 2
     }
 
-    fn hole(&self, now: Time, shared: &Shared, query: Query) -> Option<Span> {
-        // A late timer must not make the notice late.
-        let patience = query.patience - shared.lag.slack().min(LONGEST_LAG_SLACK) / 2;
-        let is_unproven =
-            self.unproven_for(now, query.since) >= patience.max(PROOF_ROUND_TRIPS * shared.far_round_trip);
-        let could_prove = !shared.lag.is_busy() && self.rationed_at.is_none_or(|at| now - at > HOLE_NOTICE);
-        let is_silent = self.silent_at.is_some_and(|at| {
-            self.last_round - at < if query.is_told { WHOLE_FOR } else { ROLL_CALL_PERIOD }
-        });
-        let is_hole = is_unproven
-            && (is_silent || could_prove)
-            && (query.is_told || !shared.lag.is_deaf() && !shared.coverage.is_congested(now, query.blocks));
-        is_hole.then(|| self.lacking.unwrap_or(query.blocks))
+    pub fn on_rationed(&mut self, now: Time) {
+        self.rationed_at = Some(now);
     }
 
-    fn run_round(&mut self, now: Time, shared: &mut Shared, query: Query) {
-        self.last_round = now;
-        let unproven_for = self.unproven_for(now, query.since);
-        if unproven_for < WHOLE_FOR {
-            return (self.lacking, self.silent_at) = (None, None);
+    /// What to ask for a waiting session, which must keep calling this from [`WHOLE_FOR`] into its wait.
+    pub fn questions(&mut self, now: Time, view: View<'_>, query: Query) -> Questions {
+        let (watch, answers) = self.watches.entry(query.blocks.end).or_default();
+        watch.on_asked(now);
+        let is_due = watch.is_round_due(now, query.since);
+        if (is_due || watch.is_close(now, query.since)) && self.presences.answers() > *answers {
+            watch.on_whole(self.presences.whole_at(query.blocks).unwrap_or_default());
+            *answers = self.presences.answers();
         }
-        let mut gaps = keep_witnesses(now, shared, query.blocks);
-        // Holders of other blocks may be late for a moment, so the blocks that have been lacking all along are named.
-        let still = |gaps: &[Span]| {
-            self.lacking.and_then(|old| Some(gaps.iter().find(|gap| gap.overlaps(old))?.intersect(old)))
-        };
+        let unproven_for = watch.unproven_for(now, query.since);
+        if is_due && unproven_for < WHOLE_FOR {
+            watch.on_idle_round(now);
+        }
+        if !is_due || unproven_for < WHOLE_FOR {
+            return Questions::default();
+        }
+        let (witnesses, mut gaps) = view.witnesses(now, &self.presences, query.blocks);
         // While a reported hole lasts the other blocks do not matter, so waiting in it costs next to nothing.
         if let Some(hole) =
-            still(&gaps).filter(|_| query.is_told && self.silent_at.is_some_and(|at| now - at < WHOLE_FOR))
+            watch.still_lacking(&gaps).filter(|_| query.is_told && watch.was_silent(WHOLE_FOR))
         {
             gaps = vec![hole];
         }
-        let in_a_hurry = unproven_for >= HOLE_NOTICE / 3 + shared.lag.slack().min(LONGEST_LAG_SLACK);
-        let (adverts, holders): (Vec<_>, Vec<_>) = holders_of(now, shared, &gaps).into_iter().unzip();
+        let in_a_hurry = unproven_for >= HOLE_NOTICE / 3 + view.lag.slack().min(LONGEST_LAG_SLACK) / 2;
+        let (adverts, holders): (Vec<_>, Vec<_>) = view.holders(now, &gaps).into_iter().unzip();
         let call = roll_call(&gaps, &holders, in_a_hurry);
-        self.lacking = still(&call.silent)
-            .or(call.silent.first().copied())
-            .or(still(&gaps))
-            .or(self.lacking.filter(|_| query.is_told || gaps.is_empty()))
-            .or(gaps.first().copied());
-        self.silent_at = if call.silent.is_empty() { self.silent_at } else { Some(now) };
-        for index in call.ask {
-            if holders[index].answer != Answer::Likely {
-                shared.explore_silent(now, &adverts[index], !query.is_told);
-            } else if !shared.explore(now, &adverts[index], true) {
-                self.rationed_at = Some(now);
-            }
+        watch.on_round(now, &gaps, &call.silent, query.is_told);
+        let candidate = |index: usize| (adverts[index].clone(), holders[index].answer == Answer::Likely);
+        Questions {
+            witnesses,
+            candidates: call.ask.into_iter().map(candidate).collect(),
+            searches: call.doubtful,
         }
-        // A search goes to every shard, so it leaves out blocks whose known holders will probably answer.
-        if !shared.is_bootstrapping() {
-            call.doubtful.into_iter().for_each(|blocks| shared.discovery.find_holders(now, blocks));
+    }
+
+    /// The hole that the session waits in, if there is one.
+    pub fn hole(&self, now: Time, view: View<'_>, query: Query) -> Option<Span> {
+        let (watch, _) = self.watches.get(&query.blocks.end)?;
+        // A late timer must not make the notice late.
+        let patience = query.patience - view.lag.slack().min(LONGEST_LAG_SLACK) / 2;
+        if watch.unproven_for(now, query.since) < patience.max(PROOF_ROUND_TRIPS * view.far_round_trip) {
+            return None;
         }
+        let could_prove = !view.lag.is_busy() && self.rationed_at.is_none_or(|at| now - at > HOLE_NOTICE);
+        let is_hole = if query.is_told {
+            could_prove || watch.was_silent(WHOLE_FOR)
+        } else {
+            // The proof may only be held up by queues. In a hole, neither full links nor late answers last.
+            let is_congested = self.is_downlink_full(now) || self.presences.are_answering(now, query.blocks);
+            (could_prove || watch.was_silent(Duration::ZERO)) && !is_congested && !view.lag.is_deaf()
+        };
+        is_hole.then(|| watch.lacking().unwrap_or(query.blocks))
     }
 }
 
-/// Sees that one peer which is present goes on answering for each of `blocks`, and returns the blocks that have none.
-fn keep_witnesses(now: Time, shared: &mut Shared, blocks: Span) -> Vec<Span> {
-    let (slack, mut wanted) = (shared.lag.slack(), vec![1; usize::from(blocks.end)]);
-    let mut witnessed = Vec::new();
-    for (id, presence) in shared.coverage.presences.present(now.saturating_sub(slack)) {
-        let Some(advert) = shared.discovery.membership().advert(id).cloned() else { continue };
-        if !has_missed(now, shared, id) && take(&mut wanted, presence.span.intersect(blocks)) {
-            witnessed.push(presence.span);
-            // A peer that a session polls needs no ping, and a late client proves nothing anyway.
-            let is_unpolled = now - presence.until >= WHOLE_FOR + ROLL_CALL_PERIOD + slack;
-            if is_unpolled || presence.needs_second_answer() && !shared.lag.is_busy() {
-                shared.ping(now, &advert);
+impl View<'_> {
+    /// Picks a peer that is present for each of `blocks`. Returns those that need a ping, and the blocks that have none.
+    fn witnesses(&self, now: Time, presences: &Presences, blocks: Span) -> (Vec<Arc<Advert>>, Vec<Span>) {
+        let (slack, mut wanted) = (self.lag.slack(), vec![1; usize::from(blocks.end)]);
+        let (mut due, mut witnessed) = (Vec::new(), Vec::new());
+        for (id, presence) in presences.present(now.saturating_sub(slack)) {
+            let Some(advert) = self.membership.advert(id) else { continue };
+            if !self.has_missed(now, id) && take(&mut wanted, presence.span.intersect(blocks)) {
+                witnessed.push(presence.span);
+                // A peer that a session polls needs no ping, and a late client proves nothing anyway.
+                let is_unpolled = now - presence.until >= WHOLE_FOR + ROLL_CALL_PERIOD + slack;
+                if is_unpolled || presence.needs_second_answer() && !self.lag.is_busy() {
+                    due.push(advert.clone());
+                }
             }
         }
+        (due, holes(blocks, witnessed.into_iter()))
     }
-    holes(blocks, witnessed.into_iter())
-}
 
-/// The holders of `gaps` that owe an answer or may be asked for one, and those that have missed one. The likeliest to answer
-/// soon come first, and suspects take turns at the end.
-fn holders_of(now: Time, shared: &Shared, gaps: &[Span]) -> Vec<(Arc<Advert>, Holder)> {
-    let Some(all) = gaps.iter().copied().reduce(Span::hull) else { return Vec::new() };
-    let (outage, detector) = (shared.detector.outage(now), &shared.detector);
-    let known = shared.discovery.membership().possible_holders(all);
-    let mut holders: Vec<_> = known
-        .filter(|advert| gaps.iter().any(|gap| gap.overlaps(advert.span)))
-        .map(|advert| {
-            (advert.clone(), Holder { span: advert.span, answer: answer(now, shared, &outage, advert) })
-        })
-        .collect();
-    holders.sort_by_cached_key(|(advert, holder)| {
+    /// The holders of `gaps`. The likeliest to answer soon come first, and suspects take turns at the end.
+    fn holders(&self, now: Time, gaps: &[Span]) -> Vec<(&Arc<Advert>, Holder)> {
+        let Some(all) = gaps.iter().copied().reduce(Span::hull) else { return Vec::new() };
+        let (outage, known) = (self.detector.outage(now), self.membership.possible_holders(all));
+        let mut holders: Vec<_> = known
+            .filter(|advert| gaps.iter().any(|gap| gap.overlaps(advert.span)))
+            .map(|advert| (advert, Holder { span: advert.span, answer: self.answer(now, &outage, advert) }))
+            .collect();
+        holders.sort_by_cached_key(|(advert, holder)| {
+            let id = advert.contact.id;
+            let (is_resting, round_trips) = match holder.answer {
+                Answer::Likely => (false, u32::from(!self.detector.is_connected(now, id))),
+                _ => (!self.detector.wants_probe(now, id), UNLIKELY),
+            };
+            (holder.answer == Answer::Missed, is_resting, round_trips * self.membership.round_trip(id), id)
+        });
+        holders
+    }
+
+    fn answer(&self, now: Time, outage: &Outage, advert: &Advert) -> Answer {
         let id = advert.contact.id;
-        let wait = if detector.is_connected(now, id) { Duration::ZERO } else { shared.round_trip(advert) };
-        let wait = if holder.answer == Answer::Likely { wait } else { UNLIKELY * shared.round_trip(advert) };
-        (
-            holder.answer == Answer::Missed,
-            !detector.wants_probe(now, id) && holder.answer != Answer::Likely,
-            wait,
-            id,
-        )
-    });
-    holders
-}
-
-fn answer(now: Time, shared: &Shared, outage: &Outage, advert: &Advert) -> Answer {
-    let id = advert.contact.id;
-    match advert.state {
-        _ if has_missed(now, shared, id) => Answer::Missed,
-        PeerState::Loading | PeerState::Gone => Answer::Unlikely,
-        _ if shared.detector.is_expecting(id) => Answer::Awaited,
-        _ if shared.discovery.membership().is_reported_down(id) => Answer::Unlikely,
-        _ if outage.doubt(id, advert.coordinates) > 0.0 => Answer::Unlikely,
-        _ => Answer::Likely,
+        match advert.state {
+            _ if self.has_missed(now, id) => Answer::Missed,
+            PeerState::Loading | PeerState::Gone => Answer::Unlikely,
+            _ if self.detector.is_expecting(id) => Answer::Awaited,
+            _ if self.membership.is_reported_down(id) => Answer::Unlikely,
+            _ if outage.doubt(id, advert.coordinates) > 0.0 => Answer::Unlikely,
+            _ => Answer::Likely,
+        }
     }
-}
 
-/// Whether a peer is a suspect, or owes an answer that would usually have come. Its deadline allows for the slowest answers, and
-/// may be much later. The client's own lateness does not count, so it never makes the client ask more.
-fn has_missed(now: Time, shared: &Shared, id: NodeId) -> bool {
-    let usual = 2 * shared.far_round_trip + UNUSUAL_DELAY + shared.lag.slack() / 4;
-    shared.detector.is_suspect(id) || shared.detector.owes_for(now, id) >= usual
+    /// Whether a peer is a suspect, or owes an answer that would usually have come. Its deadline allows for the slowest answers,
+    /// and may be much later. The client's own lateness does not count, so it never makes the client ask more.
+    fn has_missed(&self, now: Time, id: NodeId) -> bool {
+        let usual = 2 * self.far_round_trip + UNUSUAL_DELAY + self.lag.slack() / 4;
+        self.detector.is_suspect(id) || self.detector.owes_for(now, id) >= usual
+    }
 }

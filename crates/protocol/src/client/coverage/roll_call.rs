@@ -6,6 +6,9 @@
 use crate::Span;
 use crate::routing::holes;
 
+/// The likeliest holders are asked first. Once so many have missed, the rest will hardly answer, and a late client cannot ask them all.
+const ENOUGH_MISSED: usize = 8;
+
 /// A peer whose advert names some of the blocks.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Holder {
@@ -74,7 +77,7 @@ pub(super) fn roll_call(gaps: &[Span], holders: &[Holder], in_a_hurry: bool) -> 
     };
     RollCall {
         ask: (0..holders.len()).filter(is_wanted).collect(),
-        silent: blocks_that(&|tally| hope(tally) == 0),
+        silent: blocks_that(&|tally| hope(tally) == 0 || tally.missed >= ENOUGH_MISSED),
         doubtful: blocks_that(&is_doubtful),
     }
 }
@@ -120,5 +123,6 @@ mod tests {
         assert_eq!(call(&[Missed, Likely], &[Missed, Awaited], true).silent, []);
         assert_eq!(call(&[Missed, Likely], &[Missed, Unlikely], false).silent, [BACK]);
         assert_eq!(call(&[], &[Likely], false).silent, [FRONT]);
+        assert_eq!(call(&[Likely], &[[Likely; 8], [Missed; 8]].concat(), false).silent, [BACK]);
     }
 }

@@ -184,6 +184,12 @@ impl Verifier {
         }
     }
 
+    /// The longest of its pipelines' [queues](Pipeline::queue). A lack of holders that it may use is a shortage too.
+    pub fn queue(&self, now: Time, shared: &Shared) -> Option<std::time::Duration> {
+        let lack = (self.lacks_witness() || self.is_undecided()).then_some(std::time::Duration::ZERO);
+        self.sides.iter().filter_map(|side| side.pipeline.queue(now, shared)).max().or(lack)
+    }
+
     /// A pipeline takes holders that it may not use for full ones. Its user should know better.
     pub fn explain(&self, shared: &Shared, error: GenerateError) -> GenerateError {
         match (error, (0..self.sides.len()).find_map(|index| self.starved(shared, index))) {

@@ -1,0 +1,106 @@
+//! For how long the swarm has not been seen whole, and whether that amounts to a hole.
+
+use std::time::Duration;
+
+use crate::limits::{HOLE_NOTICE, ROLL_CALL_PERIOD, WHOLE_FOR};
+use crate::{Span, Time};
+
+#[derive(Default)]
+pub(super) struct Watch {
+    /// The latest instant at which the blocks are known to have been whole.
+    whole_at: Time,
+    /// Since when sessions have been asking without a break, and when one last did. Nothing could be proved while none
+    /// asked, or while the client was frozen.
+    asked: (Time, Time),
+    last_round: Time,
+    /// The blocks for which nobody was last seen to answer.
+    lacking: Option<Span>,
+    /// The last round in which the holders of some block had all had their chance.
+    silent_at: Option<Time>,
+}
+
+impl Watch {
+    pub fn on_asked(&mut self, now: Time) {
+        let (began, last) = self.asked;
+        self.asked = (if now - last > 2 * WHOLE_FOR { now.saturating_sub(WHOLE_FOR) } else { began }, now);
+    }
+
+    pub fn on_whole(&mut self, at: Time) {
+        self.whole_at = self.whole_at.max(at);
+    }
+
+    /// For how long a session that has waited `since` then has seen no sign of a whole swarm.
+    pub fn unproven_for(&self, now: Time, since: Time) -> Duration {
+        now - since.max(self.whole_at).max(self.asked.0)
+    }
+
+    pub fn is_round_due(&self, now: Time, since: Time) -> bool {
+        now - self.last_round >= ROLL_CALL_PERIOD && now - since.max(self.whole_at) >= WHOLE_FOR
+    }
+
+    /// Whether the verdict is so near that an answer which has only just come must not wait for the next round.
+    pub fn is_close(&self, now: Time, since: Time) -> bool {
+        (HOLE_NOTICE - WHOLE_FOR..HOLE_NOTICE + WHOLE_FOR).contains(&self.unproven_for(now, since))
+    }
+
+    /// Takes a round that found the swarm to have been whole a moment ago.
+    pub fn on_idle_round(&mut self, now: Time) {
+        (self.last_round, self.lacking, self.silent_at) = (now, None, None);
+    }
+
+    /// Takes the `gaps` for which nobody answers, and the parts of them that are `silent`. Holders of other blocks may be late for a
+    /// moment, so the blocks that have been lacking all along are named. A hole that `is_told` is renamed only for a silent one.
+    pub fn on_round(&mut self, now: Time, gaps: &[Span], silent: &[Span], is_told: bool) {
+        self.lacking = (self.still_lacking(silent).or(silent.first().copied()))
+            .or(self.still_lacking(gaps))
+            .or(self.lacking.filter(|_| is_told || gaps.is_empty()))
+            .or(gaps.first().copied());
+        self.silent_at = if silent.is_empty() { self.silent_at } else { Some(now) };
+        self.last_round = now;
+    }
+
+    pub fn lacking(&self) -> Option<Span> {
+        self.lacking
+    }
+
+    /// The part of the blocks that were lacking that lies in one of `gaps`.
+    pub fn still_lacking(&self, gaps: &[Span]) -> Option<Span> {
+        let old = self.lacking?;
+        Some(gaps.iter().find(|gap| gap.overlaps(old))?.intersect(old))
+    }
+
+    /// Whether some block's holders had all had their chance, in the latest round or less than `before` it.
+    pub fn was_silent(&self, before: Duration) -> bool {
+        self.silent_at.is_some_and(|at| self.last_round - at <= before)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn at(ms: u64) -> Time {
+        Time::ZERO + Duration::from_millis(ms)
+    }
+
+    #[test]
+    fn time_in_which_nobody_asked_does_not_count() {
+        let mut watch = Watch::default();
+        (1000..=3000).step_by(250).for_each(|ms| watch.on_asked(at(ms)));
+        watch.on_whole(at(500));
+        assert_eq!(watch.unproven_for(at(3000), at(0)), Duration::from_millis(2500));
+        watch.on_asked(at(9000));
+        assert_eq!(watch.unproven_for(at(9000), at(0)), WHOLE_FOR);
+    }
+
+    #[test]
+    fn a_hole_keeps_its_name_while_other_holders_are_only_late() {
+        let (mut watch, front, back) = (Watch::default(), Span::new(0, 2), Span::new(4, 8));
+        watch.on_round(at(0), &[front, back], &[back], false);
+        watch.on_round(at(100), &[front], &[], true);
+        assert_eq!(watch.lacking(), Some(back));
+        assert!(watch.was_silent(WHOLE_FOR) && !watch.was_silent(Duration::ZERO));
+        watch.on_round(at(200), &[front], &[front], true);
+        assert_eq!(watch.lacking(), Some(front));
+    }
+}

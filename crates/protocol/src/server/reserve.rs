@@ -1,0 +1,105 @@
+//! How much of its KV cache a peer keeps from newcomers, so that the loss of a block's largest holder could still be repaired in
+//! time. It is a pure function of the holders' adverts, and each holder keeps the same share.
+//!
+//! The holders that would be left need the KV cache for the lost one's sessions. They also need the links and the compute to replay
+//! those that have no standby, and there are more of those the fuller the swarm is.
+
+use crate::limits::LONGEST_REPAIR;
+use crate::spec::STANDBYS_FILL;
+use crate::time::to_ms;
+use crate::{Advert, Coordinates, Span};
+
+/// Even a sole holder keeps this much, for forecasts that turn out wrong.
+pub(super) const LEAST_RESERVE: f32 = 0.04;
+/// The largest holder is spared in full if it has up to this many times the KV cache of all the others. Beyond that it counts more and
+/// more as a sole holder, or one stranger's advert of a tiny or a huge cache would close the swarm.
+const MOST_SPARED: f32 = 2.0;
+/// A herd's replays never spread evenly, so only this share of the holders' spare rate is counted on.
+const USABLE_RATE: f32 = 0.5;
+
+/// The share of its KV cache that `own` keeps free. The `holders` of its blocks include itself.
+pub(super) fn reserve_share(own: &Advert, holders: &[&Advert], position_bytes: u32) -> f32 {
+    let is_near = |other: &Advert| {
+        own.coordinates
+            .zip(other.coordinates)
+            .is_none_or(|(a, b): (Coordinates, _)| a.apart(&b) < a.height + b.height)
+    };
+    let for_block = |block| {
+        let all: Vec<&Advert> = holders.iter().copied().filter(|it| it.span.contains(block)).collect();
+        // Sessions are repaired in their own region if it has another holder.
+        let near: Vec<&Advert> = all.iter().copied().filter(|it| is_near(it)).collect();
+        for_cache(&all).max(for_replays(if near.len() > 1 { &near } else { &all }, position_bytes))
+    };
+    own.span.blocks().map(for_block).fold(LEAST_RESERVE, f32::max)
+}
+
+fn for_cache(holders: &[&Advert]) -> f32 {
+    let caches = || holders.iter().map(|it| it.cache_positions as f32);
+    let (total, largest) = (caches().sum::<f32>(), caches().fold(0.0, f32::max));
+    largest.min(MOST_SPARED * (total - largest)) / total.max(1.0)
+}
+
+fn for_replays(holders: &[&Advert], position_bytes: u32) -> f32 {
+    let used = |it: &Advert| it.cache_positions.saturating_sub(it.load.spare_positions) as f32;
+    let Some(&lost) = holders.iter().max_by(|a, b| used(a).total_cmp(&used(b))).filter(|_| holders.len() > 1)
+    else {
+        return 0.0;
+    };
+    let fill = holders.iter().map(|it| used(it)).sum::<f32>()
+        / holders.iter().map(|it| it.cache_positions as f32).sum::<f32>().max(1.0);
+    let uncovered = (2.0 - STANDBYS_FILL / fill).clamp(0.0, 1.0);
+    let length = used(lost) / f32::from(lost.load.sessions.max(1));
+    let replayed_rows = |it: &&Advert| {
+        let (send_ms, compute_ms) = (it.link.up_ms(position_bytes), row_ms(it, lost.span, length));
+        let in_time_ms = to_ms(LONGEST_REPAIR).max(2.0 * length * send_ms.max(compute_ms));
+        let decode_share = it.load.steps_per_s / 1e3 * row_ms(it, it.span, length);
+        let rate = ((1.0 - it.load.uplink_share) / send_ms).min((1.0 - decode_share).max(0.0) / compute_ms);
+        USABLE_RATE * rate * in_time_ms
+    };
+    let others = holders.iter().filter(|it| it.contact.id != lost.contact.id);
+    let strain = uncovered * used(lost) / others.map(replayed_rows).sum::<f32>().max(1.0);
+    // The fill at which the replays would just be in time, were all else to stay as it is.
+    if strain > 0.0 { (1.0 - fill / strain).min(1.0 - STANDBYS_FILL / 2.0) } else { 0.0 }
+}
+
+/// What one row of a replay of `length` takes through the part of `blocks` that `holder` could take over.
+fn row_ms(holder: &Advert, blocks: Span, length: f32) -> f32 {
+    holder.load.cost.rows_ms(holder.span.intersect(blocks), length as u32 / 2, 1)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Link, Load};
+
+    /// The reserve of the first of some holders of the same blocks, each with a cache that is so full.
+    fn reserve(caches: &[u32], fill: f32, up_mbit: f32) -> f32 {
+        let holder = |(nth, &cache_positions): (usize, &u32)| {
+            let advert = Advert::idle(nth as u8, Span::new(0, 8), 1.0);
+            let spare_positions = ((1.0 - fill) * cache_positions as f32) as u32;
+            let sessions = ((cache_positions - spare_positions) / 600) as u16;
+            let load = Load { spare_positions, sessions, ..advert.load };
+            Advert { cache_positions, load, link: Link { up_mbit, down_mbit: up_mbit }, ..advert }
+        };
+        let holders: Vec<Advert> = caches.iter().enumerate().map(holder).collect();
+        (100.0 * reserve_share(&holders[0], &holders.iter().collect::<Vec<_>>(), 16384)).round()
+    }
+
+    #[test]
+    fn holders_keep_the_cache_for_the_sessions_of_the_largest_and_a_sole_one_does_not() {
+        let caches: [&[u32]; 4] = [&[8000], &[8000; 2], &[4000, 8000], &[8000; 5]];
+        assert_eq!(caches.map(|caches| reserve(caches, 0.0, 100.0)), [4.0, 50.0, 67.0, 20.0]);
+    }
+
+    #[test]
+    fn a_stranger_s_tiny_or_huge_cache_closes_no_peer() {
+        assert_eq!([1, u32::MAX].map(|claim| reserve(&[8000, claim], 0.0, 100.0)), [4.0; 2]);
+    }
+
+    #[test]
+    fn once_standbys_no_longer_fit_the_links_must_carry_the_replays() {
+        let caches = [65_000; 10];
+        assert_eq!([reserve(&caches, 0.35, 20.0), reserve(&caches, 0.6, 1000.0)], [10.0; 2]);
+        assert!(reserve(&caches, 0.6, 100.0) > 40.0);
+    }
+}

@@ -1,0 +1,42 @@
+//! All the sessions of a lost peer turn to its replacement at once.
+
+use relay_protocol::*;
+
+use crate::bench::*;
+
+/// Each takes 0.79 s of the peer's uplink.
+const ROWS: u32 = 600;
+
+impl Bench {
+    /// A warm standby is called on, and its client says how many of its outputs the next hop lacks.
+    fn call_on(&mut self, client: NodeId, mut spec: ReplicaSpec, owed_rows: u32) -> Option<u32> {
+        self.wait(0.001);
+        ((spec.role, spec.class), spec.demand.owed_rows, spec.demand.max_queue_ms) =
+            (REPAIR, owed_rows, 2000.0);
+        self.give(client, &spec).map(|status| status.queue_ms / 100)
+    }
+}
+
+#[test]
+fn replays_count_in_quotes_from_when_they_are_announced() {
+    let mut bench = Bench::new();
+    let quotes = [1, 2, 3, 4].map(|client| {
+        let spec = bench.spec(ROWS, REPAIR);
+        bench.call_on(node(client), spec, ROWS)
+    });
+    assert!(matches!(quotes, [Some(0), Some(7..=9), Some(15..=19), None]), "{quotes:?}");
+}
+
+#[test]
+fn a_later_replay_does_not_lengthen_a_quote_and_one_that_is_never_asked_for_is_forgotten() {
+    let mut bench = Bench::new();
+    let specs =
+        [1, 2, 3].map(|client| (node(client), bench.open(node(client), ROWS, STANDBY, ROWS).unwrap()));
+    let [first, second, third] =
+        specs.map(|(client, spec)| move |bench: &mut Bench, rows| bench.call_on(client, spec.clone(), rows));
+    assert!(first(&mut bench, ROWS) == Some(0) && second(&mut bench, ROWS) > Some(0));
+    assert_eq!(first(&mut bench, ROWS), Some(0));
+    assert_eq!(third(&mut bench, 0), Some(0), "a standby whose reader is warm waits for no replay");
+    bench.wait(2.0);
+    assert_eq!(third(&mut bench, ROWS), Some(0));
+}
