@@ -23,7 +23,7 @@ fn crowded(classes: &[String], sessions: u32) -> Story {
 #[test]
 fn three_holders_let_in_no_more_than_two_could_carry() {
     // The sessions are at their largest together just before the first of them ends, after some 38 s.
-    for crash_s in [22.0, 26.0, 30.0, 34.0, 37.0] {
+    for (crash_s, most) in [(22.0, 34), (26.0, 36), (30.0, 36), (34.0, 36), (37.0, 36)] {
         let mut story = crowded(&[class("whole", 3, "pin = [0, 8]", 4096, 20)], 60);
         story.simulation.run_for(crash_s);
         story.strike_server_of(0, Fault::Crash);
@@ -33,7 +33,7 @@ fn three_holders_let_in_no_more_than_two_could_carry() {
         let done = history.sessions.iter().filter(|session| session.end == End::Done).count();
         let was_short =
             |session: &Session| session.notices.iter().any(|it| it.reason() == Some(Reason::Capacity));
-        assert!((30..=36).contains(&done), "two holders have room for 36, and {done} were let in");
+        assert!((30..=most).contains(&done), "two holders have room for {most}, and {done} were let in");
         assert!(!history.sessions.iter().any(was_short), "{crash_s} s");
     }
 }
