@@ -37,12 +37,33 @@ fn start(shortage: Duration) -> Result<Duration, GenerateError> {
     }
 }
 
+/// The same for a client that has no session yet, and has woken late only once.
+fn first_start(shortage: Duration) -> Result<Duration, GenerateError> {
+    let mut swarm = Swarm::new(vec![Bench::new()]);
+    let asked = swarm.now;
+    let lag = |now: Time| Duration::from_millis(if now - asked < shortage { 50 } else { 0 });
+    swarm.ask(1, 1);
+    swarm.now = swarm.client.poll_timeout().unwrap() + lag(asked);
+    swarm.client.handle(swarm.now, Input::Timeout);
+    loop {
+        swarm.lag = lag(swarm.now);
+        match swarm.next() {
+            Seen::Message(envelope) if envelope.opening().is_some() => return Ok(swarm.now - asked),
+            Seen::Message(envelope) => swarm.deliver(envelope),
+            Seen::Event(SessionEvent::Failed(error)) => return Err(error),
+            _ => {}
+        }
+    }
+}
+
 #[test]
 fn a_newcomer_waits_for_its_client_to_catch_up_and_is_refused_if_that_lasts() {
     let seconds = Duration::from_secs;
-    assert!(start(Duration::ZERO).unwrap() < seconds(1));
-    assert!((seconds(3)..seconds(10)).contains(&start(seconds(3)).unwrap()));
-    assert!(matches!(start(seconds(60)), Err(GenerateError::Overwhelmed { .. })));
+    for start in [start, first_start] {
+        assert!(start(Duration::ZERO).unwrap() < seconds(1));
+        assert!((seconds(3)..seconds(10)).contains(&start(seconds(3)).unwrap()));
+        assert!(matches!(start(seconds(60)), Err(GenerateError::Overwhelmed { .. })));
+    }
 }
 
 #[test]
