@@ -67,7 +67,7 @@ fn a_newcomer_waits_for_its_client_to_catch_up_and_is_refused_if_that_lasts() {
 }
 
 #[test]
-fn a_ring_runs_only_a_window_ahead_of_a_client_that_cannot_follow() {
+fn a_ring_runs_only_a_window_ahead_of_a_client_that_stops_reading() {
     let mut swarm = Swarm::new(vec![Bench::holding(PEER, Span::new(0, 8))]);
     swarm.ask(1, 1000);
     swarm.run_for_tokens(20);
@@ -85,6 +85,44 @@ fn a_ring_runs_only_a_window_ahead_of_a_client_that_cannot_follow() {
         }
     }
     assert!((16..=32).contains(&(computed - sent)), "{computed} computed, {sent} sent");
+}
+
+/// How far a ring runs ahead of its twentieth token, if from the first on its client handles all input so `late`.
+fn lead(late: Duration) -> u32 {
+    let mut swarm = Swarm::new(vec![Bench::holding(PEER, Span::new(0, 8))]);
+    swarm.latency = Duration::from_millis(10);
+    swarm.ask(1, 1000);
+    swarm.run_for_tokens(1);
+    swarm.lag = late;
+    let (mut delivered, mut computed) = (1, 0);
+    while delivered < 20 {
+        match swarm.next() {
+            Seen::Message(envelope) => {
+                swarm.now += if envelope.to == CLIENT { late } else { Duration::ZERO };
+                swarm.deliver(envelope);
+            }
+            Seen::Event(SessionEvent::Token { index, .. }) => delivered = index + 1,
+            _ => {}
+        }
+    }
+    // From now on the client reads nothing, though what it has sent still arrives.
+    let deaf_since = swarm.now;
+    while swarm.now - deaf_since < Duration::from_secs(5) {
+        let Seen::Message(envelope) = swarm.next() else { continue };
+        if let Message::Outputs { rows, .. } = &envelope.message {
+            computed = rows.end();
+        } else if envelope.from == CLIENT {
+            swarm.deliver(envelope);
+        }
+    }
+    // The client has the prompt's token and twenty more.
+    computed.checked_sub(21).expect("the newest token is computed")
+}
+
+#[test]
+fn a_ring_does_not_run_ahead_of_a_client_that_cannot_follow() {
+    assert!(lead(Duration::ZERO) >= 16);
+    assert_eq!(lead(Duration::from_millis(30)), 0);
 }
 
 /// How many questions a client asks of a peer that is silent for a minute, if after five tokens it always wakes so `late`.
