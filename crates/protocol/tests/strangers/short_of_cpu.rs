@@ -202,6 +202,30 @@ fn a_late_client_does_not_wait_long_for_a_silent_stranger_when_there_is_another_
     assert!(waited < Duration::from_millis(1500), "{waited:?}");
 }
 
+/// How many of 400 silent holders a client dials in the first ten seconds of a stall, if it always wakes so `late`.
+fn dials(late: Duration) -> usize {
+    let mut swarm = Swarm::new(vec![Bench::new()]);
+    swarm.ask(1, 100);
+    swarm.run_for_tokens(5);
+    swarm.lag = late;
+    let advert = swarm.peers[0].peer.advert().clone();
+    swarm.gossip((10..410).map(|number| Bench::of(node(number)).peer.advert().clone()));
+    let (silent_since, mut dialed) = (swarm.now, std::collections::BTreeSet::new());
+    while swarm.now - silent_since < Duration::from_secs(10) {
+        if let Seen::Message(envelope) = swarm.next() {
+            dialed.extend(Some(envelope.to).filter(|&to| envelope.from == CLIENT && to != advert.contact.id));
+        }
+    }
+    dialed.len()
+}
+
+#[test]
+fn a_search_widens_only_while_its_client_keeps_up() {
+    let [on_time, late] = [0, 50].map(Duration::from_millis).map(dials);
+    assert!(on_time > 3 * 16 && (1..=3 * 16).contains(&late) && 3 * late < on_time, "{late} against {on_time}");
+    println!("DIALS {late} {on_time}");
+}
+
 /// When a client gives up a peer that has fallen silent, if it is `busy` for so long after its first unanswered spec.
 fn patience(busy: Duration) -> Duration {
     let mut swarm = Swarm::new([PEER, node(2)].map(Bench::of).into());
