@@ -83,7 +83,7 @@ fn each_holder_that_a_stalled_client_hears_of_costs_it_at_most_one_question() {
         }
     }
     asked.sort();
-    assert!(!asked.is_empty() && asked.windows(2).all(|pair| pair[0] != pair[1]), "{asked:?}");
+    assert!(asked.len() == 1 && asked.windows(2).all(|pair| pair[0] != pair[1]), "{asked:?}");
 }
 
 /// A peer that looks the best stops sending rows, from the start or after some tokens, and has its statuses changed or
