@@ -268,3 +268,19 @@ fn a_late_peer_keeps_a_standbys_inputs_and_computes_them_once_it_has_time() {
     bench.wait(10.0);
     assert_eq!(bench.give(node(2), &standby).unwrap().computed, 500);
 }
+
+#[test]
+fn a_late_peer_puts_off_its_standbys_and_takes_no_more_but_still_repairs() {
+    let mut bench = Bench::new();
+    let standby = bench.open(node(2), 1000, STANDBY, 0).unwrap();
+    for _ in 0..30 {
+        bench.now = bench.peer.poll_timeout().unwrap() + Duration::from_millis(15);
+        bench.feed(Input::Timeout);
+    }
+    bench.say(node(2), prompt(standby.id, 500));
+    assert_eq!(bench.give(node(2), &standby).unwrap().computed, 0);
+    assert!(bench.open(node(3), 1000, STANDBY, 0).is_none());
+    assert!(bench.open(node(4), 1000, REPAIR, 0).is_some());
+    bench.wait(10.0);
+    assert_eq!(bench.give(node(2), &standby).unwrap().computed, 500);
+}
