@@ -168,9 +168,8 @@ fn a_claim_of_many_steps_does_not_price_a_peer_out() {
 }
 
 #[test]
-fn a_replica_that_is_made_to_send_its_rows_over_and_over_soon_goes_behind_all_prefills() {
-    // Other peers have more reasons than the client to read a log again, as each new neighbour needs all of it.
-    for (reader, most_ahead) in [(GREEDY, 1000), (node(3), 16 * 100)] {
+fn a_replica_cannot_be_made_to_send_its_rows_over_and_over() {
+    for reader in [GREEDY, node(3)] {
         let mut bench = Bench::new();
         let first = bench.spec(1000, NEWCOMER);
         let mut greedy = bench.start(GREEDY, first.clone(), 100).unwrap();
@@ -191,7 +190,7 @@ fn a_replica_that_is_made_to_send_its_rows_over_and_over_soon_goes_behind_all_pr
             behind += rows_to(reader, &[bench.close(MODEST, modest.id), bench.wait(0.2)].concat());
             bench.give(GREEDY, &greedy).unwrap();
         }
-        assert!(ahead < most_ahead && ahead + behind >= 300, "{ahead} rows ahead, and {behind} behind");
+        assert!((300..1000).contains(&(ahead + behind)), "{ahead} rows ahead, and {behind} behind");
     }
 }
 
