@@ -62,6 +62,24 @@ fn a_peer_that_wakes_still_has_its_kv_cache_and_covers_the_next_failure() {
 }
 
 #[test]
+fn a_session_goes_back_to_a_peer_that_wakes_and_keeps_the_stand_in_ready() {
+    let mut story = Story::with(TWO_OF_EACH, LONG);
+    story.run_until_delivered(400);
+    let home = story.server_of(7);
+    story.simulation.strike(home, Fault::Freeze { for_s: 5.0 });
+    story.simulation.run_for(4.0);
+    assert_ne!(story.server_of(7), home);
+
+    // Too soon for all the activations to have crossed a link, either time.
+    story.simulation.run_for(3.0);
+    assert_eq!(story.server_of(7), home);
+    story.simulation.run_for(2.0);
+    story.simulation.strike(home, Fault::Vanish);
+    let pause = pause_ms(&story.ends_well().tokens);
+    assert!(pause < 1000, "it paused for {pause} ms");
+}
+
+#[test]
 fn a_replacement_is_not_given_up_for_answers_that_wait_behind_its_own_replay() {
     let mut story = Story::following(without_standbys(), TWO_OF_EACH, LONG);
     // The client's copy of the prompt is not in yet, so the hop upstream sends too, and the two overrun the downlink.
