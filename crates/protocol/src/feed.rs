@@ -12,6 +12,8 @@ use crate::{Class, Rows, Subscription, Time};
 pub(crate) const BACKGROUND_ROWS: u32 = 8;
 /// A reader that lacks no more rows than this is still just decoding.
 pub(crate) const DECODE_ROWS: u32 = 2;
+/// A reader that has had no rows for this many tokens' time may ask its source what has become of them.
+pub(crate) const OVERDUE_STEPS: f32 = 2.0;
 
 /// How much of a log has been sent to one reader, and how the rest is to go.
 #[derive(Clone, Copy, Debug)]

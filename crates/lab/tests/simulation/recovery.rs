@@ -6,7 +6,7 @@ use relay_protocol::Strategy;
 use crate::story::{LONG, Story, TWO_OF_EACH, pause_ms, without_standbys};
 
 #[test]
-fn a_far_client_needs_one_round_trip_to_miss_a_peer_and_one_to_switch_to_its_standby() {
+fn the_next_peer_warns_a_far_client_sooner_than_it_could_ask() {
     const ROUND_TRIP_MS: i64 = 400;
     let mut settings = LONG.iter().map(ToString::to_string).collect::<Vec<_>>();
     settings.push(format!(
@@ -22,7 +22,7 @@ fn a_far_client_needs_one_round_trip_to_miss_a_peer_and_one_to_switch_to_its_sta
     let switched = session.routes.last().unwrap().ms;
     let last_token = session.tokens.iter().rfind(|token| token.ms <= switched).unwrap().ms;
     assert!(
-        session.routes.len() > 1 && switched - last_token < 2 * ROUND_TRIP_MS,
+        session.routes.len() > 1 && switched - last_token < ROUND_TRIP_MS,
         "{last_token}, {switched}"
     );
     assert!(pause_ms(&session.tokens[900..]) < 3 * ROUND_TRIP_MS);

@@ -72,7 +72,7 @@ fn a_spec_too_large_to_keep_opens_no_replica() {
     let mut bench = Bench::new();
     let small = bench.spec(100, STANDBY);
     let far = Contact { address: Address("x".repeat(100_000).into()), ..contact(node(2)) };
-    let source = Some(Source { contact: far, id: small.id, capability: 0, from: 0 });
+    let source = Some(Source { contact: far, id: small.id, capability: 0, from: 0, warn_after_ms: None });
     let history = History { tokens: vec![1; 100_000], prompt_len: 1 };
     let sampler = Some(Sampler { sampling: Sampling::default(), history });
     for large in [ReplicaSpec { source, ..small.clone() }, ReplicaSpec { sampler, ..small.clone() }] {
@@ -103,7 +103,7 @@ fn a_reader_that_lacks_rows_which_its_source_never_keeps_does_not_ask_for_ever()
     let mut second = reader.spec(100, NEWCOMER);
     second.open = second.open.map(|open| Open { span: Span::new(4, 8), ..open });
     let capability = subscribe(&first, OTHER).capability;
-    second.source = Some(Source { contact: contact(PEER), id: first.id, capability, from: 0 });
+    second.source = Some(Source { contact: contact(PEER), id: first.id, capability, from: 0, warn_after_ms: None });
 
     // Were both on one peer, this exchange would never leave its event loop.
     let mut asked = reader.say(CLIENT, message(&second));
