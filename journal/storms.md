@@ -1,0 +1,32 @@
+# A late client must not make itself later
+
+**Decision.** A client learns whether every block has a holder from the answers that its waiting sessions get anyway. It dials other holders only for
+blocks that nobody answers for, and within one budget for all its questions. A client whose timers fire late opens its rings and rests after each token.
+
+## The problem
+
+As 700 processes on a machine just short of CPU, dc66259 broke 136, 0 and 192 promises. To say `no_holder` truthfully, each waiting session dialled holders of all blocks until
+each block had answered. A late client missed its deadlines, so more sessions waited, so it dialled more, and a dial costs a handshake at both ends.
+`scenarios/shared-cores.toml` shows the same in the simulator, where many clients share one core.
+
+## Options
+
+Broken promises in `shared-cores.toml`, by `relay lab run scenarios/shared-cores.toml --simulate --set seed=N`:
+
+| | seeds 1, 2, 3 |
+| --- | --- |
+| dc66259 | 49, 50, 53 |
+| passive evidence, a budget and the brake | 0, 0, 0 |
+
+- **Never say `no_holder` unless the table shows a hole.** That costs no message, but adverts outlive their peers by up to two minutes, and the notice is promised in 5 s.
+- **Only budget the dials.** A client that is out of budget then reports holes that are not there. So a client that was late or rationed says `no_holder` only when every
+  holder of some block has had its chance, and otherwise goes on saying `repairing`.
+- **Passive evidence alone** ends the storm, and leaves the client as full as before: sessions go as fast as they are let, so a repair finds no CPU. Shedding standbys and refusing
+  newcomers free too little. Hence the brake. It has to open the ring, or the ring runs 32 tokens ahead whatever the client does. It costs pace where it bites: `pace_p99` is 530 to 700 ms in that scenario.
+
+## What failed, and wrong guesses
+
+- The first version used the failure detector's deadline to say that a holder had had its chance. That deadline allows for the slowest answers, and notices came late. A holder has now missed
+  when it owes an answer that would usually have come.
+- The suspects of a cut were taken to include peers whose connections were reset. A reset shows a live path, and a crash of neighbours then kept sessions from the holders that were left.
+- With the timer gone, a verified session that lacked a witness flapped between `capacity` and `repairing`: 42 of 4,000 fuzzer seeds failed. A lack of witnesses now counts as a shortage.
