@@ -43,6 +43,8 @@ One file for each decision: the problem, the options with their numbers, and the
 | [routers](routers.md) | peers behind NAT, private swarms, and what libp2p's relay got wrong |
 | [real-transport](real-transport.md) | TCP in the simulator, and its calibration; filler frames against slow start; no BBR |
 | [slow-start](slow-start.md) | on Linux, a socket has Reno until its first loss or long queue, since HyStart made replays crawl |
+| [real-transport](real-transport.md) | TCP in the simulator, and its calibration; filler frames against slow start; no BBR for steps |
+| [loss](loss.md) | a few peers measure far paths, and bulk stays at home; BBR for the bulk that must cross |
 | [heal](heal.md) | after a cut, sessions go back to their old chains; newcomers wait; real machines still fail |
 | [cuts](cuts.md) | the first message after a heal arrives within a second; why a region was slow to resume |
 | [simulator](simulator.md) | the protocol in virtual time |

@@ -5,6 +5,7 @@ mod cuts;
 mod detours;
 mod hostile;
 mod liars;
+mod loss;
 mod paths;
 mod placement;
 mod planted_bugs;

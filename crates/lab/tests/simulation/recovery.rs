@@ -21,10 +21,7 @@ fn the_next_peer_warns_a_far_client_sooner_than_it_could_ask() {
 
     let switched = session.routes.last().unwrap().ms;
     let last_token = session.tokens.iter().rfind(|token| token.ms <= switched).unwrap().ms;
-    assert!(
-        session.routes.len() > 1 && switched - last_token < ROUND_TRIP_MS,
-        "{last_token}, {switched}"
-    );
+    assert!(session.routes.len() > 1 && switched - last_token < ROUND_TRIP_MS, "{last_token}, {switched}");
     assert!(pause_ms(&session.tokens[900..]) < 3 * ROUND_TRIP_MS);
 }
 

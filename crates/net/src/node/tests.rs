@@ -4,6 +4,7 @@ mod circuits;
 mod costs;
 #[cfg(target_os = "linux")]
 mod heals;
+mod lossy;
 mod parting;
 mod recovery;
 
@@ -73,6 +74,8 @@ struct TestSwarm {
     identity: Option<Identity>,
     /// The shard whose DHT key is written and read, if not the whole swarm.
     shard: Option<Shard>,
+    /// Where they listen, if not on loopback.
+    far: Option<SocketAddr>,
 }
 
 impl TestSwarm {
@@ -88,7 +91,7 @@ impl TestSwarm {
         options.identity = self.identity.clone().unwrap_or(options.identity);
         options.edge = Some(Arc::new(Lag(self.lag)));
         let mut swarm = swarm(&options, Mode::Server);
-        let socket = listen(&mut swarm, "127.0.0.1:0".parse().unwrap()).await.unwrap();
+        let socket = listen(&mut swarm, self.far.unwrap_or(([127, 0, 0, 1], 0).into())).await.unwrap();
         let config = PeerConfig {
             node: options.config(),
             address: JoinAddress::new(options.identity.id(), socket).0.address,
@@ -267,6 +270,22 @@ async fn a_bad_frame_costs_only_its_own_connection() {
         test_swarm.send(1, 0, 1);
         assert_eq!(test_swarm.receive(0).await, 1);
     }
+}
+
+#[tokio::test]
+async fn a_connection_ends_once_it_has_brought_more_filler_than_any_probe() {
+    const PIECE_BYTES: usize = 512 << 10;
+    let mut test_swarm = TestSwarm::with_a_client().await;
+    let mut taken = 0;
+    loop {
+        let (to, address) = (test_swarm.id(0), Some(test_swarm.adverts[0].contact.address.clone()));
+        let message = Message::Filler(vec![0; PIECE_BYTES]);
+        test_swarm.node(1).machine.outputs.push_back(Output::Send { to, address, message });
+        let Input::Message { .. } = test_swarm.input(0).await else { break };
+        taken += PIECE_BYTES as u64;
+        assert!(taken <= relay_protocol::most_filler_bytes(Duration::from_secs(600)));
+    }
+    assert!(taken >= relay_protocol::most_filler_bytes(Duration::ZERO));
 }
 
 #[tokio::test]

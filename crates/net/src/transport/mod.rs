@@ -1,6 +1,8 @@
 //! TCP or a circuit, then Noise and yamux, with the node's [`Edge`] around every dial and stream.
 
 mod direct;
+#[cfg(target_os = "linux")]
+pub mod lossy;
 pub mod noise;
 #[cfg(any(test, feature = "fuzz"))]
 pub mod puppet;

@@ -9,22 +9,24 @@ use std::io;
 use std::os::fd::AsRawFd;
 use std::pin::Pin;
 use std::task::{Context, Poll};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::{AsyncRead, AsyncWrite};
 use libp2p::tcp::tokio::TcpStream;
 use nix::libc;
 use socket2::{SockRef, Socket};
 
+use super::lossy;
 use crate::settings::{SLOW_START_QUEUE, SLOW_START_WINDOW};
 
 /// The slow start threshold of a connection that has met no congestion.
 const NO_THRESHOLD: u32 = i32::MAX as u32;
 
-/// A socket that looks, before each write, whether it is time to return to CUBIC.
+/// A socket that looks, before each write, whether it is time to return to CUBIC. From then on [`lossy`] may lend it BBR.
 pub struct Stream {
     socket: TcpStream,
     has_left_cubic: bool,
+    control: lossy::Control,
 }
 
 impl Stream {
@@ -32,19 +34,25 @@ impl Stream {
     pub fn new(socket: TcpStream) -> Stream {
         let options = SockRef::from(&socket.0);
         let has_left_cubic = uses(&options, "cubic") && choose(&options, "reno");
-        Stream { socket, has_left_cubic }
+        Stream { socket, has_left_cubic, control: lossy::Control::Usual }
     }
 }
 
 impl AsyncWrite for Stream {
     fn poll_write(self: Pin<&mut Self>, cx: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        let Stream { socket, has_left_cubic } = self.get_mut();
+        let Stream { socket, has_left_cubic, control } = self.get_mut();
         let options = SockRef::from(&socket.0);
         if *has_left_cubic && Congestion::of(&options).is_none_or(|it| it.has_found_limit()) {
             choose(&options, "cubic");
             *has_left_cubic = false;
         }
-        Pin::new(socket).poll_write(cx, bytes)
+        control.before_write(Instant::now, &options);
+        let written = Pin::new(&mut *socket).poll_write(cx, bytes);
+        if written.is_pending() && !*has_left_cubic {
+            let has_lost_packets = |it: &Socket| Congestion::of(it).is_some_and(|it| it.retransmissions > 0);
+            control.on_full(Instant::now(), &SockRef::from(&socket.0), has_lost_packets);
+        }
+        written
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
@@ -70,6 +78,7 @@ impl AsyncRead for Stream {
 struct Congestion {
     window: u32,
     threshold: u32,
+    retransmissions: u32,
     /// How much longer the smoothed round trip is than the shortest.
     queue: Duration,
 }
@@ -88,6 +97,7 @@ impl Congestion {
         (status == 0).then(|| Congestion {
             window: info.tcpi_snd_cwnd,
             threshold: info.tcpi_snd_ssthresh,
+            retransmissions: info.tcpi_total_retrans,
             queue: Duration::from_micros(info.tcpi_rtt.saturating_sub(info.tcpi_min_rtt).into()),
         })
     }
@@ -155,11 +165,26 @@ mod tests {
         assert_eq!(uses(&SockRef::from(&stream.socket.0), "cubic"), allows_cubic);
     }
 
+    #[tokio::test]
+    async fn a_full_socket_that_has_lost_a_packet_has_bbr_if_the_system_offers_it() {
+        let (mut stream, receiver) = connection().await;
+        let drop_all = SockFilter::new((libc::BPF_RET | libc::BPF_K) as u16, 0, 0, 0);
+        receiver.attach_filter(&[drop_all]).unwrap();
+        stream.write_all(b"is lost").await.unwrap();
+        while congestion(&stream).threshold == NO_THRESHOLD {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        assert!(!uses(&SockRef::from(&stream.socket.0), "bbr"));
+        assert!(futures::FutureExt::now_or_never(stream.write_all(&vec![0; 1 << 20])).is_none());
+        let offers_bbr = receiver.set_tcp_congestion(b"bbr").is_ok();
+        assert_eq!(uses(&SockRef::from(&stream.socket.0), "bbr"), offers_bbr);
+    }
+
     #[test]
     fn a_queue_counts_only_if_it_is_long_and_the_window_could_have_caused_it() {
         let has_found_limit = |(window, queue_ms)| {
             let queue = Duration::from_millis(queue_ms);
-            Congestion { window, threshold: NO_THRESHOLD, queue }.has_found_limit()
+            Congestion { window, threshold: NO_THRESHOLD, retransmissions: 0, queue }.has_found_limit()
         };
         assert_eq!([(1000, 45), (24, 200), (100, 70)].map(has_found_limit), [false, false, true]);
     }

@@ -63,7 +63,7 @@ mod linux {
 
     /// BBR paces packets at the rate that it has seen the connection carry. One that carries a step now and then shows
     /// a low rate, so each step is spread over a third of a round trip. Any process may choose Reno, and CUBIC if the
-    /// system allows it.
+    /// system allows it. [`lossy`](crate::transport::lossy) brings BBR back for bulk.
     fn avoid_bbr(socket: &Socket) -> io::Result<()> {
         if !socket.tcp_congestion()?.starts_with(b"bbr") {
             return Ok(());

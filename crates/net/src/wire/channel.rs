@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use futures::AsyncWrite;
 use libp2p::Stream;
 use libp2p::swarm::ConnectionId;
-use relay_protocol::{NodeId, SourceIp};
+use relay_protocol::{Message, NodeId, SourceIp, most_filler_bytes};
 
 use super::frame::invalid;
 use super::opener::Lease;
@@ -57,6 +57,8 @@ pub struct Channel {
     used: bool,
     /// Whether the last message was a redirect, after which the dialer is unlikely to need this connection again.
     has_parted: bool,
+    /// What has come of probes of the path.
+    filler_bytes: u64,
     /// Whether it is to stay open as if it were in use.
     kept: bool,
     /// The time of the first sweep after the last message.
@@ -90,6 +92,7 @@ impl Channel {
             outbox: waiting.unwrap_or_default(),
             source,
             has_parted: false,
+            filler_bytes: 0,
             kept: false,
             trusted: false,
             said_bye: false,
@@ -171,6 +174,10 @@ impl Channel {
     /// Sends a message, and says how many bytes its frame takes.
     pub fn send(&mut self, frame: &Frame, weight: Option<u32>, edge: Option<&dyn Edge>) -> io::Result<usize> {
         (self.used, self.has_parted, self.quiet_since) = (true, false, None);
+        #[cfg(target_os = "linux")]
+        if let (Frame::Message(Message::Filler(_)), Some(remote)) = (frame, self.remote) {
+            crate::transport::lossy::on_probe(remote);
+        }
         let bytes = self.outbox.push(frame, weight)?;
         self.write(edge);
         Ok(bytes)
@@ -218,6 +225,12 @@ impl Channel {
             (Frame::Message(message), true) => {
                 (self.used, self.quiet_since) = (true, None);
                 self.has_parted = self.dialed && message.is_parting();
+                if let Message::Filler(bytes) = message {
+                    self.filler_bytes += bytes.len() as u64;
+                    if self.filler_bytes > most_filler_bytes(self.connected_at.elapsed()) {
+                        return Poll::Ready(Err(invalid("more filler than any probe needs")));
+                    }
+                }
             }
             // The dialer decides how long the connection is needed, so only the dialer's heartbeats keep it open.
             (Frame::Heartbeat(_), true) if !self.dialed => self.keep(),

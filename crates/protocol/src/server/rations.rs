@@ -31,7 +31,8 @@ impl Rations {
     /// Whether `node` may read from position `from` of a log that has grown to `end` in its `age`.
     pub fn allows(&self, node: NodeId, from: u32, end: u32, age: Duration) -> bool {
         let had = self.index(node).map_or(0, |index| self.0[index].1);
-        let ration = (PASSES + age.div_duration_f32(RATION_PERIOD)) * end as f32 + 2.0 * PAGE_POSITIONS as f32;
+        let ration =
+            (PASSES + age.div_duration_f32(RATION_PERIOD)) * end as f32 + 2.0 * PAGE_POSITIONS as f32;
         from >= end || had.saturating_add(end - from) as f32 <= ration
     }
 

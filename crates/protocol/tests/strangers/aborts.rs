@@ -103,7 +103,8 @@ fn a_reader_that_lacks_rows_which_its_source_never_keeps_does_not_ask_for_ever()
     let mut second = reader.spec(100, NEWCOMER);
     second.open = second.open.map(|open| Open { span: Span::new(4, 8), ..open });
     let capability = subscribe(&first, OTHER).capability;
-    second.source = Some(Source { contact: contact(PEER), id: first.id, capability, from: 0, warn_after_ms: None });
+    second.source =
+        Some(Source { contact: contact(PEER), id: first.id, capability, from: 0, warn_after_ms: None });
 
     // Were both on one peer, this exchange would never leave its event loop.
     let mut asked = reader.say(CLIENT, message(&second));

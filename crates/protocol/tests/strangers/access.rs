@@ -11,8 +11,13 @@ const STRANGER: NodeId = node(3);
 /// The spec of a replica that reads one on `NAMED`.
 fn with_source(bench: &mut Bench) -> ReplicaSpec {
     let spec = bench.spec(100, NEWCOMER);
-    let source =
-        Source { contact: contact(NAMED), id: ReplicaId { epoch: 2, ..spec.id }, capability: 0, from: 0, warn_after_ms: None };
+    let source = Source {
+        contact: contact(NAMED),
+        id: ReplicaId { epoch: 2, ..spec.id },
+        capability: 0,
+        from: 0,
+        warn_after_ms: None,
+    };
     ReplicaSpec { source: Some(source), ..spec }
 }
 

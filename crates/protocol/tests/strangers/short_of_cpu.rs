@@ -222,7 +222,10 @@ fn dials(late: Duration) -> usize {
 #[test]
 fn a_search_widens_only_while_its_client_keeps_up() {
     let [on_time, late] = [0, 50].map(Duration::from_millis).map(dials);
-    assert!(on_time > 3 * 16 && (1..=3 * 16).contains(&late) && 3 * late < on_time, "{late} against {on_time}");
+    assert!(
+        on_time > 3 * 16 && (1..=3 * 16).contains(&late) && 3 * late < on_time,
+        "{late} against {on_time}"
+    );
     println!("DIALS {late} {on_time}");
 }
 
