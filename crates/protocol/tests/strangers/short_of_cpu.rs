@@ -92,19 +92,26 @@ fn lead(late: Duration) -> u32 {
     let mut swarm = Swarm::new(vec![Bench::holding(PEER, Span::new(0, 8))]);
     swarm.latency = Duration::from_millis(10);
     swarm.ask(1, 1000);
-    swarm.run_for_tokens(1);
-    swarm.lag = late;
-    let (mut delivered, mut computed) = (1, 0);
+    let (mut delivered, mut computed, mut latest) = (0, 0, None);
     while delivered < 20 {
+        swarm.lag = if delivered > 0 { late } else { Duration::ZERO };
         match swarm.next() {
-            Seen::Message(envelope) => {
-                swarm.now += if envelope.to == CLIENT { late } else { Duration::ZERO };
+            Seen::Message(mut envelope) => {
+                // The peer is not told of the ring yet, so that it has no lead from before the client was late.
+                if let Message::Spec(spec) = &mut envelope.message {
+                    latest = Some(spec.clone());
+                    spec.sampler = None;
+                }
+                if envelope.to == CLIENT && !swarm.lag.is_zero() {
+                    swarm.now = swarm.now.max(swarm.client.poll_timeout().unwrap()) + swarm.lag;
+                }
                 swarm.deliver(envelope);
             }
             Seen::Event(SessionEvent::Token { index, .. }) => delivered = index + 1,
             _ => {}
         }
     }
+    swarm.deliver(Envelope { from: CLIENT, to: PEER, message: Message::Spec(latest.unwrap()) });
     // From now on the client reads nothing, though what it has sent still arrives.
     let deaf_since = swarm.now;
     while swarm.now - deaf_since < Duration::from_secs(5) {
@@ -226,7 +233,6 @@ fn a_search_widens_only_while_its_client_keeps_up() {
         on_time > 3 * 16 && (1..=3 * 16).contains(&late) && 3 * late < on_time,
         "{late} against {on_time}"
     );
-    println!("DIALS {late} {on_time}");
 }
 
 /// When a client gives up a peer that has fallen silent, if it is `busy` for so long after its first unanswered spec.
