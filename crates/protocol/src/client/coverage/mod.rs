@@ -36,7 +36,7 @@ pub(super) struct Coverage {
     pub presences: Presences,
     /// By the end of the blocks that are needed, since a tap needs only the first few. Each with the answers that it has seen.
     watches: FxHashMap<u16, (Watch, u64)>,
-    /// When the budget last kept a likely holder from being asked.
+    /// When the budget, or the client's own lateness, last held a question back.
     rationed_at: Option<Time>,
     /// When a link of three quarters of the downlink's speed would have carried all that has lately come.
     busy_until: Time,
@@ -103,6 +103,9 @@ impl Coverage {
         if !is_due || unproven_for < WHOLE_FOR {
             return Questions::default();
         }
+        if view.lag.is_busy() {
+            self.rationed_at = Some(now);
+        }
         let (witnesses, mut gaps) = view.witnesses(now, &self.presences, query.blocks);
         // While a reported hole lasts the other blocks do not matter, so waiting in it costs next to nothing.
         if let Some(hole) =
@@ -130,9 +133,12 @@ impl Coverage {
         if watch.unproven_for(now, query.since) < patience.max(PROOF_ROUND_TRIPS * view.far_round_trip) {
             return None;
         }
-        let could_prove = !view.lag.is_busy() && self.rationed_at.is_none_or(|at| now - at > HOLE_NOTICE);
+        // While no block has fallen silent, the proof may also have had to wait for a sync, and for one holder that failed.
+        let could_prove = !view.lag.is_busy()
+            && self.rationed_at.is_none_or(|at| now - at > HOLE_NOTICE)
+            && watch.unproven_for(now, query.since) >= 2 * PROOF_ROUND_TRIPS * view.far_round_trip;
         let is_hole = if query.is_told {
-            could_prove || watch.was_silent(WHOLE_FOR)
+            could_prove || watch.has_gaps() || watch.was_silent(WHOLE_FOR)
         } else {
             // The proof may only be held up by queues. In a hole, neither full links nor late answers last.
             let is_congested = self.is_downlink_full(now) || self.presences.are_answering(now, query.blocks);

@@ -15,6 +15,8 @@ pub(super) struct Watch {
     last_round: Time,
     /// The blocks for which nobody was last seen to answer.
     lacking: Option<Span>,
+    /// Whether nobody answered for some blocks in the latest round.
+    has_gaps: bool,
     /// The last round in which the holders of some block had all had their chance.
     silent_at: Option<Time>,
 }
@@ -45,7 +47,7 @@ impl Watch {
 
     /// Takes a round that found the swarm to have been whole a moment ago.
     pub fn on_idle_round(&mut self, now: Time) {
-        (self.last_round, self.lacking, self.silent_at) = (now, None, None);
+        (self.last_round, self.lacking, self.silent_at, self.has_gaps) = (now, None, None, false);
     }
 
     /// Takes the `gaps` for which nobody answers, and the parts of them that are `silent`. Holders of other blocks may be late for a
@@ -56,7 +58,11 @@ impl Watch {
             .or(self.lacking.filter(|_| is_told || gaps.is_empty()))
             .or(gaps.first().copied());
         self.silent_at = if silent.is_empty() { self.silent_at } else { Some(now) };
-        self.last_round = now;
+        (self.last_round, self.has_gaps) = (now, !gaps.is_empty());
+    }
+
+    pub fn has_gaps(&self) -> bool {
+        self.has_gaps
     }
 
     pub fn lacking(&self) -> Option<Span> {
