@@ -23,8 +23,17 @@ const WORLD: &str = r#"
 
 const FLAPPING: &[(u32, u32)] = &[(20, 4), (36, 2), (50, 9)];
 
+/// Peers that choose their own blocks. Those at home hold every block too, but their uplinks would take a minute to replay all.
+fn free_peers() -> String {
+    let shared = "span = [3, 5], position_ms = 0.05, cache_positions = 65536, load_s = 0.1";
+    format!(
+        "peers=[{{ class = 'abroad', count = 24, regions = [1, 0], step_ms = 6, up_mbit = 200, down_mbit = 500, {shared} }}, \
+         {{ class = 'home', count = 16, regions = [0, 1], step_ms = 24, up_mbit = 25, down_mbit = 100, {shared} }}]"
+    )
+}
+
 /// Sessions prefer the faster peers abroad. Those at home hold every block too, but would take a minute to replay all.
-fn peers() -> String {
+fn pinned_peers() -> String {
     let classes = |start: u16| {
         let shared = format!(
             "pin = [{start}, {}], position_ms = 0.05, cache_positions = 65536, load_s = 0.1, down_mbit = 500",
@@ -43,7 +52,7 @@ fn peers() -> String {
 }
 
 /// The longest that a session waited after a heal. The cuts are given by their beginnings and lengths in seconds.
-fn heal_ms(cuts: &[(u32, u32)], is_one_way: bool, is_real: bool) -> f64 {
+fn heal_ms(peers: fn() -> String, cuts: &[(u32, u32)], is_one_way: bool, is_real: bool) -> f64 {
     let event = |(at_s, for_s): &(u32, u32)| {
         format!(
             "{{ at_s = {at_s}, do = 'cut', who = {{ region = 'home' }}, for_s = {for_s}, one_way = {is_one_way} }}"
@@ -73,17 +82,30 @@ fn a_cut_costs_its_own_length_and_three_seconds() {
         (30, true, true),
         (180, false, true),
     ] {
-        let heal_ms = heal_ms(&[(20, for_s)], is_one_way, is_real);
+        let heal_ms = heal_ms(pinned_peers, &[(20, for_s)], is_one_way, is_real);
         assert!(heal_ms <= 3000.0, "{heal_ms} ms after a cut of {for_s} s");
     }
-    assert!(heal_ms(FLAPPING, false, false) <= 3000.0);
+    assert!(heal_ms(pinned_peers, FLAPPING, false, false) <= 3000.0);
+}
+
+#[test]
+fn so_does_it_where_peers_choose_their_blocks() {
+    for (cuts, is_one_way, is_real) in [
+        (&[(20, 30)][..], false, false),
+        (&[(20, 30)], true, false),
+        (FLAPPING, false, false),
+        (&[(20, 180)], false, true),
+    ] {
+        let heal_ms = heal_ms(free_peers, cuts, is_one_way, is_real);
+        assert!(heal_ms <= 3000.0, "{heal_ms} ms after {cuts:?}");
+    }
 }
 
 /// Connections outlive a short cut, and come out of it with full buffers and a congestion window of one segment.
 #[test]
 fn short_cuts_of_real_connections_heal_in_the_time_that_is_promised() {
     for cuts in [&[(20, 5)], FLAPPING] {
-        let heal_ms = heal_ms(cuts, false, true);
+        let heal_ms = heal_ms(pinned_peers, cuts, false, true);
         assert!(heal_ms <= 10_000.0, "{heal_ms} ms after {cuts:?}");
     }
 }
