@@ -68,3 +68,20 @@ fn a_session_on_a_single_peer_becomes_a_ring_when_it_shares_batches_and_keeps_it
     assert!(is_ring_after(&mut shared, first, 20));
     assert_eq!(digest(&mut shared), digest(&mut alone));
 }
+
+#[test]
+fn a_ring_stops_once_its_rows_cannot_reach_its_client() {
+    let mut bench = Bench::holding(PEER, Span::new(0, 8));
+    bench.feed(Input::Backpressured(CLIENT));
+    let mut swarm = Swarm::new(vec![bench]);
+    swarm.ask(1, 1000);
+    let (asked, mut computed) = (swarm.now, 0);
+    while swarm.now - asked < std::time::Duration::from_secs(3) {
+        let Seen::Message(envelope) = swarm.next() else { continue };
+        if let Message::Status(status) = &envelope.message {
+            computed = status.computed;
+        }
+        swarm.deliver(envelope);
+    }
+    assert!((2..=4).contains(&computed), "{computed}");
+}
