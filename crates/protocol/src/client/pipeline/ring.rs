@@ -3,12 +3,67 @@
 //! The client picks every token in any case. A ring takes that, and the trip to the client and back, out of the time per
 //! token, but it computes the output head twice. A real model's head is as large as several blocks.
 
-use crate::client::Shared;
+use crate::client::shared::Shared;
 use crate::time::to_ms;
 use crate::{Advert, Coordinates};
 
 /// The choice is made again after the first token, and then after every so many. Each change costs two specs.
 pub(super) const TOKENS_PER_CHOICE: u32 = 8;
+
+pub(super) struct Ring {
+    state: State,
+    /// Whether the last hop has sent the newest token to the first.
+    pub is_forwarded: bool,
+    /// The client sends tokens at once until the session is this long, since a ring that has just changed may drop some.
+    eager_until: u32,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum State {
+    /// The last hop cannot pick the session's tokens, or has picked a wrong one.
+    Forbidden,
+    Open,
+    Closed,
+}
+
+impl Ring {
+    pub fn new(is_allowed: bool) -> Ring {
+        Ring {
+            state: if is_allowed { State::Closed } else { State::Forbidden },
+            is_forwarded: false,
+            eager_until: 0,
+        }
+    }
+
+    pub fn is_allowed(&self) -> bool {
+        self.state != State::Forbidden
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.state == State::Closed
+    }
+
+    /// Opens it for good. False if it was already.
+    pub fn forbid(&mut self) -> bool {
+        std::mem::replace(&mut self.state, State::Forbidden) != State::Forbidden
+    }
+
+    /// Closes or opens it, as far as that is allowed. True if that is a change.
+    pub fn choose(&mut self, is_worthwhile: bool) -> bool {
+        let wanted = if is_worthwhile { State::Closed } else { State::Open };
+        self.is_allowed() && std::mem::replace(&mut self.state, wanted) != wanted
+    }
+
+    /// It has changed, and may drop the tokens before `length`.
+    pub fn distrust_until(&mut self, length: u32) {
+        self.eager_until = length;
+    }
+
+    /// Whether the first hop may be waiting for the client to send the newest token of a session that is `length` long.
+    pub fn needs_client(&self, length: u32) -> bool {
+        !self.is_forwarded || length < self.eager_until
+    }
+}
 
 /// Whether a chain with these ends is better off as a ring.
 pub(super) fn is_worthwhile(shared: &Shared, first: &Advert, last: &Advert) -> bool {
@@ -26,4 +81,23 @@ pub(super) fn is_worthwhile(shared: &Shared, first: &Advert, last: &Advert) -> b
     };
     // The second head counts as time: it takes as much from the chain if the two share their cores, and is waste if not.
     peer_head_ms + peer_head_ms.min(client_head_ms) <= trip_ms + client_head_ms
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_ring_that_has_picked_a_wrong_token_never_closes_again() {
+        let mut ring = Ring::new(true);
+        assert!(ring.choose(false) && ring.choose(true) && !ring.choose(true));
+        assert!(ring.forbid() && !ring.choose(true) && !ring.is_closed() && !ring.forbid());
+    }
+
+    #[test]
+    fn the_client_sends_tokens_too_while_a_changed_ring_may_drop_them() {
+        let mut ring = Ring { is_forwarded: true, ..Ring::new(true) };
+        ring.distrust_until(40);
+        assert_eq!([39, 40].map(|length| ring.needs_client(length)), [true, false]);
+    }
 }

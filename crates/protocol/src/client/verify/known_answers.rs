@@ -7,9 +7,9 @@
 use rand::seq::IteratorRandom;
 use rustc_hash::FxHashMap;
 
-use crate::client::Shared;
 use crate::client::replica::Replica;
-use crate::limits::PROBE_PERIOD;
+use crate::client::shared::Shared;
+use crate::limits::KNOWN_ANSWER_PATIENCE;
 use crate::*;
 
 /// Beyond this many peers, all are forgotten and the session's peers are asked anew.
@@ -102,7 +102,7 @@ impl KnownAnswers {
         if self.takers.len() > MOST_TAKERS {
             self.repeat(now);
         }
-        let patience = *PROBE_PERIOD.start();
+        let patience = KNOWN_ANSWER_PATIENCE;
         for replica in replicas.filter(|replica| replica.is_granted()) {
             let taker = self.takers.get(&replica.peer());
             if taker.is_none_or(|it| !it.has_answered && now - it.asked >= 2 * patience)

@@ -9,31 +9,25 @@
 //!
 //! An output that is not finite is a dispute too. It ends the session only once another chain has given the same.
 
+mod disputes;
 mod known_answers;
 mod partition;
 mod second_opinion;
+mod side;
 
-use rand::seq::SliceRandom;
 use relay_model::NotFinite;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::known_answers::KnownAnswers;
-use self::partition::partition;
 use self::second_opinion::SecondOpinion;
-use super::Shared;
-use super::pipeline::{Holdup, Pipeline};
+use self::side::Side;
+use super::pipeline::Pipeline;
 use super::prefix_cache::Retained;
+use super::progress::{Progress, WaitReason};
 use super::replica::Replica;
-use super::session::Progress;
+use super::shared::Shared;
 use crate::activation_log::ActivationLog;
-use crate::limits::{CHAIN_SWITCH_DELAY, LIAR_RETEST, LONGEST_DISPUTE, LONGEST_REPAIR, PROBE_PERIOD};
-use crate::routing::holes;
 use crate::*;
-
-/// With this many pipelines that all differ, each in turn makes way for a new one.
-const MOST_SIDES: usize = 3;
-/// One to test the session's peers, and the rest to dial a stranger for a second opinion.
-const DISPUTE_ROUND_TRIPS: u32 = 5;
 
 pub(super) struct Verifier {
     /// How many pipelines must agree. There are more only while a dispute is being settled.
@@ -59,43 +53,6 @@ pub(super) struct Verifier {
     next_partition: Time,
     events: Vec<SessionEvent>,
     is_rerouted: bool,
-}
-
-struct Side {
-    pipeline: Pipeline,
-    /// In a verified session, the peers that may have left a trace in the pipeline, or that were set aside for it.
-    peers: FxHashSet<NodeId>,
-    /// It was started after tokens had been delivered, and has yet to reproduce them.
-    is_on_trial: bool,
-    /// The last peers that have served each block, newest last.
-    servers: Vec<(NodeId, Span)>,
-}
-
-impl Side {
-    fn new(pipeline: Pipeline, is_on_trial: bool) -> Side {
-        Side { pipeline, peers: FxHashSet::default(), is_on_trial, servers: Vec::new() }
-    }
-
-    /// The outputs that it would have the user given next.
-    fn vote(&self, progress: &Progress<'_>) -> Option<&[f32]> {
-        let (outputs, first) = (&self.pipeline.outputs, progress.first_undelivered());
-        (self.pipeline.dispute.is_none() && outputs.end() >= progress.length())
-            .then(|| outputs.values(first, progress.length() - first))
-    }
-
-    fn backs(&self, progress: &Progress<'_>, rows: &[f32]) -> bool {
-        let bits = bytemuck::cast_slice::<f32, u32>;
-        self.vote(progress).is_some_and(|own| bits(own) == bits(rows))
-    }
-
-    fn gives_nan(&self, progress: &Progress<'_>) -> bool {
-        self.pipeline.has_replayed_nan
-            || self.vote(progress).is_some_and(|rows| NotFinite::check(rows).is_err())
-    }
-
-    fn all_peers(&self) -> impl Iterator<Item = NodeId> {
-        self.peers.iter().copied().chain(self.pipeline.replicas().map(Replica::peer))
-    }
 }
 
 impl Verifier {
@@ -139,7 +96,7 @@ impl Verifier {
 
     /// The time that a token should take through the slowest pipeline.
     pub fn token_ms(&self) -> f32 {
-        self.sides.iter().map(|side| side.pipeline.token_ms).fold(0.0, f32::max)
+        self.sides.iter().map(|side| side.pipeline.forecast.token_ms).fold(0.0, f32::max)
     }
 
     pub fn prefilled(&self, length: u32) -> u32 {
@@ -161,25 +118,27 @@ impl Verifier {
         self.starved_since.is_some()
     }
 
-    /// The gravest holdup of the pipelines that the next token waits for.
-    pub fn holdup(&self, shared: &Shared, length: u32) -> Holdup {
+    /// The gravest reason among the pipelines that the next token waits for.
+    pub fn wait_reason(&self, shared: &Shared, length: u32) -> WaitReason {
         let awaited = self.sides.iter().filter(|side| side.pipeline.outputs.end() < length);
         let gravest =
-            awaited.map(|side| side.pipeline.holdup(shared, length)).max_by_key(|holdup| match holdup {
-                Holdup::Slow(_) => 0,
-                Holdup::Repair(..) => 1,
-                Holdup::Refused { .. } => 2,
-                Holdup::Hole(_) => 3,
+            awaited.map(|side| side.pipeline.wait_reason(shared, length)).max_by_key(|reason| match reason {
+                WaitReason::Slow(_) => 0,
+                WaitReason::Repair(..) => 1,
+                WaitReason::Refused { .. } => 2,
+                WaitReason::Hole(_) => 3,
             });
-        let repair = |blocks| Holdup::Repair(blocks, std::time::Duration::ZERO);
+        let repair = |blocks| WaitReason::Repair(blocks, std::time::Duration::ZERO);
         let is_under_way = self.sides.iter().all(|side| !side.pipeline.route().is_empty());
         match gravest {
-            Some(Holdup::Slow(blocks)) if self.dispute_ends.is_some() => repair(blocks),
+            Some(WaitReason::Slow(blocks)) if self.dispute_ends.is_some() => repair(blocks),
             // Holders that an ordinary session will not use are not full.
-            Some(Holdup::Refused { blocks, .. }) if self.is_undecided() => repair(blocks),
+            Some(WaitReason::Refused { blocks, .. }) if self.is_undecided() => repair(blocks),
             // Nor are the other side's. A session under way is repaired if its own peer comes back soon.
-            Some(Holdup::Refused { blocks, .. }) if self.lacks_witness() && is_under_way => repair(blocks),
-            Some(holdup) => holdup,
+            Some(WaitReason::Refused { blocks, .. }) if self.lacks_witness() && is_under_way => {
+                repair(blocks)
+            }
+            Some(reason) => reason,
             None => repair(self.lead().blocks()),
         }
     }
@@ -241,16 +200,15 @@ impl Verifier {
             .collect()
     }
 
-    /// Settles disputes and advances every pipeline. Says when to be called again. While a token `is_sampling`, the outputs
+    /// Settles disputes and advances every pipeline. Says when to be called again. While a token is being picked, the outputs
     /// that it was agreed on must stay.
     pub fn advance(
         &mut self,
         now: Time,
         shared: &mut Shared,
         mut progress: Progress<'_>,
-        is_sampling: bool,
     ) -> Result<Time, GenerateError> {
-        if !is_sampling {
+        if !progress.is_sampling {
             self.judge(now, shared, &progress)?;
         }
         let mut wake = self.dispute_ends.filter(|&end| end > now).unwrap_or(now + crate::limits::LEASE);
@@ -270,21 +228,12 @@ impl Verifier {
                 wake = wake.min(side.pipeline.advance(now, shared, &progress));
             }
             if std::mem::take(&mut side.pipeline.is_rerouted) {
-                let joined: Vec<_> = side
-                    .pipeline
-                    .route()
-                    .iter()
-                    .map(|hop| (hop.peer, hop.span))
-                    .filter(|hop| !side.servers.contains(hop))
-                    .collect();
-                side.servers.extend(joined);
-                side.servers
-                    .drain(..side.servers.len().saturating_sub(usize::from(shared.config.model.blocks) * 2));
+                side.note_route(shared.config.model.blocks);
                 self.is_rerouted |= index < self.quorum;
                 // The others may have been waiting for this one to be admitted.
                 wake = if self.quorum > 1 { now } else { wake };
             }
-            if side.pipeline.dispute.is_some() && self.dispute_ends.is_none() && !is_sampling {
+            if side.pipeline.dispute.is_some() && self.dispute_ends.is_none() && !progress.is_sampling {
                 wake = now;
             }
         }
@@ -356,224 +305,4 @@ impl Verifier {
             .chain(self.liars.keys().chain(&self.doubted).copied())
             .collect()
     }
-
-    fn judge(
-        &mut self,
-        now: Time,
-        shared: &mut Shared,
-        progress: &Progress<'_>,
-    ) -> Result<(), GenerateError> {
-        while let Some(liar) = self.known_answers.as_mut().and_then(|test| test.failed.pop()) {
-            if self.liars.insert(liar, now).is_none() {
-                self.drop_liar(now, shared, progress, liar);
-            }
-        }
-        let lacks_agreement =
-            self.sides.iter().all(|side| side.vote(progress).is_some()) && self.agreed(progress).is_none();
-        if !lacks_agreement && self.sides.iter().all(|side| side.pipeline.dispute.is_none()) {
-            self.dispute_ends = None;
-            return self.partition_if_starved(now, shared, progress);
-        }
-        let test =
-            self.known_answers.get_or_insert_with(|| Box::new(KnownAnswers::new(shared.config.model.blocks)));
-        let end = *self.dispute_ends.get_or_insert_with(|| {
-            test.repeat(now);
-            let replicas = self.sides.iter().flat_map(|side| side.pipeline.replicas());
-            let round_trip = replicas.map(|it| shared.round_trip(&it.advert)).max().unwrap_or_default();
-            now + LONGEST_DISPUTE.max(DISPUTE_ROUND_TRIPS * round_trip)
-        });
-        if now < end
-            && !self
-                .sides
-                .iter()
-                .flat_map(|side| side.pipeline.route())
-                .all(|hop| test.has_marked(hop.peer, hop.span))
-        {
-            return Ok(());
-        }
-        self.dispute_ends = None;
-        self.retry(now, shared, progress)
-    }
-
-    fn drop_liar(&mut self, now: Time, shared: &mut Shared, progress: &Progress<'_>, liar: NodeId) {
-        tracing::debug!(session = progress.id.0, ?liar, "a peer failed the known-answer test");
-        self.events.push(SessionEvent::Liar(liar));
-        for index in 0..self.sides.len() {
-            // Only a verified session's tokens are sure to be right so far.
-            if self.quorum > 1 {
-                self.sides[index].pipeline.purge(now, shared, progress, liar);
-            } else if self.sides[index].pipeline.replicas().any(|replica| replica.peer() == liar) {
-                self.restart(now, shared, progress, index);
-            }
-        }
-    }
-
-    /// Starts a new pipeline: in place of one that contradicts itself, or else beside those that differ.
-    fn retry(
-        &mut self,
-        now: Time,
-        shared: &mut Shared,
-        progress: &Progress<'_>,
-    ) -> Result<(), GenerateError> {
-        if self.sides.iter().filter(|side| side.gives_nan(progress)).count() >= self.quorum {
-            return self.retry_nan(now, shared, progress);
-        }
-        let disputed =
-            self.sides.iter().enumerate().find_map(|(index, side)| Some((index, side.pipeline.dispute?)));
-        let last = self.lead().blocks().end;
-        // A long prefill may take all that time before its first dispute.
-        let has_tried = progress.delivered > 0 || self.retries >= MOST_SIDES;
-        self.retries += 1;
-        if has_tried && now - progress.waiting_since >= progress.request.stall_timeout {
-            return Err(GenerateError::Contradiction {
-                boundary: disputed.map_or(last, |(_, boundary)| boundary),
-            });
-        }
-        match disputed {
-            // No second pipeline vouched for what was delivered, and now two chains speak against it.
-            Some((_, boundary)) if self.is_undecided() && boundary == last => {
-                return Err(GenerateError::Disproved);
-            }
-            Some((index, boundary)) => {
-                // The rows of the peer that writes there clash with those of the one before it. If that has happened before,
-                // the peer that reads there may be making it up.
-                let servers = |block| {
-                    self.sides[index]
-                        .servers
-                        .iter()
-                        .rev()
-                        .filter(move |(_, span)| span.contains(block))
-                        .map(|&(peer, _)| peer)
-                };
-                let reader = servers(boundary).next().filter(|_| !self.doubted.is_empty());
-                self.doubted
-                    .extend(servers(boundary.checked_sub(1).unwrap_or(last - 1)).take(2).chain(reader));
-                self.restart(now, shared, progress, index);
-            }
-            None if self.sides.len() == MOST_SIDES => {
-                self.restart(now, shared, progress, self.deadlocks % MOST_SIDES);
-                self.deadlocks += 1;
-            }
-            None => self
-                .sides
-                .push(Side::new(self.lead().restarted(now, shared, progress), progress.delivered > 0)),
-        }
-        Ok(())
-    }
-
-    /// Starts again without the peers that may have made the NaN. A verified session has had its second opinion.
-    fn retry_nan(
-        &mut self,
-        now: Time,
-        shared: &mut Shared,
-        progress: &Progress<'_>,
-    ) -> Result<(), GenerateError> {
-        self.doubted.retain(|peer| !self.second_opinion.avoided.contains(peer));
-        let is_trusted = |(peer, _): &_| !self.liars.contains_key(peer) && !self.doubted.contains(peer);
-        let holders = Vec::from_iter(holders(shared, progress.expected_length()).filter(is_trusted));
-        let (chain, blocks) = (self.sides[0].servers.iter().map(|hop| hop.0).collect(), self.lead().blocks());
-        if self.quorum > 1 || !self.second_opinion.is_wanted(progress.length(), chain, blocks, &holders) {
-            return Err(NotFinite.into());
-        }
-        self.doubted.extend(&self.second_opinion.avoided);
-        shared.discovery.refresh(now);
-        self.restart(now, shared, progress, 0);
-        Ok(())
-    }
-
-    fn restart(&mut self, now: Time, shared: &mut Shared, progress: &Progress<'_>, index: usize) {
-        let new =
-            Side::new(self.sides[index].pipeline.restarted(now, shared, progress), progress.delivered > 0);
-        std::mem::replace(&mut self.sides[index], new).pipeline.close(now, shared, |_| false);
-    }
-
-    /// Sides take what peers they like, so where holders are few one side may come to have all those of some block. Then all
-    /// start again, each with a chain set aside for it. A peer that the user has seen on one side changes sides only as a
-    /// last resort. No token rests on that rule, as nothing that was computed outlasts a partition.
-    fn partition_if_starved(
-        &mut self,
-        now: Time,
-        shared: &mut Shared,
-        progress: &Progress<'_>,
-    ) -> Result<(), GenerateError> {
-        if self.known_answers.is_none() || now < self.next_partition {
-            return Ok(());
-        }
-        self.next_partition = now + *PROBE_PERIOD.start() / 2;
-        let since = self.starved_since.take().unwrap_or(now);
-        let Some(starved) = (0..self.sides.len()).find_map(|index| self.starved(shared, index)) else {
-            return Ok(());
-        };
-        self.starved_since = Some(since);
-        // Sharing the holders out anew takes a fresh view of all blocks, and not only of those that are lacking.
-        shared.discovery.refresh(now);
-        if self.is_undecided() {
-            let gives_up = now - progress.waiting_since >= LONGEST_REPAIR;
-            return if gives_up {
-                Err(GenerateError::Contradiction { boundary: starved.end })
-            } else {
-                Ok(())
-            };
-        }
-        if !self.doubted.is_empty() {
-            self.doubted.clear();
-            self.pipelines().for_each(|pipeline| pipeline.replan_by(now));
-            return Ok(());
-        }
-        let mut holders: Vec<_> = holders(shared, progress.expected_length())
-            .filter(|(peer, _)| !self.liars.contains_key(peer))
-            .collect();
-        holders.shuffle(&mut shared.rng);
-        let split = |count, shown: &_| partition(holders.clone(), shown, self.lead().blocks().end, count);
-        let split = |count| split(count, &self.shown).or_else(|| split(count, &FxHashMap::default()));
-        // With too few for a third side, two new ones may still do without the liar, or find it reformed.
-        let Some(sets) = split(self.sides.len()).or_else(|| split(self.quorum)) else {
-            self.pardon(now);
-            return Ok(());
-        };
-        let changes_side = |side, peer| self.shown.get(peer).is_some_and(|&old| old != side);
-        if sets.iter().enumerate().any(|(side, set)| set.iter().any(|peer| changes_side(side, peer))) {
-            if now - since < CHAIN_SWITCH_DELAY {
-                return Ok(());
-            }
-            self.shown.clear();
-        }
-        self.sides.drain(sets.len()..).for_each(|mut side| drop(side.pipeline.close(now, shared, |_| false)));
-        for (index, set) in sets.into_iter().enumerate() {
-            self.restart(now, shared, progress, index);
-            self.sides[index].peers.extend(set);
-        }
-        self.starved_since = None;
-        Ok(())
-    }
-
-    /// Lets liars take the test again. That is safe, as the other side still has to agree with all that they do.
-    fn pardon(&mut self, now: Time) {
-        if let Some(test) = self.known_answers.as_mut().filter(|_| self.quorum > 1)
-            && self.liars.extract_if(|_, &mut at| now - at >= LIAR_RETEST).count() > 0
-        {
-            test.repeat(now);
-        }
-    }
-
-    /// Blocks that a side lacks and that have holders, but none that it may use.
-    fn starved(&self, shared: &Shared, index: usize) -> Option<Span> {
-        let gaps = self.sides[index].pipeline.gaps(shared);
-        if gaps.is_empty() {
-            return None;
-        }
-        let barred = self.barred_from(index);
-        let (barred, usable): (Vec<_>, Vec<_>) =
-            holders(shared, 0).partition(|(peer, _)| barred.contains(peer));
-        let mut lacking = gaps.into_iter().flat_map(|gap| holes(gap, usable.iter().map(|&(_, span)| span)));
-        lacking.find(|&hole| barred.iter().any(|(_, span)| span.overlaps(hole)))
-    }
-}
-
-/// The peers that are believed to serve, and whose KV cache could hold `positions`.
-fn holders(shared: &Shared, positions: u32) -> impl Iterator<Item = (NodeId, Span)> {
-    let usable = move |advert: &&std::sync::Arc<Advert>| {
-        advert.cache_positions >= positions && !shared.detector.is_suspect(advert.contact.id)
-    };
-    shared.discovery.membership().serving().filter(usable).map(|advert| (advert.contact.id, advert.span))
 }

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use super::replica::TOLERATED_SLOWNESS;
+use crate::client::replica::TOLERATED_SLOWNESS;
 use crate::health::Estimate;
 use crate::limits::{NOTABLE_DELAY, POLL_PERIOD, SLOWEST_BELIEVED_PACE, UNKNOWN_ROUND_TRIP};
 use crate::time::{from_ms, to_ms};

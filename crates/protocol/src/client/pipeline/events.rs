@@ -1,0 +1,316 @@
+//! What happens to a pipeline: messages from its peers, news of their health, and tokens. Each is noted in the part that it concerns.
+//! Anything that takes a decision is left to [`reconcile`](super::reconcile).
+
+use std::time::Duration;
+
+use rand::RngExt;
+use relay_model::NotFinite;
+
+use super::{Dispute, Pipeline, ring};
+use crate::activation_log::Rejected;
+use crate::client::progress::Progress;
+use crate::client::replica::{Purpose, Replica};
+use crate::client::shared::Shared;
+use crate::limits::{NOTABLE_DELAY, NOTABLE_PAUSE, RETRY_AFTER, REVIEW};
+use crate::time::to_ms;
+use crate::*;
+
+impl Pipeline {
+    pub fn on_message(
+        &mut self,
+        now: Time,
+        shared: &mut Shared,
+        progress: &Progress<'_>,
+        from: NodeId,
+        message: &Message,
+    ) {
+        let Some(id) = message.replica() else { return };
+        if self.replicas.get(id.epoch).is_none_or(|replica| replica.id != id || replica.peer() != from) {
+            return;
+        }
+        match message {
+            Message::Outputs { serial, rows, is_forwarded, spent, .. } => {
+                let is_last = self.on_outputs(now, id.epoch, *serial, rows);
+                if is_last {
+                    (self.ring.is_forwarded, self.spent) = (*is_forwarded, *spent);
+                    self.check_awaited(now, shared, progress);
+                }
+            }
+            Message::Status(status) if status.received.max(status.computed) <= self.outputs.limit() => {
+                self.on_status(now, shared, progress, status);
+            }
+            Message::Refused { reason, .. } => {
+                // A later spec that is still on its way would open the replica after all, with nobody to close it.
+                if let Some(replica) = self.replicas.get(id.epoch).filter(|it| it.was_asked_twice_to_open()) {
+                    replica.close(now, shared, false);
+                }
+                self.on_refused(now, shared, progress, id.epoch, *reason);
+            }
+            _ => {}
+        }
+    }
+
+    /// A peer has become a suspect, or has ceased to be one.
+    pub fn on_health_changed(&mut self, now: Time, peer: NodeId, length: u32) {
+        let mut is_affected = self.shortage.is_some();
+        for replica in self.replicas.iter_mut().filter(|replica| replica.peer() == peer) {
+            replica.fall_behind(length);
+            replica.exchange.ask_again();
+            is_affected = true;
+        }
+        if is_affected {
+            self.replan_by(now);
+        }
+    }
+
+    pub fn on_speed_changed(&mut self, now: Time, peer: NodeId) {
+        if self.replicas.iter().any(|replica| replica.peer() == peer) {
+            self.reconsider_by(now);
+        }
+    }
+
+    pub fn on_membership_changed(&mut self, now: Time, shared: &Shared) {
+        // A replay that is under way may be overtaken on a peer that has just appeared.
+        if self.state.is_repairing() {
+            self.replanner.on_news();
+        }
+        let mut is_affected = self.state.is_repairing() || self.shortage.is_some();
+        for replica in self.replicas.iter_mut() {
+            if let Some(advert) = shared.discovery.membership().advert(replica.peer()) {
+                is_affected |= (advert.state, advert.span) != (replica.advert.state, replica.advert.span);
+                replica.advert = advert.clone();
+            }
+        }
+        if is_affected {
+            self.replan_by(now);
+        }
+    }
+
+    /// The session has delivered a token, and is now `progress.length()` long.
+    pub fn on_token(&mut self, now: Time, shared: &mut Shared, progress: &Progress<'_>) {
+        let length = progress.length();
+        self.outputs.forget_before(length - 1);
+        self.replicas.iter_mut().for_each(Replica::forgive);
+        self.was_turned_away = false;
+        let mut is_proven = true;
+        for replica in self.replicas.iter_mut().filter(|replica| replica.purpose == Purpose::Route) {
+            let has_served = replica.provenance.has_served_before(length - 1);
+            is_proven &= has_served;
+            if has_served && replica.is_granted() && !self.state.is_broken() {
+                replica.on_token(length);
+            }
+        }
+        if is_proven && self.state.on_proven() {
+            self.standbys.plan_now(now);
+            self.reconcile_at = now;
+        }
+        let margin_ms = to_ms(NOTABLE_DELAY + shared.lag.slack());
+        if self.ring.is_allowed()
+            && self.tracer.on_token(length, progress.pace_ms, self.forecast.token_ms, margin_ms)
+        {
+            self.replan_by(now);
+        }
+        if progress.delivered % ring::TOKENS_PER_CHOICE == 1
+            || self.ring.is_closed() && shared.brake.is_on(now)
+        {
+            self.choose_sampler(now, shared, progress);
+        }
+        // The last hop needs the tokens for its penalties, and has missed this one.
+        if !self.ring.is_forwarded && self.ring.is_closed() && progress.request.sampling.needs_history() {
+            self.replicas
+                .iter_mut()
+                .filter(|it| it.span.end == self.blocks.end)
+                .for_each(|last| last.exchange.ask_again());
+            self.reconcile_at = now;
+        }
+        self.check_awaited(now, shared, progress);
+    }
+
+    /// Saves a replica's outputs. True if they are the last block's. Only a peer in the route that the user was shown may
+    /// write to the client's logs.
+    fn on_outputs(&mut self, now: Time, epoch: u32, serial: u32, rows: &Rows) -> bool {
+        let Some(replica) = self.replicas.get_mut(epoch).filter(|it| it.purpose == Purpose::Route) else {
+            return false;
+        };
+        let is_last = replica.span.end == self.blocks.end;
+        let Some(log) =
+            (if is_last { Some(&mut self.outputs) } else { self.saved.get_mut(replica.span.end) })
+        else {
+            return false;
+        };
+        match log.accept(rows) {
+            Ok(()) => return is_last,
+            Err(Rejected::Gap) if serial == replica.copy_serial => {
+                (replica.copy_serial, self.reconcile_at) = (serial + 1, now)
+            }
+            Err(Rejected::Gap) => {}
+            Err(Rejected::Mismatch) => {
+                let is_nan = is_last && NotFinite::check(&rows.values).is_err();
+                let dispute = if is_nan { Dispute::ReplayedNan } else { Dispute::Mismatch };
+                self.dispute.get_or_insert(dispute(replica.span.end));
+            }
+        }
+        false
+    }
+
+    /// Checks that the output which the next token will be picked from follows from the session's own tokens.
+    fn check_awaited(&mut self, now: Time, shared: &mut Shared, progress: &Progress<'_>) {
+        let awaited = progress.length() - 1;
+        if self.outputs.end() > awaited
+            && self.outputs.prefix_at(awaited) != progress.tokens.prefix_at(awaited)
+        {
+            self.on_wrong_token(now, shared, progress, self.blocks.end);
+        }
+    }
+
+    /// The ring has run ahead on a token that the client did not pick. Nothing of that was delivered, so the pipeline
+    /// takes it back and goes on without the ring.
+    fn on_wrong_token(&mut self, now: Time, shared: &mut Shared, progress: &Progress<'_>, boundary: u16) {
+        if self.ring.forbid() {
+            self.cut_back(now, shared, progress);
+        } else {
+            self.outputs.truncate(progress.first_undelivered());
+            self.dispute.get_or_insert(Dispute::Mismatch(boundary));
+        }
+    }
+
+    fn on_status(&mut self, now: Time, shared: &mut Shared, progress: &Progress<'_>, status: &Status) {
+        let (epoch, length) = (status.id.epoch, progress.length());
+        let replica = self.replicas.get(epoch).expect("just seen");
+        if replica.is_retraction(status) {
+            return;
+        }
+        let (asked, is_grant) = (replica.exchange.asked_at(status.serial), !replica.is_granted());
+        let notable_quote_ms = 2.0 * replica.delays.queue_ms() + to_ms(NOTABLE_PAUSE);
+        self.note_status(now, shared, progress, status);
+        self.reconcile_at = now;
+        let replica = self.replicas.get(epoch).expect("just seen");
+        let is_news = is_grant && replica.has_lost_parent() || replica.delays.queue_ms() > notable_quote_ms;
+        let start = replica.span.start;
+        match self.replicas.route.iter().position(|hop| hop.epoch == epoch) {
+            Some(_) if status.has_mismatch && start == 0 => self.on_wrong_token(now, shared, progress, 0),
+            Some(_) if status.has_mismatch => drop(self.dispute.get_or_insert(Dispute::Mismatch(start))),
+            None if status.has_mismatch => {
+                replica.close(now, shared, false);
+                self.on_refused(now, shared, progress, epoch, Refusal::NotHeld);
+            }
+            Some(hop) if self.tracer.is_on && asked.is_none() => {
+                self.time_hop(now, shared, hop, status.computed, length)
+            }
+            _ if is_news && replica.purpose != Purpose::Standby => self.reconsider_by(now),
+            _ => {}
+        }
+    }
+
+    /// Takes what a status shows of its replica, of that one's peer, and of its source.
+    fn note_status(&mut self, now: Time, shared: &mut Shared, progress: &Progress<'_>, status: &Status) {
+        let (epoch, length) = (status.id.epoch, progress.length());
+        let replica = self.replicas.get(epoch).expect("just seen");
+        let (is_in_route, is_last) =
+            (self.route().iter().any(|hop| hop.epoch == epoch), replica.span.end == self.blocks.end);
+        let source = replica.source().and_then(|epoch| self.replicas.get(epoch));
+        let live_source = source.filter(|it| !shared.detector.is_suspect(it.peer()));
+        let send_ms =
+            |it: &Replica| shared.cost_model.row_send_ms(&it.advert, length, replica.advert.coordinates);
+        let upstream = live_source
+            .filter(|it| it.span.end < self.blocks.end)
+            .map(|it| (it.progress(length).1, send_ms(it)));
+        let patience = live_source.map(|it| 3 * shared.timeout(now, &it.advert));
+        let is_overdue = !self.state.is_repairing() && progress.overdue_at.is_some_and(|at| at <= now);
+        if let Some(source) = source.filter(|it| {
+            is_in_route && is_overdue && replica.is_warning(shared, status, it, progress.pace_ms)
+        }) {
+            shared.detector.on_warning(now, source.peer());
+        }
+        let asked = replica.exchange.asked_at(status.serial);
+        shared.on_answer(now, replica.peer(), asked);
+        if let Some(asked) = asked {
+            let advertised = shared.discovery.membership().advert(replica.peer()).map(|advert| advert.span);
+            let span = advertised.filter(|span| span.covers(replica.span)).unwrap_or(replica.span);
+            shared.coverage.presences.on_answer(now, replica.peer(), span, asked);
+        }
+        // A tap's outputs are bulk, which may take any time.
+        let is_awaited =
+            is_in_route && is_last && self.outputs.end() < length && progress.request.tap.is_none();
+        let replica = self.replicas.get_mut(epoch).expect("just seen");
+        replica.on_status(now, shared, status, length, upstream, is_awaited);
+        if is_in_route {
+            let patience = patience.map(|it| it + 3 * shared.timeout(now, &replica.advert));
+            replica.feeder.on_source_silence(Duration::from_millis(status.source_silent_ms.into()), patience);
+        } else {
+            replica.feeder.end_bridge();
+        }
+        let copied = if is_last { Some(self.outputs.end()) } else { self.saved.end(replica.span.end) };
+        if asked.is_some() && copied.is_some_and(|end| end < status.copied) {
+            replica.copy_serial += 1;
+        }
+    }
+
+    fn time_hop(&mut self, now: Time, shared: &mut Shared, hop: usize, computed: u32, length: u32) {
+        let route = &self.replicas.route;
+        let [before, this] =
+            [(hop + route.len() - 1) % route.len(), hop].map(|hop| self.replicas.get(route[hop].epoch));
+        let Some((before, this)) = before.zip(this) else { return };
+        let left = now.saturating_sub(shared.round_trip(&this.advert) / 2);
+        if let Some(took_ms) = self.tracer.on_step(hop, route.len(), computed, left) {
+            let distance_ms = if route.len() > 1 {
+                Coordinates::round_trip_ms(before.advert.coordinates, this.advert.coordinates) / 2.0
+            } else {
+                0.0
+            };
+            let predicted_ms =
+                distance_ms + shared.cost_model.predict(&this.advert, length, 0.0).step(this.span);
+            shared.cost_model.observe_step(now, this.peer(), took_ms - predicted_ms);
+        }
+    }
+
+    pub(super) fn on_refused(
+        &mut self,
+        now: Time,
+        shared: &mut Shared,
+        progress: &Progress<'_>,
+        epoch: u32,
+        reason: Refusal,
+    ) {
+        let replica = self.replicas.remove(epoch);
+        shared.on_answer(now, replica.peer(), None);
+        // A refusal for lack of room shows a holder as well as a grant does.
+        if let (Refusal::Full(_) | Refusal::Backlogged, Some(asked)) = (reason, replica.opened_at()) {
+            shared.coverage.presences.on_answer(now, replica.peer(), replica.span, asked);
+        }
+        let is_awaited = replica.is_active() && (self.state.is_broken() || replica.purpose == Purpose::Route);
+        let rest = if is_awaited { RETRY_AFTER.mul_f32(shared.rng.random_range(1.0..2.0)) } else { REVIEW };
+        self.refusals.add(
+            now,
+            replica.peer(),
+            replica.span,
+            reason,
+            rest + 4 * shared.round_trip(&replica.advert),
+        );
+        self.was_turned_away |= is_awaited && matches!(reason, Refusal::Full(_) | Refusal::Backlogged);
+        self.refusals.full_count += u32::from(is_awaited && matches!(reason, Refusal::Full(_)));
+        if matches!(reason, Refusal::Full(_)) {
+            shared.cost_model.observe_refusal(replica.peer(), progress.expected_length());
+        }
+        if reason == Refusal::NotHeld {
+            shared.ping(now, &replica.advert);
+        }
+        // Answers to one round of specs come close together, and are better weighed at once.
+        let soon = now
+            + if progress.delivered == 0 {
+                shared.round_trip(&replica.advert) / 4 + shared.lag.slack()
+            } else {
+                Duration::ZERO
+            };
+        if replica.purpose == Purpose::Target && !is_awaited && self.target_class == Class::Background {
+            // The swarm is fuller than it looked, so the migration is not worth another try before the next review.
+            self.replicas.set_target(Vec::new());
+            self.reconcile_at = now;
+        } else if replica.is_active() {
+            self.replan_by(soon);
+        } else {
+            self.standbys.plan_later(now + RETRY_AFTER);
+            self.reconcile_at = now;
+        }
+    }
+}

@@ -1,0 +1,382 @@
+//! Brings a pipeline's replicas to where they should be. This module fixes only the order: observe, poll, plan, switch, send.
+
+use rand::RngExt;
+
+use super::choices::{Choices, Context};
+use super::poll::{self, Report};
+use super::replan::{Decision, Plan, Search, Situation};
+use super::tracer::Tracer;
+use super::wiring::{self, Instruction, Mode, Wirer};
+use super::{Pipeline, standbys};
+use crate::client::progress::{Progress, WINDOW, WaitReason};
+use crate::client::replica::{Phase, Purpose, Replica};
+use crate::client::shared::Shared;
+use crate::limits::*;
+use crate::time::{from_ms, to_ms};
+use crate::*;
+
+impl Pipeline {
+    /// Does all that is due, and says when to be called again.
+    pub fn advance(&mut self, now: Time, shared: &mut Shared, progress: &Progress<'_>) -> Time {
+        let is_waiting = self.outputs.end() < progress.length() && !self.route().is_empty();
+        let overdue_at = progress.overdue_at.filter(|_| is_waiting);
+        let mut is_polling = overdue_at.is_some_and(|at| self.poller.due(at) <= now);
+        if let Some(turn) = shared.budget.next_poll(now).filter(|_| is_polling) {
+            self.poller.put_off(turn + POLL_PERIOD.end().mul_f32(shared.rng.random()));
+            is_polling = false;
+        }
+        if is_polling || now >= self.reconcile_at {
+            let is_stalled = self.state.is_broken() || now - progress.waiting_since >= NOTICE_AFTER;
+            match shared.budget.next_question(now, is_stalled && progress.delivered > 0) {
+                Some(turn) => {
+                    self.poller.put_off(turn);
+                    (is_polling, self.reconcile_at) = (false, turn);
+                }
+                None => self.reconcile(now, shared, progress, is_polling),
+            }
+        }
+        let is_eager = self.ring.needs_client(progress.length()) || progress.window < WINDOW;
+        let more = self.feed(now, shared, progress, is_eager || is_polling);
+        [overdue_at.map(|at| self.poller.due(at)), more]
+            .into_iter()
+            .flatten()
+            .fold(self.reconcile_at, Time::min)
+    }
+
+    fn reconcile(&mut self, now: Time, shared: &mut Shared, progress: &Progress<'_>, is_polling: bool) {
+        self.observe(now, shared, progress);
+        if is_polling {
+            self.poll(now, shared, progress);
+        }
+        if now >= self.renew_at {
+            self.renew_at = now + RENEWAL_PERIOD;
+            self.replicas.iter_mut().for_each(|replica| replica.exchange.ask_again());
+        }
+        if self.replanner.times(self.state.is_broken()).any(|at| at <= now) {
+            self.plan(now, shared, progress);
+        }
+        // A feeder that the user never saw may have gone since the last plan, and its readers are about to be rewired.
+        if self.replicas.cut_back_orphans(now, shared) {
+            self.replan_by(now + SOONEST_REPLAN);
+        }
+        if self.is_target_ready(shared, progress.length()) {
+            self.switch(now, shared, progress);
+        }
+        let is_unsettled = self.state.is_repairing() || self.replicas.expected_back(now, shared).is_some();
+        if self.standbys.due().is_some_and(|at| at <= now) && !is_unsettled {
+            self.plan_standbys(now, shared, progress);
+        }
+        self.replicas.close_unneeded(now, shared, is_unsettled);
+        let retry = self.send_specs(now, shared, progress);
+        let probe = self.probe_suspects(now, shared, is_unsettled);
+        let times = self
+            .replanner
+            .times(self.state.is_broken())
+            .chain([self.standbys.due(), retry, probe].into_iter().flatten());
+        self.reconcile_at = times.filter(|&at| at > now).fold(self.renew_at, Time::min);
+    }
+
+    /// Finds out whether the route is broken.
+    fn observe(&mut self, now: Time, shared: &mut Shared, progress: &Progress<'_>) {
+        while let Some(ignored) = self.replicas.iter().find(|replica| replica.is_ignored(now, shared)) {
+            ignored.close(now, shared, false);
+            self.on_refused(now, shared, progress, ignored.id.epoch, Refusal::NotHeld);
+        }
+        if self.state.observe(now, self.replicas.is_sound(shared, &self.replicas.route)) {
+            self.log_break(now, shared, progress);
+            // The best repair may use peers that have joined since the session began, in any blocks.
+            shared.discovery.refresh(now);
+            // Peers that had no room for a standby or a migration may have it for a repair.
+            self.refusals.forget_background();
+        }
+    }
+
+    fn log_break(&self, now: Time, shared: &Shared, progress: &Progress<'_>) {
+        if self.route().is_empty() || !tracing::enabled!(tracing::Level::DEBUG) {
+            return;
+        }
+        let (length, lost, waited) = (progress.length(), self.gaps(shared), now - progress.waiting_since);
+        let could_replace = |it: &&Replica| !it.is_active() && lost.iter().any(|gap| gap.overlaps(it.span));
+        let standbys: Vec<_> = self.replicas.iter().filter(could_replace).collect();
+        tracing::debug!(session = progress.id.0, length, ?waited, ?lost, ?standbys, "the route is broken");
+    }
+
+    /// Asks every active replica how far it has come. That finds dead peers, lost rows and stragglers alike.
+    fn poll(&mut self, now: Time, shared: &mut Shared, progress: &Progress<'_>) {
+        let (waited, length) = (now - progress.waiting_since, progress.length());
+        shared.budget.on_polls(now, self.replicas.working(shared).count());
+        let active = || self.replicas.iter().filter(|replica| replica.is_active());
+        let report = |it: &Replica| Report {
+            epoch: it.id.epoch,
+            source: it.source(),
+            overruns_ms: it.overruns_ms(shared, length, progress.pace_ms),
+            queue_ms: it.delays.queue_ms(),
+        };
+        let blamed = poll::blame(active().map(report), self.replicas.longest_quote_ms());
+        let interval = active().map(|it| shared.round_trip(&it.advert)).fold(waited / 4, Ord::max);
+        let next_poll = self.poller.rest(now + shared.lag.slack(), interval);
+        self.replicas.iter_mut().filter(|it| it.is_active()).for_each(|it| it.exchange.ask_again());
+        for &(epoch, ms) in &blamed {
+            epoch
+                .and_then(|epoch| self.replicas.get_mut(epoch))
+                .into_iter()
+                .for_each(|it| it.delays.blame(ms));
+        }
+        if self.state.is_repairing() || waited >= NOTICE_AFTER {
+            let behind =
+                self.replicas.iter().filter(|it| it.is_active() && it.progress(length).1 + 1 < length);
+            tracing::trace!(session = progress.id.0, ?waited, length, ?blamed, behind = ?behind.collect::<Vec<_>>(), "polling");
+        }
+        if let WaitReason::Repair(blocks, _) = self.wait_reason(shared, length)
+            && waited >= NOTICE_AFTER
+            && self.replicas.iter().any(|replica| replica.delays.queue_ms() > to_ms(NOTICE_AFTER))
+        {
+            shared.discovery.find_room(now, blocks);
+            self.reconsider_by(now);
+        }
+        if !blamed.is_empty() {
+            // The way round may lead through a peer that is new, that was silent, or that had no room for a standby.
+            self.refusals.forget_background();
+            shared.discovery.refresh(now);
+            shared.probe_silent_holders(now, self.blocks);
+            self.replan_by(now);
+        } else if progress.delivered > 0 && !self.state.is_repairing() {
+            // The answers may show that a peer has slowed down.
+            self.replan_by(next_poll);
+        }
+    }
+
+    fn plan(&mut self, now: Time, shared: &mut Shared, progress: &Progress<'_>) {
+        let (occasion, is_newcomer) = (self.replanner.take(now), self.is_newcomer(progress));
+        if occasion.is_review {
+            self.replanner.review_at = now + REVIEW.mul_f32(shared.rng.random_range(0.7..1.3));
+            if progress.delivered > 0 && !shared.lag.is_busy() {
+                shared.discovery.refresh(now);
+            }
+        }
+        if is_newcomer && shared.is_bootstrapping() {
+            return self.replan_by(now + SOONEST_REPLAN);
+        }
+        let expected_back = self.replicas.expected_back(now, shared);
+        if let Some(until) = expected_back.filter(|_| shared.lag.is_busy()) {
+            return self.reconsider_by(until);
+        }
+        if occasion.is_review || occasion.has_news || self.replicas.has_standby_trouble(shared) {
+            self.standbys.plan_later(now);
+        }
+        let situation = Situation {
+            occasion,
+            is_broken: self.state.is_broken(),
+            is_waiting: self.state.is_repairing() || progress.delivered == 0,
+            is_newcomer,
+            expected_back,
+            token_ms: self.forecast.token_ms,
+        };
+        match (Search { now, shared, progress, context: self.context(), situation }).decide() {
+            Decision::Keep(token_ms) => self.forecast.token_ms = token_ms,
+            Decision::Wait(until) => self.reconsider_by(until),
+            Decision::Aim(plan) => self.aim(now, shared, progress, plan),
+            Decision::Lack(blocks, shortage) => {
+                self.shortage = shortage;
+                self.replicas.set_target(Vec::new());
+                if shortage.is_some() || shared.is_bootstrapping() {
+                    shared.discovery.find_room(now, blocks);
+                } else {
+                    shared.discovery.find_holders(now, blocks);
+                }
+                shared.probe_silent_holders(now, blocks);
+                self.replan_by(now + SEARCH_PERIOD + shared.lag.slack());
+            }
+        }
+    }
+
+    /// Makes a plan the target.
+    fn aim(&mut self, now: Time, shared: &mut Shared, progress: &Progress<'_>, plan: Plan) {
+        if let Some(change) = plan.change {
+            (self.target_class, self.forecast.catch_up_ms) = (change.class, change.catch_up_ms);
+            if self.is_newcomer(progress) {
+                self.forecast.prefill_ms = change.prefill_ms;
+            } else if progress.delivered == 0 {
+                self.forecast.prefill_ms = self.forecast.prefill_ms.max(change.prefill_ms);
+            }
+        }
+        self.forecast.token_ms = plan.token_ms;
+        self.replicas.aim_at(shared, progress.id, plan.hops);
+        if self.replicas.target.is_empty() {
+            self.shortage = None;
+        }
+        // A replica whose inputs came from a peer that the user never saw may serve only behind that same peer.
+        if self.replicas.cut_back_orphans(now, shared) {
+            self.replan_by(now);
+            self.plan(now, shared, progress);
+        }
+    }
+
+    /// The target replaces a broken route as soon as it is granted, and any other once it has caught up, so that a migration or a
+    /// hedge never costs a pause. Its last steps are taken as urgently as the route's.
+    fn is_target_ready(&mut self, shared: &Shared, length: u32) -> bool {
+        let joining = || self.replicas.iter().filter(|replica| replica.purpose == Purpose::Target);
+        if !self.replicas.is_sound(shared, &self.replicas.target) || !joining().all(Replica::is_granted) {
+            return false;
+        }
+        // A repair that has yet to yield a token is not worth keeping beside a chain that has little to catch up on.
+        if self.state.is_broken() || self.state.is_recovering() && joining().all(|it| it.is_warm(length)) {
+            return true;
+        }
+        if !joining().all(|replica| replica.phase == Phase::Ready) {
+            return false;
+        }
+        self.target_class = Class::Repair;
+        joining().all(Replica::is_in_step)
+    }
+
+    /// Makes the target the route.
+    fn switch(&mut self, now: Time, shared: &mut Shared, progress: &Progress<'_>) {
+        let (length, is_first) = (progress.length(), self.is_newcomer(progress));
+        let is_repair = self.state.is_broken() && !is_first;
+        self.replicas.switch(length, self.outputs.end().max(length - 1), is_repair);
+        self.state.on_switch(now, is_repair);
+        (self.is_rerouted, self.shortage, self.refusals.full_count) = (true, None, 0);
+        self.tracer = Tracer::new(length);
+        self.choose_sampler(now, shared, progress);
+        self.ring.distrust_until(length + progress.window);
+        self.standbys.plan_now(now);
+        let due_ms = self.forecast.token_ms + if is_first { self.forecast.catch_up_ms } else { 0.0 };
+        self.poller.rest(now, from_ms(due_ms));
+        self.replanner.review_at = now + REVIEW.mul_f32(shared.rng.random_range(0.3..1.0));
+        let choices = Choices::new(now, shared, progress, self.context());
+        if let Some(route) = choices.path_of(&self.replicas.route) {
+            let (token_ms, idle_ms) =
+                (choices.planner().token_ms(&route), choices.planner().idle_token_ms(&route));
+            self.forecast.on_route(token_ms, idle_ms);
+        }
+    }
+
+    fn plan_standbys(&mut self, now: Time, shared: &mut Shared, progress: &Progress<'_>) {
+        self.standbys.on_planned();
+        if shared.config.strategy.standbys {
+            let wanted = standbys::wanted(now, shared, progress, self.context());
+            self.replicas.set_standbys(shared, progress.id, wanted);
+            if self.replicas.cut_back_orphans(now, shared) {
+                self.plan_standbys(now, shared, progress);
+            }
+        }
+    }
+
+    /// Sends a spec to each replica that needs one. Says when an unanswered one should be sent again.
+    fn send_specs(&mut self, now: Time, shared: &mut Shared, progress: &Progress<'_>) -> Option<Time> {
+        let defers_copies = self.state.is_repairing() || self.standbys.due().is_some();
+        let copied =
+            &self.saved.choose(shared, progress, &self.replicas, self.outputs.limit(), defers_copies);
+        let mode = Mode {
+            is_ring: self.ring.is_closed(),
+            is_traced: self.tracer.is_on,
+            planned_pace_ms: progress
+                .may_be_refused
+                .then(|| self.forecast.token_ms.min(to_ms(SLOWEST_BELIEVED_PACE))),
+            target_class: if self.state.is_broken() { Class::Repair } else { self.target_class },
+        };
+        let asked = self.replicas.iter().filter(|it| !wiring::is_left_alone(now, shared, progress, it));
+        let mut retry = None;
+        for epoch in asked.map(|replica| replica.id.epoch).collect::<Vec<_>>() {
+            let wirer =
+                Wirer { replicas: &self.replicas, saved: &self.saved, outputs: &self.outputs, copied, mode };
+            if let Some(instruction) =
+                wirer.instruction(now, shared, progress, self.replicas.get(epoch).expect("just seen"))
+            {
+                self.instruct(now, shared, epoch, instruction);
+            }
+            retry =
+                retry.into_iter().chain(self.replicas.get(epoch).and_then(|it| it.retry_at(shared))).min();
+        }
+        self.replicas.trace_unshown_rows();
+        retry
+    }
+
+    fn instruct(&mut self, now: Time, shared: &mut Shared, epoch: u32, instruction: Instruction) {
+        let Instruction { wiring, spec, fed_until } = instruction;
+        let source = wiring.source.and_then(|source| Some((source, self.replicas.get(source)?.provenance)));
+        let replica = self.replicas.get_mut(epoch).expect("just seen");
+        // A first hop reads only tokens, which the client checks.
+        if let Some((source, of_source)) =
+            source.filter(|_| replica.span.start > 0 && wiring.source != replica.source())
+        {
+            replica.provenance.on_rewired(source, of_source);
+        }
+        if wiring.source.is_none() && replica.span.start > 0 || replica.purpose == Purpose::Idle {
+            replica.fall_behind(spec.demand.length);
+        }
+        replica.feeder.set_until(fed_until);
+        replica.send(now, shared, wiring, spec);
+    }
+
+    /// Asks after the silent peers that have its replicas, more keenly while it `is_waiting` for them. Says when to do that again.
+    fn probe_suspects(&self, now: Time, shared: &mut Shared, is_waiting: bool) -> Option<Time> {
+        let mut next = None;
+        for replica in self.replicas.iter() {
+            if !shared.detector.is_suspect(replica.peer()) {
+                continue;
+            }
+            if is_waiting && (replica.provenance.was_shown() || replica.is_active()) {
+                shared.probe(now, &replica.advert);
+            } else {
+                shared.explore_silent(now, &replica.advert, false);
+            }
+            next = Some(now + *PROBE_PERIOD.start());
+        }
+        next
+    }
+
+    /// Sends tokens to the replicas of block 0, and saved inputs to those that the client replays into.
+    fn feed(
+        &mut self,
+        now: Time,
+        shared: &mut Shared,
+        progress: &Progress<'_>,
+        is_eager: bool,
+    ) -> Option<Time> {
+        if self.replicas.route.is_empty() || !progress.may_start {
+            return None;
+        }
+        let mut wake = None;
+        for replica in
+            self.replicas.iter_mut().filter(|it| it.purpose != Purpose::Idle && it.feeder.has_part())
+        {
+            if replica.span.start == 0 && now < progress.rested {
+                wake = wake.into_iter().chain([progress.rested]).min();
+                continue;
+            }
+            let log = if replica.span.start == 0 {
+                Some(progress.tokens)
+            } else {
+                self.saved.get(replica.span.start)
+            };
+            let is_eager = match replica.purpose {
+                Purpose::Route => is_eager || replica.span.start > 0 || replica.feeder.is_bridged(),
+                Purpose::Target => self.target_class != Class::Background,
+                Purpose::Standby | Purpose::Idle => replica.span.start > 0,
+            };
+            if let Some(log) = log.filter(|_| !shared.detector.is_suspect(replica.peer())) {
+                wake = wake.into_iter().chain(replica.feed(now, shared, log, is_eager)).min();
+            }
+        }
+        wake
+    }
+
+    /// Whether the session has never had a chain.
+    fn is_newcomer(&self, progress: &Progress<'_>) -> bool {
+        progress.delivered == 0 && self.route().is_empty()
+    }
+
+    fn context(&self) -> Context<'_> {
+        Context {
+            blocks: self.blocks,
+            replicas: &self.replicas,
+            saved: &self.saved,
+            refusals: &self.refusals,
+            excluded: &self.excluded,
+            salt: self.salt,
+            is_ring: self.ring.is_closed(),
+        }
+    }
+}

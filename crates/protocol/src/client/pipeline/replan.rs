@@ -1,0 +1,278 @@
+//! When a pipeline looks for another chain, and what it makes of the planner's answer.
+
+use super::choices::{Choices, Context};
+use super::replicas::Chosen;
+use crate::client::planner::Urgency;
+use crate::client::progress::Progress;
+use crate::client::replica::Purpose;
+use crate::client::shared::Shared;
+use crate::limits::NOTABLE_PAUSE;
+use crate::routing::Path;
+use crate::time::to_ms;
+use crate::{Class, Role, Span, Time};
+
+/// A route whose predicted token time has risen by this factor is left as urgently as a broken one.
+const DEGRADED: f32 = 1.15;
+/// A new session gives up after this many refusals as full, or after the first few if it would have to try peers whose
+/// adverts say the same, and none has said that its trouble will soon pass.
+const MOST_FULL_REFUSALS: u32 = 48;
+const FEW_FULL_REFUSALS: u32 = 4;
+
+/// When to plan next.
+pub(super) struct Replanner {
+    /// After something has gone wrong or changed.
+    due: Option<Time>,
+    /// To look for a better chain and better standbys although nothing has.
+    pub review_at: Time,
+    /// A replica has turned out to be much slower or faster, or further behind, than the last plan assumed.
+    has_news: bool,
+}
+
+/// Why a plan is made.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Occasion {
+    pub is_review: bool,
+    pub has_news: bool,
+}
+
+/// Where the pipeline stands.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Situation {
+    pub occasion: Occasion,
+    pub is_broken: bool,
+    /// The session waits for its first token, or for a repair.
+    pub is_waiting: bool,
+    /// It has never had a route.
+    pub is_newcomer: bool,
+    /// Until when replicas may yet come back from beyond a cut.
+    pub expected_back: Option<Time>,
+    /// What a token was last predicted to take.
+    pub token_ms: f32,
+}
+
+pub(super) enum Decision {
+    /// There is no reason to search. A token should now take this many ms.
+    Keep(f32),
+    /// Better choices are about to come back.
+    Wait(Time),
+    /// Nobody can be found for these blocks. If holders are known, they have no room.
+    Lack(Span, Option<Shortage>),
+    Aim(Plan),
+}
+
+/// The holders of some blocks have refused the session, or are of no use to it.
+#[derive(Clone, Copy)]
+pub(super) struct Shortage {
+    pub blocks: Span,
+    /// That will not soon change.
+    pub is_full: bool,
+}
+
+pub(super) struct Plan {
+    pub hops: Vec<Chosen>,
+    /// What a token should take through the chain that it will next come through.
+    pub token_ms: f32,
+    /// None if the pipeline was aiming at these hops already.
+    pub change: Option<Change>,
+}
+
+pub(super) struct Change {
+    /// How urgent the catching up is.
+    pub class: Class,
+    pub catch_up_ms: f32,
+    pub prefill_ms: f32,
+}
+
+impl Replanner {
+    pub fn new(now: Time) -> Replanner {
+        Replanner { due: Some(now), review_at: now, has_news: false }
+    }
+
+    pub fn plan_by(&mut self, time: Time) {
+        self.due = Some(self.due.map_or(time, |at| at.min(time)));
+    }
+
+    pub fn on_news(&mut self) {
+        self.has_news = true;
+    }
+
+    /// The times at which a plan is due. A route that is broken has no reviews.
+    pub fn times(&self, is_broken: bool) -> impl Iterator<Item = Time> + use<> {
+        [self.due, (!is_broken).then_some(self.review_at)].into_iter().flatten()
+    }
+
+    /// Begins a plan.
+    pub fn take(&mut self, now: Time) -> Occasion {
+        self.due = None;
+        Occasion { is_review: now >= self.review_at, has_news: std::mem::take(&mut self.has_news) }
+    }
+}
+
+/// One look at the choices.
+pub(super) struct Search<'a> {
+    pub now: Time,
+    pub shared: &'a Shared,
+    pub progress: &'a Progress<'a>,
+    pub context: Context<'a>,
+    pub situation: Situation,
+}
+
+impl Search<'_> {
+    pub fn decide(&self) -> Decision {
+        let Search { now, shared, progress, context, situation } = *self;
+        let mut choices = Choices::new(now, shared, progress, context);
+        let route = choices.path_of(&context.replicas.route).filter(|_| !situation.is_broken);
+        let target = choices.path_of(&context.replicas.target);
+        let route_ms = route.as_ref().map_or(f32::INFINITY, |route| choices.planner().token_ms(route));
+        let signs = self.signs(route_ms, route.as_ref().is_none_or(|route| choices.is_troubled(route)));
+        let Some(is_urgent) = urgency(situation, signs) else {
+            return Decision::Keep(situation.token_ms.min(route_ms));
+        };
+        if situation.expected_back.is_none() {
+            let role = if is_urgent && !situation.is_newcomer { Role::Active } else { Role::Standby };
+            choices.add_holders(context.blocks, role, is_urgent);
+        }
+        let (planner, current) = (choices.planner(), target.as_ref().or(route.as_ref()));
+        let mut best = match is_urgent {
+            true if progress.delivered == 0 => planner.chain(Urgency::Start, current),
+            true => planner.chain(Urgency::Failover, current),
+            false => route.clone(),
+        };
+        if !situation.is_waiting && best == route {
+            // A failover looked only a few tokens ahead, so it is the stand-in that has to be clearly better.
+            let home = choices.path_of(&context.replicas.home);
+            best = planner.chain(Urgency::Migration, target.as_ref().or(home.as_ref()).or(current));
+        }
+        // After a cut, answers trickle in. A chain through the first few would need replays that the rest make needless.
+        let is_no_gain =
+            |best: &Path| Some(best) == current || planner.catch_up_ms(best) > to_ms(NOTABLE_PAUSE);
+        if let Some(until) = situation.expected_back.filter(|_| best.as_ref().is_none_or(is_no_gain)) {
+            return Decision::Wait(until);
+        }
+        let is_hopeless = self.is_hopeless(&choices, best.as_ref());
+        let Some(best) = best.filter(|_| !is_hopeless) else { return self.lack(&choices, is_hopeless) };
+        let (best_ms, hops) = (planner.token_ms(&best), choices.hops(&best));
+        let change = (Some(&best) != current).then(|| {
+            let (class, catch_up_ms) = (class(situation, signs, best_ms), planner.catch_up_ms(&best));
+            let (session, new) = (progress.id.0, hops.iter().filter(|hop| hop.epoch.is_none()).count());
+            tracing::debug!(
+                session,
+                length = progress.length(),
+                ?class,
+                new,
+                route_ms,
+                best_ms,
+                catch_up_ms,
+                "planned a new chain"
+            );
+            Change { class, catch_up_ms, prefill_ms: catch_up_ms + planner.idle_token_ms(&best) }
+        });
+        Decision::Aim(Plan { hops, token_ms: if situation.is_broken { best_ms } else { route_ms }, change })
+    }
+
+    fn signs(&self, route_ms: f32, is_troubled: bool) -> Signs {
+        let (shared, replicas) = (self.shared, self.context.replicas);
+        let is_late = shared.lag.is_busy() || shared.brake.is_on(self.now);
+        Signs {
+            route_ms,
+            is_troubled,
+            may_migrate: !self.situation.is_waiting && !is_late && shared.config.strategy.migration,
+            has_returned: replicas
+                .iter()
+                .any(|it| it.purpose == Purpose::Idle && it.is_granted() && it.exchange.is_due()),
+            has_target: !replicas.target.is_empty(),
+        }
+    }
+
+    /// Whether a new session has been refused so often that it should stop asking.
+    fn is_hopeless(&self, choices: &Choices<'_>, best: Option<&Path>) -> bool {
+        let Context { refusals, blocks, .. } = self.context;
+        let is_doubtful =
+            || best.is_some_and(|path| choices.doubts_room(path)) && refusals.are_full(self.now, blocks);
+        self.progress.may_be_refused
+            && self.situation.is_newcomer
+            && refusals.full_count >= if is_doubtful() { FEW_FULL_REFUSALS } else { MOST_FULL_REFUSALS }
+    }
+
+    fn lack(&self, choices: &Choices<'_>, is_hopeless: bool) -> Decision {
+        let Context { blocks: all, refusals, replicas, .. } = self.context;
+        let blocks =
+            choices.first_lack(all).or(replicas.gaps(self.shared, all).first().copied()).unwrap_or(all);
+        let is_short =
+            is_hopeless || refusals.lack_capacity(self.now, blocks) || choices.has_unusable_holder(blocks);
+        let is_full = is_hopeless || refusals.are_full(self.now, blocks);
+        Decision::Lack(blocks, is_short.then_some(Shortage { blocks, is_full }))
+    }
+}
+
+/// What speaks for a search.
+#[derive(Clone, Copy, Default)]
+struct Signs {
+    route_ms: f32,
+    /// A hop of the route is missing, stuck or leaving.
+    is_troubled: bool,
+    may_migrate: bool,
+    /// The peer of an idle replica is back.
+    has_returned: bool,
+    has_target: bool,
+}
+
+/// Whether a search is urgent. None if there is no reason for one.
+fn urgency(situation: Situation, signs: Signs) -> Option<bool> {
+    let is_degraded =
+        signs.is_troubled || signs.may_migrate && signs.route_ms > DEGRADED * situation.token_ms;
+    let has_news = situation.occasion.has_news || signs.has_returned;
+    let is_migration_due =
+        signs.may_migrate && (situation.occasion.is_review || has_news || signs.has_target);
+    (is_degraded || is_migration_due || situation.is_waiting && has_news)
+        .then_some(is_degraded || situation.is_waiting)
+}
+
+/// A new chain is a repair if the session waits for it, and like a prefill if the session only loses much until then.
+fn class(situation: Situation, signs: Signs, best_ms: f32) -> Class {
+    match () {
+        () if situation.is_waiting || signs.is_troubled => Class::Repair,
+        () if DEGRADED * best_ms < signs.route_ms => Class::Prefill,
+        () => Class::Background,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn streaming(route_ms: f32) -> (Situation, Signs) {
+        (
+            Situation { token_ms: 300.0, ..Situation::default() },
+            Signs { route_ms, may_migrate: true, ..Signs::default() },
+        )
+    }
+
+    #[test]
+    fn a_route_that_has_slowed_much_is_left_at_once_and_any_other_waits_for_its_review() {
+        let search = |route_ms, is_review| {
+            let (situation, signs) = streaming(route_ms);
+            urgency(Situation { occasion: Occasion { is_review, has_news: false }, ..situation }, signs)
+        };
+        assert_eq!(
+            [search(310.0, false), search(310.0, true), search(400.0, false)],
+            [None, Some(false), Some(true)]
+        );
+    }
+
+    #[test]
+    fn a_late_client_leaves_only_a_route_that_is_in_trouble() {
+        let (situation, signs) = streaming(400.0);
+        let search = |is_troubled| urgency(situation, Signs { may_migrate: false, is_troubled, ..signs });
+        assert_eq!([false, true].map(search), [None, Some(true)]);
+    }
+
+    #[test]
+    fn a_migration_that_gains_much_does_not_wait_behind_standbys() {
+        let (situation, signs) = streaming(400.0);
+        assert_eq!(
+            [390.0, 300.0].map(|best_ms| class(situation, signs, best_ms)),
+            [Class::Background, Class::Prefill]
+        );
+    }
+}

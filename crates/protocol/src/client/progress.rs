@@ -1,0 +1,124 @@
+//! What passes between a session and its pipelines: how far the session has come, and why its next token has not.
+
+use std::time::Duration;
+
+use relay_model::History;
+
+use crate::activation_log::ActivationLog;
+use crate::limits::LONGEST_QUEUE;
+use crate::spec::{GROWTH_POSITIONS, LARGEST_FIGURE};
+use crate::time::to_ms;
+use crate::{Class, Demand, Request, SessionId, Span, Time};
+
+/// How many tokens a ring may run ahead of the client, if its downlink is fast enough that their rows make no long queue.
+pub(super) const WINDOW: u32 = 32;
+
+/// What a session's pipelines need to know of it.
+pub(super) struct Progress<'a> {
+    pub id: SessionId,
+    pub request: &'a Request,
+    pub tokens: &'a ActivationLog,
+    pub delivered: u32,
+    pub pace_ms: f32,
+    pub waiting_since: Time,
+    /// Until when the client's [brake](super::brake) holds the newest token back from the chain.
+    pub rested: Time,
+    /// When the next token is late. Never, while the reader lags.
+    pub overdue_at: Option<Time>,
+    /// How urgent catching up is, where the session waits for it.
+    pub class: Class,
+    /// It has never had a chain.
+    pub may_be_refused: bool,
+    /// False while another pipeline of the session has yet to be admitted, as a session that is refused should cost no work.
+    pub may_start: bool,
+    /// The next token is being picked, so the output that it is picked from cannot be taken back.
+    pub is_sampling: bool,
+    /// How many tokens the ring may run ahead of the client.
+    pub window: u32,
+    /// Whether only its stated limit can end it.
+    pub is_sure_to_last: bool,
+    /// Breaks ties of rank.
+    pub ticket: u32,
+    /// The longest queue that it joins.
+    pub max_queue: Duration,
+}
+
+/// What the next token waits for.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum WaitReason {
+    /// Nothing has failed. The step is in these blocks.
+    Slow(Span),
+    /// It is finding new replicas for these blocks or replaying into them, which should take about this long.
+    Repair(Span, Duration),
+    /// The holders of these blocks have refused it. If they are `full`, that will not soon change.
+    Refused { blocks: Span, is_full: bool },
+    /// No holder of these blocks answers. Only [`coverage`](super::coverage) can tell that.
+    Hole(Span),
+}
+
+impl Progress<'_> {
+    pub fn length(&self) -> u32 {
+        self.tokens.end()
+    }
+
+    /// The first position whose output the user has had nothing of.
+    pub fn first_undelivered(&self) -> u32 {
+        if self.request.tap.is_some() { 0 } else { self.length() - u32::from(!self.is_sampling) }
+    }
+
+    pub fn expected_length(&self) -> u32 {
+        if self.is_sure_to_last {
+            return self.request.positions();
+        }
+        self.request.positions().min(self.length().saturating_add(self.delivered.max(GROWTH_POSITIONS)))
+    }
+
+    pub fn remaining_tokens(&self) -> u32 {
+        self.expected_length() + 1 - self.length()
+    }
+
+    pub fn demand(&self, is_background: bool) -> Demand {
+        let max_queue = if is_background { LONGEST_QUEUE } else { self.max_queue };
+        Demand {
+            length: self.length(),
+            expected_length: self.expected_length(),
+            pace_ms: self.pace_ms.min(LARGEST_FIGURE),
+            rank: u64::from(self.delivered) << 32 | u64::from(self.ticket),
+            // A session that is slow anyway bears a longer queue.
+            max_queue_ms: to_ms(max_queue).max(4.0 * self.pace_ms).min(LARGEST_FIGURE),
+            owed_rows: 0,
+        }
+    }
+
+    pub fn history(&self) -> History {
+        if !self.request.sampling.needs_history() {
+            return History::default();
+        }
+        History {
+            tokens: token_ids(self.tokens, self.length()),
+            prompt_len: self.request.prompt.len() as u32,
+        }
+    }
+}
+
+impl WaitReason {
+    pub fn blocks(self) -> Span {
+        match self {
+            WaitReason::Slow(blocks)
+            | WaitReason::Repair(blocks, _)
+            | WaitReason::Refused { blocks, .. }
+            | WaitReason::Hole(blocks) => blocks,
+        }
+    }
+}
+
+impl Request {
+    /// How many positions pass the blocks. The last token is not fed back.
+    pub(crate) fn positions(&self) -> u32 {
+        self.prompt.len() as u32 + self.max_tokens - 1
+    }
+}
+
+pub(super) fn token_ids(tokens: &ActivationLog, count: u32) -> Vec<u32> {
+    tokens.values(0, count).iter().map(|&token| token as u32).collect()
+}

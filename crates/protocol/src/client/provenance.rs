@@ -1,0 +1,162 @@
+//! Invariant 4: only peers in a route that the user has been shown can influence a token.
+//!
+//! A standby may read another standby, which the user has never seen. That *feeder* could send it outputs for tokens yet to come,
+//! which no later hash would catch in time. So a replica that has been fed that way may join a route only together with its
+//! feeder. If it has to do without it, it is an *orphan*, and is cut back to the rows that it had before.
+
+/// Where one replica's rows have come from, and whether the user has seen it. Replicas are named by their epochs.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) struct Provenance {
+    shown: Shown,
+    /// A replica that has fed it and was not in a route at the time.
+    feeder: Option<u32>,
+    /// The inputs that it is known to have had before any came from such a replica.
+    trusted_rows: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Shown {
+    Never,
+    /// Every token from this position on has passed through it, for as long as it was in the route.
+    From(u32),
+}
+
+impl Provenance {
+    pub const NEW: Provenance = Provenance { shown: Shown::Never, feeder: None, trusted_rows: 0 };
+
+    pub fn was_shown(&self) -> bool {
+        self.shown != Shown::Never
+    }
+
+    /// Whether all that it holds came from peers that the user has seen. Only then may a later session start from it.
+    pub fn is_clean(&self) -> bool {
+        self.feeder.is_none()
+    }
+
+    pub fn trusted_rows(&self) -> u32 {
+        self.trusted_rows
+    }
+
+    /// Whether it has been in the route since before `position`.
+    pub fn has_served_before(&self, position: u32) -> bool {
+        matches!(self.shown, Shown::From(first) if first < position)
+    }
+
+    /// Whether it must be cut back, now that it is to read `source`. One that nothing needs may wait, while its feeder `exists`.
+    pub fn is_orphan(&self, source: Option<u32>, is_idle: bool, exists: impl Fn(u32) -> bool) -> bool {
+        self.feeder.is_some_and(|feeder| !(is_idle && exists(feeder)) && source != Some(feeder))
+    }
+
+    /// It has been told to read a new source.
+    pub fn on_rewired(&mut self, source: u32, of_source: Provenance) {
+        self.feeder = (!of_source.was_shown()).then_some(source);
+    }
+
+    /// Ties it to a source that, though the user has seen it, passes on the rows of one that they have not. True if that is new.
+    pub fn follow(&mut self, source: u32, of_source: Provenance) -> bool {
+        let is_new = self.is_clean() && !of_source.is_clean();
+        if is_new {
+            self.feeder = Some(source);
+        }
+        is_new
+    }
+
+    /// Its peer says that it has so many inputs.
+    pub fn on_received(&mut self, rows: u32) {
+        if self.is_clean() {
+            self.trusted_rows = rows;
+        }
+    }
+
+    /// Its peer has opened it with so many rows of its parent.
+    pub fn on_opened(&mut self, rows: u32) {
+        self.trusted_rows = self.trusted_rows.min(rows);
+    }
+
+    /// A token has come through it, from so many rows.
+    pub fn on_token(&mut self, rows: u32) {
+        self.trusted_rows = rows;
+    }
+
+    /// The user is shown a new route.
+    pub fn on_route(&mut self, is_in_route: impl Fn(u32) -> bool) {
+        self.feeder.take_if(|&mut feeder| is_in_route(feeder));
+    }
+
+    /// It joins that route, and computes every token from `position` on.
+    pub fn join(&mut self, position: u32) {
+        self.shown = Shown::From(position);
+    }
+
+    /// That of a child with its first `rows`. A child has its parent's rows, so it stays tied to whoever fed those.
+    pub fn of_child(self, rows: u32) -> Provenance {
+        Provenance { trusted_rows: self.trusted_rows.min(rows), ..self }
+    }
+
+    /// That of a child with only its trusted rows.
+    pub fn cut_back(self) -> Provenance {
+        Provenance { feeder: None, ..self }
+    }
+
+    /// Follows a feeder that has been replaced by its `child`.
+    pub fn rename_feeder(&mut self, child: impl Fn(u32) -> Option<u32>) {
+        self.feeder = self.feeder.map(|feeder| child(feeder).unwrap_or(feeder));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const FEEDER: u32 = 1;
+    const SHOWN: Provenance = Provenance { shown: Shown::From(0), ..Provenance::NEW };
+
+    /// A replica that read 100 rows from the route, and then 200 from a standby.
+    fn fed_by_a_standby() -> Provenance {
+        let mut replica = Provenance::NEW;
+        replica.on_rewired(0, SHOWN);
+        replica.on_received(100);
+        replica.on_rewired(FEEDER, Provenance::NEW);
+        replica.on_received(300);
+        replica
+    }
+
+    #[test]
+    fn a_replica_that_leaves_an_unshown_feeder_keeps_only_what_it_had_before() {
+        let replica = fed_by_a_standby();
+        let is_orphan = |source| replica.is_orphan(source, false, |_| true);
+        assert_eq!([Some(FEEDER), Some(2), None].map(is_orphan), [false, true, true]);
+        assert_eq!((replica.cut_back().trusted_rows(), replica.cut_back().is_clean()), (100, true));
+    }
+
+    #[test]
+    fn an_idle_replica_may_wait_only_while_its_feeder_exists() {
+        let is_orphan = |exists| fed_by_a_standby().is_orphan(None, true, |_| exists);
+        assert_eq!([true, false].map(is_orphan), [false, true]);
+    }
+
+    #[test]
+    fn showing_the_feeder_clears_its_reader_and_showing_others_does_not() {
+        let mut replica = fed_by_a_standby();
+        replica.on_route(|epoch| epoch != FEEDER);
+        assert!(!replica.is_clean());
+        replica.on_route(|epoch| epoch == FEEDER);
+        assert!(replica.is_clean());
+    }
+
+    #[test]
+    fn a_shown_source_does_not_launder_an_unshown_one_s_rows() {
+        let (mut source, mut reader) = (fed_by_a_standby(), Provenance::NEW);
+        source.join(0);
+        reader.on_rewired(2, source);
+        assert!(reader.follow(2, source) && reader.is_orphan(Some(3), false, |_| true));
+    }
+
+    #[test]
+    fn a_child_stays_tied_to_its_feeder_s_child() {
+        let mut child = fed_by_a_standby().of_child(250);
+        child.rename_feeder(|epoch| Some(epoch + 10));
+        assert!(!child.is_orphan(Some(FEEDER + 10), false, |_| true) && !child.is_clean());
+        assert_eq!(child.trusted_rows(), 100);
+    }
+}

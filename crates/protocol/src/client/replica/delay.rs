@@ -1,0 +1,111 @@
+//! How long one replica has held its session up since the last token, and whether it had said so beforehand.
+
+use crate::Time;
+use crate::limits::LONGEST_QUEUE;
+use crate::time::to_ms;
+
+/// Work that takes up to this many times its prediction is not stuck.
+pub(in crate::client) const TOLERATED_SLOWNESS: f32 = 3.0;
+
+#[derive(Default)]
+pub(in crate::client) struct Delays {
+    queue_ms: f32,
+    longest_queue_ms: f32,
+    stuck_ms: f32,
+    compute: Overrun,
+    /// Its source's, in sending to it.
+    input: Overrun,
+}
+
+/// How far some work has come since the last status.
+#[derive(Clone, Copy)]
+pub(super) struct Advance {
+    pub done: u32,
+    pub available: u32,
+    /// How long the newest of the done positions should have taken.
+    pub expected_ms: f32,
+}
+
+/// By how much some work has overrun its prediction.
+#[derive(Clone, Copy, Default)]
+struct Overrun {
+    ms: f32,
+    /// When it was last seen to have work, and the position at which that work ended.
+    busy: Option<(Time, u32)>,
+}
+
+impl Delays {
+    /// Its peer's quote of the wait for other sessions' work.
+    pub fn queue_ms(&self) -> f32 {
+        self.queue_ms
+    }
+
+    /// The longest such quote, as far as a repair would bear it.
+    pub fn longest_queue_ms(&self) -> f32 {
+        self.longest_queue_ms
+    }
+
+    /// The longest that it has been blamed for.
+    pub fn stuck_ms(&self) -> f32 {
+        self.stuck_ms
+    }
+
+    pub fn blame(&mut self, ms: f32) {
+        self.stuck_ms = self.stuck_ms.max(ms);
+    }
+
+    pub(super) fn on_status(&mut self, now: Time, compute: Advance, input: Advance, queue_ms: f32) {
+        self.compute.update(now, compute);
+        self.input.update(now, input);
+        self.queue_ms = queue_ms;
+        self.longest_queue_ms = self.longest_queue_ms.max(queue_ms).min(to_ms(LONGEST_QUEUE));
+    }
+
+    /// By how much its computing has overrun, and its source's sending, beyond an allowance for each.
+    pub(super) fn overruns_ms(&self, allowance_ms: impl FnOnce() -> f32) -> (f32, f32) {
+        if self.compute.ms + self.input.ms == 0.0 {
+            return (0.0, 0.0);
+        }
+        let allowance_ms = allowance_ms();
+        ((self.compute.ms - allowance_ms).max(0.0), (self.input.ms - allowance_ms).max(0.0))
+    }
+}
+
+impl Overrun {
+    fn update(&mut self, now: Time, Advance { done, available, expected_ms }: Advance) {
+        // If it has finished all that it had, it may have been waiting for more since.
+        let busy_since = self.busy.filter(|&(_, end)| done < end).map(|(since, _)| since);
+        let ms =
+            busy_since.map_or(0.0, |since| self.ms + to_ms(now - since) - TOLERATED_SLOWNESS * expected_ms);
+        *self = Overrun { ms: ms.max(0.0), busy: (done < available).then_some((now, available)) };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    /// The overrun of a replica with 100 rows to compute at 10 ms each, that has done so many after a second.
+    fn overrun_ms(done: u32) -> f32 {
+        let idle = Advance { done: 0, available: 0, expected_ms: 0.0 };
+        let mut delays = Delays::default();
+        delays.on_status(Time::ZERO, Advance { available: 100, ..idle }, idle, 0.0);
+        let compute = Advance { done, available: 100, expected_ms: 10.0 * done as f32 };
+        delays.on_status(Time::ZERO + Duration::from_secs(1), compute, idle, 0.0);
+        delays.overruns_ms(|| 100.0).0
+    }
+
+    #[test]
+    fn only_work_that_is_far_slower_than_predicted_overruns() {
+        assert_eq!([0, 10, 40, 100].map(overrun_ms), [900.0, 600.0, 0.0, 0.0]);
+    }
+
+    #[test]
+    fn no_quote_excuses_more_than_a_repair_would_bear() {
+        let (mut delays, idle) = (Delays::default(), Advance { done: 0, available: 0, expected_ms: 0.0 });
+        [1e9, 0.0].into_iter().for_each(|quote_ms| delays.on_status(Time::ZERO, idle, idle, quote_ms));
+        assert_eq!((delays.queue_ms(), delays.longest_queue_ms()), (0.0, to_ms(LONGEST_QUEUE)));
+    }
+}

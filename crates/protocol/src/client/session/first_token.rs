@@ -1,0 +1,97 @@
+//! Whether a session that has had no token yet is refused. It is refused early or not at all: work that has begun is seen through.
+
+use std::time::Duration;
+
+use crate::GenerateError;
+use crate::client::progress::WaitReason;
+use crate::limits::*;
+
+/// When a hole closes, a prefill takes this many times as long as it would alone.
+const QUEUE_AFTER_A_HOLE: f32 = 4.0;
+/// The swarm is out of reach once nobody has answered for this many time-outs.
+const SILENT_TIMEOUTS: u32 = 3;
+
+/// A session that has had no token yet.
+pub(super) struct Newcomer {
+    pub reason: WaitReason,
+    pub waited: Duration,
+    /// The part of that since its own client let it start.
+    pub tried_for: Duration,
+    /// Whether it has had a whole chain.
+    pub is_admitted: bool,
+    /// Whether any node of the swarm answers.
+    pub is_in_touch: bool,
+    /// Of the blocks that hold it up: whether any holder is known, live or not.
+    pub had_holder: bool,
+    pub max_queue: Duration,
+    /// How long its prompt should take on idle peers.
+    pub prefill: Duration,
+    /// How long an answer from a stranger may take.
+    pub timeout: Duration,
+}
+
+/// Why a new session should be refused now, if it should.
+pub(super) fn refusal(newcomer: Newcomer) -> Option<GenerateError> {
+    let Newcomer { reason, waited, .. } = newcomer;
+    let is_last_chance = waited >= LATEST_REFUSAL;
+    let is_impatient =
+        is_last_chance || !newcomer.is_admitted && waited >= ADMISSION_PATIENCE.max(newcomer.max_queue);
+    let busy = GenerateError::Busy { full: reason.blocks(), retry_after: BUSY_RETRY };
+    let is_silent =
+        !newcomer.is_in_touch && newcomer.tried_for >= LONGEST_REPAIR.max(SILENT_TIMEOUTS * newcomer.timeout);
+    match reason {
+        WaitReason::Hole(_) | WaitReason::Repair(..) if is_silent && !newcomer.is_admitted => {
+            Some(GenerateError::Unreachable)
+        }
+        // Once the last chance has passed, it waits as any other session does.
+        _ if waited > LATEST_REFUSAL + NOTICE_AFTER * 3 / 4 => None,
+        WaitReason::Hole(_) if !newcomer.is_in_touch => is_last_chance.then_some(GenerateError::Unreachable),
+        // A hole that had a holder is usually closed soon, by a peer that wakes or by one that moves there.
+        // That is waited for while a first token could still be in time, with a queue of others who waited too.
+        WaitReason::Hole(missing) => {
+            let is_too_late = !newcomer.is_admitted
+                && waited >= LONGEST_REPAIR
+                && waited + newcomer.timeout + newcomer.prefill.mul_f32(QUEUE_AFTER_A_HOLE) >= LATEST_REFUSAL;
+            (!newcomer.had_holder || is_last_chance || is_too_late)
+                .then_some(GenerateError::NoHolder { missing })
+        }
+        WaitReason::Refused { is_full, .. } => {
+            (is_full && !newcomer.is_admitted || is_impatient).then_some(busy)
+        }
+        // It is not a short prompt's own work that takes so long, so its user is better off asking again.
+        WaitReason::Slow(_) | WaitReason::Repair(..) => {
+            let is_short = newcomer.prefill < SHORT_PREFILL && newcomer.max_queue < LATEST_REFUSAL;
+            (is_last_chance && is_short).then_some(busy)
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Span;
+
+    const BLOCKS: Span = Span::new(4, 8);
+
+    #[test]
+    fn a_prefill_that_advances_is_never_refused_and_a_full_swarm_refuses_at_once() {
+        let seconds = Duration::from_secs;
+        let newcomer = |reason, waited, is_admitted| Newcomer {
+            reason,
+            waited: seconds(waited),
+            tried_for: seconds(waited),
+            is_admitted,
+            is_in_touch: true,
+            had_holder: true,
+            max_queue: seconds(12),
+            prefill: seconds(60),
+            timeout: seconds(1),
+        };
+        assert!((0..600).all(|waited| refusal(newcomer(WaitReason::Slow(BLOCKS), waited, true)).is_none()));
+        assert!(refusal(newcomer(WaitReason::Refused { blocks: BLOCKS, is_full: true }, 0, false)).is_some());
+        assert!(
+            refusal(newcomer(WaitReason::Refused { blocks: BLOCKS, is_full: false }, 1, false)).is_none()
+        );
+        assert!(refusal(newcomer(WaitReason::Hole(BLOCKS), 40, true)).is_none());
+    }
+}

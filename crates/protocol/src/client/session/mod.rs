@@ -1,0 +1,280 @@
+//! One session as its user sees it: the tokens, and what is said while they do not come.
+//!
+//! This module delivers tokens, and [`waiting`] explains their absence. Each other module is a part that they consult.
+
+mod first_token;
+mod notices;
+mod pace;
+mod replay_progress;
+mod stall;
+mod stream;
+mod waiting;
+
+use std::time::Duration;
+
+use rand::RngExt;
+use relay_model::{Digest, NotFinite};
+
+use self::notices::Notices;
+use self::stream::{Phase, Stream};
+use super::progress::token_ids;
+use super::replica::Purpose;
+use super::shared::Shared;
+use super::verify::Verifier;
+use crate::limits::{ADMISSION_PATIENCE, HOLD_BACK_PERIOD};
+use crate::time::to_ms;
+use crate::*;
+
+pub(super) struct Session {
+    stream: Stream,
+    verifier: Verifier,
+    notices: Notices,
+    digest: Digest,
+    /// Whether this wait has had a repair in it.
+    was_repaired: bool,
+    /// The positions that it shares with an earlier session. With any, it is likely to be continued.
+    inherited: u32,
+    /// The progress of its prefill that the user was last told of.
+    prefilled: u32,
+    /// When the client itself last kept it from starting.
+    held_back: Time,
+}
+
+impl Session {
+    pub fn new(now: Time, shared: &mut Shared, id: SessionId, request: Request) -> Session {
+        let mut verifier = Verifier::new(now, shared, &request);
+        let retained = if request.reuses_cache() {
+            shared.prefix_cache.take(request.cache_scope, &request.prompt)
+        } else {
+            Vec::new()
+        };
+        let inherited = retained.first().map_or(0, |(_, parent)| parent.positions);
+        retained
+            .into_iter()
+            .for_each(|(retained, parent)| verifier.lead_mut().adopt(shared, id, retained, parent));
+        Session {
+            stream: Stream::new(now, &shared.config, id, request, shared.rng.random()),
+            verifier,
+            notices: Notices::new(now),
+            digest: Digest::default(),
+            was_repaired: false,
+            inherited,
+            prefilled: 0,
+            held_back: now,
+        }
+    }
+
+    pub fn footprint(&self) -> Footprint {
+        Footprint::of::<Session>(1) + self.stream.tokens.footprint() + self.verifier.footprint()
+    }
+
+    pub fn on_message(&mut self, now: Time, shared: &mut Shared, from: NodeId, message: &Message) {
+        let progress = self.stream.progress(now, shared, self.verifier.lead().forecast);
+        self.verifier.on_message(now, shared, &progress, from, message);
+    }
+
+    pub fn on_health_changed(&mut self, now: Time, peer: NodeId) {
+        self.verifier
+            .pipelines()
+            .for_each(|pipeline| pipeline.on_health_changed(now, peer, self.stream.length()));
+    }
+
+    pub fn on_speed_changed(&mut self, now: Time, peer: NodeId) {
+        self.verifier.pipelines().for_each(|pipeline| pipeline.on_speed_changed(now, peer));
+    }
+
+    pub fn on_membership_changed(&mut self, now: Time, shared: &Shared) {
+        self.verifier.pipelines().for_each(|pipeline| pipeline.on_membership_changed(now, shared));
+    }
+
+    pub fn hold(&mut self, now: Time, is_held: bool) {
+        if std::mem::replace(&mut self.stream.is_held, is_held) && !is_held {
+            (self.stream.waiting_since, self.was_repaired) = (now, true);
+            self.notices.on_released(now);
+        }
+    }
+
+    /// Delivers the token that was picked from the output at `position`.
+    pub fn on_sampled(
+        &mut self,
+        now: Time,
+        shared: &mut Shared,
+        position: u32,
+        token: Result<u32, NotFinite>,
+    ) {
+        let is_next = position + 1 == self.stream.length();
+        let Some(sampling_since) = self.stream.sampling_since.take_if(|_| is_next) else { return };
+        // The output was finite, so the fault is in the head, which is the client's own.
+        let Ok(token) = token else { return self.fail(now, shared, NotFinite.into()) };
+        if let Err(error) = shared.config.model.check_prompt(&[token], 1) {
+            return self.fail(now, shared, error.into());
+        }
+        if !self.stream.request.caller_chooses {
+            shared.head_ms = Some(to_ms(now - sampling_since).min(shared.head_ms.unwrap_or(f32::INFINITY)));
+        }
+        self.deliver(now, shared, token);
+    }
+
+    fn deliver(&mut self, now: Time, shared: &mut Shared, token: u32) {
+        let (index, wait_ms) = (self.stream.delivered(), to_ms(now - self.stream.waiting_since));
+        let mut spent = self.verifier.lead().spent;
+        if std::mem::take(&mut self.was_repaired) {
+            spent = Spent { repair_ms: wait_ms, ..Spent::default() };
+        } else if index > 0 {
+            self.stream.pace.on_token(to_ms(now - self.stream.rested));
+        }
+        if index == 0 {
+            self.stream.pace.on_first_token(wait_ms);
+        }
+        let reused = if index == 0 { self.verifier.lead().prefilled(self.stream.length()).1 } else { 0 };
+        if reused > 0 {
+            self.tell(now, shared, SessionEvent::Cached { positions: reused });
+        }
+        self.stream.phase = Phase::Decoding;
+        if self.notices.on_token(now) {
+            self.tell(now, shared, SessionEvent::Resumed);
+        }
+        self.tell(now, shared, SessionEvent::Token { index, id: token, digest: self.digest, spent });
+        let is_end = !self.stream.request.ignore_eos && shared.config.model.end_tokens.contains(&token);
+        if is_end || index + 1 == self.stream.request.max_tokens {
+            self.close(now, shared, self.stream.length());
+            return self.tell(now, shared, SessionEvent::Done(self.digest));
+        }
+        self.stream.tokens.push_token(token);
+        // A token that has gone round a ring cannot be held back.
+        let rest = shared.brake.rest(now, self.stream.pace.mean_ms());
+        self.stream.rested = now + if self.verifier.lead().is_forwarded() { Duration::ZERO } else { rest };
+        self.stream.waiting_since = now;
+        let progress = self.stream.progress(now, shared, self.verifier.lead().forecast);
+        self.verifier.on_token(now, shared, &progress);
+    }
+
+    /// Ends it without further events.
+    pub fn cancel(&mut self, now: Time, shared: &mut Shared) {
+        self.close(now, shared, self.stream.length());
+    }
+
+    /// Does all that is due, and says when to be called again: never, once the session is over.
+    pub fn advance(&mut self, now: Time, shared: &mut Shared) -> Option<Time> {
+        if self.stream.phase == Phase::Admitting {
+            if let Some(reason) = shared.holds_back_newcomers(now) {
+                return self.hold_back(now, shared, reason);
+            }
+            shared.discovery.locate(now);
+        }
+        if self.stream.phase == Phase::Closed {
+            return None;
+        }
+        let progress = self.stream.progress(now, shared, self.verifier.lead().forecast);
+        let wake = match self.verifier.advance(now, shared, progress) {
+            Ok(wake) => wake,
+            Err(error) => {
+                self.fail(now, shared, error);
+                return None;
+            }
+        };
+        let progress = self
+            .stream
+            .is_waiting()
+            .then(|| self.stream.progress(now, shared, self.verifier.lead().forecast));
+        let row = progress.and_then(|progress| self.verifier.take_agreed(now, shared, &progress));
+        self.report_routes(now, shared);
+        if let Some(row) = row {
+            self.sample(now, shared, row);
+        }
+        let notice = self.stream.is_waiting().then(|| self.explain_wait(now, shared));
+        if notice.is_some() {
+            self.report_replay(now, shared);
+        }
+        (self.stream.phase != Phase::Closed).then(|| notice.map_or(wake, |notice| notice.min(wake)))
+    }
+
+    fn hold_back(&mut self, now: Time, shared: &mut Shared, reason: GenerateError) -> Option<Time> {
+        if now - self.stream.waiting_since < self.stream.request.max_queue.min(ADMISSION_PATIENCE) {
+            self.held_back = now;
+            // These wake-ups are all that a client with no other session can measure its lag by.
+            return Some(now + HOLD_BACK_PERIOD);
+        }
+        self.fail(now, shared, reason);
+        None
+    }
+
+    /// Has the next token picked from the last block's output. A tap's outputs go to the user as they are.
+    fn sample(&mut self, now: Time, shared: &mut Shared, row: Floats) {
+        if self.stream.request.tap.is_some() {
+            self.close(now, shared, 0);
+            self.tell(now, shared, SessionEvent::Activations { start: 0, values: row });
+            return self.tell(now, shared, SessionEvent::Done(self.digest));
+        }
+        self.stream.sampling_since = Some(now);
+        self.digest.update(&row);
+        let sample = Work::Sample {
+            session: self.stream.id,
+            position: self.stream.length() - 1,
+            activation: row,
+            sampling: self.stream.request.sampling.clone(),
+            history: self.stream.progress(now, shared, self.verifier.lead().forecast).history(),
+        };
+        shared.outbox.push(now, Output::Work(sample));
+    }
+
+    fn report_routes(&mut self, now: Time, shared: &mut Shared) {
+        let events = self.verifier.take_events();
+        if events.iter().any(|event| matches!(event, SessionEvent::Route(_))) {
+            self.stream.pace.on_route(self.verifier.token_ms());
+            self.was_repaired |= self.verifier.is_repairing();
+            if self.stream.phase == Phase::Admitting {
+                self.stream.phase = Phase::Prefilling;
+            }
+        }
+        events.into_iter().for_each(|event| shared.outbox.push(now, Output::Event((self.stream.id, event))));
+    }
+
+    /// Frees the chain. Its peers retain the KV cache of the first `positions`, for a session that continues this one.
+    fn close(&mut self, now: Time, shared: &mut Shared, positions: u32) {
+        // A turn that is refused will be asked again, and must then still find the turns before it.
+        let is_unstarted = self.stream.phase == Phase::Admitting;
+        let positions = if is_unstarted { self.inherited } else { positions };
+        let is_reusable = self.stream.request.reuses_cache() && positions > 0;
+        // Refilling standbys and saved inputs at every turn of a conversation would cost more than the turns do.
+        let mut retained = self.verifier.close(now, shared, |replica| {
+            is_reusable
+                && match replica.purpose {
+                    _ if is_unstarted => replica.inherited().is_some(),
+                    Purpose::Route => true,
+                    Purpose::Standby => self.inherited > 0,
+                    Purpose::Target | Purpose::Idle => false,
+                }
+        });
+        if self.inherited == 0 {
+            retained.iter_mut().for_each(|it| it.inputs = None);
+        }
+        if !retained.is_empty() {
+            shared.prefix_cache.insert(
+                self.stream.request.cache_scope,
+                token_ids(&self.stream.tokens, positions),
+                retained,
+            );
+        }
+        self.stream.phase = Phase::Closed;
+        self.notices.set_stall(None);
+    }
+
+    fn fail(&mut self, now: Time, shared: &mut Shared, error: GenerateError) {
+        tracing::debug!(session = self.stream.id.0, %error, "a session ended early");
+        self.close(now, shared, 0);
+        self.tell(now, shared, SessionEvent::Failed(error));
+    }
+
+    fn tell(&mut self, now: Time, shared: &mut Shared, event: SessionEvent) {
+        self.notices.on_told(now, &event);
+        shared.outbox.push(now, Output::Event((self.stream.id, event)));
+    }
+}
+
+impl Request {
+    /// A verified session trusts no KV cache that it has not seen confirmed, and a tap needs the outputs of every position.
+    fn reuses_cache(&self) -> bool {
+        !self.verified && self.tap.is_none()
+    }
+}

@@ -1,0 +1,152 @@
+//! What a user has been told of the present wait, and the clocks that decide what they are told next.
+
+use std::time::Duration;
+
+use super::replay_progress::ReplayProgress;
+use super::stall::{self, Wait};
+use crate::client::progress::WaitReason;
+use crate::limits::{NOTICE_AFTER, STARVING_AFTER, UNNOTICED_RETURN};
+use crate::{SessionEvent, Stall, Time};
+
+pub(super) struct Notices {
+    /// The stall that is in force.
+    stall: Option<Stall>,
+    /// When the user was last told anything.
+    told: Time,
+    /// The user has heard of a stall, and must hear of its end.
+    owes_resumption: bool,
+    pub replay: ReplayProgress,
+    /// When the present repair could begin: at the last token or the end of a hole, but for the time spent short of capacity.
+    repairable_since: Time,
+    /// How much of this wait has been for lack of capacity, and when that was last added to.
+    starved: (Duration, Time),
+}
+
+impl Notices {
+    pub fn new(now: Time) -> Notices {
+        Notices {
+            stall: None,
+            told: now,
+            owes_resumption: false,
+            replay: ReplayProgress::default(),
+            repairable_since: now,
+            starved: (Duration::ZERO, now),
+        }
+    }
+
+    pub fn stall(&self) -> Option<Stall> {
+        self.stall
+    }
+
+    pub fn set_stall(&mut self, stall: Option<Stall>) {
+        self.stall = stall;
+    }
+
+    /// Whether the user has heard nothing for long enough to wonder.
+    pub fn is_due(&self, now: Time) -> bool {
+        now - self.told >= NOTICE_AFTER
+    }
+
+    pub fn on_told(&mut self, now: Time, event: &SessionEvent) {
+        self.told = now;
+        self.owes_resumption |= matches!(event, SessionEvent::Stalled(_));
+    }
+
+    /// The session goes on after its reader has held it back.
+    pub fn on_released(&mut self, now: Time) {
+        self.repairable_since = now;
+    }
+
+    /// Ends the wait. True if the user must be told that the session has resumed.
+    pub fn on_token(&mut self, now: Time) -> bool {
+        (self.stall, self.repairable_since, self.starved) = (None, now, (Duration::ZERO, now));
+        if self.owes_resumption {
+            self.replay = ReplayProgress::default();
+        }
+        std::mem::take(&mut self.owes_resumption)
+    }
+
+    /// Stops the clocks that do not run while the session waits for this `reason`.
+    pub fn observe(&mut self, now: Time, reason: WaitReason) {
+        if matches!(reason, WaitReason::Hole(_)) {
+            self.repairable_since = now.saturating_sub(UNNOTICED_RETURN);
+        }
+        if matches!(reason, WaitReason::Hole(_) | WaitReason::Refused { .. }) {
+            // This time says nothing of a replay's speed.
+            self.replay.restart();
+        }
+    }
+
+    /// What a wait is called now. `queue` is the pipeline's, if it has met a shortage.
+    pub fn name(&self, now: Time, reason: WaitReason, queue: Option<Duration>) -> Stall {
+        let repairable_for = now - self.repairable_since;
+        stall::name(Wait { reason, repairable_for, queue, was_short_of_capacity: self.is_starving() })
+    }
+
+    /// Counts the time since the last call. True once the session has starved for so long that newcomers should be kept out.
+    pub fn count_starvation(&mut self, now: Time) -> bool {
+        let (starved, counted) = self.starved;
+        let more = if self.is_starving() { now - counted } else { Duration::ZERO };
+        self.starved = (starved + more, now);
+        // A repair that finds room at last has the rest of its time.
+        self.repairable_since = (self.repairable_since + more).min(now);
+        self.starved.0 >= STARVING_AFTER
+    }
+
+    /// Puts a stall in force, and says whether that is news. The blocks that first held a step up are to blame, not those that it
+    /// passes next.
+    pub fn announce(&mut self, stall: Stall) -> bool {
+        let is_news =
+            self.stall != Some(stall) && !(self.is_starving() && matches!(stall, Stall::Capacity(_)));
+        if is_news {
+            self.stall = Some(stall);
+        }
+        is_news
+    }
+
+    fn is_starving(&self) -> bool {
+        matches!(self.stall, Some(Stall::Capacity(_)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Span;
+
+    const BLOCKS: Span = Span::new(4, 8);
+
+    fn at(seconds: u64) -> Time {
+        Time::ZERO + Duration::from_secs(seconds)
+    }
+
+    #[test]
+    fn a_stall_is_told_once_and_so_is_its_end() {
+        let mut notices = Notices::new(Time::ZERO);
+        let stalls =
+            [Stall::Repairing, Stall::Repairing, Stall::Capacity(BLOCKS), Stall::Capacity(Span::new(0, 4))];
+        assert_eq!(stalls.map(|stall| notices.announce(stall)), [true, false, true, false]);
+        notices.on_told(at(2), &SessionEvent::Stalled(Stall::Repairing));
+        assert_eq!([3, 4].map(|second| notices.on_token(at(second))), [true, false]);
+    }
+
+    #[test]
+    fn a_repair_s_time_starts_when_the_hole_ends() {
+        let mut notices = Notices::new(Time::ZERO);
+        let name = |notices: &Notices| {
+            notices.name(at(61), WaitReason::Repair(BLOCKS, Duration::ZERO), Some(Duration::ZERO))
+        };
+        assert_eq!(name(&notices), Stall::Capacity(BLOCKS));
+        notices.observe(at(60), WaitReason::Hole(BLOCKS));
+        assert_eq!(name(&notices), Stall::Repairing);
+    }
+
+    #[test]
+    fn only_time_under_a_capacity_notice_counts_as_starving() {
+        let mut notices = Notices::new(Time::ZERO);
+        notices.announce(Stall::Repairing);
+        assert!(!notices.count_starvation(at(60)));
+        notices.announce(Stall::Capacity(BLOCKS));
+        assert!(notices.count_starvation(at(60) + STARVING_AFTER));
+    }
+}

@@ -1,0 +1,131 @@
+//! A session's request, the tokens that it has had, and their rhythm.
+
+use std::time::Duration;
+
+use super::pace::Pace;
+use crate::activation_log::ActivationLog;
+use crate::client::pipeline::Forecast;
+use crate::client::progress::{Progress, WINDOW};
+use crate::client::shared::Shared;
+use crate::config::transfer_ms;
+use crate::limits::{LATEST_REFUSAL, NOTABLE_PAUSE, REPAIR_QUEUE};
+use crate::time::{from_ms, to_ms};
+use crate::{Class, NodeConfig, Request, SessionId, Time};
+
+/// In a verified session one chain must not get far ahead of the other.
+const VERIFIED_WINDOW: u32 = 4;
+
+pub(super) struct Stream {
+    pub id: SessionId,
+    pub request: Request,
+    pub phase: Phase,
+    /// The prompt, and the tokens that have been delivered.
+    pub tokens: ActivationLog,
+    pub pace: Pace,
+    /// The last token, or the request.
+    pub waiting_since: Time,
+    /// Until when the client's brake holds that token back from the chain.
+    pub rested: Time,
+    /// Since when the next token is being picked.
+    pub sampling_since: Option<Time>,
+    /// Its reader lags, so no more is computed.
+    pub is_held: bool,
+    is_sure_to_last: bool,
+    ticket: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Phase {
+    /// It has no chain yet, and may still be refused.
+    Admitting,
+    Prefilling,
+    Decoding,
+    Closed,
+}
+
+impl Stream {
+    /// The `ticket` breaks ties of rank.
+    pub fn new(now: Time, config: &NodeConfig, id: SessionId, request: Request, ticket: u32) -> Stream {
+        let model = &config.model;
+        let mut tokens = ActivationLog::new(model, 0, 0..request.positions());
+        request.prompt.iter().for_each(|&token| tokens.push_token(token));
+        Stream {
+            id,
+            is_sure_to_last: (request.ignore_eos || model.end_tokens.is_empty())
+                && request.positions() + 1 < model.context,
+            request,
+            phase: Phase::Admitting,
+            tokens,
+            pace: Pace::new(),
+            waiting_since: now,
+            rested: now,
+            sampling_since: None,
+            is_held: false,
+            ticket,
+        }
+    }
+
+    pub fn length(&self) -> u32 {
+        self.tokens.end()
+    }
+
+    pub fn delivered(&self) -> u32 {
+        self.length() - self.request.prompt.len() as u32
+    }
+
+    pub fn is_sampling(&self) -> bool {
+        self.sampling_since.is_some()
+    }
+
+    /// Whether the next move is the swarm's.
+    pub fn is_waiting(&self) -> bool {
+        !self.is_sampling() && !self.is_held && self.phase != Phase::Closed
+    }
+
+    /// What its pipelines are told. The `forecast` is the leading one's.
+    pub fn progress(&self, now: Time, shared: &Shared, forecast: Forecast) -> Progress<'_> {
+        let overdue_at =
+            || self.waiting_since.max(self.rested) + self.pace.overdue_after() + shared.lag.slack() / 2;
+        Progress {
+            id: self.id,
+            request: &self.request,
+            tokens: &self.tokens,
+            delivered: self.delivered(),
+            pace_ms: self.pace.mean_ms(),
+            waiting_since: self.waiting_since,
+            rested: self.rested,
+            overdue_at: (!self.is_held).then(overdue_at),
+            class: self.class(now, forecast.prefill_ms),
+            may_be_refused: self.phase == Phase::Admitting,
+            may_start: true,
+            is_sure_to_last: self.is_sure_to_last,
+            is_sampling: self.is_sampling(),
+            window: window(&shared.config, &self.request),
+            ticket: self.ticket,
+            max_queue: self.max_queue(now),
+        }
+    }
+
+    /// The longest queue that it joins. A newcomer that has lost time, as in a hole, must still get its token before it would be
+    /// refused, although those who waited with it join the same queues.
+    fn max_queue(&self, now: Time) -> Duration {
+        let time_left = LATEST_REFUSAL.saturating_sub(now - self.waiting_since);
+        match self.request.max_queue {
+            _ if self.delivered() > 0 => REPAIR_QUEUE,
+            most if self.phase == Phase::Admitting && most < LATEST_REFUSAL => most.min(time_left / 2),
+            most => most,
+        }
+    }
+
+    /// A prefill that has had its time in the queue counts as a session under way.
+    fn class(&self, now: Time, prefill_ms: f32) -> Class {
+        let has_waited = self.phase != Phase::Admitting
+            && now - self.waiting_since > self.request.max_queue + from_ms(2.0 * prefill_ms);
+        if self.delivered() > 0 || has_waited { Class::Repair } else { Class::Prefill }
+    }
+}
+
+fn window(config: &NodeConfig, request: &Request) -> u32 {
+    let by_link = to_ms(NOTABLE_PAUSE) / transfer_ms(config.position_bytes, config.link.down_mbit);
+    (by_link as u32).clamp(1, if request.verified { VERIFIED_WINDOW } else { WINDOW })
+}

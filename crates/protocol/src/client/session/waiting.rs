@@ -1,0 +1,210 @@
+//! Tells a session's user why the next token is not here, or refuses the session.
+
+use std::time::Duration;
+
+use relay_model::PAGE_POSITIONS;
+
+use super::first_token::{self, Newcomer};
+use super::stream::Phase;
+use super::{Session, stall};
+use crate::client::coverage::Query;
+use crate::client::progress::WaitReason;
+use crate::client::shared::Shared;
+use crate::limits::*;
+use crate::time::from_ms;
+use crate::*;
+
+/// About what it takes to find a chain, dial it and get a first token through it.
+const OPENING_ROUND_TRIPS: u32 = 6;
+
+impl Session {
+    /// Says when to look again.
+    pub(super) fn explain_wait(&mut self, now: Time, shared: &mut Shared) -> Time {
+        let look_from = self.stream.waiting_since.max(self.stream.rested)
+            + if self.stream.delivered() == 0 { Duration::ZERO } else { WHOLE_FOR };
+        if now < look_from {
+            return look_from;
+        }
+        let (reason, waited) = (self.wait_reason(now, shared), now - self.stream.waiting_since);
+        self.notices.observe(now, reason);
+        let notice_after = self.notice_after(shared, reason);
+        if self.stream.delivered() == 0 {
+            self.explain_first_wait(now, shared, reason);
+        } else if waited >= notice_after {
+            let stall = self.notices.name(now, reason, self.verifier.queue(now, shared));
+            self.count_starvation(now, shared, stall);
+            if self.notices.announce(stall) {
+                self.tell(now, shared, SessionEvent::Stalled(stall));
+            }
+        }
+        if let Some(Stall::NoHolder(span) | Stall::Capacity(span)) = self.notices.stall()
+            && waited >= self.stream.request.stall_timeout
+        {
+            let error = if matches!(reason, WaitReason::Hole(_)) {
+                GenerateError::NoHolder { missing: span }
+            } else {
+                GenerateError::Busy { full: span, retry_after: BUSY_RETRY }
+            };
+            self.fail(now, shared, error);
+        }
+        let next = now + NOTICE_PERIOD;
+        if waited < notice_after { next.min(self.stream.waiting_since + notice_after) } else { next }
+    }
+
+    /// How long a wait for this `reason` may last unexplained.
+    fn notice_after(&self, shared: &Shared, reason: WaitReason) -> Duration {
+        match reason {
+            _ if self.notices.stall().is_some() => Duration::ZERO,
+            WaitReason::Slow(_) => {
+                let (pace, idle_ms) = (&self.stream.pace, self.verifier.lead().forecast.idle_token_ms);
+                let deadline_ms = pace.deadline_ms(self.verifier.token_ms());
+                // A late timer must not make the notice late.
+                stall::slow_after(deadline_ms, idle_ms.map_or(0.0, |ms| pace.believed_ms(ms)))
+                    - shared.lag.slack().min(LONGEST_LAG_SLACK)
+            }
+            _ => NOTICE_AFTER,
+        }
+    }
+
+    /// What the next token waits for.
+    fn wait_reason(&mut self, now: Time, shared: &mut Shared) -> WaitReason {
+        let all = self.verifier.lead().blocks();
+        // Answers may queue behind a prefill's rows, and no time has been promised for this notice before the first token.
+        // But the last chance to refuse the session must not be missed.
+        let is_last_chance =
+            (LATEST_REFUSAL..LATEST_REFUSAL + NOTICE_AFTER).contains(&(now - self.stream.waiting_since));
+        let is_prefilling = self.stream.phase == Phase::Prefilling && self.notices.stall().is_none();
+        let patience = if is_prefilling && !is_last_chance { LONGEST_REPAIR } else { HOLE_NOTICE };
+        let is_oriented = self.stream.phase != Phase::Admitting || !shared.is_bootstrapping();
+        let is_told = matches!(self.notices.stall(), Some(Stall::NoHolder(_)));
+        let query = Query { blocks: all, since: self.stream.waiting_since, patience, is_told };
+        if is_oriented && let Some(hole) = shared.find_hole(now, query) {
+            return WaitReason::Hole(hole);
+        }
+        // Tokens that were already past a peer still arrive after it has failed.
+        let has_failed =
+            |before| self.verifier.failed_at(now).is_some_and(|at| at + before > self.stream.waiting_since);
+        match self.verifier.wait_reason(shared, self.stream.length()) {
+            WaitReason::Repair(blocks, _)
+                if self.stream.delivered() == 0 && self.verifier.lacks_witness() =>
+            {
+                WaitReason::Refused { blocks, is_full: false }
+            }
+            reason if self.stream.delivered() == 0 => reason,
+            WaitReason::Slow(blocks) if has_failed(Duration::ZERO) => {
+                WaitReason::Repair(blocks, Duration::ZERO)
+            }
+            // No peer is to blame for the client's own lateness.
+            WaitReason::Slow(_) if shared.last_freeze > self.stream.waiting_since => WaitReason::Slow(all),
+            WaitReason::Repair(blocks, _) if !has_failed(NOTICE_AFTER) => WaitReason::Slow(blocks),
+            reason => reason,
+        }
+    }
+
+    pub(super) fn report_replay(&mut self, now: Time, shared: &mut Shared) {
+        let total = self.stream.length();
+        // Before the first token, the prefill's own progress is reported.
+        if self.stream.delivered() > 0
+            && matches!(self.notices.stall(), Some(Stall::Repairing | Stall::Capacity(_)))
+            && self.verifier.lead().gaps(shared).is_empty()
+            && let WaitReason::Repair(_, predicted) = self.verifier.wait_reason(shared, total)
+            && let done = self.verifier.prefilled(total)
+            && done + PAGE_POSITIONS < total
+            && let Some(event) = self.notices.replay.report(now, done, total, predicted)
+        {
+            self.tell(now, shared, event);
+        }
+    }
+
+    /// Once a session has starved for a while, the holders of its blocks are told to keep newcomers out.
+    fn count_starvation(&mut self, now: Time, shared: &mut Shared, stall: Stall) {
+        let has_starved = self.notices.count_starvation(now);
+        let blocks = match stall {
+            Stall::Capacity(blocks) => blocks,
+            Stall::Repairing => self.verifier.wait_reason(shared, self.stream.length()).blocks(),
+            Stall::NoHolder(_) => return,
+        };
+        if has_starved && !self.verifier.lacks_witness() {
+            let demand = self.stream.progress(now, shared, self.verifier.lead().forecast).demand(false);
+            shared.report_starving(now, Starving { span: blocks, demand });
+        }
+    }
+
+    /// Refuses a session that has had no token, or reports its progress.
+    fn explain_first_wait(&mut self, now: Time, shared: &mut Shared, reason: WaitReason) {
+        let waited = now - self.stream.waiting_since;
+        let is_in_touch = shared.is_in_touch(now, self.stream.waiting_since);
+        if self.stream.phase == Phase::Admitting
+            && let Some(error) = self.fit_to_swarm(shared)
+        {
+            return self.fail(now, shared, error);
+        }
+        let refusal = first_token::refusal(self.newcomer(now, shared, reason));
+        if let Some(error) = refusal
+            .or((waited >= self.stream.request.stall_timeout && matches!(reason, WaitReason::Hole(_)))
+                .then_some(GenerateError::NoHolder { missing: reason.blocks() }))
+        {
+            let error = self.verifier.explain(shared, error);
+            return self.fail(now, shared, error);
+        }
+        // Once it can no longer be refused, it waits for room as any other session does.
+        if waited > LATEST_REFUSAL && self.stream.phase != Phase::Admitting {
+            let stall =
+                matches!(reason, WaitReason::Refused { .. }).then(|| Stall::Capacity(reason.blocks()));
+            stall.into_iter().for_each(|stall| self.count_starvation(now, shared, stall));
+            self.notices.set_stall(stall);
+        }
+        // A session that has heard from nobody has no prefill to report on, and will soon be refused.
+        if self.notices.is_due(now)
+            && (is_in_touch || self.stream.phase != Phase::Admitting || waited >= LATEST_REFUSAL)
+        {
+            let event = match reason {
+                WaitReason::Hole(span) if is_in_touch => SessionEvent::Stalled(Stall::NoHolder(span)),
+                WaitReason::Refused { blocks, .. } if waited > LATEST_REFUSAL => {
+                    SessionEvent::Stalled(Stall::Capacity(blocks))
+                }
+                _ => {
+                    self.prefilled = self.prefilled.max(self.verifier.prefilled(self.stream.length()));
+                    SessionEvent::Progress { done: self.prefilled, total: self.stream.length() }
+                }
+            };
+            self.tell(now, shared, event);
+        }
+    }
+
+    fn newcomer(&self, now: Time, shared: &Shared, reason: WaitReason) -> Newcomer {
+        let stream = &self.stream;
+        Newcomer {
+            reason,
+            waited: now - stream.waiting_since,
+            tried_for: now - self.held_back,
+            is_admitted: stream.phase != Phase::Admitting,
+            is_in_touch: shared.is_in_touch(now, stream.waiting_since),
+            had_holder: shared.discovery.membership().possible_holders(reason.blocks()).next().is_some(),
+            max_queue: stream.request.max_queue,
+            prefill: match reason {
+                WaitReason::Hole(blocks) => shared.prefill_time(blocks, stream.length()),
+                _ => {
+                    let prompt_bytes = stream.length().saturating_mul(stream.tokens.row_bytes(0));
+                    let work_ms =
+                        self.verifier.lead().forecast.prefill_ms.max(shared.outbox.send_ms(prompt_bytes));
+                    from_ms(work_ms).max(OPENING_ROUND_TRIPS * shared.far_round_trip)
+                }
+            },
+            timeout: shared.typical_timeout(),
+        }
+    }
+
+    /// Refuses a request that no holder of some block could ever fit. One that asks for the model's whole context has named
+    /// no limit, and is given the swarm's.
+    fn fit_to_swarm(&mut self, shared: &Shared) -> Option<GenerateError> {
+        let blocks = Span::new(0, self.stream.request.tap.unwrap_or(shared.config.model.blocks));
+        let (most_positions, blocks) = shared.too_small_cache(blocks, self.stream.request.positions())?;
+        let (positions, prompt) = (self.stream.request.positions(), self.stream.request.prompt.len() as u32);
+        if positions + 1 < shared.config.model.context || most_positions < prompt {
+            return Some(GenerateError::TooLarge { positions, most_positions, blocks });
+        }
+        self.stream.request.max_tokens = most_positions + 1 - prompt;
+        None
+    }
+}

@@ -1,0 +1,245 @@
+//! What a verifier does when its pipelines differ, or cannot find peers of their own.
+
+use rand::seq::SliceRandom;
+use relay_model::NotFinite;
+use rustc_hash::FxHashMap;
+
+use super::Verifier;
+use super::known_answers::KnownAnswers;
+use super::partition::partition;
+use super::side::Side;
+use crate::client::progress::Progress;
+use crate::client::shared::Shared;
+use crate::limits::{CHAIN_SWITCH_DELAY, LIAR_RETEST, LONGEST_DISPUTE, LONGEST_REPAIR, PARTITION_PERIOD};
+use crate::routing::holes;
+use crate::*;
+
+/// With this many pipelines that all differ, each in turn makes way for a new one.
+const MOST_SIDES: usize = 3;
+/// One to test the session's peers, and the rest to dial a stranger for a second opinion.
+const DISPUTE_ROUND_TRIPS: u32 = 5;
+
+impl Verifier {
+    pub(super) fn judge(
+        &mut self,
+        now: Time,
+        shared: &mut Shared,
+        progress: &Progress<'_>,
+    ) -> Result<(), GenerateError> {
+        while let Some(liar) = self.known_answers.as_mut().and_then(|test| test.failed.pop()) {
+            if self.liars.insert(liar, now).is_none() {
+                self.drop_liar(now, shared, progress, liar);
+            }
+        }
+        let lacks_agreement =
+            self.sides.iter().all(|side| side.vote(progress).is_some()) && self.agreed(progress).is_none();
+        if !lacks_agreement && self.sides.iter().all(|side| side.pipeline.dispute.is_none()) {
+            self.dispute_ends = None;
+            return self.partition_if_starved(now, shared, progress);
+        }
+        let test =
+            self.known_answers.get_or_insert_with(|| Box::new(KnownAnswers::new(shared.config.model.blocks)));
+        let end = *self.dispute_ends.get_or_insert_with(|| {
+            test.repeat(now);
+            let replicas = self.sides.iter().flat_map(|side| side.pipeline.replicas());
+            let round_trip = replicas.map(|it| shared.round_trip(&it.advert)).max().unwrap_or_default();
+            now + LONGEST_DISPUTE.max(DISPUTE_ROUND_TRIPS * round_trip)
+        });
+        if now < end
+            && !self
+                .sides
+                .iter()
+                .flat_map(|side| side.pipeline.route())
+                .all(|hop| test.has_marked(hop.peer, hop.span))
+        {
+            return Ok(());
+        }
+        self.dispute_ends = None;
+        self.retry(now, shared, progress)
+    }
+
+    fn drop_liar(&mut self, now: Time, shared: &mut Shared, progress: &Progress<'_>, liar: NodeId) {
+        tracing::debug!(session = progress.id.0, ?liar, "a peer failed the known-answer test");
+        self.events.push(SessionEvent::Liar(liar));
+        for index in 0..self.sides.len() {
+            // Only a verified session's tokens are sure to be right so far.
+            if self.quorum > 1 {
+                self.sides[index].pipeline.purge(now, shared, progress, liar);
+            } else if self.sides[index].pipeline.replicas().any(|replica| replica.peer() == liar) {
+                self.restart(now, shared, progress, index);
+            }
+        }
+    }
+
+    /// Starts a new pipeline: in place of one that contradicts itself, or else beside those that differ.
+    fn retry(
+        &mut self,
+        now: Time,
+        shared: &mut Shared,
+        progress: &Progress<'_>,
+    ) -> Result<(), GenerateError> {
+        if self.sides.iter().filter(|side| side.gives_nan(progress)).count() >= self.quorum {
+            return self.retry_nan(now, shared, progress);
+        }
+        let disputed = self
+            .sides
+            .iter()
+            .enumerate()
+            .find_map(|(index, side)| Some((index, side.pipeline.dispute?.boundary())));
+        let last = self.lead().blocks().end;
+        // A long prefill may take all that time before its first dispute.
+        let has_tried = progress.delivered > 0 || self.retries >= MOST_SIDES;
+        self.retries += 1;
+        if has_tried && now - progress.waiting_since >= progress.request.stall_timeout {
+            return Err(GenerateError::Contradiction {
+                boundary: disputed.map_or(last, |(_, boundary)| boundary),
+            });
+        }
+        match disputed {
+            // No second pipeline vouched for what was delivered, and now two chains speak against it.
+            Some((_, boundary)) if self.is_undecided() && boundary == last => {
+                return Err(GenerateError::Disproved);
+            }
+            Some((index, boundary)) => {
+                // The rows of the peer that writes there clash with those of the one before it. If that has happened before,
+                // the peer that reads there may be making it up.
+                let servers = |block| {
+                    self.sides[index]
+                        .servers
+                        .iter()
+                        .rev()
+                        .filter(move |(_, span)| span.contains(block))
+                        .map(|&(peer, _)| peer)
+                };
+                let reader = servers(boundary).next().filter(|_| !self.doubted.is_empty());
+                self.doubted
+                    .extend(servers(boundary.checked_sub(1).unwrap_or(last - 1)).take(2).chain(reader));
+                self.restart(now, shared, progress, index);
+            }
+            None if self.sides.len() == MOST_SIDES => {
+                self.restart(now, shared, progress, self.deadlocks % MOST_SIDES);
+                self.deadlocks += 1;
+            }
+            None => self
+                .sides
+                .push(Side::new(self.lead().restarted(now, shared, progress), progress.delivered > 0)),
+        }
+        Ok(())
+    }
+
+    /// Starts again without the peers that may have made the NaN. A verified session has had its second opinion.
+    fn retry_nan(
+        &mut self,
+        now: Time,
+        shared: &mut Shared,
+        progress: &Progress<'_>,
+    ) -> Result<(), GenerateError> {
+        self.doubted.retain(|peer| !self.second_opinion.avoided.contains(peer));
+        let is_trusted = |(peer, _): &_| !self.liars.contains_key(peer) && !self.doubted.contains(peer);
+        let holders = Vec::from_iter(holders(shared, progress.expected_length()).filter(is_trusted));
+        let (chain, blocks) = (self.sides[0].servers.iter().map(|hop| hop.0).collect(), self.lead().blocks());
+        if self.quorum > 1 || !self.second_opinion.is_wanted(progress.length(), chain, blocks, &holders) {
+            return Err(NotFinite.into());
+        }
+        self.doubted.extend(&self.second_opinion.avoided);
+        shared.discovery.refresh(now);
+        self.restart(now, shared, progress, 0);
+        Ok(())
+    }
+
+    fn restart(&mut self, now: Time, shared: &mut Shared, progress: &Progress<'_>, index: usize) {
+        let new =
+            Side::new(self.sides[index].pipeline.restarted(now, shared, progress), progress.delivered > 0);
+        std::mem::replace(&mut self.sides[index], new).pipeline.close(now, shared, |_| false);
+    }
+
+    /// Sides take what peers they like, so where holders are few one side may come to have all those of some block. Then all
+    /// start again, each with a chain set aside for it. A peer that the user has seen on one side changes sides only as a
+    /// last resort. No token rests on that rule, as nothing that was computed outlasts a partition.
+    fn partition_if_starved(
+        &mut self,
+        now: Time,
+        shared: &mut Shared,
+        progress: &Progress<'_>,
+    ) -> Result<(), GenerateError> {
+        if self.known_answers.is_none() || now < self.next_partition {
+            return Ok(());
+        }
+        self.next_partition = now + PARTITION_PERIOD;
+        let since = self.starved_since.take().unwrap_or(now);
+        let Some(starved) = (0..self.sides.len()).find_map(|index| self.starved(shared, index)) else {
+            return Ok(());
+        };
+        self.starved_since = Some(since);
+        // Sharing the holders out anew takes a fresh view of all blocks, and not only of those that are lacking.
+        shared.discovery.refresh(now);
+        if self.is_undecided() {
+            let gives_up = now - progress.waiting_since >= LONGEST_REPAIR;
+            return if gives_up {
+                Err(GenerateError::Contradiction { boundary: starved.end })
+            } else {
+                Ok(())
+            };
+        }
+        if !self.doubted.is_empty() {
+            self.doubted.clear();
+            self.pipelines().for_each(|pipeline| pipeline.replan_by(now));
+            return Ok(());
+        }
+        let mut holders: Vec<_> = holders(shared, progress.expected_length())
+            .filter(|(peer, _)| !self.liars.contains_key(peer))
+            .collect();
+        holders.shuffle(&mut shared.rng);
+        let split = |count, shown: &_| partition(holders.clone(), shown, self.lead().blocks().end, count);
+        let split = |count| split(count, &self.shown).or_else(|| split(count, &FxHashMap::default()));
+        // With too few for a third side, two new ones may still do without the liar, or find it reformed.
+        let Some(sets) = split(self.sides.len()).or_else(|| split(self.quorum)) else {
+            self.pardon(now);
+            return Ok(());
+        };
+        let changes_side = |side, peer| self.shown.get(peer).is_some_and(|&old| old != side);
+        if sets.iter().enumerate().any(|(side, set)| set.iter().any(|peer| changes_side(side, peer))) {
+            if now - since < CHAIN_SWITCH_DELAY {
+                return Ok(());
+            }
+            self.shown.clear();
+        }
+        self.sides.drain(sets.len()..).for_each(|mut side| drop(side.pipeline.close(now, shared, |_| false)));
+        for (index, set) in sets.into_iter().enumerate() {
+            self.restart(now, shared, progress, index);
+            self.sides[index].peers.extend(set);
+        }
+        self.starved_since = None;
+        Ok(())
+    }
+
+    /// Lets liars take the test again. That is safe, as the other side still has to agree with all that they do.
+    fn pardon(&mut self, now: Time) {
+        if let Some(test) = self.known_answers.as_mut().filter(|_| self.quorum > 1)
+            && self.liars.extract_if(|_, &mut at| now - at >= LIAR_RETEST).count() > 0
+        {
+            test.repeat(now);
+        }
+    }
+
+    /// Blocks that a side lacks and that have holders, but none that it may use.
+    pub(super) fn starved(&self, shared: &Shared, index: usize) -> Option<Span> {
+        let gaps = self.sides[index].pipeline.gaps(shared);
+        if gaps.is_empty() {
+            return None;
+        }
+        let barred = self.barred_from(index);
+        let (barred, usable): (Vec<_>, Vec<_>) =
+            holders(shared, 0).partition(|(peer, _)| barred.contains(peer));
+        let mut lacking = gaps.into_iter().flat_map(|gap| holes(gap, usable.iter().map(|&(_, span)| span)));
+        lacking.find(|&hole| barred.iter().any(|(_, span)| span.overlaps(hole)))
+    }
+}
+
+/// The peers that are believed to serve, and whose KV cache could hold `positions`.
+fn holders(shared: &Shared, positions: u32) -> impl Iterator<Item = (NodeId, Span)> {
+    let usable = move |advert: &&std::sync::Arc<Advert>| {
+        advert.cache_positions >= positions && !shared.detector.is_suspect(advert.contact.id)
+    };
+    shared.discovery.membership().serving().filter(usable).map(|advert| (advert.contact.id, advert.span))
+}

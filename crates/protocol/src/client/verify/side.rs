@@ -1,0 +1,54 @@
+//! One of the pipelines that a verifier holds against each other, and the peers that have had a part in it.
+
+use relay_model::NotFinite;
+use rustc_hash::FxHashSet;
+
+use crate::client::pipeline::{Dispute, Pipeline};
+use crate::client::progress::Progress;
+use crate::client::replica::Replica;
+use crate::{NodeId, Span};
+
+pub(super) struct Side {
+    pub pipeline: Pipeline,
+    /// In a verified session, the peers that may have left a trace in the pipeline, or that were set aside for it.
+    pub peers: FxHashSet<NodeId>,
+    /// It was started after tokens had been delivered, and has yet to reproduce them.
+    pub is_on_trial: bool,
+    /// The last peers that have served each block, newest last.
+    pub servers: Vec<(NodeId, Span)>,
+}
+
+impl Side {
+    pub fn new(pipeline: Pipeline, is_on_trial: bool) -> Side {
+        Side { pipeline, peers: FxHashSet::default(), is_on_trial, servers: Vec::new() }
+    }
+
+    /// The outputs that it would have the user given next.
+    pub fn vote(&self, progress: &Progress<'_>) -> Option<&[f32]> {
+        let (outputs, first) = (&self.pipeline.outputs, progress.first_undelivered());
+        (self.pipeline.dispute.is_none() && outputs.end() >= progress.length())
+            .then(|| outputs.values(first, progress.length() - first))
+    }
+
+    pub fn backs(&self, progress: &Progress<'_>, rows: &[f32]) -> bool {
+        let bits = bytemuck::cast_slice::<f32, u32>;
+        self.vote(progress).is_some_and(|own| bits(own) == bits(rows))
+    }
+
+    pub fn gives_nan(&self, progress: &Progress<'_>) -> bool {
+        matches!(self.pipeline.dispute, Some(Dispute::ReplayedNan(_)))
+            || self.vote(progress).is_some_and(|rows| NotFinite::check(rows).is_err())
+    }
+
+    pub fn all_peers(&self) -> impl Iterator<Item = NodeId> {
+        self.peers.iter().copied().chain(self.pipeline.replicas().map(Replica::peer))
+    }
+
+    /// Adds its new route to the `servers`, which keep two for each of the model's `blocks` at most.
+    pub fn note_route(&mut self, blocks: u16) {
+        let route = self.pipeline.route().iter().map(|hop| (hop.peer, hop.span));
+        let joined: Vec<_> = route.filter(|hop| !self.servers.contains(hop)).collect();
+        self.servers.extend(joined);
+        self.servers.drain(..self.servers.len().saturating_sub(usize::from(blocks) * 2));
+    }
+}
