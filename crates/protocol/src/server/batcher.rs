@@ -2,8 +2,7 @@
 
 use std::time::Duration;
 
-use super::Replicas;
-use super::replica::Replica;
+use super::replica::{Replica, Replicas};
 use crate::feed::DECODE_ROWS;
 use crate::health::{BatchShape, Speed};
 use crate::limits::LONGEST_BULK_BATCH;

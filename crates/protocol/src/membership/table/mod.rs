@@ -1,25 +1,24 @@
 //! The membership table: the newest advert that a node has of each peer, and which peers are reported down.
 
+mod merge;
+mod shards;
+
 use std::sync::Arc;
 use std::time::Duration;
 
 use rand::RngExt;
-use rand::seq::IteratorRandom;
 use rustc_hash::FxHashMap;
 
 use super::coordinates::Locator;
 use super::filter::Fingerprint;
-use super::shard_contacts::{ShardContact, ShardContacts};
+use super::shard_contacts::ShardContacts;
 use super::signatures::SignatureChecks;
 use crate::limits::*;
-use crate::placement::blocks_with_fewer;
 use crate::time::{from_ms, to_ms};
 use crate::*;
 
 /// The table's bound, at which it still fits one frame. See [`Membership::make_room`] for what happens when it is full.
 const MAX_ENTRIES: usize = 2048;
-/// A block with fewer holders is *thin*: one fault may leave it with no holder, or with no room.
-const ENOUGH_HOLDERS: u16 = 4;
 
 /// What one node knows of the peers in its shard, and of a few peers outside it.
 pub(crate) struct Membership {
@@ -240,7 +239,7 @@ impl Membership {
     }
 }
 
-/// Taking in adverts and signs of life.
+/// Signs of life, and their ageing.
 impl Membership {
     pub(super) fn new(config: &NodeConfig, is_client: bool) -> Membership {
         Membership {
@@ -259,84 +258,6 @@ impl Membership {
             locator: Locator::default(),
             lag: Duration::ZERO,
         }
-    }
-
-    /// Merges one advert into the table. Of two adverts of one peer the higher version wins, and at the same version a
-    /// report that the peer is down wins.
-    pub(super) fn merge(&mut self, now: Time, gossip: GossipEntry, origin: Origin) -> Update {
-        let GossipEntry { advert, age_s, down_for_ms } = gossip;
-        let (id, age) = (advert.contact.id, Duration::from_secs(age_s.into()));
-        if id == self.me
-            || advert.model != self.model
-            || !advert.is_sane(self.blocks)
-            || age >= ADVERT_LIFETIME
-        {
-            return Update::Minor;
-        }
-        let down_since = down_for_ms.map(|ms| now.saturating_sub(Duration::from_millis(ms.into())));
-        if let Some(known) = self.entries.get(&id)
-            && advert.version == known.advert.version
-            && (origin != Origin::FirstHand || advert == known.advert)
-        {
-            return self.merge_same_version(now, id, down_since, origin);
-        }
-
-        self.verify_if_contradicted(now, &advert, origin);
-        let last_known = match self.entries.get(&id) {
-            Some(known) => {
-                Some((known.advert.version, known.is_live())).filter(|last| last.0 > advert.version)
-            }
-            None => self
-                .tombstones
-                .get(&id)
-                .map(|last| (last.version, false))
-                .filter(|last| last.0 >= advert.version),
-        };
-        match last_known {
-            // A peer that was thought dead is believed in person, whatever its version.
-            Some((_, false)) if origin == Origin::FirstHand => {}
-            Some((_, false)) if down_since.is_none() && self.may_be_back(now, &advert, age) => {
-                self.next_question = now + PEER_TICK;
-                return Update::AskPeer(advert.contact.clone());
-            }
-            Some(_) => return Update::Minor,
-            None => {}
-        }
-
-        let known = self.entries.get(&id).map(|known| (&*known.advert, known.issued));
-        let needs_check = origin == Origin::Gossip && self.signatures.is_due(now, &advert, known);
-        if needs_check && !self.verify(now, &advert) {
-            return Update::Minor;
-        }
-        let entry = Entry {
-            issued: now.saturating_sub(age),
-            previous_version: advert.version,
-            down_since: down_since.filter(|_| self.is_client || !advert.is_slandered),
-            awaits_refutation: false,
-            is_verified: needs_check || origin != Origin::Gossip,
-            is_from_dht: origin == Origin::Dht,
-            heard: None,
-            answered_ping: None,
-            round_trip: None,
-            advert,
-        };
-        self.insert(now, entry, origin)
-    }
-
-    /// Merges an advert that a DHT lookup returned.
-    pub(super) fn merge_from_dht(&mut self, now: Time, advert: Arc<Advert>) -> Update {
-        self.merge(now, GossipEntry::aged(advert, ADVERT_LIFETIME - DHT_ADVERT_TRUST), Origin::Dht)
-    }
-
-    /// Merges an advert that `from` has sent as its own. It also shows that `from` is alive.
-    pub(super) fn merge_first_hand(&mut self, now: Time, from: NodeId, gossip: GossipEntry) -> Update {
-        if gossip.advert.contact.id != from {
-            return Update::Minor;
-        }
-        let was_down = self.is_reported_down(from);
-        let update = self.merge(now, GossipEntry { down_for_ms: None, ..gossip }, Origin::FirstHand);
-        self.mark_heard(now, from);
-        if was_down { Update::Major } else { update }
     }
 
     /// What this node holds against a peer that has just sent `advert`: a report that it is down, or a higher version
@@ -422,208 +343,10 @@ impl Membership {
         is_genuine
     }
 
-    /// Takes an advert that the table has already, perhaps with a report that a probe of its peer failed.
-    ///
-    /// A true report reaches every peer within seconds. One that arrives later was probably held up behind a network
-    /// cut, where each side reports the whole other side down. Peers do not take such a report on trust, or at the heal
-    /// everybody would be down everywhere. Nor do they trust a report about a peer that has been slandered.
-    fn merge_same_version(
-        &mut self,
-        now: Time,
-        id: NodeId,
-        down_since: Option<Time>,
-        origin: Origin,
-    ) -> Update {
-        let entry = self.entries.get_mut(&id).expect("the version was compared with this entry's");
-        if origin == Origin::Dht {
-            entry.issued = entry.issued.max(now.saturating_sub(ADVERT_LIFETIME - DHT_ADVERT_TRUST));
-        }
-        match down_since {
-            None => Update::Minor,
-            Some(since) if entry.is_down() || entry.heard > Some(since) => Update::Minor,
-            Some(since)
-                if !self.is_client && (entry.advert.is_slandered || now - since > REPORT_LIFETIME) =>
-            {
-                Update::DoubtfulReport(GossipEntry {
-                    down_for_ms: Some((now - since).as_millis() as u32),
-                    ..entry.to_gossip(now)
-                })
-            }
-            Some(_) => {
-                entry.down_since = down_since;
-                Update::Major
-            }
-        }
-    }
-
-    /// Whether an advert with an outdated version claims to have been issued since its peer was last seen.
-    fn may_be_back(&self, now: Time, advert: &Advert, age: Duration) -> bool {
-        let is_later = |known: &Entry| now.saturating_sub(age) > known.issued + GOSSIP_TIMEOUT;
-        now >= self.next_question
-            && advert.state != PeerState::Gone
-            && self.get(advert.contact.id).is_none_or(is_later)
-    }
-
-    /// Checks the signature of a stored advert when one with a lower version casts doubt on it, and drops a forgery.
-    fn verify_if_contradicted(&mut self, now: Time, lower: &Advert, origin: Origin) {
-        let id = lower.contact.id;
-        let Some(known) = self.entries.get_mut(&id).filter(|known| !known.is_verified) else { return };
-        let Some(lead_ms) = known.advert.version.checked_sub(lower.version) else { return };
-        let is_doubtful = origin == Origin::FirstHand
-            || lead_ms > ADVERT_LIFETIME.as_millis() as u64
-            || known.advert.state != PeerState::Serving && lower.state == PeerState::Serving;
-        if is_doubtful {
-            known.is_verified = true;
-            let advert = known.advert.clone();
-            if !self.verify(now, &advert) {
-                self.entries.remove(&id);
-            }
-        }
-    }
-
-    fn insert(&mut self, now: Time, new: Entry, origin: Origin) -> Update {
-        let id = new.advert.contact.id;
-        self.tombstones.remove(&id);
-        if !self.shard.contains(id) {
-            self.shard_contacts.offer(&new.advert, new.issued, new.is_serving(), origin, self.shard.depth());
-        }
-        if let Some(known) = self.entries.get_mut(&id) {
-            let is_major = known.awaits_refutation
-                || known.is_down() != new.is_down()
-                || !known.advert.has_same_role(&new.advert);
-            let Entry { heard, answered_ping, round_trip, .. } = *known;
-            *known =
-                Entry { previous_version: known.advert.version, heard, answered_ping, round_trip, ..new };
-            return if is_major { Update::Major } else { Update::Minor };
-        }
-        let is_wanted = self.shard.contains(id) || !new.is_down() && self.needs_outsider(now, &new.advert);
-        if !is_wanted || !self.make_room(now, &new.advert, origin) {
-            return Update::Minor;
-        }
-        self.entries.insert(id, new);
-        Update::Major
-    }
-
-    /// In a full table, drops an entry that deserves its place less than `newcomer`: one that is down, one of the
-    /// machine with the most identities, or, for a peer that has come in person, one that has never been heard from.
-    fn make_room(&mut self, now: Time, newcomer: &Advert, origin: Origin) -> bool {
-        if self.entries.len() < MAX_ENTRIES {
-            return true;
-        }
-        if origin != Origin::FirstHand && now < self.closed_until {
-            return false;
-        }
-        let mut identities = FxHashMap::<&str, usize>::default();
-        for entry in self.entries() {
-            *identities.entry(entry.advert.contact.address.machine()).or_default() += 1;
-        }
-        let identities =
-            |advert: &Advert| identities.get(advert.contact.address.machine()).copied().unwrap_or(0);
-        let rank = |entry: &Entry| (entry.is_down(), identities(&entry.advert), entry.heard.is_none());
-        let worst = self.entries.iter().map(|(&id, entry)| (rank(entry), id)).max();
-        let newcomers_rank = (false, identities(newcomer) + 1, origin != Origin::FirstHand);
-        if worst.is_some_and(|(rank, _)| rank <= (false, 1, true)) {
-            self.closed_until = now + GOSSIP_PERIOD;
-        }
-        worst.is_some_and(|(rank, id)| rank > newcomers_rank && self.entries.remove(&id).is_some())
-    }
-
     /// Queues only ever lengthen a round trip, so the estimate falls at once and rises slowly.
     fn smooth_round_trip(&mut self, id: NodeId, took: Duration) {
         if let Some(entry) = self.entries.get_mut(&id) {
             entry.round_trip = Some(entry.round_trip.map_or(took, |old| took.min((old * 3 + took) / 4)));
-        }
-    }
-}
-
-/// Shards. The table holds all of this node's shard, and *outsiders* from other shards for blocks that are short there.
-impl Membership {
-    pub(super) fn shard(&self) -> Shard {
-        self.shard
-    }
-
-    /// The live peers of this node's own shard.
-    pub(super) fn members(&self) -> impl Iterator<Item = &Arc<Advert>> {
-        self.entries_of(self.shard).filter(|(_, entry)| entry.is_live()).map(|(_, entry)| &entry.advert)
-    }
-
-    /// The nearest of `choices` random members that pass `test`.
-    pub(super) fn near_member(
-        &self,
-        choices: usize,
-        test: impl Fn(&Advert) -> bool,
-        rng: &mut Rng,
-    ) -> Option<&Arc<Advert>> {
-        let sample = self.members().filter(|advert| test(advert)).sample(rng, choices);
-        // Noise breaks ties, since a sample of a small swarm always comes in the same order.
-        let distance =
-            |advert: &Advert| self.round_trip(advert.contact.id).mul_f32(rng.random_range(1.0..1.5));
-        let distances: Vec<_> = sample.iter().map(|advert| &***advert).map(distance).collect();
-        sample.into_iter().zip(distances).min_by_key(|&(_, distance)| distance).map(|(advert, _)| advert)
-    }
-
-    /// One contact in each other shard, in random order, and a near one where that is known.
-    pub(super) fn contact_per_shard(&self, rng: &mut Rng) -> Vec<&ShardContact> {
-        self.shard_contacts.one_per_shard(self.shard.depth(), self.near_round_trip(), rng)
-    }
-
-    pub(super) fn entries_of(&self, shard: Shard) -> impl Iterator<Item = (&NodeId, &Entry)> {
-        self.entries.iter().filter(move |&(&id, _)| shard.contains(id))
-    }
-
-    /// How many peers `shard` has, counting those that have only just gone.
-    pub(super) fn size_of(&self, now: Time, shard: Shard) -> usize {
-        let counts =
-            |entry: &Entry| entry.is_live() || now - entry.down_since.unwrap_or(entry.issued) < SHARD_GRACE;
-        self.entries_of(shard).filter(|(_, entry)| counts(entry)).count()
-    }
-
-    /// Makes this node's shard the one it has in a swarm that was halved `depth` times.
-    pub(super) fn set_depth(&mut self, now: Time, depth: u8) {
-        if depth != self.shard.depth() {
-            self.shard = Shard::of(self.me, depth);
-            for gossip in self.shard_contacts.take(now, self.shard) {
-                self.merge(now, gossip, Origin::Gossip);
-            }
-        }
-    }
-
-    /// Drops the outsiders that hold none of the blocks in `thin`. Some remain as contacts in their shards.
-    pub(super) fn drop_outsiders(&mut self, thin: &[Span]) {
-        let shard = self.shard;
-        let is_needed = |entry: &Entry| thin.iter().any(|span| span.overlaps(entry.advert.span));
-        for (_, entry) in self.entries.extract_if(|&id, entry| !shard.contains(id) && !is_needed(entry)) {
-            self.shard_contacts.offer(
-                &entry.advert,
-                entry.issued,
-                entry.is_serving(),
-                Origin::Gossip,
-                shard.depth(),
-            );
-        }
-    }
-
-    /// Takes in any outsider that holds some of `span`, for as long as other shards may take to answer.
-    pub(super) fn seek_outsiders(&mut self, now: Time, span: Span) {
-        self.sought = (span, now + GOSSIP_SPREAD_TIME);
-    }
-
-    /// The runs of blocks that are thin in this node's own shard.
-    pub(super) fn thin_blocks(&self) -> Vec<Span> {
-        let serving = self.members().filter(|advert| advert.state == PeerState::Serving);
-        blocks_with_fewer(ENOUGH_HOLDERS, Span::new(0, self.blocks), serving.map(|advert| advert.span))
-    }
-
-    fn needs_outsider(&self, now: Time, advert: &Advert) -> bool {
-        let is_thin_among = |holders: &mut dyn Iterator<Item = &Arc<Advert>>| {
-            !blocks_with_fewer(ENOUGH_HOLDERS, advert.span, holders.map(|holder| holder.span)).is_empty()
-        };
-        match advert.state {
-            _ if now < self.sought.1 && self.sought.0.overlaps(advert.span) => true,
-            PeerState::Serving => is_thin_among(&mut self.serving()),
-            // While a swarm starts nobody serves yet, so a loading peer is compared with the others that load.
-            PeerState::Loading | PeerState::Draining => is_thin_among(&mut self.live()),
-            PeerState::Gone => false,
         }
     }
 }

@@ -1,0 +1,251 @@
+//! What a peer makes of a spec: whether it takes the replica on, and what it quotes. [`admission`](super::admission) has the rule.
+
+use super::Server;
+use super::admission::Applicant;
+use super::grant::Growth;
+use super::replica::Replica;
+use super::reputation::Owner;
+use crate::feed::BACKGROUND_ROWS;
+use crate::*;
+
+impl Server {
+    pub(super) fn on_spec(&mut self, now: Time, owner: Owner, spec: ReplicaSpec) {
+        let id = spec.id;
+        if self.table.live.get(&id).is_some_and(|it| it.client == owner.0 && it.is_deserted(now)) {
+            self.absentees.on_return(now).into_iter().for_each(|id| self.evict(now, id, Refusal::Backlogged));
+        }
+        let retained = self.table.retained(id);
+        let granted = match self.table.live.get(&id).map(Box::as_ref).or(retained) {
+            // It is answered as if there were no such replica, which for this client is the truth.
+            Some(replica) if replica.client != owner.0 => {
+                return self.refuse(now, owner.0, id, Refusal::Unknown);
+            }
+            Some(replica) if spec.serial < replica.spec.serial || retained.is_some() => return,
+            Some(replica)
+                if spec.role == Role::Active
+                    && (replica.spec.role == Role::Standby || replica.lease.has_ended(now)) =>
+            {
+                self.readmit(now, owner, &spec).map(Some)
+            }
+            Some(_) => Ok(None),
+            None => self.open(now, owner, &spec).map(|()| Some(spec.demand.into())),
+        };
+        match granted {
+            Ok(granted) => self.obey(now, spec, granted),
+            Err(reason) => {
+                tracing::debug!(client = ?owner.0, ?id, ?reason, role = ?spec.role, class = ?spec.class, "refused a replica");
+                self.remove(now, id);
+                self.refuse(now, owner.0, id, reason);
+            }
+        }
+    }
+
+    /// Has a replica follow its spec, with the growth that it has just been `granted`, if any.
+    fn obey(&mut self, now: Time, mut spec: ReplicaSpec, granted: Option<Growth>) {
+        let (id, row_ms) = (spec.id, self.out.row_ms());
+        granted.into_iter().for_each(|growth| self.table.grant(id, growth));
+        let replica = self.table.live.get_mut(&id).expect("it was admitted");
+        // Only a holder of the last block has the output head.
+        spec.sampler.take_if(|_| replica.open.span.end != self.model.blocks);
+        replica.lease.renew(now);
+        if granted.is_some() && spec.class == Class::Prefill {
+            replica.is_on_probation = self.absentees.on_newcomer(now, id);
+        }
+        if granted.is_some() && replica.lacks_bulk(spec.demand.length) {
+            self.out.downlink.add(spec.class);
+        }
+        replica.obey(now, &mut self.out, spec);
+        if granted.is_some() {
+            replica
+                .lease
+                .on_admitted(now, replica.begun > 0 || self.reputation.believes(now, replica.owner()));
+            let readers = if replica.spec.role == Role::Active { 2.0 } else { 0.0 };
+            if let Some(steps) = replica.steps(now, readers * row_ms) {
+                self.steady.add(steps, self.batcher.speed.cost(), self.model.blocks);
+            }
+            (self.load.sessions, self.load.steps_per_s) =
+                (self.steady.sessions, 1e3 * self.steady.steps_per_ms);
+        }
+        self.uplink.on_spec(now, replica, row_ms);
+        self.table.on_claim(now, id);
+        self.on_changed(now, id, false);
+        self.send_status(now, id);
+    }
+
+    /// Admits a standby that is called on, or a replica whose lease has ended.
+    fn readmit(&mut self, now: Time, owner: Owner, spec: &ReplicaSpec) -> Result<Growth, Refusal> {
+        let replica = &self.table.live[&spec.id];
+        let (span, begun, length, growth) =
+            (replica.open.span, replica.begun, spec.demand.length, Growth::from(spec.demand));
+        self.table.suspend(now, spec.id);
+        match self.admit(now, owner, spec, span, begun) {
+            // It already holds most of what a waiting session needs now, so it may serve for as long as room lasts.
+            Err(reason)
+                if reason != Refusal::NotHeld && spec.class == Class::Repair && 2 * begun > length =>
+            {
+                Ok(Growth { end: length, ..growth })
+            }
+            verdict => verdict.map(|()| growth),
+        }
+    }
+
+    /// Creates a replica, from its parent's KV cache if that is still here.
+    fn open(&mut self, now: Time, owner: Owner, spec: &ReplicaSpec) -> Result<(), Refusal> {
+        let open = spec.open.ok_or(Refusal::Unknown)?;
+        if open.model != self.model.id || !self.span.covers(open.span) {
+            return Err(Refusal::NotHeld);
+        }
+        let parent = self.table.find_parent(now, owner.0, spec.id, &open);
+        // A replica that takes over its parent's room adds little to the KV cache.
+        if parent.is_none_or(|parent| parent.is_kept) {
+            self.check_room_to_spare(now, owner.0, spec, open.span)?;
+        }
+        self.admit(now, owner, spec, open.span, parent.map_or(0, |parent| parent.positions))?;
+        let mut replica = Replica::new(now, &self.model, owner, self.table.next_slot(), open, spec);
+        if let Some(parent) = parent {
+            let is_kept = self.table.keep_parent(now, parent, open.span);
+            while is_kept
+                && let Some(victim) =
+                    self.table.store().victim_other_than(parent.id, open.span, parent.positions)
+            {
+                self.evict(now, victim, Refusal::Full(open.span));
+            }
+            let fork = self.table.fork(Parent { is_kept, ..parent }, &mut replica);
+            self.out.outbox.push(now, Output::Work(fork));
+        }
+        self.table.insert(now, replica);
+        Ok(())
+    }
+
+    fn admit(
+        &mut self,
+        now: Time,
+        owner: Owner,
+        spec: &ReplicaSpec,
+        span: Span,
+        begun: u32,
+    ) -> Result<(), Refusal> {
+        if !self.is_admitting {
+            return Err(Refusal::NotHeld);
+        }
+        if spec.class == Class::Prefill && self.absentees.go_first(now) {
+            return Err(Refusal::Backlogged);
+        }
+        let mut applicant = self.applicant(owner.0, span, spec.role, spec.class, spec.demand, begun);
+        // A chain may pass this peer twice. The session's own work is no reason to refuse it, or it would be refused for ever.
+        let is_sibling = |it: &Replica| it.client == owner.0 && it.spec.id.session == spec.id.session;
+        for sibling in self.table.live.values().filter(|it| is_sibling(it) && !it.open.span.overlaps(span)) {
+            let rows = sibling.promised().saturating_sub(sibling.begun);
+            applicant.work_ms += self.batcher.speed.cost().rows_ms(sibling.open.span, sibling.begun, rows);
+        }
+        let active = self.table.live.values().filter(|it| it.spec.role == Role::Active && it.lease.is_live());
+        let tenants = active.map(|it| (it.owner(), it.spec.demand.expected_length));
+        if applicant.is_newcomer()
+            && self.reputation.is_over_share(now, owner, self.table.capacity(), tenants)
+        {
+            return Err(Refusal::Full(span));
+        }
+        let verdict = self.admission.check(self.table.store(), &applicant);
+        if matches!(verdict, Err(Refusal::Full(_))) && spec.role == Role::Active {
+            self.reputation.on_turned_away(now, owner);
+        }
+        verdict
+    }
+
+    /// Refuses a standby that would stay cold, and sends others elsewhere if they would displace awaited replicas.
+    fn check_room_to_spare(
+        &mut self,
+        now: Time,
+        client: NodeId,
+        spec: &ReplicaSpec,
+        span: Span,
+    ) -> Result<(), Refusal> {
+        match (spec.role, spec.class) {
+            (Role::Standby, _) if self.lag.is_busy() => Err(Refusal::Backlogged),
+            (Role::Standby, _) => {
+                let load = Load { cache_share: self.table.claimed_share(span), ..self.load };
+                let has_room =
+                    load.has_room_for_standby(spec.demand.length as f32 / self.table.capacity() as f32);
+                if has_room { Ok(()) } else { Err(Refusal::Full(span)) }
+            }
+            (_, Class::Decode | Class::Repair) => Ok(()),
+            _ if !self.admission.displaces(self.table.store(), span, spec.demand) => Ok(()),
+            (_, Class::Prefill) if self.table.retention.lets_displace(now, client) => Ok(()),
+            _ => Err(Refusal::Backlogged),
+        }
+    }
+
+    fn applicant(
+        &self,
+        client: NodeId,
+        span: Span,
+        role: Role,
+        class: Class,
+        demand: Demand,
+        begun: u32,
+    ) -> Applicant {
+        let is_continued = class == Class::Prefill && 2 * begun > demand.length;
+        let rows = demand.length.saturating_sub(begun);
+        // Background work waits for whatever comes, so only the queue that is there now can count against it.
+        let ranked = class.clamp(Class::Repair, Class::Prefill);
+        let work_ms = self.batcher.speed.cost().rows_ms(span, begun, rows);
+        let compute_ms = self.batcher.quote_ms(self.conditions(), ranked, client, work_ms);
+        // A repair's outputs are sent on only as far as the next hop lacks them.
+        let sent_rows = if class <= Class::Repair { demand.owed_rows } else { rows };
+        let send_ms = sent_rows as f32 * self.out.row_ms();
+        let uplink_ms = self.uplink.quote_ms(ranked, (client, None), send_ms) / self.steady.uplink_left();
+        Applicant {
+            span,
+            role,
+            class,
+            demand,
+            is_continued,
+            queue_ms: compute_ms.max(uplink_ms).max(self.downlink_queue_ms(span, class, rows, None)),
+            work_ms: work_ms.max(send_ms),
+            is_saturated: self.is_saturated(),
+        }
+    }
+
+    /// How long `rows` inputs of `span` would share the downlink with the bulk of all but the replica `own`. Background work holds up
+    /// only its like.
+    pub(super) fn downlink_queue_ms(
+        &self,
+        span: Span,
+        class: Class,
+        rows: u32,
+        own: Option<ReplicaId>,
+    ) -> f32 {
+        if span.start == 0 || rows <= BACKGROUND_ROWS {
+            return 0.0;
+        }
+        let bytes = |rows: u32| rows as f32 * self.out.outbox.position_bytes as f32;
+        // Rows that have only been promised may never come.
+        let others = self.table.live.values().filter(|it| {
+            it.lease.is_live()
+                && it.inputs.end() > 0
+                && it.open.span.start > 0
+                && (it.spec.class != Class::Background || class == Class::Background)
+                && Some(it.spec.id) != own
+        });
+        self.out.downlink.quote_ms(
+            bytes(rows),
+            others.map(|it| bytes(it.spec.demand.length.saturating_sub(it.inputs.end()))),
+        )
+    }
+
+    pub(super) fn on_starving(&mut self, now: Time, owner: Owner, Starving { span, demand }: Starving) {
+        let span = span.intersect(self.span);
+        if !span.is_empty() {
+            let applicant = self.applicant(owner.0, span, Role::Active, Class::Repair, demand, 0);
+            let computes_here = self.table.live.values().any(|it| it.client == owner.0 && it.computed > 0);
+            let is_short = self.admission.check(self.table.store(), &applicant).is_err();
+            // A stranger holds up others' repairs only for a little room, and only where that is short.
+            let is_owed = computes_here || is_short && demand.expected_length <= self.table.capacity() / 4;
+            let demand = if is_owed { demand } else { Demand { length: 0, expected_length: 0, ..demand } };
+            if self.reputation.believes_starving(now, owner, computes_here || is_short) {
+                self.admission.on_starving(now, owner.0, Starving { span, demand });
+            }
+        }
+        self.out.outbox.reply(now, owner.0, Message::Load(self.load()));
+    }
+}

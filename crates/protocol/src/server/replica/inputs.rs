@@ -1,0 +1,182 @@
+//! How a replica reads its inputs: its subscription to its source, and its watch on that one's silence.
+
+use std::time::Duration;
+
+use super::Replica;
+use crate::activation_log::Rejected;
+use crate::feed::{BACKGROUND_ROWS, OVERDUE_STEPS};
+use crate::limits::LEASE;
+use crate::server::out::Out;
+use crate::time::{from_ms, to_ms};
+use crate::*;
+
+/// Its subscription to its source.
+#[derive(Default)]
+pub(super) struct Inlet {
+    serial: u32,
+    is_subscribed: bool,
+    /// The rate that its source was last told.
+    mbit: f32,
+    unanswered_since: Option<Time>,
+    /// When it last subscribed, and when its source last sent it rows.
+    renewed: Time,
+    fed: Option<Time>,
+    watch: Watch,
+}
+
+/// What it has done about its source's silence since the last rows.
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Watch {
+    #[default]
+    Waiting,
+    Asked,
+    Warned,
+}
+
+impl Replica {
+    pub fn source_peer(&self) -> Option<NodeId> {
+        self.spec.source.as_ref().map(|source| source.contact.id)
+    }
+
+    /// For how long its source has owed it an answer.
+    pub(super) fn source_silence(&self, now: Time) -> Duration {
+        self.inlet.unanswered_since.map_or(Duration::ZERO, |since| now - since)
+    }
+
+    /// Brings its subscription in line with a spec that has replaced the `old` one.
+    pub(super) fn follow_spec(&mut self, now: Time, out: &mut Out, old: &ReplicaSpec) {
+        if old.source.as_ref().map(|source| source.id) != self.spec.source.as_ref().map(|source| source.id) {
+            self.unsubscribe(now, out, old.source.as_ref());
+        }
+        if (old.role, old.class) != (self.spec.role, self.spec.class) || !self.is_fed(now) {
+            self.subscribe(now, out, true);
+        } else if now - self.inlet.renewed >= LEASE / 2 {
+            self.subscribe(now, out, false);
+        }
+    }
+
+    /// Tells its source if its share of the downlink has changed.
+    pub fn adjust_rate(&mut self, now: Time, out: &mut Out) {
+        if self.inlet.is_subscribed && out.downlink.is_outdated(self.spec.class, self.inlet.mbit) {
+            self.subscribe(now, out, false);
+        }
+    }
+
+    /// Takes rows from its client, or from the source that its client has named.
+    pub fn receive(
+        &mut self,
+        now: Time,
+        out: &mut Out,
+        from: NodeId,
+        serial: u32,
+        rows: &Rows,
+        spent: Spent,
+    ) {
+        let is_from_source = from != self.client;
+        if is_from_source {
+            self.inlet.unanswered_since = None;
+            if rows.count() > 0 {
+                (self.inlet.fed, self.inlet.watch) = (Some(now), Watch::Waiting);
+            }
+        }
+        let was_waiting = self.inputs.end() == self.begun;
+        match self.inputs.accept(rows) {
+            Ok(()) if is_from_source => {}
+            Ok(()) => self.acknowledged = self.acknowledged.max(rows.end()),
+            // Rows were lost. A ring has only its newest token to give, so there the client fills the gap.
+            Err(Rejected::Gap)
+                if is_from_source && serial == self.inlet.serial && self.open.span.start > 0 =>
+            {
+                self.inlet.is_subscribed = false;
+            }
+            Err(Rejected::Gap) => {}
+            Err(Rejected::Mismatch) => self.report_mismatch(),
+        }
+        if was_waiting {
+            (self.spent, self.since) = (spent, now);
+        }
+        if !self.inlet.is_subscribed {
+            self.subscribe(now, out, true);
+        }
+    }
+
+    pub fn report_mismatch(&mut self) {
+        if !std::mem::replace(&mut self.has_mismatch, true) {
+            self.report_at = Some(0);
+        }
+    }
+
+    /// Subscribes anew after the connection to its source broke. If that fails too, only a spec makes it try again,
+    /// so a client cannot have a peer dial a third party over and over.
+    pub fn on_source_lost(&mut self, now: Time, out: &mut Out) {
+        if self.inlet.unanswered_since.is_none() {
+            self.inlet.is_subscribed = false;
+            self.subscribe(now, out, true);
+        }
+    }
+
+    /// When it should next look into its source's silence, if its client is too far away to do that in time.
+    pub fn source_check_at(&self) -> Option<Time> {
+        let wait = Duration::from_millis(self.spec.source.as_ref()?.warn_after_ms?.into());
+        match self.inlet.watch {
+            Watch::Waiting => Some(self.inlet.fed? + from_ms(OVERDUE_STEPS * self.spec.demand.pace_ms)),
+            Watch::Asked => Some(self.inlet.unanswered_since? + wait),
+            Watch::Warned => None,
+        }
+    }
+
+    /// Asks after an overdue step. True if the answer is overdue too, and the client should be sent a status.
+    pub fn check_source(&mut self, now: Time, out: &mut Out) -> bool {
+        if self.inlet.watch == Watch::Waiting {
+            self.inlet.watch = Watch::Asked;
+            self.subscribe(now, out, true);
+        } else {
+            self.inlet.watch = Watch::Warned;
+        }
+        self.inlet.watch == Watch::Warned
+    }
+
+    /// Whether rows come from its source as often as the session makes them, so that there is no need to ask after them.
+    fn is_fed(&self, now: Time) -> bool {
+        let rows = if self.class() == Class::Background { 2 * BACKGROUND_ROWS } else { 1 };
+        let is_recent = |at| to_ms(now - at) < rows as f32 * self.spec.demand.pace_ms;
+        self.inlet.is_subscribed && self.inlet.fed.is_some_and(is_recent)
+    }
+
+    /// Starts or renews its subscription, once the client's part of the replay is in.
+    fn subscribe(&mut self, now: Time, out: &mut Out, may_have_lost_rows: bool) {
+        let from = self.inputs.end();
+        let Some(source) = self.spec.source.as_ref().filter(|source| from >= source.from) else { return };
+        let is_new = !std::mem::replace(&mut self.inlet.is_subscribed, true);
+        self.inlet.serial += u32::from(is_new);
+        self.inlet.renewed = now;
+        let is_behind = from < self.spec.demand.length || self.inlet.watch == Watch::Asked;
+        let wants_marker = is_new || may_have_lost_rows && is_behind;
+        if wants_marker {
+            self.inlet.unanswered_since.get_or_insert(now);
+        }
+        self.inlet.mbit = out.downlink.rate_mbit(self.spec.class);
+        let mbit = self.inlet.mbit + self.steady_mbit(now, out);
+        let subscription = Subscription { serial: self.inlet.serial, from, class: self.class(), mbit };
+        let subscribe = Subscribe {
+            source: source.id,
+            capability: source.capability,
+            reader: self.spec.id,
+            boundary: self.open.span.start,
+            subscription,
+            wants_marker,
+        };
+        out.outbox.send(now, &source.contact, Message::Subscribe(Box::new(subscribe)));
+    }
+
+    pub(super) fn unsubscribe(&mut self, now: Time, out: &mut Out, source: Option<&Source>) {
+        if let Some(source) = source.filter(|_| self.inlet.is_subscribed) {
+            out.outbox.reply(
+                now,
+                source.contact.id,
+                Message::Unsubscribe { source: source.id, reader: self.spec.id },
+            );
+        }
+        self.inlet = Inlet { serial: self.inlet.serial, ..Inlet::default() };
+    }
+}

@@ -1,0 +1,157 @@
+//! Who reads a replica's outputs, and how much of them each may have.
+
+use std::cmp::Reverse;
+
+use relay_model::PAGE_POSITIONS;
+
+use super::Replica;
+use crate::feed::{DECODE_ROWS, Feed};
+use crate::limits::LEASE;
+use crate::server::out::Out;
+use crate::time::to_ms;
+use crate::*;
+
+/// A further reader displaces the oldest of the node that has the most.
+/// A replica feeds the next hop, its standby, the client and a few successors.
+const MOST_READERS: usize = 8;
+/// Once a replica has sent its outputs this many times over, further replays from it are background work.
+const MOST_URGENT_PASSES: u64 = 8;
+
+pub(in crate::server) struct Reader {
+    pub key: ReaderKey,
+    pub feed: Feed,
+    pub expires: Time,
+    /// The class in which it waits for the uplink.
+    pub queued: Option<Class>,
+}
+
+/// The reader's node and replica. The client reads under the name of the replica that it copies.
+pub(in crate::server) type ReaderKey = (NodeId, ReplicaId);
+
+/// The first replica of the chain, which this one, the last, sends the tokens that it picks.
+pub(super) struct Ring {
+    first: ReaderKey,
+    serial: u32,
+    latest: Option<Rows>,
+}
+
+impl Replica {
+    /// Takes a subscription whose capability has been checked.
+    pub fn on_subscribe(&mut self, now: Time, out: &mut Out, from: NodeId, subscribe: &Subscribe) {
+        let (key, Subscription { serial, .. }) = ((from, subscribe.reader), subscribe.subscription);
+        let mut next = 0;
+        // A reader that needs rows which are never kept would see a gap in each answer, and ask again for ever.
+        if subscribe.boundary == self.open.span.end && subscribe.subscription.from >= self.outputs.base() {
+            self.add_reader(now, key, subscribe.subscription);
+            let Some(reader) = self.readers.iter().find(|reader| reader.key == key) else { return };
+            next = reader.feed.next;
+        } else if subscribe.boundary == 0 {
+            let latest = self.ring.take().and_then(|ring| ring.latest);
+            self.ring.insert(Ring { first: key, serial, latest }).send_latest(now, out);
+        }
+        if subscribe.wants_marker {
+            let (rows, spent) = (Rows::marker(next), Spent::default());
+            out.outbox.reply(now, from, Message::Inputs { to: subscribe.reader, serial, rows, spent });
+        }
+    }
+
+    /// Sends the token that it has just picked to the first hop.
+    pub(super) fn forward(&mut self, now: Time, out: &mut Out, token: u32) {
+        // Once the client is back, every row that the ring had run ahead would stand before some other session's next token.
+        let is_unread = |it: &Reader| it.key.0 == self.client && it.feed.backlog(&self.outputs) > DECODE_ROWS;
+        let is_cut_off =
+            out.outbox.backpressured.contains(&self.client) && self.readers.iter().any(is_unread);
+        if let Some(ring) = self.ring.as_mut().filter(|_| !is_cut_off) {
+            ring.latest = Some(Rows::token(self.computed, self.inputs.prefix_at(self.computed - 1), token));
+            ring.send_latest(now, out);
+            if let Some(Sampler { history, .. }) =
+                self.spec.sampler.as_mut().filter(|it| it.sampling.needs_history())
+                && history.tokens.len() == self.computed as usize
+            {
+                history.tokens.push(token);
+            }
+        }
+    }
+
+    pub fn drop_readers(&mut self, is_gone: impl Fn(ReaderKey) -> bool) {
+        self.readers.retain(|reader| !is_gone(reader.key));
+        self.ring.take_if(|ring| is_gone(ring.first));
+    }
+
+    /// Starts or renews a stream. One that would overdraw its ration ends instead, until it is asked for again.
+    pub(super) fn add_reader(&mut self, now: Time, key: ReaderKey, subscription: Subscription) {
+        let is_renewal = self.readers.iter().any(|it| it.key == key && it.feed.serial == subscription.serial);
+        if !is_renewal
+            && !self.rations.allows(key.0, subscription.from, self.outputs.end(), self.lease.age(now))
+        {
+            return self.readers.retain(|reader| reader.key != key);
+        }
+        if let Some(reader) = self.readers.iter_mut().find(|reader| reader.key == key) {
+            reader.feed.renew(subscription);
+            reader.expires = now + LEASE;
+            return;
+        }
+        if self.readers.len() == MOST_READERS {
+            let nodes = || self.readers.iter().map(|reader| reader.key.0).chain([key.0]);
+            let count = |node| nodes().filter(|&other| other == node).count();
+            let displaced = (0..MOST_READERS).min_by_key(|&index| Reverse(count(self.readers[index].key.0)));
+            self.readers.remove(displaced.expect("it is full"));
+        }
+        // The client waits for the first row alone, and suspects a peer from which nothing comes.
+        let feed = Feed::new(subscription);
+        let feed = if key.0 == self.client { feed.starting_slowly() } else { feed };
+        self.readers.push(Reader { key, feed, expires: now + LEASE, queued: None });
+    }
+
+    /// The class in which the bulk for the reader at `index` waits for the uplink.
+    pub fn uplink_class(&self, index: usize) -> Class {
+        let feed = &self.readers[index].feed;
+        if self.is_repeat(index) || self.is_wasteful() && feed.backlog(&self.outputs) > PAGE_POSITIONS {
+            Class::Background
+        } else {
+            feed.class
+        }
+    }
+
+    /// Whether it has sent its outputs more often than any honest session needs.
+    pub fn is_wasteful(&self) -> bool {
+        self.rows_sent > MOST_URGENT_PASSES * u64::from(self.outputs.end() + PAGE_POSITIONS)
+    }
+
+    /// Whether the reader at `index` is the client, and asks for rows that it has had. A broken connection loses less than a page.
+    pub fn is_repeat(&self, index: usize) -> bool {
+        let Reader { key: (node, _), feed, .. } = &self.readers[index];
+        *node == self.client && feed.next.saturating_add(PAGE_POSITIONS) < self.most_copied
+    }
+
+    /// Sends rows to the reader at `index`.
+    pub fn send(&mut self, now: Time, out: &mut Out, index: usize, rows: Rows) {
+        let Reader { key: (node, id), feed: Feed { serial, .. }, .. } = self.readers[index];
+        self.rows_sent += u64::from(rows.count());
+        self.rations.on_sent(node, rows.count());
+        let wait_ms = to_ms(out.outbox.free_at() - now) + out.outbox.send_ms(out.outbox.position_bytes);
+        let spent = Spent { link_ms: self.spent.link_ms + wait_ms, ..self.spent };
+        let message = if node == self.client {
+            self.most_copied = self.most_copied.max(rows.end());
+            let latest = self.ring.as_ref().and_then(|ring| ring.latest.as_ref());
+            let is_forwarded = latest.is_some_and(|token| token.start >= rows.end());
+            Message::Outputs { from: self.spec.id, serial, rows, is_forwarded, spent }
+        } else {
+            Message::Inputs { to: id, serial, rows, spent }
+        };
+        out.outbox.reply(now, node, message);
+    }
+}
+
+impl Ring {
+    fn send_latest(&self, now: Time, out: &mut Out) {
+        if let Some(rows) = self.latest.clone() {
+            let (node, to) = self.first;
+            out.outbox.reply(
+                now,
+                node,
+                Message::Inputs { to, serial: self.serial, rows, spent: Spent::default() },
+            );
+        }
+    }
+}

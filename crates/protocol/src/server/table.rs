@@ -1,0 +1,157 @@
+//! The replicas that a peer keeps, live and retained. Only this module tells the KV store of them, so the two always agree.
+
+use std::time::Duration;
+
+use super::grant::Growth;
+use super::kv_store::{KvStore, Standing};
+use super::replica::{Replica, Replicas};
+use super::retention::Retention;
+use crate::{NodeId, Open, Parent, ReplicaId, Role, Slot, Span, Time, Work};
+
+pub(super) struct Table {
+    pub live: Replicas,
+    /// Closed replicas, which a later session of the same client may start from.
+    retained: Replicas,
+    pub retention: Retention,
+    store: KvStore<ReplicaId>,
+    capacity: u32,
+    last_slot: u64,
+}
+
+impl Table {
+    pub fn new(blocks: u16, capacity: u32) -> Table {
+        Table {
+            live: Replicas::default(),
+            retained: Replicas::default(),
+            retention: Retention::default(),
+            store: KvStore::new(blocks, capacity),
+            capacity,
+            last_slot: 0,
+        }
+    }
+
+    pub fn store(&self) -> &KvStore<ReplicaId> {
+        &self.store
+    }
+
+    /// The positions of each block that the KV cache holds.
+    pub fn capacity(&self) -> u32 {
+        self.capacity
+    }
+
+    pub fn retained(&self, id: ReplicaId) -> Option<&Replica> {
+        self.retained.get(&id).map(Box::as_ref)
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = &Replica> {
+        self.live.values().chain(self.retained.values()).map(Box::as_ref)
+    }
+
+    /// The share of the KV cache that live and awaited replicas fill at either end of `span`, once they have caught up.
+    pub fn claimed_share(&self, span: Span) -> f32 {
+        let awaited = self.retention.awaited().map(|id| &self.retained[&id]);
+        let (mut first, mut last) = (0.0, 0.0);
+        for replica in self.live.values().filter(|it| it.lease.is_live() && !it.is_unused()).chain(awaited) {
+            let (held, length) = (replica.open.span, replica.spec.demand.length as f32);
+            first += if held.contains(span.start) { length } else { 0.0 };
+            last += if held.contains(span.end.saturating_sub(1)) { length } else { 0.0 };
+        }
+        (f32::max(first, last) / self.capacity.max(1) as f32).min(1.0)
+    }
+
+    pub fn next_slot(&mut self) -> Slot {
+        self.last_slot += 1;
+        Slot(self.last_slot)
+    }
+
+    /// As much of the parent that a new replica names as it can start from, if that is anything. Only the `client` that made a
+    /// replica can find it.
+    pub fn find_parent(&mut self, now: Time, client: NodeId, id: ReplicaId, open: &Open) -> Option<Parent> {
+        let parent = open.parent?;
+        let retained = self.retained.get(&parent.id).filter(|it| it.client == client);
+        if !parent.is_kept && parent.id.session != id.session {
+            self.retention.on_continued(retained.map(|it| now - it.lease.progressed()));
+        }
+        let positions = retained?.reusable(open, parent.positions);
+        (positions > 0).then_some(Parent { positions, ..parent })
+    }
+
+    /// Whether a parent that should be kept has room beside its copy. A copy may take the room of other retained replicas, and of
+    /// nothing else.
+    pub fn keep_parent(&mut self, now: Time, parent: Parent, span: Span) -> bool {
+        let is_kept =
+            parent.is_kept && self.store.unused(span) >= self.retained[&parent.id].begun + parent.positions;
+        if is_kept {
+            self.store.touch(parent.id, now);
+        }
+        is_kept
+    }
+
+    /// Gives a new replica its parent's logs, and says how to give it the KV cache.
+    pub fn fork(&mut self, Parent { id, positions, is_kept }: Parent, child: &mut Replica) -> Work {
+        let from = self.retained[&id].slot;
+        if is_kept {
+            child.inherit(self.retained[&id].inputs.clone(), self.retained[&id].outputs.clone(), positions);
+        } else {
+            let parent = self.remove(id).expect("just seen");
+            child.inherit(parent.inputs, parent.outputs, positions);
+        }
+        Work::Fork { from, to: child.slot, positions, is_kept }
+    }
+
+    pub fn insert(&mut self, now: Time, replica: Replica) {
+        self.store.insert(replica.spec.id, replica.open.span, replica.standing(now));
+        self.live.insert(replica.spec.id, Box::new(replica));
+    }
+
+    pub fn remove(&mut self, id: ReplicaId) -> Option<Box<Replica>> {
+        let replica = self.live.remove(&id).or_else(|| self.retained.remove(&id))?;
+        self.store.remove(id);
+        self.retention.forget(id);
+        Some(replica)
+    }
+
+    /// Keeps the KV cache of a replica that has been closed.
+    pub fn retain(&mut self, now: Time, id: ReplicaId) {
+        let replica = &self.live[&id];
+        let standing = match (self.retention.on_retained(now, id), replica.spec.role) {
+            (false, _) => Standing::Retained { since: now },
+            (true, Role::Standby) => replica.standing(now),
+            (true, Role::Active) => Standing::Awaited { length: replica.computed },
+        };
+        self.store.set_standing(id, standing);
+        self.on_resized(id);
+        self.retained.extend(self.live.remove_entry(&id));
+    }
+
+    /// Takes a replica out of the forecast, so that it does not stand in its own way when it is admitted again.
+    pub fn suspend(&mut self, now: Time, id: ReplicaId) {
+        self.store.set_standing(id, Standing::Retained { since: now });
+    }
+
+    pub fn grant(&mut self, id: ReplicaId, growth: Growth) {
+        self.store.grant(id, growth);
+    }
+
+    /// A replica's claim has changed, or is believed again. It gets as much more as there is room for.
+    pub fn on_claim(&mut self, now: Time, id: ReplicaId) {
+        self.store.set_standing(id, self.live[&id].standing(now));
+        self.store.extend_grant(id);
+    }
+
+    pub fn on_resized(&mut self, id: ReplicaId) {
+        let replica = &self.live[&id];
+        self.store.resize(id, replica.begun, replica.saved_rows());
+    }
+
+    /// Lets grants and standings age by the time that has `elapsed` since the last call.
+    pub fn tick(&mut self, now: Time, elapsed: Duration) {
+        self.store.advance_grants(elapsed);
+        while let Some((id, since)) = self.retention.pop_overdue(now) {
+            self.store.set_standing(id, Standing::Retained { since });
+        }
+        for (&id, replica) in &self.live {
+            self.store.set_standing(id, replica.standing(now));
+        }
+    }
+}
