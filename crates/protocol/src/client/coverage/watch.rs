@@ -53,7 +53,10 @@ impl Watch {
     /// Takes the `gaps` for which nobody answers, and the parts of them that are `silent`. Holders of other blocks may be late for a
     /// moment, so the blocks that have been lacking all along are named. A hole that `is_told` is renamed only for a silent one.
     pub fn on_round(&mut self, now: Time, gaps: &[Span], silent: &[Span], is_told: bool) {
-        self.lacking = (self.still_lacking(silent).or(silent.first().copied()))
+        // Holders that fail together are missed one by one, so a hole may grow until it is told.
+        let grown =
+            self.lacking.filter(|_| !is_told).and_then(|old| silent.iter().find(|it| it.overlaps(old)));
+        self.lacking = (grown.copied().or(self.still_lacking(silent)).or(silent.first().copied()))
             .or(self.still_lacking(gaps))
             .or(self.lacking.filter(|_| is_told || gaps.is_empty()))
             .or(gaps.first().copied());
