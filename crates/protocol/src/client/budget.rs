@@ -15,7 +15,7 @@ const DIALS_AT_ONCE: u32 = 64;
 /// What is not urgent may take one part in so many of a burst.
 const ROUTINE_PART: u32 = 4;
 /// The dials of a client that runs very late count this many times.
-const LATE_DIAL: f32 = 4.0;
+const LATE_DIAL: f32 = 8.0;
 
 pub(super) struct Budget {
     questions: Bucket,
@@ -94,7 +94,7 @@ mod tests {
 
     #[test]
     fn the_later_a_client_runs_the_less_it_dials() {
-        assert_eq!([dials(true, Duration::ZERO), dials(true, LONGEST_LAG_SLACK)], [104, 26]);
+        assert_eq!([dials(true, Duration::ZERO), dials(true, LONGEST_LAG_SLACK)], [104, 13]);
     }
 
     #[test]
