@@ -124,7 +124,7 @@ impl Session {
             Stall::Repairing => self.verifier.wait_reason(shared, self.stream.length()).blocks(),
             Stall::NoHolder(_) => return,
         };
-        if has_starved && !self.verifier.lacks_witness() {
+        if has_starved {
             let demand = self.stream.progress(now, shared, self.verifier.lead().forecast).demand(false);
             shared.report_starving(now, Starving { span: blocks, demand });
         }
