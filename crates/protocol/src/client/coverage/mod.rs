@@ -117,6 +117,9 @@ impl Coverage {
         let (adverts, holders): (Vec<_>, Vec<_>) = view.holders(now, &gaps).into_iter().unzip();
         let call = roll_call(&gaps, &holders, in_a_hurry);
         watch.on_round(now, &gaps, &call.silent, query.is_told);
+        if holders.iter().any(|it| it.answer == Answer::Missed) {
+            watch.on_missed(now);
+        }
         let candidate = |index: usize| (adverts[index].clone(), holders[index].answer == Answer::Likely);
         Questions {
             witnesses,
@@ -142,7 +145,9 @@ impl Coverage {
         } else {
             // The proof may only be held up by queues. In a hole, neither full links nor late answers last.
             let is_congested = self.is_downlink_full(now) || self.presences.are_answering(now, query.blocks);
-            (could_prove || watch.was_silent(Duration::ZERO)) && !is_congested && !view.lag.is_deaf()
+            (could_prove && watch.has_doubt(query.since) || watch.was_silent(Duration::ZERO))
+                && !is_congested
+                && !view.lag.is_deaf()
         };
         is_hole.then(|| watch.lacking().unwrap_or(query.blocks))
     }

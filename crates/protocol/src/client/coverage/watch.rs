@@ -19,6 +19,8 @@ pub(super) struct Watch {
     has_gaps: bool,
     /// The last round in which the holders of some block had all had their chance.
     silent_at: Option<Time>,
+    /// The last round in which a holder of a block that nobody answered for had missed a question.
+    missed_at: Option<Time>,
 }
 
 impl Watch {
@@ -64,6 +66,16 @@ impl Watch {
         (self.last_round, self.has_gaps) = (now, !gaps.is_empty());
     }
 
+    pub fn on_missed(&mut self, now: Time) {
+        self.missed_at = Some(now);
+    }
+
+    /// Whether anything but a lack of proof has spoken for a hole since the swarm was last whole. A newcomer that is refused by one
+    /// holder after another has no proof either.
+    pub fn has_doubt(&self, since: Time) -> bool {
+        self.missed_at.max(self.silent_at).is_some_and(|at| at >= since.max(self.whole_at))
+    }
+
     pub fn has_gaps(&self) -> bool {
         self.has_gaps
     }
@@ -100,6 +112,17 @@ mod tests {
         assert_eq!(watch.unproven_for(at(3000), at(0)), Duration::from_millis(2500));
         watch.on_asked(at(9000));
         assert_eq!(watch.unproven_for(at(9000), at(0)), WHOLE_FOR);
+    }
+
+    #[test]
+    fn questions_that_are_all_still_under_way_cast_no_doubt() {
+        let mut watch = Watch::default();
+        watch.on_round(at(1000), &[Span::new(0, 2)], &[], false);
+        assert!(!watch.has_doubt(at(0)));
+        watch.on_missed(at(2000));
+        assert!(watch.has_doubt(at(0)));
+        watch.on_whole(at(2500));
+        assert!(!watch.has_doubt(at(0)));
     }
 
     #[test]
