@@ -70,7 +70,8 @@ Simulated with `real_transport`. "Before" is dc66259, and the trial was a first 
 | `documents.toml` | 21, 27, 29, 18, 21 | all 0 | 104 to 108 | all 0 | 1 to 5 |
 | `two-sites.toml` | 1, 2, 4, 0, 1 | all 0 | 104 to 108 | 0, 1, 0, 2, 0 | 1 to 5 |
 | `long-prompts.toml` | 69, 22, 71 | 0, 1, 1 | 101, 104, 105 | 0 | 1 |
-| the main job | 411 | 13 | 101 | @MAIN@ |
+| the main job | 411 | 13 | 101 | 0, 0 | 101, 102 |
+| its `pace_p99` / `pause_p99`, ms | 576 / 29,235 | 348 / 8,992 | 101 | 340 / 3,122 and 329 / 3,590 | 101, 102 |
 
 The three waits in `two-sites.toml` were of 10.0 to 11.8 s, after the loss of a peer. On seed 2 it was a herd within one region: over 50 sessions lost the
 same peer, and most turned to one holder. The scenario fails in that promise without loss too.
@@ -81,7 +82,7 @@ same peer, and most turned to one holder. The scenario fails in that promise wit
 | `documents.toml` | 1 to 5 | 0; 0 | 386; 382 | 8.9; 6.0 |
 
 In five worlds without loss all 41 probes gave exactly 0, which leaves every price as it was. The filler still makes each run another history.
-All these runs but those of `lossy.toml` predate [Reno's first slow start](slow-start.md), as does the table of real sockets. Its bold rows were repeated
+All these runs but the ten seeds of `lossy.toml` predate [Reno's first slow start](slow-start.md), as does the table of real sockets. Its bold rows were repeated
 afterwards, with the same rates of bulk to within 2 Mbit/s.
 
 ## Other options
