@@ -72,6 +72,16 @@ impl Server {
         self.send_status(now, id);
     }
 
+    pub(super) fn send_status(&mut self, now: Time, id: ReplicaId) {
+        let Some(replica) = self.table.live.get(&id) else { return };
+        let row_ms = self.out.row_ms();
+        let uplink_ms = self.uplink.ahead_ms(replica, row_ms) / self.steady.uplink_left();
+        let lacking = replica.promised().saturating_sub(replica.inputs.end());
+        let downlink_ms = self.downlink_queue_ms(replica.open.span, replica.class(), lacking, Some(id));
+        let queue_ms = self.batcher.ahead_ms(self.conditions(), replica).max(uplink_ms).max(downlink_ms);
+        self.out.outbox.reply(now, replica.client, replica.status(now, queue_ms, self.load()));
+    }
+
     /// Admits a standby that is called on, or a replica whose lease has ended.
     fn readmit(&mut self, now: Time, owner: Owner, spec: &ReplicaSpec) -> Result<Growth, Refusal> {
         let replica = &self.table.live[&spec.id];
@@ -208,13 +218,7 @@ impl Server {
 
     /// How long `rows` inputs of `span` would share the downlink with the bulk of all but the replica `own`. Background work holds up
     /// only its like.
-    pub(super) fn downlink_queue_ms(
-        &self,
-        span: Span,
-        class: Class,
-        rows: u32,
-        own: Option<ReplicaId>,
-    ) -> f32 {
+    fn downlink_queue_ms(&self, span: Span, class: Class, rows: u32, own: Option<ReplicaId>) -> f32 {
         if span.start == 0 || rows <= BACKGROUND_ROWS {
             return 0.0;
         }

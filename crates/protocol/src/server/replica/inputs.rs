@@ -3,35 +3,13 @@
 use std::time::Duration;
 
 use super::Replica;
+use super::streams::{Inlet, Watch};
 use crate::activation_log::Rejected;
 use crate::feed::{BACKGROUND_ROWS, OVERDUE_STEPS};
 use crate::limits::LEASE;
 use crate::server::out::Out;
 use crate::time::{from_ms, to_ms};
 use crate::*;
-
-/// Its subscription to its source.
-#[derive(Default)]
-pub(super) struct Inlet {
-    serial: u32,
-    is_subscribed: bool,
-    /// The rate that its source was last told.
-    mbit: f32,
-    unanswered_since: Option<Time>,
-    /// When it last subscribed, and when its source last sent it rows.
-    renewed: Time,
-    fed: Option<Time>,
-    watch: Watch,
-}
-
-/// What it has done about its source's silence since the last rows.
-#[derive(Clone, Copy, Default, PartialEq)]
-enum Watch {
-    #[default]
-    Waiting,
-    Asked,
-    Warned,
-}
 
 impl Replica {
     pub fn source_peer(&self) -> Option<NodeId> {

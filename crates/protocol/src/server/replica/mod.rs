@@ -2,6 +2,7 @@
 
 mod inputs;
 mod outputs;
+mod streams;
 
 use std::time::Duration;
 
@@ -9,9 +10,8 @@ use relay_model::{ModelInfo, PAGE_POSITIONS};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use self::inputs::Inlet;
-use self::outputs::Ring;
-pub(super) use self::outputs::{Reader, ReaderKey};
+use self::streams::{Inlet, Ring};
+pub(super) use self::streams::{Reader, ReaderKey};
 use super::kv_store::Standing;
 use super::lease::Lease;
 use super::load::{StepKind, Steps};

@@ -5,6 +5,7 @@ use std::cmp::Reverse;
 use relay_model::PAGE_POSITIONS;
 
 use super::Replica;
+use super::streams::{Reader, ReaderKey, Ring};
 use crate::feed::{DECODE_ROWS, Feed};
 use crate::limits::LEASE;
 use crate::server::out::Out;
@@ -16,24 +17,6 @@ use crate::*;
 const MOST_READERS: usize = 8;
 /// Once a replica has sent its outputs this many times over, further replays from it are background work.
 const MOST_URGENT_PASSES: u64 = 8;
-
-pub(in crate::server) struct Reader {
-    pub key: ReaderKey,
-    pub feed: Feed,
-    pub expires: Time,
-    /// The class in which it waits for the uplink.
-    pub queued: Option<Class>,
-}
-
-/// The reader's node and replica. The client reads under the name of the replica that it copies.
-pub(in crate::server) type ReaderKey = (NodeId, ReplicaId);
-
-/// The first replica of the chain, which this one, the last, sends the tokens that it picks.
-pub(super) struct Ring {
-    first: ReaderKey,
-    serial: u32,
-    latest: Option<Rows>,
-}
 
 impl Replica {
     /// Takes a subscription whose capability has been checked.
@@ -140,18 +123,5 @@ impl Replica {
             Message::Inputs { to: id, serial, rows, spent }
         };
         out.outbox.reply(now, node, message);
-    }
-}
-
-impl Ring {
-    fn send_latest(&self, now: Time, out: &mut Out) {
-        if let Some(rows) = self.latest.clone() {
-            let (node, to) = self.first;
-            out.outbox.reply(
-                now,
-                node,
-                Message::Inputs { to, serial: self.serial, rows, spent: Spent::default() },
-            );
-        }
     }
 }

@@ -1,0 +1,59 @@
+//! The ends of a replica's streams: the one that it reads, and those that read it.
+
+use crate::feed::Feed;
+use crate::server::out::Out;
+use crate::{Class, Message, NodeId, ReplicaId, Rows, Spent, Time};
+
+/// A replica's subscription to its source.
+#[derive(Default)]
+pub(super) struct Inlet {
+    pub serial: u32,
+    pub is_subscribed: bool,
+    /// The rate that its source was last told.
+    pub mbit: f32,
+    pub unanswered_since: Option<Time>,
+    /// When it last subscribed, and when its source last sent it rows.
+    pub renewed: Time,
+    pub fed: Option<Time>,
+    pub watch: Watch,
+}
+
+/// What it has done about its source's silence since the last rows.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(super) enum Watch {
+    #[default]
+    Waiting,
+    Asked,
+    Warned,
+}
+
+pub(in crate::server) struct Reader {
+    pub key: ReaderKey,
+    pub feed: Feed,
+    pub expires: Time,
+    /// The class in which it waits for the uplink.
+    pub queued: Option<Class>,
+}
+
+/// The reader's node and replica. The client reads under the name of the replica that it copies.
+pub(in crate::server) type ReaderKey = (NodeId, ReplicaId);
+
+/// The first replica of the chain, which this one, the last, sends the tokens that it picks.
+pub(super) struct Ring {
+    pub first: ReaderKey,
+    pub serial: u32,
+    pub latest: Option<Rows>,
+}
+
+impl Ring {
+    pub fn send_latest(&self, now: Time, out: &mut Out) {
+        if let Some(rows) = self.latest.clone() {
+            let (node, to) = self.first;
+            out.outbox.reply(
+                now,
+                node,
+                Message::Inputs { to, serial: self.serial, rows, spent: Spent::default() },
+            );
+        }
+    }
+}
