@@ -9,7 +9,7 @@ use std::time::Duration;
 use relay_model::{Digest, InputError, ModelInfo, NotFinite, Sampling};
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, Advert, Computed, DhtKey, Floats, Message, NodeId, SourceIp, Span, Time, Work};
+use crate::{Address, Advert, Computed, DhtKey, Floats, Message, NodeId, SourceIp, Span, Spent, Time, Work};
 
 /// A [`Peer`](crate::Peer) or a [`Client`](crate::Client).
 pub trait Machine {
@@ -97,10 +97,6 @@ pub enum PeerEvent {
     /// After [`Peer::leave`](crate::Peer::leave): it is done, and may exit once its messages are out.
     Left,
 }
-
-/// A session's name, unique within its client.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct SessionId(pub u64);
 
 /// What a user asks for.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -236,19 +232,6 @@ pub enum Stall {
     NoHolder(Span),
     /// The holders of these blocks have no room for it.
     Capacity(Span),
-}
-
-/// Parts of the wait for a token, in ms. What they leave over is distance.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Spent {
-    /// In batches.
-    pub compute_ms: f32,
-    /// Waiting for a batch.
-    pub queue_ms: f32,
-    /// Waiting for uplinks, and on them.
-    pub link_ms: f32,
-    /// Finding or mending the chain.
-    pub repair_ms: f32,
 }
 
 /// Why a session ended early.

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use siphasher::sip128::SipHasher24;
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
-use crate::{NodeConfig, NodeId, ReplicaId, SessionId};
+use crate::{NodeId, ReplicaId, SessionId};
 
 /// A node's private key, and the means to check others' signatures.
 pub trait Keys: Debug + Send + Sync {
@@ -42,8 +42,8 @@ pub struct Secret(pub [u8; 16]);
 
 impl Secret {
     /// A node's own. Its RNG would not do, since that generator's outputs give its state away.
-    pub(crate) fn of_node(config: &NodeConfig) -> Secret {
-        let signature = config.keys.sign(&[b"relay-chain secret\0", &config.seed.to_le_bytes()[..]].concat());
+    pub(crate) fn of_node(keys: &dyn Keys, seed: u64) -> Secret {
+        let signature = keys.sign(&[b"relay-chain secret\0", &seed.to_le_bytes()[..]].concat());
         Secret::default().derive(signature.0.as_flattened())
     }
 

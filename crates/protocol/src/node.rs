@@ -1,4 +1,4 @@
-//! Who a node is, and where.
+//! The names of nodes, sessions and replicas, and where a node is.
 
 use std::fmt;
 use std::hash::{Hash, Hasher};
@@ -65,4 +65,19 @@ pub struct Contact {
     pub id: NodeId,
     /// Where to dial.
     pub address: Address,
+}
+
+/// A session's name, unique within its client.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct SessionId(pub u64);
+
+/// Names one replica of one session.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ReplicaId {
+    /// The session, within its client.
+    pub session: SessionId,
+    /// The client raises this for each replica that it opens, so what is meant for an old one finds nothing.
+    pub epoch: u32,
+    /// Unguessable, so that a stranger cannot take the name first.
+    pub nonce: u64,
 }

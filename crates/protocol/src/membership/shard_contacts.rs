@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use rand::seq::SliceRandom;
 
-use super::table::Origin;
+use super::advert::Origin;
 use crate::limits::ADVERT_LIFETIME;
 use crate::{Advert, Contact, GossipEntry, NodeId, Rng, Shard, Time};
 

@@ -25,7 +25,7 @@ pub(super) struct SignatureChecks {
 
 impl SignatureChecks {
     pub fn new(config: &NodeConfig) -> SignatureChecks {
-        let secret = Secret::of_node(config).capability(config.id);
+        let secret = Secret::of_node(&*config.keys, config.seed).capability(config.id);
         SignatureChecks { keys: config.keys.clone(), secret, check_all_until: Time::ZERO }
     }
 

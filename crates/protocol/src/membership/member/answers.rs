@@ -3,7 +3,7 @@
 use rand::RngExt;
 use rand::seq::{IteratorRandom, SliceRandom};
 
-use super::Local;
+use super::local::Local;
 use crate::membership::shard_contacts::CONTACTS_PER_SHARD;
 use crate::membership::table::Entry;
 use crate::*;

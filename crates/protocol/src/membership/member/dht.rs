@@ -5,7 +5,7 @@ use std::sync::Arc;
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 
-use super::Local;
+use super::local::Local;
 use crate::limits::*;
 use crate::membership::actions::Action;
 use crate::membership::lookups::{Lookups, read_period};

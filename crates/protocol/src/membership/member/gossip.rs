@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 
-use super::Local;
+use super::local::Local;
 use crate::limits::*;
 use crate::*;
 

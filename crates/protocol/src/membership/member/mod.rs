@@ -13,6 +13,7 @@
 mod answers;
 mod dht;
 mod gossip;
+mod local;
 mod own_advert;
 mod probes;
 mod resharding;
@@ -28,12 +29,14 @@ use rand::seq::IteratorRandom;
 
 use self::dht::Dht;
 use self::gossip::Gossip;
+use self::local::Local;
 use self::own_advert::OwnAdvert;
 use self::probes::Probes;
 use self::resharding::Resharding;
 use self::sampler::Sampler;
 use super::actions::{Action, Actions};
-use super::table::{Membership, Origin, Update};
+use super::advert::Origin;
+use super::table::{Membership, Update};
 use crate::limits::PEER_TICK;
 use crate::*;
 
@@ -52,30 +55,6 @@ pub(crate) struct Member {
     /// The advert to send to the peer's clients, if its span, state or address has changed.
     change: Option<GossipEntry>,
     last_tick: Time,
-}
-
-/// What the parts of a [`Member`] work on.
-pub(super) struct Local {
-    id: NodeId,
-    blocks: u16,
-    bootstrap: Vec<Contact>,
-    own: OwnAdvert,
-    pub(super) table: Membership,
-    actions: Actions,
-    rng: Rng,
-}
-
-impl Local {
-    /// Sends a ping that carries this peer's advert.
-    fn introduce(&mut self, now: Time, to: &Contact) {
-        let advert = Some(self.own.published().clone());
-        self.actions.send(to, Message::Ping { stamp: now.as_nanos(), advert });
-    }
-
-    fn sync(&mut self, now: Time, to: &Contact, scope: Scope) {
-        let known = self.table.filter(now, scope.blocks(), Some(self.own.published()), &mut self.rng);
-        self.actions.send(to, Message::Sync { scope, known });
-    }
 }
 
 impl Member {

@@ -12,7 +12,7 @@ use std::time::Duration;
 use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
-use super::Local;
+use super::local::Local;
 use crate::limits::*;
 use crate::*;
 

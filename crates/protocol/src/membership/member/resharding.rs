@@ -9,7 +9,7 @@ use std::time::Duration;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
-use super::Local;
+use super::local::Local;
 use crate::limits::*;
 use crate::membership::table::Membership;
 use crate::*;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rand::seq::IteratorRandom;
 
-use super::Local;
+use super::local::Local;
 use crate::limits::{COORDINATES_PERIOD, UNKNOWN_ROUND_TRIP};
 use crate::*;
 

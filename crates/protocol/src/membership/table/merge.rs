@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
-use super::{Entry, MAX_ENTRIES, Membership, Origin, Update};
+use super::{Entry, MAX_ENTRIES, Membership, Update};
 use crate::limits::*;
+use crate::membership::advert::Origin;
 use crate::*;
 
 impl Membership {

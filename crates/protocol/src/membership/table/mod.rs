@@ -67,17 +67,6 @@ pub(crate) struct Entry {
     round_trip: Option<Duration>,
 }
 
-/// Where an advert comes from.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Origin {
-    /// From its own peer, over an authenticated connection.
-    FirstHand,
-    /// From any other node.
-    Gossip,
-    /// From the DHT, which has checked its signature.
-    Dht,
-}
-
 /// What an advert did to the table.
 #[derive(Clone, Debug, PartialEq)]
 pub(super) enum Update {

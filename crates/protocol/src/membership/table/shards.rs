@@ -5,8 +5,9 @@ use std::sync::Arc;
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 
-use super::{Entry, Membership, Origin};
+use super::{Entry, Membership};
 use crate::limits::{GOSSIP_SPREAD_TIME, SHARD_GRACE};
+use crate::membership::advert::Origin;
 use crate::membership::shard_contacts::ShardContact;
 use crate::placement::blocks_with_fewer;
 use crate::*;
