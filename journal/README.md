@@ -32,6 +32,7 @@ One file for each decision: the problem, the options with their numbers, and the
 | [checkpoints](checkpoints.md) | real models under the same promise |
 | [arithmetic](arithmetic.md) | inputs of 12 bits, and a KV cache and activations of 16 |
 | [not-finite](not-finite.md) | a NaN or an overflow spreads to the end of the model, and is an error there |
+| [gpu](gpu.md) | embedded PTX with the bits of the CPU, a span to a call, and an interpreter in place of the driver for tests |
 | [speed](speed.md) | packed weights and waking threads: speed beside llama.cpp at the size of real models |
 | [families](families.md) | model families are settings for shared parts; latent attention is never expanded |
 | [settings](settings.md) | a checkpoint's setting that nothing has read is refused, unless it is known to change nothing |

@@ -76,7 +76,7 @@ export CARGO_TARGET_AARCH64_UNKNOWN_LINUX_GNU_RUNNER="qemu-aarch64 -L /usr/aarch
 cargo test --target aarch64-unknown-linux-gnu -p relay-kernels -p relay-model --lib --tests
 ```
 
-Nothing has run on a GPU. The sums of quantised layers use only integers and separately rounded additions and
+[A GPU](gpu.md) has since been given the same arithmetic. The sums of quantised layers use only integers and separately rounded additions and
 multiplications. Rounding their inputs, attention, norms and float weights also need IEEE division, square roots or fused
 multiply-adds, which CUDA guarantees and WGSL does not.
 

@@ -21,7 +21,7 @@ import zlib
 
 # Blocks, width, feed-forward width, heads, key-value heads and vocabulary.
 SHAPES = {"70b": (80, 8192, 28672, 64, 8, 128_256), "8b": (32, 4096, 14336, 32, 8, 128_256),
-          "small": (16, 512, 1536, 4, 2, 4096)}
+          "small": (16, 512, 1536, 4, 2, 4096), "tiny": (2, 256, 256, 4, 1, 512)}
 # GGML's number for each format, and the bytes that 256 weights take in it.
 FORMATS = {"F32": (0, 1024), "Q4_K": (12, 144), "Q5_K": (13, 176), "Q6_K": (14, 210)}
 # A tensor repeats after so many units of 256 weights. It is a prime, so rows repeat no sooner.

@@ -107,6 +107,7 @@ def test_it_names_peers_as_text_and_shows_their_speed_and_what_they_have_given(s
     cells = page.locator("#peers td")
     expect(cells.first).to_contain_text("<b>Ada</b>")
     expect(cells.nth(3)).to_have_text(re.compile(r"^2(\.\d)? ms"))
+    expect(cells.nth(3).locator("small")).to_have_text("CPU")
     page.get_by_label("Tokens").fill("5")
     page.get_by_role("button", name="Run").click()
     expect(cells.nth(6)).to_have_text(str(8 * (len(PROMPT) + 4)))

@@ -80,7 +80,7 @@ pub fn manifest(input: &[u8]) {
     // A volunteer loads only what fits in the memory that it offers.
     let footprint = model.footprint();
     if footprint.block.max(footprint.ends) <= WEIGHT_BYTES {
-        model.measure(1);
+        model.measure(1).unwrap();
         assert!(model.load_block(0).is_err());
     }
 }

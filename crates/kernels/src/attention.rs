@@ -49,9 +49,10 @@ impl Kernels {
 
     /// Attends with `queries[heads][key width]` into `outputs[heads][value width]`.
     ///
-    /// Lane `l` runs its own softmax over positions `l`, `l + 16`, … in order, rescaling at each page; the
-    /// lanes are then added by halves. All of that is fixed by absolute positions, so it does not matter
-    /// in which chunks they came, nor which heads are passed together.
+    /// Lane `l` runs its own softmax over positions `l`, `l + 16`, … in order, rescaling at each page. The
+    /// lanes are then added by halves down to four, and those as `(0 + 1) + (2 + 3)`. All of that is fixed by
+    /// absolute positions, so it does not matter in which chunks they came, nor which heads are passed
+    /// together.
     pub fn attend(
         self,
         cache: &KvCache,

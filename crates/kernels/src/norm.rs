@@ -8,7 +8,8 @@ use fearless_simd::{dispatch, f32x16, prelude::*};
 impl Kernels {
     /// Scales each row to a root mean square of 1, then by `weights`.
     ///
-    /// Lane `l` sums the squares of elements `l`, `l + 16`, … in order; the lanes are then added by halves.
+    /// Lane `l` sums the squares of elements `l`, `l + 16`, … in order. The lanes are then added by halves down
+    /// to four, and those as `(0 + 1) + (2 + 3)`.
     pub fn rms_norm(self, weights: &[f32], epsilon: f32, inputs: &[f32], outputs: &mut [f32]) {
         let width = weights.len();
         assert!(width.is_multiple_of(LANES) && inputs.len() == outputs.len());

@@ -1,6 +1,6 @@
 //! The unit that peers serve.
 
-use crate::{NotFinite, decoder::Layer, hashed, hashed::RunningHash};
+use crate::{NotFinite, decoder::Layer, device::DeviceCache, hashed, hashed::RunningHash};
 use relay_kernels::KvCache;
 use smallvec::SmallVec;
 
@@ -30,6 +30,7 @@ enum Memory {
     /// For each key-value head.
     Decoder(SmallVec<[KvCache; 1]>),
     Hashed(RunningHash),
+    Device(DeviceCache),
 }
 
 /// One session's share of a batch.
@@ -77,7 +78,7 @@ impl Block {
 impl Lane<'_> {
     /// Later positions attend to a spoilt one, but the KV cache holds no NaN to tell them so.
     #[inline]
-    fn spread_nan(&mut self, width: usize) {
+    pub(crate) fn spread_nan(&mut self, width: usize) {
         if self.cache.spoilt_from.is_none() && NotFinite::check(self.rows).is_ok() {
             return;
         }
@@ -98,6 +99,7 @@ impl Cache {
         match &self.memory {
             Memory::Decoder(heads) => heads[0].positions() as u32,
             Memory::Hashed(hash) => hash.positions,
+            Memory::Device(cache) => cache.positions,
         }
     }
 
@@ -112,8 +114,22 @@ impl Cache {
             match &mut self.memory {
                 Memory::Decoder(heads) => heads.iter_mut().for_each(|head| head.truncate(positions as usize)),
                 Memory::Hashed(hash) => hash.truncate(positions),
+                Memory::Device(cache) => cache.truncate(positions),
             }
         }
+    }
+
+    pub(crate) fn for_device() -> Cache {
+        Cache { memory: Memory::Device(DeviceCache::default()), spoilt_from: None }
+    }
+
+    pub(crate) fn on_device(&mut self) -> &mut DeviceCache {
+        let Memory::Device(cache) = &mut self.memory else { panic!("the cache is a CPU's") };
+        cache
+    }
+
+    pub(crate) fn is_spoilt(&self) -> bool {
+        self.spoilt_from.is_some()
     }
 
     /// The KV cache of each key-value head.

@@ -1,8 +1,9 @@
 //! A span of blocks, which a batch passes in one call.
 
+use crate::device::{DeviceLane, DeviceWeights};
 use crate::{Block, Cache, Lane, Model, ModelError};
 use smallvec::SmallVec;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, btree_map::Entry};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,7 +12,13 @@ use std::time::Duration;
 #[derive(Debug)]
 pub struct Blocks {
     model: Arc<Model>,
-    held: BTreeMap<u16, Block>,
+    held: BTreeMap<u16, Held>,
+}
+
+#[derive(Debug)]
+enum Held {
+    Cpu(Block),
+    Device(DeviceWeights),
 }
 
 /// One session's share of a batch that passes several blocks.
@@ -31,25 +38,37 @@ impl Blocks {
         Blocks { model, held: BTreeMap::new() }
     }
 
-    /// Drops all blocks outside `span`, and loads those within that are missing.
+    /// Drops all blocks outside `span`, and loads those within that are missing: on the model's device if it takes them.
     pub fn hold(&mut self, span: Range<u16>) -> Result<(), ModelError> {
         self.held.retain(|index, _| span.contains(index));
-        for index in span {
-            if !self.held.contains_key(&index) {
-                self.held.insert(index, self.model.load_block(index)?);
-            }
+        span.into_iter().try_for_each(|index| self.add(index, true))
+    }
+
+    pub(crate) fn add(&mut self, index: u16, may_use_device: bool) -> Result<(), ModelError> {
+        if let Entry::Vacant(entry) = self.held.entry(index) {
+            let is_a_block = index < self.model.info().blocks;
+            entry.insert(
+                match (may_use_device && is_a_block).then(|| self.model.device_of(index)).flatten() {
+                    Some(device) => Held::Device(self.model.load_block_on(device, index)?),
+                    None => Held::Cpu(self.model.load_block(index)?),
+                },
+            );
         }
         Ok(())
     }
 
     /// The caches of a session that has not begun, for blocks that are held.
     pub fn new_caches(&self, span: Range<u16>) -> Vec<Cache> {
-        span.map(|index| self.held[&index].new_cache()).collect()
+        let cache = |index| match &self.held[&index] {
+            Held::Cpu(block) => block.new_cache(),
+            Held::Device(_) => Cache::for_device(),
+        };
+        span.map(cache).collect()
     }
 
     /// What it costs to cut one call of [`forward`](Self::forward) in two, between two blocks.
     pub fn call_cost(&self) -> Duration {
-        Duration::ZERO
+        self.model.device().map_or(Duration::ZERO, |device| device.call_cost())
     }
 
     /// Passes each lane through its blocks, as [`Block::forward`] would one block at a time. After an error the lanes'
@@ -66,10 +85,54 @@ impl Blocks {
                 "its blocks are held"
             );
         }
-        for (&index, block) in &self.held {
-            let passing = lanes.iter_mut().filter(|lane| lane.blocks.contains(&index));
-            let mut passing: SmallVec<[_; 8]> = passing.map(|lane| lane.in_block(index)).collect();
-            block.forward(&mut passing);
+        let mut held = self.held.iter().peekable();
+        while let Some((&index, block)) = held.next() {
+            match block {
+                Held::Cpu(block) => {
+                    let passing = lanes.iter_mut().filter(|lane| lane.blocks.contains(&index));
+                    block
+                        .forward(&mut passing.map(|lane| lane.in_block(index)).collect::<SmallVec<[_; 8]>>());
+                }
+                // Rows stay on the device until a lane begins or ends, or a block is the CPU's.
+                Held::Device(first) => {
+                    let mut run = vec![first];
+                    while let Some(&(&next, Held::Device(block))) = held.peek()
+                        && lanes
+                            .iter()
+                            .all(|lane| lane.blocks.contains(&next) == lane.blocks.contains(&index))
+                    {
+                        run.push(block);
+                        held.next();
+                    }
+                    self.forward_on_device(index, &run, lanes)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn forward_on_device(
+        &self,
+        first: u16,
+        run: &[&DeviceWeights],
+        lanes: &mut [SpanLane<'_>],
+    ) -> Result<(), ModelError> {
+        let passing = lanes.iter_mut().filter(|lane| lane.blocks.contains(&first));
+        let mut passing = Vec::from_iter(passing.map(|SpanLane { blocks, caches, rows }| {
+            (&mut caches[usize::from(first - blocks.start)..][..run.len()], &mut **rows)
+        }));
+        if passing.is_empty() {
+            return Ok(());
+        }
+        let mut on_device = Vec::from_iter(passing.iter_mut().map(|(caches, rows)| DeviceLane {
+            caches: caches.iter_mut().map(Cache::on_device).collect(),
+            rows,
+        }));
+        self.model.device().expect("it loaded the blocks").forward(run, &mut on_device)?;
+        // A NaN stays in its row from block to block, and changes no earlier row. So one cache may remember it for the run.
+        for (caches, rows) in passing {
+            let keeper = caches.iter().position(Cache::is_spoilt).unwrap_or(run.len() - 1);
+            Lane { cache: &mut caches[keeper], rows }.spread_nan(self.model.info().width);
         }
         Ok(())
     }

@@ -1,6 +1,6 @@
 //! What can go wrong with a model, and with what is asked of it.
 
-use crate::{Digest, Part};
+use crate::{Digest, Part, device::DeviceError};
 use std::{io, path::PathBuf};
 
 /// A model could not be opened, loaded or exported.
@@ -27,6 +27,8 @@ pub enum ModelError {
          check its memory and overclocking, and preloaded libraries that change rounding"
     )]
     WrongArithmetic { sum: &'static str, digest: Digest, known: &'static str },
+    #[error(transparent)]
+    Device(#[from] DeviceError),
     #[error("there is no block {index}; the model has blocks 0..{blocks}")]
     NoSuchBlock { index: u16, blocks: u16 },
     #[error("`{name}` is not for export; use `seeded:N`")]

@@ -26,7 +26,9 @@ mod block;
 mod blocks;
 mod chat;
 mod checkpoint;
+#[allow(missing_docs, reason = "`device` passes on its configs, where a field has a comment if it needs one")]
 mod decoder;
+pub mod device;
 mod digest;
 mod error;
 mod export;

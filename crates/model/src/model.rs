@@ -3,6 +3,7 @@
 use crate::block::Weights;
 use crate::checkpoint::PartWeights;
 use crate::decoder::{Config, Embedding, Head, Layer, Source};
+use crate::device::{Device, DeviceWeights, Offload};
 use crate::seeded::Seeded;
 use crate::text::Text;
 use crate::{
@@ -29,6 +30,7 @@ pub struct Model {
     /// Each is loaded when it is first needed, so a peer in the middle of the chain has neither.
     embedding: OnceLock<Embedding>,
     ends: OnceLock<Box<(Head, Text)>>,
+    pub(crate) offload: OnceLock<Offload>,
 }
 
 /// Where its weights come from.
@@ -69,7 +71,12 @@ impl Model {
             context,
             end_tokens: Vec::new(),
         };
-        Ok(Model { info, kernels, origin, embedding: OnceLock::new(), ends: OnceLock::new() })
+        Ok(Model { kernels, ..Model::new(info, origin) })
+    }
+
+    fn new(info: ModelInfo, origin: Origin) -> Model {
+        let (embedding, ends, offload) = Default::default();
+        Model { info, kernels: Kernels::best(), origin, embedding, ends, offload }
     }
 
     /// Lets a model whose manifest came from a swarm take its weights from these files on the web too. That they
@@ -110,6 +117,9 @@ impl Model {
                 let text = postcard::from_bytes(&text).map_err(Into::into);
                 let text = text.and_then(|text| Text::new(text, self.info.vocabulary));
                 let text = text.map_err(|error| ModelError::Tokenizer { problem: error.to_string() })?;
+                if let Some(offload) = self.offload.get() {
+                    offload.load_head(checkpoint, head.norm_weights())?;
+                }
                 (head, text)
             }
         };
@@ -135,8 +145,22 @@ impl Model {
         known_answer::check(self.kernels, self.checkpoint().is_some())
     }
 
-    /// Loads one block's weights.
+    /// Loads one block's weights, for the CPU.
     pub fn load_block(&self, index: u16) -> Result<Block, ModelError> {
+        self.load_ends_beside(index)?;
+        let Some(checkpoint) = self.checkpoint() else { return Ok(self.block_without_files(index)) };
+        let build = |weights: &PartWeights<'_>| self.block_of(&checkpoint.manifest.config, index, weights);
+        PartWeights::load(checkpoint, Part::Block(index), build)
+    }
+
+    pub(crate) fn load_block_on(&self, device: &dyn Device, index: u16) -> Result<DeviceWeights, ModelError> {
+        self.load_ends_beside(index)?;
+        let checkpoint = self.checkpoint().expect("only a checkpoint has a device");
+        Ok(PartWeights::load(checkpoint, Part::Block(index), |weights| device.load_block(index, weights))??)
+    }
+
+    /// The first block comes with the embedding, and the last with the head.
+    fn load_ends_beside(&self, index: u16) -> Result<(), ModelError> {
         if index >= self.info.blocks {
             return Err(ModelError::NoSuchBlock { index, blocks: self.info.blocks });
         }
@@ -146,9 +170,7 @@ impl Model {
         if index + 1 == self.info.blocks {
             self.load_ends()?;
         }
-        let Some(checkpoint) = self.checkpoint() else { return Ok(self.block_without_files(index)) };
-        let build = |weights: &PartWeights<'_>| self.block_of(&checkpoint.manifest.config, index, weights);
-        PartWeights::load(checkpoint, Part::Block(index), build)
+        Ok(())
     }
 
     /// Runs `work` among the threads that a checkpoint computes on. That changes no result, but spares
@@ -175,7 +197,10 @@ impl Model {
     /// Applies the final norm and the head to outputs of the last block, giving `[positions][vocabulary]`.
     pub fn logits(&self, activations: &[f32]) -> Vec<f32> {
         match self.head() {
-            Some(head) => head.logits(activations),
+            Some(head) => {
+                let on_device = self.offload.get().and_then(|offload| offload.logits(activations));
+                on_device.unwrap_or_else(|| head.logits(activations))
+            }
             None => activations.chunks(hashed::WIDTH).flat_map(hashed::logits).collect(),
         }
     }
@@ -319,7 +344,6 @@ impl From<Checkpoint> for Model {
             context,
             end_tokens: checkpoint.manifest.end_tokens.clone(),
         };
-        let origin = Origin::Checkpoint(Box::new(checkpoint));
-        Model { info, kernels: Kernels::best(), origin, embedding: OnceLock::new(), ends: OnceLock::new() }
+        Model::new(info, Origin::Checkpoint(Box::new(checkpoint)))
     }
 }

@@ -1,8 +1,10 @@
 //! What a model needs of a machine, found without any of its weights.
 
+use crate::checkpoint::PartWeights;
 use crate::decoder::{Config, LayerConfig, Tensor};
+use crate::device::{DeviceCache, DeviceLane};
 use crate::model::Origin;
-use crate::{Block, Lane, Model, Part};
+use crate::{Block, Lane, Model, ModelError, Part};
 use relay_kernels::Format;
 use std::time::{Duration, Instant};
 
@@ -11,6 +13,8 @@ const TIMED_BYTES: u64 = 96 << 20;
 /// The larger of the two batches that are timed.
 const BATCH: u32 = 8;
 const PREFILL_ROWS: u32 = 128;
+/// On a device, where up to eight rows take as long as one.
+const DEVICE_BATCH: u32 = 64;
 const ROUNDS: usize = 5;
 
 /// Bytes of memory.
@@ -43,6 +47,15 @@ pub struct Speed {
     pub step: Duration,
     /// For each position in it.
     pub position: Duration,
+}
+
+impl Speed {
+    /// From the median times of one position, and of `batch`.
+    fn of(batch: u32, time: impl Fn(u32) -> Result<Duration, ModelError>) -> Result<Speed, ModelError> {
+        let (alone, together) = (median_of(1, &time)?, median_of(batch, &time)?);
+        let position = (together.saturating_sub(alone) / (batch - 1)).min(alone);
+        Ok(Speed { step: alone - position, position })
+    }
 }
 
 impl Model {
@@ -102,36 +115,59 @@ impl Model {
     }
 
     fn largest_block(&self) -> u16 {
-        let Some(checkpoint) = self.checkpoint() else { return 0 };
-        (0..self.info().blocks)
-            .max_by_key(|&index| checkpoint.manifest.memory(Part::Block(index)))
-            .expect("it has blocks")
+        self.largest_of(0..self.info().blocks).expect("it has blocks")
+    }
+
+    fn largest_of(&self, blocks: impl Iterator<Item = u16>) -> Option<u16> {
+        blocks.max_by_key(|&index| self.checkpoint().map(|it| it.manifest.memory(Part::Block(index))))
     }
 
     /// Times this machine as a holder of `blocks` blocks, at the start of a session. Zeros stand in for a
     /// checkpoint's weights, since they take as long and need not be fetched first.
-    pub fn measure(&self, blocks: u16) -> Speed {
+    ///
+    /// If the model's device takes only some blocks, it is the slower CPU that is timed.
+    pub fn measure(&self, blocks: u16) -> Result<Speed, ModelError> {
+        let Some(index) = self.largest_on_cpu() else {
+            let time = self.device_timer(blocks)?;
+            return Speed::of(DEVICE_BATCH, time);
+        };
         let timed = u64::from(blocks).min(TIMED_BYTES / self.footprint().block).max(1) as u32;
-        let index = self.largest_block();
         let blocks: Vec<Block> = (0..timed).map(|_| self.block_without_files(index)).collect();
-        let time =
-            |batch| median([(); ROUNDS].map(|()| self.on_threads(|| self.time(&blocks, batch)))) / timed;
-        let (alone, together) = (time(1), time(BATCH));
-        let position = (together.saturating_sub(alone) / (BATCH - 1)).min(alone);
-        Speed { step: alone - position, position }
+        Speed::of(BATCH, |batch| Ok(self.on_threads(|| self.time(&blocks, batch)) / timed))
+    }
+
+    /// Gives the time that so many rows take in each of `blocks` blocks. One block stands for all, so that a call's own
+    /// cost is shared among as many as it will be.
+    fn device_timer(&self, blocks: u16) -> Result<impl Fn(u32) -> Result<Duration, ModelError>, ModelError> {
+        let (device, checkpoint) = self.device().zip(self.checkpoint()).expect("it takes all blocks");
+        let index = self.largest_block();
+        let block = device.load_block(index, &PartWeights::blank(checkpoint, Part::Block(index)))?;
+        Ok(move |rows: u32| {
+            let mut caches = vec![DeviceCache::default(); blocks.into()];
+            let (rows, start) = (&mut vec![1.0; rows as usize * self.info().width], Instant::now());
+            let lane = DeviceLane { caches: caches.iter_mut().collect(), rows };
+            device.forward(&vec![&block; blocks.into()], &mut [lane])?;
+            Ok(start.elapsed() / u32::from(blocks))
+        })
+    }
+
+    fn largest_on_cpu(&self) -> Option<u16> {
+        self.largest_of((0..self.info().blocks).filter(|&index| self.device_of(index).is_none()))
     }
 
     /// Times one position of a prompt through one block, likewise.
-    pub fn measure_prefill(&self) -> Duration {
-        let block = self.block_without_files(self.largest_block());
-        let time = |()| {
-            let (mut cache, mut rows) =
-                (block.new_cache(), vec![1.0; PREFILL_ROWS as usize * self.info().width]);
+    pub fn measure_prefill(&self) -> Result<Duration, ModelError> {
+        let Some(index) = self.largest_on_cpu() else {
+            return Ok(median_of(PREFILL_ROWS, &self.device_timer(1)?)? / PREFILL_ROWS);
+        };
+        let block = self.block_without_files(index);
+        let time = |rows: u32| {
+            let (mut cache, mut rows) = (block.new_cache(), vec![1.0; rows as usize * self.info().width]);
             let start = Instant::now();
             self.on_threads(|| block.forward(&mut [Lane { cache: &mut cache, rows: &mut rows }]));
-            start.elapsed()
+            Ok(start.elapsed())
         };
-        median([(); ROUNDS].map(time)) / PREFILL_ROWS
+        Ok(median_of(PREFILL_ROWS, &time)? / PREFILL_ROWS)
     }
 
     fn time(&self, blocks: &[Block], batch: u32) -> Duration {
@@ -151,7 +187,8 @@ impl Model {
     }
 }
 
-fn median(mut times: [Duration; ROUNDS]) -> Duration {
+fn median_of(rows: u32, time: &impl Fn(u32) -> Result<Duration, ModelError>) -> Result<Duration, ModelError> {
+    let mut times = (0..ROUNDS).map(|_| time(rows)).collect::<Result<Vec<_>, _>>()?;
     times.sort();
-    times[ROUNDS / 2]
+    Ok(times[ROUNDS / 2])
 }

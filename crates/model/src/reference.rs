@@ -1,6 +1,6 @@
 //! The single-machine run, which every swarm must equal.
 
-use crate::{Block, Cache, Digest, Footprint, History, Lane, Model, ModelError, Sampling};
+use crate::{Blocks, Cache, Digest, Footprint, History, Lane, Model, ModelError, Sampling, SpanLane};
 use serde::{Deserialize, Serialize};
 use std::{ops::ControlFlow, sync::Arc};
 
@@ -8,8 +8,15 @@ use std::{ops::ControlFlow, sync::Arc};
 #[derive(Debug)]
 pub struct Reference {
     model: Arc<Model>,
-    /// The first blocks, or all. Any others are loaded anew for each pass.
-    resident: Vec<Block>,
+    /// The first `kept` blocks. Any others are loaded anew for each pass.
+    resident: Blocks,
+    kept: u16,
+}
+
+/// One session's caches: of the resident blocks, and of the others once it has passed them.
+struct Caches {
+    resident: Vec<Cache>,
+    others: Vec<Option<Cache>>,
 }
 
 /// What a session delivers.
@@ -24,24 +31,34 @@ pub struct Generated {
 impl Reference {
     /// Loads every block.
     pub fn new(model: Arc<Model>) -> Result<Self, ModelError> {
-        Self::within(model, u64::MAX)
+        Self::within(model, u64::MAX, u64::MAX)
     }
 
-    /// Loads as many blocks as fit in `memory` bytes beside the embedding and the head. Each pass through the model
-    /// reads the others again, one at a time, and panics if their files have changed or gone by then.
-    pub fn within(model: Arc<Model>, memory: u64) -> Result<Self, ModelError> {
-        let Footprint { block, ends, .. } = model.footprint();
-        let (blocks, fitting) = (u64::from(model.info().blocks), memory.saturating_sub(ends) / block);
+    /// Loads as many blocks as fit in `device_memory` bytes of the model's device, and in `memory` bytes beside the embedding
+    /// and the head. Each pass through the model reads the others again, one at a time. It panics if their files have
+    /// changed or gone by then, or if the device fails.
+    pub fn within(model: Arc<Model>, memory: u64, device_memory: u64) -> Result<Self, ModelError> {
+        let (Footprint { block, ends, position, .. }, blocks) = (model.footprint(), model.info().blocks);
+        let fitting_on_device = model.device().map(|device| device.memory()).map_or(0, |needs| {
+            device_memory.saturating_sub(needs.head + needs.working)
+                / (needs.block + u64::from(Footprint::USEFUL_POSITIONS) * position)
+        });
+        let taken = (0..blocks).filter(|&index| model.device_of(index).is_some());
+        let on_device = Vec::from_iter(taken.take(fitting_on_device as usize));
+        let mut on_cpu = (0..blocks).filter(|index| !on_device.contains(index));
+        let fitting = (memory.saturating_sub(ends) / block) as usize;
         // A block that is being loaded is in memory up to twice: as it was stored, and as the kernels take it.
-        let kept = if fitting > blocks { blocks } else { fitting.saturating_sub(2) };
+        let spared = if fitting > usize::from(blocks) - on_device.len() { 0 } else { 2 };
+        let kept = on_cpu.nth(fitting.saturating_sub(spared)).unwrap_or(blocks);
         model.load_ends()?;
-        let resident = (0..kept as u16).map(|index| model.load_block(index));
-        Ok(Self { resident: resident.collect::<Result<_, _>>()?, model })
+        let mut resident = Blocks::new(model.clone());
+        (0..kept).try_for_each(|index| resident.add(index, on_device.contains(&index)))?;
+        Ok(Self { model, resident, kept })
     }
 
     /// Whether every block is in memory. If not, sessions that run at once each load their own copies.
     pub fn is_resident(&self) -> bool {
-        self.resident.len() == usize::from(self.model.info().blocks)
+        self.kept == self.model.info().blocks
     }
 
     /// Generates `max_tokens` tokens, or fewer if an end token comes or the logits are not finite.
@@ -88,13 +105,11 @@ impl Reference {
         mut choose: impl FnMut(&[f32]) -> ControlFlow<Option<u32>, u32>,
     ) {
         let info = self.model.info();
-        let mut caches: Vec<Option<Cache>> = vec![None; info.blocks.into()];
+        let mut caches = self.new_caches(info.blocks);
         let (mut inputs, mut rows) = ([prompt, &generated.tokens].concat(), Vec::new());
         while generated.tokens.len() < max_tokens {
             self.embed(&inputs, &mut rows);
-            for (index, cache) in (0..info.blocks).zip(&mut caches) {
-                self.forward(index, cache, &mut rows);
-            }
+            self.forward(&mut caches, &mut rows);
             let activation = &rows[rows.len() - info.width..];
             let ControlFlow::Continue(token) = generated.add(activation, choose(activation)) else { return };
             inputs = vec![token];
@@ -139,21 +154,24 @@ impl Reference {
     pub fn activations(&self, tokens: &[u32], boundary: u16) -> Vec<f32> {
         let mut rows = Vec::new();
         self.embed(tokens, &mut rows);
-        (0..boundary).for_each(|index| self.forward(index, &mut None, &mut rows));
+        self.forward(&mut self.new_caches(boundary), &mut rows);
         rows
     }
 
-    /// Passes rows through one block. A session that has not begun there has no `cache` yet.
-    fn forward(&self, index: u16, cache: &mut Option<Cache>, rows: &mut [f32]) {
-        let loaded;
-        let block = match self.resident.get(usize::from(index)) {
-            Some(block) => block,
-            None => {
-                loaded = self.model.load_block(index).unwrap_or_else(|error| panic!("{error}"));
-                &loaded
-            }
-        };
-        block.forward(&mut [Lane { cache: cache.get_or_insert_with(|| block.new_cache()), rows }]);
+    /// For blocks `0..boundary`.
+    fn new_caches(&self, boundary: u16) -> Caches {
+        let others = vec![None; boundary.saturating_sub(self.kept).into()];
+        Caches { resident: self.resident.new_caches(0..boundary.min(self.kept)), others }
+    }
+
+    /// Passes rows through the blocks that `caches` are for.
+    fn forward(&self, Caches { resident, others }: &mut Caches, rows: &mut [f32]) {
+        let lane = SpanLane { blocks: 0..resident.len() as u16, caches: resident, rows };
+        self.resident.forward(&mut [lane]).unwrap_or_else(|error| panic!("{error}"));
+        for (cache, index) in others.iter_mut().zip(self.kept..) {
+            let block = self.model.load_block(index).unwrap_or_else(|error| panic!("{error}"));
+            block.forward(&mut [Lane { cache: cache.get_or_insert_with(|| block.new_cache()), rows }]);
+        }
     }
 
     fn embed(&self, tokens: &[u32], rows: &mut Vec<f32>) {

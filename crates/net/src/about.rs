@@ -33,6 +33,8 @@ pub struct About {
     pub release: String,
     /// What its owner calls it. Two peers may have the same name.
     pub name: Option<String>,
+    /// What it computes on: `CPU`, or a GPU's name.
+    pub device: Option<String>,
     /// When it started, in milliseconds since 1970 by its own clock.
     pub started_ms: u64,
     /// Positions computed since then, once for each block that they passed.
@@ -86,6 +88,7 @@ impl About {
             protocol: printable(&about.protocol),
             release: printable(&about.release),
             name: about.name.as_deref().map(printable),
+            device: about.device.as_deref().map(printable),
             ..about
         })
     }

@@ -9,6 +9,7 @@ use relay_net::Client;
 use rustyline::DefaultEditor;
 use rustyline::error::ReadlineError;
 
+use crate::device::DeviceFlag;
 use crate::flags::{self, Generation};
 use crate::output::{Event, Output, count};
 use crate::swarm::{Invited, WAYS_IN};
@@ -25,6 +26,8 @@ const TEMPERATURE: f32 = 0.7;
 pub struct Args {
     #[command(flatten)]
     swarm: Invited,
+    #[command(flatten)]
+    device: DeviceFlag,
     /// Instructions that come before the conversation
     #[arg(long, env = "RELAY_SYSTEM", value_name = "TEXT")]
     system: Option<String>,
@@ -37,7 +40,7 @@ pub struct Args {
 
 pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     let swarm = args.swarm.resolve(output).await?;
-    let node = swarm.client_options(&swarm.cached_memory(), output).await?;
+    let node = swarm.client_options(&swarm.cached_memory(), args.device, output).await?;
     let (watch, client) = (Watch::start(&node)?, Client::start(node)?);
     let result = converse(&client, &watch, &args, output).await;
     client.close().await;

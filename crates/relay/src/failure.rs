@@ -49,8 +49,11 @@ impl Code {
             });
         }
         if let Some(error) = cause.downcast_ref() {
-            return (!matches!(error, &ModelError::Write { .. } | &ModelError::WrongArithmetic { .. }))
-                .then_some(Code::BadInput);
+            return (!matches!(
+                error,
+                &ModelError::Write { .. } | &ModelError::WrongArithmetic { .. } | &ModelError::Device(_)
+            ))
+            .then_some(Code::BadInput);
         }
         (cause.is::<BadInput>() || cause.is::<InputError>()).then_some(Code::BadInput)
     }

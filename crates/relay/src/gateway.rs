@@ -12,6 +12,7 @@ use relay_net::{Identity, NodeOptions, Peer, PeerOptions};
 use relay_protocol::Holding;
 use tokio::net::TcpListener;
 
+use crate::device::DeviceFlag;
 use crate::flags;
 use crate::output::{Event, Output};
 use crate::serve::{REVIEW_EVERY, default_socket};
@@ -26,6 +27,8 @@ const DEFAULT_PORT: u16 = 8080;
 pub struct Args {
     #[command(flatten)]
     swarm: Invited,
+    #[command(flatten)]
+    device: DeviceFlag,
     /// Where to listen for other nodes, which can join the swarm through it [default: as for `serve`]
     #[arg(long, env = "RELAY_LISTEN", value_name = "HOST:PORT", value_parser = flags::socket)]
     listen: Option<SocketAddr>,
@@ -66,7 +69,7 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     let (listener, url) = args.http.listen(output)?;
     let swarm = args.swarm.resolve(output).await?;
     let mut memory = swarm.cached_memory();
-    let mut node = swarm.client_options(&memory, output).await?;
+    let mut node = swarm.client_options(&memory, args.device, output).await?;
     memory.pin(&swarm, &node)?;
     let listen = args.listen.unwrap_or_else(|| default_socket(&node.join));
     let mut signals = StopSignals::catch()?;

@@ -7,6 +7,7 @@ use clap::builder::BoolishValueParser;
 use relay_model::{AnswerFormat, ChatMessage, Sampling};
 use relay_net::Client;
 
+use crate::device::DeviceFlag;
 use crate::failure::BadInput;
 use crate::flags::Generation;
 use crate::output::Output;
@@ -19,6 +20,8 @@ use crate::watch::Watch;
 pub struct Args {
     #[command(flatten)]
     swarm: SwarmFlags,
+    #[command(flatten)]
+    device: DeviceFlag,
     /// The prompt [default, or `-`: all of stdin, less a final line break]
     text: Option<String>,
     /// Take the prompt as a user's message, and give the assistant's answer
@@ -31,7 +34,10 @@ pub struct Args {
     generation: Generation,
 }
 
-pub async fn run(Args { swarm, text, chat, ids, generation }: Args, output: Output) -> anyhow::Result<()> {
+pub async fn run(
+    Args { swarm, device, text, chat, ids, generation }: Args,
+    output: Output,
+) -> anyhow::Result<()> {
     let text = match text {
         Some(text) if text == "-" => Some(read_stdin()?),
         None if ids.is_empty() => {
@@ -42,7 +48,7 @@ pub async fn run(Args { swarm, text, chat, ids, generation }: Args, output: Outp
         text => text,
     };
     let swarm = swarm.resolve(output).await?;
-    let node = swarm.client_options(&swarm.cached_memory(), output).await?;
+    let node = swarm.client_options(&swarm.cached_memory(), device, output).await?;
     let (watch, client) = (Watch::start(&node)?, Client::start(node)?);
     let mut format = AnswerFormat::default();
     let (prompt, show) = match text {

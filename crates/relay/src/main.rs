@@ -2,6 +2,7 @@
 
 mod chat;
 mod completions;
+mod device;
 mod export;
 mod failure;
 mod fetches;
@@ -120,7 +121,7 @@ fn main() -> ExitCode {
         Command::Plan(args) => plan::run(args, output),
         Command::Nearby => block_on(lan::mdns::list(output)),
         Command::Key(args) => key::run(args, output),
-        Command::Reference(args) => reference::run(args),
+        Command::Reference(args) => reference::run(args, output),
         Command::Completions(args) => completions::run(args, Cli::command()),
         #[cfg(target_os = "linux")]
         Command::LabNode => processes::node_main().map_err(Into::into),

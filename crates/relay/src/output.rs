@@ -62,6 +62,7 @@ pub enum Event {
         span: u16,
         cache_positions: u32,
         memory_bytes: u64,
+        device: String,
         measured: Cost,
     },
     Fetching {

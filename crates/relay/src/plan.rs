@@ -4,10 +4,11 @@ use std::fmt;
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use relay_model::{Footprint, Model, ModelSpec, Outline};
+use relay_model::{Footprint, Model, ModelError, ModelSpec, Outline};
 use relay_protocol::Holding;
 use serde::Serialize;
 
+use crate::device::{DeviceFlag, Work};
 use crate::output::{Output, count, json_line};
 use crate::serve::budget::{Budget, free_bytes, length, memory};
 
@@ -21,6 +22,8 @@ pub struct Args {
     /// The round trip between two of them, in milliseconds: about 1 in a house, and 30 across a country
     #[arg(long, env = "RELAY_RTT_MS", value_name = "MS", default_value_t = 30)]
     rtt_ms: u16,
+    #[command(flatten)]
+    device: DeviceFlag,
 }
 
 #[derive(Serialize)]
@@ -82,7 +85,10 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
         unheld => memory(footprint, blocks, Holding::Any(unheld), Footprint::USEFUL_POSITIONS),
     };
     let can_time = fit.fits && 2 * footprint.block < free_bytes();
-    let speed = can_time.then(|| Speed::of(&model, fit.hops, args.rtt_ms.into()));
+    if can_time {
+        args.device.attach(&model, Work::BlocksAndHead, output)?;
+    }
+    let speed = can_time.then(|| Speed::of(&model, fit.hops, args.rtt_ms.into())).transpose()?;
     let plan = Plan { model: model.info().name.clone(), blocks, machines, fit, missing_bytes, speed };
     if output.json {
         json_line(&plan)?
@@ -109,14 +115,14 @@ impl Fit {
 
 impl Speed {
     /// If every machine is like this one.
-    fn of(model: &Model, hops: usize, rtt_ms: f32) -> Speed {
+    fn of(model: &Model, hops: usize, rtt_ms: f32) -> Result<Speed, ModelError> {
         let (blocks, ms) = (model.info().blocks, |time: Duration| time.as_secs_f32() * 1e3);
-        let block = model.measure(blocks);
+        let block = model.measure(blocks)?;
         // The last hop sends each token straight to the first.
         let network_ms = if hops > 1 { hops as f32 * rtt_ms / 2.0 } else { 0.0 };
         let token_ms =
             (f32::from(blocks) + model.head_blocks()) * ms(block.step + block.position) + network_ms;
-        Speed { token_ms, network_ms, prefill_ms: f32::from(blocks) * ms(model.measure_prefill()) }
+        Ok(Speed { token_ms, network_ms, prefill_ms: f32::from(blocks) * ms(model.measure_prefill()?) })
     }
 }
 

@@ -155,15 +155,15 @@ impl Status {
     }
 
     fn peer_table(&self) -> impl Display {
-        let heading =
-            ["peer", "name", "blocks", "state", "ms a block", "computed", "shared"].map(String::from);
+        let heading = ["peer", "name", "blocks", "state", "device", "ms a block", "computed", "shared"]
+            .map(String::from);
         let lines: Vec<_> = [heading].into_iter().chain(self.peers.iter().map(Peer::cells)).collect();
         fmt::from_fn(move |f| {
             let widest = |column: usize| lines.iter().map(|line| measure_text_width(&line[column])).max();
             let widths: Vec<_> = (0..lines[0].len()).filter_map(widest).collect();
             for line in &lines {
                 for (column, cell) in line.iter().enumerate() {
-                    let side = if column < 4 { Alignment::Left } else { Alignment::Right };
+                    let side = if column < 5 { Alignment::Left } else { Alignment::Right };
                     write!(f, "  {}", pad_str(cell, widths[column], side, None))?;
                 }
                 writeln!(f)?;
@@ -174,13 +174,14 @@ impl Status {
 }
 
 impl Peer {
-    fn cells(&self) -> [String; 7] {
+    fn cells(&self) -> [String; 8] {
         let told = |cell: fn(&About) -> String| self.about.as_ref().map_or("?".to_owned(), cell);
         [
             short_name(self.contact.id),
             told(|about| about.name.clone().unwrap_or("-".to_owned())),
             Span::new(self.blocks[0], self.blocks[1]).to_string(),
             self.state.to_owned(),
+            told(|about| about.device.clone().unwrap_or("?".to_owned())),
             format!("{:.3}", self.cost.step_ms + self.cost.position_ms),
             told(|about| HumanCount(about.block_positions).to_string()),
             told(|about| ByteSize(about.given_bytes).display().si().to_string()),

@@ -96,7 +96,7 @@ function drawPeers(peers, hasButtons) {
   const create = ({ peer }) => {
     const button = html("button", { onclick: () => kill(peer) }, "Kill");
     const [names, gauge] = [[html("span"), html("small")], [html("span", { className: "gauge" }), html("span")]];
-    const cells = [names, [], [], [], gauge, [], [], [], hasButtons ? [button] : []];
+    const cells = [names, [], [], [html("span"), html("small")], gauge, [], [], [], hasButtons ? [button] : []];
     return html("tr", { title: peer }, ...cells.map((content) => html("td", {}, ...content)));
   };
   const listed = peers.filter(isWanted).sort((a, b) => isHop(b) - isHop(a));
@@ -106,7 +106,8 @@ function drawPeers(peers, hasButtons) {
     write(names.firstChild, nameOf(peer));
     // Anyone can take any name, so the id stays beside it.
     write(names.lastChild, peer.about?.name ? shortName(peer.peer) : "");
-    write(speed, `${Number(peer.block_ms.toPrecision(2))} ms`);
+    write(speed.firstChild, `${Number(peer.block_ms.toPrecision(2))} ms`);
+    write(speed.lastChild, peer.about?.device ?? "");
     write(computed, peer.about ? compact(peer.about.block_positions) : "–");
     write(shared, peer.about ? bytes(peer.about.given_bytes) : "–");
     write(blocks, span(peer.blocks));

@@ -41,7 +41,7 @@ impl Affine {
 /// RMSNorm.
 #[derive(Debug)]
 pub struct Norm {
-    weights: Vec<f32>,
+    pub weights: Vec<f32>,
     epsilon: f32,
 }
 

@@ -37,12 +37,17 @@ impl Rope {
         self.unturned.saturating_add(2 * self.frequencies.len())
     }
 
+    /// The sine and the cosine by which each pair turns at a position, times the gain.
+    #[inline]
+    pub fn turns(&self, position: usize) -> impl Iterator<Item = (f32, f32)> {
+        let angles = self.frequencies.iter().map(move |frequency| position as f32 * frequency);
+        angles.map(libm::sincosf).map(|(sin, cos)| (sin * self.gain, cos * self.gain))
+    }
+
     /// Applies to the last [`width`](Self::width) dimensions of each of `heads[any number][head_width]`.
     pub fn rotate(&self, position: usize, heads: &mut [f32], head_width: usize) {
         let (pairs, start) = (self.frequencies.len(), head_width - self.width());
-        for (pair, frequency) in self.frequencies.iter().enumerate() {
-            let (sin, cos) = libm::sincosf(position as f32 * frequency);
-            let (sin, cos) = (sin * self.gain, cos * self.gain);
+        for (pair, (sin, cos)) in self.turns(position).enumerate() {
             let (i, j) = match self.pairing {
                 Pairing::Halves => (start + pair, start + pair + pairs),
                 Pairing::Neighbours => (start + 2 * pair, start + 2 * pair + 1),

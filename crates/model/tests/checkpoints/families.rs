@@ -142,7 +142,7 @@ fn no_change_to_one_byte_of_a_manifest_makes_a_volunteer_panic() {
             if let Ok(checkpoint) =
                 Checkpoint::fetched(name, blake3::hash(&changed).into(), changed, Path::new(""))
             {
-                Model::from(checkpoint).measure(1);
+                Model::from(checkpoint).measure(1).unwrap();
                 accepted += 1;
             }
         }

@@ -96,7 +96,7 @@ impl Gguf {
         dir.join(name)
     }
 
-    fn add(&mut self, name: &str, format: Format, shape: &[u64]) {
+    pub fn add(&mut self, name: &str, format: Format, shape: &[u64]) {
         let mut state = name.bytes().fold(1, |state: u64, byte| state.wrapping_mul(257) ^ u64::from(byte));
         let mut random = || {
             state = state.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
@@ -121,20 +121,21 @@ impl Gguf {
 }
 
 /// A unit is random bytes, but for the top bytes of its floats, which keep the weights near 1/16.
-struct Format {
-    kind: u32,
-    weights: u64,
-    bytes: usize,
-    exponents: &'static [(usize, u8)],
+#[derive(Clone, Copy)]
+pub struct Format {
+    pub kind: u32,
+    pub weights: u64,
+    pub bytes: usize,
+    pub exponents: &'static [(usize, u8)],
 }
 
-const F32: Format = Format { kind: 0, weights: 1, bytes: 4, exponents: &[(3, 0x3d)] };
-const F16: Format = Format { kind: 1, weights: 1, bytes: 2, exponents: &[(1, 0x2c)] };
-const Q4_0: Format = Format { kind: 2, weights: 32, bytes: 18, exponents: &[(1, 0x24)] };
-const Q4_1: Format = Format { kind: 3, weights: 32, bytes: 20, exponents: &[(1, 0x20), (3, 0xac)] };
-const Q8_0: Format = Format { kind: 8, weights: 32, bytes: 34, exponents: &[(1, 0x12)] };
-const Q4_K: Format = Format { kind: 12, weights: 256, bytes: 144, exponents: &[(1, 0x0c), (3, 0x18)] };
-const Q6_K: Format = Format { kind: 14, weights: 256, bytes: 210, exponents: &[(209, 0x08)] };
+pub const F32: Format = Format { kind: 0, weights: 1, bytes: 4, exponents: &[(3, 0x3d)] };
+pub const F16: Format = Format { kind: 1, weights: 1, bytes: 2, exponents: &[(1, 0x2c)] };
+pub const Q4_0: Format = Format { kind: 2, weights: 32, bytes: 18, exponents: &[(1, 0x24)] };
+pub const Q4_1: Format = Format { kind: 3, weights: 32, bytes: 20, exponents: &[(1, 0x20), (3, 0xac)] };
+pub const Q8_0: Format = Format { kind: 8, weights: 32, bytes: 34, exponents: &[(1, 0x12)] };
+pub const Q4_K: Format = Format { kind: 12, weights: 256, bytes: 144, exponents: &[(1, 0x0c), (3, 0x18)] };
+pub const Q6_K: Format = Format { kind: 14, weights: 256, bytes: 210, exponents: &[(209, 0x08)] };
 
 pub fn text(text: &str) -> Vec<u8> {
     [&8u32.to_le_bytes()[..], &string(text)].concat()

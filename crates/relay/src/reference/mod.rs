@@ -11,8 +11,9 @@ use bytesize::ByteSize;
 use relay_model::{GrammarCompiler, Model, ModelSpec, Reference};
 
 use self::question::Question;
+use crate::device::{DeviceFlag, Work};
 use crate::flags::DEFAULT_MODEL;
-use crate::output::json_line;
+use crate::output::{Output, json_line};
 use crate::serve::free_bytes;
 
 const EXAMPLE: &str = r#"{"prompt":[1,2,3],"seed":7,"temperature":0.8,"max_tokens":16}"#;
@@ -37,16 +38,21 @@ pub struct Args {
     /// A .gguf file or a Hugging Face folder, by path or URL; a Hugging Face name; seeded:N or hashed:N
     #[arg(long, env = "RELAY_MODEL", default_value = DEFAULT_MODEL)]
     model: ModelSpec,
-    /// Keep this much of the weights in memory, and read the rest again for each pass [default: 90% of what is free]
+    /// Keep this much of the weights in memory, and as much on a GPU, and read the rest again for each pass [default: 90% of what is free]
     #[arg(long, env = "RELAY_MEMORY", value_name = "SIZE")]
     memory: Option<ByteSize>,
+    #[command(flatten)]
+    device: DeviceFlag,
 }
 
 /// Answers each line as soon as those before it are answered, so a script may ask one at a time.
-pub fn run(args: Args) -> anyhow::Result<()> {
+pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
     let model = Arc::new(Model::open(&args.model)?);
-    let memory = args.memory.map_or_else(|| free_bytes() / 10 * 9, |size| size.0);
-    let reference = Arc::new(Reference::within(model.clone(), memory)?);
+    args.device.attach(&model, Work::BlocksAndHead, output)?;
+    let within = |free: u64| args.memory.map_or(free / 10 * 9, |size| size.0);
+    let on_device =
+        model.device().map(|device| device.memory().free).map_or(0, |free| within(free).min(free));
+    let reference = Arc::new(Reference::within(model.clone(), within(free_bytes()), on_device)?);
     let grammars = GrammarCompiler::new(model.clone());
     let (queue, answers) = mpsc::sync_channel(READ_AHEAD);
     // A thread that waits for its helpers takes up another session, on the same stack. This bounds that.

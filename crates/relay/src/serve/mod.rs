@@ -14,16 +14,18 @@ use std::{io, process, thread};
 
 use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
+use relay_model::device::Device;
 use relay_net::{JoinAddress, NodeOptions, Peer, PeerOptions, SwarmKey};
 use relay_protocol::{Cost, Holding, PeerEvent, Span};
 
 use self::budget::Budget;
-pub use self::budget::free_bytes;
+pub use self::budget::{LEAST_POSITIONS, MOST_POSITIONS, device_memory, free_bytes};
 use self::contribution::Contribution;
 use self::data::Data;
 use self::door::Door;
 use self::offer::Offer;
 use self::relayed::Relayed;
+use crate::device::{DeviceFlag, Work};
 use crate::failure::BadInput;
 use crate::fetches::Fetches;
 use crate::flags::{self, Capacity};
@@ -45,6 +47,8 @@ pub struct Args {
     /// Print an invitation for friends. A founder also makes its swarm private, and listens on 0.0.0.0:4001
     #[arg(long, env = "RELAY_INVITE", value_parser = clap::builder::BoolishValueParser::new())]
     invite: bool,
+    #[command(flatten)]
+    device: DeviceFlag,
     /// What to call this peer on dashboards and in `relay status`
     #[arg(long, env = "RELAY_NAME", value_parser = flags::name)]
     name: Option<String>,
@@ -59,7 +63,7 @@ pub struct Args {
     /// Pass on the traffic of at most this many peers that cannot be dialed
     #[arg(long, env = "RELAY_GUESTS", value_name = "N", default_value_t = PeerOptions::GUESTS)]
     guests: usize,
-    /// Use at most this much memory, such as 4GB [default: half of what is free]
+    /// Use at most this much memory, such as 4GB, and as much of a GPU's [default: half of what is free; 90% on a GPU]
     #[arg(long, env = "RELAY_MEMORY", value_name = "SIZE")]
     memory: Option<ByteSize>,
     /// Send at most this many Mbit/s, and receive at most as many
@@ -273,15 +277,23 @@ impl Args {
             );
         }
         let Capacity { cache_positions, step_ms, position_ms } = self.capacity;
-        let budget = Budget::new(self.memory, node.model.footprint(), all.end);
-        let (holding, cache_positions) =
-            budget.size(self.blocks.map(Holding::Pinned).or(self.span.map(Holding::Any)), cache_positions)?;
+        let (model, wanted) = (&node.model, self.blocks.map(Holding::Pinned).or(self.span.map(Holding::Any)));
+        let size = |device: Option<&dyn Device>| {
+            Budget::new(self.memory, model.footprint(), all.end)
+                .with_device(self.memory, device)
+                .size(wanted, cache_positions)
+        };
+        if self.span != Some(0) {
+            self.device
+                .attach_if(model, Work::BlocksAndHead, output, |device| size(Some(device)).map(drop))?;
+        }
+        let (holding, cache_positions) = size(model.device())?;
         Ok(PeerOptions {
             listen: listen.unwrap_or_else(|| socket_for(&node.join, memory)),
             announce: self.announce.or(own_ip.filter(|_| is_alone).map(|ip| (ip, 0).into())),
             guests: self.guests,
             cache_positions,
-            measured: offer::measure(&node.model, holding),
+            measured: offer::measure(&node.model, holding)?,
             cost: Cost { step_ms, position_ms, context_ms: 0.0 },
             ..PeerOptions::new(node, holding)
         })

@@ -3,29 +3,42 @@
 use std::io;
 
 use bytesize::ByteSize;
-use relay_model::{Model, Speed};
+use relay_model::{Model, ModelError, Speed};
 use relay_net::PeerOptions;
 use relay_protocol::{Cost, Holding};
 
-use super::budget::{length, memory};
+use super::budget::{device_memory, length, memory};
 use crate::output::{Event, Output, count};
 
 pub struct Offer {
     span: u16,
     cache_positions: u32,
+    /// Of the GPU, if it has one.
     memory_bytes: u64,
+    device: String,
     measured: Cost,
 }
 
 impl Offer {
     pub fn of(options: &PeerOptions) -> Offer {
         let (PeerOptions { holding, cache_positions, measured, .. }, model) = (options, &options.node.model);
-        let memory_bytes = memory(model.footprint(), model.info().blocks, *holding, *cache_positions);
-        Offer { span: length(*holding), cache_positions: *cache_positions, memory_bytes, measured: *measured }
+        let (footprint, blocks) = (model.footprint(), model.info().blocks);
+        let memory_bytes = match model.device() {
+            Some(device) => device_memory(device.memory(), footprint, length(*holding), *cache_positions),
+            None => memory(footprint, blocks, *holding, *cache_positions),
+        };
+        let device = model.device_name().into();
+        Offer {
+            span: length(*holding),
+            cache_positions: *cache_positions,
+            memory_bytes,
+            device,
+            measured: *measured,
+        }
     }
 
     pub fn tell(self, output: Output) -> io::Result<()> {
-        let Offer { span, cache_positions, memory_bytes, measured } = self;
+        let Offer { span, cache_positions, memory_bytes, device, measured } = self;
         if span == 0 {
             return Ok(());
         }
@@ -36,12 +49,12 @@ impl Offer {
             ByteSize(memory_bytes).display().si(),
             measured.step_ms + measured.position_ms,
         ));
-        output.event(&Event::Offer { span, cache_positions, memory_bytes, measured })
+        output.event(&Event::Offer { span, cache_positions, memory_bytes, device, measured })
     }
 }
 
-pub fn measure(model: &Model, holding: Holding) -> Cost {
-    let blocks @ 1.. = length(holding) else { return Cost::default() };
-    let Speed { step, position } = model.measure(blocks);
-    Cost { step_ms: step.as_secs_f32() * 1e3, position_ms: position.as_secs_f32() * 1e3, context_ms: 0.0 }
+pub fn measure(model: &Model, holding: Holding) -> Result<Cost, ModelError> {
+    let blocks @ 1.. = length(holding) else { return Ok(Cost::default()) };
+    let Speed { step, position } = model.measure(blocks)?;
+    Ok(Cost { step_ms: step.as_secs_f32() * 1e3, position_ms: position.as_secs_f32() * 1e3, context_ms: 0.0 })
 }

@@ -23,6 +23,7 @@ use relay_protocol::Strategy;
 pub use self::flags::{Invited, SwarmFlags, WAYS_IN};
 pub use self::invitation::Invitation;
 pub use self::memory::Memory;
+use crate::device::{DeviceFlag, Work};
 use crate::failure::BadInput;
 use crate::fetches::{Fetches, bar};
 use crate::flags::{DEFAULT_MODEL, cache_dir};
@@ -68,8 +69,14 @@ impl Swarm {
     }
 
     /// The same for one who runs sessions, and so needs the head and the tokenizer.
-    pub async fn client_options(&self, memory: &Memory, output: Output) -> anyhow::Result<NodeOptions> {
+    pub async fn client_options(
+        &self,
+        memory: &Memory,
+        device: DeviceFlag,
+        output: Output,
+    ) -> anyhow::Result<NodeOptions> {
         let mut options = self.node_options(memory, output).await?;
+        device.attach(&options.model, Work::Head, output)?;
         let mut fetches = Fetches::of(&mut options, output);
         fetches.show_during(fetch_ends(&options)).await??;
         Ok(options)

@@ -8,17 +8,21 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::ensure;
+use bytesize::ByteSize;
 use relay_gateway::{Button, Gateway, Options, Press};
-use relay_model::ModelSpec;
+use relay_model::device::Device;
+use relay_model::{Model, ModelSpec};
 use relay_net::{Client, JoinAddress, NodeOptions, Peer, PeerOptions};
 use relay_protocol::Holding;
 use tokio::sync::mpsc;
 
 use self::peers::Peers;
+use crate::device::{Choice, DeviceFlag, Work};
 use crate::failure::BadInput;
 use crate::flags::{self, Capacity};
 use crate::gateway;
 use crate::output::{Event, Output, count};
+use crate::serve::{LEAST_POSITIONS, MOST_POSITIONS, device_memory};
 use crate::status::Status;
 use crate::swarm;
 use crate::system::StopSignals;
@@ -44,6 +48,8 @@ pub struct Args {
     private: flags::Private,
     #[command(flatten)]
     capacity: Capacity,
+    #[command(flatten)]
+    device: DeviceFlag,
     /// Once ready, stream a session, kill one of its peers, and check the result
     #[arg(long, env = "RELAY_DEMO", value_parser = clap::builder::BoolishValueParser::new())]
     demo: bool,
@@ -54,10 +60,14 @@ pub struct Args {
 /// How often the swarm is surveyed while its peers settle.
 const SURVEY_EVERY: Duration = Duration::from_millis(100);
 
-pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
+/// What NVIDIA's driver takes of a GPU for each process that uses it.
+const PROCESS_BYTES: u64 = 600_000_000;
+
+pub async fn run(mut args: Args, output: Output) -> anyhow::Result<()> {
     let model = Arc::new(swarm::open_model(&args.model, &swarm::default_weights_dir(), output)?);
-    model.load_ends()?;
     let span = args.span_for(model.info().blocks)?;
+    args.share_device(&model, span, output)?;
+    model.load_ends()?;
     let (listener, url) = args.http.listen(output)?;
     let mut signals = StopSignals::catch()?;
 
@@ -144,6 +154,27 @@ async fn obey(mut presses: mpsc::Receiver<Press>, peers: &mut Peers) {
 }
 
 impl Args {
+    /// All peers use a GPU or none does. They start together, so none can see what the others will take of it.
+    fn share_device(&mut self, model: &Model, span: u16, output: Output) -> anyhow::Result<()> {
+        let (peers, given) = (self.peers, self.capacity.cache_positions);
+        let largest_cache = |device: &dyn Device| {
+            let needs = device.memory();
+            let each = |positions| PROCESS_BYTES + device_memory(needs, model.footprint(), span, positions);
+            let mut choices = given.map_or(LEAST_POSITIONS..=MOST_POSITIONS, |given| given..=given);
+            choices.rfind(|&positions| u64::from(peers) * each(positions) <= needs.free).ok_or_else(|| {
+                let (peers, free) = (count(peers, "peer"), ByteSize(needs.free).display().si());
+                BadInput(format!("{peers} of {} do not fit in the GPU's {free}", count(span, "block")))
+            })
+        };
+        self.device
+            .attach_if(model, Work::BlocksAndHead, output, |device| largest_cache(device).map(drop))?;
+        match model.device() {
+            Some(device) => self.capacity.cache_positions = Some(largest_cache(device)?),
+            None => self.device.device = Choice::Cpu,
+        }
+        Ok(())
+    }
+
     fn span_for(&self, blocks: u16) -> anyhow::Result<u16> {
         let peers = self.peers;
         let span = self.span.unwrap_or(blocks.div_ceil((peers / 2).max(1)));

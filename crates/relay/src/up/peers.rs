@@ -35,6 +35,7 @@ impl Peers {
             format!("--model={}", args.model),
             format!("--listen={}", SocketAddr::new(args.listen.ip(), 0)),
             format!("--span={span}"),
+            format!("--device={}", args.device.device),
             // Their user is waiting for them, and not giving spare time to others.
             "--priority=normal".to_owned(),
             format!("--step-ms={step_ms}"),

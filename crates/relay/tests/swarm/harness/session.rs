@@ -88,8 +88,9 @@ impl Session {
     /// Checks only tokens and digest: a client that was itself frozen cannot keep time.
     #[track_caller]
     pub fn finish_exact(&mut self) -> Vec<Line> {
-        let mut reference = Process::start(&mut relay(&format!("reference --model {}", self.model)))
-            .fed(&self.question.to_string());
+        let mut reference =
+            Process::start(&mut relay(&format!("reference --device cpu --model {}", self.model)))
+                .fed(&self.question.to_string());
         let expected = &reference.expect_exit(0)[0].json;
         let lines = self.process.expect_exit(0);
         let tokens: Vec<Line> = lines.iter().filter(|line| line.is("token")).cloned().collect();

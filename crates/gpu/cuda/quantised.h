@@ -1,0 +1,149 @@
+// Quantised weights times rounded inputs, on integer tensor cores, whose sums are exact.
+//
+// A *tile* is 256 inputs of 16 outputs, laid out by src/pack.rs. Lane 4g + q of a warp has outputs g and g + 8, and of each
+// 32 inputs the q-th four in either half. Its four results are those outputs in rows 2q and 2q + 1 of eight.
+//
+// A `Format` reads its share of a tile, and gives for each *run* the terms that crates/kernels/src/linear/mod.rs describes.
+#include "linear.h"
+
+// d += a[16][32] b[32][8], or the same with a depth of 16. `u` is unsigned bytes and `s` signed.
+#define MMA32(name, types) FN void name(int* d, const u32* a, u32 b0, u32 b1) { \
+    asm volatile("mma.sync.aligned.m16n8k32.row.col.s32." types ".s32 {%0,%1,%2,%3}, {%4,%5,%6,%7}, {%8,%9}, {%0,%1,%2,%3};" \
+        : "+r"(d[0]), "+r"(d[1]), "+r"(d[2]), "+r"(d[3]) : "r"(a[0]), "r"(a[1]), "r"(a[2]), "r"(a[3]), "r"(b0), "r"(b1)); }
+#define MMA16(name, types) FN void name(int* d, u32 a0, u32 a1, u32 b) { \
+    asm volatile("mma.sync.aligned.m16n8k16.row.col.s32." types ".s32 {%0,%1,%2,%3}, {%4,%5}, {%6}, {%0,%1,%2,%3};" \
+        : "+r"(d[0]), "+r"(d[1]), "+r"(d[2]), "+r"(d[3]) : "r"(a0), "r"(a1), "r"(b)); }
+MMA32(mma32_us, "u8.s8")
+MMA32(mma32_ss, "s8.s8")
+MMA16(mma16_ss, "s8.s8")
+MMA16(mma16_su, "s8.u8")
+
+// Every tile begins with 16 bytes of scales for each output, and goes on with *planes* of 16 bytes for each lane.
+template <int PLANES> struct Tile {
+    static const int BYTES = 256 + PLANES * 512;
+    uint4 head[2], planes[PLANES];
+    __device__ void read(const u8* tile, int lane) {
+        FOR(i, 2) head[i] = load<uint4>(tile + (lane / 4 + 8 * i) * 16);
+        FOR(i, PLANES) planes[i] = load<uint4>(tile + 256 + i * 512 + lane * 16);
+    }
+    // The low four bits of a group's codes, in the K-quants.
+    __device__ u32 low_bits(int group, int i) const { return word(planes[group / 2], i) >> (group % 2 * 4) & 0x0f0f0f0f; }
+};
+
+// Each output's 16 `factors` times the sums of each 16 inputs.
+FN void times_sums(int* products, u32 factors0, u32 factors1, uint2 sums) {
+    int high[4] = {}, low[4] = {};
+    mma16_ss(high, factors0, factors1, sums.x);
+    mma16_su(low, factors0, factors1, sums.y);
+    FOR(i, 4) products[i] = high[i] * 256 + low[i];
+}
+
+// The scales and minimums of Q4_K and Q5_K.
+template <int PLANES> struct WithMinimums : Tile<PLANES> {
+    static const int RUNS = 1;
+    using Tile<PLANES>::head;
+    __device__ int multiplier(int side, int group) const {
+        const uint4& h = head[side];
+        u32 four = group < 4 ? h.y & 0x3f3f3f3f : (h.w & 0x0f0f0f0f) | (h.y >> 2 & 0x30303030);
+        return four >> (group % 4 * 8) & 255;
+    }
+    __device__ u32 minimums(int side, int quarter) const {
+        const uint4& h = head[side];
+        u32 four = quarter < 2 ? h.z & 0x3f3f3f3f : (h.w >> 4 & 0x0f0f0f0f) | (h.z >> 2 & 0x30303030);
+        return __byte_perm(four, 0, quarter % 2 ? 0x3322 : 0x1100);
+    }
+    __device__ void terms(const LinearArgs&, int, const int* dots, uint2 sums, float* out) const {
+        int offsets[4], quarter = threadIdx.x % 4;
+        times_sums(offsets, minimums(0, quarter), minimums(1, quarter), sums);
+        FOR(i, 4) out[i] = (float)dots[i] * widen(head[i / 2].x) + (float)offsets[i] * -widen(head[i / 2].x >> 16);
+    }
+};
+
+// Formats with a 16-bit scale for each 32 weights, which are signed bytes once unpacked.
+template <int PLANES> struct WithGroupScales : Tile<PLANES> {
+    static const int RUNS = 8;
+    FN void multiply_bytes(const u32* weights, const uint4& x, int* dots) {
+        int high[4] = {};
+        mma32_ss(high, weights, x.x, x.y);
+        FOR(i, 4) dots[i] = high[i] * 16;
+        mma32_ss(dots, weights, x.z, x.w);
+    }
+    __device__ void terms(const LinearArgs& a, int run, const int* dots, uint2, float* out) const {
+        FOR(i, 4) {
+            u16 scale = half_of(this->head[i / 2], run);
+            out[i] = (float)dots[i] * (a.scales_are_bfloats ? __uint_as_float(scale << 16) : widen(scale));
+        }
+    }
+};
+
+// A warp has M tiles of outputs and N times eight rows. WIDE warps lie side by side, and DEEP share the superblocks. The
+// terms of those are added in order all the same, so no choice of the four changes a bit.
+template <class Format, int M, int N, int WIDE, int DEEP> FN void linear(const LinearArgs& a) {
+    const int RUNS = Format::RUNS, SUMS = M * N * 4, OWN = (SUMS + DEEP - 1) / DEEP;
+    __shared__ float shared[DEEP == 1 ? 1 : DEEP * RUNS][DEEP == 1 ? 1 : WIDE * SUMS][32];
+    int lane = threadIdx.x % 32, wide = threadIdx.x / 32 % WIDE, deep = DEEP == 1 ? 0 : threadIdx.x / 32 / WIDE;
+    int first_tile = (blockIdx.y * WIDE + wide) * M, first_row = blockIdx.x * N * 8;
+    int superblocks = (a.inputs + 255) / 256, expert = N == 1 ? expert_of_block(a) : 0;
+    if (expert < 0) return;
+    const u8* tiles = a.weights + expert * a.expert_bytes + (size_t)first_tile * superblocks * Format::BYTES;
+    float sums[OWN] = {};
+    Format next[M] = {};
+    auto fetch = [&](int superblock) {
+        if (superblock < superblocks) FOR(m, M) next[m].read(tiles + (m * superblocks + superblock) * Format::BYTES, lane);
+    };
+
+    auto multiply = [&](int superblock) {
+        Format weights[M];
+        FOR(m, M) weights[m] = next[m];
+        fetch(superblock + DEEP);
+        const Rounded* x = a.rounded + blockIdx.x * N * superblocks + superblock;
+        FOR(run, RUNS) {
+            int dots[N][M][4] = {};
+            FOR(within, 8 / RUNS) FOR(n, N) {
+                int group = run * (8 / RUNS) + within;
+                uint4 digits = make_uint4(0, 0, 0, 0);
+                if (N > 1 || first_row + lane / 4 < a.rows) digits = load<uint4>(&x[n * superblocks].digits[group][lane]);
+                FOR(m, M) weights[m].multiply(a, group, digits, dots[n][m]);
+            }
+            FOR(n, N) {
+                uint2 input_sums = load<uint2>(&x[n * superblocks].sums[lane]);
+                float2 scales = load<float2>(&x[n * superblocks].scales[lane % 4 * 2]);
+                FOR(m, M) {
+                    float terms[4];
+                    weights[m].terms(a, run, dots[n][m], input_sums, terms);
+                    FOR(i, 4) {
+                        int at = (n * M + m) * 4 + i;
+                        float term = terms[i] * (i % 2 ? scales.y : scales.x);
+                        if constexpr (DEEP == 1) sums[at] += term;
+                        else shared[deep * RUNS + run][wide * SUMS + at][lane] = term;
+                    }
+                }
+            }
+        }
+    };
+
+    fetch(deep);
+    _Pragma("unroll 1") for (int first = 0; first < superblocks; first += DEEP) {
+        if (DEEP == 1 || first + deep < superblocks) multiply(first + deep);
+        if constexpr (DEEP > 1) {
+            __syncthreads();
+            FOR(turn, DEEP) if (first + turn < superblocks) FOR(own, OWN) if (own * DEEP + deep < SUMS)
+                FOR(run, RUNS) sums[own] += shared[turn * RUNS + run][wide * SUMS + own * DEEP + deep][lane];
+            __syncthreads();
+        }
+    }
+    FOR(own, OWN) {
+        int at = own * DEEP + deep, i = at % 4, m = at / 4 % M, n = at / 4 / M;
+        int row = first_row + n * 8 + lane % 4 * 2 + i % 2, output = (first_tile + m) * 16 + lane / 4 + i / 2 * 8;
+        if (at < SUMS) finish(a, expert, row, output, sums[own]);
+    }
+}
+
+// The kernels that src/linear.rs chooses among. Eight runs of terms would not fit in shared memory for more than eight rows.
+#define TILING(name, Format, M, N, WIDE, DEEP) KERNEL(name, 32 * WIDE * DEEP, LinearArgs) { linear<Format, M, N, WIDE, DEEP>(a); }
+#define TILINGS(Format) \
+    TILING(deep, Format, 1, 1, 1, 8) \
+    TILING(wide, Format, 1, 1, 2, 1) \
+    TILING(rows_16, Format, 2, 2, 1, (Format::RUNS == 1 ? 8 : 1)) \
+    TILING(rows_32, Format, 2, 4, 1, (Format::RUNS == 1 ? 8 : 1)) \
+    TILING(bulk, Format, 2, 4, 4, 1)

@@ -1,0 +1,88 @@
+//! The structs that kernels take, field for field as in cuda/, where they are explained. A `u64` is an address on the GPU.
+
+#[derive(Clone, Copy, Default)]
+#[repr(C)]
+pub struct RowArgs {
+    pub inputs: u64,
+    pub weights: u64,
+    pub sources: u64,
+    pub floats: u64,
+    pub rounded: u64,
+    pub width: u32,
+    pub epsilon: f32,
+    pub sharpness: f32,
+    pub limit: f32,
+    pub gate_step: u32,
+    pub up_start: u32,
+}
+
+/// What becomes of a linear layer's results.
+#[derive(Clone, Copy)]
+#[repr(u32)]
+pub enum Finish {
+    Store,
+    Add,
+    /// As the end of a block does.
+    AddAndRound,
+}
+
+#[repr(C)]
+pub struct LinearArgs {
+    pub weights: u64,
+    pub bias: u64,
+    pub floats: u64,
+    pub rounded: u64,
+    pub experts: u64,
+    pub outputs: u64,
+    pub expert_bytes: u64,
+    pub rows: u32,
+    pub inputs: u32,
+    pub count: u32,
+    pub stride: u32,
+    pub finish: Finish,
+    pub scales_are_bfloats: u32,
+    pub levels: [i8; 16],
+}
+
+#[derive(Clone, Copy, Default)]
+#[repr(C)]
+pub struct AttentionArgs {
+    pub projected: u64,
+    pub residual: u64,
+    pub attended: u64,
+    pub rows: u64,
+    pub turns: u64,
+    pub tasks: u64,
+    pub pages: u64,
+    pub query_norm: u64,
+    pub key_norm: u64,
+    pub sinks: u64,
+    pub weights: u64,
+    pub decays: u64,
+    pub shares: u64,
+    pub width: u32,
+    pub heads: u32,
+    pub kv_heads: u32,
+    pub head_width: u32,
+    pub window: u32,
+    pub pairs_are_halves: u32,
+    pub scale: f32,
+    pub epsilon: f32,
+}
+
+#[repr(C)]
+pub struct ExpertsArgs {
+    pub logits: u64,
+    pub outputs: u64,
+    pub residual: u64,
+    pub choices: u64,
+    pub sources: u64,
+    pub owners: u64,
+    pub rows: u32,
+    pub places: u32,
+    pub width: u32,
+    pub experts: u32,
+    pub chosen: u32,
+    pub normalised: u32,
+    pub scale: f32,
+}

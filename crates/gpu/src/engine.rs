@@ -1,0 +1,165 @@
+//! Runs batches: rows go to the GPU once, pass all their blocks there, and come back.
+
+use crate::Result;
+use crate::attention::{Geometry, MOST_SCORE_BYTES, Tables};
+use crate::block::{Block, Head};
+use crate::kernels::Kernels;
+use crate::linear::Tiling;
+use crate::network::Network;
+use crate::pages::{Pool, SLAB_BYTES};
+use crate::pass::{Buffers, Pass, Scratch, Sizes};
+use relay_model::device::{Config, DeviceLane, LayerConfig};
+use std::ops::Range;
+use std::sync::{Arc, Mutex};
+
+/// The most rows that pass together. More would be no faster, and would take more memory.
+pub const PASS_ROWS: usize = 512;
+const HEAD_ROWS: usize = 64;
+
+/// A GPU's kernels, KV pages and working memory, for one model.
+#[derive(Debug)]
+pub struct Engine {
+    pub kernels: Arc<Kernels>,
+    pub pool: Pool,
+    config: Config,
+    geometry: Geometry,
+    /// For rows, and for attention. The lock also keeps two passes' launches apart.
+    scratch: Mutex<[Scratch; 2]>,
+}
+
+/// The rows of one lane that are in a pass.
+struct Share {
+    lane: usize,
+    floats: Range<usize>,
+}
+
+impl Engine {
+    pub fn new(kernels: Arc<Kernels>, config: Config) -> Engine {
+        // Where attention is of another kind, only the head comes here.
+        let geometry = Geometry::of(&config.layers[0].attention).unwrap_or_default();
+        let pool = Pool::new(kernels.gpu.clone(), geometry.page_bytes());
+        Engine { kernels, pool, config, geometry, scratch: Mutex::default() }
+    }
+
+    /// The most memory that it takes, beside weights and the KV pages in use.
+    pub fn working_bytes(&self) -> usize {
+        let of_blocks = self.sizes(self.config.layers.iter(), PASS_ROWS);
+        let [of_blocks, of_head] =
+            [of_blocks, self.head_sizes(HEAD_ROWS)].map(|sizes| sizes.each().iter().sum::<usize>());
+        let of_attention =
+            MOST_SCORE_BYTES + 2 * PASS_ROWS * self.geometry.attended_width() * size_of::<f32>();
+        Scratch::allocated(of_blocks.max(of_head) + of_attention) + SLAB_BYTES
+    }
+
+    /// Passes every lane through all `blocks`.
+    pub fn forward(
+        &self,
+        blocks: &[&Block],
+        lanes: &mut [DeviceLane<'_>],
+        tiling: Option<Tiling>,
+    ) -> Result<()> {
+        let most_floats = PASS_ROWS * self.config.width;
+        let (mut shares, mut room) = (Vec::new(), most_floats);
+        for lane in 0..lanes.len() {
+            let (mut start, end) = (0, lanes[lane].rows.len());
+            while start < end {
+                let count = room.min(end - start);
+                shares.push(Share { lane, floats: start..start + count });
+                (start, room) = (start + count, room - count);
+                if room == 0 {
+                    self.pass(blocks, lanes, &std::mem::take(&mut shares), tiling)?;
+                    room = most_floats;
+                }
+            }
+        }
+        if shares.is_empty() { Ok(()) } else { self.pass(blocks, lanes, &shares, tiling) }
+    }
+
+    /// From `[rows][width]` to `[rows][vocabulary]`.
+    pub fn logits(&self, head: &Head, rows: &[f32], tiling: Option<Tiling>) -> Result<Vec<f32>> {
+        let Config { width, vocabulary, .. } = self.config;
+        let mut logits = vec![0.0; rows.len() / width * vocabulary];
+        for (rows, logits) in rows.chunks(HEAD_ROWS * width).zip(logits.chunks_mut(HEAD_ROWS * vocabulary)) {
+            let [scratch, _] = &mut *self.scratch.lock().expect("nothing panics under this lock");
+            let pass = self.begin(scratch, self.head_sizes(rows.len() / width), rows, tiling)?;
+            head.apply(&pass)?;
+            self.kernels.gpu.read(pass.buffers.product, logits)?;
+        }
+        Ok(logits)
+    }
+
+    fn pass(
+        &self,
+        blocks: &[&Block],
+        lanes: &mut [DeviceLane<'_>],
+        shares: &[Share],
+        tiling: Option<Tiling>,
+    ) -> Result<()> {
+        let [scratch, attention_scratch] = &mut *self.scratch.lock().expect("nothing panics under this lock");
+        let mut rows =
+            Vec::from_iter(shares.iter().map(|share| &lanes[share.lane].rows[share.floats.clone()])).concat();
+        let positions = Vec::from_iter(shares.iter().map(|share| {
+            let start = lanes[share.lane].caches[0].positions;
+            start..start + (share.floats.len() / self.config.width) as u32
+        }));
+        let mut pages = Vec::new();
+        for block in 0..blocks.len() {
+            for (share, positions) in shares.iter().zip(&positions) {
+                let cache = &mut *lanes[share.lane].caches[block];
+                assert_eq!(cache.positions, positions.start, "a lane's caches hold the same positions");
+                self.pool.extend(cache, positions.len() as u32)?;
+                pages.extend(cache.pages.iter().map(|page| page.address()));
+            }
+        }
+
+        let sizes = self.sizes(blocks.iter().map(|block| &block.config), rows.len() / self.config.width);
+        let pass = self.begin(scratch, sizes, &rows, tiling)?;
+        let tables =
+            Tables::new(&pass, attention_scratch, (&self.config, self.geometry), &positions, &pages)?;
+        blocks.iter().enumerate().try_for_each(|(index, block)| block.apply(&pass, &tables, index))?;
+        self.kernels.gpu.read(pass.buffers.residual, &mut rows)?;
+
+        let mut outputs = &rows[..];
+        for Share { lane, floats } in shares {
+            lanes[*lane].rows[floats.clone()]
+                .copy_from_slice(outputs.split_off(..floats.len()).expect("it fits"));
+        }
+        Ok(())
+    }
+
+    /// Makes `rows` the residual of a new pass.
+    fn begin(
+        &self,
+        scratch: &mut Scratch,
+        sizes: Sizes,
+        rows: &[f32],
+        tiling: Option<Tiling>,
+    ) -> Result<Pass<'_>> {
+        let (kernels, width) = (&*self.kernels, self.config.width);
+        let [residual, floats, rounded, product, routing] = scratch.divide(&kernels.gpu, sizes.each())?;
+        kernels.gpu.write(residual, rows)?;
+        let buffers = Buffers { residual, floats, rounded, product, routing };
+        Ok(Pass {
+            kernels,
+            buffers,
+            rows: rows.len() / width,
+            width,
+            epsilon: self.config.norm_epsilon,
+            tiling,
+        })
+    }
+
+    fn sizes<'a>(&self, layers: impl Iterator<Item = &'a LayerConfig>, rows: usize) -> Sizes {
+        let width = self.config.width;
+        let sizes = self.geometry.sizes(Sizes::of_residual(rows, width), rows, width);
+        layers.fold(sizes, |sizes, layer| Network::sizes(layer.feed_forward, sizes, rows, width))
+    }
+
+    fn head_sizes(&self, rows: usize) -> Sizes {
+        Sizes::of_residual(rows, self.config.width).with_layer(
+            rows,
+            self.config.width,
+            self.config.vocabulary,
+        )
+    }
+}

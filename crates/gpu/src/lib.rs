@@ -1,0 +1,36 @@
+//! Blocks and the head on an NVIDIA GPU, equal to the CPU's in every bit. It needs only the driver, and looks for that at run
+//! time. docs/GPU.md says what makes the bits equal.
+//!
+//! ```no_run
+//! use relay_gpu::{Backend, Gpu, Plan};
+//! use relay_model::Model;
+//!
+//! let model = Model::open(&"llama.gguf".parse()?)?;
+//! let plan = Plan::new(model.shape().expect("it has files"));
+//! model.use_device(Box::new(Backend::start(Gpu::open(0)?, plan)?));
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
+
+mod arguments;
+mod attention;
+mod backend;
+mod block;
+mod driver;
+mod engine;
+mod kernels;
+mod known_answer;
+mod linear;
+mod network;
+mod pack;
+mod pages;
+mod pass;
+mod plan;
+mod random;
+#[cfg(test)]
+mod tests;
+
+pub use backend::Backend;
+pub use driver::Gpu;
+pub use plan::Plan;
+
+type Result<T> = std::result::Result<T, relay_model::device::DeviceError>;

@@ -1,0 +1,185 @@
+//! Which parts of a model a GPU can compute, and why not the rest.
+
+use crate::attention::Geometry;
+use crate::kernels::Module;
+use crate::linear::PADDING;
+use crate::pack::Layout;
+use relay_kernels::{Format, Precision};
+use relay_model::Part;
+use relay_model::device::{
+    Activation, AttentionConfig, Config, ExpertsConfig, FeedForwardConfig, Formats, GroupedConfig,
+    LayerConfig, Projection, Rope, RouterConfig, Scoring, Shape, Style, Tensor,
+};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// As in cuda/attention.cu and cuda/experts.cu.
+const MOST_HEAD_WIDTH: usize = 256;
+const MOST_EXPERTS: usize = 1024;
+/// A grid's height bounds the outputs of a matrix, and the heads.
+const MOST_OUTPUTS: usize = 16 * (u16::MAX as usize);
+const MOST_HEADS: usize = 1024;
+/// The driver rounds each allocation up to this.
+const GRANULE_BYTES: usize = 2 << 20;
+
+/// A model, divided between a GPU and the CPU.
+#[derive(Debug)]
+pub struct Plan {
+    pub(crate) shape: Shape,
+    /// For each block, and for the head: what it has that no kernel computes.
+    blocks: Vec<Option<String>>,
+    head: Option<String>,
+}
+
+impl Plan {
+    /// It follows from the model alone, and needs no GPU.
+    pub fn new(shape: Shape) -> Plan {
+        let layers = shape.config.layers.iter().zip(&shape.blocks);
+        let blocks = layers.map(|(layer, formats)| check_block(&shape, layer, formats).err()).collect();
+        let head = check_format(shape.head).and(check_outputs(shape.config.vocabulary)).err();
+        Plan { blocks, head, shape }
+    }
+
+    /// Whether a GPU computes this part. The embedding is only looked up.
+    pub fn takes(&self, part: Part) -> bool {
+        match part {
+            Part::Block(index) => self.blocks.get(usize::from(index)).is_some_and(Option::is_none),
+            Part::Ends => self.head.is_none(),
+            Part::Embedding => false,
+        }
+    }
+
+    /// Whether a GPU computes any block.
+    pub fn takes_blocks(&self) -> bool {
+        self.blocks.iter().any(Option::is_none)
+    }
+
+    /// Names all that stays on the CPU, such as `Q2_K weights in 3 blocks`.
+    pub fn refusals(&self) -> Vec<String> {
+        let mut counts = BTreeMap::<_, usize>::new();
+        self.blocks.iter().flatten().for_each(|reason| *counts.entry(reason).or_default() += 1);
+        let of_blocks = counts
+            .into_iter()
+            .map(|(reason, count)| format!("{reason} in {count} of {} blocks", self.blocks.len()));
+        of_blocks.chain(self.head.iter().map(|reason| format!("{reason} in the head"))).collect()
+    }
+
+    /// Leaves the blocks out, for a node that computes only the head.
+    pub fn without_blocks(mut self) -> Plan {
+        self.blocks.clear();
+        self
+    }
+
+    /// One block of each kind that a GPU computes.
+    pub(crate) fn kinds(&self) -> Vec<u16> {
+        let kind = |index: u16| {
+            (self.shape.config.layers[usize::from(index)], &self.shape.blocks[usize::from(index)])
+        };
+        let mut kinds = Vec::new();
+        for index in (0..self.shape.config.blocks()).filter(|&index| self.takes(Part::Block(index))) {
+            if kinds.iter().all(|&known| kind(known) != kind(index)) {
+                kinds.push(index);
+            }
+        }
+        kinds
+    }
+
+    pub(crate) fn modules(&self) -> BTreeSet<Module> {
+        let mut modules = BTreeSet::from([Module::Rows]);
+        modules.extend(Layout::of(self.shape.head).map(|layout| layout.module));
+        for index in self.kinds().into_iter().map(usize::from) {
+            modules.insert(Module::Attention);
+            modules.extend(self.shape.blocks[index].values().filter_map(|&it| Some(Layout::of(it)?.module)));
+            if matches!(self.shape.config.layers[index].feed_forward, FeedForwardConfig::Experts(_)) {
+                modules.insert(Module::Experts);
+            }
+        }
+        modules
+    }
+
+    /// What the largest block that it takes needs of a GPU's memory.
+    pub(crate) fn block_bytes(&self) -> usize {
+        let of_block = |index: u16| {
+            let formats = &self.shape.blocks[usize::from(index)];
+            let bytes = |tensor: &Tensor| match formats.get(&tensor.name) {
+                Some(&format) => matrix_bytes(tensor, format),
+                None => tensor.weights() * size_of::<f32>(),
+            };
+            self.shape.config.layer_tensors(index).iter().map(bytes).sum()
+        };
+        self.kinds().into_iter().map(of_block).max().unwrap_or(0)
+    }
+
+    pub(crate) fn head_bytes(&self) -> usize {
+        let Config { vocabulary, width, .. } = self.shape.config;
+        matrix_bytes(&Tensor::matrix("output", &[vocabulary, width]), self.shape.head)
+    }
+}
+
+fn matrix_bytes(tensor: &Tensor, format: Format) -> usize {
+    let outputs = tensor.shape[tensor.shape.len() - 2];
+    let rows = tensor.weights() / tensor.inputs() / outputs * outputs.next_multiple_of(PADDING);
+    Layout::of(format)
+        .map_or(0, |layout| (rows * layout.output_bytes(tensor.inputs())).next_multiple_of(GRANULE_BYTES))
+}
+
+fn require(is_met: bool, otherwise: &str) -> Result<(), String> {
+    if is_met { Ok(()) } else { Err(otherwise.into()) }
+}
+
+fn check_format(format: Format) -> Result<(), String> {
+    require(Layout::of(format).is_some(), &format!("{format:?} weights"))
+}
+
+fn check_outputs(outputs: usize) -> Result<(), String> {
+    require(outputs <= MOST_OUTPUTS, &format!("a matrix of {outputs} outputs"))
+}
+
+/// Every field of the configs is named here, so that a new one does not compile until it has been thought of.
+fn check_block(shape: &Shape, layer: &LayerConfig, formats: &Formats) -> Result<(), String> {
+    let Config { width: _, vocabulary: _, context: _, norm_epsilon: _, tied_head: _, rope, style, layers } =
+        &shape.config;
+    let Rope { unturned, frequencies: _, gain: _, pairing: _ } = rope;
+    let Style { normed_updates, activation, window_rope, scaled_embedding: _, norms_lack_one: _ } = style;
+    require(!normed_updates, "norms after attention and the network")?;
+    require(*activation == Activation::SwiGlu, &format!("the activation {activation:?}"))?;
+    require(*unturned == 0 && window_rope.is_none(), "RoPE that is partial or differs by block")?;
+    let LayerConfig { attention, feed_forward } = layer;
+    let AttentionConfig { heads, projection, scale: _, window: _, sinks: _, output_biased: _ } = *attention;
+    let Projection::Grouped(GroupedConfig { head_width, kv_heads: _, biased: _, normed: _ }) = projection
+    else {
+        return Err("latent attention".into());
+    };
+    require(shape.precision == Precision::Half, "a 32-bit KV cache")?;
+    let are_heads_usual =
+        head_width.is_multiple_of(16) && head_width <= MOST_HEAD_WIDTH && heads <= MOST_HEADS;
+    require(are_heads_usual, &format!("{heads} heads of width {head_width}"))?;
+    require(
+        Geometry::of(attention) == Geometry::of(&layers[0].attention),
+        "other heads than the first block's",
+    )?;
+    check_outputs(shape.config.width)?;
+    match *feed_forward {
+        FeedForwardConfig::Dense(inner_width) => check_outputs(2 * inner_width)?,
+        FeedForwardConfig::Experts(experts) => check_experts(experts)?,
+    }
+    formats.values().try_for_each(|&format| check_format(format))
+}
+
+fn check_experts(config: ExpertsConfig) -> Result<(), String> {
+    let ExpertsConfig { router, inner_width, shared_width, activation, biased: _, interleaved: _ } = config;
+    let RouterConfig {
+        experts,
+        scoring,
+        corrected,
+        groups,
+        chosen: _,
+        chosen_groups: _,
+        normalised: _,
+        scale: _,
+    } = router;
+    require(activation != Activation::GatedGelu, "experts with the activation GatedGelu")?;
+    require(shared_width.is_none(), "shared experts")?;
+    require(scoring == Scoring::Softmax && !corrected && groups == 1, "a router other than a plain softmax")?;
+    require(experts <= MOST_EXPERTS, &format!("{experts} experts"))?;
+    check_outputs(2 * inner_width)
+}

@@ -1,0 +1,341 @@
+//! The shipped PTX against the CPU, in the emulator. With `RELAY_TEST_GPU=1` the same tests run on a real GPU.
+
+use crate::block::{Block, Head};
+use crate::engine::{Engine, PASS_ROWS};
+use crate::kernels::Kernels;
+use crate::pack::Layout;
+use crate::random::RandomWeights;
+use crate::{Backend, Gpu, Plan};
+use relay_kernels::{Format, Linear, Precision, Rows};
+use relay_model::device::*;
+use relay_model::{Cache, Lane, Part, question};
+use std::sync::Arc;
+
+fn gpu() -> Gpu {
+    match std::env::var_os("RELAY_TEST_GPU") {
+        Some(_) => Gpu::open(0).unwrap(),
+        None => Gpu::open_with(relay_emulator::library().as_ref(), 0).unwrap(),
+    }
+}
+
+fn attention(heads: usize, kv_heads: usize, head_width: usize) -> AttentionConfig {
+    AttentionConfig::new(
+        heads,
+        Projection::Grouped(GroupedConfig { kv_heads, head_width, biased: false, normed: false }),
+    )
+}
+
+fn with(mut attention: AttentionConfig, change: impl Fn(&mut GroupedConfig)) -> AttentionConfig {
+    if let Projection::Grouped(grouped) = &mut attention.projection {
+        change(grouped);
+    }
+    attention
+}
+
+/// One block, whose matrices take `formats` in turn.
+fn shape(
+    width: usize,
+    attention: AttentionConfig,
+    feed_forward: FeedForwardConfig,
+    formats: &[Format],
+) -> Shape {
+    let Projection::Grouped(GroupedConfig { head_width, normed, .. }) = attention.projection else {
+        panic!()
+    };
+    let rope = Rope::plain(1e4, head_width, if normed { Pairing::Halves } else { Pairing::Neighbours });
+    let layers = vec![LayerConfig { attention, feed_forward }];
+    let config = Config {
+        width,
+        vocabulary: 150,
+        context: 4096,
+        norm_epsilon: 1e-5,
+        tied_head: false,
+        rope,
+        layers,
+        style: Style::default(),
+    };
+    let matrices =
+        config.layer_tensors(0).into_iter().filter(|tensor| tensor.is_matrix).map(|tensor| tensor.name);
+    let blocks = vec![matrices.zip(formats.iter().copied().cycle()).collect()];
+    Shape { config, precision: Precision::Half, blocks, head: formats[0] }
+}
+
+fn llama(formats: &[Format]) -> Shape {
+    shape(256, attention(2, 1, 128), FeedForwardConfig::Dense(256), formats)
+}
+
+/// One block, on both.
+struct Pair {
+    engine: Engine,
+    block: Block,
+    cpu: relay_model::Block,
+    width: usize,
+}
+
+type Caches = (Cache, DeviceCache);
+
+impl Pair {
+    fn new(shape: &Shape) -> Pair {
+        Pair::of(shape, &weights(shape))
+    }
+
+    fn of(shape: &Shape, source: &dyn Source) -> Pair {
+        let (plan, config) = (Plan::new(shape.clone()), &shape.config);
+        assert!(plan.takes(Part::Block(0)));
+        let kernels = Arc::new(Kernels::compile(gpu(), plan.modules()).unwrap());
+        let block = Block::load(&kernels.gpu, config.layers[0], source).unwrap();
+        Pair {
+            engine: Engine::new(kernels, config.clone()),
+            block,
+            cpu: cpu_block(config, 0, source),
+            width: config.width,
+        }
+    }
+
+    fn session(&self) -> Caches {
+        (self.cpu.new_cache(), DeviceCache::default())
+    }
+
+    /// Passes one batch, in which each session has so many rows, and demands the same finite bits.
+    #[track_caller]
+    fn pass(&self, sessions: &mut [&mut Caches], rows: &[usize]) {
+        let salt = sessions[0].1.positions as usize + rows[0];
+        let mut values = question(usize::MAX).skip(salt);
+        let inputs =
+            Vec::from_iter(rows.iter().map(|rows| values.by_ref().take(rows * self.width).collect()));
+        assert_eq!(self.pass_rows(sessions, inputs), vec![None; rows.len()]);
+    }
+
+    /// Returns each session's first row that is not finite. It must be the same on both, as must all bits before it.
+    #[track_caller]
+    fn pass_rows(&self, sessions: &mut [&mut Caches], mut rows: Vec<Vec<f32>>) -> Vec<Option<usize>> {
+        let mut known = rows.clone();
+        let lanes =
+            sessions.iter_mut().zip(&mut known).map(|(caches, rows)| Lane { cache: &mut caches.0, rows });
+        self.cpu.forward(&mut Vec::from_iter(lanes));
+        let lanes = sessions
+            .iter_mut()
+            .zip(&mut rows)
+            .map(|(caches, rows)| DeviceLane { caches: vec![&mut caches.1], rows });
+        self.engine.forward(&[&self.block], &mut Vec::from_iter(lanes), None).unwrap();
+
+        let sound = |rows: &Vec<f32>| {
+            let rows = rows.chunks(self.width).take_while(|row| row.iter().all(|value| value.is_finite()));
+            Vec::from_iter(rows.flatten().map(|value| value.to_bits()))
+        };
+        assert!(rows.iter().map(sound).eq(known.iter().map(sound)), "the bits differ");
+        rows.iter()
+            .map(|rows| Some(sound(rows).len()).filter(|&end| end < rows.len()).map(|end| end / self.width))
+            .collect()
+    }
+
+    /// Prompts that cross a page, and then steps.
+    #[track_caller]
+    fn converse(&self) {
+        let [mut first, mut second, mut third] = [(); 3].map(|()| self.session());
+        self.pass(&mut [&mut first, &mut second], &[61, 2]);
+        self.pass(&mut [&mut third, &mut first, &mut second], &[1, 9, 1]);
+        self.pass(&mut [&mut first], &[1]);
+    }
+}
+
+fn weights(shape: &Shape) -> RandomWeights {
+    RandomWeights { tensors: shape.config.layer_tensors(0), formats: shape.blocks[0].clone() }
+}
+
+fn formats() -> impl Iterator<Item = Format> {
+    Format::ALL.into_iter().filter(|&format| Layout::of(format).is_some())
+}
+
+#[test]
+fn every_format_gives_the_known_answers_in_every_tiling() {
+    let formats = Vec::from_iter(formats());
+    formats.chunks(4).for_each(|some| drop(Backend::start(gpu(), Plan::new(llama(some))).unwrap()));
+}
+
+#[test]
+fn a_head_is_exact_where_its_warps_share_the_inputs_unevenly() {
+    for format in formats() {
+        // Beyond what one block stages for the norm. Where the format allows it, the last superblock is partial.
+        let width = 33 * 256 + if format.row_bytes(32).is_some() { 96 } else { 0 };
+        let shape = Shape {
+            head: format,
+            ..shape(width, attention(2, 1, 128), FeedForwardConfig::Dense(256), &[format])
+        };
+        let config = Config { vocabulary: 19, ..shape.config.clone() };
+        let source = RandomWeights {
+            tensors: config.head_tensors(),
+            formats: [("output.weight".into(), format)].into(),
+        };
+        let kernels = Arc::new(Kernels::compile(gpu(), Plan::new(shape).without_blocks().modules()).unwrap());
+        let head = Head::load(&kernels.gpu, &source.vector("output_norm"), &source, "output").unwrap();
+        let rows = Vec::from_iter(question(3 * width));
+        let logits = Engine::new(kernels, config.clone()).logits(&head, &rows, None).unwrap();
+        assert_eq!(logits, cpu_logits(&config, &source, &rows), "{format:?}");
+    }
+}
+
+#[test]
+fn dense_families_are_exact() {
+    let mistral = AttentionConfig { window: Some(5), ..attention(8, 2, 32) };
+    let qwen2 = with(attention(14, 2, 16), |it| it.biased = true);
+    let qwen3 = with(attention(1, 1, 256), |it| it.normed = true);
+    let dense = FeedForwardConfig::Dense;
+    Pair::new(&shape(256, mistral, dense(512), &[Format::Q4_K, Format::Q4_K, Format::Q6_K])).converse();
+    Pair::new(&shape(224, qwen2, dense(288), &[Format::Q5_0, Format::Q8_0])).converse();
+    Pair::new(&shape(256, qwen3, dense(256), &[Format::Q5_K, Format::Q6_K])).converse();
+}
+
+fn gpt_oss() -> Shape {
+    let attention = with(attention(8, 1, 64), |it| it.biased = true);
+    let attention = AttentionConfig { window: Some(8), sinks: true, output_biased: true, ..attention };
+    let activation = Activation::ClampedSwiGlu { sharpness: 1.702, limit: 0.7 };
+    let experts = ExpertsConfig {
+        activation,
+        biased: true,
+        interleaved: true,
+        ..ExpertsConfig::plain(RouterConfig::top(6, 4), 96)
+    };
+    use Format::*;
+    shape(288, attention, FeedForwardConfig::Experts(experts), &[Q8_0, Q8_0, BF16, Q8_0, F32, MXFP4, MXFP4])
+}
+
+#[test]
+fn mixtures_of_experts_are_exact() {
+    Pair::new(&gpt_oss()).converse();
+    let router = RouterConfig { normalised: false, scale: 1.5, ..RouterConfig::top(131, 2) };
+    let experts = FeedForwardConfig::Experts(ExpertsConfig::plain(router, 32));
+    let qwen =
+        shape(32, with(attention(2, 1, 16), |it| it.normed = true), experts, &[Format::F16, Format::Q4_0]);
+    Pair::new(&qwen).converse();
+}
+
+/// Random weights, of which one matrix has been tampered with.
+struct Changed<F>(RandomWeights, &'static str, F);
+
+impl<F: Fn(&mut [u8]) + Sync> Source for Changed<F> {
+    fn table(&self, stem: &str) -> Table {
+        self.matrix_of(stem, 0)
+    }
+
+    fn matrix_of(&self, stem: &str, index: usize) -> Table {
+        let mut table = self.0.matrix_of(stem, index);
+        if stem == self.1 {
+            self.2(&mut table.bytes);
+        }
+        table
+    }
+
+    fn vector(&self, stem: &str) -> Vec<f32> {
+        self.0.vector(stem)
+    }
+
+    fn bias(&self, stem: &str) -> Vec<f32> {
+        self.0.bias(stem)
+    }
+
+    fn pack(&self, rows: &[Rows<'_>], inputs: usize) -> Linear {
+        self.0.pack(rows, inputs)
+    }
+}
+
+fn times(factor: f32) -> impl Fn(&mut [u8]) + Sync {
+    move |bytes| {
+        bytes
+            .as_chunks_mut()
+            .0
+            .iter_mut()
+            .for_each(|it| *it = (f32::from_le_bytes(*it) * factor).to_le_bytes())
+    }
+}
+
+#[test]
+fn a_router_is_exact_with_ties_and_with_scores_that_underflow() {
+    let experts = FeedForwardConfig::Experts(ExpertsConfig::plain(RouterConfig::top(16, 9), 32));
+    let shape = shape(32, attention(2, 1, 16), experts, &[Format::F32]);
+    for factor in [0.0, 1e-3, 40.0, 900.0] {
+        Pair::of(&shape, &Changed(weights(&shape), "ffn_gate_inp", times(factor))).converse();
+    }
+}
+
+#[test]
+fn what_is_not_finite_or_overflows_spoils_the_same_rows() {
+    let shape = shape(32, attention(2, 1, 16), FeedForwardConfig::Dense(32), &[Format::F32]);
+    let pair = Pair::new(&shape);
+    let rows = [f32::NAN, f32::INFINITY, 1e10, 4e9, 1e-40].map(|value| {
+        let mut rows = Vec::from_iter(question(3 * 32));
+        rows[32 + 7] = value;
+        rows
+    });
+    let mut sessions = [(); 5].map(|()| pair.session());
+    assert_eq!(
+        pair.pass_rows(&mut sessions.each_mut(), rows.into()),
+        [Some(1), Some(1), Some(1), None, None]
+    );
+
+    let first_spoilt =
+        |pair: Pair| pair.pass_rows(&mut [&mut pair.session()], vec![question(9 * pair.width).collect()])[0];
+    for (stem, factor, is_spoilt) in [
+        ("attn_q", 1e9, false),
+        ("attn_q", 1e14, true),
+        ("attn_k", 1e4, false),
+        ("attn_k", 1e7, true),
+        ("attn_v", 1e7, true),
+    ] {
+        let pair = Pair::of(&shape, &Changed(weights(&shape), stem, times(factor)));
+        assert_eq!(first_spoilt(pair).is_some(), is_spoilt, "{stem} times {factor}");
+    }
+
+    // gpt-oss's activation takes a NaN for its limit, but not a negative infinity. An infinite scale must give the former.
+    let mut shape = gpt_oss();
+    shape.blocks[0].insert("ffn_gate_up_exps.weight".into(), Format::Q8_0);
+    let infinite = |bytes: &mut [u8]| bytes[..2].copy_from_slice(&[0, 0x7c]);
+    assert_eq!(first_spoilt(Pair::of(&shape, &Changed(weights(&shape), "ffn_gate_up_exps", infinite))), None);
+    assert_eq!(first_spoilt(Pair::of(&shape, &Changed(weights(&shape), "attn_output", infinite))), Some(0));
+}
+
+#[test]
+fn a_long_prompt_is_exact_across_passes_and_beyond_its_window() {
+    for window in [None, Some(70)] {
+        let attention = AttentionConfig { window, ..attention(2, 2, 16) };
+        let pair = Pair::new(&shape(32, attention, FeedForwardConfig::Dense(32), &[Format::Q8_0]));
+        let [mut short, mut long] = [(); 2].map(|()| pair.session());
+        // More than 16 pages, so that a run of the softmax has several.
+        pair.pass(&mut [&mut short, &mut long], &[3, 2 * PASS_ROWS + 70]);
+        pair.pass(&mut [&mut long, &mut short], &[1, 1]);
+    }
+}
+
+#[test]
+fn forks_share_pages_until_they_write_and_freed_pages_serve_again() {
+    let pair = Pair::new(&shape(32, attention(2, 1, 16), FeedForwardConfig::Dense(32), &[Format::Q8_0]));
+    let pages = || pair.engine.pool.pages_in_use();
+    let mut parent = pair.session();
+    pair.pass(&mut [&mut parent], &[140]);
+    let (mut twin, mut cut) = (parent.clone(), parent.clone());
+    cut.0.truncate(64);
+    cut.1.truncate(64);
+    assert_eq!(pages(), 3);
+
+    pair.pass(&mut [&mut twin, &mut cut, &mut parent], &[2, 3, 4]);
+    pair.pass(&mut [&mut parent, &mut twin, &mut cut], &[1, 1, 1]);
+    assert_eq!(pages(), 5);
+    let freed = [&parent, &twin].map(|caches| caches.1.pages[2].address());
+    drop((parent, twin));
+    assert_eq!(pages(), 2);
+
+    let mut next = pair.session();
+    pair.pass(&mut [&mut next, &mut cut], &[5, 1]);
+    assert!(freed.contains(&next.1.pages[0].address()));
+}
+
+#[test]
+fn what_no_kernel_computes_is_named() {
+    let mut shape = llama(&[Format::Q4_K]);
+    shape.config.layers.extend([shape.config.layers[0]; 2]);
+    shape.blocks.extend([llama(&[Format::Q4_K, Format::Q2_K]).blocks.remove(0), shape.blocks[0].clone()]);
+    shape.head = Format::Q3_K;
+    let plan = Plan::new(shape);
+    assert_eq!(plan.refusals(), ["Q2_K weights in 1 of 3 blocks", "Q3_K weights in the head"]);
+    assert_eq!([0, 1, 2].map(|index| plan.takes(Part::Block(index))), [true, false, true]);
+}

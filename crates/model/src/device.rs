@@ -1,0 +1,206 @@
+//! What a back end for a GPU implements, and what it is given. A model that [uses one](crate::Model::use_device) gives the same
+//! bits as before.
+
+pub use crate::decoder::{
+    Activation, AttentionConfig, Config, ExpertsConfig, FeedForwardConfig, GroupedConfig, LayerConfig,
+    Pairing, Projection, Rope, RouterConfig, Scoring, Source, Style, Table, Tensor,
+};
+pub use crate::random::bits as random_bits;
+
+use crate::block::Weights;
+use crate::checkpoint::PartWeights;
+use crate::decoder::{Head, Layer};
+use crate::{Block, Checkpoint, Kernels, Model, ModelError, PAGE_POSITIONS, Part, Precision};
+use relay_kernels::Format;
+use std::any::Any;
+use std::collections::BTreeMap;
+use std::fmt::Debug;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+/// Computes some parts of one model, in place of the CPU. Any call may fail, since a device may be lost or full.
+pub trait Device: Debug + Send + Sync {
+    /// Such as `NVIDIA H200`.
+    fn name(&self) -> &str;
+
+    /// Whether it computes a block, or the head among the [`Part::Ends`].
+    fn takes(&self, part: Part) -> bool;
+
+    /// What it has, and what the model needs of it.
+    fn memory(&self) -> DeviceMemory;
+
+    /// What one more call of [`forward`](Self::forward) costs, beside its arithmetic.
+    fn call_cost(&self) -> Duration;
+
+    /// Copies a block's weights to the device.
+    fn load_block(&self, index: u16, source: &dyn Source) -> Result<DeviceWeights, DeviceError>;
+
+    /// Copies the final norm to the device, and the matrix that `stem` names in `source`.
+    fn load_head(&self, norm: &[f32], source: &dyn Source, stem: &str) -> Result<DeviceWeights, DeviceError>;
+
+    /// Passes every lane through all `blocks`. Where the CPU's output is not finite for the first time, neither may this be.
+    /// The rest of such a lane is the caller's to spoil.
+    fn forward(&self, blocks: &[&DeviceWeights], lanes: &mut [DeviceLane<'_>]) -> Result<(), DeviceError>;
+
+    /// From the last block's outputs to `[rows][vocabulary]`.
+    fn logits(&self, head: &DeviceWeights, rows: &[f32]) -> Result<Vec<f32>, DeviceError>;
+}
+
+/// Why a device cannot be used, or no longer. It names the device.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct DeviceError(pub String);
+
+/// Weights on a device, which only that device can read.
+pub type DeviceWeights = Box<dyn Any + Send + Sync>;
+
+/// Bytes of a device's memory.
+#[derive(Clone, Copy, Debug)]
+pub struct DeviceMemory {
+    /// Before any weights were loaded.
+    pub free: u64,
+    /// For the weights of the largest block that it takes.
+    pub block: u64,
+    /// For the head.
+    pub head: u64,
+    /// For a batch, at most.
+    pub working: u64,
+}
+
+/// One session's share of a batch.
+#[derive(Debug)]
+pub struct DeviceLane<'a> {
+    /// For each block.
+    pub caches: Vec<&'a mut DeviceCache>,
+    /// As in a [`Lane`](crate::Lane).
+    pub rows: &'a mut [f32],
+}
+
+/// One block's KV cache for one session. A clone shares its pages, so a device copies a shared page before it writes there.
+#[derive(Clone, Debug, Default)]
+pub struct DeviceCache {
+    /// How many it holds.
+    pub positions: u32,
+    /// Of [`PAGE_POSITIONS`] each.
+    pub pages: Vec<Arc<dyn Page>>,
+}
+
+/// A page of KV cache, which is free again once it is dropped.
+pub trait Page: Debug + Send + Sync {
+    /// On the device.
+    fn address(&self) -> u64;
+}
+
+impl DeviceCache {
+    /// Forgets all from `positions` on.
+    pub fn truncate(&mut self, positions: u32) {
+        self.positions = self.positions.min(positions);
+        self.pages.truncate(self.positions.div_ceil(PAGE_POSITIONS) as usize);
+    }
+}
+
+/// The format of each matrix, by its [name](Tensor::name).
+pub type Formats = BTreeMap<String, Format>;
+
+/// All that a device must know of a checkpoint before it sees any weights.
+#[derive(Clone, Debug)]
+pub struct Shape {
+    /// Its parts and their sizes.
+    pub config: Config,
+    /// Of its KV caches and activations.
+    pub precision: Precision,
+    /// For each block.
+    pub blocks: Vec<Formats>,
+    /// Of the head's matrix.
+    pub head: Format,
+}
+
+/// A block of 16-bit precision on the CPU, for a device to be compared with.
+pub fn cpu_block(config: &Config, index: u16, source: &dyn Source) -> Block {
+    Block(Weights::Decoder(Box::new(Layer::load(config, Kernels::best(), Precision::Half, index, source))))
+}
+
+/// Likewise, what a head that is not tied makes of `rows`.
+pub fn cpu_logits(config: &Config, source: &dyn Source, rows: &[f32]) -> Vec<f32> {
+    Head::load(config, Kernels::best(), source, None).logits(rows)
+}
+
+/// A model's device, and its head there. The CPU has the head too, and takes over if the device fails.
+#[derive(Debug)]
+pub(crate) struct Offload {
+    pub device: Box<dyn Device>,
+    head: OnceLock<DeviceWeights>,
+    has_head_failed: AtomicBool,
+}
+
+impl Offload {
+    pub fn load_head(&self, checkpoint: &Checkpoint, norm: &[f32]) -> Result<(), ModelError> {
+        if self.device.takes(Part::Ends) {
+            let (part, stem) = head_matrix(&checkpoint.manifest.config);
+            match PartWeights::load(checkpoint, part, |source| self.device.load_head(norm, source, stem))? {
+                Ok(head) => drop(self.head.set(head)),
+                Err(error) => self.give_up_head(&error),
+            }
+        }
+        Ok(())
+    }
+
+    /// `None` if they are left to the CPU.
+    pub fn logits(&self, rows: &[f32]) -> Option<Vec<f32>> {
+        let head = self.head.get().filter(|_| !self.has_head_failed.load(Relaxed))?;
+        self.device.logits(head, rows).inspect_err(|error| self.give_up_head(error)).ok()
+    }
+
+    fn give_up_head(&self, error: &DeviceError) {
+        if !self.has_head_failed.swap(true, Relaxed) {
+            tracing::warn!("the head runs on the CPU from now on: {error}");
+        }
+    }
+}
+
+fn head_matrix(config: &Config) -> (Part, &'static str) {
+    if config.tied_head { (Part::Embedding, "token_embd") } else { (Part::Ends, "output") }
+}
+
+impl Model {
+    /// `None` for a built-in model, which is too small for any device.
+    pub fn shape(&self) -> Option<Shape> {
+        let manifest = &self.checkpoint()?.manifest;
+        let formats = |part| {
+            let matrices = manifest.tensors(part).filter(|(tensor, _)| tensor.is_matrix);
+            Formats::from_iter(matrices.map(|(tensor, encoding)| (tensor.name, encoding.format())))
+        };
+        let (part, stem) = head_matrix(&manifest.config);
+        Some(Shape {
+            config: manifest.config.clone(),
+            precision: self.info().precision,
+            blocks: (0..self.info().blocks).map(|index| formats(Part::Block(index))).collect(),
+            head: formats(part)[&format!("{stem}.weight")],
+        })
+    }
+
+    /// Has `device` compute what it takes of all that is loaded from now on, as [`Blocks`](crate::Blocks) or as the head.
+    ///
+    /// # Panics
+    /// If the model has a device already.
+    pub fn use_device(&self, device: Box<dyn Device>) {
+        let offload = Offload { device, head: OnceLock::new(), has_head_failed: AtomicBool::new(false) };
+        self.offload.set(offload).expect("a model has one device");
+    }
+
+    /// The one that it uses.
+    pub fn device(&self) -> Option<&dyn Device> {
+        self.offload.get().map(|offload| &*offload.device)
+    }
+
+    /// Of its device, or `CPU`.
+    pub fn device_name(&self) -> &str {
+        self.device().map_or("CPU", |device| device.name())
+    }
+
+    /// Its device, if that computes this block.
+    pub fn device_of(&self, block: u16) -> Option<&dyn Device> {
+        self.device().filter(|device| device.takes(Part::Block(block)))
+    }
+}

@@ -1,0 +1,39 @@
+# NVIDIA GPUs, with the bits of the CPU
+
+**Decided:** the binary embeds PTX of our own kernels and loads NVIDIA's driver at run time. The kernels keep the CPU's arithmetic, so no
+digest changed. A span is one call, with its KV pages on the GPU. Tests run the same PTX in an interpreter that stands in for the driver.
+[docs/GPU.md](../docs/GPU.md) is the guide.
+
+## The problem
+
+A 70B on CPUs gives [one token a second](pooled-70b.md). But every repair rests on a block being a pure function of its inputs, and cuBLAS and
+llama.cpp's kernels choose their order of summation by the batch and by the GPU.
+
+A prototype computed a Llama block on an H200, equal to the CPU's in every bit. Microseconds for a block of a 70B at a context of 128:
+
+| | 1 row | 8 sessions | 32 sessions | 512 rows of a prompt |
+| --- | --- | --- | --- | --- |
+| our arithmetic, Q4_K_M | 225 | 240 | 573 | 6,318 |
+| PyTorch, bf16, inexact | 472 | 485 | 502 | 1,516 |
+
+So exactness costs nothing in decoding, and a factor of four in prefill.
+
+## The options
+
+| question | taken | not taken |
+| --- | --- | --- |
+| arithmetic | today's. A 12-bit input is two bytes, and integer tensor cores are exact | a new one for tensor cores' floats, whose rounding differs between GPUs |
+| what is shipped | PTX, 2.5 MB, a module for each format, compiled side by side and only if the model has it | one module: the prototype's 50 kernels took the driver 15 s. Machine code for each GPU needs the toolkit to build |
+| the driver | 18 functions through `libloading` | `cudarc`, which the prototype used: it panics where a symbol is missing, and we used only its raw calls |
+| the seam | `Device`, a trait of `model` that `gpu` implements | `model` calling `gpu`: every change of a kernel would rebuild every crate |
+| experts | routed on the GPU, with `libm`'s exponential written out there | routed on the host: a round trip for each block |
+| a NaN | stays in its row on the GPU, and the host spoils the later rows once for a whole call | a check after each block |
+| known answers | the CPU's, for a miniature of the model in its own formats, through every tiling | pinned digests: one for each family, format and mix |
+| a head that fails | the CPU keeps a copy, and takes over | ending the gateway, and all its sessions |
+| tests | an interpreter of PTX in Rust, which checks every access | the prototype's translation to C++: it needs a compiler at test time, and x86 assembly for its fibres |
+
+## Wrong guesses
+
+- Our comments said that lanes are added by halves. The last four go `(0 + 1) + (2 + 3)`, as the prototype found.
+- A test of a full GPU expected a long prompt to need more working memory. On a slow device the scheduler cuts prompts small, so it never did.
+  The test now fails an allocation of KV pages.
