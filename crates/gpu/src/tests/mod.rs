@@ -1,5 +1,9 @@
 //! The shipped PTX against the CPU, in the emulator. With `RELAY_TEST_GPU=1` the same tests run on a real GPU.
 
+mod spans;
+#[path = "../../../model/tests/checkpoints/tiny.rs"]
+mod tiny;
+
 use crate::block::{Block, Head};
 use crate::engine::{Engine, PASS_ROWS};
 use crate::kernels::Kernels;
