@@ -164,6 +164,8 @@ def speed(swarm):
     print(f"a peer serves after {time.monotonic() - start:.1f} s", *re.findall("compiling.*|offering.*", peer.log.read()), sep="\n    ")
     swarm.start_gateway()
     swarm.times(swarm.prompt(8), 8)
+    # A CPU would take many minutes over a 70B's longer answers.
+    is_checked = swarm.blocks < 80
 
     def account():
         for name, node, kind in [("blocks", peer, "span"), ("the peer's head", peer, "head"), ("the gateway's head", swarm.gateway, "head")]:
@@ -173,16 +175,16 @@ def speed(swarm):
                       f"the median has {statistics.median_low(rows)} rows, and takes {statistics.median(microseconds) / 1e3:.2f} ms")
 
     account()
-    times = swarm.times(swarm.prompt(96), 65, False)
+    times = swarm.times(swarm.prompt(96), 65, is_checked)
     print(f"one stream, from 96 to 160 positions: {(times[-1] - times[0]) / 64 * 1e3:.1f} ms a token, {times[-1] * 1e3:.0f} ms in all")
     account()
-    streams = swarm.at_once([(swarm.prompt(32), 192, False) for _ in range(32)])
+    streams = swarm.at_once([(swarm.prompt(32), 192, is_checked and index < 2) for index in range(32)])
     first, last = max(times[0] for times in streams), min(times[-1] for times in streams)
     between, end = sum(first < at <= last for times in streams for at in times), max(times[-1] for times in streams)
     print(f"32 streams, from 32 to 224 positions: {between / (last - first):.0f} tokens/s while all run,",
           f"{32 * 192 / end:.0f} with their prompts, {end * 1e3:.0f} ms in all")
     account()
-    print(f"a prompt of 2,000 tokens: the first token after {swarm.times(swarm.prompt(2000), 1, False)[0]:.2f} s")
+    print(f"a prompt of 2,000 tokens: the first token after {swarm.times(swarm.prompt(2000), 1, is_checked)[0]:.2f} s")
     account()
 
 
