@@ -32,6 +32,21 @@ So exactness costs nothing in decoding, and a factor of four in prefill.
 | a head that fails | the CPU keeps a copy, and takes over | ending the gateway, and all its sessions |
 | tests | an interpreter of PTX in Rust, which checks every access | the prototype's translation to C++: it needs a compiler at test time, and x86 assembly for its fibres |
 
+## What has not run on a GPU
+
+All of it but the prototype: none was to be had while this was written. So `cpu` is the default, and there are no figures for a whole model.
+The kernels have changed since the prototype, to take any shape, more formats and experts. NVIDIA's assembler (`ptxas` 12.9, for `sm_90`) accepts
+every module, and took 5.0 s of one busy core for all nine, of which a 70B's five took 2.9 s. That is a stand-in for the driver's compiling,
+and no measurement of it. It also shows that the prefill kernel of Q4_K spills 280 bytes of registers, where the prototype's spilt 28.
+
+These three commands are what is owed. If they pass, `auto` should become the default, in `crates/relay/src/device.rs`:
+
+```sh
+RELAY_TEST_GPU=1 cargo test -p relay-gpu
+scripts/check-gpu.py 8b failover sanitizer speed
+scripts/check-gpu.py 70b speed
+```
+
 ## Wrong guesses
 
 - Our comments said that lanes are added by halves. The last four go `(0 + 1) + (2 + 3)`, as the prototype found.
