@@ -91,6 +91,19 @@ def an_invitation_outlasts_a_restart_but_not_a_new_key_or_another_model(world):
     assert "may have been replaced" in fails(world.type(ben, f"status {invitation}"), 1)
 
 
+def a_founder_who_starts_again_is_back_among_friends_whom_it_cannot_dial(world):
+    ada, ben = world.internet.server(), world.internet.home(is_punchable=False)
+    found = lambda: world.type(ada, "serve --invite --model seeded:8 --span 4")
+    founder = found()
+    invitation = founder.latest("invitation")["invitation"]
+    world.type(ben, f"serve {invitation} --span 4")
+    founder.latest("complete")
+    founder.child.terminate()
+    founder.end()
+    found().latest("complete")
+    assert world.type(ben, f"generate --join {invitation} --max-tokens 3 Hello").end()["event"] == "done"
+
+
 def neighbours_find_a_swarm_with_no_address_and_join_only_when_told(world):
     ada, ben, cy = world.internet.neighbours(3)
     founder = world.type(ada, "serve --model seeded:8 --span 4 --listen 0.0.0.0:4001")
@@ -175,6 +188,7 @@ def by_nat_pmp(world):
 STORIES = [
     three_friends_go_from_an_invitation_to_an_agent_s_tool_call_while_one_is_killed,
     an_invitation_outlasts_a_restart_but_not_a_new_key_or_another_model,
+    a_founder_who_starts_again_is_back_among_friends_whom_it_cannot_dial,
     neighbours_find_a_swarm_with_no_address_and_join_only_when_told,
     a_node_on_loopback_sends_nothing_to_its_network,
     by_upnp,

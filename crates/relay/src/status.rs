@@ -146,7 +146,7 @@ impl Status {
                 let span = Span::new(block, block + run.len() as u16).to_string();
                 write!(f, "  {span:<9} {holders:>7} {free_positions:>15}")?;
                 if holders == 0 {
-                    write!(f, "  host them with `relay serve --blocks {span}`")?;
+                    write!(f, "  host them with `relay serve --blocks {span} --join …`")?;
                 }
                 writeln!(f)?;
             }

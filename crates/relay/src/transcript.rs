@@ -243,9 +243,11 @@ impl Transcript {
     fn on_stall(&mut self, stall: Stall) -> io::Result<()> {
         let (reason, blocks, advice) = match stall {
             Stall::Repairing => ("repairing", None, "repairing the chain".to_owned()),
-            Stall::NoHolder(span) => {
-                ("no_holder", Some(span), format!("waiting for someone to run `relay serve --blocks {span}`"))
-            }
+            Stall::NoHolder(span) => (
+                "no_holder",
+                Some(span),
+                format!("waiting for someone to run `relay serve --blocks {span} --join …`"),
+            ),
             Stall::Capacity(span) => ("capacity", Some(span), format!("waiting for room in blocks {span}")),
         };
         self.output.event(&Event::Stalled { reason, blocks: blocks.map(ends) })?;

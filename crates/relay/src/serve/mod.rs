@@ -80,7 +80,7 @@ pub struct Args {
     blocks: Option<Span>,
     #[command(flatten)]
     capacity: Capacity,
-    /// Keep this peer's identity, swarm, model and weights here, to come back with [default: a new identity at each start]
+    /// Keep this peer's identity, swarm, model and weights here, to come back with [default: a new identity at each start; ~/.cache/relay for a founder with --invite]
     #[arg(long, env = "RELAY_DATA", value_name = "DIR")]
     data: Option<PathBuf>,
     /// How often to say what it contributes
@@ -101,7 +101,7 @@ enum Priority {
     Normal,
 }
 
-pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
+pub async fn run(mut args: Args, output: Output) -> anyhow::Result<()> {
     if args.die_with_parent {
         thread::spawn(|| {
             let _ = io::copy(&mut io::stdin(), &mut io::sink());
@@ -110,8 +110,12 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     }
     let metrics = args.metrics.map(relay_gateway::listen).transpose();
     let metrics = metrics.context("cannot serve metrics there; choose another place with --metrics")?;
-    let data = args.data.as_deref().map(Data::lock).transpose()?;
+    let mut data = args.data.as_deref().map(Data::lock).transpose()?;
     let mut swarm = args.swarm.resolve(output).await?;
+    // Members call their founder by its identity. With a new one it would come back to a swarm of its own.
+    if args.invite && data.is_none() && !swarm.is_named() && swarm.has_named_model() {
+        (data, args.data) = Data::lock(&flags::cache_dir()).ok().map(|it| (it, flags::cache_dir())).unzip();
+    }
     let mut memory = match &args.data {
         Some(dir) => Memory::binding(dir.clone()),
         None if args.die_with_parent => Memory::default(),
@@ -153,6 +157,12 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
         let key = if node.key.is_some() { " --swarm-key FILE" } else { "" };
         output.note(format_args!("In a swarm that runs {model}. Others can join it, or use it:"));
         output.note(format_args!("  relay serve --join {address}{key}\n  relay chat --join {address}{key}"));
+    }
+    if !swarm.is_named() && !swarm.has_named_model() && !memory.is_binding() {
+        output.note(
+            "this is a new swarm, whose test model writes no prose; \
+             give an invitation or --join to be part of another, or --model to found one that talks",
+        );
     }
     door::tell_reach(&peer, is_probed, output);
     offer.tell(output)?;

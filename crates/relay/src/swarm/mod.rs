@@ -56,6 +56,10 @@ impl Swarm {
         !self.join.is_empty()
     }
 
+    pub fn has_named_model(&self) -> bool {
+        self.model.is_some()
+    }
+
     /// What this machine remembers of the first node at `--join`, so that the same command works once it is gone.
     pub fn cached_memory(&self) -> Memory {
         let Some(first) = self.join.first() else { return Memory::default() };
