@@ -2,7 +2,8 @@
 # Codex, with your arguments. To keep these settings, put them in ~/.codex/config.toml.
 set -eu
 gateway=${GATEWAY:-http://127.0.0.1:8080}
-model=$(curl --silent "$gateway/v1/models" | python3 -c 'import json, sys; print(json.load(sys.stdin)["data"][0]["id"])')
+models=$(curl --silent --show-error --fail "$gateway/v1/models")
+model=$(printf %s "$models" | python3 -c 'import json, sys; print(json.load(sys.stdin)["data"][0]["id"])')
 
 exec codex --model "$model" -c model_provider=relay \
     -c "model_providers.relay={name='Relay Chain', base_url='$gateway/v1', stream_idle_timeout_ms=3600000}" "$@"

@@ -2,7 +2,8 @@
 # OpenCode, with your arguments. To keep these settings, put them in opencode.json.
 set -eu
 gateway=${GATEWAY:-http://127.0.0.1:8080}
-model=$(curl --silent "$gateway/v1/models" | python3 -c 'import json, sys; print(json.load(sys.stdin)["data"][0]["id"])')
+models=$(curl --silent --show-error --fail "$gateway/v1/models")
+model=$(printf %s "$models" | python3 -c 'import json, sys; print(json.load(sys.stdin)["data"][0]["id"])')
 
 export OPENCODE_CONFIG_CONTENT=$(cat <<END
 {"model": "relay/$model",
