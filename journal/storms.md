@@ -30,3 +30,5 @@ Broken promises in `shared-cores.toml`, by `relay lab run scenarios/shared-cores
   when it owes an answer that would usually have come.
 - The suspects of a cut were taken to include peers whose connections were reset. A reset shows a live path, and a crash of neighbours then kept sessions from the holders that were left.
 - With the timer gone, a verified session that lacked a witness flapped between `capacity` and `repairing`: 42 of 4,000 fuzzer seeds failed. A lack of witnesses now counts as a shortage.
+- A lack of proof was taken for a hole whenever the client had been free to ask. In the main job a newcomer that one rig after another refused had no proof either, and was told `no_holder`. Some holder must now have missed a question.
+- A verified session that lacked a witness did not keep newcomers out, since it lacks a peer and not room. But when a holder came, a newcomer got it first.

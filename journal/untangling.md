@@ -1,0 +1,30 @@
+# Parts and glue in the client and the server
+
+**Decision.** A session, a pipeline, a replica and the server are each split into *parts*, which own their state, take values and return decisions, and
+a few files of *glue*, which call the parts in order and send the messages. No history changed.
+
+## The problem
+
+`Pipeline` was one file of 1,051 lines whose state was seven booleans, `client/` had an import cycle, and the rule that only shown peers influence a token
+was spread over four files. None of it could be tested without a swarm.
+
+## What was done
+
+| was | parts | glue |
+| --- | --- | --- |
+| `client/pipeline/mod.rs` | `route_state`, `replan`, `poll`, `ring`, `standbys`, `saved_inputs`, `wiring`, `forecast` | `mod`, `events`, `reconcile` |
+| `client/session.rs` | `stream`, `pace`, `notices`, `stall`, `first_token` | `mod`, `waiting` |
+| `client/replica.rs` | `exchange`, `delay`, `feeder`, and `client/provenance` | `mod` |
+| `server/mod.rs`, `server/replica.rs` | `table`, `lease`, `load`, `reputation` | `mod`, `intake`, `replica/` |
+
+`scripts/same-histories` found all 403 histories the same across the two commits that split them. Clippy now holds the crate's functions to 60 lines.
+
+## Options
+
+- **Only a `mod.rs` sends messages.** That was the plan. A pipeline's glue alone is 1,000 lines, so it would have been the old file again. The glue is split by direction instead: what happens, and what is done about it.
+- **Parts return lists of messages.** That would free `pipeline/replicas.rs` and `server/replica/` of the outbox too. It was not tried: the order of messages is part of every history, and a list costs an allocation for each step.
+
+## What is left
+
+`replan`, `standbys`, `saved_inputs` and `wiring` still read the client's `Shared`, so only their pure functions have unit tests, and `server/table.rs` has none.
+The mechanisms that seemed to earn nothing at dc66259 have not been measured again, and all but two are still there.
