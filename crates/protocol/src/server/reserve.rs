@@ -2,12 +2,12 @@
 //! time. It is a pure function of the holders' adverts, and each holder keeps the same share.
 //!
 //! The holders that would be left need the KV cache for the lost one's sessions. They also need the links and the compute to replay
-//! those that have no standby, and there are more of those the fuller the swarm is.
+//! those that have no standby, and there are more of those the fuller the swarm is. Holders in other regions count, since a repair may go there.
 
 use crate::limits::LONGEST_REPAIR;
 use crate::spec::STANDBYS_FILL;
 use crate::time::to_ms;
-use crate::{Advert, Coordinates, Span};
+use crate::{Advert, Span};
 
 /// Even a sole holder keeps this much, for forecasts that turn out wrong.
 pub(super) const LEAST_RESERVE: f32 = 0.04;
@@ -19,16 +19,9 @@ const USABLE_RATE: f32 = 0.5;
 
 /// The share of its KV cache that `own` keeps free. The `holders` of its blocks include itself.
 pub(super) fn reserve_share(own: &Advert, holders: &[&Advert], position_bytes: u32) -> f32 {
-    let is_near = |other: &Advert| {
-        own.coordinates
-            .zip(other.coordinates)
-            .is_none_or(|(a, b): (Coordinates, _)| a.apart(&b) < a.height + b.height)
-    };
     let for_block = |block| {
         let all: Vec<&Advert> = holders.iter().copied().filter(|it| it.span.contains(block)).collect();
-        // Sessions are repaired in their own region if it has another holder.
-        let near: Vec<&Advert> = all.iter().copied().filter(|it| is_near(it)).collect();
-        for_cache(&all).max(for_replays(if near.len() > 1 { &near } else { &all }, position_bytes))
+        for_cache(&all).max(for_replays(&all, position_bytes))
     };
     own.span.blocks().map(for_block).fold(LEAST_RESERVE, f32::max)
 }
