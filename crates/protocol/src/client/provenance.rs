@@ -47,9 +47,9 @@ impl Provenance {
         self.feeder.is_some_and(|feeder| !(is_idle && exists(feeder)) && source != Some(feeder))
     }
 
-    /// It has been told to read a new source.
+    /// It has been told to read a new source. That never frees it of a feeder whose rows it has.
     pub fn on_rewired(&mut self, source: u32, of_source: Provenance) {
-        self.feeder = (!of_source.was_shown()).then_some(source);
+        self.feeder = self.feeder.or((!of_source.was_shown()).then_some(source));
     }
 
     /// Ties it to a source that, though the user has seen it, passes on the rows of one that they have not. True if that is new.
@@ -68,11 +68,6 @@ impl Provenance {
         }
     }
 
-    /// Its peer has opened it with so many rows of its parent.
-    pub fn on_opened(&mut self, rows: u32) {
-        self.trusted_rows = self.trusted_rows.min(rows);
-    }
-
     /// A token has come through it, from so many rows.
     pub fn on_token(&mut self, rows: u32) {
         self.trusted_rows = rows;
@@ -88,14 +83,15 @@ impl Provenance {
         self.shown = Shown::From(position);
     }
 
-    /// That of a child with its first `rows`. A child has its parent's rows, so it stays tied to whoever fed those.
-    pub fn of_child(self, rows: u32) -> Provenance {
-        Provenance { trusted_rows: self.trusted_rows.min(rows), ..self }
+    /// That of a child. It has its parent's rows, so it stays tied to whoever fed those. None are trusted until its peer has said
+    /// how many it has, since the parent may have been evicted.
+    pub fn of_child(self) -> Provenance {
+        Provenance { trusted_rows: 0, ..self }
     }
 
     /// That of a child with only its trusted rows.
     pub fn cut_back(self) -> Provenance {
-        Provenance { feeder: None, ..self }
+        Provenance { feeder: None, ..self.of_child() }
     }
 
     /// Follows a feeder that has been replaced by its `child`.
@@ -126,7 +122,15 @@ mod tests {
         let replica = fed_by_a_standby();
         let is_orphan = |source| replica.is_orphan(source, false, |_| true);
         assert_eq!([Some(FEEDER), Some(2), None].map(is_orphan), [false, true, true]);
-        assert_eq!((replica.cut_back().trusted_rows(), replica.cut_back().is_clean()), (100, true));
+        assert_eq!((replica.trusted_rows(), replica.cut_back().is_clean()), (100, true));
+    }
+
+    #[test]
+    fn a_new_source_does_not_launder_the_old_one_s_rows() {
+        let mut replica = fed_by_a_standby();
+        replica.on_rewired(2, SHOWN);
+        replica.on_received(400);
+        assert!(replica.is_orphan(Some(2), false, |_| true) && replica.trusted_rows() == 100);
     }
 
     #[test]
@@ -154,9 +158,9 @@ mod tests {
 
     #[test]
     fn a_child_stays_tied_to_its_feeder_s_child() {
-        let mut child = fed_by_a_standby().of_child(250);
+        let mut child = fed_by_a_standby().of_child();
         child.rename_feeder(|epoch| Some(epoch + 10));
         assert!(!child.is_orphan(Some(FEEDER + 10), false, |_| true) && !child.is_clean());
-        assert_eq!(child.trusted_rows(), 100);
+        assert_eq!(child.trusted_rows(), 0);
     }
 }

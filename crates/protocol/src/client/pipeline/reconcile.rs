@@ -61,6 +61,10 @@ impl Pipeline {
         }
         if self.is_target_ready(shared, progress.length()) {
             self.switch(now, shared, progress);
+            // The feeders of the hops that have left are idle now, so their readers are about to be rewired too.
+            if self.replicas.cut_back_orphans(now, shared) {
+                self.replan_by(now + SOONEST_REPLAN);
+            }
         }
         let is_unsettled = self.state.is_repairing() || self.replicas.expected_back(now, shared).is_some();
         if self.standbys.due().is_some_and(|at| at <= now) && !is_unsettled {

@@ -279,7 +279,6 @@ impl Replica {
         self.provenance.on_received(status.received);
         if self.phase == Phase::Opening {
             self.reused = status.computed;
-            self.provenance.on_opened(status.computed);
         }
         let lacks_fed_rows = status.received < sent.fed;
         let has_lost_rows = reply == Reply::Answer && lacks_fed_rows;
