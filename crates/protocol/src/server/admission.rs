@@ -5,6 +5,8 @@
 
 use std::time::Duration;
 
+use relay_model::PAGE_POSITIONS;
+
 use super::grant::Growth;
 use super::kv_store::{Ignore, KvStore};
 use super::reserve::LEAST_RESERVE;
@@ -76,8 +78,10 @@ impl Admission {
             false => self.reserve(),
         };
         let growth = Growth::from(demand);
+        // A claim of a row or two takes a whole page, and so would be a cheap way to push a stalled session out.
+        let may_displace = is_repair && demand.expected_length > PAGE_POSITIONS;
         let full_blocks = |unstarted| {
-            let ignore = Ignore { stalled_below: if is_repair { demand.rank } else { 0 }, unstarted };
+            let ignore = Ignore { stalled_below: if may_displace { demand.rank } else { 0 }, unstarted };
             // Alone, a session leaves nobody short, so it may take the reserve too.
             let kept = |peak| if !is_repair && peak <= store.charge(growth.end).into() { 0 } else { kept };
             let peaks = span.blocks().zip(store.forecast(span, Some(growth), ignore));

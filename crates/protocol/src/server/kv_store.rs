@@ -232,10 +232,10 @@ impl<K: Copy + Ord + Hash> KvStore<K> {
         if full_block.is_none() && !has_too_many_rows && self.entries.len() <= MOST_REPLICAS {
             return None;
         }
-        // When only the table is full, replicas that hold next to nothing are no loss.
+        // Replicas that hold next to nothing are no loss, when only the table is full or when they have stopped.
         let is_large = |entry: &Entry| {
-            full_block.is_some()
-                || has_too_many_rows
+            let lacks_memory = full_block.is_some() || has_too_many_rows;
+            lacks_memory && !matches!(entry.standing, Standing::Stalled { .. })
                 || entry.positions.max(entry.saved_rows) > PAGE_POSITIONS
         };
         let order =
@@ -293,7 +293,9 @@ impl<K: Copy + Ord + Hash> KvStore<K> {
             let mut saved_rows = 0;
             for tenant in tenants.iter().filter(|it| it.left.is_none_or(|left| left >= from)) {
                 let length = tenant.length + tenant.left.unwrap_or(0).min((to as f32 * tenant.speed) as u32);
-                let (positions, shared) = (self.charge(length), tenant.span.intersect(span));
+                // A stalled replica reserves no more than it holds, or one row would keep a whole page from others.
+                let positions = if tenant.left.is_some() { self.charge(length) } else { length };
+                let shared = tenant.span.intersect(span);
                 saved_rows += u64::from(length);
                 if !shared.is_empty() {
                     steps[usize::from(shared.start - span.start)] += i64::from(positions);

@@ -128,9 +128,9 @@ fn a_newcomer_that_understates_its_length_does_not_displace_a_stalled_session() 
 
 #[test]
 fn a_table_that_is_full_of_tiny_idle_replicas_has_room_for_a_newcomer_and_keeps_a_stalled_session() {
-    for is_closed in [true, false] {
-        // Each takes a whole page.
-        let mut bench = Bench::sized(PEER, BLOCKS, 1.0, 64 * CACHE);
+    // Each takes a whole page, so in the smaller KV cache it is the pages that run out.
+    for (is_closed, cache) in [(true, CACHE), (false, CACHE), (true, 64 * CACHE), (false, 64 * CACHE)] {
+        let mut bench = Bench::sized(PEER, BLOCKS, 1.0, cache);
         let stalled = bench.open_growing(OWNER, 500, 500, NEWCOMER).unwrap();
         for nth in 0..9000 {
             // Half of them use one block and half another, so that the table fills before the KV cache does.
