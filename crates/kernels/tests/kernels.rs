@@ -99,7 +99,9 @@ fn no_format_takes_much_more_memory_than_its_file() {
     for format in Format::ALL {
         for inputs in [256, 576, 2880, 8192] {
             let Some(stored) = format.row_bytes(inputs) else { continue };
-            assert!(format.packed_bytes(inputs) * 1000 <= stored * 1031, "{format:?}");
+            // Padding weighs most where a weight has the fewest bits.
+            let most_permille = if format == Format::IQ2_XXS { 1031 } else { 1030 };
+            assert!(format.packed_bytes(inputs) * 1000 <= stored * most_permille, "{format:?}");
         }
     }
 }

@@ -82,8 +82,32 @@ fn each_holder_that_a_stalled_client_hears_of_costs_it_at_most_one_question() {
             _ => {}
         }
     }
-    asked.sort();
-    assert!(asked.len() == 1 && asked.windows(2).all(|pair| pair[0] != pair[1]), "{asked:?}");
+    assert_eq!(asked.len(), 1, "{asked:?}");
+}
+
+#[test]
+fn a_stalled_client_finds_the_one_live_holder_among_forty_that_it_hears_of() {
+    for live in [10, 30, 49].map(node) {
+        let mut swarm = Swarm::new(vec![Bench::new(), Bench::of(live)]);
+        swarm.ask(1, 100);
+        swarm.run_for_tokens(1);
+        let silent_since = swarm.now;
+        while swarm.now - silent_since < Duration::from_secs(4) {
+            swarm.next();
+        }
+        (10..50).for_each(|holder| swarm.gossip([Bench::of(node(holder)).peer.advert().clone()]));
+        let heard = swarm.now;
+        loop {
+            assert!(swarm.now - heard < Duration::from_secs(10), "{live:?} was not found in time");
+            match swarm.next() {
+                Seen::Message(envelope) if envelope.from == live || envelope.to == live => {
+                    swarm.deliver(envelope)
+                }
+                Seen::Event(SessionEvent::Resumed) => break,
+                _ => {}
+            }
+        }
+    }
 }
 
 /// A peer that looks the best stops sending rows, from the start or after some tokens, and has its statuses changed or

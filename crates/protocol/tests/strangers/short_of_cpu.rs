@@ -87,8 +87,9 @@ fn a_ring_runs_only_a_window_ahead_of_a_client_that_stops_reading() {
     assert!((16..=32).contains(&(computed - sent)), "{computed} computed, {sent} sent");
 }
 
-/// How far a ring runs ahead of its twentieth token, if from the first on its client handles all input so `late`.
-fn lead(late: Duration) -> u32 {
+/// How far a ring runs ahead of its twentieth token, if from the first on its client handles all input so `late`. Unless it
+/// `has_head_start`, its peer hears of the ring only then, and has no lead from before the client was late.
+fn lead(late: Duration, has_head_start: bool) -> u32 {
     let mut swarm = Swarm::new(vec![Bench::holding(PEER, Span::new(0, 8))]);
     swarm.latency = Duration::from_millis(10);
     swarm.ask(1, 1000);
@@ -97,10 +98,9 @@ fn lead(late: Duration) -> u32 {
         swarm.lag = if delivered > 0 { late } else { Duration::ZERO };
         match swarm.next() {
             Seen::Message(mut envelope) => {
-                // The peer is not told of the ring yet, so that it has no lead from before the client was late.
                 if let Message::Spec(spec) = &mut envelope.message {
                     latest = Some(spec.clone());
-                    spec.sampler = None;
+                    spec.sampler.take_if(|_| !has_head_start);
                 }
                 if envelope.to == CLIENT && !swarm.lag.is_zero() {
                     swarm.now = swarm.now.max(swarm.client.poll_timeout().unwrap()) + swarm.lag;
@@ -128,8 +128,9 @@ fn lead(late: Duration) -> u32 {
 
 #[test]
 fn a_ring_does_not_run_ahead_of_a_client_that_cannot_follow() {
-    assert!(lead(Duration::ZERO) >= 16);
-    assert_eq!(lead(Duration::from_millis(30)), 0);
+    assert!(lead(Duration::ZERO, false) >= 16);
+    assert_eq!(lead(Duration::from_millis(30), false), 0);
+    assert!(lead(Duration::from_millis(30), true) <= 14, "the lead that it had is used up, and not renewed");
 }
 
 /// How many questions a client asks of a peer that is silent for a minute, if after five tokens it always wakes so `late`.
@@ -230,7 +231,7 @@ fn dials(late: Duration) -> usize {
 fn a_search_widens_only_while_its_client_keeps_up() {
     let [on_time, late] = [0, 50].map(Duration::from_millis).map(dials);
     assert!(
-        on_time > 3 * 16 && (1..=3 * 16).contains(&late) && 3 * late < on_time,
+        on_time >= 9 * 16 && (1..=3 * 16).contains(&late) && 3 * late < on_time,
         "{late} against {on_time}"
     );
 }
