@@ -133,7 +133,10 @@ impl Family {
             }
         }
         let parts = AnswerReader::new(format.clone()).read_whole(&self.model, &tokens);
-        assert_eq!(AnswerReader::new(format).read_at_once(&answer.replace("<|stray|>", "")), parts);
+        let text = answer.replace("<|stray|>", "");
+        for size in 1..=text.len() {
+            assert_eq!(AnswerReader::new(format.clone()).read_in_chunks(&text, size), parts, "{size}");
+        }
         Some(parsed(parts))
     }
 
@@ -205,6 +208,14 @@ fn called(thoughts: &str, text: &str, calls: &[(&str, Value)]) -> Option<Read> {
 
 fn oslo() -> (&'static str, Value) {
     ("f", json!({"city": "Oslo"}))
+}
+
+#[test]
+fn braces_in_strings_and_nested_objects_end_no_call() {
+    let arguments = json!({"a": {"b": "é}\"}\\"}});
+    let request = with_tools(json!({"properties": {"a": {"type": "object"}}}));
+    let answer = format!("<tool_call>\n{{\"name\": \"f\", \"arguments\": {arguments}}}\n</tool_call>");
+    assert_eq!(qwen3().read(&request, &answer), called("", "", &[("f", arguments)]));
 }
 
 #[test]

@@ -95,10 +95,11 @@ impl AnswerReader {
         whole
     }
 
-    /// As if all of an answer were one token.
+    /// As if each token of an answer had `size` letters.
     #[cfg(test)]
-    pub(crate) fn read_at_once(mut self, text: &str) -> Parts {
-        let mut whole = self.read(text);
+    pub(crate) fn read_in_chunks(mut self, text: &str, size: usize) -> Parts {
+        let (mut whole, letters) = (Parts::default(), Vec::from_iter(text.chars()));
+        letters.chunks(size).for_each(|chunk| whole.append(self.read(&String::from_iter(chunk))));
         whole.append(self.finish());
         whole
     }
