@@ -268,14 +268,14 @@ pub enum GenerateError {
         retry_after: Duration,
     },
     /// Some blocks are nowhere.
-    #[error("no peer holds blocks {missing}; host them with `relay serve --blocks {missing}`")]
+    #[error("no peer holds blocks {missing}; host them with `relay serve --blocks {missing} --join …`")]
     NoHolder {
         /// Which.
         missing: Span,
     },
     /// Some blocks have too few holders for a second opinion.
     #[error(
-        "verifying needs one more holder of blocks {blocks}; host them with `relay serve --blocks {blocks}`"
+        "verifying needs one more holder of blocks {blocks}; host them with `relay serve --blocks {blocks} --join …`"
     )]
     NoWitness {
         /// Which.
