@@ -110,6 +110,27 @@ fn a_stalled_client_finds_the_one_live_holder_among_forty_that_it_hears_of() {
     }
 }
 
+#[test]
+fn a_stalled_client_comes_round_to_each_of_thirty_suspects() {
+    for back in [10, 25, 39].map(node) {
+        let mut swarm = Swarm::new(vec![Bench::new(), Bench::of(back)]);
+        swarm.ask(1, 100);
+        swarm.run_for_tokens(1);
+        swarm.gossip((10..40).map(|holder| Bench::of(node(holder)).peer.advert().clone()));
+        let returns = swarm.now + Duration::from_secs(30);
+        loop {
+            assert!(swarm.now < returns + Duration::from_secs(10), "{back:?} was not found in time");
+            match swarm.next() {
+                Seen::Message(it) if swarm.now >= returns && (it.from == back || it.to == back) => {
+                    swarm.deliver(it)
+                }
+                Seen::Event(SessionEvent::Resumed) => break,
+                _ => {}
+            }
+        }
+    }
+}
+
 /// A peer that looks the best stops sending rows, from the start or after some tokens, and has its statuses changed or
 /// dropped by `lie`. Its blocks have a slower holder too, so no token may take longer than the 10 s that are promised.
 fn is_left(lie: impl FnMut(Status) -> Option<Message>) {

@@ -153,6 +153,16 @@ impl Coverage {
     }
 }
 
+/// A silent peer's place in the line for probes. The budget may not reach them all in one period, so they take turns. Those that the
+/// swarm does not report down go first, as one that has come back is among them.
+pub(super) fn probe_turn(
+    membership: &Membership,
+    detector: &FailureDetector,
+    id: NodeId,
+) -> impl Ord + use<> {
+    (membership.is_reported_down(id), detector.last_asked(id))
+}
+
 impl View<'_> {
     /// Picks a peer that is present for each of `blocks`. Returns those that need a ping, and the blocks that have none.
     fn witnesses(&self, now: Time, presences: &Presences, blocks: Span) -> (Vec<Arc<Advert>>, Vec<Span>) {
@@ -186,7 +196,9 @@ impl View<'_> {
                 Answer::Likely => (false, u32::from(!self.detector.is_connected(now, id))),
                 _ => (!self.detector.wants_probe(now, id), UNLIKELY),
             };
-            (holder.answer == Answer::Missed, is_resting, round_trips * self.membership.round_trip(id), id)
+            let turn =
+                (holder.answer == Answer::Missed).then(|| probe_turn(self.membership, self.detector, id));
+            (turn.is_some(), is_resting, turn, round_trips * self.membership.round_trip(id), id)
         });
         holders
     }

@@ -225,9 +225,7 @@ impl Pipeline {
         let asked = replica.exchange.asked_at(status.serial);
         shared.on_answer(now, replica.peer(), asked);
         if let Some(asked) = asked {
-            let advertised = shared.discovery.membership().advert(replica.peer()).map(|advert| advert.span);
-            let span = advertised.filter(|span| span.covers(replica.span)).unwrap_or(replica.span);
-            shared.coverage.presences.on_answer(now, replica.peer(), span, asked);
+            shared.on_serving(now, replica.peer(), replica.span, asked);
         }
         // A tap's outputs are bulk, which may take any time.
         let is_awaited =
@@ -276,7 +274,7 @@ impl Pipeline {
         shared.on_answer(now, replica.peer(), None);
         // A refusal for lack of room shows a holder as well as a grant does.
         if let (Refusal::Full(_) | Refusal::Backlogged, Some(asked)) = (reason, replica.opened_at()) {
-            shared.coverage.presences.on_answer(now, replica.peer(), replica.span, asked);
+            shared.on_serving(now, replica.peer(), replica.span, asked);
         }
         let is_awaited = replica.is_active() && (self.state.is_broken() || replica.purpose == Purpose::Route);
         let rest = if is_awaited { RETRY_AFTER.mul_f32(shared.rng.random_range(1.0..2.0)) } else { REVIEW };
