@@ -82,6 +82,7 @@ activation log, an *order* a replica's spec, and an *exam* a known-answer test.
 | [path](path.md) | a ring of peers, rather than a relay or a star through the client |
 | [bursts](bursts.md) | peers refuse catching up that would wait, and repairs spread by the size of their herd |
 | [levers](levers.md) | what each lever of pace is worth, and how it holds in other worlds |
+| [interruptions](interruptions.md) | a batch stops between two blocks when a step has come: late steps catch up, and standbys fill idle time |
 | [pace](pace.md) | sessions that are behind the swarm's usual pace get the fast peers' room |
 | [recovery](recovery.md) | cold, striped, staged, primed or twin; where each scenario of faults stands |
 | [herds](herds.md) | primed standbys on idle peers, alarms, a second replay, and going back |

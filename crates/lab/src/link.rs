@@ -34,6 +34,12 @@ impl Resource {
         self.free_at
     }
 
+    /// Ends its last piece of work so much sooner.
+    pub fn shorten(&mut self, by: Nanos) {
+        self.free_at -= by;
+        self.booked -= by;
+    }
+
     /// For how long it has been in use by `now`.
     pub fn used(&self, now: Nanos) -> Nanos {
         self.booked.saturating_sub(self.free_at.saturating_sub(now))

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 
@@ -33,6 +34,10 @@ pub struct Compute {
     stage: Stage,
     /// A batch takes at least this long.
     emulated: Cost,
+    /// The blocks that a batch on another thread passes between two looks at `is_interrupted`.
+    pub stride: u16,
+    /// Whether the batch that has yet to be answered is to end early.
+    is_interrupted: Arc<AtomicBool>,
     /// What one position takes in one block, by recent work.
     unit_time: Duration,
     edge: Option<Arc<dyn Edge>>,
@@ -47,6 +52,7 @@ enum Stage {
     /// Done, but not to be shown before `due`.
     Held {
         computed: Computed,
+        began: Instant,
         due: Instant,
     },
 }
@@ -78,6 +84,8 @@ impl Compute {
             worker,
             stage: Stage::Idle,
             emulated,
+            stride: 1,
+            is_interrupted: Arc::default(),
             unit_time: INLINE,
             edge,
             alarm,
@@ -86,6 +94,11 @@ impl Compute {
 
     pub fn push(&mut self, work: Work) {
         self.queue.push_back(work);
+    }
+
+    /// Has the batch end early. It takes effect when this is next polled.
+    pub fn interrupt(&self) {
+        self.is_interrupted.store(true, Ordering::Relaxed);
     }
 
     pub fn poll(&mut self, cx: &mut Context<'_>) -> Poll<Result<Computed, NetError>> {
@@ -111,6 +124,16 @@ impl Compute {
                     // The runtime is shutting down, and takes this task with it.
                     Err(_) => return Poll::Pending,
                 },
+                Stage::Held { computed: Computed::Batch(jobs), began, due }
+                    if self.is_interrupted.swap(false, Ordering::Relaxed) =>
+                {
+                    // The real work is ahead of the emulated. The jobs keep it, so that it is not done twice.
+                    let (elapsed, edge) = (began.elapsed(), self.edge.as_ref());
+                    let nominal = self.emulated.stop(jobs, elapsed);
+                    let stop = edge.map_or(nominal, |edge| edge.stop(jobs, elapsed, nominal));
+                    jobs.iter_mut().for_each(|job| job.stop_at(stop.block));
+                    *due = *began + stop.after;
+                }
                 Stage::Held { due, .. } if Instant::now() < *due => {
                     self.alarm.set(Some(*due), cx.waker());
                     return Poll::Pending;
@@ -124,7 +147,7 @@ impl Compute {
         let mut worker = self.worker.take().expect("an idle stage has the worker");
         let (units, delay) = match &work {
             Work::Batch(jobs) => {
-                let units = jobs.iter().map(|job| job.positions * u32::from(job.span.len())).sum();
+                let units = jobs.iter().map(|job| job.positions * u32::from(job.uncomputed().len())).sum();
                 (units, self.emulated.of_batch(jobs))
             }
             Work::Sample { .. } => (1, Duration::ZERO),
@@ -134,13 +157,19 @@ impl Compute {
         let inline = !matches!(work, Work::Load(_)) && self.unit_time * units < INLINE;
         let began = Instant::now();
         let mut samples = if inline { Vec::new() } else { self.samples_beside(&work) };
+        // Nothing can interrupt work on this thread.
+        let (stride, flag) = (if inline { u16::MAX } else { self.stride }, self.is_interrupted.clone());
         let run = move || {
             let running = Instant::now();
-            let (result, answers) = if samples.is_empty() {
-                (worker.run(work), Vec::new())
-            } else {
-                samples.insert(0, work);
-                (Ok(None), worker.sample_together(&samples))
+            let (result, answers) = match work {
+                Work::Batch(jobs) => {
+                    (worker.run_batch(jobs, stride, || flag.load(Ordering::Relaxed)).map(Some), Vec::new())
+                }
+                work if samples.is_empty() => (worker.run(work), Vec::new()),
+                work => {
+                    samples.insert(0, work);
+                    (Ok(None), worker.sample_together(&samples))
+                }
             };
             Outcome { worker, result, answers, began, delay, unit_time: running.elapsed().checked_div(units) }
         };
@@ -167,20 +196,18 @@ impl Compute {
         self.unit_time = outcome.unit_time.map_or(self.unit_time, |took| took.min(2 * self.unit_time));
         self.stage = Stage::Idle;
         self.answers.extend(outcome.answers);
-        if let Some(mut computed) = outcome.result? {
-            if let (Computed::Batch(jobs), Some(edge)) = (&mut computed, &self.edge) {
-                edge.batch(jobs);
-            }
-            self.stage = Stage::Held { computed, due: outcome.began + outcome.delay };
+        if let Some(computed) = outcome.result? {
+            self.stage = Stage::Held { computed, began: outcome.began, due: outcome.began + outcome.delay };
         }
         Ok(())
     }
 
     fn release(&mut self) -> Computed {
-        let Stage::Held { computed, due } = std::mem::replace(&mut self.stage, Stage::Idle) else {
+        let Stage::Held { mut computed, due, .. } = std::mem::replace(&mut self.stage, Stage::Idle) else {
             unreachable!("only held work is released");
         };
-        if let (Computed::Batch(_), Some(edge)) = (&computed, &self.edge) {
+        if let (Computed::Batch(jobs), Some(edge)) = (&mut computed, &self.edge) {
+            edge.batch(jobs);
             edge.batch_ended(due);
         }
         computed
@@ -190,10 +217,43 @@ impl Compute {
 #[cfg(test)]
 mod tests {
     use relay_model::{History, Sampling};
-    use relay_protocol::SessionId;
+    use relay_protocol::{Floats, Job, SessionId, Slot};
 
     use super::*;
     use crate::timer::Timer;
+
+    /// The blocks that a batch through four has passed, if it is interrupted as soon as it has begun.
+    async fn passed_when_interrupted(emulated: Cost, unit_time: Duration) -> Span {
+        let (model, timer) =
+            (Arc::new(Model::open(&"seeded:4".parse().unwrap()).unwrap()), Timer::start().unwrap());
+        let (mut compute, span) = (Compute::new(model, None, emulated, None, timer.alarm()), Span::new(0, 4));
+        compute.push(Work::Load(span));
+        let mut passes = Vec::new();
+        for slot in [0, 1] {
+            compute.push(Work::Batch(vec![Job::new(Slot(slot), span, 0, 1, Floats::from_slice(&[3.0]))]));
+        }
+        compute.interrupt();
+        while passes.len() < 2 {
+            compute.unit_time = unit_time;
+            if let Computed::Batch(jobs) = std::future::poll_fn(|cx| compute.poll(cx)).await.unwrap() {
+                passes.push(jobs[0].pass);
+                compute.emulated = Cost::default();
+            }
+        }
+        assert_eq!(passes[1], span, "an interruption holds for one batch");
+        passes[0]
+    }
+
+    #[tokio::test]
+    async fn real_work_on_another_thread_is_interrupted_after_a_block() {
+        assert_eq!(passed_when_interrupted(Cost::default(), INLINE).await, Span::new(0, 1));
+    }
+
+    #[tokio::test]
+    async fn emulated_work_is_interrupted_in_the_block_that_its_clock_has_come_to() {
+        let emulated = Cost { step_ms: 1000.0, ..Cost::default() };
+        assert_eq!(passed_when_interrupted(emulated, Duration::ZERO).await, Span::new(0, 1));
+    }
 
     #[tokio::test]
     async fn waiting_samples_are_drawn_together_and_each_gets_its_own_answer() {

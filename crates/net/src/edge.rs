@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use futures::future::BoxFuture;
 /// One ordered byte stream within a connection.
 pub use libp2p::core::muxing::SubstreamBox as Substream;
-use relay_protocol::{Job, Message, Work};
+use relay_protocol::{Job, Message, Stop, Work};
 
 /// Stands between a node and the real network and hardware, to make them seem worse.
 ///
@@ -45,6 +45,11 @@ pub trait Edge: Send + Sync {
 
     /// A peer has had a turn. `count` says how many activations it keeps, and takes a while.
     fn saved_activations(&self, _count: &dyn Fn() -> u64) {}
+
+    /// Says where the latest batch ends instead of at `nominal`, if it is interrupted after `elapsed`.
+    fn stop(&self, _jobs: &[Job], _elapsed: Duration, nominal: Stop) -> Stop {
+        nominal
+    }
 
     /// Sees a batch's outputs, and may change them.
     fn batch(&self, _jobs: &mut [Job]) {}

@@ -59,7 +59,7 @@ impl Tally {
             Input::Computed(Computed::Batch(jobs)) if jobs.iter().any(|job| job.slot.is_replica()) => {
                 self.batches += 1;
                 self.block_positions +=
-                    jobs.iter().map(|job| u64::from(job.positions) * u64::from(job.span.len())).sum::<u64>();
+                    jobs.iter().map(|job| u64::from(job.positions) * u64::from(job.pass.len())).sum::<u64>();
             }
             _ => {}
         }

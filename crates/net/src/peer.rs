@@ -63,17 +63,20 @@ impl Peer {
         let joined_by = options.node.join.first().filter(|_| public.is_none()).cloned();
         let socket = public.unwrap_or(bound);
         let address = JoinAddress::new(options.node.identity.id(), socket);
+        let cost = Cost {
+            step_ms: options.measured.step_ms.max(options.cost.step_ms),
+            position_ms: options.measured.position_ms.max(options.cost.position_ms),
+            context_ms: options.measured.context_ms.max(options.cost.context_ms),
+        };
+        let stride = cost.stride(relay_model::Blocks::new(options.node.model.clone()).call_cost());
         let config = PeerConfig {
             node: options.node.config(),
             // A relayed peer has none until it has a relay.
             address: public.map_or(Address("".into()), |_| address.0.address.clone()),
             holding: options.holding,
             cache_positions: options.cache_positions,
-            cost: Cost {
-                step_ms: options.measured.step_ms.max(options.cost.step_ms),
-                position_ms: options.measured.position_ms.max(options.cost.position_ms),
-                context_ms: options.measured.context_ms.max(options.cost.context_ms),
-            },
+            cost,
+            stride,
             started_ms: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
         };
         let mut machine = relay_protocol::Peer::new(Time::ZERO, config);
@@ -85,6 +88,7 @@ impl Peer {
         let edge = options.node.edge.clone();
         let mut node = Node::new(machine, swarm, options.node, Some(socket), reachability, options.cost)?;
         node.address_watch = watch;
+        node.set_stride(stride);
 
         let (leave, commands) = mpsc::channel(1);
         let (monitor, questions) = mpsc::channel(1);

@@ -6,7 +6,7 @@ use std::time::Duration;
 use relay_model::ModelInfo;
 use serde::{Deserialize, Serialize};
 
-use crate::time::from_ms;
+use crate::time::{from_ms, to_ms};
 use crate::{Address, Contact, Keys, NodeId, Span, Strategy};
 
 const NOTABLE_SLOWDOWN: f32 = 2.0;
@@ -47,6 +47,8 @@ pub struct PeerConfig {
     pub cache_positions: u32,
     /// Its nominal compute cost. Zero if unknown.
     pub cost: Cost,
+    /// How many blocks a batch passes between two chances to interrupt it: see [`Cost::stride`].
+    pub stride: u16,
     /// The wall clock at [`Time::ZERO`](crate::Time::ZERO), in ms. It only orders this peer's own adverts.
     pub started_ms: u64,
 }
@@ -59,6 +61,9 @@ pub enum Holding {
     /// Exactly these.
     Pinned(Span),
 }
+
+/// Being ready for an interruption may slow a batch by this share, which is a fraction of what interruptions gain.
+const MOST_CALL_SHARE: f32 = 0.02;
 
 /// The time that a batch takes to pass one block.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -75,6 +80,11 @@ impl Cost {
     /// The time for `positions` to pass one block together, in ms.
     pub fn block_ms(self, positions: f32) -> f32 {
         self.step_ms + positions * self.position_ms
+    }
+
+    /// The fewest blocks that a back end should pass in one call, if each further call takes `call_cost`.
+    pub fn stride(self, call_cost: Duration) -> u16 {
+        ((to_ms(call_cost) / (MOST_CALL_SHARE * self.block_ms(1.0))).ceil() as u16).max(1)
     }
 
     /// Whether one of the two is so much slower that it changes which chain is best.

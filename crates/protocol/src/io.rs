@@ -83,6 +83,9 @@ pub enum Output<E> {
     Lookup(DhtKey),
     /// Give this to the node's [`Worker`](crate::Worker), in order, one piece at a time.
     Work(Work),
+    /// End the [`Work::Batch`] that has not been answered yet after its next [stride](crate::PeerConfig::stride) of blocks,
+    /// and answer with the jobs [as far as they have come](crate::Job::stop_at). A driver that ignores this only loses time.
+    Interrupt,
     /// Tell the node's owner.
     Event(E),
 }

@@ -16,10 +16,19 @@ pub struct Strategy {
     pub shard_size: u32,
     /// Adverts spread by gossip as well as through the DHT. Without it, a node learns of others from the DHT alone.
     pub gossip: bool,
+    /// Peers interrupt a batch for a step that has just missed it, and compute standbys in idle time.
+    pub interruptions: bool,
 }
 
 impl Default for Strategy {
     fn default() -> Strategy {
-        Strategy { standbys: true, migration: true, place_by_region: true, shard_size: 1024, gossip: true }
+        Strategy {
+            standbys: true,
+            migration: true,
+            place_by_region: true,
+            shard_size: 1024,
+            gossip: true,
+            interruptions: true,
+        }
     }
 }

@@ -70,7 +70,7 @@ pub enum Work {
 pub enum Computed {
     /// The span is loaded.
     Loaded(Span),
-    /// The same jobs in the same order, each now holding its outputs.
+    /// The same jobs in the same order. Each that [is done](Job::is_done) now holds its outputs.
     Batch(Vec<Job>),
     /// A token was picked.
     Sampled {
@@ -88,8 +88,13 @@ pub enum Computed {
 pub struct Job {
     /// Whose caches.
     pub slot: Slot,
-    /// The blocks to pass.
+    /// The replica's blocks.
     pub span: Span,
+    /// Those of them that this batch is to pass, and in its answer those that it has passed. Earlier batches passed all before.
+    pub pass: Span,
+    /// The boundary at which `values` lie, which only the worker moves. It is beyond `pass` if a driver that emulates slower
+    /// hardware has computed ahead of its clock, and was then interrupted.
+    pub reached: u16,
     /// The first position. The caches hold exactly those before it.
     pub start: u32,
     /// How many positions.
@@ -102,10 +107,83 @@ pub struct Job {
     pub token: Option<u32>,
 }
 
+impl Job {
+    /// A job that has all of `span` before it, and samples nothing.
+    pub fn new(slot: Slot, span: Span, start: u32, positions: u32, values: Floats) -> Job {
+        Job {
+            slot,
+            span,
+            pass: span,
+            reached: span.start,
+            start,
+            positions,
+            values,
+            sampler: None,
+            token: None,
+        }
+    }
+
+    /// From the first block that any of `jobs` passes to the last.
+    pub fn blocks_of(jobs: &[Job]) -> Span {
+        jobs.iter()
+            .map(|job| job.pass)
+            .filter(|pass| !pass.is_empty())
+            .reduce(Span::hull)
+            .unwrap_or(Span::EMPTY)
+    }
+
+    /// Leaves the blocks from `stop` on to a later batch.
+    pub fn stop_at(&mut self, stop: u16) {
+        self.pass = Span::new(self.pass.start, stop.clamp(self.pass.start, self.pass.end));
+    }
+
+    /// What is left of it for later batches.
+    pub fn rest(self) -> Job {
+        Job { pass: Span::new(self.pass.end, self.span.end), ..self }
+    }
+
+    /// Whether this batch takes it through its last block.
+    pub fn is_done(&self) -> bool {
+        self.pass.end == self.span.end
+    }
+
+    /// The blocks of its pass that the worker has yet to compute.
+    pub fn uncomputed(&self) -> Span {
+        Span::new(self.reached.min(self.pass.end), self.pass.end)
+    }
+}
+
+/// Where a batch that is interrupted ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Stop {
+    /// The first block that it does not pass.
+    pub block: u16,
+    /// How long it takes up to there.
+    pub after: Duration,
+}
+
+impl Stop {
+    /// At the end of the block that `jobs` are in once `elapsed` has passed, given the time that they take `before` any block.
+    pub fn next(jobs: &[Job], elapsed: Duration, before: impl Fn(u16) -> Duration) -> Stop {
+        let (blocks, at) = (Job::blocks_of(jobs), |block| Stop { block, after: before(block) });
+        let mut stops = blocks.blocks().skip(1).map(at);
+        stops.find(|stop| stop.after >= elapsed).unwrap_or_else(|| at(blocks.end))
+    }
+}
+
 impl Cost {
     /// How long a node expects a batch to take at this cost. The head counts as one more block.
     pub fn of_batch(self, jobs: &[Job]) -> Duration {
-        from_ms(BatchShape::of(jobs).terms_ms(self).iter().sum())
+        self.of_shape(BatchShape::of(jobs))
+    }
+
+    /// Where a batch at this cost ends if it is interrupted after `elapsed`.
+    pub fn stop(self, jobs: &[Job], elapsed: Duration) -> Stop {
+        Stop::next(jobs, elapsed, |block| self.of_shape(BatchShape::before(jobs, block)))
+    }
+
+    fn of_shape(self, shape: BatchShape) -> Duration {
+        from_ms(shape.terms_ms(self).iter().sum())
     }
 }
 
@@ -136,10 +214,7 @@ impl Worker {
                 self.load(span)?;
                 Some(Computed::Loaded(span))
             }
-            Work::Batch(mut jobs) => {
-                self.compute(&mut jobs)?;
-                Some(Computed::Batch(jobs))
-            }
+            Work::Batch(jobs) => Some(self.run_batch(jobs, u16::MAX, || false)?),
             Work::Free(slot) => {
                 self.caches.remove(&slot);
                 None
@@ -157,6 +232,26 @@ impl Worker {
                 Some(Computed::Sampled { session, position, token })
             }
         })
+    }
+
+    /// Does a [`Work::Batch`] in calls of `stride` blocks, and ends it after the first at which it `is_interrupted`.
+    pub fn run_batch(
+        &mut self,
+        mut jobs: Vec<Job>,
+        stride: u16,
+        is_interrupted: impl Fn() -> bool,
+    ) -> Result<Computed, ModelError> {
+        let mut taken: SmallVec<[Caches; 8]> = jobs.iter().map(|job| self.take_caches(job)).collect();
+        let blocks = Job::blocks_of(&jobs);
+        for start in blocks.blocks().step_by(stride.into()) {
+            if start > blocks.start && is_interrupted() {
+                jobs.iter_mut().for_each(|job| job.stop_at(start));
+                break;
+            }
+            self.compute(&mut jobs, &mut taken, Span::new(0, start.saturating_add(stride)))?;
+        }
+        self.caches.extend(jobs.iter().map(|job| job.slot).zip(taken));
+        Ok(Computed::Batch(jobs))
     }
 
     /// Answers each [`Work::Sample`] among `work` as [`run`](Self::run) would, with one read of the model's head.
@@ -177,41 +272,102 @@ impl Worker {
         self.blocks.hold(span.blocks())
     }
 
-    fn compute(&mut self, jobs: &mut [Job]) -> Result<(), ModelError> {
-        let width = self.model.info().width;
-        let mut taken: SmallVec<[Caches; 8]> = jobs.iter().map(|job| self.take_caches(job)).collect();
-        for job in jobs.iter_mut().filter(|job| job.span.start == 0) {
+    /// Passes each job through those of its blocks that lie `within`, and samples from the jobs that this completes.
+    fn compute(&self, jobs: &mut [Job], caches: &mut [Caches], within: Span) -> Result<(), ModelError> {
+        let moving = jobs.iter_mut().zip(caches).filter(|(job, _)| job.uncomputed().overlaps(within));
+        let mut moving: SmallVec<[_; 8]> = moving.collect();
+        let lanes = moving.iter_mut().map(|(job, caches)| self.lane(job, caches, within));
+        self.blocks.forward(&mut lanes.collect::<SmallVec<[_; 8]>>())?;
+        moving.retain(|(job, _)| job.reached == job.span.end && job.sampler.is_some());
+        let draws = moving.iter().filter_map(|(job, _)| {
+            let last = &job.values[job.values.len() - self.model.info().width..];
+            let Sampler { sampling, history } = job.sampler.as_deref()?;
+            Some((last, sampling, job.start + job.positions - 1, history))
+        });
+        let tokens = self.model.sample_each(&draws.collect::<SmallVec<[_; 8]>>());
+        moving.into_iter().zip(tokens).for_each(|((job, _), token)| job.token = token.ok());
+        Ok(())
+    }
+
+    /// The lane that takes a job through its blocks `within`. The job counts as having reached their end.
+    fn lane<'a>(&self, job: &'a mut Job, caches: &'a mut Caches, within: Span) -> SpanLane<'a> {
+        assert_eq!(caches.span, job.span, "a slot keeps its blocks");
+        assert!(job.reached >= job.pass.start, "a job skips no block");
+        let (blocks, width) = (job.uncomputed().intersect(within), self.model.info().width);
+        let skipped = usize::from(blocks.start - job.span.start);
+        let caches = &mut caches.blocks[skipped..][..blocks.len().into()];
+        assert!(caches.iter().all(|it| it.positions() == job.start), "a job must continue its cache");
+        if blocks.start == 0 {
             let tokens =
                 std::mem::replace(&mut job.values, Floats::from_elem(0.0, job.positions as usize * width));
             for (&token, row) in tokens.iter().zip(job.values.chunks_mut(width)) {
                 self.model.embed(token as u32, row);
             }
         }
-        let lanes = jobs.iter_mut().zip(&mut taken).map(|(job, caches)| {
-            assert_eq!(caches.span, job.span, "a slot keeps its blocks");
-            assert!(
-                caches.blocks.iter().all(|it| it.positions() == job.start),
-                "a job must continue its cache"
-            );
-            SpanLane { blocks: job.span.blocks(), caches: &mut caches.blocks, rows: &mut job.values }
-        });
-        self.blocks.forward(&mut lanes.collect::<SmallVec<[_; 8]>>())?;
-        let draws = jobs.iter().filter_map(|job| {
-            let last = &job.values[job.values.len() - width..];
-            let Sampler { sampling, history } = job.sampler.as_deref()?;
-            Some((last, sampling, job.start + job.positions - 1, history))
-        });
-        let mut tokens = self.model.sample_each(&draws.collect::<SmallVec<[_; 8]>>()).into_iter();
-        for (job, caches) in jobs.iter_mut().zip(taken) {
-            job.token = job.sampler.as_ref().and_then(|_| tokens.next()?.ok());
-            self.caches.insert(job.slot, caches);
-        }
-        Ok(())
+        job.reached = blocks.end;
+        SpanLane { blocks: blocks.blocks(), caches, rows: &mut job.values }
     }
 
     fn take_caches(&mut self, job: &Job) -> Caches {
         self.caches
             .remove(&job.slot)
             .unwrap_or_else(|| Caches { span: job.span, blocks: self.blocks.new_caches(job.span.blocks()) })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const ALL: Span = Span::new(0, 4);
+
+    fn worker() -> Worker {
+        let mut worker = Worker::new(Arc::new(Model::open(&"seeded:4".parse().unwrap()).unwrap()));
+        worker.run(Work::Load(ALL)).unwrap();
+        worker
+    }
+
+    fn prompt(slot: u64, start: u32) -> Job {
+        let sampler = Sampler { sampling: Sampling::new(1, 1.0), history: History::default() };
+        let job = Job::new(Slot(slot), ALL, start, 2, Floats::from_slice(&[3.0, 5.0]));
+        Job { sampler: Some(Box::new(sampler)), ..job }
+    }
+
+    fn run(worker: &mut Worker, jobs: Vec<Job>, stride: u16, is_interrupted: bool) -> Vec<Job> {
+        let Ok(Computed::Batch(jobs)) = worker.run_batch(jobs, stride, || is_interrupted) else { panic!() };
+        jobs
+    }
+
+    /// The outputs of `jobs`, and of the positions after them, which show whether the caches are right.
+    fn finish(worker: &mut Worker, jobs: Vec<Job>) -> Vec<(Floats, Option<u32>)> {
+        let next = jobs.iter().map(|job| prompt(job.slot.0, 2)).collect();
+        let jobs = [jobs, next].into_iter().flat_map(|jobs| run(worker, jobs, 3, false));
+        jobs.map(|job| (job.values, job.token)).collect()
+    }
+
+    #[test]
+    fn a_job_gives_the_same_bits_wherever_it_is_interrupted_and_whoever_catches_up_with_it() {
+        let expected = finish(&mut worker(), vec![prompt(0, 0), prompt(1, 0)]);
+        assert!(expected.iter().all(|(_, token)| token.is_some()));
+        for stride in 1..4 {
+            let mut worker = worker();
+            let job = run(&mut worker, vec![prompt(0, 0)], stride, true).remove(0);
+            assert_eq!((job.pass, job.token), (Span::new(0, stride), None));
+            assert_eq!(finish(&mut worker, vec![job.rest(), prompt(1, 0)]), expected);
+        }
+    }
+
+    #[test]
+    fn a_job_that_was_computed_ahead_of_its_pass_is_not_computed_again() {
+        let (expected, mut worker) = (finish(&mut worker(), vec![prompt(0, 0), prompt(1, 0)]), worker());
+        let mut job = run(&mut worker, vec![prompt(0, 0)], u16::MAX, false).remove(0);
+        job.stop_at(1);
+        assert_eq!(finish(&mut worker, vec![job.rest(), prompt(1, 0)]), expected);
+    }
+
+    #[test]
+    fn a_back_end_passes_more_blocks_in_a_call_the_more_a_call_costs() {
+        let cost = Cost { step_ms: 0.1, ..Cost::default() };
+        assert_eq!([0, 1, 31].map(|micros| cost.stride(Duration::from_micros(micros))), [1, 1, 16]);
     }
 }

@@ -343,6 +343,7 @@ impl Node {
                 holding,
                 cache_positions: CACHE_POSITIONS,
                 cost: Cost { step_ms, position_ms: POSITION_MS, ..Cost::default() },
+                stride: 1,
                 started_ms: 1,
             };
             Role::Peer(Box::new(Peer::new(now, config)))

@@ -9,7 +9,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use relay_model::Model;
 use relay_net::{Edge, Substream};
-use relay_protocol::{Job, Message, Work};
+use relay_protocol::{Job, Message, Stop, Work};
 use tokio::sync::watch;
 
 use super::arrivals::Arrivals;
@@ -139,6 +139,10 @@ impl Edge for NodeEdge {
 
     fn saved_activations(&self, count: &dyn Fn() -> u64) {
         lock(&self.hardware).check_saved(now(), count).unwrap_or_else(|foul| self.call_foul(foul));
+    }
+
+    fn stop(&self, jobs: &[Job], elapsed: Duration, _nominal: Stop) -> Stop {
+        lock(&self.hardware).stop(jobs, elapsed)
     }
 
     fn batch(&self, jobs: &mut [Job]) {

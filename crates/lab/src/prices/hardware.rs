@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use relay_protocol::{Cost, Holding, Job, Slot, Span, Work};
+use relay_protocol::{Cost, Holding, Job, Slot, Span, Stop, Work};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +18,8 @@ pub struct Hardware {
     offer: Option<Offer>,
     /// Batches take this many times their cost.
     pub slowdown: f64,
+    /// What that was when the latest batch began.
+    batch_slowdown: f64,
     loaded: Span,
     /// Every KV cache that has been written and not freed, whatever it is kept for: its blocks and its length.
     /// A fork that keeps its parent is counted in full, although the two share their pages.
@@ -42,6 +44,7 @@ impl Hardware {
         Hardware {
             offer,
             slowdown: 1.0,
+            batch_slowdown: 1.0,
             loaded: Span::EMPTY,
             caches: FxHashMap::default(),
             ended: FxHashMap::default(),
@@ -60,7 +63,8 @@ impl Hardware {
             (Work::Batch(jobs), Some(offer)) => {
                 jobs.iter().for_each(|job| self.resize(job.slot, job.span, job.start + job.positions));
                 self.check_cache(&offer)?;
-                batch_ms(offer.cost, jobs) / 1e3 * self.slowdown
+                self.batch_slowdown = self.slowdown;
+                batch_ms(offer.cost, jobs, u16::MAX) / 1e3 * self.slowdown
             }
             (&Work::Fork { from, to, positions, is_kept }, Some(offer)) => {
                 let parent = self.caches.get(&from).filter(|&&(_, length)| length >= positions);
@@ -94,6 +98,13 @@ impl Hardware {
             return Err(Foul(format!("a peer keeps {saved} activations, and may keep {room}")));
         }
         Ok(())
+    }
+
+    /// Where the latest batch ends if it is interrupted after `elapsed`. It is charged in full for the block that it is in.
+    pub fn stop(&self, jobs: &[Job], elapsed: Duration) -> Stop {
+        let cost = self.offer.map_or(Cost::default(), |offer| offer.cost);
+        let before = |block| Duration::from_secs_f64(batch_ms(cost, jobs, block) / 1e3 * self.batch_slowdown);
+        Stop::next(jobs, elapsed, before)
     }
 
     /// The positions cached in the fullest block.
@@ -160,17 +171,19 @@ impl Hardware {
     }
 }
 
-/// What `docs/SCENARIOS.md` says that a batch takes. Each block that any job passes costs one step, and the head
-/// counts as one more block, for the positions that are sampled.
-fn batch_ms(cost: Cost, jobs: &[Job]) -> f64 {
-    let first = jobs.iter().map(|job| job.span.start).min().unwrap_or(0);
-    let end = jobs.iter().map(|job| job.span.end).max().unwrap_or(0);
-    let blocks = (first..end).filter(|&block| jobs.iter().any(|job| job.span.contains(block))).count();
-    let steps = blocks + usize::from(jobs.iter().any(|job| job.sampler.is_some()));
+/// What `docs/SCENARIOS.md` says that a batch takes to come to the block `stop`. Each block that any job passes costs one
+/// step, and the head counts as one more block, for the positions that are sampled.
+fn batch_ms(cost: Cost, jobs: &[Job], stop: u16) -> f64 {
+    let passed = |job: &Job| job.pass.intersect(Span::new(0, stop));
+    let is_sampled = |job: &Job| job.sampler.is_some() && passed(job).contains(job.span.end - 1);
+    let first = jobs.iter().map(|job| job.pass.start).min().unwrap_or(0);
+    let end = jobs.iter().map(|job| job.pass.end).max().unwrap_or(0);
+    let blocks = (first..end).filter(|&block| jobs.iter().any(|job| passed(job).contains(block))).count();
+    let steps = blocks + usize::from(jobs.iter().any(is_sampled));
     let of_job = |job: &Job| {
         let (start, count) = (f64::from(job.start), f64::from(job.positions));
-        let head_ms = job.sampler.as_ref().map_or(0.0, |_| positions_ms(cost, start + count - 1.0, 1.0));
-        f64::from(job.span.len()) * positions_ms(cost, start, count) + head_ms
+        let head_ms = if is_sampled(job) { positions_ms(cost, start + count - 1.0, 1.0) } else { 0.0 };
+        f64::from(passed(job).len()) * positions_ms(cost, start, count) + head_ms
     };
     steps as f64 * f64::from(cost.step_ms) + jobs.iter().map(of_job).sum::<f64>()
 }
@@ -196,8 +209,7 @@ mod tests {
     }
 
     fn job(slot: u64, [first, end]: [u16; 2], start: u32, positions: u32) -> Job {
-        let (slot, span, values) = (Slot(slot), Span::new(first, end), Default::default());
-        Job { slot, span, start, positions, values, sampler: None, token: None }
+        Job::new(Slot(slot), Span::new(first, end), start, positions, Default::default())
     }
 
     fn ms(hardware: &mut Hardware, jobs: Vec<Job>) -> Result<f64, Foul> {
@@ -223,6 +235,28 @@ mod tests {
         };
         let mut slow = Hardware { slowdown: 10.0, ..peer() };
         assert_eq!(ms(&mut slow, vec![sampled]), Ok(10.0 * 3.0 * (8.0 + 0.5 + 2.0 * 0.25)));
+    }
+
+    #[test]
+    fn an_interrupted_batch_pays_for_the_block_that_it_is_in_and_its_parts_add_up_to_the_whole() {
+        let sampler =
+            relay_protocol::Sampler { sampling: Sampling::new(1, 0.0), history: Default::default() };
+        let jobs = || {
+            vec![
+                job(0, [0, 3], 0, 1),
+                Job { sampler: Some(Box::new(sampler.clone())), ..job(1, [1, 4], 0, 1) },
+            ]
+        };
+        let mut peer = peer();
+        let whole_ms = ms(&mut peer, jobs()).unwrap();
+        // A slow spell does not reach back to a batch that has begun.
+        peer.slowdown = 10.0;
+        let stops = [0, 9, 17, 30, 99].map(|ms| peer.stop(&jobs(), Duration::from_millis(ms)));
+        let stops = stops.map(|stop| (stop.block, stop.after.as_nanos() as f64 / 1e6));
+        assert_eq!(stops, [(1, 8.5), (2, 17.5), (2, 17.5), (4, whole_ms), (4, whole_ms)]);
+        peer.slowdown = 1.0;
+        let rest = jobs().into_iter().map(|job| Job { pass: Span::new(2, job.span.end), ..job });
+        assert_eq!(ms(&mut peer, rest.collect()), Ok(whole_ms - 17.5));
     }
 
     #[test]

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use relay_model::Model;
 use relay_net::KeepWarm;
@@ -61,7 +62,7 @@ pub(super) enum Payload {
 pub(super) enum Alarm {
     /// With the time that it was set for.
     Timer(Nanos),
-    /// With the time at which the process started.
+    /// With the time that it was set for. An interruption leaves a stale one behind.
     Computed(Nanos),
     Remind(Wave),
     /// For [`KeepWarm`].
@@ -140,28 +141,58 @@ impl Process {
 pub(super) struct Processor {
     worker: Worker,
     pub waiting: VecDeque<Work>,
-    /// The answer to the piece under way, kept until its time is up.
-    pub running: Option<Computed>,
+    running: Option<Running>,
     pub hardware: Hardware,
     /// The account of its time.
     pub compute: Resource,
     pub lie: Option<u32>,
 }
 
+/// The piece under way. It is really done only when its time is up, as an interruption may yet make it smaller.
+struct Running {
+    work: Work,
+    began: Nanos,
+    due: Nanos,
+    /// As it was when the piece began.
+    lie: Option<u32>,
+}
+
 impl Processor {
-    /// Starts the next piece that has an answer, if it is idle, and returns how long that takes.
-    pub fn start_next(&mut self, model: &Model) -> Option<Nanos> {
+    /// Starts the next piece that has an answer, if it is idle, and returns when that ends.
+    pub fn start_next(&mut self, now: Nanos) -> Option<Nanos> {
         while self.running.is_none() {
             let work = self.waiting.pop_front()?;
             let duration = self.hardware.charge(&work).unwrap_or_else(|foul| panic!("{foul}"));
-            self.running = self.worker.run(work).expect("the lab's models always load");
-            if let (Some(Computed::Batch(jobs)), Some(salt)) = (&mut self.running, self.lie) {
-                jobs.iter_mut().for_each(|job| skew(job, salt, model));
+            if matches!(work, Work::Free(_) | Work::Fork { .. }) {
+                self.worker.run(work).expect("only loads and batches can fail");
+                continue;
             }
-            if self.running.is_some() {
-                return Some(duration.as_nanos() as Nanos);
-            }
+            let due = self.compute.work(now, duration.as_nanos() as Nanos);
+            self.running = Some(Running { work, began: now, due, lie: self.lie });
+            return Some(due);
         }
         None
+    }
+
+    /// Ends the batch under way with the block that it is in, and returns when that is if it is sooner.
+    pub fn interrupt(&mut self, now: Nanos) -> Option<Nanos> {
+        let Some(Running { work: Work::Batch(jobs), began, due, .. }) = &mut self.running else {
+            return None;
+        };
+        let stop = self.hardware.stop(jobs, Duration::from_nanos(now - *began));
+        let sooner = Some(*began + stop.after.as_nanos() as Nanos).filter(|sooner| sooner < due)?;
+        jobs.iter_mut().for_each(|job| job.stop_at(stop.block));
+        self.compute.shorten(std::mem::replace(due, sooner) - sooner);
+        Some(sooner)
+    }
+
+    /// The answer to the piece under way, if that is `due` then.
+    pub fn finish(&mut self, due: Nanos, model: &Model) -> Option<Computed> {
+        let Running { work, lie, .. } = self.running.take_if(|running| running.due == due)?;
+        let mut computed = self.worker.run(work).expect("the lab's models always load");
+        if let (Some(Computed::Batch(jobs)), Some(salt)) = (&mut computed, lie) {
+            jobs.iter_mut().for_each(|job| skew(job, salt, model));
+        }
+        computed
     }
 }

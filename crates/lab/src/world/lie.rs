@@ -5,6 +5,9 @@ use relay_protocol::Job;
 
 /// Changes the last bits of every output, and samples from the result as an honest peer would.
 pub(crate) fn skew(job: &mut Job, salt: u32, model: &Model) {
+    if !job.is_done() {
+        return;
+    }
     for value in &mut job.values {
         *value = f32::from_bits(value.to_bits() ^ salt);
     }

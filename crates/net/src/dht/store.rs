@@ -204,6 +204,7 @@ mod tests {
             holding: Holding::Any(0),
             cache_positions: 1,
             cost: Default::default(),
+            stride: 1,
             started_ms: 0,
         };
         Signed::dated(&options.identity, Peer::new(Time::ZERO, config).advert().clone(), signed_s)

@@ -98,6 +98,7 @@ impl TestSwarm {
             holding: Holding::Pinned(Span::new(0, 8)),
             cache_positions: 1,
             cost: Default::default(),
+            stride: 1,
             started_ms: 0,
         };
         self.adverts.push(Advert::clone(relay_protocol::Peer::new(Time::ZERO, config).advert()));

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use crate::time::to_ms;
-use crate::{Cost, Job};
+use crate::{Cost, Job, Span};
 
 /// The share of an error that goes to all terms, and the share that goes to the terms which caused it.
 const SCALE_GAIN: f32 = 0.25;
@@ -31,11 +31,16 @@ pub(crate) struct BatchShape {
 
 impl BatchShape {
     pub fn of(jobs: &[Job]) -> BatchShape {
-        let first = jobs.iter().map(|job| job.span.start).min().unwrap_or(0);
-        let end = jobs.iter().map(|job| job.span.end).max().unwrap_or(0);
-        let blocks = (first..end).filter(|&block| jobs.iter().any(|job| job.span.contains(block))).count();
-        let heads = jobs.iter().filter(|job| job.sampler.is_some()).count() as f32;
-        let rows = |job: &Job| job.positions as f32 * f32::from(job.span.len());
+        BatchShape::before(jobs, u16::MAX)
+    }
+
+    /// Of the part of a batch that lies before the block `stop`.
+    pub fn before(jobs: &[Job], stop: u16) -> BatchShape {
+        let all = Job::blocks_of(jobs).blocks().take_while(|&block| block < stop);
+        let blocks = all.filter(|&block| jobs.iter().any(|job| job.pass.contains(block))).count();
+        let is_sampled = |job: &&Job| job.sampler.is_some() && job.pass.end.min(stop) == job.span.end;
+        let heads = jobs.iter().filter(is_sampled).count() as f32;
+        let rows = |job: &Job| job.positions as f32 * f32::from(job.pass.intersect(Span::new(0, stop)).len());
         let context = |job: &Job| rows(job) * (job.start + job.positions / 2) as f32 / 1000.0;
         BatchShape {
             blocks: blocks as f32 + heads.min(1.0),

@@ -125,6 +125,7 @@ impl Swarm {
             holding,
             cache_positions: 1000,
             cost: Cost { step_ms: 1.0, ..Cost::default() },
+            stride: 1,
             started_ms: WALL_CLOCK_MS - behind.as_millis() as u64,
         };
         let (member, placement) = (Member::new(self.now, &config), Placement::new(self.now, &config));

@@ -1,30 +1,40 @@
 //! What a peer computes next: every waiting decode step, and as much bulk as is worth their delay.
+//!
+//! A batch may be interrupted between two blocks: for late steps to [catch up](super::catch_up) with it, or because it is only
+//! [backfill](super::backfill). Its unfinished jobs are parked here, and their replicas begin no others until those are done.
 
 use std::time::Duration;
 
+use super::backfill::Backfill;
+use super::budget::{Budget, Conditions};
+use super::catch_up::Leaders;
 use super::replica::{Replica, Replicas};
+use super::running::{Purpose, Running};
 use crate::feed::DECODE_ROWS;
 use crate::health::{BatchShape, Speed};
-use crate::limits::LONGEST_BULK_BATCH;
 use crate::scheduler::{Scheduler, Turn};
 use crate::time::{from_ms, to_ms};
 use crate::*;
 
-/// A batch's fixed cost counts as at least this many positions, and at most so many.
-const FIXED_COST_ROWS: std::ops::RangeInclusive<f32> = 4.0..=128.0;
-/// Bulk never takes more than this many times a batch's fixed cost, which by then hardly matters.
-const MOST_FIXED_COSTS: f32 = 16.0;
 /// Beside a repair or a prefill, background work takes at most this share of a batch's fixed cost.
 const BACKGROUND_BESIDE_BULK: f32 = 0.3;
-/// Decode steps leave gaps if the time between two is this many times a batch's fixed cost.
-const GAP_FIXED_COSTS: f32 = 2.5;
-/// With more sessions than this, some step may always be about to come.
-const MOST_SESSIONS_WITH_GAPS: u16 = 4;
+
+type Batch = Vec<(ReplicaId, Job)>;
 
 pub(super) struct Batcher {
     scheduler: Scheduler<ReplicaId>,
     pub speed: Speed,
+    /// See [`PeerConfig::stride`].
+    stride: u16,
+    /// How late it hears that a batch has ended, which is what an interruption wastes.
+    lag: Duration,
     running: Option<Running>,
+    /// What the batch that was chosen last is for.
+    chosen: Purpose,
+    /// The unfinished jobs of a batch that has stopped for late steps, and those of backfill.
+    leaders: Batch,
+    parked: Batch,
+    backfill: Backfill,
     /// Whether anything has been queued since it last found nothing to start.
     has_news: bool,
     background_served: Time,
@@ -34,45 +44,19 @@ pub(super) struct Batcher {
     pub bulk_time: Duration,
 }
 
-struct Running {
-    /// The replica of each job. A self-test has none.
-    replicas: Vec<ReplicaId>,
-    shape: BatchShape,
-    began: Time,
-    predicted: Duration,
-}
-
-/// What a batch's size depends on, beside its queue.
-#[derive(Clone, Copy)]
-pub(super) struct Conditions {
-    /// The peer's blocks.
-    pub span: Span,
-    pub model_blocks: u16,
-    /// The sessions that are decoding, and the steps that they bring.
-    pub sessions: u16,
-    pub steps_per_ms: f32,
-    /// The positions that standbys may add to the KV cache: none while the peer waits for a core.
-    pub standby_room: u32,
-}
-
-impl Class {
-    /// What a ms of this class's waiting is worth, in ms of one decode step's.
-    fn weight(self) -> f32 {
-        match self {
-            Class::Decode | Class::Repair => 80.0,
-            Class::Prefill => 8.0,
-            Class::Background => 0.5,
-        }
-    }
-}
-
 impl Batcher {
-    pub fn new(nominal: Cost) -> Batcher {
+    pub fn new(nominal: Cost, stride: u16) -> Batcher {
         let (scheduler, speed) = (Scheduler::new(), Speed::new(nominal));
         Batcher {
             scheduler,
             speed,
+            stride: stride.max(1),
+            lag: Duration::ZERO,
             running: None,
+            chosen: Purpose::Sessions,
+            leaders: Batch::new(),
+            parked: Batch::new(),
+            backfill: Backfill::default(),
             has_news: false,
             background_served: Time::ZERO,
             steps_in_a_row: 0,
@@ -107,7 +91,7 @@ impl Batcher {
 
     /// How long `work_ms` of a client's new bulk would wait for other work.
     pub fn quote_ms(&self, conditions: Conditions, class: Class, client: NodeId, work_ms: f32) -> f32 {
-        self.scheduler.quote_ms(class, client, work_ms) * self.overhead(conditions, class)
+        self.scheduler.quote_ms(class, client, work_ms) * self.budget(conditions).overhead(class)
     }
 
     /// How long a replica's queued bulk will wait for other work.
@@ -115,7 +99,7 @@ impl Batcher {
         let ahead = |class| {
             Some(
                 self.scheduler.ahead_ms(class, |id| id == replica.spec.id)?
-                    * self.overhead(conditions, class),
+                    * self.budget(conditions).overhead(class),
             )
         };
         replica
@@ -127,48 +111,63 @@ impl Batcher {
 
     /// How long all queued repairs and prefills will take.
     pub fn queue_ms(&self, conditions: Conditions) -> f32 {
-        self.scheduler.urgent_ms() * self.overhead(conditions, Class::Prefill)
+        self.scheduler.urgent_ms() * self.budget(conditions).overhead(Class::Prefill)
     }
 
     /// Chooses the next batch, if none is under way and one is worth starting.
-    pub fn next_batch(
-        &mut self,
-        now: Time,
-        replicas: &mut Replicas,
-        conditions: Conditions,
-    ) -> Vec<(ReplicaId, Job)> {
-        let mut batch = Vec::new();
+    pub fn next_batch(&mut self, now: Time, replicas: &mut Replicas, conditions: Conditions) -> Batch {
         if self.running.is_some() || !std::mem::take(&mut self.has_news) {
-            return batch;
+            return Batch::new();
         }
-        self.scheduler.serve(Class::Decode, |id| {
-            let replica = replicas.get_mut(&id).expect("closed replicas leave the queue");
-            replica.queued = None;
-            batch.push((id, replica.begin(now, replica.backlog())));
-            Turn::Done(0.0)
-        });
-        let (has_steps, mut urgent_ms) = (!batch.is_empty(), 0.0);
-        self.steps_in_a_row = if has_steps { self.steps_in_a_row.saturating_add(1) } else { 0 };
-        // A ring that lies on this peer alone leaves no gap, however few its steps.
-        let is_gap_coming =
-            self.has_gaps(conditions) && (1..=conditions.sessions.max(1)).contains(&self.steps_in_a_row);
-        for class in [Class::Repair, Class::Prefill] {
-            let budget_ms = match class {
-                // Where steps come seldom, a prefill has the batches between them.
-                Class::Prefill if is_gap_coming => 0.0,
-                _ => self.bulk_budget_ms(conditions, class) - urgent_ms,
-            };
-            urgent_ms += self.add_bulk(now, replicas, conditions, class, budget_ms, &mut batch);
+        // The name may have gone to a new replica since the job began, but the slot never does.
+        for jobs in [&mut self.leaders, &mut self.parked] {
+            jobs.retain(|(id, job)| replicas.get(id).is_some_and(|replica| replica.slot == job.slot));
         }
-        let budget_ms =
-            self.background_budget_ms(now, replicas, conditions, !batch.is_empty(), urgent_ms > 0.0);
-        let background_ms =
-            self.add_bulk(now, replicas, conditions, Class::Background, budget_ms, &mut batch);
-        if background_ms > 0.0 {
-            self.background_served = now;
+        self.chosen = Purpose::Sessions;
+        if !self.leaders.is_empty() {
+            return self.resume(now, replicas, conditions);
         }
-        self.bulk_time += from_ms(urgent_ms + if self.has_gaps(conditions) { 0.0 } else { background_ms });
+        let (budget, mut batch) = (self.budget(conditions), Batch::new());
+        let urgent_ms = self.add_urgent(now, replicas, budget, &mut batch);
+        self.bulk_time += from_ms(urgent_ms);
+        // A standby may have been called on.
+        batch.extend(self.parked.extract_if(.., |(id, _)| replicas[id].class() != Class::Background));
+        let waiting_ms = self.background_ms(replicas, conditions);
+        self.backfill.observe(now, waiting_ms > 0.0 || !self.parked.is_empty());
+        if self.stride >= conditions.span.len() {
+            self.add_riders(now, replicas, budget, urgent_ms > 0.0, &mut batch);
+        } else if batch.is_empty() {
+            self.chosen = Purpose::Backfill;
+            batch = std::mem::take(&mut self.parked);
+            if batch.is_empty() {
+                let budget_ms = self.backfill.budget_ms(now, budget, self.stride, waiting_ms);
+                self.add_background(now, replicas, budget, budget_ms, &mut batch);
+            }
+        } else if self.backfill.is_overdue(now) {
+            self.add_riders(now, replicas, budget, urgent_ms > 0.0, &mut batch);
+        }
         batch
+    }
+
+    /// Whether the batch under way should be interrupted, for what has been queued since this was last asked. It says so once.
+    pub fn interrupts(&mut self, now: Time, replicas: &Replicas, steps_per_ms: f32) -> bool {
+        let Some(running) = self.running.as_ref().filter(|it| !it.is_interrupted()) else { return false };
+        let is_worthwhile = std::mem::take(&mut self.has_news)
+            && match running.purpose {
+                Purpose::SelfTest => false,
+                Purpose::Sessions => {
+                    let left = running.left(now, self.stride);
+                    let leaders = self.leaders_at(left, running.replicas.len(), steps_per_ms, self.lag);
+                    leaders.join_from(self.late_steps(replicas)).is_some()
+                }
+                Purpose::Backfill => {
+                    let classes = [Class::Decode, Class::Repair, Class::Prefill].into_iter();
+                    let mut awaited = classes.flat_map(|class| self.scheduler.jobs(class));
+                    awaited.any(|id| ready_rows(&replicas[&id]) > 0)
+                }
+            };
+        self.running.iter_mut().filter(|_| is_worthwhile).for_each(Running::interrupt);
+        is_worthwhile
     }
 
     /// Has it look at its queues again, as work that was put off may be due by now.
@@ -178,29 +177,37 @@ impl Batcher {
 
     /// Notes that `jobs` have been handed to the worker.
     pub fn start(&mut self, now: Time, replicas: Vec<ReplicaId>, jobs: &[Job]) {
-        let shape = BatchShape::of(jobs);
-        self.running =
-            Some(Running { replicas, shape, began: now, predicted: from_ms(self.speed.predict_ms(shape)) });
+        let purpose = if replicas.is_empty() { Purpose::SelfTest } else { self.chosen };
+        self.running = Some(Running::new(now, purpose, replicas, jobs, self.speed.cost()));
     }
 
-    /// Times the batch that has ended, and returns the replicas of its jobs. `lag` is how late this node hears of things.
-    pub fn finish(&mut self, now: Time, lag: Duration) -> Vec<ReplicaId> {
-        let Running { replicas, shape, began, .. } = self.running.take().expect("a batch was under way");
+    /// Times the batch that has ended, and returns the jobs that are done. `lag` is how late this node hears of things.
+    pub fn finish(&mut self, now: Time, lag: Duration, jobs: Vec<Job>) -> Batch {
+        let Running { replicas, purpose, began, .. } = self.running.take().expect("a batch was under way");
         // Lag strikes all the peers of a machine. If it passed for slowness, their sessions would all migrate at once.
+        // In the first few blocks of a batch it would weigh most.
         let took = now - began;
-        if !took.is_zero() {
-            self.speed.observe(shape, took.saturating_sub(lag).max(took / 4));
+        if !took.is_zero() && jobs.iter().all(Job::is_done) {
+            self.speed.observe(BatchShape::of(&jobs), took.saturating_sub(lag).max(took / 4));
         }
-        self.has_news = true;
-        replicas
+        (self.has_news, self.lag) = (true, lag);
+        let mut batch: Batch = replicas.into_iter().zip(jobs).collect();
+        let unfinished = if purpose == Purpose::Backfill { &mut self.parked } else { &mut self.leaders };
+        unfinished.extend(batch.extract_if(.., |(_, job)| !job.is_done()).map(|(id, job)| (id, job.rest())));
+        batch
     }
 
     /// How long it is until the next decode steps come out.
     pub fn gap(&self, now: Time, span: Span) -> Duration {
         match &self.running {
-            Some(running) => running.began + running.predicted - now,
-            None => from_ms(f32::from(span.len()) * self.speed.cost().step_ms),
+            Some(running) if running.purpose != Purpose::Backfill => running.end() - now,
+            _ => from_ms(f32::from(span.len()) * self.speed.cost().step_ms),
         }
+    }
+
+    /// Whether a batch is under way at whose end steps may come out. To the uplink, backfill is idle time.
+    pub fn is_serving(&self) -> bool {
+        self.running.as_ref().is_some_and(|running| running.purpose != Purpose::Backfill)
     }
 
     pub fn is_running(&self) -> bool {
@@ -212,16 +219,127 @@ impl Batcher {
         self.running.iter_mut().for_each(|running| running.began = now);
     }
 
+    /// The jobs that stopped for late steps, and those steps. One batch does both: it begins where the last of them does.
+    fn resume(&mut self, now: Time, replicas: &mut Replicas, conditions: Conditions) -> Batch {
+        let mut batch = std::mem::take(&mut self.leaders);
+        let left = batch.iter().map(|(_, job)| job.pass).reduce(Span::hull).expect("it has jobs");
+        let leaders = self.leaders_at(left, batch.len(), conditions.steps_per_ms, Duration::ZERO);
+        if let Some(from) = leaders.join_from(self.late_steps(replicas)) {
+            self.add_steps(now, replicas, |span| span.start >= from && span.overlaps(left), &mut batch);
+        }
+        batch
+    }
+
+    /// A batch of so many `jobs`, which takes `stopping` to stop.
+    fn leaders_at(&self, left: Span, jobs: usize, steps_per_ms: f32, stopping: Duration) -> Leaders {
+        let block_ms = self.speed.cost().block_ms(1.0);
+        // The steps that come during the rest of the batch wait for its end too.
+        let coming = steps_per_ms * block_ms * f32::from(left.len());
+        Leaders { left, waiting: jobs as f32 + coming, stop_blocks: to_ms(stopping) / block_ms }
+    }
+
+    /// The spans of the steps that could begin.
+    fn late_steps(&self, replicas: &Replicas) -> impl Iterator<Item = Span> {
+        let waiting = self.scheduler.jobs(Class::Decode).map(|id| &replicas[&id]);
+        waiting.filter(|replica| ready_rows(replica) > 0).map(|replica| replica.open.span)
+    }
+
+    fn budget(&self, conditions: Conditions) -> Budget {
+        Budget { cost: self.speed.cost(), conditions }
+    }
+
+    /// Adds every waiting step, and the repairs and prefills that are worth its delay. Returns how long those take.
+    fn add_urgent(&mut self, now: Time, replicas: &mut Replicas, budget: Budget, batch: &mut Batch) -> f32 {
+        self.add_steps(now, replicas, |_| true, batch);
+        self.steps_in_a_row = if batch.is_empty() { 0 } else { self.steps_in_a_row.saturating_add(1) };
+        // A ring that lies on this peer alone leaves no gap, however few its steps.
+        let is_gap_coming =
+            budget.has_gaps() && (1..=budget.conditions.sessions.max(1)).contains(&self.steps_in_a_row);
+        let mut urgent_ms = 0.0;
+        for class in [Class::Repair, Class::Prefill] {
+            let budget_ms = match class {
+                // Where steps come seldom, a prefill has the batches between them.
+                Class::Prefill if is_gap_coming => 0.0,
+                _ => budget.bulk_ms(class) - urgent_ms,
+            };
+            urgent_ms += self.add_bulk(now, replicas, budget, class, budget_ms, batch);
+        }
+        urgent_ms
+    }
+
+    fn add_steps(
+        &mut self,
+        now: Time,
+        replicas: &mut Replicas,
+        joins: impl Fn(Span) -> bool,
+        batch: &mut Batch,
+    ) {
+        self.scheduler.serve(Class::Decode, |id| {
+            let replica = replicas.get_mut(&id).expect("closed replicas leave the queue");
+            if replica.begun > replica.computed || !joins(replica.open.span) {
+                return Turn::Used(0.0);
+            }
+            replica.queued = None;
+            batch.push((id, replica.begin(now, replica.backlog())));
+            Turn::Done(0.0)
+        });
+    }
+
+    /// Adds background work that cannot wait for idle time, or could not be interrupted there.
+    fn add_riders(
+        &mut self,
+        now: Time,
+        replicas: &mut Replicas,
+        budget: Budget,
+        has_bulk: bool,
+        batch: &mut Batch,
+    ) {
+        if has_bulk || batch.is_empty() || !budget.has_gaps() {
+            batch.append(&mut self.parked);
+        }
+        let budget_ms = self.riders_ms(now, replicas, budget, !batch.is_empty(), has_bulk);
+        self.add_background(now, replicas, budget, budget_ms, batch);
+    }
+
+    fn add_background(
+        &mut self,
+        now: Time,
+        replicas: &mut Replicas,
+        budget: Budget,
+        budget_ms: f32,
+        batch: &mut Batch,
+    ) {
+        let used_ms = self.add_bulk(now, replicas, budget, Class::Background, budget_ms, batch);
+        // Backfill counts too, though it delays steps little. Left out, a peer that many standbys depend on would seem to have
+        // time to spare, and its loss would cause longer pauses.
+        self.bulk_time += from_ms(if budget.has_gaps() { 0.0 } else { used_ms });
+        if used_ms > 0.0 {
+            self.background_served = now;
+            if self.scheduler.jobs(Class::Background).all(|id| replicas[&id].backlog() == 0) {
+                self.backfill.on_drained(now);
+            }
+        }
+    }
+
+    /// The background work that could begin.
+    fn background_ms(&self, replicas: &Replicas, conditions: Conditions) -> f32 {
+        let work_ms = |id| {
+            let replica: &Replica = &replicas[&id];
+            self.speed.cost().rows_ms(replica.open.span, replica.begun, computable(replica, conditions))
+        };
+        self.scheduler.jobs(Class::Background).map(work_ms).sum()
+    }
+
     fn add_bulk(
         &mut self,
         now: Time,
         replicas: &mut Replicas,
-        mut conditions: Conditions,
+        budget: Budget,
         class: Class,
         budget_ms: f32,
-        batch: &mut Vec<(ReplicaId, Job)>,
+        batch: &mut Batch,
     ) -> f32 {
-        let (cost, fixed_ms, mut used_ms) = (self.speed.cost(), self.fixed_ms(conditions.span), 0.0);
+        let (Budget { cost, mut conditions }, mut used_ms) = (budget, 0.0);
         self.scheduler.serve(class, |id| {
             if used_ms >= budget_ms {
                 return Turn::NoRoom;
@@ -229,11 +347,7 @@ impl Batcher {
             let replica = replicas.get_mut(&id).expect("closed replicas leave the queue");
             let (span, backlog) = (replica.open.span, computable(replica, conditions));
             let row_ms = cost.rows_ms(span, replica.begun, 1);
-            let chunk = pipeline_chunk(
-                replica.spec.demand.length,
-                fixed_ms / row_ms,
-                conditions.model_blocks / span.len(),
-            );
+            let chunk = budget.pipeline_chunk(span, replica.spec.demand.length, row_ms);
             let rows = backlog.min(chunk).min(((budget_ms - used_ms) / row_ms).ceil() as u32);
             if rows == 0 {
                 return Turn::Used(0.0);
@@ -252,29 +366,19 @@ impl Batcher {
         used_ms
     }
 
-    /// Whether decode steps come so seldom, and from so few sessions, that whole batches can be fitted between them.
-    fn has_gaps(&self, conditions: Conditions) -> bool {
-        conditions.sessions <= MOST_SESSIONS_WITH_GAPS
-            && GAP_FIXED_COSTS * conditions.steps_per_ms * self.fixed_ms(conditions.span) < 1.0
-    }
-
-    /// How much background work the next batch takes. Where steps come seldom it fills the gap until the next is expected,
+    /// How much background work a batch takes that is not backfill. Where steps come seldom it fills the gap until the next is expected,
     /// and delays none. Elsewhere it rides with steps, and gets a batch of its own only if it would fill that.
-    fn background_budget_ms(
+    fn riders_ms(
         &self,
         now: Time,
         replicas: &Replicas,
-        conditions: Conditions,
+        budget: Budget,
         has_jobs: bool,
         has_bulk: bool,
     ) -> f32 {
-        let (fixed_ms, budget_ms) =
-            (self.fixed_ms(conditions.span), self.bulk_budget_ms(conditions, Class::Background));
-        let work_ms = |id| {
-            let replica: &Replica = &replicas[&id];
-            self.speed.cost().rows_ms(replica.open.span, replica.begun, computable(replica, conditions))
-        };
-        match (self.has_gaps(conditions), has_jobs) {
+        let (conditions, fixed_ms, budget_ms) =
+            (budget.conditions, budget.fixed_ms(), budget.bulk_ms(Class::Background));
+        match (budget.has_gaps(), has_jobs) {
             _ if self.scheduler.jobs(Class::Background).next().is_none() => 0.0,
             _ if has_bulk => budget_ms.min(BACKGROUND_BESIDE_BULK * fixed_ms),
             (true, true) => 0.0,
@@ -284,78 +388,25 @@ impl Batcher {
                 // If no gap has come in a whole round of steps, none will.
                 let round_ms = f32::from(conditions.sessions) / conditions.steps_per_ms;
                 let least_ms = if to_ms(now - self.background_served) > round_ms { budget_ms } else { 0.0 };
-                (gap_ms - fixed_ms).max(least_ms).min(self.most_bulk_ms(conditions.span))
+                (gap_ms - fixed_ms).max(least_ms).min(budget.most_bulk_ms())
             }
             (false, true) => budget_ms,
-            (false, false)
-                if self.scheduler.jobs(Class::Background).map(work_ms).sum::<f32>() >= budget_ms =>
-            {
-                budget_ms
-            }
+            (false, false) if self.background_ms(replicas, conditions) >= budget_ms => budget_ms,
             (false, false) => 0.0,
         }
     }
+}
 
-    fn most_bulk_ms(&self, span: Span) -> f32 {
-        let fixed_ms = self.fixed_ms(span);
-        (MOST_FIXED_COSTS * fixed_ms).min(to_ms(LONGEST_BULK_BATCH).max(fixed_ms))
-    }
-
-    /// What any batch through `span` costs, however few positions it has.
-    fn fixed_ms(&self, span: Span) -> f32 {
-        let Cost { step_ms, position_ms, .. } = self.speed.cost();
-        f32::from(span.len())
-            * step_ms.clamp(FIXED_COST_ROWS.start() * position_ms, FIXED_COST_ROWS.end() * position_ms)
-    }
-
-    /// How much bulk of a class one batch takes.
-    ///
-    /// With a fixed cost `a` and bulk `x` in each batch, bulk takes `a / x` times its own length on top, while each of the
-    /// `λ` steps a ms waits `1.5 x` longer. The weighted sum of both is least at `x = sqrt(weight · a / 1.5 λ)`.
-    fn bulk_budget_ms(&self, conditions: Conditions, class: Class) -> f32 {
-        let fixed_ms = self.fixed_ms(conditions.span);
-        let most_ms = self.most_bulk_ms(conditions.span);
-        (class.weight() * fixed_ms / (1.5 * conditions.steps_per_ms)).sqrt().min(most_ms)
-    }
-
-    /// How many times longer than its own compute bulk takes, in batches that it shares with decode steps.
-    fn overhead(&self, conditions: Conditions, class: Class) -> f32 {
-        let decode_share = conditions.steps_per_ms * self.speed.cost().rows_ms(conditions.span, 0, 1);
-        (1.0 + self.fixed_ms(conditions.span) / self.bulk_budget_ms(conditions, class))
-            / (1.0 - decode_share.min(0.9))
-    }
+/// The inputs that a replica could begin on: none while it has a job that is not done.
+fn ready_rows(replica: &Replica) -> u32 {
+    if replica.begun > replica.computed { 0 } else { replica.backlog() }
 }
 
 /// A standby that finds no room in the KV cache only keeps its inputs.
 fn computable(replica: &Replica, conditions: Conditions) -> u32 {
-    replica.backlog().min(if replica.spec.role == Role::Standby { conditions.standby_room } else { u32::MAX })
-}
-
-/// The chunk that gets `rows` through a pipeline of `hops` soonest. Larger chunks pay the fixed cost less often, and
-/// smaller ones let the next hop start sooner.
-fn pipeline_chunk(rows: u32, fixed_cost_rows: f32, hops: u16) -> u32 {
-    (rows as f32 * fixed_cost_rows / f32::from(hops.saturating_sub(1))).sqrt().max(fixed_cost_rows).ceil()
-        as u32
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_batch_takes_less_bulk_the_more_steps_would_wait_for_it() {
-        let batcher = Batcher::new(Cost { step_ms: 1.0, position_ms: 0.05, context_ms: 0.0 });
-        let budget = |steps_per_ms, class| {
-            let conditions = Conditions {
-                span: Span::new(0, 8),
-                model_blocks: 96,
-                sessions: 9,
-                steps_per_ms,
-                standby_room: 0,
-            };
-            batcher.bulk_budget_ms(conditions, class).round()
-        };
-        assert_eq!([0.0, 0.1, 0.4].map(|steps| budget(steps, Class::Prefill)), [128.0, 21.0, 10.0]);
-        assert_eq!([Class::Repair, Class::Background].map(|class| budget(0.4, class)), [33.0, 3.0]);
-    }
+    ready_rows(replica).min(if replica.spec.role == Role::Standby {
+        conditions.standby_room
+    } else {
+        u32::MAX
+    })
 }

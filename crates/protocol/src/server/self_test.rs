@@ -47,17 +47,12 @@ impl SelfTest {
     /// answers are worked out afresh each time: it is the arithmetic of this moment that is in doubt.
     pub fn start(&mut self, now: Time, span: Span, width: usize) -> Vec<Job> {
         self.running = Some((std::mem::take(&mut self.waiting), now));
-        let job = |block: u16| Job {
-            slot: Slot::of_self_test(block),
-            span: Span::new(block, block + 1),
-            start: 0,
-            positions: POSITIONS,
-            values: match block {
+        let job = |block: u16| {
+            let values = match block {
                 0 => (0..POSITIONS).map(|token| token as f32).collect(),
                 _ => question(POSITIONS as usize * width).collect(),
-            },
-            sampler: None,
-            token: None,
+            };
+            Job::new(Slot::of_self_test(block), Span::new(block, block + 1), 0, POSITIONS, values)
         };
         span.blocks().map(job).collect()
     }

@@ -42,6 +42,8 @@ pub struct Bench {
     pub held_work: Option<Vec<Work>>,
     /// Turns its sessions' outputs into NaN from this position on. Its known answers stay right.
     pub nan_from: Option<u32>,
+    /// How often the peer has asked for a batch to be interrupted.
+    pub interrupts: u32,
     worker: Worker,
     sent: Sent,
     replicas: u32,
@@ -66,12 +68,17 @@ impl Bench {
     }
 
     pub fn sized(id: NodeId, span: Span, step_ms: f32, cache_positions: u32) -> Bench {
+        Bench::striding(id, span, step_ms, cache_positions, 1)
+    }
+
+    pub fn striding(id: NodeId, span: Span, step_ms: f32, cache_positions: u32, stride: u16) -> Bench {
         let config = PeerConfig {
             node: node_config(id, Vec::new()),
             address: contact(id).address,
             holding: Holding::Pinned(span),
             cache_positions,
             cost: Cost { step_ms, position_ms: 0.05, context_ms: 0.0 },
+            stride,
             started_ms: 1_000_000,
         };
         let mut bench = Bench {
@@ -80,6 +87,7 @@ impl Bench {
             source: None,
             held_work: None,
             nan_from: None,
+            interrupts: 0,
             worker: Worker::new(MODEL.clone()),
             sent: Vec::new(),
             replicas: 0,
@@ -124,6 +132,18 @@ impl Bench {
     pub fn release_work(&mut self) {
         self.held_work.take().into_iter().flatten().for_each(|work| self.run(work));
         self.handle(Input::Timeout);
+    }
+
+    /// Does the work that is held, of a batch only the blocks before `stop`, and holds what follows.
+    pub fn run_held_to(&mut self, stop: u16) {
+        for mut work in self.held_work.replace(Vec::new()).expect("work is held") {
+            if let Work::Batch(jobs) = &mut work {
+                jobs.iter_mut().for_each(|job| job.stop_at(stop));
+            }
+            if let Some(computed) = self.worker.run(work).unwrap() {
+                self.handle(Input::Computed(computed));
+            }
+        }
     }
 
     /// The spec of a new replica that has no source and no reader, and claims all its `positions` at once.
@@ -190,6 +210,7 @@ impl Bench {
             match output {
                 Output::Send { to, message, .. } => self.sent.push((to, message)),
                 Output::Work(work) => self.run(work),
+                Output::Interrupt => self.interrupts += 1,
                 _ => {}
             }
         }

@@ -12,6 +12,7 @@ mod eviction;
 mod forks;
 mod gossip;
 mod herds;
+mod interruptions;
 mod known_answers;
 mod not_finite;
 mod rings;

@@ -116,7 +116,7 @@ impl Swarm {
                     self.now += self.sampling;
                     self.client.handle(self.now, Input::Computed(sampled));
                 }
-                Output::Announce { .. } | Output::Lookup(_) => {}
+                Output::Announce { .. } | Output::Lookup(_) | Output::Interrupt => {}
             }
         }
         if let Some((_, envelope)) = self.network.pop_front_if(|(arrival, _)| *arrival <= self.now) {

@@ -23,7 +23,7 @@ fn config(name: u8) -> PeerConfig {
         seed: name.into(),
     };
     let (address, holding) = (Address("peer".into()), Holding::Pinned(Span::new(0, 8)));
-    PeerConfig { node, address, holding, cache_positions: 1, cost: Cost::default(), started_ms: 0 }
+    PeerConfig { node, address, holding, cache_positions: 1, cost: Cost::default(), stride: 1, started_ms: 0 }
 }
 
 /// A peer whose round trip to the prober is `round_trip_ms`.

@@ -270,15 +270,7 @@ impl Replica {
         let start = self.begun;
         self.begun += positions;
         let values = Floats::from_slice(self.inputs.values(start, positions));
-        Job {
-            slot: self.slot,
-            span: self.open.span,
-            start,
-            positions,
-            values,
-            sampler: self.sampler(),
-            token: None,
-        }
+        Job { sampler: self.sampler(), ..Job::new(self.slot, self.open.span, start, positions, values) }
     }
 
     /// Only the session's newest position is worth sampling.
