@@ -54,6 +54,11 @@ impl Budget {
             * step_ms.clamp(FIXED_COST_ROWS.start() * position_ms, FIXED_COST_ROWS.end() * position_ms)
     }
 
+    /// What bulk loses by waiting for a further batch. The bound in [`Budget::fixed_ms`] limits a batch's rows, but saves no time.
+    fn next_batch_ms(self) -> f32 {
+        self.fixed_ms().max(f32::from(self.conditions.span.len()) * self.cost.step_ms)
+    }
+
     pub fn most_bulk_ms(self) -> f32 {
         let fixed_ms = self.fixed_ms();
         (MOST_FIXED_COSTS * fixed_ms).min(to_ms(LONGEST_BULK_BATCH).max(fixed_ms))
@@ -73,7 +78,7 @@ impl Budget {
     /// How many times longer than its own compute bulk takes, in batches that it shares with decode steps.
     pub fn overhead(self, class: Class) -> f32 {
         let decode_share = self.conditions.steps_per_ms * self.cost.rows_ms(self.conditions.span, 0, 1);
-        (1.0 + self.fixed_ms() / self.bulk_ms(class)) / (1.0 - decode_share.min(0.9))
+        (1.0 + self.next_batch_ms() / self.bulk_ms(class)) / (1.0 - decode_share.min(0.9))
     }
 
     /// Whether decode steps come so seldom, and from so few sessions, that whole batches can be fitted between them.
@@ -92,7 +97,7 @@ impl Budget {
     /// With a fixed cost `a` and bulk `x` in each batch, bulk takes `a / x` times its own length on top, while each of the
     /// `λ` steps a ms waits `share · x` longer. The weighted sum of both is least at `x = sqrt(weight · a / share · λ)`.
     fn best_ms(self, class: Class, share: f32) -> f32 {
-        (class.weight() * self.fixed_ms() / (share * self.conditions.steps_per_ms))
+        (class.weight() * self.next_batch_ms() / (share * self.conditions.steps_per_ms))
             .sqrt()
             .min(self.most_bulk_ms())
     }
@@ -118,6 +123,17 @@ mod tests {
         let bulk_ms = |steps_per_ms, class| budget(steps_per_ms).bulk_ms(class).round();
         assert_eq!([0.0, 0.1, 0.4].map(|steps| bulk_ms(steps, Class::Prefill)), [128.0, 21.0, 10.0]);
         assert_eq!([Class::Repair, Class::Background].map(|class| bulk_ms(0.4, class)), [33.0, 3.0]);
+    }
+
+    #[test]
+    fn where_rows_cost_next_to_nothing_a_busy_peer_still_takes_as_many_as_it_may() {
+        let budget =
+            Budget { cost: Cost { step_ms: 80.0, position_ms: 0.003, context_ms: 0.0 }, ..budget(0.6) };
+        assert_eq!(budget.bulk_ms(Class::Prefill), budget.most_bulk_ms());
+        assert!(
+            budget.overhead(Class::Prefill) * budget.most_bulk_ms() >= 8.0 * 80.0,
+            "each such chunk takes a batch"
+        );
     }
 
     #[test]
