@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
-use self::presence::Presences;
+use self::presence::{Presence, Presences};
 use self::roll_call::{Answer, Holder, roll_call, take};
 use self::watch::Watch;
 use crate::health::{EventLoopLag, FailureDetector, Outage};
@@ -167,19 +167,22 @@ impl View<'_> {
     /// Picks a peer that is present for each of `blocks`. Returns those that need a ping, and the blocks that have none.
     fn witnesses(&self, now: Time, presences: &Presences, blocks: Span) -> (Vec<Arc<Advert>>, Vec<Span>) {
         let (slack, mut wanted) = (self.lag.slack(), vec![1; usize::from(blocks.end)]);
-        let (mut due, mut witnessed) = (Vec::new(), Vec::new());
+        let mut witnesses = Vec::new();
         for (id, presence) in presences.present(now.saturating_sub(slack)) {
             let Some(advert) = self.membership.advert(id) else { continue };
             if !self.has_missed(now, id) && take(&mut wanted, presence.span.intersect(blocks)) {
-                witnessed.push(presence.span);
-                // A peer that a session polls needs no ping, and a late client proves nothing anyway.
-                let is_unpolled = now - presence.until >= WHOLE_FOR + ROLL_CALL_PERIOD + slack;
-                if is_unpolled || presence.needs_second_answer() && !self.lag.is_busy() {
-                    due.push(advert.clone());
-                }
+                witnesses.push((advert, presence));
             }
         }
-        (due, holes(blocks, witnessed.into_iter()))
+        let gaps = holes(blocks, witnesses.iter().map(|(_, presence)| presence.span));
+        // Together they prove an instant only once each has answered a question from after the newest was first heard.
+        let newest = witnesses.iter().map(|(_, presence)| presence.since).max().filter(|_| gaps.is_empty());
+        let is_due = |presence: &Presence| {
+            // A peer that a session polls needs no ping, and a late client proves nothing anyway.
+            let is_unpolled = now - presence.until >= WHOLE_FOR + ROLL_CALL_PERIOD + slack;
+            is_unpolled || presence.until < newest.unwrap_or(presence.since) && !self.lag.is_busy()
+        };
+        (witnesses.iter().filter(|it| is_due(&it.1)).map(|it| it.0.clone()).collect(), gaps)
     }
 
     /// The holders of `gaps`. The likeliest to answer soon come first, and suspects take turns at the end.

@@ -22,8 +22,8 @@ pub(in crate::client) struct Presences {
 #[derive(Clone, Copy)]
 pub(super) struct Presence {
     pub span: Span,
-    /// When its first answer came after a silence.
-    since: Time,
+    /// When its first answer came after a silence. One answer shows no instant, since it is not known when the peer gave it.
+    pub since: Time,
     /// When the latest question was sent that it has answered.
     pub until: Time,
     answered: Time,
@@ -34,11 +34,6 @@ pub(super) struct Presence {
 }
 
 impl Presence {
-    /// One answer shows no instant, since it is not known when the peer gave it.
-    pub fn needs_second_answer(&self) -> bool {
-        self.until < self.since
-    }
-
     fn covers(&self, at: Time) -> bool {
         (self.since..=self.until).contains(&at) && (at <= self.pause.0 || self.pause.1 <= at)
     }

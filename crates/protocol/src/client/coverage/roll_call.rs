@@ -7,6 +7,7 @@ use crate::Span;
 use crate::routing::holes;
 
 /// The likeliest holders are asked first. Once so many have missed, the rest will hardly answer, and a late client cannot ask them all.
+/// If fewer than this are left it can, and in a cut they are the ones on its own side.
 const ENOUGH_MISSED: usize = 8;
 
 /// A peer whose advert names some of the blocks.
@@ -77,7 +78,7 @@ pub(super) fn roll_call(gaps: &[Span], holders: &[Holder], in_a_hurry: bool) -> 
     };
     RollCall {
         ask: (0..holders.len()).filter(is_wanted).collect(),
-        silent: blocks_that(&|tally| hope(tally) == 0 || tally.missed >= ENOUGH_MISSED),
+        silent: blocks_that(&|tally| hope(tally) == 0 || tally.missed.min(hope(tally)) >= ENOUGH_MISSED),
         doubtful: blocks_that(&is_doubtful),
     }
 }
@@ -124,5 +125,6 @@ mod tests {
         assert_eq!(call(&[Missed, Likely], &[Missed, Unlikely], false).silent, [BACK]);
         assert_eq!(call(&[], &[Likely], false).silent, [FRONT]);
         assert_eq!(call(&[Likely], &[[Likely; 8], [Missed; 8]].concat(), false).silent, [BACK]);
+        assert_eq!(call(&[Likely], &[&[Awaited; 3][..], &[Missed; 20]].concat(), true).silent, []);
     }
 }
