@@ -17,12 +17,14 @@ use super::provenance::Provenance;
 use super::shared::Shared;
 use crate::activation_log::ActivationLog;
 use crate::feed::{BACKGROUND_ROWS, DECODE_ROWS};
-use crate::limits::{BULK_MEMORY, LONGEST_BULK_BATCH, RENEWAL_PERIOD};
-use crate::time::to_ms;
+use crate::limits::{BULK_MEMORY, LONGEST_BULK_BATCH, POLL_PERIOD, RENEWAL_PERIOD};
+use crate::time::{from_ms, to_ms};
 use crate::*;
 
 /// A replica this few rows behind is keeping up.
 const READY_ROWS: u32 = 3 * BACKGROUND_ROWS;
+/// The share of a slow token's time that a session gives up to be surer of a failure.
+const GRACE_SHARE: f32 = 0.125;
 
 pub(super) struct Replica {
     pub id: ReplicaId,
@@ -236,7 +238,10 @@ impl Replica {
             fed: self.feeder.next(),
         };
         self.exchange.on_sent(sent, self.is_overdue(now, shared));
-        shared.ask(now, &self.advert, Message::Spec(Box::new(spec)));
+        // Where a token takes seconds every one is polled for, so even a rare late answer would break a sound route.
+        let polled_for = from_ms(spec.demand.pace_ms).saturating_sub(*POLL_PERIOD.end());
+        let grace = polled_for.mul_f32(GRACE_SHARE).min(*POLL_PERIOD.end());
+        shared.ask_patiently(now, &self.advert, Message::Spec(Box::new(spec)), grace);
         if wiring.role == Role::Active && self.span.end == shared.config.model.blocks {
             shared.cost_model.far_paths.on_last_hop(now, self.id.session, self.peer());
         }
