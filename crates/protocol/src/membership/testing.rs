@@ -266,7 +266,7 @@ impl Swarm {
             (Role::Peer(peer), Event::Loaded(span)) => peer.placement.on_loaded(now, &mut peer.member, span),
             (Role::Peer(peer), Event::Timer) if now == peer.next_tick => {
                 peer.next_tick = now + PEER_TICK;
-                peer.placement.tick(now, &mut peer.member, 0);
+                peer.placement.tick(now, &mut peer.member, 0, false);
                 peer.member.tick(now);
                 self.schedule(now + PEER_TICK, node, Event::Timer);
             }
