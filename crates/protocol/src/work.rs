@@ -7,7 +7,6 @@ use relay_model::{Blocks, Cache, History, Model, ModelError, NotFinite, Sampling
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use crate::health::BatchShape;
 use crate::time::from_ms;
 use crate::{Cost, Sampler, SessionId, Span};
 
@@ -168,6 +167,43 @@ impl Stop {
         let (blocks, at) = (Job::blocks_of(jobs), |block| Stop { block, after: before(block) });
         let mut stops = blocks.blocks().skip(1).map(at);
         stops.find(|stop| stop.after >= elapsed).unwrap_or_else(|| at(blocks.end))
+    }
+}
+
+/// What a batch's time depends on.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct BatchShape {
+    /// The blocks that any job passes. The output head counts as one.
+    pub blocks: f32,
+    /// Passes of one position through one block.
+    pub rows: f32,
+    /// For each of those, the thousands of positions before it.
+    pub context: f32,
+}
+
+impl BatchShape {
+    pub fn of(jobs: &[Job]) -> BatchShape {
+        BatchShape::before(jobs, u16::MAX)
+    }
+
+    /// Of the part of a batch that lies before the block `stop`.
+    pub fn before(jobs: &[Job], stop: u16) -> BatchShape {
+        let all = Job::blocks_of(jobs).blocks().take_while(|&block| block < stop);
+        let blocks = all.filter(|&block| jobs.iter().any(|job| job.pass.contains(block))).count();
+        let is_sampled = |job: &&Job| job.sampler.is_some() && job.pass.end.min(stop) == job.span.end;
+        let heads = jobs.iter().filter(is_sampled).count() as f32;
+        let rows = |job: &Job| job.positions as f32 * f32::from(job.pass.intersect(Span::new(0, stop)).len());
+        let context = |job: &Job| rows(job) * (job.start + job.positions / 2) as f32 / 1000.0;
+        BatchShape {
+            blocks: blocks as f32 + heads.min(1.0),
+            rows: heads + jobs.iter().map(rows).sum::<f32>(),
+            context: jobs.iter().map(context).sum(),
+        }
+    }
+
+    /// What its steps, its positions and their contexts take at `cost`.
+    pub fn terms_ms(self, cost: Cost) -> [f32; 3] {
+        [cost.step_ms * self.blocks, cost.position_ms * self.rows, cost.context_ms * self.context]
     }
 }
 

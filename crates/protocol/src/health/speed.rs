@@ -6,8 +6,9 @@
 
 use std::time::Duration;
 
+use crate::Cost;
 use crate::time::to_ms;
-use crate::{Cost, Job, Span};
+use crate::work::BatchShape;
 
 /// The share of an error that goes to all terms, and the share that goes to the terms which caused it.
 const SCALE_GAIN: f32 = 0.25;
@@ -17,43 +18,6 @@ const LARGEST_ERROR: f32 = 16.0;
 /// The first guess for a peer that was told nothing. A term that started at zero could never grow.
 const UNKNOWN: Cost = Cost { step_ms: 0.01, position_ms: 0.002, context_ms: 0.0 };
 const LEAST_CONTEXT_SHARE: f32 = 0.01;
-
-/// What a batch's time depends on.
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct BatchShape {
-    /// The blocks that any job passes. The output head counts as one.
-    pub blocks: f32,
-    /// Passes of one position through one block.
-    pub rows: f32,
-    /// For each of those, the thousands of positions before it.
-    pub context: f32,
-}
-
-impl BatchShape {
-    pub fn of(jobs: &[Job]) -> BatchShape {
-        BatchShape::before(jobs, u16::MAX)
-    }
-
-    /// Of the part of a batch that lies before the block `stop`.
-    pub fn before(jobs: &[Job], stop: u16) -> BatchShape {
-        let all = Job::blocks_of(jobs).blocks().take_while(|&block| block < stop);
-        let blocks = all.filter(|&block| jobs.iter().any(|job| job.pass.contains(block))).count();
-        let is_sampled = |job: &&Job| job.sampler.is_some() && job.pass.end.min(stop) == job.span.end;
-        let heads = jobs.iter().filter(is_sampled).count() as f32;
-        let rows = |job: &Job| job.positions as f32 * f32::from(job.pass.intersect(Span::new(0, stop)).len());
-        let context = |job: &Job| rows(job) * (job.start + job.positions / 2) as f32 / 1000.0;
-        BatchShape {
-            blocks: blocks as f32 + heads.min(1.0),
-            rows: heads + jobs.iter().map(rows).sum::<f32>(),
-            context: jobs.iter().map(context).sum(),
-        }
-    }
-
-    /// What its steps, its positions and their contexts take at `cost`.
-    pub fn terms_ms(self, cost: Cost) -> [f32; 3] {
-        [cost.step_ms * self.blocks, cost.position_ms * self.rows, cost.context_ms * self.context]
-    }
-}
 
 pub(crate) struct Speed {
     cost: Cost,

@@ -11,7 +11,7 @@ use super::catch_up::Leaders;
 use super::replica::{Replica, Replicas};
 use super::running::{Purpose, Running};
 use crate::feed::DECODE_ROWS;
-use crate::health::{BatchShape, Speed};
+use crate::health::Speed;
 use crate::scheduler::{Scheduler, Turn};
 use crate::time::{from_ms, to_ms};
 use crate::*;

@@ -1,0 +1,69 @@
+//! Hands batches to the worker, and their results to the replicas. The [`batcher`](super::batcher) chooses them.
+
+use super::budget::Conditions;
+use super::{Server, self_test};
+use crate::*;
+
+impl Server {
+    pub fn on_computed(&mut self, now: Time, jobs: Vec<Job>) {
+        for (client, answers) in self.self_test.on_computed(now, &jobs) {
+            self.out.outbox.reply(now, client, answers);
+        }
+        for (id, job) in self.batcher.finish(now, self.lag.mean(), jobs) {
+            // The name may have gone to a new replica since the batch began, but the slot never does.
+            if let Some(replica) = self.table.live.get_mut(&id).filter(|replica| replica.slot == job.slot) {
+                replica.finish(now, &mut self.out, &job);
+                self.on_changed(now, id, true);
+            }
+        }
+    }
+
+    pub(super) fn start_batch(&mut self, now: Time) {
+        if self.batcher.interrupts(now, &self.table.live, self.steady.decoding_steps_per_ms) {
+            self.out.outbox.push(now, Output::Interrupt);
+        }
+        if self.batcher.is_running() || self.span.is_empty() {
+            return;
+        }
+        if self.self_test.is_due(now) && self.table.store().unused(self.span) >= self_test::POSITIONS {
+            return self.start_self_test(now);
+        }
+        let conditions = self.conditions();
+        let mut batch = self.batcher.next_batch(now, &mut self.table.live, conditions);
+        if batch.is_empty() {
+            return;
+        }
+        batch.iter().for_each(|&(id, _)| self.table.on_resized(id));
+        self.make_room(now, self.span, 0);
+        batch.retain(|(id, _)| self.table.live.contains_key(id));
+        let (ids, jobs): (_, Vec<_>) = batch.into_iter().unzip();
+        if !jobs.is_empty() {
+            self.batcher.start(now, ids, &jobs);
+            self.out.outbox.push(now, Output::Work(Work::Batch(jobs)));
+        }
+    }
+
+    fn start_self_test(&mut self, now: Time) {
+        self.make_room(now, self.span, self_test::POSITIONS);
+        let jobs = self.self_test.start(now, self.span, self.model.width);
+        let slots: Vec<_> = jobs.iter().map(|job| job.slot).collect();
+        self.batcher.start(now, Vec::new(), &jobs);
+        self.out.outbox.push(now, Output::Work(Work::Batch(jobs)));
+        slots.into_iter().for_each(|slot| self.out.outbox.push(now, Output::Work(Work::Free(slot))));
+    }
+
+    pub(super) fn conditions(&self) -> Conditions {
+        Conditions {
+            span: self.span,
+            model_blocks: self.model.blocks,
+            sessions: self.steady.decoding_sessions,
+            steps_per_ms: self.steady.decoding_steps_per_ms,
+            // The reserve is for the sessions of holders that may be lost, and so for their standbys too.
+            standby_room: if self.lag.is_contended() {
+                0
+            } else {
+                self.table.store().unused(self.span).saturating_sub(self.admission.least_reserve() as u32)
+            },
+        }
+    }
+}
