@@ -60,3 +60,9 @@ Four hundred steps fill no table of thousands, so the limit on memory shows that
 bounded. The model is `hashed:4`, so real samplers and kernels get no hostile floats here. On the fixed code the fuzzer raised one
 alarm, which was its own: one message can name hundreds of peers, and membership rightly keeps them. An offer with a very long list
 of rooms was found by reading, and is now ignored.
+
+## A repair laundered a standby's rows
+
+A review of the rule found a way round it, which dc66259 has too. A repair's switch left an unshown feeder idle. Its reader, the standby of another hop, was given a new source before orphans were next looked for, and a new source
+overwrote the record of the old one. The next failover took the forged rows, and a wrong token was delivered. Now a new source never clears a feeder, and orphans are also cut back after each switch.
+`a_repair_does_not_launder_a_standby_s_rows` is the attack.

@@ -26,7 +26,14 @@ and the one busiest peer vanishing. *Tight* is the same with 10%, and phases of 
 | both, first version | 275 | 291 |
 | **both, as chosen** | 274 | 293 |
 
-The main job itself has not been measured with the chosen version.
+The main job, with `real_transport`, on seeds 1 and 2. `--strategy interruptions=false` gives the old scheduler.
+
+| | `pace_p50` | `pace_p99` | `pause_p99`, s | near misses |
+| --- | --- | --- | --- | --- |
+| before | 310, 304 | 351, 340 | 2.4, 2.3 | 1, 1 |
+| after | 290, 286 | 333, 315 | 2.8, 2.6 | 1, 0 |
+
+`two-sites.toml` on seeds 1 to 5 had 53 near misses and 8 broken promises before, and 73 and 10 after, the broken ones all on seed 5.
 
 `lan.toml`, seed 1, went from 115 / 129 ms to 92 / 108, its `pause_p99` from 530 to 444 ms, and its longest pause from 0.8 to 1.1 s. But its
 `first_token_p99` rose from 3.3 to 6.4 s, and we have not found out why. `two-sites.toml`, seed 1, went from 304 / 325 to 290 / 315, and from 1 near miss to 10.
@@ -51,6 +58,11 @@ of backfill, as for any batch. As processes it broke 0, 2 and 34 promises, again
 
 We chose on those seeds, so they flatter the last row. On seeds 21 to 36 it has 228 near misses against 216, 78 broken promises against 73, and a pace of 303 against 323.
 We take the cause to be that clients crowd onto peers that seem to have time, but have not traced it.
+
+## A batch's fixed cost was taken for a hundredth of what it was
+
+A gateway's thousand streams on three peers, with a step of 80 ms and rows that cost 3 µs, left short prompts without a token for a minute. The fixed cost is bounded by that of 128 rows, which
+limits a batch's size. The same bounded figure went into the trade between bulk and steps, so a batch of 320 ms took 4 ms of prompts, and its quotes were a hundred times too low. The trade now uses the true cost.
 
 ## Losers
 

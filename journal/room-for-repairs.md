@@ -30,3 +30,12 @@ So slack costs 11% of the throughput there. Two equal holders now fill only half
 
 KV cache was thought to be what a repair lacks. In `overload.toml` it is links: beyond three eighths full, not every session has a standby, and the rest need replays that a home uplink cannot carry in 10 s.
 The share of the spare rate that a herd can use, a half, is an estimate and was not swept.
+
+The first version looked only at the holders in a peer's own region. In the main job it then closed a tenth of the rigs at any time, and pushed sessions to Asia, for no slack at all:
+
+| with `real_transport` | main job, `pace_p99` on seeds 1 and 2 | its near misses | small overload: broken promises, near misses, refused |
+| --- | --- | --- | --- |
+| the region's holders | 369 (seed 1); 384 and 356 in an earlier build | 1; 0 and 2 | 1, 10, 74% |
+| no reserve for replays | 348, 340 | 2, 2 | not run |
+| the region's, as far as they refuse standbys | 351, 340 | 1, 1 | 4, 205, 62% |
+| **all holders**, which never binds in the main job | | | 0, 70, 74% |

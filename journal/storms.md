@@ -32,3 +32,19 @@ Broken promises in `shared-cores.toml`, by `relay lab run scenarios/shared-cores
 - With the timer gone, a verified session that lacked a witness flapped between `capacity` and `repairing`: 42 of 4,000 fuzzer seeds failed. A lack of witnesses now counts as a shortage.
 - A lack of proof was taken for a hole whenever the client had been free to ask. In the main job a newcomer that one rig after another refused had no proof either, and was told `no_holder`. Some holder must now have missed a question.
 - A verified session that lacked a witness did not keep newcomers out, since it lacks a peer and not room. But when a holder came, a newcomer got it first.
+- A refusal vouched only for the blocks that had been asked for, so each plan that split a span another way began a new presence. A client that was refused again and again stayed in `no_holder` for 7 s after the hole had closed.
+- Silent holders were probed at random, or the nearest first. With thirty suspects and four dials a second, one that had come back could be passed over for 16 s. They now take turns.
+- Eight missed answers made a block silent although a few holders on the client's own side of a cut still owed theirs.
+- In a cut, peers moved to other blocks and evicted sessions that could not migrate. A peer with stalled sessions now moves only to close a hole.
+
+## On real machines
+
+`region-cut.toml` at bd9aa11, in four sites with 120 cores and 100 clients to a process, as in [heal](heal.md). Asia was really cut off for 30 s.
+
+| seed | `heal_max` | broken promises | timers late, p99 |
+| --- | --- | --- | --- |
+| 1 | 10.4 s | 388: 156 long waits, 206 false `no_holder`, 26 overtaken | 172 ms |
+| 2 | 7.7 s | 311: 139 long waits, 172 false `no_holder` | 152 ms |
+
+The heal used to take 29 to 45 s. The promises are still broken, nearly all during the cut: Asia's sessions are told `no_holder` 5 s into it, and that time is not excused as `capacity` would be.
+The four mistakes above were mended after these runs, which have not been repeated. `two-sites.toml` on real links with 0.3% loss broke no promise, in one run, on kernels whose default was BBR.
