@@ -139,10 +139,10 @@ def started(schedule):
 
 def test_the_longest_jobs_start_first_on_more_threads_and_within_the_cores():
     eight = schedule(8, 100_000)
-    assert started(eight) == [("large", 6)]
+    assert started(eight) == [("large", 6)] * 2
     eight.end(Job("large", "real", 0))
-    assert started(eight) == [("large", 6)]
-    assert started(schedule(26, 100_000)) == [("large", 8)] * 3 + [("small", 1)] * 2
+    assert started(eight) == [("large", 6), ("small", 1)]
+    assert started(schedule(16, 100_000)) == [("large", 8)] * 3 + [("small", 1)] * 2
 
 
 def test_jobs_stay_within_memory_but_one_that_is_too_large_runs_alone():

@@ -4,10 +4,16 @@ import math
 
 # A simulation's windows end with their slowest shard, so further threads mostly wait.
 MOST_THREADS = 8
+# So each thread beyond the first keeps only this share of a core busy.
+FURTHER_THREAD = 0.5
 # A job that is shorter than this is not worth a second thread.
 LEAST_THREAD_S = 60
 # Of the machine's memory. The costs are one seed's, and others take a little more.
 MEMORY_SHARE = 0.8
+
+
+def busy_cores(threads):
+    return 1 + FURTHER_THREAD * (threads - 1)
 
 
 class Schedule:
@@ -24,14 +30,14 @@ class Schedule:
 
     def start(self):
         """The next job and its threads, or None while none fits. A job that never would still gets its try, alone."""
-        free_cores = self._cores - sum(self._threads.values())
+        free_cores = self._cores - sum(map(busy_cores, self._threads.values()))
         free_mb = self._memory_mb - sum(self._cost(job).memory_mb for job in self._threads)
         for job in self._waiting:
             cost = self._cost(job)
             # Where memory holds few jobs at once, they may as well share all the cores.
             for_memory = int(self._cores * cost.memory_mb / self._memory_mb)
             threads = min(max(math.ceil(cost.cpu_s / self._longest_s), for_memory), MOST_THREADS, self._cores)
-            if threads > free_cores:
+            if busy_cores(threads) > free_cores:
                 # Shorter jobs would keep taking the cores as they come free, and leave this one until last.
                 return None
             if cost.memory_mb <= free_mb or not self._threads:
