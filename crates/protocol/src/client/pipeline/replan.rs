@@ -200,7 +200,7 @@ impl Search<'_> {
             choices.first_lack(all).or(replicas.gaps(self.shared, all).first().copied()).unwrap_or(all);
         let is_short =
             is_hopeless || refusals.lack_capacity(self.now, blocks) || choices.has_unusable_holder(blocks);
-        let is_full = is_hopeless || refusals.are_full(self.now, blocks);
+        let is_full = is_hopeless || refusals.are_full(self.now, blocks) && !choices.may_regain_room(blocks);
         Decision::Lack(blocks, is_short.then_some(Shortage { blocks, is_full }))
     }
 }
