@@ -39,3 +39,6 @@ The first version looked only at the holders in a peer's own region. In the main
 | no reserve for replays | 348, 340 | 2, 2 | not run |
 | the region's, as far as they refuse standbys | 351, 340 | 1, 1 | 4, 205, 62% |
 | **all holders**, which never binds in the main job | | | 0, 70, 74% |
+
+With two holders, the one that is left after a restart is over its reserve at once, and refused newcomers as if for good: one seed of `lan.toml` in five broke its promise, which the gate caught.
+A newcomer now keeps asking while half of a block's known holders are away.
