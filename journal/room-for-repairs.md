@@ -41,4 +41,4 @@ The first version looked only at the holders in a peer's own region. In the main
 | **all holders**, which never binds in the main job | | | 0, 70, 74% |
 
 With two holders, the one that is left after a restart is over its reserve at once, and refused newcomers as if for good: one seed of `lan.toml` in five broke its promise, which the gate caught.
-A newcomer now keeps asking while half of a block's known holders are away.
+A newcomer now keeps asking while half of a block's known holders are away. That must not hold in a cut: the newcomers who had lingered there slowed the heal from 3.0 to 3.1 s.
