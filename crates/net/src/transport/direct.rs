@@ -34,11 +34,28 @@ pub struct Direct {
     pub edge: Option<Arc<dyn Edge>>,
 }
 
+type Dial = <Connections as Transport>::Dial;
+
+/// The `first` dial, or the `second` if that fails before it has waited for anything. Another socket may hold the port that the node
+/// listens on, and a connection from any port is better than none.
+fn or_at_once(mut first: Dial, second: Dial) -> Dial {
+    Box::pin(async move {
+        match std::future::poll_fn(|cx| Poll::Ready(first.poll_unpin(cx))).await {
+            Poll::Ready(Ok(connection)) => Ok(connection),
+            Poll::Ready(Err(_)) => second.await,
+            Poll::Pending => {
+                drop(second);
+                first.await
+            }
+        }
+    })
+}
+
 impl Transport for Direct {
     type Output = (PeerId, StreamMuxerBox);
     type Error = io::Error;
     type ListenerUpgrade = <Connections as Transport>::ListenerUpgrade;
-    type Dial = <Connections as Transport>::Dial;
+    type Dial = Dial;
 
     fn listen_on(&mut self, id: ListenerId, address: Multiaddr) -> Result<(), TransportError<io::Error>> {
         if socket_of(&address).is_none() {
@@ -59,8 +76,13 @@ impl Transport for Direct {
         let Some(socket) = socket_of(&address) else {
             return Err(TransportError::MultiaddrNotSupported(address));
         };
-        let port_use = if self.own_port.0.load(Ordering::Relaxed) { PortUse::Reuse } else { PortUse::New };
-        let dial = self.connections.dial(address, DialOpts { port_use, ..options })?;
+        let mut dial_from =
+            |port_use| self.connections.dial(address.clone(), DialOpts { port_use, ..options });
+        let dial = if self.own_port.0.load(Ordering::Relaxed) {
+            or_at_once(dial_from(PortUse::Reuse)?, dial_from(PortUse::New)?)
+        } else {
+            dial_from(PortUse::New)?
+        };
         let Some(edge) = &self.edge else { return Ok(dial) };
         // The real handshake runs during the wait, so that its cost is not added to it.
         Ok(futures::future::join(dial, edge.dial(socket)).map(|(connection, ())| connection).boxed())
