@@ -2,7 +2,8 @@
 
 Each seed's world is now taken towards the extremes, and is held to every promise. A wait may pass the usual limit only up to twice
 what a cold start costs in that world. [docs/LAB.md](../docs/LAB.md) says how to run it. At 6d5efae, `relay lab fuzz --seeds 400000..430000`, which were fresh, fails
-**37 seeds, or 0.12%**. At bd0ada5 the first 10,000 of them fail 14, or 0.14%, which [failing-seeds.txt](failing-seeds.txt) lists. No token was wrong, and no session failed or stuck. The goal of a million seeds
+**37 seeds, or 0.12%**, which [failing-seeds.txt](failing-seeds.txt) lists. At bd0ada5 the first 10,000 of them fail 14, against 11 then.
+Nine of the 14 are not on the list, and are bugs to mend: 400756, 401592, 403894, 404252, 406577, 407324, 407344, 407626, 409007. No token was wrong, and no session failed or stuck. The goal of a million seeds
 without a failure has not been reached. The old control plane, at c8b8743, failed 3.3% of seeds 0 to 20,000, and the new one, at 01bc920, 247 of seeds 50,000 to 100,000.
 The table is of those 50,000, which were used to find causes.
 
