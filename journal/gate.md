@@ -87,7 +87,7 @@ The other two rules were rejected by reasoning, and not tried. The range counts 
 closely by luck. A slice is compared with the recorded median of its own seeds, which meet the same worlds. Each job is a process of its
 own, so one that panics or runs out of memory is reported, and the rest go on.
 
-The tests run `--small`: `smoke.toml` and `return.toml`, 20 jobs.
+The tests run `--small`: `smoke.toml` and `return.toml`, 100 jobs.
 
 ## What it showed at once
 
@@ -97,3 +97,11 @@ Between 3dbab79 and a3db64e, membership was rebuilt, the transport changed, and 
   alone, and the sessions that used to be refused are the long ones. Read `refused_share` before the rest.
 - `return.toml`'s hole grew from 17.6 to 17.85 s, and its median pause by 2.1%, which is just over the limit.
 - With `real_transport`, `lan.toml` and `real-links.toml` each broke a promise, where no seed had before.
+
+## The small scenarios run on 25 seeds
+
+At 231ee07 `--small` failed: `smoke:ideal` had a median `pace_p50` of 79.4 ms, against a recorded 71.1 and a range of 7.4. That was luck. A run has about a hundred sessions, whose
+median lies between 62 and 114 ms, and the five recorded seeds happened to agree. On seeds 1 to 60 the median is 70 ms at dc66259 and 69 at 231ee07.
+
+Recording again would have hidden a real loss just as well, and taking the range of more seeds would have tripled the limit. So every limit is still the range of
+seeds 1 to 5, as recorded, and the medians are of 25 seeds. The records of seeds 6 to 25 are those of dc66259.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use super::{HELD_SCORES, Job, Outcome};
+use super::{HELD_SCORES, Job, Outcome, SEEDS};
 use crate::score::Ranked;
 
 /// Five seeds can agree closely by luck, so a spread counts as at least this share of the recorded median.
@@ -94,7 +94,8 @@ impl Row {
         let recorded =
             paired.zip(summary(all.values().copied())).map(|(paired, all)| [all[0], paired[1], all[2]]);
         let verdict = recorded.map_or(Verdict::Unrecorded, |[_, median, most]| {
-            let finite = summary(all.into_values().filter(|value| value.is_finite()));
+            // A range grows with the number of seeds, so further ones steady the medians and leave the limit as it is.
+            let finite = summary(all.range(SEEDS).map(|(_, &value)| value).filter(|value| value.is_finite()));
             let spread =
                 finite.map_or(0.0, |[least, median, most]| (most - least).max(LEAST_SPREAD * median));
             let rise = if now[1] == median { 0.0 } else { now[1] - median };
@@ -177,6 +178,12 @@ mod tests {
         );
         assert_eq!([79.0, 121.0].map(|it| moved_to("tokens_per_s", it)), [Worse, Better]);
         assert_eq!([102.0, 103.0].map(|it| verdict("pace_p50", &[it], &[100.0; 5])), [Same, Worse]);
+    }
+
+    #[test]
+    fn further_seeds_do_not_widen_the_spread() {
+        let recorded = [&RECORDED[..], &[0.0, 999.0]].concat();
+        assert_eq!([120.0, 121.0].map(|it| verdict("pace_p99", &[it; 7], &recorded)), [Same, Worse]);
     }
 
     #[test]

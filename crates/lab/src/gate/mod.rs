@@ -1,4 +1,4 @@
-//! The score gate: every scenario, simulated on five seeds with and without `real_transport`, against the scores
+//! The score gate: every scenario, simulated on five seeds or more, with and without `real_transport`, against the scores
 //! that were recorded for an earlier commit. This module plans the jobs and compares their scores;
 //! `relay lab gate` runs them.
 
@@ -16,6 +16,9 @@ use crate::score::{Figure, idle_chain_ms};
 
 /// Every scenario is run on these, in place of its own.
 const SEEDS: RangeInclusive<u64> = 1..=5;
+/// The scenarios that take about a second a run. They have so few sessions that a median of five runs is largely luck.
+pub const SMALL: [&str; 2] = ["smoke", "return"];
+const SEEDS_OF_SMALL: RangeInclusive<u64> = 1..=25;
 
 /// The scores that the gate records and holds, as a run's last line names them.
 pub const HELD_SCORES: [&str; 15] = [
@@ -64,8 +67,9 @@ pub struct Outcome {
 impl Job {
     /// All the jobs of one scenario.
     pub fn all_of(scenario: &str) -> impl Iterator<Item = Job> {
+        let seeds = if SMALL.contains(&scenario) { SEEDS_OF_SMALL } else { SEEDS };
         [false, true].into_iter().flat_map(move |real_transport| {
-            SEEDS.map(move |seed| Job { scenario: scenario.into(), real_transport, seed })
+            seeds.clone().map(move |seed| Job { scenario: scenario.into(), real_transport, seed })
         })
     }
 
@@ -140,6 +144,7 @@ mod tests {
             ["lanternfish", "*:real", "*:*:2", "lanternfish:ideal:5", "lan"].map(count),
             [10, 5, 2, 1, 0]
         );
+        assert_eq!(Job::all_of("smoke").count(), 50);
     }
 
     #[test]

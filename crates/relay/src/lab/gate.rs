@@ -11,15 +11,12 @@ use std::thread;
 use std::time::Instant;
 
 use anyhow::Context;
-use relay_lab::gate::{self, Comparison, Job, Outcome, Verdict};
+use relay_lab::gate::{self, Comparison, Job, Outcome, SMALL, Verdict};
 use serde_json::json;
 
 use super::folder::{bad_file, read_scenario};
 use crate::failure::BadInput;
 use crate::output::{Output, json_line};
-
-/// What `--small` runs: a few seconds of one core in all.
-const SMALL: [&str; 2] = ["smoke", "return"];
 
 /// Of a failed job's stderr. A panic's message is in its last lines.
 const ERROR_LINES: usize = 4;
