@@ -55,7 +55,9 @@ impl ser::SerializeSeq for Sequence<'_> {
 /// Methods for values that hold no sequence, and for those that begin a compound value.
 macro_rules! pass_over {
     (plain: $($plain:ident($($a:ty),*))*; compound: $($compound:ident($($b:ty),*))*) => {
-        $(fn $plain(self, $(_: $a),*) -> Seen {
+        // Inlined, a loop over bytes or integers vanishes, in builds without link-time optimisation too.
+        $(#[inline]
+        fn $plain(self, $(_: $a),*) -> Seen {
             Ok(None)
         })*
         $(fn $compound(self, $(_: $b),*) -> Result<Self, Error> {
