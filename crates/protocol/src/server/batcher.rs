@@ -170,6 +170,16 @@ impl Batcher {
         is_worthwhile
     }
 
+    /// See [`Peer::rows_wait_from`].
+    pub fn rows_wait_from(&self, steps_per_ms: f32) -> Option<Time> {
+        let running = self.running.as_ref().filter(|it| it.purpose != Purpose::Backfill)?;
+        if running.is_interrupted() || self.stride >= running.blocks.len() {
+            return Some(running.began);
+        }
+        let leaders = self.leaders_at(running.blocks, running.replicas.len(), steps_per_ms, self.lag);
+        Some(running.began + (running.end() - running.began).mul_f32(leaders.open_share()))
+    }
+
     /// Has it look at its queues again, as work that was put off may be due by now.
     pub fn wake(&mut self) {
         self.has_news = true;

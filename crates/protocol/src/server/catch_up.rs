@@ -38,6 +38,11 @@ impl Leaders {
         }
         best.1
     }
+
+    /// The share of its blocks after which even two steps that have missed them all would not join.
+    pub fn open_share(self) -> f32 {
+        2.0 / (2.0 + self.waiting.max(1.0))
+    }
 }
 
 #[cfg(test)]
@@ -53,6 +58,14 @@ mod tests {
     #[test]
     fn one_step_waits_for_another_only_before_the_middle() {
         assert_eq!([1, 3, 4].map(|reached| join_from(reached, 1.0, 0.0, &[0])), [Some(0), Some(0), None]);
+    }
+
+    #[test]
+    fn two_steps_join_only_within_the_open_share() {
+        let open_blocks =
+            8.0 * Leaders { left: Span::new(0, 8), waiting: 2.0, stop_blocks: 0.0 }.open_share();
+        let joins = |reached: f32| join_from(reached as u16, 2.0, 0.0, &[0, 0]);
+        assert_eq!([open_blocks - 1.0, open_blocks].map(joins), [Some(0), None]);
     }
 
     #[test]

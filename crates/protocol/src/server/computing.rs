@@ -18,6 +18,11 @@ impl Server {
         }
     }
 
+    /// See [`Peer::rows_wait_from`].
+    pub fn rows_wait_from(&self) -> Option<Time> {
+        self.batcher.rows_wait_from(self.steady.decoding_steps_per_ms)
+    }
+
     pub(super) fn start_batch(&mut self, now: Time) {
         if self.batcher.interrupts(now, &self.table.live, self.steady.decoding_steps_per_ms) {
             self.out.outbox.push(now, Output::Interrupt);

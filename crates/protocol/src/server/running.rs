@@ -11,7 +11,7 @@ pub(super) struct Running {
     pub purpose: Purpose,
     pub began: Time,
     predicted: Duration,
-    blocks: Span,
+    pub blocks: Span,
     is_interrupted: bool,
 }
 
