@@ -6,8 +6,8 @@ use relay_model::{Checkpoint, Kernels, Lane, Model};
 use safetensors::{Dtype, SafeTensors, tensor::TensorView};
 use serde::Deserialize;
 use std::collections::BTreeMap;
-use std::fs;
 use std::path::{Path, PathBuf};
+use std::{fs, thread};
 
 /// The logits' deviation is about 1. Ours differ by the rounding of the KV cache and of activations to 16 bits.
 const TOLERANCE: f32 = 0.02;
@@ -130,24 +130,37 @@ fn a_split_gguf_opens_by_any_of_its_files_and_names_one_that_is_missing() {
 /// A volunteer times itself on zeros in the shape that the founder's manifest gives, before any weight has come.
 #[test]
 fn no_change_to_one_byte_of_a_manifest_makes_a_volunteer_panic() {
+    let names = [
+        "qwen3/folder",
+        "gpt-oss/folder",
+        "gpt-oss-mxfp4/folder",
+        "deepseek-v3-fp8/folder",
+        "glm-4.5/folder",
+    ];
+    let accepted: usize = thread::scope(|scope| {
+        let counts =
+            names.map(|name| [0, 1, 3, 32, 127].map(|byte| scope.spawn(move || try_everywhere(name, byte))));
+        counts.into_iter().flatten().map(|count| count.join().unwrap()).sum()
+    });
+    assert!(accepted > 0);
+}
+
+/// Puts `byte` at each place of a manifest in turn, and times the model if that is accepted. Returns how often it was.
+fn try_everywhere(name: &str, byte: u8) -> usize {
+    let model = common::open(fixtures().join(name).to_str().unwrap(), Kernels::best());
+    let manifest = model.checkpoint().unwrap().manifest_bytes();
     let mut accepted = 0;
-    for name in
-        ["qwen3/folder", "gpt-oss/folder", "gpt-oss-mxfp4/folder", "deepseek-v3-fp8/folder", "glm-4.5/folder"]
-    {
-        let model = common::open(fixtures().join(name).to_str().unwrap(), Kernels::best());
-        let manifest = model.checkpoint().unwrap().manifest_bytes();
-        for (at, byte) in (0..manifest.len()).flat_map(|at| [0, 1, 3, 32, 127].map(|byte| (at, byte))) {
-            let mut changed = manifest.to_vec();
-            changed[at] = byte;
-            if let Ok(checkpoint) =
-                Checkpoint::fetched(name, blake3::hash(&changed).into(), changed, Path::new(""))
-            {
-                Model::from(checkpoint).measure(1).unwrap();
-                accepted += 1;
-            }
+    for at in 0..manifest.len() {
+        let mut changed = manifest.to_vec();
+        changed[at] = byte;
+        if let Ok(checkpoint) =
+            Checkpoint::fetched(name, blake3::hash(&changed).into(), changed, Path::new(""))
+        {
+            Model::from(checkpoint).measure(1).unwrap();
+            accepted += 1;
         }
     }
-    assert!(accepted > 0);
+    accepted
 }
 
 #[test]
