@@ -1,20 +1,15 @@
 //! Who may call. Loopback alone protects little: any web page can make its visitor's browser call there.
 
 use std::net::IpAddr;
-use std::sync::Arc;
 
-use axum::extract::{Request, State};
 use axum::http::header::{AUTHORIZATION, HOST, ORIGIN, RETRY_AFTER};
 use axum::http::uri::Authority;
 use axum::http::{HeaderMap, HeaderValue, Method, StatusCode};
-use axum::middleware::Next;
-use axum::response::Response;
 use subtle::ConstantTimeEq;
 use tower_http::cors::{AllowHeaders, AllowOrigin, CorsLayer};
 
 use crate::error::ApiError;
-use crate::server::Standing;
-use crate::{App, Options};
+use crate::options::Options;
 
 pub struct Access {
     api_keys: Vec<String>,
@@ -32,18 +27,6 @@ pub enum Area {
     Api,
     /// The dashboard's data and buttons, and the metrics. `--cors-origin` does not open these.
     Operator,
-}
-
-pub async fn guard(
-    State((app, area)): State<(Arc<App>, Area)>,
-    request: Request,
-    next: Next,
-) -> Result<Response, ApiError> {
-    app.access.check(request.headers(), area)?;
-    if let Some(standing) = request.extensions().get::<Standing>() {
-        standing.trust();
-    }
-    Ok(next.run(request).await)
 }
 
 /// OpenAI's clients send a bearer token, and Anthropic's a header of their own.

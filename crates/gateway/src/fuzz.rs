@@ -9,8 +9,9 @@ use relay_model::Model;
 
 use crate::Options;
 use crate::access::{Access, Area};
-use crate::api::{Answering, ChatCompletion, Completion, Fields, Message, Reply, ResponseObject, Served};
+use crate::api::{Answering, ChatCompletion, Completion, Fields, Message, Reply, ResponseObject};
 use crate::error::ApiError;
+use crate::served::Served;
 
 /// A body and then three headers, with a zero between each. What is accepted must be fit for a session, and
 /// what is refused must be called the caller's fault.

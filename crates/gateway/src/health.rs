@@ -7,7 +7,7 @@ use axum::routing::get;
 use axum::{Json, Router};
 use serde_json::{Value, json};
 
-use crate::App;
+use crate::app::App;
 use crate::error::ApiError;
 use crate::surveyor::holders;
 

@@ -18,42 +18,50 @@
 mod access;
 mod activity;
 mod api;
+mod app;
 mod budget;
 mod dashboard;
+mod directory;
 mod error;
 #[cfg(feature = "fuzz")]
 pub mod fuzz;
 mod generation;
 mod health;
+mod lanes;
 mod metrics;
+mod options;
 mod peer_metrics;
+mod response_store;
 mod schema;
+mod scrape;
+mod served;
 mod server;
 mod session;
 mod surveyor;
 
 use std::io;
 use std::net::SocketAddr;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::{Router, middleware};
 use relay_net::{Client, Identity, NetError, NodeOptions};
 use tokio::net::{TcpListener, TcpSocket};
-use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 use tokio_util::sync::CancellationToken;
 
 use crate::access::{Access, Area};
 use crate::activity::Activity;
-use crate::api::{Lanes, ResponseStore, Served};
+use crate::app::App;
 use crate::budget::Budget;
-pub use crate::dashboard::{Button, Press};
-use crate::dashboard::{Directory, Invitation};
+use crate::directory::{Directory, Invitation};
 use crate::error::ApiError;
+use crate::lanes::Lanes;
+pub use crate::options::{Button, Options, Press};
 pub use crate::peer_metrics::serve_peer_metrics;
+use crate::response_store::ResponseStore;
 pub use crate::schema::sandbox;
+use crate::served::Served;
 use crate::surveyor::Surveyor;
 
 /// Left to itself the kernel buffers megabytes: thousands of tokens computed for a caller who is not reading.
@@ -63,63 +71,11 @@ const BACKLOG: u32 = 4096;
 /// How long callers get to read that the gateway is stopping.
 const LAST_WORDS: Duration = Duration::from_secs(1);
 
-/// How a gateway treats its callers.
-pub struct Options {
-    /// If there are any, all but `/health` and the dashboard's empty page needs one of them.
-    pub api_keys: Vec<String>,
-    /// Web sites whose pages may use the API, such as `https://chat.example`, or `*` for all.
-    pub cors_origins: Vec<String>,
-    /// Names under which the gateway answers, besides `localhost` and its addresses, or `*` for all.
-    pub allowed_hosts: Vec<String>,
-    /// Other names by which requests may ask for the swarm's model, or `*` for all.
-    pub model_aliases: Vec<String>,
-    /// Sessions beyond this many at once are refused as busy.
-    pub max_sessions: usize,
-    /// How long a session may stay stalled before it fails.
-    pub stall_timeout: Duration,
-    /// If set, the dashboard has buttons that start and kill peers, and their presses go here.
-    pub buttons: Option<mpsc::Sender<Press>>,
-    /// A program that calls [`sandbox::main`] when it is given [`sandbox::SUBCOMMAND`]. Without one, nothing limits what
-    /// a caller's JSON schema may cost.
-    pub sandbox: Option<PathBuf>,
-}
-
-impl Default for Options {
-    fn default() -> Options {
-        Options {
-            api_keys: Vec::new(),
-            cors_origins: Vec::new(),
-            allowed_hosts: Vec::new(),
-            model_aliases: Vec::new(),
-            max_sessions: 4096,
-            stall_timeout: Duration::from_secs(600),
-            buttons: None,
-            sandbox: None,
-        }
-    }
-}
-
 /// Serves HTTP from tasks of the current runtime.
 pub struct Gateway {
     client: Client,
     stopping: CancellationToken,
     server: JoinHandle<()>,
-}
-
-/// What all requests share.
-struct App {
-    client: Client,
-    served: Served,
-    access: Access,
-    budget: Budget,
-    lanes: Lanes,
-    responses: ResponseStore,
-    surveyor: Surveyor,
-    directory: Directory,
-    invitation: Invitation,
-    activity: Arc<Activity>,
-    options: Options,
-    stopping: CancellationToken,
 }
 
 impl Gateway {
@@ -152,10 +108,10 @@ impl Gateway {
             options,
             stopping: stopping.clone(),
         });
-        let guard = |area| middleware::from_fn_with_state((app.clone(), area), access::guard);
+        let guard = |area| middleware::from_fn_with_state((app.clone(), area), app::guard);
         let router = Router::new()
             .merge(api::routes().route_layer(guard(Area::Api)))
-            .merge(dashboard::routes().merge(metrics::routes()).route_layer(guard(Area::Operator)))
+            .merge(dashboard::routes().merge(scrape::routes()).route_layer(guard(Area::Operator)))
             .merge(dashboard::page())
             .merge(health::routes())
             .fallback(ApiError::no_such_path)

@@ -1,23 +1,13 @@
-//! A gateway's `/metrics`.
+//! What a gateway counts, and the text in which Prometheus reads it.
 
-use std::sync::Arc;
-
-use axum::Router;
-use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
-use axum::routing::get;
 use prometheus_client::encoding::text::encode;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
-use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use relay_protocol::Stall;
-
-use crate::App;
-use crate::session::stall_reason;
-use crate::surveyor::holders;
 
 type CountsByLabel = Family<[(&'static str, &'static str); 1], Counter>;
 
@@ -27,8 +17,8 @@ pub struct Metrics {
     pub repairs: Counter,
     pub first_token: Histogram,
     pub pace: Histogram,
-    ends: CountsByLabel,
-    stalls: CountsByLabel,
+    pub ends: CountsByLabel,
+    pub stalls: CountsByLabel,
 }
 
 impl Metrics {
@@ -54,39 +44,13 @@ impl Metrics {
     }
 }
 
-pub fn routes() -> Router<Arc<App>> {
-    Router::new().route("/metrics", get(scrape))
-}
-
-async fn scrape(State(app): State<Arc<App>>) -> Response {
-    let (metrics, now, peers) = (&app.activity.metrics, app.activity.summary(), app.surveyor.peers());
-    let holders = holders(&peers, app.client.model().info().blocks);
-    let gauge = |count: usize| ConstGauge::new(count as i64);
-    let mut registry = Registry::with_prefix("relay");
-
-    let gateway = registry.sub_registry_with_prefix("gateway");
-    gateway.register("open_sessions", "Sessions under way", gauge(now.sessions));
-    gateway.register("stalled_sessions", "Of those, the stalled", gauge(now.stalled));
-    gateway.register("sessions", "Sessions that have ended", metrics.ends.clone());
-    gateway.register("tokens", "Tokens delivered", metrics.tokens.clone());
-    gateway.register("repairs", "Changes of chain after a first token", metrics.repairs.clone());
-    gateway.register("stalls", "Notices of a stall", metrics.stalls.clone());
-    gateway.register("first_token_seconds", "The wait for a first token", metrics.first_token.clone());
-    gateway.register("pace_seconds", "The wait for each later token", metrics.pace.clone());
-
-    let swarm = registry.sub_registry_with_prefix("swarm");
-    swarm.register("peers", "Peers that hold or load blocks", gauge(peers.len()));
-    swarm.register(
-        "unheld_blocks",
-        "Blocks that nobody serves",
-        gauge(holders.iter().filter(|&&n| n == 0).count()),
-    );
-    swarm.register(
-        "fewest_holders",
-        "Holders of the scarcest block",
-        gauge(holders.into_iter().min().unwrap_or(0)),
-    );
-    exposition(&registry)
+/// A stall's name in events and metrics.
+pub fn stall_reason(stall: Stall) -> &'static str {
+    match stall {
+        Stall::Repairing => "repairing",
+        Stall::NoHolder(_) => "no_holder",
+        Stall::Capacity(_) => "capacity",
+    }
 }
 
 /// What Prometheus reads.

@@ -6,9 +6,10 @@ use serde_json::{Value, json};
 
 use super::completions::Frame;
 use super::reply::{Reply, data};
-use super::{Fields, Served, order};
+use super::{Fields, order};
 use crate::error::ApiError;
 use crate::generation::{Order, Piece, Token};
+use crate::served::Served;
 
 const CHUNK: &str = "chat.completion.chunk";
 

@@ -8,9 +8,10 @@ use serde::Deserialize;
 use serde_json::{Map, Value, json};
 
 use super::reply::{Reply, add_proof, data};
-use super::{Fields, Served, order};
+use super::{Fields, order};
 use crate::error::ApiError;
 use crate::generation::{Finish, Order, Piece, Token, Usage};
+use crate::served::Served;
 
 /// OpenAI's default.
 const COMPLETION_TOKENS: u32 = 16;

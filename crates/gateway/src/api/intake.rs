@@ -15,11 +15,11 @@ use serde_json::Value;
 use tokio::sync::Semaphore;
 
 use super::Fields;
-use crate::App;
+use crate::app::App;
 use crate::budget::{Charge, VALUE_BYTES};
 use crate::error::ApiError;
+use crate::lanes::{Lanes, MOST_BODY_BYTES};
 
-pub const MOST_BODY_BYTES: usize = 2 << 20;
 /// For all of a body: the largest needs 140 kbit/s.
 const BODY_TIMEOUT: Duration = Duration::from_secs(120);
 /// A longer body takes the lane for large ones.
@@ -33,19 +33,6 @@ const SCHEMA_FIELDS: [&str; 6] =
 const MOST_TOKENS: usize = 1 << 19;
 /// Texts are counted in pieces of this size.
 const PIECE_BYTES: usize = 32 << 10;
-
-pub struct Lanes {
-    small: Arc<Semaphore>,
-    with_schemas: Arc<Semaphore>,
-    large: Arc<Semaphore>,
-}
-
-impl Default for Lanes {
-    fn default() -> Lanes {
-        let [small, with_schemas, large] = [4, 2, 1].map(|at_once| Arc::new(Semaphore::new(at_once)));
-        Lanes { small, with_schemas, large }
-    }
-}
 
 /// Whatever the content type: `curl -d` calls JSON a form.
 impl FromRequest<Arc<App>> for Fields {

@@ -9,9 +9,10 @@ use serde_json::{Value, json};
 
 use super::output::{Change, Item, Output};
 use super::reply::{Reply, add_proof, typed};
-use super::{Fields, Served, order};
+use super::{Fields, order};
 use crate::error::ApiError;
 use crate::generation::{Finish, Order, Piece, Usage};
+use crate::served::Served;
 use crate::session::Caller;
 
 #[derive(Deserialize)]

@@ -22,28 +22,26 @@ use std::sync::Arc;
 
 use axum::Router;
 use axum::body::Bytes;
+use axum::http::HeaderValue;
 use axum::http::header::CONTENT_TYPE;
-use axum::http::{HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
-use relay_model::{GrammarCompiler, Model};
+use relay_model::Model;
 use serde_json::Value;
 
 pub use self::chat::ChatCompletion;
 pub use self::completions::Completion;
 pub use self::fields::Fields;
-pub use self::intake::Lanes;
 pub use self::messages::Message;
 #[cfg(feature = "fuzz")]
 pub use self::reply::Reply;
-pub use self::responses::ResponseStore;
 #[cfg(feature = "fuzz")]
 pub use self::{ollama::Answering, responses::ResponseObject};
+use crate::app::App;
 use crate::budget::Charge;
 use crate::error::ApiError;
-use crate::schema::SchemaChecker;
+use crate::served::Served;
 use crate::session::Caller;
-use crate::{App, Options, access};
 
 pub fn routes() -> Router<Arc<App>> {
     Router::new()
@@ -61,37 +59,6 @@ pub fn routes() -> Router<Arc<App>> {
         .route("/detokenize", post(tokens::detokenize))
         .route("/tokenizer_info", get(tokens::info))
         .merge(ollama::routes())
-}
-
-/// What it takes to read a request.
-pub struct Served {
-    pub model: Arc<Model>,
-    aliases: Vec<String>,
-    grammars: GrammarCompiler,
-    pub schemas: SchemaChecker,
-}
-
-impl Served {
-    pub fn new(model: Arc<Model>, options: &Options) -> Served {
-        let (aliases, schemas) = (options.model_aliases.clone(), SchemaChecker::new(options.sandbox.clone()));
-        Served { grammars: GrammarCompiler::new(model.clone()), model, aliases, schemas }
-    }
-
-    fn check_name(&self, name: &str) -> Result<(), ApiError> {
-        let ours = &self.model.info().name;
-        // Ollama's clients add its default tag.
-        if name == ours
-            || name.strip_suffix(":latest") == Some(ours)
-            || name.is_empty()
-            || access::lists(&self.aliases, name)
-        {
-            return Ok(());
-        }
-        let message = format!(
-            "this swarm runs `{ours}`, not `{name}`; ask for that, or give the gateway --model-alias"
-        );
-        Err(ApiError::new(StatusCode::NOT_FOUND, "model_not_found", message).of("model"))
-    }
 }
 
 /// Names the fields of a request that the gateway does not know, in a header of the response.

@@ -8,7 +8,7 @@ use relay_model::{Model, Sampling};
 use serde_json::{Value, json};
 
 use super::order;
-use crate::App;
+use crate::app::App;
 use crate::error::ApiError;
 
 pub async fn list(State(app): State<Arc<App>>) -> Json<Value> {

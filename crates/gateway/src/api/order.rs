@@ -6,9 +6,10 @@ use relay_model::{AnswerFormat, Chat, InputError, Model, ResponseFormat, Samplin
 use serde::Deserialize;
 use serde_json::Value;
 
-use super::{Fields, Served};
+use super::Fields;
 use crate::error::ApiError;
 use crate::generation::Order;
+use crate::served::Served;
 
 /// OpenAI's limits.
 pub const MOST_LOGPROBS: usize = 20;

@@ -9,11 +9,11 @@ use axum::response::{IntoResponse, Response, Sse};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use serde_json::Value;
 
-use super::{Answer, Fields, Served};
+use super::{Answer, Fields};
 use crate::budget::VALUE_BYTES;
 use crate::error::ApiError;
 use crate::generation::{self, Order, Piece};
-use crate::schema;
+use crate::served::Served;
 use crate::session::{Caller, Step, batch};
 
 /// A stall may last minutes, and proxies and libraries give up on a silent stream well before that.
@@ -96,7 +96,7 @@ pub async fn generate_with<R: Reply>(
     let (count, order) = (order.choices(), Arc::new(order));
     let start = move |choice| {
         let pieces = generation::start(caller.clone(), order.clone(), choice);
-        schema::checked(caller.clone(), order.clone(), pieces)
+        generation::checked(caller.clone(), order.clone(), pieces)
     };
     if !is_streamed {
         let mut choices: Vec<Piece> = std::iter::repeat_with(Piece::default).take(count).collect();

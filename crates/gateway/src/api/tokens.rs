@@ -10,10 +10,11 @@ use axum::response::Response;
 use relay_model::InputError;
 use serde_json::{Value, json};
 
-use super::{Answer, Fields, Served, chat};
-use crate::App;
+use super::{Answer, Fields, chat};
+use crate::app::App;
 use crate::budget::VALUE_BYTES;
 use crate::error::ApiError;
+use crate::served::Served;
 use crate::session::Caller;
 
 pub async fn tokenize(caller: Caller, fields: Fields) -> Result<Response, ApiError> {

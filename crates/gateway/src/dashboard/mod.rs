@@ -1,10 +1,8 @@
 //! The dashboard: a page built into the binary, the picture that it polls, and its buttons. Its conversation
 //! is a caller of `/v1` like any other.
 
-mod directory;
 mod markdown;
 
-use std::net::SocketAddr;
 use std::sync::Arc;
 
 use axum::extract::{Path, State};
@@ -12,15 +10,14 @@ use axum::http::StatusCode;
 use axum::http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE};
 use axum::routing::{delete, get, post};
 use axum::{Json, Router};
-use relay_net::{Gap, NodeOptions, peer_name};
+use relay_net::{Gap, peer_name};
 use relay_protocol::Advert;
-use serde::Serialize;
 use serde_json::{Value, json};
 use tokio::sync::oneshot;
 
-pub use self::directory::Directory;
-use crate::App;
+use crate::app::App;
 use crate::error::ApiError;
+use crate::options::Button;
 
 /// The page shows what strangers' peers say, so it may run and load nothing but its own files.
 const POLICY: &str = "default-src 'self'; frame-ancestors 'none'";
@@ -39,37 +36,6 @@ const FILES: [(&str, &str, &str); 12] = [
     ("/map.js", "text/javascript", include_str!("map.js")),
     ("/session.js", "text/javascript", include_str!("session.js")),
 ];
-
-/// What the dashboard asks of whoever runs the swarm's peers.
-pub enum Button {
-    /// Start one more.
-    Start,
-    /// Kill the one of this name, without warning.
-    Kill(String),
-}
-
-/// A button, and where to say whether it worked.
-pub type Press = (Button, oneshot::Sender<Result<(), String>>);
-
-/// What a visitor needs for joining the swarm: the node that this gateway joined by.
-#[derive(Serialize)]
-pub struct Invitation {
-    address: Option<String>,
-    /// Only this machine can reach that address.
-    is_local: bool,
-    needs_key: bool,
-}
-
-impl Invitation {
-    pub fn of(node: &NodeOptions) -> Invitation {
-        let socket = node.join.first().and_then(|join| join.0.address.0.parse::<SocketAddr>().ok());
-        Invitation {
-            address: node.join.first().map(ToString::to_string),
-            is_local: socket.is_some_and(|socket| socket.ip().is_loopback()),
-            needs_key: node.key.is_some(),
-        }
-    }
-}
 
 pub fn page() -> Router<Arc<App>> {
     FILES.into_iter().fold(Router::new(), |router, (path, kind, text)| {

@@ -1,61 +1,22 @@
 //! One choice of an answer, as pieces that are never taken back.
 
+mod checked;
+mod order;
 mod stop;
 mod writer;
 
 use std::sync::Arc;
 
-use relay_model::{AnswerFormat, Digest, Grammar, Logprobs, Pick, Sampler, Sampling};
+use relay_model::{Digest, Logprobs, Pick, Sampler};
 use relay_protocol::{Floats, Request};
 
+pub use self::checked::checked;
+pub use self::order::Order;
 use self::writer::Writer;
 pub use self::writer::{Finish, Piece, Token, Usage};
 use crate::error::ApiError;
-use crate::schema::Schemas;
 use crate::session::batch::{self, Task};
 use crate::session::{Caller, Event, Session, Step};
-
-/// What a caller wants, checked against the model.
-#[derive(Default)]
-pub struct Order {
-    pub prompts: Vec<Vec<u32>>,
-    /// Choices for each prompt. Their seeds count up from `sampling.seed`.
-    pub n: usize,
-    pub max_tokens: u32,
-    /// Whether `max_tokens` is lowered to what the swarm's KV caches hold, where it would be refused.
-    pub is_cut_to_fit: bool,
-    pub sampling: Sampling,
-    pub ignore_eos: bool,
-    pub format: AnswerFormat,
-    pub grammar: Option<Grammar>,
-    pub schemas: Schemas,
-    pub stops: Vec<String>,
-    /// If set, each token comes with its log probability, and with so many alternatives.
-    pub logprobs: Option<usize>,
-    /// Whether the prompt comes back first. With `logprobs` it is scored.
-    pub echo: bool,
-    /// Whether a second chain is to confirm each token.
-    pub verify: bool,
-}
-
-impl Order {
-    /// How many choices the answer has. Those of the first prompt come first.
-    pub fn choices(&self) -> usize {
-        self.prompts.len() * self.n
-    }
-
-    fn prompt_of(&self, choice: usize) -> &[u32] {
-        &self.prompts[choice / self.n]
-    }
-
-    fn sampling_of(&self, choice: usize) -> Sampling {
-        Sampling { seed: self.sampling.seed.wrapping_add((choice % self.n) as u64), ..self.sampling.clone() }
-    }
-
-    fn scores_prompt(&self) -> bool {
-        self.echo && self.logprobs.is_some()
-    }
-}
 
 /// Starts one of the order's choices. Its last piece has an end.
 pub fn start(caller: Caller, order: Arc<Order>, choice: usize) -> Task<Piece> {

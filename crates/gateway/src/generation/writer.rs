@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use relay_model::{AnswerReader, Digest, Logprobs, Model, Parts, Pick, Utf8Stream};
 
-use super::Order;
+use super::order::Order;
 use super::stop::StopFilter;
 
 /// Some of a choice. Its parts may lag behind its tokens.

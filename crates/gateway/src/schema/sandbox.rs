@@ -7,7 +7,7 @@ use std::process::{self, Command, Stdio};
 use std::time::{Duration, Instant};
 use std::{fmt, thread};
 
-use super::{Job, Outcome};
+use super::job::{Job, Outcome, resident_bytes};
 
 /// The argument with which the gateway starts [`Options::sandbox`](crate::Options::sandbox).
 pub const SUBCOMMAND: &str = "schema-sandbox";
@@ -69,10 +69,6 @@ fn watch() {
         thread::sleep(WATCH_EVERY);
     }
     process::exit(1);
-}
-
-pub(super) fn resident_bytes() -> usize {
-    memory_stats::memory_stats().map_or(0, |stats| stats.physical_mem)
 }
 
 #[cfg(unix)]

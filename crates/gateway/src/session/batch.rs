@@ -7,12 +7,18 @@ use std::collections::BTreeSet;
 
 use futures::stream::{self, BoxStream, SelectAll};
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
+use serde_json::Value;
 
-use super::Step;
 use crate::error::ApiError;
 
 /// Enough for peers to batch, and few enough to leave the gateway's other callers their turn.
 pub const MOST_AT_ONCE: usize = 16;
+
+/// What a task of a request yields.
+pub enum Step<T> {
+    Output(T),
+    Notice(Value),
+}
 
 /// The steps of one choice or one prompt. Nothing follows an error.
 pub type Task<T> = BoxStream<'static, Result<Step<T>, ApiError>>;

@@ -17,10 +17,13 @@ use relay_protocol::{Floats, NodeId, Request, SessionEvent, Span, Stall};
 use serde_json::{Value, json};
 use tokio_util::sync::CancellationToken;
 
+pub use self::batch::Step;
+use crate::access;
 use crate::activity::Record;
+use crate::app::App;
 use crate::budget::Charge;
 use crate::error::ApiError;
-use crate::{App, access};
+use crate::metrics::stall_reason;
 
 /// One HTTP request's way to the swarm.
 #[derive(Clone)]
@@ -108,12 +111,6 @@ pub enum Event {
     Done(Digest),
 }
 
-/// What a task of a request yields.
-pub enum Step<T> {
-    Output(T),
-    Notice(Value),
-}
-
 impl Session {
     /// Not to be called again after an error or `Done`.
     pub async fn next(&mut self) -> Result<Event, ApiError> {
@@ -168,13 +165,4 @@ fn translate(event: SessionEvent) -> Result<Event, ApiError> {
 fn chain_notice(event: &str, chain: &[(NodeId, Span)]) -> Value {
     let hops = chain.iter().map(|&(peer, span)| (peer_name(peer), span.start, span.end));
     json!({"event": event, "chain": hops.collect::<Vec<_>>()})
-}
-
-/// A stall's name in events and metrics.
-pub fn stall_reason(stall: Stall) -> &'static str {
-    match stall {
-        Stall::Repairing => "repairing",
-        Stall::NoHolder(_) => "no_holder",
-        Stall::Capacity(_) => "capacity",
-    }
 }

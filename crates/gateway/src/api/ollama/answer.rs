@@ -10,10 +10,11 @@ use futures::{Stream, StreamExt};
 use relay_model::Parts;
 use serde_json::{Value, json};
 
+use crate::api::Fields;
 use crate::api::reply::{Reply, Streamed, add_proof};
-use crate::api::{Fields, Served};
 use crate::error::ApiError;
 use crate::generation::{Finish, Order, Piece};
+use crate::served::Served;
 
 pub struct Answering<const IS_CHAT: bool> {
     model: String,

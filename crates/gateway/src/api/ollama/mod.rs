@@ -13,10 +13,11 @@ use serde::Deserialize;
 use serde_json::{Map, Value, json};
 
 pub use self::answer::Answering;
-use super::{Fields, Served, order, reply};
-use crate::App;
+use super::{Fields, order, reply};
+use crate::app::App;
 use crate::error::ApiError;
 use crate::generation::Order;
+use crate::served::Served;
 use crate::session::Caller;
 
 /// Options that say how Ollama should load a model, and do not change the answer.

@@ -7,8 +7,8 @@ use axum::extract::State;
 use relay_model::Sampling;
 use serde_json::{Value, json};
 
-use crate::App;
 use crate::api::{Fields, order};
+use crate::app::App;
 use crate::error::ApiError;
 
 /// Programs turn features off for an old Ollama. This one had thoughts, schemas and streamed tool calls.

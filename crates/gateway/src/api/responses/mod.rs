@@ -1,7 +1,6 @@
 //! OpenAI's `/v1/responses`.
 
 mod input;
-mod store;
 mod tools;
 
 use axum::Json;
@@ -12,14 +11,14 @@ use axum::response::{IntoResponse, Response};
 use relay_model::ToolCall;
 use serde_json::{Value, json};
 
-pub use self::store::ResponseStore;
 use self::tools::Namespaces;
 use super::output::{Change, Item, Output};
 use super::reply::{self, Reply, add_proof, typed};
-use super::{Answer, Fields, Served, intake, order};
+use super::{Answer, Fields, intake, order};
 use crate::budget::VALUE_BYTES;
 use crate::error::ApiError;
 use crate::generation::{Finish, Order, Piece, Usage};
+use crate::served::Served;
 use crate::session::Caller;
 
 /// Fields of a request that its response repeats.

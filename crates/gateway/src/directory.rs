@@ -1,11 +1,14 @@
-//! Peers' names and contributions. They are not gossiped, so the gateway asks each peer, while somebody is looking.
+//! Who is in the swarm and how to join it, for the dashboard. Peers' names and contributions are not gossiped, so the
+//! gateway asks each peer, while somebody is looking.
 
+use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-use relay_net::{About, SwarmKey};
+use relay_net::{About, NodeOptions, SwarmKey};
 use relay_protocol::{Advert, NodeId};
 use rustc_hash::{FxHashMap, FxHashSet};
+use serde::Serialize;
 
 /// A peer is not asked again sooner, however many people are looking.
 const FRESH_FOR: Duration = Duration::from_secs(3);
@@ -57,4 +60,24 @@ impl Directory {
 
 fn lock(state: &Mutex<State>) -> MutexGuard<'_, State> {
     state.lock().expect("nothing panics with the lock")
+}
+
+/// What a visitor needs for joining the swarm: the node that this gateway joined by.
+#[derive(Serialize)]
+pub struct Invitation {
+    address: Option<String>,
+    /// Only this machine can reach that address.
+    is_local: bool,
+    needs_key: bool,
+}
+
+impl Invitation {
+    pub fn of(node: &NodeOptions) -> Invitation {
+        let socket = node.join.first().and_then(|join| join.0.address.0.parse::<SocketAddr>().ok());
+        Invitation {
+            address: node.join.first().map(ToString::to_string),
+            is_local: socket.is_some_and(|socket| socket.ip().is_loopback()),
+            needs_key: node.key.is_some(),
+        }
+    }
 }

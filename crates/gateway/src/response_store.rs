@@ -6,8 +6,8 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use serde_json::{Value, json};
 
-use crate::api::intake::MOST_BODY_BYTES;
 use crate::error::ApiError;
+use crate::lanes::MOST_BODY_BYTES;
 
 /// For all keys together. Beyond it, the key that has the most loses the response that it used longest ago.
 const MOST_BYTES: usize = 128 << 20;

@@ -1,0 +1,48 @@
+//! What all requests share, and the check that each passes first.
+
+use std::sync::Arc;
+
+use axum::extract::{Request, State};
+use axum::middleware::Next;
+use axum::response::Response;
+use relay_net::Client;
+use tokio_util::sync::CancellationToken;
+
+use crate::access::{Access, Area};
+use crate::activity::Activity;
+use crate::budget::Budget;
+use crate::directory::{Directory, Invitation};
+use crate::error::ApiError;
+use crate::lanes::Lanes;
+use crate::options::Options;
+use crate::response_store::ResponseStore;
+use crate::served::Served;
+use crate::server::Standing;
+use crate::surveyor::Surveyor;
+
+pub struct App {
+    pub client: Client,
+    pub served: Served,
+    pub access: Access,
+    pub budget: Budget,
+    pub lanes: Lanes,
+    pub responses: ResponseStore,
+    pub surveyor: Surveyor,
+    pub directory: Directory,
+    pub invitation: Invitation,
+    pub activity: Arc<Activity>,
+    pub options: Options,
+    pub stopping: CancellationToken,
+}
+
+pub async fn guard(
+    State((app, area)): State<(Arc<App>, Area)>,
+    request: Request,
+    next: Next,
+) -> Result<Response, ApiError> {
+    app.access.check(request.headers(), area)?;
+    if let Some(standing) = request.extensions().get::<Standing>() {
+        standing.trust();
+    }
+    Ok(next.run(request).await)
+}

@@ -1,0 +1,83 @@
+//! Puts each finished choice through its schema's validator.
+
+use std::sync::Arc;
+
+use axum::http::StatusCode;
+use futures::{StreamExt, TryStreamExt};
+use relay_model::Model;
+use serde_json::Value;
+
+use super::order::Order;
+use super::writer::{Finish, Piece};
+use crate::error::ApiError;
+use crate::schema::{Job, Schemas};
+use crate::session::batch::Task;
+use crate::session::{Caller, Step};
+
+/// Passes the pieces of a choice on, but gives an error in place of the last if the choice breaks its schema.
+pub fn checked(caller: Caller, order: Arc<Order>, pieces: Task<Piece>) -> Task<Piece> {
+    if order.schemas.answer.is_none() && order.schemas.strict_tools.is_empty() {
+        return pieces;
+    }
+    let mut so_far = Piece::default();
+    let inspect = move |step: Step<Piece>| {
+        let mut pairs = Vec::new();
+        if let Step::Output(piece) = &step {
+            so_far.parts.text += if so_far.parts.text.is_empty() && order.echo {
+                after_echo(piece)
+            } else {
+                &piece.parts.text
+            };
+            so_far.parts.calls.extend(piece.parts.calls.iter().cloned());
+            if piece.end.as_ref().is_some_and(|end| matches!(end.finish, Finish::Complete | Finish::Called)) {
+                pairs = bind(&order.schemas, std::mem::take(&mut so_far));
+            }
+        }
+        let (caller, field) =
+            (caller.clone(), if order.schemas.answer.is_some() { "response_format" } else { "tools" });
+        async move { check(caller, pairs, field).await.map(|()| step) }
+    };
+    pieces.and_then(inspect).boxed()
+}
+
+/// Each text of a whole choice that is bound by a schema, with that schema.
+fn bind(schemas: &Schemas, choice: Piece) -> Vec<(Value, String)> {
+    let calls = choice.parts.whole_calls(|_| String::new());
+    if calls.is_empty() {
+        return schemas.answer.clone().map(|schema| (schema, choice.parts.text)).into_iter().collect();
+    }
+    let schema_of = |name: &str| {
+        // Where several tools share a name, a call need only fit one.
+        let mut named = schemas.strict_tools.iter().filter(|tool| tool.name == name);
+        named.next().filter(|_| named.next().is_none()).map(|tool| tool.parameters.clone())
+    };
+    calls.into_iter().filter_map(|call| Some((schema_of(&call.name)?, call.arguments))).collect()
+}
+
+/// The text of a piece's last token. An echoed prompt comes in one piece with the first generated token.
+fn after_echo(piece: &Piece) -> &str {
+    let (Some(first), Some(last)) = (piece.tokens.first(), piece.tokens.last()) else {
+        return &piece.parts.text;
+    };
+    piece
+        .parts
+        .text
+        .char_indices()
+        .nth(last.offset - first.offset)
+        .map_or("", |(start, _)| &piece.parts.text[start..])
+}
+
+async fn check(caller: Caller, pairs: Vec<(Value, String)>, field: &'static str) -> Result<(), ApiError> {
+    if pairs.is_empty() {
+        return Ok(());
+    }
+    let app = caller.app.clone();
+    let turn = app.served.schemas.checks.clone().acquire_owned().await;
+    let validate = move |_: &Model| {
+        let _turn = turn;
+        app.served.schemas.run(Job::Validate(pairs), field)
+    };
+    let Some(breach) = caller.compute(validate).await??.breach else { return Ok(()) };
+    let message = format!("the answer breaks its schema, which could not be enforced in full: {breach}");
+    Err(ApiError::new(StatusCode::BAD_REQUEST, "schema_not_followed", message).of(field))
+}

@@ -1,0 +1,20 @@
+//! How large a request may be, and how many of each kind are read at once.
+
+use std::sync::Arc;
+
+use tokio::sync::Semaphore;
+
+pub const MOST_BODY_BYTES: usize = 2 << 20;
+
+pub struct Lanes {
+    pub small: Arc<Semaphore>,
+    pub with_schemas: Arc<Semaphore>,
+    pub large: Arc<Semaphore>,
+}
+
+impl Default for Lanes {
+    fn default() -> Lanes {
+        let [small, with_schemas, large] = [4, 2, 1].map(|at_once| Arc::new(Semaphore::new(at_once)));
+        Lanes { small, with_schemas, large }
+    }
+}

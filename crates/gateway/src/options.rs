@@ -1,0 +1,53 @@
+//! What a gateway's owner decides.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use tokio::sync::{mpsc, oneshot};
+
+/// How a gateway treats its callers.
+pub struct Options {
+    /// If there are any, all but `/health` and the dashboard's empty page needs one of them.
+    pub api_keys: Vec<String>,
+    /// Web sites whose pages may use the API, such as `https://chat.example`, or `*` for all.
+    pub cors_origins: Vec<String>,
+    /// Names under which the gateway answers, besides `localhost` and its addresses, or `*` for all.
+    pub allowed_hosts: Vec<String>,
+    /// Other names by which requests may ask for the swarm's model, or `*` for all.
+    pub model_aliases: Vec<String>,
+    /// Sessions beyond this many at once are refused as busy.
+    pub max_sessions: usize,
+    /// How long a session may stay stalled before it fails.
+    pub stall_timeout: Duration,
+    /// If set, the dashboard has buttons that start and kill peers, and their presses go here.
+    pub buttons: Option<mpsc::Sender<Press>>,
+    /// A program that calls [`sandbox::main`](crate::sandbox::main) when it is given
+    /// [`sandbox::SUBCOMMAND`](crate::sandbox::SUBCOMMAND). Without one, nothing limits what a caller's JSON schema may cost.
+    pub sandbox: Option<PathBuf>,
+}
+
+impl Default for Options {
+    fn default() -> Options {
+        Options {
+            api_keys: Vec::new(),
+            cors_origins: Vec::new(),
+            allowed_hosts: Vec::new(),
+            model_aliases: Vec::new(),
+            max_sessions: 4096,
+            stall_timeout: Duration::from_secs(600),
+            buttons: None,
+            sandbox: None,
+        }
+    }
+}
+
+/// What the dashboard asks of whoever runs the swarm's peers.
+pub enum Button {
+    /// Start one more.
+    Start,
+    /// Kill the one of this name, without warning.
+    Kill(String),
+}
+
+/// A button, and where to say whether it worked.
+pub type Press = (Button, oneshot::Sender<Result<(), String>>);

@@ -1,0 +1,59 @@
+//! Work on a caller's schemas, in a form that can be sent to the sandbox.
+
+use std::sync::Arc;
+
+use relay_model::{AnswerFormat, Chat, GrammarCompiler, Model, ModelSpec, ResponseFormat, Tool, ToolChoice};
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+
+use super::validate;
+
+/// Work whose cost a caller's schema decides.
+#[derive(Serialize, Deserialize)]
+pub enum Job {
+    Compile {
+        answer: Option<Value>,
+        tools: Vec<Value>,
+        must_call: bool,
+        format: Box<AnswerFormat>,
+    },
+    /// Schemas, each with a text that should follow it.
+    Validate(Vec<(Value, String)>),
+}
+
+/// What came of a job.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Outcome {
+    /// What is wrong with a text. What is wrong with a schema is left for the real compilation to say.
+    pub breach: Option<String>,
+    /// By how much compiling made the process grow.
+    pub grown_bytes: usize,
+}
+
+impl Job {
+    pub fn run(self) -> Outcome {
+        match self {
+            Job::Compile { answer, tools, must_call, format } => {
+                let chat = Chat {
+                    tools: tools.into_iter().filter_map(|tool| Tool::try_from(tool).ok()).collect(),
+                    response_format: answer.map_or(ResponseFormat::Text, ResponseFormat::Json),
+                    tool_choice: if must_call { ToolChoice::Required } else { ToolChoice::Auto },
+                    ..Chat::default()
+                };
+                // The compiler does have a budget for all that depends on the vocabulary, so any model will do.
+                let model = Model::open(&ModelSpec::Seeded(1)).expect("the seeded model needs no files");
+                let (compiler, before) = (GrammarCompiler::new(Arc::new(model)), resident_bytes());
+                let _grammar = compiler.compile(&chat, &format);
+                Outcome { breach: None, grown_bytes: resident_bytes().saturating_sub(before) }
+            }
+            Job::Validate(pairs) => {
+                let breach = pairs.iter().find_map(|(schema, text)| validate::breach(schema, text));
+                Outcome { breach, ..Outcome::default() }
+            }
+        }
+    }
+}
+
+pub fn resident_bytes() -> usize {
+    memory_stats::memory_stats().map_or(0, |stats| stats.physical_mem)
+}

@@ -1,0 +1,41 @@
+//! What it takes to read a request: the model, its names, and the means to compile schemas.
+
+use std::sync::Arc;
+
+use axum::http::StatusCode;
+use relay_model::{GrammarCompiler, Model};
+
+use crate::access;
+use crate::error::ApiError;
+use crate::options::Options;
+use crate::schema::SchemaChecker;
+
+pub struct Served {
+    pub model: Arc<Model>,
+    aliases: Vec<String>,
+    pub grammars: GrammarCompiler,
+    pub schemas: SchemaChecker,
+}
+
+impl Served {
+    pub fn new(model: Arc<Model>, options: &Options) -> Served {
+        let (aliases, schemas) = (options.model_aliases.clone(), SchemaChecker::new(options.sandbox.clone()));
+        Served { grammars: GrammarCompiler::new(model.clone()), model, aliases, schemas }
+    }
+
+    pub fn check_name(&self, name: &str) -> Result<(), ApiError> {
+        let ours = &self.model.info().name;
+        // Ollama's clients add its default tag.
+        if name == ours
+            || name.strip_suffix(":latest") == Some(ours)
+            || name.is_empty()
+            || access::lists(&self.aliases, name)
+        {
+            return Ok(());
+        }
+        let message = format!(
+            "this swarm runs `{ours}`, not `{name}`; ask for that, or give the gateway --model-alias"
+        );
+        Err(ApiError::new(StatusCode::NOT_FOUND, "model_not_found", message).of("model"))
+    }
+}
