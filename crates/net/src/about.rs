@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use crate::SwarmKey;
-use crate::introduction::Call;
+use crate::call::Call;
 use crate::settings::DIAL_TIMEOUT;
 use crate::wire::{Opened, PROTOCOL};
 

@@ -6,7 +6,8 @@ use std::task::Poll;
 use libp2p::kad::Mode;
 use relay_protocol::{Machine, NodeConfig};
 
-use crate::node::{self, Node, NodeEvent};
+use crate::behaviour;
+use crate::node::{Node, NodeEvent};
 use crate::reach::Reachability;
 use crate::{NetError, NodeOptions};
 
@@ -16,7 +17,7 @@ pub async fn drive<M: Machine>(
     make: impl FnOnce(NodeConfig) -> M,
     mut on_event: impl FnMut(M::Event),
 ) -> Result<(), NetError> {
-    let (machine, swarm) = (make(options.config()), node::swarm(&options, Mode::Client));
+    let (machine, swarm) = (make(options.config()), behaviour::swarm(&options, Mode::Client));
     let mut node = Node::new(
         machine,
         swarm,

@@ -12,10 +12,10 @@ use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::introduction::check_swarm;
-use crate::node::{self, Node, NodeEvent, SHUTDOWN_GRACE};
+use crate::node::{Node, NodeEvent, SHUTDOWN_GRACE};
 use crate::reach::Reachability;
-use crate::session::{Choice, RECEIPT_EVERY, SteeredEvent};
-use crate::{NetError, NodeOptions, Session, Steered};
+use crate::session::{Choice, Command, RECEIPT_EVERY, SteeredEvent, Ticket};
+use crate::{NetError, NodeOptions, Session, Steered, behaviour};
 
 /// A session whose reader is this far behind is held until it catches up, which bounds its queue.
 const MOST_UNREAD: u32 = 4 * RECEIPT_EVERY;
@@ -33,22 +33,6 @@ pub struct Client {
     running: watch::Receiver<()>,
 }
 
-/// Names a session before the state machine has.
-pub(crate) type Ticket = u64;
-
-pub(crate) enum Command {
-    Ask(Ticket, Request, mpsc::UnboundedSender<SteeredEvent>),
-    /// The reader has taken another [`RECEIPT_EVERY`] events.
-    Receipt(Ticket),
-    Pick {
-        session: SessionId,
-        position: u32,
-        token: u32,
-    },
-    Cancel(Ticket),
-    Survey(oneshot::Sender<Vec<Arc<Advert>>>),
-}
-
 impl Client {
     /// Checks that the swarm answers and runs the same model, and starts.
     pub async fn connect(options: NodeOptions) -> Result<Client, NetError> {
@@ -62,7 +46,7 @@ impl Client {
         let machine = relay_protocol::Client::new(options.config()).beside(options.companion);
         let node = Node::new(
             machine,
-            node::swarm(&options, Mode::Client),
+            behaviour::swarm(&options, Mode::Client),
             options,
             None,
             Reachability::Client { has_port: false },

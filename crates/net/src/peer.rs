@@ -16,8 +16,9 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
 
 use crate::address::{multiaddr, socket_of};
+use crate::behaviour::{self, Behaviour};
 use crate::introduction::check_swarm;
-use crate::node::{self, Behaviour, Node, NodeEvent, SHUTDOWN_GRACE};
+use crate::node::{Node, NodeEvent, SHUTDOWN_GRACE};
 use crate::reach::{AddressWatch, Reachability, RelayedPeer, probe, start_relaying};
 use crate::{Edge, JoinAddress, Monitor, NetError, PeerOptions, Report};
 
@@ -47,7 +48,7 @@ impl Peer {
 
     /// Starts whether or not the swarm can be reached just now. Behind a router it takes some seconds to find out.
     pub async fn start(options: PeerOptions) -> Result<Peer, NetError> {
-        let mut swarm = node::swarm(&options.node, Mode::Server);
+        let mut swarm = behaviour::swarm(&options.node, Mode::Server);
         let bound = listen(&mut swarm, options.listen).await;
         let bound = bound.map_err(|source| NetError::Listen { address: options.listen, source })?;
         let public = match options.announce {

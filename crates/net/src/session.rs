@@ -6,10 +6,8 @@ use std::task::{Context, Poll, ready};
 
 use futures::{Stream, StreamExt};
 use relay_model::{InputError, Model};
-use relay_protocol::{Floats, SessionEvent, SessionId};
-use tokio::sync::mpsc;
-
-use crate::client::{Command, Ticket};
+use relay_protocol::{Advert, Floats, Request, SessionEvent, SessionId};
+use tokio::sync::{mpsc, oneshot};
 
 /// A reader tells its client of its progress after so many events.
 pub(crate) const RECEIPT_EVERY: u32 = 64;
@@ -109,4 +107,20 @@ impl Choice {
         }
         Ok(())
     }
+}
+
+/// Names a session before the state machine has.
+pub(crate) type Ticket = u64;
+
+pub(crate) enum Command {
+    Ask(Ticket, Request, mpsc::UnboundedSender<SteeredEvent>),
+    /// The reader has taken another [`RECEIPT_EVERY`] events.
+    Receipt(Ticket),
+    Pick {
+        session: SessionId,
+        position: u32,
+        token: u32,
+    },
+    Cancel(Ticket),
+    Survey(oneshot::Sender<Vec<Arc<Advert>>>),
 }

@@ -18,9 +18,10 @@ use relay_protocol::{Advert, DhtKey, Holding, Message, NodeId, PeerConfig, Shard
 
 use super::*;
 use crate::address::{dialable, peer_id};
+use crate::behaviour::swarm;
 use crate::peer::listen;
-use crate::wire::Outbox;
-use crate::{Edge, Identity, JoinAddress, Substream};
+use crate::wire::{Opener, Outbox};
+use crate::{Edge, Identity, JoinAddress, Substream, transport};
 
 #[derive(Default)]
 struct Puppet {

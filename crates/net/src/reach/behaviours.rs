@@ -1,16 +1,13 @@
 //! libp2p's AutoNAT, circuits and hole punching, and the limits within which a peer offers them to strangers.
 
-use std::net::SocketAddr;
 use std::num::NonZeroU32;
 use std::time::Duration;
 
 use libp2p::swarm::NetworkBehaviour;
-use libp2p::{PeerId, Swarm, autonat, dcutr, relay};
+use libp2p::{PeerId, autonat, dcutr, relay};
 
 use super::gate::{Admits, Gate};
 use super::queue::Queued;
-use crate::address::multiaddr;
-use crate::node::Behaviour;
 use crate::settings::DIAL_TIMEOUT;
 use crate::transport::CircuitParts;
 
@@ -52,39 +49,38 @@ pub struct Relaying {
     probes: autonat::Behaviour,
 }
 
-/// Lets a peer that is dialed at `socket` answer probes, and take so many relayed peers.
-pub fn start_relaying(swarm: &mut Swarm<Behaviour>, socket: SocketAddr, guests: usize) {
-    let relay = relay::Config {
-        max_reservations: guests,
-        // libp2p allows one more than this setting says.
-        max_reservations_per_peer: 0,
-        reservation_rate_limiters: Vec::new(),
-        max_circuits: MOST_CIRCUITS,
-        max_circuits_per_peer: MOST_CIRCUITS_A_NODE,
-        max_circuit_duration: NEVER,
-        max_circuit_bytes: 0,
-        circuit_src_rate_limiters: Vec::new(),
-        ..relay::Config::default()
-    };
-    let relay = relay
-        .reservation_rate_per_ip(RESERVATION_RATE.0, RESERVATION_RATE.1)
-        .circuit_src_per_ip(CIRCUIT_RATE.0, CIRCUIT_RATE.1);
-    let probes = autonat::Config {
-        timeout: 2 * DIAL_TIMEOUT,
-        // This node answers probes, and makes none through this behaviour.
-        boot_delay: NEVER,
-        retry_interval: NEVER,
-        use_connected: false,
-        max_peer_addresses: 1,
-        throttle_clients_global_max: MOST_PROBES_A_SECOND,
-        only_global_ips: false,
-        ..autonat::Config::default()
-    };
-    let own = *swarm.local_peer_id();
-    let relaying = Relaying {
-        relay: Queued::new(relay::Behaviour::new(own, relay)),
-        probes: autonat::Behaviour::new(own, probes),
-    };
-    swarm.behaviour_mut().relaying = Some(Gate::new(relaying, Admits::Callers)).into();
-    swarm.add_external_address(multiaddr(socket));
+impl Relaying {
+    pub fn gated(own: PeerId, guests: usize) -> Gate<Relaying> {
+        let relay = relay::Config {
+            max_reservations: guests,
+            // libp2p allows one more than this setting says.
+            max_reservations_per_peer: 0,
+            reservation_rate_limiters: Vec::new(),
+            max_circuits: MOST_CIRCUITS,
+            max_circuits_per_peer: MOST_CIRCUITS_A_NODE,
+            max_circuit_duration: NEVER,
+            max_circuit_bytes: 0,
+            circuit_src_rate_limiters: Vec::new(),
+            ..relay::Config::default()
+        };
+        let relay = relay
+            .reservation_rate_per_ip(RESERVATION_RATE.0, RESERVATION_RATE.1)
+            .circuit_src_per_ip(CIRCUIT_RATE.0, CIRCUIT_RATE.1);
+        let probes = autonat::Config {
+            timeout: 2 * DIAL_TIMEOUT,
+            // This node answers probes, and makes none through this behaviour.
+            boot_delay: NEVER,
+            retry_interval: NEVER,
+            use_connected: false,
+            max_peer_addresses: 1,
+            throttle_clients_global_max: MOST_PROBES_A_SECOND,
+            only_global_ips: false,
+            ..autonat::Config::default()
+        };
+        let relaying = Relaying {
+            relay: Queued::new(relay::Behaviour::new(own, relay)),
+            probes: autonat::Behaviour::new(own, probes),
+        };
+        Gate::new(relaying, Admits::Callers)
+    }
 }

@@ -16,7 +16,7 @@ use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::time::Instant;
 
 pub use address_watch::AddressWatch;
-pub use behaviours::{Circuits, CircuitsEvent, Relaying, start_relaying};
+pub use behaviours::{Circuits, CircuitsEvent, Relaying};
 pub use gate::Gate;
 use libp2p::core::transport::ListenerId;
 use libp2p::swarm::dial_opts::{DialOpts, PeerCondition};
@@ -32,7 +32,7 @@ use rustc_hash::FxHashMap;
 
 use crate::JoinAddress;
 use crate::address::{circuit, dialable, multiaddr, peer_id};
-use crate::node::Behaviour;
+use crate::behaviour::Behaviour;
 use crate::settings::DIAL_TIMEOUT;
 use crate::wire::Wire;
 
@@ -243,6 +243,12 @@ impl Reach {
                 Some(Reservation { relay: contact.clone(), connection, listener, asked, round_trip: None });
         }
     }
+}
+
+/// Lets a peer that is dialed at `socket` answer probes, and take so many relayed peers.
+pub fn start_relaying(swarm: &mut Swarm<Behaviour>, socket: SocketAddr, guests: usize) {
+    swarm.behaviour_mut().relaying = Some(Relaying::gated(*swarm.local_peer_id(), guests)).into();
+    swarm.add_external_address(multiaddr(socket));
 }
 
 fn dial(node: NodeId, address: Multiaddr) -> DialOpts {

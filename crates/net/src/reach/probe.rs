@@ -10,7 +10,7 @@ use libp2p::swarm::SwarmEvent;
 use relay_protocol::NodeId;
 
 use crate::address::{multiaddr, peer_id, socket_of};
-use crate::node::Behaviour;
+use crate::behaviour::Behaviour;
 use crate::settings::DIAL_TIMEOUT;
 use crate::transport;
 use crate::{JoinAddress, NodeOptions};

@@ -8,10 +8,9 @@ use std::task::{Context, Poll};
 
 use futures::FutureExt;
 use libp2p::core::muxing::StreamMuxerBox;
-use libp2p::core::transport::{DialOpts, ListenerId, PortUse, TransportError, TransportEvent};
+use libp2p::core::transport::{Boxed, DialOpts, ListenerId, PortUse, TransportError, TransportEvent};
 use libp2p::{Multiaddr, PeerId, Transport};
 
-use super::Connections;
 use crate::Edge;
 use crate::address::socket_of;
 
@@ -33,6 +32,8 @@ pub struct Direct {
     pub own_port: OwnPort,
     pub edge: Option<Arc<dyn Edge>>,
 }
+
+pub type Connections = Boxed<(PeerId, StreamMuxerBox)>;
 
 type Dial = <Connections as Transport>::Dial;
 

@@ -18,24 +18,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{AsyncRead, AsyncWrite};
-use libp2p::core::muxing::StreamMuxerBox;
-use libp2p::core::transport::Boxed;
 use libp2p::core::transport::timeout::TransportTimeout;
 use libp2p::core::upgrade::Version;
 use libp2p::pnet::PnetConfig;
 use libp2p::swarm::{self, NetworkBehaviour};
-use libp2p::{PeerId, Swarm, Transport, identity, relay};
+use libp2p::{Swarm, Transport, identity, relay};
 
-use self::direct::Direct;
 pub use self::direct::OwnPort;
+use self::direct::{Connections, Direct};
 use crate::address::peer_id;
 use crate::settings::DIAL_TIMEOUT;
 use crate::{Edge, Identity, SwarmKey};
 
 /// How long a connection outlives its last stream: enough for a DHT write to reuse its lookup's.
 const LINGER: Duration = Duration::from_secs(5);
-
-type Connections = Boxed<(PeerId, StreamMuxerBox)>;
 
 pub trait Socket: AsyncRead + AsyncWrite + Send + Unpin + 'static {}
 

@@ -2,7 +2,7 @@
 
 use futures::{AsyncReadExt, AsyncWriteExt, StreamExt};
 use libp2p::swarm::SwarmEvent;
-use libp2p::tcp;
+use libp2p::{PeerId, tcp};
 
 use super::*;
 use crate::wire::{Opened, Opener, PROTOCOL};

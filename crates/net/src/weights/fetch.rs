@@ -13,10 +13,10 @@ use relay_protocol::{Advert, Contact, PeerState, Span};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
+use super::stream::{Ask, WEIGHTS_PROTOCOL, read, send};
 use super::wanted::{OVERDUE, Wanted};
-use super::{Ask, WEIGHTS_PROTOCOL, read, send};
-use crate::introduction::Call;
-use crate::{Client, Identity, JoinAddress, NetError, NodeOptions, peer_name};
+use crate::call::Call;
+use crate::{Client, FetchEvent, Identity, JoinAddress, NetError, NodeOptions, peer_name};
 
 /// How many nodes are fetched from at once. Homes download several times faster than they upload.
 const SOURCES: usize = 4;
@@ -45,18 +45,6 @@ const RETRY_AFTER: Duration = Duration::from_millis(500);
 
 /// A client has a user waiting, and gives up after so many fruitless rounds. A peer never does.
 const CLIENT_ROUNDS: u32 = 3;
-
-/// How a fetch is going.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum FetchEvent {
-    /// Some of this part is on disk, but the rest is missing or damaged.
-    Incomplete(Part),
-    /// So many of the bytes that were lacking have come. The fetch is over when all have.
-    #[allow(missing_docs, reason = "the variant's text explains them")]
-    Progress { bytes: u64, total_bytes: u64 },
-    /// Nobody who could be reached has this part.
-    Waiting(Part),
-}
 
 /// Fetches what a client needs, if it is not on this machine, and loads it: the head and the tokenizer.
 pub async fn fetch_ends(options: &NodeOptions) -> Result<(), NetError> {

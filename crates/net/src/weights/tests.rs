@@ -1,16 +1,21 @@
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::Duration;
 
 use futures::StreamExt;
+use libp2p::Stream;
 use libp2p::swarm::SwarmEvent;
 use relay_model::{ModelError, ModelSpec, Part, export};
 use relay_protocol::{Holding, Span};
 use tokio::net::{TcpListener, TcpSocket};
+use tokio::time::timeout;
 
+use super::stream::{PATIENCE, PIECE_BYTES, framed, read, write};
 use super::*;
 use crate::address::{dialable, multiaddr, socket_of};
 use crate::wire::{Opened, Opener};
-use crate::{Identity, NodeOptions, Peer, PeerOptions, transport};
+use crate::{FetchEvent, Identity, NodeOptions, Peer, PeerOptions, transport};
 
 fn whole_model(dir: &Path) -> Arc<Model> {
     export(&Model::open(&ModelSpec::Seeded(2)).unwrap(), dir).unwrap();

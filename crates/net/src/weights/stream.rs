@@ -1,0 +1,57 @@
+//! What passes over a stream of weights.
+
+use std::io;
+use std::time::Duration;
+
+use futures::{AsyncReadExt, AsyncWriteExt};
+use libp2p::{Stream, StreamProtocol};
+use relay_model::Chunk;
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+
+/// The name that the stream is negotiated by.
+pub const WEIGHTS_PROTOCOL: StreamProtocol = StreamProtocol::new("/relay-chain/weights/1");
+
+/// How much is sent at a time. A step waits behind one piece at most, when bandwidth is limited.
+pub const PIECE_BYTES: usize = 8 << 10;
+
+/// A node that takes longer over one piece is given up.
+pub const PATIENCE: Duration = Duration::from_secs(10);
+
+#[derive(Serialize, Deserialize)]
+pub enum Ask {
+    Manifest,
+    Chunk(Chunk),
+}
+
+pub async fn ask(stream: &mut Stream, ask: &Ask, most_bytes: usize) -> io::Result<Vec<u8>> {
+    send(stream, ask).await?;
+    read(stream, most_bytes).await
+}
+
+pub async fn send(stream: &mut Stream, ask: &Ask) -> io::Result<()> {
+    write(stream, &framed(&postcard::to_stdvec(ask).map_err(io::Error::other)?)).await
+}
+
+pub fn framed(bytes: &[u8]) -> Vec<u8> {
+    [&(bytes.len() as u32).to_le_bytes(), bytes].concat()
+}
+
+pub async fn write(stream: &mut Stream, bytes: &[u8]) -> io::Result<()> {
+    timeout(PATIENCE, stream.write_all(bytes)).await??;
+    timeout(PATIENCE, stream.flush()).await?
+}
+
+pub async fn read(stream: &mut Stream, most_bytes: usize) -> io::Result<Vec<u8>> {
+    let mut length = [0; 4];
+    timeout(PATIENCE, stream.read_exact(&mut length)).await??;
+    let length = u32::from_le_bytes(length) as usize;
+    if length > most_bytes {
+        return Err(io::Error::new(io::ErrorKind::InvalidData, format!("{length} bytes are too many")));
+    }
+    let mut bytes = vec![0; length];
+    for piece in bytes.chunks_mut(PIECE_BYTES) {
+        timeout(PATIENCE, stream.read_exact(piece)).await??;
+    }
+    Ok(bytes)
+}
