@@ -7,9 +7,9 @@ use crate::Result;
 use crate::block::{Block, Head};
 use crate::engine::Engine;
 use crate::kernels::Kernels;
-use crate::linear::Tiling;
 use crate::plan::Plan;
 use crate::random::RandomWeights;
+use crate::tiling::Tiling;
 use relay_model::device::{
     self, Config, DeviceCache, DeviceError, DeviceLane, FeedForwardConfig, Formats, Projection, Source,
 };

@@ -28,6 +28,7 @@ mod plan;
 mod random;
 #[cfg(test)]
 mod tests;
+mod tiling;
 
 pub use backend::Backend;
 pub use driver::Gpu;

@@ -4,7 +4,7 @@ use crate::Result;
 use crate::arguments::RowArgs;
 use crate::driver::{Buffer, Gpu};
 use crate::kernels::{Kernels, Module};
-use crate::linear::Tiling;
+use crate::tiling::Tiling;
 use relay_model::device::Activation;
 
 /// `sizeof(Rounded)`: eight rows of 256 inputs.

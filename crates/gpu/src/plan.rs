@@ -2,8 +2,8 @@
 
 use crate::attention::Geometry;
 use crate::kernels::Module;
-use crate::linear::PADDING;
 use crate::pack::Layout;
+use crate::tiling::PADDING;
 use relay_kernels::{Format, Precision};
 use relay_model::Part;
 use relay_model::device::{

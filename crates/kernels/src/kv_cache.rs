@@ -1,16 +1,13 @@
 //! The KV cache of one session in one key-value head of one block.
 
-use crate::Precision;
 use crate::line::{LANES, Line};
+use crate::{MOST_ATTENDED, Precision};
 use half::f16;
 use std::sync::Arc;
 
 /// Vectors of positions to a page: enough independent sums to keep a core busy.
 pub const PAGE_VECTORS: usize = 4;
 pub const PAGE_POSITIONS: usize = PAGE_VECTORS * LANES;
-
-/// The largest query, key or value that attention takes as it is.
-pub const MOST_ATTENDED: f32 = (1u64 << 40) as f32;
 
 /// The lines that one dimension of a page takes.
 pub const fn strip_lines(precision: Precision) -> usize {

@@ -30,10 +30,10 @@ mod precision;
 mod threads;
 
 pub use attention::{Attention, AttentionScratch};
-pub use kv_cache::{KvCache, KvShape, MOST_ATTENDED};
+pub use kv_cache::{KvCache, KvShape};
 pub use linear::{Arena, Format, Linear, Rows};
 pub use matmul::Matrix;
-pub use precision::{Precision, ShortFloat};
+pub use precision::{MOST_ATTENDED, Precision, ShortFloat};
 pub use threads::{LARGE_TASK, keep_threads_awake, on_threads, share_out};
 
 use fearless_simd::Level;

@@ -1,8 +1,10 @@
 //! How many bits a model keeps of what it stores and sends.
 
-use crate::kv_cache::MOST_ATTENDED;
 use half::f16;
 use serde::{Deserialize, Serialize};
+
+/// The largest query, key or value that attention takes as it is.
+pub const MOST_ATTENDED: f32 = (1u64 << 40) as f32;
 
 /// The size of a model's cached keys and values, and of the activations between its blocks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,11 +1,8 @@
 //! The unit that peers serve.
 
-use crate::{NotFinite, decoder::Layer, device::DeviceCache, hashed, hashed::RunningHash};
-use relay_kernels::KvCache;
-use smallvec::SmallVec;
-
-/// Any model's KV cache can be cut back to a multiple of this many positions.
-pub const PAGE_POSITIONS: u32 = 64;
+use crate::cache::{Cache, Lane, Memory};
+use crate::decoder::Layer;
+use crate::hashed::{self, RunningHash};
 
 /// One block's weights. It holds no session's state, so sessions and threads may share it.
 #[derive(Debug)]
@@ -17,31 +14,6 @@ pub(crate) enum Weights {
     Hashed { index: u16 },
 }
 
-/// What one block remembers of one session.
-#[derive(Clone, Debug)]
-pub struct Cache {
-    memory: Memory,
-    /// The first position whose output was not finite.
-    spoilt_from: Option<u32>,
-}
-
-#[derive(Clone, Debug)]
-enum Memory {
-    /// For each key-value head.
-    Decoder(SmallVec<[KvCache; 1]>),
-    Hashed(RunningHash),
-    Device(DeviceCache),
-}
-
-/// One session's share of a batch.
-#[derive(Debug)]
-pub struct Lane<'a> {
-    /// The session's cache for this block.
-    pub cache: &'a mut Cache,
-    /// `[positions][width]`: the inputs that follow those in the cache, replaced by their outputs.
-    pub rows: &'a mut [f32],
-}
-
 impl Block {
     /// The cache of a session that has not begun.
     pub fn new_cache(&self) -> Cache {
@@ -49,7 +21,7 @@ impl Block {
             Weights::Decoder(layer) => Memory::Decoder(layer.new_caches().collect()),
             Weights::Hashed { index } => Memory::Hashed(RunningHash::new(*index)),
         };
-        Cache { memory, spoilt_from: None }
+        Cache::new(memory)
     }
 
     /// Passes each lane's rows through the block in place, and appends them to the lane's cache.
@@ -72,80 +44,5 @@ impl Block {
             }
         };
         lanes.iter_mut().for_each(|lane| lane.spread_nan(width));
-    }
-}
-
-impl Lane<'_> {
-    /// Later positions attend to a spoilt one, but the KV cache holds no NaN to tell them so.
-    #[inline]
-    pub(crate) fn spread_nan(&mut self, width: usize) {
-        if self.cache.spoilt_from.is_none() && NotFinite::check(self.rows).is_ok() {
-            return;
-        }
-        let start = self.cache.positions() - (self.rows.len() / width) as u32;
-        for (position, row) in (start..).zip(self.rows.chunks_exact_mut(width)) {
-            if self.cache.spoilt_from.is_some() || NotFinite::check(row).is_err() {
-                self.cache.spoilt_from.get_or_insert(position);
-                row.fill(f32::NAN);
-            }
-        }
-    }
-}
-
-impl Cache {
-    /// How many positions it holds, which is also the position of the next row.
-    #[inline]
-    pub fn positions(&self) -> u32 {
-        match &self.memory {
-            Memory::Decoder(heads) => heads[0].positions() as u32,
-            Memory::Hashed(hash) => hash.positions,
-            Memory::Device(cache) => cache.positions,
-        }
-    }
-
-    /// Forgets all from position `positions` on, as if it had never come.
-    ///
-    /// # Panics
-    /// May, if it holds more than that and `positions` is no multiple of [`PAGE_POSITIONS`].
-    #[inline]
-    pub fn truncate(&mut self, positions: u32) {
-        if self.positions() > positions {
-            self.spoilt_from.take_if(|first| *first >= positions);
-            match &mut self.memory {
-                Memory::Decoder(heads) => heads.iter_mut().for_each(|head| head.truncate(positions as usize)),
-                Memory::Hashed(hash) => hash.truncate(positions),
-                Memory::Device(cache) => cache.truncate(positions),
-            }
-        }
-    }
-
-    pub(crate) fn for_device() -> Cache {
-        Cache { memory: Memory::Device(DeviceCache::default()), spoilt_from: None }
-    }
-
-    pub(crate) fn on_device(&mut self) -> &mut DeviceCache {
-        let Memory::Device(cache) = &mut self.memory else { panic!("the cache is a CPU's") };
-        cache
-    }
-
-    pub(crate) fn is_spoilt(&self) -> bool {
-        self.spoilt_from.is_some()
-    }
-
-    /// The KV cache of each key-value head.
-    pub(crate) fn kv_heads(&self) -> &[KvCache] {
-        let Memory::Decoder(heads) = &self.memory else { panic!("the cache is another model's") };
-        heads
-    }
-
-    pub(crate) fn kv_heads_mut(&mut self) -> &mut [KvCache] {
-        let Memory::Decoder(heads) = &mut self.memory else { panic!("the cache is another model's") };
-        heads
-    }
-
-    #[inline]
-    fn running_hash(&mut self) -> &mut RunningHash {
-        let Memory::Hashed(hash) = &mut self.memory else { panic!("the cache is another model's") };
-        hash
     }
 }

@@ -10,13 +10,15 @@ pub use crate::random::bits as random_bits;
 use crate::block::Weights;
 use crate::checkpoint::PartWeights;
 use crate::decoder::{Head, Layer};
-use crate::{Block, Checkpoint, Kernels, Model, ModelError, PAGE_POSITIONS, Part, Precision};
+pub use crate::error::DeviceError;
+pub use crate::page::{DeviceCache, Page};
+use crate::{Block, Checkpoint, Kernels, Model, ModelError, Part, Precision};
 use relay_kernels::Format;
 use std::any::Any;
 use std::collections::BTreeMap;
 use std::fmt::Debug;
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 /// Computes some parts of one model, in place of the CPU. Any call may fail, since a device may be lost or full.
@@ -47,11 +49,6 @@ pub trait Device: Debug + Send + Sync {
     fn logits(&self, head: &DeviceWeights, rows: &[f32]) -> Result<Vec<f32>, DeviceError>;
 }
 
-/// Why a device cannot be used, or no longer. It names the device.
-#[derive(Clone, Debug, thiserror::Error)]
-#[error("{0}")]
-pub struct DeviceError(pub String);
-
 /// Weights on a device, which only that device can read.
 pub type DeviceWeights = Box<dyn Any + Send + Sync>;
 
@@ -75,29 +72,6 @@ pub struct DeviceLane<'a> {
     pub caches: Vec<&'a mut DeviceCache>,
     /// As in a [`Lane`](crate::Lane).
     pub rows: &'a mut [f32],
-}
-
-/// One block's KV cache for one session. A clone shares its pages, so a device copies a shared page before it writes there.
-#[derive(Clone, Debug, Default)]
-pub struct DeviceCache {
-    /// How many it holds.
-    pub positions: u32,
-    /// Of [`PAGE_POSITIONS`] each.
-    pub pages: Vec<Arc<dyn Page>>,
-}
-
-/// A page of KV cache, which is free again once it is dropped.
-pub trait Page: Debug + Send + Sync {
-    /// On the device.
-    fn address(&self) -> u64;
-}
-
-impl DeviceCache {
-    /// Forgets all from `positions` on.
-    pub fn truncate(&mut self, positions: u32) {
-        self.positions = self.positions.min(positions);
-        self.pages.truncate(self.positions.div_ceil(PAGE_POSITIONS) as usize);
-    }
 }
 
 /// The format of each matrix, by its [name](Tensor::name).

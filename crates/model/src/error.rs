@@ -1,6 +1,6 @@
 //! What can go wrong with a model, and with what is asked of it.
 
-use crate::{Digest, Part, device::DeviceError};
+use crate::{Digest, Part};
 use std::{io, path::PathBuf};
 
 /// A model could not be opened, loaded or exported.
@@ -59,3 +59,8 @@ pub enum InputError {
     #[error("the model cannot follow this conversation: {reason}")]
     Chat { reason: String },
 }
+
+/// Why a device cannot be used, or no longer. It names the device.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct DeviceError(pub String);

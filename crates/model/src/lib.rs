@@ -24,6 +24,7 @@
 
 mod block;
 mod blocks;
+mod cache;
 mod chat;
 mod checkpoint;
 #[allow(missing_docs, reason = "`device` passes on its configs, where a field has a comment if it needs one")]
@@ -40,6 +41,8 @@ mod info;
 mod known_answer;
 mod model;
 mod needs;
+mod page;
+mod part;
 mod random;
 mod readout;
 mod recommended;
@@ -52,13 +55,14 @@ mod text;
 mod tokenizer;
 mod utf8;
 
-pub use block::{Block, Cache, Lane, PAGE_POSITIONS};
+pub use block::Block;
 pub use blocks::{Blocks, SpanLane};
+pub use cache::{Cache, Lane};
 pub use chat::{
     AnswerFormat, AnswerReader, CallPiece, Chat, ChatMessage, ChatTemplate, Parts, ResponseFormat, Tool,
     ToolCall, ToolChoice,
 };
-pub use checkpoint::{CHUNK_BYTES, Checkpoint, Chunk, Outline, PARALLEL_REQUESTS, Part};
+pub use checkpoint::{CHUNK_BYTES, Checkpoint, Chunk, Outline, PARALLEL_REQUESTS};
 pub use digest::Digest;
 pub use error::{InputError, ModelError};
 pub use export::export;
@@ -68,6 +72,8 @@ pub use info::ModelInfo;
 pub use known_answer::question;
 pub use model::Model;
 pub use needs::{Footprint, Speed};
+pub use page::PAGE_POSITIONS;
+pub use part::Part;
 pub use readout::{Logprobs, Pooler, Pooling};
 pub use reference::{Generated, Reference};
 pub use relay_kernels::{Kernels, Precision, ShortFloat};

@@ -3,7 +3,7 @@
 //! Written out in a [`Layout`](super::layout::Layout), they would take up to 1.6 times their size, and people choose
 //! them because memory is short. So they stay as they are stored, a row to a lane, and each multiplication looks them up.
 
-use super::layout::{GROUPS, PAIRS};
+use super::groups::{GROUPS, PAIRS};
 use super::tile::Tile;
 use super::{Format, PANELS, Panels, fetch_ahead};
 use crate::Kernels;

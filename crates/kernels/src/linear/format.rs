@@ -1,7 +1,6 @@
 //! How checkpoints store weights.
 
-use super::codebook;
-use super::layout::{GROUP, Layout, SUPERBLOCK};
+use super::groups::{GROUP, SUPERBLOCK};
 use serde::{Deserialize, Serialize};
 
 /// A way to store a row of weights. The quantised ones are GGUF's.
@@ -45,15 +44,6 @@ impl Format {
     pub fn row_bytes(self, inputs: usize) -> Option<usize> {
         let (weights, bytes) = self.unit();
         inputs.is_multiple_of(weights).then(|| inputs / weights * bytes)
-    }
-
-    /// The bytes that so many weights take in a [`Linear`](super::Linear).
-    pub fn packed_bytes(self, weights: usize) -> usize {
-        match Layout::of(self) {
-            Some(layout) => layout.row_words(weights) * size_of::<u32>(),
-            None if self.has_codebook() => weights / SUPERBLOCK * codebook::words(self) * size_of::<u32>(),
-            None => weights * self.unit().1 / GROUP,
-        }
     }
 
     pub(super) const fn has_codebook(self) -> bool {
@@ -102,7 +92,7 @@ impl Format {
     }
 }
 
-/// Calls `$function::<FORMAT>` for a format that has a [`Layout`], where `FORMAT` is its place in [`Format::ALL`].
+/// Calls `$function::<FORMAT>` for a format that has a [`Layout`](super::layout::Layout), where `FORMAT` is its place in [`Format::ALL`].
 /// Each format so gets its own code, in which every shift and mask is a constant.
 macro_rules! specialise {
     ($format:expr, $function:ident $arguments:tt) => {

@@ -1,6 +1,6 @@
 //! Inputs rounded to integers, whose sums are exact in any order.
 
-use super::layout::{GROUP, GROUPS, PAIRS, SUPERBLOCK};
+use super::groups::{GROUP, GROUPS, PAIRS, SUPERBLOCK};
 use crate::Kernels;
 use crate::threads::share_out;
 use fearless_simd::{dispatch, f32x16, i32x16, prelude::*, u32x16};

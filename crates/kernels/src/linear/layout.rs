@@ -5,15 +5,8 @@
 //! Words hold *pairs* of fields, 16 bits apart, where one instruction multiplies both.
 
 use super::Format;
+use super::groups::{GROUP, GROUPS, PAIRS, SUPERBLOCK};
 use super::stored::Fields;
-
-/// Every quantised format divides its rows into groups of so many weights.
-pub const GROUP: usize = 32;
-/// The K-quants scale so many weights together, and so many inputs are rounded together.
-pub const SUPERBLOCK: usize = 256;
-pub const GROUPS: usize = SUPERBLOCK / GROUP;
-/// Weights `i` and `i + 16` of a group are a pair.
-pub const PAIRS: usize = GROUP / 2;
 
 /// What a quantised format's fields mean.
 #[derive(Clone, Copy)]

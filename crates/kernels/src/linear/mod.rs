@@ -4,8 +4,10 @@ mod arena;
 mod codebook;
 mod floats;
 mod format;
+mod groups;
 mod inputs;
 mod layout;
+mod panels;
 mod quantised;
 mod single;
 mod stored;
@@ -14,27 +16,18 @@ mod tile;
 pub use arena::Arena;
 pub use format::Format;
 
-use crate::line::{LANES, Line, prefetch, prefetch_far};
+use crate::line::LANES;
 use crate::threads::share_out;
 use crate::{Kernels, Matrix};
 use arena::Words;
 use fearless_simd::prelude::*;
+use groups::{GROUP, SUPERBLOCK};
 use layout::Layout;
+use panels::{PANELS, Panels, SLAB, fetch_ahead};
 use quantised::QuantisedSlab;
 use rayon::prelude::*;
 use std::cell::RefCell;
 use tile::Tile;
-
-/// A *panel* is 16 outputs, one to a lane, and a *slab* is the panels that one thread computes at a time.
-const PANELS: usize = 2;
-const SLAB: usize = PANELS * LANES;
-
-/// How far ahead of the arithmetic weights are fetched: into the second-level cache, which can wait for more lines at
-/// once, and from there into the first. The CPU's own guesses stop every 4 KB.
-const BYTES_AHEAD: [usize; 2] = [8192, 1024];
-
-/// A word or a float for each output of a slab.
-type Panels = [Line; PANELS];
 
 thread_local! {
     /// Kept so that a slab allocates nothing. They carry nothing between slabs.
@@ -87,6 +80,17 @@ struct Slab<'a> {
 impl From<Matrix> for Linear {
     fn from(matrix: Matrix) -> Linear {
         Linear(Weights::Small(matrix))
+    }
+}
+
+impl Format {
+    /// The bytes that so many weights take in a [`Linear`].
+    pub fn packed_bytes(self, weights: usize) -> usize {
+        match Layout::of(self) {
+            Some(layout) => layout.row_words(weights) * size_of::<u32>(),
+            None if self.has_codebook() => weights / SUPERBLOCK * codebook::words(self) * size_of::<u32>(),
+            None => weights * self.unit().1 / GROUP,
+        }
     }
 }
 
@@ -237,14 +241,4 @@ fn spoil(tensors: &[Tensor], width: usize, outputs: &mut [f32]) {
 /// How many rows' sums fit in the registers, beside a slab's weights.
 const fn most_rows<S: Simd>() -> usize {
     if S::f32s::LEN == LANES { 8 } else { 2 }
-}
-
-/// Starts to fetch the weights that will be needed some time after these.
-#[inline(always)]
-fn fetch_ahead<S: Simd, T>(simd: S, weights: &[T]) {
-    for offset in (0..size_of_val(weights)).step_by(size_of::<Line>()) {
-        let [far, near] = BYTES_AHEAD.map(|ahead| weights.as_ptr().wrapping_byte_add(ahead + offset).cast());
-        prefetch_far(simd, far);
-        prefetch(simd, near);
-    }
 }

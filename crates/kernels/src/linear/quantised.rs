@@ -4,8 +4,9 @@
 //! cache while every row of the batch is multiplied by them.
 
 use super::format::specialise;
+use super::groups::{GROUP, GROUPS, PAIRS, SUPERBLOCK};
 use super::inputs::Rounded;
-use super::layout::{GROUP, GROUPS, Layout, PAIRS, SUPERBLOCK};
+use super::layout::Layout;
 use super::stored::Fields;
 use super::tile::Tile;
 use super::{Format, PANELS, Panels, codebook, most_rows};

@@ -4,8 +4,9 @@
 //! two bytes instead. The integer sums, and so the results, are the same as for a row in a batch.
 
 use super::format::specialise;
+use super::groups::{GROUPS, PAIRS};
 use super::inputs::Rounded;
-use super::layout::{GROUPS, Layout, PAIRS};
+use super::layout::Layout;
 use super::quantised::{QuantisedSlab, Run, products};
 use super::tile::{Tile, look_up, piece};
 use super::{Format, PANELS, Panels, fetch_ahead};

@@ -1,7 +1,7 @@
 //! Reads GGUF's quantised blocks, each of which scatters its bits in a way of its own.
 
 use super::Format;
-use super::layout::{GROUP, GROUPS, SUPERBLOCK};
+use super::groups::{GROUP, GROUPS, SUPERBLOCK};
 
 /// Up to 256 weights of one row, with every field in a whole number. What they mean is up to the format's
 /// [`Layout`](super::layout::Layout).

@@ -1,7 +1,8 @@
 //! Unpacks one superblock of a slab.
 
 use super::format::specialise;
-use super::layout::{GROUPS, Layout, PAIRS, Plane, Scales};
+use super::groups::{GROUPS, PAIRS};
+use super::layout::{Layout, Plane, Scales};
 use super::{Format, PANELS, Panels, codebook, fetch_ahead};
 use crate::Kernels;
 use crate::line::{Line, widen};

@@ -1,5 +1,6 @@
 //! How a model writes tool calls. [`probe`](super::probe) learns it from the model's template.
 
+use super::message::CallShape;
 use super::template::dumps;
 use super::{ChatMessage, Tool};
 use serde::{Deserialize, Serialize};
@@ -34,14 +35,6 @@ pub(crate) enum Support {
     /// It writes calls and their results, but does not tell the model of the tools. DeepSeek's are such.
     History(CallShape),
     Full(CallShape),
-}
-
-/// How a template wants to be given a turn that has calls.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct CallShape {
-    /// The arguments as text rather than as an object.
-    pub has_string_arguments: bool,
-    pub has_null_content: bool,
 }
 
 impl CallFormat {

@@ -1,7 +1,6 @@
 //! The parts of a conversation. They read OpenAI's JSON.
 
-use super::call_format::CallShape;
-use serde::{Deserialize, Deserializer};
+use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::{Value, json};
 
 /// One turn of a conversation.
@@ -45,6 +44,14 @@ impl From<MessageJson> for ChatMessage {
         let (thoughts, tool_calls) = (thoughts.unwrap_or_default(), tool_calls.unwrap_or_default());
         ChatMessage { role, content, thoughts, tool_calls, tool_call_id, name }
     }
+}
+
+/// How a template wants to be given a turn that has calls.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct CallShape {
+    /// The arguments as text rather than as an object.
+    pub has_string_arguments: bool,
+    pub has_null_content: bool,
 }
 
 impl ChatMessage {

@@ -11,13 +11,14 @@ mod template;
 mod thoughts;
 
 use crate::{InputError, Model};
-use call_format::{CallShape, Support};
+use call_format::Support;
 use serde::Deserialize;
 use serde_json::{Map, Value};
 use std::time::SystemTime;
 
 pub use answer_format::AnswerFormat;
 pub(crate) use call_format::{ArgumentTags, CallFormat};
+use message::CallShape;
 pub use message::{ChatMessage, ResponseFormat, Tool, ToolCall, ToolChoice};
 pub use reader::{AnswerReader, CallPiece, Parts};
 pub use template::ChatTemplate;

@@ -3,7 +3,8 @@
 //! Every family has its own way, and its chat template is the only record of it that ships with a checkpoint. So we
 //! have the template write out made-up calls, and read off what it puts around their names and arguments.
 
-use super::call_format::{ArgumentTags, CallShape, Support};
+use super::call_format::{ArgumentTags, Support};
+use super::message::CallShape;
 use super::{
     CallFormat, ChatMessage, ChatTemplate, ThoughtFormat, Tool, ToolCall, number_calls, template_variables,
 };

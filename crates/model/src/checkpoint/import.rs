@@ -2,8 +2,9 @@
 
 use super::encoding::{self, Encoding, MXFP4_GROUP};
 use super::files::{Extent, File};
-use super::manifest::{Listing, Manifest, Part};
+use super::manifest::{Listing, Manifest};
 use super::names::{EXPERT, block_prefix, stored_names};
+use crate::Part;
 use crate::decoder::{Config, Tensor};
 use crate::family::Dialect;
 use crate::text::TextSettings;

@@ -1,10 +1,10 @@
 //! All that is known of a checkpoint without its weights.
 
 use super::encoding::Encoding;
+use crate::Part;
 use crate::decoder::{Config, Tensor};
 use relay_kernels::{Format, Precision};
 use serde::{Deserialize, Serialize};
-use std::fmt;
 
 /// The most that is lost when a download breaks. The manifest takes 32 bytes for each.
 pub const CHUNK_BYTES: usize = 1 << 20;
@@ -12,17 +12,6 @@ pub const CHUNK_BYTES: usize = 1 << 20;
 /// The text settings are read whole, so a manifest must not make them large. gpt-oss's tokenizer
 /// takes 28 MB.
 const MOST_TEXT_BYTES: u64 = 64 << 20;
-
-/// What a node has either whole or not at all, once it computes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Part {
-    /// What a client needs at the two ends of a session: the tokenizer, and the final norm and the head.
-    Ends,
-    /// One block's weights.
-    Block(u16),
-    /// The first block's input for each token. Nobody else needs it, unless it is also the head.
-    Embedding,
-}
 
 /// A piece of a part that can be checked alone.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -143,15 +132,5 @@ impl Chunk {
     /// Where it starts in its part.
     pub(super) fn offset(self) -> u64 {
         u64::from(self.index) * CHUNK_BYTES as u64
-    }
-}
-
-impl fmt::Display for Part {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Part::Embedding => write!(f, "the embedding"),
-            Part::Ends => write!(f, "the head and tokenizer"),
-            Part::Block(index) => write!(f, "block {index}"),
-        }
     }
 }

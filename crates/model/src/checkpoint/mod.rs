@@ -12,6 +12,7 @@ mod import;
 mod location;
 mod manifest;
 mod names;
+mod origin;
 mod outline;
 mod pre_tokenizers;
 mod store;
@@ -19,14 +20,14 @@ mod web;
 mod weights;
 
 pub(crate) use manifest::Manifest;
-pub use manifest::{CHUNK_BYTES, Chunk, Part};
+pub use manifest::{CHUNK_BYTES, Chunk};
 pub(crate) use names::stored_names;
 pub use outline::Outline;
 pub use web::PARALLEL_REQUESTS;
 pub(crate) use weights::PartWeights;
 
-use crate::ModelError;
-use outline::Origin;
+use crate::{ModelError, Part};
+use origin::Origin;
 use rayon::prelude::*;
 use std::ops::Range;
 use std::path::Path;

@@ -3,9 +3,10 @@
 use super::files::{self, Extent, File};
 use super::location::Location;
 use super::manifest::{CHUNK_BYTES, Manifest};
+use super::origin::Origin;
 use super::store::Store;
 use super::web::PARALLEL_REQUESTS;
-use super::{Checkpoint, Chunk, gguf, hugging_face};
+use super::{Checkpoint, gguf, hugging_face};
 use crate::{Model, ModelError, ModelSpec};
 use rayon::prelude::*;
 use std::path::{Path, PathBuf};
@@ -20,16 +21,6 @@ pub struct Outline {
     /// Its lists of hashes are empty.
     pub(super) manifest: Manifest,
     pub(super) origin: Origin,
-}
-
-/// The files that a checkpoint came in.
-#[derive(Debug)]
-pub struct Origin {
-    /// As the user named them, less any secret in a URL.
-    pub path: PathBuf,
-    pub is_remote: bool,
-    /// For each part.
-    extents: Vec<Vec<Extent>>,
 }
 
 impl Outline {
@@ -115,12 +106,6 @@ impl Outline {
             path: self.origin.path,
             problem: format!("the swarm runs another model, `{model}`"),
         }
-    }
-}
-
-impl Origin {
-    pub fn read(&self, chunk: Chunk, bytes: &mut [u8]) -> io::Result<()> {
-        files::gather(&self.extents[chunk.part.place()], chunk.offset(), bytes)
     }
 }
 

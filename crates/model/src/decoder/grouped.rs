@@ -1,7 +1,7 @@
 //! Grouped-query attention's way from an activation to queries, keys and values.
 
 use super::affine::{Affine, Norm};
-use super::attention::Geometry;
+use super::geometry::Geometry;
 use super::{Source, Tensor, check_sizes};
 use relay_kernels::Kernels;
 use serde::{Deserialize, Serialize};

@@ -6,7 +6,7 @@
 //! way, although expanding would be cheaper there, because the two ways round differently.
 
 use super::affine::{Affine, Norm};
-use super::attention::Geometry;
+use super::geometry::Geometry;
 use super::{Source, Table, Tensor, check_sizes, first};
 use rayon::prelude::*;
 use relay_kernels::{Kernels, LARGE_TASK, Linear, Rows, share_out};

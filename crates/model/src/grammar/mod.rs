@@ -3,12 +3,15 @@
 //! The `llguidance` crate compiles a grammar and computes the mask of allowed tokens. The mask is a function of the
 //! request and the tokens so far, so a constrained session is as repeatable as any other.
 
+mod lark;
 mod schema_limits;
 mod tagged;
 #[cfg(test)]
 mod tests;
 mod turn;
 
+pub use self::lark::GrammarError;
+use self::lark::error;
 use self::tagged::{Rigour, TaggedRules};
 use self::turn::Ending;
 use crate::chat::ArgumentTags;
@@ -24,16 +27,6 @@ use std::thread;
 const COMPILER_STACK_BYTES: usize = 256 << 20;
 /// The trie of tokens cannot hold longer ones.
 const LONGEST_TOKEN: usize = 255;
-
-/// A constraint cannot be compiled, or cannot be followed any further.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("{problem}")]
-pub struct GrammarError {
-    /// The field of the [`Chat`] that is at fault.
-    pub field: &'static str,
-    /// What is wrong with it.
-    pub problem: String,
-}
 
 /// Compiles grammars for one model. It indexes the vocabulary when it is first needed.
 pub struct GrammarCompiler {
@@ -242,21 +235,7 @@ impl Clone for Grammar {
     }
 }
 
-/// Lark for any one of `texts`.
-fn any_of(texts: &[impl AsRef<str>]) -> String {
-    format!("({})", texts.iter().map(|text| literal(text.as_ref())).collect::<Vec<_>>().join(" | "))
-}
-
-/// Lark's strings are JSON's.
-fn literal(text: &str) -> String {
-    if text.is_empty() { String::new() } else { json!(text).to_string() }
-}
-
 /// The library goes on to quote the whole grammar.
 fn first_line(problem: impl ToString) -> String {
     problem.to_string().lines().next().unwrap_or_default().chars().take(300).collect()
-}
-
-fn error(field: &'static str, problem: impl ToString) -> GrammarError {
-    GrammarError { field, problem: problem.to_string() }
 }

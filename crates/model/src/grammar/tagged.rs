@@ -1,6 +1,6 @@
 //! The rules for a call's arguments, where each is written in tags and a string has no quotes.
 
-use super::{any_of, literal};
+use super::lark::{any_of, literal};
 use crate::chat::ArgumentTags;
 use crate::chat::parameter::{Parameter, ValueKind, keywords, listed_values, types};
 use serde_json::{Value, json};

@@ -1,6 +1,6 @@
 //! The rules for a whole turn: its thoughts, which nothing binds, and then an answer or calls.
 
-use super::{GrammarError, any_of, error, literal};
+use super::lark::{GrammarError, any_of, error, literal};
 use crate::chat::{CallFormat, Start, ThoughtFormat, harmony};
 use crate::{AnswerFormat, Chat};
 

@@ -1,0 +1,22 @@
+//! Where a founder's weights lie.
+
+use super::Chunk;
+use super::files::{self, Extent};
+use std::io;
+use std::path::PathBuf;
+
+/// The files that a checkpoint came in.
+#[derive(Debug)]
+pub struct Origin {
+    /// As the user named them, less any secret in a URL.
+    pub path: PathBuf,
+    pub is_remote: bool,
+    /// For each part.
+    pub extents: Vec<Vec<Extent>>,
+}
+
+impl Origin {
+    pub fn read(&self, chunk: Chunk, bytes: &mut [u8]) -> io::Result<()> {
+        files::gather(&self.extents[chunk.part.place()], chunk.offset(), bytes)
+    }
+}

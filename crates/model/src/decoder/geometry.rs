@@ -1,0 +1,26 @@
+//! Where the queries, keys and values lie in a projected row.
+
+use relay_kernels::{KvShape, Precision};
+
+/// Where things lie in a projected row. It begins with `[heads][key_width]` of queries and `[kv_heads][key_width]`
+/// of keys. The values, `[kv_heads][value_width]`, follow those or else are the start of the only key.
+#[derive(Clone, Copy, Debug)]
+pub struct Geometry {
+    pub heads: usize,
+    pub kv_heads: usize,
+    pub key_width: usize,
+    pub value_width: usize,
+    pub values_at: usize,
+    pub row_width: usize,
+}
+
+impl Geometry {
+    pub fn keys_at(&self) -> usize {
+        self.heads * self.key_width
+    }
+
+    pub fn kv_shape(&self, precision: Precision) -> KvShape {
+        let Geometry { key_width, value_width, values_at, .. } = *self;
+        KvShape { key_width, value_width, value_is_in_key: values_at == self.keys_at(), precision }
+    }
+}
