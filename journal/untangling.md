@@ -24,6 +24,19 @@ was spread over four files. None of it could be tested without a swarm.
 - **Only a `mod.rs` sends messages.** That was the plan. A pipeline's glue alone is 1,000 lines, so it would have been the old file again. The glue is split by direction instead: what happens, and what is done about it.
 - **Parts return lists of messages.** That would free `pipeline/replicas.rs` and `server/replica/` of the outbox too. It was not tried: the order of messages is part of every history, and a list costs an allocation for each step.
 
+## Import cycles in the other crates
+
+Nearly all were one pattern: a module defined a type that its own parts needed, such as the gateway's `App` and `Options`, the network's `Behaviour`,
+or the model's `Cache` and `DeviceError`. Each such type now has a file of its own. These cycles remain, since moving a type would not end them:
+
+| where | why |
+| --- | --- |
+| `lab`: `world`, `sim`, `sim/network` and `rogue`; `net`: `wire` | One type's methods are spread over several files, by topic, and some of those files also define the state that only they use. `Director` is the worst, with six files. It needs parts and glue, as above |
+| `lab`: `edge` and `edge/arrivals` | A `Stage` tells each node's `Arrivals` when a cut heals, and each asks the stage for its cuts and its timer |
+| `net`: `client`, `node`, `compute`, `weights/fetch` | A real recursion: a node that lacks weights starts a client, to learn who has them |
+| `model`: `model` with `chat`, `device` and `checkpoint/outline` | `Model` is the crate's front door. It calls these, and they take or return a `Model` |
+| `kernels`: `linear/tile` and `linear/codebook` | A tile has the codebook formats unpacked into itself |
+
 ## What is left
 
 `replan`, `standbys`, `saved_inputs` and `wiring` still read the client's `Shared`, so only their pure functions have unit tests, and `server/table.rs` has none.

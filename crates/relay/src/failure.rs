@@ -7,25 +7,13 @@ use std::process::ExitCode;
 use relay_model::{InputError, ModelError};
 use relay_net::NetError;
 use relay_protocol::GenerateError;
-use serde::Serialize;
 
-use crate::output::{Event, Output};
+use crate::output::{Code, Event, Output};
 
 /// A mistake of the user's that no library's error describes.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
 pub struct BadInput(pub String);
-
-/// The kinds of failure that scripts tell apart.
-#[derive(Clone, Copy, Serialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Code {
-    BadInput,
-    Busy,
-    NoHolder,
-    Unreachable,
-    Failed,
-}
 
 impl Code {
     fn of(cause: &(dyn Error + 'static)) -> Option<Code> {

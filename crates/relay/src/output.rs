@@ -9,8 +9,6 @@ use relay_net::{Gap, Peer, peer_name};
 use relay_protocol::{Cost, NodeId, Span};
 use serde::Serialize;
 
-use crate::failure::Code;
-
 /// Where a command reports.
 #[derive(Clone, Copy, clap::Args)]
 #[command(next_help_heading = "Output")]
@@ -137,6 +135,17 @@ pub enum Event {
         code: Code,
         message: String,
     },
+}
+
+/// The kinds of failure that scripts tell apart.
+#[derive(Clone, Copy, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Code {
+    BadInput,
+    Busy,
+    NoHolder,
+    Unreachable,
+    Failed,
 }
 
 impl Event {

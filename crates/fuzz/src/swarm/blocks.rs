@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 
 use relay_protocol::{Computed, Slot, Span, Work, Worker};
 
-use super::nodes::MODEL;
+use super::model::MODEL;
 
 thread_local! {
     static IDLE: RefCell<Vec<Worker>> = RefCell::default();

@@ -7,6 +7,7 @@
 
 mod blocks;
 mod forgery;
+mod model;
 mod nodes;
 mod promises;
 mod shapes;

@@ -9,10 +9,10 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use allocation_counter::{measure, opt_out};
-use relay_model::{Model, ModelSpec};
 use relay_protocol::*;
 
 use super::blocks::Blocks;
+use super::model::MODEL;
 use super::promises::Promises;
 
 pub const CLIENTS: Range<usize> = 0..2;
@@ -47,9 +47,6 @@ const BYTES_A_FORGERY: i64 = 4 << 10;
 const BYTES_AN_ADVERT: i64 = 2 << 10;
 /// And it may take this much more while it handles one input. A decoded frame is larger than its bytes.
 const PASSING_BYTES: u64 = 64 * MAX_FRAME_BYTES as u64;
-
-pub static MODEL: LazyLock<Arc<Model>> =
-    LazyLock::new(|| Arc::new(Model::open(&ModelSpec::Hashed(4)).unwrap()));
 
 /// Ids differ only in their first byte, so a small edit turns one into another. Those from [`NODES`] on are strangers.
 pub fn id(node: usize) -> NodeId {

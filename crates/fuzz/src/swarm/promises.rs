@@ -9,7 +9,7 @@ use std::sync::LazyLock;
 use relay_model::{Generated, Reference};
 use relay_protocol::{NodeId, Request, SessionEvent, SessionId};
 
-use super::nodes::MODEL;
+use super::model::MODEL;
 
 static REFERENCE: LazyLock<Reference> = LazyLock::new(|| Reference::new(MODEL.clone()).unwrap());
 

@@ -2,7 +2,7 @@
 
 use relay_protocol::{Message, Rows};
 
-use super::nodes::MODEL;
+use super::model::MODEL;
 
 /// The type that names a session's state on a peer.
 pub const KEY: &str = "ReplicaId";

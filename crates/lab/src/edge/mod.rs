@@ -7,8 +7,12 @@
 //! and the real trip through the kernel hides inside the emulated one.
 
 mod arrivals;
+mod clock;
+mod departures;
 mod lateness;
+mod lock;
 mod nap;
+mod network;
 mod node;
 mod packet;
 mod stream;
@@ -16,63 +20,22 @@ mod stream;
 mod tests;
 
 use std::io;
-use std::net::{IpAddr, Ipv4Addr};
-use std::sync::{Arc, LazyLock, Mutex, MutexGuard, Weak};
-use std::time::{Duration, Instant};
+use std::net::IpAddr;
+use std::sync::{Arc, Mutex, Weak};
 
 use arrivals::Arrivals;
+use clock::instant;
+pub use clock::now;
 pub use lateness::Lateness;
 use lateness::Stopwatch;
+use lock::lock;
 pub use nap::nap;
-use nix::time::{ClockId, clock_gettime};
+pub use network::{Network, Place};
 pub use node::NodeEdge;
 use relay_net::{NodeOptions, Timer};
-use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
-use crate::link::Nanos;
 use crate::world::{Cut, Node};
-
-/// What lies between the nodes.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Network {
-    /// The round trip between two regions.
-    pub rtt_ms: Vec<Vec<f64>>,
-    /// Each delay is stretched by up to this share.
-    pub jitter: f64,
-    /// How long a write to the DHT takes to show.
-    pub dht_lag: Duration,
-    /// What one position's activation is charged.
-    pub position_bytes: u32,
-    /// Each host's address and region, if there are several. They share no clock, so stamps then count from
-    /// the write, and the real trip is added to the emulated one.
-    pub hosts: Vec<(IpAddr, u8)>,
-    /// Messages are padded to their charged size, and links are not emulated.
-    pub real_links: bool,
-}
-
-/// Who and where a node is, in the world.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Place {
-    /// As cuts name it.
-    pub node: Node,
-    /// An index into [`Network::rtt_ms`].
-    pub region: u8,
-}
-
-impl Place {
-    /// The loopback address that the node must listen on. It tells a dialer's edge where the dial goes.
-    pub fn ip(self) -> Ipv4Addr {
-        let [.., high, low] = self.node.0.to_be_bytes();
-        Ipv4Addr::new(127, 1 + self.region, high, low)
-    }
-
-    fn at(ip: IpAddr) -> Option<Place> {
-        let IpAddr::V4(ip) = ip else { return None };
-        let [_, region, high, low] = ip.octets();
-        Some(Place { node: Node(u32::from_be_bytes([0, 0, high, low])), region: region.checked_sub(1)? })
-    }
-}
 
 /// What all the nodes of one process share: the world's network, a timer, and a record of its lateness.
 #[derive(Clone)]
@@ -137,28 +100,4 @@ impl Stage {
 
 fn is_cut(cuts: &[Cut], from: Place, to: Place) -> bool {
     cuts.iter().any(|cut| cut.blocks(from.node, to.node))
-}
-
-/// One moment on two faces of the same clock. An `Instant` cannot be sent to another process.
-static ORIGIN: LazyLock<(Instant, Nanos)> = LazyLock::new(|| {
-    let read = || {
-        let before = Instant::now();
-        let nanos = Duration::from(clock_gettime(ClockId::CLOCK_MONOTONIC).expect("Linux has this clock"));
-        (before.elapsed(), (before, nanos.as_nanos() as Nanos))
-    };
-    // The process may be preempted between two readings, but hardly in each of several tries.
-    (0..4).map(|_| read()).min().expect("it tried").1
-});
-
-/// The machine's monotonic clock, which all its processes share.
-pub fn now() -> Nanos {
-    ORIGIN.1 + ORIGIN.0.elapsed().as_nanos() as Nanos
-}
-
-fn instant(at: Nanos) -> Instant {
-    ORIGIN.0 + Duration::from_nanos(at.saturating_sub(ORIGIN.1))
-}
-
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().expect("the edge does not outlive a panic")
 }

@@ -13,7 +13,8 @@ use relay_protocol::{Job, Message, Stop, Work};
 use tokio::sync::watch;
 
 use super::arrivals::Arrivals;
-use super::packet::{Framing, Header};
+use super::departures::Departures;
+use super::packet::Framing;
 use super::stream::EdgeStream;
 use super::{Place, Stage, is_cut, lock, now};
 use crate::link::Uplink;
@@ -153,24 +154,5 @@ impl Edge for NodeEdge {
 
     fn batch_ended(&self, due: Instant) {
         self.stage.0.stopwatch.record(due);
-    }
-}
-
-/// The uplink that all of a node's streams share.
-pub(super) struct Departures {
-    place: Place,
-    pub framing: Framing,
-    uplink: Mutex<Uplink>,
-    /// What the next write counts for, if not its true size.
-    charge: Mutex<Option<u32>>,
-}
-
-impl Departures {
-    pub fn take_charge(&self) -> Option<u32> {
-        lock(&self.charge).take()
-    }
-
-    pub fn depart(&self, length: u32, charged: u32) -> Header {
-        Header { from: self.place, sent: lock(&self.uplink).send(now(), charged.into()), charged, length }
     }
 }

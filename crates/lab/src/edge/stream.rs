@@ -9,7 +9,7 @@ use std::task::{Context, Poll, ready};
 use futures::{AsyncRead, AsyncWrite};
 
 use super::arrivals::{Arrivals, Inlet};
-use super::node::Departures;
+use super::departures::Departures;
 use super::packet::{Header, Packet};
 use super::{Place, lock, now};
 use crate::link::Passage;

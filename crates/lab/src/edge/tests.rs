@@ -2,6 +2,7 @@
 //! each test takes off the lateness that the stage itself recorded, or checks only order and lower bounds.
 
 use std::net::SocketAddr;
+use std::time::{Duration, Instant};
 
 use futures::{AsyncReadExt, AsyncWriteExt, FutureExt, StreamExt};
 use relay_model::{Model, ModelSpec, Reference, Sampling};

@@ -11,12 +11,14 @@ use futures::Stream;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
-use super::SUBCOMMAND;
 use super::channel::{self, Sender};
 use super::messages::{Order, Report};
 
 /// What `ps` and `top` call a child.
 const NAME: &str = "relay";
+
+/// The one argument that the lab's processes are started with.
+pub const SUBCOMMAND: &str = "lab-node";
 
 /// A process that runs this same binary. Dropping it kills it.
 pub(super) struct Child {

@@ -7,6 +7,7 @@
 
 mod channel;
 mod child;
+mod error;
 mod fleet;
 mod limits;
 mod messages;
@@ -18,101 +19,31 @@ mod status;
 mod turns;
 mod usage;
 
-use std::io;
-use std::ops::Range;
 use std::path::Path;
-use std::process::ExitStatus;
 use std::sync::Arc;
 use std::time::Duration;
 
-use relay_model::{Model, ModelError, ModelSpec};
-use relay_net::NetError;
+use relay_model::{Model, ModelSpec};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::flag::register_conditional_default;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout_at};
 
+pub use self::child::SUBCOMMAND;
+pub use self::error::Error;
+use self::error::LAST_WORDS;
 use self::fleet::{Fleet, News};
 use self::messages::Report;
 pub use self::node::node_main;
-pub use self::part::run_part;
+use self::node::runtime;
 pub use self::status::Status;
 use self::usage::MemoryGauge;
 use crate::edge::{self, Lateness};
 use crate::history::{History, Mode};
-use crate::hosts::{Entry, Part, Recorder};
+use crate::hosts::{Entry, Kind, Part, Recorder};
 use crate::link::Nanos;
-use crate::prices::Foul;
 use crate::scenario::Scenario;
 use crate::world::{Director, Observation, Progress, RunOptions, key_name};
-
-/// The one argument that the lab's processes are started with.
-pub const SUBCOMMAND: &str = "lab-node";
-
-/// How long the clients' last reports may take, on a machine that is badly overloaded.
-const LAST_WORDS: Duration = Duration::from_secs(30);
-
-/// Why a run, or one of its processes, could not go on.
-#[derive(Debug, thiserror::Error)]
-pub enum Error {
-    /// The system refused something.
-    #[error("cannot {doing}")]
-    System {
-        /// What.
-        doing: &'static str,
-        /// Why.
-        source: io::Error,
-    },
-    /// The hard limit on open files is too low.
-    #[error(
-        "this scenario needs {needed} open files a process, but the hard limit is {allowed}; \
-         raise it with `ulimit -Hn {needed}` as root, or use --simulate"
-    )]
-    OpenFiles {
-        /// By the busiest process.
-        needed: u64,
-        /// The limit.
-        allowed: u64,
-    },
-    /// There is nowhere to listen.
-    #[error("no port in {0:?} is free on 127.0.0.1")]
-    NoPort(Range<u16>),
-    /// The hosts file's `port` leaves too few.
-    #[error("a peer would listen on port {0}; lower `port` in the hosts file")]
-    PortTooHigh(u32),
-    /// Its sessions would be missing.
-    #[error("the run started {0:.1?} ago, and a host with clients cannot join late; pick a later --start-at")]
-    TooLate(Duration),
-    /// Part of the record is lost, so the run proves nothing.
-    #[error("a process that ran clients died ({0}), and its sessions with it")]
-    ClientsDied(ExitStatus),
-    /// The same.
-    #[error("a process that runs clients did not report within {LAST_WORDS:?} of the end")]
-    ClientsStuck,
-    /// The software held more than its machine has room for, so the run proves nothing.
-    #[error("{peer} broke the rules of {foul}")]
-    Foul {
-        /// Its name in the history.
-        peer: String,
-        /// How.
-        foul: Foul,
-    },
-    /// The user asked.
-    #[error("interrupted; every process of the run has been stopped")]
-    Interrupted,
-    /// The model could not be opened.
-    #[error(transparent)]
-    Model(#[from] ModelError),
-    /// A node could not start, or go on.
-    #[error(transparent)]
-    Net(#[from] NetError),
-}
-
-impl Error {
-    fn doing<E: Into<io::Error>>(doing: &'static str) -> impl FnOnce(E) -> Error {
-        move |source| Error::System { doing, source: source.into() }
-    }
-}
 
 /// Runs `scenario`, with the peers' data folders under `dir` while it lasts, and calls `progress` once a
 /// second. However it ends, no process is left.
@@ -126,6 +57,28 @@ pub fn run(
     #[cfg(target_os = "linux")]
     turns::lay_out_alike();
     play(scenario, options, None, dir, progress)
+}
+
+/// Runs one host's part of `scenario`, and leaves its record in `dir`. A host without clients may start
+/// late, or again after losing its power: its peers then come back with the disks that they had.
+pub fn run_part(
+    scenario: &Scenario,
+    options: &RunOptions,
+    part: &Part,
+    dir: &Path,
+    progress: impl FnMut(&Status),
+) -> Result<(), Error> {
+    let late = part.start_at.elapsed().ok();
+    if let Some(late) = late.filter(|_| part.host().runs.contains(&Kind::Clients)) {
+        return Err(Error::TooLate(late));
+    }
+    let recorder = Recorder::open(dir, part, late.is_some()).map_err(Error::doing("begin the record"))?;
+    let history = play(scenario, options, Some((part, &recorder)), dir, progress)?;
+    let lines =
+        history.peers.into_iter().map(Entry::Peer).chain(history.faults.into_iter().map(Entry::Fault));
+    let lines = lines.chain(history.sessions.into_iter().map(Entry::Session));
+    lines.chain([Entry::Ended(history.run)]).for_each(|entry| recorder.write(entry));
+    recorder.close().map_err(Error::doing("write the record"))
 }
 
 fn play(
@@ -165,15 +118,6 @@ fn play(
     }
     history.run.cpu_s = Some(usage::reaped_cpu_s() - cpu_before_s);
     Ok(history)
-}
-
-/// One thread is enough, and the kernel ties a child's life to the thread that started it.
-fn runtime() -> Result<tokio::runtime::Runtime, Error> {
-    tokio::runtime::Builder::new_current_thread()
-        .enable_all()
-        .on_thread_park(crate::edge::nap)
-        .build()
-        .map_err(Error::doing("start a runtime"))
 }
 
 async fn interruption() -> Error {

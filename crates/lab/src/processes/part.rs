@@ -1,42 +1,19 @@
 //! What changes for a run that is one host's part of a larger one.
 
 use std::net::SocketAddr;
-use std::path::Path;
 use std::time::{Duration, SystemTime};
 
-use super::{Error, Status, play};
+use super::Error;
 use crate::edge::{self, Network};
-use crate::hosts::{Entry, Kind, Part, RealDelays, Recorder};
+use crate::hosts::{Part, RealDelays};
 use crate::scenario::Scenario;
-use crate::world::{Director, Node, RunOptions};
+use crate::world::{Director, Node};
 
 /// How often a host writes down that it runs.
 pub(super) const PULSE: Duration = Duration::from_millis(100);
 
 /// Peers outlast the end by this much, since the clients' hosts may be a little behind.
 pub(super) const LINGER: Duration = Duration::from_secs(2);
-
-/// Runs one host's part of `scenario`, and leaves its record in `dir`. A host without clients may start
-/// late, or again after losing its power: its peers then come back with the disks that they had.
-pub fn run_part(
-    scenario: &Scenario,
-    options: &RunOptions,
-    part: &Part,
-    dir: &Path,
-    progress: impl FnMut(&Status),
-) -> Result<(), Error> {
-    let late = part.start_at.elapsed().ok();
-    if let Some(late) = late.filter(|_| part.host().runs.contains(&Kind::Clients)) {
-        return Err(Error::TooLate(late));
-    }
-    let recorder = Recorder::open(dir, part, late.is_some()).map_err(Error::doing("begin the record"))?;
-    let history = play(scenario, options, Some((part, &recorder)), dir, progress)?;
-    let lines =
-        history.peers.into_iter().map(Entry::Peer).chain(history.faults.into_iter().map(Entry::Fault));
-    let lines = lines.chain(history.sessions.into_iter().map(Entry::Session));
-    lines.chain([Entry::Ended(history.run)]).for_each(|entry| recorder.write(entry));
-    recorder.close().map_err(Error::doing("write the record"))
-}
 
 /// The common start on this machine's monotonic clock. It is negative if the machine has since been booted.
 pub(super) fn start(part: &Part) -> i64 {

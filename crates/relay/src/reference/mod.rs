@@ -10,13 +10,11 @@ use anyhow::Context;
 use bytesize::ByteSize;
 use relay_model::{GrammarCompiler, Model, ModelSpec, Reference};
 
-use self::question::Question;
+use self::question::{EXAMPLE, Question};
 use crate::device::{DeviceFlag, Work};
 use crate::flags::DEFAULT_MODEL;
 use crate::output::{Output, json_line};
 use crate::serve::free_bytes;
-
-const EXAMPLE: &str = r#"{"prompt":[1,2,3],"seed":7,"temperature":0.8,"max_tokens":16}"#;
 
 /// How far reading may run ahead of writing: far enough that one long session idles no core.
 const READ_AHEAD: usize = 4096;

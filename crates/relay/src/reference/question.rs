@@ -10,8 +10,9 @@ use relay_model::{
 use relay_model::{Reference, Sampler, Sampling};
 use serde::{Deserialize, Serialize, Serializer};
 
-use super::EXAMPLE;
 use crate::failure::BadInput;
+
+pub const EXAMPLE: &str = r#"{"prompt":[1,2,3],"seed":7,"temperature":0.8,"max_tokens":16}"#;
 
 #[derive(Deserialize)]
 struct Line {

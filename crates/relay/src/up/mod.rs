@@ -1,25 +1,26 @@
 //! `relay up`: a whole swarm on this machine. This process is its bootstrap node and its gateway.
 
+mod args;
 mod demo;
 mod peers;
 
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::ensure;
 use bytesize::ByteSize;
 use relay_gateway::{Button, Gateway, Options, Press};
+use relay_model::Model;
 use relay_model::device::Device;
-use relay_model::{Model, ModelSpec};
 use relay_net::{Client, JoinAddress, NodeOptions, Peer, PeerOptions};
 use relay_protocol::Holding;
 use tokio::sync::mpsc;
 
+pub use self::args::Args;
 use self::peers::Peers;
-use crate::device::{Choice, DeviceFlag, Work};
+use crate::device::{Choice, Work};
 use crate::failure::BadInput;
-use crate::flags::{self, Capacity};
+use crate::flags::{self};
 use crate::gateway;
 use crate::output::{Event, Output, count};
 use crate::serve::{LEAST_POSITIONS, MOST_POSITIONS, device_memory};
@@ -27,35 +28,6 @@ use crate::status::Status;
 use crate::swarm;
 use crate::system::StopSignals;
 use crate::watch::Watch;
-
-#[derive(clap::Args)]
-pub struct Args {
-    /// How many peers to start, each a process
-    #[arg(long, env = "RELAY_PEERS", value_name = "N", default_value_t = 12)]
-    #[arg(value_parser = clap::value_parser!(u16).range(1..))]
-    peers: u16,
-    /// How many blocks each holds [default: enough for two holders of every block]
-    #[arg(long, env = "RELAY_SPAN", value_name = "N")]
-    span: Option<u16>,
-    /// A .gguf file or a Hugging Face folder, by path or URL; a Hugging Face name; seeded:N or hashed:N
-    #[arg(long, env = "RELAY_MODEL", default_value = flags::DEFAULT_MODEL)]
-    model: ModelSpec,
-    /// Where to listen; 0.0.0.0:PORT lets other machines join
-    #[arg(long, env = "RELAY_LISTEN", value_name = "HOST:PORT", default_value = "127.0.0.1:0")]
-    #[arg(value_parser = flags::socket)]
-    listen: SocketAddr,
-    #[command(flatten)]
-    private: flags::Private,
-    #[command(flatten)]
-    capacity: Capacity,
-    #[command(flatten)]
-    device: DeviceFlag,
-    /// Once ready, stream a session, kill one of its peers, and check the result
-    #[arg(long, env = "RELAY_DEMO", value_parser = clap::builder::BoolishValueParser::new())]
-    demo: bool,
-    #[command(flatten)]
-    http: gateway::Http,
-}
 
 /// How often the swarm is surveyed while its peers settle.
 const SURVEY_EVERY: Duration = Duration::from_millis(100);

@@ -10,7 +10,7 @@ use relay_protocol::NodeId;
 use tokio::io::{self, AsyncBufReadExt, BufReader};
 use tokio::process::{Child, Command};
 
-use super::Args;
+use super::args::Args;
 use crate::flags::Capacity;
 use crate::output::{Event, Output};
 use crate::system;

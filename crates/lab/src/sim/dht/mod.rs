@@ -15,7 +15,7 @@ use rustc_hash::FxHashMap;
 
 pub(super) use self::directory::Directory;
 use self::store::{Listing, Store};
-use super::Ground;
+use super::ground::Ground;
 use super::identity::Identity;
 use crate::link::Nanos;
 use crate::scenario::BOOTSTRAP_NODES;

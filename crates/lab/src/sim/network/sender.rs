@@ -8,7 +8,7 @@ use rand_pcg::Pcg64Mcg;
 use relay_net::settings;
 
 use super::congestion::{Burst, Window};
-use super::{Cargo, Parcel};
+use super::parcel::{Cargo, Parcel};
 use crate::link::{Nanos, Passage, Path, Uplink};
 
 /// A packet of 1,500 bytes carries this much, and its Ethernet, IP and TCP headers take this much more of the link.

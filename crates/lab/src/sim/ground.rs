@@ -1,0 +1,28 @@
+//! The part of a simulation that its shards share.
+
+use std::sync::Arc;
+
+use relay_model::Model;
+
+use super::dht::Directory;
+use super::network::Terrain;
+use super::trace::Trace;
+use crate::prices::Tariff;
+use crate::world::draw::Key;
+use crate::world::{Director, Swarm};
+
+/// What every shard reads during a window, and none changes.
+pub(super) struct Ground {
+    pub director: Director,
+    pub terrain: Terrain,
+    pub directory: Directory,
+    pub model: Arc<Model>,
+    pub swarm: Swarm,
+    pub tariff: Tariff,
+    /// Of all that the software and the network draw. The world's draws are the director's.
+    pub key: Key,
+    pub trace: Option<Trace>,
+    pub has_late_timers: bool,
+    /// Whether the scored window is under way.
+    pub is_scored: bool,
+}
