@@ -57,6 +57,7 @@ One file for each decision: the problem, the options with their numbers, and the
 | [checker](checker.md) | how strictly the promises are read |
 | [gate](gate.md) | the score gate, and every scenario's scores before the control plane was rebuilt |
 | [tightening-gate](tightening-gate.md) | CI holds full-size runs to a list that only shrinks; slack; clients that share cores |
+| [ci-time](ci-time.md) | builds overlap and Python's tests share the machine; nothing heavy runs beside a test on real clocks |
 | [stalls](stalls.md) | proving the swarm whole, and not a hole; notices in slow worlds |
 | [fuzzer](fuzzer.md) | worlds of every speed; what excuses a wait; the seeds that fail |
 | [command-line](command-line.md) | the commands, and the loopback benchmark |
