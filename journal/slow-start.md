@@ -50,7 +50,7 @@ With light load and faults; seconds, as the mean of 5 runs (40 with steady loss)
 
 The figures in bold are the price. Small buffers also overflow more: with the 30 ms uplink, 130 to 160 packets were sent again in two replays, against 0 to 140.
 Where bursts overflowed that uplink and cost steps their packets beforehand, both crawled: 3.5, 10 and 18 s under CUBIC, and 3.4, 11 and 19 s with Reno first (3 runs).
-Each write costs one more system call while the socket has Reno.
+While the socket has Reno, a write costs one more system call, at most once in 8 KB.
 
 ## Options
 

@@ -22,10 +22,15 @@ use crate::settings::{SLOW_START_QUEUE, SLOW_START_WINDOW};
 /// The slow start threshold of a connection that has met no congestion.
 const NO_THRESHOLD: u32 = i32::MAX as u32;
 
-/// A socket that looks, before each write, whether it is time to return to CUBIC. From then on [`lossy`] may lend it BBR.
+/// A look is a system call. This is less than the first congestion window, and than a large model's decode step.
+const LOOK_EVERY_BYTES: usize = 8 << 10;
+
+/// A socket that looks, as it is written to, whether it is time to return to CUBIC. From then on [`lossy`] may lend it BBR.
 pub struct Stream {
     socket: TcpStream,
     has_left_cubic: bool,
+    /// How many bytes it has been given since it last looked.
+    unseen_bytes: usize,
     control: lossy::Control,
 }
 
@@ -34,19 +39,30 @@ impl Stream {
     pub fn new(socket: TcpStream) -> Stream {
         let options = SockRef::from(&socket.0);
         let has_left_cubic = uses(&options, "cubic") && choose(&options, "reno");
-        Stream { socket, has_left_cubic, control: lossy::Control::Usual }
+        Stream { socket, has_left_cubic, unseen_bytes: 0, control: lossy::Control::Usual }
+    }
+
+    fn watch_slow_start(&mut self, bytes: usize) {
+        if !self.has_left_cubic {
+            return;
+        }
+        self.unseen_bytes += bytes;
+        if self.unseen_bytes >= LOOK_EVERY_BYTES {
+            self.unseen_bytes = 0;
+            let options = SockRef::from(&self.socket.0);
+            if Congestion::of(&options).is_none_or(|it| it.has_found_limit()) {
+                choose(&options, "cubic");
+                self.has_left_cubic = false;
+            }
+        }
     }
 }
 
 impl AsyncWrite for Stream {
-    fn poll_write(self: Pin<&mut Self>, cx: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        let Stream { socket, has_left_cubic, control } = self.get_mut();
-        let options = SockRef::from(&socket.0);
-        if *has_left_cubic && Congestion::of(&options).is_none_or(|it| it.has_found_limit()) {
-            choose(&options, "cubic");
-            *has_left_cubic = false;
-        }
-        control.before_write(Instant::now, &options);
+    fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        self.watch_slow_start(bytes.len());
+        let Stream { socket, has_left_cubic, control, .. } = self.get_mut();
+        control.before_write(Instant::now, &SockRef::from(&socket.0));
         let written = Pin::new(&mut *socket).poll_write(cx, bytes);
         if written.is_pending() && !*has_left_cubic {
             let has_lost_packets = |it: &Socket| Congestion::of(it).is_some_and(|it| it.retransmissions > 0);
@@ -159,7 +175,9 @@ mod tests {
         while congestion(&stream).threshold == NO_THRESHOLD {
             tokio::time::sleep(Duration::from_millis(10)).await;
         }
-        stream.write_all(b"follows").await.unwrap();
+        stream.write_all(b"costs no look").await.unwrap();
+        assert!(uses(&SockRef::from(&stream.socket.0), "reno"));
+        stream.write_all(&[0; LOOK_EVERY_BYTES]).await.unwrap();
         // A system whose default is BBR may allow a process nothing else but Reno.
         let allows_cubic = receiver.set_tcp_congestion(b"cubic").is_ok();
         assert_eq!(uses(&SockRef::from(&stream.socket.0), "cubic"), allows_cubic);
