@@ -101,6 +101,14 @@ impl Compute {
         self.is_interrupted.store(true, Ordering::Relaxed);
     }
 
+    /// When the batch that is being held back began, and when it ends.
+    pub fn held_batch(&self) -> Option<(Instant, Instant)> {
+        match self.stage {
+            Stage::Held { computed: Computed::Batch(_), began, due } => Some((began, due)),
+            _ => None,
+        }
+    }
+
     pub fn poll(&mut self, cx: &mut Context<'_>) -> Poll<Result<Computed, NetError>> {
         loop {
             match &mut self.stage {
@@ -136,6 +144,11 @@ impl Compute {
                 }
                 Stage::Held { due, .. } if Instant::now() < *due => {
                     self.alarm.set(Some(*due), cx.waker());
+                    return Poll::Pending;
+                }
+                Stage::Held { .. } if self.edge.as_ref().is_some_and(|edge| edge.end_busy()) => {
+                    // Those rows belong in the next batch, which this answer starts.
+                    cx.waker().wake_by_ref();
                     return Poll::Pending;
                 }
                 Stage::Held { .. } => return Poll::Ready(Ok(self.release())),

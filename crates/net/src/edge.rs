@@ -6,7 +6,18 @@ use std::time::{Duration, Instant};
 use futures::future::BoxFuture;
 /// One ordered byte stream within a connection.
 pub use libp2p::core::muxing::SubstreamBox as Substream;
-use relay_protocol::{Job, Message, Stop, Work};
+use relay_protocol::{Job, Kind, Message, Stop, Work};
+
+/// A batch during which a peer can only queue the rows that reach it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Busy {
+    /// When it began.
+    pub since: Instant,
+    /// Before this, a decode step may still interrupt it.
+    pub steps_wait_from: Instant,
+    /// When it ends.
+    pub until: Instant,
+}
 
 /// Stands between a node and the real network and hardware, to make them seem worse.
 ///
@@ -30,8 +41,11 @@ pub trait Edge: Send + Sync {
         false
     }
 
-    /// The very next write to a stream is one whole message of this weight.
-    fn charge(&self, _bytes: u32) {}
+    /// The very next write to a stream is one whole message of this weight and kind.
+    fn charge(&self, _bytes: u32, _kind: Kind) {}
+
+    /// Sees each message, right after its last byte has been read.
+    fn received(&self, _message: &mut Message) {}
 
     /// How long an advert waits before this node shows it to readers of the DHT.
     fn dht_lag(&self) -> Duration {
@@ -45,6 +59,14 @@ pub trait Edge: Send + Sync {
 
     /// A peer has had a turn. `count` says how many activations it keeps, and takes a while.
     fn saved_activations(&self, _count: &dyn Fn() -> u64) {}
+
+    /// A peer has had a turn, and is now busy or not. Rows need not wake it while it is.
+    fn set_busy(&self, _busy: Option<Busy>) {}
+
+    /// A batch is due to end. Says whether rows have just been handed over, which the peer must read first.
+    fn end_busy(&self) -> bool {
+        false
+    }
 
     /// Says where the latest batch ends instead of at `nominal`, if it is interrupted after `elapsed`.
     fn stop(&self, _jobs: &[Job], _elapsed: Duration, nominal: Stop) -> Stop {

@@ -151,6 +151,7 @@ async fn run(
         }
         node.drive(cx)?;
         if let Some(edge) = &edge {
+            edge.set_busy(node.busy());
             edge.saved_activations(&|| node.machine.footprint().activations);
         }
         if let Some((address, circuit)) = node.reach.relayed_peer().and_then(RelayedPeer::news) {

@@ -1,12 +1,13 @@
 //! Everything on its way to one node: behind a cut, in flight, or queued on its downlink.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Mutex, Weak};
 use std::task::{Wake, Waker};
 
 use relay_net::Alarm;
 
+use super::hold::Hold;
 use super::packet::Packet;
 use super::{Place, Stage, instant, is_cut, lock, now};
 use crate::link::{Downlink, Nanos, Passage, Path};
@@ -14,8 +15,8 @@ use crate::link::{Downlink, Nanos, Passage, Path};
 /// The receiving end of one stream.
 #[derive(Default)]
 pub struct Inlet {
-    /// Bodies that have arrived. An empty one is the stream's end.
-    pub arrived: VecDeque<Vec<u8>>,
+    /// Bodies that have arrived, and how long each was held for a batch. An empty one is the stream's end.
+    pub arrived: VecDeque<(Vec<u8>, Nanos)>,
     pub reader: Option<Waker>,
     path: Option<Path>,
 }
@@ -30,6 +31,8 @@ pub struct Arrivals {
     courier: Waker,
     /// Its node has stopped reading.
     pub is_ignored: AtomicBool,
+    /// How long the body that its node read last was held for a batch.
+    pub last_held: AtomicU64,
 }
 
 /// Each is bounded by what its streams will read ahead.
@@ -41,6 +44,7 @@ struct Queues {
     /// By when the last byte is through the downlink.
     landed: BTreeMap<(Nanos, u64), Parcel>,
     admitted: u64,
+    hold: Hold,
     alarm: Alarm,
 }
 
@@ -49,7 +53,7 @@ struct Courier(Weak<Arrivals>);
 impl Wake for Courier {
     fn wake(self: Arc<Self>) {
         if let Some(arrivals) = self.0.upgrade() {
-            arrivals.deliver();
+            arrivals.deliver(&mut lock(&arrivals.queues));
         }
     }
 }
@@ -62,10 +66,12 @@ impl Arrivals {
             downlink: Downlink::new(down_mbit),
             landed: BTreeMap::new(),
             admitted: 0,
+            hold: Hold::default(),
             alarm: stage.0.timer.alarm(),
         });
         Arc::new_cyclic(|this| Arrivals {
             is_ignored: AtomicBool::new(false),
+            last_held: AtomicU64::new(0),
             stage,
             place,
             queues,
@@ -109,8 +115,25 @@ impl Arrivals {
         }
     }
 
-    fn deliver(&self) {
-        let (queues, now) = (&mut *lock(&self.queues), now());
+    pub fn set_hold(&self, hold: Hold) {
+        let queues = &mut *lock(&self.queues);
+        if std::mem::replace(&mut queues.hold, hold) != hold {
+            queues.set_alarm(&self.courier);
+        }
+    }
+
+    /// The node may see its batch end before the timer does. Says whether anything was still waiting for that.
+    pub fn end_hold(&self) -> bool {
+        let queues = &mut *lock(&self.queues);
+        let has_delivered = queues.hold != Hold::default() && self.deliver(queues);
+        queues.hold = Hold::default();
+        queues.set_alarm(&self.courier);
+        has_delivered
+    }
+
+    /// Hands over all that is due, and says whether anything was.
+    fn deliver(&self, queues: &mut Queues) -> bool {
+        let (now, mut has_delivered) = (now(), false);
         while let Some(next) = queues.flying.first_entry().filter(|next| next.key().0 <= now) {
             let ((_, order), (arrival, parcel)) = next.remove_entry();
             let due = queues.downlink.receive(arrival, parcel.0.header.charged.into());
@@ -118,27 +141,39 @@ impl Arrivals {
         }
         while let Some(next) = queues.landed.first_entry().filter(|next| next.key().0 <= now) {
             let ((due, _), (packet, inlet)) = next.remove_entry();
-            self.stage.0.stopwatch.record(instant(due));
+            let needed = queues.hold.needed(packet.header.cargo, due);
+            // Rows that only come along with something else must not flatter the record.
+            if needed <= now {
+                self.stage.0.stopwatch.record(instant(needed));
+            }
             let inlet = &mut *lock(&inlet);
-            inlet.arrived.push_back(packet.body);
+            inlet.arrived.push_back((packet.body, needed.min(now) - due));
             inlet.reader.iter().for_each(Waker::wake_by_ref);
+            has_delivered = true;
         }
         queues.set_alarm(&self.courier);
+        has_delivered
     }
 }
 
 impl Queues {
     /// Looks ahead through the downlink, so that a packet's landing needs no wake-up of its own.
     fn set_alarm(&mut self, courier: &Waker) {
-        let mut next = self.landed.first_key_value().map(|(key, _)| key.0);
+        let mut next = Nanos::MAX;
+        for (&(due, _), (packet, _)) in &self.landed {
+            if next <= due {
+                break;
+            }
+            next = next.min(self.hold.needed(packet.header.cargo, due));
+        }
         let mut downlink = self.downlink.clone();
         for (arrival, (packet, _)) in self.flying.values() {
-            if next.is_some_and(|next| next <= arrival.first) {
+            if next <= arrival.first {
                 break;
             }
             let due = downlink.receive(*arrival, packet.header.charged.into());
-            next = Some(next.map_or(due, |next| next.min(due)));
+            next = next.min(self.hold.needed(packet.header.cargo, due));
         }
-        self.alarm.set(next.map(instant), courier);
+        self.alarm.set((next < Nanos::MAX).then(|| instant(next)), courier);
     }
 }

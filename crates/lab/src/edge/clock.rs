@@ -26,3 +26,7 @@ pub fn now() -> Nanos {
 pub fn instant(at: Nanos) -> Instant {
     ORIGIN.0 + Duration::from_nanos(at.saturating_sub(ORIGIN.1))
 }
+
+pub(super) fn nanos(at: Instant) -> Nanos {
+    ORIGIN.1 + (at - ORIGIN.0).as_nanos() as Nanos
+}

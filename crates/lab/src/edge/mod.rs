@@ -9,6 +9,7 @@
 mod arrivals;
 mod clock;
 mod departures;
+mod hold;
 mod lateness;
 mod lock;
 mod nap;
@@ -29,7 +30,7 @@ pub use clock::now;
 pub use lateness::Lateness;
 use lateness::Stopwatch;
 use lock::lock;
-pub use nap::nap;
+pub use nap::take_naps;
 pub use network::{Network, Place};
 pub use node::NodeEdge;
 use relay_net::{NodeOptions, Timer};
@@ -53,7 +54,6 @@ impl Stage {
     /// A stage on the current runtime.
     pub fn new(network: Network) -> io::Result<Stage> {
         let (timer, stopwatch) = (Timer::start()?, Stopwatch::new()?);
-        nap::allow(timer.clone(), &network);
         Ok(Stage(Arc::new(Shared {
             network,
             timer,
@@ -65,6 +65,7 @@ impl Stage {
 
     /// Puts the node that `options` will start at `place`, behind the link that they name.
     pub fn attach(&self, place: Place, options: &mut NodeOptions) -> Arc<NodeEdge> {
+        nap::allow(&self.0.timer, &self.0.network, place);
         let emulated = |mbit: f32| if self.0.network.real_links { f64::INFINITY } else { mbit.into() };
         let arrivals = Arrivals::new(self.clone(), place, emulated(options.link.down_mbit));
         lock(&self.0.nodes).push(Arc::downgrade(&arrivals));

@@ -8,12 +8,13 @@ use std::time::{Duration, Instant};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use relay_model::Model;
-use relay_net::{Edge, Substream};
-use relay_protocol::{Job, Message, Stop, Work};
+use relay_net::{Busy, Edge, Substream};
+use relay_protocol::{Job, Kind, Message, Stop, Work};
 use tokio::sync::watch;
 
 use super::arrivals::Arrivals;
 use super::departures::Departures;
+use super::hold::{Cargo, Hold};
 use super::packet::Framing;
 use super::stream::EdgeStream;
 use super::{Place, Stage, is_cut, lock, now};
@@ -123,8 +124,25 @@ impl Edge for NodeEdge {
         self.stage.0.network.real_links
     }
 
-    fn charge(&self, bytes: u32) {
-        *lock(&self.departures.charge) = Some(bytes);
+    fn charge(&self, bytes: u32, kind: Kind) {
+        *lock(&self.departures.charge) = Some((bytes, Cargo::of(kind)));
+    }
+
+    /// The time for which rows were held is part of their wait for a batch.
+    fn received(&self, message: &mut Message) {
+        if let Message::Inputs { spent, .. } = message {
+            spent.queue_ms += self.arrivals.last_held.load(Ordering::Relaxed) as f32 / 1e6;
+        }
+    }
+
+    fn set_busy(&self, busy: Option<Busy>) {
+        // Several hosts are there to show what real machines do.
+        let busy = busy.filter(|_| self.stage.0.network.hosts.is_empty());
+        self.arrivals.set_hold(busy.map(Hold::during).unwrap_or_default());
+    }
+
+    fn end_busy(&self) -> bool {
+        self.arrivals.end_hold()
     }
 
     fn dht_lag(&self) -> Duration {

@@ -1,5 +1,6 @@
 //! One write to a stream, with what its receiver needs to know to delay it.
 
+use super::hold::Cargo;
 use super::{Network, Place, now};
 use crate::link::{Nanos, Passage};
 use crate::world::Node;
@@ -13,10 +14,11 @@ pub struct Header {
     pub charged: u32,
     /// How many follow. None means that the stream is closed.
     pub length: u32,
+    pub cargo: Cargo,
 }
 
 impl Header {
-    pub const BYTES: usize = 29;
+    pub const BYTES: usize = 30;
 
     pub fn write(&self, out: &mut Vec<u8>) {
         out.extend(self.from.node.0.to_le_bytes());
@@ -25,6 +27,7 @@ impl Header {
         out.extend(self.sent.last.to_le_bytes());
         out.extend(self.charged.to_le_bytes());
         out.extend(self.length.to_le_bytes());
+        out.push(self.cargo as u8);
     }
 
     pub fn read(bytes: &[u8; Header::BYTES]) -> Header {
@@ -35,6 +38,7 @@ impl Header {
             sent: Passage { first: u64_at(5), last: u64_at(13) },
             charged: u32_at(21),
             length: u32_at(25),
+            cargo: Cargo::read(bytes[29]),
         }
     }
 }

@@ -10,6 +10,7 @@ use futures::{AsyncRead, AsyncWrite};
 
 use super::arrivals::{Arrivals, Inlet};
 use super::departures::Departures;
+use super::hold::Cargo;
 use super::packet::{Header, Packet};
 use super::{Place, lock, now};
 use crate::link::Passage;
@@ -60,8 +61,8 @@ impl<S: AsyncRead + AsyncWrite + Unpin> EdgeStream<S> {
         }
     }
 
-    fn stamp(&mut self, body: &[u8], charged: u32) {
-        let header = self.departures.depart(body.len() as u32, charged);
+    fn stamp(&mut self, body: &[u8], (charged, cargo): (u32, Cargo)) {
+        let header = self.departures.depart(body.len() as u32, charged, cargo);
         self.outgoing = (self.departures.framing.write(header, body), 0);
     }
 
@@ -122,16 +123,22 @@ impl<S: AsyncRead + AsyncWrite + Unpin> EdgeStream<S> {
         self.arrivals.break_off(&self.inlet, now);
         let Some(from) = self.remote else {
             self.incoming = Incoming::Ended;
-            return lock(&self.inlet).arrived.push_back(Vec::new());
+            return lock(&self.inlet).arrived.push_back((Vec::new(), 0));
         };
-        let header = Header { from, sent: Passage { first: now, last: now }, charged: 0, length: 0 };
+        let header = Header {
+            from,
+            sent: Passage { first: now, last: now },
+            charged: 0,
+            length: 0,
+            cargo: Cargo::Other,
+        };
         self.admit(Packet { header, body: Vec::new() });
     }
 
     /// Copies out what has arrived. At the end that is nothing.
     fn take_out(&mut self, cx: &Context<'_>, buffer: &mut [u8]) -> Poll<usize> {
         let inlet = &mut *lock(&self.inlet);
-        let Some(body) = inlet.arrived.front() else {
+        let Some((body, held)) = inlet.arrived.front() else {
             if !inlet.reader.as_ref().is_some_and(|reader| reader.will_wake(cx.waker())) {
                 inlet.reader = Some(cx.waker().clone());
             }
@@ -139,6 +146,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> EdgeStream<S> {
         };
         let read = buffer.len().min(body.len() - self.offset);
         buffer[..read].copy_from_slice(&body[self.offset..][..read]);
+        self.arrivals.last_held.store(*held, Ordering::Relaxed);
         self.offset += read;
         self.unread -= read;
         if self.offset == body.len() && !body.is_empty() {
@@ -172,7 +180,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> AsyncWrite for EdgeStream<S> {
         ready!(self.poll_send(cx))?;
         let body = &body[..body.len().min(WINDOW)];
         if !body.is_empty() {
-            self.stamp(body, charged.unwrap_or(body.len() as u32));
+            self.stamp(body, charged.unwrap_or((body.len() as u32, Cargo::Other)));
         }
         // What does not fit now goes with the next write or flush.
         let _ = self.poll_send(cx)?;
@@ -188,7 +196,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> AsyncWrite for EdgeStream<S> {
     fn poll_close(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
         ready!(self.poll_send(cx))?;
         if !std::mem::replace(&mut self.closed, true) {
-            self.stamp(&[], 0);
+            self.stamp(&[], (0, Cargo::Other));
         }
         self.poll_flush(cx)
     }

@@ -6,8 +6,11 @@ use std::time::{Duration, Instant};
 
 use futures::{AsyncReadExt, AsyncWriteExt, FutureExt, StreamExt};
 use relay_model::{Model, ModelSpec, Reference, Sampling};
-use relay_net::{Client, Edge, Peer, PeerOptions, Substream};
-use relay_protocol::{Cost, Holding, Link, PeerEvent, Request, SessionEvent, Span};
+use relay_net::{Busy, Client, Edge, Peer, PeerOptions, Substream};
+use relay_protocol::{
+    Cost, Holding, Kind, Link, Message, PeerEvent, ReplicaId, Request, Rows, SessionEvent, SessionId, Span,
+    Spent,
+};
 use tokio_util::compat::TokioAsyncReadCompatExt;
 
 use super::*;
@@ -80,7 +83,7 @@ fn connect(a: &NodeEdge, b: &NodeEdge) -> (Substream, Substream) {
 }
 
 async fn send(edge: &NodeEdge, stream: &mut Substream, byte: u8, charged: u32) {
-    edge.charge(charged);
+    edge.charge(charged, Kind::Control);
     stream.write_all(&[byte]).await.unwrap();
 }
 
@@ -133,6 +136,41 @@ async fn all_connections_share_the_uplink_and_the_downlink() {
     }
     futures::future::join_all(inner.iter_mut().map(receive)).await;
     world.assert_took(start, 10.0 + 300.0);
+}
+
+/// A stream to a peer that is busy for an hour, on which a row has been sent, and when that was.
+async fn row_for_a_busy_peer(world: &mut World) -> (Arc<NodeEdge>, Substream, Substream, Instant) {
+    let (a, b) = (world.edge(0, 1e3, 1e3), world.edge(0, 1e3, 1e3));
+    let ((mut from, to), start) = (connect(&a, &b), Instant::now());
+    b.set_busy(Some(Busy { since: start, steps_wait_from: start, until: start + Duration::from_secs(3600) }));
+    a.charge(1, Kind::Replay);
+    from.write_all(&[7]).await.unwrap();
+    (b, from, to, start)
+}
+
+#[tokio::test]
+async fn rows_wait_for_a_batch_but_not_for_long_and_count_that_as_queueing() {
+    let mut world = World::new(0.0, Duration::ZERO);
+    let (peer, _from, mut to, start) = row_for_a_busy_peer(&mut world).await;
+    assert_eq!(receive(&mut to).await, Some(7));
+    world.assert_took(start, 10.0 + 30.0);
+
+    let rows = Rows { start: 0, prefixes: Default::default(), values: Default::default(), hash: 0 };
+    let to = ReplicaId { session: SessionId(0), epoch: 0, nonce: 0 };
+    let mut message = Message::Inputs { to, serial: 0, rows, spent: Spent::default() };
+    peer.received(&mut message);
+    assert!(matches!(message, Message::Inputs { spent: Spent { queue_ms: 30.0, .. }, .. }));
+}
+
+#[tokio::test]
+async fn rows_that_have_waited_are_read_before_the_batch_is_answered() {
+    let mut world = World::new(0.0, Duration::ZERO);
+    let (peer, _from, mut to, _) = row_for_a_busy_peer(&mut world).await;
+    assert!(receive(&mut to).now_or_never().is_none());
+    // The timer's task gets no turn.
+    std::thread::sleep(Duration::from_millis(11));
+    assert_eq!([peer.end_busy(), peer.end_busy()], [true, false]);
+    assert_eq!(receive(&mut to).now_or_never(), Some(Some(7)));
 }
 
 #[tokio::test]

@@ -82,6 +82,8 @@ pub(super) fn attach() -> io::Result<(Sender<Report>, impl Stream<Item = Order> 
         nix::sys::prctl::set_pdeathsig(Signal::SIGKILL)?;
         nix::sys::prctl::set_name(&std::ffi::CString::new(NAME)?)?;
         super::turns::keep_short();
+        // Naps would else end up to 50 µs late.
+        nix::sys::prctl::set_timerslack(1)?;
     }
     channel::open(io::stdin().as_fd().try_clone_to_owned()?.into())
 }

@@ -2,32 +2,21 @@
 
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, RawFd};
-use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
-use nix::poll::{PollFd, PollFlags, poll};
 use nix::sys::timerfd::{ClockId, Expiration, TimerFd, TimerFlags, TimerSetTimeFlags};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
 pub struct KernelTimer {
-    fd: AsyncFd<TimerHandle>,
+    fd: AsyncFd<Descriptor>,
     armed: Option<Instant>,
 }
 
-/// Lets a thread wait for the kernel timer alone.
-#[derive(Clone)]
-pub struct TimerHandle(Arc<TimerFd>);
+struct Descriptor(TimerFd);
 
-impl TimerHandle {
-    /// Blocks until the kernel timer, which is set for `at`, rings. A sleep would start a second kernel timer.
-    pub fn wait(&self, _at: Instant) {
-        let _ = poll(&mut [PollFd::new(self.0.as_fd(), PollFlags::POLLIN)], None::<u16>);
-    }
-}
-
-impl AsRawFd for TimerHandle {
+impl AsRawFd for Descriptor {
     fn as_raw_fd(&self) -> RawFd {
         self.0.as_fd().as_raw_fd()
     }
@@ -36,14 +25,10 @@ impl AsRawFd for TimerHandle {
 impl KernelTimer {
     pub fn new() -> io::Result<KernelTimer> {
         let fd = TimerFd::new(ClockId::CLOCK_MONOTONIC, TimerFlags::TFD_NONBLOCK | TimerFlags::TFD_CLOEXEC)?;
-        // SAFETY: `TimerHandle` keeps the descriptor open and unchanged until it is dropped.
+        // SAFETY: `Descriptor` keeps the descriptor open and unchanged until it is dropped.
         #[allow(unsafe_code, reason = "tokio has no safe way to watch a descriptor")]
-        let fd = unsafe { AsyncFd::register_with_interest(TimerHandle(Arc::new(fd)), Interest::READABLE) }?;
+        let fd = unsafe { AsyncFd::register_with_interest(Descriptor(fd), Interest::READABLE) }?;
         Ok(KernelTimer { fd, armed: None })
-    }
-
-    pub fn handle(&self) -> TimerHandle {
-        self.fd.get_ref().clone()
     }
 
     /// Wakes the task at `at`, or is ready if that has passed.

@@ -7,22 +7,9 @@ use std::time::{Duration, Instant};
 
 pub struct KernelTimer(Pin<Box<tokio::time::Sleep>>);
 
-#[derive(Clone)]
-pub struct TimerHandle;
-
-impl TimerHandle {
-    pub fn wait(&self, at: Instant) {
-        std::thread::sleep(at.saturating_duration_since(Instant::now()));
-    }
-}
-
 impl KernelTimer {
     pub fn new() -> io::Result<KernelTimer> {
         Ok(KernelTimer(Box::pin(tokio::time::sleep(Duration::ZERO))))
-    }
-
-    pub fn handle(&self) -> TimerHandle {
-        TimerHandle
     }
 
     /// Wakes the task at `at`, or is ready if that has passed.

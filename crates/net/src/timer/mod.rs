@@ -11,16 +11,18 @@ use std::future::poll_fn;
 use std::io;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, Waker};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
-use kernel_timer::{KernelTimer, TimerHandle};
+use kernel_timer::KernelTimer;
 
 /// Rings any number of [`Alarm`]s. Share one among all the nodes of a runtime.
 #[derive(Clone)]
 pub struct Timer(Arc<Mutex<Schedule>>);
 
 struct Schedule {
-    handle: TimerHandle,
+    kernel_timer: KernelTimer,
+    /// Whether [`Timer::before_park`] is being called, and so sees to the next alarm.
+    is_told_of_parks: bool,
     alarms: BTreeMap<(Instant, u64), Waker>,
     next_alarm: u64,
     /// The timer's task, while it sleeps.
@@ -30,14 +32,17 @@ struct Schedule {
 impl Timer {
     /// Starts a timer on the current runtime. It stops when its last handle and alarm are gone.
     pub fn start() -> io::Result<Timer> {
-        let (mut kernel_timer, mut due) = (KernelTimer::new()?, Vec::new());
-        let schedule =
-            Schedule { handle: kernel_timer.handle(), alarms: BTreeMap::new(), next_alarm: 0, task: None };
-        let timer = Timer(Arc::new(Mutex::new(schedule)));
-        let schedule = Arc::downgrade(&timer.0);
+        let timer = Timer(Arc::new(Mutex::new(Schedule {
+            kernel_timer: KernelTimer::new()?,
+            is_told_of_parks: false,
+            alarms: BTreeMap::new(),
+            next_alarm: 0,
+            task: None,
+        })));
+        let (schedule, mut due) = (Arc::downgrade(&timer.0), Vec::new());
         tokio::spawn(poll_fn(move |cx| {
             let Some(timer) = schedule.upgrade().map(Timer) else { return Poll::Ready(()) };
-            timer.schedule().advance(cx, &mut kernel_timer, &mut due);
+            timer.schedule().advance(cx, &mut due);
             // With the schedule unlocked, since a waker may set an alarm.
             due.drain(..).for_each(Waker::wake);
             Poll::Pending
@@ -52,13 +57,22 @@ impl Timer {
         Alarm { timer: self.clone(), id: schedule.next_alarm, at: None }
     }
 
-    /// Blocks the runtime's only thread until the next alarm, if that is no further off than `longest`.
-    pub fn block_if_near(&self, longest: Duration) {
-        let schedule = self.schedule();
-        // Only while the timer's task sleeps is the kernel timer set for the earliest alarm.
-        let near =
-            schedule.earliest().filter(|&at| schedule.task.is_some() && at <= Instant::now() + longest);
-        near.into_iter().for_each(|at| schedule.handle.wait(at));
+    /// Blocks the runtime's only thread until the next alarm, if that comes by `latest`. A plain sleep
+    /// costs far less than the kernel timer, which is then set only for alarms that are further off.
+    ///
+    /// Once a runtime has called this from `on_thread_park`, it must do so every time.
+    pub fn before_park(&self, latest: Instant) {
+        let mut schedule = self.schedule();
+        schedule.is_told_of_parks = true;
+        let Some(at) = schedule.earliest() else { return };
+        let Some(task) = schedule.task.take() else { return };
+        if at > latest && schedule.kernel_timer.poll_until(&mut Context::from_waker(&task), at).is_pending() {
+            schedule.task = Some(task);
+            return;
+        }
+        drop(schedule);
+        std::thread::sleep(at.saturating_duration_since(Instant::now()));
+        task.wake();
     }
 
     /// Waits until `at`.
@@ -83,13 +97,16 @@ impl Schedule {
         self.alarms.first_key_value().map(|(key, _)| key.0)
     }
 
-    fn advance(&mut self, cx: &mut Context<'_>, kernel_timer: &mut KernelTimer, due: &mut Vec<Waker>) {
+    fn advance(&mut self, cx: &mut Context<'_>, due: &mut Vec<Waker>) {
         let now = Instant::now();
         while let Some(alarm) = self.alarms.first_entry().filter(|alarm| alarm.key().0 <= now) {
             due.push(alarm.remove());
         }
         // Those about to wake will set new alarms. Coming back after them saves a system call.
-        if !due.is_empty() || self.earliest().is_some_and(|at| kernel_timer.poll_until(cx, at).is_ready()) {
+        if !self.is_told_of_parks
+            && (!due.is_empty()
+                || self.earliest().is_some_and(|at| self.kernel_timer.poll_until(cx, at).is_ready()))
+        {
             cx.waker().wake_by_ref();
         } else {
             self.task = Some(cx.waker().clone());
@@ -115,20 +132,22 @@ pub struct Alarm {
 impl Alarm {
     /// Wakes `waker` at `at`, or never, in place of what was set before. An alarm serves one task.
     pub fn set(&mut self, at: Option<Instant>, waker: &Waker) {
-        if at == self.at && at.is_none_or(|at| at > Instant::now()) {
-            return;
-        }
-        let mut schedule = self.timer.schedule();
+        let (mut schedule, now) = (self.timer.schedule(), Instant::now());
         let earliest = schedule.earliest();
-        if let Some(old) = std::mem::replace(&mut self.at, at) {
-            schedule.alarms.remove(&(old, self.id));
+        if at != self.at || at.is_some_and(|at| at <= now) {
+            if let Some(old) = std::mem::replace(&mut self.at, at) {
+                schedule.alarms.remove(&(old, self.id));
+            }
+            if let Some(at) = at {
+                schedule.alarms.insert((at, self.id), waker.clone());
+            }
         }
-        if let Some(at) = at {
-            schedule.alarms.insert((at, self.id), waker.clone());
-        }
-        if schedule.earliest() != earliest
-            && let Some(task) = schedule.task.take()
-        {
+        // A runtime that is too busy to park must ring its alarms all the same.
+        let needs_task = match schedule.is_told_of_parks {
+            true => schedule.earliest().is_some_and(|at| at <= now),
+            false => schedule.earliest() != earliest,
+        };
+        if let Some(task) = schedule.task.take_if(|_| needs_task) {
             task.wake();
         }
     }
@@ -142,8 +161,13 @@ impl Drop for Alarm {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::OnceLock;
+    use std::task::Wake;
+    use std::time::Duration;
+
     use futures::StreamExt;
     use futures::stream::FuturesUnordered;
+    use tokio::sync::oneshot;
 
     use super::*;
 
@@ -161,5 +185,76 @@ mod tests {
         sleeps.push(sleep(30));
         assert_eq!(sleeps.next().await, Some(30));
         assert!(start.elapsed() >= Duration::from_millis(30));
+    }
+
+    /// Runs `test` on a runtime that tells its timer of each park.
+    fn with_naps(longest: Duration, test: impl AsyncFnOnce(Timer)) {
+        let shared = Arc::new(OnceLock::<Timer>::new());
+        let told = shared.clone();
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .enable_all()
+            .on_thread_park(move || {
+                told.get().into_iter().for_each(|it| it.before_park(Instant::now() + longest))
+            })
+            .build()
+            .unwrap();
+        let timer = runtime.block_on(async { shared.get_or_init(|| Timer::start().unwrap()).clone() });
+        let limit = Duration::from_secs(30);
+        runtime
+            .block_on(async { tokio::time::timeout(limit, test(timer)).await })
+            .expect("an alarm never rang");
+    }
+
+    #[test]
+    fn alarms_ring_whether_they_are_napped_for_or_not() {
+        with_naps(Duration::from_millis(10), async |timer| {
+            for ms in [50, 2, 50, 0, 2] {
+                let (at, mut alarm) = (Instant::now() + Duration::from_millis(ms), timer.alarm());
+                let (ring, rung) = ringer();
+                alarm.set(Some(at), &ring);
+                assert!(rung.await.unwrap() >= at);
+            }
+        });
+    }
+
+    #[test]
+    fn a_runtime_that_never_parks_rings_an_alarm_when_another_is_set() {
+        with_naps(Duration::ZERO, async |timer| {
+            timer.sleep_until(Instant::now() + Duration::from_millis(20)).await;
+            let ((ring, mut rung), mut near, mut far) = (ringer(), timer.alarm(), timer.alarm());
+            let start = Instant::now();
+            near.set(Some(start + Duration::from_millis(5)), &ring);
+            while rung.try_recv().is_err() {
+                far.set(Some(start + Duration::from_secs(3600)), Waker::noop());
+                tokio::task::yield_now().await;
+            }
+        });
+    }
+
+    #[cfg(unix)]
+    #[test]
+    fn sockets_are_read_after_every_nap() {
+        with_naps(Duration::from_secs(1), async |timer| {
+            let (near, far) = tokio::net::UnixStream::pair().unwrap();
+            let reader = tokio::spawn(async move { far.readable().await });
+            near.writable().await.unwrap();
+            near.try_write(b"early").unwrap();
+            for _ in 0..2 {
+                timer.sleep_until(Instant::now() + Duration::from_millis(100)).await;
+            }
+            assert!(reader.is_finished());
+        });
+    }
+
+    /// A waker, and when it was first woken.
+    fn ringer() -> (Waker, oneshot::Receiver<Instant>) {
+        struct Ringer(Mutex<Option<oneshot::Sender<Instant>>>);
+        impl Wake for Ringer {
+            fn wake(self: Arc<Self>) {
+                self.0.lock().unwrap().take().map(|sender| sender.send(Instant::now()));
+            }
+        }
+        let (sender, receiver) = oneshot::channel();
+        (Arc::new(Ringer(Mutex::new(Some(sender)))).into(), receiver)
     }
 }

@@ -8,7 +8,7 @@ use std::task::{Context, Poll, ready};
 
 use futures::{AsyncRead, AsyncWrite};
 use relay_model::ModelInfo;
-use relay_protocol::{MAX_FRAME_BYTES, Message};
+use relay_protocol::{Kind, MAX_FRAME_BYTES, Message};
 use serde::{Deserialize, Serialize};
 
 use crate::Edge;
@@ -41,11 +41,13 @@ pub struct Hello {
     pub listens: Option<SocketAddr>,
 }
 
+/// A message's weight on the [`Edge`], and its kind.
+type Charge = (u32, Kind);
+
 /// Frames on their way out.
 #[derive(Default)]
 pub struct Outbox {
-    /// Each with its weight on the [`Edge`], if it has one.
-    frames: VecDeque<(Vec<u8>, Option<u32>)>,
+    frames: VecDeque<(Vec<u8>, Option<Charge>)>,
     /// How many bytes of the first frame have been written.
     written: usize,
     pub(super) bytes: usize,
@@ -55,7 +57,7 @@ pub struct Outbox {
 impl Outbox {
     /// Says how many bytes the frame takes.
     pub fn push(&mut self, frame: &Frame, weight: Option<u32>) -> io::Result<usize> {
-        let mut bytes = Vec::with_capacity(256);
+        let mut bytes = Vec::with_capacity(512);
         bytes.extend([0; PREFIX_BYTES]);
         let mut bytes = postcard::to_extend(frame, bytes).map_err(io::Error::other)?;
         let length = checked(bytes.len() - PREFIX_BYTES)?;
@@ -65,7 +67,8 @@ impl Outbox {
         }
         self.bytes += bytes.len();
         self.unflushed = true;
-        self.frames.push_back((bytes, weight));
+        let kind = if let Frame::Message(message) = frame { message.kind() } else { Kind::Control };
+        self.frames.push_back((bytes, weight.map(|weight| (weight, kind))));
         Ok(PREFIX_BYTES + length)
     }
 
@@ -96,9 +99,9 @@ impl Outbox {
         if !self.unflushed {
             return Poll::Ready(Ok(()));
         }
-        while let Some((frame, weight)) = self.frames.front() {
-            if let (Some(edge), Some(weight)) = (edge, weight) {
-                edge.charge(*weight);
+        while let Some((frame, charge)) = self.frames.front() {
+            if let (Some(edge), Some((weight, kind))) = (edge, *charge) {
+                edge.charge(weight, kind);
             }
             match ready!(Pin::new(&mut *stream).poll_write(cx, &frame[self.written..]))? {
                 0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
@@ -135,7 +138,8 @@ impl Inbox {
         scratch: &mut [u8],
     ) -> Poll<io::Result<Frame>> {
         loop {
-            if let Some(frame) = self.decode()? {
+            if let Some((frame, length)) = decode(&self.bytes[self.taken..])? {
+                self.taken += length;
                 return Poll::Ready(Ok(frame));
             }
             self.bytes.drain(..std::mem::take(&mut self.taken));
@@ -145,17 +149,27 @@ impl Inbox {
             }
             match ready!(Pin::new(&mut *stream).poll_read(cx, scratch))? {
                 0 => return Poll::Ready(Err(io::ErrorKind::UnexpectedEof.into())),
+                // Most frames come whole, and are spared the copy.
+                read if self.bytes.is_empty() => match decode(&scratch[..read])? {
+                    Some((frame, length)) => {
+                        self.bytes.extend_from_slice(&scratch[length..read]);
+                        return Poll::Ready(Ok(frame));
+                    }
+                    None => self.bytes.extend_from_slice(&scratch[..read]),
+                },
                 read => self.bytes.extend_from_slice(&scratch[..read]),
             }
         }
     }
+}
 
-    fn decode(&mut self) -> io::Result<Option<Frame>> {
-        let Some((prefix, rest)) = self.bytes[self.taken..].split_first_chunk() else { return Ok(None) };
-        let Some(body) = rest.get(..checked(u32::from_le_bytes(*prefix) as usize)?) else { return Ok(None) };
-        self.taken += PREFIX_BYTES + body.len();
-        postcard::from_bytes(body).map(Some).map_err(|error| invalid(format!("a malformed frame ({error})")))
-    }
+/// The frame that `bytes` begin with and its length, if it is whole.
+fn decode(bytes: &[u8]) -> io::Result<Option<(Frame, usize)>> {
+    let Some((prefix, rest)) = bytes.split_first_chunk() else { return Ok(None) };
+    let Some(body) = rest.get(..checked(u32::from_le_bytes(*prefix) as usize)?) else { return Ok(None) };
+    let frame =
+        postcard::from_bytes(body).map_err(|error| invalid(format!("a malformed frame ({error})")))?;
+    Ok(Some((frame, PREFIX_BYTES + body.len())))
 }
 
 /// An error that is the other side's fault.
@@ -177,10 +191,14 @@ mod tests {
     use super::*;
 
     /// Reads three bytes at a time, until the first error.
-    fn read_all(mut bytes: &[u8]) -> (Vec<Frame>, io::Error) {
+    fn read_all(bytes: &[u8]) -> (Vec<Frame>, io::Error) {
+        read_in_pieces(bytes, 3)
+    }
+
+    fn read_in_pieces(mut bytes: &[u8], piece: usize) -> (Vec<Frame>, io::Error) {
         let (mut inbox, mut frames) = (Inbox::default(), Vec::new());
         loop {
-            match inbox.poll_frame(&mut Context::from_waker(Waker::noop()), &mut bytes, &mut [0; 3]) {
+            match inbox.poll_frame(&mut Context::from_waker(Waker::noop()), &mut bytes, &mut vec![0; piece]) {
                 Poll::Ready(Ok(frame)) => frames.push(frame),
                 Poll::Ready(Err(error)) => return (frames, error),
                 Poll::Pending => unreachable!("a slice is always ready"),
@@ -195,9 +213,11 @@ mod tests {
         outbox.greet(&Hello { model: None, listens: "127.0.0.1:9".parse().ok() }).unwrap();
         assert!(outbox.poll_write(&mut Context::from_waker(Waker::noop()), &mut bytes, None).is_ready());
 
-        let (frames, end) = read_all(&bytes);
-        assert!(matches!(frames[..], [Frame::Hello(_), Frame::Bye]));
-        assert_eq!(end.kind(), io::ErrorKind::UnexpectedEof);
+        for piece in 1..=bytes.len() {
+            let (frames, end) = read_in_pieces(&bytes, piece);
+            assert!(matches!(frames[..], [Frame::Hello(_), Frame::Bye]));
+            assert_eq!(end.kind(), io::ErrorKind::UnexpectedEof);
+        }
     }
 
     #[test]

@@ -246,7 +246,8 @@ impl Wire {
                     }
                     self.channels.remove(&connection);
                 }
-                Poll::Ready(Some(Frame::Message(message))) => {
+                Poll::Ready(Some(Frame::Message(mut message))) => {
+                    self.edge.iter().for_each(|edge| edge.received(&mut message));
                     if std::mem::take(&mut channel.may_supersede) {
                         self.drop_superseded(node, connection);
                     }
