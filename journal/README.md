@@ -41,6 +41,7 @@ One file for each decision: the problem, the options with their numbers, and the
 | [pooled-70b](pooled-70b.md) | a 70B on eight small machines, through power cuts; old blocks make way on a full disk |
 | [network](network.md) | how libp2p is driven |
 | [cpu](cpu.md) | fitting 700 processes on one machine; our own Noise and yamux |
+| [cold-steps](cold-steps.md) | huge pages for KV caches, and kernels that fetch ahead for each other |
 | [yamux](yamux.md) | ours stays, since libp2p's cannot bound what all connections leave unread |
 | [routers](routers.md) | peers behind NAT, private swarms, and what libp2p's relay got wrong |
 | [real-transport](real-transport.md) | TCP in the simulator, and its calibration; filler frames against slow start; no BBR |

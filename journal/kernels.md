@@ -36,7 +36,7 @@ differences mean nothing. The first four rows are single runs.
 | that again, eight processes at once on a busy machine | 8.8 to 13.1 | 5.1 to 9.1 | 2.4 to 4.1 | 1.4 to 1.6 |
 
 A cold step is bound by memory: it reads 48 KB of cache and, once a batch, 47 KB of weights, and a plain
-loop on that core read scattered pages at 8 GB/s, or 17 GB/s with prefetching. `hashed` costs 4 ns.
+loop on that core read scattered pages at 8 GB/s, or 17 GB/s with prefetching. [Huge pages and a list of reads](cold-steps.md) later saved a quarter. `hashed` costs 4 ns.
 
 Logits are within 2.6e-5 of Hugging Face transformers', after 96 blocks and at contexts up to 1,000, and 200
 greedy tokens agree (`scripts/check-transformers.py`). Scalar, SSE2, SSE4.2, AVX2 and AVX-512 give the same
@@ -46,4 +46,4 @@ digests. So does NEON, under emulation.
 
 - Counting operations promised 1 µs for a warm step; it takes 2.1. The first version spent its time waiting
   on each head's chain of maximum and exponential, which is why heads now go through the stages together.
-- Prefetching weights inside the matmul made no difference that four alternating runs could show, and went.
+- Prefetching weights inside the matmul made no difference that four alternating runs could show, and went. It [came back](cold-steps.md) as one kernel fetching for the next.

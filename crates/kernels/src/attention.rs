@@ -1,14 +1,17 @@
 //! Attention of one position's query heads over the KV cache that they share.
 
 use crate::exp::exp2;
-use crate::kv_cache::{KvCache, PAGE_POSITIONS, PAGE_VECTORS, Page, bounded, strip_lines};
-use crate::line::{LANES, Line, is_wide, prefetch};
+use crate::kv_cache::{KvCache, PAGE_POSITIONS, PAGE_VECTORS, bounded, strip_lines};
+use crate::line::{LANES, Line, is_wide, prefetch_far};
+use crate::pool::Lines;
+use crate::read_ahead::{Cursor, ReadAhead};
 use crate::{Kernels, Precision};
 use fearless_simd::{dispatch, f32x16, prelude::*};
 use std::f32::consts::LOG2_E;
-use std::{ops::Range, sync::Arc};
+use std::ops::Range;
 
-/// How far ahead of the arithmetic pages are fetched.
+/// How far ahead of the arithmetic pages are fetched, if the caller has announced none. They lie anywhere in memory, so
+/// the CPU cannot guess them.
 const PAGES_AHEAD: usize = 2;
 
 /// How one position attends.
@@ -35,18 +38,6 @@ pub struct AttentionScratch {
 }
 
 impl Kernels {
-    /// Starts to fetch the first pages of a cache that will soon be attended to.
-    pub fn prefetch(self, cache: &KvCache) {
-        dispatch!(self.0, simd => {
-            for page in &cache.pages {
-                prefetch(simd, Arc::as_ptr(page).cast());
-            }
-            for line in cache.pages.iter().take(PAGES_AHEAD).flat_map(|page| &page.0) {
-                prefetch(simd, line);
-            }
-        })
-    }
-
     /// Attends with `queries[heads][key width]` into `outputs[heads][value width]`.
     ///
     /// Lane `l` runs its own softmax over positions `l`, `l + 16`, … in order, rescaling at each page. The
@@ -112,41 +103,45 @@ fn attend<const HEADS: usize, const HALF: bool>(
     let columns = scratch.queries.as_chunks_mut::<HEADS>().0;
     let sums = scratch.sums.as_chunks_mut::<HEADS>().0;
 
-    dispatch!(kernels.0, simd => {
-        for (head, query) in queries.chunks_exact(shape.key_width).enumerate() {
-            for (column, &float) in columns.iter_mut().zip(query) {
-                column[head] = bounded(float);
+    ReadAhead::follow(|ahead| {
+        dispatch!(kernels.0, simd => {
+            let ahead = &mut ahead.cursor();
+            for (head, query) in queries.chunks_exact(shape.key_width).enumerate() {
+                for (column, &float) in columns.iter_mut().zip(query) {
+                    column[head] = bounded(float);
+                }
             }
-        }
-        for sum in sums.as_flattened_mut() {
-            sum.store(f32x16::splat(simd, 0.0));
-        }
-        let mut softmaxes = [Softmax::new(simd); HEADS];
-        for (index, page) in pages.iter().enumerate().skip(visible.start / PAGE_POSITIONS) {
-            let first = index * PAGE_POSITIONS;
-            let slots = visible.start.saturating_sub(first)..visible.end - first;
-            let upcoming = pages.get(index + PAGES_AHEAD).unwrap_or(page);
-            let keys = Strips::<HALF>::new(page, upcoming, 0);
-            let values = Strips::<HALF>::new(page, upcoming, shape.value_start());
-            let mut weights = keys.scores(simd, columns);
-            let decays = weigh(&mut softmaxes, &mut weights, attention.scale * LOG2_E, slots);
-            values.accumulate(simd, &weights, &decays, sums);
-        }
-        for (head, outputs) in outputs.chunks_exact_mut(shape.value_width).enumerate() {
-            let shares = softmaxes[head].shares(attention.sinks.get(head).copied());
-            for (output, sums) in outputs.iter_mut().zip(&*sums) {
-                // Hidden positions add zeros of either sign. Adding zero leaves only the positive one.
-                *output = (sums[head].load(simd) * shares).reduce_sum() + 0.0;
+            for sum in sums.as_flattened_mut() {
+                sum.store(f32x16::splat(simd, 0.0));
             }
-        }
+            let mut softmaxes = [Softmax::new(simd); HEADS];
+            for (index, page) in pages.iter().enumerate().skip(visible.start / PAGE_POSITIONS) {
+                let first = index * PAGE_POSITIONS;
+                let slots = visible.start.saturating_sub(first)..visible.end - first;
+                if let Some(upcoming) = pages.get(index + PAGES_AHEAD) {
+                    ahead.suggest(upcoming.get());
+                }
+                let keys = Strips::<HALF>::new(simd, page, 0..shape.key_width, ahead);
+                let values = Strips::<HALF>::new(simd, page, shape.value_dimensions(), ahead);
+                let mut weights = keys.scores(simd, columns);
+                let decays = weigh(&mut softmaxes, &mut weights, attention.scale * LOG2_E, slots);
+                values.accumulate(simd, &weights, &decays, sums);
+            }
+            for (head, outputs) in outputs.chunks_exact_mut(shape.value_width).enumerate() {
+                let shares = softmaxes[head].shares(attention.sinks.get(head).copied());
+                for (output, sums) in outputs.iter_mut().zip(&*sums) {
+                    // Hidden positions add zeros of either sign. Adding zero leaves only the positive one.
+                    *output = (sums[head].load(simd) * shares).reduce_sum() + 0.0;
+                }
+            }
+        })
     })
 }
 
 /// The keys or the values of one page, a dimension at a time.
 struct Strips<'a, const HALF: bool> {
     lines: &'a [Line],
-    /// The same part of a later page. Pages lie anywhere in memory, so the CPU cannot guess them. They are
-    /// fetched a line at a time: a burst would stall the arithmetic that it is meant to hide behind.
+    /// As many lines that will be read later.
     upcoming: *const Line,
 }
 
@@ -154,9 +149,9 @@ impl<'a, const HALF: bool> Strips<'a, HALF> {
     const LINES: usize = strip_lines(if HALF { Precision::Half } else { Precision::Full });
 
     #[inline(always)]
-    fn new(page: &'a Page, upcoming: &Page, first_dimension: usize) -> Self {
-        let first = first_dimension * Self::LINES;
-        Self { lines: &page.0[first..], upcoming: upcoming.0[first..].as_ptr() }
+    fn new<S: Simd>(simd: S, page: &'a Lines, dimensions: Range<usize>, ahead: &mut Cursor<'_>) -> Self {
+        let lines = &page.get()[dimensions.start * Self::LINES..dimensions.end * Self::LINES];
+        Self { lines, upcoming: ahead.take(simd, lines.len()).unwrap_or(lines.as_ptr()) }
     }
 
     /// One vector of the strip of `dimension`.
@@ -164,7 +159,7 @@ impl<'a, const HALF: bool> Strips<'a, HALF> {
     fn load<S: Simd>(&self, simd: S, dimension: usize, strip: &[Line], vector: usize) -> f32x16<S> {
         let per_line = PAGE_VECTORS / Self::LINES;
         if vector.is_multiple_of(per_line) {
-            prefetch(simd, self.upcoming.wrapping_add(dimension * Self::LINES + vector / per_line));
+            prefetch_far(simd, self.upcoming.wrapping_add(dimension * Self::LINES + vector / per_line));
         }
         if HALF { strip[vector / 2].load_halves(simd, vector % 2) } else { strip[vector].load(simd) }
     }

@@ -1,9 +1,10 @@
 //! The KV cache of one session in one key-value head of one block.
 
 use crate::line::{LANES, Line};
-use crate::{MOST_ATTENDED, Precision};
+use crate::pool::Lines;
+use crate::{MOST_ATTENDED, Precision, ReadAhead};
 use half::f16;
-use std::sync::Arc;
+use std::ops::Range;
 
 /// Vectors of positions to a page: enough independent sums to keep a core busy.
 pub const PAGE_VECTORS: usize = 4;
@@ -38,13 +39,14 @@ impl KvShape {
         self.dimensions() * self.precision.bytes()
     }
 
-    /// The dimension of a page at which the values begin.
-    pub(crate) fn value_start(self) -> usize {
-        if self.value_is_in_key { 0 } else { self.key_width }
+    /// Those dimensions of a page that hold the values.
+    pub(crate) fn value_dimensions(self) -> Range<usize> {
+        let start = if self.value_is_in_key { 0 } else { self.key_width };
+        start..start + self.value_width
     }
 
     fn dimensions(self) -> usize {
-        self.key_width.max(self.value_start() + self.value_width)
+        self.key_width.max(self.value_dimensions().end)
     }
 }
 
@@ -56,14 +58,10 @@ impl KvShape {
 pub struct KvCache {
     pub(crate) shape: KvShape,
     pub(crate) positions: usize,
-    /// Slots from `positions` on hold leftovers, to which attention gives a weight of exactly zero.
-    pub(crate) pages: Vec<Arc<Page>>,
+    /// Each is `[key's dimensions, value's][64 positions]`. Slots from `positions` on hold leftovers, to which
+    /// attention gives a weight of exactly zero.
+    pub(crate) pages: Vec<Lines>,
 }
-
-/// `[key's dimensions, value's][64 positions]`. It is allocated apart from its reference count, which
-/// would push a page of a power of two bytes into the allocator's next size, a quarter larger.
-#[derive(Clone, Debug)]
-pub struct Page(pub Box<[Line]>);
 
 impl KvCache {
     /// An empty cache. It allocates nothing yet.
@@ -90,9 +88,9 @@ impl KvCache {
         let (page, slot) = (self.positions / PAGE_POSITIONS, self.positions % PAGE_POSITIONS);
         let strip_lines = strip_lines(shape.precision);
         if slot == 0 {
-            self.pages.push(Arc::new(Page(vec![Line::default(); shape.dimensions() * strip_lines].into())));
+            self.pages.push(Lines::from_fn(shape.dimensions() * strip_lines, |_| Line::default()));
         }
-        let strips = Arc::make_mut(&mut self.pages[page]).0.chunks_exact_mut(strip_lines);
+        let strips = self.pages[page].make_mut().chunks_exact_mut(strip_lines);
         for (strip, &float) in strips.zip(key.iter().chain(value)) {
             match shape.precision {
                 Precision::Full => strip[slot / LANES].0[slot % LANES] = bounded(float),
@@ -103,6 +101,29 @@ impl KvCache {
             }
         }
         self.positions += 1;
+    }
+
+    /// Starts to fetch what the next two methods look at.
+    #[inline]
+    pub fn touch(&self) {
+        ReadAhead::touch(&self.pages[..]);
+    }
+
+    /// Lists what the next [`push`](Self::push) writes to.
+    #[inline]
+    pub fn announce_push(&self, ahead: &mut ReadAhead) {
+        if let Some(page) = self.pages.get(self.positions / PAGE_POSITIONS) {
+            page.prepare_to_write();
+            ahead.push(page.get());
+        }
+    }
+
+    /// Lists the other pages that the next position attends to, in a [`window`](crate::Attention::window).
+    #[inline]
+    pub fn announce_attention(&self, ahead: &mut ReadAhead, window: Option<usize>) {
+        let first = window.map_or(0, |window| self.positions.saturating_sub(window));
+        let pages = &self.pages[first / PAGE_POSITIONS..self.positions / PAGE_POSITIONS];
+        pages.iter().for_each(|page| ahead.push(page.get()));
     }
 
     /// Forgets all from `positions` on, as if they had never come.
@@ -130,7 +151,7 @@ mod tests {
         let mut clone = original.clone();
         clone.truncate(130);
         clone.push(&[-1.0], &[0.0]);
-        let shared = clone.pages.iter().zip(&original.pages).map(|(a, b)| Arc::ptr_eq(a, b));
+        let shared = clone.pages.iter().zip(&original.pages).map(|(a, b)| std::ptr::eq(a.get(), b.get()));
         assert_eq!(Vec::from_iter(shared), [true, true, false]);
     }
 }

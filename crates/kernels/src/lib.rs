@@ -26,7 +26,9 @@ mod line;
 mod linear;
 mod matmul;
 mod norm;
+mod pool;
 mod precision;
+mod read_ahead;
 mod threads;
 
 pub use attention::{Attention, AttentionScratch};
@@ -34,6 +36,7 @@ pub use kv_cache::{KvCache, KvShape};
 pub use linear::{Arena, Format, Linear, Rows};
 pub use matmul::Matrix;
 pub use precision::{MOST_ATTENDED, Precision, ShortFloat};
+pub use read_ahead::ReadAhead;
 pub use threads::{LARGE_TASK, keep_threads_awake, on_threads, share_out};
 
 use fearless_simd::Level;

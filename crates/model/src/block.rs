@@ -24,6 +24,12 @@ impl Block {
         Cache::new(memory)
     }
 
+    /// Its weights, if they are those of a [narrow](Layer::is_narrow) decoder.
+    pub(crate) fn narrow_layer(&self) -> Option<&Layer> {
+        let Weights::Decoder(layer) = &self.0 else { return None };
+        layer.is_narrow().then_some(layer)
+    }
+
     /// Passes each lane's rows through the block in place, and appends them to the lane's cache.
     /// A lane's outputs do not depend on the other lanes, nor on how its rows were split between calls.
     ///

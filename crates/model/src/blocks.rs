@@ -1,7 +1,9 @@
 //! A span of blocks, which a batch passes in one call.
 
+use crate::decoder::Layer;
 use crate::device::{DeviceLane, DeviceWeights};
 use crate::{Block, Cache, Lane, Model, ModelError};
+use relay_kernels::{KvCache, ReadAhead};
 use smallvec::SmallVec;
 use std::collections::{BTreeMap, btree_map::Entry};
 use std::ops::Range;
@@ -85,10 +87,29 @@ impl Blocks {
                 "its blocks are held"
             );
         }
+        let mut upcoming = self.narrow_layers(lanes).into_iter();
+        let is_narrow = upcoming.len() > 0;
+        // These lead to all the rest. Asked for together, they take one trip to memory and not one each.
+        for &(index, layer) in upcoming.as_slice() {
+            ReadAhead::touch(layer);
+            kv_caches(lanes, index).for_each(KvCache::touch);
+        }
+        let mut announce_next = |lanes: &[SpanLane<'_>]| {
+            if is_narrow {
+                ReadAhead::announce(|ahead| {
+                    if let Some((index, layer)) = upcoming.next() {
+                        layer.announce(ahead, kv_caches(lanes, index));
+                    }
+                })
+            }
+        };
+        announce_next(lanes);
         let mut held = self.held.iter().peekable();
         while let Some((&index, block)) = held.next() {
             match block {
+                Held::Cpu(_) if !is_passed(lanes, index) => {}
                 Held::Cpu(block) => {
+                    announce_next(lanes);
                     let passing = lanes.iter_mut().filter(|lane| lane.blocks.contains(&index));
                     block
                         .forward(&mut passing.map(|lane| lane.in_block(index)).collect::<SmallVec<[_; 8]>>());
@@ -109,6 +130,15 @@ impl Blocks {
             }
         }
         Ok(())
+    }
+
+    /// Those that `lanes` pass on the CPU. While one is computed, the next is fetched from memory.
+    fn narrow_layers(&self, lanes: &[SpanLane<'_>]) -> SmallVec<[(u16, &Layer); 16]> {
+        let layers = self.held.iter().filter_map(|(&index, held)| match held {
+            Held::Cpu(block) => Some((index, block.narrow_layer()?)),
+            Held::Device(_) => None,
+        });
+        layers.filter(|&(index, _)| is_passed(lanes, index)).collect()
     }
 
     fn forward_on_device(
@@ -136,6 +166,16 @@ impl Blocks {
         }
         Ok(())
     }
+}
+
+fn is_passed(lanes: &[SpanLane<'_>], index: u16) -> bool {
+    lanes.iter().any(|lane| lane.blocks.contains(&index))
+}
+
+/// Of all lanes that pass a block.
+fn kv_caches<'a>(lanes: &'a [SpanLane<'_>], index: u16) -> impl Iterator<Item = &'a KvCache> + Clone {
+    let passing = lanes.iter().filter(move |lane| lane.blocks.contains(&index));
+    passing.flat_map(move |lane| lane.caches[usize::from(index - lane.blocks.start)].kv_heads())
 }
 
 impl SpanLane<'_> {

@@ -5,12 +5,10 @@
 //! layers that are loaded and dropped together share one mapping.
 
 use super::Panels;
-use memmap2::{MmapOptions, MmapRaw};
+use crate::pool::{HUGE_PAGE_BYTES, map_huge_pages};
+use memmap2::MmapRaw;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-
-/// Less cannot fill a huge page.
-const LEAST_BYTES: usize = 2 << 20;
 
 /// Room for the weights of several layers, in huge pages where the system gives them. It is freed with the last of those
 /// layers. What does not fit goes on the heap, as everything does in the default arena.
@@ -33,13 +31,8 @@ enum Place {
 impl Arena {
     /// It takes memory only as it is filled.
     pub fn new(bytes: usize) -> Arena {
-        let mapping = (bytes >= LEAST_BYTES).then(|| MmapOptions::new().len(bytes).map_anon().ok()).flatten();
-        #[cfg(target_os = "linux")]
-        if let Some(mapping) = &mapping {
-            // A refusal leaves small pages.
-            let _ = mapping.advise(memmap2::Advice::HugePage);
-        }
-        Arena { mapping: mapping.map(|mapping| Arc::new(mapping.into())), taken_bytes: AtomicUsize::new(0) }
+        let mapping = (bytes >= HUGE_PAGE_BYTES).then(|| map_huge_pages(bytes)).flatten();
+        Arena { mapping: mapping.map(Arc::new), taken_bytes: AtomicUsize::new(0) }
     }
 
     pub(super) fn take(&self, count: usize) -> Words {
@@ -82,8 +75,8 @@ mod tests {
 
     #[test]
     fn words_start_as_zeros_never_overlap_and_outlive_their_arena_even_if_it_was_too_small() {
-        let arena = Arena::new(LEAST_BYTES);
-        let quarter = LEAST_BYTES / size_of::<Panels>() / 4;
+        let arena = Arena::new(HUGE_PAGE_BYTES);
+        let quarter = HUGE_PAGE_BYTES / size_of::<Panels>() / 4;
         let mut taken = [quarter, 2 * quarter, quarter + 1, quarter, 1].map(|count| arena.take(count));
         drop(arena);
         let is_mapped = taken.each_ref().map(|words| matches!(words.0, Place::Mapped { .. }));

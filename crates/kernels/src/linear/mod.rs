@@ -18,7 +18,7 @@ pub use format::Format;
 
 use crate::line::LANES;
 use crate::threads::share_out;
-use crate::{Kernels, Matrix};
+use crate::{Kernels, Matrix, ReadAhead};
 use arena::Words;
 use fearless_simd::prelude::*;
 use groups::{GROUP, SUPERBLOCK};
@@ -114,6 +114,14 @@ impl Linear {
         match &self.0 {
             Weights::Small(matrix) => matrix.outputs(),
             Weights::Tensors { tensors, .. } => tensors.iter().map(|tensor| tensor.outputs).sum(),
+        }
+    }
+
+    /// Lists the weights, if they are so few that the layer cannot fetch ahead within them.
+    #[inline]
+    pub fn announce(&self, ahead: &mut ReadAhead) {
+        if let Weights::Small(matrix) = &self.0 {
+            matrix.announce(ahead);
         }
     }
 

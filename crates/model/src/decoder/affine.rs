@@ -1,7 +1,7 @@
 //! The two smallest parts: a matrix with its bias, and a norm.
 
 use super::{Source, add, first};
-use relay_kernels::{Kernels, Linear};
+use relay_kernels::{Kernels, Linear, ReadAhead};
 
 /// A linear layer, with a bias for each output or none.
 #[derive(Debug)]
@@ -20,6 +20,11 @@ impl Affine {
     /// Joins matrices that take the same inputs, so that their outputs follow each other.
     pub fn load(source: &dyn Source, stems: &[&str], inputs: usize) -> Affine {
         Affine::new(source.linear(stems), inputs, stems.iter().flat_map(|stem| source.bias(stem)).collect())
+    }
+
+    #[inline]
+    pub fn announce(&self, ahead: &mut ReadAhead) {
+        self.linear.announce(ahead);
     }
 
     pub fn outputs(&self) -> usize {

@@ -3,7 +3,7 @@
 use super::affine::{Affine, Norm};
 use super::geometry::Geometry;
 use super::{Source, Tensor, check_sizes};
-use relay_kernels::Kernels;
+use relay_kernels::{Kernels, ReadAhead};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -65,6 +65,11 @@ impl Grouped {
             query_key_value: Affine::load(source, &["attn_q", "attn_k", "attn_v"], width),
             norms: config.normed.then(|| NORMS.map(|stem| Norm::load(source, stem, epsilon))),
         }
+    }
+
+    #[inline]
+    pub fn announce(&self, ahead: &mut ReadAhead) {
+        self.query_key_value.announce(ahead);
     }
 
     /// From `[rows][width]` to `[rows][queries, keys, values]`, at the start of `buffer`.
