@@ -12,6 +12,7 @@ use crate::client::progress::Progress;
 use crate::client::replica::{Purpose, Replica};
 use crate::client::shared::Shared;
 use crate::config::transfer_ms;
+use crate::health::herd_size;
 
 /// The share of its downlink that a client's subscriptions may take together.
 pub(super) const DOWNLINK_SHARE: f32 = 0.5;
@@ -121,7 +122,7 @@ impl SavedInputs {
             let load = shared.cost_model.load(&source.advert);
             let prediction = shared.cost_model.predict(&source.advert, length, 0.0);
             // All the sessions that lost the same peer may turn to the same source, while a client's uplink is its own.
-            let herd = f32::from(load.sessions.max(1)).sqrt();
+            let herd = herd_size(load.sessions.max(1).into());
             // A source that is new too must first be sent its own inputs, and compute them.
             let row_ms = prediction.row_send + prediction.row_per_block * f32::from(source.span.len());
             let catch_up_ms = saved.saturating_sub(source.progress(length).1) as f32 * row_ms;
