@@ -246,7 +246,7 @@ impl Replica {
             shared.cost_model.far_paths.on_last_hop(now, self.id.session, self.peer());
         }
         if wiring.copy.is_some_and(|(_, is_background)| is_background) {
-            shared.expect_bulk(self.peer(), now + RENEWAL_PERIOD);
+            shared.slow_start.expect_bulk(self.peer(), now + RENEWAL_PERIOD);
         }
     }
 
@@ -320,7 +320,7 @@ impl Replica {
         let (feed, until) = self.feeder.open()?;
         feed.class = if is_eager { Class::Repair } else { Class::Background };
         if self.span.start > 0 && feed.backlog(log) > DECODE_ROWS {
-            shared.expect_bulk(self.advert.contact.id, now + BULK_MEMORY);
+            shared.slow_start.expect_bulk(self.advert.contact.id, now + BULK_MEMORY);
         }
         let outbox = &mut shared.outbox;
         let rows = match feed.take_step(log) {
