@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use crate::activation_log::ActivationLog;
 use crate::config::transfer_ms;
-use crate::limits::NOTABLE_PAUSE;
+use crate::limits::LONGEST_ROW_BURST;
 use crate::time::{from_ms, to_ms};
 use crate::{Class, Rows, Subscription, Time};
 
@@ -75,7 +75,7 @@ impl Feed {
         // A long message would keep all answers off a slow reader's downlink.
         let row_ms = transfer_ms(log.row_bytes(position_bytes), self.mbit);
         let most =
-            most.min(self.most_rows).min(self.rows_within(NOTABLE_PAUSE, log.row_bytes(position_bytes)));
+            most.min(self.most_rows).min(self.rows_within(LONGEST_ROW_BURST, log.row_bytes(position_bytes)));
         let count = self.backlog(log).min(most);
         (count > 0 && now >= self.rested).then(|| {
             self.most_rows = self.most_rows.max(2 * count);

@@ -6,7 +6,7 @@
 
 use rustc_hash::FxHashMap;
 
-use crate::limits::{LEASE, REVIEW};
+use crate::limits::{LEASE, PATH_CENSUS_PERIOD};
 use crate::{Coordinates, NodeId, SessionId, Time};
 
 /// No peer is believed that a round trip carries less than this, which would mean a loss of some 5%.
@@ -44,7 +44,7 @@ impl FarPaths {
 
     /// Whether figures may have come or gone since the last survey.
     pub fn is_stale(&self, now: Time) -> bool {
-        now - self.surveyed > REVIEW
+        now - self.surveyed > PATH_CENSUS_PERIOD
     }
 
     /// The round trips that a row takes between regions.

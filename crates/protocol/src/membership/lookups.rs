@@ -9,7 +9,8 @@ use crate::{DhtKey, Time};
 
 /// How often a node that has no gossip reads the DHT: seldom in a large swarm, but before what it has read expires.
 pub(super) fn read_period(table: &Membership) -> Duration {
-    (DHT_READ_TIME_PER_PEER * table.adverts_kept() as u32).clamp(GOSSIP_PERIOD, DHT_ADVERT_TRUST * 2 / 3)
+    (DHT_READ_TIME_PER_PEER * table.adverts_kept() as u32)
+        .clamp(SHORTEST_DHT_READ_PERIOD, DHT_ADVERT_TRUST * 2 / 3)
 }
 
 /// Lookups that overlap in time form one *read* of the DHT.

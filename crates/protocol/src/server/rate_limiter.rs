@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
-use crate::limits::{ADVERT_HANDLING, LOAD_MEMORY, MESSAGE_HANDLING};
+use crate::limits::{ADVERT_HANDLING, ANSWER_SHARE_MEMORY, MESSAGE_HANDLING};
 use crate::*;
 
 /// Loads are shares of the peer's time. From the first of these, identities are held to their shares, and from the second,
@@ -73,7 +73,7 @@ impl RateLimiter {
     /// Notes that a message kept the uplink busy for `answering`.
     pub fn charge(&mut self, permit: Permit, answering: Duration) {
         let answering = if permit.is_sync { answering } else { answering.min(self.longest_answer) };
-        let load = (permit.time + answering).div_duration_f32(LOAD_MEMORY);
+        let load = (permit.time + answering).div_duration_f32(ANSWER_SHARE_MEMORY);
         let (loads, (from, address)) =
             (if permit.is_sync { &mut self.syncs } else { &mut self.others }, permit.from);
         loads.total += load;
@@ -84,8 +84,9 @@ impl RateLimiter {
     }
 
     pub fn tick(&mut self, now: Time) {
-        let kept =
-            (1.0 - (now - std::mem::replace(&mut self.decayed, now)).div_duration_f32(LOAD_MEMORY)).max(0.0);
+        let kept = (1.0
+            - (now - std::mem::replace(&mut self.decayed, now)).div_duration_f32(ANSWER_SHARE_MEMORY))
+        .max(0.0);
         let decay = |load: &mut f32| {
             *load *= kept;
             *load > LEAST_LOAD

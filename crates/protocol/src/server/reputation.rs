@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
-use crate::limits::{CONTENTION_MEMORY, DEFAULTER_MEMORY, STARVING_LEASE, UNPROVEN_STARVING};
+use crate::limits::{CONTENTION_MEMORY, DEFAULTER_MEMORY, STARVING_LEASE, UNPROVEN_STARVING, WARINESS};
 use crate::{NodeId, SourceIp, Time};
 
 /// When the table is full, only addresses are noted.
@@ -50,12 +50,9 @@ impl Reputation {
     /// Whether room should be kept on this client's word alone. Hoarders can take turns, so when several have just been found
     /// out, nobody's word counts for a while.
     pub fn believes(&self, now: Time, owner: Owner) -> bool {
-        let is_wary = self
-            .defaulters
-            .values()
-            .filter(|&&(count, at)| count >= 1.0 && now - at < CONTENTION_MEMORY)
-            .count()
-            >= DEFAULTERS_OF_AN_ATTACK;
+        let is_wary =
+            self.defaulters.values().filter(|&&(count, at)| count >= 1.0 && now - at < WARINESS).count()
+                >= DEFAULTERS_OF_AN_ATTACK;
         !is_wary && !self.has_defaulted(owner)
     }
 

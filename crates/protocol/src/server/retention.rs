@@ -8,7 +8,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use crate::limits::{LONGEST_THINKING, REVIEW};
+use crate::limits::{FIRST_GUESS_OF_THINKING, LONGEST_THINKING, SENT_AWAY_MEMORY};
 use crate::{NodeId, ReplicaId, Time};
 
 /// The counts are of about this many of the latest sessions.
@@ -61,14 +61,15 @@ impl Retention {
 
     /// The next replica that has been awaited for longer than users think, and when it was closed.
     pub fn pop_overdue(&mut self, now: Time) -> Option<(ReplicaId, Time)> {
-        let patience = self.pauses.iter().max().map_or(REVIEW, |longest| longest.mul_f32(PAUSE_MARGIN));
+        let patience =
+            self.pauses.iter().max().map_or(FIRST_GUESS_OF_THINKING, |longest| longest.mul_f32(PAUSE_MARGIN));
         self.awaited.pop_front_if(|(_, closed)| now - *closed > patience)
     }
 
     /// Whether a new session of `client` may displace awaited replicas. It is sent away once, and comes back only if no
     /// other peer has room. So retained KV cache never makes a session be refused.
     pub fn lets_displace(&mut self, now: Time, client: NodeId) -> bool {
-        self.sent_away.retain(|&(_, at)| now - at < REVIEW);
+        self.sent_away.retain(|&(_, at)| now - at < SENT_AWAY_MEMORY);
         let may_displace = self.is_only_choice || self.sent_away.iter().any(|&(sent, _)| sent == client);
         if !may_displace {
             self.sent_away.push_back((client, now));

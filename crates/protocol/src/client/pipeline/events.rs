@@ -11,7 +11,7 @@ use crate::activation_log::Rejected;
 use crate::client::progress::Progress;
 use crate::client::replica::{Purpose, Replica};
 use crate::client::shared::Shared;
-use crate::limits::{NOTABLE_DELAY, NOTABLE_PAUSE, RETRY_AFTER, REVIEW};
+use crate::limits::{BACKGROUND_RETRY, NOTABLE_DELAY, NOTABLE_PAUSE, RETRY_AFTER, STANDBY_RETRY};
 use crate::time::to_ms;
 use crate::*;
 
@@ -277,7 +277,11 @@ impl Pipeline {
             shared.on_serving(now, replica.peer(), replica.span, asked);
         }
         let is_awaited = replica.is_active() && (self.state.is_broken() || replica.purpose == Purpose::Route);
-        let rest = if is_awaited { RETRY_AFTER.mul_f32(shared.rng.random_range(1.0..2.0)) } else { REVIEW };
+        let rest = if is_awaited {
+            RETRY_AFTER.mul_f32(shared.rng.random_range(1.0..2.0))
+        } else {
+            BACKGROUND_RETRY
+        };
         self.refusals.add(
             now,
             replica.peer(),
@@ -307,7 +311,7 @@ impl Pipeline {
         } else if replica.is_active() {
             self.replan_by(soon);
         } else {
-            self.standbys.plan_later(now + RETRY_AFTER);
+            self.standbys.plan_later(now + STANDBY_RETRY);
             self.reconcile_at = now;
         }
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::limits::REVIEW;
+use crate::limits::BACKGROUND_RETRY;
 use crate::routing::holes;
 use crate::{NodeId, Refusal, Span, Time};
 
@@ -39,7 +39,7 @@ impl Refusals {
 
     /// Forgets the refusals of replicas that the session was not waiting for, which have the longest rest.
     pub fn forget_background(&mut self) {
-        self.entries.retain(|entry| entry.rest < REVIEW);
+        self.entries.retain(|entry| entry.rest < BACKGROUND_RETRY);
     }
 
     /// The parts of `span` that `peer` may be asked for, or `None` if it has refused nothing.

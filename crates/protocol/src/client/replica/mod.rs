@@ -17,7 +17,7 @@ use super::provenance::Provenance;
 use super::shared::Shared;
 use crate::activation_log::ActivationLog;
 use crate::feed::{BACKGROUND_ROWS, DECODE_ROWS};
-use crate::limits::{BULK_MEMORY, LONGEST_BULK_BATCH, POLL_PERIOD, RENEWAL_PERIOD};
+use crate::limits::{BULK_MEMORY, LONGEST_BULK_BATCH, LONGEST_GRACE, POLL_PERIOD, RENEWAL_PERIOD};
 use crate::time::{from_ms, to_ms};
 use crate::*;
 
@@ -240,7 +240,7 @@ impl Replica {
         self.exchange.on_sent(sent, self.is_overdue(now, shared));
         // Where a token takes seconds every one is polled for, so even a rare late answer would break a sound route.
         let polled_for = from_ms(spec.demand.pace_ms).saturating_sub(*POLL_PERIOD.end());
-        let grace = polled_for.mul_f32(GRACE_SHARE).min(*POLL_PERIOD.end());
+        let grace = polled_for.mul_f32(GRACE_SHARE).min(LONGEST_GRACE);
         shared.ask_patiently(now, &self.advert, Message::Spec(Box::new(spec)), grace);
         if wiring.role == Role::Active && self.span.end == shared.config.model.blocks {
             shared.cost_model.far_paths.on_last_hop(now, self.id.session, self.peer());

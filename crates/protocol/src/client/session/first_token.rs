@@ -37,20 +37,20 @@ pub(super) fn refusal(newcomer: Newcomer) -> Option<GenerateError> {
     let is_impatient =
         is_last_chance || !newcomer.is_admitted && waited >= ADMISSION_PATIENCE.max(newcomer.max_queue);
     let busy = GenerateError::Busy { full: reason.blocks(), retry_after: BUSY_RETRY };
-    let is_silent =
-        !newcomer.is_in_touch && newcomer.tried_for >= LONGEST_REPAIR.max(SILENT_TIMEOUTS * newcomer.timeout);
+    let is_silent = !newcomer.is_in_touch
+        && newcomer.tried_for >= NEWCOMER_PATIENCE.max(SILENT_TIMEOUTS * newcomer.timeout);
     match reason {
         WaitReason::Hole(_) | WaitReason::Repair(..) if is_silent && !newcomer.is_admitted => {
             Some(GenerateError::Unreachable)
         }
         // Once the last chance has passed, it waits as any other session does.
-        _ if waited > LATEST_REFUSAL + NOTICE_AFTER * 3 / 4 => None,
+        _ if waited > LATEST_REFUSAL + LAST_CHANCE * 3 / 4 => None,
         WaitReason::Hole(_) if !newcomer.is_in_touch => is_last_chance.then_some(GenerateError::Unreachable),
         // A hole that had a holder is usually closed soon, by a peer that wakes or by one that moves there.
         // That is waited for while a first token could still be in time, with a queue of others who waited too.
         WaitReason::Hole(missing) => {
             let is_too_late = !newcomer.is_admitted
-                && waited >= LONGEST_REPAIR
+                && waited >= NEWCOMER_PATIENCE
                 && waited + newcomer.timeout + newcomer.prefill.mul_f32(QUEUE_AFTER_A_HOLE) >= LATEST_REFUSAL;
             (!newcomer.had_holder || is_last_chance || is_too_late)
                 .then_some(GenerateError::NoHolder { missing })

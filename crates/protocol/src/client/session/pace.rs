@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use crate::client::replica::TOLERATED_SLOWNESS;
 use crate::health::Estimate;
-use crate::limits::{NOTABLE_DELAY, POLL_PERIOD, SLOWEST_BELIEVED_PACE, UNKNOWN_ROUND_TRIP};
+use crate::limits::{NOTABLE_DELAY, POLL_PERIOD, SLOWEST_BELIEVED_PACE, UNKNOWN_PACE};
 use crate::time::{from_ms, to_ms};
 
 /// A token is overdue once it has taken so many times the usual wait: the more that waits scatter, the later.
@@ -23,7 +23,7 @@ pub(super) struct Pace {
 
 impl Pace {
     pub fn new() -> Pace {
-        Pace { wait: Estimate::around(to_ms(UNKNOWN_ROUND_TRIP), PREDICTION_SPREAD), longest_ms: None }
+        Pace { wait: Estimate::around(to_ms(UNKNOWN_PACE), PREDICTION_SPREAD), longest_ms: None }
     }
 
     /// The usual time between two tokens.

@@ -8,7 +8,7 @@ use crate::client::pipeline::Forecast;
 use crate::client::progress::{Progress, WINDOW};
 use crate::client::shared::Shared;
 use crate::config::transfer_ms;
-use crate::limits::{LATEST_REFUSAL, NOTABLE_PAUSE, REPAIR_QUEUE};
+use crate::limits::{LATEST_REFUSAL, LONGEST_ROW_BURST, REPAIR_QUEUE};
 use crate::time::{from_ms, to_ms};
 use crate::{Class, NodeConfig, Request, SessionId, Time};
 
@@ -126,6 +126,6 @@ impl Stream {
 }
 
 fn window(config: &NodeConfig, request: &Request) -> u32 {
-    let by_link = to_ms(NOTABLE_PAUSE) / transfer_ms(config.position_bytes, config.link.down_mbit);
+    let by_link = to_ms(LONGEST_ROW_BURST) / transfer_ms(config.position_bytes, config.link.down_mbit);
     (by_link as u32).clamp(1, if request.verified { VERIFIED_WINDOW } else { WINDOW })
 }

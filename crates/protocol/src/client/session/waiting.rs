@@ -72,9 +72,9 @@ impl Session {
         // Answers may queue behind a prefill's rows, and no time has been promised for this notice before the first token.
         // But the last chance to refuse the session must not be missed.
         let is_last_chance =
-            (LATEST_REFUSAL..LATEST_REFUSAL + NOTICE_AFTER).contains(&(now - self.stream.waiting_since));
+            (LATEST_REFUSAL..LATEST_REFUSAL + LAST_CHANCE).contains(&(now - self.stream.waiting_since));
         let is_prefilling = self.stream.phase == Phase::Prefilling && self.notices.stall().is_none();
-        let patience = if is_prefilling && !is_last_chance { LONGEST_REPAIR } else { HOLE_NOTICE };
+        let patience = if is_prefilling && !is_last_chance { NEWCOMER_PATIENCE } else { HOLE_NOTICE };
         let is_oriented = self.stream.phase != Phase::Admitting || !shared.is_bootstrapping();
         let is_told = matches!(self.notices.stall(), Some(Stall::NoHolder(_)));
         let query = Query { blocks: all, since: self.stream.waiting_since, patience, is_told };
@@ -96,7 +96,7 @@ impl Session {
             }
             // No peer is to blame for the client's own lateness.
             WaitReason::Slow(_) if shared.last_freeze > self.stream.waiting_since => WaitReason::Slow(all),
-            WaitReason::Repair(blocks, _) if !has_failed(NOTICE_AFTER) => WaitReason::Slow(blocks),
+            WaitReason::Repair(blocks, _) if !has_failed(FAILURE_IN_FLIGHT) => WaitReason::Slow(blocks),
             reason => reason,
         }
     }

@@ -10,7 +10,9 @@ use super::partition::partition;
 use super::side::Side;
 use crate::client::progress::Progress;
 use crate::client::shared::Shared;
-use crate::limits::{CHAIN_SWITCH_DELAY, LIAR_RETEST, LONGEST_DISPUTE, LONGEST_REPAIR, PARTITION_PERIOD};
+use crate::limits::{
+    CHAIN_SWITCH_DELAY, LIAR_RETEST, LONGEST_CONTRADICTION, LONGEST_DISPUTE, PARTITION_PERIOD,
+};
 use crate::routing::holes;
 use crate::*;
 
@@ -174,7 +176,7 @@ impl Verifier {
         // Sharing the holders out anew takes a fresh view of all blocks, and not only of those that are lacking.
         shared.discovery.refresh(now);
         if self.is_undecided() {
-            let gives_up = now - progress.waiting_since >= LONGEST_REPAIR;
+            let gives_up = now - progress.waiting_since >= LONGEST_CONTRADICTION;
             return if gives_up {
                 Err(GenerateError::Contradiction { boundary: starved.end })
             } else {

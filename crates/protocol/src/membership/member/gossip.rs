@@ -173,7 +173,7 @@ impl Gossip {
             Some(_) => local.table.shard().contains(self.partners[index].contact.id),
         };
         // A first reply is a whole table, and a bootstrap node may have many newcomers to answer.
-        let extra = if self.has_synced() { Duration::ZERO } else { GOSSIP_PERIOD };
+        let extra = if self.has_synced() { Duration::ZERO } else { FIRST_SYNC_SLACK };
         let partner = &mut self.partners[index];
         partner.reply_due.get_or_insert(now + local.table.answer_timeout(partner.contact.id) + extra);
         local.sync(now, &partner.contact, if wants_their_shard { Scope::Shard } else { Scope::Home });

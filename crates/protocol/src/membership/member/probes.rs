@@ -37,7 +37,7 @@ pub(super) struct Probes {
 
 impl Probes {
     pub fn new(now: Time, local: &mut Local) -> Probes {
-        let next_round = now + GOSSIP_PERIOD.mul_f32(local.rng.random_range(1.0..2.0));
+        let next_round = now + SUCCESSOR_PROBE_PERIOD.mul_f32(local.rng.random_range(1.0..2.0));
         Probes {
             pending: Vec::new(),
             reported: Vec::new(),
@@ -85,7 +85,7 @@ impl Probes {
         }
         self.reported.extend(&down);
         if now >= self.next_round {
-            self.next_round = now + GOSSIP_PERIOD;
+            self.next_round = now + SUCCESSOR_PROBE_PERIOD;
             let (live, lost) = (successors(local), self.lost(local));
             live.iter().for_each(|contact| self.probe(now, local, contact));
             self.successor = live.into_iter().next();

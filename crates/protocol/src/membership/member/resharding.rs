@@ -72,7 +72,7 @@ impl Resharding {
         if now < self.next_count {
             return false;
         }
-        self.next_count = now + GOSSIP_PERIOD;
+        self.next_count = now + SHARD_COUNT_PERIOD;
         let shard = local.table.shard();
         let settling = if uses_gossip { GOSSIP_SPREAD_TIME + GOSSIP_TIMEOUT } else { DHT_LIFETIME };
         let depth = self.right_depth(now, local, now - self.changed >= settling);
@@ -83,11 +83,14 @@ impl Resharding {
         } else if shard != Shard::ALL {
             let thin = local.table.thin_blocks();
             local.table.drop_outsiders(&thin);
-            let period =
-                if thin.is_empty() { self.visit_pause } else { self.visit_pause.min(GOSSIP_SPREAD_TIME) };
+            let period = if thin.is_empty() {
+                self.visit_pause
+            } else {
+                self.visit_pause.min(THIN_SHARD_VISIT_PERIOD)
+            };
             if uses_gossip && now - self.last_visit >= period {
                 self.last_visit = now;
-                self.visit_pause = (self.visit_pause * 6 / 5).min(GOSSIP_ROTATION_PERIOD);
+                self.visit_pause = (self.visit_pause * 6 / 5).min(SHARD_VISIT_PERIOD);
                 self.host = visit_other_shard(now, local, &thin);
             }
         }

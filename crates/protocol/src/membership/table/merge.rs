@@ -36,7 +36,7 @@ impl Membership {
             // A peer that was thought dead is believed in person, whatever its version.
             Some(false) if origin == Origin::FirstHand => {}
             Some(false) if down_since.is_none() && self.may_be_back(now, &advert, age) => {
-                self.next_question = now + PEER_TICK;
+                self.next_question = now + RETURN_QUESTION_SPACING;
                 return Update::AskPeer(advert.contact.clone());
             }
             Some(_) => return Update::Minor,
@@ -132,7 +132,7 @@ impl Membership {
 
     /// Whether an advert with an outdated version claims to have been issued since its peer was last seen.
     fn may_be_back(&self, now: Time, advert: &Advert, age: Duration) -> bool {
-        let is_later = |known: &Entry| now.saturating_sub(age) > known.issued + GOSSIP_TIMEOUT;
+        let is_later = |known: &Entry| now.saturating_sub(age) > known.issued + ADVERT_AGE_ERROR;
         now >= self.next_question
             && advert.state != PeerState::Gone
             && self.get(advert.contact.id).is_none_or(is_later)
@@ -197,7 +197,7 @@ impl Membership {
         let worst = self.entries.iter().map(|(&id, entry)| (rank(entry), id)).max();
         let newcomers_rank = (false, identities(newcomer) + 1, origin != Origin::FirstHand);
         if worst.is_some_and(|(rank, _)| rank <= (false, 1, true)) {
-            self.closed_until = now + GOSSIP_PERIOD;
+            self.closed_until = now + FULL_TABLE_REST;
         }
         worst.is_some_and(|(rank, id)| rank > newcomers_rank && self.entries.remove(&id).is_some())
     }

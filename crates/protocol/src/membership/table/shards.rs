@@ -6,7 +6,7 @@ use rand::RngExt;
 use rand::seq::IteratorRandom;
 
 use super::{Entry, Membership};
-use crate::limits::{GOSSIP_SPREAD_TIME, SHARD_GRACE};
+use crate::limits::{OUTSIDER_SEARCH, SHARD_GRACE};
 use crate::membership::advert::Origin;
 use crate::membership::shard_contacts::ShardContact;
 use crate::placement::blocks_with_fewer;
@@ -83,7 +83,7 @@ impl Membership {
 
     /// Takes in any outsider that holds some of `span`, for as long as other shards may take to answer.
     pub(in crate::membership) fn seek_outsiders(&mut self, now: Time, span: Span) {
-        self.sought = (span, now + GOSSIP_SPREAD_TIME);
+        self.sought = (span, now + OUTSIDER_SEARCH);
     }
 
     /// The runs of blocks that are thin in this node's own shard.
