@@ -29,6 +29,8 @@ pub(crate) struct Swarm {
     pub dht_lag: Duration,
     /// The region that is cut off from the others.
     pub cut: Option<u8>,
+    /// Whether the peers are told that they have stalled sessions.
+    pub has_stalled: bool,
     pub bytes_sent: u64,
     /// How many messages were sent from one region to another, whether or not a cut swallowed them.
     pub sent_far: u64,
@@ -87,6 +89,7 @@ impl Swarm {
             strategy,
             dht_lag: Duration::from_secs(30),
             cut: None,
+            has_stalled: false,
             bytes_sent: 0,
             sent_far: 0,
             model: Model::open(&ModelSpec::Hashed(blocks)).unwrap().info().clone(),
@@ -119,19 +122,24 @@ impl Swarm {
 
     /// Starts a peer under the identity of `node`, on a machine whose wall clock is `behind`.
     pub fn start_peer(&mut self, node: usize, holding: Holding, behind: Duration) {
-        let config = PeerConfig {
+        let started_ms = WALL_CLOCK_MS - behind.as_millis() as u64;
+        let config = PeerConfig { started_ms, ..self.peer_config(node, holding) };
+        let (member, placement) = (Member::new(self.now, &config), Placement::new(self.now, &config));
+        let peer = Peer { member, placement, next_tick: self.now, loaded: Span::EMPTY, served: Span::EMPTY };
+        self.nodes[node].role = Role::Peer(Box::new(peer));
+        self.schedule(self.now, node, Event::Timer);
+    }
+
+    pub fn peer_config(&self, node: usize, holding: Holding) -> PeerConfig {
+        PeerConfig {
             node: self.config(node),
             address: self.contact(node).address,
             holding,
             cache_positions: 1000,
             cost: Cost { step_ms: 1.0, ..Cost::default() },
             stride: 1,
-            started_ms: WALL_CLOCK_MS - behind.as_millis() as u64,
-        };
-        let (member, placement) = (Member::new(self.now, &config), Placement::new(self.now, &config));
-        let peer = Peer { member, placement, next_tick: self.now, loaded: Span::EMPTY, served: Span::EMPTY };
-        self.nodes[node].role = Role::Peer(Box::new(peer));
-        self.schedule(self.now, node, Event::Timer);
+            started_ms: WALL_CLOCK_MS,
+        }
     }
 
     pub fn kill(&mut self, node: usize) {
@@ -266,7 +274,7 @@ impl Swarm {
             (Role::Peer(peer), Event::Loaded(span)) => peer.placement.on_loaded(now, &mut peer.member, span),
             (Role::Peer(peer), Event::Timer) if now == peer.next_tick => {
                 peer.next_tick = now + PEER_TICK;
-                peer.placement.tick(now, &mut peer.member, 0, false);
+                peer.placement.tick(now, &mut peer.member, 0, self.has_stalled);
                 peer.member.tick(now);
                 self.schedule(now + PEER_TICK, node, Event::Timer);
             }

@@ -1,5 +1,6 @@
 use rand::{RngExt, SeedableRng};
 
+use super::Placement;
 use crate::membership::testing::Swarm;
 use crate::*;
 
@@ -63,4 +64,48 @@ fn peers_that_start_together_cover_the_model_from_a_lagging_dht_alone() {
         swarm.run_for(300.0);
         assert!(swarm.holders().iter().all(|&holders| holders >= 2), "{:?}", swarm.holders());
     }
+}
+
+#[test]
+fn a_peer_stays_for_its_stalled_sessions_unless_its_move_would_close_a_hole() {
+    let (front, back) = (Span::new(0, 4), Span::new(4, 8));
+    for (has_stalled, span) in [(false, back), (true, front)] {
+        let mut swarm = Swarm::new(8, 1);
+        swarm.has_stalled = has_stalled;
+        let only_other = swarm.add_pinned(0, 4..8);
+        swarm.run_for(10.0);
+        let peer = swarm.add_peer(0, Holding::Any(4));
+        swarm.run_until(|swarm| swarm.served(peer) == front);
+        (0..6).for_each(|_| _ = swarm.add_pinned(0, 0..4));
+        swarm.run_for(60.0);
+        assert_eq!(swarm.served(peer), span);
+        swarm.kill(only_other);
+        swarm.run_for(60.0);
+        assert_eq!(swarm.served(peer), back);
+    }
+}
+
+#[test]
+fn a_joining_peer_changes_its_mind_only_once_unless_others_are_joining_too() {
+    let crowded = Span::new(0, 4);
+    let changes = [false, true].map(|has_company| {
+        let mut swarm = Swarm::new(8, 1);
+        (0..3).for_each(|_| _ = swarm.add_pinned(0, 0..4));
+        let [joining, other] = [(); 2].map(|()| swarm.add_peer(0, Holding::Any(0)));
+        swarm.run_for(20.0);
+        if has_company {
+            swarm.with_member(other, |member, now| member.update(now, |advert| advert.next = Some(crowded)));
+            swarm.run_until(|swarm| swarm.table(joining).live().any(|advert| advert.next.is_some()));
+        }
+        let mut placement = Placement::new(swarm.now, &swarm.peer_config(joining, Holding::Any(4)));
+        // Each span that it announces turns out to be taken.
+        let mut changes_its_mind = || {
+            swarm.with_member(joining, |member, now| {
+                placement.decide(now, member, 0, crowded);
+                member.advert().span.is_empty()
+            })
+        };
+        (0..10).take_while(|_| changes_its_mind()).count()
+    });
+    assert_eq!(changes, [1, 5]);
 }

@@ -63,10 +63,18 @@ fn row_ms(holder: &Advert, blocks: Span, length: f32) -> f32 {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Link, Load};
+    use crate::{Coordinates, Link, Load};
 
     /// The reserve of the first of some holders of the same blocks, each with a cache that is so full.
     fn reserve(caches: &[u32], fill: f32, up_mbit: f32) -> f32 {
+        percent(&holders(caches, fill, up_mbit))
+    }
+
+    fn percent(holders: &[Advert]) -> f32 {
+        (100.0 * reserve_share(&holders[0], &holders.iter().collect::<Vec<_>>(), 16384)).round()
+    }
+
+    fn holders(caches: &[u32], fill: f32, up_mbit: f32) -> Vec<Advert> {
         let holder = |(nth, &cache_positions): (usize, &u32)| {
             let advert = Advert::idle(nth as u8, Span::new(0, 8), 1.0);
             let spare_positions = ((1.0 - fill) * cache_positions as f32) as u32;
@@ -74,8 +82,7 @@ mod tests {
             let load = Load { spare_positions, sessions, ..advert.load };
             Advert { cache_positions, load, link: Link { up_mbit, down_mbit: up_mbit }, ..advert }
         };
-        let holders: Vec<Advert> = caches.iter().enumerate().map(holder).collect();
-        (100.0 * reserve_share(&holders[0], &holders.iter().collect::<Vec<_>>(), 16384)).round()
+        caches.iter().enumerate().map(holder).collect()
     }
 
     #[test]
@@ -94,5 +101,13 @@ mod tests {
         let caches = [65_000; 10];
         assert_eq!([reserve(&caches, 0.35, 20.0), reserve(&caches, 0.6, 1000.0)], [10.0; 2]);
         assert!(reserve(&caches, 0.6, 100.0) > 40.0);
+    }
+
+    #[test]
+    fn holders_in_other_regions_count_as_room_for_repairs() {
+        let mut holders = holders(&[65_000; 10], 0.6, 1000.0);
+        let abroad = Some(Coordinates { point: [100.0, 0.0, 0.0], height: 10.0 });
+        holders[2..].iter_mut().for_each(|holder| holder.coordinates = abroad);
+        assert_eq!(percent(&holders), 10.0);
     }
 }
