@@ -40,3 +40,38 @@ fn a_later_replay_does_not_lengthen_a_quote_and_one_that_is_never_asked_for_is_f
     bench.wait(2.0);
     assert_eq!(third(&mut bench, ROWS), Some(0));
 }
+
+#[test]
+fn a_warm_standby_is_promoted_behind_a_queue_that_a_cold_one_is_refused_for() {
+    let mut bench = Bench::new();
+    let standbys = [(4, 0), (5, ROWS)]
+        .map(|(client, rows)| (client, bench.open(node(client), ROWS, STANDBY, rows).unwrap()));
+    bench.wait(1.0);
+    for client in 1..=3 {
+        let spec = bench.spec(ROWS, REPAIR);
+        bench.call_on(node(client), spec, ROWS).unwrap();
+    }
+    assert_eq!(
+        standbys.map(|(client, spec)| bench.call_on(node(client), spec, ROWS).is_some()),
+        [false, true]
+    );
+}
+
+#[test]
+fn a_chain_that_passes_a_peer_twice_is_not_refused_for_its_own_queue() {
+    let is_granted = [false, true].map(|is_same_session| {
+        let mut bench = Bench::new();
+        let [first, mut second] = [Span::new(0, 3), Span::new(3, 4)].map(|span| {
+            let spec = bench.spec(4000, REPAIR);
+            let (open, demand) =
+                (spec.open.map(|open| Open { span, ..open }), Demand { max_queue_ms: 0.0, ..spec.demand });
+            ReplicaSpec { open, demand, ..spec }
+        });
+        if is_same_session {
+            second.id = ReplicaId { epoch: 2, ..first.id };
+        }
+        bench.give(node(1), &first).unwrap();
+        bench.give(node(1), &second).is_some()
+    });
+    assert_eq!(is_granted, [false, true]);
+}

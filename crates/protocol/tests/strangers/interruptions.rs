@@ -14,13 +14,13 @@ const LONGEST_WAIT: Duration = Duration::from_millis(500);
 
 impl Bench {
     /// A session that has computed its prompt of one token.
-    fn decoding(&mut self) -> ReplicaSpec {
+    pub fn decoding(&mut self) -> ReplicaSpec {
         let spec = self.spec(1000, NEWCOMER);
         self.start(CLIENT, ReplicaSpec { demand: Demand { length: 1, ..spec.demand }, ..spec }, 1).unwrap()
     }
 
     /// The blocks that each job of the batch under way is to pass.
-    fn passes(&self) -> Vec<Span> {
+    pub fn passes(&self) -> Vec<Span> {
         let jobs = self.held_work.iter().flatten().flat_map(|work| match work {
             Work::Batch(jobs) => jobs.as_slice(),
             _ => &[],

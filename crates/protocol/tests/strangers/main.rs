@@ -10,6 +10,7 @@ mod census;
 mod circuits;
 mod eviction;
 mod forks;
+mod gaps;
 mod gossip;
 mod herds;
 mod interruptions;
