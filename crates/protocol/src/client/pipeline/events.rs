@@ -316,3 +316,52 @@ impl Pipeline {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::client::pipeline::testing::*;
+
+    #[test]
+    fn a_long_quote_is_a_reason_to_plan_again() {
+        let has_news = [100, 2000].map(|queue_ms| {
+            let mut rig = Rig::new([holder(1, ALL)], &[1]);
+            rig.advance(Time::ZERO);
+            let status = Status {
+                id: rig.replica(1).id,
+                serial: 1,
+                received: 0,
+                computed: 0,
+                copied: 0,
+                queue_ms,
+                source_silent_ms: 0,
+                has_mismatch: false,
+                load: Load::default(),
+            };
+            rig.pipeline.on_status(at(20), &mut rig.shared, &progress(), &status);
+            rig.pipeline.replanner.take(at(20)).has_news
+        });
+        assert_eq!(has_news, [false, true]);
+    }
+
+    #[test]
+    fn a_chain_that_is_much_slower_than_its_forecast_is_traced() {
+        let is_traced = [110.0, 300.0].map(|pace_ms| {
+            let Rig { mut shared, mut pipeline } = Rig::new([holder(1, ALL)], &[1]);
+            pipeline.forecast.token_ms = 100.0;
+            pipeline.on_token(Time::ZERO, &mut shared, &Progress { pace_ms, ..progress() });
+            pipeline.tracer.is_on
+        });
+        assert_eq!(is_traced, [false, true]);
+    }
+
+    #[test]
+    fn only_a_refusal_for_lack_of_room_shows_a_shortage() {
+        let is_short = [Refusal::NotHeld, Refusal::Full(ALL)].map(|reason| {
+            let Rig { mut shared, mut pipeline } = Rig::new([holder(1, ALL)], &[1]);
+            pipeline.on_refused(Time::ZERO, &mut shared, &progress(), pipeline.route()[0].epoch, reason);
+            pipeline.queue(at(1000), &shared).is_some()
+        });
+        assert_eq!(is_short, [false, true]);
+    }
+}

@@ -372,7 +372,7 @@ impl Pipeline {
         progress.delivered == 0 && self.route().is_empty()
     }
 
-    fn context(&self) -> Context<'_> {
+    pub(super) fn context(&self) -> Context<'_> {
         Context {
             blocks: self.blocks,
             replicas: &self.replicas,
@@ -382,5 +382,38 @@ impl Pipeline {
             salt: self.salt,
             is_ring: self.ring.is_closed(),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::client::pipeline::testing::*;
+
+    #[test]
+    fn a_busy_client_makes_no_plan_while_its_peers_are_expected_back() {
+        let routes = [false, true].map(|is_busy| {
+            let mut rig = Rig::new([holder(1, ALL), holder(2, ALL)], &[1]);
+            rig.cover(&[2]);
+            rig.replica(2).on_token(LENGTH);
+            rig.shared.silence([1, 3]);
+            rig.shared.on_answer(at(20_000), id(3), None);
+            if is_busy {
+                rig.shared.run_late();
+            }
+            rig.advance(at(20_000));
+            rig.pipeline.route()[0].peer
+        });
+        assert_eq!(routes, [id(2), id(1)]);
+    }
+
+    #[test]
+    fn a_peer_has_a_little_longer_to_answer_where_a_token_takes_seconds() {
+        let [fast, slow, slowest] = [300.0, 5000.0, 60_000.0].map(|pace_ms| {
+            let Rig { mut shared, mut pipeline } = Rig::new([holder(1, ALL)], &[1]);
+            pipeline.advance(Time::ZERO, &mut shared, &Progress { pace_ms, ..progress() });
+            shared.detector.next_deadline().unwrap()
+        });
+        assert_eq!([slow, slowest].map(|deadline| to_ms(deadline - fast).round()), [500.0, 1000.0]);
     }
 }

@@ -240,6 +240,9 @@ fn class(situation: Situation, signs: Signs, best_ms: f32) -> Class {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Refusal;
+    use crate::client::pipeline::testing::*;
+    use crate::limits::RETRY_AFTER;
 
     fn streaming(route_ms: f32) -> (Situation, Signs) {
         (
@@ -274,5 +277,50 @@ mod tests {
             [390.0, 300.0].map(|best_ms| class(situation, signs, best_ms)),
             [Class::Background, Class::Prefill]
         );
+    }
+
+    impl Rig {
+        fn decide(&self, progress: &Progress<'_>, situation: Situation) -> Decision {
+            let (shared, context) = (&self.shared, self.pipeline.context());
+            Search { now: Time::ZERO, shared, progress, context, situation }.decide()
+        }
+
+        /// Whether a newcomer is told that the swarm is full, once these peers have said so.
+        fn is_full_after(&mut self, refusers: impl IntoIterator<Item = u8>) -> bool {
+            for name in refusers {
+                self.pipeline.refusals.add(Time::ZERO, id(name), ALL, Refusal::Full(ALL), RETRY_AFTER);
+                self.pipeline.refusals.full_count += 1;
+            }
+            let newcomer = Situation { is_waiting: true, is_newcomer: true, ..Situation::default() };
+            let decision =
+                self.decide(&Progress { delivered: 0, may_be_refused: true, ..progress() }, newcomer);
+            matches!(decision, Decision::Lack(_, Some(Shortage { is_full: true, .. })))
+        }
+    }
+
+    #[test]
+    fn a_newcomer_waits_for_a_holder_that_is_away_unless_so_many_are_that_it_is_a_cut() {
+        let is_full = [0, 1, 3].map(|away| {
+            let mut rig = Rig::new((1..=1 + away).map(|name| holder(name, ALL)), &[]);
+            rig.shared.silence(2..=1 + away);
+            rig.is_full_after([1])
+        });
+        assert_eq!(is_full, [true, false, true]);
+    }
+
+    #[test]
+    fn a_session_goes_back_to_a_peer_that_wakes_though_its_stand_in_is_as_good() {
+        let chosen = [false, true].map(|is_repair| {
+            let mut rig = Rig::new([holder(1, ALL), holder(2, ALL)], &[1]);
+            rig.move_to(&[2], is_repair);
+            rig.shared.detector.expect(Time::ZERO, id(1), None, None);
+            rig.shared.on_answer(at(20), id(1), Some(Time::ZERO));
+            let (occasion, (situation, _)) = (Occasion { is_review: true, has_news: false }, streaming(0.0));
+            match rig.decide(&progress(), Situation { occasion, ..situation }) {
+                Decision::Aim(plan) => Some(plan.hops[0].advert.contact.id),
+                _ => None,
+            }
+        });
+        assert_eq!(chosen, [Some(id(2)), Some(id(1))]);
     }
 }

@@ -134,3 +134,27 @@ impl SavedInputs {
         if saved as f32 * own_row_ms <= source_ms { saved } else { 0 }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use crate::client::pipeline::testing::*;
+    use crate::outbox::Outbox;
+    use crate::{Link, NodeConfig};
+
+    impl Rig {
+        fn copied(&mut self) -> Vec<u16> {
+            self.pipeline.saved.choose(&self.shared, &progress(), &self.pipeline.replicas, LENGTH, false)
+        }
+    }
+
+    #[test]
+    fn a_client_saves_no_inputs_that_peers_would_compute_far_sooner_than_it_could_send_them() {
+        let copied = [100.0, 1.0].map(|up_mbit| {
+            let mut rig = Rig::new([holder(1, FRONT), holder(2, BACK)], &[1, 2]);
+            rig.shared.outbox =
+                Outbox::new(&NodeConfig { link: Link { up_mbit, ..config().link }, ..config() });
+            rig.copied()
+        });
+        assert_eq!(copied, [vec![BACK.start], vec![]]);
+    }
+}

@@ -129,3 +129,29 @@ fn window(config: &NodeConfig, request: &Request) -> u32 {
     let by_link = to_ms(LONGEST_ROW_BURST) / transfer_ms(config.position_bytes, config.link.down_mbit);
     (by_link as u32).clamp(1, if request.verified { VERIFIED_WINDOW } else { WINDOW })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::client::testing::*;
+
+    fn newcomer() -> Stream {
+        Stream::new(Time::ZERO, &config(), SESSION, progress().request.clone(), 0)
+    }
+
+    #[test]
+    fn a_newcomer_that_has_lost_time_joins_only_a_shorter_queue() {
+        let queues = [0, 20_000].map(|ms| newcomer().max_queue(at(ms)));
+        assert_eq!(queues, [newcomer().request.max_queue, Duration::from_secs(4)]);
+    }
+
+    #[test]
+    fn a_prefill_that_has_had_its_time_in_the_queue_becomes_as_urgent_as_a_repair() {
+        let admitted = Stream { phase: Phase::Prefilling, ..newcomer() };
+        assert_eq!(
+            [11_000, 13_000].map(|ms| admitted.class(at(ms), 1000.0)),
+            [Class::Prefill, Class::Repair]
+        );
+        assert_eq!(newcomer().class(at(13_000), 1000.0), Class::Prefill);
+    }
+}

@@ -1,0 +1,57 @@
+//! A pipeline that a test sets up directly, so that no plan has to come out a certain way first.
+
+use super::Pipeline;
+use super::choices::Choices;
+use super::replicas::Chosen;
+use crate::activation_log::ActivationLog;
+use crate::client::replica::Replica;
+use crate::client::shared::Shared;
+pub(super) use crate::client::testing::*;
+use crate::*;
+
+pub(super) struct Rig {
+    pub shared: Shared,
+    pub pipeline: Pipeline,
+}
+
+impl Rig {
+    /// A pipeline whose `route`, if it has one, is on the peers of these names.
+    pub fn new(adverts: impl IntoIterator<Item = Advert>, route: &[u8]) -> Rig {
+        let (mut shared, request) = (Shared::knowing(adverts), progress().request);
+        let outputs = ActivationLog::new(&shared.config.model, ALL.end, LENGTH - 1..request.positions());
+        let mut rig = Rig { pipeline: Pipeline::new(Time::ZERO, &mut shared, request, outputs), shared };
+        rig.move_to(route, false);
+        rig
+    }
+
+    /// Makes new replicas on these peers the route, and has them be in step.
+    pub fn move_to(&mut self, route: &[u8], is_repair: bool) {
+        let (chain, replicas) = (self.chain(route), &mut self.pipeline.replicas);
+        replicas.aim_at(&mut self.shared, SESSION, chain);
+        replicas.switch(LENGTH, LENGTH - 1, is_repair);
+        replicas.iter_mut().for_each(|replica| replica.on_token(LENGTH));
+    }
+
+    /// Gives the route's last hop standbys on these peers, which have yet to be asked.
+    pub fn cover(&mut self, standbys: &[u8]) {
+        let wanted = vec![(self.pipeline.route().last().unwrap().epoch, Some(self.chain(standbys)))];
+        self.pipeline.replicas.set_standbys(&mut self.shared, SESSION, wanted);
+    }
+
+    pub fn replica(&mut self, name: u8) -> &mut Replica {
+        self.pipeline.replicas.iter_mut().find(|it| it.peer() == id(name)).expect("that peer has a replica")
+    }
+
+    pub fn choices(&self) -> Choices<'_> {
+        Choices::new(Time::ZERO, &self.shared, &progress(), self.pipeline.context())
+    }
+
+    pub fn advance(&mut self, now: Time) {
+        self.pipeline.advance(now, &mut self.shared, &progress());
+    }
+
+    fn chain(&self, names: &[u8]) -> Vec<Chosen> {
+        let adverts = names.iter().map(|&name| self.shared.advert(name));
+        adverts.map(|advert| Chosen { epoch: None, span: advert.span, advert }).collect()
+    }
+}
