@@ -81,9 +81,6 @@ impl Session {
         if is_oriented && let Some(hole) = shared.find_hole(now, query) {
             return WaitReason::Hole(hole);
         }
-        // Tokens that were already past a peer still arrive after it has failed.
-        let has_failed =
-            |before| self.verifier.failed_at(now).is_some_and(|at| at + before > self.stream.waiting_since);
         match self.verifier.wait_reason(shared, self.stream.length()) {
             WaitReason::Repair(blocks, _)
                 if self.stream.delivered() == 0 && self.verifier.lacks_witness() =>
@@ -91,13 +88,10 @@ impl Session {
                 WaitReason::Refused { blocks, is_full: false }
             }
             reason if self.stream.delivered() == 0 => reason,
-            WaitReason::Slow(blocks) if has_failed(Duration::ZERO) => {
-                WaitReason::Repair(blocks, Duration::ZERO)
+            reason => {
+                let (failed_at, since) = (self.verifier.failed_at(now), self.stream.waiting_since);
+                attribute(reason, all, since, failed_at, shared.last_freeze)
             }
-            // No peer is to blame for the client's own lateness.
-            WaitReason::Slow(_) if shared.last_freeze > self.stream.waiting_since => WaitReason::Slow(all),
-            WaitReason::Repair(blocks, _) if !has_failed(FAILURE_IN_FLIGHT) => WaitReason::Slow(blocks),
-            reason => reason,
         }
     }
 
@@ -206,5 +200,48 @@ impl Session {
         }
         self.stream.request.max_tokens = most_positions + 1 - prompt;
         None
+    }
+}
+
+/// Corrects the `reason` for a wait that has lasted `since` a token, by when a route last failed and the client last froze.
+fn attribute(
+    reason: WaitReason,
+    all: Span,
+    since: Time,
+    failed_at: Option<Time>,
+    froze_at: Time,
+) -> WaitReason {
+    // Tokens that were already past a peer still arrive after it has failed.
+    let has_failed = |before| failed_at.is_some_and(|at| at + before > since);
+    match reason {
+        WaitReason::Slow(blocks) if has_failed(Duration::ZERO) => WaitReason::Repair(blocks, Duration::ZERO),
+        // No peer is to blame for the client's own lateness.
+        WaitReason::Slow(_) if froze_at > since => WaitReason::Slow(all),
+        WaitReason::Repair(blocks, _) if !has_failed(FAILURE_IN_FLIGHT) => WaitReason::Slow(blocks),
+        reason => reason,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::client::testing::*;
+
+    const SLOW: WaitReason = WaitReason::Slow(BACK);
+    const REPAIR: WaitReason = WaitReason::Repair(BACK, Duration::ZERO);
+
+    #[test]
+    fn a_wait_is_a_repair_only_if_a_route_has_failed_in_it_or_just_before() {
+        let named = |reason| {
+            [5000, 9000, 11_000]
+                .map(|failed_ms| attribute(reason, ALL, at(10_000), Some(at(failed_ms)), Time::ZERO))
+        };
+        assert_eq!([SLOW, REPAIR].map(named), [[SLOW, SLOW, REPAIR], [SLOW, REPAIR, REPAIR]]);
+    }
+
+    #[test]
+    fn no_blocks_are_blamed_for_a_wait_in_which_the_client_froze() {
+        let named = [9000, 11_000].map(|froze_ms| attribute(SLOW, ALL, at(10_000), None, at(froze_ms)));
+        assert_eq!(named, [SLOW, WaitReason::Slow(ALL)]);
     }
 }
