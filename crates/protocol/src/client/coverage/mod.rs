@@ -225,3 +225,35 @@ impl View<'_> {
         self.detector.is_suspect(id) || self.detector.owes_for(now, id) >= usual
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::client::shared::Shared;
+    use crate::client::testing::*;
+
+    /// The witnesses that are due a ping at that time, and the blocks that have none.
+    fn witnesses(shared: &Shared, now: Time) -> (Vec<NodeId>, Vec<Span>) {
+        let Shared { discovery, detector, lag, far_round_trip, coverage, .. } = shared;
+        let view =
+            View { membership: discovery.membership(), detector, lag, far_round_trip: *far_round_trip };
+        let (due, gaps) = view.witnesses(now, &coverage.presences, ALL);
+        (due.iter().map(|advert| advert.contact.id).collect(), gaps)
+    }
+
+    #[test]
+    fn an_answer_about_some_blocks_vouches_for_all_of_its_peer_s_span() {
+        let mut shared = Shared::knowing([holder(1, ALL)]);
+        shared.on_serving(at(20), id(1), FRONT, at(0));
+        assert_eq!(witnesses(&shared, at(20)).1, []);
+    }
+
+    #[test]
+    fn an_old_witness_is_asked_again_once_a_new_one_completes_the_model() {
+        let mut shared = Shared::knowing([holder(1, FRONT), holder(2, BACK)]);
+        [0, 100].into_iter().for_each(|ms| shared.on_serving(at(ms + 20), id(1), FRONT, at(ms)));
+        assert_eq!(witnesses(&shared, at(200)), (vec![], vec![BACK]));
+        shared.on_serving(at(220), id(2), BACK, at(200));
+        assert_eq!(witnesses(&shared, at(220)), (vec![id(2), id(1)], vec![]));
+    }
+}
