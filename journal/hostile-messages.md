@@ -66,3 +66,17 @@ of rooms was found by reading, and is now ignored.
 A review of the rule found a way round it, which dc66259 has too. A repair's switch left an unshown feeder idle. Its reader, the standby of another hop, was given a new source before orphans were next looked for, and a new source
 overwrote the record of the old one. The next failover took the forged rows, and a wrong token was delivered. Now a new source never clears a feeder, and orphans are also cut back after each switch.
 `a_repair_does_not_launder_a_standby_s_rows` is the attack.
+
+## A late spec let a standby's rows in
+
+The client took a replica to read the source that it had last been *told* to read. After a migration the old middle hop became a standby behind
+a liar, while the last hop, whose new spec was held up, still read it. Token 107 was wrong. So a replica that may be reading a source which cannot be traced
+is now *adrift*, and what happens upstream of it is judged by blocks, not by who reads whom, since a `Close` can be late too.
+
+| when a replica that was shown is to read one that was not | | |
+| --- | --- | --- |
+| cut back every replica that is adrift behind it | a far hop of the route would pause the session after many a migration | |
+| wait until none is adrift | one silent standby would hold up a hedge for a minute | |
+| **wait for the route's hops, and cut back the others** | a hop that stays silent leaves the route anyway | chosen |
+
+`outlives_a_late_rewiring` is the attack, on a hop of the route and on one that has left it.

@@ -3,6 +3,10 @@
 //! A standby may read another standby, which the user has never seen. That *feeder* could send it outputs for tokens yet to come,
 //! which no later hash would catch in time. So a replica that has been fed that way may join a route only together with its
 //! feeder. If it has to do without it, it is an *orphan*, and is cut back to the rows that it had before.
+//!
+//! A spec may be held up for any time, so a replica that has been told to leave its source is *adrift* until it answers: it may still
+//! be reading any replica upstream. If one of those is then given a feeder, nobody can tell whose rows it has, and it is an orphan for good.
+//! A hop of the route is spared that, as nothing upstream is given a feeder while it is adrift.
 
 /// Where one replica's rows have come from, and whether the user has seen it. Replicas are named by their epochs.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -10,6 +14,8 @@ pub(super) struct Provenance {
     shown: Shown,
     /// A replica that has fed it and was not in a route at the time.
     feeder: Option<u32>,
+    /// Such a replica may have fed it while it was adrift.
+    is_disowned: bool,
     /// The inputs that it is known to have had before any came from such a replica.
     trusted_rows: u32,
 }
@@ -22,7 +28,8 @@ enum Shown {
 }
 
 impl Provenance {
-    pub const NEW: Provenance = Provenance { shown: Shown::Never, feeder: None, trusted_rows: 0 };
+    pub const NEW: Provenance =
+        Provenance { shown: Shown::Never, feeder: None, is_disowned: false, trusted_rows: 0 };
 
     pub fn was_shown(&self) -> bool {
         self.shown != Shown::Never
@@ -30,7 +37,12 @@ impl Provenance {
 
     /// Whether all that it holds came from peers that the user has seen. Only then may a later session start from it.
     pub fn is_clean(&self) -> bool {
-        self.feeder.is_none()
+        self.feeder.is_none() && !self.is_disowned
+    }
+
+    /// Whether a replica may read it without being tied to it.
+    pub fn is_trusted(&self) -> bool {
+        self.was_shown() && self.is_clean()
     }
 
     pub fn trusted_rows(&self) -> u32 {
@@ -44,12 +56,18 @@ impl Provenance {
 
     /// Whether it must be cut back, now that it is to read `source`. One that nothing needs may wait, while its feeder `exists`.
     pub fn is_orphan(&self, source: Option<u32>, is_idle: bool, exists: impl Fn(u32) -> bool) -> bool {
-        self.feeder.is_some_and(|feeder| !(is_idle && exists(feeder)) && source != Some(feeder))
+        self.is_disowned
+            || self.feeder.is_some_and(|feeder| !(is_idle && exists(feeder)) && source != Some(feeder))
     }
 
     /// It has been told to read a new source. That never frees it of a feeder whose rows it has.
     pub fn on_rewired(&mut self, source: u32, of_source: Provenance) {
-        self.feeder = self.feeder.or((!of_source.was_shown()).then_some(source));
+        self.feeder = self.feeder.or((!of_source.is_trusted()).then_some(source));
+    }
+
+    /// It is adrift, and something upstream has been given a feeder.
+    pub fn disown(&mut self) {
+        self.is_disowned = true;
     }
 
     /// Ties it to a source that, though the user has seen it, passes on the rows of one that they have not. True if that is new.
@@ -91,7 +109,7 @@ impl Provenance {
 
     /// That of a child with only its trusted rows.
     pub fn cut_back(self) -> Provenance {
-        Provenance { feeder: None, ..self.of_child() }
+        Provenance { feeder: None, is_disowned: false, ..self.of_child() }
     }
 
     /// Follows a feeder that has been replaced by its `child`.
@@ -152,8 +170,16 @@ mod tests {
     fn a_shown_source_does_not_launder_an_unshown_one_s_rows() {
         let (mut source, mut reader) = (fed_by_a_standby(), Provenance::NEW);
         source.join(0);
-        reader.on_rewired(2, source);
+        reader.on_rewired(2, SHOWN);
         assert!(reader.follow(2, source) && reader.is_orphan(Some(3), false, |_| true));
+    }
+
+    #[test]
+    fn no_route_clears_a_replica_that_is_disowned() {
+        let mut replica = fed_by_a_standby();
+        replica.disown();
+        replica.on_route(|_| true);
+        assert!(replica.is_orphan(Some(FEEDER), false, |_| true) && replica.cut_back().is_clean());
     }
 
     #[test]

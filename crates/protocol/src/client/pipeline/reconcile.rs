@@ -293,25 +293,23 @@ impl Pipeline {
             retry =
                 retry.into_iter().chain(self.replicas.get(epoch).and_then(|it| it.retry_at(shared))).min();
         }
-        self.replicas.trace_unshown_rows();
         retry
     }
 
     fn instruct(&mut self, now: Time, shared: &mut Shared, epoch: u32, instruction: Instruction) {
         let Instruction { wiring, spec, fed_until } = instruction;
-        let source = wiring.source.and_then(|source| Some((source, self.replicas.get(source)?.provenance)));
         let replica = self.replicas.get_mut(epoch).expect("just seen");
         // A first hop reads only tokens, which the client checks.
-        if let Some((source, of_source)) =
-            source.filter(|_| replica.span.start > 0 && wiring.source != replica.source())
-        {
-            replica.provenance.on_rewired(source, of_source);
-        }
+        let new_source =
+            wiring.source.filter(|_| replica.span.start > 0 && wiring.source != replica.source());
         if wiring.source.is_none() && replica.span.start > 0 || replica.purpose == Purpose::Idle {
             replica.fall_behind(spec.demand.length);
         }
         replica.feeder.set_until(fed_until);
         replica.send(now, shared, wiring, spec);
+        if let Some(source) = new_source {
+            self.replicas.on_rewired(epoch, source);
+        }
     }
 
     /// Asks after the silent peers that have its replicas, more keenly while it `is_waiting` for them. Says when to do that again.

@@ -12,6 +12,8 @@ pub(in crate::client) struct Exchange {
     repeats: u32,
     /// The spec should go out again, changed or not.
     is_due: bool,
+    /// It has been told to leave a source, and has not answered since.
+    is_leaving_source: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -64,6 +66,10 @@ impl Exchange {
         self.is_due
     }
 
+    pub fn is_leaving_source(&self) -> bool {
+        self.is_leaving_source
+    }
+
     pub fn ask_again(&mut self) {
         self.is_due = true;
     }
@@ -105,6 +111,8 @@ impl Exchange {
 
     pub(super) fn on_sent(&mut self, sent: Sent, was_overdue: bool) {
         self.repeats += u32::from(was_overdue);
+        let old_source = self.last().and_then(|last| last.wiring.source);
+        self.is_leaving_source |= old_source.is_some() && old_source != sent.wiring.source;
         (self.state, self.is_due) = (State::Asked(sent), false);
     }
 
@@ -117,7 +125,7 @@ impl Exchange {
             State::Answered(sent) => (Reply::Unasked, sent),
         };
         if reply == Reply::Answer {
-            self.state = State::Answered(sent);
+            (self.state, self.is_leaving_source) = (State::Answered(sent), false);
         }
         self.repeats = 0;
         Some((reply, sent))
