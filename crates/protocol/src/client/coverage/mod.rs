@@ -191,7 +191,16 @@ impl View<'_> {
         let (outage, known) = (self.detector.outage(now), self.membership.possible_holders(all));
         let mut holders: Vec<_> = known
             .filter(|advert| gaps.iter().any(|gap| gap.overlaps(advert.span)))
-            .map(|advert| (advert, Holder { span: advert.span, answer: self.answer(now, &outage, advert) }))
+            .map(|advert| {
+                (
+                    advert,
+                    Holder {
+                        span: advert.span,
+                        answer: self.answer(now, &outage, advert),
+                        coordinates: advert.coordinates,
+                    },
+                )
+            })
             .collect();
         holders.sort_by_cached_key(|(advert, holder)| {
             let id = advert.contact.id;

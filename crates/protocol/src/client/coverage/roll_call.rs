@@ -3,18 +3,31 @@
 //! A question that is under way is as good as a new one, whoever sent it and why. So a session's own polls and specs usually
 //! leave nobody to ask, and a late answer never brings a further question. Only a missed one does.
 
-use crate::Span;
 use crate::routing::holes;
+use crate::{Coordinates, Span};
 
 /// The likeliest holders are asked first. Once so many have missed, the rest will hardly answer, and a late client cannot ask them all.
 /// If fewer than this are left it can, and in a cut they are the ones on its own side.
 const ENOUGH_MISSED: usize = 8;
+/// A cut silences whole regions and spares others, so misses stand for the rest only in a region that has had so many.
+const ENOUGH_NEARBY: usize = 2;
 
 /// A peer whose advert names some of the blocks.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Holder {
     pub span: Span,
     pub answer: Answer,
+    pub coordinates: Option<Coordinates>,
+}
+
+impl Holder {
+    /// Whether enough of `others` hold some of its blocks in its region to say how it would answer.
+    fn is_sampled_by(&self, others: &[&Holder]) -> bool {
+        let is_near = |other: &Holder| {
+            self.coordinates.zip(other.coordinates).is_none_or(|(own, its)| own.shares_region(&its))
+        };
+        others.iter().filter(|it| it.span.overlaps(self.span) && is_near(it)).nth(ENOUGH_NEARBY - 1).is_some()
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -72,15 +85,41 @@ pub(super) fn roll_call(gaps: &[Span], holders: &[Holder], in_a_hurry: bool) -> 
     let is_wanted = |&index: &usize| {
         holders[index].answer != Answer::Awaited && take(&mut wanted, holders[index].span.intersect(all))
     };
-    let blocks_that = |is_so: &dyn Fn(&Tally) -> bool| {
-        let others = all.blocks().filter(|&block| !tallies[usize::from(block)].as_ref().is_some_and(is_so));
+    let blocks_that = |is_so: &dyn Fn(u16, &Tally) -> bool| {
+        let others =
+            all.blocks().filter(|&block| !tallies[usize::from(block)].is_some_and(|it| is_so(block, &it)));
         holes(all, others.map(|block| Span::new(block, block + 1)))
     };
     RollCall {
-        ask: (0..holders.len()).filter(is_wanted).collect(),
-        silent: blocks_that(&|tally| hope(tally) == 0 || tally.missed.min(hope(tally)) >= ENOUGH_MISSED),
-        doubtful: blocks_that(&is_doubtful),
+        ask: unsampled_first(holders, (0..holders.len()).filter(is_wanted)),
+        silent: blocks_that(&|block, tally| {
+            hope(tally) == 0
+                || tally.missed.min(hope(tally)) >= ENOUGH_MISSED && has_missed_everywhere(holders, block)
+        }),
+        doubtful: blocks_that(&|_, tally| is_doubtful(tally)),
     }
+}
+
+/// Whether holders of `block` have missed in each region in which others might still answer.
+fn has_missed_everywhere(holders: &[Holder], block: u16) -> bool {
+    let holders = || holders.iter().filter(|it| it.span.contains(block));
+    let missed: Vec<_> = holders().filter(|it| it.answer == Answer::Missed).collect();
+    holders()
+        .filter(|it| matches!(it.answer, Answer::Likely | Answer::Awaited))
+        .all(|it| it.is_sampled_by(&missed))
+}
+
+/// Puts a few likely holders of each region before the others, as the budget may not reach them all.
+fn unsampled_first(holders: &[Holder], wanted: impl Iterator<Item = usize>) -> Vec<usize> {
+    let mut asked: Vec<_> =
+        holders.iter().filter(|it| matches!(it.answer, Answer::Awaited | Answer::Missed)).collect();
+    let (first, rest): (Vec<_>, Vec<_>) = wanted.partition(|&index| {
+        let holder = &holders[index];
+        let is_first = holder.answer == Answer::Likely && !holder.is_sampled_by(&asked);
+        asked.extend(is_first.then_some(holder));
+        is_first
+    });
+    [first, rest].concat()
 }
 
 /// Whether a holder of `span` is `wanted` for some block. If so, one fewer is wanted for each.
@@ -100,8 +139,10 @@ mod tests {
     const BACK: Span = Span::new(4, 8);
 
     fn call(front: &[Answer], back: &[Answer], in_a_hurry: bool) -> RollCall {
-        let front = front.iter().map(|&answer| Holder { span: FRONT, answer });
-        let holders: Vec<_> = front.chain(back.iter().map(|&answer| Holder { span: BACK, answer })).collect();
+        let front = front.iter().map(|&answer| Holder { span: FRONT, answer, coordinates: None });
+        let holders: Vec<_> = front
+            .chain(back.iter().map(|&answer| Holder { span: BACK, answer, coordinates: None }))
+            .collect();
         roll_call(&[FRONT.hull(BACK)], &holders, in_a_hurry)
     }
 
@@ -117,6 +158,20 @@ mod tests {
         let (front, back) = ([Likely, Likely, Likely, Likely, Missed], [Likely, Likely, Likely, Missed]);
         assert_eq!(call(&front, &back, false).ask, [0, 1, 5, 6]);
         assert_eq!(call(&front, &back, true).ask, [0, 1, 5, 6, 7, 8]);
+    }
+
+    #[test]
+    fn misses_in_one_region_say_nothing_of_another_which_is_asked_next() {
+        let at = |x, answer| Holder {
+            span: FRONT,
+            answer,
+            coordinates: Some(Coordinates { point: [x, 0.0, 0.0], height: 10.0 }),
+        };
+        let mut holders = [[at(0.0, Likely); 8], [at(200.0, Likely); 8], [at(0.0, Missed); 8]].concat();
+        let call = roll_call(&[FRONT], &holders, true);
+        assert_eq!((&call.ask[..3], call.silent), (&[8, 9, 0][..], vec![]));
+        holders[8..10].fill(at(200.0, Missed));
+        assert_eq!(roll_call(&[FRONT], &holders, true).silent, [FRONT]);
     }
 
     #[test]
