@@ -50,6 +50,17 @@ fn room_that_is_used_is_kept_and_room_that_is_hoarded_is_not() {
     }
 }
 
+/// Other holders size their reserves by that figure, and would go on refusing newcomers after the claim has lapsed.
+#[test]
+fn room_is_advertised_as_taken_only_once_its_session_has_begun() {
+    for (rows, spare_positions) in [(100, 0), (0, CACHE)] {
+        let mut bench = Bench::new();
+        let spec = bench.open(GREEDY, CACHE, REPAIR, rows).unwrap();
+        bench.wait(0.6);
+        assert_eq!(bench.give(GREEDY, &spec).unwrap().load.spare_positions, spare_positions);
+    }
+}
+
 #[test]
 fn a_hoarder_gains_nothing_by_starting_afresh_but_is_forgiven_once_it_computes() {
     let mut bench = Bench::new();
