@@ -142,7 +142,7 @@ impl Session {
         }
         self.stream.tokens.push_token(token);
         // A token that has gone round a ring cannot be held back.
-        let rest = shared.brake.rest(now, self.stream.pace.mean_ms());
+        let rest = shared.rest(now, self.stream.pace.mean_ms());
         self.stream.rested = now + if self.verifier.lead().is_forwarded() { Duration::ZERO } else { rest };
         self.stream.waiting_since = now;
         let progress = self.stream.progress(now, shared, self.verifier.lead().forecast);
