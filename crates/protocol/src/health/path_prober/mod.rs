@@ -29,6 +29,8 @@ const MOST_BYTES: u32 = 32 << 20;
 /// A probe takes this share of the slower link, up to a rate that matters to no plan. A peer may have less than it claims.
 const LINK_SHARE: f32 = 0.25;
 const MOST_MBIT: f32 = 25.0;
+/// The first piece may have to wait this many round trips for a dial. Others that waited with it would then all arrive at once.
+const DIAL_ROUND_TRIPS: f32 = 4.0;
 /// That a path took all that it was offered means something only if that was this much in each round trip.
 const TELLING_WINDOW_BYTES: f32 = 65536.0;
 
@@ -142,7 +144,8 @@ impl PathProber {
     /// When the next piece can go. It takes the uplink only while that is idle.
     pub fn wake<E>(&self, outbox: &Outbox<E>) -> Option<Time> {
         let probe = self.probe.as_ref().filter(|it| !outbox.backpressured.contains(&it.to.id))?;
-        Some(outbox.free_at().max(probe.last_sent + probe.spacing))
+        let dial_ms = if probe.bytes == PIECE_BYTES { DIAL_ROUND_TRIPS * probe.round_trip_ms } else { 0.0 };
+        Some(outbox.free_at().max(probe.last_sent + probe.spacing + from_ms(dial_ms)))
     }
 }
 

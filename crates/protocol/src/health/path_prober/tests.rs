@@ -189,3 +189,10 @@ fn a_few_peers_of_many_probe_even_if_others_claim_to_have_done_so() {
     assert!(probers(20, 1) < 3);
     assert!((3..15).contains(&probers(20, surveys_in_memory)));
 }
+
+#[test]
+fn filler_does_not_pile_up_behind_a_dial() {
+    let mut bench = Bench::new(1 << 20);
+    assert_eq!(bench.run_for(FIRST_PATH_SURVEY + 3 * ROUND_TRIP).sent_bytes, PIECE_BYTES);
+    assert!(bench.run_for(3 * ROUND_TRIP).sent_bytes > PIECE_BYTES);
+}
