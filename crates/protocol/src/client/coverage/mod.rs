@@ -222,7 +222,7 @@ impl View<'_> {
             PeerState::Loading | PeerState::Gone => Answer::Unlikely,
             _ if self.detector.is_expecting(id) => Answer::Awaited,
             _ if self.membership.is_reported_down(id) => Answer::Unlikely,
-            _ if outage.doubt(id, advert.coordinates) > 0.0 => Answer::Unlikely,
+            _ if outage.doubt(id, advert.coordinates) > 0.0 => Answer::CutOff,
             _ => Answer::Likely,
         }
     }
@@ -230,7 +230,9 @@ impl View<'_> {
     /// Whether a peer is a suspect, or owes an answer that would usually have come. Its deadline allows for the slowest answers,
     /// and may be much later. The client's own lateness does not count, so it never makes the client ask more.
     fn has_missed(&self, now: Time, id: NodeId) -> bool {
-        let usual = 2 * self.far_round_trip + UNUSUAL_DELAY + self.lag.slack() / 4;
+        let dial_lag =
+            if self.detector.is_connected(now, id) { Duration::ZERO } else { self.lag.of_a_dial() };
+        let usual = 2 * self.far_round_trip + UNUSUAL_DELAY + dial_lag.max(self.lag.slack() / 4);
         self.detector.is_suspect(id) || self.detector.owes_for(now, id) >= usual
     }
 }

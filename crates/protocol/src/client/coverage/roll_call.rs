@@ -34,8 +34,10 @@ impl Holder {
 pub(super) enum Answer {
     /// It has not been asked, and would probably answer.
     Likely,
-    /// It has not been asked, but is loading, is reported down, or lies among peers that have fallen silent.
+    /// It has not been asked, but is loading or is reported down.
     Unlikely,
+    /// It has not been asked, but lies among peers that have fallen silent.
+    CutOff,
     /// It owes an answer that may yet come.
     Awaited,
     Missed,
@@ -100,13 +102,16 @@ pub(super) fn roll_call(gaps: &[Span], holders: &[Holder], in_a_hurry: bool) -> 
     }
 }
 
-/// Whether holders of `block` have missed in each region in which others might still answer.
+/// Whether holders of `block` have missed in each region in which others might still answer. In a cut most of the misses are the cut's,
+/// and two that are not may be chance.
 fn has_missed_everywhere(holders: &[Holder], block: u16) -> bool {
     let holders = || holders.iter().filter(|it| it.span.contains(block));
     let missed: Vec<_> = holders().filter(|it| it.answer == Answer::Missed).collect();
-    holders()
-        .filter(|it| matches!(it.answer, Answer::Likely | Answer::Awaited))
-        .all(|it| it.is_sampled_by(&missed))
+    holders().all(|it| match it.answer {
+        Answer::Likely | Answer::Awaited => it.is_sampled_by(&missed),
+        Answer::CutOff => false,
+        Answer::Unlikely | Answer::Missed => true,
+    })
 }
 
 /// Puts a few likely holders of each region before the others, as the budget may not reach them all.
@@ -172,6 +177,8 @@ mod tests {
         assert_eq!((&call.ask[..3], call.silent), (&[8, 9, 0][..], vec![]));
         holders[8..10].fill(at(200.0, Missed));
         assert_eq!(roll_call(&[FRONT], &holders, true).silent, [FRONT]);
+        holders.push(at(400.0, CutOff));
+        assert_eq!(roll_call(&[FRONT], &holders, true).silent, []);
     }
 
     #[test]
