@@ -277,7 +277,8 @@ impl Pipeline {
             shared.on_serving(now, replica.peer(), replica.span, asked);
         }
         let is_awaited = replica.is_active() && (self.state.is_broken() || replica.purpose == Purpose::Route);
-        let rest = if is_awaited {
+        // A plan may want the peer at any moment of a repair, whatever the replica was for.
+        let rest = if is_awaited || self.state.is_broken() {
             RETRY_AFTER.mul_f32(shared.rng.random_range(1.0..2.0))
         } else {
             BACKGROUND_RETRY
