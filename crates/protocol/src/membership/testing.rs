@@ -229,7 +229,7 @@ impl Swarm {
         }
     }
 
-    fn config(&self, node: usize) -> NodeConfig {
+    pub fn config(&self, node: usize) -> NodeConfig {
         NodeConfig {
             id: self.id(node),
             keys: Arc::new(ToyKeys(self.id(node))),

@@ -218,13 +218,23 @@ impl View<'_> {
     fn answer(&self, now: Time, outage: &Outage, advert: &Advert) -> Answer {
         let id = advert.contact.id;
         match advert.state {
+            PeerState::Serving if self.may_be_back(id) => Answer::Likely,
             _ if self.has_missed(now, id) => Answer::Missed,
-            PeerState::Loading | PeerState::Gone => Answer::Unlikely,
+            PeerState::Loading => Answer::Unlikely,
+            // One that is leaving serves for as long as its connection lasts.
+            PeerState::Gone if !self.detector.is_connected(now, id) => Answer::Unlikely,
             _ if self.detector.is_expecting(id) => Answer::Awaited,
             _ if self.membership.is_reported_down(id) => Answer::Unlikely,
             _ if outage.doubt(id, advert.coordinates) > 0.0 => Answer::CutOff,
             _ => Answer::Likely,
         }
+    }
+
+    /// Whether a suspect has issued an advert since it was last asked anything.
+    fn may_be_back(&self, id: NodeId) -> bool {
+        let issued = self.membership.get(id).filter(|entry| entry.is_serving()).map(|entry| entry.issued);
+        let asked = self.detector.suspicion(id).map(|it| it.confirmed).max(self.detector.last_asked(id));
+        self.detector.is_suspect(id) && !self.detector.is_expecting(id) && issued > asked
     }
 
     /// Whether a peer is a suspect, or owes an answer that would usually have come. Its deadline allows for the slowest answers,
@@ -242,6 +252,8 @@ mod tests {
     use super::*;
     use crate::client::shared::Shared;
     use crate::client::testing::*;
+    use crate::membership::Discovery;
+    use crate::membership::testing::Swarm;
 
     /// The witnesses that are due a ping at that time, and the blocks that have none.
     fn witnesses(shared: &Shared, now: Time) -> (Vec<NodeId>, Vec<Span>) {
@@ -266,5 +278,33 @@ mod tests {
         assert_eq!(witnesses(&shared, at(200)), (vec![], vec![BACK]));
         shared.on_serving(at(220), id(2), BACK, at(200));
         assert_eq!(witnesses(&shared, at(220)), (vec![id(2), id(1)], vec![]));
+    }
+
+    /// What is expected at 10 s of a peer that `issued` an advert with this `state`, answered at 4 s, and may have been lost at 5 s.
+    fn answer(issued: u64, state: PeerState, is_lost: bool) -> Answer {
+        let config = Swarm::new(8, 1).config(0);
+        let advert = Advert { model: config.model.id, state, ..Advert::idle(1, Span::new(0, 8), 1.0) };
+        let (mut discovery, mut detector) = (Discovery::new(&config), FailureDetector::new());
+        discovery.observe_advert(at(1000 * issued), id(1), Arc::new(advert.clone()));
+        detector.expect(at(4000), id(1), None, None);
+        detector.on_answer(at(4000), id(1), None);
+        if is_lost {
+            detector.on_lost(at(5000), id(1));
+        }
+        let (membership, lag) = (discovery.membership(), &EventLoopLag::default());
+        let view = View { membership, detector: &detector, lag, far_round_trip: Duration::ZERO };
+        view.answer(at(10_000), &Outage::default(), &advert)
+    }
+
+    #[test]
+    fn a_suspect_that_has_since_issued_an_advert_is_likely_to_answer() {
+        let answers = [3, 8].map(|issued| answer(issued, PeerState::Serving, true));
+        assert_eq!(answers, [Answer::Missed, Answer::Likely]);
+    }
+
+    #[test]
+    fn so_is_a_peer_that_is_leaving_while_its_connection_lasts() {
+        let answers = [false, true].map(|is_lost| answer(3, PeerState::Gone, is_lost));
+        assert_eq!(answers, [Answer::Likely, Answer::Missed]);
     }
 }

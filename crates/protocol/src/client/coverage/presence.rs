@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
+use super::PROOF_ROUND_TRIPS;
 use crate::limits::{HOLE_NOTICE, LONGEST_SILENCE, NOTABLE_DELAY, UNUSUAL_DELAY};
 use crate::routing::holes;
 use crate::{NodeId, Span, Time};
@@ -28,6 +29,8 @@ pub(super) struct Presence {
     pub until: Time,
     answered: Time,
     is_broken: bool,
+    /// Its connection has broken, so no late answer is on its way.
+    is_lost: bool,
     /// When it last owed an answer for much longer than usual. It may have been away meanwhile, too briefly to be suspected.
     pause: (Time, Time),
     least_round_trip: Duration,
@@ -45,13 +48,17 @@ impl Presence {
 }
 
 impl Presences {
-    /// Notes that a peer served `span` when it answered a question that was sent at `asked`.
-    pub fn on_answer(&mut self, now: Time, peer: NodeId, span: Span, asked: Time) {
+    /// Notes that a peer served `span` when it answered a question that was sent at `asked`. A distant peer's round trip is `far`.
+    pub fn on_answer(&mut self, now: Time, peer: NodeId, span: Span, asked: Time, far: Duration) {
         let old = self.peers.get(&peer);
         let least_round_trip = old.map_or(Duration::MAX, |old| old.least_round_trip).min(now - asked);
         let unbroken = old.filter(|&&old| {
             !old.is_broken && now <= Presence { least_round_trip, ..old }.lapses() && old.span.covers(span)
         });
+        // An answer that a cut has held up for so long may be a dead peer's last.
+        if unbroken.is_none() && now - asked > HOLE_NOTICE + PROOF_ROUND_TRIPS * far {
+            return;
+        }
         let (since, until) = unbroken.map_or((now, asked), |old| (old.since, old.until.max(asked)));
         let mut pause = unbroken.map_or_else(Default::default, |old| old.pause);
         if now - asked > 2 * least_round_trip + UNUSUAL_DELAY {
@@ -59,14 +66,26 @@ impl Presences {
             pause = (if now - pause.1 < NOTABLE_DELAY { pause.0.min(asked) } else { asked }, now);
         }
         self.answers += 1;
-        let presence =
-            Presence { span, since, until, answered: now, is_broken: false, pause, least_round_trip };
+        let presence = Presence {
+            span,
+            since,
+            until,
+            answered: now,
+            is_broken: false,
+            is_lost: false,
+            pause,
+            least_round_trip,
+        };
         self.peers.insert(peer, presence);
     }
 
     /// Notes that a peer has missed a deadline, so that its next answer begins a new presence.
     pub fn on_suspect(&mut self, peer: NodeId) {
         self.peers.entry(peer).and_modify(|presence| presence.is_broken = true);
+    }
+
+    pub fn on_lost(&mut self, peer: NodeId) {
+        self.peers.entry(peer).and_modify(|presence| presence.is_lost = true);
     }
 
     pub fn expire(&mut self, now: Time) {
@@ -87,7 +106,7 @@ impl Presences {
 
     /// Whether holders of all `blocks` are still answering, however late. In a hole that does not last.
     pub(super) fn are_answering(&self, now: Time, blocks: Span) -> bool {
-        let answering = self.peers.values().filter(|it| now - it.answered < LONGEST_SILENCE);
+        let answering = self.peers.values().filter(|it| !it.is_lost && now - it.answered < LONGEST_SILENCE);
         holes(blocks, answering.map(|it| it.span)).is_empty()
     }
 
@@ -116,7 +135,7 @@ mod tests {
     fn answer(presences: &mut Presences, half: u8, period: std::ops::RangeInclusive<u64>) {
         let span = Span::new(4 * u16::from(half), 4 * u16::from(half) + 4);
         for asked in period.step_by(500) {
-            presences.on_answer(at(asked + 20), NodeId([half; 32]), span, at(asked));
+            presences.on_answer(at(asked + 20), NodeId([half; 32]), span, at(asked), Duration::ZERO);
         }
     }
 
@@ -127,6 +146,25 @@ mod tests {
         assert_eq!(presences.whole_at(ALL), None);
         answer(&mut presences, 1, 0..=1500);
         assert_eq!(presences.whole_at(ALL), Some(at(1500)));
+    }
+
+    #[test]
+    fn an_answer_that_a_cut_has_held_up_shows_nobody_to_be_there() {
+        let is_answering = |(asked, far_s)| {
+            let mut presences = Presences::default();
+            presences.on_answer(at(9000), NodeId([0; 32]), ALL, at(asked), Duration::from_secs(far_s));
+            presences.are_answering(at(9000), ALL) || !presences.present(at(9000)).is_empty()
+        };
+        assert_eq!([(1000, 0), (8000, 0), (1000, 8)].map(is_answering), [false, true, true]);
+    }
+
+    #[test]
+    fn a_peer_whose_connection_has_broken_is_not_still_answering() {
+        let mut presences = Presences::default();
+        (0..2).for_each(|half| answer(&mut presences, half, 0..=500));
+        assert!(presences.are_answering(at(600), ALL));
+        presences.on_lost(NodeId([1; 32]));
+        assert!(!presences.are_answering(at(600), ALL));
     }
 
     #[test]

@@ -161,8 +161,8 @@ mod tests {
     #[test]
     fn a_missed_answer_brings_two_questions_and_in_a_hurry_all_for_the_scarcest_block() {
         let (front, back) = ([Likely, Likely, Likely, Likely, Missed], [Likely, Likely, Likely, Missed]);
-        assert_eq!(call(&front, &back, false).ask, [0, 1, 5, 6]);
-        assert_eq!(call(&front, &back, true).ask, [0, 1, 5, 6, 7, 8]);
+        assert_eq!(call(&front, &back, false).ask, [0, 5, 1, 6]);
+        assert_eq!(call(&front, &back, true).ask, [0, 5, 1, 6, 7, 8]);
     }
 
     #[test]

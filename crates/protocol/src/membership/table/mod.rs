@@ -49,7 +49,7 @@ pub(crate) struct Membership {
 /// What is known of one peer.
 pub(crate) struct Entry {
     pub advert: Arc<Advert>,
-    issued: Time,
+    pub issued: Time,
     /// The version that `advert` replaced, which others may still be passing on.
     previous_version: u64,
     /// When a probe of the peer failed, here or elsewhere. A newer advert or any word from the peer clears it.
