@@ -10,7 +10,8 @@ use relay_model::PAGE_POSITIONS;
 use super::grant::Growth;
 use super::kv_store::{Ignore, KvStore};
 use super::reserve::LEAST_RESERVE;
-use crate::limits::STARVING_LEASE;
+use crate::limits::{NEWCOMER_QUEUE, STARVING_LEASE};
+use crate::time::to_ms;
 use crate::*;
 
 /// When the line is full, the lowest in rank is forgotten.
@@ -41,6 +42,8 @@ pub(super) struct Applicant {
     pub is_continued: bool,
     /// How long its catching up would wait for other work.
     pub queue_ms: f32,
+    /// How long the last of the short prefills would wait, which it may pass.
+    pub backlog_ms: f32,
     /// How long it would take alone.
     pub work_ms: f32,
     /// The peer has all the decode steps that it can carry, or is short of CPU.
@@ -92,7 +95,10 @@ impl Admission {
         if full_blocks(false).is_some() {
             return Err(full_blocks(true).map_or(Refusal::Backlogged, Refusal::Full));
         }
-        if applicant.queue_ms > demand.max_queue_ms.max(BEARABLE_QUEUE * applicant.work_ms)
+        let bearable_ms = demand.max_queue_ms.max(BEARABLE_QUEUE * applicant.work_ms);
+        // Each of a herd could pass those before it, and be quoted a short queue that the next ones make too long.
+        if applicant.queue_ms > bearable_ms
+            || applicant.backlog_ms > bearable_ms.max(to_ms(NEWCOMER_QUEUE))
             || applicant.is_newcomer() && waiting().next().is_some()
         {
             return Err(Refusal::Backlogged);
@@ -177,6 +183,7 @@ mod tests {
             demand,
             is_continued: false,
             queue_ms: 0.0,
+            backlog_ms: 0.0,
             work_ms: 0.0,
             is_saturated: false,
         }

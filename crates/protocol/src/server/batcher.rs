@@ -94,6 +94,11 @@ impl Batcher {
         self.scheduler.quote_ms(class, client, work_ms) * self.budget(conditions).overhead(class)
     }
 
+    /// For how long the batch under way has overrun its prediction. It is expected to take as long again.
+    pub fn overdue(&self, now: Time) -> Duration {
+        self.running.as_ref().map_or(Duration::ZERO, |running| now - running.end())
+    }
+
     /// How long a replica's queued bulk will wait for other work.
     pub fn ahead_ms(&self, conditions: Conditions, replica: &Replica) -> f32 {
         let ahead = |class| {

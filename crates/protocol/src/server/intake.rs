@@ -6,6 +6,8 @@ use super::grant::Growth;
 use super::replica::Replica;
 use super::reputation::Owner;
 use crate::feed::BACKGROUND_ROWS;
+use crate::limits::SHORT_PREFILL;
+use crate::time::to_ms;
 use crate::*;
 
 impl Server {
@@ -141,7 +143,7 @@ impl Server {
         if spec.class == Class::Prefill && self.absentees.go_first(now) {
             return Err(Refusal::Backlogged);
         }
-        let mut applicant = self.applicant(owner.0, span, spec.role, spec.class, spec.demand, begun);
+        let mut applicant = self.applicant(now, owner.0, span, (spec.role, spec.class), spec.demand, begun);
         // A chain may pass this peer twice. The session's own work is no reason to refuse it, or it would be refused for ever.
         let is_sibling = |it: &Replica| it.client == owner.0 && it.spec.id.session == spec.id.session;
         for sibling in self.table.live.values().filter(|it| is_sibling(it) && !it.open.span.overlaps(span)) {
@@ -187,10 +189,10 @@ impl Server {
 
     fn applicant(
         &self,
+        now: Time,
         client: NodeId,
         span: Span,
-        role: Role,
-        class: Class,
+        (role, class): (Role, Class),
         demand: Demand,
         begun: u32,
     ) -> Applicant {
@@ -199,18 +201,26 @@ impl Server {
         // Background work waits for whatever comes, so only the queue that is there now can count against it.
         let ranked = class.clamp(Class::Repair, Class::Prefill);
         let work_ms = self.batcher.speed.cost().rows_ms(span, begun, rows);
-        let compute_ms = self.batcher.quote_ms(self.conditions(), ranked, client, work_ms);
         // A repair's outputs are sent on only as far as the next hop lacks them.
         let sent_rows = if class <= Class::Repair { demand.owed_rows } else { rows };
         let send_ms = sent_rows as f32 * self.out.row_ms();
-        let uplink_ms = self.uplink.quote_ms(ranked, (client, None), send_ms) / self.steady.uplink_left();
+        let quote_ms = |work_ms, send_ms| {
+            let uplink_ms = self.uplink.quote_ms(ranked, (client, None), send_ms) / self.steady.uplink_left();
+            self.batcher.quote_ms(self.conditions(), ranked, client, work_ms).max(uplink_ms)
+        };
+        let short_ms = to_ms(SHORT_PREFILL);
         Applicant {
             span,
             role,
             class,
             demand,
             is_continued,
-            queue_ms: compute_ms.max(uplink_ms).max(self.downlink_queue_ms(span, class, rows, None)),
+            queue_ms: quote_ms(work_ms, send_ms).max(self.downlink_queue_ms(span, class, rows, None)),
+            backlog_ms: if class == Class::Prefill {
+                quote_ms(short_ms, short_ms) + to_ms(self.batcher.overdue(now))
+            } else {
+                0.0
+            },
             work_ms: work_ms.max(send_ms),
             is_saturated: self.is_saturated(),
         }
@@ -240,7 +250,7 @@ impl Server {
     pub(super) fn on_starving(&mut self, now: Time, owner: Owner, Starving { span, demand }: Starving) {
         let span = span.intersect(self.span);
         if !span.is_empty() {
-            let applicant = self.applicant(owner.0, span, Role::Active, Class::Repair, demand, 0);
+            let applicant = self.applicant(now, owner.0, span, (Role::Active, Class::Repair), demand, 0);
             let computes_here = self.table.live.values().any(|it| it.client == owner.0 && it.computed > 0);
             let is_short = self.admission.check(self.table.store(), &applicant).is_err();
             // A stranger holds up others' repairs only for a little room, and only where that is short.

@@ -15,6 +15,7 @@ mod gossip;
 mod herds;
 mod interruptions;
 mod known_answers;
+mod newcomers;
 mod not_finite;
 mod rings;
 mod shares;
