@@ -6,7 +6,7 @@ use crate::client::planner::Urgency;
 use crate::client::progress::Progress;
 use crate::client::replica::Purpose;
 use crate::client::shared::Shared;
-use crate::limits::NOTABLE_PAUSE;
+use crate::limits::{HOLDER_SEARCH_PERIOD, NOTABLE_PAUSE, SEARCH_PERIOD};
 use crate::routing::Path;
 use crate::time::to_ms;
 use crate::{Class, Role, Span, Time};
@@ -26,6 +26,8 @@ pub(super) struct Replanner {
     pub review_at: Time,
     /// A replica has turned out to be much slower or faster, or further behind, than the last plan assumed.
     has_news: bool,
+    /// When a plan last found no holder for some blocks.
+    hole_at: Option<Time>,
 }
 
 /// Why a plan is made.
@@ -85,7 +87,7 @@ pub(super) struct Change {
 
 impl Replanner {
     pub fn new(now: Time) -> Replanner {
-        Replanner { due: Some(now), review_at: now, has_news: false }
+        Replanner { due: Some(now), review_at: now, has_news: false, hole_at: None }
     }
 
     pub fn plan_by(&mut self, time: Time) {
@@ -94,6 +96,15 @@ impl Replanner {
 
     pub fn on_news(&mut self) {
         self.has_news = true;
+    }
+
+    pub fn on_hole(&mut self, now: Time) {
+        self.hole_at = Some(now);
+    }
+
+    /// Until when other clients may yet be finding the holder that has just closed a hole.
+    pub fn herd_until(&self, now: Time) -> Option<Time> {
+        self.hole_at.map(|at| at + SEARCH_PERIOD + HOLDER_SEARCH_PERIOD).filter(|&until| now < until)
     }
 
     /// The times at which a plan is due. A route that is broken has no reviews.

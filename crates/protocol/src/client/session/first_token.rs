@@ -61,7 +61,9 @@ pub(super) fn refusal(newcomer: Newcomer) -> Option<GenerateError> {
         // It is not a short prompt's own work that takes so long, so its user is better off asking again.
         WaitReason::Slow(_) | WaitReason::Repair(..) => {
             let is_short = newcomer.prefill < SHORT_PREFILL && newcomer.max_queue < LATEST_REFUSAL;
-            (is_last_chance && is_short).then_some(busy)
+            let is_too_late = is_last_chance
+                || !newcomer.is_admitted && waited + newcomer.timeout + newcomer.prefill >= LATEST_REFUSAL;
+            (is_too_late && is_short).then_some(busy)
         }
     }
 }
@@ -93,5 +95,10 @@ mod tests {
             refusal(newcomer(WaitReason::Refused { blocks: BLOCKS, is_full: false }, 1, false)).is_none()
         );
         assert!(refusal(newcomer(WaitReason::Hole(BLOCKS), 40, true)).is_none());
+        let short = |is_admitted| Newcomer {
+            prefill: seconds(2),
+            ..newcomer(WaitReason::Repair(BLOCKS, Duration::ZERO), 26, is_admitted)
+        };
+        assert!(refusal(short(false)).is_some() && refusal(short(true)).is_none(), "none is begun in vain");
     }
 }

@@ -8,7 +8,7 @@ use crate::client::pipeline::Forecast;
 use crate::client::progress::{Progress, WINDOW};
 use crate::client::shared::Shared;
 use crate::config::transfer_ms;
-use crate::limits::{LATEST_REFUSAL, LONGEST_ROW_BURST, REPAIR_QUEUE};
+use crate::limits::{LATEST_REFUSAL, LONGEST_ROW_BURST, REPAIR_QUEUE, SHORT_PREFILL};
 use crate::time::{from_ms, to_ms};
 use crate::{Class, NodeConfig, Request, SessionId, Time};
 
@@ -30,6 +30,8 @@ pub(super) struct Stream {
     pub sampling_since: Option<Time>,
     /// Its reader lags, so no more is computed.
     pub is_held: bool,
+    /// It has been told that capacity is short, when it was too late to refuse it.
+    pub has_starved: bool,
     is_sure_to_last: bool,
     ticket: u32,
 }
@@ -61,6 +63,7 @@ impl Stream {
             rested: now,
             sampling_since: None,
             is_held: false,
+            has_starved: false,
             ticket,
         }
     }
@@ -102,14 +105,15 @@ impl Stream {
             is_sampling: self.is_sampling(),
             window: window(&shared.config, &self.request),
             ticket: self.ticket,
-            max_queue: self.max_queue(now),
+            max_queue: self.max_queue(now, forecast.prefill_ms),
         }
     }
 
     /// The longest queue that it joins. A newcomer that has lost time, as in a hole, must still get its token before it would be
     /// refused, although those who waited with it join the same queues.
-    fn max_queue(&self, now: Time) -> Duration {
-        let time_left = LATEST_REFUSAL.saturating_sub(now - self.waiting_since);
+    fn max_queue(&self, now: Time, prefill_ms: f32) -> Duration {
+        let own_work = 2 * from_ms(prefill_ms).min(SHORT_PREFILL);
+        let time_left = LATEST_REFUSAL.saturating_sub(now - self.waiting_since + own_work);
         match self.request.max_queue {
             _ if self.delivered() > 0 => REPAIR_QUEUE,
             most if self.phase == Phase::Admitting && most < LATEST_REFUSAL => most.min(time_left / 2),
@@ -117,11 +121,12 @@ impl Stream {
         }
     }
 
-    /// A prefill that has had its time in the queue counts as a session under way.
+    /// A prefill that has had its time in the queue counts as a session under way. So does one that starves: peers keep
+    /// newcomers out for its sake only if they would refuse it as a repair too.
     fn class(&self, now: Time, prefill_ms: f32) -> Class {
         let has_waited = self.phase != Phase::Admitting
             && now - self.waiting_since > self.request.max_queue + from_ms(2.0 * prefill_ms);
-        if self.delivered() > 0 || has_waited { Class::Repair } else { Class::Prefill }
+        if self.delivered() > 0 || has_waited || self.has_starved { Class::Repair } else { Class::Prefill }
     }
 }
 
@@ -141,7 +146,7 @@ mod tests {
 
     #[test]
     fn a_newcomer_that_has_lost_time_joins_only_a_shorter_queue() {
-        let queues = [0, 20_000].map(|ms| newcomer().max_queue(at(ms)));
+        let queues = [0, 20_000].map(|ms| newcomer().max_queue(at(ms), 0.0));
         assert_eq!(queues, [newcomer().request.max_queue, Duration::from_secs(4)]);
     }
 

@@ -146,6 +146,7 @@ impl Session {
             let stall =
                 matches!(reason, WaitReason::Refused { .. }).then(|| Stall::Capacity(reason.blocks()));
             stall.into_iter().for_each(|stall| self.count_starvation(now, shared, stall));
+            self.stream.has_starved |= stall.is_some();
             self.notices.set_stall(stall);
         }
         // A session that has heard from nobody has no prefill to report on, and will soon be refused.
@@ -168,6 +169,8 @@ impl Session {
 
     fn newcomer(&self, now: Time, shared: &Shared, reason: WaitReason) -> Newcomer {
         let stream = &self.stream;
+        let prompt_bytes = stream.length().saturating_mul(stream.tokens.row_bytes(0));
+        let work_ms = self.verifier.lead().forecast.prefill_ms.max(shared.outbox.send_ms(prompt_bytes));
         Newcomer {
             reason,
             waited: now - stream.waiting_since,
@@ -177,13 +180,10 @@ impl Session {
             had_holder: shared.discovery.membership().possible_holders(reason.blocks()).next().is_some(),
             max_queue: stream.request.max_queue,
             prefill: match reason {
-                WaitReason::Hole(blocks) => shared.prefill_time(blocks, stream.length()),
-                _ => {
-                    let prompt_bytes = stream.length().saturating_mul(stream.tokens.row_bytes(0));
-                    let work_ms =
-                        self.verifier.lead().forecast.prefill_ms.max(shared.outbox.send_ms(prompt_bytes));
-                    from_ms(work_ms).max(OPENING_ROUND_TRIPS * shared.far_round_trip)
+                WaitReason::Hole(blocks) => {
+                    shared.prefill_time(blocks, stream.length()).max(from_ms(work_ms))
                 }
+                _ => from_ms(work_ms).max(OPENING_ROUND_TRIPS * shared.far_round_trip),
             },
             timeout: shared.typical_timeout(),
         }
