@@ -24,6 +24,25 @@ Broken promises in `shared-cores.toml`, by `relay lab run scenarios/shared-cores
 - **Passive evidence alone** ends the storm, and leaves the client as full as before: sessions go as fast as they are let, so a repair finds no CPU. Shedding standbys and refusing
   newcomers free too little. Hence the brake. It has to open the ring, or the ring runs 32 tokens ahead whatever the client does. It costs pace where it bites: `pace_p99` is 530 to 700 ms in that scenario.
 
+## How hard to brake
+
+The first brake began at 4 ms of lag, rested every session in proportion to its own pace, and stood beside a rule that refused newcomers at about 14 ms. So it refused sessions
+at a lag that the brake was built to hold. And a client with one session has only a few timers to judge by, so where all nodes share their cores it braked on chance:
+as 700 processes the slowest 1% were 30 to 40% slower than the median, where 30e4102's were 10% slower. `shared-cores.toml`, means of seeds 5 to 12:
+
+| begins, halves the pace at, in ms | `pace_p99`, ms | near misses | seeds with a wait over 10 s |
+| --- | --- | --- | --- |
+| 4, 16 | 709 | 36 | 8, 11 |
+| 8, 24 | 555 | 39 | 8, 10 |
+| **8, 24, and a session that is slower than the swarm's rests less** | 534 | 39 | 8, 10, 11 |
+
+All three refuse only at 56 ms. On seeds 1 to 5 the old rule refused too many on three. No brake at all gave 483 ms on two seeds, and a long wait on one. Leaving the ring closed for any rest shorter than
+the trip that it saves gave 487 ms on four, but refusals on two of them.
+
+**The brake is not what breaks seeds 8, 10 and 11.** After a rig is lost, a core that has one or two large clients on it stays saturated for 6 to 10 s. A poll costs 22 messages, so a session that waits costs nearly
+as much as one that runs. Its timers are then over 300 ms late, all of that is excused, and a dead peer is suspected only after 8 to 12 s. Allowing such lateness once instead of twice, and a connected peer three turns of
+the event loop instead of eight, gave 8 and 10 long waits on seeds 8 and 10, against 22 and 6, but of up to 19 s against 12. It was not kept. Untried: polls that ask only the hop at which the step is stuck.
+
 ## What failed, and wrong guesses
 
 - The first version used the failure detector's deadline to say that a holder had had its chance. That deadline allows for the slowest answers, and notices came late. A holder has now missed
