@@ -18,6 +18,10 @@ const MOST_AHEAD: usize = 64;
 /// What a message is charged beside its one activation.
 const HEADER_BYTES: u32 = 106;
 
+/// A connection carries `MATHIS / sqrt(loss)` segments a round trip.
+const MATHIS: f64 = 1.22;
+const SEGMENT_BYTES: f64 = 1448.0;
+
 /// How far out the times of a history may be: by rounding in a simulation, and otherwise by a process that waits
 /// for a core, or a clock that is skewed.
 fn clock_error_ms(run: &Run) -> f64 {
@@ -101,12 +105,17 @@ fn outrun(facts: &Facts, session: &Session, queue_ms: f64) -> Option<(Ms, String
     // A token may wait once for a shared core, and once more behind its client's timer.
     let core_queue = 2.0 * facts.history.run.core_queue_max_ms.unwrap_or(0) as f64;
     let lag = clock_error + core_queue + delivery_lag_ms(facts.scenario, session);
+    let last_hops = chains.iter().filter_map(|chain| chain.last());
+    let lossy_queue =
+        last_hops.map(|last| lossy_queue_ms(facts.scenario, &last.site, &client)).fold(0.0, f64::max);
     let race = Race { facts, client };
 
     // When the pass before could have ended, and when the token before was delivered.
     let (mut passed, mut delivered) = (session.asked_ms as f64, session.asked_ms as f64);
     // The last wait that was long enough for the chain to run ahead of the user: its start, and the token after it.
     let mut backlog: Option<(f64, usize)> = None;
+    // The last shorter one that had a cut or a new route in it, which held the tokens up: its length, and the token after it.
+    let mut hold_up: Option<(f64, usize)> = None;
     let mut named = Vec::new();
     // For each hop, the last token for which it was named, and when that token's pass could have begun.
     let mut last_named: BTreeMap<&Hop, (usize, f64)> = BTreeMap::new();
@@ -119,7 +128,8 @@ fn outrun(facts: &Facts, session: &Session, queue_ms: f64) -> Option<(Ms, String
             Some(earlier) => since.min(session.tokens[earlier].ms as f64),
             None => session.asked_ms as f64,
         };
-        let start = passed.max(since - lag - queue_ms);
+        let held_ms = hold_up.filter(|&(_, first)| index <= first + MOST_AHEAD).map_or(0.0, |(ms, _)| ms);
+        let start = passed.max(since - lag - held_ms - queue_ms - lossy_queue);
         // A token that is under way when the route changes may have passed peers of either.
         let first = session.routes.partition_point(|route| (route.ms as f64) < start).saturating_sub(1);
         let routes = first..session.routes.partition_point(|route| route.ms <= token.ms);
@@ -146,10 +156,24 @@ fn outrun(facts: &Facts, session: &Session, queue_ms: f64) -> Option<(Ms, String
         }
         if token.ms as f64 - delivered > lag {
             backlog = Some((since, index));
+        } else if has_cut_or_new_route(facts, session, delivered as Ms..token.ms) {
+            hold_up = Some((held_ms.max(token.ms as f64 - delivered), index));
         }
         (passed, delivered) = (end, token.ms as f64);
     }
     None
+}
+
+fn has_cut_or_new_route(facts: &Facts, session: &Session, wait: Range<Ms>) -> bool {
+    facts.history.cuts.iter().any(|cut| cut.ms < wait.end && wait.start < cut.until_ms)
+        || session.routes.iter().skip(1).any(|route| wait.contains(&route.ms))
+}
+
+/// How long the outputs that a ring has run ahead by may queue between two regions, at the rate that loss leaves one TCP connection.
+fn lossy_queue_ms(scenario: &Scenario, from: &Site, to: &Site) -> f64 {
+    let Some((from, to)) = from.region.zip(to.region).filter(|(from, to)| from != to) else { return 0.0 };
+    let segments = f64::from(scenario.model.position_bytes + HEADER_BYTES) / SEGMENT_BYTES;
+    MOST_AHEAD as f64 * segments * scenario.network.rtt_ms[from][to] * scenario.network.loss.sqrt() / MATHIS
 }
 
 /// How long a computed token may take to reach its user while nothing fails: a round trip, and the time that the

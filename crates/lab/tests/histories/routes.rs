@@ -102,3 +102,30 @@ fn the_named_chain_of_a_verified_session_may_be_ahead_of_its_witness() {
     story.crashes(5_000, "back").scenario.expect.verified = true;
     assert_caught_within(&story, 5_000 + 64 * 50, 5_400 + 64 * 50);
 }
+
+#[test]
+fn tokens_that_a_short_cut_held_back_may_come_at_once() {
+    let burst = |is_cut: bool| {
+        let mut story = Story::new();
+        story.scenario.model.position_bytes = 64;
+        story.scenario.network.rtt_ms[0][1] = 200.0;
+        story.session(0, &(100..=5_000).step_by(50).chain([5_190; 11]).collect::<Vec<_>>());
+        if is_cut {
+            story.cut(5_010, 5_190, &["front", "back"], &[]);
+        }
+        caught(&story)
+    };
+    assert_eq!([true, false].map(burst), [None, Some(5_190)]);
+}
+
+#[test]
+fn tokens_may_queue_on_a_lossy_path_only_if_the_last_hop_is_in_another_region() {
+    let is_caught = |(loss, last): (f64, &str)| {
+        let mut story = Story::new();
+        story.scenario.network.loss = loss;
+        story.session(0, &(1_000..=6_000).step_by(60).collect::<Vec<_>>());
+        story.with(|session| session.routes.clear()).routed(0, last);
+        caught(story.crashes(5_000, last)).is_some()
+    };
+    assert_eq!([(0.0, "spare"), (0.003, "spare"), (0.003, "back")].map(is_caught), [true, false, true]);
+}
