@@ -127,7 +127,8 @@ fn nothing_is_sent_to_a_peer_that_is_near_or_relayed_or_has_a_thin_link() {
 fn a_probe_takes_a_quarter_of_the_uplink_at_most() {
     let mut bench = Bench::new(1 << 20);
     bench.own.link.up_mbit = 40.0;
-    let sent_bytes = bench.run_for(FIRST_PATH_SURVEY + 1000 * MS).sent_bytes;
+    let dialed_bytes = bench.run_for(FIRST_PATH_SURVEY + 1000 * MS).sent_bytes;
+    let sent_bytes = bench.run_for(1000 * MS).sent_bytes - dialed_bytes;
     assert!((200.0..260.0).contains(&transfer_ms(sent_bytes, 40.0)), "{sent_bytes}");
 }
 
