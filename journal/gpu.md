@@ -32,20 +32,31 @@ So exactness costs nothing in decoding, and a factor of four in prefill.
 | a head that fails | the CPU keeps a copy, and takes over | ending the gateway, and all its sessions |
 | tests | an interpreter of PTX in Rust, which checks every access | the prototype's translation to C++: it needs a compiler at test time, and x86 assembly for its fibres |
 
-## What has not run on a GPU
+## On a real GPU
 
-All of it but the prototype: none was to be had while this was written. So `cpu` is the default, and there are no figures for a whole model.
-The kernels have changed since the prototype, to take any shape, more formats and experts. NVIDIA's assembler (`ptxas` 12.9, for `sm_90`) accepts
-every module, and took 5.0 s of one busy core for all nine, of which a 70B's five took 2.9 s. That is a stand-in for the driver's compiling,
-and no measurement of it. It also shows that the prefill kernel of Q4_K spills 280 bytes of registers, where the prototype's spilt 28.
-
-These three commands are what is owed. If they pass, `auto` should become the default, in `crates/relay/src/device.rs`:
+The back end was written against the emulator alone, and `cpu` was the default until it had run on an H200 (driver 580). It passed at the first try:
 
 ```sh
 RELAY_TEST_GPU=1 cargo test -p relay-gpu
 scripts/check-gpu.py 8b failover sanitizer speed
 scripts/check-gpu.py 70b speed
 ```
+
+- The crate's 12 tests pass there, and they cover every format, the experts and NaNs.
+- The 8B's answer had the CPU's tokens and digest while its peers were killed four times, from GPU to CPU and back. compute-sanitizer found nothing.
+- The whole 70B's answer of 8 tokens had the CPU's digest. Its longer answers were not compared, but the 8B's were, up to a prompt of 2,000.
+- `relay reference` gave the same 40 tokens with `auto` as with `cpu` for all 25 tiny checkpoints in `crates/model/tests/fixtures/families`. The GPU took 16, and named why it left the rest.
+
+The 70B, in one run. The gateway is a second process on the same GPU:
+
+| | target | measured | blocks | the peer's head | the gateway's head |
+| --- | --- | --- | --- | --- | --- |
+| one stream, ms a token | 25 | **28.1, missed** | 26.7 | 0.5 | 2.5, beside the next step |
+| 32 streams, tokens/s | 550 | **508, missed** | 49.4 ms a step | 3.9 ms | 1.8 ms for two rows |
+| a prompt of 2,000, s | 3 | 2.47 | 2.32 | | |
+| compiling, s | 10 | 4.1 | | | |
+
+Not tried: any other GPU or driver, Windows, trained weights, the speed of experts or of other formats, and a real GPU that is lost or full.
 
 ## Wrong guesses
 

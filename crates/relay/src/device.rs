@@ -14,7 +14,7 @@ use crate::output::Output;
 #[derive(Clone, Copy, clap::Args)]
 pub struct DeviceFlag {
     /// Compute on `cpu`, or on an NVIDIA GPU, `cuda` or `cuda:N`; `auto` takes the first GPU if it can. No result depends on it
-    #[arg(long, env = "RELAY_DEVICE", value_name = "DEVICE", default_value_t = Choice::Cpu)]
+    #[arg(long, env = "RELAY_DEVICE", value_name = "DEVICE", default_value_t = Choice::Auto)]
     pub device: Choice,
 }
 

@@ -39,7 +39,6 @@ impl Machine {
             .env("NO_COLOR", "1")
             .env("LD_LIBRARY_PATH", self.dir.path())
             .env("EMULATOR_FAULT", self.dir.path().join("fault"));
-        command.env("RELAY_DEVICE", "auto");
         command
     }
 
