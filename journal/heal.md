@@ -76,6 +76,15 @@ As real processes the audit's `busy-gateway` resumes all its streams within 4.4 
 | five cuts of 2 to 20 s, 2 to 4 s apart | **287** | no measure: waits run into the next cut |
 
 After a cut of under 8 s connections survive, with full buffers and a window of one segment. The world of `tests/simulation/cuts.rs` then took 3.3 to 5.6 s.
+A fresh connection would be quicker, so a shorter `TCP_USER_TIMEOUT` was tried in that world, at 3f8aa6c or just before. The longest wait after a heal, on three to five seeds:
+
+| time-out | a cut of 5 s | cuts of 4, 2 and 9 s |
+| --- | --- | --- |
+| **8 s** | 3.8 to 4.0 s | 4.0 to 4.2 s |
+| 3 s | 1.9 to 2.0 s | 2.8 to 3.4 s |
+| 2 s | 2.1 to 2.4 s | 3.5 to 9.3 s |
+
+3 s is too near that cliff, and would also end the connections of any volunteer whose Wi-Fi drops for a moment. So these cuts still miss the 3 s that the test once asked of them, and it asks 10 s.
 
 **The flapping link fails.** Two thirds of its broken promises are a false `no_holder`, 4.5 s into a later cut, and the long waits follow from the clock that this
 restarts. The guess was that a client learns from the far side, between two cuts, that its whole region is down. Probing such peers anyway changed nothing (296, with the back-off below).
