@@ -237,6 +237,16 @@ pub enum Stall {
     Capacity(Span),
 }
 
+impl Stall {
+    /// The blocks that the session cannot get past until the swarm changes. A repair ends by itself, and has none.
+    pub fn blocks(self) -> Option<Span> {
+        match self {
+            Stall::Repairing => None,
+            Stall::NoHolder(blocks) | Stall::Capacity(blocks) => Some(blocks),
+        }
+    }
+}
+
 /// Why a session ended early.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum GenerateError {

@@ -13,7 +13,7 @@ use futures::StreamExt;
 use futures::stream::BoxStream;
 use relay_model::{Digest, Model};
 use relay_net::{Choice, SteeredEvent, peer_name};
-use relay_protocol::{Floats, NodeId, Request, SessionEvent, Span, Stall};
+use relay_protocol::{Floats, NodeId, Request, SessionEvent, Span};
 use serde_json::{Value, json};
 use tokio_util::sync::CancellationToken;
 
@@ -149,7 +149,7 @@ fn translate(event: SessionEvent) -> Result<Event, ApiError> {
         SessionEvent::Progress { done, total } => json!({"event": "progress", "done": done, "total": total}),
         SessionEvent::Stalled(stall) => {
             let mut notice = json!({"event": "stalled", "reason": stall_reason(stall)});
-            if let Stall::NoHolder(span) | Stall::Capacity(span) = stall {
+            if let Some(span) = stall.blocks() {
                 notice["blocks"] = json!([span.start, span.end]);
             }
             notice

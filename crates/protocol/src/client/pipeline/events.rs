@@ -1,5 +1,5 @@
 //! What happens to a pipeline: messages from its peers, news of their health, and tokens. Each is noted in the part that it concerns.
-//! Anything that takes a decision is left to [`reconcile`](super::reconcile).
+//! A replica that has proved useless is dropped at once. Plans and specs are left to [`reconcile`](super::reconcile).
 
 use std::time::Duration;
 
@@ -9,6 +9,7 @@ use relay_model::NotFinite;
 use super::{Dispute, Pipeline, ring};
 use crate::activation_log::Rejected;
 use crate::client::progress::Progress;
+use crate::client::provenance;
 use crate::client::replica::{Purpose, Replica};
 use crate::client::shared::Shared;
 use crate::limits::{BACKGROUND_RETRY, NOTABLE_DELAY, NOTABLE_PAUSE, RETRY_AFTER, STANDBY_RETRY};
@@ -32,7 +33,8 @@ impl Pipeline {
             Message::Outputs { serial, rows, is_forwarded, spent, .. } => {
                 let is_last = self.on_outputs(now, id.epoch, *serial, rows);
                 if is_last {
-                    (self.ring.is_forwarded, self.spent) = (*is_forwarded, *spent);
+                    self.ring.on_output(*is_forwarded);
+                    self.spent = *spent;
                     self.check_awaited(now, shared, progress);
                 }
             }
@@ -116,7 +118,7 @@ impl Pipeline {
             self.choose_sampler(now, shared, progress);
         }
         // The last hop needs the tokens for its penalties, and has missed this one.
-        if !self.ring.is_forwarded && self.ring.is_closed() && progress.request.sampling.needs_history() {
+        if !self.ring.is_forwarded() && self.ring.is_closed() && progress.request.sampling.needs_history() {
             self.replicas
                 .iter_mut()
                 .filter(|it| it.span.end == self.blocks.end)
@@ -126,10 +128,10 @@ impl Pipeline {
         self.check_awaited(now, shared, progress);
     }
 
-    /// Saves a replica's outputs. True if they are the last block's. Only a peer in the route that the user was shown may
-    /// write to the client's logs.
+    /// Saves a replica's outputs. True if they are the last block's.
     fn on_outputs(&mut self, now: Time, epoch: u32, serial: u32, rows: &Rows) -> bool {
-        let Some(replica) = self.replicas.get_mut(epoch).filter(|it| it.purpose == Purpose::Route) else {
+        let Some(replica) = self.replicas.get_mut(epoch).filter(|it| provenance::may_reach_client(*it))
+        else {
             return false;
         };
         let is_last = replica.span.end == self.blocks.end;
@@ -291,7 +293,9 @@ impl Pipeline {
             rest + 4 * shared.round_trip(&replica.advert),
         );
         self.was_turned_away |= is_awaited && matches!(reason, Refusal::Full(_) | Refusal::Backlogged);
-        self.refusals.full_count += u32::from(is_awaited && matches!(reason, Refusal::Full(_)));
+        if is_awaited && matches!(reason, Refusal::Full(_)) {
+            self.refusals.on_full();
+        }
         if matches!(reason, Refusal::Full(_)) {
             shared.cost_model.observe_refusal(replica.peer(), progress.expected_length());
         }

@@ -4,7 +4,7 @@ use rand::RngExt;
 
 use super::choices::{Choices, Context};
 use super::poll::{self, Report};
-use super::replan::{Decision, Plan, Search, Situation};
+use super::replan::{Decision, Plan, Search, Situation, Stage};
 use super::tracer::Tracer;
 use super::wiring::{self, Instruction, Mode, Wirer};
 use super::{Pipeline, standbys};
@@ -153,7 +153,7 @@ impl Pipeline {
     fn plan(&mut self, now: Time, shared: &mut Shared, progress: &Progress<'_>) {
         let (occasion, is_newcomer) = (self.replanner.take(now), self.is_newcomer(progress));
         if occasion.is_review {
-            self.replanner.review_at = now + REVIEW.mul_f32(shared.rng.random_range(0.7..1.3));
+            self.replanner.review_at(now + REVIEW.mul_f32(shared.rng.random_range(0.7..1.3)));
             if progress.delivered > 0 && !shared.lag.is_busy() {
                 shared.discovery.refresh(now);
             }
@@ -171,9 +171,7 @@ impl Pipeline {
         let is_late = now - progress.waiting_since > ADMISSION_PATIENCE;
         let situation = Situation {
             occasion,
-            is_broken: self.state.is_broken(),
-            is_waiting: self.state.is_repairing() || progress.delivered == 0,
-            is_newcomer,
+            stage: self.stage(progress),
             expected_back,
             token_ms: self.forecast.token_ms,
         };
@@ -252,14 +250,15 @@ impl Pipeline {
         let is_repair = self.state.is_broken() && !is_first;
         self.replicas.switch(length, self.outputs.end().max(length - 1), is_repair);
         self.state.on_switch(now, is_repair);
-        (self.is_rerouted, self.shortage, self.refusals.full_count) = (true, None, 0);
+        (self.is_rerouted, self.shortage) = (true, None);
+        self.refusals.on_chain();
         self.tracer = Tracer::new(length);
         self.choose_sampler(now, shared, progress);
         self.ring.distrust_until(length + progress.window);
         self.standbys.plan_now(now);
         let due_ms = self.forecast.token_ms + if is_first { self.forecast.catch_up_ms } else { 0.0 };
         self.poller.rest(now, from_ms(due_ms));
-        self.replanner.review_at = now + REVIEW.mul_f32(shared.rng.random_range(0.3..1.0));
+        self.replanner.review_at(now + REVIEW.mul_f32(shared.rng.random_range(0.3..1.0)));
         let choices = Choices::new(now, shared, progress, self.context());
         if let Some(route) = choices.path_of(&self.replicas.route) {
             let (token_ms, idle_ms) =
@@ -375,6 +374,15 @@ impl Pipeline {
             }
         }
         wake
+    }
+
+    fn stage(&self, progress: &Progress<'_>) -> Stage {
+        match () {
+            () if self.is_newcomer(progress) => Stage::Newcomer,
+            () if self.state.is_broken() => Stage::Broken,
+            () if self.state.is_repairing() || progress.delivered == 0 => Stage::CatchingUp,
+            () => Stage::Running,
+        }
     }
 
     /// Whether the session has never had a chain.

@@ -13,7 +13,7 @@ const MOST_REFUSALS: usize = 256;
 pub(super) struct Refusals {
     entries: Vec<Entry>,
     /// How often a peer has been full since the session last had a chain.
-    pub full_count: u32,
+    full_count: u32,
 }
 
 struct Entry {
@@ -35,6 +35,19 @@ impl Refusals {
         self.entries.retain(|entry| entry.until > now);
         self.entries.drain(..self.entries.len().saturating_sub(MOST_REFUSALS - 1));
         self.entries.push(Entry { peer, blocks, reason, rest, until: now + rest });
+    }
+
+    pub fn full_count(&self) -> u32 {
+        self.full_count
+    }
+
+    /// Notes that a peer was full when the session was waiting for it.
+    pub fn on_full(&mut self) {
+        self.full_count += 1;
+    }
+
+    pub fn on_chain(&mut self) {
+        self.full_count = 0;
     }
 
     /// Forgets the refusals of replicas that the session was not waiting for, which have the longest rest.

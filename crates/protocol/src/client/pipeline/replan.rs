@@ -23,7 +23,7 @@ pub(super) struct Replanner {
     /// After something has gone wrong or changed.
     due: Option<Time>,
     /// To look for a better chain and better standbys although nothing has.
-    pub review_at: Time,
+    review_at: Time,
     /// A replica has turned out to be much slower or faster, or further behind, than the last plan assumed.
     has_news: bool,
     /// When a plan last found no holder for some blocks.
@@ -41,15 +41,32 @@ pub(super) struct Occasion {
 #[derive(Clone, Copy, Default)]
 pub(super) struct Situation {
     pub occasion: Occasion,
-    pub is_broken: bool,
-    /// The session waits for its first token, or for a repair.
-    pub is_waiting: bool,
-    /// It has never had a route.
-    pub is_newcomer: bool,
+    pub stage: Stage,
     /// Until when replicas may yet come back from beyond a cut.
     pub expected_back: Option<Time>,
     /// What a token was last predicted to take.
     pub token_ms: f32,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(super) enum Stage {
+    /// It has never had a route.
+    Newcomer,
+    Broken,
+    /// Its route is whole, and has yet to yield the first token, or the first since a repair.
+    CatchingUp,
+    #[default]
+    Running,
+}
+
+impl Stage {
+    fn has_route(self) -> bool {
+        matches!(self, Stage::CatchingUp | Stage::Running)
+    }
+
+    fn is_waiting(self) -> bool {
+        self != Stage::Running
+    }
 }
 
 pub(super) enum Decision {
@@ -94,6 +111,10 @@ impl Replanner {
         self.due = Some(self.due.map_or(time, |at| at.min(time)));
     }
 
+    pub fn review_at(&mut self, time: Time) {
+        self.review_at = time;
+    }
+
     pub fn on_news(&mut self) {
         self.has_news = true;
     }
@@ -132,7 +153,7 @@ impl Search<'_> {
     pub fn decide(&self) -> Decision {
         let Search { now, shared, progress, context, situation } = *self;
         let mut choices = Choices::new(now, shared, progress, context);
-        let route = choices.path_of(&context.replicas.route).filter(|_| !situation.is_broken);
+        let route = choices.path_of(&context.replicas.route).filter(|_| situation.stage.has_route());
         let target = choices.path_of(&context.replicas.target);
         let route_ms = route.as_ref().map_or(f32::INFINITY, |route| choices.planner().token_ms(route));
         let signs = self.signs(route_ms, route.as_ref().is_none_or(|route| choices.is_troubled(route)));
@@ -140,7 +161,8 @@ impl Search<'_> {
             return Decision::Keep(situation.token_ms.min(route_ms));
         };
         if situation.expected_back.is_none() {
-            let role = if is_urgent && !situation.is_newcomer { Role::Active } else { Role::Standby };
+            let role =
+                if is_urgent && situation.stage != Stage::Newcomer { Role::Active } else { Role::Standby };
             choices.add_holders(context.blocks, role, is_urgent);
         }
         let (planner, current) = (choices.planner(), target.as_ref().or(route.as_ref()));
@@ -149,7 +171,7 @@ impl Search<'_> {
             true => planner.chain(Urgency::Failover, current),
             false => route.clone(),
         };
-        if !situation.is_waiting && best == route {
+        if !situation.stage.is_waiting() && best == route {
             // A failover looked only a few tokens ahead, so it is the stand-in that has to be clearly better.
             let home = choices.path_of(&context.replicas.home);
             best = planner.chain(Urgency::Migration, target.as_ref().or(home.as_ref()).or(current));
@@ -178,7 +200,11 @@ impl Search<'_> {
             );
             Change { class, catch_up_ms, prefill_ms: catch_up_ms + planner.idle_token_ms(&best) }
         });
-        Decision::Aim(Plan { hops, token_ms: if situation.is_broken { best_ms } else { route_ms }, change })
+        Decision::Aim(Plan {
+            hops,
+            token_ms: if situation.stage.has_route() { route_ms } else { best_ms },
+            change,
+        })
     }
 
     fn signs(&self, route_ms: f32, is_troubled: bool) -> Signs {
@@ -187,7 +213,7 @@ impl Search<'_> {
         Signs {
             route_ms,
             is_troubled,
-            may_migrate: !self.situation.is_waiting && !is_late && shared.config.strategy.migration,
+            may_migrate: !self.situation.stage.is_waiting() && !is_late && shared.config.strategy.migration,
             has_returned: replicas
                 .iter()
                 .any(|it| it.purpose == Purpose::Idle && it.is_granted() && it.exchange.is_due()),
@@ -201,8 +227,8 @@ impl Search<'_> {
         let is_doubtful =
             || best.is_some_and(|path| choices.doubts_room(path)) && refusals.are_full(self.now, blocks);
         self.progress.may_be_refused
-            && self.situation.is_newcomer
-            && refusals.full_count >= if is_doubtful() { FEW_FULL_REFUSALS } else { MOST_FULL_REFUSALS }
+            && self.situation.stage == Stage::Newcomer
+            && refusals.full_count() >= if is_doubtful() { FEW_FULL_REFUSALS } else { MOST_FULL_REFUSALS }
     }
 
     fn lack(&self, choices: &Choices<'_>, is_hopeless: bool) -> Decision {
@@ -235,14 +261,14 @@ fn urgency(situation: Situation, signs: Signs) -> Option<bool> {
     let has_news = situation.occasion.has_news || signs.has_returned;
     let is_migration_due =
         signs.may_migrate && (situation.occasion.is_review || has_news || signs.has_target);
-    (is_degraded || is_migration_due || situation.is_waiting && has_news)
-        .then_some(is_degraded || situation.is_waiting)
+    (is_degraded || is_migration_due || situation.stage.is_waiting() && has_news)
+        .then_some(is_degraded || situation.stage.is_waiting())
 }
 
 /// A new chain is a repair if the session waits for it, and like a prefill if the session only loses much until then.
 fn class(situation: Situation, signs: Signs, best_ms: f32) -> Class {
     match () {
-        () if situation.is_waiting || signs.is_troubled => Class::Repair,
+        () if situation.stage.is_waiting() || signs.is_troubled => Class::Repair,
         () if DEGRADED * best_ms < signs.route_ms => Class::Prefill,
         () => Class::Background,
     }
@@ -300,9 +326,9 @@ mod tests {
         fn is_full_after(&mut self, refusers: impl IntoIterator<Item = u8>) -> bool {
             for name in refusers {
                 self.pipeline.refusals.add(Time::ZERO, id(name), ALL, Refusal::Full(ALL), RETRY_AFTER);
-                self.pipeline.refusals.full_count += 1;
+                self.pipeline.refusals.on_full();
             }
-            let newcomer = Situation { is_waiting: true, is_newcomer: true, ..Situation::default() };
+            let newcomer = Situation { stage: Stage::Newcomer, ..Situation::default() };
             let decision =
                 self.decide(&Progress { delivered: 0, may_be_refused: true, ..progress() }, newcomer);
             matches!(decision, Decision::Lack(_, Some(Shortage { is_full: true, .. })))

@@ -13,7 +13,7 @@ pub(super) const TOKENS_PER_CHOICE: u32 = 8;
 pub(super) struct Ring {
     state: State,
     /// Whether the last hop has sent the newest token to the first.
-    pub is_forwarded: bool,
+    is_forwarded: bool,
     /// The client sends tokens at once until the session is this long, since a ring that has just changed may drop some.
     eager_until: u32,
 }
@@ -41,6 +41,15 @@ impl Ring {
 
     pub fn is_closed(&self) -> bool {
         self.state == State::Closed
+    }
+
+    pub fn is_forwarded(&self) -> bool {
+        self.is_forwarded
+    }
+
+    /// Takes what the last hop's newest output says of the token that follows it.
+    pub fn on_output(&mut self, is_forwarded: bool) {
+        self.is_forwarded = is_forwarded;
     }
 
     /// Opens it for good. False if it was already.

@@ -13,7 +13,7 @@ use self::delay::{Advance, Delays};
 pub(super) use self::exchange::Wiring;
 use self::exchange::{Exchange, Reply, Sent};
 use self::feeder::Feeder;
-use super::provenance::Provenance;
+use super::provenance::{Link, Place, Provenance};
 use super::shared::Shared;
 use crate::activation_log::ActivationLog;
 use crate::feed::{BACKGROUND_ROWS, DECODE_ROWS};
@@ -68,6 +68,26 @@ pub(super) enum Purpose {
     Standby,
     /// Nothing needs it now. It is kept only while its KV cache may yet shorten a pause.
     Idle,
+}
+
+impl Link for Replica {
+    fn place(&self) -> Place {
+        Place {
+            epoch: self.id.epoch,
+            span: self.span,
+            is_in_route: self.purpose == Purpose::Route,
+            source: self.source(),
+            is_leaving_source: self.exchange.is_leaving_source(),
+        }
+    }
+
+    fn provenance(&self) -> Provenance {
+        self.provenance
+    }
+
+    fn provenance_mut(&mut self) -> &mut Provenance {
+        &mut self.provenance
+    }
 }
 
 /// For the decision log.

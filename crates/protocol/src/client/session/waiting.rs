@@ -37,7 +37,7 @@ impl Session {
                 self.tell(now, shared, SessionEvent::Stalled(stall));
             }
         }
-        if let Some(Stall::NoHolder(span) | Stall::Capacity(span)) = self.notices.stall()
+        if let Some(span) = self.notices.stall().and_then(Stall::blocks)
             && waited >= self.stream.request.stall_timeout
         {
             let error = if matches!(reason, WaitReason::Hole(_)) {

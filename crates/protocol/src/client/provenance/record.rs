@@ -1,22 +1,11 @@
-//! Invariant 4: only peers in a route that the user has been shown can influence a token.
-//!
-//! A standby may read another standby, which the user has never seen. That *feeder* could send it outputs for tokens yet to come,
-//! which no later hash would catch in time. So a replica that has been fed that way may join a route only together with its
-//! feeder. If it has to do without it, it is an *orphan*, and is cut back to the rows that it had before.
-//!
-//! A spec may be held up for any time, so a replica that has been told to leave its source is *adrift* until it answers: it may still
-//! be reading any replica upstream. If one of those is then given a feeder, nobody can tell whose rows it has, and it is an orphan for good.
-//! A hop of the route is spared that, as nothing upstream is given a feeder while it is adrift.
+//! What is known of where one replica's rows have come from.
 
 /// Where one replica's rows have come from, and whether the user has seen it. Replicas are named by their epochs.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub(super) struct Provenance {
+pub(in crate::client) struct Provenance {
     shown: Shown,
-    /// A replica that has fed it and was not in a route at the time.
-    feeder: Option<u32>,
-    /// Such a replica may have fed it while it was adrift.
-    is_disowned: bool,
-    /// The inputs that it is known to have had before any came from such a replica.
+    origin: Origin,
+    /// The inputs that it is known to have had while it was clean.
     trusted_rows: u32,
 }
 
@@ -27,9 +16,17 @@ enum Shown {
     From(u32),
 }
 
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Origin {
+    Clean,
+    /// This replica has fed it, and was not in a route at the time.
+    Tied(u32),
+    /// Such a replica may have fed it while it was adrift.
+    Disowned,
+}
+
 impl Provenance {
-    pub const NEW: Provenance =
-        Provenance { shown: Shown::Never, feeder: None, is_disowned: false, trusted_rows: 0 };
+    pub const NEW: Provenance = Provenance { shown: Shown::Never, origin: Origin::Clean, trusted_rows: 0 };
 
     pub fn was_shown(&self) -> bool {
         self.shown != Shown::Never
@@ -37,11 +34,11 @@ impl Provenance {
 
     /// Whether all that it holds came from peers that the user has seen. Only then may a later session start from it.
     pub fn is_clean(&self) -> bool {
-        self.feeder.is_none() && !self.is_disowned
+        self.origin == Origin::Clean
     }
 
     /// Whether a replica may read it without being tied to it.
-    pub fn is_trusted(&self) -> bool {
+    pub(super) fn is_trusted(&self) -> bool {
         self.was_shown() && self.is_clean()
     }
 
@@ -56,25 +53,30 @@ impl Provenance {
 
     /// Whether it must be cut back, now that it is to read `source`. One that nothing needs may wait, while its feeder `exists`.
     pub fn is_orphan(&self, source: Option<u32>, is_idle: bool, exists: impl Fn(u32) -> bool) -> bool {
-        self.is_disowned
-            || self.feeder.is_some_and(|feeder| !(is_idle && exists(feeder)) && source != Some(feeder))
+        match self.origin {
+            Origin::Clean => false,
+            Origin::Tied(feeder) => !(is_idle && exists(feeder)) && source != Some(feeder),
+            Origin::Disowned => true,
+        }
     }
 
     /// It has been told to read a new source. That never frees it of a feeder whose rows it has.
-    pub fn on_rewired(&mut self, source: u32, of_source: Provenance) {
-        self.feeder = self.feeder.or((!of_source.is_trusted()).then_some(source));
+    pub(super) fn on_rewired(&mut self, source: u32, of_source: Provenance) {
+        if self.is_clean() && !of_source.is_trusted() {
+            self.origin = Origin::Tied(source);
+        }
     }
 
     /// It is adrift, and something upstream has been given a feeder.
-    pub fn disown(&mut self) {
-        self.is_disowned = true;
+    pub(super) fn disown(&mut self) {
+        self.origin = Origin::Disowned;
     }
 
     /// Ties it to a source that, though the user has seen it, passes on the rows of one that they have not. True if that is new.
-    pub fn follow(&mut self, source: u32, of_source: Provenance) -> bool {
+    pub(super) fn follow(&mut self, source: u32, of_source: Provenance) -> bool {
         let is_new = self.is_clean() && !of_source.is_clean();
         if is_new {
-            self.feeder = Some(source);
+            self.origin = Origin::Tied(source);
         }
         is_new
     }
@@ -92,12 +94,14 @@ impl Provenance {
     }
 
     /// The user is shown a new route.
-    pub fn on_route(&mut self, is_in_route: impl Fn(u32) -> bool) {
-        self.feeder.take_if(|&mut feeder| is_in_route(feeder));
+    pub(super) fn on_route(&mut self, is_in_route: impl Fn(u32) -> bool) {
+        if matches!(self.origin, Origin::Tied(feeder) if is_in_route(feeder)) {
+            self.origin = Origin::Clean;
+        }
     }
 
     /// It joins that route, and computes every token from `position` on.
-    pub fn join(&mut self, position: u32) {
+    pub(super) fn join(&mut self, position: u32) {
         self.shown = Shown::From(position);
     }
 
@@ -109,12 +113,14 @@ impl Provenance {
 
     /// That of a child with only its trusted rows.
     pub fn cut_back(self) -> Provenance {
-        Provenance { feeder: None, is_disowned: false, ..self.of_child() }
+        Provenance { origin: Origin::Clean, ..self.of_child() }
     }
 
     /// Follows a feeder that has been replaced by its `child`.
     pub fn rename_feeder(&mut self, child: impl Fn(u32) -> Option<u32>) {
-        self.feeder = self.feeder.map(|feeder| child(feeder).unwrap_or(feeder));
+        if let Origin::Tied(feeder) = &mut self.origin {
+            *feeder = child(*feeder).unwrap_or(*feeder);
+        }
     }
 }
 
