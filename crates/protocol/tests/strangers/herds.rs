@@ -75,3 +75,26 @@ fn a_chain_that_passes_a_peer_twice_is_not_refused_for_its_own_queue() {
     });
     assert_eq!(is_granted, [false, true]);
 }
+
+#[test]
+fn a_replay_that_is_still_arriving_counts_in_the_quote_for_the_next() {
+    let back = Span::new(4, 8);
+    let mut bench = Bench::holding(PEER, back);
+    let [first, second] = [(); 2].map(|()| {
+        let spec = bench.spec(ROWS, REPAIR);
+        ReplicaSpec { open: spec.open.map(|open| Open { span: back, ..open }), ..spec }
+    });
+    bench.give(node(1), &first).unwrap();
+    assert!(
+        bench.give(node(2), &second).unwrap().queue_ms < 300,
+        "rows that are only promised may never come"
+    );
+    let values = vec![0.0; MODEL.info().width];
+    let hash = chain(chain(MODEL.info().id, back.start.into(), &[]), 1, &values);
+    bench.say(
+        node(1),
+        inputs(first.id, Rows { start: 0, prefixes: vec![1].into(), values: values.into(), hash }),
+    );
+    let queue_ms = bench.give(node(2), &second).unwrap().queue_ms;
+    assert!(queue_ms > 800, "{queue_ms}");
+}

@@ -332,19 +332,8 @@ mod tests {
         let has_news = [100, 2000].map(|queue_ms| {
             let mut rig = Rig::new([holder(1, ALL)], &[1]);
             rig.advance(Time::ZERO);
-            let status = Status {
-                id: rig.replica(1).id,
-                serial: 1,
-                received: 0,
-                computed: 0,
-                copied: 0,
-                queue_ms,
-                source_silent_ms: 0,
-                has_mismatch: false,
-                load: Load::default(),
-            };
-            rig.pipeline.on_status(at(20), &mut rig.shared, &progress(), &status);
-            rig.pipeline.replanner.take(at(20)).has_news
+            rig.quote(1, queue_ms);
+            rig.pipeline.replanner.take(Time::ZERO).has_news
         });
         assert_eq!(has_news, [false, true]);
     }

@@ -434,4 +434,30 @@ mod tests {
         });
         assert_eq!([slow, slowest].map(|deadline| to_ms(deadline - fast).round()), [500.0, 1000.0]);
     }
+
+    #[test]
+    fn a_warm_chain_replaces_a_repair_that_has_yielded_no_token_before_it_is_in_step() {
+        let is_ready = [false, true].map(|is_recovering| {
+            let mut rig = Rig::new([holder(1, ALL), holder(2, ALL)], &[1]);
+            rig.pipeline.state.on_switch(Time::ZERO, is_recovering);
+            rig.aim_at(&[2]);
+            rig.replica(2).on_token(LENGTH);
+            rig.pipeline.is_target_ready(&rig.shared, LENGTH)
+        });
+        assert_eq!(is_ready, [false, true]);
+    }
+
+    #[test]
+    fn a_repair_that_stands_in_a_long_queue_looks_for_another_chain_at_each_poll() {
+        let has_news = [1000, 3000].map(|queue_ms| {
+            let mut rig = Rig::new([holder(1, ALL)], &[1]);
+            rig.advance(Time::ZERO);
+            rig.quote(1, queue_ms);
+            rig.pipeline.state.on_switch(Time::ZERO, true);
+            rig.pipeline.replanner.take(Time::ZERO);
+            rig.pipeline.poll(at(3000), &mut rig.shared, &progress());
+            rig.pipeline.replanner.take(at(3000)).has_news
+        });
+        assert_eq!(has_news, [false, true]);
+    }
 }

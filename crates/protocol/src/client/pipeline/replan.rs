@@ -360,4 +360,14 @@ mod tests {
         });
         assert_eq!(chosen, [Some(id(2)), Some(id(1))]);
     }
+
+    #[test]
+    fn a_newcomer_gives_up_after_a_few_refusals_if_the_other_holders_adverts_say_the_same() {
+        let is_full = [(3, 0), (4, 0), (4, u32::MAX)].map(|(refusers, room)| {
+            let mut adverts: Vec<_> = (1..=9).map(|name| holder(name, ALL)).collect();
+            adverts.iter_mut().for_each(|it| it.load.free_positions = room.min(it.cache_positions));
+            Rig::new(adverts, &[]).is_full_after(1..=refusers)
+        });
+        assert_eq!(is_full, [false, true, false]);
+    }
 }

@@ -157,4 +157,13 @@ mod tests {
         });
         assert_eq!(copied, [vec![BACK.start], vec![]]);
     }
+
+    #[test]
+    fn a_log_is_kept_while_a_standby_covers_its_hop() {
+        let mut rig = Rig::new([holder(1, FRONT), holder(2, BACK), holder(3, BACK)], &[1, 2]);
+        assert_eq!(rig.copied(), [BACK.start]);
+        rig.cover(&[3]);
+        rig.replica(3).on_token(LENGTH);
+        assert!(rig.copied().is_empty() && rig.pipeline.saved.get(BACK.start).is_some());
+    }
 }

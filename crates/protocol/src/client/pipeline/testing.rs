@@ -24,10 +24,16 @@ impl Rig {
         rig
     }
 
+    /// Makes new replicas on these peers the target.
+    pub fn aim_at(&mut self, target: &[u8]) {
+        let chain = self.chain(target);
+        self.pipeline.replicas.aim_at(&mut self.shared, SESSION, chain);
+    }
+
     /// Makes new replicas on these peers the route, and has them be in step.
     pub fn move_to(&mut self, route: &[u8], is_repair: bool) {
-        let (chain, replicas) = (self.chain(route), &mut self.pipeline.replicas);
-        replicas.aim_at(&mut self.shared, SESSION, chain);
+        self.aim_at(route);
+        let replicas = &mut self.pipeline.replicas;
         replicas.switch(LENGTH, LENGTH - 1, is_repair);
         replicas.iter_mut().for_each(|replica| replica.on_token(LENGTH));
     }
@@ -48,6 +54,23 @@ impl Rig {
 
     pub fn advance(&mut self, now: Time) {
         self.pipeline.advance(now, &mut self.shared, &progress());
+    }
+
+    /// Has a peer answer its first spec with a queue.
+    pub fn quote(&mut self, name: u8, queue_ms: u32) {
+        let status = Status {
+            id: self.replica(name).id,
+            serial: 1,
+            received: 0,
+            computed: 0,
+            copied: 0,
+            queue_ms,
+            source_silent_ms: 0,
+            has_mismatch: false,
+            load: Load::default(),
+        };
+        let message = Message::Status(Box::new(status));
+        self.pipeline.on_message(Time::ZERO, &mut self.shared, &progress(), id(name), &message);
     }
 
     fn chain(&self, names: &[u8]) -> Vec<Chosen> {
