@@ -72,10 +72,6 @@ impl Pipeline {
     }
 
     pub fn on_membership_changed(&mut self, now: Time, shared: &Shared) {
-        // A replay that is under way may be overtaken on a peer that has just appeared.
-        if self.state.is_repairing() {
-            self.replanner.on_news();
-        }
         let mut is_affected = self.state.is_repairing() || self.shortage.is_some();
         for replica in self.replicas.iter_mut() {
             if let Some(advert) = shared.discovery.membership().advert(replica.peer()) {
