@@ -76,7 +76,10 @@ pub(super) fn roll_call(gaps: &[Span], holders: &[Holder], in_a_hurry: bool) -> 
     let lacking = |it: Tally| (1 + usize::from(it.missed > 0)).saturating_sub(it.awaited);
     let mut wanted: Vec<usize> = tallies.iter().map(|tally| tally.map_or(0, lacking)).collect();
     let hope = |tally: &Tally| tally.likely + tally.awaited;
-    let is_doubtful = |tally: &Tally| hope(tally) == 0 || in_a_hurry && tally.missed > 0;
+    // Among many holders one miss is the everyday loss that the session is repairing, and its whole herd would ask them all.
+    let is_doubtful = |tally: &Tally| {
+        hope(tally) == 0 || in_a_hurry && tally.missed > usize::from(hope(tally) >= ENOUGH_MISSED)
+    };
     let doubted = tallies
         .iter()
         .zip(&mut wanted)
@@ -163,6 +166,13 @@ mod tests {
         let (front, back) = ([Likely, Likely, Likely, Likely, Missed], [Likely, Likely, Likely, Missed]);
         assert_eq!(call(&front, &back, false).ask, [0, 5, 1, 6]);
         assert_eq!(call(&front, &back, true).ask, [0, 5, 1, 6, 7, 8]);
+    }
+
+    #[test]
+    fn one_miss_among_many_holders_brings_no_search_even_in_a_hurry() {
+        let among_many = |missed: &[Answer]| call(&[Awaited], &[&[Likely; 8], missed].concat(), true);
+        assert_eq!(among_many(&[Missed]), RollCall { ask: vec![1, 2], ..RollCall::default() });
+        assert_eq!(among_many(&[Missed, Missed]).doubtful, [BACK]);
     }
 
     #[test]
