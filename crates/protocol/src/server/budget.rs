@@ -24,7 +24,7 @@ pub(super) struct Conditions {
     /// The sessions that are decoding, and the steps that they bring.
     pub sessions: u16,
     pub steps_per_ms: f32,
-    /// The positions that standbys may add to the KV cache: none while the peer waits for a core.
+    /// The positions that standbys may add to the KV cache: none while the peer sheds optional work.
     pub standby_room: u32,
 }
 

@@ -64,7 +64,7 @@ impl Server {
             sessions: self.steady.decoding_sessions,
             steps_per_ms: self.steady.decoding_steps_per_ms,
             // The reserve is for the sessions of holders that may be lost, and so for their standbys too.
-            standby_room: if self.lag.is_contended() {
+            standby_room: if self.lag.is_busy() {
                 0
             } else {
                 self.table.store().unused(self.span).saturating_sub(self.admission.least_reserve() as u32)

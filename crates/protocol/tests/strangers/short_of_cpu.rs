@@ -268,7 +268,7 @@ fn a_late_peer_keeps_a_standbys_inputs_and_computes_them_once_it_has_time() {
     bench.wait(5.0);
     let standby = bench.open(node(2), 1000, STANDBY, 0).unwrap();
     for _ in 0..30 {
-        bench.now = bench.peer.poll_timeout().unwrap() + Duration::from_millis(2);
+        bench.now = bench.peer.poll_timeout().unwrap() + Duration::from_millis(15);
         bench.feed(Input::Timeout);
     }
     bench.say(node(2), prompt(standby.id, 500));
@@ -276,6 +276,21 @@ fn a_late_peer_keeps_a_standbys_inputs_and_computes_them_once_it_has_time() {
     let repair = bench.open(node(3), 1000, REPAIR, 500).unwrap();
     assert_eq!(bench.give(node(3), &repair).unwrap().computed, 500);
     bench.wait(10.0);
+    assert_eq!(bench.give(node(2), &standby).unwrap().computed, 500);
+}
+
+/// Late clients ask only for the standbys that a promise depends on.
+#[test]
+fn a_peer_that_is_only_a_little_late_keeps_its_standbys_warm() {
+    let mut bench = Bench::new();
+    let standby = bench.open(node(2), 1000, STANDBY, 0).unwrap();
+    for nth in 0..60 {
+        bench.now = bench.peer.poll_timeout().unwrap() + Duration::from_millis(2);
+        bench.feed(Input::Timeout);
+        if nth == 30 {
+            bench.say(node(2), prompt(standby.id, 500));
+        }
+    }
     assert_eq!(bench.give(node(2), &standby).unwrap().computed, 500);
 }
 
