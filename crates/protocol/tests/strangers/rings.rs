@@ -85,3 +85,19 @@ fn a_ring_stops_once_its_rows_cannot_reach_its_client() {
     }
     assert!((2..=4).contains(&computed), "{computed}");
 }
+
+#[test]
+fn a_ring_that_has_run_a_window_ahead_of_a_vanished_client_is_no_longer_counted_as_load() {
+    let (mut bench, last_hop) = (Bench::new(), node(2));
+    let mut spec = bench.spec(100, NEWCOMER);
+    let id = ReplicaId { epoch: 2, ..spec.id };
+    spec.source =
+        Some(Source { id, contact: contact(last_hop), capability: 0, from: 0, warn_after_ms: None });
+    spec.demand.length = 1;
+    let spec = bench.start(CLIENT, spec, 1).unwrap();
+    bench.say(last_hop, inputs(spec.id, tokens(1, 1..34)));
+    let status = bench.give(CLIENT, &spec).unwrap();
+    assert_eq!((status.received, status.computed, status.load.sessions), (34, 33, 1));
+    bench.wait(10.0);
+    assert_eq!(bench.peer.advert().load.sessions, 0);
+}

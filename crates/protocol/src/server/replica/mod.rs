@@ -255,6 +255,12 @@ impl Replica {
         self.inputs.end().min(allowed).saturating_sub(self.begun)
     }
 
+    /// Whether the next move is not this peer's. A ring that is a window ahead has an input, but waits for its client.
+    pub fn is_idle(&self) -> bool {
+        self.inputs.end() == self.computed
+            || !self.is_on_probation && self.begun == self.computed && self.backlog() == 0
+    }
+
     /// When its next decode step may come, at the earliest. One that is a whole token late has stalled.
     pub fn next_step(&self, now: Time) -> Option<Time> {
         let pace = from_ms(self.spec.demand.pace_ms);
