@@ -131,3 +131,27 @@ fn one_that_starves_when_it_can_no_longer_be_refused_asks_as_a_repair() {
     }
     assert!(swarm.now - restarted < 10 * SECOND);
 }
+
+#[test]
+fn one_whose_user_would_sit_out_a_long_queue_does_not_wait_as_long_for_a_holder_that_is_away() {
+    let mut swarm = Swarm::new(vec![Bench::new(), Bench::of(BACK)]);
+    swarm.gossip([swarm.peers[1].peer.advert().clone()]);
+    let asked = swarm.now;
+    swarm.client.ask(asked, request(100, 4).waiting_up_to(600 * SECOND));
+    loop {
+        match swarm.next() {
+            Seen::Message(it) if it.to == BACK => swarm.client.handle(swarm.now, Input::Lost(BACK)),
+            Seen::Message(envelope) => match envelope.opening() {
+                Some(spec) => {
+                    let load = swarm.peers[0].peer.advert().load;
+                    let message = Message::Refused { id: spec.id, reason: Refusal::Full(BLOCKS), load };
+                    swarm.deliver(Envelope { from: PEER, to: CLIENT, message });
+                }
+                None => swarm.deliver(envelope),
+            },
+            Seen::Event(SessionEvent::Failed(GenerateError::Busy { .. })) => break,
+            _ => {}
+        }
+    }
+    assert!((10 * SECOND..17 * SECOND).contains(&(swarm.now - asked)), "{:?}", swarm.now - asked);
+}

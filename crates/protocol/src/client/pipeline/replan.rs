@@ -6,7 +6,7 @@ use crate::client::planner::Urgency;
 use crate::client::progress::Progress;
 use crate::client::replica::Purpose;
 use crate::client::shared::Shared;
-use crate::limits::{HOLDER_SEARCH_PERIOD, NOTABLE_PAUSE, SEARCH_PERIOD};
+use crate::limits::{ADMISSION_PATIENCE, HOLDER_SEARCH_PERIOD, NOTABLE_PAUSE, SEARCH_PERIOD};
 use crate::routing::Path;
 use crate::time::to_ms;
 use crate::{Class, Role, Span, Time};
@@ -237,7 +237,10 @@ impl Search<'_> {
             choices.first_lack(all).or(replicas.gaps(self.shared, all).first().copied()).unwrap_or(all);
         let is_short =
             is_hopeless || refusals.lack_capacity(self.now, blocks) || choices.has_unusable_holder(blocks);
-        let is_full = is_hopeless || refusals.are_full(self.now, blocks) && !choices.may_regain_room(blocks);
+        // A user's patience is for a queue, which moves. A holder that is away may never return.
+        let has_hope =
+            self.now - self.progress.waiting_since < ADMISSION_PATIENCE && choices.may_regain_room(blocks);
+        let is_full = is_hopeless || refusals.are_full(self.now, blocks) && !has_hope;
         Decision::Lack(blocks, is_short.then_some(Shortage { blocks, is_full }))
     }
 }
