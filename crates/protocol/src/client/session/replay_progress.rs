@@ -13,6 +13,8 @@ const PREDICTION_WEIGHT: f32 = 0.15;
 pub(super) struct ReplayProgress {
     /// When the replay was first seen, and how far it had come.
     begun: Option<(Time, u32)>,
+    /// How far it has come now, and since when.
+    reached: (Time, u32),
     told: Option<Time>,
 }
 
@@ -22,17 +24,21 @@ impl ReplayProgress {
         self.begun = None;
     }
     /// The event that is due, if any, now that `done` of `total` positions have been replayed. The estimate starts from the
-    /// `predicted` time, and moves towards the speed that the replay shows.
+    /// `predicted` time, and moves towards the speed that the replay shows. A standstill is a queue or a lost peer, which is
+    /// expected to last as long again, but not to recur for every row.
     pub fn report(&mut self, now: Time, done: u32, total: u32, predicted: Duration) -> Option<SessionEvent> {
+        self.begun.take_if(|(_, first)| done < *first);
+        if self.begun.is_none() || done != self.reached.1 {
+            self.reached = (now, done);
+        }
+        let ((since, first), (moved, _)) = (*self.begun.get_or_insert((now, done)), self.reached);
         if self.told.is_some_and(|at| now - at < NOTICE_AFTER) {
             return None;
         }
         self.told = Some(now);
-        self.begun.take_if(|(_, first)| done < *first);
-        let (since, first) = *self.begun.get_or_insert((now, done));
-        let took = now - since + predicted.mul_f32(PREDICTION_WEIGHT);
+        let took = moved - since + predicted.mul_f32(PREDICTION_WEIGHT);
         let rows = (done - first) as f32 + PREDICTION_WEIGHT * (total - first) as f32;
-        let left = took.mul_f32((total - done) as f32 / rows);
+        let left = took.mul_f32((total - done) as f32 / rows) + (now - moved);
         Some(SessionEvent::Replaying { done, total, left })
     }
 }
@@ -54,5 +60,15 @@ mod tests {
         };
         let told = [(0, 100), (1, 100), (45, 550), (50, 0)].map(|(at, done)| left_s(at, done));
         assert_eq!(told, [Some(7), None, Some(35), Some(7)]);
+    }
+
+    #[test]
+    fn a_wait_in_which_nothing_is_replayed_counts_once_and_not_for_every_row() {
+        let (mut progress, seconds) = (ReplayProgress::default(), Duration::from_secs);
+        let left = [0, 2, 6].map(|at| match progress.report(Time::ZERO + seconds(at), 0, 1000, seconds(1)) {
+            Some(SessionEvent::Replaying { left, .. }) => left.as_secs_f32().round(),
+            other => panic!("{other:?}"),
+        });
+        assert_eq!(left, [1.0, 3.0, 7.0]);
     }
 }

@@ -100,7 +100,7 @@ impl Session {
         // Before the first token, the prefill's own progress is reported.
         if self.stream.delivered() > 0
             && matches!(self.notices.stall(), Some(Stall::Repairing | Stall::Capacity(_)))
-            && self.verifier.lead().gaps(shared).is_empty()
+            && !self.verifier.lacks_a_hop(shared)
             && let WaitReason::Repair(_, predicted) = self.verifier.wait_reason(shared, total)
             && let done = self.verifier.prefilled(total)
             && done + PAGE_POSITIONS < total

@@ -103,6 +103,11 @@ impl Verifier {
         self.sides.iter().map(|side| side.pipeline.prefilled(length).0).min().unwrap_or(0)
     }
 
+    /// Whether some pipeline has blocks that it cannot pass now.
+    pub fn lacks_a_hop(&self, shared: &Shared) -> bool {
+        self.sides.iter().any(|side| !side.pipeline.gaps(shared).is_empty())
+    }
+
     pub fn is_repairing(&self) -> bool {
         self.sides.iter().any(|side| side.pipeline.is_recovering())
     }
