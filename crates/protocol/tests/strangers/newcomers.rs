@@ -133,6 +133,30 @@ fn one_that_starves_when_it_can_no_longer_be_refused_asks_as_a_repair() {
 }
 
 #[test]
+fn a_session_whose_repair_finds_no_room_keeps_newcomers_out_without_first_starving_for_long() {
+    let mut swarm = Swarm::new(vec![Bench::new()]);
+    swarm.latency = Duration::from_millis(10);
+    swarm.ask(100, 100);
+    swarm.run_for_tokens(5);
+    swarm.restart(0);
+    let restarted = swarm.now;
+    loop {
+        let Seen::Message(envelope) = swarm.next() else { continue };
+        match envelope.opening() {
+            Some(spec) => {
+                let load = swarm.peers[0].peer.advert().load;
+                let message = Message::Refused { id: spec.id, reason: Refusal::Full(BLOCKS), load };
+                swarm.deliver(Envelope { from: PEER, to: CLIENT, message });
+            }
+            None if matches!(envelope.message, Message::Starving(_)) => break swarm.deliver(envelope),
+            None => swarm.deliver(envelope),
+        }
+    }
+    assert!(swarm.now - restarted < 2 * SECOND, "{:?}", swarm.now - restarted);
+    assert!(swarm.peers[0].open(node(3), 10, NEWCOMER, 0).is_none());
+}
+
+#[test]
 fn one_whose_user_would_sit_out_a_long_queue_does_not_wait_as_long_for_a_holder_that_is_away() {
     let mut swarm = Swarm::new(vec![Bench::new(), Bench::of(BACK)]);
     swarm.gossip([swarm.peers[1].peer.advert().clone()]);

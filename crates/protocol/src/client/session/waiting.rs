@@ -28,6 +28,10 @@ impl Session {
         let (reason, waited) = (self.wait_reason(now, shared), now - self.stream.waiting_since);
         self.notices.observe(now, reason);
         let notice_after = self.notice_after(shared, reason);
+        // A queue may yet be served in time. But where every holder has refused a repair, a newcomer would take the next room.
+        if let (WaitReason::Refused { blocks, .. }, 1..) = (reason, self.stream.delivered()) {
+            self.keep_newcomers_out(now, shared, blocks);
+        }
         if self.stream.delivered() == 0 {
             self.explain_first_wait(now, shared, reason);
         } else if waited >= notice_after {
@@ -119,9 +123,13 @@ impl Session {
             Stall::NoHolder(_) => return,
         };
         if has_starved {
-            let demand = self.stream.progress(now, shared, self.verifier.lead().forecast).demand(false);
-            shared.report_starving(now, Starving { span: blocks, demand });
+            self.keep_newcomers_out(now, shared, blocks);
         }
+    }
+
+    fn keep_newcomers_out(&self, now: Time, shared: &mut Shared, blocks: Span) {
+        let demand = self.stream.progress(now, shared, self.verifier.lead().forecast).demand(false);
+        shared.report_starving(now, Starving { span: blocks, demand });
     }
 
     /// Refuses a session that has had no token, or reports its progress.
