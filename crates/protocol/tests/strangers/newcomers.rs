@@ -91,6 +91,15 @@ fn one_that_has_waited_long_in_a_hole_is_quoted_the_repairs_that_follow_its_end(
 }
 
 #[test]
+fn one_that_has_only_just_met_a_hole_lets_the_repairs_go_first() {
+    let mut swarm = Swarm::in_a_hole(1.0);
+    assert!(swarm.outcome_within(4 * SECOND, Some(BACK)).is_none());
+    swarm.first_message(|it| (it.from, it.to) == (BACK, CLIENT));
+    assert!(swarm.outcome_within(SECOND * 2 / 3, None).is_none());
+    assert!(matches!(swarm.outcome_within(2 * SECOND, None), Some(SessionEvent::Route(_))));
+}
+
+#[test]
 fn one_that_other_blocks_would_make_late_does_not_wait_for_a_hole_to_close() {
     let is_refused = |front_step_ms| Swarm::in_a_hole(front_step_ms).outcome_within(12 * SECOND, Some(BACK));
     assert_eq!([1.0, 800.0].map(|ms| is_refused(ms).is_some()), [false, true]);

@@ -168,7 +168,6 @@ impl Pipeline {
         if occasion.is_review || occasion.has_news || self.replicas.has_standby_trouble(shared) {
             self.standbys.plan_later(now);
         }
-        let is_late = now - progress.waiting_since > ADMISSION_PATIENCE;
         let situation = Situation {
             occasion,
             stage: self.stage(progress),
@@ -179,17 +178,16 @@ impl Pipeline {
             Decision::Keep(token_ms) => self.forecast.token_ms = token_ms,
             Decision::Wait(until) => self.reconsider_by(until),
             // The sessions that the hole stalled go first, and until they have come no quote shows their replays.
-            Decision::Aim(_)
-                if is_newcomer
-                    && is_late
-                    && let Some(until) = self.replanner.herd_until(now) =>
-            {
+            Decision::Aim(_) if is_newcomer && let Some(until) = self.replanner.herd_until(now) => {
                 self.reconsider_by(until)
             }
             Decision::Aim(plan) => self.aim(now, shared, progress, plan),
             Decision::Lack(blocks, shortage) => {
                 self.shortage = shortage;
-                if shortage.is_none() {
+                // Blocks that never had a holder have stalled nobody.
+                if shortage.is_none()
+                    && shared.discovery.membership().possible_holders(blocks).next().is_some()
+                {
                     self.replanner.on_hole(now);
                 }
                 self.replicas.set_target(Vec::new());
