@@ -4,7 +4,7 @@
 //! polls and specs. Other holders are asked only about blocks for which nobody answers ([`roll_call`]), within the client's budget.
 //!
 //! A *hole* is reported once the swarm has not been seen whole for [`HOLE_NOTICE`]. So even one that moves from block to block is
-//! reported in time. But a client that is late or out of budget may fail to see what is there. It reports a hole only while
+//! reported in time. But a client that is late, out of budget or partly cut off may fail to see what is there. It reports a hole only while
 //! the holders of some block have all had their chance.
 
 mod presence;
@@ -36,8 +36,8 @@ pub(super) struct Coverage {
     pub presences: Presences,
     /// By the end of the blocks that are needed, since a tap needs only the first few. Each with the answers that it has seen.
     watches: FxHashMap<u16, (Watch, u64)>,
-    /// When the budget, or the client's own lateness, last held a question back.
-    rationed_at: Option<Time>,
+    /// When the budget, the client's own lateness or a cut last stood in the way of a proof.
+    hindered_at: Option<Time>,
     /// When a link of three quarters of the downlink's speed would have carried all that has lately come.
     busy_until: Time,
 }
@@ -84,7 +84,7 @@ impl Coverage {
     }
 
     pub fn on_rationed(&mut self, now: Time) {
-        self.rationed_at = Some(now);
+        self.hindered_at = Some(now);
     }
 
     /// What to ask for a waiting session, which must keep calling this from [`WHOLE_FOR`] into its wait.
@@ -104,7 +104,7 @@ impl Coverage {
             return Questions::default();
         }
         if view.lag.is_busy() {
-            self.rationed_at = Some(now);
+            self.hindered_at = Some(now);
         }
         let (witnesses, mut gaps) = view.witnesses(now, &self.presences, query.blocks);
         // While a reported hole lasts the other blocks do not matter, so waiting in it costs next to nothing.
@@ -115,6 +115,10 @@ impl Coverage {
         }
         let in_a_hurry = unproven_for >= HOLE_NOTICE / 3 + view.lag.slack().min(LONGEST_LAG_SLACK) / 2;
         let (adverts, holders): (Vec<_>, Vec<_>) = view.holders(now, &gaps).into_iter().unzip();
+        // Witnesses beyond a link that flaps are lost one after another, as if a hole were moving.
+        if holders.iter().any(|it| it.answer == Answer::CutOff) {
+            self.hindered_at = Some(now);
+        }
         let call = roll_call(&gaps, &holders, in_a_hurry);
         watch.on_round(now, &gaps, &call.silent, query.is_told);
         if holders.iter().any(|it| it.answer == Answer::Missed) {
@@ -138,7 +142,7 @@ impl Coverage {
         }
         // While no block has fallen silent, the proof may also have had to wait for a sync, and for one holder that failed.
         let could_prove = !view.lag.is_busy()
-            && self.rationed_at.is_none_or(|at| now - at > HOLE_NOTICE)
+            && self.hindered_at.is_none_or(|at| now - at > HOLE_NOTICE)
             && watch.unproven_for(now, query.since) >= 2 * PROOF_ROUND_TRIPS * view.far_round_trip;
         let is_hole = if query.is_told {
             could_prove || watch.has_gaps() || watch.was_silent(WHOLE_FOR)
@@ -306,5 +310,27 @@ mod tests {
     fn so_is_a_peer_that_is_leaving_while_its_connection_lasts() {
         let answers = [false, true].map(|is_lost| answer(3, PeerState::Gone, is_lost));
         assert_eq!(answers, [Answer::Likely, Answer::Missed]);
+    }
+
+    #[test]
+    fn a_lack_of_proof_is_no_hole_while_a_cut_explains_it() {
+        for (silent, is_hole) in [(1, true), (4, false)] {
+            let place = |name: u8, x| Advert {
+                coordinates: Some(crate::Coordinates { point: [x, 0.0, 0.0], height: 10.0 }),
+                ..holder(name, ALL)
+            };
+            let far = (1..=8).map(|name| place(name, 200.0));
+            let mut shared = Shared::knowing(far.chain([place(9, 0.0)]));
+            for advert in (1..=silent).map(|name| shared.advert(name)).collect::<Vec<_>>() {
+                shared.detector.expect(at(0), advert.contact.id, advert.coordinates, None);
+            }
+            shared.detector.poll(at(4000));
+            let Shared { discovery, detector, lag, coverage, .. } = &mut shared;
+            let view =
+                View { membership: discovery.membership(), detector, lag, far_round_trip: Duration::ZERO };
+            let query = Query { blocks: ALL, since: at(0), patience: HOLE_NOTICE, is_told: false };
+            (1000..=4500).step_by(250).for_each(|ms| drop(coverage.questions(at(ms), view, query)));
+            assert_eq!(coverage.hole(at(4500), view, query).is_some(), is_hole);
+        }
     }
 }
