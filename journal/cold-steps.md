@@ -38,7 +38,8 @@ batch, against the old code in the same run:
 | and the blocks' and caches' own records asked for at the start | -5 to -10% |
 | that, and KV pages in huge pages | -18% |
 | that, and the matrices in huge pages | -23% |
-| **as built: also no reference count between a cache and its pages** | **-20 to -22%**, and 7% less than the row above beside it |
+| **as built: also no reference count between a cache and its pages** | **-18 to -22%** in eight runs and -9% in one; 7% less than the row above beside it |
+| **and then: RoPE's sines kept from block to block, a tile for two rows, and no atomic exchange to append** | **a further -3 to -4%**, which the results below lack |
 | the list, fetched into the first-level cache | -1 to -3% |
 | the list, only every second or fourth line, leaving the rest to the CPU | +10 to +12% |
 | the list, all fetched before the batch begins | +26% |

@@ -57,6 +57,10 @@ impl Matrix {
             self.tile::<S, 4, PANELS>(simd, ahead, first, inputs, outputs);
             (inputs, outputs) = (&inputs[4 * self.inputs..], &mut outputs[4 * self.outputs..]);
         }
+        if is_wide(simd) && inputs.len() >= 2 * self.inputs {
+            self.tile::<S, 2, PANELS>(simd, ahead, first, inputs, outputs);
+            (inputs, outputs) = (&inputs[2 * self.inputs..], &mut outputs[2 * self.outputs..]);
+        }
         while !inputs.is_empty() {
             self.tile::<S, 1, PANELS>(simd, ahead, first, inputs, outputs);
             (inputs, outputs) = (&inputs[self.inputs..], &mut outputs[self.outputs..]);

@@ -9,6 +9,7 @@ use memmap2::{MmapOptions, MmapRaw};
 use std::alloc::{Layout, handle_alloc_error};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ptr::NonNull;
+use std::sync::atomic::{Ordering::Acquire, fence};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 pub const HUGE_PAGE_BYTES: usize = 2 << 20;
@@ -49,9 +50,12 @@ const _: () = {
 
         #[inline]
         pub fn make_mut(&mut self) -> &mut [Line] {
-            if Arc::get_mut(&mut self.lease).is_none() {
+            // `Arc::get_mut` would look for weak references, which a lease never has, by an exchange that stalls the core.
+            if Arc::strong_count(&self.lease) > 1 {
                 *self = Lines::from_fn(self.lines.len(), |index| self.get()[index]);
             }
+            // Whoever dropped a clone has finished reading.
+            fence(Acquire);
             unsafe { self.lines.as_mut() }
         }
     }
