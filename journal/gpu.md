@@ -56,6 +56,17 @@ The 70B, in one run. The gateway is a second process on the same GPU:
 | a prompt of 2,000, s | 3 | 2.47 | 2.32 | | |
 | compiling, s | 10 | 4.1 | | | |
 
+**Why the two are missed.** A block takes 319 µs of kernels for one row, by Nsight Compute, where the prototype's took 225. So it is not the launches. Over four fifths is
+the linear kernels, whose tilings were chosen on the prototype's. Timed alone among 96 variants, for Q4_K in the 70B's shapes, in µs:
+
+| | queries and keys | output | gate and up | down | down, 32 rows |
+| --- | --- | --- | --- | --- | --- |
+| as shipped | 31.5 | 24.9 | 123.7 | 100.4 | 158 |
+| `M` = 2, `WIDE` = 1, `DEEP` = 4 | 20.8 | 18.8 | 86.9 | 56.7 | 120 |
+
+That would take about 7 ms off one stream's token, and 3 ms off a step of 32. It is not shipped, since no GPU was to be had for checking its bits and a whole model's speed.
+Prefetching into the second-level cache gained no more, and capping the registers mostly lost.
+
 Not tried: any other GPU or driver, Windows, trained weights, the speed of experts or of other formats, and a real GPU that is lost or full.
 
 ## Wrong guesses
