@@ -3,7 +3,7 @@
 Each seed's world is now taken towards the extremes, and is held to every promise. A wait may pass the usual limit only up to twice
 what a cold start costs in that world. [docs/LAB.md](../docs/LAB.md) says how to run it. At 6d5efae, `relay lab fuzz --seeds 400000..430000`, which were fresh, fails
 **37 seeds, or 0.12%**, which [failing-seeds.txt](failing-seeds.txt) lists. At bd0ada5 the first 10,000 of them fail 14, against 11 then.
-Nine of the 14 are not on the list, and are bugs to mend: 400756, 401592, 403894, 404252, 406577, 407324, 407344, 407626, 409007. No token was wrong, and no session failed or stuck. The goal of a million seeds
+Nine of the 14 are not on the list. Four of them are [mended](#a-second-round-of-causes), and 400756, 401592, 403894, 404252 and 407324 are not. No token was wrong, and no session failed or stuck. The goal of a million seeds
 without a failure has not been reached. The old control plane, at c8b8743, failed 3.3% of seeds 0 to 20,000, and the new one, at 01bc920, 247 of seeds 50,000 to 100,000.
 The table is of those 50,000, which were used to find causes.
 
@@ -68,6 +68,30 @@ former counted all open sessions, and would have excused a session that stuck af
 | A full downlink counted three times in a deadline, and a freeze could be a peer's first round trip. | dead peers unsuspected for 13 to 35 s |
 | A hedge passed over peers that had been silent, or had refused a standby. | long waits behind a stuck batch |
 | A prefill waited for a gap between steps that a ring on one peer never leaves. | late first tokens |
+
+## A second round of causes
+
+After these fixes, seeds 500000..532750, which were fresh, fail **32, or 0.10%**. That range was not run before them, and the gain from 0.14% is within chance.
+Of the 32, 28 fail without the fixes too. Eleven are refusals after the prefill had begun, six a false `no_holder`, six long waits and four false routes.
+
+| cause | seeds |
+| --- | --- |
+| A standby's refusal that came during a repair kept the only holder out for 12 s. | 411893 |
+| Each of a herd passed the prefills before it, and a peer that was stuck in a batch quoted no queue. | 406577, 401885 |
+| A newcomer was let in with seconds left, just before the repairs that follow a hole. | 406463, 409022, 413790, 427417, 429042, 423421 |
+| A first token starved as a repair but asked as a prefill, so no peer believed it. | 409007 |
+| Answers that a cut had held up, and a peer whose connection had broken, counted as still answering. | 591, 412122, 426341, 427166 |
+| The budget asked unlikely holders one by one, so one was always awaited. Not waiting for them brings a false `no_holder` in 511547. | 420345, 428541 |
+| A suspect's new advert brought no probe, and a leaving peer was taken to be gone. | 407344, 2563 |
+
+Traced, and left:
+
+- A client that is late at every wake-up excuses nearly all its time, and so misses nobody (400756), or has too few dials (413524). Excusing
+  half as much mended the first, but risks a false `no_holder` on real machines.
+- A repair tries one frozen neighbour after another, while a far holder answers (428790). Charging each the time-out that it may cost mended that seed, but
+  no smaller world showed a gain.
+- A batch that begins in a short slow spell holds its peer long after it. Refusals and a standby's wait behind it are counted against the protocol (418710, 403322).
+- A hop that returns after a cut brings tokens that it computed behind a first hop which the new route does not name (417215).
 
 ## Keeping it cheap
 
