@@ -81,11 +81,12 @@ Of the 32, 28 fail without the fixes too. Eleven are refusals after the prefill 
 | A newcomer was let in with seconds left, just before the repairs that follow a hole. | 406463, 409022, 413790, 427417, 429042, 423421 |
 | A first token starved as a repair but asked as a prefill, so no peer believed it. | 409007 |
 | Answers that a cut had held up, and a peer whose connection had broken, counted as still answering. | 591, 412122, 426341, 427166 |
-| The budget asked unlikely holders one by one, so one was always awaited. Not waiting for them brings a false `no_holder` in 511547. | 420345, 428541 |
 | A suspect's new advert brought no probe, and a leaving peer was taken to be gone. | 407344, 2563 |
 
 Traced, and left:
 
+- The budget asks unlikely holders one by one, so one is always awaited (420345, 428541). Not waiting for them brought a false `no_holder` in 511547.
+  The figures above were taken with that rule, which was then left out.
 - A client that is late at every wake-up excuses nearly all its time, and so misses nobody (400756), or has too few dials (413524). Excusing
   half as much mended the first, but risks a false `no_holder` on real machines.
 - A repair tries one frozen neighbour after another, while a far holder answers (428790). Charging each the time-out that it may cost mended that seed, but

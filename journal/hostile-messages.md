@@ -80,3 +80,8 @@ is now *adrift*, and what happens upstream of it is judged by blocks, not by who
 | **wait for the route's hops, and cut back the others** | a hop that stays silent leaves the route anyway | chosen |
 
 `outlives_a_late_rewiring` is the attack, on a hop of the route and on one that has left it.
+
+## Hoarders raised every holder's reserve
+
+`hostile.toml` refused 2.6% of its sessions, all within 15 s of the attack's start. Hoarders' claims lapse in seconds, but adverts had carried them to the other holders, which took the swarm
+for full and kept 60% of their caches for repairs. An advert now counts only replicas that have begun. Seed 1, cut short at 130 s, then refused none.

@@ -97,6 +97,12 @@ The figures of the first three are from a trial on dc66259.
 | QUIC | libp2p's offers no choice of congestion control |
 | stop probing once seven adverts carry a figure | seven liars would then silence all honest peers, so peers go on at a low rate |
 
+## A probe waits for its dial
+
+A probe used to send at its steady rate from the start. All that it sent during the dial then arrived at once, which in a world with round trips of 6 s filled the receiver's downlink
+for 1.5 s and got it suspected. Only the first piece now goes before the dial can have ended. A wrong guess came first: that deadlines allowed for too few readers of a step.
+Allowing for three made the test pass, and left as many false suspicions on ten seeds.
+
 ## What remains
 
 - More lying identities than there are honest figures can set the median: to zero, which is how the swarm behaved before, or to a loss of 5%.

@@ -43,6 +43,11 @@ the trip that it saves gave 487 ms on four, but refusals on two of them.
 as much as one that runs. Its timers are then over 300 ms late, all of that is excused, and a dead peer is suspected only after 8 to 12 s. Allowing such lateness once instead of twice, and a connected peer three turns of
 the event loop instead of eight, gave 8 and 10 long waits on seeds 8 and 10, against 22 and 6, but of up to 19 s against 12. It was not kept. Untried: polls that ask only the hop at which the step is stuck.
 
+## A link that flaps
+
+A lack of proof counts as a hole that moves. But across a link that flaps, each new witness is lost in turn, while holders at home are there all the time. That was every false
+`no_holder` in a shortened `flapping.toml`. While some holder of the blocks lies among silent peers, a hole is now reported only if a block's holders have all had their chance.
+
 ## What failed, and wrong guesses
 
 - The first version used the failure detector's deadline to say that a holder had had its chance. That deadline allows for the slowest answers, and notices came late. A holder has now missed
