@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
-use self::presence::{Presence, Presences};
+use self::presence::{PROOF_ROUND_TRIPS, Presence, Presences};
 use self::roll_call::{Answer, Holder, roll_call, take};
 use self::watch::Watch;
 use crate::health::{EventLoopLag, FailureDetector, Outage};
@@ -27,8 +27,6 @@ use crate::{Advert, NodeId, PeerState, Span, Time};
 
 /// A holder that is unlikely to answer is asked after those that are up to this many times as far away.
 const UNLIKELY: u32 = 4;
-/// A proof takes a dial and two answers. Where that is longer than [`HOLE_NOTICE`], it gets its time.
-const PROOF_ROUND_TRIPS: u32 = 5;
 
 /// All of a client's sessions share the evidence, and the pings that bring it.
 #[derive(Default)]

@@ -8,10 +8,12 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
-use super::PROOF_ROUND_TRIPS;
 use crate::limits::{HOLE_NOTICE, LONGEST_SILENCE, NOTABLE_DELAY, UNUSUAL_DELAY};
 use crate::routing::holes;
 use crate::{NodeId, Span, Time};
+
+/// A proof takes a dial and two answers. Where that is longer than [`HOLE_NOTICE`], it gets its time.
+pub(super) const PROOF_ROUND_TRIPS: u32 = 5;
 
 #[derive(Default)]
 pub(in crate::client) struct Presences {
