@@ -17,6 +17,45 @@ fits 32 cores, and a swarm that is short of CPU still breaks promises of time an
 Other changes landed between the two single runs, and more (such as f420535) after them. The two were not run in turn with 30e4102, so the
 machine may account for some of the difference.
 
+## Fewer and cheaper wake-ups
+
+**Decision.** The lab hands a computing peer the rows that it could only queue as its batch ends (`lab/src/edge/hold.rs`), and a nap is a plain sleep.
+That saves about a tenth of a small swarm's CPU. **At full size no gain has been shown: the machine stays saturated.**
+
+Small swarms here are the main job in one region, with a sixth or a tenth of each count and no faults, on eight cores of a noisy Xeon. At 231ee07 a token took
+156 system calls and 34 wake-ups of about 115 µs. The model had 33% of the CPU, the kernel 21%, the protocol 8%, tokio 7% and the allocator 5%, with no hot spot outside the model.
+Peers were given 13.7 steps, 9.5 pieces of bulk, 2.6 control messages, 9.6 ends of batches (2.4 of them interruptions) and 2.9 time-outs a token. Seven messages in ten came during a batch.
+
+Bulk waits for any batch but backfill. A step waits only once the peer says that it would hardly interrupt the batch any more. Nothing comes early, or more than 30 ms
+after it arrived. The wait counts as queueing in a token's breakdown, and lateness counts from its end. This helps the lab and not volunteers, so runs on several hosts do without.
+
+| | result | kept |
+| --- | --- | --- |
+| rows wait, switched each second within one swarm | a quarter fewer wake-ups, and 13% less CPU (±4) | yes |
+| of that, the steps' part, likewise | 18% fewer wake-ups, and no change in CPU that shows (±3) | yes |
+| a nap is one sleep, not a kernel timer and a poll; `TCP_INFO` once in 8 KB, not at each write | with the above, 94 system calls a token; alone, within the noise | yes |
+| the heap in huge pages, in half of one swarm's processes | 8% less CPU; at full size 64 GB against 36, and no clear gain | no |
+| never purging the heap | within the noise | no |
+| peers at a lower priority than the clients' processes | the worst run below | no |
+
+The main job at efd4d84, as above. These are single runs in this order, on a host with other tenants. *Stolen* is how long the cores waited for the host's.
+
+| | seed | `pace_p50` | `pace_p99` | near misses | broken promises | `late_p99_ms` | CPU a token, ms | stolen, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| as it is | 302 | 377 | 561 | 61 | 2 | 48 | 6.8 | 152 |
+| huge pages | 302 | 394 | 619 | 47 | 1 | 51 | 6.8 | 25 |
+| huge pages, and `interruptions=false` | 302 | 339 | 401 | 17 | 0 | 22 | 6.0 | 31 |
+| huge pages, and peers at `nice` 5 | 302 | 440 | 701 | 140 | 1 | 58 | 7.2 | 190 |
+| huge pages, and only bulk waits | 302 | 341 | 458 | 5 | 0 | 28 | 6.0 | 15 |
+| huge pages | 301 | 345 | 437 | 29 | 0 | 26 | 6.0 | 24 |
+| e96bf33, earlier that day | 302; 301 | 351; 364 | 477; 501 | 26; 49 | 0; 0 | 33; 34 | 6.5; 6.4 | 4; 3 |
+
+The broken promises were refusals, and one false `no_holder`. The first two runs were also the first to touch the virtual machine's memory, which may explain them.
+About one core idled in each run. Timers were tens of ms late at half the load already, while sessions were being opened.
+
+**Wrong guesses:** that `TCP_INFO` was what had grown, when it took 1%. And that a tenth less CPU in a small swarm would be a tenth less at full size.
+Standbys are shed only once timers are late, so they may take whatever is freed. That was not measured.
+
 ## The second control plane
 
 The *quarter world* below is the main job with a quarter of each count. It ran on five or eight cores of a busy Xeon, in development builds.
