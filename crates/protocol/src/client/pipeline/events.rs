@@ -354,4 +354,32 @@ mod tests {
         });
         assert_eq!(is_short, [false, true]);
     }
+
+    #[test]
+    fn a_newcomer_weighs_the_refusals_of_one_round_in_one_plan() {
+        let planned = [0, 2].map(|delivered| {
+            let mut rig = Rig::new([holder(1, ALL)], &[]);
+            rig.aim_at(&[1]);
+            rig.pipeline.state.observe(Time::ZERO, false);
+            rig.pipeline.replanner.take(Time::ZERO);
+            let (epoch, progress) = (rig.replica(1).id.epoch, Progress { delivered, ..progress() });
+            rig.pipeline.on_refused(Time::ZERO, &mut rig.shared, &progress, epoch, Refusal::Full(ALL));
+            rig.pipeline.replanner.times(true).next()
+        });
+        assert_eq!(planned, [Some(Time::ZERO + crate::limits::UNKNOWN_ROUND_TRIP / 4), Some(Time::ZERO)]);
+    }
+
+    #[test]
+    fn one_refusal_ends_a_migration_without_a_new_plan_unless_it_is_urgent() {
+        let goes_on = [Class::Background, Class::Prefill].map(|class| {
+            let mut rig = Rig::new([holder(1, ALL), holder(2, FRONT), holder(3, BACK)], &[1]);
+            rig.aim_at(&[2, 3]);
+            rig.pipeline.target_class = class;
+            rig.pipeline.replanner.take(Time::ZERO);
+            let epoch = rig.replica(2).id.epoch;
+            rig.pipeline.on_refused(Time::ZERO, &mut rig.shared, &progress(), epoch, Refusal::Full(FRONT));
+            (rig.replica(3).is_active(), rig.pipeline.replanner.times(true).next().is_some())
+        });
+        assert_eq!(goes_on, [(false, false), (true, true)]);
+    }
 }
