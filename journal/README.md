@@ -10,6 +10,7 @@ One file for each decision: the problem, the options with their numbers, and the
 | [replay-queues](replay-queues.md) | a quote counts the replays that a peer has accepted, and they keep their order |
 | [room-for-repairs](room-for-repairs.md) | newcomers are refused while the loss of a largest holder could not be repaired in time |
 | [untangling](untangling.md) | parts that own their state, and glue that orders them; no history changed |
+| [mechanisms](mechanisms.md) | what each mechanism is worth, and the test that guards it; of 14 that seemed idle, eleven stay |
 | [grants](grants.md) | room is granted for a length and a pace, and counted in pages; a peer's figure cannot become a session's pace |
 | [prefix-reuse](prefix-reuse.md) | a session starts from the KV cache that an earlier one of its client left |
 | [baseline](baseline.md) | the plain design's scores, which all else is measured against |

@@ -39,5 +39,5 @@ or the model's `Cache` and `DeviceError`. Each such type now has a file of its o
 
 ## What is left
 
-`replan`, `standbys`, `saved_inputs` and `wiring` still read the client's `Shared`, so only their pure functions have unit tests, and `server/table.rs` has none.
-The mechanisms that seemed to earn nothing at dc66259 have not been measured again, and all but two are still there.
+`replan`, `standbys`, `saved_inputs` and `wiring` still read the client's `Shared`, so their tests need the fixtures in `client/testing.rs` and `client/pipeline/testing.rs`. `server/table.rs` has no unit test.
+[mechanisms](mechanisms.md) says what each mechanism is worth, and which test guards it.
