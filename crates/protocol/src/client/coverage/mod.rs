@@ -20,7 +20,9 @@ use self::presence::{PROOF_ROUND_TRIPS, Presence, Presences};
 use self::roll_call::{Answer, Holder, roll_call, take};
 use self::watch::Watch;
 use crate::health::{EventLoopLag, FailureDetector, Outage};
-use crate::limits::{HOLE_NOTICE, LONGEST_LAG_SLACK, ROLL_CALL_PERIOD, UNUSUAL_DELAY, WHOLE_FOR};
+use crate::limits::{
+    DOWNLINK_MEMORY, HOLE_NOTICE, LONGEST_LAG_SLACK, ROLL_CALL_PERIOD, UNUSUAL_DELAY, WHOLE_FOR,
+};
 use crate::membership::Membership;
 use crate::routing::holes;
 use crate::{Advert, NodeId, PeerState, Span, Time};
@@ -74,11 +76,11 @@ pub(super) struct Questions {
 impl Coverage {
     /// Notes that a message `took` so long on the client's downlink.
     pub fn on_received(&mut self, now: Time, took: Duration) {
-        self.busy_until = (self.busy_until.max(now) + took * 4 / 3).min(now + WHOLE_FOR + took);
+        self.busy_until = (self.busy_until.max(now) + took * 4 / 3).min(now + DOWNLINK_MEMORY + took);
     }
 
     pub fn is_downlink_full(&self, now: Time) -> bool {
-        self.busy_until - now > WHOLE_FOR / 2
+        self.busy_until - now > DOWNLINK_MEMORY / 2
     }
 
     pub fn on_rationed(&mut self, now: Time) {
