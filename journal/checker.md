@@ -35,7 +35,7 @@ region while tokens go on at the old pace.
 It must not flag a token that was computed early and delivered late. So it allows a round trip and the links' time for that, and 64 tokens
 after any longer wait, or always in a verified session. It also allows for the tokens of other sessions that were delivered over the same link
 meanwhile, and for a hop that ran ahead while the session did without it. Before that, 27 fuzzed seeds of 50,000 were flagged, many with no change of route at all.
-Tokens that a short cut or a switch held up may be older by that wait, and so may those that queue on a lossy path between regions: in `lossy.toml` one was 950 ms on its way. A false route therefore goes unseen if it lasts under about half a second, or if the
+Tokens that a short cut or a switch held up may be older by that wait, and so may those that queue on a lossy path between regions: in `lossy.toml` one was 950 ms on its way. A false route therefore goes unseen if it lasts under about half a second, or 2 to 3 s while the last hop is beyond a lossy path, or if the
 peer that it names is alive and no slower. Exact provenance, from the simulator's own record of who computed which bits, would see those too.
 It was not built: it would not work on a history, or for processes.
 

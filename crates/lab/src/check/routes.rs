@@ -105,9 +105,10 @@ fn outrun(facts: &Facts, session: &Session, queue_ms: f64) -> Option<(Ms, String
     // A token may wait once for a shared core, and once more behind its client's timer.
     let core_queue = 2.0 * facts.history.run.core_queue_max_ms.unwrap_or(0) as f64;
     let lag = clock_error + core_queue + delivery_lag_ms(facts.scenario, session);
-    let last_hops = chains.iter().filter_map(|chain| chain.last());
-    let lossy_queue =
-        last_hops.map(|last| lossy_queue_ms(facts.scenario, &last.site, &client)).fold(0.0, f64::max);
+    let lossy_queue = |chain: &Vec<&Stage>| {
+        chain.last().map_or(0.0, |last| lossy_queue_ms(facts.scenario, &last.site, &client))
+    };
+    let lossy_queues: Vec<f64> = chains.iter().map(lossy_queue).collect();
     let race = Race { facts, client };
 
     // When the pass before could have ended, and when the token before was delivered.
@@ -129,10 +130,15 @@ fn outrun(facts: &Facts, session: &Session, queue_ms: f64) -> Option<(Ms, String
             None => session.asked_ms as f64,
         };
         let held_ms = hold_up.filter(|&(_, first)| index <= first + MOST_AHEAD).map_or(0.0, |(ms, _)| ms);
-        let start = passed.max(since - lag - held_ms - queue_ms - lossy_queue);
         // A token that is under way when the route changes may have passed peers of either.
-        let first = session.routes.partition_point(|route| (route.ms as f64) < start).saturating_sub(1);
-        let routes = first..session.routes.partition_point(|route| route.ms <= token.ms);
+        let routes_from = |start: f64| {
+            session.routes.partition_point(|route| (route.ms as f64) < start).saturating_sub(1)
+                ..session.routes.partition_point(|route| route.ms <= token.ms)
+        };
+        let earliest = since - lag - held_ms - queue_ms;
+        let lossy_queue = lossy_queues[routes_from(passed.max(earliest))].iter().copied().fold(0.0, f64::max);
+        let start = passed.max(earliest - lossy_queue);
+        let routes = routes_from(start);
         named.clear();
         named.extend(chains[routes].iter().flatten());
         named.sort_by_key(|stage: &&Stage| (stage.hop.start, stage.hop));
@@ -156,7 +162,7 @@ fn outrun(facts: &Facts, session: &Session, queue_ms: f64) -> Option<(Ms, String
         }
         if token.ms as f64 - delivered > lag {
             backlog = Some((since, index));
-        } else if has_cut_or_new_route(facts, session, delivered as Ms..token.ms) {
+        } else if has_cut_or_new_route(&race, session, &named, delivered as Ms..token.ms) {
             hold_up = Some((held_ms.max(token.ms as f64 - delivered), index));
         }
         (passed, delivered) = (end, token.ms as f64);
@@ -164,8 +170,12 @@ fn outrun(facts: &Facts, session: &Session, queue_ms: f64) -> Option<(Ms, String
     None
 }
 
-fn has_cut_or_new_route(facts: &Facts, session: &Session, wait: Range<Ms>) -> bool {
-    facts.history.cuts.iter().any(|cut| cut.ms < wait.end && wait.start < cut.until_ms)
+/// Whether a cut parted one of the `named` hops from the client during a wait, or the route changed in it.
+fn has_cut_or_new_route(race: &Race, session: &Session, named: &[&Stage], wait: Range<Ms>) -> bool {
+    let parts =
+        |index: usize| named.iter().any(|stage| stage.site.inside[index] != race.client.inside[index]);
+    let mut cuts = race.facts.history.cuts.iter().enumerate();
+    cuts.any(|(index, cut)| cut.ms < wait.end && wait.start < cut.until_ms && parts(index))
         || session.routes.iter().skip(1).any(|route| wait.contains(&route.ms))
 }
 
@@ -173,7 +183,8 @@ fn has_cut_or_new_route(facts: &Facts, session: &Session, wait: Range<Ms>) -> bo
 fn lossy_queue_ms(scenario: &Scenario, from: &Site, to: &Site) -> f64 {
     let Some((from, to)) = from.region.zip(to.region).filter(|(from, to)| from != to) else { return 0.0 };
     let segments = f64::from(scenario.model.position_bytes + HEADER_BYTES) / SEGMENT_BYTES;
-    MOST_AHEAD as f64 * segments * scenario.network.rtt_ms[from][to] * scenario.network.loss.sqrt() / MATHIS
+    (MOST_AHEAD / 2) as f64 * segments * scenario.network.rtt_ms[from][to] * scenario.network.loss.sqrt()
+        / MATHIS
 }
 
 /// How long a computed token may take to reach its user while nothing fails: a round trip, and the time that the

@@ -120,12 +120,14 @@ fn tokens_that_a_short_cut_held_back_may_come_at_once() {
 
 #[test]
 fn tokens_may_queue_on_a_lossy_path_only_if_the_last_hop_is_in_another_region() {
-    let is_caught = |(loss, last): (f64, &str)| {
+    let is_caught = |(loss, last, until): (f64, &str, i64)| {
         let mut story = Story::new();
         story.scenario.network.loss = loss;
-        story.session(0, &(1_000..=6_000).step_by(60).collect::<Vec<_>>());
+        story.session(0, &(1_000..=until).step_by(60).collect::<Vec<_>>());
         story.with(|session| session.routes.clear()).routed(0, last);
         caught(story.crashes(5_000, last)).is_some()
     };
-    assert_eq!([(0.0, "spare"), (0.003, "spare"), (0.003, "back")].map(is_caught), [true, false, true]);
+    let cases =
+        [(0.0, "spare", 6_000), (0.003, "spare", 6_000), (0.003, "back", 6_000), (0.003, "spare", 8_000)];
+    assert_eq!(cases.map(is_caught), [true, false, true, true]);
 }
