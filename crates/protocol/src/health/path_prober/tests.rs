@@ -129,6 +129,7 @@ fn a_probe_takes_a_quarter_of_the_uplink_at_most() {
     bench.own.link.up_mbit = 40.0;
     let dialed_bytes = bench.run_for(FIRST_PATH_SURVEY + 1000 * MS).sent_bytes;
     let sent_bytes = bench.run_for(1000 * MS).sent_bytes - dialed_bytes;
+    assert!(transfer_ms(dialed_bytes, 40.0) < 260.0, "{dialed_bytes}");
     assert!((200.0..260.0).contains(&transfer_ms(sent_bytes, 40.0)), "{sent_bytes}");
 }
 
