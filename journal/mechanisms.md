@@ -137,7 +137,7 @@ None of these changed a history.
 
 - **A herd's size** was four square roots in three files. It is now `herd_size` in `health/cost_model.rs`.
 - **Slow start** was a logarithm for prices, and four round trips for deadlines. Both now follow from `health/slow_start.rs`. A `Feed`'s doubling stays apart, since it paces and predicts nothing.
-- **34 borrowed durations** have their own names in `limits.rs`. A few are still shared: `client/coverage` takes its memories from `WHOLE_FOR` and `HOLE_NOTICE`, and a silence is judged by two `PROBE_PERIOD`s.
+- **34 borrowed durations** have their own names in `limits.rs`. Some are derived from another on purpose: evidence is kept for `HOLE_NOTICE`, as that is how long a proof may take, and a silence is two missed probes.
 
 ## Wrong guesses
 

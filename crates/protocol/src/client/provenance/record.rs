@@ -62,9 +62,12 @@ impl Provenance {
 
     /// It has been told to read a new source. That never frees it of a feeder whose rows it has.
     pub(super) fn on_rewired(&mut self, source: u32, of_source: Provenance) {
-        if self.is_clean() && !of_source.is_trusted() {
-            self.origin = Origin::Tied(source);
-        }
+        self.origin = match self.origin {
+            origin if of_source.is_trusted() || origin == Origin::Tied(source) => origin,
+            Origin::Clean => Origin::Tied(source),
+            // No route has two sources for one hop.
+            Origin::Tied(_) | Origin::Disowned => Origin::Disowned,
+        };
     }
 
     /// It is adrift, and something upstream has been given a feeder.
@@ -147,6 +150,13 @@ mod tests {
         let is_orphan = |source| replica.is_orphan(source, false, |_| true);
         assert_eq!([Some(FEEDER), Some(2), None].map(is_orphan), [false, true, true]);
         assert_eq!((replica.trusted_rows(), replica.cut_back().is_clean()), (100, true));
+    }
+
+    #[test]
+    fn a_replica_that_has_had_two_feeders_may_join_behind_neither() {
+        let mut replica = fed_by_a_standby();
+        replica.on_rewired(2, Provenance::NEW);
+        assert!([FEEDER, 2].iter().all(|&source| replica.is_orphan(Some(source), false, |_| true)));
     }
 
     #[test]
