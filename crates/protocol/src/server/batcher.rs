@@ -11,7 +11,7 @@ use super::catch_up::Leaders;
 use super::replica::{Replica, Replicas};
 use super::running::{Purpose, Running};
 use crate::feed::DECODE_ROWS;
-use crate::health::Speed;
+use crate::health::{EventLoopLag, Speed};
 use crate::scheduler::{Scheduler, Turn};
 use crate::time::{from_ms, to_ms};
 use crate::*;
@@ -25,6 +25,9 @@ pub(super) struct Batcher {
     scheduler: Scheduler<ReplicaId>,
     pub speed: Speed,
     /// See [`PeerConfig::stride`].
+    least_stride: u16,
+    /// The same for the batch under way, or the next. A peer that waits for a core interrupts none: each stop is one more wake-up,
+    /// which others on its machine then wait for.
     stride: u16,
     /// How late it hears that a batch has ended, which is what an interruption wastes.
     lag: Duration,
@@ -50,6 +53,7 @@ impl Batcher {
         Batcher {
             scheduler,
             speed,
+            least_stride: stride.max(1),
             stride: stride.max(1),
             lag: Duration::ZERO,
             running: None,
@@ -197,7 +201,9 @@ impl Batcher {
     }
 
     /// Times the batch that has ended, and returns the jobs that are done. `lag` is how late this node hears of things.
-    pub fn finish(&mut self, now: Time, lag: Duration, jobs: Vec<Job>) -> Batch {
+    pub fn finish(&mut self, now: Time, lag: &EventLoopLag, jobs: Vec<Job>) -> Batch {
+        self.stride = if lag.is_contended() { u16::MAX } else { self.least_stride };
+        let lag = lag.mean();
         let Running { replicas, purpose, began, .. } = self.running.take().expect("a batch was under way");
         // Lag strikes all the peers of a machine. If it passed for slowness, their sessions would all migrate at once.
         // In the first few blocks of a batch it would weigh most.

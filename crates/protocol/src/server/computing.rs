@@ -9,7 +9,7 @@ impl Server {
         for (client, answers) in self.self_test.on_computed(now, &jobs) {
             self.out.outbox.reply(now, client, answers);
         }
-        for (id, job) in self.batcher.finish(now, self.lag.mean(), jobs) {
+        for (id, job) in self.batcher.finish(now, &self.lag, jobs) {
             // The name may have gone to a new replica since the batch began, but the slot never does.
             if let Some(replica) = self.table.live.get_mut(&id).filter(|replica| replica.slot == job.slot) {
                 replica.finish(now, &mut self.out, &job);

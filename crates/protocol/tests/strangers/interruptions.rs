@@ -72,6 +72,21 @@ fn a_step_catches_up_with_a_batch_that_has_only_begun_if_that_can_be_interrupted
 }
 
 #[test]
+fn a_peer_that_waits_for_a_core_interrupts_no_batch() {
+    for (late_ms, interrupts) in [(0, 1), (2, 0)] {
+        let mut bench = Bench::striding(PEER, BLOCKS, 10.0, CACHE, 1);
+        for _ in 0..30 {
+            bench.now = bench.peer.poll_timeout().unwrap() + Duration::from_millis(late_ms);
+            bench.feed(Input::Timeout);
+        }
+        let sessions = [bench.decoding(), bench.decoding()];
+        bench.hold_work();
+        sessions.iter().for_each(|session| bench.step(CLIENT, session));
+        assert_eq!(bench.interrupts, interrupts);
+    }
+}
+
+#[test]
 fn backfill_gives_way_to_a_step_and_goes_on_where_it_stopped() {
     let mut bench = Bench::new();
     let session = bench.decoding();
