@@ -94,4 +94,5 @@ def reference_answers(relay, record):
     requests = "".join(json.dumps(session["request"]) + "\n" for session in sessions)
     model = record.all("world")[0]["fields"]["model"]
     answers = subprocess.check_output([relay, "reference", "--model", model], input=requests, text=True)
-    return {s["id"]: json.loads(line) for s, line in zip(sessions, answers.splitlines(), strict=True)}
+    # A text may hold U+0085 or U+2028, at which `splitlines` would cut too.
+    return {s["id"]: json.loads(line) for s, line in zip(sessions, answers.split("\n")[:-1], strict=True)}
