@@ -109,24 +109,34 @@ pub async fn generate_with<R: Reply>(
         return Ok(ignored.tell(Answer::new(&reply.whole(choices), charge)));
     }
 
-    // The status waits for the first token, since a session may be refused up to then. But a long prefill must not pass
-    // in silence, so progress on a chain starts the stream too. A refusal after that is an error event in the stream.
-    let (mut steps, mut first_steps, mut has_chain) = (batch::run(count, start), Vec::new(), false);
+    let mut steps = batch::run(count, start);
+    let first_steps = opening(&mut steps).await?;
+    let events = events(reply, count, stream::iter(first_steps).map(Ok).chain(steps));
+    Ok(ignored.tell(R::Event::respond(events)))
+}
+
+/// The steps that a stream's status waits for. That is the first token, since a session may be refused up to then. But a long prefill
+/// must not pass in silence, so progress on a chain starts the stream too. A refusal after that is an error event in the stream.
+async fn opening<T>(
+    steps: &mut (impl Stream<Item = Result<(usize, Step<T>), ApiError>> + Unpin),
+) -> Result<Vec<(usize, Step<T>)>, ApiError> {
+    let (mut held, mut has_chain) = (Vec::new(), false);
     while let Some(step) = steps.try_next().await? {
         let starts_stream = match &step.1 {
             Step::Output(_) => true,
+            // It would be told late, when it is no longer true. One that lasts is told again.
+            Step::Notice(notice) if notice["event"] == "stalled" => continue,
             Step::Notice(notice) => {
                 has_chain |= notice["event"] == "route";
                 has_chain && notice["event"] == "progress"
             }
         };
-        first_steps.push(Ok(step));
+        held.push(step);
         if starts_stream {
             break;
         }
     }
-    let events = events(reply, count, stream::iter(first_steps).chain(steps));
-    Ok(ignored.tell(R::Event::respond(events)))
+    Ok(held)
 }
 
 /// The memory that a token takes in an answer that is being built.
@@ -186,5 +196,25 @@ pub fn add_proof(object: &mut Value, piece: &Piece) {
     object["token_ids"] = piece.tokens.iter().map(|token| token.id).collect();
     if let Some(end) = &piece.end {
         (object["seed"], object["digest"]) = (end.seed.into(), end.digest.to_string().into());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_stream_does_not_begin_with_stalls_that_are_over_but_tells_later_ones() {
+        let notice = |event| Ok((0, Step::<()>::Notice(json!({"event": event}))));
+        let mut steps = stream::iter(["stalled", "route", "stalled", "progress", "stalled"].map(notice));
+        let name = |(_, step)| match step {
+            Step::Notice(notice) => notice["event"].clone(),
+            Step::Output(()) => unreachable!(),
+        };
+        let held: Vec<_> = opening(&mut steps).await.unwrap().into_iter().map(name).collect();
+        assert_eq!(held, ["route", "progress"]);
+        assert_eq!(name(steps.try_next().await.unwrap().unwrap()), "stalled");
     }
 }
