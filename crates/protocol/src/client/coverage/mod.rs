@@ -234,11 +234,12 @@ impl View<'_> {
         }
     }
 
-    /// Whether a suspect has issued an advert since it was last asked anything.
+    /// Whether a suspect has issued an advert, or has been heard to serve again, since it was last asked anything.
     fn may_be_back(&self, id: NodeId) -> bool {
-        let issued = self.membership.get(id).filter(|entry| entry.is_serving()).map(|entry| entry.issued);
+        let entry = self.membership.get(id).filter(|entry| entry.is_serving());
+        let news = entry.map(|entry| entry.issued.max(entry.changed));
         let asked = self.detector.suspicion(id).map(|it| it.confirmed).max(self.detector.last_asked(id));
-        self.detector.is_suspect(id) && !self.detector.is_expecting(id) && issued > asked
+        self.detector.is_suspect(id) && !self.detector.is_expecting(id) && news > asked
     }
 
     /// Whether a peer is a suspect, or owes an answer that would usually have come. Its deadline allows for the slowest answers,
@@ -303,6 +304,25 @@ mod tests {
     #[test]
     fn a_suspect_that_has_since_issued_an_advert_is_likely_to_answer() {
         let answers = [3, 8].map(|issued| answer(issued, PeerState::Serving, true));
+        assert_eq!(answers, [Answer::Missed, Answer::Likely]);
+    }
+
+    #[test]
+    fn so_is_one_that_is_said_to_serve_again_however_old_the_news_has_grown_on_its_way() {
+        let mut shared = Shared::knowing([holder(1, ALL)]);
+        shared.detector.expect(at(10_000), id(1), None, None);
+        shared.detector.on_lost(at(10_000), id(1));
+        let answers = [(1, PeerState::Loading), (2, PeerState::Serving)].map(|(nth, state)| {
+            let mut advert = Advert { version: 1000 * nth, state, ..holder(1, ALL) };
+            advert.sign(&crate::ToyKeys(id(1)));
+            let entry = crate::GossipEntry::aged(Arc::new(advert.clone()), Duration::from_secs(8));
+            let now = at(12_000 + 1000 * nth);
+            shared.discovery.handle_message(now, id(2), crate::Message::Gossip(vec![entry]));
+            let Shared { discovery, detector, lag, .. } = &shared;
+            let view =
+                View { membership: discovery.membership(), detector, lag, far_round_trip: Duration::ZERO };
+            view.answer(now, &Outage::default(), &advert)
+        });
         assert_eq!(answers, [Answer::Missed, Answer::Likely]);
     }
 

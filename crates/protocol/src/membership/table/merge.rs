@@ -50,6 +50,7 @@ impl Membership {
         }
         let entry = Entry {
             issued: now.saturating_sub(age),
+            changed: Time::ZERO,
             previous_version: advert.version,
             down_since: down_since.filter(|_| self.is_client || !advert.is_slandered),
             awaits_refutation: false,
@@ -166,8 +167,15 @@ impl Membership {
                 || known.is_down() != new.is_down()
                 || !known.advert.has_same_role(&new.advert);
             let Entry { heard, answered_ping, round_trip, .. } = *known;
-            *known =
-                Entry { previous_version: known.advert.version, heard, answered_ping, round_trip, ..new };
+            let changed = if is_major { now } else { known.changed };
+            *known = Entry {
+                changed,
+                previous_version: known.advert.version,
+                heard,
+                answered_ping,
+                round_trip,
+                ..new
+            };
             return if is_major { Update::Major } else { Update::Minor };
         }
         let is_wanted = self.shard.contains(id) || !new.is_down() && self.needs_outsider(now, &new.advert);

@@ -49,7 +49,10 @@ pub(crate) struct Membership {
 /// What is known of one peer.
 pub(crate) struct Entry {
     pub advert: Arc<Advert>,
+    /// Too early by up to a second for each node that has passed the advert on.
     pub issued: Time,
+    /// When this node last learned that the peer had come back, or had another span, state or address.
+    pub changed: Time,
     /// The version that `advert` replaced, which others may still be passing on.
     previous_version: u64,
     /// When a probe of the peer failed, here or elsewhere. A newer advert or any word from the peer clears it.
