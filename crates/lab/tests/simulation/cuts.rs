@@ -92,6 +92,7 @@ fn a_cut_costs_its_own_length_and_three_seconds() {
 fn so_does_it_where_peers_choose_their_blocks() {
     for (cuts, is_one_way, is_real) in [
         (&[(20, 30)][..], false, false),
+        (&[(20, 30)], false, true),
         (&[(20, 30)], true, false),
         (FLAPPING, false, false),
         (&[(20, 180)], false, true),
