@@ -48,10 +48,12 @@ The main job at efd4d84, as above. These are single runs in this order, on a hos
 | huge pages, and peers at `nice` 5 | 302 | 440 | 701 | 140 | 1 | 58 | 7.2 | 190 |
 | huge pages, and only bulk waits | 302 | 341 | 458 | 5 | 0 | 28 | 6.0 | 15 |
 | huge pages | 301 | 345 | 437 | 29 | 0 | 26 | 6.0 | 24 |
+| 8b81469, in another machine, with `interruptions=false` | 302 | 439 | 625 | 13 | 0 | 84 | 7.6 | 324 |
+| 8b81469 as it is | 302 | 348 | 410 | 22 | 0 | 53 | 6.5 | 27 |
 | e96bf33, earlier that day | 302; 301 | 351; 364 | 477; 501 | 26; 49 | 0; 0 | 33; 34 | 6.5; 6.4 | 4; 3 |
 
-The broken promises were refusals, and one false `no_holder`. The first two runs were also the first to touch the virtual machine's memory, which may explain them.
-About one core idled in each run. Timers were tens of ms late at half the load already, while sessions were being opened.
+The broken promises were refusals, and one false `no_holder`. The first two runs were also the first to touch the virtual machine's memory, but touching it beforehand did not save 8b81469's first.
+The host's noise swamps the comparison of schedulers. About one core idled in each of efd4d84's runs. Timers were tens of ms late at half the load already, while sessions were being opened.
 
 **Wrong guesses:** that `TCP_INFO` was what had grown, when it took 1%. And that a tenth less CPU in a small swarm would be a tenth less at full size.
 Standbys are shed only once timers are late, so they may take whatever is freed. That was not measured.
