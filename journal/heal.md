@@ -2,7 +2,7 @@
 
 **Decision.** A session keeps its replicas beyond a cut, and when the first of those peers answers again it waits a second for the others
 before it plans any replay. Peers hold newcomers back for a second while many of their clients are silent. A client paces its own questions.
-**That keeps the promises in the simulator. On real machines, with a hundred clients to a process, a region's heal still takes 29 to 45 s.**
+**That keeps the promises in the simulator. On real machines, with a hundred clients to a process, a region's heal took 29 to 45 s.** [Later runs](storms.md#on-real-machines) took 5 to 26 s.
 
 | `region-cut.toml`, simulated | broken promises | `heal_max`, s; the target is 3 |
 | --- | --- | --- |

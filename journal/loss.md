@@ -85,6 +85,22 @@ In five worlds without loss all 41 probes gave exactly 0, which leaves every pri
 All these runs but the ten seeds of `lossy.toml` predate [Reno's first slow start](slow-start.md), as does the table of real sockets. Its bold rows were repeated
 afterwards, with the same rates of bulk to within 2 Mbit/s.
 
+## On real links
+
+`two-sites.toml` at 0e9f3e2, with its own seed, once each way. Each of the 120 peers had a virtual machine of two cores and a link of 100 Mbit/s, and the clients had eight machines of 300 Mbit/s.
+The round trips were the scenario's, the MTU was 1,500, CUBIC was the default and BBR was available. The loss was between the sites, in both directions. The simulation has `real_transport`.
+
+| ms, p50 / p99 | broken promises | pace | pause | first token |
+| --- | --- | --- | --- | --- |
+| **no loss, machines** | **0** | 304 / 325 | 769 / 1,091 | 1,408 / 4,307 |
+| simulated | 0 | 286 / 310 | 786 / 1,293 | 1,297 / 6,596 |
+| **0.3%, machines** | **0** | 308 / 325 | 856 / 4,177 | 1,461 / 4,356 |
+| simulated | 0 | 286 / 300 | 760 / 1,872 | 1,379 / 5,353 |
+
+The simulator's pace is 5 to 8% too fast, where 5% is allowed. Its other medians are within 12%, and two of its four 99th percentiles miss the 30% that is allowed. Each of those is about the second largest of 130 sessions.
+
+Two earlier runs with loss broke no promise either. At bd9aa11 the pace was 326 / 355. In a trial on 0bf226e with one core to a peer it was 386 / 445, and timers ran 40 ms late: the machines' traffic goes through tunnels that use their cores.
+
 ## Other options
 
 The figures of the first three are from a trial on dc66259.

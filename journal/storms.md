@@ -63,12 +63,65 @@ A lack of proof counts as a hole that moves. But across a link that flaps, each 
 
 ## On real machines
 
-`region-cut.toml` at bd9aa11, in four sites with 120 cores and 100 clients to a process, as in [heal](heal.md). Asia was really cut off for 30 s.
+`region-cut.toml` on 18 virtual machines in four sites, with 120 cores and 100 clients to a process, as in [heal](heal.md) and [docs/HOSTS.md](../docs/HOSTS.md). Asia was really cut off for 30 s.
+**The cut itself now breaks no promise, but its heal did in both of the last runs.** These are all the runs that were completed. The machines differ from run to run, by up to a factor of two in speed.
 
-| seed | `heal_max` | broken promises | timers late, p99 |
-| --- | --- | --- | --- |
-| 1 | 10.4 s | 388: 156 long waits, 206 false `no_holder`, 26 overtaken | 172 ms |
-| 2 | 7.7 s | 311: 139 long waits, 172 false `no_holder` | 152 ms |
+| build | seed | MTU | broken promises | `heal_max`, s | timers late, p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| bd9aa11 | 1 | 60,000 | 388: 156 long waits, 206 false `no_holder`, 26 overtaken | 10.4 | 172 |
+| | 2 | 60,000 | 311: 139 long waits, 172 false `no_holder` | 7.7 | 152 |
+| 231ee07* | 1 | 60,000 | 192: 85 long waits, 107 false `no_holder` | 6.3 | 160 |
+| 88073b3 with the first two changes below* | 1 | 60,000 | 0 | 5.4 | 62 |
+| the same, and a late client rests between plans* | 1 | 60,000 | 2: a false `no_holder`, and its long wait | 6.8 | 19 |
+| 0bf226e with the first three* | 2 | 1,500 | 0 | 7.2 | 82 |
+| **0e9f3e2** | 1 | 1,500 | **55**: 44 false `no_holder`, 7 false `repairing`, 3 overtaken, 1 long wait | **16.4** | 80 |
+| | 2 | 1,500 | **172**: 101 false `no_holder`, 32 long waits, 19 false `repairing`, 20 overtaken | **25.6** | 102 |
 
-The heal used to take 29 to 45 s. The promises are still broken, nearly all during the cut: Asia's sessions are told `no_holder` 5 s into it, and that time is not excused as `capacity` would be.
-The four mistakes above were mended after these runs, which have not been repeated. `two-sites.toml` on real links with 0.3% loss broke no promise, in one run, on kernels whose default was BBR.
+\* With counters built in, and a tail of 10 or 70 s instead of 120.
+
+| what the traces showed | change |
+| --- | --- |
+| A client whose chain is abroad has poor coordinates, and asks far holders first. Eight of them missed, which made the block silent although Asia had eight more. All 85 long waits contained such a notice, since its time is not excused. | Misses stand only for holders of their own region, and each region is asked early. |
+| Asia's clients filled their eight cores for 15 s. We had blamed handshakes, but about half of it was the planner: each of 6,000 refusals a second brought a plan of 0.8 ms, among 700 peers of which 600 were behind the cut. The simulator charges no such time, which is why it never showed this. | A search leaves out peers behind a cut unless some block needs them. |
+| At 55 to 110 ms of lag a dial took longer than a holder was given, so up to twelve live holders had "missed". | A dial is allowed sixteen times the lag, and in a cut all holders on the client's side are heard out. |
+| Each session of a herd had one holder that had missed, so it pinged all twenty and read the DHT. | Where eight holders are left, that takes a second miss. In the job below it nearly halved the new connections after a loss. |
+
+Waiting is still not cheap: with the cheaper plans, Asia's 500 sessions drew up to 18,000 refusals a second. Half or more of their dials are for new replicas, which no budget covers.
+
+**We do not know why the heal failed at 0e9f3e2.** Every false `no_holder` came 3 to 21 s after it. Asia's client machine was about 90% busy then, and retransmitted 15 to 18% of its segments, against 2% in the run
+of 0bf226e. Its packets went through a tunnel that shares its cores, so it may have been dropping them itself. But some forty commits to the protocol and the transport also lie between those builds. The next step is to run both side by side.
+
+## The whole swarm on a few cores
+
+A quarter of the main job as processes, with each run on a virtual machine of its own. The busiest peer vanishes at 80 s, and with it a hop of 150 to 230 of the 500 sessions.
+
+```sh
+taskset -c 0-4 relay lab run scenarios/lanternfish.toml --out run --settle-s 25 --set seed=601 \
+  --set peers.0.count=26 --set peers.1.count=105 --set peers.2.count=44 --set clients.0.count=8 --set clients.1.count=742 \
+  --set load.open_sessions=500 --set warmup_s=60 --set measure_s=50 --set tail_s=15 --set events.0.at_s=80 --set events.0.who.busiest=1
+```
+
+| 0e9f3e2, fresh seeds | 601 | 602 | 603 | 604 | 605 | 606 | 607 | 608 | 609 | 610 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| **five cores:** broken promises, refusals aside | 0 | 0 | 0 | 0 | 0 | 0 | **9** | 0 | 0 | 0 |
+| refused, %; the limit is 0.1 | 0 | 0 | 0 | 0 | 0 | 0 | **5** | 0 | 0 | 0 |
+| `pace_p99`, ms | 636 | 590 | 580 | 1,161 | 659 | 577 | 1,528 | 494 | 971 | 560 |
+| CPU a token, ms | 4.4 | 6.1 | 5.2 | 6.9 | 6.3 | 5.6 | 7.3 | 5.0 | 7.8 | 5.3 |
+| **four cores:** broken promises, refusals aside | 0 | **19** | 0 | **87** | 0 | 0 | **12** | 0 | 0 | 0 |
+| refused, % | 2 | 23 | 0 | 69 | 0 | 0 | 27 | 0 | 35 | 0 |
+| `pace_p99`, ms | 1,300 | 1,933 | 532 | 7,333 | 559 | 971 | 1,650 | 589 | 2,169 | 713 |
+| CPU a token, ms | 6.8 | 9.8 | 4.9 | 19.0 | 5.5 | 7.0 | 9.6 | 4.4 | 12.5 | 4.6 |
+
+What broke were waits of up to 26 s, and on four cores 19 late notices. CPU a token shows how slow each machine was, though overload raises it too. **On the slower machines, four cores still break more than the limit on refusals.**
+
+**Standbys were cold when they were needed.** A peer stopped computing its standbys at 0.6 ms of lag, to spare its CPU. At the loss about half of the herd then had a standby with no rows, and all replayed at once.
+Peers now go on until 8 ms. On five cores, seeds 501 to 508, at 3f8aa6c; the last row and the second round of "never" are at c840bda:
+
+| a peer stops computing standbys | runs with a wait over 10 s | near misses |
+| --- | --- | --- |
+| at 0.6 ms | 3 of 8 | 570 |
+| at 0.6 ms, but they are asked for, accepted and fed however late a node is | 4 of 8 | 542 |
+| never | 1 of 16 | 109 and 191, in two rounds |
+| **at 8 ms** | 1 of 8 | 93 |
+
+With CPU to spare, never stopping cost little. On eight cores, with the same four machines and seeds both ways, `pace_p99` went from 440 to 458 ms, and near misses from 91 to 8.
