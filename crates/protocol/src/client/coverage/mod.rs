@@ -121,7 +121,8 @@ impl Coverage {
         }
         let call = roll_call(&gaps, &holders, in_a_hurry);
         watch.on_round(now, &gaps, &call.silent, query.is_told);
-        if holders.iter().any(|it| it.answer == Answer::Missed) {
+        // A miss among many holders, who were then not all asked, does not speak for a hole.
+        if !call.doubtful.is_empty() && holders.iter().any(|it| it.answer == Answer::Missed) {
             watch.on_missed(now);
         }
         let candidate = |index: usize| (adverts[index].clone(), holders[index].answer == Answer::Likely);
@@ -333,13 +334,13 @@ mod tests {
     }
 
     #[test]
-    fn a_lack_of_proof_is_no_hole_while_a_cut_explains_it() {
-        for (silent, is_hole) in [(1, true), (4, false)] {
+    fn a_lack_of_proof_is_no_hole_while_a_cut_explains_it_or_only_one_of_many_holders_has_missed() {
+        for (abroad, silent, is_hole) in [(6, 1, true), (6, 4, false), (8, 1, false)] {
             let place = |name: u8, x| Advert {
                 coordinates: Some(crate::Coordinates { point: [x, 0.0, 0.0], height: 10.0 }),
                 ..holder(name, ALL)
             };
-            let far = (1..=8).map(|name| place(name, 200.0));
+            let far = (1..=abroad).map(|name| place(name, 200.0));
             let mut shared = Shared::knowing(far.chain([place(9, 0.0)]));
             for advert in (1..=silent).map(|name| shared.advert(name)).collect::<Vec<_>>() {
                 shared.detector.expect(at(0), advert.contact.id, advert.coordinates, None);

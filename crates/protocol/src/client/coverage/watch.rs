@@ -19,7 +19,7 @@ pub(super) struct Watch {
     has_gaps: bool,
     /// The last round in which the holders of some block had all had their chance.
     silent_at: Option<Time>,
-    /// The last round in which a holder of a block that nobody answered for had missed a question.
+    /// The last round in which a holder of a block that nobody answered for had missed a question, and the others were few or doubted too.
     missed_at: Option<Time>,
 }
 
