@@ -39,6 +39,12 @@ feed the replays that its takeover may bring, and saving the boundaries behind s
 `liars.toml` with `real_transport` broke 0, 0 and 1 promises on seeds 1 to 3 at 4600bb0; 0, 0 and 33 at about 0c7a064; and 0, 5 and 9 at about 5f06fa6.
 Its `pace_p99` fell by 20 to 45 ms meanwhile. So the changes above may have bought pace with longer worst pauses there. Three seeds cannot tell.
 
+## Two losses in a row
+
+`two-sites.toml` with `real_transport` still breaks promises on seed 5. The peer that holds most standbys of blocks 72 to 80 leaves, and 2 s later the one that serves 55 sessions there freezes. About 40 standbys are cold, with
+450 rows of 16 KB each, and only two uplinks of 100 Mbit/s have those rows. Beside their steps that takes them about 17 s. Recomputing the hop before, elsewhere, brought the waits down to 10 to 14 s.
+The clients' links are idle meanwhile, but they had saved nothing, since the hop had a standby. Saving always would add half to every uplink's load.
+
 ## When 10 s is impossible
 
 In `two-sites.toml` a peer sends or receives 700 rows a second. Suppose that two of a region's three holders of a block freeze within 20 s, as

@@ -81,3 +81,8 @@ One region with phases of 45, 60 and 40 s, on one seed. The first version gave 2
 | prompts weighted 20, not 8 | 283 | 300 |
 
 A stride between one block and the whole span is unit-tested, but has not been measured: no back end needs one yet.
+
+## Not where peers wait for a core
+
+As 700 processes the machine is saturated, and each interruption is one more wake-up. `--strategy interruptions=false` gave the best of six single runs there, and the worst of a later two, on a
+host whose own noise was larger than the difference. Interruptions had shown no gain there before either. So a peer whose timers are over 0.6 ms late makes none. That rests more on this reasoning than on those runs.

@@ -47,6 +47,7 @@ the event loop instead of eight, gave 8 and 10 long waits on seeds 8 and 10, aga
 
 A lack of proof counts as a hole that moves. But across a link that flaps, each new witness is lost in turn, while holders at home are there all the time. That was every false
 `no_holder` in a shortened `flapping.toml`. While some holder of the blocks lies among silent peers, a hole is now reported only if a block's holders have all had their chance.
+The same rule took two everyday failures, 3 s apart, for a hole in `partitions.toml`. One miss among eight or more likely holders no longer counts as a doubt.
 
 ## What failed, and wrong guesses
 
@@ -89,7 +90,9 @@ A lack of proof counts as a hole that moves. But across a link that flaps, each 
 Waiting is still not cheap: with the cheaper plans, Asia's 500 sessions drew up to 18,000 refusals a second. Half or more of their dials are for new replicas, which no budget covers.
 
 **We do not know why the heal failed at 0e9f3e2.** Every false `no_holder` came 3 to 21 s after it. Asia's client machine was about 90% busy then, and retransmitted 15 to 18% of its segments, against 2% in the run
-of 0bf226e. Its packets went through a tunnel that shares its cores, so it may have been dropping them itself. But some forty commits to the protocol and the transport also lie between those builds. The next step is to run both side by side.
+of 0bf226e. Its packets went through a tunnel that shares its cores, so it may have been dropping them itself. But some forty commits to the protocol and the transport also lie between those builds. The next step is to run both side by side, on the same machines.
+Three of those commits are suspect. An answer that a cut has held up for over 5 s no longer shows its peer to be there. A refused repair says at once that it starves, and no budget covers
+the dials for that, of which there were already 700 a second at the heal. And the gentler brake lets migrations begin sooner.
 
 ## The whole swarm on a few cores
 
