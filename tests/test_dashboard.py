@@ -38,12 +38,27 @@ def shoot(page, name):
     page.screenshot(path=TARGET / "screenshots" / f"{name}.png", full_page=True)
 
 
+def each(page, selector, function):
+    """Finds and reads in one call. Playwright's own takes two, and a redraw between them leaves it with elements that are gone."""
+    return page.evaluate(f"selector => [...document.querySelectorAll(selector)].map({function})", selector)
+
+
 def boxes(page, selector):
-    return page.eval_on_selector_all(selector, "all => all.map(one => one.getBoundingClientRect().toJSON())")
+    return each(page, selector, "one => one.getBoundingClientRect().toJSON()")
 
 
 def chain(page):
-    return page.eval_on_selector_all("#hops g", "all => all.map(one => one.dataset.peer)")
+    return each(page, "#hops g", "one => one.dataset.peer")
+
+
+def stops_and_bars(page):
+    """For each hop of the chain, the boxes of its circles and of its peer's bars, all from one drawing."""
+    return each(
+        page,
+        "#hops g",
+        """hop => [hop.querySelectorAll("circle"), document.querySelectorAll(`#bars [data-peer="${hop.dataset.peer}"]`)]
+            .map(all => [...all].map(one => one.getBoundingClientRect().toJSON()))""",
+    )
 
 
 def test_under_up_a_killed_peer_is_drawn_being_replaced_and_no_token_changes(page):
@@ -59,13 +74,9 @@ def test_under_up_a_killed_peer_is_drawn_being_replaced_and_no_token_changes(pag
         page.locator(f"tr[data-peer='{victim}']").get_by_role("button", name="Kill").click()
         expect(page.locator("#story")).to_contain_text("Repaired")
         expect(page.locator("#bars .gone")).to_have_attribute("data-peer", victim)
-        assert victim not in chain(page) and page.locator("#hops .repaired").count() > 0
+        assert victim not in chain(page) and boxes(page, "#hops .repaired")
         # The line passes through the bar of each of its peers.
-        for peer in chain(page):
-            [stop], [bar] = (
-                boxes(page, f"#hops [data-peer='{peer}'] circle"),
-                boxes(page, f"#bars [data-peer='{peer}']"),
-            )
+        for [stop], [bar] in stops_and_bars(page):
             assert bar["left"] < stop["x"] < bar["right"] and bar["top"] < stop["y"] < bar["bottom"]
         expect(page.locator("#pace b")).to_contain_text("ms")
         expect(page.locator("#stalls small")).to_contain_text(re.compile("^[1-9].* repair"))
