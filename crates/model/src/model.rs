@@ -5,7 +5,7 @@ use crate::checkpoint::PartWeights;
 use crate::decoder::{Config, Embedding, Head, Layer, Source};
 use crate::device::{Device, DeviceWeights, Offload};
 use crate::seeded::Seeded;
-use crate::text::Text;
+use crate::text::{Text, TextSettings};
 use crate::{
     AnswerFormat, Block, Chat, ChatMessage, ChatTemplate, Checkpoint, History, InputError, Kernels,
     ModelError, ModelInfo, ModelSpec,
@@ -114,7 +114,7 @@ impl Model {
                     (Head::load(config, self.kernels, weights, tied), weights.rest())
                 };
                 let (head, text) = PartWeights::load(checkpoint, Part::Ends, build)?;
-                let text = postcard::from_bytes(&text).map_err(Into::into);
+                let text = TextSettings::from_bytes(&text).map_err(Into::into);
                 let text = text.and_then(|text| Text::new(text, self.info.vocabulary));
                 let text = text.map_err(|error| ModelError::Tokenizer { problem: error.to_string() })?;
                 if let Some(offload) = self.offload.get() {

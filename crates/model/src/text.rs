@@ -2,7 +2,7 @@
 
 use crate::{ChatTemplate, Sampling, tokenizer};
 use serde::{Deserialize, Serialize};
-use tokenizers::Tokenizer;
+use tokenizers::{Encoding, Token, Tokenizer};
 
 /// How a checkpoint handles text, in Hugging Face's terms.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -14,6 +14,24 @@ pub struct TextSettings {
     pub eos_token: String,
     /// What its files recommend.
     pub sampling: Option<Sampling>,
+    /// The token that begins a chat's prompt even if the template does not write it, as in llama.cpp.
+    #[serde(skip)]
+    pub first_chat_token: Option<u32>,
+}
+
+impl TextSettings {
+    /// The first chat token follows only if there is one. So other checkpoints keep the identity that they had before
+    /// it was known, and their fetched weights stay good.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let mut bytes = postcard::to_stdvec(self).expect("the settings are plain data");
+        bytes.extend(self.first_chat_token.into_iter().flat_map(u32::to_le_bytes));
+        bytes
+    }
+
+    pub fn from_bytes(bytes: &[u8]) -> postcard::Result<TextSettings> {
+        let (settings, rest) = postcard::take_from_bytes(bytes)?;
+        Ok(TextSettings { first_chat_token: rest.first_chunk().copied().map(u32::from_le_bytes), ..settings })
+    }
 }
 
 /// The default has bytes for tokens, and no chat template.
@@ -31,13 +49,20 @@ impl Text {
         // Leftovers from training would silently cut or pad a prompt.
         tokenizer.with_truncation(None)?.with_padding(None);
 
-        let is_byte_level = serde_json::to_string(&tokenizer.get_decoder())?.contains("ByteLevel");
+        let decoder = serde_json::to_string(&tokenizer.get_decoder())?;
+        let is_byte_level = decoder.contains("ByteLevel");
+        // A folder's decoder takes added tokens too, such as Gemma's runs of spaces. A GGUF file has them decoded.
+        let decodes_added = !is_byte_level && decoder.contains('▁');
         let added = tokenizer.get_added_tokens_decoder();
         let bytes = |token| match (added.get(&token), tokenizer.id_to_token(token)) {
-            (Some(added), _) if !added.special => added.content.as_bytes().into(),
-            (None, Some(piece)) if is_byte_level => piece.chars().map(byte_of).collect(),
+            (Some(added), _) if added.special => Box::default(),
+            (Some(added), _) if decodes_added => sentence_piece_bytes(&added.content).into(),
+            (Some(added), _) => added.content.as_bytes().into(),
+            (None, Some(piece)) if is_byte_level => {
+                piece.chars().map(byte_of).collect::<Option<_>>().unwrap_or_else(|| piece.as_bytes().into())
+            }
             (None, Some(piece)) => sentence_piece_bytes(&piece).into(),
-            _ => Box::default(),
+            (None, None) => Box::default(),
         };
         let pieces = (0..vocabulary).map(bytes).collect();
         Ok(Text { tokenizer: Some((tokenizer, pieces)), settings })
@@ -49,6 +74,33 @@ impl Text {
 
     pub fn encode(&self, text: &str) -> Vec<u32> {
         self.tokens(text, true)
+    }
+
+    /// The tokens of what the chat template wrote. The model goes on from there, so no end token is added.
+    pub fn encode_chat(&self, text: &str) -> Vec<u32> {
+        let TextSettings { chat_template, first_chat_token, bos_token, .. } = &self.settings;
+        let mut tokens = self.tokens(text, false);
+        let opening = match chat_template {
+            Some(_) => Vec::from_iter(*first_chat_token),
+            None => self.opening(),
+        };
+        if tokens.is_empty() || tokens.starts_with(&opening) {
+            return tokens;
+        }
+        // The template may have spelt out a first token that the tokenizer takes for ordinary text.
+        if let Some(rest) = text.strip_prefix(bos_token).filter(|_| !bos_token.is_empty()) {
+            tokens = self.tokens(rest, false);
+        }
+        [opening, tokens].concat()
+    }
+
+    /// What the tokenizer puts before every text.
+    fn opening(&self) -> Vec<u32> {
+        let Some((tokenizer, _)) = &self.tokenizer else { return Vec::new() };
+        let text = Encoding::from_tokens(vec![Token::new(0, String::new(), (0, 0))], 0);
+        let whole = tokenizer.post_process(text, None, true).unwrap_or_default();
+        let added = whole.get_special_tokens_mask().iter().take_while(|&&is_added| is_added == 1).count();
+        whole.get_ids().iter().copied().take(added).collect()
     }
 
     pub fn chat_template(&self, end_tokens: &[u32]) -> ChatTemplate {
@@ -87,14 +139,14 @@ impl Text {
 }
 
 /// GPT-2 writes a printable byte as itself, and the others in order from U+0100 on.
-fn byte_of(letter: char) -> u8 {
+fn byte_of(letter: char) -> Option<u8> {
     let mut unprintable = (0..=0x20).chain(0x7f..=0xa0).chain([0xad]);
-    u8::try_from(letter).ok().or_else(|| unprintable.nth(letter as usize - 0x100)).unwrap_or(b'?')
+    u8::try_from(letter).ok().or_else(|| unprintable.nth(letter as usize - 0x100))
 }
 
 fn sentence_piece_bytes(piece: &str) -> Vec<u8> {
     let hex = piece.strip_prefix("<0x").and_then(|rest| rest.strip_suffix('>'));
-    match hex.and_then(|hex| u8::from_str_radix(hex, 16).ok()) {
+    match hex.filter(|hex| hex.len() == 2).and_then(|hex| u8::from_str_radix(hex, 16).ok()) {
         Some(byte) => vec![byte],
         None => piece.replace('▁', " ").into(),
     }

@@ -8,7 +8,9 @@ use tokenizers::Tokenizer;
 const UNSUPPORTED: [&str; 2] = ["Precompiled", "FixedLength"];
 
 pub fn parse(json: &str) -> Result<Tokenizer, tokenizers::Error> {
-    let json: Value = serde_json::from_str(json)?;
+    let mut json: Value = serde_json::from_str(json)?;
+    // A leftover from training, which would cut one text in another way each time.
+    json.pointer_mut("/model/dropout").map(Value::take);
     check_merges(&json["model"])?;
     let steps = [objects(&json["normalizer"]), objects(&json["pre_tokenizer"])].concat();
     if let Some(kind) = UNSUPPORTED.iter().find(|&kind| steps.iter().any(|step| step["type"] == *kind)) {
@@ -22,15 +24,20 @@ pub fn parse(json: &str) -> Result<Tokenizer, tokenizers::Error> {
     Ok(Tokenizer::deserialize(&json)?)
 }
 
-/// The post-processor that begins each text with a token.
-pub fn starting_with(id: usize, token: &str) -> Value {
-    let start = json!({"SpecialToken": {"id": token, "type_id": 0}});
-    let text = |id| json!({"Sequence": {"id": id, "type_id": 0}});
+/// The post-processor that puts each text between these tokens, each given by its id and its spelling.
+pub fn between(first: Option<(usize, &str)>, last: Option<(usize, &str)>) -> Value {
+    let pieces = |texts: &[&str]| {
+        let special = |(_, token)| json!({"SpecialToken": {"id": token, "type_id": 0}});
+        let texts = texts.iter().map(|id| json!({"Sequence": {"id": id, "type_id": 0}}));
+        Value::from_iter(first.map(special).into_iter().chain(texts).chain(last.map(special)))
+    };
+    let tokens = first.into_iter().chain(last);
+    let tokens = tokens.map(|(id, token)| (token, json!({"id": token, "ids": [id], "tokens": [token]})));
     json!({
         "type": "TemplateProcessing",
-        "single": [start, text("A")],
-        "pair": [start, text("A"), text("B")],
-        "special_tokens": {token: {"id": token, "ids": [id], "tokens": [token]}},
+        "single": pieces(&["A"]),
+        "pair": pieces(&["A", "B"]),
+        "special_tokens": Value::from_iter(tokens),
     })
 }
 
@@ -42,7 +49,7 @@ pub fn with_first_token(json: &str, token: &str) -> Option<String> {
         return None;
     }
     let added = json["added_tokens"].as_array()?.iter().find(|added| added["content"] == token)?;
-    json["post_processor"] = starting_with(added["id"].as_u64()? as usize, token);
+    json["post_processor"] = between(Some((added["id"].as_u64()? as usize, token)), None);
     Some(json.to_string())
 }
 

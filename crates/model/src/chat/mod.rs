@@ -66,8 +66,7 @@ impl Chat {
     pub fn prompt(&self, model: &Model) -> Result<(Vec<u32>, AnswerFormat), InputError> {
         let template = model.chat_template();
         let (text, format) = self.prompt_text(&template).map_err(|reason| InputError::Chat { reason })?;
-        // A checkpoint's template writes the first token itself.
-        Ok((if template.is_plain() { model.encode(&text) } else { model.encode_bare(&text) }, format))
+        Ok((model.text().encode_chat(&text), format))
     }
 
     /// The tools that `tool_choice` leaves.

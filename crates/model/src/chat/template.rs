@@ -40,10 +40,6 @@ impl ChatTemplate {
         ChatTemplate { source, bos_token, eos_token, end_tokens }
     }
 
-    pub(super) fn is_plain(&self) -> bool {
-        self.source == PLAIN
-    }
-
     /// The text for these `variables` at `unix_seconds`, or the template's objection.
     pub(super) fn render(
         &self,

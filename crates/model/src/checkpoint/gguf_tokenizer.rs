@@ -3,7 +3,7 @@
 use super::pre_tokenizers::{PreTokenizer, byte_level};
 use crate::recommended;
 use crate::text::TextSettings;
-use crate::tokenizer::starting_with;
+use crate::tokenizer::between;
 use serde_json::{Value, json};
 use std::collections::BTreeMap;
 
@@ -71,8 +71,9 @@ impl<'a> Vocabulary<'a> {
                 "single_word": false, "lstrip": false, "rstrip": false, "normalized": false,
             })
         }));
-        if let Some((id, bos)) = self.special("bos").filter(|_| self.flag("add_bos_token", starts_with_bos)) {
-            tokenizer["post_processor"] = starting_with(id, bos);
+        let (first, last) = (self.added("bos", starts_with_bos)?, self.added("eos", false)?);
+        if first.or(last).is_some() {
+            tokenizer["post_processor"] = between(first, last);
         }
         let text = |role| self.special(role).map(|(_, text)| text.to_owned()).unwrap_or_default();
         Ok(TextSettings {
@@ -81,6 +82,7 @@ impl<'a> Vocabulary<'a> {
             bos_token: text("bos"),
             eos_token: text("eos"),
             sampling: Some(recommended::in_gguf(self.metadata)),
+            first_chat_token: first.map(|(id, _)| id as u32),
         })
     }
 
@@ -118,6 +120,15 @@ impl<'a> Vocabulary<'a> {
             "normalizer": {"type": "Sequence", "normalizers": Value::from_iter(prefix.into_iter().chain([spaces]))},
             "model": {"type": "BPE", "vocab": self.ids, "merges": merges, "byte_fallback": true},
         })
+    }
+
+    /// The token with this role, if it is to be added to each text.
+    fn added(&self, role: &str, by_default: bool) -> Result<Option<(usize, &'a str)>, String> {
+        let (key, token) = (format!("add_{role}_token"), self.special(role));
+        if token.is_none() && self.flag(&key, false) {
+            return Err(format!("its setting `tokenizer.ggml.{key}` asks for a token that it does not name"));
+        }
+        Ok(token.filter(|_| self.flag(&key, by_default)))
     }
 
     fn special(&self, role: &str) -> Option<(usize, &'a str)> {

@@ -84,7 +84,7 @@ fn text(folder: &Folder, vocabulary: usize) -> Result<TextSettings, String> {
         chat_template: folder.text("chat_template.jinja")?.or(template),
         bos_token: token("bos_token"),
         eos_token: token("eos_token"),
-        sampling: None,
+        ..TextSettings::default()
     })
 }
 

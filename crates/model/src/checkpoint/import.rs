@@ -51,8 +51,7 @@ impl Contents {
                 encodings.push(tensors.take(part, &tensor, &mut extents)?);
             }
             if part == Part::Ends {
-                extents
-                    .push(Extent::Memory(postcard::to_stdvec(&text).expect("the settings are plain data")));
+                extents.push(Extent::Memory(text.to_bytes()));
             }
             let bytes = extents.iter().map(Extent::length).sum();
             manifest.listings.push(Listing { encodings, bytes, hashes: Vec::new() });

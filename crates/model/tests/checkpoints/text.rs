@@ -1,5 +1,5 @@
 use crate::open;
-use crate::tiny::{Gguf, list, number, string, text};
+use crate::tiny::{Gguf, flag, list, number, string, text};
 use relay_model::{ChatMessage, InputError, Model, ModelSpec, export};
 use serde_json::json;
 use std::collections::BTreeMap;
@@ -12,6 +12,95 @@ fn decode(model: &Model, tokens: &[u32]) -> String {
 
 fn chat(model: &Model, role: &str) -> Result<Vec<u32>, InputError> {
     model.chat_prompt(&[ChatMessage::new(role, " hi ")]).map(|(prompt, _)| prompt)
+}
+
+fn gguf_with(keys: impl IntoIterator<Item = (&'static str, Vec<u8>)>) -> Model {
+    let (dir, mut gguf) = (tempdir().unwrap(), Gguf::tiny(1));
+    gguf.metadata.extend(keys);
+    let model = open(&gguf.write(dir.path(), "tiny.gguf"));
+    model.load_ends().unwrap();
+    model
+}
+
+fn folder_with(files: &[(&str, serde_json::Value)]) -> Model {
+    let dir = tempdir().unwrap();
+    export(&Model::open(&ModelSpec::Seeded(1)).unwrap(), dir.path()).unwrap();
+    files.iter().for_each(|(name, json)| fs::write(dir.path().join(name), json.to_string()).unwrap());
+    let model = open(dir.path());
+    model.load_ends().unwrap();
+    model
+}
+
+fn added_token(id: u32, content: &str, special: bool) -> serde_json::Value {
+    json!({
+        "id": id, "content": content, "special": special,
+        "single_word": false, "lstrip": false, "rstrip": false, "normalized": false,
+    })
+}
+
+#[test]
+fn a_gguf_file_s_chat_has_its_first_token_once_whoever_writes_it() {
+    let prompt = |template, adds_first, first| {
+        let model = gguf_with([
+            ("tokenizer.chat_template", text(template)),
+            ("tokenizer.ggml.add_bos_token", flag(adds_first)),
+            ("tokenizer.ggml.bos_token_id", number(first)),
+        ]);
+        chat(&model, "user").unwrap()
+    };
+    assert_eq!(prompt("!", true, 258), [258, 33]);
+    assert_eq!(prompt("{{ bos_token }}!", true, 258), [258, 33]);
+    assert_eq!(prompt("!", false, 258), [33]);
+    // This first token is spelt `Ġhi`, and is no control token.
+    assert_eq!(prompt("{{ bos_token }}!", true, 257), [257, 33]);
+}
+
+#[test]
+fn a_folder_s_chat_has_only_what_its_template_writes() {
+    let model = json!({"type": "BPE", "vocab": {"h": 0}, "merges": []});
+    let model = folder_with(&[
+        ("tokenizer.json", json!({"added_tokens": [added_token(1, "<s>", true)], "model": model})),
+        ("tokenizer_config.json", json!({"add_bos_token": true, "bos_token": "<s>", "chat_template": "h"})),
+    ]);
+    assert_eq!((model.encode("h"), chat(&model, "user").unwrap()), (vec![1, 0], vec![0]));
+}
+
+#[test]
+fn a_gguf_file_may_ask_for_an_end_token_after_each_text_but_a_chat_s() {
+    let ending = ("tokenizer.ggml.add_eos_token", flag(true));
+    assert_eq!(
+        gguf_with([ending.clone(), ("tokenizer.ggml.add_bos_token", flag(false))]).encode("hi"),
+        [256, 259]
+    );
+    let model = gguf_with([ending.clone()]);
+    assert_eq!((model.encode("hi"), model.encode_bare("hi")), (vec![258, 256, 259], vec![256]));
+    assert_eq!(chat(&model, "u").unwrap().last(), Some(&b'>'.into()));
+
+    let (dir, mut gguf) = (tempdir().unwrap(), Gguf::tiny(1));
+    gguf.metadata.extend([ending]);
+    gguf.metadata.remove("tokenizer.chat_template");
+    let plain = chat(&open(&gguf.write(dir.path(), "plain.gguf")), "u").unwrap();
+    assert_eq!((plain[0], plain.last()), (258, Some(&b':'.into())));
+}
+
+#[test]
+fn added_tokens_are_decoded_as_the_tokenizer_s_decoder_says() {
+    let spelt = |decoder| {
+        let added = [added_token(1, "▁▁", false), added_token(2, "<s>", true)];
+        let model = json!({"type": "BPE", "vocab": {"語": 0}, "merges": []});
+        let tokenizer = json!({"added_tokens": added, "model": model, "decoder": decoder});
+        decode(&folder_with(&[("tokenizer.json", tokenizer)]), &[0, 1, 2])
+    };
+    let replace = json!({"type": "Replace", "pattern": {"String": "▁"}, "content": " "});
+    assert_eq!(spelt(json!({"type": "Sequence", "decoders": [replace, {"type": "ByteFallback"}]})), "語  ");
+    assert_eq!(spelt(json!({"type": "Metaspace", "replacement": "▁"})), "語  ");
+    assert_eq!(spelt(json!({"type": "ByteLevel", "add_prefix_space": false, "trim_offsets": false})), "語▁▁");
+}
+
+#[test]
+fn the_dropout_of_a_tokenizer_s_training_is_not_used() {
+    let model = json!({"type": "BPE", "vocab": {"h": 0, "i": 1, "hi": 2}, "merges": ["h i"], "dropout": 0.5});
+    assert_eq!(folder_with(&[("tokenizer.json", json!({"model": model}))]).encode(&"hi".repeat(99)), [2; 99]);
 }
 
 #[test]

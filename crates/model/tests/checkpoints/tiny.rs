@@ -141,6 +141,11 @@ pub fn text(text: &str) -> Vec<u8> {
     [&8u32.to_le_bytes()[..], &string(text)].concat()
 }
 
+#[allow(dead_code, reason = "other crates' tests share this file")]
+pub fn flag(flag: bool) -> Vec<u8> {
+    vec![7, 0, 0, 0, flag.into()]
+}
+
 pub fn number(number: u32) -> Vec<u8> {
     [4, number].map(u32::to_le_bytes).concat()
 }
