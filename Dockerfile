@@ -10,7 +10,7 @@ COPY --from=build /out/bin/relay /usr/local/bin/
 USER relay
 VOLUME /data
 # A container's network is not the home's, so there is nobody to find and no router to ask.
-ENV RELAY_DATA=/data XDG_CACHE_HOME=/data/cache RELAY_LISTEN=0.0.0.0:4001 RELAY_NO_MDNS=1 RELAY_NO_PORT_MAPPING=1
+ENV RELAY_DATA=/data XDG_CACHE_HOME=/data/cache XDG_STATE_HOME=/data/state RELAY_LISTEN=0.0.0.0:4001 RELAY_NO_MDNS=1 RELAY_NO_PORT_MAPPING=1
 EXPOSE 4001 8080
 ENTRYPOINT ["relay"]
 CMD ["--help"]

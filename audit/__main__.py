@@ -97,6 +97,7 @@ def run(story, options, out):
     network.enter_sandbox()
     resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
     os.environ["XDG_CACHE_HOME"] = str(out / "cache")
+    os.environ["XDG_STATE_HOME"] = str(out / "state")
     (out / "logs").mkdir(parents=True)
     world = dataclasses.replace(story.world, model=options.smollm2) if story is Checkpoint else story.world
     record = Record()

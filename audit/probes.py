@@ -157,7 +157,8 @@ class Probes:
 
     def launch(self, arguments, stderr, **variables):
         command = [self.relay, *arguments, "--json", "--quiet", "--threads=1", "--log=relay=debug"]
-        environment = {**os.environ, "XDG_CACHE_HOME": str(self.folder.resolve()), **variables}
+        environment = {**os.environ, "XDG_CACHE_HOME": str(self.folder.resolve()),
+                       "XDG_STATE_HOME": str(self.folder.resolve() / "state"), **variables}
         pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": stderr}
         return subprocess.Popen(command, cwd=self.folder, env=environment, text=True, **pipes)
 

@@ -26,7 +26,7 @@ __declspec(dllexport) BOOL WINAPI ProcessPrng(PBYTE bytes, SIZE_T count) { retur
 
 
 def set_up_wine(folder, cleanup):
-    os.environ.update(WINEPREFIX=f"{folder}/wine", WINEDEBUG="-all", XDG_CACHE_HOME=folder)
+    os.environ.update(WINEPREFIX=f"{folder}/wine", WINEDEBUG="-all", XDG_CACHE_HOME=folder, XDG_STATE_HOME=f"{folder}/state")
     subprocess.run(["wine", "wineboot", "--init"], check=True, stderr=subprocess.DEVNULL)
     cleanup.callback(subprocess.run, ["wineserver", "--kill"])
     library = Path(folder, "wine/drive_c/windows/system32/bcryptprimitives.dll")

@@ -20,6 +20,8 @@ EXAMPLES = Path(__file__).parent.parent / "examples"
 RELAY = str(TARGET / "debug" / "relay")
 ENVIRONMENT = {name: value for name, value in os.environ.items() if not name.startswith("RELAY_")}
 ENVIRONMENT["XDG_CACHE_HOME"] = str(TARGET.resolve() / "tmp")
+STATE = tempfile.TemporaryDirectory(prefix="relay-state-")
+ENVIRONMENT["XDG_STATE_HOME"] = STATE.name
 # How long any wait may take, in seconds. It only turns a hang into a failure.
 PATIENCE = 60
 MODEL = "seeded:8"

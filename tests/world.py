@@ -86,7 +86,8 @@ class World:
 
     def type(self, machine, args):
         """Starts a command with no further flags, as a user with a home folder of their own on that machine."""
-        environment = {**ENVIRONMENT, "XDG_CACHE_HOME": str(self.folder / machine.public_ip)}
+        home = self.folder / machine.public_ip
+        environment = {**ENVIRONMENT, "XDG_CACHE_HOME": str(home), "XDG_STATE_HOME": str(home / "state")}
         self.commands.append(Command(machine, args, environment))
         return self.commands[-1]
 

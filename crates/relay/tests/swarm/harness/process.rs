@@ -49,6 +49,7 @@ pub fn relay(args: &str) -> Command {
         command.env_remove(name);
     }
     command.env("XDG_CACHE_HOME", env!("CARGO_TARGET_TMPDIR"));
+    command.env("XDG_STATE_HOME", concat!(env!("CARGO_TARGET_TMPDIR"), "/state"));
     command.arg("--json").args(args.split_whitespace());
     command
 }

@@ -1,0 +1,92 @@
+//! A file that is being written, and does not have its name yet.
+
+use std::fs::{self, File, OpenOptions};
+use std::io::{self, ErrorKind, Write};
+use std::path::{Path, PathBuf};
+use std::process;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use crate::Readers;
+use crate::folder::sync_parent;
+
+const PREFIX: &str = ".relay-draft-";
+
+/// For a file that is written piece by piece. Dropping it leaves nothing behind.
+pub struct Draft {
+    file: File,
+    path: PathBuf,
+    place: PathBuf,
+}
+
+impl Draft {
+    /// An empty draft of the file at `place`, whose folder must exist.
+    pub fn new(place: &Path, readers: Readers) -> io::Result<Draft> {
+        static DRAFTS: AtomicU64 = AtomicU64::new(0);
+        let mut options = OpenOptions::new();
+        options.write(true).create_new(true);
+        if readers == Readers::Owner {
+            #[cfg(unix)]
+            std::os::unix::fs::OpenOptionsExt::mode(&mut options, 0o600);
+        }
+        loop {
+            let number = DRAFTS.fetch_add(1, Ordering::Relaxed);
+            let path = place.with_file_name(format!("{PREFIX}{}-{number}", process::id()));
+            match options.open(&path) {
+                // Process ids come round again, and in containers at once.
+                Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
+                file => return Ok(Draft { file: file?, path, place: place.into() }),
+            }
+        }
+    }
+
+    /// A draft that holds `bytes`.
+    pub fn of(place: &Path, bytes: &[u8], readers: Readers) -> io::Result<Draft> {
+        let mut draft = Draft::new(place, readers)?;
+        draft.write_all(bytes)?;
+        Ok(draft)
+    }
+
+    /// Finishes as [`create`](crate::create) does.
+    pub fn create(self) -> io::Result<()> {
+        self.file.sync_all()?;
+        // Unlike a rename, a link fails if the name is taken.
+        match fs::hard_link(&self.path, &self.place) {
+            Ok(()) => fs::remove_file(&self.path)?,
+            Err(_) if self.place.symlink_metadata().is_ok() => {
+                return Err(io::Error::new(ErrorKind::AlreadyExists, "it exists already"));
+            }
+            // Some file systems, such as FAT, have no links.
+            Err(_) => fs::rename(&self.path, &self.place)?,
+        }
+        sync_parent(&self.place)
+    }
+
+    /// Finishes as [`replace`](crate::replace) does.
+    pub fn replace(self) -> io::Result<()> {
+        self.file.sync_all()?;
+        fs::rename(&self.path, &self.place)?;
+        sync_parent(&self.place)
+    }
+}
+
+impl Write for Draft {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.file.write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.file.flush()
+    }
+}
+
+impl Drop for Draft {
+    fn drop(&mut self) {
+        // One that was finished is gone already.
+        let _ = fs::remove_file(&self.path);
+    }
+}
+
+/// Whether this file is a draft. A crash leaves one behind, which whoever has the folder to itself may delete.
+pub fn is_draft(path: &Path) -> bool {
+    path.file_name().is_some_and(|name| name.to_string_lossy().starts_with(PREFIX))
+}
