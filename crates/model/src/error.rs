@@ -35,6 +35,8 @@ pub enum ModelError {
     NoWeights { name: String },
     #[error("cannot write {}", path.display())]
     Write { path: PathBuf, source: io::Error },
+    #[error("{} is of another model, and was left as it is; export to a new folder", path.display())]
+    InTheWay { path: PathBuf },
 }
 
 /// A request that the model cannot run.

@@ -4,23 +4,33 @@ use crate::decoder::Config;
 use crate::model::Origin;
 use crate::seeded::{self, Seeded};
 use crate::{Model, ModelError};
+use relay_disk::{Draft, Readers};
 use safetensors::{Dtype, tensor::TensorView};
 use serde_json::json;
-use std::{fs, path::Path};
+use std::path::Path;
 
-/// Writes `config.json` and `model.safetensors` into `dir`, creating it if need be.
+/// Writes `config.json` and `model.safetensors` into `dir`, creating it if need be. It replaces no file.
 pub fn export(model: &Model, dir: &Path) -> Result<(), ModelError> {
     let Origin::Seeded(config) = &model.origin else {
         return Err(ModelError::NoWeights { name: model.info().name.clone() });
     };
-    let write = |name: &str, bytes: &[u8]| {
-        let path = dir.join(name);
-        fs::create_dir_all(dir)
-            .and_then(|()| fs::write(&path, bytes))
-            .map_err(|source| ModelError::Write { path, source })
-    };
-    write("config.json", config_json(config).as_bytes())?;
-    write("model.safetensors", &safetensors(config))
+    let files = [("model.safetensors", safetensors(config)), ("config.json", config_json(config).into())];
+    let mut files = Vec::from(files.map(|(name, bytes)| (dir.join(name), bytes)));
+    files.retain(|(path, bytes)| !relay_disk::holds(path, bytes));
+    // A model in several files, or in another format, would be spoilt by ours beside it.
+    let others = ["model.safetensors.index.json", "pytorch_model.bin"].map(|name| dir.join(name));
+    let mut names = files.iter().map(|(path, _)| path).chain(&others);
+    if let Some(path) = names.find(|path| path.symlink_metadata().is_ok()) {
+        return Err(ModelError::InTheWay { path: path.clone() });
+    }
+    let failed = |path: &Path, source| ModelError::Write { path: path.into(), source };
+    relay_disk::create_folder(dir, Readers::Usual).map_err(|source| failed(dir, source))?;
+    // Both are written before either is named, so that a full disk leaves no half of a model.
+    let mut drafts = Vec::new();
+    for (path, bytes) in &files {
+        drafts.push((path, Draft::of(path, bytes, Readers::Usual).map_err(|source| failed(path, source))?));
+    }
+    drafts.into_iter().try_for_each(|(path, draft)| draft.create().map_err(|source| failed(path, source)))
 }
 
 fn config_json(config: &Config) -> String {

@@ -1,15 +1,15 @@
 //! A node's key pair.
 
-use std::fs;
-use std::io::{self, Write};
 use std::path::Path;
+use std::{fs, io};
 
 use libp2p::identity::ed25519::{Keypair, PublicKey, SecretKey};
+use relay_disk::Readers;
 use relay_protocol::{Keys, NodeId, Signature};
 
 use crate::NetError;
-use crate::secret_file::secret_file;
 
+/// The secret key and then the public one, which shows whether either is damaged.
 const FILE: &str = "identity.key";
 
 /// The key that a node proves itself and signs its adverts with.
@@ -35,8 +35,8 @@ impl Identity {
     /// Keeps a new identity in `dir`. The old key stays beside it, since it may be a bootstrap node's only backup.
     pub fn renew(dir: &Path) -> Result<Identity, NetError> {
         let path = dir.join(FILE);
-        let renewed =
-            fs::rename(&path, path.with_extension("old")).and_then(|()| Identity::create(dir, &path));
+        let identity = Identity::random();
+        let renewed = keep_copy(&path).and_then(|()| identity.replace(&path)).map(|()| identity);
         renewed.map_err(|source| NetError::Identity { path, source })
     }
 
@@ -44,9 +44,7 @@ impl Identity {
     pub fn load_or_create(dir: &Path) -> Result<Identity, NetError> {
         let path = dir.join(FILE);
         let identity = match fs::read(&path) {
-            Ok(secret) => {
-                SecretKey::try_from_bytes(secret).map(|key| Identity(key.into())).map_err(io::Error::other)
-            }
+            Ok(bytes) => Identity::read(&path, bytes),
             Err(error) if error.kind() == io::ErrorKind::NotFound => Identity::create(dir, &path),
             Err(error) => Err(error),
         };
@@ -58,16 +56,38 @@ impl Identity {
         NodeId(self.0.public().to_bytes())
     }
 
-    /// Writes beside `path` and renames, so that a crash never leaves half a key.
+    fn read(path: &Path, mut bytes: Vec<u8>) -> io::Result<Identity> {
+        if let Ok(secret) = bytes[..].try_into() {
+            // Earlier releases kept only the secret. A file that cannot be added to, or is a link, goes on as it is.
+            let identity = Identity::from_secret(secret);
+            let _ = (!path.is_symlink()).then(|| identity.replace(path));
+            return Ok(identity);
+        }
+        let damaged = |_| io::Error::new(io::ErrorKind::InvalidData, "the file is damaged");
+        Keypair::try_from_bytes(&mut bytes).map(Identity).map_err(damaged)
+    }
+
     fn create(dir: &Path, path: &Path) -> io::Result<Identity> {
         let identity = Identity::random();
-        let draft = path.with_extension("draft");
-        fs::create_dir_all(dir)?;
-        let mut file = secret_file().create(true).truncate(true).open(&draft)?;
-        file.write_all(identity.0.secret().as_ref())?;
-        file.sync_all()?;
-        fs::rename(draft, path)?;
+        relay_disk::create_folder(dir, Readers::Usual)?;
+        relay_disk::create(path, &identity.0.to_bytes(), Readers::Owner)?;
         Ok(identity)
+    }
+
+    fn replace(&self, path: &Path) -> io::Result<()> {
+        relay_disk::replace(path, &self.0.to_bytes(), Readers::Owner)
+    }
+}
+
+/// As `identity.old`, or if earlier keys are kept so, as `identity.old2` and so on.
+fn keep_copy(path: &Path) -> io::Result<()> {
+    let (bytes, mut copy, mut number) = (fs::read(path)?, path.with_extension("old"), 1);
+    loop {
+        match relay_disk::create(&copy, &bytes, Readers::Owner) {
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => number += 1,
+            result => return result,
+        }
+        copy.set_extension(format!("old{number}"));
     }
 }
 
@@ -95,5 +115,31 @@ mod tests {
 
         fs::write(dir.path().join("identity.key"), "torn").unwrap();
         assert!(matches!(load(), Err(NetError::Identity { .. })));
+    }
+
+    #[test]
+    fn a_file_of_the_secret_alone_is_read_and_from_then_on_any_flipped_bit_is_noticed() {
+        let dir = tempfile::tempdir().unwrap();
+        let (path, load) = (dir.path().join(FILE), || Identity::load_or_create(dir.path()));
+        fs::write(&path, [7; 32]).unwrap();
+        for _ in 0..2 {
+            assert_eq!(load().unwrap().id(), Identity::from_secret([7; 32]).id());
+        }
+        let whole = fs::read(&path).unwrap();
+        for bit in 0..8 * whole.len() {
+            let mut damaged = whole.clone();
+            damaged[bit / 8] ^= 1 << (bit % 8);
+            fs::write(&path, &damaged).unwrap();
+            assert!(load().is_err() && relay_disk::holds(&path, &damaged), "bit {bit}");
+        }
+    }
+
+    #[test]
+    fn every_earlier_identity_is_kept() {
+        let dir = tempfile::tempdir().unwrap();
+        let read = |name| fs::read(dir.path().join(name)).unwrap();
+        Identity::load_or_create(dir.path()).unwrap();
+        let earlier = [(); 2].map(|()| (read(FILE), Identity::renew(dir.path()).unwrap()).0);
+        assert_eq!(["identity.old", "identity.old2"].map(read), earlier);
     }
 }

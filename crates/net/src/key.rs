@@ -1,24 +1,22 @@
 //! The secret that all nodes of a private swarm share.
 
-use std::fs;
-use std::io::{self, Write};
 use std::path::Path;
+use std::{fs, io};
 
 use libp2p::pnet::PreSharedKey;
+use relay_disk::Readers;
 
 use crate::NetError;
-use crate::secret_file::secret_file;
 
 /// Without it no connection to a private swarm's nodes gets as far as a handshake. Its file is libp2p's `swarm.key`.
 #[derive(Clone, Copy, Debug)]
 pub struct SwarmKey(pub(crate) PreSharedKey);
 
 impl SwarmKey {
-    /// A new key, written to a file that only its owner can read. It never replaces one.
+    /// A new key, saved in a file that only its owner can read. It never replaces one.
     pub fn create(path: &Path) -> Result<SwarmKey, NetError> {
         let key = PreSharedKey::new(rand::random());
-        let file = secret_file().create_new(true).open(path);
-        let written = file.and_then(|mut file| file.write_all(key.to_key_file().as_bytes()));
+        let written = relay_disk::create(path, key.to_key_file().as_bytes(), Readers::Owner);
         written.map(|()| SwarmKey(key)).map_err(|source| NetError::NewKey { path: path.into(), source })
     }
 

@@ -9,7 +9,7 @@ use crate::output::Output;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The folder to write
+    /// The folder to write, which must hold no other model
     dir: PathBuf,
     /// The model to write
     #[arg(long, env = "RELAY_MODEL", default_value = DEFAULT_MODEL)]

@@ -101,3 +101,22 @@ fn the_small_scenarios_score_no_worse_than_was_recorded() {
     let gate = lab(&root, &["gate", "--small", "--parallel", "2"]);
     assert_eq!((gate.code, &gate.last_line["unrecorded"]), (0, &0.into()), "{}", gate.stderr);
 }
+
+#[test]
+fn out_replaces_an_earlier_run_and_nothing_else() {
+    let dir = tempfile::tempdir().unwrap();
+    let (dir, smoke) = (dir.path(), fs::read(SMOKE).unwrap());
+    let run = |out| lab(dir, &["run", SMOKE, "--out", out, "--simulate"]);
+    for name in ["scenario.toml", "history.jsonl", "report.html"] {
+        fs::write(dir.join(name), &smoke).unwrap();
+        let scenarios = SMOKE.trim_end_matches("smoke.toml");
+        for refused in
+            [run("."), lab(dir, &["gate", "smoke:ideal:1", "--scenarios", scenarios, "--out", name])]
+        {
+            assert_eq!((refused.code, refused.stderr.contains(name)), (2, true), "{}", refused.stderr);
+        }
+        assert_eq!(fs::read(dir.join(name)).unwrap(), smoke);
+        fs::remove_file(dir.join(name)).unwrap();
+    }
+    assert_eq!([run("run").code, run("run").code], [0, 0]);
+}

@@ -1,7 +1,7 @@
 //! `history.jsonl`.
 
-use std::fs::{self, File};
-use std::io::{self, BufWriter, Write};
+use std::fs;
+use std::io::{self, Write};
 use std::path::Path;
 
 use rayon::prelude::*;
@@ -47,13 +47,6 @@ impl History {
         let mut history = History::new(run);
         lines.for_each(|line| history.push(line));
         Ok(history)
-    }
-
-    /// Writes a file of JSON lines.
-    pub fn write(&self, path: &Path) -> io::Result<()> {
-        let mut file = BufWriter::new(File::create(path)?);
-        self.write_to(&mut file)?;
-        file.flush()
     }
 
     /// Writes JSON lines. Equal histories give equal bytes.

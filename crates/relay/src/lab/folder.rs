@@ -1,9 +1,11 @@
 //! The files of a run.
 
+use std::io::BufWriter;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use anyhow::Context;
+use anyhow::{Context, bail};
+use relay_disk::{Draft, Readers};
 use relay_lab::history::History;
 use relay_lab::hosts::Hosts;
 use relay_lab::scenario::Scenario;
@@ -17,15 +19,34 @@ const REPORT: &str = "report.html";
 pub struct Folder(pub PathBuf);
 
 impl Folder {
-    /// Makes `dir` the folder of a run of `scenario`, with nothing left of an earlier run.
+    /// Makes `dir` the folder of a run of `scenario`, with nothing left of an earlier run. Other files stay.
     pub fn begin(dir: &Path, scenario: &Scenario) -> anyhow::Result<Folder> {
-        fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
-        let folder = Folder(dir.into());
-        for name in [HISTORY, REPORT].into_iter().filter(|name| dir.join(name).exists()) {
-            folder.write(name, |path| fs::remove_file(path))?;
+        let (folder, exists) = (Folder(dir.into()), |name: &&str| dir.join(name).symlink_metadata().is_ok());
+        if let Some(name) = [SCENARIO, HISTORY, REPORT].into_iter().find(exists)
+            && !folder.is_of_a_run()
+        {
+            let path = dir.join(name);
+            bail!(BadInput(format!(
+                "{} is not as a run left it; move it, or choose another --out",
+                path.display()
+            )));
         }
-        folder.write(SCENARIO, |path| fs::write(path, scenario.to_toml()))?;
+        relay_disk::create_folder(dir, Readers::Usual)
+            .with_context(|| format!("cannot create {}", dir.display()))?;
+        // Before anything is deleted, in case the disk is full.
+        let draft = Draft::of(&dir.join(SCENARIO), scenario.to_toml().as_bytes(), Readers::Usual);
+        let draft = draft.with_context(|| format!("cannot write to {}", dir.display()))?;
+        for name in [HISTORY, REPORT].into_iter().filter(exists) {
+            folder.write(name, relay_disk::remove)?;
+        }
+        folder.write(SCENARIO, |_| draft.replace())?;
         Ok(folder)
+    }
+
+    /// A run spells out every setting, and writes no comments. A person does otherwise.
+    fn is_of_a_run(&self) -> bool {
+        self.read_scenario()
+            .is_ok_and(|it| relay_disk::holds(&self.0.join(SCENARIO), it.to_toml().as_bytes()))
     }
 
     pub fn read_scenario(&self) -> Result<Scenario, BadInput> {
@@ -39,11 +60,15 @@ impl Folder {
     }
 
     pub fn write_history(&self, history: &History) -> anyhow::Result<PathBuf> {
-        self.write(HISTORY, |path| history.write(path))
+        self.write(HISTORY, |path| {
+            let mut file = BufWriter::new(Draft::new(path, Readers::Usual)?);
+            history.write_to(&mut file)?;
+            file.into_inner()?.replace()
+        })
     }
 
     pub fn write_report(&self, html: &str) -> anyhow::Result<PathBuf> {
-        self.write(REPORT, |path| fs::write(path, html))
+        self.write(REPORT, |path| relay_disk::replace(path, html.as_bytes(), Readers::Usual))
     }
 
     fn write(&self, name: &str, how: impl FnOnce(&Path) -> io::Result<()>) -> anyhow::Result<PathBuf> {

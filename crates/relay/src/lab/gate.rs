@@ -11,6 +11,7 @@ use std::thread;
 use std::time::Instant;
 
 use anyhow::Context;
+use relay_disk::Readers;
 use relay_lab::gate::{self, Comparison, Job, Outcome, SMALL, Verdict};
 use serde_json::json;
 
@@ -70,7 +71,7 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<bool> {
         let scored = outcomes.iter().filter(|outcome| outcome.error.is_none());
         recorded.extend(scored.map(|outcome| (outcome.job.clone(), outcome.clone())));
         let text: String = recorded.values().map(line).collect();
-        fs::write(&args.recorded, text)
+        relay_disk::replace(&args.recorded, text.as_bytes(), Readers::Usual)
             .with_context(|| format!("cannot write {}", args.recorded.display()))?;
     }
     let comparison = Comparison::of(&outcomes, &recorded.into_values().collect::<Vec<_>>());
@@ -122,9 +123,7 @@ impl Args {
     }
 
     fn simulate(&self, jobs: &[Job], output: Output) -> anyhow::Result<Vec<Outcome>> {
-        let create =
-            |path: &PathBuf| File::create(path).with_context(|| format!("cannot write {}", path.display()));
-        let mut out = self.out.as_ref().map(create).transpose()?;
+        let mut out = self.out.as_deref().map(|path| self.open_out(path)).transpose()?;
         let (waiting, (sender, ended)) = (Mutex::new(jobs.iter()), mpsc::channel());
         let next = || waiting.lock().expect("nothing panics under this lock").next();
         thread::scope(|scope| {
@@ -152,6 +151,15 @@ impl Args {
             }
             Ok(outcomes)
         })
+    }
+
+    /// It replaces only what an earlier `--out` wrote.
+    fn open_out(&self, path: &Path) -> anyhow::Result<File> {
+        let is_recorded = || fs::canonicalize(path).ok() == fs::canonicalize(&self.recorded).ok();
+        if path.is_file() && (is_recorded() || read(path).is_err()) {
+            Err(BadInput(format!("{} is not an earlier --out; move it, or choose another", path.display())))?;
+        }
+        File::create(path).with_context(|| format!("cannot write {}", path.display()))
     }
 
     /// In a process of its own, so that a job which panics or runs out of memory takes no other with it.

@@ -13,6 +13,7 @@ mod not_finite;
 mod prefill;
 mod private;
 mod restarts;
+mod saving;
 #[path = "../../../model/tests/checkpoints/tiny.rs"]
 mod tiny;
 mod volunteers;

@@ -1,0 +1,50 @@
+//! What a command saves is whole or absent, and no command replaces a file that it was not asked to.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use tempfile::tempdir;
+
+use crate::harness::{Process, relay};
+
+/// `command` on a disk that takes no byte more.
+fn on_a_full_disk(command: &Command) -> Process {
+    let mut shell = Command::new("sh");
+    shell.args(["-c", r#"trap "" XFSZ; ulimit -f 0; exec "$0" "$@""#]).arg(command.get_program());
+    shell.envs(command.get_envs().filter_map(|(name, value)| Some((name, value?))));
+    Process::start(shell.args(command.get_args()))
+}
+
+fn names(folder: &Path) -> Vec<String> {
+    let mut names: Vec<_> =
+        fs::read_dir(folder).unwrap().map(|file| file.unwrap().file_name().into_string().unwrap()).collect();
+    names.sort();
+    names
+}
+
+#[test]
+fn a_key_or_an_export_that_cannot_be_written_leaves_nothing_in_the_way() {
+    for command in ["key", "export --model seeded:1"] {
+        let dir = tempdir().unwrap();
+        let place = if command == "key" { dir.path().join("key") } else { dir.path().into() };
+        let said = on_a_full_disk(relay(command).arg(&place)).until_event("error");
+        assert!(said.text("message").contains("cannot write"));
+        assert_eq!(names(dir.path()), [""; 0]);
+        Process::start(relay(command).arg(&place)).expect_exit(0);
+    }
+}
+
+#[test]
+fn export_replaces_no_other_model_and_may_be_repeated() {
+    let export = |dir: &Path| Process::start(relay("export --model seeded:1").arg(dir));
+    for name in ["config.json", "model.safetensors", "model.safetensors.index.json"] {
+        let dir = tempdir().unwrap();
+        fs::write(dir.path().join(name), "a week of training").unwrap();
+        export(dir.path()).expect_error(2, &[name, "new folder"]);
+        assert_eq!(names(dir.path()), [name]);
+        assert_eq!(fs::read(dir.path().join(name)).unwrap(), b"a week of training");
+    }
+    let dir = tempdir().unwrap();
+    (0..2).for_each(|_| drop(export(dir.path()).expect_exit(0).to_vec()));
+}
