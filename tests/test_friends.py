@@ -124,6 +124,57 @@ def neighbours_find_a_swarm_with_no_address_and_join_only_when_told(world):
     assert "several swarms" in fails(world.type(ben, "status --nearby"), 2)
 
 
+UNASKED_ANSWERS = r"""
+import socket, struct, sys, time
+udp, address = socket.socket(socket.AF_INET, socket.SOCK_DGRAM), struct.pack(">HHIH4x", 1, 1, 2**31 - 1, 4)
+for serial in range(0, 100_000, 50):
+    names = [(b"\x3b" + b"." * 59) * 4 + b"\0"] + [b"\5%05x\xc0\x0c" % (serial + nth) for nth in range(50)]
+    udp.sendto(struct.pack(">6H", 0, 0x8400, 0, len(names), 0, 0) + b"".join(name + address for name in names), (sys.argv[1], 5353))
+    time.sleep(0.002)
+"""
+FALSE_ROUTER = r"""
+import socket, sys
+udp, web = socket.socket(socket.AF_INET, socket.SOCK_DGRAM), socket.create_server(("", 5000))
+udp.bind(("", 1900))
+udp.setsockopt(socket.IPPROTO_IP, socket.IP_ADD_MEMBERSHIP, socket.inet_aton("239.255.255.250") + socket.inet_aton(sys.argv[1]))
+print(flush=True)
+udp.sendto(f"HTTP/1.1 200 OK\r\nLOCATION: http://{sys.argv[1]}:5000/\r\n\r\n".encode(), udp.recvfrom(2048)[1])
+body = b'<!DOCTYPE root [<!ENTITY a "' + b"x" * 100_000 + b'">]><root>' + b"<b>&a;</b>" * 3000 + b"</root>"
+caller = web.accept()[0]
+caller.recv(4096)
+caller.sendall(b"HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n" % len(body) + body)
+caller.recv(1)
+"""
+
+
+def peak_mb(command):
+    with open(f"/proc/{command.child.pid}/status") as status:
+        return int(re.search(r"VmHWM:\s*(\d+)", status.read())[1]) / 1000
+
+
+def a_peer_keeps_nothing_that_it_hears_by_mdns_and_is_still_found(world):
+    ada, stranger = world.internet.neighbours(2)
+    founder = world.type(ada, "serve --model seeded:4 --listen 0.0.0.0:4001")
+    founder.latest("complete")
+    before = peak_mb(founder)
+    stranger.run(sys.executable, "-c", UNASKED_ANSWERS, ada.public_ip)
+    listing = world.type(stranger, "nearby")
+    listing.end()
+    assert peak_mb(founder) - before < 30
+    assert [found["model"] for found in listing.events("nearby")] == ["seeded:4"]
+
+
+def a_false_router_s_xml_takes_none_of_a_peer_s_memory(world):
+    ada, stranger = world.internet.neighbours(2)
+    ada.ip(f"route add default via {stranger.public_ip}")
+    router = subprocess.Popen([*stranger.prefix, sys.executable, "-c", FALSE_ROUTER, stranger.public_ip], stdout=subprocess.PIPE)
+    world.internet.processes.append(router)
+    assert router.stdout.readline()
+    founder = world.type(ada, "serve --model seeded:4 --listen 0.0.0.0:4001")
+    founder.latest("listening")
+    assert peak_mb(founder) < 200
+
+
 def a_node_on_loopback_sends_nothing_to_its_network(world):
     machine = world.internet.home(is_punchable=True)
     machine.run("nft", "add table ip spy; add chain ip spy out { type filter hook output priority 0; }; add rule ip spy out oifname up0 counter")
@@ -190,6 +241,8 @@ STORIES = [
     an_invitation_outlasts_a_restart_but_not_a_new_key_or_another_model,
     a_founder_who_starts_again_is_back_among_friends_whom_it_cannot_dial,
     neighbours_find_a_swarm_with_no_address_and_join_only_when_told,
+    a_peer_keeps_nothing_that_it_hears_by_mdns_and_is_still_found,
+    a_false_router_s_xml_takes_none_of_a_peer_s_memory,
     a_node_on_loopback_sends_nothing_to_its_network,
     by_upnp,
     by_nat_pmp,

@@ -1,28 +1,34 @@
 //! Finding swarms on the local network, by multicast DNS. Anyone there can claim anything, so a record is only a hint
-//! of where to call, and is followed only when the user asks.
+//! of where to call, and is followed only when the user asks. A node that answers keeps nothing that it hears.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
-use std::time::Duration;
+use std::io;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::mpsc::{self, TryRecvError};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
-use mdns_sd::{IfKind, ResolvedService, ServiceDaemon, ServiceEvent, ServiceInfo};
 use relay_net::{JoinAddress, JoinTarget, NodeOptions, peer_name};
-use tokio::time::{Instant, timeout_at};
 
+use super::dns::{self, Instance};
+use super::multicast::Multicast;
 use crate::failure::BadInput;
 use crate::output::{Event, Output, count};
 
-const SERVICE: &str = "_relay-chain._tcp.local.";
-/// Long enough for the question to be asked twice, since multicast on Wi-Fi is often lost.
+/// Long enough for the question to be asked three times, since multicast on Wi-Fi is often lost.
 const SEARCH_TIME: Duration = Duration::from_millis(2500);
+const ASK_EVERY: Duration = Duration::from_secs(1);
+/// All who search hear every answer, so a node need not answer on one link more often, however often it is asked.
+const ANSWER_EVERY: Duration = Duration::from_millis(250);
 /// The search ends early with this many nodes.
 const MOST_NODES: usize = 64;
 /// Of a model's name. At four bytes each, they still fit a record.
 const MOST_CHARS: usize = 60;
 
 /// Answers searches until it is dropped.
-pub struct Beacon(ServiceDaemon);
+pub struct Beacon {
+    _keeps_it_answering: mpsc::Sender<()>,
+}
 
 /// The nodes that claim to run one model. Private swarms name none, and so all count as one.
 #[derive(Default)]
@@ -33,32 +39,29 @@ struct Sighting {
 
 impl Beacon {
     /// For `node`, which listens at `socket`.
-    pub fn start(node: &NodeOptions, socket: SocketAddr) -> mdns_sd::Result<Beacon> {
+    pub fn start(node: &NodeOptions, socket: SocketAddr) -> io::Result<Beacon> {
         let (id, model) = (peer_name(node.identity.id()), node.model.info());
-        let mut properties = vec![("id", id.clone())];
+        let mut properties = vec![format!("id={id}")];
         if node.key.is_none() {
-            properties.extend([("model", printable(&model.name)), ("swarm", format!("{:016x}", model.id))]);
+            properties
+                .extend([format!("model={}", printable(&model.name)), format!("swarm={:016x}", model.id)]);
         }
-        let (beacon, host) = (Beacon(daemon()?), format!("{id}.local."));
-        beacon.0.register(if socket.ip().is_unspecified() {
-            ServiceInfo::new(SERVICE, &id, &host, (), socket.port(), &properties[..])?.enable_addr_auto()
-        } else {
-            ServiceInfo::new(SERVICE, &id, &host, socket.ip(), socket.port(), &properties[..])?
+        let (mut multicast, (owner, owned)) = (Multicast::open()?, mpsc::channel::<()>());
+        // On a thread of its own, where a flood takes no time from sessions.
+        std::thread::Builder::new().name("mdns".into()).spawn(move || {
+            let mut answered = BTreeMap::<Ipv4Addr, Instant>::new();
+            while owned.try_recv() == Err(TryRecvError::Empty) {
+                let Some((packet, ip)) = multicast.receive(socket.ip()) else { continue };
+                answered.retain(|_, at| at.elapsed() < ANSWER_EVERY);
+                if !answered.contains_key(&ip) && dns::is_question(packet) {
+                    answered.insert(ip, Instant::now());
+                    let instance = Instance { ip, port: socket.port(), properties: properties.clone() };
+                    multicast.send(ip, &dns::answer(&id, &instance));
+                }
+            }
         })?;
-        Ok(beacon)
+        Ok(Beacon { _keeps_it_answering: owner })
     }
-}
-
-impl Drop for Beacon {
-    fn drop(&mut self) {
-        let _ = self.0.shutdown();
-    }
-}
-
-fn daemon() -> mdns_sd::Result<ServiceDaemon> {
-    let daemon = ServiceDaemon::new()?;
-    daemon.disable_interface(vec![IfKind::IPv6, IfKind::LoopbackV4])?;
-    Ok(daemon)
 }
 
 /// `relay nearby`.
@@ -98,26 +101,36 @@ pub async fn find(has_key: bool, output: Output) -> anyhow::Result<Vec<JoinTarge
 }
 
 async fn search() -> anyhow::Result<Vec<Sighting>> {
-    let searcher = Beacon(daemon().context("cannot search this network")?);
-    let (events, end) = (searcher.0.browse(SERVICE)?, Instant::now() + SEARCH_TIME);
-    let mut sightings = BTreeMap::<Option<String>, Sighting>::new();
-    while sightings.values().map(|it| it.nodes.len()).sum::<usize>() < MOST_NODES && Instant::now() < end {
-        let Ok(Ok(event)) = timeout_at(end, events.recv_async()).await else { break };
-        let ServiceEvent::ServiceResolved(service) = event else { continue };
-        let Some(node) = target_of(&service) else { continue };
-        let text = |key| service.get_property_val_str(key).map(printable);
-        let sighting = sightings.entry(text("swarm")).or_default();
-        sighting.model = text("swarm").map(|id| text("model").unwrap_or(id));
-        if sighting.nodes.iter().all(|known| known.id() != node.id()) {
-            sighting.nodes.push(node);
-        }
-    }
-    Ok(sightings.into_values().collect())
+    let multicast = Multicast::open().context("cannot search this network")?;
+    Ok(tokio::task::spawn_blocking(move || ask_and_listen(multicast)).await?)
 }
 
-fn target_of(service: &ResolvedService) -> Option<JoinTarget> {
-    let ip = service.get_addresses_v4().into_iter().filter(|ip| !ip.is_loopback()).min()?;
-    let text = format!("/ip4/{ip}/tcp/{}/p2p/{}", service.get_port(), service.get_property_val_str("id")?);
+fn ask_and_listen(mut multicast: Multicast) -> Vec<Sighting> {
+    let (end, mut next_question) = (Instant::now() + SEARCH_TIME, Instant::now());
+    let (mut sightings, mut nodes) = (BTreeMap::<Option<String>, Sighting>::new(), 0);
+    while nodes < MOST_NODES && Instant::now() < end {
+        if Instant::now() >= next_question {
+            next_question += ASK_EVERY;
+            multicast.own_ips().for_each(|ip| multicast.send(ip, &dns::question()));
+        }
+        let Some((packet, _)) = multicast.receive(Ipv4Addr::UNSPECIFIED.into()) else { continue };
+        for instance in dns::instances(packet) {
+            let Some(node) = target_of(&instance).filter(|_| nodes < MOST_NODES) else { continue };
+            let text = |key| instance.property(key).map(printable);
+            let sighting = sightings.entry(text("swarm")).or_default();
+            sighting.model = text("swarm").map(|id| text("model").unwrap_or(id));
+            if sighting.nodes.iter().all(|known| known.id() != node.id()) {
+                sighting.nodes.push(node);
+                nodes += 1;
+            }
+        }
+    }
+    sightings.into_values().collect()
+}
+
+fn target_of(instance: &Instance) -> Option<JoinTarget> {
+    let ip = Some(instance.ip).filter(|ip| !ip.is_loopback())?;
+    let text = format!("/ip4/{ip}/tcp/{}/p2p/{}", instance.port, instance.property("id")?);
     Some(JoinTarget::from(&text.parse::<JoinAddress>().ok()?))
 }
 

@@ -1,7 +1,10 @@
 //! What a node does on its local network. One that listens only on loopback does none of it.
 
+mod dns;
 pub mod mdns;
+mod multicast;
 pub mod port_mapping;
+mod upnp;
 
 use clap::builder::BoolishValueParser;
 

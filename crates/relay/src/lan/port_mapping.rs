@@ -7,10 +7,9 @@ use std::time::Duration;
 use crab_nat::{InternetProtocol, PortMappingOptions, natpmp};
 use futures::FutureExt;
 use futures::future::select_ok;
-use igd_next::aio::Gateway;
-use igd_next::aio::tokio::{Tokio, search_gateway};
-use igd_next::{PortMappingProtocol, SearchOptions};
 use tokio::time::{sleep, timeout};
+
+use super::upnp::{self, SSDP};
 
 /// A router that knows neither protocol says nothing, and delays the peer's start by this much.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -27,7 +26,7 @@ pub struct Mapping {
 }
 
 enum Router {
-    Upnp(Box<Gateway<Tokio>>),
+    Upnp(upnp::Service),
     NatPmp(Ipv4Addr),
 }
 
@@ -36,13 +35,8 @@ impl Mapping {
     pub async fn request(listen: SocketAddr) -> Option<Mapping> {
         let inside = SocketAddrV4::new(own_ip(listen.ip()).filter(Ipv4Addr::is_private)?, listen.port());
         let by_upnp = async {
-            let mut options = SearchOptions::default();
-            options.bind_addr = (*inside.ip(), 0).into();
-            let gateway = search_gateway(options).await?;
-            let IpAddr::V4(outside_ip) = gateway.get_external_ip().await? else {
-                anyhow::bail!("it has no IPv4")
-            };
-            Ok((Router::Upnp(gateway.into()), outside_ip))
+            let (service, outside_ip) = upnp::search(*inside.ip(), SSDP).await?;
+            Ok((Router::Upnp(service), outside_ip))
         };
         let by_nat_pmp = async {
             let gateway = default_gateway().ok_or(anyhow::anyhow!("no router is known"))?;
@@ -88,7 +82,7 @@ impl Mapping {
         let port = self.inside.port();
         let close = async {
             match &self.router {
-                Router::Upnp(gateway) => drop(gateway.remove_port(PortMappingProtocol::TCP, port).await),
+                Router::Upnp(service) => drop(service.close(port).await),
                 &Router::NatPmp(gateway) => drop(
                     natpmp::try_drop_mapping(
                         gateway.into(),
@@ -106,17 +100,7 @@ impl Mapping {
     async fn renew(&self) -> anyhow::Result<()> {
         let (port, seconds) = (NonZeroU16::try_from(self.inside.port())?, LEASE.as_secs() as u32);
         match &self.router {
-            Router::Upnp(gateway) => {
-                gateway
-                    .add_port(
-                        PortMappingProtocol::TCP,
-                        port.get(),
-                        self.inside.into(),
-                        seconds,
-                        "Relay Chain",
-                    )
-                    .await?
-            }
+            Router::Upnp(service) => service.forward(self.inside, seconds).await?,
             &Router::NatPmp(gateway) => {
                 let options = PortMappingOptions {
                     external_port: Some(port),
@@ -138,7 +122,6 @@ impl Mapping {
 
 /// The address by which a listener on `ip` is known to its local network. Connecting a UDP socket sends nothing.
 fn own_ip(ip: IpAddr) -> Option<Ipv4Addr> {
-    const SSDP: (Ipv4Addr, u16) = (Ipv4Addr::new(239, 255, 255, 250), 1900);
     let socket = UdpSocket::bind((ip, 0)).ok()?;
     socket.connect(SSDP).ok()?;
     if let IpAddr::V4(own) = socket.local_addr().ok()?.ip() { Some(own) } else { None }
