@@ -25,6 +25,9 @@ const MOST_SAMPLES: usize = 64;
 pub struct Compute {
     model: Arc<Model>,
     fetcher: Option<Fetcher>,
+    /// Spans whose weights are being fetched, one after the other. That can take hours, so it goes on beside the queue,
+    /// which a [`Work::Load`] joins only when its weights are on disk.
+    fetches: VecDeque<(Span, BoxFuture<'static, Result<(), NetError>>)>,
     /// The state machines ask for little at a time: one batch, or a sample for each session.
     queue: VecDeque<Work>,
     /// Answers that were computed along with an earlier one.
@@ -46,8 +49,6 @@ pub struct Compute {
 
 enum Stage {
     Idle,
-    /// Before this span is loaded.
-    Fetching(Span, BoxFuture<'static, Result<(), NetError>>),
     Running(JoinHandle<Outcome>),
     /// Done, but not to be shown before `due`.
     Held {
@@ -79,6 +80,7 @@ impl Compute {
         Compute {
             model,
             fetcher,
+            fetches: VecDeque::new(),
             queue: VecDeque::new(),
             answers: VecDeque::new(),
             worker,
@@ -92,8 +94,14 @@ impl Compute {
         }
     }
 
+    /// Later work may pass a [`Work::Load`], and so must not need its blocks before it has been answered.
     pub fn push(&mut self, work: Work) {
-        self.queue.push_back(work);
+        match (work, &self.fetcher) {
+            (Work::Load(span), Some(fetcher)) => {
+                self.fetches.push_back((span, fetcher.clone().fetch_span(span).boxed()));
+            }
+            (work, _) => self.queue.push_back(work),
+        }
     }
 
     /// Has the batch end early. It takes effect when this is next polled.
@@ -110,22 +118,21 @@ impl Compute {
     }
 
     pub fn poll(&mut self, cx: &mut Context<'_>) -> Poll<Result<Computed, NetError>> {
+        while let Some((span, fetch)) = self.fetches.front_mut()
+            && fetch.poll_unpin(cx)?.is_ready()
+        {
+            self.queue.push_back(Work::Load(*span));
+            self.fetches.pop_front();
+        }
         loop {
             match &mut self.stage {
                 Stage::Idle if let Some(computed) = self.answers.pop_front() => {
                     return Poll::Ready(Ok(computed));
                 }
-                Stage::Idle => match (self.queue.pop_front(), &self.fetcher) {
-                    (Some(Work::Load(span)), Some(fetcher)) => {
-                        self.stage = Stage::Fetching(span, fetcher.clone().fetch_span(span).boxed());
-                    }
-                    (Some(work), _) => self.begin(work)?,
-                    (None, _) => return Poll::Pending,
+                Stage::Idle => match self.queue.pop_front() {
+                    Some(work) => self.begin(work)?,
+                    None => return Poll::Pending,
                 },
-                &mut Stage::Fetching(span, ref mut fetch) => {
-                    ready!(fetch.poll_unpin(cx))?;
-                    self.begin(Work::Load(span))?;
-                }
                 Stage::Running(task) => match ready!(task.poll_unpin(cx)) {
                     Ok(outcome) => self.hold(outcome)?,
                     Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),

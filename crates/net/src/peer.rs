@@ -20,6 +20,7 @@ use crate::behaviour::{self, Behaviour};
 use crate::introduction::check_swarm;
 use crate::node::{Node, NodeEvent, SHUTDOWN_GRACE};
 use crate::reach::{AddressWatch, Reachability, RelayedPeer, probe, start_relaying};
+use crate::weights::Seeder;
 use crate::{Edge, JoinAddress, Monitor, NetError, PeerOptions, Report};
 
 /// An owner who lets so many events pile up misses the later ones.
@@ -87,6 +88,7 @@ impl Peer {
         let found = public.filter(|socket| options.announce.is_none() && !socket.ip().is_loopback());
         let watch = found.map(|socket| AddressWatch::new(options.node.clone(), bound, socket));
         let edge = options.node.edge.clone();
+        let seeder = Seeder::new(&options.node.model, options.holding);
         let mut node = Node::new(machine, swarm, options.node, Some(socket), reachability, options.cost)?;
         node.address_watch = watch;
         node.set_stride(stride);
@@ -95,7 +97,7 @@ impl Peer {
         let (monitor, questions) = mpsc::channel(1);
         let (sender, events) = mpsc::channel(MOST_EVENTS);
         tokio::spawn(async move {
-            let end = run(node, edge, commands, questions, &sender).await;
+            let end = run(node, edge, seeder, commands, questions, &sender).await;
             let _ = sender.send(end.map(|()| PeerEvent::Left)).await;
         });
         Ok(Peer { address, joined_by, leave, monitor: Monitor(monitor), events })
@@ -130,6 +132,7 @@ impl Peer {
 async fn run(
     mut node: Node<relay_protocol::Peer>,
     edge: Option<Arc<dyn Edge>>,
+    mut seeder: Option<Seeder>,
     mut commands: mpsc::Receiver<()>,
     mut questions: mpsc::Receiver<oneshot::Sender<Report>>,
     events: &Events,
@@ -148,6 +151,9 @@ async fn run(
                 given_bytes: node.giver.given_bytes(),
                 acquaintances: node.acquaintances.iter().cloned().collect(),
             });
+        }
+        if let Some(seeder) = &mut seeder {
+            node.announce_seeder(seeder);
         }
         node.drive(cx)?;
         if let Some(edge) = &edge {

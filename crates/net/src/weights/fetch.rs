@@ -7,12 +7,13 @@ use std::time::{Duration, Instant};
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use rand::seq::SliceRandom;
+use rand::seq::{IndexedRandom, SliceRandom};
 use relay_model::{CHUNK_BYTES, Checkpoint, Chunk, ModelError, PARALLEL_REQUESTS, Part};
 use relay_protocol::{Advert, Contact, PeerState, Span};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
+use super::roster::{HangUp, MOST_SOURCES, Roster};
 use super::stream::{Ask, WEIGHTS_PROTOCOL, read, send};
 use super::wanted::{OVERDUE, Wanted};
 use crate::call::Call;
@@ -21,17 +22,17 @@ use crate::{Client, FetchEvent, Identity, JoinAddress, NetError, NodeOptions, pe
 /// How many nodes are fetched from at once. Homes download several times faster than they upload.
 const SOURCES: usize = 4;
 
-/// While no chunk comes, ever more nodes are asked, up to so many at once.
-const MOST_SOURCES: usize = 64;
-
 /// Once all known nodes have been tried and no chunk comes, the swarm is surveyed again this often.
 const SURVEY_EVERY: Duration = Duration::from_secs(15);
 
 /// How often an idle source looks for work.
 const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(100);
 
-/// How many peers are tried in one round, beside those that the node joined by.
-const MOST_TRIED: usize = 48;
+/// How many of the likeliest peers are tried after one survey, beside those that the node joined by.
+const LIKELIEST_TRIED: usize = 48;
+
+/// And how many of the others, at random, since anybody can claim to hold what is wanted.
+const OTHERS_TRIED: usize = 16;
 
 /// A source is asked for as many chunks ahead as it gave in this time, and for two more. That keeps a link busy
 /// whose round trip is shorter, and leaves little waiting at a slow source when the others have finished.
@@ -111,12 +112,13 @@ impl Fetcher {
     }
 
     /// Fetches until nothing is lacking, or every source has ended. Nodes are asked only once the web server has failed,
-    /// if there is one. But whenever no chunk has come for a while, some more are asked beside the slow sources.
+    /// if there is one. But whenever no chunk has come for a while, more are asked beside the slow sources,
+    /// and at last in their place.
     async fn round(&self, wanted: &Mutex<Wanted>) -> Result<(), NetError> {
         let requests = if self.checkpoint().is_on_the_web() { PARALLEL_REQUESTS } else { 0 };
         let mut downloads: FuturesUnordered<_> = (0..requests).map(|_| self.download(wanted)).collect();
+        let (mut untried, roster) = (VecDeque::<Contact>::new(), &Mutex::new(Roster::default()));
         let (mut survey, mut calls) = (FuturesUnordered::new(), FuturesUnordered::new());
-        let (mut untried, mut called) = (VecDeque::<Contact>::new(), Vec::new());
         let (mut extra, mut surveyed) = (0, None::<Instant>);
         let (mut checked, mut bytes) = (Instant::now(), lock(wanted).bytes);
         while lock(wanted).lacking().next().is_some() {
@@ -129,9 +131,10 @@ impl Fetcher {
                 && let Some(source) = untried.pop_front()
             {
                 let id = source.id;
-                if !called.contains(&id) {
-                    called.push(id);
-                    calls.push(async move { self.fetch_from(source, wanted).await.map(|()| id) });
+                if let Some(hang_up) = lock(roster).call(id, Instant::now()) {
+                    calls.push(
+                        async move { self.fetch_from(source, wanted, roster, hang_up).await.map(|()| id) },
+                    );
                 }
             }
             if downloads.is_empty() && survey.is_empty() && calls.is_empty() {
@@ -139,16 +142,17 @@ impl Fetcher {
             }
             tokio::select! {
                 Some(ended) = downloads.next() => ended?,
-                Some(sources) = survey.next() => untried = sources?.into(),
-                Some(ended) = calls.next() => {
-                    let ended = ended?;
-                    called.retain(|&id| id != ended);
+                Some(sources) = survey.next() => {
+                    untried = sources?.into();
+                    lock(roster).on_survey();
                 }
+                Some(ended) = calls.next() => lock(roster).on_ended(ended?),
                 () = sleep(OVERDUE.saturating_sub(checked.elapsed())) => {
                     let before = std::mem::replace(&mut bytes, lock(wanted).bytes);
                     checked = Instant::now();
                     if bytes == before {
-                        extra += SOURCES;
+                        extra = (2 * extra + SOURCES).min(MOST_SOURCES);
+                        lock(roster).make_way_for(untried.len(), checked);
                         surveyed.take_if(|at| untried.is_empty() && survey.is_empty() && at.elapsed() > SURVEY_EVERY);
                     }
                 }
@@ -187,11 +191,12 @@ impl Fetcher {
         };
         adverts.shuffle(&mut rand::rng());
         adverts.sort_by_cached_key(|advert| (!holds(advert), !advert.span.is_empty()));
-        let mut sources: Vec<_> =
-            adverts.iter().take(MOST_TRIED).map(|advert| advert.contact.clone()).collect();
-        for address in &self.0.join {
-            if !sources.contains(&address.0) {
-                sources.push(address.0.clone());
+        let (likeliest, others) = adverts.split_at(LIKELIEST_TRIED.min(adverts.len()));
+        let mut sources: Vec<_> = likeliest.iter().map(|advert| advert.contact.clone()).collect();
+        let others = others.sample(&mut rand::rng(), OTHERS_TRIED).map(|advert| &advert.contact);
+        for contact in self.0.join.iter().map(|address| &address.0).chain(others) {
+            if !sources.contains(contact) {
+                sources.push(contact.clone());
             }
         }
         sources.retain(|source| source.id != self.0.identity.id());
@@ -218,9 +223,15 @@ impl Fetcher {
         }
     }
 
-    /// Takes chunks from one node until it fails, or has no more that are wanted. Only our own disk's
-    /// failing is an error.
-    async fn fetch_from(&self, source: Contact, wanted: &Mutex<Wanted>) -> Result<(), NetError> {
+    /// Takes chunks from one node until it fails, has no more that are wanted, or is to make way for another.
+    /// Only our own disk's failing is an error.
+    async fn fetch_from(
+        &self,
+        source: Contact,
+        wanted: &Mutex<Wanted>,
+        roster: &Mutex<Roster>,
+        mut hang_up: HangUp,
+    ) -> Result<(), NetError> {
         let (mut pipeline, mut lacks) = (Pipeline::default(), Vec::new());
         loop {
             let take = |_| lock(wanted).take(&lacks, Instant::now());
@@ -230,7 +241,11 @@ impl Fetcher {
                 let Some(chunk) = next_chunk(wanted, &lacks).await else { return Ok(()) };
                 more.push(chunk);
             }
-            let answer = pipeline.exchange(more, &source, &self.0).await;
+            pipeline.asked.extend(&more);
+            let answer = tokio::select! {
+                answer = pipeline.exchange(more, &source, &self.0) => answer,
+                _ = &mut hang_up => Err(io::ErrorKind::TimedOut.into()),
+            };
             let chunk = pipeline.asked.pop_front().expect("something was asked");
             let kept = match answer {
                 Ok(bytes) if bytes.is_empty() => {
@@ -247,6 +262,7 @@ impl Fetcher {
                 return Ok(());
             }
             pipeline.arrivals.push_back(Instant::now());
+            lock(roster).on_chunk(source.id, Instant::now());
         }
     }
 
@@ -297,7 +313,6 @@ impl Pipeline {
         source: &Contact,
         node: &NodeOptions,
     ) -> io::Result<Vec<u8>> {
-        self.asked.extend(&more);
         let call = match &mut self.call {
             Some(call) => call,
             none => none.insert(Call::make(source, WEIGHTS_PROTOCOL, node.key, node.edge.clone()).await?),
@@ -323,6 +338,6 @@ async fn next_chunk(wanted: &Mutex<Wanted>, lacks: &[Part]) -> Option<Chunk> {
     }
 }
 
-fn lock(wanted: &Mutex<Wanted>) -> MutexGuard<'_, Wanted> {
-    wanted.lock().expect("a fetch does not outlive a panic in it")
+fn lock<T>(shared: &Mutex<T>) -> MutexGuard<'_, T> {
+    shared.lock().expect("a fetch does not outlive a panic in it")
 }

@@ -7,15 +7,16 @@ use futures::StreamExt;
 use libp2p::Stream;
 use libp2p::swarm::SwarmEvent;
 use relay_model::{ModelError, ModelSpec, Part, export};
-use relay_protocol::{Holding, Span};
+use relay_protocol::{Computed, Cost, Floats, Holding, Job, PeerEvent, Slot, Span, Work};
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::time::timeout;
 
 use super::stream::{PATIENCE, PIECE_BYTES, framed, read, write};
 use super::*;
 use crate::address::{dialable, multiaddr, socket_of};
+use crate::compute::Compute;
 use crate::wire::{Opened, Opener};
-use crate::{FetchEvent, Identity, NodeOptions, Peer, PeerOptions, transport};
+use crate::{FetchEvent, Identity, NodeOptions, Peer, PeerOptions, Timer, transport};
 
 fn whole_model(dir: &Path) -> Arc<Model> {
     export(&Model::open(&ModelSpec::Seeded(2)).unwrap(), dir).unwrap();
@@ -174,15 +175,25 @@ async fn an_earlier_spans_blocks_make_way_when_the_disk_is_full() {
     assert_eq!(checkpoint.lacking(Part::Block(1)), []);
 }
 
+/// More of them than are asked at first.
 #[tokio::test]
 async fn sources_that_drip_do_not_hold_up_a_fetch() {
+    fetch_past_drippers(6).await;
+}
+
+#[tokio::test]
+async fn nor_do_more_of_them_than_are_ever_asked_at_once() {
+    fetch_past_drippers(roster::MOST_SOURCES + 6).await;
+}
+
+/// They all come before the one source that gives.
+async fn fetch_past_drippers(drippers: usize) {
     let (files, disk) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
     let whole = whole_model(files.path());
     let checkpoint = whole.checkpoint().unwrap();
     let copy = Checkpoint::fetched("it", checkpoint.hash(), checkpoint.manifest_bytes().into(), disk.path());
-    // More of them than are asked at first, and all before the one that gives.
     let mut sources = Vec::new();
-    for _ in 0..6 {
+    for _ in 0..drippers {
         let drip = async |mut stream| {
             write(&mut stream, &(relay_model::CHUNK_BYTES as u32).to_le_bytes()).await?;
             loop {
@@ -210,4 +221,62 @@ async fn sources_that_drip_do_not_hold_up_a_fetch() {
     timeout(Duration::from_secs(120), fetch).await.unwrap().unwrap();
     let last = std::iter::from_fn(|| events.try_recv().ok()).last();
     assert!(matches!(last, Some(FetchEvent::Progress { bytes, total_bytes }) if bytes == total_bytes));
+}
+
+/// The model that `whole` is, with none of its weights yet.
+fn empty_copy(whole: &Model, disk: &Path) -> Arc<Model> {
+    let checkpoint = whole.checkpoint().unwrap();
+    let manifest = checkpoint.manifest_bytes().into();
+    Arc::new(Checkpoint::fetched(&whole.info().name, checkpoint.hash(), manifest, disk).unwrap().into())
+}
+
+#[tokio::test]
+async fn a_peer_computes_with_the_blocks_that_it_has_while_it_fetches_another() {
+    let (files, disk) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let whole = whole_model(files.path());
+    let (copy, (release, released)) = (empty_copy(&whole, disk.path()), tokio::sync::watch::channel(false));
+    let give_the_second_block_late = move |mut stream| {
+        let (whole, mut released) = (whole.clone(), released.clone());
+        async move {
+            loop {
+                let ask = read(&mut stream, 16).await?;
+                if matches!(postcard::from_bytes(&ask), Ok(Ask::Chunk(chunk)) if chunk.part == Part::Block(1))
+                {
+                    released.wait_for(|&is_released| is_released).await.map_err(io::Error::other)?;
+                }
+                write(&mut stream, &framed(&true_answer(&whole, &ask))).await?;
+            }
+        }
+    };
+    let options = NodeOptions::new(copy.clone(), vec![fake_giver(give_the_second_block_late).await]);
+    let (timer, kept, both) = (Timer::start().unwrap(), Span::new(0, 1), Span::new(0, 2));
+    let mut compute = Compute::new(copy, Fetcher::new(&options, None), Cost::default(), None, timer.alarm());
+    let mut answer_after = async |work: Vec<Work>| {
+        work.into_iter().for_each(|work| compute.push(work));
+        let answer = timeout(Duration::from_secs(120), std::future::poll_fn(|cx| compute.poll(cx)));
+        answer.await.expect("the work waits behind the fetch").unwrap()
+    };
+
+    assert!(matches!(answer_after(vec![Work::Load(kept)]).await, Computed::Loaded(span) if span == kept));
+    let batch = Work::Batch(vec![Job::new(Slot(0), kept, 0, 1, Floats::from_slice(&[3.0]))]);
+    assert!(matches!(answer_after(vec![Work::Load(both), batch]).await, Computed::Batch(_)));
+    release.send(true).unwrap();
+    assert!(matches!(answer_after(Vec::new()).await, Computed::Loaded(span) if span == both));
+}
+
+#[tokio::test]
+async fn without_gossip_a_volunteer_finds_a_founder_that_has_the_files_and_no_blocks() {
+    let (files, disks) = (tempfile::tempdir().unwrap(), [(); 2].map(|()| tempfile::tempdir().unwrap()));
+    let whole = whole_model(files.path());
+    let start = async |model, join: Option<&Peer>, holding| {
+        let mut node = NodeOptions::new(model, Vec::from_iter(join.map(|peer| peer.address().clone())));
+        node.strategy.gossip = false;
+        Peer::start(PeerOptions::new(node, holding)).await.unwrap()
+    };
+    let founder = start(whole.clone(), None, Holding::Any(0)).await;
+    let bootstrap = start(empty_copy(&whole, disks[0].path()), Some(&founder), Holding::Any(0)).await;
+    let all = Holding::Pinned(Span::new(0, 2));
+    let mut volunteer = start(empty_copy(&whole, disks[1].path()), Some(&bootstrap), all).await;
+    let serving = async { while !matches!(volunteer.next_event().await.unwrap(), PeerEvent::Serving(_)) {} };
+    timeout(Duration::from_secs(120), serving).await.expect("it never got its weights");
 }
