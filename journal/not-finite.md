@@ -25,4 +25,5 @@ are not, and makes their outputs NaN. No output changes that was computed withou
 ## What it does not catch
 
 - A value too small for 16 bits becomes zero, as in any engine with such a cache.
-- A NaN among the attention sinks, or in one expert's sigmoid score, counts as zero or as last.
+
+It once missed a NaN among the sinks, in a router, and in gpt-oss's activation: see [M5](bugs/m5-k3-nan-swallowed.md).

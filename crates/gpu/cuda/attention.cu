@@ -158,7 +158,7 @@ KERNEL(weigh, 256, AttentionArgs) {
     FOR(i, 4) highest = fmaxf(highest, exchange(highest, 1 << i));
     float decay = power_of_two(peak - highest);
     total = sum_lanes(total * decay);
-    if (a.sinks) total += power_of_two(sink - highest);
+    if (a.sinks) total += is_number(a.sinks[query.head]) ? power_of_two(sink - highest) : NOT_A_NUMBER;
     if (threadIdx.x < 16) a.shares[((blockIdx.x * a.kv_heads + blockIdx.z) * QUERIES + blockIdx.y) * 16 + lane] = decay / total;
 }
 

@@ -21,6 +21,9 @@ FN u32 word(const uint4& v, int i) { return i == 0 ? v.x : i == 1 ? v.y : i == 2
 FN u16 half_of(const uint4& v, int i) { return word(v, i / 2) >> (i % 2 * 16); }
 template <class T> FN T exchange(T value, int lane_mask) { return __shfl_xor_sync(~0u, value, lane_mask); }
 
+// Neither a NaN nor an infinity.
+FN bool is_number(float x) { return (__float_as_uint(x) & 0x7fffffffu) < 0x7f800000u; }
+
 FN float widen(u16 half) {
     float value;
     asm("cvt.f32.f16 %0, %1;" : "=f"(value) : "h"(half));
@@ -41,7 +44,8 @@ FN float sum_lanes(float value) {
 
 // What RMSNorm multiplies a row by, given each lane's sum of squares.
 FN float norm_scale(float squares, int width, float epsilon) {
-    return 1.0f / sqrtf(sum_lanes(squares) / (float)width + epsilon);
+    float mean = sum_lanes(squares) / (float)width + epsilon;
+    return is_number(mean) ? 1.0f / sqrtf(mean) : NOT_A_NUMBER;
 }
 
 // `exp2` of crates/kernels/src/exp.rs.

@@ -42,7 +42,10 @@ KERNEL(route, 128, ExpertsArgs) {
     float peak = __uint_as_float(0xff800000u), total = 0.0f;
     for (int e = threadIdx.x % 32; e < a.experts; e += 32) peak = fmaxf(peak, logits[e]);
     FOR(i, 5) peak = fmaxf(peak, exchange(peak, 1 << i));
-    _Pragma("unroll 1") for (int e = threadIdx.x; e < a.experts; e += 128) powers[e] = exponential(logits[e] - peak);
+    _Pragma("unroll 1") for (int e = threadIdx.x; e < a.experts; e += 128) {
+        // One logit that is not finite spoils the total, and so every weight.
+        powers[e] = is_number(logits[e]) ? exponential(logits[e] - peak) : NOT_A_NUMBER;
+    }
     __syncthreads();
     for (int e = 0; e < a.experts; e++) total += powers[e];
     _Pragma("unroll 1") for (int e = threadIdx.x; e < a.experts; e += 128) merits[e] = fmaxf(powers[e] / total, -1.0f);

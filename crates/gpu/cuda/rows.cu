@@ -89,6 +89,7 @@ KERNEL(swiglu, 128, RowArgs) {
 
 KERNEL(clamped_swiglu, 128, RowArgs) {
     gated(a, [&](float gate, float up) {
+        if (!is_number(gate) || !is_number(up)) return NOT_A_NUMBER;
         gate = fminf(gate, a.limit);
         float power = power_of_two(fminf(-a.sharpness * gate, 88.0f) * LOG2_E);
         return gate / (1.0f + power) * (fmaxf(fminf(up, a.limit), -a.limit) + 1.0f);

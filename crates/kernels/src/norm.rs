@@ -22,7 +22,9 @@ impl Kernels {
                         let vector = f32x16::load_array_ref(simd, vector);
                         squares = vector.mul_add_precise(vector, squares);
                     }
-                    let scale = 1.0 / (squares.reduce_sum() / width as f32 + epsilon).sqrt();
+                    let mean = squares.reduce_sum() / width as f32 + epsilon;
+                    // Squares that overflow would make a row of zeros, which looks sound.
+                    let scale = if mean < f32::INFINITY { 1.0 / mean.sqrt() } else { f32::NAN };
                     let pairs = input.iter().zip(weights.as_chunks().0);
                     for ((vector, weight), output) in pairs.zip(output.as_chunks_mut().0) {
                         let scaled = f32x16::load_array_ref(simd, vector) * scale;

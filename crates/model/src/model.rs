@@ -17,8 +17,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Part of every checkpoint's id. Raise it whenever the golden digests change, so that peers whose bits
 /// differ never share a swarm.
-const ARITHMETIC_REVISION: u64 = 2;
-/// The same for `seeded` and `hashed`, whose bits revision 2 left as they were.
+const ARITHMETIC_REVISION: u64 = 3;
+/// The same for `seeded` and `hashed`, whose bits revisions 2 and 3 left as they were.
 const BUILT_IN_REVISION: u64 = 1;
 
 /// An open model: its embedding, head and tokenizer. Blocks are loaded one by one, by who needs them.

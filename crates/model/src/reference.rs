@@ -4,6 +4,8 @@ use crate::{Blocks, Cache, Digest, Footprint, History, Lane, Model, ModelError, 
 use serde::{Deserialize, Serialize};
 use std::{ops::ControlFlow, sync::Arc};
 
+const RESIDENT: &str = "a model that is resident on the CPU cannot fail";
+
 /// A whole model on one machine. Threads may share it, each running its own sessions.
 #[derive(Debug)]
 pub struct Reference {
@@ -35,8 +37,10 @@ impl Reference {
     }
 
     /// Loads as many blocks as fit in `device_memory` bytes of the model's device, and in `memory` bytes beside the embedding
-    /// and the head. Each pass through the model reads the others again, one at a time. It panics if their files have
-    /// changed or gone by then, or if the device fails.
+    /// and the head. Each pass through the model reads the others again, one at a time.
+    ///
+    /// A pass fails if their files have changed or gone by then, or if the device fails. Methods that return no error
+    /// then panic: they are for a model that is resident on the CPU.
     pub fn within(model: Arc<Model>, memory: u64, device_memory: u64) -> Result<Self, ModelError> {
         let (Footprint { block, ends, position, .. }, blocks) = (model.footprint(), model.info().blocks);
         let fitting_on_device = model.device().map(|device| device.memory()).map_or(0, |needs| {
@@ -66,7 +70,7 @@ impl Reference {
     /// # Panics
     /// If the prompt is empty or has an unknown id: see [`check_prompt`](crate::ModelInfo::check_prompt).
     pub fn run(&self, prompt: &[u32], sampling: &Sampling, max_tokens: u32) -> Generated {
-        self.steer(prompt, &[], max_tokens, self.sampler(prompt, sampling))
+        self.steer(prompt, &[], max_tokens, self.sampler(prompt, sampling)).expect(RESIDENT)
     }
 
     /// Generates up to `max_tokens` tokens, each of which `choose` picks from the last block's output. It breaks with
@@ -79,20 +83,20 @@ impl Reference {
         claimed: &[u32],
         max_tokens: u32,
         mut choose: impl FnMut(&[f32]) -> ControlFlow<Option<u32>, u32> + Send,
-    ) -> Generated {
+    ) -> Result<Generated, ModelError> {
         let (mut generated, max_tokens) = (Generated::default(), max_tokens as usize);
         let claimed = &claimed[..claimed.len().min(max_tokens)];
         self.model.on_threads(|| {
-            if self.follow(prompt, claimed, &mut generated, &mut choose).is_continue() {
-                self.generate(prompt, max_tokens, &mut generated, choose);
+            if self.follow(prompt, claimed, &mut generated, &mut choose)?.is_continue() {
+                self.generate(prompt, max_tokens, &mut generated, choose)?;
             }
-        });
-        generated
+            Ok(generated)
+        })
     }
 
     /// The logits of the token that follows `prompt`.
     pub fn logits(&self, prompt: &[u32]) -> Vec<f32> {
-        let rows = self.outputs(prompt);
+        let rows = self.activations(prompt, self.model.info().blocks);
         self.model.logits(&rows[last_position(prompt) as usize * self.model.info().width..])
     }
 
@@ -103,23 +107,24 @@ impl Reference {
         max_tokens: usize,
         generated: &mut Generated,
         mut choose: impl FnMut(&[f32]) -> ControlFlow<Option<u32>, u32>,
-    ) {
+    ) -> Result<(), ModelError> {
         let info = self.model.info();
         let mut caches = self.new_caches(info.blocks);
         let (mut inputs, mut rows) = ([prompt, &generated.tokens].concat(), Vec::new());
         while generated.tokens.len() < max_tokens {
             self.embed(&inputs, &mut rows);
-            self.forward(&mut caches, &mut rows);
+            self.forward(&mut caches, &mut rows)?;
             let activation = &rows[rows.len() - info.width..];
-            let ControlFlow::Continue(token) = generated.add(activation, choose(activation)) else { return };
+            let ControlFlow::Continue(token) = generated.add(activation, choose(activation)) else { break };
             inputs = vec![token];
         }
+        Ok(())
     }
 
     /// Returns exactly what [`run`](Self::run) does for as many tokens as `claimed` has, and is several
     /// times faster if they are the right ones: all positions then pass each block together.
     pub fn rerun(&self, prompt: &[u32], sampling: &Sampling, claimed: &[u32]) -> Generated {
-        self.steer(prompt, claimed, claimed.len() as u32, self.sampler(prompt, sampling))
+        self.steer(prompt, claimed, claimed.len() as u32, self.sampler(prompt, sampling)).expect(RESIDENT)
     }
 
     /// Chooses each token as if the claimed ones before it were right, and stops after the first that is not the claimed
@@ -130,32 +135,34 @@ impl Reference {
         claimed: &[u32],
         generated: &mut Generated,
         mut choose: impl FnMut(&[f32]) -> ControlFlow<Option<u32>, u32>,
-    ) -> ControlFlow<Option<u32>> {
+    ) -> Result<ControlFlow<()>, ModelError> {
         let info = self.model.info();
         let inputs = claimed.split_last().map(|(_, before)| [prompt, before].concat());
         if let Some(inputs) = inputs.filter(|inputs| info.check_prompt(inputs, 1).is_ok()) {
-            let rows = self.outputs(&inputs);
+            let rows = self.try_activations(&inputs, info.blocks)?;
             let activations = rows.chunks_exact(info.width).skip(last_position(prompt) as usize);
             for (activation, &claim) in activations.zip(claimed) {
-                if generated.add(activation, choose(activation))? != claim {
-                    break;
+                match generated.add(activation, choose(activation)) {
+                    ControlFlow::Break(_) => return Ok(ControlFlow::Break(())),
+                    ControlFlow::Continue(token) if token != claim => break,
+                    ControlFlow::Continue(_) => {}
                 }
             }
         }
-        ControlFlow::Continue(())
-    }
-
-    /// The last block's output at each position.
-    fn outputs(&self, tokens: &[u32]) -> Vec<f32> {
-        self.activations(tokens, self.model.info().blocks)
+        Ok(ControlFlow::Continue(()))
     }
 
     /// The activations of `tokens` after blocks `0..boundary`, as `[positions][width]`.
     pub fn activations(&self, tokens: &[u32], boundary: u16) -> Vec<f32> {
+        self.try_activations(tokens, boundary).expect(RESIDENT)
+    }
+
+    /// The same, for any model.
+    pub fn try_activations(&self, tokens: &[u32], boundary: u16) -> Result<Vec<f32>, ModelError> {
         let mut rows = Vec::new();
         self.embed(tokens, &mut rows);
-        self.forward(&mut self.new_caches(boundary), &mut rows);
-        rows
+        self.forward(&mut self.new_caches(boundary), &mut rows)?;
+        Ok(rows)
     }
 
     /// For blocks `0..boundary`.
@@ -165,13 +172,14 @@ impl Reference {
     }
 
     /// Passes rows through the blocks that `caches` are for.
-    fn forward(&self, Caches { resident, others }: &mut Caches, rows: &mut [f32]) {
+    fn forward(&self, Caches { resident, others }: &mut Caches, rows: &mut [f32]) -> Result<(), ModelError> {
         let lane = SpanLane { blocks: 0..resident.len() as u16, caches: resident, rows };
-        self.resident.forward(&mut [lane]).unwrap_or_else(|error| panic!("{error}"));
+        self.resident.forward(&mut [lane])?;
         for (cache, index) in others.iter_mut().zip(self.kept..) {
-            let block = self.model.load_block(index).unwrap_or_else(|error| panic!("{error}"));
+            let block = self.model.load_block(index)?;
             block.forward(&mut [Lane { cache: cache.get_or_insert_with(|| block.new_cache()), rows }]);
         }
+        Ok(())
     }
 
     fn embed(&self, tokens: &[u32], rows: &mut Vec<f32>) {

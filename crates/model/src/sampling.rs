@@ -101,7 +101,7 @@ impl Sampling {
         let mut weights: Vec<f32> = logits.iter().map(exponent).collect();
         Kernels::best().exp(&mut weights);
         if self.top_k > 0 || self.top_p < 1.0 {
-            self.drop_unlikely(&mut weights);
+            self.drop_unlikely(logits, &mut weights);
         }
         if self.min_p > 0.0 {
             // The likeliest token's weight is 1.
@@ -146,10 +146,12 @@ impl Sampling {
     }
 
     /// Zeroes the weights outside the top k, then outside the top p. The likeliest token always stays.
-    fn drop_unlikely(&self, weights: &mut [f32]) {
+    fn drop_unlikely(&self, logits: &[f32], weights: &mut [f32]) {
         let mut ranking: Vec<usize> = (0..weights.len()).collect();
+        // By logits, as a high temperature rounds different ones to one weight. A NaN ranks last, and both zeros alike.
+        let merit = |token: usize| logits[token].max(f32::NEG_INFINITY) + 0.0;
         // Stable, so the lower id wins a tie.
-        ranking.sort_by(|&a, &b| weights[b].total_cmp(&weights[a]));
+        ranking.sort_by(|&a, &b| merit(b).total_cmp(&merit(a)));
         let top_k = if self.top_k == 0 { ranking.len() } else { ranking.len().min(self.top_k as usize) };
         let candidates = ranking[..top_k].iter().map(|&token| weights[token]);
 

@@ -41,6 +41,13 @@ fn top_k_cuts_first_and_top_p_cuts_what_is_left() {
 }
 
 #[test]
+fn top_k_keeps_the_likeliest_at_any_temperature() {
+    for temperature in [1e30, f32::INFINITY] {
+        assert_draws(Sampling { top_k: 2, ..Sampling::new(2, temperature) }, [0.0, 0.5, 0.0, 0.5]);
+    }
+}
+
+#[test]
 fn min_p_is_a_share_of_the_likeliest_token_after_temperature() {
     assert_draws(Sampling { min_p: 0.4, ..Sampling::new(4, 1.0) }, [0.0, 0.4, 0.2, 0.3]);
     assert_draws(Sampling { min_p: 0.4, ..Sampling::new(4, 0.5) }, [0.0, 0.16, 0.0, 0.09]);

@@ -214,7 +214,7 @@ fn mixtures_of_experts_are_exact() {
     Pair::new(&qwen).converse();
 }
 
-/// Random weights, of which one matrix has been tampered with.
+/// Random weights, of which one matrix, vector or bias has been tampered with.
 struct Changed<F>(RandomWeights, &'static str, F);
 
 impl<F: Fn(&mut [u8]) + Sync> Source for Changed<F> {
@@ -231,11 +231,19 @@ impl<F: Fn(&mut [u8]) + Sync> Source for Changed<F> {
     }
 
     fn vector(&self, stem: &str) -> Vec<f32> {
-        self.0.vector(stem)
+        let mut vector = self.0.vector(stem);
+        if stem == self.1 {
+            self.2(bytemuck::cast_slice_mut(&mut vector));
+        }
+        vector
     }
 
     fn bias(&self, stem: &str) -> Vec<f32> {
-        self.0.bias(stem)
+        let mut bias = self.0.bias(stem);
+        if self.1.strip_suffix(".bias") == Some(stem) {
+            self.2(bytemuck::cast_slice_mut(&mut bias));
+        }
+        bias
     }
 
     fn pack(&self, rows: &[Rows<'_>], inputs: usize) -> Linear {
@@ -290,12 +298,49 @@ fn what_is_not_finite_or_overflows_spoils_the_same_rows() {
         assert_eq!(first_spoilt(pair).is_some(), is_spoilt, "{stem} times {factor}");
     }
 
-    // gpt-oss's activation takes a NaN for its limit, but not a negative infinity. An infinite scale must give the former.
+    // gpt-oss's activation must not take a NaN for its limit.
     let mut shape = gpt_oss();
     shape.blocks[0].insert("ffn_gate_up_exps.weight".into(), Format::Q8_0);
     let infinite = |bytes: &mut [u8]| bytes[..2].copy_from_slice(&[0, 0x7c]);
-    assert_eq!(first_spoilt(Pair::of(&shape, &Changed(weights(&shape), "ffn_gate_up_exps", infinite))), None);
+    assert_eq!(
+        first_spoilt(Pair::of(&shape, &Changed(weights(&shape), "ffn_gate_up_exps", infinite))),
+        Some(0)
+    );
     assert_eq!(first_spoilt(Pair::of(&shape, &Changed(weights(&shape), "attn_output", infinite))), Some(0));
+}
+
+#[test]
+fn no_sink_router_cap_or_norm_hides_what_is_not_finite() {
+    let is_spoilt = |pair: Pair| {
+        pair.pass_rows(&mut [&mut pair.session()], vec![question(pair.width).collect()]) == [Some(0)]
+    };
+    let gpt_oss = gpt_oss();
+    // The gates and ups of an expert alternate, and its 192 are followed by the next expert's.
+    for (name, first) in [
+        ("attn_sinks", 0),
+        ("ffn_gate_inp.bias", 0),
+        ("ffn_gate_up_exps.bias", 0),
+        ("ffn_gate_up_exps.bias", 1),
+    ] {
+        for value in [f32::NAN, f32::INFINITY, f32::NEG_INFINITY] {
+            let damage = |bytes: &mut [u8]| {
+                bytes
+                    .as_chunks_mut()
+                    .0
+                    .iter_mut()
+                    .skip(first)
+                    .step_by(192)
+                    .for_each(|it| *it = value.to_le_bytes())
+            };
+            assert!(
+                is_spoilt(Pair::of(&gpt_oss, &Changed(weights(&gpt_oss), name, damage))),
+                "{value} in {name}"
+            );
+        }
+    }
+    let normed = with(attention(2, 1, 16), |it| it.normed = true);
+    let qwen = shape(32, normed, FeedForwardConfig::Dense(32), &[Format::F32]);
+    assert!(is_spoilt(Pair::of(&qwen, &Changed(weights(&qwen), "attn_q", times(1e30)))));
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use super::web::{WebFile, WebFolder};
 use positioned_io::ReadAt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fs, io};
 
@@ -20,26 +20,75 @@ pub enum File {
 impl Folder {
     /// A file of weights, of which nothing is read yet.
     pub fn open(&self, name: &str) -> Result<Arc<File>, String> {
-        let opened = match self {
-            Folder::Disk(dir) => fs::File::open(dir.join(name))
-                .and_then(|file| Ok(File::Disk { length: file.metadata()?.len(), file })),
-            Folder::Web(folder) => folder.open(name).map(|file| File::Web(file.into())),
-        };
-        opened.map(Arc::new).map_err(|error| format!("cannot read {name}: {error}"))
+        self.file(name).map(Arc::new).map_err(|error| format!("cannot read {name}: {error}"))
+    }
+
+    /// Whether there is a file of weights of that name.
+    pub fn has(&self, name: &str) -> Result<bool, String> {
+        Ok(if_found(name, self.file(name))?.is_some())
     }
 
     /// All of a small file, if there is one of that name.
     pub fn text(&self, name: &str) -> Result<Option<String>, String> {
         let read = match self {
-            Folder::Disk(dir) => fs::read_to_string(dir.join(name)),
+            Folder::Disk(dir) => check_link(dir, name).map(|()| fs::read_to_string(dir.join(name)))?,
             Folder::Web(folder) => folder.text(name),
         };
-        match read {
-            Ok(text) => Ok(Some(text)),
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-            Err(error) => Err(format!("cannot read {name}: {error}")),
+        if_found(name, read)
+    }
+
+    /// For a file that the model's publisher names, and not our user. What is read of it goes to the whole swarm, so it
+    /// must not lead to the user's other files, on disk or on a server that has their token.
+    pub fn check_inside(&self, name: &str) -> Result<(), String> {
+        // URLs and Windows read much into other signs, and drop some dots and spaces.
+        let is_plain = |part: &str| {
+            part.contains(char::is_alphanumeric)
+                && part.chars().all(|letter| letter.is_alphanumeric() || "-_.,+=@~()[] ".contains(letter))
+        };
+        if !name.trim_start_matches("./").split('/').all(is_plain) {
+            return Err(format!("it names the file {name:?}, which is no plain path within it"));
+        }
+        match self {
+            Folder::Disk(dir) => check_link(dir, name),
+            Folder::Web(_) => Ok(()),
         }
     }
+
+    fn file(&self, name: &str) -> io::Result<File> {
+        match self {
+            Folder::Disk(dir) => fs::File::open(dir.join(name))
+                .and_then(|file| Ok(File::Disk { length: file.metadata()?.len(), file })),
+            Folder::Web(folder) => folder.open(name).map(|file| File::Web(file.into())),
+        }
+    }
+}
+
+fn if_found<T>(name: &str, read: io::Result<T>) -> Result<Option<T>, String> {
+    match read {
+        Ok(found) => Ok(Some(found)),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        Err(error) => Err(format!("cannot read {name}: {error}")),
+    }
+}
+
+/// Refuses a symbolic link that leaves `dir`, as an archive or a clone may bring. But in Hugging Face's cache every file of
+/// `models--NAME/snapshots/REVISION` is a link to a blob, of that model or of the whole cache.
+fn check_link(dir: &Path, name: &str) -> Result<(), String> {
+    // Whoever reads a file that is not there says so.
+    let (Ok(dir), Ok(target)) = (dir.canonicalize(), dir.join(name).canonicalize()) else { return Ok(()) };
+    let is_cached_model = |path: &&Path| {
+        path.file_name().is_some_and(|name| name.to_string_lossy().starts_with("models--"))
+            && dir.starts_with(path.join("snapshots"))
+    };
+    let caches =
+        dir.ancestors().find(is_cached_model).into_iter().flat_map(|model| model.ancestors().take(2));
+    if caches.map(|cache| cache.join("blobs")).chain([dir.clone()]).any(|root| target.starts_with(root)) {
+        return Ok(());
+    }
+    Err(format!(
+        "its {name} is a link to {}, which lies outside it; to share that file, copy it in or make a hard link",
+        target.display()
+    ))
 }
 
 impl File {

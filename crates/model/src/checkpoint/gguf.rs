@@ -3,7 +3,7 @@
 use super::files::Folder;
 use super::gguf_header::Header;
 use super::gguf_tokenizer::Vocabulary;
-use super::import::{Contents, Stored, Tensors};
+use super::import::{Contents, Stored, Tensors, add_tensors};
 use crate::family::{Dialect, Family, Reader, Settings};
 use serde_json::Value;
 use std::collections::BTreeMap;
@@ -45,22 +45,22 @@ pub fn split_name(name: &str) -> Option<(&str, u16)> {
 fn read_files(folder: &Folder, name: &str) -> Result<(Value, BTreeMap<String, Stored>), String> {
     let Header { mut metadata, tensors } = Header::read(&folder.open(name)?)?;
     let count = metadata["split.count"].as_u64().unwrap_or(1);
+    let mut all = BTreeMap::new();
     if count <= 1 {
-        return Ok((metadata, tensors.into_iter().collect()));
+        return add_tensors(&mut all, tensors).map(|()| (metadata, all));
     }
     let Some((stem, _)) = split_name(name).filter(|&(_, named)| u64::from(named) == count) else {
         return Err(format!(
             "it is one of {count} files, which must be named like NAME-00001-of-{count:05}.gguf"
         ));
     };
-    let mut all = BTreeMap::new();
     for index in 0..count {
         let name = format!("{stem}-{:05}-of-{count:05}.gguf", index + 1);
         let header = Header::read(&folder.open(&name)?).map_err(|problem| format!("{name}: {problem}"))?;
         if header.metadata["split.no"] != index || header.metadata["split.count"] != count {
             return Err(format!("{name} is not file {} of {count}", index + 1));
         }
-        all.extend(header.tensors);
+        add_tensors(&mut all, header.tensors)?;
         if index == 0 {
             metadata = header.metadata;
         }

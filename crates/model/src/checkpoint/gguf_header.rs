@@ -59,7 +59,11 @@ impl Reader<'_> {
         let mut metadata = Map::new();
         for _ in 0..key_count {
             let (key, kind) = (self.string()?, self.u32()?);
-            metadata.insert(key, self.value(kind)?);
+            let value = self.value(kind)?;
+            if metadata.get(&key).is_some_and(|earlier| *earlier != value) {
+                return Err(invalid(format!("it has two values for `{key}`")));
+            }
+            metadata.insert(key, value);
         }
         let mut tensors: Vec<_> = (0..tensor_count).map(|_| self.tensor()).collect::<io::Result<_>>()?;
 
@@ -95,7 +99,7 @@ impl Reader<'_> {
             3 => i16::from_le_bytes(self.array()?).into(),
             4 => self.u32()?.into(),
             5 => i32::from_le_bytes(self.array()?).into(),
-            6 => f32::from_le_bytes(self.array()?).into(),
+            6 => float(f32::from_le_bytes(self.array()?).into()),
             7 => (self.array()? != [0]).into(),
             8 => self.string()?.into(),
             ARRAY => match self.u32()? {
@@ -104,7 +108,7 @@ impl Reader<'_> {
             },
             10 => self.u64()?.into(),
             11 => i64::from_le_bytes(self.array()?).into(),
-            12 => f64::from_le_bytes(self.array()?).into(),
+            12 => float(f64::from_le_bytes(self.array()?)),
             other => return Err(invalid(format!("its metadata has a value of type {other}"))),
         })
     }
@@ -141,6 +145,11 @@ impl Reader<'_> {
         self.at = end as usize;
         Ok(&self.bytes[start..self.at])
     }
+}
+
+/// JSON would make null of a NaN or an infinity, and the setting would then pass for absent. As text it is refused.
+fn float(value: f64) -> Value {
+    if value.is_finite() { value.into() } else { value.to_string().into() }
 }
 
 fn invalid(problem: impl Into<String>) -> io::Error {

@@ -1,7 +1,7 @@
 //! Hugging Face folders: `config.json`, the tokenizer's files, and one or several safetensors files.
 
 use super::files::{File, Folder};
-use super::import::{Contents, Stored, Tensors};
+use super::import::{Contents, Stored, Tensors, add_tensors};
 use crate::family::{Dialect, Family, Reader, Settings};
 use crate::recommended;
 use crate::text::TextSettings;
@@ -26,18 +26,21 @@ pub fn read(folder: &Folder) -> Result<Contents, String> {
     }
     let vocabulary =
         usize::deserialize(&json["vocab_size"]).map_err(|_| "it lacks the setting `vocab_size`")?;
-    let tied_head = json["tie_word_embeddings"].as_bool().unwrap_or(json["model_type"] == "gemma3_text");
+    let reader = Reader::new(Dialect::HuggingFace, &json);
+    let may_tie = reader.get("tie_word_embeddings").unwrap_or(json["model_type"] == "gemma3_text");
 
     let mut stored = tensors(folder)?;
+    // A fine-tune may have trained a head of its own and kept the setting. transformers then uses that head.
+    let tied_head = may_tie && !stored.contains_key("lm_head.weight");
     // Older checkpoints carry RoPE's frequencies, which follow from the settings.
-    stored.retain(|name, _| !(name.ends_with(".inv_freq") || tied_head && name == "lm_head.weight"));
+    stored.retain(|name, _| !name.ends_with(".inv_freq"));
     let fp8_block = Deserialize::deserialize(&quantisation["weight_block_size"])
         .ok()
         .filter(|tile: &[u16; 2]| !tile.contains(&0));
     let tensors = Tensors { dialect: Dialect::HuggingFace, stored, fp8_block };
     let settings = Settings {
         dialect: Dialect::HuggingFace,
-        reader: Reader::new(Dialect::HuggingFace, &json),
+        reader,
         vocabulary,
         tied_head,
         rope_divisors: None,
@@ -89,24 +92,28 @@ fn text(folder: &Folder, vocabulary: usize) -> Result<TextSettings, String> {
 }
 
 fn tensors(folder: &Folder) -> Result<BTreeMap<String, Stored>, String> {
-    let index = json_file(folder, "model.safetensors.index.json")?;
-    let files: BTreeSet<&str> = match index["weight_map"].as_object() {
-        Some(map) => map.values().filter_map(Value::as_str).collect(),
-        None => ["model.safetensors"].into(),
-    };
     let mut tensors = BTreeMap::new();
-    for name in files {
-        let file = folder.open(name)?;
+    for name in weight_files(folder)? {
+        folder.check_inside(&name)?;
+        let file = folder.open(&name)?;
         let (header, start) = header(&file).map_err(|problem| format!("{name} {problem}"))?;
-        for (name, tensor) in header.tensors() {
+        let stored = header.tensors().into_iter().map(|(name, tensor)| {
             let (shape, offset) = (tensor.shape.clone(), start.saturating_add(tensor.data_offsets.0 as u64));
-            tensors.insert(
-                name,
-                Stored { kind: format!("{:?}", tensor.dtype), shape, file: file.clone(), offset },
-            );
-        }
+            (name, Stored { kind: format!("{:?}", tensor.dtype), shape, file: file.clone(), offset })
+        });
+        add_tensors(&mut tensors, stored)?;
     }
     Ok(tensors)
+}
+
+/// As in transformers, a single file goes before an index, which an earlier upload may have left behind.
+fn weight_files(folder: &Folder) -> Result<BTreeSet<String>, String> {
+    const SINGLE: &str = "model.safetensors";
+    let index = json_file(folder, "model.safetensors.index.json")?;
+    let named = index["weight_map"].as_object().into_iter().flat_map(|map| map.values());
+    let shards = BTreeSet::from_iter(named.filter_map(Value::as_str).map(str::to_owned));
+    let is_single = shards.is_empty() || !shards.contains(SINGLE) && folder.has(SINGLE)?;
+    Ok(if is_single { [SINGLE.into()].into() } else { shards })
 }
 
 /// A safetensors file's header, and where it ends.

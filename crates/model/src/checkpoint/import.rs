@@ -39,6 +39,17 @@ pub struct Stored {
     pub offset: u64,
 }
 
+/// Adds one file's tensors. Of two with one name, nothing says which is meant.
+pub fn add_tensors(
+    all: &mut BTreeMap<String, Stored>,
+    more: impl IntoIterator<Item = (String, Stored)>,
+) -> Result<(), String> {
+    more.into_iter().try_for_each(|(name, tensor)| match all.insert(name.clone(), tensor) {
+        Some(_) => Err(format!("it has the tensor `{name}` twice")),
+        None => Ok(()),
+    })
+}
+
 impl Contents {
     /// A manifest that still lacks its hashes, and the bytes of each of its [`parts`](Manifest::parts).
     pub fn import(self) -> Result<(Manifest, Vec<Vec<Extent>>), String> {

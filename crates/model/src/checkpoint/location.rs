@@ -72,7 +72,9 @@ impl Location {
         if files.is_empty() && quantisation.is_none() {
             return Ok(Location { folder, gguf: None, name: repository.into() });
         }
-        Ok(Location::of_gguf(folder, choose(&files, quantisation)?))
+        let file = choose(&files, quantisation)?;
+        folder.check_inside(file)?;
+        Ok(Location::of_gguf(folder, file))
     }
 
     fn of_gguf(folder: Folder, file: &str) -> Location {

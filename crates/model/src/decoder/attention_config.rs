@@ -38,12 +38,17 @@ impl AttentionConfig {
     }
 
     pub fn check(&self, rope: &Rope) -> Result<(), String> {
+        /// Keeps scores finite, as the kernel needs them. Real scales are below 1.
+        const MOST_SCALE: f32 = 65_536.0;
         let turned = match self.projection {
             Projection::Grouped(grouped) => grouped.check(self.heads).map(|()| grouped.head_width)?,
             Projection::Latent(latent) => latent.check(self.heads).map(|()| latent.rotary_width)?,
         };
         if rope.width() != turned {
             return Err("its RoPE factors do not fit its heads".into());
+        }
+        if !(-MOST_SCALE..=MOST_SCALE).contains(&self.scale) {
+            return Err(format!("its settings scale attention by {}", self.scale));
         }
         if self.window == Some(0) {
             return Err("its sliding window is empty".into());

@@ -83,13 +83,9 @@ pub struct Latent {
 }
 
 impl Latent {
-    pub fn load(
-        config: &LatentConfig,
-        heads: usize,
-        width: usize,
-        epsilon: f32,
-        source: &dyn Source,
-    ) -> Latent {
+    pub fn load(config: &LatentConfig, heads: usize, width: usize, source: &dyn Source) -> Latent {
+        /// Of its two norms. DeepSeek's own code and transformers use this, whatever the model's other norms have.
+        const EPSILON: f32 = 1e-6;
         let LatentConfig { latent_width, plain_width, value_width, .. } = *config;
         let (absorb, expand) = if config.joined {
             let both = source.table("attn_kv_b");
@@ -109,7 +105,7 @@ impl Latent {
             (unstack("attn_k_b", latent_width), unstack("attn_v_b", value_width))
         };
         let bottleneck =
-            || (Affine::load(source, &["attn_q_a"], width), Norm::load(source, "attn_q_a_norm", epsilon));
+            || (Affine::load(source, &["attn_q_a"], width), Norm::load(source, "attn_q_a_norm", EPSILON));
         Latent {
             config: *config,
             bottleneck: config.query_rank.map(|_| bottleneck()),
@@ -118,7 +114,7 @@ impl Latent {
                 None => Affine::load(source, &["attn_q"], width),
             },
             compress: Affine::load(source, &["attn_kv_a_mqa"], width),
-            latent_norm: Norm::load(source, "attn_kv_a_norm", epsilon),
+            latent_norm: Norm::load(source, "attn_kv_a_norm", EPSILON),
             absorb,
             expand,
         }

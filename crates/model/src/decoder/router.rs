@@ -4,6 +4,7 @@
 //! in its batch, and of two experts with equal scores the one with the lower index is chosen.
 
 use super::check_sizes;
+use crate::finite::are_within;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -64,6 +65,8 @@ impl RouterConfig {
     }
 
     /// The experts for a row with these logits, the best first, each with its weight. `corrections` may be empty.
+    ///
+    /// If a logit or a correction is not finite there is no right choice, and every weight is NaN.
     pub fn route(&self, logits: &[f32], corrections: &[f32]) -> Vec<(usize, f32)> {
         let scores = self.scoring.scores(logits);
         let mut merits = scores.clone();
@@ -79,7 +82,9 @@ impl RouterConfig {
         let sum = chosen.iter().map(|&expert| scores[expert]).sum::<f32>();
         // Sigmoids can all be zero.
         let divisor = if self.normalised { sum.max(f32::MIN_POSITIVE) } else { 1.0 };
-        chosen.into_iter().map(|expert| (expert, scores[expert] / divisor * self.scale)).collect()
+        let is_sound = are_within(logits, f32::MAX) && are_within(corrections, f32::MAX);
+        let scale = if is_sound { self.scale } else { f32::NAN };
+        chosen.into_iter().map(|expert| (expert, scores[expert] / divisor * scale)).collect()
     }
 }
 

@@ -86,13 +86,15 @@ impl<'a> Reader<'a> {
         let mut first: Option<(&str, T)> = None;
         for (key, &value) in found.into_iter().filter(|(_, value)| !value.is_null()) {
             self.read.borrow_mut().insert(key.clone());
-            match (T::deserialize(value), &first) {
-                (Err(_), _) => drop(self.problem.set(unread::unsupported(key, value))),
-                (Ok(value), None) => first = Some((key, value)),
-                (Ok(value), Some((other, earlier))) if value != *earlier => {
+            // As an `f32` it would be infinite.
+            let is_huge = value.as_f64().is_some_and(|number| number.abs() > f32::MAX.into());
+            match (T::deserialize(value).ok().filter(|_| !is_huge), &first) {
+                (None, _) => drop(self.problem.set(unread::unsupported(key, value))),
+                (Some(value), None) => first = Some((key, value)),
+                (Some(value), Some((other, earlier))) if value != *earlier => {
                     drop(self.problem.set(format!("its settings `{other}` and `{key}` differ; remove one")));
                 }
-                (Ok(_), Some(_)) => {}
+                (Some(_), Some(_)) => {}
             }
         }
         first.map(|(_, value)| value)

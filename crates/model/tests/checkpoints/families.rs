@@ -2,6 +2,8 @@
 //! files each. `scripts/check-families.py` records them with transformers' logits.
 
 use crate::common::{self, embed, forward, step};
+use crate::{configure, copy_of, open};
+use half::bf16;
 use relay_model::{Checkpoint, Kernels, Lane, Model};
 use safetensors::{Dtype, SafeTensors, tensor::TensorView};
 use serde::Deserialize;
@@ -161,6 +163,36 @@ fn try_everywhere(name: &str, byte: u8) -> usize {
         }
     }
     accepted
+}
+
+/// With its residual stream 1,024 times as large, and its norms' epsilon to match, a model is the same function. The latents
+/// are as large as before, so their norms must not take that epsilon.
+#[test]
+fn deepseek_s_latent_norms_keep_their_own_epsilon() {
+    let dir = copy_of("deepseek-v3");
+    let logits = || {
+        let model = open(dir.path());
+        model.logits(&forward(&model, embed(&model, &[1, 5, 9])))
+    };
+    configure(dir.path(), "rms_norm_eps", 1e-6);
+    let before = logits();
+    configure(dir.path(), "rms_norm_eps", 1e-6 * 1024.0 * 1024.0);
+    for shard in 1..=2 {
+        let path = dir.path().join(format!("model-0000{shard}-of-00002.safetensors"));
+        let mut bytes = fs::read(&path).unwrap();
+        let (header_bytes, header) = SafeTensors::read_metadata(&bytes).unwrap();
+        for (name, tensor) in header.tensors() {
+            if ["embed_tokens", "o_proj", "down_proj"].iter().any(|stem| name.contains(stem)) {
+                assert_eq!(tensor.dtype, Dtype::BF16);
+                let (start, end) = tensor.data_offsets;
+                for weight in bytes[8 + header_bytes..][start..end].as_chunks_mut().0 {
+                    *weight = (bf16::from_le_bytes(*weight) * bf16::from_f32(1024.0)).to_le_bytes();
+                }
+            }
+        }
+        fs::write(path, bytes).unwrap();
+    }
+    assert!(logits().iter().zip(before).all(|(after, before)| (after - before).abs() < TOLERANCE));
 }
 
 #[test]

@@ -5,16 +5,35 @@
 mod common;
 mod exactness;
 mod families;
+mod folders;
 mod not_finite;
 mod refusals;
 mod text;
 mod tiny;
 
 use relay_model::{Generated, Model, ModelSpec, Reference, Sampling};
-use std::{path::Path, sync::Arc};
+use serde_json::Value;
+use std::{fs, path::Path, sync::Arc};
+use tempfile::{TempDir, tempdir};
 
 fn open(path: &Path) -> Model {
     Model::open(&ModelSpec::Path(path.into())).unwrap()
+}
+
+/// A family's recorded folder, in a place where it may be changed.
+fn copy_of(family: &str) -> TempDir {
+    let (dir, families) =
+        (tempdir().unwrap(), Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/families"));
+    for file in fs::read_dir(families.join(family).join("folder")).unwrap().map(Result::unwrap) {
+        fs::copy(file.path(), dir.path().join(file.file_name())).unwrap();
+    }
+    dir
+}
+
+fn configure(dir: &Path, setting: &str, value: impl Into<Value>) {
+    let mut config: Value = serde_json::from_slice(&fs::read(dir.join("config.json")).unwrap()).unwrap();
+    config[setting] = value.into();
+    fs::write(dir.join("config.json"), config.to_string()).unwrap();
 }
 
 fn run(model: Model) -> Generated {

@@ -4,7 +4,7 @@ use std::{fs, path::Path};
 use tempfile::tempdir;
 
 #[track_caller]
-fn assert_refused(path: &Path, words: &str) {
+pub fn assert_refused(path: &Path, words: &str) {
     let error = Model::open(&ModelSpec::Path(path.into())).unwrap_err().to_string();
     assert!(error.contains(words) && error.contains(path.to_str().unwrap()), "{error}");
 }
@@ -30,6 +30,19 @@ fn an_unsupported_gguf_says_what_is_wrong() {
         gguf.tensors
             .insert("blk.0.attn_q.bias".into(), Tensor { kind: 0, shape: vec![256], bytes: vec![0; 1024] });
     });
+}
+
+#[test]
+fn a_gguf_file_with_two_of_one_name_is_refused() {
+    let dir = tempdir().unwrap();
+    let path = Gguf::tiny(1).write(dir.path(), "tiny.gguf");
+    let whole = fs::read(&path).unwrap();
+    for (old, new, words) in [("eos_token_id", "bos_token_id", "two values"), ("attn_v.", "attn_k.", "twice")]
+    {
+        let at = whole.windows(old.len()).position(|bytes| bytes == old.as_bytes()).unwrap();
+        fs::write(&path, [&whole[..at], new.as_bytes(), &whole[at + new.len()..]].concat()).unwrap();
+        assert_refused(&path, words);
+    }
 }
 
 #[test]

@@ -145,9 +145,9 @@ impl Question {
     pub fn answer(self, model: &Model, reference: &Reference) -> anyhow::Result<Answer> {
         let Question { line, prompt, sampling, format, grammar } = self;
         let (info, mut logprobs, mut failure) = (model.info(), Vec::new(), None);
-        let last_outputs = || reference.activations(&prompt, info.blocks);
+        let last_outputs = || reference.try_activations(&prompt, info.blocks);
         if line.echo && line.logprobs {
-            let scores = Logprobs::of_text(model, &last_outputs(), &prompt[1..], 0)?;
+            let scores = Logprobs::of_text(model, &last_outputs()?, &prompt[1..], 0)?;
             logprobs.extend([None].into_iter().chain(scores.iter().map(|scores| Some(scores.logprob))));
         }
 
@@ -163,7 +163,8 @@ impl Question {
                 ControlFlow::Break(None)
             }
         };
-        let Generated { tokens, digest } = reference.steer(&prompt, &line.claimed, line.max_tokens, choose);
+        let Generated { tokens, digest } =
+            reference.steer(&prompt, &line.claimed, line.max_tokens, choose)?;
         let answer = Answer { tokens, digest: digest.to_string(), ..Answer::default() };
         match failure {
             Some(PickError::Grammar(error)) => {
@@ -175,18 +176,20 @@ impl Question {
 
         let embedding = line.embedding.map(|pooling| {
             let mut pooler = Pooler::new(model, pooling);
-            pooler.push(model, &last_outputs());
-            pooler.finish()
+            pooler.push(model, &last_outputs()?);
+            anyhow::Ok(pooler.finish()?)
         });
         let embedding = embedding.transpose()?;
         let states_after = |&block: &u16| {
-            let outputs = reference.activations(&prompt, block + 1);
+            let outputs = reference.try_activations(&prompt, block + 1)?;
             let is_normed = line.final_norm.unwrap_or(block + 1 == info.blocks);
             let states = if is_normed { model.final_norm(&outputs) } else { outputs };
-            NotFinite::check(&states).map(|()| states.chunks(info.width).map(<[f32]>::to_vec).collect())
+            NotFinite::check(&states)?;
+            anyhow::Ok(states.chunks(info.width).map(<[f32]>::to_vec).collect())
         };
         let hidden_states = line.hidden_states.iter().map(states_after).collect::<Result<_, _>>()?;
-        let logits = line.logits.then(|| reference.logits(&prompt));
+        let logits = line.logits.then(last_outputs).transpose()?;
+        let logits = logits.map(|rows| model.logits(&rows[rows.len() - info.width..]));
         NotFinite::check(logits.as_deref().unwrap_or_default())?;
         let words = (!matches!(line.prompt, Prompt::Ids(_))).then(|| {
             let parts = AnswerReader::new(format).read_whole(model, &answer.tokens);

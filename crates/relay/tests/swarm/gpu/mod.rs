@@ -240,3 +240,18 @@ fn the_reference_is_the_same_on_either_down_to_its_logits_and_its_errors() {
     let machine = Machine::with(&gguf);
     machine.reference("--device cuda", spoilt).expect_error(1, &[&NotFinite.to_string()]);
 }
+
+#[test]
+fn the_reference_says_why_when_its_gpu_is_lost_or_full() {
+    let machine = Machine::with(&models::llama());
+    for (fault, reason) in [("lost", "Emulated GPU failed"), ("full", "Emulated GPU is out of memory")] {
+        machine.suffer("");
+        let mut reference = Process::start(&mut machine.relay("reference --device cuda"));
+        reference.say(r#"{"prompt":[1],"max_tokens":1}"#);
+        reference.next_line().unwrap();
+        machine.suffer(fault);
+        // It needs more pages of KV cache than the first.
+        let long = serde_json::json!({"prompt": vec![1; 300], "max_tokens": 1});
+        reference.fed(&long.to_string()).expect_error(1, &[reason]);
+    }
+}

@@ -74,6 +74,11 @@ impl Process {
         self
     }
 
+    /// Writes a line to its stdin, and leaves that open.
+    pub fn say(&mut self, line: &str) {
+        writeln!(self.child.stdin.as_mut().unwrap(), "{line}").unwrap();
+    }
+
     pub fn pid(&self) -> Pid {
         Pid::from_raw(self.child.id() as i32)
     }
