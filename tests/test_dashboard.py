@@ -8,7 +8,7 @@ from itertools import combinations
 
 import pytest
 from actor import GREETING, THOUGHTS
-from harness import PATIENCE, TARGET, Swarm, reference, request
+from harness import PATIENCE, TARGET, Swarm, reference, request, until
 from playwright.sync_api import expect, sync_playwright
 
 expect.set_options(timeout=PATIENCE * 1000)
@@ -289,3 +289,79 @@ def test_it_stays_readable_with_700_peers(gateway, page):
     page.get_by_role("searchbox").fill("")
     shoot(page, "phone")
     assert page.evaluate("document.documentElement.scrollWidth") <= 390
+
+
+def kept(page):
+    """The questions of each conversation in the browser's storage."""
+    chats = page.evaluate("Object.keys(localStorage).filter(key => key.startsWith('chat ')).map(key => localStorage[key])")
+    return sorted([message["content"] for message in json.loads(chat)["messages"][::2]] for chat in chats)
+
+
+def open_chat(page, url):
+    page.goto(url)
+    expect(page.get_by_role("button", name="Send")).to_be_visible()
+    return page
+
+
+def test_two_tabs_lose_none_of_each_other_s_turns(actor, browser):
+    with browser.new_context() as context:
+        first = open_chat(context.new_page(), actor.url)
+        type_in(first, "one")
+        second = open_chat(context.new_page(), actor.url)
+        type_in(second, "two")
+        expect(first.locator(".question")).to_have_text(["one", "two"])
+        expect(first.locator(".answer")).to_have_text(["".join(GREETING)] * 2)
+
+        # A tab that is being typed in does not follow, so each now goes on from the same conversation.
+        first.get_by_role("button", name="Edit").first.click()
+        type_in(second, "three")
+        type_in(first, "four")
+        expect(second.locator("#chats option")).to_have_count(2)
+        until(lambda: kept(second) == [["one", "two", "four"], ["one", "two", "three"]])
+
+
+def test_a_full_storage_loses_nothing_and_the_page_says_what_is_not_saved(actor, page):
+    open_chat(page, actor.url).evaluate("""[...Array(60).keys()].forEach(id => localStorage[`chat ${id}`] = JSON.stringify(
+        {id: String(id), saved: id, messages: [{role: "user", content: `old ${id}`}, {role: "assistant", content: "a"}]}))""")
+    old = kept(page)
+    type_in(page, "one")
+    assert kept(page) == [*old, ["one"]]
+
+    page.evaluate("document.querySelector('#ask').prompt.value = 'x'.repeat(5_300_000)")
+    page.evaluate("document.querySelector('#ask').requestSubmit()")
+    expect(page.locator("#story")).to_contain_text("Failed")
+    expect(page.get_by_role("button", name="Send")).to_be_visible()
+    expect(page.locator("#unsaved")).to_contain_text("too long to send")
+    assert kept(page) == [*old, ["one"]]
+
+    page.reload()
+    expect(page.locator(".question")).to_have_text(["one"])
+    page.evaluate("""{ localStorage.filler = "";
+        for (let size = 1 << 23; size; size >>= 1) try { localStorage.filler += "x".repeat(size) } catch {} }""")
+    type_in(page, "two" * 20)
+    expect(page.locator("#unsaved")).to_contain_text("not saved")
+    assert kept(page) == [*old, ["one"]]
+
+    page.evaluate("delete localStorage.filler")
+    type_in(page, "three")
+    expect(page.locator("#unsaved")).to_be_hidden()
+    assert kept(page) == [*old, ["one", "two" * 20, "three"]]
+
+
+def test_regenerating_loses_no_turn(actor, page):
+    open_chat(page, actor.url)
+    for question in ["one", "two"]:
+        type_in(page, question)
+    regenerate, texts = page.get_by_role("button", name="Regenerate"), ["one", "".join(GREETING), "two", "".join(GREETING)]
+    page.route("**/v1/chat/completions", lambda call: call.abort())
+    for which in [regenerate.first, regenerate.last]:
+        say(page, which.click)
+        expect(page.locator("#story")).to_contain_text("Failed")
+        assert kept(page) == [["one", "two"]]
+        expect(page.locator(".question, .answer")).to_have_text(texts)
+    page.reload()
+    expect(page.locator(".question, .answer")).to_have_text(texts)
+
+    page.unroute("**/v1/chat/completions")
+    say(page, regenerate.first.click)
+    assert kept(page) == [["one"], ["one", "two"]]

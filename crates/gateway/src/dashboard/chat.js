@@ -2,14 +2,12 @@
 
 import { stream } from "./api.js";
 import { $, html, write } from "./draw.js";
+import * as history from "./history.js";
 import { Run } from "./session.js";
 import { AnswerTurn, questionTurn } from "./turn.js";
 
 /** Random weights run so fast that it takes this many tokens to leave time for killing a peer by hand. */
 const TOKENS_OF_NOISE = 16000;
-/** Older conversations are forgotten, and sooner if the browser runs out of room. */
-const MOST_CHATS = 50;
-const PREFIX = "chat ";
 
 const form = $("#ask");
 let model, page;
@@ -24,7 +22,7 @@ export function offerChat(picture, callbacks) {
   $("#sabotage").hidden = !page.kill;
   if (model.chats) {
     write($("#try h2"), "Chat");
-    chat = saved().find(({ id }) => id === sessionStorage.getItem("chat")) ?? saved()[0] ?? chat;
+    chat = find(sessionStorage.getItem("chat")) ?? history.saved()[0] ?? chat;
     if (chat.messages.length > 0) form.prompt.value = "";
   } else {
     const cache = Math.max(0, ...picture.peers.map((peer) => peer.cache_positions)) || Infinity;
@@ -34,9 +32,9 @@ export function offerChat(picture, callbacks) {
   open(chat);
 
   $("#clear").onclick = () => open(newChat());
-  $("#chats").onchange = ({ target }) => open(saved().find(({ id }) => id === target.value) ?? newChat());
+  $("#chats").onchange = ({ target }) => open(find(target.value) ?? newChat());
   $("#forget").onclick = () => {
-    localStorage.removeItem(PREFIX + chat.id);
+    history.forget(chat.id);
     open(newChat());
   };
   // Without this, Stop would do nothing while the box is empty.
@@ -54,17 +52,26 @@ export function offerChat(picture, callbacks) {
     event.preventDefault();
     if (!running) form.requestSubmit();
   };
-  addEventListener("pagehide", () => running && save());
+  addEventListener("pagehide", () => running && hasWords(chat.messages.at(-1)) && save());
+  history.watch((theirs) => {
+    const hasOwnWork = running || $("#talk textarea") || $("#unsaved").textContent;
+    if (theirs?.follows && theirs.follows === chat.id && !hasOwnWork) open(theirs);
+    else showControls();
+  });
 }
 
+/** It has an `id` once it is saved. */
 function newChat() {
-  return { id: String(Math.random()).slice(2), messages: [] };
+  return { id: "", messages: [] };
 }
+
+const find = (wanted) => history.saved().find(({ id }) => id === wanted);
+const hasWords = ({ role, content, reasoning_content }) => role === "assistant" && Boolean(content || reasoning_content);
 
 function open(next) {
   chat = next;
   sessionStorage.setItem("chat", chat.id);
-  for (const part of ["#talk", "#story", "#progress"]) $(part).replaceChildren();
+  for (const part of ["#talk", "#story", "#progress", "#unsaved"]) $(part).replaceChildren();
   chat.messages.forEach((_, index) => show(index).finish?.(() => regenerate(index)));
   showControls();
 }
@@ -81,11 +88,16 @@ function show(index) {
 
 const regenerate = (index) => ask(chat.messages[index - 1].content, index - 1);
 
-/** Asks `content` in place of the messages from `index` on. */
+/**
+ * Asks `content` in place of the messages from `index` on. If that cuts anything off, the conversation as it was stays saved beside the
+ * new one. It goes only if it has lost no more than its last turn, and once the new answer is whole.
+ */
 async function ask(content, index) {
   if (running) return;
   running = new AbortController();
-  chat.messages.splice(index, Infinity, { role: "user", content });
+  const [before, cut] = [chat, chat.messages.slice(index)];
+  const isBranch = model.chats && (cut.length > 2 || cut.some(hasWords));
+  chat = { id: isBranch ? "" : before.id, messages: [...before.messages.slice(0, index), { role: "user", content }] };
   [...$("#talk").children].slice(index).forEach((turn) => turn.remove());
   show(index);
   // A question that got no answer is left out.
@@ -93,7 +105,7 @@ async function ask(content, index) {
   const messages = chat.messages.filter(isAnswered).map(({ note, repairs, ...message }) => message);
   chat.messages.push({ role: "assistant", content: "", reasoning_content: "" });
   const turn = show(index + 1);
-  save();
+  if (!isBranch) save();
   showControls();
 
   // An empty box gives NaN, which JSON writes as null: the gateway's default.
@@ -101,14 +113,23 @@ async function ask(content, index) {
   const [path, prompt] = model.chats ? ["v1/chat/completions", { messages }] : ["v1/completions", { prompt: content }];
   const run = new Run(model, page, turn, form.sabotage.checked);
   await run.follow(stream(path, { ...settings, ...prompt }, running.signal), running.signal);
-  save();
+  if (isBranch && run.isWhole && cut.length === 2) chat.id = before.id;
+  const isFruitless = isBranch && !run.isWhole && !hasWords(turn.message);
+  if (!isFruitless) save();
   await turn.finish(() => regenerate(index + 1));
   running = null;
+  if (isFruitless) {
+    const [story, warning] = [[...$("#story").children], $("#unsaved").textContent];
+    open(before);
+    $("#story").append(...story);
+    write($("#unsaved"), warning);
+    if (content !== cut[0].content) form.prompt.value ||= content;
+  }
   showControls();
 }
 
 function showControls() {
-  const others = model.chats ? saved() : [];
+  const others = model.chats ? history.saved() : [];
   const titled = ({ id, messages }) => html("option", { value: id }, messages[0]?.content.slice(0, 60) ?? "New chat");
   $("#chats").replaceChildren(...[chat, ...others.filter(({ id }) => id !== chat.id)].map(titled));
   $("#chats").hidden = others.length === 0;
@@ -118,23 +139,9 @@ function showControls() {
   write($("#run"), running ? "Stop" : model.chats ? "Send" : "Run");
 }
 
-/** The latest first. Each has an entry of its own, so that two tabs do not overwrite each other's. */
-function saved() {
-  const keys = Object.keys(localStorage).filter((key) => key.startsWith(PREFIX));
-  return keys.map((key) => JSON.parse(localStorage.getItem(key))).sort((a, b) => b.saved - a.saved);
-}
-
 function save() {
   if (!model.chats) return;
-  const others = saved().filter(({ id }) => id !== chat.id);
-  const forget = ({ id }) => localStorage.removeItem(PREFIX + id);
-  others.splice(MOST_CHATS - 1).forEach(forget);
-  for (;;) {
-    try {
-      return localStorage.setItem(PREFIX + chat.id, JSON.stringify({ ...chat, saved: Date.now() }));
-    } catch {
-      if (others.length === 0) return;
-      forget(others.pop());
-    }
-  }
+  const before = chat.id;
+  write($("#unsaved"), history.save(chat));
+  if (chat.id !== before) sessionStorage.setItem("chat", chat.id);
 }

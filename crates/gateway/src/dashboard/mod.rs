@@ -22,7 +22,7 @@ use crate::options::Button;
 /// The page shows what strangers' peers say, so it may run and load nothing but its own files.
 const POLICY: &str = "default-src 'self'; frame-ancestors 'none'";
 
-const FILES: [(&str, &str, &str); 12] = [
+const FILES: [(&str, &str, &str); 13] = [
     ("/", "text/html", include_str!("page.html")),
     ("/icon.svg", "image/svg+xml", include_str!("icon.svg")),
     ("/style.css", "text/css", include_str!("style.css")),
@@ -31,6 +31,7 @@ const FILES: [(&str, &str, &str); 12] = [
     ("/charts.js", "text/javascript", include_str!("charts.js")),
     ("/chat.css", "text/css", include_str!("chat.css")),
     ("/chat.js", "text/javascript", include_str!("chat.js")),
+    ("/history.js", "text/javascript", include_str!("history.js")),
     ("/turn.js", "text/javascript", include_str!("turn.js")),
     ("/draw.js", "text/javascript", include_str!("draw.js")),
     ("/map.js", "text/javascript", include_str!("map.js")),

@@ -21,6 +21,8 @@ const STALLS = {
 export class Run {
   started = performance.now();
   tokens = 0;
+  /** Whether the answer came to its end. */
+  isWhole = false;
 
   constructor(model, page, turn, sabotages) {
     Object.assign(this, { model, page, turn, sabotages });
@@ -34,6 +36,7 @@ export class Run {
         if (message.event) this.onNotice(message);
         else this.onChunk(message);
       }
+      this.isWhole = true;
     } catch (error) {
       if (signal.aborted) this.tell("Stopped");
       else this.tell(`Failed: ${error.message}`, "bad");
