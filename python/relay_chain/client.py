@@ -13,6 +13,8 @@ import numpy as np
 
 # Each block's hidden states take a session of their own. More at once would only crowd a small swarm.
 BLOCKS_AT_ONCE = 4
+# The options that say how a prompt becomes tokens.
+PROMPT_OPTIONS = "add_special_tokens add_generation_prompt chat_template_kwargs continue_final_message reasoning_effort".split()
 
 
 class RelayError(Exception):
@@ -21,6 +23,10 @@ class RelayError(Exception):
     def __init__(self, message, code):
         super().__init__(message)
         self.code = code
+
+
+def _take_prompt_options(options):
+    return {name: options.pop(name) for name in PROMPT_OPTIONS if name in options}
 
 
 class Client:
@@ -40,12 +46,12 @@ class Client:
         """The swarm's model: its `id`, `blocks`, `width`, `vocabulary` and `context_length`."""
         return self._json("/v1/models")["data"][0]
 
-    def tokenize(self, prompt):
+    def tokenize(self, prompt, **options):
         """The token ids that the model sees for `prompt`."""
         if isinstance(prompt, str):
-            return self._json("/tokenize", prompt=prompt)["tokens"]
+            return self._json("/tokenize", prompt=prompt, **options)["tokens"]
         if len(prompt) and isinstance(prompt[0], dict):
-            return self._json("/tokenize", messages=prompt)["tokens"]
+            return self._json("/tokenize", messages=prompt, **options)["tokens"]
         return [int(token) for token in prompt]
 
     def detokenize(self, tokens):
@@ -65,7 +71,8 @@ class Client:
         """An embedding of length 1 for each prompt, as `[prompts, width]`. `pooling` is "mean" or "last"."""
         if isinstance(prompts, str):
             raise TypeError("give a list of prompts")
-        inputs = [prompt if isinstance(prompt, str) else self.tokenize(prompt) for prompt in prompts]
+        how = _take_prompt_options(options)
+        inputs = [prompt if isinstance(prompt, str) and not how else self.tokenize(prompt, **how) for prompt in prompts]
         data = self._json("/v1/embeddings", input=inputs, **options)["data"]
         return np.array([entry["embedding"] for entry in data], dtype=np.float32)
 
@@ -76,7 +83,7 @@ class Client:
         transformers' `hidden_states[b + 1]`. As there, the last block's output has passed the final norm;
         `final_norm=False` or `True` decides that for all blocks.
         """
-        tokens, all_blocks = self.tokenize(prompt), range(self.model["blocks"])
+        tokens, all_blocks = self.tokenize(prompt, **_take_prompt_options(options)), range(self.model["blocks"])
 
         def fetch(block):
             body = {"prompt": tokens, "block": all_blocks[block], **options}
@@ -98,7 +105,8 @@ class Client:
         return np.stack([fetch(block) if state is None else state for block, state in zip(blocks, states)])
 
     def _complete(self, prompt, **fields):
-        return self._json("/v1/completions", prompt=self.tokenize(prompt), **fields)["choices"][0]
+        tokens = self.tokenize(prompt, **_take_prompt_options(fields))
+        return self._json("/v1/completions", prompt=tokens, **fields)["choices"][0]
 
     def _json(self, path, **fields):
         return json.loads(self._send(path, fields or None))

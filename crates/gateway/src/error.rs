@@ -43,6 +43,10 @@ impl ApiError {
         ApiError::new(StatusCode::BAD_REQUEST, "bad_input", format_args!("`{field}`: {problem}")).of(field)
     }
 
+    pub fn unsupported(field: impl Display) -> ApiError {
+        ApiError::bad_field(field, "this is not supported here; leave it out")
+    }
+
     pub fn unavailable(code: &'static str, message: impl Display) -> ApiError {
         ApiError::new(StatusCode::SERVICE_UNAVAILABLE, code, message)
     }

@@ -52,6 +52,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::access::{Access, Area};
 use crate::activity::Activity;
+pub use crate::api::LIMIT_NAMES;
 use crate::app::App;
 use crate::budget::Budget;
 use crate::directory::{Directory, Invitation};

@@ -29,9 +29,12 @@ pub fn read_chat(fields: &mut Fields) -> Result<Chat, ApiError> {
         response_format: fields.take("response_format")?.unwrap_or(ResponseFormat::Text),
         ..order::chat_settings(fields)?
     };
-    if chat.continue_final_message {
-        // vLLM wants it turned off as well.
-        fields.take::<bool>("add_generation_prompt")?;
+    // vLLM wants it turned off as well.
+    if chat.continue_final_message && fields.flag("add_generation_prompt")? {
+        return Err(ApiError::bad_field(
+            "add_generation_prompt",
+            "a turn that is continued cannot also be begun",
+        ));
     }
     if let Some(effort) = fields.take("reasoning_effort")? {
         chat.chat_template_kwargs.insert("reasoning_effort".into(), Value::String(effort));
@@ -45,8 +48,10 @@ impl Reply for ChatCompletion {
     fn read(fields: &mut Fields, served: &Served, id: u64) -> Result<(Order, ChatCompletion), ApiError> {
         let chat = read_chat(fields)?;
         let limit = match (fields.take("max_completion_tokens")?, fields.take("max_tokens")?) {
-            (Some(count), _) => (Some(count), "max_completion_tokens"),
-            (None, count) => (count, "max_tokens"),
+            (Some(count), other) if other.is_none_or(|other| count <= other) => {
+                (Some(count), "max_completion_tokens")
+            }
+            (_, count) => (count, "max_tokens"),
         };
         let logprobs =
             match (fields.flag("logprobs")?, fields.within("top_logprobs", 0..=order::MOST_LOGPROBS)?) {

@@ -21,14 +21,15 @@ const UNSUPPORTED: [(&str, &str); 7] = [
     (
         "min_tokens min_length min_new_tokens min_keep top_a top_n_sigma mirostat mirostat_mode dry_multiplier \
          xtc_probability dynatemp_range smoothing_factor epsilon_cutoff eta_cutoff penalty_alpha no_repeat_ngram_size \
-         n_probs logprobs top_logprobs echo use_beam_search include_stop_str_in_output background",
+         n_probs logprobs top_logprobs echo use_beam_search include_stop_str_in_output background \
+         split_special_tokens",
         "[0, false]",
     ),
-    ("do_sample skip_special_tokens add_generation_prompt", "[true]"),
+    ("do_sample skip_special_tokens add_generation_prompt parse_special normalize", "[true]"),
     (
         "suffix tools functions stop stop_sequences stop_token_ids bad_words allowed_token_ids samplers grammar \
          json_schema guided_json guided_regex guided_choice guided_grammar structured_outputs logits_processors lora \
-         chat_template documents mcp_servers",
+         chat_template documents mcp_servers structural_tag prompt_embeds images image_data multimodal_data",
         r#"["", [], {}]"#,
     ),
     (
@@ -36,31 +37,34 @@ const UNSUPPORTED: [(&str, &str); 7] = [
         r#"["none", "auto", {"type": "text"}, ["text"]]"#,
     ),
     ("n_predict max_new_tokens truncate_prompt_tokens", "[-1]"),
-    ("prompt_logprobs previous_response_id conversation audio web_search_options", "[]"),
+    ("prompt_logprobs previous_response_id conversation audio web_search_options layer layers", "[]"),
 ];
 
 /// Likewise, but these change nothing where no text is generated, and clients send them to `/tokenize` too. They are what
 /// one endpoint here takes and another does not, and other APIs' names and wrappers for the same settings.
-const SETTINGS: [(&str, &str); 6] = [
+const SETTINGS: [(&str, &str); 7] = [
     (
         "system instructions text output_format output_config chat_template_kwargs logit_bias \
          reasoning reasoning_effort thinking options parameters generation_config sampling_params inference_config \
          extra_body format response_schema regex ebnf stop_strings stop_words sequence_bias suppress_tokens \
-         bad_words_ids eos_token_id",
+         bad_words_ids eos_token_id system_prompt input_prefix input_suffix stop_sequence stop_regex banned_strings \
+         banned_tokens task_budget",
         r#"["", [], {}, "none", {"type": "disabled"}]"#,
     ),
     (
         "max_tokens max_completion_tokens max_output_tokens max_tokens_to_sample num_predict max_length max_gen_len \
-         max_token_count max_time max_tool_calls t_max_predict_ms temperature temp seed random_seed",
+         max_token_count max_time max_tool_calls t_max_predict_ms temperature temp seed random_seed repeat_last_n \
+         thinking_budget thinking_token_budget reasoning_budget",
         "[-1]",
     ),
     ("top_p repetition_penalty rep_pen candidate_count n_cmpl", "[1]"),
     (
         "top_k min_p presence_penalty frequency_penalty ignore_eos add_special_tokens continue_final_message \
-         return_full_text raw no_stop_trim",
+         return_full_text raw no_stop_trim ban_eos_token exclude",
         "[0, false]",
     ),
     ("enable_thinking think", "[]"),
+    ("penalize_nl penalize_newline enabled", "[true]"),
     ("verbosity", r#"["medium"]"#),
 ];
 
@@ -94,6 +98,19 @@ impl Fields {
     /// A field that is null counts as left out.
     pub fn take<T: DeserializeOwned>(&mut self, name: &'static str) -> Result<Option<T>, ApiError> {
         let value = self.values.shift_remove(name).unwrap_or_default();
+        serde_json::from_value(value).map_err(|error| ApiError::bad_field(name, error))
+    }
+
+    /// Takes `key` from the object in the field `name`. Its other keys stay behind as fields, such as `text.verbosity`.
+    pub fn take_nested<T: DeserializeOwned>(
+        &mut self,
+        name: &'static str,
+        key: &str,
+    ) -> Result<Option<T>, ApiError> {
+        for (key, value) in self.take::<Map<String, Value>>(name)?.unwrap_or_default() {
+            self.put(&format!("{name}.{key}"), value);
+        }
+        let value = self.values.shift_remove(&format!("{name}.{key}")).unwrap_or_default();
         serde_json::from_value(value).map_err(|error| ApiError::bad_field(name, error))
     }
 
@@ -144,12 +161,18 @@ impl Fields {
         self.refuse(&SETTINGS)
     }
 
+    /// Refuses the field `name` if nobody has taken it and the tables do not know it either.
+    pub fn refuse_unknown(&self, name: &str) -> Result<(), ApiError> {
+        let is_known = neutral_values(&UNSUPPORTED, name).or(neutral_values(&SETTINGS, name)).is_some();
+        if self.peek(name).is_none() || is_known { Ok(()) } else { Err(ApiError::unsupported(name)) }
+    }
+
     fn refuse(&self, table: &Table) -> Result<(), ApiError> {
         let matters = |(name, value): &(&String, &Value)| {
             !value.is_null() && neutral_values(table, name).is_some_and(|neutral| !is_among(value, neutral))
         };
         match self.values.iter().find(matters) {
-            Some((name, _)) => Err(ApiError::bad_field(name, "this is not supported here; leave it out")),
+            Some((name, _)) => Err(ApiError::unsupported(name)),
             None => Ok(()),
         }
     }
@@ -158,8 +181,9 @@ impl Fields {
 /// Names, and a JSON list of the values at which they change nothing.
 type Table = [(&'static str, &'static str)];
 
-/// `maxTokens` is found under `max_tokens`.
+/// `maxTokens` and `reasoning.max_tokens` are found under `max_tokens`.
 fn neutral_values(table: &Table, name: &str) -> Option<&'static str> {
+    let name = name.rsplit_once('.').map_or(name, |(_, key)| key);
     fn letters(name: &str) -> impl Iterator<Item = u8> {
         name.bytes().filter(|byte| !b"_-".contains(byte)).map(|byte| byte.to_ascii_lowercase())
     }

@@ -23,7 +23,8 @@ pub async fn fetch(caller: Caller, mut fields: Fields) -> Result<Response, ApiEr
     let final_norm = fields.take("final_norm")?.unwrap_or(block == last_block);
     let verify = fields.flag("verify")?;
     let (prompt, ignored) = super::read(&caller, fields, |fields, served| {
-        fields.require::<Prompt>("prompt")?.encode(&served.model, "prompt", true)
+        let add_start = fields.take("add_special_tokens")?.unwrap_or(true);
+        fields.require::<Prompt>("prompt")?.encode(&served.model, "prompt", add_start)
     })
     .await?;
 

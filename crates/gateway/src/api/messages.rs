@@ -3,7 +3,7 @@
 use axum::Json;
 use axum::response::Response;
 use axum::response::sse::Event;
-use relay_model::{Chat, ChatMessage, Tool, ToolCall, ToolChoice};
+use relay_model::{Chat, ChatMessage, ResponseFormat, Tool, ToolCall, ToolChoice};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -33,7 +33,7 @@ enum Content {
 enum Block {
     Text { text: String },
     ToolUse { id: String, name: String, input: Value },
-    ToolResult { tool_use_id: String, content: Option<Content> },
+    ToolResult { tool_use_id: String, content: Option<Content>, is_error: Option<bool> },
     Thinking { thinking: String },
     RedactedThinking {},
 }
@@ -77,9 +77,13 @@ impl Content {
                 Block::ToolUse { id, name, input } => {
                     tool_calls.push(ToolCall { id, name, arguments: input.to_string() })
                 }
-                Block::ToolResult { tool_use_id, content } => {
+                Block::ToolResult { tool_use_id, content, is_error } => {
                     let result = content.and_then(|content| content.into_messages("tool").pop());
-                    let result = result.unwrap_or_else(|| ChatMessage::new("tool", ""));
+                    let mut result = result.unwrap_or_else(|| ChatMessage::new("tool", ""));
+                    // No template has a place for it.
+                    if is_error == Some(true) {
+                        result.content.insert_str(0, "Error: ");
+                    }
                     messages.push(ChatMessage { tool_call_id: Some(tool_use_id), ..result });
                 }
                 Block::Thinking { thinking } => thoughts.push(thinking),
@@ -100,7 +104,7 @@ fn read_chat(fields: &mut Fields) -> Result<Chat, ApiError> {
         fields.take::<Content>("system")?.into_iter().flat_map(|system| system.into_messages("system"));
     let turns = fields.require::<Vec<Turn>>("messages")?.into_iter();
     chat.messages = system.chain(turns.flat_map(|turn| turn.content.into_messages(&turn.role))).collect();
-    chat.continue_final_message =
+    chat.continue_final_message |=
         chat.messages.last().is_some_and(|last| last.role == "assistant" && last.tool_calls.is_empty());
 
     for ToolSpec { name, description, input_schema, strict } in
@@ -111,7 +115,7 @@ fn read_chat(fields: &mut Fields) -> Result<Chat, ApiError> {
         chat.tools.push(Tool::try_from(tool).map_err(|problem| ApiError::bad_field("tools", problem))?);
     }
     if let Some(ChoiceSpec { kind, disable_parallel_tool_use }) = fields.take("tool_choice")? {
-        chat.parallel_tool_calls = disable_parallel_tool_use != Some(true);
+        chat.parallel_tool_calls &= disable_parallel_tool_use != Some(true);
         chat.tool_choice = match kind {
             ChoiceKind::None => ToolChoice::None,
             ChoiceKind::Auto => ToolChoice::Auto,
@@ -119,16 +123,28 @@ fn read_chat(fields: &mut Fields) -> Result<Chat, ApiError> {
             ChoiceKind::Tool { name } => ToolChoice::Named(name),
         };
     }
-    let config: Value = fields.take("output_config")?.unwrap_or_default();
-    chat.response_format = match fields.take("output_format")? {
-        Some(format) => format,
-        None => order::nested_format(&config["format"], "output_config")?,
-    };
+    chat.response_format =
+        match (fields.take("output_format")?, fields.take_nested("output_config", "format")?) {
+            (Some(format), Some(other)) if format != other => {
+                return Err(ApiError::bad_field("output_format", "`output_config` names another format"));
+            }
+            (format, other) => format.or(other).unwrap_or(ResponseFormat::Text),
+        };
+    if let Some(effort) = fields.take_nested::<String>("output_config", "effort")? {
+        chat.chat_template_kwargs.insert("reasoning_effort".into(), effort.into());
+    }
     if let Some(thinking) = fields.take::<Value>("thinking")? {
-        // The second is DeepSeek's name.
-        for name in ["enable_thinking", "thinking"] {
-            chat.chat_template_kwargs.insert(name.into(), (thinking["type"] != "disabled").into());
-        }
+        let is_wanted = match thinking["type"].as_str() {
+            Some("enabled" | "adaptive") => true,
+            Some("disabled") => false,
+            _ => {
+                return Err(ApiError::bad_field(
+                    "thinking",
+                    "give the type `enabled`, `adaptive` or `disabled`",
+                ));
+            }
+        };
+        order::set_thinking(&mut chat, is_wanted);
     }
     Ok(chat)
 }

@@ -33,6 +33,7 @@ pub use self::chat::ChatCompletion;
 pub use self::completions::Completion;
 pub use self::fields::Fields;
 pub use self::messages::Message;
+pub use self::order::LIMIT_NAMES;
 #[cfg(feature = "fuzz")]
 pub use self::reply::Reply;
 #[cfg(feature = "fuzz")]

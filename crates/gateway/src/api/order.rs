@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use relay_model::{AnswerFormat, Chat, InputError, Model, ResponseFormat, Sampling};
+use relay_model::{AnswerFormat, Chat, InputError, Model, Sampling};
 use serde::Deserialize;
-use serde_json::Value;
+use serde_json::{Map, Value};
 
 use super::Fields;
 use crate::error::ApiError;
@@ -20,7 +20,7 @@ const MOST_CHOICES: usize = 2048;
 const MOST_STOPS: usize = 64;
 const LONGEST_STOP: usize = 256;
 /// What OpenAI, Anthropic, transformers, llama.cpp and Ollama call the most tokens that an answer may have.
-const LIMIT_NAMES: [&str; 7] = [
+pub const LIMIT_NAMES: [&str; 7] = [
     "max_tokens",
     "max_completion_tokens",
     "max_output_tokens",
@@ -146,18 +146,26 @@ pub fn for_prompt(
 
 /// A conversation with no messages yet, and the settings that are the same in every API.
 pub fn chat_settings(fields: &mut Fields) -> Result<Chat, ApiError> {
+    let chat_template_kwargs: Map<String, Value> = fields.take("chat_template_kwargs")?.unwrap_or_default();
+    let is_overruled = |(name, value): &(&String, &Value)| {
+        ["messages", "tools"].contains(&name.as_str()) || *name == "add_generation_prompt" && **value != true
+    };
+    if let Some((name, _)) = chat_template_kwargs.iter().find(is_overruled) {
+        return Err(ApiError::bad_field("chat_template_kwargs", format_args!("`{name}` cannot be set here")));
+    }
     Ok(Chat {
         parallel_tool_calls: fields.take("parallel_tool_calls")?.unwrap_or(true),
         continue_final_message: fields.flag("continue_final_message")?,
-        chat_template_kwargs: fields.take("chat_template_kwargs")?.unwrap_or_default(),
+        chat_template_kwargs,
         ..Chat::default()
     })
 }
 
-/// The form of an answer, from a field that is nested in `field` and may be missing.
-pub fn nested_format(format: &Value, field: &'static str) -> Result<ResponseFormat, ApiError> {
-    let format = Option::deserialize(format).map_err(|error| ApiError::bad_field(field, error))?;
-    Ok(format.unwrap_or(ResponseFormat::Text))
+pub fn set_thinking(chat: &mut Chat, is_wanted: bool) {
+    // The second is DeepSeek's name.
+    for name in ["enable_thinking", "thinking"] {
+        chat.chat_template_kwargs.insert(name.into(), is_wanted.into());
+    }
 }
 
 /// How to pick tokens and when to stop, for one choice. `chat` says what form the answer must have.
@@ -185,7 +193,8 @@ pub fn default_sampling(model: &Model) -> Sampling {
 }
 
 fn sampling(fields: &mut Fields, model: &Model) -> Result<Sampling, ApiError> {
-    let seed = fields.within("seed", i64::MIN.into()..=i128::from(u64::MAX))?;
+    // For llama.cpp, Ollama and vLLM, -1 asks for a random one.
+    let seed = fields.within("seed", i64::MIN.into()..=i128::from(u64::MAX))?.filter(|&seed| seed != -1);
     // The recommended settings were tuned together, and a caller who names a temperature has tuned their own.
     let temperature = fields.within("temperature", 0.0..=2.0)?;
     let usual =

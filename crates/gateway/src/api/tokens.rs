@@ -42,15 +42,22 @@ pub async fn tokenize(caller: Caller, fields: Fields) -> Result<Response, ApiErr
 }
 
 fn encode(fields: &mut Fields, Served { model, .. }: &Served) -> Result<Vec<u32>, ApiError> {
+    let add_start = fields.take("add_special_tokens")?.or(fields.take("add_special")?);
     if fields.peek("messages").is_some() {
+        if add_start == Some(true) {
+            return Err(ApiError::bad_field(
+                "add_special_tokens",
+                "the chat template decides that for `messages`",
+            ));
+        }
         return chat::read_chat(fields)?
             .prompt(model)
             .map(|(prompt, _)| prompt)
             .map_err(|error| ApiError::bad_field("messages", error));
     }
     let (text, add_start) = match fields.take::<String>("content")? {
-        Some(text) => (text, fields.flag("add_special")?),
-        None => (fields.require("prompt")?, fields.take("add_special_tokens")?.unwrap_or(true)),
+        Some(text) => (text, add_start.unwrap_or(false)),
+        None => (fields.require("prompt")?, add_start.unwrap_or(true)),
     };
     Ok(if add_start { model.encode(&text) } else { model.encode_bare(&text) })
 }

@@ -5,7 +5,7 @@ use serde_json::{Value, json};
 
 /// One turn of a conversation.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
-#[serde(from = "MessageJson")]
+#[serde(try_from = "MessageJson")]
 pub struct ChatMessage {
     /// Who speaks: usually `system`, `user`, `assistant` or `tool`.
     pub role: String,
@@ -33,16 +33,30 @@ struct MessageJson {
     tool_calls: Option<Vec<ToolCall>>,
     tool_call_id: Option<String>,
     name: Option<String>,
+    #[serde(flatten)]
+    rest: serde_json::Map<String, Value>,
 }
 
-impl From<MessageJson> for ChatMessage {
-    fn from(json: MessageJson) -> ChatMessage {
+/// Fields of a message that the model would have to be shown, or that ask for it to be continued.
+const UNSUPPORTED: &str = "function_call images videos audio files attachments refusal prefix partial tools";
+
+impl TryFrom<MessageJson> for ChatMessage {
+    type Error = String;
+
+    fn try_from(json: MessageJson) -> Result<ChatMessage, String> {
+        let says_nothing =
+            |value: &Value| [Value::Null, json!(false), json!(""), json!([]), json!({})].contains(value);
+        if let Some(field) =
+            UNSUPPORTED.split(' ').find(|field| !json.rest.get(*field).is_none_or(says_nothing))
+        {
+            return Err(format!("a message's `{field}` is not supported"));
+        }
         let MessageJson { role, content, tool_calls, tool_call_id, name, .. } = json;
         let others =
             [json.reasoning, json.thinking].into_iter().filter_map(|it| Some(it?.as_str()?.to_owned()));
         let thoughts = json.reasoning_content.into_iter().chain(others).find(|text| !text.is_empty());
         let (thoughts, tool_calls) = (thoughts.unwrap_or_default(), tool_calls.unwrap_or_default());
-        ChatMessage { role, content, thoughts, tool_calls, tool_call_id, name }
+        Ok(ChatMessage { role, content, thoughts, tool_calls, tool_call_id, name })
     }
 }
 

@@ -86,7 +86,12 @@ impl Chat {
     fn prompt_text(&self, template: &ChatTemplate) -> Result<(String, AnswerFormat), String> {
         let (earlier, begun) = match self.messages.split_last() {
             None => return Err("there are no messages".into()),
-            Some((last, earlier)) if self.continue_final_message => (earlier, Some(last)),
+            Some((last, earlier)) if self.continue_final_message => {
+                if last.role != "assistant" || !last.tool_calls.is_empty() {
+                    return Err("`continue_final_message` needs a last message that is the assistant's, with no calls".into());
+                }
+                (earlier, Some(last))
+            }
             Some(_) => (&self.messages[..], None),
         };
         let thoughts = ThoughtFormat::of_template(template);

@@ -19,6 +19,8 @@ struct Line {
     #[serde(alias = "messages")]
     prompt: Prompt,
     max_tokens: u32,
+    reasoning_effort: Option<String>,
+    add_special_tokens: Option<bool>,
     #[serde(default)]
     seed: u64,
     #[serde(default)]
@@ -113,11 +115,19 @@ struct Call {
 impl Question {
     pub fn parse(bytes: &[u8], model: &Model, grammars: &GrammarCompiler) -> anyhow::Result<Question> {
         let malformed = |error| BadInput(format!("{error}; write lines like {EXAMPLE}"));
-        let line: Line = serde_json::from_slice(bytes).map_err(malformed)?;
+        let mut line: Line = serde_json::from_slice(bytes).map_err(malformed)?;
         let mut chat: Chat = serde_json::from_slice(bytes).map_err(malformed)?;
+        let fields: serde_json::Value = serde_json::from_slice(bytes).map_err(malformed)?;
+        let limits =
+            relay_gateway::LIMIT_NAMES.iter().filter_map(|name| fields[name].as_u64()?.try_into().ok());
+        line.max_tokens = limits.fold(line.max_tokens, u32::min);
+        if let Some(effort) = line.reasoning_effort.take() {
+            chat.chat_template_kwargs.insert("reasoning_effort".into(), effort.into());
+        }
         let raw = |prompt| (prompt, AnswerFormat::of_raw_prompt(&chat, model));
         let (prompt, format) = match &line.prompt {
             Prompt::Ids(ids) => raw(ids.clone()),
+            Prompt::Text(text) if line.add_special_tokens == Some(false) => raw(model.encode_bare(text)),
             Prompt::Text(text) => raw(model.encode(text)),
             Prompt::Chat(messages) => {
                 chat.messages.clone_from(messages);

@@ -13,6 +13,7 @@ use serde::Deserialize;
 use serde_json::{Map, Value, json};
 
 pub use self::answer::Answering;
+use super::order::Prompt;
 use super::{Fields, order, reply};
 use crate::app::App;
 use crate::error::ApiError;
@@ -20,9 +21,9 @@ use crate::generation::Order;
 use crate::served::Served;
 use crate::session::Caller;
 
-/// Options that say how Ollama should load a model, and do not change the answer.
-const LOADING_OPTIONS: &str =
-    "num_ctx num_batch num_gpu main_gpu num_thread num_keep low_vram f16_kv use_mmap use_mlock numa";
+/// Options that do not change the answer. They say how Ollama should load a model, or tune `mirostat`, which must be off.
+const IDLE_OPTIONS: &str = "num_ctx num_batch num_gpu main_gpu num_thread num_keep low_vram f16_kv use_mmap use_mlock numa \
+                            num_gqa logits_all vocab_only embedding_only mirostat_tau mirostat_eta";
 
 pub fn routes() -> Router<Arc<App>> {
     Router::new()
@@ -51,26 +52,27 @@ fn is_empty(value: &Value) -> bool {
 }
 
 fn read_order(fields: &mut Fields, served: &Served, is_chat: bool) -> Result<Order, ApiError> {
-    for (name, value) in fields.take::<Map<String, Value>>("options")?.unwrap_or_default() {
-        if !LOADING_OPTIONS.split(' ').any(|known| known == name) {
-            fields.put(if name == "repeat_penalty" { "repetition_penalty" } else { &name }, value);
-        }
-    }
+    let options = unfold_options(fields)?;
     fields.take::<Value>("keep_alive")?;
     if let Some(name) =
         ["images", "template", "context"].into_iter().find(|name| !fields.peek(name).is_none_or(is_empty))
     {
-        return Err(ApiError::bad_field(name, "this is not supported here; leave it out"));
+        return Err(ApiError::unsupported(name));
     }
     let (stops, limit) = (order::stops(fields, "stop")?, (None, "num_predict"));
     let mut chat = settings(fields)?;
-    let order = if is_chat {
+    let mut order = if is_chat {
         chat.messages =
             fields.require::<Vec<Value>>("messages")?.into_iter().map(message).collect::<Result<_, _>>()?;
+        // As in Ollama, a last message from the assistant is continued.
+        chat.continue_final_message |= chat.messages.last().is_some_and(|last| {
+            last.role == "assistant" && last.tool_calls.is_empty() && !last.content.is_empty()
+        });
         chat.tools = fields.take("tools")?.unwrap_or_default();
         order::for_chat(fields, served, (&chat, "messages"), limit)?
     } else if fields.flag("raw")? {
-        let prompt = served.model.encode(&fields.require::<String>("prompt")?);
+        let add_start = fields.take("add_special_tokens")?.unwrap_or(true);
+        let prompt = Prompt::Text(fields.require("prompt")?).encode(&served.model, "prompt", add_start)?;
         order::for_prompt(fields, served, (&chat, "prompt"), (prompt, AnswerFormat::default()), limit)?
     } else {
         let system = fields.take::<String>("system")?.filter(|text| !text.is_empty());
@@ -78,7 +80,47 @@ fn read_order(fields: &mut Fields, served: &Served, is_chat: bool) -> Result<Ord
         chat.messages.push(ChatMessage::new("user", fields.require::<String>("prompt")?));
         order::for_chat(fields, served, (&chat, "prompt"), limit)?
     };
+    limit_penalties(fields, &mut order)?;
+    options.iter().try_for_each(|name| fields.refuse_unknown(name))?;
     Ok(Order { stops, ..order })
+}
+
+/// Makes each of the `options` a field of its own, and returns their names.
+fn unfold_options(fields: &mut Fields) -> Result<Vec<String>, ApiError> {
+    let mut names = Vec::new();
+    for (name, value) in fields.take::<Map<String, Value>>("options")?.unwrap_or_default() {
+        if value.is_null() || IDLE_OPTIONS.split(' ').any(|known| known == name) {
+            continue;
+        }
+        let name = if name == "repeat_penalty" { "repetition_penalty".into() } else { name };
+        if fields.peek(&name).is_some_and(|other| *other != value) {
+            return Err(ApiError::bad_field(name, "this is given twice, with different values"));
+        }
+        fields.put(&name, value);
+        names.push(name);
+    }
+    Ok(names)
+}
+
+/// Our penalties count every token, however far back. Ollama's can be turned off, or kept to the last few.
+fn limit_penalties(fields: &mut Fields, order: &mut Order) -> Result<(), ApiError> {
+    let (window, sampling) = (fields.take::<i64>("repeat_last_n")?.unwrap_or(-1), &mut order.sampling);
+    let penalties =
+        (&mut sampling.repetition_penalty, &mut sampling.presence_penalty, &mut sampling.frequency_penalty);
+    if window == 0 {
+        (*penalties.0, *penalties.1, *penalties.2) = (1.0, 0.0, 0.0);
+    }
+    let has_penalty = (*penalties.0, *penalties.1, *penalties.2) != (1.0, 0.0, 0.0);
+    if has_penalty && (1..order.prompts[0].len() as i64 + i64::from(order.max_tokens)).contains(&window) {
+        return Err(ApiError::bad_field(
+            "repeat_last_n",
+            "penalties count all tokens here; give -1, or 0 for no penalty",
+        ));
+    }
+    if fields.take("penalize_newline")? == Some(false) && has_penalty {
+        return Err(ApiError::unsupported("penalize_newline"));
+    }
+    Ok(())
 }
 
 fn settings(fields: &mut Fields) -> Result<Chat, ApiError> {
@@ -89,19 +131,18 @@ fn settings(fields: &mut Fields) -> Result<Chat, ApiError> {
         word if is_empty(&word) => ResponseFormat::Text,
         _ => return Err(ApiError::bad_field("format", "give `json`, or a JSON schema")),
     };
-    chat.chat_template_kwargs.extend(match fields.take("think")? {
-        None => None,
-        Some(wanted @ Value::Bool(_)) => Some(("enable_thinking".into(), wanted)),
-        Some(effort @ Value::String(_)) => Some(("reasoning_effort".into(), effort)),
+    match fields.take("think")? {
+        None => {}
+        Some(Value::Bool(is_wanted)) => order::set_thinking(&mut chat, is_wanted),
+        Some(effort @ Value::String(_)) => {
+            drop(chat.chat_template_kwargs.insert("reasoning_effort".into(), effort))
+        }
         Some(_) => return Err(ApiError::bad_field("think", "give true, false, or an effort such as `low`")),
-    });
+    }
     Ok(chat)
 }
 
 fn message(json: Value) -> Result<ChatMessage, ApiError> {
-    if !is_empty(&json["images"]) {
-        return Err(ApiError::bad_field("messages", "images are not supported"));
-    }
     let message = ChatMessage::deserialize(&json).map_err(|error| ApiError::bad_field("messages", error))?;
-    Ok(ChatMessage { name: json["tool_name"].as_str().map(str::to_owned), ..message })
+    Ok(ChatMessage { name: json["tool_name"].as_str().map(str::to_owned).or(message.name), ..message })
 }

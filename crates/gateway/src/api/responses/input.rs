@@ -1,6 +1,6 @@
 //! From a request for a response to a conversation.
 
-use relay_model::{Chat, ChatMessage, ToolCall, ToolChoice};
+use relay_model::{Chat, ChatMessage, ResponseFormat, ToolCall, ToolChoice};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -14,16 +14,23 @@ pub fn read_chat(fields: &mut Fields) -> Result<(Chat, Namespaces), ApiError> {
     for item in fields.require::<Vec<Value>>("input")? {
         add_item(&mut messages, item).map_err(|problem| ApiError::bad_field("input", problem))?;
     }
-    let text: Value = fields.take("text")?.unwrap_or_default();
+    // An object names a prompt that OpenAI has stored.
+    if fields.peek("prompt").is_some_and(Value::is_object) {
+        return Err(ApiError::unsupported("prompt"));
+    }
+    let included = fields.peek("include").and_then(Value::as_array);
+    if included.is_some_and(|names| names.contains(&"message.output_text.logprobs".into())) {
+        return Err(ApiError::bad_field("include", "only completions and chats have log probabilities"));
+    }
     let (tools, namespaces) = tools::read(fields.take("tools")?.unwrap_or_default())?;
     let mut chat = Chat {
         messages,
         tools,
         tool_choice: fields.take("tool_choice")?.unwrap_or(ToolChoice::Auto),
-        response_format: order::nested_format(&text["format"], "text")?,
+        response_format: fields.take_nested("text", "format")?.unwrap_or(ResponseFormat::Text),
         ..order::chat_settings(fields)?
     };
-    if let Some(effort) = fields.take::<Value>("reasoning")?.unwrap_or_default()["effort"].as_str() {
+    if let Some(effort) = fields.take_nested::<String>("reasoning", "effort")? {
         chat.chat_template_kwargs.insert("reasoning_effort".into(), effort.into());
     }
     Ok((chat, namespaces))
@@ -34,8 +41,10 @@ fn add_item(messages: &mut Vec<ChatMessage>, item: Value) -> Result<(), serde_js
         "message" => {
             let message = ChatMessage::deserialize(item)?;
             match messages.last_mut().filter(|last| message.role == "assistant" && is_only_thoughts(last)) {
-                Some(turn) => turn.content = message.content,
-                None => messages.push(message),
+                Some(turn) if message.thoughts.is_empty() => {
+                    *turn = ChatMessage { thoughts: std::mem::take(&mut turn.thoughts), ..message }
+                }
+                _ => messages.push(message),
             }
         }
         "function_call" => {

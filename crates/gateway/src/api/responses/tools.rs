@@ -22,10 +22,18 @@ pub fn read(listed: Vec<Value>) -> Result<(Vec<Tool>, Namespaces), ApiError> {
         else {
             return Err(ApiError::bad_field("tools", "a namespace needs a name and a list of tools"));
         };
-        for mut member in members.into_iter().filter(Value::is_object) {
+        // The model reads the namespace's description once, before that of its first function.
+        let mut about = entry["description"].as_str().filter(|about| !about.is_empty());
+        for mut member in members {
+            if !member.is_object() {
+                return Err(ApiError::bad_field("tools", "a namespace holds only functions"));
+            }
             let name = member["name"].as_str().unwrap_or_default().to_owned();
             member["name"] = full_name(Some(&namespace), &name).into();
-            let tool = parse(member)?;
+            let mut tool = parse(member)?;
+            if let Some(about) = about.take() {
+                tool.description = format!("{about}\n\n{}", tool.description).trim_end().into();
+            }
             namespaces.insert(tool.name.clone(), (namespace.clone(), name));
             tools.push(tool);
         }

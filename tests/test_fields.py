@@ -1,0 +1,138 @@
+"""Every field of a request is obeyed, or refused by name."""
+
+import json
+
+import pytest
+from harness import Swarm, reference, request
+from relay_chain import Client
+from talker import TEMPLATE, write_talker
+
+HELLO = [{"role": "user", "content": "Hello"}]
+CALL = {"id": "1", "function": {"name": "f", "arguments": "{}"}}
+LONG = {"ignore_eos": True, "temperature": 1}
+
+
+@pytest.fixture(scope="module")
+def striver(tmp_path_factory):
+    """A gateway to a talker whose template writes the effort."""
+    folder = write_talker(tmp_path_factory.mktemp("models") / "striver", "{{ reasoning_effort }}" + TEMPLATE)
+    with Swarm(folder) as swarm:
+        swarm.serve("0..8")
+        gateway = swarm.gateway()
+        gateway.folder = folder
+        yield gateway
+
+
+def post(gateway, path, **body):
+    return json.load(request(f"{gateway.url}{path}", "POST", body))
+
+
+def ollama(gateway, **options):
+    return post(gateway, "/api/generate", prompt="a", stream=False, options={"num_predict": 40, **LONG, **options})
+
+
+@pytest.mark.parametrize("limits", [(2, 20), (20, 2)])
+def test_the_lower_of_a_chat_s_two_limits_counts(striver, limits):
+    fields = {"max_completion_tokens": limits[1], "seed": 1, **LONG}
+    [choice] = post(striver, "/v1/chat/completions", messages=HELLO, max_tokens=limits[0], **fields)["choices"]
+    assert len(choice["token_ids"]) == 2
+    assert choice["digest"] == reference(HELLO, limits[0], striver.folder, **fields)["digest"]
+
+
+def test_the_seed_minus_one_is_a_random_one(striver):
+    assert len({ollama(striver, seed=-1)["seed"] for _ in range(3)}) > 1
+
+
+def test_ollama_s_window_for_penalties_is_obeyed_or_refused(striver):
+    tokens = lambda **options: ollama(striver, temperature=0, **options)["token_ids"]
+    plain, penalised = tokens(), tokens(repeat_penalty=3)
+    assert plain != penalised
+    assert tokens(repeat_penalty=3, repeat_last_n=0) == plain
+    assert tokens(repeat_penalty=3, repeat_last_n=-1) == tokens(repeat_penalty=3, repeat_last_n=1000) == penalised
+    assert tokens(repeat_last_n=8, penalize_newline=False, mirostat=0, mirostat_tau=5, tfs_z=1, colour=None) == plain
+    for name, value in [("repeat_last_n", 8), ("penalize_newline", False), ("colour", "red"), ("repetition_penalty", 2)]:
+        assert ollama(striver, repeat_penalty=3, **{name: value})["error"].startswith(f"`{name}`")
+
+
+def test_an_effort_reaches_the_template_in_every_api_and_in_the_reference(striver):
+    fields = {"max_tokens": 4, "seed": 1, **LONG}
+    expected = reference(HELLO, model=striver.folder, reasoning_effort="high", **fields)["digest"]
+    assert expected != reference(HELLO, model=striver.folder, **fields)["digest"]
+    for path, own in [
+        ("chat/completions", {"messages": HELLO, "reasoning_effort": "high"}),
+        ("responses", {"input": HELLO, "reasoning": {"effort": "high", "summary": "auto"}}),
+        ("messages", {"messages": HELLO, "output_config": {"effort": "high"}}),
+    ]:
+        assert post(striver, f"/v1/{path}", **own, **fields)["digest"] == expected
+
+
+def said(**fields):
+    return {"messages": [*HELLO, {"role": "assistant", "content": "Hi", **fields}, *HELLO]}
+
+
+@pytest.mark.parametrize(
+    "path, name, fields",
+    [
+        ("chat/completions", "continue_final_message", {"continue_final_message": True}),
+        ("messages", "continue_final_message", {"continue_final_message": True}),
+        ("chat/completions", "continue_final_message", {"messages": said(tool_calls=[CALL])["messages"][:2], "continue_final_message": True}),
+        ("chat/completions", "add_generation_prompt", {"messages": said()["messages"][:2], "continue_final_message": True, "add_generation_prompt": True}),
+        ("chat/completions", "add_generation_prompt", {"chat_template_kwargs": {"add_generation_prompt": False}}),
+        ("chat/completions", "function_call", said(function_call=CALL["function"])),
+        ("chat/completions", "images", said(images=["aGk="])),
+        ("chat/completions", "audio", said(audio={"id": "1"})),
+        ("chat/completions", "prefix", said(prefix=True)),
+        ("chat/completions", "repeat_last_n", {"repeat_last_n": 0}),
+        ("responses", "text.verbosity", {"text": {"verbosity": "low"}}),
+        ("responses", "reasoning.max_tokens", {"reasoning": {"max_tokens": 5}}),
+        ("responses", "text", {"text": "short"}),
+        ("responses", "prompt", {"prompt": {"id": "pmpt_1"}}),
+        ("responses", "include", {"include": ["message.output_text.logprobs"]}),
+        ("messages", "thinking", {"thinking": False}),
+        ("hidden_states", "layer", {"prompt": "a", "layer": 2}),
+        ("embeddings", "normalize", {"normalize": False}),
+    ],
+)
+def test_what_is_not_obeyed_is_refused_by_name(striver, path, name, fields):
+    response = striver.post(path, **{"messages": HELLO, "input": "a", "max_tokens": 1, **fields})
+    assert response.status == 400 and f"`{name}`" in json.load(response)["error"]["message"]
+
+
+def test_empty_fields_of_a_message_pass_and_unknown_nested_fields_are_named(striver):
+    empty = said(function_call=None, audio=None, refusal=None, images=[], annotations=[], prefix=False)
+    assert striver.post("chat/completions", max_tokens=1, **empty).status == 200
+    response = striver.post("responses", input="a", max_tokens=1, text={"verbosity": "medium", "colour": "red"})
+    assert response.status == 200 and "text.colour" in response.headers["ignored-fields"]
+
+
+def test_the_model_is_shown_that_a_tool_failed_and_what_a_namespace_is_for(striver):
+    def with_result(**more):
+        turns = [{"type": "tool_use", "id": "1", "name": "f", "input": {}}, {"type": "tool_result", "tool_use_id": "1", "content": "a", **more}]
+        messages = [*HELLO, *({"role": role, "content": [turn]} for role, turn in zip(["assistant", "user"], turns))]
+        return post(striver, "/v1/messages/count_tokens", messages=messages)["input_tokens"]
+
+    def with_namespace(about):
+        tools = [{"type": "namespace", "name": "n", "description": about, "tools": [{"type": "function", "name": "f"}]}]
+        return post(striver, "/v1/responses", input="a", tools=tools, max_tokens=1)["usage"]["input_tokens"]
+
+    assert with_result(is_error=True) > with_result(is_error=False) == with_result()
+    assert with_namespace("doors") == with_namespace("") + len("doors")
+
+
+def test_ollama_continues_a_last_message_from_the_assistant(striver):
+    messages, options = said()["messages"][:2], {"num_predict": 4, "temperature": 0}
+    answer = post(striver, "/api/chat", messages=messages, stream=False, options=options)
+    assert answer["digest"] == reference(messages, 4, striver.folder, continue_final_message=True)["digest"]
+
+
+@pytest.mark.parametrize("add, positions", [(True, 4), (False, 3)])
+def test_the_start_token_is_left_out_wherever_that_is_asked(striver, add, positions):
+    client, option = Client(striver.url), {"add_special_tokens": add}
+    assert len(client.hidden_states("abc", 0, **option)) == len(client.score("abc", **option)) + 1 == positions
+    assert f"({positions}, ".encode() in striver.post("hidden_states", prompt="abc", **option).read(128)
+    assert ollama_raw(striver, **option) == post(striver, "/tokenize", content="abc", **option)["count"] == positions
+    assert len(client.tokenize("abc", **option)) == positions
+
+
+def ollama_raw(gateway, **fields):
+    return post(gateway, "/api/generate", prompt="abc", raw=True, stream=False, num_predict=1, **fields)["prompt_eval_count"]
