@@ -8,9 +8,10 @@ from concurrent.futures import ThreadPoolExecutor
 from itertools import islice
 
 import anthropic
+import ollama
 import openai
 import pytest
-from harness import MODEL, PATIENCE, Swarm, as_float32, proof, reference, scrape, text_of, until
+from harness import MODEL, PATIENCE, Swarm, as_float32, proof, reference, request, scrape, text_of, until
 from relay_chain import Client
 
 # Eight blocks at 2 ms each: 300 tokens last 5 s on any machine, so a fault lands in their middle.
@@ -172,6 +173,24 @@ def test_a_stall_shows_as_comments_and_the_stream_then_goes_on(swarm):
     assert ("", {"event": "resumed"}) in seen and last == ("data", "[DONE]")
     tokens = [id for field, chunk in seen if field == "data" for id in chunk["choices"][0]["token_ids"]]
     assert tokens == reference([1], 300, seed=1, temperature=1)["tokens"]
+
+
+def test_ollama_s_stream_tells_of_a_stall_in_pieces_that_add_nothing(swarm):
+    victim = swarm.serve("0..8", SLOW)
+    body = {"prompt": "a", "raw": True, "options": {"seed": 1, "temperature": 1, "num_predict": 300}}
+    rest = map(json.loads, request(f"{swarm.gateway().url}/api/generate", "POST", body))
+    seen = [next(rest)]
+
+    victim.kill()
+    for notice in [{"event": "stalled", "reason": "no_holder", "blocks": [0, 8]}, {"event": "waiting"}]:
+        while seen[-1].get("notice") != notice:
+            seen.append(next(rest))
+    swarm.serve("0..8")
+    seen += rest
+    assert {"event": "resumed"} in [line.get("notice") for line in seen]
+    pieces = [ollama.GenerateResponse(**line) for line in seen]
+    assert [piece.done for piece in pieces] == [False] * (len(pieces) - 1) + [True]
+    assert "".join(piece.response for piece in pieces) == text_of(reference(b"a", 300, seed=1, temperature=1)["tokens"])
 
 
 def test_a_failure_is_never_a_normal_finish_and_a_hole_refuses_newcomers(swarm):

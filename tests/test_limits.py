@@ -1,9 +1,13 @@
 """What one caller can and cannot make a gateway do."""
 
 import json
+import signal
+import socket
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, suppress
 
 import pytest
-from harness import request
+from harness import Swarm, reference, request, until
 
 HELLO = [{"role": "user", "content": "Hello"}]
 ENDPOINTS = {"completions": {"prompt": "a"}, "chat/completions": {"messages": HELLO}, "responses": {"input": "a"}, "messages": {"messages": HELLO}}
@@ -107,3 +111,65 @@ def test_a_large_grammar_is_charged_for_each_choice_that_runs(talker):
     words = form({"enum": [f"x{i}" for i in range(40_000)]})
     ask = lambda n: refusal(talker.post(prompt="a", response_format=words, max_tokens=1, n=n))
     assert [ask(1), ask(16)] == [(200, None, None), (400, "too_large", None)]
+
+
+@pytest.mark.parametrize("path", ["v1/chat/completions", "v1/messages", "api/chat"])
+def test_a_refusal_is_short_whatever_it_quotes(gateway, path):
+    long = "é" * 100_000
+    for fields in [{"stream": long}, {"model": long}, {"options": {long: 1}}, {long + ".n": 2}]:
+        response = request(f"{gateway.url}/{path}", "POST", {"messages": HELLO, "max_tokens": 1, **fields})
+        assert 400 <= response.status < 500 and len(response.read()) < 3000
+
+
+def test_no_prompt_or_answer_is_logged(talker_folder):
+    with Swarm(talker_folder) as swarm:
+        swarm.serve("0..8")
+        gateway = swarm.gateway("--log trace")
+        for fields in [{"messages": ["my secret"]}, {"stream": "my secret"}, {"response_format": form({"const": "my secret"})}]:
+            gateway.post("chat/completions", **{"messages": [{"role": "user", "content": "my secret"}], **fields}).read()
+        assert "refused" in gateway.stderr() and "secret" not in gateway.stderr()
+
+
+def test_a_full_budget_refuses_new_activations_and_ends_no_running_answer():
+    with Swarm("seeded:2") as swarm, ExitStack() as uploads, ThreadPoolExecutor(1) as pool:
+        peer = swarm.serve("0..2", "--step-ms 0.5")
+        gateway = swarm.gateway()
+        running = pool.submit(gateway.post, prompt=[1], seed=1, max_tokens=3000)
+        until(lambda: gateway.metric("gateway_tokens_total") > 0)
+        peer.child.send_signal(signal.SIGSTOP)
+
+        def upload_all_but_the_end(size):
+            caller = uploads.enter_context(socket.create_connection(("127.0.0.1", int(gateway.url.rpartition(":")[2]))))
+            with suppress(ConnectionError):
+                caller.sendall(f"POST /tokenize HTTP/1.1\r\nContent-Length: {size + 1}\r\n\r\n".encode() + b" " * size)
+
+        def is_full():
+            upload_all_but_the_end(100_000)
+            # The values in it are charged just too much for it to be one of the small requests, which always fit.
+            return request(f"{gateway.url}/detokenize", "POST", {"tokens": [1] * 1400}).status == 503
+
+        for _ in range(268):
+            upload_all_but_the_end(2_000_000)
+        until(is_full)
+        peer.child.send_signal(signal.SIGCONT)
+
+        assert json.load(running.result())["digest"] == reference([1], 3000, "seeded:2", seed=1, temperature=1)["digest"]
+        # A large upload that was still arriving may have been refused since.
+        until(is_full)
+        for path, field in [("hidden_states", "prompt"), ("embeddings", "input")]:
+            assert refusal(gateway.post(path, **{field: "a" * 3000})) == (503, "busy", None)
+        uploads.close()
+        until(lambda: gateway.post("hidden_states", prompt="a" * 3000).status == 200)
+
+
+def test_another_site_cannot_press_the_buttons_even_with_a_key_and_nobody_starts_peers_without_end():
+    with Swarm("seeded:2") as swarm:
+        url = swarm.up("--peers 1 --cache-positions 100 --api-key k --cors-origin https://chat.example").url
+        key, site = {"Authorization": "Bearer k"}, {"Origin": "https://chat.example"}
+        is_open = lambda path: "access-control-allow-origin" in request(url + path, "OPTIONS", headers={**site, "Access-Control-Request-Method": "POST"}).headers
+        assert [is_open(path) for path in ["/v1/completions", "/swarm/peers", "/swarm", "/metrics"]] == [True, False, False, False]
+        press = lambda headers: request(f"{url}/swarm/peers", "POST", headers={**key, **headers}).status
+        assert press(site) == 403 and request(f"{url}/v1/models", headers={**key, **site}).status == 200
+
+        behind_a_proxy = {"Origin": "https://swarm.example", "Sec-Fetch-Site": "same-origin"}
+        assert [press(headers) for headers in [{"Origin": url}, behind_a_proxy, *[{}] * 15]] == [204] * 16 + [409]

@@ -67,10 +67,13 @@ impl Access {
         if !is_open {
             let advice =
                 "send one of this gateway's keys as `Authorization: Bearer KEY` or as `x-api-key: KEY`";
-            return match keys_given(headers).any(|key| self.accepts(key)) {
-                true => Ok(()),
-                false => Err(ApiError::new(StatusCode::UNAUTHORIZED, "invalid_api_key", advice)),
-            };
+            if !keys_given(headers).any(|key| self.accepts(key)) {
+                return Err(ApiError::new(StatusCode::UNAUTHORIZED, "invalid_api_key", advice));
+            }
+            // Behind a proxy the host may not be the page's, but the browser knows, and no page can set this header.
+            if area == Area::Api || headers.get("sec-fetch-site").is_some_and(|site| site == "same-origin") {
+                return Ok(());
+            }
         }
         let is_welcome = |origin: &str| {
             origin.split_once("://").map(|(_, site)| site) == host
@@ -86,10 +89,14 @@ impl Access {
 
     /// Callers share KV cache, and so could time each other's prompts, only if they were let in by the same key. On a
     /// gateway with no keys, any key is taken at its word.
-    pub fn cache_scope<'a>(&self, mut keys_given: impl Iterator<Item = &'a str>) -> u64 {
-        let key = keys_given.find(|key| self.api_keys.is_empty() || self.accepts(key)).unwrap_or_default();
-        let hash = blake3::keyed_hash(&self.scope_secret, key.as_bytes());
+    pub fn cache_scope<'a>(&self, keys_given: impl Iterator<Item = &'a str>) -> u64 {
+        let hash = blake3::keyed_hash(&self.scope_secret, self.key_of(keys_given).as_bytes());
         u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
+    }
+
+    /// The key that let a caller in, which may be empty on a gateway with no keys.
+    pub fn key_of<'a>(&self, mut keys_given: impl Iterator<Item = &'a str>) -> &'a str {
+        keys_given.find(|key| self.api_keys.is_empty() || self.accepts(key)).unwrap_or_default()
     }
 
     /// Answers browsers' preflight requests, and tells them which sites may read a response.

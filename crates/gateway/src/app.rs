@@ -13,6 +13,7 @@ use crate::activity::Activity;
 use crate::budget::Budget;
 use crate::directory::{Directory, Invitation};
 use crate::error::ApiError;
+use crate::growth::Growth;
 use crate::lanes::Lanes;
 use crate::options::Options;
 use crate::response_store::ResponseStore;
@@ -25,6 +26,7 @@ pub struct App {
     pub served: Served,
     pub access: Access,
     pub budget: Budget,
+    pub growth: Growth,
     pub lanes: Lanes,
     pub responses: ResponseStore,
     pub surveyor: Surveyor,

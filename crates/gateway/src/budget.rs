@@ -1,6 +1,7 @@
 //! The memory that requests hold, from their first byte until their answer has been sent.
 //!
-//! What is charged is an estimate, made before or as the memory is taken.
+//! What is charged is an estimate, made before or as the memory is taken. It can be refused, so all of it is charged before a
+//! request's sessions start. What an answer takes after that is in [`growth`](crate::growth).
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -12,10 +13,10 @@ use crate::error::ApiError;
 /// For all requests together. One that does not fit beside the others is refused as busy.
 const SHARED_BYTES: usize = 512 << 20;
 /// For one request. It could not be answered at any time, so that is its caller's fault.
-const MOST_BYTES_EACH: usize = 256 << 20;
+pub const MOST_BYTES_EACH: usize = 256 << 20;
 /// A request that needs no more is never refused, so large ones cannot shut ordinary ones out. The limit on connections
 /// bounds how many there are.
-const FREE_BYTES: usize = 128 << 10;
+pub const FREE_BYTES: usize = 128 << 10;
 
 /// What a JSON value takes while it is parsed or being built, with room for its list to grow.
 pub const VALUE_BYTES: usize = 100;
@@ -43,17 +44,23 @@ impl Charge {
         let bytes = bytes.min(MOST_BYTES_EACH + 1);
         let own = self.bytes.fetch_add(bytes, Relaxed) + bytes;
         let all = self.budget.0.fetch_add(bytes, Relaxed) + bytes;
-        if own > MOST_BYTES_EACH {
-            let advice = format!(
-                "the request and its answer would take over {} MiB of the gateway's memory; ask for less at once, or stream",
-                MOST_BYTES_EACH >> 20
-            );
-            return Err(ApiError::new(StatusCode::BAD_REQUEST, "too_large", advice));
-        }
+        self.check_size(0)?;
         if own > FREE_BYTES && all > SHARED_BYTES {
             return Err(ApiError::unavailable("busy", "the gateway has no memory left for large requests"));
         }
         Ok(())
+    }
+
+    /// Refuses a request that would be too large by itself, with an answer of this size.
+    pub fn check_size(&self, answer_bytes: usize) -> Result<(), ApiError> {
+        if self.bytes.load(Relaxed).saturating_add(answer_bytes) <= MOST_BYTES_EACH {
+            return Ok(());
+        }
+        let advice = format!(
+            "the request and its answer would take over {} MiB of the gateway's memory; ask for less at once, or stream",
+            MOST_BYTES_EACH >> 20
+        );
+        Err(ApiError::new(StatusCode::BAD_REQUEST, "too_large", advice))
     }
 
     /// The request now holds only this much, which cannot be refused any more.

@@ -13,6 +13,8 @@ use serde_json::{Value, json};
 
 /// When to ask again, if the swarm has not said. A peer takes about this long to fill a hole.
 const RETRY_LATER: Duration = Duration::from_secs(10);
+/// An error may quote its request. It is charged to no budget, and stays in memory until its caller reads it.
+const MOST_MESSAGE_BYTES: usize = 1000;
 
 #[derive(Clone, Debug)]
 pub struct ApiError {
@@ -29,14 +31,7 @@ pub struct ApiError {
 impl ApiError {
     pub fn new(status: StatusCode, code: &'static str, message: impl Display) -> ApiError {
         let retry_after = (status == StatusCode::SERVICE_UNAVAILABLE).then_some(RETRY_LATER);
-        ApiError {
-            status,
-            code,
-            message: message.to_string(),
-            param: None,
-            retry_after,
-            most_positions: None,
-        }
+        ApiError { status, code, message: shortened(message), param: None, retry_after, most_positions: None }
     }
 
     pub fn bad_field(field: impl Display, problem: impl Display) -> ApiError {
@@ -71,7 +66,7 @@ impl ApiError {
 
     /// Lays the blame on one field.
     pub fn of(self, field: impl Display) -> ApiError {
-        ApiError { param: Some(field.to_string()), ..self }
+        ApiError { param: Some(shortened(field)), ..self }
     }
 
     pub fn with_code(self, code: &'static str) -> ApiError {
@@ -101,6 +96,19 @@ impl ApiError {
         (envelope["type"], envelope["error"]["type"]) = ("error".into(), kind.into());
         envelope
     }
+}
+
+/// A long text loses its middle, since what was expected is said after the quotation.
+fn shortened(text: impl Display) -> String {
+    let (text, half) = (text.to_string(), MOST_MESSAGE_BYTES / 2);
+    if text.len() <= MOST_MESSAGE_BYTES {
+        return text;
+    }
+    format!(
+        "{}…{}",
+        &text[..text.floor_char_boundary(half)],
+        &text[text.ceil_char_boundary(text.len() - half)..]
+    )
 }
 
 impl From<GenerateError> for ApiError {
@@ -146,7 +154,8 @@ impl From<PickError> for ApiError {
 
 impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
-        tracing::debug!(status = self.status.as_u16(), code = self.code, reason = self.message, "refused");
+        // The message and the field's name are left out, since they can quote a prompt or an answer.
+        tracing::debug!(status = self.status.as_u16(), code = self.code, "refused");
         let retry_after = self.retry_after.map(|wait| [(RETRY_AFTER, wait.as_secs_f32().ceil().to_string())]);
         (self.status, retry_after, Extension(self.clone()), Json(self.envelope())).into_response()
     }

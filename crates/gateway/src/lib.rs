@@ -26,6 +26,7 @@ mod error;
 #[cfg(feature = "fuzz")]
 pub mod fuzz;
 mod generation;
+mod growth;
 mod health;
 mod lanes;
 mod metrics;
@@ -37,6 +38,7 @@ mod scrape;
 mod served;
 mod server;
 mod session;
+mod socket;
 mod surveyor;
 
 use std::io;
@@ -57,6 +59,7 @@ use crate::app::App;
 use crate::budget::Budget;
 use crate::directory::{Directory, Invitation};
 use crate::error::ApiError;
+use crate::growth::Growth;
 use crate::lanes::Lanes;
 pub use crate::options::{Button, Options, Press};
 pub use crate::peer_metrics::serve_peer_metrics;
@@ -100,8 +103,9 @@ impl Gateway {
             served: Served::new(client.model().clone(), &options),
             access: Access::new(&options, is_local),
             budget: Budget::default(),
+            growth: Growth::default(),
             lanes: Lanes::default(),
-            responses: ResponseStore::default(),
+            responses: ResponseStore::new(options.responses.clone(), !options.api_keys.is_empty()),
             surveyor,
             directory,
             invitation,
@@ -109,16 +113,18 @@ impl Gateway {
             options,
             stopping: stopping.clone(),
         });
+        tokio::spawn(stopping.clone().run_until_cancelled_owned(app.responses.clone().keep_tidy()));
         let guard = |area| middleware::from_fn_with_state((app.clone(), area), app::guard);
+        let operator = dashboard::routes().merge(scrape::routes()).route_layer(guard(Area::Operator));
         let router = Router::new()
             .merge(api::routes().route_layer(guard(Area::Api)))
-            .merge(dashboard::routes().merge(scrape::routes()).route_layer(guard(Area::Operator)))
-            .merge(dashboard::page())
             .merge(health::routes())
             .fallback(ApiError::no_such_path)
             .method_not_allowed_fallback(ApiError::wrong_method)
             .layer(middleware::map_response(error::rewrap))
+            // Only the routes above are open to other sites.
             .layer(app.access.cors())
+            .merge(operator.merge(dashboard::page()).method_not_allowed_fallback(ApiError::wrong_method))
             .with_state(app);
 
         let server = server::serve(listener, router, most_connections, stopping.clone());

@@ -24,6 +24,8 @@ pub struct Options {
     /// A program that calls [`sandbox::main`](crate::sandbox::main) when it is given
     /// [`sandbox::SUBCOMMAND`](crate::sandbox::SUBCOMMAND). Without one, nothing limits what a caller's JSON schema may cost.
     pub sandbox: Option<PathBuf>,
+    /// The folder for stored responses, which gateways may share. Without one, none is stored.
+    pub responses: Option<PathBuf>,
 }
 
 impl Default for Options {
@@ -37,6 +39,7 @@ impl Default for Options {
             stall_timeout: Duration::from_secs(600),
             buttons: None,
             sandbox: None,
+            responses: None,
         }
     }
 }

@@ -1,107 +1,127 @@
-//! Finished responses, kept in memory so that later requests can refer to them. Each API key has its own.
+//! Finished responses, kept on disk so that later requests can refer to them. Each API key has its own.
+//!
+//! A response is one file, named by its owner and its id, and rests on no other. It has three lines of JSON: its output, the whole
+//! conversation before that, and its body. Nothing but the sum of their sizes is in memory, so gateways can share a folder.
+//! Every method waits for the disk.
 
+use std::collections::HashMap;
 use std::collections::hash_map::Entry;
-use std::collections::{BTreeMap, HashMap};
+use std::fmt::Display;
+use std::fs::{self, File};
+use std::io::{self, BufRead, BufReader, ErrorKind, Read};
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant, SystemTime};
 
+use axum::http::StatusCode;
+use relay_disk::Readers;
 use serde_json::{Value, json};
 
+use crate::budget::Charge;
 use crate::error::ApiError;
 use crate::lanes::MOST_BODY_BYTES;
 
-/// For all keys together. Beyond it, the key that has the most loses the response that it used longest ago.
-const MOST_BYTES: usize = 128 << 20;
-/// What each response counts for at least. That bounds their number, and so the search for the one to drop.
-const LEAST_BYTES: usize = 8 << 10;
+/// As with OpenAI. Before that, only its owner removes a response.
+const KEPT_FOR: Duration = Duration::from_secs(30 * 24 * 3600);
+/// For each of the gateway's keys. If it has none, anybody can make up more, and this is for all together.
+const MOST_BYTES: u64 = 1 << 30;
+/// What each response counts for at least. That bounds their number.
+const LEAST_BYTES: u64 = 8 << 10;
+/// How often old responses are removed. A draft of this age was left by a crash.
+const TIDY_EVERY: Duration = Duration::from_secs(3600);
+/// A store that seems full is counted again, since others may have deleted files, but no more often than this.
+const RECOUNT_AFTER: Duration = Duration::from_secs(10);
 
-#[derive(Default)]
-pub struct ResponseStore(Mutex<Shelves>);
+/// A hash of an API key.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Owner(u128);
 
-#[derive(Default)]
-struct Shelves {
-    /// By cache scope. None is empty.
-    by_key: HashMap<u64, Shelf>,
-    bytes: usize,
-    /// Counts uses.
-    clock: u64,
-}
-
-#[derive(Default)]
-struct Shelf {
-    /// By id, each with the time of its last use.
-    responses: BTreeMap<u64, (u64, Arc<Stored>)>,
-    bytes: usize,
-}
-
-/// All are JSON, which is far smaller as text. `input` is the whole conversation, so no response rests on another.
-struct Stored {
-    input: String,
-    output: String,
-    /// All of the response but its `output`.
-    rest: String,
-}
-
-impl Stored {
-    fn bytes(&self) -> usize {
-        (self.input.len() + self.output.len() + self.rest.len()).max(LEAST_BYTES)
+impl Owner {
+    pub fn of(key: &str) -> Owner {
+        let hash = blake3::derive_key("Relay Chain: the owner of a stored response", key.as_bytes());
+        Owner(u128::from_le_bytes(*hash.first_chunk().expect("a hash has 32 bytes")))
     }
+}
 
-    fn output(&self) -> Vec<Value> {
-        serde_json::from_str(&self.output).unwrap_or_default()
-    }
+#[derive(Clone)]
+pub struct ResponseStore {
+    folder: Option<PathBuf>,
+    has_keys: bool,
+    most_bytes: u64,
+    usage: Arc<Mutex<Usage>>,
+}
+
+#[derive(Default)]
+struct Usage {
+    /// By [account](ResponseStore::account).
+    bytes: HashMap<Option<Owner>, u64>,
+    counted: Option<Instant>,
 }
 
 impl ResponseStore {
-    pub fn insert(&self, scope: u64, id: u64, input: String, mut body: Value) {
-        let output = body["output"].take().to_string();
-        let stored = Arc::new(Stored { input, output, rest: body.to_string() });
-        let mut shelves = self.lock();
-        shelves.bytes += stored.bytes();
-        shelves.clock += 1;
-        let (now, shelf) = (shelves.clock, shelves.by_key.entry(scope).or_default());
-        shelf.bytes += stored.bytes();
-        shelf.responses.insert(id, (now, stored));
-        while shelves.bytes > MOST_BYTES {
-            let (&scope, shelf) = shelves.by_key.iter().max_by_key(|it| it.1.bytes).expect("it holds bytes");
-            let (&id, _) = shelf.responses.iter().min_by_key(|it| it.1.0).expect("no shelf is empty");
-            shelves.remove(scope, id);
+    pub fn new(folder: Option<PathBuf>, has_keys: bool) -> ResponseStore {
+        ResponseStore { folder, has_keys, most_bytes: MOST_BYTES, usage: Arc::default() }
+    }
+
+    pub async fn keep_tidy(self) {
+        loop {
+            let store = self.clone();
+            let _ =
+                tokio::task::spawn_blocking(move || store.tidy(&mut store.lock(), SystemTime::now())).await;
+            tokio::time::sleep(TIDY_EVERY).await;
         }
     }
 
-    pub fn body(&self, scope: u64, id: &str) -> Option<Value> {
-        let stored = self.find(scope, number_of(id)?)?;
-        let mut body: Value = serde_json::from_str(&stored.rest).ok()?;
-        body["output"] = stored.output().into();
-        Some(body)
+    /// The response is on the disk when this returns. After an error, all is as it was.
+    pub fn insert(&self, owner: Owner, id: u64, input: &str, body: &Value) -> Result<(), ApiError> {
+        let folder = self.folder.as_ref().ok_or_else(|| not_stored("the gateway has no folder for it"))?;
+        let text = format!("{}\n{input}\n{body}\n", body["output"]);
+        self.take_room(owner, text.len() as u64)?;
+        let saved = relay_disk::create_folder(folder, Readers::Owner).and_then(|()| {
+            relay_disk::create(&folder.join(file_name(owner, id)), text.as_bytes(), Readers::Owner)
+        });
+        saved.map_err(|error| {
+            self.give_room(owner, text.len() as u64);
+            tracing::warn!(folder = %folder.display(), %error, "cannot store a response");
+            not_stored(error)
+        })
     }
 
-    pub fn remove(&self, scope: u64, id: &str) -> Option<()> {
-        self.lock().remove(scope, number_of(id)?)
+    /// The response as it was sent.
+    pub fn body(&self, owner: Owner, id: &str, charge: &Charge) -> Result<Vec<u8>, ApiError> {
+        let mut file = self.open(owner, id)?.ok_or_else(not_found)?;
+        charge.add(file.get_ref().metadata().map_err(unreadable)?.len() as usize)?;
+        file.skip_until(b'\n').and_then(|_| file.skip_until(b'\n')).map_err(unreadable)?;
+        line(&mut file, usize::MAX)
+    }
+
+    pub fn remove(&self, owner: Owner, id: &str) -> Result<(), ApiError> {
+        let path = self.path(owner, id).ok_or_else(not_found)?;
+        match fs::metadata(&path).and_then(|file| relay_disk::remove(&path).map(|()| file.len())) {
+            Ok(bytes) => self.give_room(owner, bytes),
+            Err(error) if is_missing(&error) => return Err(not_found()),
+            Err(error) => return Err(failed(format_args!("the response cannot be deleted: {error}"))),
+        }
+        Ok(())
     }
 
     /// The items of a conversation: those up to the end of `previous`, and then `input`, with its references looked up.
     /// What is taken from the store may be no more than a request could have brought.
-    pub fn expand(&self, scope: u64, previous: Option<&str>, input: Value) -> Result<Vec<Value>, ApiError> {
+    pub fn expand(&self, owner: Owner, previous: Option<&str>, input: Value) -> Result<Vec<Value>, ApiError> {
         let gone = |field, id: &str| {
             ApiError::bad_field(
                 field,
                 format_args!("`{id:.64}` is not stored for this API key; send the whole conversation"),
             )
         };
-        let (mut items, mut taken, mut outputs) = (Vec::new(), 0, HashMap::new());
-        let mut take = |bytes: usize| {
-            taken += bytes;
-            let problem = format_args!("the stored items have over {MOST_BODY_BYTES} bytes together");
-            let too_long = || ApiError::bad_field("input", problem).with_code("context_length_exceeded");
-            if taken > MOST_BODY_BYTES { Err(too_long()) } else { Ok(()) }
-        };
+        let (mut items, mut taken, mut outputs) = (Vec::new(), Taken(0), HashMap::new());
         if let Some(id) = previous {
-            let stored = number_of(id).and_then(|number| self.find(scope, number));
-            let stored = stored
+            let mut file = self
+                .open(owner, id)?
                 .ok_or_else(|| gone("previous_response_id", id).with_code("previous_response_not_found"))?;
-            take(stored.input.len() + stored.output.len())?;
-            items = serde_json::from_str(&stored.input).unwrap_or_default();
-            items.extend(stored.output());
+            let output = taken.items(&mut file)?;
+            items = taken.items(&mut file)?;
+            items.extend(output);
         }
         let given = match input {
             Value::Array(given) => given,
@@ -113,46 +133,136 @@ impl ResponseStore {
                 items.push(item);
                 continue;
             };
-            let number = number_of(id).ok_or_else(|| gone("input", id))?;
-            let output = match outputs.entry(number) {
+            let output = match outputs.entry(number_of(id)) {
                 Entry::Occupied(entry) => entry.into_mut(),
                 Entry::Vacant(entry) => {
-                    let stored = self.find(scope, number).ok_or_else(|| gone("input", id))?;
-                    take(stored.output.len())?;
-                    entry.insert(stored.output())
+                    entry.insert(taken.items(&mut self.open(owner, id)?.ok_or_else(|| gone("input", id))?)?)
                 }
             };
             let found = output.iter().find(|item| item["id"] == id).ok_or_else(|| gone("input", id))?;
-            take(found.to_string().len())?;
+            taken.add(found.to_string().len())?;
             items.push(found.clone());
         }
         Ok(items)
     }
 
-    fn find(&self, scope: u64, id: u64) -> Option<Arc<Stored>> {
-        let mut shelves = self.lock();
-        shelves.clock += 1;
-        let now = shelves.clock;
-        let (used, stored) = shelves.by_key.get_mut(&scope)?.responses.get_mut(&id)?;
-        *used = now;
-        Some(stored.clone())
+    fn path(&self, owner: Owner, id: &str) -> Option<PathBuf> {
+        Some(self.folder.as_ref()?.join(file_name(owner, number_of(id)?)))
     }
 
-    fn lock(&self) -> MutexGuard<'_, Shelves> {
-        self.0.lock().expect("nothing panics with the lock")
+    fn open(&self, owner: Owner, id: &str) -> Result<Option<BufReader<File>>, ApiError> {
+        match self.path(owner, id).map(File::open).transpose() {
+            Err(error) if is_missing(&error) => Ok(None),
+            file => Ok(file.map_err(unreadable)?.map(BufReader::new)),
+        }
+    }
+
+    /// Whose room a response of `owner` takes.
+    fn account(&self, owner: Owner) -> Option<Owner> {
+        self.has_keys.then_some(owner)
+    }
+
+    fn take_room(&self, owner: Owner, bytes: u64) -> Result<(), ApiError> {
+        let (mut usage, account, bytes) = (self.lock(), self.account(owner), bytes.max(LEAST_BYTES));
+        let fits = |usage: &Usage| usage.bytes.get(&account).unwrap_or(&0) + bytes <= self.most_bytes;
+        if usage.counted.is_none_or(|counted| !fits(&usage) && counted.elapsed() >= RECOUNT_AFTER) {
+            self.tidy(&mut usage, SystemTime::now());
+        }
+        if !fits(&usage) {
+            return Err(not_stored(format_args!(
+                "stored responses take their {} MiB; delete some",
+                self.most_bytes >> 20
+            )));
+        }
+        *usage.bytes.entry(account).or_default() += bytes;
+        Ok(())
+    }
+
+    fn give_room(&self, owner: Owner, bytes: u64) {
+        if let Some(used) = self.lock().bytes.get_mut(&self.account(owner)) {
+            *used = used.saturating_sub(bytes.max(LEAST_BYTES));
+        }
+    }
+
+    /// Removes what has had its time, and counts the rest.
+    fn tidy(&self, usage: &mut Usage, now: SystemTime) {
+        *usage = Usage { bytes: HashMap::new(), counted: Some(Instant::now()) };
+        for entry in self.folder.iter().flat_map(fs::read_dir).flatten().flatten() {
+            let (path, Ok(file)) = (entry.path(), entry.metadata()) else { continue };
+            let age =
+                file.modified().ok().and_then(|saved| now.duration_since(saved).ok()).unwrap_or_default();
+            match owner_of(&path) {
+                Some(owner) if age < KEPT_FOR => {
+                    *usage.bytes.entry(self.account(owner)).or_default() += file.len().max(LEAST_BYTES);
+                }
+                None if age < TIDY_EVERY || !relay_disk::is_draft(&path) => {}
+                _ => drop(fs::remove_file(path)),
+            }
+        }
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Usage> {
+        self.usage.lock().expect("nothing panics with the lock")
     }
 }
 
-impl Shelves {
-    fn remove(&mut self, scope: u64, id: u64) -> Option<()> {
-        let shelf = self.by_key.get_mut(&scope)?;
-        let bytes = shelf.responses.remove(&id)?.1.bytes();
-        (shelf.bytes, self.bytes) = (shelf.bytes - bytes, self.bytes - bytes);
-        if shelf.responses.is_empty() {
-            self.by_key.remove(&scope);
+/// How many bytes one request has taken from the store.
+struct Taken(usize);
+
+impl Taken {
+    fn add(&mut self, bytes: usize) -> Result<(), ApiError> {
+        self.0 += bytes;
+        if self.0 <= MOST_BODY_BYTES {
+            return Ok(());
         }
-        Some(())
+        let problem = format_args!("the stored items have over {MOST_BODY_BYTES} bytes together");
+        Err(ApiError::bad_field("input", problem).with_code("context_length_exceeded"))
     }
+
+    /// The items in the file's next line.
+    fn items(&mut self, file: &mut impl BufRead) -> Result<Vec<Value>, ApiError> {
+        let text = line(file, MOST_BODY_BYTES + 1)?;
+        self.add(text.len())?;
+        serde_json::from_slice(&text).map_err(unreadable)
+    }
+}
+
+/// The next line, or its first `most` bytes.
+fn line(file: &mut impl BufRead, most: usize) -> Result<Vec<u8>, ApiError> {
+    let mut text = Vec::new();
+    file.take(most as u64).read_until(b'\n', &mut text).map_err(unreadable)?;
+    let is_whole = text.len() == most || text.pop() == Some(b'\n');
+    if is_whole { Ok(text) } else { Err(unreadable("its file is cut short")) }
+}
+
+fn file_name(Owner(owner): Owner, id: u64) -> String {
+    format!("{owner:032x}-{id:016x}.jsonl")
+}
+
+fn owner_of(path: &Path) -> Option<Owner> {
+    let (owner, _) = path.file_name()?.to_str()?.strip_suffix(".jsonl")?.split_once('-')?;
+    u128::from_str_radix(owner, 16).ok().filter(|_| owner.len() == 32).map(Owner)
+}
+
+fn is_missing(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory)
+}
+
+fn not_stored(why: impl Display) -> ApiError {
+    let message = format!("the response cannot be stored: {why}. Send `\"store\": false` to do without");
+    ApiError::new(StatusCode::INSUFFICIENT_STORAGE, "not_stored", message).of("store")
+}
+
+fn not_found() -> ApiError {
+    ApiError::new(StatusCode::NOT_FOUND, "not_found", "no response with that id is stored for this API key")
+}
+
+fn unreadable(why: impl Display) -> ApiError {
+    failed(format_args!("a stored response cannot be read: {why}"))
+}
+
+fn failed(message: impl Display) -> ApiError {
+    ApiError::new(StatusCode::INTERNAL_SERVER_ERROR, "storage_failed", message)
 }
 
 /// The id that an item refers to. Its type may be left out.
@@ -169,27 +279,79 @@ fn number_of(id: &str) -> Option<u64> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::budget::Budget;
+
+    const ADA: Owner = Owner(7);
+    const BEN: Owner = Owner(8);
 
     fn body(text_bytes: usize) -> Value {
         json!({"output": [{"id": "msg_1_0", "content": "a".repeat(text_bytes)}]})
     }
 
+    /// With room for three responses.
+    fn store(folder: &Path, has_keys: bool) -> ResponseStore {
+        ResponseStore { most_bytes: 3 * LEAST_BYTES, ..ResponseStore::new(Some(folder.into()), has_keys) }
+    }
+
+    fn read(store: &ResponseStore, owner: Owner, id: u64) -> Result<Value, &'static str> {
+        let text = store.body(owner, &format!("resp_{id:x}"), &Budget::default().open());
+        text.map(|text| serde_json::from_slice(&text).unwrap()).map_err(|error| error.code)
+    }
+
     #[test]
-    fn a_key_that_floods_the_store_loses_only_its_own_and_those_used_longest_ago() {
-        let (store, large) = (ResponseStore::default(), body(1 << 20));
-        store.insert(7, 1, "[]".into(), body(1));
-        for id in 1..200 {
-            store.insert(8, id, "[]".into(), large.clone());
-            assert!(store.body(8, "resp_1").is_some() && store.lock().bytes <= MOST_BYTES);
+    fn a_key_that_floods_the_store_is_refused_and_nobody_loses_a_response() {
+        let folder = tempfile::tempdir().unwrap();
+        let first = store(folder.path(), true);
+        first.insert(ADA, 1, "[]", &body(1)).unwrap();
+        (1..4).for_each(|id| first.insert(BEN, id, "[]", &body(2)).unwrap());
+        let restarted = store(folder.path(), true);
+        for store in [&first, &restarted] {
+            assert_eq!(store.insert(BEN, 4, "[]", &body(2)).unwrap_err().code, "not_stored");
+            assert!(
+                read(store, ADA, 1) == Ok(body(1)) && (1..4).all(|id| read(store, BEN, id) == Ok(body(2)))
+            );
         }
-        assert!(store.body(7, "resp_1").is_some() && store.body(8, "resp_2").is_none());
+        restarted.insert(ADA, 2, "[]", &body(1)).unwrap();
+        restarted.remove(BEN, "resp_1").unwrap();
+        restarted.insert(BEN, 4, "[]", &body(2)).unwrap();
+        assert!(
+            store(folder.path(), false).insert(Owner(9), 1, "[]", &body(1)).is_err(),
+            "made-up keys share one room"
+        );
+    }
+
+    #[test]
+    fn only_responses_that_have_had_their_time_and_old_drafts_are_tidied_away() {
+        let folder = tempfile::tempdir().unwrap();
+        let store = store(folder.path(), true);
+        store.insert(ADA, 1, "[]", &body(1)).unwrap();
+        std::mem::forget(relay_disk::Draft::new(&folder.path().join("any"), Readers::Owner).unwrap());
+        fs::write(folder.path().join("a-note.jsonl"), "").unwrap();
+        let files_after = |time| {
+            store.tidy(&mut store.lock(), SystemTime::now() + time);
+            fs::read_dir(folder.path()).unwrap().count()
+        };
+        assert_eq!(
+            [Duration::ZERO, KEPT_FOR - TIDY_EVERY, KEPT_FOR + TIDY_EVERY].map(files_after),
+            [3, 2, 1]
+        );
+    }
+
+    #[test]
+    fn a_damaged_response_is_an_error_and_not_an_empty_conversation() {
+        let folder = tempfile::tempdir().unwrap();
+        let store = store(folder.path(), true);
+        fs::write(folder.path().join(file_name(ADA, 1)), "[]\n[{").unwrap();
+        assert_eq!(read(&store, ADA, 1), Err("storage_failed"));
+        assert_eq!(store.expand(ADA, Some("resp_1"), "More".into()).unwrap_err().code, "storage_failed");
     }
 
     #[test]
     fn references_cannot_make_a_small_request_larger_than_any_may_be() {
-        let store = ResponseStore::default();
-        store.insert(7, 1, "[]".into(), body(700_000));
-        let expand = |copies| store.expand(7, None, vec![json!({"id": "msg_1_0"}); copies].into());
+        let folder = tempfile::tempdir().unwrap();
+        let store = ResponseStore::new(Some(folder.path().into()), true);
+        store.insert(ADA, 1, "[]", &body(700_000)).unwrap();
+        let expand = |copies| store.expand(ADA, None, vec![json!({"id": "msg_1_0"}); copies].into());
         assert_eq!(expand(1).unwrap().len(), 1);
         assert_eq!(expand(2).unwrap_err().code, "context_length_exceeded");
     }

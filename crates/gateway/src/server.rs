@@ -15,6 +15,8 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio_util::sync::CancellationToken;
 
+use crate::socket::{Seen, Socket};
+
 /// For a request's line and headers together, as in Node.js. A longer one is answered with 431.
 const MOST_HEAD_BYTES: usize = 16 << 10;
 /// For a request's headers, counted from the connection's start or from the answer before. As in nginx.
@@ -89,8 +91,12 @@ impl Connections {
 }
 
 async fn answer(stream: TcpStream, router: Router, standing: Standing, stopping: CancellationToken) {
-    // A token must not wait for the one before it to be acknowledged.
-    let _ = stream.set_nodelay(true);
+    let socket = Socket::new(stream);
+    converse(&socket, router, standing, stopping).await;
+    socket.close().await;
+}
+
+async fn converse(socket: &Socket, router: Router, standing: Standing, stopping: CancellationToken) {
     let router = TowerToHyperService::new(router);
     let service = service_fn(move |mut request| {
         request.extensions_mut().insert(standing.clone());
@@ -98,18 +104,34 @@ async fn answer(stream: TcpStream, router: Router, standing: Standing, stopping:
     });
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(HEAD_TIMEOUT).max_buf_size(MOST_HEAD_BYTES);
-    let mut connection = pin!(http.serve_connection(TokioIo::new(stream), service));
-    if stopping.run_until_cancelled(connection.as_mut()).await.is_none() {
+    let mut connection = pin!(http.serve_connection(TokioIo::new(socket.io()), service));
+    let mut is_last_answer = false;
+    loop {
+        tokio::select! {
+            biased;
+            _ = connection.as_mut() => return,
+            () = stopping.cancelled(), if !is_last_answer => {}
+            seen = socket.watch() => match seen {
+                Seen::HangUp => return,
+                Seen::Backlog => {}
+            },
+        }
+        is_last_answer = true;
         connection.as_mut().graceful_shutdown();
-        let _ = connection.await;
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::convert::Infallible;
+    use std::sync::Mutex;
+
     use axum::Extension;
+    use axum::body::Body;
     use axum::routing::get;
+    use futures::stream;
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::sync::mpsc;
 
     use super::*;
 
@@ -141,6 +163,65 @@ mod tests {
             [status(&mut connect().await, "/key").await, status(&mut first, "/key").await],
             ["", "200"]
         );
+    }
+
+    /// Asks for an answer that never ends, with `after` behind the request. The sender is closed when the answer is dropped.
+    async fn ask_for_ever(is_silent: bool, after: &[u8]) -> (TcpStream, mpsc::Sender<()>) {
+        let (sender, receiver) = mpsc::channel::<()>(1);
+        let receiver = Arc::new(Mutex::new(Some(receiver)));
+        let answer = async move || {
+            let pieces = stream::unfold(receiver.lock().unwrap().take(), move |receiver| async move {
+                if is_silent {
+                    std::future::pending::<()>().await;
+                }
+                Some((Ok::<_, Infallible>(vec![b'a'; 1000]), receiver))
+            });
+            Body::from_stream(pieces)
+        };
+        let listener = crate::listen("127.0.0.1:0".parse().unwrap()).unwrap();
+        let mut caller = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        tokio::spawn(serve(listener, Router::new().route("/", get(answer)), 1, CancellationToken::new()));
+        caller.write_all(&[b"GET / HTTP/1.1\r\n\r\n", after].concat()).await.unwrap();
+        // With nothing left unread, closing the socket sends no reset.
+        assert!(caller.read(&mut [0; 1000]).await.unwrap() > 0);
+        (caller, sender)
+    }
+
+    #[tokio::test]
+    async fn a_hang_up_is_noticed_whatever_followed_the_request() {
+        for bytes_after in [0, 2, 20_000, 1 << 20] {
+            let noticed = async {
+                let (caller, answer) = ask_for_ever(true, &vec![b'x'; bytes_after]).await;
+                drop(caller);
+                answer.closed().await;
+            };
+            tokio::time::timeout(HEAD_TIMEOUT / 2, noticed).await.expect("the answer goes on");
+        }
+    }
+
+    #[tokio::test]
+    async fn a_caller_may_pause_again_and_again_but_not_stop_reading_for_good() {
+        let (mut caller, answer) = ask_for_ever(false, b"").await;
+        // The clock jumps only while the server waits for its socket.
+        let pass = async |seconds| {
+            tokio::time::pause();
+            for _ in 0..seconds {
+                tokio::time::sleep(Duration::from_secs(1)).await;
+            }
+            tokio::time::resume();
+        };
+        for _ in 0..3 {
+            pass(80).await;
+            caller.read_exact(&mut vec![0; 10 << 20]).await.unwrap();
+        }
+        assert!(!answer.is_closed());
+        let cut_off = async {
+            while !answer.is_closed() {
+                pass(crate::socket::WRITE_TIMEOUT.as_secs()).await;
+            }
+        };
+        // The kernel may take a little more at first, which starts the time anew.
+        tokio::time::timeout(Duration::from_secs(3600), cut_off).await.expect("it keeps its answer");
     }
 
     #[tokio::test]

@@ -141,6 +141,7 @@ impl Http {
             sandbox: Some("/proc/self/exe".into())
                 .filter(|path: &PathBuf| path.exists())
                 .or_else(|| std::env::current_exe().ok()),
+            responses: relay_disk::state_dir().ok().map(|dir| dir.join("responses")),
         }
     }
 }

@@ -35,10 +35,11 @@ pub async fn create(caller: Caller, mut fields: Fields) -> Result<Response, ApiE
     let number_bytes = 20 + if matches!(encoding, Encoding::Float) { VALUE_BYTES } else { 0 };
     let charge = caller.charge.clone();
     charge.add(prompts.len() * width * number_bytes)?;
+    let at_once = caller.charge_taps(&prompts, prompts.len(), verify)?;
 
     let mut poolers: Vec<Pooler> = prompts.iter().map(|_| Pooler::new(&model, pooling)).collect();
     let start = move |index: usize| caller.tap(index, prompts[index].clone(), blocks, verify);
-    batch::collect(poolers.len(), start, |index, activations| {
+    batch::collect(poolers.len(), at_once, start, |index, activations| {
         poolers[index].push(&model, &activations);
         Ok(())
     })

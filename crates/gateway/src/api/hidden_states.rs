@@ -1,19 +1,18 @@
 //! `/v1/hidden_states`: one block's output for every position of a prompt, as a NumPy `.npy` file.
 //!
-//! A long prompt gives gigabytes, so the body is binary, and is sent on as the activations come.
+//! A long prompt gives hundreds of megabytes, so the body is binary.
 
-use std::io;
-
-use axum::body::Body;
-use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use axum::response::Response;
-use futures::{StreamExt, TryStreamExt, stream};
-use relay_model::NotFinite;
+use futures::TryStreamExt;
+use relay_model::{Model, NotFinite};
 
-use super::Fields;
 use super::order::Prompt;
+use super::{Answer, Fields};
 use crate::error::ApiError;
 use crate::session::{Caller, Step};
+
+/// The answer is encoded in pieces of this size, which spares two more copies of it.
+const POSITIONS_AT_ONCE: usize = 64;
 
 pub async fn fetch(caller: Caller, mut fields: Fields) -> Result<Response, ApiError> {
     let model = caller.model().clone();
@@ -28,23 +27,25 @@ pub async fn fetch(caller: Caller, mut fields: Fields) -> Result<Response, ApiEr
     })
     .await?;
 
-    let header = npy_header(prompt.len(), width);
-    let length = header.len() + prompt.len() * width * size_of::<f32>();
-    let mut chunks = caller.tap(0, prompt, block + 1, verify).try_filter_map(move |step| {
-        let encode = |states: &[f32]| Ok(NotFinite::check(states).map(|()| Some(little_endian(states)))?);
-        std::future::ready(match step {
-            Step::Output(activations) if final_norm => encode(&model.final_norm(&activations)),
-            Step::Output(activations) => encode(&activations),
-            Step::Notice(_) => Ok(None),
-        })
-    });
-    // A refusal comes before the first activations. A later failure breaks the body off short of its length.
-    let first = chunks.try_next().await?.unwrap_or_default();
-    let body =
-        stream::iter([Ok(header), Ok(first)]).chain(chunks.map_err(|error| io::Error::other(error.message)));
-    let headers =
-        [(CONTENT_TYPE, "application/octet-stream".to_owned()), (CONTENT_LENGTH, length.to_string())];
-    Ok(ignored.tell((headers, Body::from_stream(body))))
+    caller.charge_taps(std::slice::from_ref(&prompt), 1, verify)?;
+    let mut file = npy_header(prompt.len(), width);
+    let mut steps = caller.tap(0, prompt, block + 1, verify);
+    while let Some(step) = steps.try_next().await? {
+        let Step::Output(activations) = step else { continue };
+        let append = move |model: &Model| {
+            file.reserve_exact(size_of_val(&activations[..]));
+            for states in activations.chunks(POSITIONS_AT_ONCE * width) {
+                let states = if final_norm { model.final_norm(states) } else { states.to_vec() };
+                NotFinite::check(&states)?;
+                file.extend(little_endian(&states));
+            }
+            Ok::<_, NotFinite>(file)
+        };
+        // For a moment the answer is held twice.
+        let _turn = caller.app.lanes.long_answers.acquire().await;
+        file = caller.compute(append).await??;
+    }
+    Ok(ignored.tell(Answer::of_kind("application/octet-stream", file, caller.charge)))
 }
 
 pub fn little_endian(values: &[f32]) -> Vec<u8> {

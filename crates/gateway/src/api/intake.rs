@@ -46,7 +46,7 @@ impl FromRequest<Arc<App>> for Fields {
             .await
             .map_err(late)??;
 
-        let Lanes { small, with_schemas, large } = &app.lanes;
+        let Lanes { small, with_schemas, large, .. } = &app.lanes;
         let parse_in = async |lane: &Arc<Semaphore>| {
             let turn = lane.clone().acquire_owned().await.expect("a lane is never closed");
             Fields::parse(&body).map(|fields| fields.holding(turn))

@@ -41,6 +41,7 @@ pub use self::{ollama::Answering, responses::ResponseObject};
 use crate::app::App;
 use crate::budget::Charge;
 use crate::error::ApiError;
+use crate::growth::Share;
 use crate::served::Served;
 use crate::session::Caller;
 
@@ -79,29 +80,45 @@ impl Ignored {
     }
 }
 
-/// A JSON answer, which stays charged to its request until the caller has read it.
-struct Answer {
-    text: String,
-    _charge: Arc<Charge>,
+/// A whole answer, which stays charged until the caller has read it.
+pub struct Answer {
+    bytes: Vec<u8>,
+    kind: &'static str,
+    _charge: Box<dyn Send>,
 }
 
 impl Answer {
-    fn new(json: &Value, charge: Arc<Charge>) -> Answer {
-        let text = json.to_string();
-        charge.settle(text.len());
-        Answer { text, _charge: charge }
+    const JSON: &str = "application/json";
+
+    pub fn new(json: &Value, charge: Arc<Charge>) -> Answer {
+        Answer::of_kind(Answer::JSON, json.to_string().into(), charge)
+    }
+
+    fn of_kind(kind: &'static str, mut bytes: Vec<u8>, charge: Arc<Charge>) -> Answer {
+        bytes.shrink_to_fit();
+        charge.settle(bytes.len());
+        Answer { bytes, kind, _charge: Box::new(charge) }
+    }
+
+    /// One that was generated stays in the `share` in which it grew. What came from its request stays in the request's `charge`.
+    fn grown(text: String, charge: Arc<Charge>, mut share: Share) -> Answer {
+        let (mut bytes, grown) = (text.into_bytes(), share.bytes());
+        bytes.shrink_to_fit();
+        share.settle(bytes.len().min(grown));
+        charge.settle(bytes.len().saturating_sub(grown));
+        Answer { bytes, kind: Answer::JSON, _charge: Box::new((charge, share)) }
     }
 }
 
 impl AsRef<[u8]> for Answer {
     fn as_ref(&self) -> &[u8] {
-        self.text.as_bytes()
+        &self.bytes
     }
 }
 
 impl IntoResponse for Answer {
     fn into_response(self) -> Response {
-        ([(CONTENT_TYPE, "application/json")], Bytes::from_owner(self)).into_response()
+        ([(CONTENT_TYPE, self.kind)], Bytes::from_owner(self)).into_response()
     }
 }
 

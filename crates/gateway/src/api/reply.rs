@@ -1,16 +1,19 @@
 //! Runs an order, and sends its answer whole or as a stream.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::response::sse::{Event, KeepAlive};
+use axum::response::sse::Event;
 use axum::response::{IntoResponse, Response, Sse};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use serde_json::Value;
+use serde_json::{Value, json};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::{Answer, Fields};
-use crate::budget::VALUE_BYTES;
+use crate::app::App;
+use crate::budget::{FREE_BYTES, VALUE_BYTES};
 use crate::error::ApiError;
 use crate::generation::{self, Order, Piece};
 use crate::served::Served;
@@ -18,6 +21,10 @@ use crate::session::{Caller, Step, batch};
 
 /// A stall may last minutes, and proxies and libraries give up on a silent stream well before that.
 const KEEP_ALIVE: Duration = Duration::from_secs(3);
+/// A stream begins within 30 s, even with no chain. A session that is refused is told so before this, and that is then a status.
+const LATEST_START: Duration = Duration::from_millis(29_500);
+/// What a token, or one of its alternatives, takes while its answer grows, and again as text.
+const KEPT_BYTES: usize = 128;
 /// In a chat, each alternative to a token is an object with a list of bytes. Only completions echo, and there it is a key
 /// and a number.
 const ALTERNATIVE_BYTES: usize = 10 * VALUE_BYTES;
@@ -42,6 +49,16 @@ pub trait Reply: Sized + Send + 'static {
     /// The events for the next piece of a choice.
     fn piece(&mut self, choice: usize, piece: Piece) -> Vec<Self::Event>;
 
+    /// The event that tells of a route, progress or a stall, in a way that clients will skip. `waiting` must get one.
+    fn notice(&self, json: &Value) -> Option<Self::Event> {
+        Self::Event::comment(json)
+    }
+
+    /// Stores the finished answer, in an API that does, before `whole` or `end`. It may take the `choices` that `whole` would get.
+    fn store(&mut self, _choices: &mut Vec<Piece>) -> impl Future<Output = Result<(), ApiError>> + Send {
+        async { Ok(()) }
+    }
+
     /// The events after every choice has ended.
     fn end(&mut self) -> Vec<Self::Event> {
         Vec::new()
@@ -53,21 +70,22 @@ pub trait Reply: Sized + Send + 'static {
 
 /// One way to frame a stream.
 pub trait Streamed: Sized + Send + 'static {
-    /// Tells of a route, progress or a stall, if there is a way that clients will skip.
-    fn notice(json: &Value) -> Option<Self>;
+    /// `None` if the framing has no comments.
+    fn comment(_json: &Value) -> Option<Self> {
+        None
+    }
 
     fn respond(events: impl Stream<Item = Self> + Send + 'static) -> Response;
 }
 
 impl Streamed for Event {
     /// Every library skips comments, so they can tell what the formats have no place for.
-    fn notice(json: &Value) -> Option<Event> {
+    fn comment(json: &Value) -> Option<Event> {
         Some(Event::default().comment(json.to_string()))
     }
 
     fn respond(events: impl Stream<Item = Event> + Send + 'static) -> Response {
-        let keep_alive = KeepAlive::new().interval(KEEP_ALIVE).text(r#"{"event":"waiting"}"#);
-        Sse::new(events.map(Ok::<_, Infallible>)).keep_alive(keep_alive).into_response()
+        Sse::new(events.map(Ok::<_, Infallible>)).into_response()
     }
 }
 
@@ -90,52 +108,90 @@ pub async fn generate_with<R: Reply>(
     prepare(&mut reply);
     let charge = caller.charge.clone();
     charge.add(echo_bytes(&order, is_streamed))?;
-    // Each running choice has a copy of the order's grammar.
-    charge.add(order.schemas.grammar_bytes * (1 + order.choices().min(batch::MOST_AT_ONCE)))?;
-    let token_bytes = token_bytes(&order, ALTERNATIVE_BYTES);
-    let (count, order) = (order.choices(), Arc::new(order));
-    let start = move |choice| {
-        let pieces = generation::start(caller.clone(), order.clone(), choice);
-        generation::checked(caller.clone(), order.clone(), pieces)
+    let count = order.choices();
+    let at_once = match order.scores_prompt() {
+        true => caller.charge_taps(&order.prompts, count, order.verify)?,
+        false => count.min(batch::MOST_AT_ONCE),
     };
+    // Each running choice has a copy of the order's grammar.
+    charge.add(order.schemas.grammar_bytes * (1 + at_once))?;
+    let order = Arc::new(order);
+    let mut steps = batch::run(count, at_once, {
+        let (caller, order) = (caller.clone(), order.clone());
+        move |choice| {
+            let pieces = generation::start(caller.clone(), order.clone(), choice);
+            generation::checked(caller.clone(), order.clone(), pieces)
+        }
+    });
     if !is_streamed {
-        let mut choices: Vec<Piece> = std::iter::repeat_with(Piece::default).take(count).collect();
-        let keep = |choice: usize, piece| {
-            choices[choice].append(piece);
-            // A piece has one generated token at most.
-            charge.add(token_bytes)
-        };
-        batch::collect(count, start, keep).await?;
-        return Ok(ignored.tell(Answer::new(&reply.whole(choices), charge)));
+        return Ok(ignored.tell(gather(&caller, &order, reply, steps).await?));
     }
-
-    let mut steps = batch::run(count, start);
-    let first_steps = opening(&mut steps).await?;
+    let first_steps = opening(&mut steps, caller.asked + LATEST_START).await?;
     let events = events(reply, count, stream::iter(first_steps).map(Ok).chain(steps));
+    // The reply holds parts of the request, also after its sessions have failed.
+    let events = events.inspect(move |_| _ = &charge);
     Ok(ignored.tell(R::Event::respond(events)))
 }
 
+/// The answer to a request that is not streamed. Once it has begun, no other request can have it refused.
+async fn gather<R: Reply>(
+    caller: &Caller,
+    order: &Order,
+    mut reply: R,
+    mut steps: impl Stream<Item = Result<(usize, Step<Piece>), ApiError>> + Unpin,
+) -> Result<Answer, ApiError> {
+    let App { growth, lanes, options, stopping, .. } = &*caller.app;
+    let kept_bytes = KEPT_BYTES * (1 + order.logprobs.map_or(0, |alternatives| alternatives + 1));
+    let mut share =
+        growth.admit((order.choices() * kept_bytes).saturating_mul(order.max_tokens as usize + 1))?;
+    let mut choices: Vec<Piece> = std::iter::repeat_with(Piece::default).take(order.choices()).collect();
+    let mut built_bytes = 0;
+    while let Some((choice, step)) = steps.try_next().await? {
+        let Step::Output(piece) = step else { continue };
+        choices[choice].append(piece);
+        // A piece has one generated token at most.
+        built_bytes += token_bytes(order, ALTERNATIVE_BYTES);
+        caller.charge.check_size(built_bytes)?;
+        let room = timeout(options.stall_timeout, share.grow(kept_bytes));
+        let no_room =
+            |_| ApiError::unavailable("busy", "the answer has waited too long for the gateway's memory");
+        stopping.run_until_cancelled(room).await.ok_or_else(ApiError::stopping)?.map_err(no_room)?;
+    }
+    reply.store(&mut choices).await?;
+    let _turn = if built_bytes > FREE_BYTES { lanes.long_answers.acquire().await.ok() } else { None };
+    Ok(Answer::grown(reply.whole(choices).to_string(), caller.charge.clone(), share))
+}
+
 /// The steps that a stream's status waits for. That is the first token, since a session may be refused up to then. But a long prefill
-/// must not pass in silence, so progress on a chain starts the stream too. A refusal after that is an error event in the stream.
+/// must not pass in silence, so progress on a chain starts the stream too, and so does the `deadline`. A refusal after that is an error
+/// event in the stream.
 async fn opening<T>(
     steps: &mut (impl Stream<Item = Result<(usize, Step<T>), ApiError>> + Unpin),
+    deadline: Instant,
 ) -> Result<Vec<(usize, Step<T>)>, ApiError> {
     let (mut held, mut has_chain) = (Vec::new(), false);
-    while let Some(step) = steps.try_next().await? {
-        let starts_stream = match &step.1 {
-            Step::Output(_) => true,
-            // It would be told late, when it is no longer true. One that lasts is told again.
-            Step::Notice(notice) if notice["event"] == "stalled" => continue,
-            Step::Notice(notice) => {
-                has_chain |= notice["event"] == "route";
-                has_chain && notice["event"] == "progress"
-            }
+    // Each choice's stall that is in force. One that is over would be told late, when it is no longer true.
+    let mut stalls = BTreeMap::new();
+    while let Some((choice, step)) = timeout_at(deadline, steps.try_next()).await.unwrap_or(Ok(None))? {
+        let event = match &step {
+            Step::Output(_) => "token",
+            Step::Notice(notice) => notice["event"].as_str().unwrap_or_default(),
         };
-        held.push(step);
+        if event == "stalled" {
+            stalls.insert(choice, step);
+            continue;
+        }
+        if ["token", "progress", "resumed"].contains(&event) {
+            stalls.remove(&choice);
+        }
+        has_chain |= event == "route";
+        let starts_stream = event == "token" || has_chain && event == "progress";
+        held.push((choice, step));
         if starts_stream {
             break;
         }
     }
+    held.extend(stalls);
     Ok(held)
 }
 
@@ -159,24 +215,39 @@ fn echo_bytes(order: &Order, is_streamed: bool) -> usize {
 fn events<R: Reply>(
     mut reply: R,
     choices: usize,
-    steps: impl Stream<Item = Result<(usize, Step<Piece>), ApiError>>,
+    steps: impl Stream<Item = Result<(usize, Step<Piece>), ApiError>> + Unpin,
 ) -> impl Stream<Item = R::Event> {
-    let (first, mut unfinished) = (reply.begin(), choices);
-    let rest = steps.map(move |step| match step {
-        Ok((choice, Step::Output(piece))) => {
-            unfinished -= usize::from(piece.end.is_some());
-            let mut events = reply.piece(choice, piece);
-            events.extend(if unfinished == 0 { reply.end() } else { Vec::new() });
-            events
-        }
-        Ok((choice, Step::Notice(mut json))) => {
-            if choices > 1 {
-                json["choice"] = choice.into();
+    let first = reply.begin();
+    let rest =
+        stream::unfold((reply, steps, choices), move |(mut reply, mut steps, mut unfinished)| async move {
+            let (mut events, silent_until) = (Vec::new(), Instant::now() + KEEP_ALIVE);
+            while events.is_empty() {
+                match timeout_at(silent_until, steps.next())
+                    .await
+                    .map_or(Some(None), |step| step.map(Some))?
+                {
+                    None => events.extend(reply.notice(&json!({"event": "waiting"}))),
+                    Some(Ok((choice, Step::Output(piece)))) => {
+                        unfinished -= usize::from(piece.end.is_some());
+                        events = reply.piece(choice, piece);
+                        if unfinished == 0 {
+                            match reply.store(&mut Vec::new()).await {
+                                Ok(()) => events.extend(reply.end()),
+                                Err(error) => events.push(reply.failure(&error)),
+                            }
+                        }
+                    }
+                    Some(Ok((choice, Step::Notice(mut json)))) => {
+                        if choices > 1 {
+                            json["choice"] = choice.into();
+                        }
+                        events.extend(reply.notice(&json));
+                    }
+                    Some(Err(error)) => events.push(reply.failure(&error)),
+                }
             }
-            Vec::from_iter(R::Event::notice(&json))
-        }
-        Err(error) => vec![reply.failure(&error)],
-    });
+            Some((events, (reply, steps, unfinished)))
+        });
     stream::iter([first]).chain(rest).flat_map(stream::iter)
 }
 
@@ -201,8 +272,6 @@ pub fn add_proof(object: &mut Value, piece: &Piece) {
 
 #[cfg(test)]
 mod tests {
-    use serde_json::json;
-
     use super::*;
 
     #[tokio::test]
@@ -213,8 +282,18 @@ mod tests {
             Step::Notice(notice) => notice["event"].clone(),
             Step::Output(()) => unreachable!(),
         };
-        let held: Vec<_> = opening(&mut steps).await.unwrap().into_iter().map(name).collect();
+        let held: Vec<_> =
+            opening(&mut steps, Instant::now() + LATEST_START).await.unwrap().into_iter().map(name).collect();
         assert_eq!(held, ["route", "progress"]);
         assert_eq!(name(steps.try_next().await.unwrap().unwrap()), "stalled");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_stream_that_has_no_chain_begins_within_30_s_and_with_the_stall_that_is_in_force() {
+        let stall = |reason| Ok((0, Step::<()>::Notice(json!({"event": "stalled", "reason": reason}))));
+        let mut steps = stream::iter(["no_holder", "capacity"].map(stall)).chain(stream::pending());
+        let opened = timeout(Duration::from_secs(30), opening(&mut steps, Instant::now() + LATEST_START));
+        let held = opened.await.expect("it has not begun").unwrap();
+        assert!(matches!(&held[..], [(0, Step::Notice(notice))] if notice["reason"] == "capacity"));
     }
 }

@@ -1,10 +1,10 @@
 //! An answer's Markdown as HTML. Strangers' peers computed it, so it may neither run nor load anything.
 
-use axum::Json;
+use axum::response::{IntoResponse, Response};
 use pulldown_cmark::{Alignment, Event, Options, Parser, Tag, TagEnd, html};
-use serde_json::{Value, json};
+use serde_json::json;
 
-use crate::api::Fields;
+use crate::api::{Answer, Fields};
 use crate::error::ApiError;
 use crate::session::Caller;
 
@@ -13,13 +13,15 @@ const MOST_BYTES: usize = 64 << 10;
 /// Links by reference and short rows of wide tables let a small text make many elements. With more, it is refused too.
 const MOST_EVENTS: usize = 50_000;
 
-pub async fn render(caller: Caller, mut fields: Fields) -> Result<Json<Value>, ApiError> {
+pub async fn render(caller: Caller, mut fields: Fields) -> Result<Response, ApiError> {
     // `fields` holds the request's turn to be read, so it lasts until the work is done.
     let render = move |_: &_| {
         to_html(&fields.require::<String>("text")?)
             .ok_or_else(|| ApiError::bad_field("text", "it is too long to format"))
     };
-    Ok(Json(json!({"html": caller.compute(render).await??})))
+    let html = caller.compute(render).await??;
+    caller.charge.add(html.len())?;
+    Ok(Answer::new(&json!({"html": html}), caller.charge).into_response())
 }
 
 fn to_html(text: &str) -> Option<String> {

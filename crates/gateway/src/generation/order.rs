@@ -41,7 +41,7 @@ impl Order {
         Sampling { seed: self.sampling.seed.wrapping_add((choice % self.n) as u64), ..self.sampling.clone() }
     }
 
-    pub(super) fn scores_prompt(&self) -> bool {
+    pub fn scores_prompt(&self) -> bool {
         self.echo && self.logprobs.is_some()
     }
 }

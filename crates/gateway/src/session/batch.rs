@@ -39,6 +39,7 @@ where
 /// The steps of tasks `0..count`, each with its task's number. The first error ends them all.
 pub fn run<T: Send + 'static>(
     count: usize,
+    most_at_once: usize,
     start: impl FnMut(usize) -> Task<T> + Send + 'static,
 ) -> impl Stream<Item = Result<(usize, Step<T>), ApiError>> + Send + Unpin + 'static {
     let batch = Batch {
@@ -46,7 +47,7 @@ pub fn run<T: Send + 'static>(
         waiting: (0..count).collect(),
         steps: SelectAll::new(),
         running: 0,
-        window: MOST_AT_ONCE.min(count),
+        window: most_at_once.min(count),
         may_retry: vec![false; count],
     };
     let next = async |mut batch: Batch<T>| Ok(batch.next().await?.map(|step| (step, batch)));
@@ -57,10 +58,11 @@ pub fn run<T: Send + 'static>(
 /// ends them all.
 pub async fn collect<T: Send + 'static>(
     count: usize,
+    most_at_once: usize,
     start: impl FnMut(usize) -> Task<T> + Send + 'static,
     mut take: impl FnMut(usize, T) -> Result<(), ApiError>,
 ) -> Result<(), ApiError> {
-    let mut steps = run(count, start);
+    let mut steps = run(count, most_at_once, start);
     while let Some((index, step)) = steps.try_next().await? {
         if let Step::Output(output) = step {
             take(index, output)?;
@@ -143,7 +145,7 @@ mod tests {
             })
         };
         let mut outputs = Vec::new();
-        collect(40, start, |_, output| {
+        collect(40, MOST_AT_ONCE, start, |_, output| {
             outputs.push(output);
             Ok(())
         })

@@ -15,6 +15,7 @@ use relay_model::{Digest, Model};
 use relay_net::{Choice, SteeredEvent, peer_name};
 use relay_protocol::{Floats, NodeId, Request, SessionEvent, Span};
 use serde_json::{Value, json};
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 pub use self::batch::Step;
@@ -24,6 +25,10 @@ use crate::app::App;
 use crate::budget::Charge;
 use crate::error::ApiError;
 use crate::metrics::stall_reason;
+use crate::response_store::Owner;
+
+/// A request runs fewer taps at once rather than have them take more than this.
+const TAPS_BYTES: usize = 64 << 20;
 
 /// One HTTP request's way to the swarm.
 #[derive(Clone)]
@@ -35,6 +40,10 @@ pub struct Caller {
     pub charge: Arc<Charge>,
     /// Follows from its API key.
     pub cache_scope: u64,
+    /// So does this, and it lasts through a restart.
+    pub owner: Owner,
+    /// When its head came.
+    pub asked: Instant,
 }
 
 impl FromRequestParts<Arc<App>> for Caller {
@@ -43,7 +52,8 @@ impl FromRequestParts<Arc<App>> for Caller {
     async fn from_request_parts(parts: &mut Parts, app: &Arc<App>) -> Result<Caller, Infallible> {
         let cache_scope = app.access.cache_scope(access::keys_given(&parts.headers));
         let charge = parts.extensions.get_or_insert_with(|| app.budget.open()).clone();
-        Ok(Caller { app: app.clone(), id: rand::random(), charge, cache_scope })
+        let owner = Owner::of(app.access.key_of(access::keys_given(&parts.headers)));
+        Ok(Caller { app: app.clone(), id: rand::random(), charge, cache_scope, owner, asked: Instant::now() })
     }
 }
 
@@ -73,6 +83,14 @@ impl Caller {
     ) -> Result<T, ApiError> {
         let model = self.model().clone();
         tokio::task::spawn_blocking(move || work(&model)).await.map_err(|_| ApiError::stopping())
+    }
+
+    /// Charges for `count` taps of these prompts, each of which gathers all its activations in the gateway. Says how many may run at once.
+    pub fn charge_taps(&self, prompts: &[Vec<u32>], count: usize, verified: bool) -> Result<usize, ApiError> {
+        let positions = prompts.iter().map(Vec::len).max().unwrap_or(0);
+        let each = positions * self.model().info().width * size_of::<f32>() * (1 + usize::from(verified));
+        let at_once = (TAPS_BYTES / each.max(1)).min(count).clamp(1, batch::MOST_AT_ONCE);
+        self.charge.add(each * at_once).map(|()| at_once)
     }
 
     /// The activations of `prompt` after blocks `0..boundary`, in order.

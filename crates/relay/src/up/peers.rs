@@ -4,7 +4,7 @@ use std::env;
 use std::net::SocketAddr;
 use std::process::Stdio;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use relay_net::{JoinAddress, peer_name};
 use relay_protocol::NodeId;
 use tokio::io::{self, AsyncBufReadExt, BufReader};
@@ -15,7 +15,11 @@ use crate::flags::Capacity;
 use crate::output::{Event, Output};
 use crate::system;
 
+/// So many may run beyond `--peers`. Each is a process, and whoever has a key to the gateway can ask for one.
+const MOST_ADDED: usize = 16;
+
 pub struct Peers {
+    most: usize,
     serve_args: Vec<String>,
     output: Output,
     /// Each with its name, once it has said it.
@@ -44,11 +48,18 @@ impl Peers {
         serve_args.extend(cache_positions.map(|positions| format!("--cache-positions={positions}")));
         serve_args
             .extend(args.private.swarm_key.iter().map(|file| format!("--swarm-key={}", file.display())));
-        Peers { serve_args, output, running: Vec::new() }
+        Peers { most: usize::from(args.peers) + MOST_ADDED, serve_args, output, running: Vec::new() }
     }
 
     /// Starts a peer, and waits until it listens.
     pub async fn start_one(&mut self) -> anyhow::Result<()> {
+        let alive = self
+            .running
+            .iter_mut()
+            .filter_map(|(child, _)| child.try_wait().ok())
+            .filter(Option::is_none)
+            .count();
+        ensure!(alive < self.most, "{alive} peers run already; kill one, or start again with more --peers");
         let mut command = Command::new(env::current_exe()?);
         command.args(["serve", "--json", "--quiet", "--die-with-parent"]).args(&self.serve_args);
         command.arg(format!("--name=peer-{}", self.running.len() + 1));

@@ -28,11 +28,6 @@ pub struct Answering<const IS_CHAT: bool> {
 pub struct Line(Value);
 
 impl Streamed for Line {
-    /// Clients take every line for a piece of the answer.
-    fn notice(_: &Value) -> Option<Line> {
-        None
-    }
-
     fn respond(lines: impl Stream<Item = Line> + Send + 'static) -> Response {
         let lines = lines.map(|Line(json)| Ok::<_, Infallible>(format!("{json}\n")));
         ([(CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(lines)).into_response()
@@ -58,6 +53,16 @@ impl<const IS_CHAT: bool> Reply for Answering<IS_CHAT> {
         let line = has_words.then(|| Line(self.part(&piece.parts)));
         self.so_far.append(piece);
         Vec::from_iter(line)
+    }
+
+    /// Clients take every line for a piece of the answer, so a notice comes in an empty piece. Routes are left out, and a stream
+    /// that never waits has no such lines.
+    fn notice(&self, json: &Value) -> Option<Line> {
+        (json["chain"].is_null()).then(|| {
+            let mut line = self.part(&Parts::default());
+            line["notice"] = json.clone();
+            Line(line)
+        })
     }
 
     fn end(&mut self) -> Vec<Line> {

@@ -5,7 +5,6 @@ mod tools;
 
 use axum::Json;
 use axum::extract::Path;
-use axum::http::StatusCode;
 use axum::response::sse::Event;
 use axum::response::{IntoResponse, Response};
 use relay_model::ToolCall;
@@ -35,36 +34,45 @@ const ECHOED: [&str; 9] = [
 ];
 
 pub async fn create(caller: Caller, mut fields: Fields) -> Result<Response, ApiError> {
-    let previous = fields.take::<String>("previous_response_id")?;
-    let items =
-        caller.app.responses.expand(caller.cache_scope, previous.as_deref(), fields.require("input")?)?;
-    let items = Value::Array(items);
-    let text = items.to_string();
-    caller.charge.add(2 * text.len() + intake::count_values(&items) * VALUE_BYTES)?;
-    fields.put("input", items);
-
-    let is_stored = fields.take("store")?.unwrap_or(true);
-    let keeping = is_stored.then(|| Keeping { caller: caller.clone(), input: text });
+    let (previous, store) = (fields.take::<String>("previous_response_id")?, fields.take("store")?);
+    let (Caller { app, owner, charge, .. }, earlier) = (caller.clone(), previous.clone());
+    // `fields` holds the request's turn to be read, so it lasts until the work is done.
+    let expand = move |_: &_| {
+        let items =
+            Value::Array(app.responses.expand(owner, earlier.as_deref(), fields.require("input")?)?);
+        let text = items.to_string();
+        charge.add(2 * text.len() + intake::count_values(&items) * VALUE_BYTES)?;
+        fields.put("input", items);
+        // They are kept, and a stream's first two events repeat them.
+        let echoed = ECHOED.into_iter().filter_map(|name| fields.peek(name));
+        charge.add(3 * echoed.map(|value| value.to_string().len()).sum::<usize>())?;
+        Ok::<_, ApiError>((fields, text))
+    };
+    let (fields, input) = caller.compute(expand).await??;
+    let keeping = (store != Some(false)).then(|| Keeping {
+        caller: caller.clone(),
+        input,
+        is_demanded: store.is_some(),
+    });
     reply::generate_with(caller, fields, |reply: &mut ResponseObject| {
-        (reply.fixed["store"], reply.fixed["previous_response_id"]) = (is_stored.into(), previous.into());
+        (reply.fixed["store"], reply.fixed["previous_response_id"]) =
+            (keeping.is_some().into(), previous.into());
         reply.keeping = keeping;
     })
     .await
 }
 
 pub async fn retrieve(caller: Caller, Path(id): Path<String>) -> Result<Response, ApiError> {
-    let body = caller.app.responses.body(caller.cache_scope, &id).ok_or_else(not_stored)?;
-    caller.charge.add(intake::count_values(&body) * VALUE_BYTES)?;
-    Ok(Answer::new(&body, caller.charge).into_response())
+    let Caller { app, owner, charge, .. } = caller.clone();
+    let body = caller.compute(move |_| app.responses.body(owner, &id, &charge)).await??;
+    Ok(Answer::of_kind(Answer::JSON, body, caller.charge).into_response())
 }
 
 pub async fn delete(caller: Caller, Path(id): Path<String>) -> Result<Json<Value>, ApiError> {
-    caller.app.responses.remove(caller.cache_scope, &id).ok_or_else(not_stored)?;
-    Ok(Json(json!({"id": id, "object": "response", "deleted": true})))
-}
-
-fn not_stored() -> ApiError {
-    ApiError::new(StatusCode::NOT_FOUND, "not_found", "no response with that id is stored for this API key")
+    let (Caller { app, owner, .. }, answer) =
+        (caller.clone(), json!({"id": id, "object": "response", "deleted": true}));
+    caller.compute(move |_| app.responses.remove(owner, &id)).await??;
+    Ok(Json(answer))
 }
 
 /// What it takes to store a response once it is finished.
@@ -72,6 +80,8 @@ struct Keeping {
     caller: Caller,
     /// The list of items that it answers, as JSON.
     input: String,
+    /// The request says `"store": true`, and so fails if that cannot be done. Many that say nothing never come back for their response.
+    is_demanded: bool,
 }
 
 pub struct ResponseObject {
@@ -114,7 +124,7 @@ impl Reply for ResponseObject {
 
     fn whole(mut self, choices: Vec<Piece>) -> Value {
         choices.into_iter().for_each(|piece| drop(self.output.push(piece)));
-        self.finish()
+        self.so_far()
     }
 
     fn begin(&mut self) -> Vec<Event> {
@@ -134,14 +144,28 @@ impl Reply for ResponseObject {
         events
     }
 
+    async fn store(&mut self, choices: &mut Vec<Piece>) -> Result<(), ApiError> {
+        choices.drain(..).for_each(|piece| drop(self.output.push(piece)));
+        let Some(Keeping { caller, input, is_demanded }) = self.keeping.take() else { return Ok(()) };
+        let (Caller { app, owner, id, .. }, response) = (caller.clone(), self.so_far());
+        match caller.compute(move |_| app.responses.insert(owner, id, &input, &response)).await? {
+            Err(error) if !is_demanded => {
+                (self.fixed["store"], self.fixed["store_error"]) = (false.into(), error.message.into());
+                Ok(())
+            }
+            stored => stored,
+        }
+    }
+
     fn end(&mut self) -> Vec<Event> {
-        let body = json!({"response": self.finish()});
+        let body = json!({"response": self.so_far()});
         vec![self.event(&format!("response.{}", self.status()), body)]
     }
 
     /// OpenAI's libraries raise an error for an event that has the field `error`, and others look at the response.
     fn failure(&mut self, error: &ApiError) -> Event {
         let mut body = error.envelope();
+        self.fixed["store"] = false.into();
         body["response"] = self.so_far();
         (body["response"]["status"], body["response"]["error"]) = ("failed".into(), body["error"].clone());
         self.event("response.failed", body)
@@ -196,15 +220,6 @@ impl ResponseObject {
         body["sequence_number"] = self.events_sent.into();
         self.events_sent += 1;
         typed(kind, body)
-    }
-
-    /// The whole response. It is stored before the caller has it, so that their next request finds it.
-    fn finish(&mut self) -> Value {
-        let response = self.so_far();
-        if let Some(Keeping { caller, input }) = self.keeping.take() {
-            caller.app.responses.insert(caller.cache_scope, self.id, input, response.clone());
-        }
-        response
     }
 
     fn so_far(&self) -> Value {

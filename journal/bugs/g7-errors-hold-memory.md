@@ -1,0 +1,14 @@
+# G7. Refusals held 14 MB each, outside the budget
+
+**Status:** fixed
+
+**How it showed.** 100 callers who sent a faulty value of 2 MB, and did not read the refusal, took a gateway to 1.5 GB.
+
+**Cause.** An error quoted the value in full, and was charged to nobody. Nor were the dashboard's formatted texts, or the copies of a request's fields
+that a response repeats.
+
+**Fix.** An error's message and field are cut to 1 kB. The other two are charged, and a stream keeps its charge to its last event.
+
+**Test.** `test_a_refusal_is_short_whatever_it_quotes` in `tests/test_limits.py`.
+
+**Cost.** None.
