@@ -1,13 +1,12 @@
 //! All the libp2p protocols that a node speaks.
 
 use libp2p::Swarm;
-use libp2p::connection_limits::{self, ConnectionLimits};
 use libp2p::kad::Mode;
 use libp2p::swarm::NetworkBehaviour;
 use libp2p::swarm::behaviour::toggle::Toggle;
 
 use crate::about::ABOUT_PROTOCOL;
-use crate::address::peer_id;
+use crate::budget::Budget;
 use crate::dht::{self, Kademlia};
 use crate::inbound_limit::InboundLimit;
 use crate::reach::{Circuits, Gate, Relaying};
@@ -18,13 +17,13 @@ use crate::{NodeOptions, transport};
 #[derive(NetworkBehaviour)]
 #[behaviour(prelude = "libp2p::swarm::derive_prelude")]
 pub struct Behaviour {
-    limits: connection_limits::Behaviour,
     pub inbound_limit: InboundLimit,
     pub opener: Opener,
     pub about: Opener,
     /// Only for a checkpoint: other models have no weights to pass on.
     pub weights: Toggle<Opener>,
     pub kademlia: Kademlia,
+    pub dht_server: dht::Server,
     pub circuits: Gate<Circuits>,
     /// Only for a peer that other machines can dial.
     pub relaying: Toggle<Gate<Relaying>>,
@@ -32,19 +31,16 @@ pub struct Behaviour {
 
 /// The swarm for a node, not yet listening.
 pub fn swarm(options: &NodeOptions, mode: Mode) -> Swarm<Behaviour> {
-    // Callers beyond these are turned away, and see a failed dial.
-    let limits = ConnectionLimits::default()
-        .with_max_pending_incoming((mode == Mode::Client).then_some(0))
-        .with_max_established_per_peer(Some(8));
     let behaviour = |parts| Behaviour {
-        limits: connection_limits::Behaviour::new(limits),
-        inbound_limit: InboundLimit::new(),
+        inbound_limit: InboundLimit::new(mode == Mode::Server),
         opener: Opener::new(PROTOCOL),
         about: Opener::answering(ABOUT_PROTOCOL),
         weights: options.model.checkpoint().map(|_| Opener::answering(WEIGHTS_PROTOCOL)).into(),
-        kademlia: dht::kademlia(options, mode),
-        circuits: Circuits::gated(peer_id(options.identity.id()), parts),
+        kademlia: dht::kademlia(options),
+        dht_server: dht::Server::new(mode == Mode::Server),
+        circuits: Circuits::gated(parts),
         relaying: None.into(),
     };
-    transport::swarm_with_circuits(&options.identity, options.key, options.edge.clone(), behaviour)
+    let budget = Budget::new(transport::MOST_HELD_BYTES);
+    transport::swarm_with_circuits(&options.identity, options.key, options.edge.clone(), &budget, behaviour)
 }

@@ -6,11 +6,11 @@ use std::sync::Arc;
 use futures::StreamExt;
 use libp2p::swarm::dial_opts::DialOpts;
 use libp2p::swarm::{DialError, NetworkBehaviour, SwarmEvent};
-use libp2p::{Stream, StreamProtocol, Swarm, relay};
+use libp2p::{Stream, StreamProtocol, Swarm};
 use relay_protocol::{Contact, NodeId};
 
 use crate::address::{circuit, circuit_relay, dialable, node_id, peer_id};
-use crate::transport::{self, CircuitParts};
+use crate::transport::{self, CALLS_BUDGET, CircuitParts};
 use crate::wire::{Opened, Opener};
 use crate::{Edge, Identity, SwarmKey};
 
@@ -26,7 +26,7 @@ pub(crate) struct Call {
 #[behaviour(prelude = "libp2p::swarm::derive_prelude")]
 struct Caller {
     opener: Opener,
-    relay: relay::client::Behaviour,
+    relay: crate::circuit::Client,
 }
 
 /// `ConnectionRefused` if the machine says that the node is not there: nothing listens, or another node does.
@@ -57,7 +57,7 @@ impl Call {
         edge: Option<Arc<dyn Edge>>,
     ) -> io::Result<Call> {
         let caller = |parts: CircuitParts| Caller { opener: Opener::new(protocol), relay: parts.relay };
-        let mut swarm = transport::swarm_with_circuits(&Identity::random(), key, edge, caller);
+        let mut swarm = transport::swarm_with_circuits(&Identity::random(), key, edge, &CALLS_BUDGET, caller);
         let (connection, mut node) = (dial.connection_id(), None);
         swarm.dial(dial).map_err(io::Error::other)?;
         loop {

@@ -13,6 +13,9 @@ use relay_protocol::SourceIp;
 /// Two dates further apart than this disagree.
 const MOST_SKEW_S: u64 = 600;
 
+/// A node's two clocks may drift apart by this much before the reports that it has are doubted.
+const MOST_DRIFT_S: u64 = 60;
+
 /// When there are more reports than this, the oldest is dropped.
 const MOST_REPORTS: usize = 15;
 
@@ -28,14 +31,31 @@ pub fn unix_s() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
 }
 
-/// The date that each address reported, and when. Only nodes that this one chose to dial are listened to.
+/// The date that each address reported. Only nodes that this one chose to dial are listened to.
 #[derive(Default)]
-pub struct ClockOffset(VecDeque<(SourceIp, u64, Instant)>);
+pub struct ClockOffset(VecDeque<Report>);
+
+struct Report {
+    source: SourceIp,
+    date_s: u64,
+    /// When it came, by this node's monotonic clock and by its wall clock.
+    at: Instant,
+    own_s: u64,
+}
 
 impl ClockOffset {
     pub fn hear(&mut self, source: SourceIp, date_s: u64) {
-        self.0.retain(|&(other, ..)| other != source);
-        self.0.push_front((source, date_s, Instant::now()));
+        self.hear_at(unix_s(), source, date_s);
+    }
+
+    /// A report is advanced by the monotonic clock, which stands still while the machine sleeps. If the two clocks
+    /// have drifted apart since it came, then either that has happened or the wall clock was set, and nothing tells
+    /// which. So such a report stands only until the next one comes.
+    fn hear_at(&mut self, own_s: u64, source: SourceIp, date_s: u64) {
+        let has_kept_time =
+            |it: &Report| (it.own_s + it.at.elapsed().as_secs()).abs_diff(own_s) <= MOST_DRIFT_S;
+        self.0.retain(|report| report.source != source && has_kept_time(report));
+        self.0.push_front(Report { source, date_s, at: Instant::now(), own_s });
         self.0.truncate(MOST_REPORTS);
     }
 
@@ -59,7 +79,7 @@ impl ClockOffset {
     /// The reported dates that the most reports agree with. The median is not used, since it could be a wrong
     /// clock's.
     fn leading(&self) -> Vec<u64> {
-        let told = self.0.iter().map(|(_, date_s, at)| date_s.saturating_add(at.elapsed().as_secs()));
+        let told = self.0.iter().map(|it| it.date_s.saturating_add(it.at.elapsed().as_secs()));
         let dates: Vec<u64> = told.collect();
         let support = |date_s: u64| dates.iter().filter(|&&other_s| agree(date_s, other_s)).count();
         let most = dates.iter().copied().map(support).max();
@@ -91,6 +111,16 @@ mod tests {
             assert!(agree(clock_offset.date_s(own_s), NOW) && clock_offset.is_current(NOW, own_s));
             assert!(!clock_offset.is_current(NOW - 3600, own_s));
         }
+    }
+
+    #[test]
+    fn what_it_heard_before_a_sleep_does_not_outvote_what_it_hears_after() {
+        let mut clock_offset = ClockOffset::default();
+        (1..8).for_each(|source| clock_offset.hear_at(NOW - DAY, SourceIp(source), NOW - DAY));
+        assert!(agree(clock_offset.date_s(NOW), NOW - DAY), "so far its own clock may merely have been set");
+        clock_offset.hear_at(NOW, SourceIp(9), NOW);
+        assert_eq!(clock_offset.date_s(NOW), NOW);
+        assert!(!clock_offset.is_current(NOW - DAY, NOW));
     }
 
     #[test]

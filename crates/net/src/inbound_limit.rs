@@ -25,11 +25,15 @@ const MOST_CALLERS: usize = 16_384;
 /// again are accepted, but only [`FEW_HANDSHAKES`] from any one address.
 const CALLERS_A_HANDSHAKE: usize = 8;
 const FEW_HANDSHAKES: usize = 4;
+/// The most connections with one node, whichever side has dialed.
+const MOST_A_NODE: usize = 8;
 
 pub struct InboundLimit {
     most: usize,
     handshaking: Callers,
     inside: Callers,
+    /// Only the nodes that have any.
+    connections: FxHashMap<PeerId, usize>,
     to_evict: VecDeque<(PeerId, ConnectionId)>,
 }
 
@@ -60,8 +64,12 @@ impl Callers {
 
 impl InboundLimit {
     /// Allows inbound connections three quarters of the process's open files, and leaves the rest for dials.
-    pub fn new() -> InboundLimit {
-        InboundLimit::for_at_most((open_files::limit() / 4 * 3).min(MOST_CALLERS))
+    pub fn new(takes_calls: bool) -> InboundLimit {
+        InboundLimit::for_at_most(if takes_calls {
+            (open_files::limit() / 4 * 3).min(MOST_CALLERS)
+        } else {
+            0
+        })
     }
 
     fn for_at_most(most: usize) -> InboundLimit {
@@ -69,8 +77,13 @@ impl InboundLimit {
             most,
             handshaking: Callers::default(),
             inside: Callers::default(),
+            connections: FxHashMap::default(),
             to_evict: VecDeque::new(),
         }
+    }
+
+    fn has_room_for(&self, peer: PeerId) -> bool {
+        self.connections.get(&peer).is_none_or(|&count| count < MOST_A_NODE)
     }
 
     fn greet(&mut self, connection: ConnectionId, source: SourceIp) -> bool {
@@ -125,24 +138,35 @@ impl NetworkBehaviour for InboundLimit {
         _: &Multiaddr,
         remote: &Multiaddr,
     ) -> Result<dummy::ConnectionHandler, ConnectionDenied> {
-        allow(self.admit_established(connection, source_of(remote), peer)).map(|()| dummy::ConnectionHandler)
+        allow(self.has_room_for(peer) && self.admit_established(connection, source_of(remote), peer))
+            .map(|()| dummy::ConnectionHandler)
     }
 
     fn handle_established_outbound_connection(
         &mut self,
         _: ConnectionId,
-        _: PeerId,
+        peer: PeerId,
         _: &Multiaddr,
         _: Endpoint,
         _: PortUse,
     ) -> Result<dummy::ConnectionHandler, ConnectionDenied> {
-        Ok(dummy::ConnectionHandler)
+        allow(self.has_room_for(peer)).map(|()| dummy::ConnectionHandler)
     }
 
     fn on_swarm_event(&mut self, event: FromSwarm) {
         let connection = match event {
             FromSwarm::ListenFailure(failure) => failure.connection_id,
-            FromSwarm::ConnectionClosed(closed) => closed.connection_id,
+            FromSwarm::ConnectionEstablished(new) => {
+                self.connections.insert(new.peer_id, new.other_established + 1);
+                return;
+            }
+            FromSwarm::ConnectionClosed(closed) => {
+                match closed.remaining_established {
+                    0 => self.connections.remove(&closed.peer_id),
+                    left => self.connections.insert(closed.peer_id, left),
+                };
+                closed.connection_id
+            }
             _ => return,
         };
         self.handshaking.remove(connection);

@@ -4,29 +4,35 @@
 //! *replicas*, merge the writes themselves ([`store`]), and a read unites the answers of several replicas. A node that
 //! becomes a replica first reads the key from the others, and answers for it only then.
 
+mod serve;
 pub mod signed;
 pub mod store;
 mod table;
+mod wary;
 
 use std::collections::{HashMap, VecDeque};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use libp2p::PeerId;
+use libp2p::kad::store::RecordStore;
 use libp2p::kad::{
-    Event, GetRecordOk, InboundRequest, Mode, PeerRecord, QueryId, QueryResult, QueryStats, Quorum, Record,
+    Event, GetRecordOk, KBucketKey, PeerRecord, QueryId, QueryResult, QueryStats, Quorum, Record,
 };
+use libp2p::{Multiaddr, PeerId, StreamProtocol};
 use relay_model::ModelInfo;
 use relay_protocol::{Advert, DHT_LIFETIME, DhtKey, Input, NodeId, SourceIp};
+pub use serve::{Closer, Message, Server};
 use signed::Signed;
 use store::{Adverts, Duty, Replica, Store};
-pub use table::Kademlia;
 use table::{Table, finish};
+pub use wary::Kademlia;
 
 use crate::address::{multiaddr, peer_id};
 use crate::settings::{ANSWERS, GRACE, REPLICAS};
 use crate::{Identity, NodeOptions};
+
+pub const DHT_PROTOCOL: StreamProtocol = StreamProtocol::new("/relay-chain/kad/1");
 
 /// A query ends with what it has after so long. Kademlia would wait 10 s for each frozen node.
 const QUERY_TIME: Duration = Duration::from_secs(3);
@@ -34,15 +40,14 @@ const QUERY_TIME: Duration = Duration::from_secs(3);
 /// The bound on writes that wait out an emulated lag. Further ones are dropped, and their owners repeat them.
 const MAX_DELAYED: usize = 16_384;
 
-pub fn kademlia(options: &NodeOptions, mode: Mode) -> Kademlia {
-    table::kademlia(peer_id(options.identity.id()), Store::new(options.model.info()), mode)
+pub fn kademlia(options: &NodeOptions) -> Kademlia {
+    table::kademlia(peer_id(options.identity.id()), Store::new(options.model.info()))
 }
 
-/// The writer or the replicas that an event names. They will meet again at the next announcement, and a
+/// The replicas that an event names. They will meet again at the next announcement, and a
 /// connection costs far less to keep than to make.
 pub fn recurring_peers(event: &Event) -> Vec<PeerId> {
     match event {
-        Event::InboundRequest { request: InboundRequest::PutRecord { source, .. } } => vec![*source],
         Event::OutboundQueryProgressed { result: QueryResult::GetClosestPeers(Ok(found)), .. } => {
             found.peers.iter().map(|replica| replica.peer_id).collect()
         }
@@ -60,6 +65,8 @@ pub struct Dht {
     delayed: VecDeque<(Instant, DhtKey, Signed)>,
     /// Whether it has met the nodes nearest to its id, and so can tell which keys it is a replica of.
     joined: bool,
+    /// Whether it answers other nodes, and so keeps keys.
+    is_server: bool,
 }
 
 struct Query {
@@ -81,13 +88,13 @@ enum Purpose {
     /// Find a DHT key's replicas, to write this advert to them.
     Locate {
         dht_key: DhtKey,
-        signed: Signed,
+        advert: Arc<Advert>,
     },
     Write,
 }
 
 impl Dht {
-    pub fn new(kademlia: &mut Kademlia, options: &NodeOptions) -> Dht {
+    pub fn new(kademlia: &mut Kademlia, options: &NodeOptions, is_server: bool) -> Dht {
         let own = peer_id(options.identity.id());
         let seeds: Vec<_> = options.join.iter().map(|address| address.0.clone()).collect();
         let mut dht = Dht {
@@ -98,8 +105,9 @@ impl Dht {
             lag: options.edge.as_ref().map_or(Duration::ZERO, |edge| edge.dht_lag()),
             delayed: VecDeque::new(),
             joined: false,
+            is_server,
         };
-        if kademlia.mode() == Mode::Server {
+        if is_server {
             dht.join(kademlia);
         }
         dht
@@ -116,20 +124,19 @@ impl Dht {
 
     /// The replicas are located afresh each time, since they change as peers come and go.
     pub fn announce(&mut self, kademlia: &mut Kademlia, dht_key: DhtKey, advert: Arc<Advert>) {
-        let advert = Signed::new(&self.identity, advert);
         if dht_key.shard.contains(self.identity.id()) {
-            self.store(kademlia, dht_key, advert.clone());
+            self.store(kademlia, dht_key, Signed::new(&self.identity, advert.clone()));
         }
         for query in self.queries.values_mut() {
-            if let Purpose::Locate { dht_key: located, signed } = &mut query.purpose
+            if let Purpose::Locate { dht_key: located, advert: waiting } = &mut query.purpose
                 && *located == dht_key
             {
-                *signed = advert;
+                *waiting = advert;
                 return;
             }
         }
         let key = kademlia.store_mut().key(dht_key).to_vec();
-        self.track(kademlia.get_n_closest_peers(key, REPLICAS), Purpose::Locate { dht_key, signed: advert });
+        self.track(kademlia.get_n_closest_peers(key, REPLICAS), Purpose::Locate { dht_key, advert });
     }
 
     pub fn is_announcing(&self) -> bool {
@@ -149,27 +156,52 @@ impl Dht {
         self.table.remove(kademlia, peer);
     }
 
-    pub fn on_event(
+    /// `None` for a kind of request that no node of a swarm makes.
+    pub fn answer(
         &mut self,
         kademlia: &mut Kademlia,
-        event: Event,
-        source_of: impl Fn(NodeId) -> SourceIp,
-    ) -> Option<Input> {
-        match event {
-            Event::InboundRequest {
-                request: InboundRequest::PutRecord { source, record: Some(record), .. },
-            } => {
-                // Only its owner may write an advert, or others could keep a dead peer's alive.
-                let signed = Signed::check(&record.value).filter(|signed| {
-                    peer_id(signed.advert.contact.id) == source && signed.advert.model == self.model.id
-                })?;
-                let dht_key = kademlia.store_mut().dht_key_of(&record.key, signed.advert.contact.id)?;
-                self.store(
-                    kademlia,
-                    dht_key,
-                    Signed { source: source_of(signed.advert.contact.id), ..signed },
-                );
+        from: PeerId,
+        source: SourceIp,
+        mut request: Message,
+    ) -> Option<Message> {
+        let key = request.key.clone().into();
+        match request.kind {
+            Message::PUT_VALUE => {
+                self.on_write(kademlia, from, source, request.record.as_ref()?);
+                return Some(Message { closer: Vec::new(), ..request });
             }
+            Message::GET_VALUE => {
+                let record = kademlia.store_mut().get(&key).map(|record| record.into_owned());
+                request.record =
+                    record.map(|record| serve::Record { key: key.to_vec(), value: record.value });
+            }
+            Message::FIND_NODE => request.record = None,
+            _ => return None,
+        }
+        let key = KBucketKey::new(key);
+        let closer = kademlia.find_closest_local_peers(&key, &from).map(|peer| Closer {
+            id: peer.node_id.to_bytes(),
+            addresses: peer.multiaddrs.iter().map(Multiaddr::to_vec).collect(),
+        });
+        Some(Message { key: Vec::new(), closer: closer.collect(), ..request })
+    }
+
+    fn on_write(&mut self, kademlia: &mut Kademlia, from: PeerId, source: SourceIp, record: &serve::Record) {
+        // Only its owner may write an advert, or others could keep a dead peer's alive.
+        if let Some(signed) = Signed::check(&record.value)
+            && peer_id(signed.advert.contact.id) == from
+            && signed.advert.model == self.model.id
+            && let Some(dht_key) =
+                kademlia.store_mut().dht_key_of(&record.key.clone().into(), signed.advert.contact.id)
+        {
+            self.store(kademlia, dht_key, Signed { source, ..signed });
+        }
+    }
+
+    pub fn on_event(&mut self, kademlia: &mut Kademlia, event: Event) -> Option<Input> {
+        match event {
+            // Kademlia also adds each address at which it has reached a peer.
+            Event::RoutingUpdated { peer, is_new_peer: false, .. } => self.table.trim(kademlia, peer),
             Event::OutboundQueryProgressed { id, result, stats, step } => match result {
                 // A bootstrap goes on to a further query for each bucket; see `Table::add`.
                 QueryResult::Bootstrap(_) => finish(kademlia, id),
@@ -288,7 +320,9 @@ impl Dht {
                 self.joined = true;
                 self.review_duties(kademlia);
             }
-            (Purpose::Locate { dht_key, signed }, QueryResult::GetClosestPeers(Ok(found))) => {
+            (Purpose::Locate { dht_key, advert }, QueryResult::GetClosestPeers(Ok(found))) => {
+                // It is dated only now, since the nodes that were just dialed may have put this node's date right.
+                let signed = Signed::new(&self.identity, advert);
                 let record = Record::new(kademlia.store_mut().key(dht_key), signed.bytes.to_vec());
                 let replicas = found.peers.into_iter().map(|replica| replica.peer_id);
                 self.track(kademlia.put_record_to(record, replicas, Quorum::All), Purpose::Write);
@@ -296,7 +330,7 @@ impl Dht {
             (Purpose::Read { dht_key, asked: true, adverts, answers }, _) => {
                 let adverts: Vec<_> =
                     adverts.live(Instant::now()).map(|(signed, _)| signed.advert.clone()).collect();
-                let alone = kademlia.mode() == Mode::Server && self.table.is_empty();
+                let alone = self.is_server && self.table.is_empty();
                 let answered = alone || answers > 0 || stats.num_successes() > 0;
                 tracing::debug!(?dht_key, answers, adverts = adverts.len(), "read a DHT key");
                 return Some(Input::Found { dht_key, adverts: answered.then_some(adverts) });

@@ -3,44 +3,45 @@
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
-use libp2p::kad::{self, BucketInserts, Caching, KBucketKey, Mode, RecordKey, StoreInserts};
-use libp2p::{Multiaddr, PeerId, StreamProtocol};
+use libp2p::kad::{self, BucketInserts, Caching, KBucketKey, Mode, RecordKey};
+use libp2p::multiaddr::Protocol;
+use libp2p::{Multiaddr, PeerId};
 use relay_protocol::Contact;
 
+use super::DHT_PROTOCOL;
 use super::store::Store;
+use super::wary::{Kademlia, MOST_ADDRESSES};
 use crate::address::{dialable, peer_id};
 use crate::settings::{BUCKET, PARALLELISM, REPLICAS};
-
-pub type Kademlia = kad::Behaviour<Store>;
 
 /// A node not heard from for so long is dialed, to see if it still lives.
 const DOUBT_AFTER: Duration = Duration::from_secs(600);
 
-pub fn kademlia(own: PeerId, store: Store, mode: Mode) -> Kademlia {
-    let mut config = kad::Config::new(StreamProtocol::new("/relay-chain/kad/1"));
+pub fn kademlia(own: PeerId, store: Store) -> Kademlia {
+    let mut config = kad::Config::new(DHT_PROTOCOL);
     config
         .set_replication_factor(REPLICAS)
         .set_parallelism(PARALLELISM)
         .set_kbucket_size(BUCKET)
         .set_max_packet_size(256 << 10)
         .set_kbucket_inserts(BucketInserts::Manual)
-        .set_record_filtering(StoreInserts::FilterBoth)
         .set_caching(Caching::Disabled)
         .set_record_ttl(None)
         .set_replication_interval(None)
         .set_publication_interval(None)
         .set_provider_publication_interval(None)
         .set_periodic_bootstrap_interval(None);
-    let mut kademlia = Kademlia::with_config(own, store, config);
-    kademlia.set_mode(Some(mode));
-    kademlia
+    let mut kademlia = kad::Behaviour::with_config(own, store, config);
+    // It only asks. `serve` answers.
+    kademlia.set_mode(Some(Mode::Client));
+    Kademlia(kademlia)
 }
 
 /// Lets into the routing table only peers that have said hello with our model, and keeps it free of the dead.
 pub struct Table {
     own: PeerId,
     /// Never forgotten, so that a node which was cut off from everyone finds its way back.
-    seeds: Vec<PeerId>,
+    seeds: Vec<(PeerId, Multiaddr)>,
     heard: HashMap<PeerId, Instant>,
 }
 
@@ -49,8 +50,8 @@ impl Table {
         let mut table = Table { own, seeds: Vec::new(), heard: HashMap::new() };
         for seed in seeds {
             if let Some(address) = dialable(&seed.address) {
-                table.add(kademlia, peer_id(seed.id), address);
-                table.seeds.push(peer_id(seed.id));
+                table.add(kademlia, peer_id(seed.id), address.clone());
+                table.seeds.push((peer_id(seed.id), address.with(Protocol::P2p(peer_id(seed.id)))));
             }
         }
         table
@@ -67,6 +68,7 @@ impl Table {
             return;
         }
         kademlia.add_address(&peer, address);
+        self.trim(kademlia, peer);
         // Each addition to a small table schedules a bootstrap of some 200 dials, and no setting stops
         // that. Starting one unschedules it, and finishing that at once sends nothing.
         if self.heard.insert(peer, Instant::now()).is_none()
@@ -77,8 +79,20 @@ impl Table {
         }
     }
 
+    /// Forgets a peer's oldest addresses, but not one that this node was told to join by.
+    pub fn trim(&self, kademlia: &mut Kademlia, peer: PeerId) {
+        let Some(bucket) = kademlia.kbucket(peer) else { return };
+        let entry = bucket.iter().find(|entry| *entry.node.key.preimage() == peer);
+        let mut addresses = entry.map_or(Vec::new(), |entry| entry.node.value.clone().into_vec());
+        let excess = addresses.len().saturating_sub(MOST_ADDRESSES);
+        addresses.retain(|address| self.seeds.iter().all(|(_, seed)| seed != address));
+        for address in addresses.iter().take(excess) {
+            kademlia.remove_address(&peer, address);
+        }
+    }
+
     pub fn remove(&mut self, kademlia: &mut Kademlia, peer: &PeerId) {
-        if !self.seeds.contains(peer) && self.heard.remove(peer).is_some() {
+        if self.seeds.iter().all(|(seed, _)| seed != peer) && self.heard.remove(peer).is_some() {
             kademlia.remove_peer(peer);
         }
     }

@@ -4,21 +4,18 @@ use std::net::SocketAddr;
 use std::time::Instant;
 
 use libp2p::core::ConnectedPoint;
-use libp2p::relay::client::Event;
 use libp2p::swarm::ConnectionId;
 use relay_protocol::{Contact, Machine, Message, NodeId};
 
 use super::Node;
-use crate::address::{peer_id, socket_of, source_of};
+use crate::address::{socket_of, source_of};
 use crate::reach::{CircuitsEvent, Reach};
+use crate::transport::is_dialer;
 use crate::wire::HEARTBEAT_EVERY;
 
 impl<M: Machine> Node<M> {
     pub(super) fn on_connected(&mut self, node: NodeId, connection: ConnectionId, endpoint: &ConnectedPoint) {
-        // Both sides dial a punched connection, and libp2p says which of them is to act as if it had not.
-        let dialed =
-            matches!(endpoint, ConnectedPoint::Dialer { role_override, .. } if role_override.is_dialer());
-        let remote = endpoint.get_remote_address();
+        let (dialed, remote) = (is_dialer(endpoint), endpoint.get_remote_address());
         self.wire.on_connected(node, source_of(remote), connection, dialed, socket_of(remote));
         self.reach.on_connected(connection);
         if self.reach.is_relay(connection) {
@@ -35,25 +32,15 @@ impl<M: Machine> Node<M> {
     }
 
     pub(super) fn on_circuit_event(&mut self, event: CircuitsEvent) {
-        tracing::debug!(?event, "news of a circuit");
-        if let (Some(relayed_peer), CircuitsEvent::Relay(Event::ReservationReqAccepted { .. })) =
-            (self.reach.relayed_peer(), event)
-        {
-            relayed_peer.on_accepted();
-        }
-    }
-
-    /// Works around libp2p's relay client, which accepts one circuit each time that the relay's connection is polled,
-    /// and does not ask to be polled again.
-    pub(super) fn fetch_next_circuit(&mut self) {
-        if let Some(reservation) =
-            self.reach.relayed_peer().and_then(|relayed_peer| relayed_peer.reservation.as_ref())
-        {
-            self.swarm.behaviour_mut().opener.wake(peer_id(reservation.relay.id), reservation.connection);
-        }
+        let CircuitsEvent::Relay(reply) = event;
+        tracing::debug!(?reply, "a relay has replied");
+        self.reach.on_reply(reply);
     }
 
     pub(super) fn dial_through(&mut self, relayed_peer: NodeId, relay: Contact) {
+        if !self.wire.waits_for(relayed_peer) {
+            return;
+        }
         self.reach.dial(&mut self.swarm, relayed_peer, relay);
         self.swarm_source.wake();
         self.give_up_unless_dialing(relayed_peer);
@@ -81,8 +68,13 @@ impl<M: Machine> Node<M> {
     }
 
     pub(super) fn note_route(&mut self, from: NodeId, message: &Message) {
-        if let (Some(relayed_peer), Message::Inputs { .. }) = (self.reach.relayed_peer(), message) {
-            relayed_peer.on_rows(self.wire.is_relayed(from));
+        let Some(relayed_peer) = self.reach.relayed_peer() else { return };
+        let is_relayed = self.wire.is_relayed(from);
+        if is_relayed {
+            relayed_peer.on_passed();
+        }
+        if let Message::Inputs { .. } = message {
+            relayed_peer.on_rows(is_relayed);
         }
     }
 

@@ -7,11 +7,13 @@ mod heals;
 mod lossy;
 mod parting;
 mod recovery;
+mod strangers;
 
 use std::future::poll_fn;
 use std::sync::Arc;
 
 use futures::{AsyncReadExt, AsyncWriteExt, FutureExt};
+use libp2p::kad::Mode;
 use libp2p::swarm::dial_opts::DialOpts;
 use relay_model::{Model, ModelSpec};
 use relay_protocol::{Advert, DhtKey, Holding, Message, NodeId, PeerConfig, Shard, Span};

@@ -3,7 +3,6 @@
 //! libp2p builds and polls every behaviour's handler on every connection, and few of a swarm's connections
 //! have anything to do with circuits.
 
-use std::io;
 use std::task::{Context, Poll};
 
 use libp2p::PeerId;
@@ -20,9 +19,6 @@ use super::boxed::Boxed;
 use crate::address::is_circuit;
 use crate::transport::OwnPort;
 
-/// The other side names the addresses that a hole is punched at, and must not be able to aim many dials.
-const MOST_ADDRESSES: usize = 8;
-
 /// Which connections a behaviour gets, beside those that it dials.
 pub enum Admits {
     /// Those that others make straight to this node.
@@ -32,7 +28,7 @@ pub enum Admits {
 }
 
 pub struct Gate<B> {
-    inner: B,
+    pub inner: B,
     admits: Admits,
     dials: FxHashSet<ConnectionId>,
     admitted: FxHashMap<PeerId, Vec<ConnectionId>>,
@@ -92,15 +88,11 @@ impl<B: NetworkBehaviour> NetworkBehaviour for Gate<B> {
         &mut self,
         connection: ConnectionId,
         _: Option<PeerId>,
-        addresses: &[Multiaddr],
+        _: &[Multiaddr],
         _: Endpoint,
     ) -> Result<Vec<Multiaddr>, ConnectionDenied> {
-        let is_own = self.dials.contains(&connection);
-        if is_own && addresses.len() > MOST_ADDRESSES {
-            return Err(ConnectionDenied::new(io::Error::other("too many addresses")));
-        }
         if let Admits::Circuits(own_port) = &self.admits {
-            own_port.use_for_next_dial(is_own);
+            own_port.use_for_next_dial(self.dials.contains(&connection));
         }
         Ok(Vec::new())
     }

@@ -9,35 +9,35 @@ mod behaviours;
 mod boxed;
 mod gate;
 mod probe;
-mod queue;
 mod relayed_peer;
 
 use std::net::{IpAddr, SocketAddr, UdpSocket};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 pub use address_watch::AddressWatch;
 pub use behaviours::{Circuits, CircuitsEvent, Relaying};
 pub use gate::Gate;
-use libp2p::core::transport::ListenerId;
 use libp2p::swarm::dial_opts::{DialOpts, PeerCondition};
 use libp2p::swarm::{ConnectionId, FromSwarm, NetworkBehaviour, NewExternalAddrCandidate};
 use libp2p::{Multiaddr, Swarm};
 pub use probe::probe;
-use queue::MOST_ASKED;
 use rand::seq::IteratorRandom;
 use relay_protocol::{Contact, NodeId};
 pub use relayed_peer::RelayedPeer;
-use relayed_peer::Reservation;
+use relayed_peer::{Due, Reservation};
 use rustc_hash::FxHashMap;
 
-use crate::JoinAddress;
 use crate::address::{circuit, dialable, multiaddr, peer_id};
 use crate::behaviour::Behaviour;
+use crate::circuit::Reply;
 use crate::settings::DIAL_TIMEOUT;
 use crate::wire::Wire;
+use crate::{JoinAddress, SwarmKey};
 
 /// A peer that needs a relay dials this many candidates at once, and asks the first to answer, which is a near one.
 const RELAY_CANDIDATES: usize = 3;
+/// One that has passed nothing on before is asked only if no other has answered within this time.
+const HANDICAP: Duration = Duration::from_secs(2);
 
 /// Whether and how other nodes can dial this one.
 pub enum Reachability {
@@ -51,6 +51,7 @@ pub enum Reachability {
 
 pub struct Reach {
     reachability: Reachability,
+    key: Option<SwarmKey>,
     /// The connections that circuits run over, or may.
     relays: FxHashMap<ConnectionId, Relay>,
     /// The circuits that it has dialed or is dialing, and to whom.
@@ -72,8 +73,8 @@ struct Dialed {
 }
 
 impl Reach {
-    pub fn new(reachability: Reachability) -> Reach {
-        Reach { reachability, relays: FxHashMap::default(), circuits: FxHashMap::default() }
+    pub fn new(reachability: Reachability, key: Option<SwarmKey>) -> Reach {
+        Reach { reachability, key, relays: FxHashMap::default(), circuits: FxHashMap::default() }
     }
 
     pub fn relayed_peer(&mut self) -> Option<&mut RelayedPeer> {
@@ -86,6 +87,10 @@ impl Reach {
     /// Whether [`Reach::on_heartbeat`] has anything to do.
     pub fn is_active(&self) -> bool {
         matches!(self.reachability, Reachability::RelayedPeer(_)) || !self.relays.is_empty()
+    }
+
+    pub fn is_client(&self) -> bool {
+        matches!(self.reachability, Reachability::Client { .. })
     }
 
     pub fn is_relay(&self, connection: ConnectionId) -> bool {
@@ -131,7 +136,9 @@ impl Reach {
         at: SocketAddr,
     ) -> Option<Vec<NodeId>> {
         let relay = self.relays.get_mut(&connection).filter(|relay| relay.usable_from.is_none())?;
-        relay.usable_from = Some(Instant::now());
+        let has_failed =
+            matches!(&self.reachability, Reachability::RelayedPeer(it) if it.has_failed(relay.contact.id));
+        relay.usable_from = Some(Instant::now() + HANDICAP * has_failed.into());
         let wanted = relay.wanted.clone();
         if !matches!(self.reachability, Reachability::Reachable) {
             let candidate = NewExternalAddrCandidate { addr: &multiaddr(at) };
@@ -151,11 +158,21 @@ impl Reach {
         self.relays.remove(&connection).map_or(Vec::new(), |relay| relay.wanted)
     }
 
-    /// The relay has refused this node's reservation, or has ended it.
-    pub fn on_listener_closed(&mut self, listener: ListenerId) {
-        let reservation = self.relayed_peer().and_then(|relayed_peer| {
-            relayed_peer.reservation.take_if(|reservation| reservation.listener == listener)
-        });
+    /// A relay has answered a request for a reservation, or has failed to.
+    pub fn on_reply(&mut self, Reply { connection, outcome }: Reply) {
+        let is_awaited = |peer: &&mut RelayedPeer| {
+            peer.reservation.as_ref().is_some_and(|reservation| reservation.connection == connection)
+        };
+        match (self.relayed_peer().filter(is_awaited), outcome) {
+            (Some(relayed_peer), Ok(())) => relayed_peer.on_accepted(),
+            (Some(_), Err(_)) => self.give_up_reservation(),
+            (None, _) => {}
+        }
+    }
+
+    /// The connection stays, with any circuits that it has. Other relays get a turn before this one is asked again.
+    fn give_up_reservation(&mut self) {
+        let reservation = self.relayed_peer().and_then(|relayed_peer| relayed_peer.reservation.take());
         if let Some(relay) = reservation.and_then(|reservation| self.relays.get_mut(&reservation.connection))
         {
             relay.usable_from = Some(Instant::now() + DIAL_TIMEOUT);
@@ -171,27 +188,23 @@ impl Reach {
         knows: impl Iterator<Item = &'a JoinAddress>,
     ) {
         self.circuits.values().for_each(|dialed| wire.keep_connection(dialed.relay));
-        let answering =
-            self.relays.iter().filter(|(_, relay)| relay.usable_from.is_some() && !relay.wanted.is_empty());
-        for connection in answering.map(|(&connection, _)| connection).collect::<Vec<_>>() {
-            self.open_circuits(swarm, connection);
-        }
         self.request_reservation(swarm);
-        let Reachability::RelayedPeer(relayed_peer) = &self.reachability else { return };
-        match &relayed_peer.reservation {
-            Some(Reservation { connection, asked, round_trip: None, .. })
-                if asked.elapsed() > DIAL_TIMEOUT =>
-            {
-                swarm.close_connection(*connection);
+        let Reachability::RelayedPeer(relayed_peer) = &mut self.reachability else { return };
+        let due = relayed_peer.poll(Instant::now(), *swarm.local_peer_id(), self.key);
+        let Some(Reservation { relay, connection, .. }) = &relayed_peer.reservation else {
+            let untried = knows.filter(|known| self.relays.values().all(|relay| relay.contact != known.0));
+            for candidate in untried.sample(&mut rand::rng(), RELAY_CANDIDATES) {
+                self.connect(swarm, candidate.0.clone());
             }
-            Some(reservation) => wire.keep_connection(reservation.connection),
-            None => {
-                let untried =
-                    knows.filter(|known| self.relays.values().all(|relay| relay.contact != known.0));
-                for candidate in untried.sample(&mut rand::rng(), RELAY_CANDIDATES) {
-                    self.connect(swarm, candidate.0.clone());
-                }
+            return;
+        };
+        wire.keep_connection(*connection);
+        match due {
+            None => {}
+            Some(Due::Renew) => {
+                swarm.behaviour_mut().circuits.inner.relay.reserve(peer_id(relay.id), *connection)
             }
+            Some(Due::Leave) => self.give_up_reservation(),
         }
     }
 
@@ -215,10 +228,7 @@ impl Reach {
 
     fn open_circuits(&mut self, swarm: &mut Swarm<Behaviour>, connection: ConnectionId) {
         let relay = self.relays.get_mut(&connection).expect("only known hosts are used");
-        let asked =
-            self.circuits.values().filter(|dialed| dialed.relay == connection && !dialed.is_open).count();
-        // The rest go at a later heartbeat.
-        for relayed_peer in relay.wanted.drain(..relay.wanted.len().min(MOST_ASKED.saturating_sub(asked))) {
+        for relayed_peer in relay.wanted.drain(..) {
             let dial = dial(relayed_peer, circuit(&relay.contact));
             let id = dial.connection_id();
             if swarm.dial(dial).is_ok() {
@@ -228,7 +238,7 @@ impl Reach {
     }
 
     fn request_reservation(&mut self, swarm: &mut Swarm<Behaviour>) {
-        let Reachability::RelayedPeer(RelayedPeer { reservation: reservation @ None, .. }) =
+        let Reachability::RelayedPeer(relayed_peer @ RelayedPeer { reservation: None, .. }) =
             &mut self.reachability
         else {
             return;
@@ -236,11 +246,10 @@ impl Reach {
         let asked = Instant::now();
         let usable =
             self.relays.iter().filter(|(_, relay)| relay.usable_from.is_some_and(|from| from <= asked));
-        if let Some((&connection, Relay { contact, .. })) = usable.min_by_key(|(_, relay)| relay.usable_from)
-            && let Ok(listener) = swarm.listen_on(circuit(contact))
-        {
-            *reservation =
-                Some(Reservation { relay: contact.clone(), connection, listener, asked, round_trip: None });
+        let best = usable.min_by_key(|(_, it)| (relayed_peer.has_failed(it.contact.id), it.usable_from));
+        if let Some((&connection, Relay { contact, .. })) = best {
+            swarm.behaviour_mut().circuits.inner.relay.reserve(peer_id(contact.id), connection);
+            relayed_peer.reservation = Some(Reservation::new(contact.clone(), connection, asked));
         }
     }
 }

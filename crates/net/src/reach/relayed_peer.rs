@@ -1,12 +1,27 @@
 //! The state of a peer that cannot be dialed: its reservation at a relay, and what its advert says about the relay.
 
+use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use libp2p::core::transport::ListenerId;
+use libp2p::PeerId;
 use libp2p::swarm::ConnectionId;
-use relay_protocol::{Address, Circuit, Contact};
+use relay_protocol::{Address, Circuit, Contact, NodeId};
+use tokio::sync::oneshot;
 
-use crate::address::through;
+use crate::address::{node_id, through};
+use crate::circuit::RESERVATION_LASTS;
+use crate::settings::DIAL_TIMEOUT;
+use crate::{About, SwarmKey, peer_name};
+
+/// By this node's own monotonic clock, whatever the relay says.
+const RENEW_EVERY: Duration = Duration::from_secs(RESERVATION_LASTS.as_secs() / 3);
+/// A relay may answer heartbeats and yet pass nothing on. So when no message has come through it for this long, the peer calls
+/// itself through the relay.
+const CHECK_AFTER: Duration = Duration::from_secs(3);
+/// How many of the relays that failed that check are remembered.
+const MOST_FAILED: usize = 64;
+/// Its owner is told if it has had no relay for this long.
+const WARN_AFTER: Duration = Duration::from_secs(15);
 
 /// The share of activations that come through the relay is averaged over about this many messages.
 const MEMORY: f32 = 200.0;
@@ -18,21 +33,99 @@ pub struct RelayedPeer {
     /// The share of activations that come through the relay. Until some have come, all are assumed to.
     relayed_share: f32,
     told: Option<Circuit>,
+    /// The relays that have passed nothing on, the latest first. They are asked last.
+    failed: VecDeque<NodeId>,
+    /// When it last had a relay, or started. `None` once its owner has been told that it has none.
+    had_relay: Option<Instant>,
+}
+
+/// What is to be done about a reservation.
+#[derive(Debug, PartialEq)]
+pub enum Due {
+    Renew,
+    Leave,
 }
 
 /// A reservation, or the request for one.
 pub struct Reservation {
     pub relay: Contact,
     pub connection: ConnectionId,
-    pub listener: ListenerId,
-    pub asked: Instant,
+    asked: Instant,
     /// How long the relay took to agree, once it has.
-    pub round_trip: Option<Duration>,
+    round_trip: Option<Duration>,
+    /// When the relay last showed that it passes circuits on.
+    passed: Instant,
+    /// Tells whether the call to itself has come through.
+    check: Option<oneshot::Receiver<bool>>,
+}
+
+impl Reservation {
+    pub fn new(relay: Contact, connection: ConnectionId, asked: Instant) -> Reservation {
+        Reservation { relay, connection, asked, round_trip: None, passed: asked, check: None }
+    }
+
+    fn poll(&mut self, now: Instant, own: NodeId, key: Option<SwarmKey>) -> Option<Due> {
+        if self.round_trip.is_none() {
+            return (now - self.asked > DIAL_TIMEOUT).then_some(Due::Leave);
+        }
+        match self.check.as_mut().map(oneshot::Receiver::try_recv) {
+            Some(Ok(true)) => (self.passed, self.check) = (now, None),
+            Some(Ok(false)) => return Some(Due::Leave),
+            None if now - self.passed > CHECK_AFTER => {
+                let (verdict, check) = oneshot::channel();
+                let itself = Contact { id: own, address: through(&self.relay) };
+                self.check = Some(check);
+                tokio::spawn(async move { verdict.send(About::ask(&itself, key).await.is_ok()) });
+            }
+            Some(Err(_)) | None => {}
+        }
+        (now - self.asked > RENEW_EVERY).then(|| {
+            self.asked = now;
+            Due::Renew
+        })
+    }
 }
 
 impl RelayedPeer {
     pub fn new() -> RelayedPeer {
-        RelayedPeer { reservation: None, relayed_share: 1.0, told: None }
+        RelayedPeer {
+            reservation: None,
+            relayed_share: 1.0,
+            told: None,
+            failed: VecDeque::new(),
+            had_relay: Some(Instant::now()),
+        }
+    }
+
+    /// To be called every second or so.
+    pub fn poll(&mut self, now: Instant, own: PeerId, key: Option<SwarmKey>) -> Option<Due> {
+        if self.reservation.as_ref().is_some_and(|reservation| reservation.round_trip.is_some()) {
+            self.had_relay = Some(now);
+        } else if self.had_relay.take_if(|since| now - *since > WARN_AFTER).is_some() {
+            tracing::warn!(
+                "nobody can reach this peer: it cannot be dialed, and no peer that can has room to relay for it. \
+                 It keeps looking; or forward a port on your router and give it to --listen"
+            );
+        }
+        let reservation = self.reservation.as_mut()?;
+        let (due, relay) = (reservation.poll(now, node_id(&own)?, key), reservation.relay.id);
+        if due == Some(Due::Leave) && !self.has_failed(relay) {
+            tracing::info!("{} passes nothing on, so this peer looks for another relay", peer_name(relay));
+            self.failed.push_front(relay);
+            self.failed.truncate(MOST_FAILED);
+        }
+        due
+    }
+
+    pub fn has_failed(&self, relay: NodeId) -> bool {
+        self.failed.contains(&relay)
+    }
+
+    /// A message has come through a circuit.
+    pub fn on_passed(&mut self) {
+        if let Some(reservation) = &mut self.reservation {
+            (reservation.passed, reservation.check) = (Instant::now(), None);
+        }
     }
 
     pub fn on_accepted(&mut self) {
@@ -67,11 +160,22 @@ mod tests {
     use crate::{Identity, JoinAddress};
 
     #[test]
+    fn a_reservation_is_renewed_well_before_it_ends_by_the_peer_s_own_clock() {
+        let relay = JoinAddress::new(Identity::random().id(), "127.0.0.1:4001".parse().unwrap()).0;
+        let (own, start) = (Identity::random().id(), Instant::now());
+        let mut reservation = Reservation::new(relay, ConnectionId::new_unchecked(1), start);
+        reservation.round_trip = Some(Duration::ZERO);
+        let is_renewed = |minute: &u64| {
+            reservation.passed = start + Duration::from_secs(60 * minute);
+            reservation.poll(reservation.passed, own, None) == Some(Due::Renew)
+        };
+        assert_eq!(Vec::from_iter((0..70).filter(is_renewed)), [21, 42, 63]);
+    }
+
+    #[test]
     fn its_advert_follows_how_its_rows_come_but_not_every_wobble() {
         let relay = JoinAddress::new(Identity::random().id(), "127.0.0.1:4001".parse().unwrap()).0;
-        let (connection, listener) = (ConnectionId::new_unchecked(1), ListenerId::next());
-        let reservation =
-            Reservation { relay, connection, listener, asked: Instant::now(), round_trip: None };
+        let reservation = Reservation::new(relay, ConnectionId::new_unchecked(1), Instant::now());
         let mut relayed_peer = RelayedPeer { reservation: Some(reservation), ..RelayedPeer::new() };
         assert_eq!(relayed_peer.news(), None, "nobody has agreed yet");
         relayed_peer.on_accepted();

@@ -11,27 +11,42 @@ mod queue;
 mod slow_start;
 mod socket;
 #[cfg(test)]
+pub mod stranger;
+#[cfg(test)]
 mod tests;
 pub mod yamux;
 
-use std::sync::Arc;
+use std::io;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use futures::{AsyncRead, AsyncWrite};
+use libp2p::core::muxing::StreamMuxerBox;
 use libp2p::core::transport::timeout::TransportTimeout;
 use libp2p::core::upgrade::Version;
+use libp2p::core::{ConnectedPoint, Negotiated};
 use libp2p::pnet::PnetConfig;
 use libp2p::swarm::{self, NetworkBehaviour};
-use libp2p::{Swarm, Transport, identity, relay};
+use libp2p::{Swarm, Transport, identity};
+use multistream_select::{dialer_select_proto, listener_select_proto};
 
 pub use self::direct::OwnPort;
 use self::direct::{Connections, Direct};
-use crate::address::peer_id;
+use self::yamux::Muxer;
+use self::yamux::session::Session;
+use crate::address::{peer_id, source_of};
+use crate::budget::Budget;
 use crate::settings::DIAL_TIMEOUT;
-use crate::{Edge, Identity, SwarmKey};
+use crate::{Edge, Identity, SwarmKey, circuit};
 
 /// How long a connection outlives its last stream: enough for a DHT write to reuse its lookup's.
 const LINGER: Duration = Duration::from_secs(5);
+
+/// The limit on what a node's connections hold together, in Noise, in yamux and for their streams.
+pub const MOST_HELD_BYTES: usize = 256 << 20;
+
+/// All the swarms that are made for a single call or probe share one such limit.
+pub static CALLS_BUDGET: LazyLock<Budget> = LazyLock::new(|| Budget::new(MOST_HELD_BYTES));
 
 pub trait Socket: AsyncRead + AsyncWrite + Send + Unpin + 'static {}
 
@@ -39,18 +54,18 @@ impl<T: AsyncRead + AsyncWrite + Send + Unpin + 'static> Socket for T {}
 
 /// What a behaviour needs to make circuits and punch holes.
 pub struct CircuitParts {
-    pub relay: relay::client::Behaviour,
+    pub relay: circuit::Client,
     pub own_port: OwnPort,
 }
 
-/// A swarm on the current runtime.
+/// A swarm for one question, on the current runtime.
 pub fn swarm<B: NetworkBehaviour>(
     identity: &Identity,
     key: Option<SwarmKey>,
     edge: Option<Arc<dyn Edge>>,
     behaviour: B,
 ) -> Swarm<B> {
-    swarm_with_circuits(identity, key, edge, |_| behaviour)
+    swarm_with_circuits(identity, key, edge, &CALLS_BUDGET, |_| behaviour)
 }
 
 /// The same for a behaviour that can reach relayed peers.
@@ -58,20 +73,22 @@ pub fn swarm_with_circuits<B: NetworkBehaviour>(
     identity: &Identity,
     key: Option<SwarmKey>,
     edge: Option<Arc<dyn Edge>>,
+    budget: &Budget,
     behaviour: impl FnOnce(CircuitParts) -> B,
 ) -> Swarm<B> {
     let (own, keys) = (peer_id(identity.id()), identity::Keypair::from(identity.0.clone()));
     let noise = noise::Noise::new(&keys).with_prologue(key.map(SwarmKey::prologue).unwrap_or_default());
-    let (circuits, relay) = relay::client::new(own);
+    let (circuits, relay) = circuit::client();
     // A circuit is a stream of a direct connection, so it has passed the key's scrambling and the edge already.
-    let circuits = secure(circuits, noise.clone(), None);
+    let circuits = secure(circuits, noise.clone(), None, budget.clone());
     let tcp = socket::sockets();
     let connections = match key {
-        None => secure(tcp, noise, edge.clone()),
+        None => secure(tcp, noise, edge.clone(), budget.clone()),
         Some(key) => secure(
             tcp.and_then(move |socket, _| PnetConfig::new(key.0).handshake(socket)),
             noise,
             edge.clone(),
+            budget.clone(),
         ),
     };
     let own_port = OwnPort::default();
@@ -85,13 +102,34 @@ pub fn swarm_with_circuits<B: NetworkBehaviour>(
     Swarm::new(connections, behaviour(CircuitParts { relay, own_port }), own, config)
 }
 
-fn secure<T>(sockets: T, noise: noise::Noise, edge: Option<Arc<dyn Edge>>) -> Connections
+fn secure<T>(sockets: T, noise: noise::Noise, edge: Option<Arc<dyn Edge>>, budget: Budget) -> Connections
 where
     T: Transport<Output: Socket, Error: Send + Sync, Dial: Send, ListenerUpgrade: Send>
         + Send
         + Unpin
         + 'static,
 {
-    // Lazy negotiation sends data along with the protocol's name, which saves a round trip each time.
-    sockets.upgrade(Version::V1Lazy).authenticate(noise).multiplex(yamux::Yamux::new(edge)).boxed()
+    let upgrade = move |socket, endpoint: ConnectedPoint| async move {
+        let (dialed, source) = (is_dialer(&endpoint), source_of(endpoint.get_remote_address()));
+        let (peer, secured) = noise.shake_hands(negotiate(socket, "/noise", dialed).await?, dialed).await?;
+        let socket = negotiate(secured.counted_in(budget.share(source)), "/yamux/1.0.0", dialed).await?;
+        let session = Session::new(dialed).counted_in(budget.share(source));
+        io::Result::Ok((peer, StreamMuxerBox::new(Muxer::start(socket, session, edge))))
+    };
+    sockets.and_then(upgrade).boxed()
+}
+
+/// Both sides dial a punched connection, and one of them is to act as if it had not.
+pub fn is_dialer(endpoint: &ConnectedPoint) -> bool {
+    matches!(endpoint, ConnectedPoint::Dialer { role_override, .. } if role_override.is_dialer())
+}
+
+async fn negotiate<S: Socket>(socket: S, protocol: &'static str, dialed: bool) -> io::Result<Negotiated<S>> {
+    let (_, socket) = if dialed {
+        // Lazy negotiation sends data along with the protocol's name, which saves a round trip each time.
+        dialer_select_proto(socket, [protocol], Version::V1Lazy).await?
+    } else {
+        listener_select_proto(socket, [protocol]).await?
+    };
+    Ok(socket)
 }

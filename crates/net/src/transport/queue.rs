@@ -30,8 +30,13 @@ impl Queue {
         if self.is_empty() {
             *self = Queue::default();
         } else if self.taken > self.len() {
-            self.bytes.drain(..std::mem::take(&mut self.taken));
+            *self = self.to_vec().into();
         }
+    }
+
+    /// The memory that it takes, which may be several times its length.
+    pub fn held(&self) -> usize {
+        self.bytes.capacity()
     }
 
     /// Moves as many as fit into `out`.

@@ -3,6 +3,7 @@
 
 use std::io;
 
+use libp2p::swarm::ConnectionId;
 use relay_protocol::{NodeId, SourceIp};
 use rustc_hash::FxHashMap;
 
@@ -11,28 +12,42 @@ use super::Wire;
 /// Above this, the source address with the most buffered bytes loses its fullest connection, until the total fits.
 const MOST_BUFFERED_BYTES: usize = 128 << 20;
 /// The total is recounted at each sweep, and whenever this much more has been buffered since the last count.
-pub(super) const COUNT_EVERY_BYTES: usize = 8 << 20;
+const COUNT_EVERY_BYTES: usize = 8 << 20;
+
+/// All dials count as one address.
+enum Holder {
+    Channel(ConnectionId),
+    Dial(NodeId),
+}
 
 impl Wire {
-    /// Where the connection to `node` comes from.
-    pub fn source(&self, node: NodeId) -> SourceIp {
-        let connection = self.open.get(&node).and_then(|open| open.first());
-        connection.map_or(SourceIp::default(), |connection| self.channels[connection].source_ip)
+    pub(super) fn on_buffered(&mut self, bytes: usize) {
+        self.buffered_since_count += bytes;
+        if self.buffered_since_count > COUNT_EVERY_BYTES {
+            self.enforce_buffer_limit();
+        }
     }
 
     pub(super) fn enforce_buffer_limit(&mut self) {
         self.buffered_since_count = 0;
-        let mut total: usize = self.channels.values().map(|channel| channel.buffered_bytes()).sum();
+        let channels = self
+            .channels
+            .iter()
+            .map(|(&id, it)| (Some(it.source_ip), it.buffered_bytes(), Holder::Channel(id)));
+        let dials =
+            self.dialing.iter().map(|(&node, dial)| (None, dial.buffered_bytes(), Holder::Dial(node)));
+        let mut holders: Vec<_> = channels.chain(dials).filter(|&(_, bytes, _)| bytes > 0).collect();
+        let mut total: usize = holders.iter().map(|(_, bytes, _)| bytes).sum();
         while total > MOST_BUFFERED_BYTES {
-            let mut by_source = FxHashMap::<SourceIp, usize>::default();
-            self.channels
-                .values()
-                .for_each(|it| *by_source.entry(it.source_ip).or_default() += it.buffered_bytes());
-            let ranked =
-                self.channels.iter().map(|(&id, it)| (by_source[&it.source_ip], it.buffered_bytes(), id));
-            let (_, bytes, connection) = ranked.max().expect("some channel holds the bytes");
+            let mut by_source = FxHashMap::<Option<SourceIp>, usize>::default();
+            holders.iter().for_each(|&(source, bytes, _)| *by_source.entry(source).or_default() += bytes);
+            let largest = (0..holders.len()).max_by_key(|&at| (by_source[&holders[at].0], holders[at].1));
+            let (_, bytes, holder) = holders.swap_remove(largest.expect("some hold the bytes"));
             total -= bytes;
-            self.fail(connection, &io::Error::other("too much waits for it"));
+            match holder {
+                Holder::Channel(id) => self.fail(id, &io::Error::other("too much waits for it")),
+                Holder::Dial(node) => self.drop_dial(node),
+            }
         }
     }
 }

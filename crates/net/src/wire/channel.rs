@@ -51,6 +51,7 @@ pub struct Channel {
     source: Source<ConnectionId>,
     /// Whether the other side's `Hello` has come, and named this node's model.
     trusted: bool,
+    heard_hello: bool,
     said_bye: bool,
     heard_bye: bool,
     /// Whether it ever carried a message.
@@ -95,6 +96,7 @@ impl Channel {
             filler_bytes: 0,
             kept: false,
             trusted: false,
+            heard_hello: false,
             said_bye: false,
             heard_bye: false,
             quiet_since: None,
@@ -136,6 +138,10 @@ impl Channel {
         self.remote.is_none()
     }
 
+    pub fn has_heard_bye(&self) -> bool {
+        self.heard_bye
+    }
+
     pub fn has_heartbeat(&self) -> bool {
         self.missed_heartbeats.is_some()
     }
@@ -162,9 +168,9 @@ impl Channel {
         self.used && !self.heard_bye
     }
 
-    /// The bytes that wait to be written, and those of an incoming frame that is not yet complete.
+    /// The memory of the frames that wait to be written, and of an incoming one that is not yet complete.
     pub fn buffered_bytes(&self) -> usize {
-        self.outbox.bytes + self.inbox.len()
+        self.outbox.bytes + self.inbox.held()
     }
 
     pub fn wake(&self) {
@@ -238,7 +244,7 @@ impl Channel {
             (&Frame::Date(date_s), true) if self.dialed => clock_offset().hear(self.source_ip, date_s),
             (Frame::Date(_), false) if self.dialed => {}
             (Frame::Bye, _) => self.heard_bye = true,
-            (Frame::Hello(_), false) => {}
+            (Frame::Hello(_), false) if !self.heard_hello => self.heard_hello = true,
             _ => return Poll::Ready(Err(invalid("a message without a hello that names our model"))),
         }
         Poll::Ready(Ok(Some(frame)))

@@ -49,13 +49,25 @@ impl Wire {
     pub(super) fn leave_circuits(&mut self, node: NodeId, direct: ConnectionId) {
         let open = self.open.get(&node).into_iter().flatten().copied();
         for circuit in open.filter(|open| self.channels[open].is_circuit()).collect::<Vec<_>>() {
-            self.channels.get_mut(&direct).expect("it has just been read").hold(true);
             self.close(circuit);
+            self.draining.push(circuit);
+        }
+        // They may have been closed for an earlier direct connection, and the other side may send on either.
+        if self.is_draining(node) {
+            self.channels.get_mut(&direct).expect("it has just been read").hold(true);
         }
     }
 
-    /// Nothing more will come from `node` through its circuit.
+    fn is_draining(&mut self, node: NodeId) -> bool {
+        self.draining.retain(|circuit| self.channels.get(circuit).is_some_and(|it| !it.has_heard_bye()));
+        self.draining.iter().any(|circuit| self.channels[circuit].node == node)
+    }
+
+    /// Nothing more will come from `node` through one of its circuits.
     pub(super) fn on_circuit_drained(&mut self, node: NodeId) {
+        if self.is_draining(node) {
+            return;
+        }
         self.channels
             .values_mut()
             .filter(|channel| channel.node == node)

@@ -8,6 +8,7 @@ use libp2p::swarm::dial_opts::{DialOpts, PeerCondition};
 use libp2p::swarm::{DialError, NetworkBehaviour};
 use relay_protocol::{Address, NodeId};
 
+use super::dial_limit::Cause;
 use super::{Frame, Outbox, Wire, WireEvent};
 use crate::address::{circuit_relay, dialable, peer_id};
 use crate::settings::LATE_IN_A_DIAL;
@@ -19,11 +20,13 @@ pub(super) struct Dial {
     /// Those that came after the dial may have sent its last SYN, and where to dial again for them. Without this, a
     /// message sent just after a cut has healed could fail with a dial that was made during the cut.
     late: Option<(Address, Outbox)>,
+    /// Where it was last sought through a relay.
+    through: Option<Address>,
 }
 
 impl Dial {
     fn new(early: Outbox) -> Dial {
-        Dial { began: Instant::now(), early, late: None }
+        Dial { began: Instant::now(), early, late: None, through: None }
     }
 
     fn push(&mut self, direct: Option<&Address>, frame: &Frame, weight: Option<u32>) -> io::Result<()> {
@@ -31,6 +34,10 @@ impl Dial {
             self.late.get_or_insert_with(|| (address.clone(), Outbox::default()));
         }
         self.late.as_mut().map_or(&mut self.early, |(_, late)| late).push(frame, weight).map(drop)
+    }
+
+    pub fn buffered_bytes(&self) -> usize {
+        self.early.bytes + self.late.as_ref().map_or(0, |(_, late)| late.bytes)
     }
 
     pub fn into_outbox(mut self) -> Outbox {
@@ -49,29 +56,53 @@ impl Wire {
         to: NodeId,
         address: Option<&Address>,
         (frame, weight): (&Frame, Option<u32>),
+        cause: Cause,
     ) -> bool {
         let (is_new, relay) = (!self.dialing.contains_key(&to), address.and_then(circuit_relay));
         let direct = address.filter(|_| relay.is_none());
+        let is_other_relay =
+            relay.is_some() && self.dialing.get(&to).is_some_and(|it| it.through.as_ref() != address);
+        if (is_new && address.is_some() || is_other_relay)
+            && !self.dial_limit.admit(to, cause, Instant::now())
+        {
+            self.drop_dial(to);
+            return false;
+        }
+        let through = address.filter(|_| relay.is_some()).cloned();
         if let Some(relay) = relay {
             self.events.push_back(WireEvent::Wanted(to, relay.0));
         } else if is_new && !direct.is_some_and(|address| self.dial(swarm, to, address)) {
             return false;
         }
         let dial = self.dialing.entry(to).or_insert_with(|| Dial::new(Outbox::default()));
-        if dial.push(direct, frame, weight).is_err() {
-            self.dialing.remove(&to);
-            self.events.push_back(WireEvent::Lost(to));
+        dial.through = through.or(dial.through.take());
+        let before = dial.buffered_bytes();
+        match dial.push(direct, frame, weight).map(|()| dial.buffered_bytes() - before) {
+            Ok(bytes) => self.on_buffered(bytes),
+            Err(_) => self.drop_dial(to),
         }
         is_new
     }
 
+    pub fn waits_for(&self, node: NodeId) -> bool {
+        self.dialing.contains_key(&node)
+    }
+
+    /// Gives up the messages that wait for `node`.
+    pub(super) fn drop_dial(&mut self, node: NodeId) {
+        self.dialing.remove(&node);
+        self.events.push_back(WireEvent::Lost(node));
+    }
+
     /// Says whether it has dialed again, after which the swarm needs polling.
     pub fn on_dial_failed<B: NetworkBehaviour>(&mut self, swarm: &mut Swarm<B>, node: NodeId) -> bool {
+        let cause = self.dial_limit.on_ended(node);
         let Some(failed) = self.dialing.remove(&node) else { return false };
         self.events.push_back(WireEvent::Lost(node));
         let Some((_, late)) = failed.late.filter(|(address, _)| self.dial(swarm, node, address)) else {
             return false;
         };
+        self.dial_limit.count(node, cause.unwrap_or(Cause::Own), Instant::now());
         self.dialing.insert(node, Dial::new(late));
         true
     }
@@ -82,6 +113,7 @@ impl Wire {
         let outcome = swarm.dial(dial.condition(PeerCondition::NotDialing).build());
         let is_under_way = matches!(outcome, Ok(()) | Err(DialError::DialPeerConditionFalse(_)));
         if !is_under_way {
+            self.dial_limit.on_ended(to);
             self.events.push_back(WireEvent::Lost(to));
         }
         is_under_way

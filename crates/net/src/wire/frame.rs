@@ -50,6 +50,7 @@ pub struct Outbox {
     frames: VecDeque<(Vec<u8>, Option<Charge>)>,
     /// How many bytes of the first frame have been written.
     written: usize,
+    /// The memory that the frames take.
     pub(super) bytes: usize,
     unflushed: bool,
 }
@@ -62,10 +63,14 @@ impl Outbox {
         let mut bytes = postcard::to_extend(frame, bytes).map_err(io::Error::other)?;
         let length = checked(bytes.len() - PREFIX_BYTES)?;
         bytes[..PREFIX_BYTES].copy_from_slice(&(length as u32).to_le_bytes());
-        if self.bytes + bytes.len() > MOST_QUEUED_BYTES {
+        if !self.frames.is_empty() {
+            // It will have to wait, perhaps with many more.
+            bytes.shrink_to_fit();
+        }
+        if self.bytes + held_by(&bytes) > MOST_QUEUED_BYTES {
             return Err(io::Error::other("the other side does not read"));
         }
-        self.bytes += bytes.len();
+        self.bytes += held_by(&bytes);
         self.unflushed = true;
         let kind = if let Frame::Message(message) = frame { message.kind() } else { Kind::Control };
         self.frames.push_back((bytes, weight.map(|weight| (weight, kind))));
@@ -108,14 +113,20 @@ impl Outbox {
                 written => self.written += written,
             }
             if self.written == frame.len() {
-                self.bytes -= std::mem::take(&mut self.written);
+                (self.bytes, self.written) = (self.bytes - held_by(frame), 0);
                 self.frames.pop_front();
             }
         }
+        self.frames.shrink_to(16);
         ready!(Pin::new(stream).poll_flush(cx))?;
         self.unflushed = false;
         Poll::Ready(Ok(()))
     }
+}
+
+/// With its place in a queue that may be half empty.
+fn held_by(frame: &Vec<u8>) -> usize {
+    frame.capacity() + 2 * size_of::<(Vec<u8>, Option<Charge>)>()
 }
 
 /// Bytes read that do not yet make a frame. It grows only as bytes arrive, whatever a length claims.
@@ -127,8 +138,9 @@ pub struct Inbox {
 }
 
 impl Inbox {
-    pub(super) fn len(&self) -> usize {
-        self.bytes.len()
+    /// The memory that it takes.
+    pub(super) fn held(&self) -> usize {
+        self.bytes.capacity()
     }
 
     pub fn poll_frame(
@@ -143,10 +155,8 @@ impl Inbox {
                 return Poll::Ready(Ok(frame));
             }
             self.bytes.drain(..std::mem::take(&mut self.taken));
-            if self.bytes.is_empty() {
-                // Most connections are idle, and one large frame must not cost them memory for good.
-                self.bytes.shrink_to(1024);
-            }
+            // Most connections are idle, and one large frame must not cost them memory for good.
+            self.bytes.shrink_to((2 * self.bytes.len()).max(1024));
             match ready!(Pin::new(&mut *stream).poll_read(cx, scratch))? {
                 0 => return Poll::Ready(Err(io::ErrorKind::UnexpectedEof.into())),
                 // Most frames come whole, and are spared the copy.
@@ -218,6 +228,23 @@ mod tests {
             assert!(matches!(frames[..], [Frame::Hello(_), Frame::Bye]));
             assert_eq!(end.kind(), io::ErrorKind::UnexpectedEof);
         }
+    }
+
+    #[test]
+    fn small_frames_that_wait_are_counted_by_the_memory_that_they_take() {
+        let mut outbox = Outbox::default();
+        while outbox.push(&Frame::Bye, None).is_ok() {}
+        let held: usize = outbox.frames.iter().map(|entry| size_of_val(entry) + entry.0.capacity()).sum();
+        assert!(held <= MOST_QUEUED_BYTES);
+    }
+
+    #[test]
+    fn one_byte_does_not_keep_the_memory_of_a_large_frame() {
+        let large = postcard::to_stdvec(&Frame::Message(Message::Filler(vec![0; 1_000_000]))).unwrap();
+        let mut bytes = &[&(large.len() as u32).to_le_bytes()[..], &large, &[1]].concat()[..];
+        let (mut inbox, cx) = (Inbox::default(), &mut Context::from_waker(Waker::noop()));
+        while let Poll::Ready(Ok(_)) = inbox.poll_frame(cx, &mut bytes, &mut [0; 4096]) {}
+        assert!(inbox.bytes == [1] && inbox.held() <= 1024);
     }
 
     #[test]

@@ -5,9 +5,11 @@ mod buffer_limit;
 mod channel;
 mod circuit;
 mod dial;
+mod dial_limit;
 mod frame;
 mod moved;
 mod opener;
+mod warnings;
 
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
@@ -20,12 +22,14 @@ use std::time::Instant;
 use channel::Channel;
 pub use circuit::HEARTBEAT_EVERY;
 use dial::Dial;
+use dial_limit::{Cause, DialLimit};
 pub use frame::{Frame, Hello, Inbox, Outbox};
 use libp2p::Swarm;
 use libp2p::swarm::{ConnectionId, NetworkBehaviour};
 pub use opener::{Opened, Opener, PROTOCOL};
 use relay_protocol::{Address, Contact, Message, NodeId, SourceIp, Time};
 use rustc_hash::FxHashMap;
+use warnings::Warnings;
 
 use crate::settings::DIAL_TIMEOUT;
 use crate::wakeups::Wakeups;
@@ -33,6 +37,9 @@ use crate::{Edge, KeepWarm, peer_name};
 
 /// So many frames are read from one connection before the others have a turn.
 const FRAMES_A_TURN: usize = 64;
+
+/// So much of the name of a stranger's model is logged.
+const MOST_NAME_CHARS: usize = 60;
 
 /// What the wire tells its node.
 pub enum WireEvent {
@@ -60,9 +67,13 @@ pub struct Wire {
     open: FxHashMap<NodeId, Vec<ConnectionId>>,
     /// Messages that wait for a dial, until it times out.
     dialing: FxHashMap<NodeId, Dial>,
+    dial_limit: DialLimit,
+    warnings: Warnings,
     keep_warm: KeepWarm<ConnectionId>,
     /// The channels that have a heartbeat.
     watched: Vec<ConnectionId>,
+    /// The circuits that were closed for a direct connection, and may still bring messages.
+    draining: Vec<ConnectionId>,
     /// The nodes that were last said to be backpressured.
     backpressured: Vec<NodeId>,
     wakeups: Wakeups<ConnectionId>,
@@ -80,8 +91,11 @@ impl Wire {
             channels: FxHashMap::default(),
             open: FxHashMap::default(),
             dialing: FxHashMap::default(),
+            dial_limit: DialLimit::new(),
+            warnings: Warnings::default(),
             keep_warm: KeepWarm::default(),
             watched: Vec::new(),
+            draining: Vec::new(),
             backpressured: Vec::new(),
             wakeups: Wakeups::new(),
             woken: Vec::new(),
@@ -99,11 +113,13 @@ impl Wire {
         to: NodeId,
         address: Option<&Address>,
         message: Message,
+        asker: Option<SourceIp>,
     ) -> bool {
+        let cause = Cause::of(&message, asker);
         let (kind, weight) = (message.kind(), self.edge.as_ref().map(|edge| edge.weigh(&message)));
         let frame = Frame::Message(message);
         let Some(&connection) = self.open.get(&to).and_then(|open| open.first()) else {
-            return self.send_after_dial(swarm, to, address, (&frame, weight));
+            return self.send_after_dial(swarm, to, address, (&frame, weight), cause);
         };
         let channel = self.channels.get_mut(&connection).expect("open channels exist");
         let before = channel.buffered_bytes();
@@ -111,17 +127,15 @@ impl Wire {
             Ok(bytes) => {
                 let padded = weight.filter(|_| self.edge.as_ref().is_some_and(|edge| edge.pads()));
                 self.keep_warm.on_sent(now, connection, kind, padded.map_or(bytes, |bytes| bytes as usize));
-                self.buffered_since_count += channel.buffered_bytes().saturating_sub(before);
+                let grown = channel.buffered_bytes().saturating_sub(before);
                 if channel.is_behind() {
                     self.report_backpressure(to);
                 }
+                self.on_buffered(grown);
             }
             Err(error) => self.fail(connection, &error),
         }
-        if self.buffered_since_count > buffer_limit::COUNT_EVERY_BYTES {
-            self.enforce_buffer_limit();
-        }
-        address.is_some_and(|address| self.dial_if_moved(swarm, connection, address))
+        address.is_some_and(|address| self.dial_if_moved(swarm, connection, address, cause))
     }
 
     /// When [`Wire::fill_pauses`] is next due.
@@ -153,6 +167,7 @@ impl Wire {
             self.dialing.remove(&node).map(Dial::into_outbox),
             self.wakeups.source(connection),
         );
+        self.dial_limit.on_ended(node);
         channel.may_supersede = self.open.contains_key(&node);
         self.channels.insert(connection, channel);
         self.open.entry(node).or_default().push(connection);
@@ -190,8 +205,11 @@ impl Wire {
         let mut woken = std::mem::take(&mut self.woken);
         self.wakeups.take(cx, &mut woken);
         for connection in woken.drain(..) {
-            if let Err(error) = self.poll_channel(connection) {
-                self.fail(connection, &error);
+            let buffered = |wire: &Wire| wire.channels.get(&connection).map_or(0, Channel::buffered_bytes);
+            let before = buffered(self);
+            match self.poll_channel(connection) {
+                Ok(()) => self.on_buffered(buffered(self).saturating_sub(before)),
+                Err(error) => self.fail(connection, &error),
             }
         }
         self.woken = woken;
@@ -280,11 +298,10 @@ impl Wire {
                             .for_each(|socket| self.on_listens(node, connection, socket));
                     } else {
                         if let Some(model) = &hello.model {
-                            tracing::warn!(
-                                "refusing {}, which runs another model, `{}`",
-                                peer_name(node),
-                                model.name.escape_debug()
-                            );
+                            let name: String = model.name.chars().take(MOST_NAME_CHARS).collect();
+                            let (node, name) = (peer_name(node), name.escape_debug());
+                            self.warnings
+                                .warn(format_args!("refusing {node}, which runs another model, `{name}`"));
                         }
                         // Our own hello is on its way, and tells them what is wrong.
                         self.close(connection);
@@ -323,7 +340,8 @@ impl Wire {
     fn fail(&mut self, connection: ConnectionId, error: &io::Error) {
         let Some(channel) = self.channels.remove(&connection) else { return };
         if error.kind() == io::ErrorKind::InvalidData {
-            tracing::warn!("dropping the connection to {}: {error}", peer_name(channel.node));
+            self.warnings
+                .warn(format_args!("dropping the connection to {}: {error}", peer_name(channel.node)));
         } else {
             tracing::debug!(node = ?channel.node, %error, "a connection broke");
         }

@@ -3,6 +3,7 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::time::Instant;
 
 use libp2p::Swarm;
 use libp2p::swarm::dial_opts::{DialOpts, PeerCondition};
@@ -10,6 +11,7 @@ use libp2p::swarm::{ConnectionId, NetworkBehaviour};
 use relay_protocol::{Address, NodeId};
 
 use super::Wire;
+use super::dial_limit::Cause;
 use crate::address::{multiaddr, peer_id};
 
 impl Wire {
@@ -28,11 +30,12 @@ impl Wire {
         swarm: &mut Swarm<B>,
         connection: ConnectionId,
         address: &Address,
+        cause: Cause,
     ) -> bool {
         let (Some(channel), Ok(socket)) = (self.channels.get_mut(&connection), address.0.parse()) else {
             return false;
         };
-        if !channel.is_elsewhere(socket) {
+        if !channel.is_elsewhere(socket) || !self.dial_limit.admit(channel.node, cause, Instant::now()) {
             return false;
         }
         channel.also_dialed = Some(socket);

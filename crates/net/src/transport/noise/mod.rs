@@ -10,13 +10,10 @@ mod tests;
 
 use std::future::poll_fn;
 use std::io;
-use std::iter::{Once, once};
 use std::sync::Arc;
 
-use futures::future::BoxFuture;
-use futures::{AsyncWriteExt, FutureExt};
+use futures::AsyncWriteExt;
 use libp2p::PeerId;
-use libp2p::core::upgrade::{InboundConnectionUpgrade, OutboundConnectionUpgrade, UpgradeInfo};
 use libp2p::identity::{Keypair, PublicKey};
 use prost::Message;
 use snow::HandshakeState;
@@ -27,6 +24,9 @@ use super::Socket;
 
 const PATTERN: &str = "Noise_XX_25519_ChaChaPoly_SHA256";
 const SIGNED_PREFIX: &[u8] = b"noise-libp2p-static-key:";
+
+/// Ours are under 300 bytes. No budget counts a connection until its handshake is over.
+const MOST_HANDSHAKE_BYTES: usize = 2048;
 
 /// Ties a node's static Noise key to its identity.
 #[derive(Message)]
@@ -70,7 +70,7 @@ impl Noise {
                 socket.write_all(&seal(payload, |plain, out| state.write_message(plain, out))?).await?;
                 socket.flush().await?;
             } else {
-                poll_fn(|cx| reader.poll_record(cx, &mut socket)).await?;
+                poll_fn(|cx| reader.poll_record(cx, &mut socket, MOST_HANDSHAKE_BYTES)).await?;
                 let record = reader.take().ok_or(io::ErrorKind::UnexpectedEof)?;
                 proof = open(record, |sealed, out| state.read_message(sealed, out))?;
             }
@@ -93,33 +93,4 @@ pub fn proven(proof: &[u8], static_key: &[u8]) -> Option<PeerId> {
     let proof = Proof::decode(proof).ok()?;
     let identity = PublicKey::try_decode_protobuf(&proof.identity).ok()?;
     identity.verify(&[SIGNED_PREFIX, static_key].concat(), &proof.signature).then(|| identity.to_peer_id())
-}
-
-impl UpgradeInfo for Noise {
-    type Info = &'static str;
-    type InfoIter = Once<&'static str>;
-
-    fn protocol_info(&self) -> Self::InfoIter {
-        once("/noise")
-    }
-}
-
-impl<S: Socket> InboundConnectionUpgrade<S> for Noise {
-    type Output = (PeerId, Secured<S>);
-    type Error = io::Error;
-    type Future = BoxFuture<'static, io::Result<Self::Output>>;
-
-    fn upgrade_inbound(self, socket: S, _: Self::Info) -> Self::Future {
-        self.shake_hands(socket, false).boxed()
-    }
-}
-
-impl<S: Socket> OutboundConnectionUpgrade<S> for Noise {
-    type Output = (PeerId, Secured<S>);
-    type Error = io::Error;
-    type Future = BoxFuture<'static, io::Result<Self::Output>>;
-
-    fn upgrade_outbound(self, socket: S, _: Self::Info) -> Self::Future {
-        self.shake_hands(socket, true).boxed()
-    }
 }

@@ -8,6 +8,7 @@ use std::task::{Context, Poll, ready};
 use futures::{AsyncRead, AsyncWrite};
 use snow::TransportState;
 
+use crate::budget::Share;
 use crate::transport::Socket;
 use crate::transport::queue::Queue;
 
@@ -45,9 +46,17 @@ pub struct Reader(Queue);
 
 impl Reader {
     /// Waits until there is a whole record to take, or the socket has ended.
-    pub fn poll_record(&mut self, cx: &mut Context<'_>, socket: &mut impl Socket) -> Poll<io::Result<()>> {
+    pub fn poll_record(
+        &mut self,
+        cx: &mut Context<'_>,
+        socket: &mut impl Socket,
+        most_bytes: usize,
+    ) -> Poll<io::Result<()>> {
         SCRATCH.with_borrow_mut(|scratch| {
             while self.whole().is_none() {
+                if self.0.len() > most_bytes {
+                    return Poll::Ready(Err(io::ErrorKind::InvalidData.into()));
+                }
                 self.0.tidy();
                 match ready!(Pin::new(&mut *socket).poll_read(cx, scratch))? {
                     0 => break,
@@ -78,6 +87,7 @@ struct Parts<S> {
     reader: Reader,
     unread: Queue,
     unsent: Queue,
+    share: Share,
 }
 
 impl<S: Socket> Secured<S> {
@@ -88,12 +98,26 @@ impl<S: Socket> Secured<S> {
             reader,
             unread: Queue::default(),
             unsent: Queue::default(),
+            share: Share::default(),
         }))
+    }
+
+    pub fn counted_in(mut self, share: Share) -> Secured<S> {
+        self.0.share = share;
+        self
+    }
+
+    /// Buffers are kept only while the socket makes them wait, so they are counted then.
+    fn wait<T>(&mut self, cx: &Context<'_>) -> Poll<io::Result<T>> {
+        let Parts { reader, unread, unsent, share, .. } = &mut *self.0;
+        share.set(reader.0.held() + unread.held() + unsent.held());
+        share.poll_evicted(cx).map(|()| Err(io::ErrorKind::OutOfMemory.into()))
     }
 
     fn poll_send(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
         let Parts { socket, unsent, .. } = &mut *self.0;
-        unsent.poll_write_to(cx, socket)
+        let Poll::Ready(sent) = unsent.poll_write_to(cx, socket) else { return self.wait(cx) };
+        Poll::Ready(sent)
     }
 }
 
@@ -101,7 +125,9 @@ impl<S: Socket> AsyncRead for Secured<S> {
     fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context<'_>, out: &mut [u8]) -> Poll<io::Result<usize>> {
         let Parts { socket, cipher, reader, unread, .. } = &mut *self.0;
         if unread.is_empty() {
-            ready!(reader.poll_record(cx, socket))?;
+            if reader.poll_record(cx, socket, usize::MAX)?.is_pending() {
+                return self.wait(cx);
+            }
             let Some(record) = reader.take() else { return Poll::Ready(Ok(0)) };
             *unread = open(record, |sealed, plain| cipher.read_message(sealed, plain))?.into();
         }

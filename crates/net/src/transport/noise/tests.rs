@@ -1,6 +1,7 @@
 use std::pin::Pin;
 use std::task::{Context, Poll};
 
+use futures::FutureExt;
 use futures::future::maybe_done;
 use futures::{AsyncRead, AsyncReadExt};
 use rand::rngs::StdRng;
@@ -105,6 +106,24 @@ fn empty_records_cannot_keep_the_thread() {
     let mut read = || Pin::new(&mut receiver).poll_read(&mut Context::from_waker(&waker), &mut [0]);
     assert!((0..2).all(|_| read().is_pending() && sleeper.was_woken()));
     assert!(matches!(read(), Poll::Ready(Ok(1))));
+}
+
+#[test]
+fn a_long_record_is_refused_in_a_handshake_and_counted_afterwards() {
+    let (socket, unfinished) = (Puppet::default(), vec![0xff; 60_000]);
+    socket.ends().incoming.push_back(unfinished.clone());
+    assert!(matches!(node().0.shake_hands(socket, false).now_or_never(), Some(Err(_))));
+
+    let (noise, budget) = (node().0, crate::budget::Budget::new(100_000));
+    let side = |socket: Puppet, dialed| {
+        noise.clone().shake_hands(socket.clone(), dialed).map(|met| Ok((met?.1, socket)))
+    };
+    let mut counted = meet(side, |bytes| bytes).map(Option::unwrap).map(|(secured, socket)| {
+        socket.ends().incoming.push_back(unfinished.clone());
+        secured.counted_in(budget.share(Default::default()))
+    });
+    let has_failed = counted.each_mut().map(|secured| secured.read(&mut [0]).now_or_never().is_some());
+    assert_eq!(has_failed, [false, true]);
 }
 
 #[test]

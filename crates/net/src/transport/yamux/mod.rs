@@ -9,9 +9,8 @@ pub mod session;
 mod tests;
 
 use std::cell::RefCell;
-use std::future::{Ready, poll_fn, ready};
+use std::future::poll_fn;
 use std::io;
-use std::iter::{Once, once};
 use std::pin::Pin;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, Waker};
@@ -19,10 +18,9 @@ use std::time::Duration;
 
 use futures::{AsyncRead, AsyncWrite};
 use libp2p::core::muxing::{StreamMuxer, StreamMuxerEvent};
-use libp2p::core::upgrade::{InboundConnectionUpgrade, OutboundConnectionUpgrade, UpgradeInfo};
 use tokio::time::{Sleep, sleep};
 
-use self::session::{Session, StreamId, Unread};
+use self::session::{Session, StreamId};
 use super::Socket;
 use crate::{Edge, Substream};
 
@@ -34,50 +32,6 @@ const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
 
 thread_local! {
     static SCRATCH: RefCell<Vec<u8>> = RefCell::new(vec![0; 64 << 10]);
-}
-
-#[derive(Clone)]
-pub struct Yamux(Option<Arc<dyn Edge>>, Unread);
-
-impl Yamux {
-    pub fn new(edge: Option<Arc<dyn Edge>>) -> Yamux {
-        Yamux(edge, Unread::default())
-    }
-
-    fn start(self, socket: impl Socket, dialed: bool) -> Ready<io::Result<Muxer>> {
-        let mut session = Session::new(dialed);
-        session.unread = self.1;
-        ready(Ok(Muxer::start(socket, session, self.0)))
-    }
-}
-
-impl UpgradeInfo for Yamux {
-    type Info = &'static str;
-    type InfoIter = Once<&'static str>;
-
-    fn protocol_info(&self) -> Self::InfoIter {
-        once("/yamux/1.0.0")
-    }
-}
-
-impl<S: Socket> InboundConnectionUpgrade<S> for Yamux {
-    type Output = Muxer;
-    type Error = io::Error;
-    type Future = Ready<io::Result<Muxer>>;
-
-    fn upgrade_inbound(self, socket: S, _: Self::Info) -> Self::Future {
-        self.start(socket, false)
-    }
-}
-
-impl<S: Socket> OutboundConnectionUpgrade<S> for Yamux {
-    type Output = Muxer;
-    type Error = io::Error;
-    type Future = Ready<io::Result<Muxer>>;
-
-    fn upgrade_outbound(self, socket: S, _: Self::Info) -> Self::Future {
-        self.start(socket, true)
-    }
 }
 
 /// What the socket's task shares with the muxer and its streams.
@@ -110,6 +64,9 @@ impl Connection {
         }
         self.pump = Some(cx.waker().clone());
         let end = self.send(cx, socket);
+        if self.session.poll_evicted(cx).is_ready() {
+            return Poll::Ready(Err(io::ErrorKind::OutOfMemory.into()));
+        }
         if has_more {
             // Even a socket that can no longer be written is read to its end.
             self.wake_pump();
@@ -134,6 +91,21 @@ impl Connection {
     }
 }
 
+/// The socket's task.
+async fn run(shared: Arc<Mutex<Connection>>, mut socket: impl Socket) {
+    let left = Arc::downgrade(&shared);
+    poll_fn(move |cx| {
+        let connection = &mut *lock(&shared);
+        connection.pump(cx, &mut socket).map(|end| {
+            connection.session.end(end.err().map_or(io::ErrorKind::ConnectionAborted, |why| why.kind()));
+            connection.libp2p.wake_by_ref();
+        })
+    })
+    .await;
+    // Streams outlive their connection, and what they have not read may yet have to make way.
+    poll_fn(|cx| left.upgrade().map_or(Poll::Ready(()), |left| lock(&left).session.poll_evicted(cx))).await;
+}
+
 pub struct Muxer {
     connection: Arc<Mutex<Connection>>,
     edge: Option<Arc<dyn Edge>>,
@@ -141,17 +113,10 @@ pub struct Muxer {
 }
 
 impl Muxer {
-    fn start(mut socket: impl Socket, session: Session, edge: Option<Arc<dyn Edge>>) -> Muxer {
+    pub fn start(socket: impl Socket, session: Session, edge: Option<Arc<dyn Edge>>) -> Muxer {
         let connection = Connection { session, is_closing: false, pump: None, libp2p: Waker::noop().clone() };
         let connection = Arc::new(Mutex::new(connection));
-        let shared = connection.clone();
-        tokio::spawn(poll_fn(move |cx| {
-            let connection = &mut *lock(&shared);
-            connection.pump(cx, &mut socket).map(|end| {
-                connection.session.end(end.err().map_or(io::ErrorKind::ConnectionAborted, |why| why.kind()));
-                connection.libp2p.wake_by_ref();
-            })
-        }));
+        tokio::spawn(run(connection.clone(), socket));
         Muxer { connection, edge, close_timeout: None }
     }
 

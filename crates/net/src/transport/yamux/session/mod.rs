@@ -2,15 +2,14 @@
 
 #[cfg(test)]
 mod tests;
-mod unread;
 
 use std::collections::VecDeque;
 use std::io;
-use std::task::{Poll, Waker};
+use std::task::{Context, Poll, Waker, ready};
 
 use rustc_hash::FxHashMap;
 
-pub use self::unread::Unread;
+use crate::budget::Share;
 use crate::settings::BUFFERED_BYTES;
 use crate::transport::queue::Queue;
 
@@ -37,6 +36,9 @@ const MOST_STREAMS: usize = 256;
 const FULL: usize = BUFFERED_BYTES / 3;
 /// Only answers to a side that asks and never reads can pile up this far.
 const MOST_UNSENT: usize = 1 << 20;
+/// What libp2p may keep for a stream while its protocol is negotiated, which is more than we keep for it afterwards.
+/// It is counted for all but one stream of a connection.
+const STREAM_BYTES: usize = 16 << 10;
 
 pub type StreamId = u32;
 
@@ -48,7 +50,7 @@ pub struct Session {
     pub inbound: VecDeque<StreamId>,
     /// Nothing more will come or go.
     pub ended: Option<io::ErrorKind>,
-    pub unread: Unread,
+    share: Share,
     /// Some writer waits for `unsent` to drain.
     is_blocked: bool,
     /// The start of a frame.
@@ -89,6 +91,20 @@ impl Session {
         Session { next_id: if dialed { 1 } else { 2 }, ..Session::default() }
     }
 
+    pub fn counted_in(self, share: Share) -> Session {
+        Session { share, ..self }
+    }
+
+    /// Ready once the node can no longer afford this session, which has then ended and given up its buffers.
+    pub fn poll_evicted(&mut self, cx: &Context<'_>) -> Poll<()> {
+        self.count();
+        ready!(self.share.poll_evicted(cx));
+        (self.unsent, self.partial) = (Queue::default(), Queue::default());
+        self.streams.values_mut().for_each(|stream| stream.unread = Queue::default());
+        self.end(io::ErrorKind::OutOfMemory);
+        Poll::Ready(())
+    }
+
     /// The other side hears of the stream with its first write.
     pub fn open(&mut self) -> io::Result<StreamId> {
         let id = self.next_id;
@@ -112,9 +128,7 @@ impl Session {
             let credit = std::mem::take(&mut stream.read) + growth;
             self.unsent.push(&header(CREDIT, std::mem::take(&mut stream.unsaid), id, credit));
         }
-        if self.unread.is_counted() {
-            self.count_unread();
-        }
+        self.count();
         Poll::Ready(read)
     }
 
@@ -147,7 +161,7 @@ impl Session {
     pub fn release(&mut self, id: StreamId) {
         let stream = self.streams.remove(&id).expect("a stream is released once");
         self.growth -= stream.window - FIRST_WINDOW;
-        self.count_unread();
+        self.count();
         if !stream.said_end && stream.unsaid != SYN {
             self.unsent.push(&header(DATA, if stream.heard_end { FIN } else { RST }, id, 0));
         }
@@ -189,13 +203,16 @@ impl Session {
         }
         partial.tidy();
         self.partial = partial;
-        let fits = self.count_unread() && self.unsent.len() <= MOST_UNSENT;
+        self.count();
+        let fits = !self.share.is_evicted() && self.unsent.len() <= MOST_UNSENT;
         if fits { Ok(()) } else { Err(io::ErrorKind::OutOfMemory.into()) }
     }
 
-    fn count_unread(&mut self) -> bool {
-        self.unread
-            .set(self.partial.len() + self.streams.values().map(|stream| stream.unread.len()).sum::<usize>())
+    fn count(&mut self) {
+        let unread: usize = self.streams.values().map(|stream| stream.unread.held()).sum();
+        let streams = self.streams.len().saturating_sub(1) * STREAM_BYTES
+            + self.streams.capacity() * size_of::<Stream>();
+        self.share.set(self.partial.held() + self.unsent.held() + unread + streams);
     }
 
     fn on_frame(&mut self, id: StreamId, flags: u8, body: &[u8], credit: u32) -> io::Result<()> {

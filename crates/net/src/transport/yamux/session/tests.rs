@@ -3,8 +3,11 @@ use std::sync::Arc;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
+use relay_protocol::SourceIp;
 
 use super::*;
+use crate::budget::Budget;
+use crate::transport::MOST_HELD_BYTES;
 use crate::transport::puppet::Sleeper;
 
 /// One that has a stream, and a socket that takes nothing.
@@ -126,21 +129,53 @@ fn hostile_frames_neither_panic_nor_break_the_bounds() {
     assert!(has_grown);
 }
 
+fn counted(budget: &Budget, source: u64) -> Session {
+    Session::new(false).counted_in(budget.share(SourceIp(source)))
+}
+
+fn is_evicted(session: &mut Session) -> bool {
+    session.poll_evicted(&Context::from_waker(Waker::noop())).is_ready()
+}
+
 #[test]
 fn many_connections_together_cannot_pile_up_what_each_could() {
-    let (shared, body) = (Unread::default(), vec![0; FIRST_WINDOW as usize]);
+    let (budget, body) = (Budget::new(MOST_HELD_BYTES), vec![0; FIRST_WINDOW as usize]);
     let stuff = |session: &mut Session| {
         (0..64).try_for_each(|nth| {
             session.receive(&[&header(DATA, SYN, 2 * nth + 1, FIRST_WINDOW)[..], &body].concat())
         })
     };
-    let mut sessions: Vec<_> =
-        (0..18).map(|_| Session { unread: shared.clone(), ..Session::new(false) }).collect();
-    assert!(sessions[..16].iter_mut().all(|session| stuff(session).is_ok()));
-    assert!(stuff(&mut sessions[16]).is_err());
+    let mut greedy: Vec<_> = (0..17).map(|_| counted(&budget, 1)).collect();
+    assert!(greedy[..15].iter_mut().all(|session| stuff(session).is_ok() && !is_evicted(session)));
+    greedy[15..].iter_mut().for_each(|session| drop(stuff(session)));
+    let held = |sessions: &mut [Session]| -> usize {
+        sessions.iter_mut().for_each(|session| _ = is_evicted(session));
+        sessions.iter().flat_map(|session| session.streams.values()).map(|stream| stream.unread.held()).sum()
+    };
+    assert!(held(&mut greedy) <= 256 << 20);
 
-    let mut modest = sessions.pop().unwrap();
-    assert!(modest.receive(&[&header(DATA, SYN, 1001, 100)[..], &body[..100]].concat()).is_ok());
-    sessions.truncate(8);
-    assert!(stuff(&mut modest).is_ok());
+    // Another address gets its room, though it comes last.
+    let mut modest = counted(&budget, 2);
+    assert!(stuff(&mut modest).is_ok() && !is_evicted(&mut modest));
+    assert!(held(&mut greedy) <= 240 << 20);
+}
+
+#[test]
+fn whatever_a_session_holds_is_counted_however_little_it_is() {
+    let ways: [&dyn Fn(u32) -> Vec<u8>; 3] = [
+        &|nth| header(CREDIT, SYN, 2 * nth + 1, 0).to_vec(),
+        &|_| header(PING, SYN, 0, 0).repeat(100),
+        &|nth| if nth == 0 { header(DATA, 0, 1, 1 << 20).to_vec() } else { vec![0; 1200] },
+    ];
+    for way in ways {
+        let mut session = counted(&Budget::new(32 << 10), 1);
+        assert!((0..32).any(|nth| session.receive(&way(nth)).is_err()));
+    }
+}
+
+#[test]
+fn one_byte_does_not_keep_the_memory_of_a_large_frame() {
+    let mut session = Session::new(false);
+    session.receive(&[&header(DATA, 0, 99, 1 << 20)[..], &vec![0; (1 << 20) + 1]].concat()).unwrap();
+    assert!(session.partial.held() < 100);
 }

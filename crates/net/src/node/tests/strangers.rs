@@ -1,0 +1,202 @@
+//! Strangers who try to take a node's memory, files or log, or to aim its dials at others.
+
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use libp2p::Multiaddr;
+use prost::Message as _;
+use relay_protocol::Contact;
+use tokio::net::TcpListener;
+
+use super::*;
+use crate::dht::{Closer, DHT_PROTOCOL};
+use crate::requests::send;
+use crate::transport::stranger::{Stranger, Stream, pose_as_peer, say};
+use crate::wire::{Frame, PROTOCOL};
+
+impl TestSwarm {
+    pub(super) async fn during<T>(&mut self, story: impl Future<Output = T>) -> T {
+        let mut story = Box::pin(story);
+        self.until(|_, cx| if let Poll::Ready(end) = story.poll_unpin(cx) { Some(end) } else { None }).await
+    }
+
+    async fn alone() -> (TestSwarm, Contact) {
+        let test_swarm = TestSwarm::of(1, Duration::ZERO).await;
+        let contact = test_swarm.adverts[0].contact.clone();
+        (test_swarm, contact)
+    }
+}
+
+pub(super) fn hello(listens: Option<SocketAddr>) -> Hello {
+    Hello { model: Some(Model::open(&ModelSpec::Hashed(8)).unwrap().info().clone()), listens }
+}
+
+/// An address that hangs up on all callers, and how many there have been.
+pub(super) async fn third_party() -> (SocketAddr, Arc<AtomicUsize>) {
+    let (listener, calls) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), Arc::<AtomicUsize>::default());
+    let (socket, counted) = (listener.local_addr().unwrap(), calls.clone());
+    tokio::spawn(async move {
+        while let Ok(_call) = listener.accept().await {
+            counted.fetch_add(1, Ordering::Relaxed);
+        }
+    });
+    (socket, calls)
+}
+
+async fn rest_of(mut stream: Stream) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    let _ = stream.read_to_end(&mut bytes).await;
+    bytes
+}
+
+fn find_node() -> dht::Message {
+    dht::Message { kind: dht::Message::FIND_NODE, key: b"any".to_vec(), ..Default::default() }
+}
+
+#[tokio::test]
+async fn a_large_dht_request_is_refused_by_its_length_alone() {
+    let (mut test_swarm, contact) = TestSwarm::alone().await;
+    let story = async {
+        let mut stranger = Stranger::dial(&Identity::random(), &contact).await;
+        let mut stream = stranger.open(DHT_PROTOCOL).await;
+        let request = dht::Message { key: vec![0; 4096], ..find_node() }.encode_length_delimited_to_vec();
+        stream.write_all(&request).await.unwrap();
+        rest_of(stream).await
+    };
+    assert!(test_swarm.during(story).await.is_empty());
+}
+
+#[tokio::test]
+async fn dht_answers_that_nobody_reads_make_way() {
+    const ANSWER_BYTES: usize = 1 << 20;
+    let identity = Identity::random();
+    let mut server = transport::swarm(&identity, None, None, dht::Server::new(true));
+    server.listen_on(multiaddr(([127, 0, 0, 1], 0).into())).unwrap();
+    let SwarmEvent::NewListenAddr { address, .. } = server.select_next_some().await else { panic!() };
+    let contact = JoinAddress::new(identity.id(), crate::address::socket_of(&address).unwrap()).0;
+    let ask = async {
+        let (mut stranger, mut streams) = (Stranger::dial(&Identity::random(), &contact).await, Vec::new());
+        for _ in 0..64 {
+            streams.push(stranger.open(DHT_PROTOCOL).await);
+            send(streams.last_mut().unwrap(), find_node()).await.unwrap();
+        }
+        (stranger, streams)
+    };
+    let answer = async {
+        let mut answered = 0;
+        while answered < 64 {
+            if let SwarmEvent::Behaviour(request) = server.select_next_some().await {
+                let answer = dht::Message { key: vec![0; ANSWER_BYTES], ..find_node() };
+                server.behaviour().send(request.asker, request.source, answer);
+                answered += 1;
+            }
+        }
+    };
+    let ((_stranger, streams), ()) = tokio::join!(ask, answer);
+    let answers = futures::future::join_all(streams.into_iter().map(rest_of)).await;
+    assert_eq!(answers.iter().filter(|answer| answer.len() > ANSWER_BYTES).count(), 31);
+}
+
+#[tokio::test]
+async fn unfinished_frames_are_counted_as_they_come_and_not_only_at_a_sweep() {
+    let (mut test_swarm, contact) = TestSwarm::alone().await;
+    test_swarm.node(0).next_sweep += Duration::from_secs(3600);
+    let story = async {
+        let (mut strangers, mut streams) = (Vec::new(), Vec::new());
+        for _ in 0..160 {
+            strangers.push(Stranger::dial(&Identity::random(), &contact).await);
+            let mut stream = strangers.last_mut().unwrap().open(PROTOCOL).await;
+            let _ = stream.write_all(&[&(1u32 << 20).to_le_bytes()[..], &vec![0; 1_000_000]].concat()).await;
+            streams.push(Box::pin(rest_of(stream)));
+        }
+        futures::future::select_all(streams).await;
+    };
+    test_swarm.during(story).await;
+}
+
+#[tokio::test]
+async fn a_second_hello_ends_the_connection() {
+    let (mut test_swarm, contact) = TestSwarm::alone().await;
+    let story = async {
+        let mut stranger = Stranger::dial(&Identity::random(), &contact).await;
+        let mut stream = stranger.greet(&Hello { model: None, listens: None }).await;
+        say(&mut stream, Frame::Hello(Box::new(hello(None)))).await.unwrap();
+        rest_of(stream).await
+    };
+    test_swarm.during(story).await;
+}
+
+#[tokio::test]
+async fn a_node_that_names_ever_new_addresses_is_known_by_its_latest() {
+    let ((mut test_swarm, contact), identity) = (TestSwarm::alone().await, Identity::random());
+    let at = |port| SocketAddr::from(([127, 0, 0, 1], port));
+    for port in 1..=20 {
+        let _open = test_swarm
+            .during(async {
+                let mut stranger = Stranger::dial(&identity, &contact).await;
+                (stranger.greet(&hello(Some(at(port)))).await, stranger)
+            })
+            .await;
+        let latest = JoinAddress::new(identity.id(), at(port));
+        test_swarm.until(|it, _| (it.node(0).acquaintances.front() == Some(&latest)).then_some(())).await;
+    }
+    let ask = async {
+        let mut stranger = Stranger::dial(&Identity::random(), &contact).await;
+        let mut stream = stranger.open(DHT_PROTOCOL).await;
+        send(&mut stream, find_node()).await.unwrap();
+        dht::Message::decode_length_delimited(&rest_of(stream).await[..]).unwrap()
+    };
+    let addresses = test_swarm.during(ask).await.closer.remove(0).addresses;
+    let socket = |bytes| crate::address::socket_of(&Multiaddr::try_from(bytes).unwrap()).unwrap();
+    assert_eq!(Vec::from_iter(addresses.into_iter().map(socket)), [at(19), at(20)]);
+}
+
+#[tokio::test]
+async fn a_dht_answer_causes_only_a_few_dials_however_many_it_names() {
+    let (mut test_swarm, _) = TestSwarm::alone().await;
+    let (mut addresses, mut calls) = (Vec::new(), Vec::new());
+    for _ in 0..20 {
+        let (socket, its_calls) = third_party().await;
+        addresses.push(multiaddr(socket).to_vec());
+        calls.push(its_calls);
+    }
+    let answers = Arc::<AtomicUsize>::default();
+    let answered = answers.clone();
+    let lie = move |protocol, mut stream: Stream, _| {
+        let invent =
+            |_| Closer { id: peer_id(Identity::random().id()).to_bytes(), addresses: addresses.clone() };
+        let answer = dht::Message { closer: (0..100).map(invent).collect(), ..find_node() };
+        answered.fetch_add(usize::from(protocol == DHT_PROTOCOL), Ordering::Relaxed);
+        async move {
+            if protocol == PROTOCOL {
+                return pose_as_peer(stream, hello(None)).await;
+            }
+            send(&mut stream, answer).await.and(stream.close().await)
+        }
+    };
+    let liar = Stranger::listen(Identity::random(), vec![PROTOCOL, DHT_PROTOCOL], lie).await;
+    test_swarm.node(0).with_dht(|dht, kad| dht.on_hello(kad, liar.id, liar.address.0.parse().unwrap()));
+    test_swarm.lookup(0).await;
+    let calls: usize = calls.iter().map(|calls| calls.load(Ordering::Relaxed)).sum();
+    assert!((1..=40 * answers.load(Ordering::Relaxed)).contains(&calls), "{calls} dials");
+}
+
+#[tokio::test]
+async fn one_address_cannot_make_a_peer_dial_without_limit_nor_keep_it_from_dialing_for_another() {
+    let mut test_swarm = TestSwarm::of(1, Duration::ZERO).await;
+    let honest = test_swarm.add().await;
+    let (silent, _) = third_party().await;
+    let mut ask = |source, to: Contact| {
+        let (node, message) = (test_swarm.node(0), Message::Ping { stamp: 7, advert: None });
+        let send = Output::Send { to: to.id, address: Some(to.address), message: message.clone() };
+        node.machine.outputs.push_back(send);
+        node.feed(Input::Message { from: to.id, source: SourceIp(source), message });
+        node.swarm.network_info().connection_counters().num_pending_outgoing()
+    };
+    let invented = || JoinAddress::new(NodeId(rand::random()), silent).0;
+    let pending = (0..600).map(|_| ask(1, invented())).last().unwrap();
+    assert!(pending < 550, "{pending} dials are under way");
+    let contact = JoinAddress::new(NodeId(rand::random()), silent).0;
+    assert_eq!(ask(2, contact), pending + 1);
+    test_swarm.send(0, honest, 8);
+    assert_eq!(test_swarm.receive(honest).await, 8);
+}

@@ -1,0 +1,70 @@
+//! The limit on the dials that others make a peer begin, as a client does by naming a source in a spec.
+//!
+//! Each takes a file for up to 5 s. Below the limit one address may cause any number, since a gateway speaks for many.
+
+use std::time::Instant;
+
+use relay_protocol::{Message, NodeId, SourceIp};
+
+use crate::open_files;
+use crate::settings::DIAL_TIMEOUT;
+
+/// Beyond this many, or an eighth of the process's files, up to as many again are begun, but only [`FEW`] for a cause.
+const MOST: usize = 512;
+const FEW: usize = 8;
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Cause {
+    /// The state machine's own plans, which bound themselves.
+    Own,
+    /// A message from this address.
+    Asked(SourceIp),
+    /// A subscription that is repeated, which some client has asked for earlier.
+    Repeated,
+}
+
+impl Cause {
+    pub fn of(message: &Message, asker: Option<SourceIp>) -> Cause {
+        match (asker, message) {
+            (Some(source), _) => Cause::Asked(source),
+            (None, Message::Subscribe(_)) => Cause::Repeated,
+            (None, _) => Cause::Own,
+        }
+    }
+}
+
+pub struct DialLimit {
+    most: usize,
+    /// The dials that may still be under way, oldest first.
+    pending: Vec<(NodeId, Cause, Instant)>,
+}
+
+impl DialLimit {
+    pub fn new() -> DialLimit {
+        DialLimit { most: (open_files::limit() / 8).min(MOST), pending: Vec::new() }
+    }
+
+    /// Says whether a dial may begin, and counts it if so.
+    pub fn admit(&mut self, to: NodeId, cause: Cause, now: Instant) -> bool {
+        self.pending.drain(..self.pending.partition_point(|&(.., began)| now - began > DIAL_TIMEOUT));
+        let its = || self.pending.iter().filter(|&&(_, other, _)| other == cause).count();
+        let count = self.pending.len();
+        let has_room = cause == Cause::Own || count < self.most || count < 2 * self.most && its() < FEW;
+        if has_room {
+            self.count(to, cause, now);
+        }
+        has_room
+    }
+
+    pub fn count(&mut self, to: NodeId, cause: Cause, now: Instant) {
+        if cause != Cause::Own {
+            self.pending.push((to, cause, now));
+        }
+    }
+
+    /// One dial to `node` has succeeded or failed. Says what caused it, if it was counted.
+    pub fn on_ended(&mut self, node: NodeId) -> Option<Cause> {
+        let at = self.pending.iter().position(|&(to, ..)| to == node)?;
+        Some(self.pending.remove(at).1)
+    }
+}
