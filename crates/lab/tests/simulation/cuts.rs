@@ -21,7 +21,7 @@ const WORLD: &str = r#"
     temperature = 0.8
 "#;
 
-const FLAPPING: &[(u32, u32)] = &[(20, 4), (36, 2), (50, 9)];
+pub const FLAPPING: &[(u32, u32)] = &[(20, 4), (36, 2), (50, 9)];
 
 /// Peers that choose their own blocks. Those at home hold every block too, but their uplinks would take a minute to replay all.
 fn free_peers() -> String {
@@ -33,7 +33,7 @@ fn free_peers() -> String {
 }
 
 /// Sessions prefer the faster peers abroad. Those at home hold every block too, but would take a minute to replay all.
-fn pinned_peers() -> String {
+pub fn pinned_peers() -> String {
     let classes = |start: u16| {
         let shared = format!(
             "pin = [{start}, {}], position_ms = 0.05, cache_positions = 65536, load_s = 0.1, down_mbit = 500",
@@ -53,6 +53,16 @@ fn pinned_peers() -> String {
 
 /// The longest that a session waited after a heal. The cuts are given by their beginnings and lengths in seconds.
 fn heal_ms(peers: fn() -> String, cuts: &[(u32, u32)], is_one_way: bool, is_real: bool) -> f64 {
+    heal_ms_of_seed(1, peers, cuts, is_one_way, is_real)
+}
+
+pub fn heal_ms_of_seed(
+    seed: u64,
+    peers: fn() -> String,
+    cuts: &[(u32, u32)],
+    is_one_way: bool,
+    is_real: bool,
+) -> f64 {
     let event = |(at_s, for_s): &(u32, u32)| {
         format!(
             "{{ at_s = {at_s}, do = 'cut', who = {{ region = 'home' }}, for_s = {for_s}, one_way = {is_one_way} }}"
@@ -60,6 +70,7 @@ fn heal_ms(peers: fn() -> String, cuts: &[(u32, u32)], is_one_way: bool, is_real
     };
     let (last_at_s, last_for_s) = cuts[cuts.len() - 1];
     let settings = [
+        format!("seed={seed}"),
         peers(),
         format!("events=[{}]", cuts.iter().map(event).collect::<Vec<_>>().join(", ")),
         format!("measure_s={}", last_at_s + last_for_s + 10),

@@ -4,6 +4,7 @@ mod charges;
 mod cuts;
 mod detours;
 mod hostile;
+mod known_issues;
 mod liars;
 mod loss;
 mod paths;

@@ -1,0 +1,99 @@
+//! Newcomers are refused in time and before any session starves, and only if there is a reason.
+
+use relay_lab::check::Breach;
+use relay_lab::history::End;
+use relay_lab::scenario::Scenario;
+use relay_lab::sim::{Options, Simulation};
+use relay_lab::world::Session;
+
+use super::{Run, runs, waits};
+
+// Known issue: journal/bugs/p3-prefills-starve.md
+#[test]
+#[should_panic(expected = "a running session waited behind prefills")]
+fn newcomers_prefills_leave_running_sessions_a_token_every_ten_seconds() {
+    for run in runs(include_str!("worlds/prefills.toml")) {
+        run.patient().must_not(Breach::LongWait, "a running session waited behind prefills");
+    }
+}
+
+// Known issue: journal/bugs/p4-growth-starves.md
+#[test]
+#[should_panic(expected = "an admitted session starved")]
+fn sessions_that_were_let_in_have_room_to_grow() {
+    for history in runs(include_str!("worlds/growth.toml")).map(Run::finish) {
+        let longest_ms =
+            history.sessions.iter().flat_map(waits).map(|wait| wait.end - wait.start).max().unwrap();
+        assert!(longest_ms <= 10_000, "an admitted session starved for {longest_ms} ms");
+    }
+}
+
+// Known issue: journal/bugs/p7-k15-w6-late-first-tokens.md
+#[test]
+#[should_panic(expected = "neither a token nor a refusal came in time")]
+fn each_of_a_burst_of_prompts_has_a_token_or_a_refusal_in_thirty_seconds() {
+    for run in runs(include_str!("worlds/burst.toml")) {
+        run.patient().must_not(Breach::LateAnswer, "neither a token nor a refusal came in time");
+    }
+}
+
+// Known issue: journal/bugs/p7-k15-w6-late-first-tokens.md
+#[test]
+#[should_panic(expected = "neither a token nor a refusal came in time")]
+fn so_has_a_prompt_of_six_seconds_that_is_held_up_once_it_has_begun() {
+    for run in runs(include_str!("worlds/slow-prefill.toml")) {
+        run.must_not(Breach::LateAnswer, "neither a token nor a refusal came in time");
+    }
+}
+
+// Known issue: journal/bugs/w2-k9-reserve-refuses.md
+#[test]
+#[should_panic(expected = "a swarm with room refused")]
+fn seventy_peers_take_a_tenth_of_the_main_job_s_load() {
+    let tenth = [
+        "peers.0.count=10",
+        "peers.1.count=42",
+        "peers.2.count=18",
+        "clients.0.count=3",
+        "clients.1.count=297",
+        "load.open_sessions=200",
+        "network.real_transport=true",
+        "warmup_s=60",
+        "measure_s=95",
+        "tail_s=5",
+        "events=[{ at_s = 130, do = 'vanish', who = { busiest = 3 } }]",
+    ];
+    // It is a large world, and has failed on every seed that was tried.
+    for seed in 1..=8 {
+        let settings: Vec<_> = tenth.into_iter().map(String::from).chain([format!("seed={seed}")]).collect();
+        let scenario =
+            Scenario::parse(include_str!("../../../../../scenarios/lanternfish.toml"), &settings).unwrap();
+        let mut simulation = Simulation::new(&scenario, &Options::default()).unwrap();
+        while simulation.run_for(2.0) {
+            let sessions = (0..).map_while(|nth| simulation.director().session(Session(nth)));
+            let refused = sessions.filter(|session| session.end == End::Refused).count();
+            assert!(refused < 10, "a swarm with room refused {refused} sessions, on seed {seed}");
+        }
+    }
+}
+
+// Known issue: journal/bugs/w3-k13-overtaken.md
+#[test]
+#[should_panic(expected = "a newcomer went first")]
+fn after_a_cut_those_who_starved_go_before_newcomers() {
+    for run in runs(include_str!("worlds/heal.toml")) {
+        run.must_not(Breach::Overtaken, "a newcomer went first");
+    }
+}
+
+// Known issue: journal/bugs/admission-gone-clients-delay-newcomers.md
+#[test]
+#[should_panic(expected = "an idle peer held a newcomer back")]
+fn clients_that_are_long_gone_do_not_delay_first_tokens() {
+    for history in runs(include_str!("worlds/gone-clients.toml")).map(Run::finish) {
+        for session in history.sessions.iter().filter(|session| session.asked_ms >= 60_000) {
+            let first_ms = session.tokens.first().map_or(0, |token| token.ms - session.asked_ms);
+            assert!(first_ms < 700, "an idle peer held a newcomer back for {first_ms} ms");
+        }
+    }
+}

@@ -1,0 +1,81 @@
+//! Promises that are known to be broken. Each test states the promise, and is expected to fail.
+//!
+//! Each world in `worlds/` is built to show one mechanism, and `relay lab run --simulate` runs it. Most show it on every
+//! seed. Some do only on one in two or three, so a promise counts as kept only if it holds on all of [`SEEDS`], and no
+//! reshuffling of the protocol's draws can hide a bug. A test stops at the first seed that fails.
+
+mod admission;
+mod notices;
+mod waits;
+
+use std::ops::Range;
+use std::time::Duration;
+
+use relay_lab::check::{Breach, check};
+use relay_lab::history::{History, Ms, Session};
+use relay_lab::scenario::Scenario;
+use relay_lab::sim::{Options, Simulation, Tap};
+use relay_protocol::Request;
+
+const SEEDS: Range<u64> = 1..41;
+
+/// One seed of one world.
+struct Run {
+    scenario: Scenario,
+    simulation: Simulation,
+}
+
+fn runs(world: &str) -> impl Iterator<Item = Run> {
+    runs_with(world, Options::default())
+}
+
+fn runs_with(world: &str, options: Options) -> impl Iterator<Item = Run> {
+    SEEDS.map(move |seed| {
+        let scenario = Scenario::parse(world, &[format!("seed={seed}")]).unwrap();
+        Run { simulation: Simulation::new(&scenario, &options).unwrap(), scenario }
+    })
+}
+
+impl Run {
+    fn tapped(mut self, tap: impl Tap + 'static) -> Run {
+        self.simulation.set_tap(Some(Box::new(tap)));
+        self
+    }
+
+    /// Its users ask as the gateway and the commands do.
+    fn patient(self) -> Run {
+        self.tapped(Patient)
+    }
+
+    /// Runs until so many seconds after time 0.
+    fn run_to(&mut self, seconds: f64) {
+        self.simulation.run_until(|simulation| simulation.seconds().is_some_and(|now| now >= seconds));
+    }
+
+    fn finish(self) -> History {
+        self.simulation.finish()
+    }
+
+    /// Runs to the end, and fails with these words if the checker finds that `breach`.
+    fn must_not(self, breach: Breach, words: &str) {
+        let history = self.simulation.finish();
+        let violations = check(&self.scenario, &history).unwrap();
+        if let Some(violation) = violations.iter().find(|violation| violation.kind == breach) {
+            panic!("{words}, on seed {}: {violation}", self.scenario.seed);
+        }
+    }
+}
+
+struct Patient;
+
+impl Tap for Patient {
+    fn request(&mut self, request: &mut Request) {
+        *request = request.clone().waiting_up_to(Duration::from_secs(600));
+    }
+}
+
+/// From each of its tokens to the next, or to the end of a session that was still waiting.
+fn waits(session: &Session) -> impl Iterator<Item = Range<Ms>> {
+    let ends = session.tokens.iter().skip(1).map(|token| token.ms).chain([session.ended_ms]);
+    session.tokens.iter().zip(ends).map(|(token, end)| token.ms..end)
+}

@@ -1,0 +1,187 @@
+//! What a user is told is true, and is told in time.
+
+use std::sync::mpsc::{Sender, channel};
+use std::time::Duration;
+
+use relay_lab::check::Breach;
+use relay_lab::history::{Ms, Notice, Reason, Session};
+use relay_lab::sim::Tap;
+use relay_lab::world::Node;
+use relay_protocol::{Request, SessionEvent};
+
+use super::{Patient, Run, runs, waits};
+
+fn was_told(session: &Session, reason: Reason) -> Option<&Notice> {
+    session.notices.iter().find(|notice| notice.reason() == Some(reason))
+}
+
+// Known issue: journal/bugs/p8-full-called-no-holder.md
+#[test]
+#[should_panic(expected = "a full swarm was said to lack a holder")]
+fn a_full_swarm_refuses_verified_requests_as_busy() {
+    /// Only every other session is verified.
+    struct Mixed(bool);
+    impl Tap for Mixed {
+        fn request(&mut self, request: &mut Request) {
+            (request.verified, self.0) = (self.0, !self.0);
+        }
+    }
+
+    for run in runs(include_str!("worlds/uneven-spans.toml")) {
+        let mut errors =
+            run.tapped(Mixed(true)).finish().sessions.into_iter().filter_map(|session| session.error);
+        let untrue = errors.find(|error| error.contains("one more holder"));
+        assert!(untrue.is_none(), "a full swarm was said to lack a holder: {untrue:?}");
+    }
+}
+
+// Known issue: journal/bugs/p9a-wrong-word-before-the-first-token.md
+#[test]
+#[should_panic(expected = "a hole was kept from a prompt")]
+fn a_prompt_is_told_of_a_hole_within_five_seconds() {
+    const HOLE_MS: Ms = 3000;
+    for history in runs(include_str!("worlds/hole-in-a-prefill.toml")).map(Run::finish) {
+        let session = &history.sessions[0];
+        let after_ms =
+            was_told(session, Reason::NoHolder).map_or(session.ended_ms, |notice| notice.ms) - HOLE_MS;
+        assert!(after_ms <= 5000, "a hole was kept from a prompt for {after_ms} ms");
+    }
+}
+
+// Known issue: journal/bugs/p9b-verified-capacity.md
+#[test]
+#[should_panic(expected = "capacity was said beside ample room")]
+fn a_verified_session_that_lacks_a_witness_is_not_told_that_room_is_short() {
+    for history in runs(include_str!("worlds/lost-witness.toml")).map(Run::finish) {
+        let untrue = history.sessions.iter().find_map(|session| was_told(session, Reason::Capacity));
+        assert!(untrue.is_none(), "capacity was said beside ample room: {untrue:?}");
+    }
+}
+
+// Known issue: journal/bugs/p9c-cut-between-peers.md
+#[test]
+#[should_panic(expected = "capacity was said of a cut between peers")]
+fn a_cut_between_peers_is_not_called_a_shortage() {
+    /// Nothing passes between these two groups.
+    struct Apart([Vec<Node>; 2]);
+    impl Tap for Apart {
+        fn loses(&mut self, from: Node, to: Node) -> bool {
+            [(from, to), (to, from)].iter().any(|(a, b)| self.0[0].contains(a) && self.0[1].contains(b))
+        }
+    }
+
+    for mut run in runs(include_str!("worlds/roomy.toml")) {
+        run.run_to(10.0);
+        let groups = [0, 4].map(|block| run.simulation.director().holders_of(block).collect());
+        let history = run.tapped(Apart(groups)).finish();
+        let untrue = history.sessions.iter().find_map(|session| was_told(session, Reason::Capacity));
+        assert!(untrue.is_none(), "capacity was said of a cut between peers: {untrue:?}");
+    }
+}
+
+// Known issue: journal/bugs/p9d-wild-estimates.md
+#[test]
+#[should_panic(expected = "an estimate was wild")]
+fn a_replay_takes_roughly_as_long_as_was_said() {
+    /// Reports the length of each session that is being replayed, and the time that is said to be left.
+    struct Estimates(Sender<(usize, Duration)>);
+    impl Tap for Estimates {
+        fn request(&mut self, request: &mut Request) {
+            Patient.request(request);
+        }
+
+        fn event(&mut self, event: SessionEvent) -> Vec<SessionEvent> {
+            if let SessionEvent::Replaying { total, left, .. } = event {
+                self.0.send((total as usize, left)).unwrap();
+            }
+            vec![event]
+        }
+    }
+
+    for run in runs(include_str!("worlds/queued-replays.toml")) {
+        let (sender, estimates) = channel();
+        let (mut run, mut said) = (run.tapped(Estimates(sender)), Vec::new());
+        while run.simulation.run_for(0.1) {
+            let now_ms = (run.simulation.seconds().unwrap_or(0.0) * 1e3) as Ms;
+            said.extend(estimates.try_iter().map(|(length, left)| (now_ms, length, left.as_millis() as Ms)));
+        }
+        let history = run.finish();
+        for (at_ms, length, left_ms) in said {
+            // The sessions of that length may be several, and the estimate needs to fit only one.
+            let next_tokens =
+                history.sessions.iter().filter_map(|it| it.tokens.get(length - it.prompt.len()));
+            let took: Vec<Ms> = next_tokens.map(|token| token.ms - at_ms).filter(|&ms| ms >= 0).collect();
+            let fits = |&took_ms: &Ms| took_ms.max(left_ms) <= 2 * took_ms.min(left_ms) + 5000;
+            assert!(
+                took.is_empty() || took.iter().any(fits),
+                "an estimate was wild: {left_ms} ms, for one of {took:?}"
+            );
+        }
+    }
+}
+
+// Known issue: journal/bugs/w4-k14-false-and-missing-no-holder.md
+#[test]
+#[should_panic(expected = "no_holder was said with no hole")]
+fn a_link_that_flaps_is_not_taken_for_a_hole() {
+    for run in runs(include_str!("worlds/flapping.toml")) {
+        run.must_not(Breach::FalseNoHolder, "no_holder was said with no hole");
+    }
+}
+
+// Known issue: journal/bugs/w4-k14-false-and-missing-no-holder.md
+#[test]
+#[should_panic(expected = "a hole was not called no_holder")]
+fn a_second_hole_among_many_holders_is_told_within_five_seconds() {
+    for run in runs(include_str!("worlds/second-hole.toml")) {
+        run.must_not(Breach::HiddenHole, "a hole was not called no_holder");
+    }
+}
+
+// Known issue: journal/bugs/w4-k14-false-and-missing-no-holder.md
+#[test]
+#[should_panic(expected = "a hole was not called no_holder")]
+fn so_is_a_first_one_to_a_client_that_is_short_of_cpu() {
+    for run in runs(include_str!("worlds/hole-and-late-clients.toml")) {
+        run.must_not(Breach::HiddenHole, "a hole was not called no_holder");
+    }
+}
+
+// Known issue: journal/bugs/w5-reasons-flip.md
+#[test]
+#[should_panic(expected = "the reason changed")]
+fn the_reason_for_one_wait_does_not_flip_to_and_fro() {
+    for history in runs(include_str!("worlds/heavy.toml")).map(|run| run.patient().finish()) {
+        for session in &history.sessions {
+            for wait in waits(session).filter(|wait| wait.end - wait.start > 5000) {
+                let told = session
+                    .notices
+                    .iter()
+                    .filter(|it| wait.contains(&it.ms) && it.reason().is_some())
+                    .count();
+                // A repair, a hole, a repair again and a shortage make four.
+                assert!(told <= 6, "the reason changed {told} times in one wait");
+            }
+        }
+    }
+}
+
+// Known issue: journal/bugs/k16-false-routes.md
+#[test]
+#[should_panic(expected = "tokens came from a peer that had left the route")]
+fn tokens_come_through_the_peers_that_the_route_names() {
+    // No row can get from the spare through the cut and back so soon after the heal.
+    const TOO_SOON: std::ops::Range<Ms> = 15_000..15_040;
+    for history in runs(include_str!("worlds/ring-beyond-a-cut.toml")).map(Run::finish) {
+        let spare = &history.peers.iter().find(|line| line.class == "spare").unwrap().peer;
+        for session in &history.sessions {
+            let named =
+                |ms| session.routes.iter().rfind(|route| route.ms <= ms).map(|route| &route.chain[0].peer);
+            let early =
+                session.tokens.iter().filter(|it| TOO_SOON.contains(&it.ms) && named(it.ms) == Some(spare));
+            // A few may have been under way when the route changed.
+            let count = early.count();
+            assert!(count <= 8, "{count} tokens came from a peer that had left the route");
+        }
+    }
+}

@@ -1,0 +1,99 @@
+//! A session resumes within 10 s wherever every block has a live holder.
+
+use relay_lab::check::Breach;
+use relay_lab::sim::Options;
+use relay_lab::world::RunOptions;
+use relay_protocol::Strategy;
+
+use super::{Run, runs, runs_with};
+use crate::cuts::{FLAPPING, heal_ms_of_seed, pinned_peers};
+
+const LONG_WAIT: &str = "a session waited too long";
+
+// Known issue: journal/bugs/p6-long-waits-after-faults.md
+#[test]
+#[should_panic(expected = "a session waited too long")]
+fn long_sessions_resume_in_time_when_their_holders_come_back_empty() {
+    for run in runs(include_str!("worlds/heavy.toml")) {
+        run.patient().must_not(Breach::LongWait, LONG_WAIT);
+    }
+}
+
+// Known issue: journal/bugs/w1-k8-herds.md
+#[test]
+#[should_panic(expected = "a session waited too long")]
+fn a_herd_resumes_in_time_when_two_peers_must_replace_one() {
+    runs(include_str!("worlds/herd.toml")).for_each(|run| run.must_not(Breach::LongWait, LONG_WAIT));
+}
+
+// Known issue: journal/bugs/k6-resuming-without-gossip.md
+#[test]
+#[should_panic(expected = "a session waited too long")]
+fn without_gossip_a_new_holder_is_found_although_the_dht_shows_it_only_dead_neighbours() {
+    let strategy = Strategy { gossip: false, ..Strategy::default() };
+    let options = Options { run: RunOptions { strategy, settle_s: None }, ..Options::default() };
+    for run in runs_with(include_str!("worlds/dead-neighbours-in-the-dht.toml"), options) {
+        run.must_not(Breach::LongWait, LONG_WAIT);
+    }
+}
+
+// Known issue: journal/bugs/k7-cold-replay.md
+#[test]
+#[should_panic(expected = "a session waited too long")]
+fn a_large_model_s_session_resumes_in_time_on_a_cold_holder() {
+    runs(include_str!("worlds/large-model.toml")).for_each(|run| run.must_not(Breach::LongWait, LONG_WAIT));
+}
+
+// Known issue: journal/bugs/k10-real-cuts.md
+#[test]
+#[should_panic(expected = "a heal took")]
+fn a_short_cut_of_real_connections_costs_its_own_length_and_three_seconds() {
+    heals_in_three_seconds(&[(20, 5)]);
+}
+
+// Known issue: journal/bugs/k10-real-cuts.md
+#[test]
+#[should_panic(expected = "a heal took")]
+fn so_do_cuts_that_flap() {
+    heals_in_three_seconds(FLAPPING);
+}
+
+fn heals_in_three_seconds(cuts: &[(u32, u32)]) {
+    for seed in 1..=10 {
+        let heal_ms = heal_ms_of_seed(seed, pinned_peers, cuts, false, true);
+        assert!(heal_ms <= 3000.0, "a heal took {heal_ms} ms, on seed {seed}");
+    }
+}
+
+// Known issue: journal/bugs/k11-late-clients.md
+#[test]
+#[should_panic(expected = "a session waited too long")]
+fn a_client_that_is_short_of_cpu_replaces_a_dead_peer_in_time() {
+    runs(include_str!("worlds/late-clients.toml")).for_each(|run| run.must_not(Breach::LongWait, LONG_WAIT));
+}
+
+// Known issue: journal/bugs/k12-stuck-batches-and-dead-neighbours.md
+#[test]
+#[should_panic(expected = "a session waited too long")]
+fn a_slow_spell_that_is_over_holds_no_repair_up() {
+    runs(include_str!("worlds/slow-spell.toml")).for_each(|run| run.must_not(Breach::LongWait, LONG_WAIT));
+}
+
+// Known issue: journal/bugs/k12-stuck-batches-and-dead-neighbours.md
+#[test]
+#[should_panic(expected = "a session waited too long")]
+fn a_repair_gets_past_a_row_of_dead_peers_in_time() {
+    runs(include_str!("worlds/row-of-dead-peers.toml"))
+        .for_each(|run| run.must_not(Breach::LongWait, LONG_WAIT));
+}
+
+// Known issue: journal/bugs/k17-admitted-limits.md
+#[test]
+#[should_panic(expected = "a prompt was sent over a lossy path")]
+fn a_young_swarm_keeps_a_long_prompt_off_a_lossy_path() {
+    for history in runs(include_str!("worlds/young-lossy-swarm.toml")).map(Run::finish) {
+        // It takes 7 s in a swarm that is a minute older.
+        let first_ms = history.sessions[0].tokens[0].ms;
+        assert!(first_ms < 14_000, "a prompt was sent over a lossy path, and took {first_ms} ms");
+    }
+}

@@ -1,0 +1,20 @@
+# K16. A `route` names peers that did not compute the token
+
+**Status:** open
+
+**How it showed.** The fuzzer's seeds 417215 and 8427, after a cut. In the test's world, 25 tokens arrive at once under a route whose first hop cannot
+have computed them.
+
+**Cause.** A ring runs up to 32 tokens ahead, and goes on doing so beyond a cut. The client replaces the first hop and keeps the last.
+`Pipeline::on_outputs` (`protocol/src/client/pipeline/events.rs`) takes whatever a hop of the route sends, so at the heal it delivers what the old
+first hop fed that one. The tokens are right, and that peer was in an earlier route.
+
+Seed 9888 is the checker's error: its route has one hop throughout, whose outputs had queued for 0.7 s on its uplink when a slow spell began.
+
+**Tried.** Only traced. The fix is to deliver no token that rests on a hop which has left the route, until its successor has sent the same rows.
+
+**Test.** `tokens_come_through_the_peers_that_the_route_names` in `crates/lab/tests/simulation/known_issues/notices.rs`, expected to fail.
+
+**Cost.** None.
+
+**Known issue.** After a network cut, up to 32 tokens can arrive under a later `route` than the one that computed them.
