@@ -2,6 +2,7 @@
 
 import json
 import math
+import time
 
 import openai
 import pytest
@@ -326,6 +327,15 @@ def test_health_needs_no_key_and_follows_the_swarm(swarm):
     assert request(health).status == 503
     swarm.serve("4..8")
     until(lambda: request(health).status == 200)
+
+
+def test_health_is_true_the_first_time_after_nobody_has_looked_for_a_while(swarm):
+    swarm.serve("0..4")
+    health = f"{swarm.gateway().url}/health"
+    swarm.serve("4..8")
+    # Any look would start a survey, so there is no condition to wait on.
+    time.sleep(4)
+    assert request(health).status == 200
 
 
 def test_usage_reports_the_reused_kv_cache_and_keys_never_share_it(swarm):

@@ -15,9 +15,9 @@ pub fn routes() -> Router<Arc<App>> {
     Router::new().route("/health", get(health)).route("/v1/health", get(health))
 }
 
-/// Healthy if every block had a holder at the last survey.
+/// Healthy if every block has a holder, by a current survey.
 async fn health(State(app): State<Arc<App>>) -> Result<Json<Value>, ApiError> {
-    let holders = holders(&app.surveyor.peers(), app.client.model().info().blocks);
+    let holders = holders(&app.surveyor.current_peers().await, app.client.model().info().blocks);
     match holders.iter().filter(|&&count| count == 0).count() {
         0 => Ok(Json(json!({"status": "ok"}))),
         unheld => {

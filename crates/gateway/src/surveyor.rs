@@ -1,7 +1,7 @@
 //! Keeps a picture of the swarm: a fresh one while somebody is looking, and a cheap one otherwise.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use relay_net::Client;
 use relay_protocol::{Advert, PeerState};
@@ -13,24 +13,41 @@ const LEAST_REST: Duration = Duration::from_millis(500);
 const REST_A_PEER: Duration = Duration::from_millis(5);
 /// The further rest while nobody looks.
 const UNWATCHED_REST: Duration = Duration::from_secs(30);
+/// A survey is current for its rest, and for this much longer, in which the next one is usually done.
+const CURRENT_BEYOND_REST: Duration = Duration::from_secs(1);
 
 pub struct Surveyor {
-    adverts: watch::Receiver<Vec<Arc<Advert>>>,
+    latest: watch::Receiver<Survey>,
     looked: Arc<Notify>,
+}
+
+struct Survey {
+    adverts: Vec<Arc<Advert>>,
+    ended: Instant,
+}
+
+impl Survey {
+    async fn take(client: &Client) -> Survey {
+        Survey { adverts: client.survey().await, ended: Instant::now() }
+    }
+
+    fn rest(&self) -> Duration {
+        LEAST_REST + REST_A_PEER * self.adverts.len() as u32
+    }
 }
 
 impl Surveyor {
     /// Returns after the first survey.
     pub async fn start(client: Client) -> Surveyor {
-        let (latest, adverts) = watch::channel(client.survey().await);
-        let surveyor = Surveyor { adverts, looked: Arc::default() };
+        let (latest, receiver) = watch::channel(Survey::take(&client).await);
+        let surveyor = Surveyor { latest: receiver, looked: Arc::default() };
         let looked = surveyor.looked.clone();
         tokio::spawn(async move {
             while !latest.is_closed() {
-                let peers = latest.borrow().len() as u32;
-                sleep(LEAST_REST + REST_A_PEER * peers).await;
+                let rest = latest.borrow().rest();
+                sleep(rest).await;
                 let _ = timeout(UNWATCHED_REST, looked.notified()).await;
-                latest.send_replace(client.survey().await);
+                latest.send_replace(Survey::take(&client).await);
             }
         });
         surveyor
@@ -39,10 +56,18 @@ impl Surveyor {
     /// The peers that hold or load blocks, in order of those, as last seen.
     pub fn peers(&self) -> Vec<Arc<Advert>> {
         self.looked.notify_one();
-        let mut adverts = self.adverts.borrow().clone();
+        let mut adverts = self.latest.borrow().adverts.clone();
         adverts.retain(|advert| !advert.span.is_empty());
         adverts.sort_by_key(|advert| (advert.span, advert.contact.id));
         adverts
+    }
+
+    /// The same for a caller that looks only once. If nobody has looked lately, it waits for a new survey.
+    pub async fn current_peers(&self) -> Vec<Arc<Advert>> {
+        self.looked.notify_one();
+        let (asked, mut latest) = (Instant::now(), self.latest.clone());
+        let _ = latest.wait_for(|survey| asked < survey.ended + survey.rest() + CURRENT_BEYOND_REST).await;
+        self.peers()
     }
 }
 
