@@ -21,7 +21,8 @@ gave wrong logits in silence. We then went through what llama.cpp (as in llama-c
 | refuse every key that is not listed | publishers add notes such as `unsloth_fixed`, and nobody can edit a file on the Hub |
 | **refuse what is unread, and tell notes by where they stand and by their words** | chosen. A note that is not listed gets a warning |
 
-The words are a guess, and can err both ways. They decide only for keys outside the architecture's own and RoPE's.
+The words are a guess, so they only ever refuse. A key passes as a note if the code that its file is for
+[is known to ignore it](bugs/k3-unknown-setting-judged-by-words.md).
 
 ## `yarn_attn_factor`
 

@@ -34,6 +34,15 @@ impl TextSettings {
     }
 }
 
+/// Some models have a second template for conversations with tools. This makes one of both, which chooses as
+/// transformers and llama.cpp do.
+pub fn either_template(usual: Option<String>, for_tools: Option<String>) -> Option<String> {
+    let (Some(usual), Some(for_tools)) = (&usual, &for_tools) else { return usual.or(for_tools) };
+    // Jinja drops one line break at a template's end, and one after each of these tags.
+    let [usual, for_tools] = [usual, for_tools].map(|source| source.strip_suffix('\n').unwrap_or(source));
+    Some(format!("{{% if tools %}}\n{for_tools}{{%+ else %}}\n{usual}{{%+ endif %}}"))
+}
+
 /// The default has bytes for tokens, and no chat template.
 #[derive(Debug, Default)]
 pub struct Text {

@@ -21,7 +21,45 @@ pub fn parse(json: &str) -> Result<Tokenizer, tokenizers::Error> {
     if templates.len() > 1 || !templates.into_iter().all(is_whole) {
         return Err("its template for one text names something that it lacks".into());
     }
+    check_decoder(&json["decoder"])?;
+    json.get_mut("pre_tokenizer").into_iter().for_each(allow_long_runs);
     Ok(Tokenizer::deserialize(&json)?)
+}
+
+/// Each token's bytes are worked out once, which we can do only for these steps.
+fn check_decoder(decoder: &Value) -> Result<(), String> {
+    let is_known = |step: &&Value| match step["type"].as_str() {
+        Some("Replace") => step["pattern"]["String"] == "▁" && step["content"] == " ",
+        Some("Metaspace") => step["replacement"] == "▁",
+        None | Some("Sequence" | "ByteLevel" | "ByteFallback" | "Fuse" | "Strip") => true,
+        Some(_) => false,
+    };
+    let unknown = objects(decoder).into_iter().find(|step| !is_known(step));
+    unknown.map_or(Ok(()), |step| Err(format!("its decoder's step {} is not supported", step["type"])))
+}
+
+/// Every byte-level tokenizer cuts runs of white space by `RUN`. The regex engine remembers each of its letters, fails
+/// at a million, and the library then leaves the rest of the text uncut. `LONG_RUN` matches the same, and remembers one
+/// letter in 256.
+fn allow_long_runs(step: &mut Value) {
+    const RUN: &str = r"|\s+(?!\S)";
+    const LONG_RUN: &str = r"|(?:\s{256}(?=\s\s))*\s+(?!\S)";
+    /// What the step `ByteLevel` cuts by, unless it is told not to.
+    const GPT_2: &str = r"'s|'t|'re|'ve|'m|'ll|'d| ?\p{L}+| ?\p{N}+| ?[^\s\p{L}\p{N}]+|\s+(?!\S)|\s+";
+    if step["type"] == "ByteLevel" && step["use_regex"] != false && step["add_prefix_space"] == false {
+        step["use_regex"] = false.into();
+        let split =
+            json!({"type": "Split", "pattern": {"Regex": GPT_2}, "behavior": "Isolated", "invert": false});
+        *step = json!({"type": "Sequence", "pretokenizers": [split, step.take()]});
+    }
+    if let Some(Value::String(pattern)) = step.pointer_mut("/pattern/Regex") {
+        *pattern = pattern.replacen(RUN, LONG_RUN, 1);
+    }
+    step.get_mut("pretokenizers")
+        .and_then(Value::as_array_mut)
+        .into_iter()
+        .flatten()
+        .for_each(allow_long_runs);
 }
 
 /// The post-processor that puts each text between these tokens, each given by its id and its spelling.

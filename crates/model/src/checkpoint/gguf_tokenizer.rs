@@ -1,8 +1,9 @@
 //! From a GGUF file's vocabulary to the `tokenizer.json` that it was made from.
 
+use super::gguf_tokenizer_keys;
 use super::pre_tokenizers::{PreTokenizer, byte_level};
 use crate::recommended;
-use crate::text::TextSettings;
+use crate::text::{TextSettings, either_template};
 use crate::tokenizer::between;
 use serde_json::{Value, json};
 use std::collections::BTreeMap;
@@ -34,6 +35,7 @@ pub struct Vocabulary<'a> {
 
 impl<'a> Vocabulary<'a> {
     pub fn read(metadata: &'a Value) -> Result<Self, String> {
+        gguf_tokenizer_keys::check(metadata)?;
         let kinds = list(metadata, "token_type").iter().filter_map(Value::as_i64);
         let texts = list(metadata, "tokens").iter().filter_map(Value::as_str);
         let tokens: Vec<_> = texts.zip(kinds.chain(std::iter::repeat(NORMAL))).collect();
@@ -51,7 +53,9 @@ impl<'a> Vocabulary<'a> {
     pub fn end_tokens(&self) -> Vec<u32> {
         let named = ["eos", "eot", "eom"].into_iter().filter_map(|role| Some(self.special(role)?.0));
         let usual = TURN_ENDS.iter().filter_map(|text| self.ids.get(text).copied());
-        let mut ends: Vec<u32> = named.chain(usual).map(|id| id as u32).collect();
+        let listed = list(self.metadata, "eos_token_ids").iter().filter_map(|id| Some(id.as_u64()? as usize));
+        let mut ends: Vec<u32> =
+            named.chain(usual).chain(listed.filter(|&id| id < self.len())).map(|id| id as u32).collect();
         ends.sort_unstable();
         ends.dedup();
         ends
@@ -63,6 +67,7 @@ impl<'a> Vocabulary<'a> {
             "llama" => (self.sentence_piece(), true),
             other => return Err(format!("its tokenizer, `{other}`, is not supported")),
         };
+        self.obey_newer_keys(&mut tokenizer);
         let added =
             self.tokens.iter().enumerate().filter(|(_, (_, kind))| (UNKNOWN..=USER_DEFINED).contains(kind));
         tokenizer["added_tokens"] = Value::from_iter(added.map(|(id, &(text, kind))| {
@@ -76,14 +81,34 @@ impl<'a> Vocabulary<'a> {
             tokenizer["post_processor"] = between(first, last);
         }
         let text = |role| self.special(role).map(|(_, text)| text.to_owned()).unwrap_or_default();
+        let template =
+            |name| self.metadata[format!("tokenizer.chat_template{name}")].as_str().map(str::to_owned);
         Ok(TextSettings {
             tokenizer: Some(tokenizer.to_string()),
-            chat_template: self.metadata["tokenizer.chat_template"].as_str().map(str::to_owned),
+            chat_template: either_template(template(""), template(".tool_use")),
             bos_token: text("bos"),
             eos_token: text("eos"),
             sampling: Some(recommended::in_gguf(self.metadata)),
             first_chat_token: first.map(|(id, _)| id as u32),
         })
+    }
+
+    /// Newer files repeat two steps of their `tokenizer.json`, which for older ones follow from the kind of tokenizer.
+    fn obey_newer_keys(&self, tokenizer: &mut Value) {
+        let scheme = self.metadata["tokenizer.ggml.metaspace.prepend_scheme"].as_str();
+        if let Some(scheme) = scheme.filter(|_| self.string("model") == "llama") {
+            let scheme = if self.flag("add_space_prefix", true) { scheme } else { "never" };
+            tokenizer["normalizer"] = Value::Null;
+            tokenizer["pre_tokenizer"] =
+                json!({"type": "Metaspace", "replacement": "▁", "prepend_scheme": scheme, "split": false});
+        }
+        let (nfc, normalizer) = (json!({"type": "NFC"}), &mut tokenizer["normalizer"]);
+        *normalizer = match (self.flag("normalizer.nfc", *normalizer == nfc), normalizer.take()) {
+            (true, other) if other.is_null() || other == nfc => nfc,
+            (true, other) => json!({"type": "Sequence", "normalizers": [nfc, other]}),
+            (false, other) if other == nfc => Value::Null,
+            (false, other) => other,
+        };
     }
 
     /// GPT-2's kind, and whether such a model expects a first token of its own.

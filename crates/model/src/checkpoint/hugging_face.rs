@@ -4,7 +4,7 @@ use super::files::{File, Folder};
 use super::import::{Contents, Stored, Tensors, add_tensors};
 use crate::family::{Dialect, Family, Reader, Settings};
 use crate::recommended;
-use crate::text::TextSettings;
+use crate::text::{TextSettings, either_template};
 use crate::tokenizer::with_first_token;
 use safetensors::tensor::Metadata;
 use serde::Deserialize;
@@ -75,20 +75,27 @@ fn text(folder: &Folder, vocabulary: usize) -> Result<TextSettings, String> {
     let json = json_file(folder, "tokenizer_config.json")?;
     let token =
         |key: &str| json[key].as_str().or(json[key]["content"].as_str()).unwrap_or_default().to_owned();
-    let template = match &json["chat_template"] {
-        Value::Array(all) => all.iter().find(|one| one["name"] == "default").map(|one| &one["template"]),
-        only => Some(only),
-    };
-    let template = template.and_then(Value::as_str).map(str::to_owned);
     // DeepSeek-V3's first token is named only here, and not in `tokenizer.json`.
     let wants_first = tokenizer.as_ref().filter(|_| json["add_bos_token"] == true);
     Ok(TextSettings {
         tokenizer: wants_first.and_then(|plain| with_first_token(plain, &token("bos_token"))).or(tokenizer),
-        chat_template: folder.text("chat_template.jinja")?.or(template),
+        chat_template: template(folder, &json["chat_template"])?,
         bos_token: token("bos_token"),
         eos_token: token("eos_token"),
         ..TextSettings::default()
     })
+}
+
+/// Templates in files of their own go before those `in_config`, which has one or a list of named ones.
+fn template(folder: &Folder, in_config: &Value) -> Result<Option<String>, String> {
+    let for_tools = folder.text("additional_chat_templates/tool_use.jinja")?;
+    let in_files = either_template(folder.text("chat_template.jinja")?, for_tools);
+    let named = |name: &str| {
+        let entry = in_config.as_array()?.iter().find(|one| one["name"] == name)?;
+        entry["template"].as_str().map(str::to_owned)
+    };
+    let usual = in_config.as_str().map(str::to_owned).or_else(|| named("default"));
+    Ok(in_files.or_else(|| either_template(usual, named("tool_use"))))
 }
 
 fn tensors(folder: &Folder) -> Result<BTreeMap<String, Stored>, String> {

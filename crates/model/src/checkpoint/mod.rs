@@ -7,6 +7,7 @@ mod files;
 mod gguf;
 mod gguf_header;
 mod gguf_tokenizer;
+mod gguf_tokenizer_keys;
 mod hugging_face;
 mod import;
 mod location;

@@ -1,6 +1,6 @@
 //! DeepSeek-V3, R1 and Kimi K2: latent attention, a few dense blocks, and then routed experts in groups beside a shared one.
 
-use super::rope::yarn_gain;
+use super::rope::{Ramp, yarn_gain};
 use super::{Dialect, Family, Settings};
 use crate::decoder::{
     AttentionConfig, Config, ExpertsConfig, FeedForwardConfig, LatentConfig, LayerConfig, Pairing,
@@ -14,8 +14,9 @@ fn configure(settings: &Settings<'_>) -> Result<Config, String> {
     let latent = latent(settings)?;
     let mut attention = AttentionConfig::new(settings.heads()?, Projection::Latent(latent));
     let neighbours = settings.optional("rope_interleave").unwrap_or(true);
-    let mut rope =
-        settings.rope(latent.rotary_width, if neighbours { Pairing::Neighbours } else { Pairing::Halves })?;
+    let pairing = if neighbours { Pairing::Neighbours } else { Pairing::Halves };
+    let (groups, ramp) = published(settings)?;
+    let mut rope = settings.rope_with(latent.rotary_width, pairing, ramp)?;
     // YaRN's gain goes to whole heads, through the scale of the scores, and not only to their rotary parts.
     if let Some(strength) = yarn_strength(settings) {
         let gain = yarn_gain(settings.required("rope.factor")?, strength);
@@ -27,7 +28,7 @@ fn configure(settings: &Settings<'_>) -> Result<Config, String> {
     }
     let dense = FeedForwardConfig::Dense(settings.count("intermediate_size")?);
     let dense_blocks = settings.count("first_k_dense_replace")?;
-    let experts = FeedForwardConfig::Experts(experts(settings, dense_blocks, published_groups(settings)?)?);
+    let experts = FeedForwardConfig::Experts(experts(settings, dense_blocks, groups)?);
     settings.config(rope, |index| LayerConfig {
         attention,
         feed_forward: if index < dense_blocks { dense } else { experts },
@@ -97,15 +98,18 @@ fn scoring(settings: &Settings<'_>) -> Result<Scoring, String> {
     }
 }
 
-/// The best-known GGUF files are older than the keys for groups. Of any other model we cannot know what was dropped.
-fn published_groups(settings: &Settings<'_>) -> Result<Option<(usize, usize)>, String> {
+/// The best-known GGUF files are older than the keys for groups and for YaRN's ramp. Of any other model we cannot know
+/// what was dropped.
+fn published(settings: &Settings<'_>) -> Result<(Option<(usize, usize)>, Ramp), String> {
     let experts = settings.router()?.map(|router| router.experts);
     Ok(match (experts, settings.count("hidden_size")?, settings.vocabulary) {
         // DeepSeek-V3 and R1.
-        (Some(256), 7168, 129_280) => Some((8, 4)),
+        (Some(256), 7168, 129_280) => (Some((8, 4)), Ramp::USUAL),
         // Kimi K2.
-        (Some(384), 7168, 163_840) => Some((1, 1)),
-        _ => None,
+        (Some(384), 7168, 163_840) if settings.dialect == Dialect::Gguf => {
+            (Some((1, 1)), Ramp { beta_fast: 1.0, ..Ramp::USUAL })
+        }
+        _ => (None, Ramp::USUAL),
     })
 }
 

@@ -1,5 +1,6 @@
 //! gpt-oss: biases everywhere, attention sinks, a sliding window in every other block, and experts with a clamped SwiGLU.
 
+use super::rope::Ramp;
 use super::{Dialect, Family, Settings};
 use crate::decoder::{
     Activation, AttentionConfig, Config, ExpertsConfig, FeedForwardConfig, GroupedConfig, LayerConfig,
@@ -28,8 +29,8 @@ fn configure(settings: &Settings<'_>) -> Result<Config, String> {
         )
     });
     // It was trained with YaRN's ramp unrounded, which older GGUF files cannot say.
-    let rope =
-        settings.rope_with(grouped.head_width, Pairing::Halves, settings.dialect == Dialect::HuggingFace)?;
+    let ramp = Ramp { whole_pairs: settings.dialect == Dialect::HuggingFace, ..Ramp::USUAL };
+    let rope = settings.rope_with(grouped.head_width, Pairing::Halves, ramp)?;
     let (window, sliding) = (settings.window(), settings.sliding_blocks());
     settings.config(rope, |index| {
         let window = window.filter(|_| sliding.get(index).copied().unwrap_or(index % 2 == 0));

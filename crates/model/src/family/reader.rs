@@ -52,6 +52,8 @@ const LOOSE_ROPE_FIELDS: [&str; 3] =
 pub struct Reader<'a> {
     dialect: Dialect,
     architecture: &'a str,
+    /// Whether a setting that nothing knows can be taken for its publisher's note.
+    may_have_notes: bool,
     /// By the file's own keys. A field of one of RoPE's objects is `OBJECT.FIELD`.
     values: BTreeMap<String, &'a Value>,
     read: RefCell<BTreeSet<String>>,
@@ -73,7 +75,15 @@ impl<'a> Reader<'a> {
         }
         let key = if dialect == Dialect::Gguf { "general.architecture" } else { "model_type" };
         let architecture = json[key].as_str().unwrap_or_default();
-        Reader { dialect, architecture, values, read: RefCell::default(), problem: OnceCell::new() }
+        let may_have_notes = unread::is_for_known_code(json);
+        Reader {
+            dialect,
+            architecture,
+            may_have_notes,
+            values,
+            read: RefCell::default(),
+            problem: OnceCell::new(),
+        }
     }
 
     /// `None` if the setting is null, or absent and without a default. A value of another type, or two that differ, is
@@ -116,7 +126,7 @@ impl<'a> Reader<'a> {
                 }
                 _ => None,
             };
-            unread::check(self.dialect, key, inner.as_deref(), value)
+            unread::check(self.dialect, key, inner.as_deref(), value, self.may_have_notes)
         })
     }
 

@@ -4,16 +4,29 @@ use super::{Dialect, Settings};
 use crate::decoder::{Pairing, Rope};
 use std::f32::consts::TAU;
 
+/// How YaRN's ramp lies where the settings do not say.
+#[derive(Clone, Copy)]
+pub struct Ramp {
+    /// Whether it begins and ends at whole pairs.
+    pub whole_pairs: bool,
+    /// Pairs that turned more often than this in training are left as they are.
+    pub beta_fast: f32,
+}
+
+impl Ramp {
+    pub const USUAL: Ramp = Ramp { whole_pairs: true, beta_fast: 32.0 };
+}
+
 impl Settings<'_> {
     /// RoPE for `width` dimensions of each head.
     pub fn rope(&self, width: usize, pairing: Pairing) -> Result<Rope, String> {
-        self.rope_with(width, pairing, true)
+        self.rope_with(width, pairing, Ramp::USUAL)
     }
 
-    /// The same, with another default for whether YaRN's ramp begins and ends at whole pairs.
-    pub fn rope_with(&self, width: usize, pairing: Pairing, whole_pairs: bool) -> Result<Rope, String> {
+    /// The same, with other defaults for YaRN's ramp.
+    pub fn rope_with(&self, width: usize, pairing: Pairing, ramp: Ramp) -> Result<Rope, String> {
         self.expect("rope.partial_rotary_factor", 1.0)?;
-        self.rope_over(width, pairing, whole_pairs)
+        self.rope_over(width, pairing, ramp)
     }
 
     /// RoPE for the first dimensions of a head of `head_width`, as many as the settings say.
@@ -24,10 +37,13 @@ impl Settings<'_> {
                 (self.required::<f32>("rope.partial_rotary_factor")? * head_width as f32) as usize
             }
         };
-        Ok(Rope { unturned: head_width.saturating_sub(width), ..self.rope_over(width, pairing, true)? })
+        Ok(Rope {
+            unturned: head_width.saturating_sub(width),
+            ..self.rope_over(width, pairing, Ramp::USUAL)?
+        })
     }
 
-    fn rope_over(&self, width: usize, pairing: Pairing, whole_pairs: bool) -> Result<Rope, String> {
+    fn rope_over(&self, width: usize, pairing: Pairing, ramp: Ramp) -> Result<Rope, String> {
         /// Far more than any model turns. A stranger's setting must not size an allocation.
         const MOST_WIDTH: usize = 4096;
         if width > MOST_WIDTH {
@@ -44,7 +60,7 @@ impl Settings<'_> {
             Some("llama3") => self.llama_3_divisors(&rope)?,
             Some("yarn") => {
                 rope.gain = self.yarn_rope_gain()?;
-                self.yarn_divisors(theta, width, self.optional("rope.truncate").unwrap_or(whole_pairs))?
+                self.yarn_divisors(theta, width, ramp)?
             }
             Some(_) => return Err(self.reader.unsupported("rope.rope_type")),
         };
@@ -91,13 +107,14 @@ impl Settings<'_> {
     }
 
     /// Like Llama 3's, but the blend is linear in the pair's index.
-    fn yarn_divisors(&self, theta: f32, width: usize, whole_pairs: bool) -> Result<Vec<f32>, String> {
+    fn yarn_divisors(&self, theta: f32, width: usize, ramp: Ramp) -> Result<Vec<f32>, String> {
         let factor = self.required("rope.factor")?;
         let context: f32 = self.required("rope.original_max_position_embeddings")?;
         let pair_with =
             |turns: f32| width as f32 * libm::logf(context / (turns * TAU)) / (2.0 * libm::logf(theta));
-        let low = pair_with(self.nonzero("rope.beta_fast").unwrap_or(32.0));
+        let low = pair_with(self.nonzero("rope.beta_fast").unwrap_or(ramp.beta_fast));
         let high = pair_with(self.nonzero("rope.beta_slow").unwrap_or(1.0));
+        let whole_pairs = self.optional("rope.truncate").unwrap_or(ramp.whole_pairs);
         let (low, high) = if whole_pairs { (low.floor(), high.ceil()) } else { (low, high) };
         let (low, high) = (low.max(0.0), high.min(width as f32 - 1.0));
         let kept = |pair: usize| 1.0 - (pair as f32 - low) / (high - low).max(1e-3);

@@ -8,7 +8,8 @@ fn config(dialect: Dialect, architecture: &str, json: &Value) -> Result<Config, 
     let settings = Settings {
         dialect,
         reader: Reader::new(dialect, json),
-        vocabulary: 129_280,
+        // Kimi K2's, or else DeepSeek-V3's.
+        vocabulary: if json["deepseek2.expert_count"] == 384 { 163_840 } else { 129_280 },
         tied_head: false,
         rope_divisors: None,
         tensor_exists: &|_, name| name != "attn_kv_b.weight",
@@ -44,12 +45,16 @@ fn gguf(architecture: &str, keys: &[Value]) -> Result<Config, String> {
 }
 
 fn deepseek(changes: Value) -> Result<RouterConfig, String> {
+    deepseek_config(&[changes]).map(router)
+}
+
+fn deepseek_config(changes: &[Value]) -> Result<Config, String> {
     let keys = json!({
         "attention.kv_lora_rank": 32, "attention.key_length_mla": 40, "attention.value_length_mla": 16,
         "rope.dimension_count": 8, "leading_dense_block_count": 1, "expert_feed_forward_length": 32, "expert_count": 256,
         "expert_used_count": 8, "expert_group_count": 4, "expert_group_used_count": 2, "expert_gating_func": 2,
     });
-    gguf("deepseek2", &[keys, changes]).map(router)
+    gguf("deepseek2", &[&[keys], changes].concat())
 }
 
 fn router(config: Config) -> RouterConfig {
@@ -149,4 +154,35 @@ fn fields_mean_what_they_do_in_transformers() {
     };
     assert_eq!(gain("qwen2", json!({})), 1.0);
     assert_eq!(gain("deepseek-v3", json!({"attention_factor": 1.5})), 1.5);
+}
+
+#[test]
+fn an_older_file_of_kimi_k2_gets_its_published_ramp() {
+    let yarn = json!({
+        "embedding_length": 7168, "rope.dimension_count": 64, "attention.key_length_mla": 96, "rope.scaling.type": "yarn",
+        "rope.scaling.factor": 32, "rope.scaling.original_context_length": 4096,
+    });
+    for (experts, published, other) in [(384, 1, 32), (256, 32, 1)] {
+        let rope = |beta: Value| {
+            let keys = json!({"expert_count": experts, "rope.scaling.yarn_beta_fast": beta});
+            deepseek_config(&[yarn.clone(), keys]).unwrap().rope
+        };
+        assert_eq!(rope("absent".into()), rope(published.into()));
+        assert_ne!(rope("absent".into()), rope(other.into()));
+    }
+}
+
+#[test]
+fn a_field_is_a_note_only_if_no_code_that_the_file_is_for_can_heed_it() {
+    let own_code = json!({"auto_map": {"AutoModelForCausalLM": "modeling.Own"}});
+    for unknown_code in [own_code, json!({"transformers_version": "5.28.0.dev0"})] {
+        let with = |more| folder("llama-3", joined(&[unknown_code.clone(), more]).into());
+        assert_names(with(json!({"use_parallel_block": true})), "use_parallel_block");
+        // As some versions write them into every file.
+        with(json!({"pruned_heads": {}, "num_beam_groups": 1, "top_k": 50, "is_encoder_decoder": false}))
+            .unwrap();
+    }
+    for key in ["transformers_weights", "output_multiplier"] {
+        assert_names(folder("llama-3", json!({key: "other"})), key);
+    }
 }

@@ -19,7 +19,15 @@ const INERT_FIELDS: &[&str] = &[
     "gradient_checkpointing", "rope.finetuned",
     // Where it came from, and how transformers runs it.
     "_*", "*_version", "unsloth_*", "architectures", "auto_map", "is_llama_config", "transformers.js_config", "*dtype",
-    "use_cache", "output_*", "pretraining_tp", "ep_size", "attn_implementation", "cache_implementation",
+    "use_cache", "pretraining_tp", "ep_size", "attn_implementation", "cache_implementation",
+    "output_attentions", "output_hidden_states", "output_past", "output_router_logits", "output_scores",
+    // Some versions of transformers write these into every file. They are for other tasks and runtimes.
+    "chunk_size_feed_forward", "finetuning_task", "id2label", "is_decoder", "label2id", "prefix", "problem_type",
+    "return_dict", "task_specific_params", "tf_legacy_loss", "tokenizer_class", "torchscript", "use_bfloat16",
+    // And these for generation, for which it now has a file of its own.
+    "do_sample", "early_stopping", "max_length", "min_length", "num_beams", "num_beam_groups", "num_return_sequences",
+    "temperature", "top_k", "top_p", "typical_p", "diversity_penalty", "length_penalty", "repetition_penalty",
+    "no_repeat_ngram_size", "encoder_no_repeat_ngram_size", "remove_invalid_values", "return_dict_in_generate",
     // vLLM's name, which transformers and llama.cpp ignore.
     "rope.attn_factor",
 ];
@@ -27,7 +35,9 @@ const INERT_FIELDS: &[&str] = &[
 /// The same for a GGUF file's keys. Those of the architecture are listed without its name.
 #[rustfmt::skip]
 const INERT_KEYS: &[&str] = &[
-    "general.*", "tokenizer.*", "split.*", "quantize.*",
+    "general.*", "split.*", "quantize.*",
+    // Judged with the vocabulary.
+    "tokenizer.*",
     "vocab_size", "attention.head_count_kv", "attention.key_length", "attention.value_length",
     "expert_feed_forward_length", "expert_shared_feed_forward_length",
     "rope.scaling.finetuned", "rope.scaling.original_context_length",
@@ -37,7 +47,18 @@ const INERT_KEYS: &[&str] = &[
     "pooling_type",
 ];
 
-/// Publishers add notes of their own to both kinds of file. A key with one of these words is no such note.
+/// The latest transformers whose code has been read for the fields that it heeds.
+const KNOWN_TRANSFORMERS: (u32, u32) = (5, 27);
+
+/// The fields that it heeds for our families, and that are neither read, nor inert, nor have an arithmetic word.
+#[rustfmt::skip]
+const HEEDED_FIELDS: &[&str] = &[
+    "configuration_files", "fusion_config", "gguf_file", "is_encoder_decoder", "kv_sharing_modes", "softcap", "text_config",
+    "transformers_weights",
+];
+
+/// Publishers add notes of their own to both kinds of file. A key with one of these words may be meant for another
+/// engine, so it is refused even if transformers and llama.cpp ignore it.
 #[rustfmt::skip]
 const ARITHMETIC_WORDS: &[&str] = &[
     "act", "activation", "adapter", "alibi", "attention", "attn", "bias", "causal", "clamp", "clip", "emb", "embed",
@@ -48,18 +69,32 @@ const ARITHMETIC_WORDS: &[&str] = &[
 ];
 
 /// Judges the setting that the file calls `key`. If it is among the architecture's keys or RoPE's parameters, which
-/// are all arithmetic, `inner` is its name there.
-pub fn check(dialect: Dialect, key: &str, inner: Option<&str>, value: &Value) -> Result<(), String> {
+/// are all arithmetic, `inner` is its name there. A file may have notes only if it [is for known code](is_for_known_code).
+pub fn check(
+    dialect: Dialect,
+    key: &str,
+    inner: Option<&str>,
+    value: &Value,
+    may_be_note: bool,
+) -> Result<(), String> {
     let name = inner.unwrap_or(key);
     let inert = if dialect == Dialect::Gguf { INERT_KEYS } else { INERT_FIELDS };
     if inert.iter().any(|pattern| matches(pattern, name)) || is_neutral(name, value) {
         return Ok(());
     }
-    if inner.is_some() || name.split(['_', '.']).any(|word| ARITHMETIC_WORDS.contains(&word)) {
+    let has_word = name.split(['_', '.']).any(|word| ARITHMETIC_WORDS.contains(&word));
+    if !may_be_note || inner.is_some() || HEEDED_FIELDS.contains(&name) || has_word {
         return Err(unsupported(key, value));
     }
     tracing::warn!("the model's setting `{}` is unknown, and is taken to be a note", key.escape_debug());
     Ok(())
+}
+
+/// False if a `config.json` brings code of its own, or was written by a later transformers. Either may heed any field.
+pub fn is_for_known_code(config: &Value) -> bool {
+    let mut numbers = config["transformers_version"].as_str().unwrap_or("0.0").split('.').map(str::parse);
+    let is_known = matches!((numbers.next(), numbers.next()), (Some(Ok(major)), Some(Ok(minor))) if (major, minor) <= KNOWN_TRANSFORMERS);
+    is_known && config["auto_map"].is_null()
 }
 
 pub fn unsupported(key: &str, value: &Value) -> String {
@@ -77,7 +112,10 @@ fn is_neutral(name: &str, value: &Value) -> bool {
         | "use_bidirectional_attention"
         | "use_mrope"
         | "rope_interleaved"
-        | "add_cross_attention" => json!([false]),
+        | "add_cross_attention"
+        | "is_encoder_decoder"
+        | "tie_encoder_decoder" => json!([false]),
+        "pruned_heads" => json!([{}]),
         "rope.factor"
         | "rope.extrapolation_factor"
         | "rope.scaling.attn_factor"
@@ -95,7 +133,8 @@ fn is_neutral(name: &str, value: &Value) -> bool {
     neutral.as_array().into_iter().flatten().any(is_same)
 }
 
-fn matches(pattern: &str, name: &str) -> bool {
+/// Whether `name` fits a pattern, in which a `*` stands for any beginning or ending.
+pub fn matches(pattern: &str, name: &str) -> bool {
     match pattern.split_once('*') {
         Some((start, end)) => name.starts_with(start) && name.ends_with(end),
         None => name == pattern,

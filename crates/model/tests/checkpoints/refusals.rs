@@ -1,4 +1,4 @@
-use crate::tiny::{Gguf, Tensor, number, text};
+use crate::tiny::{Gguf, Tensor, flag, list, number, text};
 use relay_model::{Model, ModelSpec, export};
 use std::{fs, path::Path};
 use tempfile::tempdir;
@@ -72,4 +72,27 @@ fn a_broken_folder_says_what_is_wrong() {
     }
     fs::write(&config, fs::read_to_string(&config).unwrap().replace("\"llama\"", "\"gemma\"")).unwrap();
     assert_refused(dir.path(), "architecture is `gemma`");
+}
+
+#[test]
+fn a_tokenizer_s_setting_that_is_not_obeyed_is_refused_by_its_name() {
+    let dir = tempdir().unwrap();
+    let one_number = list(5, [vec![1, 0, 0, 0]].into_iter());
+    for (key, value) in [
+        ("tokenizer.ggml.normalizer.lowercase", flag(true)),
+        ("tokenizer.ggml.remove_extra_whitespaces", flag(true)),
+        ("tokenizer.ggml.suppress_tokens", one_number.clone()),
+        ("tokenizer.ggml.token_type", one_number),
+        ("tokenizer.ggml.add_bos_token", number(0)),
+        ("tokenizer.ggml.invented_next_year", number(1)),
+    ] {
+        let mut gguf = Gguf::tiny(1);
+        gguf.metadata.insert(key, value);
+        assert_refused(&gguf.write(dir.path(), "bad.gguf"), key);
+    }
+
+    export(&Model::open(&ModelSpec::Seeded(1)).unwrap(), dir.path()).unwrap();
+    let tokenizer = r#"{"model": {"type": "BPE", "vocab": {}, "merges": []}, "decoder": {"type": "BPEDecoder", "suffix": "</w>"}}"#;
+    fs::write(dir.path().join("tokenizer.json"), tokenizer).unwrap();
+    assert!(crate::open(dir.path()).load_ends().unwrap_err().to_string().contains("BPEDecoder"));
 }

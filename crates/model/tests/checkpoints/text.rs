@@ -1,6 +1,6 @@
 use crate::open;
 use crate::tiny::{Gguf, flag, list, number, string, text};
-use relay_model::{ChatMessage, InputError, Model, ModelSpec, export};
+use relay_model::{Chat, ChatMessage, InputError, Model, ModelSpec, export};
 use serde_json::json;
 use std::collections::BTreeMap;
 use std::{fs, path::Path};
@@ -210,4 +210,67 @@ fn an_agent_s_instructions_are_joined_for_a_template_that_wants_users_and_assist
     let model = open(dir.path());
     let (prompt, _) = model.chat_prompt(&turns.map(|(role, text)| ChatMessage::new(role, text))).unwrap();
     assert_eq!(decode(&model, &prompt), "[a\n\nb\n\nc\n\nd][e][f]");
+}
+
+#[test]
+fn a_run_of_over_a_million_spaces_leaves_its_last_to_the_next_word() {
+    for name in ["llama-bpe", "gpt-2"] {
+        let model = gguf_with([("tokenizer.ggml.pre", text(name))]);
+        // Spaces, `hi` and ` hi`. The last merge is made only within one word.
+        for spaces in [1, 2, 255, 256, 257, 258, 259, 514, 1_000_100] {
+            let tokens = model.encode_bare(&format!("hi{}hi\thi", " ".repeat(spaces)));
+            assert!(
+                tokens == [&[256][..], &vec![32; spaces - 1], &[257, 9, 256]].concat(),
+                "{spaces} by {name}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_gguf_file_s_tokenizer_keys_are_obeyed() {
+    let (nfc, pre) = ("tokenizer.ggml.normalizer.nfc", "tokenizer.ggml.pre");
+    assert_eq!(gguf_with([(nfc, flag(true))]).encode_bare("e\u{301}"), [0xc3, 0xa9]);
+    assert_eq!(
+        gguf_with([(nfc, flag(false)), (pre, text("qwen2"))]).encode_bare("e\u{301}"),
+        [101, 0xcc, 0x81]
+    );
+    let ends = list(4, [7u32.to_le_bytes().into()].into_iter());
+    assert_eq!(gguf_with([("tokenizer.ggml.eos_token_ids", ends)]).info().end_tokens, [7, 259]);
+
+    let tokens = ["▁", "a"].map(String::from).into_iter().chain((2..260).map(|id| format!("<{id}>")));
+    let tokens = list(8, Vec::from_iter(tokens).iter().map(|token| string(token)));
+    let scores = list(6, (0..260).map(|_| vec![0; 4]));
+    for (scheme, ids) in
+        [("always", &[0, 1, 259, 0, 1][..]), ("first", &[0, 1, 259, 1]), ("never", &[1, 259, 1])]
+    {
+        let model = gguf_with([
+            ("tokenizer.ggml.model", text("llama")),
+            ("tokenizer.ggml.tokens", tokens.clone()),
+            ("tokenizer.ggml.scores", scores.clone()),
+            ("tokenizer.ggml.metaspace.prepend_scheme", text(scheme)),
+        ]);
+        assert_eq!(model.encode_bare("a<259>a"), ids, "{scheme}");
+    }
+}
+
+#[test]
+fn a_conversation_with_tools_takes_the_template_for_tools() {
+    let usual = " usual {{ messages[0].content }} \n";
+    let for_tools = "{% macro show(call) %}<tool_call>{{ call.function | tojson }}</tool_call>{% endmacro %}\
+                     with {{ tools | tojson }}{% for m in messages %}[{{ m.content }}\
+                     {% for call in m.tool_calls %}{{ show(call) }}{% endfor %}{{ eos_token }}{% endfor %}[";
+    let named = json!([{"name": "tool_use", "template": for_tools}, {"name": "default", "template": usual}]);
+    let keys =
+        [("tokenizer.chat_template", text(usual)), ("tokenizer.chat_template.tool_use", text(for_tools))];
+    for model in [gguf_with(keys), folder_with(&[("tokenizer_config.json", json!({"chat_template": named}))])]
+    {
+        let prompt = |tools| {
+            let chat = json!({"messages": [{"role": "user", "content": "hi"}], "tools": tools});
+            decode(&model, &serde_json::from_value::<Chat>(chat).unwrap().prompt(&model).unwrap().0)
+        };
+        assert_eq!(prompt(json!([])), " usual hi ");
+        let with_tools = prompt(json!([{"name": "fish"}]));
+        assert!(with_tools.starts_with("with [") && with_tools.contains("fish"), "{with_tools}");
+    }
 }
