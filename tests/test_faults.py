@@ -4,7 +4,7 @@ import json
 import signal
 import socket
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from itertools import islice
 
 import anthropic
@@ -17,6 +17,10 @@ from relay_chain import Client
 # Eight blocks at 2 ms each: 300 tokens last 5 s on any machine, so a fault lands in their middle.
 SLOW = "--step-ms 2"
 LONGEST_PAUSE = 10
+# 600 tokens last over 9.6 s. A kill that waits for a stand-in to start comes this long after the asking at the latest.
+IN_MID_ANSWER = 8
+# The same for a prefill that lasts over 12 s.
+IN_MID_PREFILL = 11
 
 
 def stream(gateway, seed=1, max_tokens=300, **options):
@@ -52,6 +56,7 @@ def test_the_openai_package_gets_exact_streams_while_a_peer_is_killed(swarm):
     swarm.serve("0..4", SLOW)
     victim = swarm.serve("4..8", SLOW)
     gateway = swarm.gateway("--log relay=info")
+    asked = time.monotonic()
     streams = {seed: stream(gateway, seed, 600, logprobs=seed % 2 or None) for seed in range(12)}
 
     def read(chunks):
@@ -63,8 +68,7 @@ def test_the_openai_package_gets_exact_streams_while_a_peer_is_killed(swarm):
             gateway.openai.completions.create, model=MODEL, prompt=[99], seed=99, max_tokens=600
         )
         until(lambda: gateway.metric("gateway_first_token_seconds_count") == 13)
-        swarm.serve("4..8", SLOW)
-        victim.kill()
+        victim.kill_after(lambda: swarm.serve("4..8", SLOW), latest=asked + IN_MID_ANSWER)
 
     for seed, reader in readers.items():
         times, chunks = zip(*reader.result())
@@ -113,11 +117,11 @@ def test_every_kind_of_generation_stays_exact_while_a_peer_is_killed(talker_fold
         swarm.serve("0..4", SLOW)
         victim = swarm.serve("4..8", SLOW)
         gateway = swarm.gateway()
+        asked = time.monotonic()
         answers = [(rules, pool.submit(chat, rules)) for rules in [penalties, biases, json_schema, tools]]
         answers += [(tools, pool.submit(response)), (tools, pool.submit(message))]
         until(lambda: gateway.metric("gateway_first_token_seconds_count") == 10)
-        swarm.serve("4..8", SLOW)
-        victim.kill()
+        victim.kill_after(lambda: swarm.serve("4..8", SLOW), latest=asked + IN_MID_ANSWER)
 
         for rules, answer in answers:
             for seed, choice in enumerate(answer.result(), start=1):
@@ -136,16 +140,19 @@ def test_scores_embeddings_and_hidden_states_stay_exact_while_a_peer_is_killed()
     ]
 
     def story(ask, right, blocks, other_blocks):
-        with Swarm() as swarm, ThreadPoolExecutor(1) as pool:
+        with Swarm() as swarm, ThreadPoolExecutor(2) as pool:
             # The victim would need 12 s or more for the prompt, so it dies in the middle of the prefill.
             victim = swarm.serve(blocks, "--position-ms 4")
             swarm.serve(other_blocks)
             computed = lambda: scrape(victim.metrics)["relay_peer_block_positions_total"]
-            at_first, answer = computed(), pool.submit(ask, Client(swarm.gateway().url))
+            at_first, client, asked = computed(), Client(swarm.gateway().url), time.monotonic()
+            answer = pool.submit(ask, client)
             until(lambda: computed() > at_first + 400 or answer.done())
-            swarm.serve(blocks)
+            stand_in = pool.submit(swarm.serve, blocks)
+            wait([stand_in], timeout=max(0, asked + IN_MID_PREFILL - time.monotonic()))
             assert not answer.done(), f"the session must meet the fault: {answer.exception()}"
             victim.kill()
+            stand_in.result()
             assert answer.result(PATIENCE).tolist() == as_float32(right)
 
     halves = [("0..4", "4..8"), ("4..8", "0..4")]

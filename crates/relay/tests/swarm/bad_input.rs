@@ -2,7 +2,7 @@
 
 use std::net::TcpListener;
 
-use crate::harness::{Process, Swarm, relay};
+use crate::harness::{Node, Port, Process, Swarm, relay};
 
 #[track_caller]
 fn refused(args: &str, code: i32, words: &[&str]) {
@@ -33,8 +33,10 @@ fn reference_answers_up_to_a_bad_line_and_names_it() {
 
 #[test]
 fn an_unreachable_address_is_named() {
-    let mut swarm = Swarm::new();
-    let socket = swarm.bootstrap.socket().to_string();
+    let port = Port::reserve();
+    let socket = port.socket.to_string();
+    let mut swarm =
+        Swarm::around(Node::start(&format!("--model seeded:8 --span 0 --listen {socket}")), "seeded:8", "");
     refused(&format!("serve --listen {socket}"), 1, &[&socket, "--listen"]);
 
     swarm.bootstrap.process.kill();

@@ -1,12 +1,12 @@
 //! Whatever fails, tokens and digest equal the single-machine run's.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use nix::sys::signal::Signal;
 use serde_json::json;
 use tempfile::TempDir;
 
-use crate::harness::{LONGEST_PAUSE, LONGEST_START, Node, PATIENCE, Session, Swarm};
+use crate::harness::{LONGEST_PAUSE, LONGEST_START, Node, PATIENCE, Port, Session, Swarm};
 
 #[test]
 fn every_hop_of_the_chain_is_killed_in_turn() {
@@ -97,15 +97,17 @@ fn restart_the_only_holder(while_down: impl FnOnce(&mut TempDir)) -> (String, St
     let mut swarm = Swarm::new();
     let _front = swarm.pinned(&["0..4"]);
     let mut disk = TempDir::new().unwrap();
-    let mut old = swarm.serve(&format!("--blocks 4..8 --data {}", disk.path().display()));
+    let port = Port::reserve();
+    let command =
+        |disk: &TempDir| format!("--blocks 4..8 --data {} --listen {}", disk.path().display(), port.socket);
+    let mut old = swarm.serve(&command(&disk));
     swarm.until_listed(&old);
     let mut session = swarm.generate(20, 400);
     session.take_tokens(20);
 
     old.process.kill();
     while_down(&mut disk);
-    let new =
-        swarm.serve(&format!("--blocks 4..8 --data {} --listen {}", disk.path().display(), old.socket()));
+    let new = swarm.serve(&command(&disk));
     let covered = Instant::now();
     session.until_through(&new);
     assert!(session.take_tokens(1).at.duration_since(covered) <= LONGEST_PAUSE);
@@ -118,11 +120,12 @@ fn one_peer_is_replaced_by_two_with_other_boundaries() {
     let mut swarm = Swarm::new();
     let _ends = swarm.pinned(&["0..2", "6..8"]);
     let mut middle = swarm.pinned(&["2..6"]).remove(0);
+    // The answer takes over 9.6 s. However slowly the halves start, the kill lands before its end.
+    let in_mid_answer = Instant::now() + Duration::from_secs(8);
     let mut session = swarm.generate(20, 600);
     session.take_tokens(20);
 
-    let halves = swarm.pinned(&["1..3", "3..7"]);
-    middle.process.kill();
+    let halves = middle.process.kill_after(|| swarm.pinned(&["1..3", "3..7"]), in_mid_answer);
     session.until_rid_of(&middle);
     assert!(halves.iter().all(|half| session.uses(half)));
     session.finish();

@@ -7,7 +7,7 @@ use std::process::Command;
 use nix::sys::signal::Signal;
 use tempfile::tempdir;
 
-use crate::harness::{Node, Process, Swarm, relay, status};
+use crate::harness::{Node, Port, Process, Swarm, relay, status};
 use crate::tiny::Gguf;
 
 fn data(dir: &Path, name: &str) -> String {
@@ -31,9 +31,10 @@ fn after_a_power_cut_volunteers_keep_their_model_and_find_each_other_without_the
     let mut swarm = Swarm::of(model.display().to_string().leak(), "--report-every 1s");
     let commands = [("0..2", "a"), ("2..4", "b")]
         .map(|(blocks, it)| format!("--blocks {blocks} {}", data(dir.path(), it)));
-    let first = swarm.serve(&commands[0]);
+    let ports = [(); 2].map(|()| Port::reserve());
+    let first = swarm.serve(&format!("{} --listen {}", commands[0], ports[0].socket));
     swarm.join = first.address.clone();
-    let mut second = swarm.serve(&commands[1]);
+    let mut second = swarm.serve(&format!("{} --listen {}", commands[1], ports[1].socket));
     until_saved(&mut second);
     let addresses = [first.address.clone(), second.address.clone()];
     drop((first, second));
@@ -50,7 +51,9 @@ fn after_a_power_cut_volunteers_keep_their_model_and_find_each_other_without_the
 fn a_founder_comes_back_at_its_address_with_its_own_file() {
     let dir = tempdir().unwrap();
     let (model, own) = (Gguf::tiny(2).write(dir.path(), "tiny.gguf"), data(dir.path(), "own"));
-    let address = Node::start(&format!("{own} --model {} --listen 127.0.0.2:0", model.display())).address;
+    let port = Port::reserve();
+    let listen = format!("--listen 127.0.0.2:{}", port.socket.port());
+    let address = Node::start(&format!("{own} --model {} {listen}", model.display())).address;
     let mut founder = Node::start(&own);
     assert_eq!(founder.address, address);
     founder.process.until_event("serving");
@@ -61,8 +64,9 @@ fn a_remembered_stranger_cannot_choose_the_model() {
     let (mut swarm, dir) = (Swarm::new(), tempdir().unwrap());
     let own = format!("--span 8 --report-every 1s {}", data(dir.path(), "own"));
     let mut volunteer = swarm.serve(&own);
+    let (port, its_own) = (Port::reserve(), data(dir.path(), "stranger"));
     let stranger =
-        Node::start(&format!("--join {} --span 0 {}", volunteer.address, data(dir.path(), "stranger")));
+        Node::start(&format!("--join {} --span 0 --listen {} {its_own}", volunteer.address, port.socket));
     while !dir.path().join("own/peers").join(&stranger.peer).exists() {
         until_saved(&mut volunteer);
     }

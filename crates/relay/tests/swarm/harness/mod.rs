@@ -1,5 +1,6 @@
 //! A swarm of real processes. [`Session::finish`] checks the promises, so that tests only tell a story.
 
+mod port;
 mod process;
 mod session;
 
@@ -8,6 +9,7 @@ use std::time::Instant;
 
 use serde_json::Value;
 
+pub use port::Port;
 pub use process::{Line, PATIENCE, Process, relay};
 pub use session::{LONGEST_PAUSE, LONGEST_START, Session};
 

@@ -93,6 +93,22 @@ impl Process {
         self.child.wait().unwrap();
     }
 
+    /// Kills it once `work` is done, or at `latest` if the work takes longer.
+    pub fn kill_after<T>(&mut self, work: impl FnOnce() -> T, latest: Instant) -> T {
+        let (working, done) = mpsc::channel::<()>();
+        let pid = self.pid();
+        let result = thread::scope(|scope| {
+            scope.spawn(move || {
+                let _ = done.recv_timeout(latest.saturating_duration_since(Instant::now()));
+                kill(pid, Signal::SIGKILL).unwrap();
+            });
+            let _working = working;
+            work()
+        });
+        self.kill();
+        result
+    }
+
     /// The next line, or `None` once stdout has closed.
     pub fn next_line(&mut self) -> Option<Line> {
         let (at, text) = match self.stdout.recv_timeout(PATIENCE) {
