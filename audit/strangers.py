@@ -5,7 +5,7 @@ import http.client
 import socket
 import threading
 
-from swarm import HTTP_PORT, PEER_PORT, authorization
+from network import HTTP_PORT, PEER_PORT
 
 IDLE_CONNECTIONS = 150
 # libp2p's public opening, after which a node expects a Noise handshake.
@@ -29,13 +29,16 @@ MALFORMED = [
 
 
 @contextlib.contextmanager
-def siege(nodes, gateway, dice):
-    """Holds connections open, sends noise and hangs up mid-request. Yields the statuses that malformed requests got."""
+def siege(nodes, gateway, dice, headers):
+    """Holds connections to these IP addresses open, sends noise and hangs up mid-request.
+
+    Yields the statuses that malformed requests got.
+    """
     held, answers, over = [], [], threading.Event()
 
     def call(node, port, data):
         with contextlib.suppress(OSError):
-            held.append(socket.create_connection((node.host.ip, port), timeout=1))
+            held.append(socket.create_connection((node, port), timeout=1))
             held[-1].sendall(data)
 
     def attack():
@@ -51,9 +54,9 @@ def siege(nodes, gateway, dice):
     attacker = threading.Thread(target=attack, daemon=True)
     attacker.start()
     for body in MALFORMED:
-        connection = http.client.HTTPConnection(gateway.host.ip, HTTP_PORT, timeout=30)
+        connection = http.client.HTTPConnection(gateway, HTTP_PORT, timeout=30)
         try:
-            connection.request("POST", "/v1/completions", body, authorization())
+            connection.request("POST", "/v1/completions", body, headers)
             answers.append([repr(body[:60]), connection.getresponse().status])
         except (OSError, http.client.HTTPException):
             answers.append([repr(body[:60]), 0])

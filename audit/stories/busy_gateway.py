@@ -3,11 +3,11 @@
 import random
 from time import sleep
 
-from clients import short_request
-from record import events, now
-from small import THIRDS
-from story import Story
-from swarm import World
+from .clients import short_request
+from .record import events, now
+from .small import THIRDS
+from .story import Story
+from .swarm import World
 
 CALLERS = 1050
 # For tokens that a chain had run ahead when its caller hung up. To replay every session once would add a fifth or more.

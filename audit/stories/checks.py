@@ -6,8 +6,8 @@ import itertools
 import json
 import os
 
-from record import events
-from truth import overlaps
+from .record import events
+from .truth import overlaps
 
 RESUME_S = 10
 NOTICE_S = 5
@@ -81,22 +81,24 @@ def cached_tokens(session):
 
 
 def capacity_is_short(truth, session, stall, since):
-    """The three cases in which `capacity` is true although the swarm as a whole has room."""
+    """Names the case, of three, in which `capacity` is true although the swarm as a whole has room. Else None."""
     blocks, t = range(*stall["blocks"]), stall["t"]
     # INTERFACE.md: the client itself was held up, and names all blocks.
     if len(blocks) == truth.world.blocks and overlaps(truth.spells(session["door"], "paused"), since, t):
-        return True
+        return "the client was held up"
     # A lone holder is busy with replays, which take it seconds where positions cost time.
     lone = {peer for block in blocks for held in truth.holders(block, since, t) if len(held) == 1 for peer in held}
     if truth.world.position_ms and lone and any(is_replaying(other, lone, t) for other in truth.sessions):
-        return True
+        return "a lone holder was replaying"
     # VERIFIED.md: a block has under two holders, or only such as have been in the same one of the two chains.
     sides = [peers_of(*(e for e in events(session, kind) if e["t"] <= t)) for kind in ("route", "witness")]
-    return session["verify"] and any(
+    if session["verify"] and any(
         len(holders) < 2 or any(holders <= side for side in sides)
         for block in blocks
         for holders in truth.holders(block, since, t)
-    )
+    ):
+        return "a verified session lacked a holder for one chain"
+    return None
 
 
 def is_replaying(session, peers, t):
@@ -142,10 +144,13 @@ def resumes_in_time(truth):
     for session, start, end in long_waits(truth, RESUME_S):
         excused = truth.uncovered(session) + truth.spells(session["door"], "paused", "cut")
         excused += [(t, t) for peer, a, b in hops(truth, session) for t in truth.faults[peer] if a <= t <= b]
+        limit, unexcused = RESUME_S + allowance(truth, session), longest_outside(excused, start, end)
         if overlaps(spells_under(truth, session, "capacity"), start, end):
             excused += truth.short
-        if (longest := longest_outside(excused, start, end)) > RESUME_S + allowance(truth, session):
+        if (longest := longest_outside(excused, start, end)) > limit:
             yield session, f"no token from {start} to {end}, {longest:.1f} s of it with every block held"
+        elif unexcused > limit:
+            truth.excuses["a wait of over 10 s passed, as the KV caches were short"] += 1
 
 
 def stalls_are_told(truth):
@@ -182,7 +187,10 @@ def reasons_are_true(truth):
                 true |= event["event"] == "stalled" and overlaps(apart, since, t)
             elif reason in ("busy", "capacity"):
                 true = overlaps(truth.tight, t - RESUME_S, t)
-                true |= reason == "capacity" and capacity_is_short(truth, session, event, since)
+                if reason == "capacity":
+                    excuse = "the story left little room" if true else capacity_is_short(truth, session, event, since)
+                    if true := excuse is not None:
+                        truth.excuses[f"a notice was believed, as {excuse}"] += 1
             elif reason == "unreachable" and "join" in session:
                 away = [truth.spells(node, "down", "starting", "leaving", "paused", "cut") for node in session["join"]]
                 true = all(overlaps(spells, session["t"], t) for spells in away)
@@ -486,33 +494,34 @@ def audit_was_whole(truth):
             yield truth.record.all("rest")[0], f"the record has no {what}"
 
 
-CHECKS = [
-    exact,
-    in_order,
-    survives,
-    resumes_in_time,
-    stalls_are_told,
-    holes_are_told,
-    reasons_are_true,
-    answers_in_time,
-    progress_is_told,
-    replays_are_told,
-    estimates_are_near,
-    usage_is_true,
-    timing_tells_nothing,
-    formats_are_kept,
-    old_sessions_first,
-    leavers_hand_over,
-    moves_leave_no_hole,
-    interface_holds,
-    streams_stay_alive,
-    nodes_behave,
-    comes_to_rest,
-    chains_are_apart,
-    lone_holders_confirm_nothing,
-    tokens_are_confirmed,
-    nobody_is_slandered,
-    status_forgets_the_dead,
-    probes_hold,
-    audit_was_whole,
-]
+# Each check, and the promise in PROMISES.md that it chiefly serves. The probes try many.
+CHECKS = {
+    exact: "B1",
+    in_order: "B2",
+    survives: "2",
+    resumes_in_time: "3",
+    stalls_are_told: "4",
+    holes_are_told: "5",
+    reasons_are_true: "5",
+    answers_in_time: "7",
+    progress_is_told: "8",
+    replays_are_told: "9",
+    estimates_are_near: "9",
+    usage_is_true: "38",
+    timing_tells_nothing: "71",
+    formats_are_kept: "32",
+    old_sessions_first: "10",
+    leavers_hand_over: "18",
+    moves_leave_no_hole: "11",
+    interface_holds: "45",
+    streams_stay_alive: "36",
+    nodes_behave: "61",
+    comes_to_rest: "37",
+    chains_are_apart: "22",
+    lone_holders_confirm_nothing: "23",
+    tokens_are_confirmed: "23",
+    nobody_is_slandered: "24",
+    status_forgets_the_dead: "48",
+    probes_hold: "probes",
+    audit_was_whole: "audit",
+}

@@ -7,8 +7,10 @@ import random
 import subprocess
 import threading
 
-from record import events, now
-from swarm import API_KEYS, HTTP_PORT, authorization
+from network import HTTP_PORT
+
+from .record import events, now
+from .swarm import API_KEYS, authorization
 
 RAMP_S = 12
 RETRY_S = 3

@@ -5,10 +5,10 @@ import random
 import subprocess
 from time import sleep
 
-from clients import RETRY_S
-from record import events, now
-from small import HALVES, THIRDS, SmallStory
-from swarm import API_KEYS, World
+from .clients import RETRY_S
+from .record import events, now
+from .small import HALVES, THIRDS, SmallStory
+from .swarm import API_KEYS, World
 
 SCHEMA = {
     "type": "object",

@@ -3,9 +3,9 @@
 import random
 from time import sleep
 
-from record import now
-from story import Story, wait_until
-from swarm import Node, World
+from .record import now
+from .story import Story, wait_until
+from .swarm import Node, World
 
 # Two ways to tile the model, so that a lost span is often replaced by parts of others.
 PINS = [(0, 6), (6, 12), (12, 18), (18, 24), (0, 8), (8, 16), (16, 24)]

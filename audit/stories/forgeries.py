@@ -2,9 +2,9 @@
 
 import json
 
-import promises
-from record import Record, events
-from truth import Truth
+from . import checks
+from .record import Record, events
+from .truth import Truth
 
 
 def finished(truth, door="generate", verify=False):
@@ -14,7 +14,7 @@ def finished(truth, door="generate", verify=False):
 
 def in_the_hole(truth):
     since, until = max(truth.holes[1:], key=lambda hole: hole[1] - hole[0])
-    waits = promises.long_waits(truth, 10)
+    waits = checks.long_waits(truth, 10)
     return next(s for s, start, end in waits if start < since + 1 and end > until and not s["verify"])
 
 
@@ -103,7 +103,7 @@ def own_witness(truth):
 def unconfirmed_tokens(truth):
     """The youngest verified session goes on with the first holder that comes back."""
     since, until = max(truth.holes[1:], key=lambda hole: hole[1] - hole[0])
-    waiting = [s for s, start, end in promises.long_waits(truth, 10) if s["verify"] and start < since + 1 < end]
+    waiting = [s for s, start, end in checks.long_waits(truth, 10) if s["verify"] and start < since + 1 < end]
     session = max(waiting, key=lambda s: s["t"])
     session["events"] = [event for event in session["events"] if event["t"] < until]
     session["events"] += [{"event": "token", "t": until + 1 + n * 0.7} for n in range(12)]
@@ -173,11 +173,11 @@ def wild_estimate(truth):
 
 def shared_between_keys(truth):
     """The session that reused most turns out to have had a key of its own."""
-    max(truth.sessions, key=promises.cached_tokens)["key"] = "a stranger's"
+    max(truth.sessions, key=checks.cached_tokens)["key"] = "a stranger's"
 
 
 def shared_between_gateways(truth):
-    max(truth.sessions, key=promises.cached_tokens)["door"] = "a stranger's"
+    max(truth.sessions, key=checks.cached_tokens)["door"] = "a stranger's"
 
 
 def wrong_chat_token(truth):
@@ -194,50 +194,50 @@ def broken_schema(truth):
 
 
 CROWD = [
-    (wrong_token, promises.exact),
-    (wrong_digest, promises.exact),
-    (repeated_token, promises.in_order),
-    (lost_ending, promises.survives),
-    (long_silence, promises.resumes_in_time),
-    (long_silence, promises.stalls_are_told),
-    (hidden_hole, promises.holes_are_told),
-    (invented_hole, promises.reasons_are_true),
-    (invented_shortage, promises.reasons_are_true),
-    (late_start, promises.answers_in_time),
-    (starvation, promises.old_sessions_first),
-    (abandoned_session, promises.leavers_hand_over),
-    (careless_move, promises.moves_leave_no_hole),
-    (wrong_exit_code, promises.interface_holds),
-    (long_silence, promises.streams_stay_alive),
-    (forgotten_identity, promises.nodes_behave),
-    (leaked_session, promises.comes_to_rest),
-    (own_witness, promises.chains_are_apart),
-    (lone_token, promises.lone_holders_confirm_nothing),
-    (unconfirmed_tokens, promises.tokens_are_confirmed),
-    (slander, promises.nobody_is_slandered),
-    (ghost, promises.status_forgets_the_dead),
-    (thin_load, promises.audit_was_whole),
-    (no_lone_holder, promises.audit_was_whole),
+    (wrong_token, checks.exact),
+    (wrong_digest, checks.exact),
+    (repeated_token, checks.in_order),
+    (lost_ending, checks.survives),
+    (long_silence, checks.resumes_in_time),
+    (long_silence, checks.stalls_are_told),
+    (hidden_hole, checks.holes_are_told),
+    (invented_hole, checks.reasons_are_true),
+    (invented_shortage, checks.reasons_are_true),
+    (late_start, checks.answers_in_time),
+    (starvation, checks.old_sessions_first),
+    (abandoned_session, checks.leavers_hand_over),
+    (careless_move, checks.moves_leave_no_hole),
+    (wrong_exit_code, checks.interface_holds),
+    (long_silence, checks.streams_stay_alive),
+    (forgotten_identity, checks.nodes_behave),
+    (leaked_session, checks.comes_to_rest),
+    (own_witness, checks.chains_are_apart),
+    (lone_token, checks.lone_holders_confirm_nothing),
+    (unconfirmed_tokens, checks.tokens_are_confirmed),
+    (slander, checks.nobody_is_slandered),
+    (ghost, checks.status_forgets_the_dead),
+    (thin_load, checks.audit_was_whole),
+    (no_lone_holder, checks.audit_was_whole),
 ]
 FORGERIES = {
     "crowd": CROWD,
-    "probes": [(failed_probe, promises.probes_hold)],
-    "trio": [(own_witness, promises.chains_are_apart)],
-    "liars": [(slandered_beside_liars, promises.nobody_is_slandered)],
+    "probes": [(failed_probe, checks.probes_hold)],
+    "trio": [(own_witness, checks.chains_are_apart)],
+    "liars": [(slandered_beside_liars, checks.nobody_is_slandered)],
     "long-prompts": [
-        (silent_prefill, promises.progress_is_told),
-        (falling_progress, promises.progress_is_told),
-        (late_refusal, promises.answers_in_time),
-        (silent_replay, promises.replays_are_told),
-        (endless_replay, promises.replays_are_told),
-        (wild_estimate, promises.estimates_are_near),
+        (silent_prefill, checks.progress_is_told),
+        (falling_progress, checks.progress_is_told),
+        (late_refusal, checks.answers_in_time),
+        (silent_replay, checks.replays_are_told),
+        (endless_replay, checks.replays_are_told),
+        (wild_estimate, checks.estimates_are_near),
     ],
     "conversations": [
-        (shared_between_keys, promises.usage_is_true),
-        (shared_between_keys, promises.timing_tells_nothing),
-        (shared_between_gateways, promises.usage_is_true),
+        (shared_between_keys, checks.usage_is_true),
+        (shared_between_keys, checks.timing_tells_nothing),
+        (shared_between_gateways, checks.usage_is_true),
     ],
-    "checkpoint": [(wrong_chat_token, promises.exact), (broken_schema, promises.formats_are_kept)],
+    "checkpoint": [(wrong_chat_token, checks.exact), (broken_schema, checks.formats_are_kept)],
 }
 
 

@@ -1,17 +1,14 @@
-"""Peers that compute wrongly. No flag makes one, so the audit overwrites a weight in its own peers' memory."""
+"""Peers that compute wrongly, beside sessions that are all verified."""
 
-import contextlib
-import json
-import pathlib
-import struct
-import subprocess
 from time import sleep
 
-from clients import short_request
-from record import events
-from small import HALVES, THIRDS
-from story import Story, wait_until
-from swarm import World
+from lies import Weights
+
+from .clients import short_request
+from .record import events
+from .small import HALVES, THIRDS
+from .story import Story, wait_until
+from .swarm import World
 
 
 class Liars(Story):
@@ -21,28 +18,16 @@ class Liars(Story):
     must_meet = ["liar that was named", "witness"]
 
     def start_load(self):
-        folder = self.swarm.out / "weights"
-        subprocess.run([self.swarm.relay, "export", "--quiet", f"--model={self.world.model}", folder], check=True)
-        self.weights = (folder / "model.safetensors").read_bytes()
+        self.weights = Weights(self.swarm.relay, self.world.model, self.swarm.out / "weights")
         self.load.start(callers=0, verifying=6)
 
     def acts(self):
         return [self.lasting_lies, self.passing_lies, self.liar_and_crash, self.ordinary_session_is_lied_to]
 
-    def norm_weights(self, block):
-        """The first 16 bytes of a tensor that peers keep as it is."""
-        (size,) = struct.unpack_from("<Q", self.weights)
-        tensor = json.loads(self.weights[8 : 8 + size])[f"model.layers.{block}.input_layernorm.weight"]
-        return self.weights[8 + size + tensor["data_offsets"][0] :][:16]
-
     def corrupt(self, peer):
         """Makes one weight wrong by about 1%, unlike any other liar's. Returns what puts it right again."""
-        right = self.norm_weights(self.dice.randrange(*peer.blocks))
-        wrong = struct.pack("<f", struct.unpack_from("<f", right)[0] * self.dice.uniform(1.005, 1.02))
         self.record.add("lie", node=peer.name, peer=peer.peer)
-        places = list(find_in_memory(peer.process.pid, right))
-        write_to_memory(peer.process.pid, places, wrong)
-        return lambda: write_to_memory(peer.process.pid, places, right)
+        return self.weights.corrupt(peer.process.pid, self.dice.randrange(*peer.blocks), self.dice.uniform(1.005, 1.02))
 
     def lasting_lies(self):
         for count in (1, 2):
@@ -83,23 +68,3 @@ class Liars(Story):
         wait_until(lambda: "ended" in session, 60)
         endings = [event.get("code", "done") for event in events(session, "done", "error")]
         self.expect("a lie that is replayed ends an ordinary session", endings, ["failed"])
-
-
-def find_in_memory(pid, wanted):
-    with open(f"/proc/{pid}/mem", "rb", buffering=0) as memory:
-        for mapping in pathlib.Path(f"/proc/{pid}/maps").read_text().splitlines():
-            addresses, permissions = mapping.split()[:2]
-            start, end = (int(address, 16) for address in addresses.split("-"))
-            if permissions.startswith("rw"):
-                memory.seek(start)
-                # The peer runs on, and may have unmapped this since. Its weights stay.
-                with contextlib.suppress(OSError):
-                    if (offset := memory.read(end - start).find(wanted)) >= 0:
-                        yield start + offset
-
-
-def write_to_memory(pid, places, content):
-    with open(f"/proc/{pid}/mem", "r+b", buffering=0) as memory:
-        for place in places:
-            memory.seek(place)
-            memory.write(content)

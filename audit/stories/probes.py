@@ -10,9 +10,11 @@ import subprocess
 import threading
 import time
 
-from record import now
-from story import Story, wait_until
-from swarm import World
+from network import home_at
+
+from .record import now
+from .story import Story, wait_until
+from .swarm import World
 
 MODEL = "seeded:24"
 BLOCKS = 24
@@ -157,8 +159,7 @@ class Probes:
 
     def launch(self, arguments, stderr, **variables):
         command = [self.relay, *arguments, "--json", "--quiet", "--threads=1", "--log=relay=debug"]
-        environment = {**os.environ, "XDG_CACHE_HOME": str(self.folder.resolve()),
-                       "XDG_STATE_HOME": str(self.folder.resolve() / "state"), **variables}
+        environment = {**os.environ, **home_at(self.folder.resolve()), **variables}
         pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": stderr}
         return subprocess.Popen(command, cwd=self.folder, env=environment, text=True, **pipes)
 

@@ -4,10 +4,11 @@ import random
 from time import sleep
 
 import strangers
-from clients import short_request
-from record import events
-from story import Story, wait_until
-from swarm import Node, World
+
+from .clients import short_request
+from .record import events
+from .story import Story, wait_until
+from .swarm import Node, World, authorization
 
 HARMS = (Node.kill, Node.pause, Node.cut, Node.mute, Node.leave)
 THIRDS = [(0, 4), (4, 8), (8, 12)]
@@ -99,8 +100,9 @@ class Friends(SmallStory):
         return [self.strangers_attack, *super().acts()]
 
     def strangers_attack(self):
-        targets = [self.swarm.founder, *self.busiest(4)]
-        with strangers.siege(targets, self.swarm.gateways[0], random.Random(self.dice.random())) as answers:
+        targets = [node.host.ip for node in (self.swarm.founder, *self.busiest(4))]
+        dice = random.Random(self.dice.random())
+        with strangers.siege(targets, self.swarm.gateways[0].host.ip, dice, authorization()) as answers:
             sleep(20)
         self.expect("a malformed request is the caller's error", [a for a in answers if not 400 <= a[1] < 500], [])
 

@@ -4,8 +4,8 @@ import collections
 import random
 from time import sleep
 
-from clients import Load
-from record import events, now
+from .clients import Load
+from .record import events, now
 
 STATUS_EVERY_S = 5
 

@@ -9,10 +9,8 @@ import subprocess
 import threading
 from dataclasses import dataclass
 
-from network import Host
+from network import HTTP_PORT, PEER_PORT, Network
 
-PEER_PORT = 4001
-HTTP_PORT = 8080
 API_KEYS = ["audit", "second", "third"]
 
 
@@ -39,6 +37,21 @@ class World:
     cache_positions: int = 200_000
     # Whether so few peers hold each block that VERIFIED.md lets a peer change chains.
     few_holders: bool = True
+
+
+class Host:
+    def __init__(self, swarm, number):
+        self.swarm, self.name, self.ip = swarm, f"host{number}", f"10.1.0.{number}"
+        swarm.network.add(self.name, self.ip)
+        self.prefix = swarm.network.prefix(self.name)
+
+    def cut(self, way):
+        self.swarm.cuts[self.name] = {"a": [self.name], "b": None, "way": way}
+        self.swarm.network.set_cuts(self.swarm.cuts.values())
+
+    def heal(self):
+        del self.swarm.cuts[self.name]
+        self.swarm.network.set_cuts(self.swarm.cuts.values())
 
 
 class Node:
@@ -114,11 +127,11 @@ class Node:
 
     def cut(self):
         self.become("cut")
-        self.host.cut("from", "to")
+        self.host.cut("cut")
 
     def mute(self):
         self.become("cut")
-        self.host.cut("from")
+        self.host.cut("mute")
 
     def restore(self, wipe=False):
         """Undoes whatever was done to it."""
@@ -136,7 +149,7 @@ class Node:
 class Swarm:
     def __init__(self, relay, out, record, world):
         self.relay, self.out, self.record, self.world = relay, out, record, world
-        self.hosts = 0
+        self.network, self.hosts, self.cuts = Network(), 0, {}
         self.callers = self.new_host()
         self.bootstraps = [Node(self, f"bootstrap{n}", ["serve", "--span", "0"]) for n in range(world.bootstraps)]
         self.pinned = [
@@ -151,7 +164,7 @@ class Swarm:
 
     def new_host(self):
         self.hosts += 1
-        return Host(self.hosts)
+        return Host(self, self.hosts)
 
     def entrances(self, but=None):
         """Where there are no bootstrap nodes, any peer will do to join by."""

@@ -1,11 +1,11 @@
 """What was really so at each moment, from the faults that the audit dealt and the peers' own `serving` events."""
 
 import collections
-import json
 import math
-import subprocess
 
-from swarm import World
+from reference import reference
+
+from .swarm import World
 
 
 def overlaps(spells, start, end):
@@ -34,6 +34,8 @@ class Truth:
         self.end = record.all("rest")[0]["t"]
         self.changes = collections.defaultdict(list)
         self.holdings = []
+        # The checks count here how often they let `capacity` pass, and why.
+        self.excuses = collections.Counter()
         self.faults = collections.defaultdict(list)
         held, peers, reachable = {}, {}, {}
         unheld, thin, dark = [], [], []
@@ -91,8 +93,5 @@ class Truth:
 
 def reference_answers(relay, record):
     sessions = record.all("session")
-    requests = "".join(json.dumps(session["request"]) + "\n" for session in sessions)
-    model = record.all("world")[0]["fields"]["model"]
-    answers = subprocess.check_output([relay, "reference", "--model", model], input=requests, text=True)
-    # A text may hold U+0085 or U+2028, at which `splitlines` would cut too.
-    return {s["id"]: json.loads(line) for s, line in zip(sessions, answers.split("\n")[:-1], strict=True)}
+    answers = reference(relay, record.all("world")[0]["fields"]["model"], [s["request"] for s in sessions])
+    return {s["id"]: answer for s, answer in zip(sessions, answers, strict=True)}

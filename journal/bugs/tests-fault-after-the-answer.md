@@ -2,8 +2,8 @@
 
 **Status:** fixed
 
-**How it showed.** By reading, and then by making a stand-in take 12 s longer to start: `test_every_kind_of_generation_stays_exact_while_a_peer_is_killed`
-failed with "every session must have met the fault".
+**How it showed.** By reading, and then by making a stand-in take 12 s longer to start: all three Python tests
+then failed, saying that a session had not met the fault. With the fix and the same delay they pass.
 
 **Cause.** These tests start a stand-in between the first token and the kill, and wait until `relay status` lists it. The answer's time is emulated, and
 the stand-in's is the machine's, so on a busy machine the answer wins.

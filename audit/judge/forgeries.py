@@ -1,0 +1,129 @@
+"""Shows that the checks can fail: each forgery breaks one promise in a copy of a real record."""
+
+import copy
+
+
+def forgeries(record):
+    """Yields (promise, name, record) for copies of a clean record of the world `calm`, each spoilt in one way."""
+
+    def pick(r, via="stream", verify=False):
+        return next(
+            s
+            for s in r["sessions"]
+            if s["via"] == via
+            and s["outcome"] == "done"
+            and len(s["tokens"]) > 20
+            and s["ask"].get("verify", False) == verify
+            and s["ended"] < r["faults"][0][0]
+        )
+
+    def delay(s, seconds, *notes, index=10):
+        at = s["times"][index - 1] if index else s["asked"]
+        s["times"][index:] = [t + seconds for t in s["times"][index:]]
+        s["ended"] += seconds
+        s["notes"] = [
+            n for n in s["notes"] if n["after"] < index or n["event"] in ("route", "witness") and n["after"] == 0
+        ]
+        s["notes"] += [{"at": at + t, "after": index, **n} for t, n in notes]
+
+    def refuse(s, code, status=503):
+        s.update(tokens=[], times=[], notes=[], outcome=code, message="forged", status=status, retry_after=True)
+
+    def peer(r):
+        return next(n for n in r["nodes"] if n["kind"] == "peer" and n["ended"] is None)
+
+    def kill_in_route(r):
+        s = pick(r)
+        victim = next(n for n in r["nodes"] if n["peer"] == s["notes"][0]["chain"][0][0])
+        delay(s, 0)
+        r["nodes"] = [n if n["peer"] != victim["peer"] else {**n, "exited": s["times"][0]} for n in r["nodes"]]
+
+    def straggle(r):
+        s = pick(r)
+        delay(s, 40)
+        next(n for n in r["nodes"] if n["peer"] == s["notes"][0]["chain"][0][0])["slow"] = [[s["asked"] + 0.01, 200]]
+
+    def hole(r):
+        s = pick(r)
+        delay(s, 14, (1, stall("repairing")))
+        r["cuts"].append(dict(a=[s["host"]], b=None, t0=s["times"][9], t1=s["times"][10]))
+
+    def move_all(r):
+        for n in r["nodes"]:
+            if n["spans"] and n["spans"][0][2] == 0:
+                n["spans"][0][1] = r["faults"][0][0] - 3
+
+    def lone(r):
+        s = pick(r, verify=True)
+        hosts = [n["host"] for n in r["nodes"] if n["spans"] and n["spans"][0][2] == 0]
+        r["cuts"].append(dict(a=sorted(set(hosts))[1:], b=None, t0=s["times"][0] - 2, t1=s["ended"] + 1))
+
+    stall = lambda reason, blocks=None: {"event": "stalled", "reason": reason, "blocks": blocks}
+    spoilers = [
+        ("B1", "a wrong token", lambda r: pick(r)["tokens"].__setitem__(7, pick(r)["tokens"][7] ^ 1)),
+        ("21", "a wrong verified token", lambda r: pick(r, verify=True)["tokens"].__setitem__(7, 999)),
+        ("B2", "a repeated index", lambda r: pick(r, "generate")["indices"].__setitem__(5, 4)),
+        ("B2", "a last token missing", lambda r: pick(r)["tokens"].pop()),
+        ("1", "a wrong digest", lambda r: pick(r).update(digest="0" * 16)),
+        ("2", "a failed session", lambda r: pick(r).update(outcome="failed")),
+        ("B3", "a wait of 11 s", lambda r: delay(pick(r), 11, (1, stall("repairing")))),
+        ("3", "a wait of 11 s", lambda r: delay(pick(r), 11, (1, stall("repairing")))),
+        ("B3", "a session that hangs", lambda r: pick(r).update(outcome=None, ended=None)),
+        ("B3", "a wait under a false `capacity`", lambda r: delay(pick(r), 12, (0.1, stall("capacity", [0, 4])))),
+        ("B4", "a silent wait", lambda r: delay(pick(r), 11)),
+        ("B4", "starving beside newcomers", lambda r: delay(pick(r), 15, (1, stall("capacity", [0, 4])))),
+        ("4", "a late notice", lambda r: delay(pick(r), 7, (6, stall("repairing")))),
+        ("5", "a false `no_holder`", lambda r: delay(pick(r), 9, (8, stall("no_holder", [0, 4])))),
+        ("5", "a false `capacity`", lambda r: delay(pick(r), 9, (8, stall("capacity", [0, 4])))),
+        ("5", "a hole called `repairing`", hole),
+        ("6", "a false `busy`", lambda r: refuse(pick(r), "busy")),
+        ("6", "a false refusal for `no_holder`", lambda r: refuse(pick(r), "no_holder")),
+        ("7", "a first token after 32 s", lambda r: delay(pick(r), 32, index=0)),
+        ("8", "silence before a late first token", lambda r: delay(pick(r), 38, index=0)),
+        (
+            "9",
+            "a wild estimate",
+            lambda r: delay(pick(r), 4, (1, stall("repairing")), (2, {"event": "replaying", "left_s": 60})),
+        ),
+        ("10", "newcomers after 10 s of `capacity`", lambda r: delay(pick(r), 18, (0.1, stall("capacity", [0, 4])))),
+        ("11", "a move that makes a hole", move_all),
+        ("12", "a route with a gap", lambda r: pick(r)["notes"][0]["chain"].pop()),
+        ("12", "tokens through a dead peer", kill_in_route),
+        ("14", "staying on a straggler", straggle),
+        ("18", "ignoring SIGTERM", lambda r: peer(r).update(ended=r["end"] - 21, ended_by="term")),
+        (
+            "22",
+            "a witness that is the route",
+            lambda r: pick(r, verify=True)["notes"][1].update(chain=pick(r, verify=True)["notes"][0]["chain"]),
+        ),
+        ("23", "tokens from a lone holder", lone),
+        ("24", "a slander", lambda r: delay(pick(r), 0, (0, {"event": "liar"}))),
+        ("35", "a refusal with status 500", lambda r: refuse(pick(r), "busy", 500)),
+        ("36", "a stream that just stops", lambda r: pick(r).update(outcome="broken off")),
+        ("37", "a session left open", lambda r: next(p for p in r["probes"] if p["kind"] == "metrics").update(open=1)),
+        ("38", "false usage", lambda r: pick(r)["usage"].update(completion_tokens=1)),
+        ("41", "false health", lambda r: next(p for p in r["probes"] if p["kind"] == "health").update(status=503)),
+        (
+            "44",
+            "waiting past the stall timeout",
+            lambda r: (s := pick(r)).update(outcome=None, ended=None) or r["nodes"][s["client"]].update(patience=10),
+        ),
+        ("45", "a line of noise", lambda r: peer(r).update(bad_lines=1)),
+        ("46", "a wrong exit code", lambda r: pick(r, "generate").update(exit=1)),
+        ("53", "a peer that never loads", lambda r: peer(r).update(ready=None)),
+        (
+            "54",
+            "a lost identity",
+            lambda r: next(n for n in r["nodes"] if n.get("fresh") is False).update(peer="other"),
+        ),
+        (
+            "34",
+            "a wrong answer to a question",
+            lambda r: r["probes"].append(dict(kind="question", promise="34", what="", at=0, got=404, expected=200)),
+        ),
+        ("61", "a node that dies", lambda r: peer(r).update(ended=r["end"] - 1, ended_by="itself")),
+    ]
+    for promise, name, spoil in spoilers:
+        forged = {**copy.deepcopy(record), "late": []}
+        spoil(forged)
+        yield promise, name, forged

@@ -1,0 +1,35 @@
+"""The steady worlds of the audit. The others find races, or bugs that are still open: see audit/README.md."""
+
+import hashlib
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+from harness import ENVIRONMENT, RELAY
+
+AUDIT = Path(__file__).parent.parent / "audit"
+CANNOT_RUN_HERE = 3
+
+
+def audit(out, *arguments):
+    command = [sys.executable, "-B", AUDIT, f"--relay={RELAY}", f"--out={out}", *arguments]
+    run = subprocess.run(command, env=ENVIRONMENT, stdout=subprocess.PIPE, text=True, timeout=600)
+    if run.returncode == CANNOT_RUN_HERE:
+        pytest.skip(run.stdout)
+    assert run.returncode == 0, run.stdout
+    return run.stdout
+
+
+def test_the_list_of_promises_is_as_it_was_frozen():
+    text = (AUDIT / "PROMISES.md").read_text(encoding="utf-8")
+    assert hashlib.sha256(text.encode()).hexdigest() == "a2905ca1886928c3f7e0313eadf6696591f56f8d4c79810ca57125fcac2915b2"
+
+
+def test_every_api_keeps_every_promise_while_peers_fail(tmp_path):
+    assert "HELD" in audit(tmp_path, "apis")
+
+
+def test_a_calm_world_is_exact_and_every_forgery_of_its_record_is_caught(tmp_path):
+    # Its verified sessions may be told a false reason at the restart, by the luck of the run. So reasons are left out.
+    assert "forgeries caught" in audit(tmp_path, "calm", "--only=B1,B2,B3,1,2,3,21,22,24,38,45,46,54,61")
