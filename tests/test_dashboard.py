@@ -1,9 +1,12 @@
 """The dashboard in Chromium. Screenshots are left in target/screenshots, to be looked at."""
 
 import json
+import os
 import random
 import re
 import shutil
+import signal
+from contextlib import suppress
 from itertools import combinations
 
 import pytest
@@ -13,13 +16,13 @@ from playwright.sync_api import expect, sync_playwright
 
 expect.set_options(timeout=PATIENCE * 1000)
 PROMPT = "Tell me about lanternfish."
+CHROMIUM = next(filter(None, map(shutil.which, ["chromium", "chromium-browser", "google-chrome"])), None)
 
 
 @pytest.fixture(scope="module")
 def browser():
-    path = next(filter(None, map(shutil.which, ["chromium", "chromium-browser", "google-chrome"])), None)
     with sync_playwright() as playwright:
-        yield playwright.chromium.launch(executable_path=path)
+        yield playwright.chromium.launch(executable_path=CHROMIUM)
 
 
 @pytest.fixture
@@ -365,3 +368,25 @@ def test_regenerating_loses_no_turn(actor, page):
     page.unroute("**/v1/chat/completions")
     say(page, regenerate.first.click)
     assert kept(page) == [["one"], ["one", "two"]]
+
+
+def test_a_finished_turn_and_a_deletion_outlast_a_killed_browser(actor, browser, tmp_path):
+    launch = lambda: browser.browser_type.launch_persistent_context(tmp_path, executable_path=CHROMIUM)
+    with launch() as context:
+        type_in(open_chat(context.new_page(), actor.url), "unwanted")
+
+    context = launch()
+    page = open_chat(context.new_page(), actor.url)
+    processes = context.browser.new_browser_cdp_session().send("SystemInfo.getProcessInfo")["processInfo"]
+    page.get_by_role("button", name="Delete").click()
+    for question in ["one", "two"]:
+        type_in(page, question)
+    with context.expect_event("close"):
+        # All are stopped first, so that none saves anything when it sees the others go.
+        for number in [signal.SIGSTOP, signal.SIGKILL]:
+            for process in processes:
+                with suppress(ProcessLookupError):
+                    os.kill(process["id"], number)
+
+    with launch() as context:
+        assert kept(open_chat(context.new_page(), actor.url)) == [["one", "two"]]

@@ -158,6 +158,7 @@ def test_a_full_budget_refuses_new_activations_and_ends_no_running_answer():
         until(is_full)
         for path, field in [("hidden_states", "prompt"), ("embeddings", "input")]:
             assert refusal(gateway.post(path, **{field: "a" * 3000})) == (503, "busy", None)
+        assert refusal(gateway.post(prompt="a" * 3000, n=16, max_tokens=1)) == (503, "busy", None)
         uploads.close()
         until(lambda: gateway.post("hidden_states", prompt="a" * 3000).status == 200)
 

@@ -115,6 +115,7 @@ pub async fn generate_with<R: Reply>(
     };
     // Each running choice has a copy of the order's grammar.
     charge.add(order.schemas.grammar_bytes * (1 + at_once))?;
+    charge.add(prompt_bytes(&order, at_once))?;
     let order = Arc::new(order);
     let mut steps = batch::run(count, at_once, {
         let (caller, order) = (caller.clone(), order.clone());
@@ -198,6 +199,12 @@ async fn opening<T>(
 /// The memory that a token takes in an answer that is being built.
 fn token_bytes(order: &Order, alternative_bytes: usize) -> usize {
     2 * VALUE_BYTES + order.logprobs.map_or(0, |alternatives| (alternatives + 2) * alternative_bytes)
+}
+
+/// The memory that the prompts' ids take. Each running session has two copies of its own.
+fn prompt_bytes(order: &Order, at_once: usize) -> usize {
+    let lengths = order.prompts.iter().map(Vec::len);
+    (lengths.clone().sum::<usize>() + 2 * at_once * lengths.max().unwrap_or(0)) * size_of::<u32>()
 }
 
 /// The memory that the repeated prompts take. A stream holds only those of the choices that are running.

@@ -115,7 +115,7 @@ async function ask(content, index) {
   await run.follow(stream(path, { ...settings, ...prompt }, running.signal), running.signal);
   if (isBranch && run.isWhole && cut.length === 2) chat.id = before.id;
   const isFruitless = isBranch && !run.isWhole && !hasWords(turn.message);
-  if (!isFruitless) save();
+  if (!isFruitless) await save();
   await turn.finish(() => regenerate(index + 1));
   running = null;
   if (isFruitless) {
@@ -139,9 +139,9 @@ function showControls() {
   write($("#run"), running ? "Stop" : model.chats ? "Send" : "Run");
 }
 
-function save() {
+async function save() {
   if (!model.chats) return;
-  const before = chat.id;
-  write($("#unsaved"), history.save(chat));
-  if (chat.id !== before) sessionStorage.setItem("chat", chat.id);
+  const saving = history.save(chat);
+  if (chat.id) sessionStorage.setItem("chat", chat.id);
+  write($("#unsaved"), await saving);
 }

@@ -3,9 +3,18 @@
 // An entry is never written twice. Each save makes a new one and then removes the one that it follows, so two tabs that go on
 // from the same conversation end with one each, however their saves cross.
 
+import * as backup from "./backup.js";
+
 const PREFIX = "chat ";
 /** The gateway takes no longer request. */
 const MOST_LETTERS = 2 << 20;
+
+/** Makes good what a crash of the browser has undone. */
+export async function recover() {
+  const entries = await backup.read().catch(() => []);
+  for (const [key, text] of entries) if (text === null) localStorage.removeItem(key);
+  for (const [key, text] of entries) if (text !== null && localStorage.getItem(key) === null) put(key, text);
+}
 
 /** The latest first. */
 export function saved() {
@@ -15,6 +24,7 @@ export function saved() {
 
 export function forget(id) {
   localStorage.removeItem(PREFIX + id);
+  backup.write([[PREFIX + id, null]]).catch(() => {});
 }
 
 /** Calls `changed` whenever another tab changes the storage, with the conversation that it has saved, if any. */
@@ -22,33 +32,43 @@ export function watch(changed) {
   addEventListener("storage", ({ key, newValue }) => changed(key?.startsWith(PREFIX) ? parse(newValue) : null));
 }
 
-/** Saves `chat` in place of the entry that has its `id`, and gives it a new one. Returns what the user must be told, if anything. */
-export function save(chat) {
+/**
+ * Saves `chat` in place of the entry that has its `id`, and at once gives it a new one. Resolves when that is on the disk, to what the
+ * user must be told, if anything.
+ */
+export async function save(chat) {
   const isTooLong = (at) => chat.messages[at & ~1].content.length > MOST_LETTERS;
   const messages = chat.messages.filter((_, at) => !isTooLong(at));
   if (messages.length > 0) {
     const id = String(Math.random()).slice(2);
-    if (!replace(chat.id, id, JSON.stringify({ id, follows: chat.id, messages, saved: Date.now() }))) {
+    const [oldKey, key] = [PREFIX + chat.id, PREFIX + id];
+    const text = JSON.stringify({ id, follows: chat.id, messages, saved: Date.now() });
+    if (!replace(oldKey, key, text)) {
       return "The latest turns are not saved: this browser has no room for them. Copy them, or delete a conversation in another tab.";
     }
     chat.id = id;
+    try {
+      await backup.write([[oldKey, null], [key, text]]);
+    } catch {
+      return "The latest turns may not be saved: this browser cannot write to its disk. Copy them.";
+    }
   }
   return messages.length < chat.messages.length ? "A message that is too long to send is not saved." : "";
 }
 
 /** False if there is no room, and then all is as it was. */
-function replace(oldId, id, text) {
-  const old = localStorage.getItem(PREFIX + oldId);
-  const hasRoomForBoth = put(id, text);
-  forget(oldId);
-  if (hasRoomForBoth || put(id, text)) return true;
-  if (old) put(oldId, old);
+function replace(oldKey, key, text) {
+  const old = localStorage.getItem(oldKey);
+  const hasRoomForBoth = put(key, text);
+  localStorage.removeItem(oldKey);
+  if (hasRoomForBoth || put(key, text)) return true;
+  if (old) put(oldKey, old);
   return false;
 }
 
-function put(id, text) {
+function put(key, text) {
   try {
-    localStorage.setItem(PREFIX + id, text);
+    localStorage.setItem(key, text);
     return true;
   } catch {
     return false;

@@ -4,6 +4,7 @@ import { call, useKey } from "./api.js";
 import { drawTiles } from "./charts.js";
 import { offerChat } from "./chat.js";
 import { $, bytes, compact, holds, html, keep, load, nameOf, set, shortName, span, write } from "./draw.js";
+import { recover } from "./history.js";
 import { drawMap, holes } from "./map.js";
 import { session } from "./session.js";
 
@@ -141,4 +142,4 @@ $("#login").onsubmit = (event) => {
   useKey(event.target.key.value);
 };
 onresize = draw;
-poll();
+recover().finally(poll);

@@ -22,12 +22,13 @@ use crate::options::Button;
 /// The page shows what strangers' peers say, so it may run and load nothing but its own files.
 const POLICY: &str = "default-src 'self'; frame-ancestors 'none'";
 
-const FILES: [(&str, &str, &str); 13] = [
+const FILES: [(&str, &str, &str); 14] = [
     ("/", "text/html", include_str!("page.html")),
     ("/icon.svg", "image/svg+xml", include_str!("icon.svg")),
     ("/style.css", "text/css", include_str!("style.css")),
     ("/main.js", "text/javascript", include_str!("main.js")),
     ("/api.js", "text/javascript", include_str!("api.js")),
+    ("/backup.js", "text/javascript", include_str!("backup.js")),
     ("/charts.js", "text/javascript", include_str!("charts.js")),
     ("/chat.css", "text/css", include_str!("chat.css")),
     ("/chat.js", "text/javascript", include_str!("chat.js")),
