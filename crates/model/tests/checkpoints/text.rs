@@ -99,7 +99,7 @@ fn added_tokens_are_decoded_as_the_tokenizer_s_decoder_says() {
 
 #[test]
 fn the_dropout_of_a_tokenizer_s_training_is_not_used() {
-    let model = json!({"type": "BPE", "vocab": {"h": 0, "i": 1, "hi": 2}, "merges": ["h i"], "dropout": 0.5});
+    let model = json!({"type": "BPE", "vocab": {"h": 0, "i": 1, "hi": 2}, "merges": ["h i"], "dropout": 1.0});
     assert_eq!(folder_with(&[("tokenizer.json", json!({"model": model}))]).encode(&"hi".repeat(99)), [2; 99]);
 }
 
@@ -214,15 +214,17 @@ fn an_agent_s_instructions_are_joined_for_a_template_that_wants_users_and_assist
 
 #[test]
 fn a_run_of_over_a_million_spaces_leaves_its_last_to_the_next_word() {
-    for name in ["llama-bpe", "gpt-2"] {
-        let model = gguf_with([("tokenizer.ggml.pre", text(name))]);
-        // Spaces, `hi` and ` hi`. The last merge is made only within one word.
+    let bytes = |cuts| json!({"type": "ByteLevel", "add_prefix_space": false, "trim_offsets": false, "use_regex": cuts});
+    let pattern = json!({"Regex": r" ?\p{L}+|\s+(?!\S)|\s+"});
+    let split = json!({"type": "Split", "pattern": pattern, "behavior": "Isolated", "invert": false});
+    let vocabulary = json!({"a": 0, "Ġ": 1, "ĠĠ": 2, "Ġa": 3});
+    let model = json!({"type": "BPE", "vocab": vocabulary, "merges": ["Ġ Ġ", "Ġ a"]});
+    for steps in [json!({"type": "Sequence", "pretokenizers": [split, bytes(false)]}), bytes(true)] {
+        let model = folder_with(&[("tokenizer.json", json!({"pre_tokenizer": steps, "model": model}))]);
         for spaces in [1, 2, 255, 256, 257, 258, 259, 514, 1_000_100] {
-            let tokens = model.encode_bare(&format!("hi{}hi\thi", " ".repeat(spaces)));
-            assert!(
-                tokens == [&[256][..], &vec![32; spaces - 1], &[257, 9, 256]].concat(),
-                "{spaces} by {name}"
-            );
+            let run = [vec![2; (spaces - 1) / 2], vec![1; (spaces - 1) % 2]].concat();
+            let tokens = model.encode_bare(&format!("a{}a", " ".repeat(spaces)));
+            assert!(tokens == [vec![0], run, vec![3]].concat(), "{spaces} by {steps}");
         }
     }
 }
