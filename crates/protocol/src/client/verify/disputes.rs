@@ -8,12 +8,12 @@ use super::Verifier;
 use super::known_answers::KnownAnswers;
 use super::partition::partition;
 use super::side::Side;
-use crate::client::progress::Progress;
+use crate::client::progress::{Progress, WaitReason};
+use crate::client::replica::Replica;
 use crate::client::shared::Shared;
-use crate::limits::{
-    CHAIN_SWITCH_DELAY, LIAR_RETEST, LONGEST_CONTRADICTION, LONGEST_DISPUTE, PARTITION_PERIOD,
-};
+use crate::limits::{CHAIN_SWITCH_DELAY, LIAR_RETEST, LONGEST_DISPUTE, LONGEST_STUCK_HOP, PARTITION_PERIOD};
 use crate::routing::holes;
+use crate::time::to_ms;
 use crate::*;
 
 /// With this many pipelines that all differ, each in turn makes way for a new one.
@@ -37,7 +37,8 @@ impl Verifier {
             self.sides.iter().all(|side| side.vote(progress).is_some()) && self.agreed(progress).is_none();
         if !lacks_agreement && self.sides.iter().all(|side| side.pipeline.dispute.is_none()) {
             self.dispute_ends = None;
-            return self.partition_if_starved(now, shared, progress);
+            self.partition_if_starved(now, shared, progress);
+            return Ok(());
         }
         let test =
             self.known_answers.get_or_insert_with(|| Box::new(KnownAnswers::new(shared.config.model.blocks)));
@@ -68,6 +69,7 @@ impl Verifier {
             if self.quorum > 1 {
                 self.sides[index].pipeline.purge(now, shared, progress, liar);
             } else if self.sides[index].pipeline.replicas().any(|replica| replica.peer() == liar) {
+                self.doubts.on_dispute(now, vec![liar]);
                 self.restart(now, shared, progress, index);
             }
         }
@@ -92,30 +94,17 @@ impl Verifier {
         // A long prefill may take all that time before its first dispute.
         let has_tried = progress.delivered > 0 || self.retries >= MOST_SIDES;
         self.retries += 1;
+        self.disputed = disputed.map_or(last, |(_, boundary)| boundary);
         if has_tried && now - progress.waiting_since >= progress.request.stall_timeout {
-            return Err(GenerateError::Contradiction {
-                boundary: disputed.map_or(last, |(_, boundary)| boundary),
-            });
+            return Err(GenerateError::Contradiction { boundary: self.disputed });
         }
         match disputed {
-            // No second pipeline vouched for what was delivered, and now two chains speak against it.
-            Some((_, boundary)) if self.is_undecided() && boundary == last => {
-                return Err(GenerateError::Disproved);
-            }
             Some((index, boundary)) => {
-                // The rows of the peer that writes there clash with those of the one before it. If that has happened before,
-                // the peer that reads there may be making it up.
-                let servers = |block| {
-                    self.sides[index]
-                        .servers
-                        .iter()
-                        .rev()
-                        .filter(move |(_, span)| span.contains(block))
-                        .map(|&(peer, _)| peer)
-                };
-                let reader = servers(boundary).next().filter(|_| !self.doubted.is_empty());
-                self.doubted
-                    .extend(servers(boundary.checked_sub(1).unwrap_or(last - 1)).take(2).chain(reader));
+                self.doubts.on_dispute(now, self.sides[index].parties_to(boundary));
+                // No second pipeline vouched for what was delivered, and now chains speak against it that share no peer.
+                if self.is_undecided() && boundary == last && self.doubts.are_beyond_one_liar() {
+                    return Err(GenerateError::Disproved);
+                }
                 self.restart(now, shared, progress, index);
             }
             None if self.sides.len() == MOST_SIDES => {
@@ -136,14 +125,14 @@ impl Verifier {
         shared: &mut Shared,
         progress: &Progress<'_>,
     ) -> Result<(), GenerateError> {
-        self.doubted.retain(|peer| !self.second_opinion.avoided.contains(peer));
-        let is_trusted = |(peer, _): &_| !self.liars.contains_key(peer) && !self.doubted.contains(peer);
+        self.doubts.unbar(&self.second_opinion.avoided);
+        let is_trusted = |(peer, _): &_| !self.liars.contains_key(peer) && !self.doubts.is_barred(*peer);
         let holders = Vec::from_iter(holders(shared, progress.expected_length()).filter(is_trusted));
         let (chain, blocks) = (self.sides[0].servers.iter().map(|hop| hop.0).collect(), self.lead().blocks());
         if self.quorum > 1 || !self.second_opinion.is_wanted(progress.length(), chain, blocks, &holders) {
             return Err(NotFinite.into());
         }
-        self.doubted.extend(&self.second_opinion.avoided);
+        self.doubts.bar(now, &self.second_opinion.avoided);
         shared.discovery.refresh(now);
         self.restart(now, shared, progress, 0);
         Ok(())
@@ -155,64 +144,83 @@ impl Verifier {
         std::mem::replace(&mut self.sides[index], new).pipeline.close(now, shared, |_| false);
     }
 
+    /// A side that lacks holders first gets back the doubted peers that the swarm cannot spare.
+    ///
     /// Sides take what peers they like, so where holders are few one side may come to have all those of some block. Then all
     /// start again, each with a chain set aside for it. A peer that the user has seen on one side changes sides only as a
     /// last resort. No token rests on that rule, as nothing that was computed outlasts a partition.
-    fn partition_if_starved(
-        &mut self,
-        now: Time,
-        shared: &mut Shared,
-        progress: &Progress<'_>,
-    ) -> Result<(), GenerateError> {
+    fn partition_if_starved(&mut self, now: Time, shared: &mut Shared, progress: &Progress<'_>) {
         if self.known_answers.is_none() || now < self.next_partition {
-            return Ok(());
+            return;
         }
         self.next_partition = now + PARTITION_PERIOD;
         let since = self.starved_since.take().unwrap_or(now);
-        let Some(starved) = (0..self.sides.len()).find_map(|index| self.starved(shared, index)) else {
-            return Ok(());
-        };
-        self.starved_since = Some(since);
+        self.unbar_if_others_are_full(now, shared, progress);
+        let is_starved = (0..self.sides.len()).any(|index| self.starved(shared, index).is_some());
+        let stuck = Vec::from_iter((0..self.sides.len()).flat_map(|index| self.stuck_peers(shared, index)));
+        if !is_starved && stuck.is_empty() {
+            return;
+        }
+        self.starved_since = is_starved.then_some(since);
         // Sharing the holders out anew takes a fresh view of all blocks, and not only of those that are lacking.
         shared.discovery.refresh(now);
-        if self.is_undecided() {
-            let gives_up = now - progress.waiting_since >= LONGEST_CONTRADICTION;
-            return if gives_up {
-                Err(GenerateError::Contradiction { boundary: starved.end })
-            } else {
-                Ok(())
-            };
-        }
-        if !self.doubted.is_empty() {
-            self.doubted.clear();
-            self.pipelines().for_each(|pipeline| pipeline.replan_by(now));
-            return Ok(());
-        }
         let mut holders: Vec<_> = holders(shared, progress.expected_length())
-            .filter(|(peer, _)| !self.liars.contains_key(peer))
+            .filter(|(peer, _)| !self.liars.contains_key(peer) && (is_starved || !stuck.contains(peer)))
             .collect();
         holders.shuffle(&mut shared.rng);
-        let split = |count, shown: &_| partition(holders.clone(), shown, self.lead().blocks().end, count);
-        let split = |count| split(count, &self.shown).or_else(|| split(count, &FxHashMap::default()));
+        let blocks = self.lead().blocks().end;
+        let split = |holders: &[_], count, shown: &_| partition(holders.to_vec(), shown, blocks, count);
+        let suffice = |holders: &[_], count| split(holders, count, &FxHashMap::default()).is_some();
         // With too few for a third side, two new ones may still do without the liar, or find it reformed.
-        let Some(sets) = split(self.sides.len()).or_else(|| split(self.quorum)) else {
-            self.pardon(now);
-            return Ok(());
+        let Some(count) = [self.sides.len(), self.quorum].into_iter().find(|&count| suffice(&holders, count))
+        else {
+            return self.pardon(now);
         };
+        self.doubts.leave_out(&mut holders, |others| suffice(others, count));
+        let needed = Vec::from_iter(holders.iter().map(|it| it.0).filter(|&it| self.doubts.is_barred(it)));
+        if !needed.is_empty() || self.quorum == 1 {
+            self.starved_since = Some(since);
+            return self.unbar_rested(now, needed);
+        }
+        let sets =
+            split(&holders, count, &self.shown).or_else(|| split(&holders, count, &FxHashMap::default()));
+        let sets = sets.expect("they suffice");
         let changes_side = |side, peer| self.shown.get(peer).is_some_and(|&old| old != side);
         if sets.iter().enumerate().any(|(side, set)| set.iter().any(|peer| changes_side(side, peer))) {
             if now - since < CHAIN_SWITCH_DELAY {
-                return Ok(());
+                self.starved_since = Some(since);
+                return;
             }
             self.shown.clear();
         }
+        self.doubts.bar(now, if is_starved { &[] } else { &stuck });
         self.sides.drain(sets.len()..).for_each(|mut side| drop(side.pipeline.close(now, shared, |_| false)));
         for (index, set) in sets.into_iter().enumerate() {
             self.restart(now, shared, progress, index);
             self.sides[index].peers.extend(set);
         }
         self.starved_since = None;
-        Ok(())
+    }
+
+    /// Most of the doubted are honest, so a session that all others have refused tries the least doubted.
+    fn unbar_if_others_are_full(&mut self, now: Time, shared: &Shared, progress: &Progress<'_>) {
+        let refused = |index: usize| match self.sides[index].pipeline.wait_reason(shared, progress.length()) {
+            WaitReason::Refused { blocks, .. } if self.starved(shared, index).is_none() => Some(blocks),
+            _ => None,
+        };
+        let Some(blocks) = (0..self.sides.len()).find_map(refused) else { return };
+        let is_barred = |&(peer, span): &(NodeId, Span)| span.overlaps(blocks) && self.doubts.is_barred(peer);
+        let mut barred = Vec::from_iter(holders(shared, progress.expected_length()).filter(is_barred));
+        self.doubts.leave_out(&mut barred, |others| !others.is_empty());
+        self.unbar_rested(now, barred.into_iter().map(|(peer, _)| peer).collect());
+    }
+
+    fn unbar_rested(&mut self, now: Time, mut peers: Vec<NodeId>) {
+        peers.retain(|&peer| self.doubts.has_rested(now, peer));
+        if !peers.is_empty() {
+            self.doubts.unbar(&peers);
+            self.pipelines().for_each(|pipeline| pipeline.replan_by(now));
+        }
     }
 
     /// Lets liars take the test again. That is safe, as the other side still has to agree with all that they do.
@@ -226,13 +234,34 @@ impl Verifier {
 
     /// Blocks that a side lacks and that have holders, but none that it may use.
     pub(super) fn starved(&self, shared: &Shared, index: usize) -> Option<Span> {
-        let gaps = self.sides[index].pipeline.gaps(shared);
+        self.out_of_reach(shared, index, self.sides[index].pipeline.gaps(shared), None)
+    }
+
+    /// The peers of a side that answer and yield nothing, and that it may not replace by any of their blocks' other holders.
+    fn stuck_peers(&self, shared: &Shared, index: usize) -> Vec<NodeId> {
+        let stuck = self.sides[index].pipeline.replicas().filter(|it| {
+            it.is_active()
+                && it.delays.stuck_ms() >= to_ms(LONGEST_STUCK_HOP)
+                && self.out_of_reach(shared, index, vec![it.span], Some(it.peer())).is_some()
+        });
+        stuck.map(Replica::peer).collect()
+    }
+
+    /// Those of `gaps` that have holders `besides` that one, but none that a side may use.
+    fn out_of_reach(
+        &self,
+        shared: &Shared,
+        index: usize,
+        gaps: Vec<Span>,
+        besides: Option<NodeId>,
+    ) -> Option<Span> {
         if gaps.is_empty() {
             return None;
         }
         let barred = self.barred_from(index);
-        let (barred, usable): (Vec<_>, Vec<_>) =
-            holders(shared, 0).partition(|(peer, _)| barred.contains(peer));
+        let (barred, usable): (Vec<_>, Vec<_>) = holders(shared, 0)
+            .filter(|&(peer, _)| Some(peer) != besides)
+            .partition(|(peer, _)| barred.contains(peer));
         let mut lacking = gaps.into_iter().flat_map(|gap| holes(gap, usable.iter().map(|&(_, span)| span)));
         lacking.find(|&hole| barred.iter().any(|(_, span)| span.overlaps(hole)))
     }

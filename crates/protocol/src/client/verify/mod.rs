@@ -5,11 +5,13 @@
 //!
 //! When pipelines differ, or one contradicts itself, there is a *dispute*. All their peers take a known-answer test, and
 //! those that fail are dropped. If none fails, the lie was deliberate or has passed, and a new pipeline decides by computing
-//! everything again from the tokens. No token rests on finding out who lied, so there hashes and hearsay will do.
+//! everything again from the tokens, without the peers that are [in doubt](doubts). No token rests on finding out who lied, so there
+//! hashes and hearsay will do.
 //!
 //! An output that is not finite is a dispute too. It ends the session only once another chain has given the same.
 
 mod disputes;
+mod doubts;
 mod known_answers;
 mod partition;
 mod second_opinion;
@@ -18,6 +20,7 @@ mod side;
 use relay_model::NotFinite;
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use self::doubts::Doubts;
 use self::known_answers::KnownAnswers;
 use self::second_opinion::SecondOpinion;
 use self::side::Side;
@@ -47,7 +50,9 @@ pub(super) struct Verifier {
     /// Peers that failed the test, and when.
     liars: FxHashMap<NodeId, Time>,
     /// Peers among which a liar must be. They are used only for want of others.
-    doubted: FxHashSet<NodeId>,
+    doubts: Doubts,
+    /// The boundary of the latest dispute.
+    disputed: u16,
     /// Since when some side has lacked holders that it may use.
     starved_since: Option<Time>,
     next_partition: Time,
@@ -73,7 +78,8 @@ impl Verifier {
             retries: 0,
             second_opinion: SecondOpinion::default(),
             liars: FxHashMap::default(),
-            doubted: FxHashSet::default(),
+            doubts: Doubts::default(),
+            disputed: boundary,
             starved_since: None,
             next_partition: now,
             events: Vec::new(),
@@ -157,7 +163,12 @@ impl Verifier {
     /// A pipeline takes holders that it may not use for full ones. Its user should know better.
     pub fn explain(&self, shared: &Shared, error: GenerateError) -> GenerateError {
         match (error, (0..self.sides.len()).find_map(|index| self.starved(shared, index))) {
-            (GenerateError::Busy { .. }, Some(blocks)) => GenerateError::NoWitness { blocks },
+            (GenerateError::Busy { .. }, _) if self.is_undecided() => {
+                GenerateError::Contradiction { boundary: self.disputed }
+            }
+            (GenerateError::Busy { .. }, Some(blocks)) if self.quorum > 1 => {
+                GenerateError::NoWitness { blocks }
+            }
             (error, _) => error,
         }
     }
@@ -256,7 +267,7 @@ impl Verifier {
             // The third takes the loser's place, so that the winner keeps its side.
             let mut loser = self.sides.swap_remove(index);
             if loser.vote(progress).is_some() {
-                self.doubted.extend(loser.pipeline.route().iter().map(|hop| hop.peer));
+                self.doubts.on_dispute(now, loser.pipeline.route().iter().map(|hop| hop.peer).collect());
             }
             loser.pipeline.close(now, shared, |_| false);
             self.is_rerouted = true;
@@ -268,6 +279,7 @@ impl Verifier {
             assert!(first.peers.is_disjoint(&second.peers), "no peer may vouch for itself");
         }
         self.sides.iter_mut().for_each(|side| side.is_on_trial = false);
+        self.doubts.on_token();
         Some(rows)
     }
 
@@ -307,7 +319,8 @@ impl Verifier {
         others
             .flat_map(|(_, side)| side.all_peers())
             .chain(shown)
-            .chain(self.liars.keys().chain(&self.doubted).copied())
+            .chain(self.liars.keys().copied())
+            .chain(self.doubts.barred())
             .collect()
     }
 }

@@ -44,11 +44,22 @@ impl Side {
         self.peers.iter().copied().chain(self.pipeline.replicas().map(Replica::peer))
     }
 
+    /// The peers that could have made the rows at `boundary` clash: all that have fed it, and those that read there and said so.
+    /// A hop of the first block reads the tokens that the last hop picks.
+    pub fn parties_to(&self, boundary: u16) -> Vec<NodeId> {
+        let servers = self.servers.iter().filter(|(_, span)| boundary == 0 || span.start <= boundary);
+        let mut peers = Vec::from_iter(servers.map(|&(peer, _)| peer));
+        peers.sort_unstable();
+        peers.dedup();
+        peers
+    }
+
     /// Adds its new route to the `servers`, which keep two for each of the model's `blocks` at most.
     pub fn note_route(&mut self, blocks: u16) {
         let route = self.pipeline.route().iter().map(|hop| (hop.peer, hop.span));
-        let joined: Vec<_> = route.filter(|hop| !self.servers.contains(hop)).collect();
-        self.servers.extend(joined);
+        let route = Vec::from_iter(route);
+        self.servers.retain(|hop| !route.contains(hop));
+        self.servers.extend(route);
         self.servers.drain(..self.servers.len().saturating_sub(usize::from(blocks) * 2));
     }
 }
