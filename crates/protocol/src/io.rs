@@ -123,7 +123,7 @@ pub struct Request {
     pub caller_chooses: bool,
     /// Two chains with no peer in common compute it, and a token is delivered only once they agree.
     pub verified: bool,
-    /// How long to stay stalled before giving up.
+    /// How long to wait without progress before giving up. A prefill or a replay that advances is progress.
     pub stall_timeout: Duration,
 }
 

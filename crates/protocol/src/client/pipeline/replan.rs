@@ -6,7 +6,9 @@ use crate::client::planner::Urgency;
 use crate::client::progress::Progress;
 use crate::client::replica::Purpose;
 use crate::client::shared::Shared;
-use crate::limits::{ADMISSION_PATIENCE, HOLDER_SEARCH_PERIOD, NOTABLE_PAUSE, SEARCH_PERIOD};
+use crate::limits::{
+    ADMISSION_PATIENCE, END_OF_REFUSALS, HOLDER_SEARCH_PERIOD, NOTABLE_PAUSE, SEARCH_PERIOD,
+};
 use crate::routing::Path;
 use crate::time::to_ms;
 use crate::{Class, Role, Span, Time};
@@ -221,12 +223,13 @@ impl Search<'_> {
         }
     }
 
-    /// Whether a new session has been refused so often that it should stop asking.
+    /// Whether a new session has been refused so often that it should stop asking. One that can no longer be refused never does.
     fn is_hopeless(&self, choices: &Choices<'_>, best: Option<&Path>) -> bool {
         let Context { refusals, blocks, .. } = self.context;
         let is_doubtful =
             || best.is_some_and(|path| choices.doubts_room(path)) && refusals.are_full(self.now, blocks);
         self.progress.may_be_refused
+            && self.now - self.progress.waiting_since <= END_OF_REFUSALS
             && self.situation.stage == Stage::Newcomer
             && refusals.full_count() >= if is_doubtful() { FEW_FULL_REFUSALS } else { MOST_FULL_REFUSALS }
     }

@@ -44,7 +44,7 @@ pub(super) fn refusal(newcomer: Newcomer) -> Option<GenerateError> {
             Some(GenerateError::Unreachable)
         }
         // Once the last chance has passed, it waits as any other session does.
-        _ if waited > LATEST_REFUSAL + LAST_CHANCE * 3 / 4 => None,
+        _ if waited > END_OF_REFUSALS => None,
         WaitReason::Hole(_) if !newcomer.is_in_touch => is_last_chance.then_some(GenerateError::Unreachable),
         // A hole that had a holder is usually closed soon, by a peer that wakes or by one that moves there.
         // That is waited for while a first token could still be in time, with a queue of others who waited too.
@@ -58,12 +58,16 @@ pub(super) fn refusal(newcomer: Newcomer) -> Option<GenerateError> {
         WaitReason::Refused { is_full, .. } => {
             (is_full && !newcomer.is_admitted || is_impatient).then_some(busy)
         }
-        // It is not a short prompt's own work that takes so long, so its user is better off asking again.
+        // It is not a short prompt's own work that takes so long, so its user is better off asking again, unless it has a sound
+        // chain and they would sit out a long queue.
         WaitReason::Slow(_) | WaitReason::Repair(..) => {
-            let is_short = newcomer.prefill < SHORT_PREFILL && newcomer.max_queue < LATEST_REFUSAL;
+            let is_queued = newcomer.is_admitted && matches!(reason, WaitReason::Slow(_));
+            let is_short =
+                newcomer.prefill < SHORT_PREFILL && !(is_queued && newcomer.max_queue >= LATEST_REFUSAL);
             let is_too_late = is_last_chance
                 || !newcomer.is_admitted && waited + newcomer.timeout + newcomer.prefill >= LATEST_REFUSAL;
-            (is_too_late && is_short).then_some(busy)
+            // Nothing of a prompt that has no chain has been begun, however long it is.
+            (is_too_late && is_short || is_last_chance && !newcomer.is_admitted).then_some(busy)
         }
     }
 }

@@ -7,6 +7,7 @@ mod notices;
 mod pace;
 mod replay_progress;
 mod stall;
+mod standstill;
 mod stream;
 mod waiting;
 
@@ -16,6 +17,7 @@ use rand::RngExt;
 use relay_model::{Digest, NotFinite};
 
 use self::notices::Notices;
+use self::standstill::Standstill;
 use self::stream::{Phase, Stream};
 use super::progress::token_ids;
 use super::replica::Purpose;
@@ -29,6 +31,7 @@ pub(super) struct Session {
     stream: Stream,
     verifier: Verifier,
     notices: Notices,
+    standstill: Standstill,
     digest: Digest,
     /// Whether this wait has had a repair in it.
     was_repaired: bool,
@@ -56,6 +59,7 @@ impl Session {
             stream: Stream::new(now, &shared.config, id, request, shared.rng.random()),
             verifier,
             notices: Notices::new(now),
+            standstill: Standstill::new(now),
             digest: Digest::default(),
             was_repaired: false,
             inherited,
@@ -91,6 +95,7 @@ impl Session {
         if std::mem::replace(&mut self.stream.is_held, is_held) && !is_held {
             (self.stream.waiting_since, self.was_repaired) = (now, true);
             self.notices.on_released(now);
+            self.standstill = Standstill::new(now);
         }
     }
 
@@ -144,7 +149,7 @@ impl Session {
         // A token that has gone round a ring cannot be held back.
         let rest = shared.rest(now, self.stream.pace.mean_ms());
         self.stream.rested = now + if self.verifier.lead().is_forwarded() { Duration::ZERO } else { rest };
-        self.stream.waiting_since = now;
+        (self.stream.waiting_since, self.standstill) = (now, Standstill::new(now));
         let progress = self.stream.progress(now, shared, self.verifier.lead().forecast);
         self.verifier.on_token(now, shared, &progress);
     }

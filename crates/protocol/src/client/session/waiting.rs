@@ -41,18 +41,37 @@ impl Session {
                 self.tell(now, shared, SessionEvent::Stalled(stall));
             }
         }
-        if let Some(span) = self.notices.stall().and_then(Stall::blocks)
-            && waited >= self.stream.request.stall_timeout
-        {
-            let error = if matches!(reason, WaitReason::Hole(_)) {
-                GenerateError::NoHolder { missing: span }
-            } else {
-                GenerateError::Busy { full: span, retry_after: BUSY_RETRY }
-            };
-            self.fail(now, shared, error);
+        if self.stream.phase != Phase::Closed {
+            self.give_up_at_stall_timeout(now, shared, reason);
         }
         let next = now + NOTICE_PERIOD;
         if waited < notice_after { next.min(self.stream.waiting_since + notice_after) } else { next }
+    }
+
+    /// Ends a session that has made no progress for as long as its user would wait.
+    fn give_up_at_stall_timeout(&mut self, now: Time, shared: &mut Shared, reason: WaitReason) {
+        self.standstill.on_done(now, self.verifier.prefilled(self.stream.length()));
+        if self.stream.delivered() > 0 {
+            self.standstill.on_queue(now, self.verifier.longest_quote(shared));
+        }
+        let stalled = self.notices.stall().and_then(Stall::blocks);
+        let is_hole = matches!(reason, WaitReason::Hole(_));
+        // One batch shows no progress until it ends, however long it takes.
+        let least = if stalled.is_some() || is_hole && self.stream.delivered() == 0 {
+            Duration::ZERO
+        } else {
+            SHORTEST_STANDSTILL.max(from_ms(self.stream.pace.deadline_ms(self.verifier.token_ms())))
+        };
+        if self.standstill.length(now) >= self.stream.request.stall_timeout.max(least) {
+            let blocks = stalled.unwrap_or(reason.blocks());
+            let error = if is_hole {
+                GenerateError::NoHolder { missing: blocks }
+            } else {
+                GenerateError::Busy { full: blocks, retry_after: BUSY_RETRY }
+            };
+            let error = self.verifier.explain(shared, error);
+            self.fail(now, shared, error);
+        }
     }
 
     /// How long a wait for this `reason` may last unexplained.
@@ -141,11 +160,7 @@ impl Session {
         {
             return self.fail(now, shared, error);
         }
-        let refusal = first_token::refusal(self.newcomer(now, shared, reason));
-        if let Some(error) = refusal
-            .or((waited >= self.stream.request.stall_timeout && matches!(reason, WaitReason::Hole(_)))
-                .then_some(GenerateError::NoHolder { missing: reason.blocks() }))
-        {
+        if let Some(error) = first_token::refusal(self.newcomer(now, shared, reason)) {
             let error = self.verifier.explain(shared, error);
             return self.fail(now, shared, error);
         }

@@ -160,6 +160,10 @@ impl Verifier {
         self.sides.iter().filter_map(|side| side.pipeline.queue(now, shared)).max().or(lack)
     }
 
+    pub fn longest_quote(&self, shared: &Shared) -> std::time::Duration {
+        self.sides.iter().map(|side| side.pipeline.quote(shared)).max().unwrap_or_default()
+    }
+
     /// A pipeline takes holders that it may not use for full ones. Its user should know better.
     pub fn explain(&self, shared: &Shared, error: GenerateError) -> GenerateError {
         match (error, (0..self.sides.len()).find_map(|index| self.starved(shared, index))) {
