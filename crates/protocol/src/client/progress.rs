@@ -37,6 +37,8 @@ pub(super) struct Progress<'a> {
     pub window: u32,
     /// Whether only its stated limit can end it.
     pub is_sure_to_last: bool,
+    /// The most positions that it asks room for, while no holder of some block has a KV cache for all that it may need.
+    pub most_room: Option<u32>,
     /// Breaks ties of rank.
     pub ticket: u32,
     /// The longest queue that it joins.
@@ -66,7 +68,12 @@ impl Progress<'_> {
         if self.request.tap.is_some() { 0 } else { self.length() - u32::from(!self.is_sampling) }
     }
 
+    /// The length that it asks room for.
     pub fn expected_length(&self) -> u32 {
+        self.likely_length().min(self.most_room.unwrap_or(u32::MAX).max(self.length()))
+    }
+
+    pub fn likely_length(&self) -> u32 {
         if self.is_sure_to_last {
             return self.request.positions();
         }

@@ -141,7 +141,12 @@ impl Session {
         }
         self.tell(now, shared, SessionEvent::Token { index, id: token, digest: self.digest, spent });
         let is_end = !self.stream.request.ignore_eos && shared.config.model.end_tokens.contains(&token);
-        if is_end || index + 1 == self.stream.request.max_tokens {
+        if self.stream.most_room.is_some() {
+            self.fit_room_to_holders(now, shared);
+        }
+        let fills_the_swarm =
+            self.stream.names_no_limit && self.stream.most_room == Some(self.stream.length());
+        if is_end || fills_the_swarm || index + 1 == self.stream.request.max_tokens {
             self.close(now, shared, self.stream.length());
             return self.tell(now, shared, SessionEvent::Done(self.digest));
         }
@@ -162,7 +167,7 @@ impl Session {
     /// Does all that is due, and says when to be called again: never, once the session is over.
     pub fn advance(&mut self, now: Time, shared: &mut Shared) -> Option<Time> {
         if self.stream.phase == Phase::Admitting {
-            if let Some(reason) = shared.holds_back_newcomers(now) {
+            if let Some(reason) = shared.holds_back_newcomers(now, self.stream.request.verified) {
                 return self.hold_back(now, shared, reason);
             }
             shared.discovery.locate(now);

@@ -32,6 +32,10 @@ pub(super) struct Stream {
     pub is_held: bool,
     /// It has been told that capacity is short, when it was too late to refuse it.
     pub has_starved: bool,
+    /// See [`Progress::most_room`].
+    pub most_room: Option<u32>,
+    /// Its request was for the model's whole context, so it ends where the swarm's KV caches do.
+    pub names_no_limit: bool,
     is_sure_to_last: bool,
     ticket: u32,
 }
@@ -55,6 +59,8 @@ impl Stream {
             id,
             is_sure_to_last: (request.ignore_eos || model.end_tokens.is_empty())
                 && request.positions() + 1 < model.context,
+            names_no_limit: request.positions() + 1 >= model.context,
+            most_room: None,
             request,
             phase: Phase::Admitting,
             tokens,
@@ -102,6 +108,7 @@ impl Stream {
             may_be_refused: self.phase == Phase::Admitting,
             may_start: true,
             is_sure_to_last: self.is_sure_to_last,
+            most_room: self.most_room,
             is_sampling: self.is_sampling(),
             window: window(&shared.config, &self.request),
             ticket: self.ticket,

@@ -28,6 +28,12 @@ impl Session {
         let (reason, waited) = (self.wait_reason(now, shared), now - self.stream.waiting_since);
         self.notices.observe(now, reason);
         let notice_after = self.notice_after(shared, reason);
+        if self.stream.phase != Phase::Admitting
+            && matches!(reason, WaitReason::Refused { .. } | WaitReason::Repair(..))
+            && self.verifier.meets_a_shortage()
+        {
+            self.fit_room_to_holders(now, shared);
+        }
         // A queue may yet be served in time. But where every holder has refused a repair, a newcomer would take the next room.
         if let (WaitReason::Refused { blocks, .. }, 1..) = (reason, self.stream.delivered()) {
             self.keep_newcomers_out(now, shared, blocks);
@@ -146,9 +152,26 @@ impl Session {
         }
     }
 
+    /// Refusing newcomers gives a session neither a holder that it may use nor a larger KV cache. Only those that need the same
+    /// second holder are then kept out, so that they do not take it when it comes.
     fn keep_newcomers_out(&self, now: Time, shared: &mut Shared, blocks: Span) {
-        let demand = self.stream.progress(now, shared, self.verifier.lead().forecast).demand(false);
-        shared.report_starving(now, Starving { span: blocks, demand });
+        if self.verifier.lacks_witness() {
+            shared.on_lack_of_witness(now, blocks);
+        } else if self.stream.most_room.is_none_or(|most| self.stream.length() <= most) {
+            let demand = self.stream.progress(now, shared, self.verifier.lead().forecast).demand(false);
+            shared.report_starving(now, Starving { span: blocks, demand });
+        }
+    }
+
+    /// Asks for less room than the session is likely to need, for as long as the holders that are left have no more.
+    pub(super) fn fit_room_to_holders(&mut self, now: Time, shared: &Shared) {
+        let likely = self.stream.progress(now, shared, self.verifier.lead().forecast).likely_length();
+        let count = 1 + usize::from(self.stream.request.verified);
+        let Some(most) = shared.most_room(self.verifier.lead().blocks(), count) else { return };
+        let most = Some(most).filter(|&most| most < likely);
+        if std::mem::replace(&mut self.stream.most_room, most) != most {
+            self.verifier.pipelines().for_each(|pipeline| pipeline.replan_by(now));
+        }
     }
 
     /// Refuses a session that has had no token, or reports its progress.

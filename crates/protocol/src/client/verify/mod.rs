@@ -114,6 +114,11 @@ impl Verifier {
         self.sides.iter().any(|side| !side.pipeline.gaps(shared).is_empty())
     }
 
+    /// Whether some pipeline's last plan failed although the blocks have holders.
+    pub fn meets_a_shortage(&self) -> bool {
+        self.sides.iter().any(|side| side.pipeline.meets_a_shortage())
+    }
+
     pub fn is_repairing(&self) -> bool {
         self.sides.iter().any(|side| side.pipeline.is_recovering())
     }
