@@ -90,6 +90,7 @@ impl Pipeline {
         self.outputs.forget_before(length - 1);
         self.replicas.iter_mut().for_each(Replica::forgive);
         self.was_turned_away = false;
+        self.refusals.on_token();
         let mut is_proven = true;
         for replica in self.replicas.iter_mut().filter(|replica| replica.purpose == Purpose::Route) {
             let has_served = replica.provenance.has_served_before(length - 1);
@@ -281,13 +282,13 @@ impl Pipeline {
         } else {
             BACKGROUND_RETRY
         };
-        self.refusals.add(
-            now,
-            replica.peer(),
-            replica.span,
-            reason,
-            rest + 4 * shared.round_trip(&replica.advert),
-        );
+        let rest = rest + 4 * shared.round_trip(&replica.advert);
+        match reason {
+            Refusal::Unknown => {
+                self.refusals.add_unknown(now, replica.peer(), replica.span, replica.is_granted(), rest)
+            }
+            _ => self.refusals.add(now, replica.peer(), replica.span, reason, rest),
+        }
         self.was_turned_away |= is_awaited && matches!(reason, Refusal::Full(_) | Refusal::Backlogged);
         if is_awaited && matches!(reason, Refusal::Full(_)) {
             self.refusals.on_full();

@@ -8,12 +8,16 @@ use crate::{NodeId, Refusal, Span, Time};
 
 /// Beyond this many, the oldest is forgotten.
 const MOST_REFUSALS: usize = 256;
+/// A peer that keeps losing replicas may be the only holder, so it is still asked again within the 10 s that are promised.
+const MOST_DOUBLINGS: u32 = 2;
 
 #[derive(Default)]
 pub(super) struct Refusals {
     entries: Vec<Entry>,
     /// How often a peer has been full since the session last had a chain.
     full_count: u32,
+    /// The peers that have granted a replica and then lost it since the last token, once for each time.
+    forgetful: Vec<NodeId>,
 }
 
 struct Entry {
@@ -35,6 +39,22 @@ impl Refusals {
         self.entries.retain(|entry| entry.until > now);
         self.entries.drain(..self.entries.len().saturating_sub(MOST_REFUSALS - 1));
         self.entries.push(Entry { peer, blocks, reason, rest, until: now + rest });
+    }
+
+    /// Notes that `peer` has no replica of `span` that it was asked about. It may have restarted, so once between two tokens it
+    /// is asked again at once, if it `had_granted` the replica. After that its rests double.
+    pub fn add_unknown(&mut self, now: Time, peer: NodeId, span: Span, had_granted: bool, rest: Duration) {
+        let times = self.forgetful.iter().filter(|&&it| it == peer).count() as u32;
+        if times > 0 || !had_granted {
+            let rest = rest * 2_u32.pow(times.saturating_sub(1).min(MOST_DOUBLINGS));
+            self.add(now, peer, span, Refusal::NotHeld, rest);
+        }
+        self.forgetful.drain(..self.forgetful.len().saturating_sub(MOST_REFUSALS - 1));
+        self.forgetful.push(peer);
+    }
+
+    pub fn on_token(&mut self) {
+        self.forgetful.clear();
     }
 
     pub fn full_count(&self) -> u32 {
