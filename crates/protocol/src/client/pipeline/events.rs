@@ -10,7 +10,7 @@ use super::{Dispute, Pipeline, ring};
 use crate::activation_log::Rejected;
 use crate::client::progress::Progress;
 use crate::client::provenance;
-use crate::client::replica::{Purpose, Replica};
+use crate::client::replica::{Awaited, Purpose, Replica};
 use crate::client::shared::Shared;
 use crate::limits::{BACKGROUND_RETRY, NOTABLE_DELAY, NOTABLE_PAUSE, RETRY_AFTER, STANDBY_RETRY};
 use crate::time::to_ms;
@@ -31,7 +31,9 @@ impl Pipeline {
         }
         match message {
             Message::Outputs { serial, rows, is_forwarded, spent, .. } => {
-                let is_last = self.on_outputs(now, id.epoch, *serial, rows);
+                // No honest hop has rows beyond what a ring may run ahead, and the client would have to keep them.
+                let is_possible = rows.end() <= progress.length() + progress.window;
+                let is_last = is_possible && self.on_outputs(now, id.epoch, *serial, rows);
                 if is_last {
                     self.ring.on_output(*is_forwarded);
                     self.spent = *spent;
@@ -226,11 +228,13 @@ impl Pipeline {
         if let Some(asked) = asked {
             shared.on_serving(now, replica.peer(), replica.span, asked);
         }
-        // A tap's outputs are bulk, which may take any time.
-        let is_awaited =
-            is_in_route && is_last && self.outputs.end() < length && progress.request.tap.is_none();
+        let awaited =
+            (is_in_route && is_last && self.outputs.end() < length).then(|| match progress.request.tap {
+                Some(_) => Awaited::Bulk { received: self.outputs.end() },
+                None => Awaited::Step,
+            });
         let replica = self.replicas.get_mut(epoch).expect("just seen");
-        replica.on_status(now, shared, status, length, upstream, is_awaited);
+        replica.on_status(now, shared, status, length, upstream, awaited);
         if is_in_route {
             let patience = patience.map(|it| it + 3 * shared.timeout(now, &replica.advert));
             replica.feeder.on_source_silence(Duration::from_millis(status.source_silent_ms.into()), patience);

@@ -10,12 +10,10 @@ use crate::Footprint;
 use crate::activation_log::ActivationLog;
 use crate::client::progress::Progress;
 use crate::client::replica::{Purpose, Replica};
-use crate::client::shared::Shared;
+use crate::client::shared::{DOWNLINK_SHARE, Shared};
 use crate::config::transfer_ms;
 use crate::health::herd_size;
 
-/// The share of its downlink that a client's subscriptions may take together.
-pub(super) const DOWNLINK_SHARE: f32 = 0.5;
 /// A boundary is not saved if the client would take this many times longer to replay it than peers to compute it again. The
 /// copies would only fill a thin downlink, in front of the answers that the client waits for.
 const SLOWEST_USEFUL_REPLAY: f32 = 10.0;

@@ -15,6 +15,8 @@ pub(in crate::client) struct Delays {
     compute: Overrun,
     /// Its source's, in sending to it.
     input: Overrun,
+    /// Its own, in sending a tap's outputs to the client, and how many of those had come.
+    output: (Overrun, u32),
 }
 
 /// How far some work has come since the last status.
@@ -61,13 +63,22 @@ impl Delays {
         self.longest_queue_ms = self.longest_queue_ms.max(queue_ms).min(to_ms(LONGEST_QUEUE));
     }
 
-    /// By how much its computing has overrun, and its source's sending, beyond an allowance for each.
+    /// Takes how many of its `computed` outputs the client has `received`, each of which should take `row_ms`.
+    pub(super) fn on_outputs(&mut self, now: Time, received: u32, computed: u32, row_ms: f32) {
+        let (overrun, before) = &mut self.output;
+        let rows = received.saturating_sub(std::mem::replace(before, received));
+        overrun
+            .update(now, Advance { done: received, available: computed, expected_ms: rows as f32 * row_ms });
+    }
+
+    /// By how much its own work has overrun, and its source's sending, beyond an allowance for each.
     pub(super) fn overruns_ms(&self, allowance_ms: impl FnOnce() -> f32) -> (f32, f32) {
-        if self.compute.ms + self.input.ms == 0.0 {
+        let own_ms = self.compute.ms.max(self.output.0.ms);
+        if own_ms + self.input.ms == 0.0 {
             return (0.0, 0.0);
         }
         let allowance_ms = allowance_ms();
-        ((self.compute.ms - allowance_ms).max(0.0), (self.input.ms - allowance_ms).max(0.0))
+        ((own_ms - allowance_ms).max(0.0), (self.input.ms - allowance_ms).max(0.0))
     }
 }
 

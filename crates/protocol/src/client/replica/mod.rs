@@ -70,6 +70,15 @@ pub(super) enum Purpose {
     Idle,
 }
 
+/// What the client itself waits for from the last replica of its route.
+#[derive(Clone, Copy)]
+pub(super) enum Awaited {
+    /// The output that the next token is picked from.
+    Step,
+    /// A tap's outputs, of which it has `received` so many.
+    Bulk { received: u32 },
+}
+
 impl Link for Replica {
     fn place(&self) -> Place {
         Place {
@@ -289,7 +298,6 @@ impl Replica {
     }
 
     /// Takes a status. `upstream` is how far its source has computed, and how long that peer takes to send a row.
-    /// `is_awaited` says that the client itself waits for this replica's output.
     pub fn on_status(
         &mut self,
         now: Time,
@@ -297,7 +305,7 @@ impl Replica {
         status: &Status,
         length: u32,
         upstream: Option<(u32, f32)>,
-        is_awaited: bool,
+        awaited: Option<Awaited>,
     ) {
         let Some((reply, sent)) = self.exchange.on_status(status.serial) else { return };
         self.reported = (status.received, status.computed);
@@ -310,12 +318,18 @@ impl Replica {
         self.feeder.on_status(status.received, has_lost_rows, self.advert.link.down_mbit);
         let row_ms =
             shared.cost_model.predict(&self.advert, length, 0.0).row_per_block * f32::from(self.span.len());
+        // Work beyond the output that the client waits for is no progress, whatever the peer says of it.
+        let most = if awaited.is_some() { length } else { u32::MAX };
+        let done = status.computed.min(most);
         let [received, computed] =
-            [status.received.saturating_sub(self.received), status.computed.saturating_sub(self.computed)];
+            [status.received.saturating_sub(self.received), done.saturating_sub(self.computed)];
         // Between the client and a replica there is nobody else to blame for missing rows.
-        let owes_rows = lacks_fed_rows || is_awaited && status.computed >= length;
-        let available = status.received.max(status.computed + u32::from(owes_rows));
-        let compute = Advance { done: status.computed, available, expected_ms: computed as f32 * row_ms };
+        let owes_rows = lacks_fed_rows || matches!(awaited, Some(Awaited::Step)) && done == length;
+        let available = status.received.min(most).max(done + u32::from(owes_rows));
+        let compute = Advance { done, available, expected_ms: computed as f32 * row_ms };
+        if let Some(Awaited::Bulk { received }) = awaited {
+            self.delays.on_outputs(now, received, done, shared.row_receive_ms(&self.advert, length));
+        }
         let (available, send_ms) =
             upstream.filter(|_| status.received >= self.feeder.until()).unwrap_or_default();
         let input = Advance { done: status.received, available, expected_ms: received as f32 * send_ms };
