@@ -152,6 +152,7 @@ impl Pipeline {
 
     fn plan(&mut self, now: Time, shared: &mut Shared, progress: &Progress<'_>) {
         let (occasion, is_newcomer) = (self.replanner.take(now), self.is_newcomer(progress));
+        shared.plans_made += 1;
         if occasion.is_review {
             self.replanner.review_at(now + REVIEW.mul_f32(shared.rng.random_range(0.7..1.3)));
             if progress.delivered > 0 && !shared.lag.is_busy() {
