@@ -25,8 +25,8 @@ pub(crate) struct ActivationLog {
     hash_before_first: u64,
     marks: Vec<Mark>,
     values: Vec<f32>,
-    /// For each page that ends at or before `first`, the running hash at its end.
-    forgotten_pages: Vec<u64>,
+    /// The running hash after each row before `first`.
+    forgotten: Vec<u64>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -112,7 +112,7 @@ impl ActivationLog {
             hash_before_first: chain(model.id, boundary.into(), &[]),
             marks: Vec::new(),
             values: Vec::new(),
-            forgotten_pages: Vec::new(),
+            forgotten: Vec::new(),
         }
     }
 
@@ -185,18 +185,26 @@ impl ActivationLog {
         if rows.start > end {
             return Err(Rejected::Gap);
         }
-        if rows.count() == 0 || rows.end() <= self.first {
+        if rows.count() == 0 {
             return Ok(());
         }
         let known = (end - rows.start) as usize;
         for (&prefix, row) in rows.prefixes.iter().zip(rows.values.chunks(self.width)).skip(known) {
             self.push(prefix, row);
         }
-        if self.marks[(rows.end() - 1 - self.first) as usize].hash != rows.hash {
+        if self.hash_after(rows.end() - 1) != rows.hash {
             self.truncate(end);
             return Err(Rejected::Mismatch);
         }
         Ok(())
+    }
+
+    /// The running hash up to and including the row at `position`.
+    fn hash_after(&self, position: u32) -> u64 {
+        match position.checked_sub(self.first) {
+            Some(index) => self.marks[index as usize].hash,
+            None => self.forgotten[(position - self.base()) as usize],
+        }
     }
 
     /// Drops the rows from `position` on. If that row was forgotten, `position` must start a page.
@@ -204,8 +212,8 @@ impl ActivationLog {
         let position = position.max(self.base());
         if position < self.first {
             assert!(self.base() == 0 && position > 0 && position.is_multiple_of(PAGE_POSITIONS));
-            self.forgotten_pages.truncate((position / PAGE_POSITIONS) as usize);
-            self.hash_before_first = *self.forgotten_pages.last().expect("the page was forgotten");
+            self.hash_before_first = self.hash_after(position - 1);
+            self.forgotten.truncate(position as usize);
             self.first = position;
         }
         let kept = (position - self.first) as usize;
@@ -226,12 +234,8 @@ impl ActivationLog {
         if count == 0 || 2 * count < self.marks.len() {
             return;
         }
-        for (end, mark) in (self.first + 1..).zip(self.marks.drain(..count)) {
-            self.hash_before_first = mark.hash;
-            if end.is_multiple_of(PAGE_POSITIONS) {
-                self.forgotten_pages.push(mark.hash);
-            }
-        }
+        self.hash_before_first = self.marks[count - 1].hash;
+        self.forgotten.extend(self.marks.drain(..count).map(|mark| mark.hash));
         self.values.drain(..count * self.width);
         self.first = position;
         self.trim();

@@ -43,6 +43,9 @@ impl Pipeline {
             Message::Status(status) if status.received.max(status.computed) <= self.outputs.limit() => {
                 self.on_status(now, shared, progress, status);
             }
+            Message::Inputs { serial, rows, .. } => {
+                self.replicas.get_mut(id.epoch).expect("just seen").vouching.on_confirmed(*serial, rows.start)
+            }
             Message::Refused { reason, .. } => {
                 // A later spec that is still on its way would open the replica after all, with nobody to close it.
                 if let Some(replica) = self.replicas.get(id.epoch).filter(|it| it.was_asked_twice_to_open()) {

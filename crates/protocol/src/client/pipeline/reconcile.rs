@@ -18,7 +18,8 @@ use crate::*;
 impl Pipeline {
     /// Does all that is due, and says when to be called again.
     pub fn advance(&mut self, now: Time, shared: &mut Shared, progress: &Progress<'_>) -> Time {
-        let is_waiting = self.outputs.end() < progress.length() && !self.route().is_empty();
+        self.settle_old_rows(progress);
+        let is_waiting = !self.has_output(progress.length()) && !self.route().is_empty();
         let overdue_at = progress.overdue_at.filter(|_| is_waiting);
         let mut is_polling = overdue_at.is_some_and(|at| self.poller.due(at) <= now);
         if let Some(turn) = shared.budget.next_poll(now).filter(|_| is_polling) {
@@ -116,6 +117,12 @@ impl Pipeline {
             overruns_ms: it.overruns_ms(shared, length, progress.pace_ms),
             queue_ms: it.delays.queue_ms(),
         };
+        let waits_in_vain =
+            |it: &Replica| it.vouching.awaits_confirmation(length - 1) && report(it).overruns_ms.1 > 0.0;
+        if self.may_hold_old_rows && self.replicas.hops().flatten().any(waits_in_vain) {
+            // The confirmation was lost, or cannot get through. Without the old rows none is needed.
+            return self.cut_back(now, shared, progress);
+        }
         let blamed = poll::blame(active().map(report), self.replicas.longest_quote_ms());
         let interval = active().map(|it| shared.round_trip(&it.advert)).fold(waited / 4, Ord::max);
         let next_poll = self.poller.rest(now + shared.lag.slack(), interval);
@@ -247,6 +254,7 @@ impl Pipeline {
     fn switch(&mut self, now: Time, shared: &mut Shared, progress: &Progress<'_>) {
         let (length, is_first) = (progress.length(), self.is_newcomer(progress));
         let is_repair = self.state.is_broken() && !is_first;
+        self.drop_rows_of_leavers(progress);
         self.replicas.switch(length, self.outputs.end().max(length - 1), is_repair);
         self.state.on_switch(now, is_repair);
         (self.is_rerouted, self.shortage) = (true, None);
@@ -263,6 +271,17 @@ impl Pipeline {
             let (token_ms, idle_ms) =
                 (choices.planner().token_ms(&route), choices.planner().idle_token_ms(&route));
             self.forecast.on_route(token_ms, idle_ms);
+        }
+    }
+
+    /// Drops what the hops that are about to leave the route have sent the client for tokens that it has yet to deliver.
+    fn drop_rows_of_leavers(&mut self, progress: &Progress<'_>) {
+        let awaited = progress.length() - u32::from(!progress.is_sampling);
+        for leaver in self.replicas.route.iter().filter(|hop| !self.replicas.target.contains(hop)) {
+            let is_last = leaver.span.end == self.blocks.end;
+            let log = if is_last { Some(&mut self.outputs) } else { self.saved.get_mut(leaver.span.end) };
+            log.into_iter().for_each(|log| log.truncate(awaited));
+            self.may_hold_old_rows = true;
         }
     }
 

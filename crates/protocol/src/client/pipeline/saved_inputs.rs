@@ -113,6 +113,9 @@ impl SavedInputs {
         let (Some(saved), true) = (self.end(replica.span.start), replica.span.start > 0) else {
             return if replica.span.start == 0 { u32::MAX } else { 0 };
         };
+        // The saved rows are the route's. Behind another source they may count only where a token has come of them.
+        let reads_route = replicas.source_of(replica).is_some_and(|it| it.purpose == Purpose::Route);
+        let saved = if reads_route { saved } else { saved.min(length - 1) };
         if replica.feeder.until() > 0 || replica.is_granted() {
             return replica.feeder.until().min(saved);
         }

@@ -8,6 +8,8 @@
 //! be reading any replica upstream. If one of those is then given a feeder, nobody can tell whose rows it has, and it is an orphan for good.
 //! A hop of the route is spared that, as nothing upstream is given a feeder while it is adrift.
 //!
+//! A peer that has been shown and has since left the route is another matter: see `replica/vouching.rs`.
+//!
 //! The rules are here, over any [`Link`]s, and [`record`] has what is kept of each. A pipeline asks before it wires a replica
 //! or takes its outputs, and cuts its orphans back before it changes its route. [`on_shown`] asserts that it has.
 

@@ -3,6 +3,7 @@
 mod delay;
 mod exchange;
 mod feeder;
+mod vouching;
 
 use std::sync::Arc;
 
@@ -13,6 +14,7 @@ use self::delay::{Advance, Delays};
 pub(super) use self::exchange::Wiring;
 use self::exchange::{Exchange, Reply, Sent};
 use self::feeder::Feeder;
+use self::vouching::Vouching;
 use super::provenance::{Link, Place, Provenance};
 use super::shared::Shared;
 use crate::activation_log::ActivationLog;
@@ -44,6 +46,9 @@ pub(super) struct Replica {
     /// Raised to have its outputs sent to the client again.
     pub copy_serial: u32,
     pub provenance: Provenance,
+    pub vouching: Vouching,
+    /// The epoch of the last source that any spec has named.
+    last_source: Option<u32>,
     pub exchange: Exchange,
     pub feeder: Feeder,
     pub delays: Delays,
@@ -127,6 +132,8 @@ impl Replica {
             reused: 0,
             copy_serial: 0,
             provenance: Provenance::NEW,
+            vouching: Vouching::Whole,
+            last_source: None,
             exchange: Exchange::default(),
             feeder: Feeder::new(span.start == 0),
             delays: Delays::default(),
@@ -179,6 +186,16 @@ impl Replica {
     pub fn progress(&self, length: u32) -> (u32, u32) {
         let since = if self.phase == Phase::Ready { length.saturating_sub(self.seen_length) } else { 0 };
         ((self.received + since).min(length), (self.computed + since).min(length))
+    }
+
+    /// Whether the replica `source` stands for its input at `position`, if it has that.
+    pub fn is_vouched_for(&self, source: u32, position: u32) -> bool {
+        self.is_wired_to(source) && self.vouching.covers(position)
+    }
+
+    /// Whether the replica `source` is the last that it has been told to read, or it has had rows from nobody.
+    pub fn is_wired_to(&self, source: u32) -> bool {
+        self.last_source.map_or(self.feeder.next() == 0, |last| last == source)
     }
 
     /// Whether it is at most a few rows behind a session that is `length` long.
@@ -258,6 +275,13 @@ impl Replica {
             tracing::debug!(session, peer = ?self.peer(), span = %self.span, purpose = ?self.purpose, class = ?spec.class, length, "opening a replica");
         }
         spec.serial = self.exchange.next_serial();
+        if let Some(source) = wiring.source.filter(|&it| self.span.start > 0 && self.last_source != Some(it))
+        {
+            // The rows that the client has replayed to it were another's too.
+            if self.last_source.replace(source).is_some() || self.feeder.next() >= spec.demand.length {
+                self.vouching = Vouching::after(spec.serial);
+            }
+        }
         spec.open = spec.open.filter(|_| !self.is_granted()).map(|open| Open { parent: self.parent, ..open });
         let sent = Sent {
             wiring,
@@ -310,6 +334,7 @@ impl Replica {
         let Some((reply, sent)) = self.exchange.on_status(status.serial) else { return };
         self.reported = (status.received, status.computed);
         self.provenance.on_received(status.received);
+        self.vouching.on_status(status);
         if self.phase == Phase::Opening {
             self.reused = status.computed;
         }
@@ -332,7 +357,10 @@ impl Replica {
         }
         let (available, send_ms) =
             upstream.filter(|_| status.received >= self.feeder.until()).unwrap_or_default();
-        let input = Advance { done: status.received, available, expected_ms: received as f32 * send_ms };
+        // A row that only an earlier source stands for has yet to arrive.
+        let is_unconfirmed = self.purpose == Purpose::Route && self.vouching.awaits_confirmation(length - 1);
+        let done = if is_unconfirmed { status.received.min(length - 1) } else { status.received };
+        let input = Advance { done, available, expected_ms: received as f32 * send_ms };
         self.delays.on_status(now, compute, input, status.queue_ms as f32);
         let was_behind = self.phase == Phase::CatchingUp;
         self.phase = if status.computed + READY_ROWS >= length { Phase::Ready } else { Phase::CatchingUp };

@@ -136,7 +136,7 @@ impl Verifier {
 
     /// The gravest reason among the pipelines that the next token waits for.
     pub fn wait_reason(&self, shared: &Shared, length: u32) -> WaitReason {
-        let awaited = self.sides.iter().filter(|side| side.pipeline.outputs.end() < length);
+        let awaited = self.sides.iter().filter(|side| !side.pipeline.has_output(length));
         let gravest =
             awaited.map(|side| side.pipeline.wait_reason(shared, length)).max_by_key(|reason| match reason {
                 WaitReason::Slow(_) => 0,

@@ -23,14 +23,21 @@ impl Replica {
 
     /// Brings its subscription in line with a spec that has replaced the `old` one.
     pub(super) fn follow_spec(&mut self, now: Time, out: &mut Out, old: &ReplicaSpec) {
-        if old.source.as_ref().map(|source| source.id) != self.spec.source.as_ref().map(|source| source.id) {
+        let is_rewired =
+            old.source.as_ref().map(|source| source.id) != self.spec.source.as_ref().map(|source| source.id);
+        if is_rewired {
             self.unsubscribe(now, out, old.source.as_ref());
+        }
+        // A spec that was lost may have named another source, for all that the client knows. A first hop reads only tokens.
+        if (is_rewired || self.spec.serial - old.serial > 1) && self.open.span.start > 0 {
+            self.inlet.inherited = self.inputs.end();
         }
         if (old.role, old.class) != (self.spec.role, self.spec.class) || !self.is_fed(now) {
             self.subscribe(now, out, true);
         } else if now - self.inlet.renewed >= LEASE / 2 {
             self.subscribe(now, out, false);
         }
+        self.repeat_confirmed(now, out);
     }
 
     /// Tells its source if its share of the downlink has changed.
@@ -59,7 +66,7 @@ impl Replica {
         }
         let was_waiting = self.inputs.end() == self.begun;
         match self.inputs.accept(rows) {
-            Ok(()) if is_from_source => {}
+            Ok(()) if is_from_source => self.confirm(now, out, serial, rows),
             Ok(()) => self.acknowledged = self.acknowledged.max(rows.end()),
             // Rows were lost. A ring has only its newest token to give, so there the client fills the gap.
             Err(Rejected::Gap)
@@ -76,6 +83,45 @@ impl Replica {
         if !self.inlet.is_subscribed {
             self.subscribe(now, out, true);
         }
+    }
+
+    /// The first row that it wants of its source. That is one that it has, if only an earlier source stands for it and no token
+    /// has come of it yet: the client delivers none until the present source has sent the same.
+    fn first_wanted(&self) -> u32 {
+        let unconfirmed = self.inlet.confirmed.max(self.spec.demand.length.saturating_sub(1));
+        if unconfirmed < self.inlet.inherited { unconfirmed } else { self.inputs.end() }
+    }
+
+    /// Notes that its source has sent `rows` that agree with its log, and tells the client if that waits for them.
+    fn confirm(&mut self, now: Time, out: &mut Out, serial: u32, rows: &Rows) {
+        let wanted = self.first_wanted();
+        if rows.count() == 0 {
+            // Rows that it has already were lost, which leaves no gap in its log.
+            self.inlet.is_subscribed &= rows.start <= wanted || serial != self.inlet.serial;
+        } else if rows.end() > self.inlet.confirmed {
+            self.inlet.confirmed = rows.end();
+            if wanted < self.inlet.inherited {
+                self.tell_confirmed(now, out);
+            }
+        }
+    }
+
+    /// Any message may be lost, so a client that may still be waiting for this word is told again at each spec.
+    fn repeat_confirmed(&self, now: Time, out: &mut Out) {
+        let (&Inlet { inherited, confirmed, .. }, length) = (&self.inlet, self.spec.demand.length);
+        if inherited > 0 && (1..=confirmed.min(inherited.saturating_add(self.open.window))).contains(&length)
+        {
+            self.tell_confirmed(now, out);
+        }
+    }
+
+    fn tell_confirmed(&self, now: Time, out: &mut Out) {
+        let (rows, spent) = (Rows::marker(self.inlet.confirmed), Spent::default());
+        out.outbox.reply(
+            now,
+            self.client,
+            Message::Inputs { to: self.spec.id, serial: self.spec.serial, rows, spent },
+        );
     }
 
     pub fn report_mismatch(&mut self) {
@@ -123,8 +169,8 @@ impl Replica {
 
     /// Starts or renews its subscription, once the client's part of the replay is in.
     fn subscribe(&mut self, now: Time, out: &mut Out, may_have_lost_rows: bool) {
-        let from = self.inputs.end();
-        let Some(source) = self.spec.source.as_ref().filter(|source| from >= source.from) else { return };
+        let (from, end) = (self.first_wanted(), self.inputs.end());
+        let Some(source) = self.spec.source.as_ref().filter(|source| end >= source.from) else { return };
         let is_new = !std::mem::replace(&mut self.inlet.is_subscribed, true);
         self.inlet.serial += u32::from(is_new);
         self.inlet.renewed = now;

@@ -16,6 +16,9 @@ pub(super) struct Inlet {
     pub renewed: Time,
     pub fed: Option<Time>,
     pub watch: Watch,
+    /// The inputs that it had before this source was named, and the end of the last rows that this one has sent.
+    pub inherited: u32,
+    pub confirmed: u32,
 }
 
 /// What it has done about its source's silence since the last rows.
