@@ -3,6 +3,7 @@
 
 use relay_protocol::{Kind, Message, Request};
 
+use super::Options;
 use super::world::{draw_fault, pick};
 use crate::link::Nanos;
 use crate::sim::{Mischief, Tap};
@@ -14,13 +15,12 @@ pub(super) struct Ambushes {
     waiting: Vec<(Kind, u32)>,
     /// Nodes below this are clients and bootstrap nodes, which are never struck.
     first_peer: Node,
-    /// See [`Options::caller_chooses`](super::Options::caller_chooses).
-    caller_chooses: bool,
+    options: Options,
     draws: Draws,
 }
 
 impl Ambushes {
-    pub fn draw(director: &Director, mut draws: Draws, caller_chooses: bool) -> Ambushes {
+    pub fn draw(director: &Director, mut draws: Draws, options: &Options) -> Ambushes {
         // A replay needs an earlier fault, and a fault within it starts another: so several may wait.
         let kinds = [
             (Kind::Admission, 60),
@@ -38,13 +38,16 @@ impl Ambushes {
         };
         let waiting = (0..count).map(ambush).collect();
         let first_peer = director.peers().next().expect("every world has peers");
-        Ambushes { waiting, first_peer, caller_chooses, draws }
+        Ambushes { waiting, first_peer, options: options.clone(), draws }
     }
 }
 
 impl Tap for Ambushes {
     fn request(&mut self, request: &mut Request) {
-        request.caller_chooses |= self.caller_chooses;
+        request.caller_chooses |= self.options.caller_chooses;
+        if self.options.patient {
+            *request = request.clone().waiting_up_to(request.stall_timeout);
+        }
     }
 
     fn send(&mut self, from: Node, to: Node, message: &Message) -> Option<(Nanos, Mischief)> {

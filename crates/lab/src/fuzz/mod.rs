@@ -43,6 +43,8 @@ pub struct Options {
     pub real_transport: bool,
     /// Have every token pass through the client, as when its caller chooses them, and not round the ring.
     pub caller_chooses: bool,
+    /// Ask as the commands and the gateway do, whose users would sit out a long queue.
+    pub patient: bool,
     /// `KEY=VALUE` settings that override each seed's strategy.
     pub strategy: Vec<String>,
     /// See [`sim::Options::trace`].
@@ -91,6 +93,7 @@ impl Options {
             (self.late, " --late"),
             (self.real_transport, " --real-transport"),
             (self.caller_chooses, " --caller-chooses"),
+            (self.patient, " --patient"),
         ];
         let flags: String = flags.into_iter().filter_map(|(is_set, flag)| is_set.then_some(flag)).collect();
         let settings: String =
@@ -131,7 +134,7 @@ pub fn trial(seed: u64, options: &Options) -> Result<Trial, ScenarioError> {
     let mut scenario = world(seed, options);
 
     name_replay_on_panic(Some(options.replay(seed)));
-    let history = weather(&scenario, &sim_options, key, options.caller_chooses);
+    let history = weather(&scenario, &sim_options, key, options);
     name_replay_on_panic(None);
 
     // A verified session that lacks a second holder is told `capacity`, and waits for one.
@@ -154,10 +157,10 @@ pub fn world(seed: u64, options: &Options) -> Scenario {
     scenario
 }
 
-fn weather(scenario: &Scenario, options: &sim::Options, key: Key, caller_chooses: bool) -> History {
-    let mut simulation = Simulation::new(scenario, options).expect("the hashed model always opens");
+fn weather(scenario: &Scenario, sim_options: &sim::Options, key: Key, options: &Options) -> History {
+    let mut simulation = Simulation::new(scenario, sim_options).expect("the hashed model always opens");
     simulation.run_until(|simulation| simulation.seconds().is_some());
-    let ambushes = Ambushes::draw(simulation.director(), key.child("ambushes", 0).draws(), caller_chooses);
+    let ambushes = Ambushes::draw(simulation.director(), key.child("ambushes", 0).draws(), options);
     simulation.set_tap(Some(match scenario.expect.verified {
         true => Box::new(SingleLies::draw(ambushes, &mut key.child("sleights", 0).draws())),
         false => Box::new(ambushes),

@@ -39,6 +39,9 @@ pub struct Args {
     /// Have every token pass through the client, as when its caller chooses them
     #[arg(long)]
     caller_chooses: bool,
+    /// Ask as the commands and the gateway do, whose users would sit out a long queue
+    #[arg(long)]
+    patient: bool,
     /// Have every node follow a rival design; may repeat
     #[arg(long, value_name = "KEY=VALUE", env = "RELAY_STRATEGY")]
     strategy: Vec<String>,
@@ -51,8 +54,9 @@ pub struct Args {
 }
 
 pub fn run(args: Args, output: Output) -> anyhow::Result<bool> {
-    let Args { seeds, ordinary, liars, late, real_transport, caller_chooses, strategy, trace, out } = args;
-    let options = Options { ordinary, liars, late, real_transport, caller_chooses, strategy, trace };
+    let Args { seeds, ordinary, liars, late, real_transport, caller_chooses, patient, strategy, trace, out } =
+        args;
+    let options = Options { ordinary, liars, late, real_transport, caller_chooses, patient, strategy, trace };
     if let Some(dir) = out {
         keep(seeds[0].start, &options, &dir, output)?;
     }
