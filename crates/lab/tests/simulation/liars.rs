@@ -182,21 +182,38 @@ fn an_ordinary_session_outlives_a_replacement_that_lies() {
     assert!(firsts.contains(&&liar) && firsts.last() != Some(&&liar), "{firsts:?}");
 }
 
+/// A session whose first hop has lied for 40 tokens, and has then crashed.
+fn misled(pins: &[[u16; 2]]) -> Story {
+    let mut story = Story::new(pins);
+    story.run_until_delivered(20);
+    story.strike_server_of(0, FOR_GOOD);
+    story.run_until_delivered(60);
+    story.strike_server_of(0, Fault::Crash);
+    story
+}
+
+fn ends_disproved(story: Story) -> Session {
+    let session = story.judge().0.sessions.swap_remove(0);
+    assert_eq!(session.end, End::Failed);
+    assert!(session.error.as_ref().unwrap().contains("not to be trusted"), "{:?}", session.error);
+    session
+}
+
 #[test]
 fn an_ordinary_session_says_so_when_its_tokens_prove_wrong() {
-    let error = |pins| {
-        let mut story = Story::new(pins);
-        story.run_until_delivered(20);
-        story.strike_server_of(0, FOR_GOOD);
-        story.run_until_delivered(60);
-        story.strike_server_of(0, Fault::Crash);
-        let session = story.judge().0.sessions.swap_remove(0);
-        assert_eq!(session.end, End::Failed);
-        session.error.unwrap()
-    };
-    let [decided, undecided] = [THREE_OF_EACH, &THREE_OF_EACH[1..]].map(error);
-    assert!(decided.contains("not to be trusted"), "{decided}");
-    assert!(undecided.contains("may be wrong"), "{undecided}");
+    ends_disproved(misled(THREE_OF_EACH));
+}
+
+/// The one holder that is left may be the liar, for all that the client knows.
+#[test]
+fn with_nobody_to_decide_it_stalls_without_a_further_token_until_somebody_comes() {
+    let mut story = misled(&THREE_OF_EACH[1..]);
+    story.simulation.run_for(1.0);
+    let delivered = story.session().tokens.len();
+    story.simulation.run_for(30.0);
+    assert_eq!(story.session().notices.last().unwrap().reason(), Some(Reason::Capacity));
+    story.add_peer([0, 4]);
+    assert!(delivered <= 61 && ends_disproved(story).tokens.len() == delivered);
 }
 
 #[test]
