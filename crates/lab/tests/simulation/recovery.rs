@@ -1,7 +1,12 @@
 //! How long a failover takes where the client is far, an uplink is slow, or a peer comes back.
 
+use std::time::Duration;
+
+use relay_lab::history::End;
 use relay_lab::scenario::Fault;
-use relay_protocol::Strategy;
+use relay_lab::sim::Tap;
+use relay_lab::world::Session;
+use relay_protocol::{Request, Strategy};
 
 use crate::story::{LONG, Story, TWO_OF_EACH, pause_ms, without_standbys};
 
@@ -84,4 +89,30 @@ fn a_replacement_is_not_given_up_for_answers_that_wait_behind_its_own_replay() {
     story.strike_server_of(7, Fault::Crash);
     // The replay takes 4 s, if it is begun only once.
     assert!(pause_ms(&story.ends_well().tokens) < 6000);
+}
+
+/// Users who would sit out any queue of prefills, but only 15 s of a stall.
+struct Impatient;
+
+impl Tap for Impatient {
+    fn request(&mut self, request: &mut Request) {
+        (request.max_queue, request.stall_timeout) = (Duration::from_secs(600), Duration::from_secs(15));
+    }
+}
+
+#[test]
+fn a_replay_that_advances_or_queues_behind_one_that_does_outlasts_the_stall_timeout() {
+    // Each replay takes 20 s.
+    let prompts = "load.prompt_tokens={ median = 500, sigma = 0, max = 500 }";
+    let settings = ["peers.0.position_ms=5", "events.0.sessions=2", prompts];
+    let mut story = Story::unstarted(Strategy::default(), &[[0, 8]], &settings).tapped(Impatient).started();
+    story.simulation.run_until(|it| {
+        (0..2).all(|nth| it.director().session(Session(nth)).is_some_and(|it| it.tokens.len() > 1))
+    });
+    story.strike_server_of(0, Fault::Crash);
+    story.add_peer([0, 8]);
+    for session in story.judge().0.sessions {
+        assert_eq!((session.end, session.error), (End::Done, None));
+        assert!(pause_ms(&session.tokens) > 20_000);
+    }
 }

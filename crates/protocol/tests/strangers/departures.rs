@@ -192,3 +192,35 @@ fn an_output_that_the_last_hop_has_planted_is_not_sampled_once_it_has_left() {
     };
     assert_eq!((is_gone, tokens, digest), (true, right.tokens, right.digest));
 }
+
+// Known issue: journal/bugs/k1d-capabilities-are-not-revoked.md
+#[test]
+#[should_panic(expected = "a peer that has left the route still reads the session")]
+fn a_peer_that_has_left_the_route_can_no_longer_read_the_hop_before_it() {
+    let peers = [(PEER, FRONT, 1.0), (LIAR, BACK, 0.1), (node(10), BACK, 5.0)];
+    let mut swarm = Swarm::new(peers.map(|(id, span, ms)| Bench::costing(id, span, ms)).into());
+    swarm.gossip(Vec::from_iter(swarm.peers.iter().map(|bench| bench.peer.advert().clone())));
+    swarm.ask(8, TOKENS);
+    let (mut subscription, mut is_gone) = (None, false);
+    loop {
+        match swarm.next() {
+            Seen::Message(envelope) if is_gone && [envelope.from, envelope.to].contains(&LIAR) => {}
+            Seen::Message(envelope) => {
+                if let (LIAR, Message::Subscribe(subscribe)) = (envelope.from, &envelope.message) {
+                    subscription = Some(**subscribe);
+                }
+                swarm.deliver(envelope)
+            }
+            Seen::Event(SessionEvent::Token { index: 5, .. }) => {
+                swarm.client.handle(swarm.now, Input::Lost(LIAR));
+                is_gone = true;
+            }
+            Seen::Event(SessionEvent::Token { index: 30, .. }) => break,
+            _ => {}
+        }
+    }
+    let subscription_anew = Subscription { serial: 9, ..subscription.unwrap().subscription };
+    let again = Subscribe { subscription: subscription_anew, ..subscription.unwrap() };
+    let sent = [swarm.peers[0].say(LIAR, Message::Subscribe(Box::new(again))), swarm.peers[0].wait(1.0)];
+    assert_eq!(rows_to(LIAR, &sent.concat()), 0, "a peer that has left the route still reads the session");
+}
