@@ -15,7 +15,7 @@ const SILENT_TIMEOUTS: u32 = 3;
 pub(super) struct Newcomer {
     pub reason: WaitReason,
     pub waited: Duration,
-    /// The part of that since its own client let it start.
+    /// The part of that since its own client let it start, and was last frozen.
     pub tried_for: Duration,
     /// Whether it has had a whole chain.
     pub is_admitted: bool,

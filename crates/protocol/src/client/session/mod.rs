@@ -23,7 +23,7 @@ use super::progress::token_ids;
 use super::replica::Purpose;
 use super::shared::Shared;
 use super::verify::Verifier;
-use crate::limits::{ADMISSION_PATIENCE, HOLD_BACK_PERIOD};
+use crate::limits::{ADMISSION_PATIENCE, END_OF_REFUSALS, HOLD_BACK_PERIOD};
 use crate::time::to_ms;
 use crate::*;
 
@@ -167,7 +167,9 @@ impl Session {
     /// Does all that is due, and says when to be called again: never, once the session is over.
     pub fn advance(&mut self, now: Time, shared: &mut Shared) -> Option<Time> {
         if self.stream.phase == Phase::Admitting {
-            if let Some(reason) = shared.holds_back_newcomers(now, self.stream.request.verified) {
+            if now - self.stream.waiting_since <= END_OF_REFUSALS
+                && let Some(reason) = shared.holds_back_newcomers(now, self.stream.request.verified)
+            {
                 return self.hold_back(now, shared, reason);
             }
             shared.discovery.locate(now);

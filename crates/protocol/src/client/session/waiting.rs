@@ -220,7 +220,7 @@ impl Session {
         Newcomer {
             reason,
             waited: now - stream.waiting_since,
-            tried_for: now - self.held_back,
+            tried_for: now - self.held_back.max(shared.last_freeze),
             is_admitted: stream.phase != Phase::Admitting,
             is_in_touch: shared.is_in_touch(now, stream.waiting_since),
             had_holder: shared.discovery.membership().possible_holders(reason.blocks()).next().is_some(),
