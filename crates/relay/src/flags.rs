@@ -68,7 +68,7 @@ pub struct Generation {
     /// Compute all twice, on different peers, and deliver a token only once both agree
     #[arg(long, env = "RELAY_VERIFY", value_parser = BoolishValueParser::new())]
     verify: bool,
-    /// Give up after waiting this long for a holder, for room or in a queue
+    /// Give up after waiting this long with no progress, for a holder, for room or in a queue
     #[arg(long, env = "RELAY_STALL_TIMEOUT", value_name = "TIME", default_value = "10m", value_parser = duration)]
     stall_timeout: Duration,
 }

@@ -59,7 +59,7 @@ pub struct Http {
     /// Refuse sessions beyond this many at once
     #[arg(long, env = "RELAY_MAX_SESSIONS", value_name = "N", default_value_t = Options::default().max_sessions)]
     max_sessions: usize,
-    /// Fail a request after waiting this long for a holder or for room
+    /// Fail a request after waiting this long with no progress, for a holder, for room or in a queue
     #[arg(long, env = "RELAY_STALL_TIMEOUT", value_name = "TIME", default_value = "10m")]
     #[arg(value_parser = flags::duration)]
     stall_timeout: Duration,

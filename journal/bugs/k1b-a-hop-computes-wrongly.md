@@ -1,0 +1,21 @@
+# K1b. A hop of an ordinary session's route that computes wrongly changes its tokens
+
+**Status:** open
+
+**How it showed.** A peer forges every row that it computes, with a running hash to match. The session ends normally, with another digest.
+
+**Cause.** Each row of an ordinary session is computed by one peer, and the client has no blocks to check it with.
+
+**Tried.** No fix keeps the other promises. Take a block with one holder. To the client, a swarm whose holder lies consistently looks just like an
+honest swarm with other weights in that block, so it must either deliver the wrong tokens or deliver none from any sole holder, which breaks "survives
+while every block has a live holder". A known-answer test or a replay of some rows does not help: a liar sees which rows are a session's, and one
+false row changes a token. To be sure, every row must be computed twice. That is `--verify`, at twice the cost and with two holders of every block.
+Proofs of computation would avoid the second holder, but cost the prover many times the computation itself.
+
+**Test.** `one_peer_that_computes_wrongly_changes_no_token_of_an_ordinary_session` in `crates/protocol/tests/strangers/holdups.rs`, expected to fail.
+The test before it shows that the same peer changes nothing in a verified session.
+
+**Cost.** None.
+
+**Known issue.** A peer in your route that computes wrongly changes your tokens. In a public swarm anybody can be that peer: use `--verify`, or a
+private swarm.
