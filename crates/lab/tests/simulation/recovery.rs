@@ -116,3 +116,18 @@ fn a_replay_that_advances_or_queues_behind_one_that_does_outlasts_the_stall_time
         assert!(pause_ms(&session.tokens) > 20_000);
     }
 }
+
+#[test]
+fn without_gossip_a_new_holder_is_found_although_the_dht_shows_it_only_dead_neighbours() {
+    let strategy = Strategy { gossip: false, ..Strategy::default() };
+    let mut story = Story::following(strategy, &[[0, 4], [4, 8]], &[]);
+    story.run_until_delivered(20);
+    story.strike_server_of(4, Fault::Vanish);
+    story.simulation.run_for(3.0);
+    story.add_peer([0, 4]);
+    story.simulation.run_for(9.0);
+    story.strike_server_of(0, Fault::Vanish);
+    story.simulation.run_for(1.0);
+    story.add_peer([4, 8]);
+    story.ends_well();
+}

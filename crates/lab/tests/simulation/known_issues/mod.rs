@@ -26,13 +26,9 @@ struct Run {
 }
 
 fn runs(world: &str) -> impl Iterator<Item = Run> {
-    runs_with(world, Options::default())
-}
-
-fn runs_with(world: &str, options: Options) -> impl Iterator<Item = Run> {
     SEEDS.map(move |seed| {
         let scenario = Scenario::parse(world, &[format!("seed={seed}")]).unwrap();
-        Run { simulation: Simulation::new(&scenario, &options).unwrap(), scenario }
+        Run { simulation: Simulation::new(&scenario, &Options::default()).unwrap(), scenario }
     })
 }
 

@@ -1,11 +1,8 @@
 //! A session resumes within 10 s wherever every block has a live holder.
 
 use relay_lab::check::Breach;
-use relay_lab::sim::Options;
-use relay_lab::world::RunOptions;
-use relay_protocol::Strategy;
 
-use super::{Run, runs, runs_with};
+use super::{Run, runs};
 use crate::cuts::{FLAPPING, heal_ms_of_seed, pinned_peers};
 
 const LONG_WAIT: &str = "a session waited too long";
@@ -24,17 +21,6 @@ fn long_sessions_resume_in_time_when_their_holders_come_back_empty() {
 #[should_panic(expected = "a session waited too long")]
 fn a_herd_resumes_in_time_when_two_peers_must_replace_one() {
     runs(include_str!("worlds/herd.toml")).for_each(|run| run.must_not(Breach::LongWait, LONG_WAIT));
-}
-
-// Known issue: journal/bugs/k6-resuming-without-gossip.md
-#[test]
-#[should_panic(expected = "a session waited too long")]
-fn without_gossip_a_new_holder_is_found_although_the_dht_shows_it_only_dead_neighbours() {
-    let strategy = Strategy { gossip: false, ..Strategy::default() };
-    let options = Options { run: RunOptions { strategy, settle_s: None }, ..Options::default() };
-    for run in runs_with(include_str!("worlds/dead-neighbours-in-the-dht.toml"), options) {
-        run.must_not(Breach::LongWait, LONG_WAIT);
-    }
 }
 
 // Known issue: journal/bugs/k7-cold-replay.md

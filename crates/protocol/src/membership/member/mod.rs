@@ -378,7 +378,8 @@ impl Member {
     }
 
     /// Tells some holders of the blocks on either side of this peer's span. Clients that lack its blocks ask there, and
-    /// so hear of it at once even without gossip. The bootstrap nodes stand in if there are no such holders.
+    /// so hear of it at once even without gossip. The bootstrap nodes stand in if there are no such holders. Without
+    /// gossip they are always told, since the DHT shows dead holders for minutes and new ones late.
     fn tell_neighbours(&mut self, now: Time) {
         let local = &mut self.local;
         if local.table.shard() != Shard::ALL {
@@ -390,8 +391,8 @@ impl Member {
             let holders = local.table.live().filter(|advert| advert.span.contains(block));
             told.extend(holders.map(|advert| advert.contact.clone()).sample(&mut local.rng, NEIGHBOURS_TOLD));
         }
-        if told.is_empty() {
-            told.clone_from(&local.bootstrap);
+        if told.is_empty() || self.gossip.is_none() {
+            told.extend(local.bootstrap.iter().cloned());
         }
         told.iter().for_each(|contact| local.introduce(now, contact));
     }
