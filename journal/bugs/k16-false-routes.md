@@ -1,6 +1,6 @@
-# K16. A `route` names peers that did not compute the token
+# K16. A `route` named peers that did not compute the token
 
-**Status:** open
+**Status:** fixed
 
 **How it showed.** The fuzzer's seeds 417215 and 8427, after a cut. In the test's world, 25 tokens arrive at once under a route whose first hop cannot
 have computed them.
@@ -11,10 +11,9 @@ first hop fed that one. The tokens are right, and that peer was in an earlier ro
 
 Seed 9888 is the checker's error: its route has one hop throughout, whose outputs had queued for 0.7 s on its uplink when a slow spell began.
 
-**Tried.** Only traced. The fix is to deliver no token that rests on a hop which has left the route, until its successor has sent the same rows.
+**Fix.** No token that rests on a hop which has left the route is delivered until its successor has sent the same rows. Seeds 417215 and 8427 pass. The checker's
+error in 9888 is not mended.
 
-**Test.** `tokens_come_through_the_peers_that_the_route_names` in `crates/lab/tests/simulation/known_issues/notices.rs`, expected to fail.
+**Test.** `after_a_cut_tokens_come_through_the_peers_that_the_route_names` in `crates/lab/tests/simulation/cuts.rs`.
 
-**Cost.** None.
-
-**Known issue.** After a network cut, up to 32 tokens can arrive under a later `route` than the one that computed them.
+**Cost.** Tokens that a ring had computed ahead wait for the new hop.

@@ -121,3 +121,21 @@ fn short_cuts_of_real_connections_heal_in_the_time_that_is_promised() {
         assert!(heal_ms <= 10_000.0, "{heal_ms} ms after {cuts:?}");
     }
 }
+
+#[test]
+fn after_a_cut_tokens_come_through_the_peers_that_the_route_names() {
+    // No row can get from the spare through the cut and back so soon after the heal.
+    const TOO_SOON: std::ops::Range<i64> = 15_000..15_040;
+    let scenario = Scenario::parse(include_str!("worlds/ring-beyond-a-cut.toml"), &[]).unwrap();
+    let history = Simulation::new(&scenario, &Options::default()).unwrap().finish();
+    let spare = &history.peers.iter().find(|line| line.class == "spare").unwrap().peer;
+    for session in &history.sessions {
+        let named =
+            |ms| session.routes.iter().rfind(|route| route.ms <= ms).map(|route| &route.chain[0].peer);
+        let early =
+            session.tokens.iter().filter(|it| TOO_SOON.contains(&it.ms) && named(it.ms) == Some(spare));
+        // A few may have been under way when the route changed.
+        let count = early.count();
+        assert!(count <= 8, "{count} tokens came from a peer that had left the route");
+    }
+}

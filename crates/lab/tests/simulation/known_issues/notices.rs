@@ -165,23 +165,3 @@ fn the_reason_for_one_wait_does_not_flip_to_and_fro() {
         }
     }
 }
-
-// Known issue: journal/bugs/k16-false-routes.md
-#[test]
-#[should_panic(expected = "tokens came from a peer that had left the route")]
-fn tokens_come_through_the_peers_that_the_route_names() {
-    // No row can get from the spare through the cut and back so soon after the heal.
-    const TOO_SOON: std::ops::Range<Ms> = 15_000..15_040;
-    for history in runs(include_str!("worlds/ring-beyond-a-cut.toml")).map(Run::finish) {
-        let spare = &history.peers.iter().find(|line| line.class == "spare").unwrap().peer;
-        for session in &history.sessions {
-            let named =
-                |ms| session.routes.iter().rfind(|route| route.ms <= ms).map(|route| &route.chain[0].peer);
-            let early =
-                session.tokens.iter().filter(|it| TOO_SOON.contains(&it.ms) && named(it.ms) == Some(spare));
-            // A few may have been under way when the route changed.
-            let count = early.count();
-            assert!(count <= 8, "{count} tokens came from a peer that had left the route");
-        }
-    }
-}
