@@ -151,6 +151,8 @@ def sanitizer(swarm):
     swarm.at_once([(swarm.prompt(length), 4) for length in (3, 70, 130)])
     relay = peer.process.pid
     while children := "".join(path.read_text() for path in Path(f"/proc/{relay}/task").glob("*/children")).split():
+        if b"\0sandbox\0" in Path(f"/proc/{children[-1]}/cmdline").read_bytes():
+            break
         relay = int(children[-1])
     os.kill(relay, signal.SIGINT)
     peer.process.wait(60)

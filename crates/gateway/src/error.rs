@@ -7,7 +7,7 @@ use axum::http::header::{CONTENT_LENGTH, RETRY_AFTER};
 use axum::http::{Method, StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
-use relay_model::{GrammarError, NotFinite, PickError};
+use relay_model::{GrammarError, InputError, NotFinite, PickError};
 use relay_protocol::GenerateError;
 use serde_json::{Value, json};
 
@@ -127,6 +127,20 @@ impl From<GenerateError> for ApiError {
             }
             GenerateError::Unreachable => ApiError::unavailable("unreachable", error),
             _ => ApiError::new(StatusCode::BAD_GATEWAY, "failed", error),
+        }
+    }
+}
+
+impl ApiError {
+    /// The text or the conversation in `field` cannot be made a prompt.
+    pub fn of_text(field: &'static str, error: InputError) -> ApiError {
+        match error {
+            InputError::NoProcess { .. } => ApiError::unavailable("busy", error),
+            // Agents look for this code, and shorten their conversation when they see it.
+            InputError::TooMuchText { .. } => {
+                ApiError::bad_field(field, error).with_code("context_length_exceeded")
+            }
+            _ => ApiError::bad_field(field, error),
         }
     }
 }

@@ -64,7 +64,7 @@ use crate::lanes::Lanes;
 pub use crate::options::{Button, Options, Press};
 pub use crate::peer_metrics::serve_peer_metrics;
 use crate::response_store::ResponseStore;
-pub use crate::schema::sandbox;
+pub use crate::schema::sandbox_main;
 use crate::served::Served;
 use crate::surveyor::Surveyor;
 

@@ -21,9 +21,6 @@ pub struct Options {
     pub stall_timeout: Duration,
     /// If set, the dashboard has buttons that start and kill peers, and their presses go here.
     pub buttons: Option<mpsc::Sender<Press>>,
-    /// A program that calls [`sandbox::main`](crate::sandbox::main) when it is given
-    /// [`sandbox::SUBCOMMAND`](crate::sandbox::SUBCOMMAND). Without one, nothing limits what a caller's JSON schema may cost.
-    pub sandbox: Option<PathBuf>,
     /// The folder for stored responses, which gateways may share. Without one, none is stored.
     pub responses: Option<PathBuf>,
 }
@@ -38,7 +35,6 @@ impl Default for Options {
             max_sessions: 4096,
             stall_timeout: Duration::from_secs(600),
             buttons: None,
-            sandbox: None,
             responses: None,
         }
     }

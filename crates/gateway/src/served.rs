@@ -19,7 +19,7 @@ pub struct Served {
 
 impl Served {
     pub fn new(model: Arc<Model>, options: &Options) -> Served {
-        let (aliases, schemas) = (options.model_aliases.clone(), SchemaChecker::new(options.sandbox.clone()));
+        let (aliases, schemas) = (options.model_aliases.clone(), SchemaChecker::default());
         Served { grammars: GrammarCompiler::new(model.clone()), model, aliases, schemas }
     }
 

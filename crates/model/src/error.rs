@@ -60,6 +60,18 @@ pub enum InputError {
     NoSuchBoundary { boundary: u16, blocks: u16 },
     #[error("the model cannot follow this conversation: {reason}")]
     Chat { reason: String },
+    #[error("the prompt is too long: {reason}; shorten it")]
+    TooMuchText { reason: String },
+    #[error("the model's tokenizer fails on this text: {reason}")]
+    Tokenizer { reason: String },
+    #[error("no process can be started to make the prompt: {reason}; try again")]
+    NoProcess { reason: String },
+}
+
+impl InputError {
+    pub(crate) fn too_many_tokens(most: usize) -> InputError {
+        InputError::TooMuchText { reason: format!("it has over {most} tokens") }
+    }
 }
 
 /// Why a device cannot be used, or no longer. It names the device.

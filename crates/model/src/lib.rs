@@ -27,10 +27,12 @@ mod blocks;
 mod cache;
 mod chat;
 mod checkpoint;
+mod decimal;
 #[allow(missing_docs, reason = "`device` passes on its configs, where a field has a comment if it needs one")]
 mod decoder;
 pub mod device;
 mod digest;
+mod encoder;
 mod error;
 mod export;
 mod family;
@@ -49,6 +51,7 @@ mod recommended;
 mod reference;
 mod sampler;
 mod sampling;
+pub mod sandbox;
 mod seeded;
 mod spec;
 mod text;
@@ -60,9 +63,10 @@ pub use blocks::{Blocks, SpanLane};
 pub use cache::{Cache, Lane};
 pub use chat::{
     AnswerFormat, AnswerReader, CallPiece, Chat, ChatMessage, ChatTemplate, Parts, ResponseFormat, Tool,
-    ToolCall, ToolChoice,
+    ToolCall, ToolChoice, quote_arguments, unquote_arguments,
 };
 pub use checkpoint::{CHUNK_BYTES, Checkpoint, Chunk, Outline, PARALLEL_REQUESTS};
+pub use decimal::Decimal;
 pub use digest::Digest;
 pub use error::{InputError, ModelError};
 pub use export::export;

@@ -21,6 +21,10 @@ const ARITHMETIC_REVISION: u64 = 3;
 /// The same for `seeded` and `hashed`, whose bits revisions 2 and 3 left as they were.
 const BUILT_IN_REVISION: u64 = 1;
 
+/// A tokenizer takes about 500 bytes for each token. The lower end is about as many as 2 MiB of English have, and the
+/// upper holds whatever context a checkpoint claims.
+const MOST_TOKENS: std::ops::RangeInclusive<usize> = 1 << 19..=1 << 21;
+
 /// An open model: its embedding, head and tokenizer. Blocks are loaded one by one, by who needs them.
 #[derive(Debug)]
 pub struct Model {
@@ -245,15 +249,25 @@ impl Model {
             .collect()
     }
 
-    /// Turns text into tokens, after the token that the model starts texts with, if it has one.
+    /// Turns text into tokens. `with_start` adds the token that the model starts texts with, if it has one.
     /// Without a checkpoint's tokenizer, each byte is a token.
-    pub fn encode(&self, text: &str) -> Vec<u32> {
-        self.text().encode(text)
+    pub fn try_encode(&self, text: &str, with_start: bool) -> Result<Vec<u32>, InputError> {
+        self.text().tokens(text, with_start, self.most_tokens())
     }
 
-    /// Turns text into tokens, and adds none of its own.
+    /// The same with the start, for a program's own texts. They may be longer, and one that is refused gives no tokens.
+    pub fn encode(&self, text: &str) -> Vec<u32> {
+        self.text().tokens(text, true, *MOST_TOKENS.end()).unwrap_or_default()
+    }
+
+    /// The same, and it adds no token of its own.
     pub fn encode_bare(&self, text: &str) -> Vec<u32> {
-        self.text().tokens(text, false)
+        self.text().tokens(text, false, *MOST_TOKENS.end()).unwrap_or_default()
+    }
+
+    /// How many tokens a text may have. Twice the context, so that a text that is too long can be measured.
+    pub fn most_tokens(&self) -> usize {
+        (2 * self.info.context as usize).clamp(*MOST_TOKENS.start(), *MOST_TOKENS.end())
     }
 
     /// The tokens after which the model gives the assistant's next turn, and how that turn is written.

@@ -1,8 +1,14 @@
 //! Between text and tokens.
 
-use crate::{ChatTemplate, Sampling, tokenizer};
+use crate::encoder::Encoder;
+use crate::{ChatTemplate, InputError, Sampling, tokenizer};
 use serde::{Deserialize, Serialize};
 use tokenizers::{Encoding, Token, Tokenizer};
+
+/// In bytes. The longest real ones have about a thousand, and each is copied wherever it is read or written.
+const LONGEST_TOKEN: usize = 4096;
+/// Real models have a handful, and a template's text is searched for each.
+const MOST_END_TOKENS: usize = 64;
 
 /// How a checkpoint handles text, in Hugging Face's terms.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -46,76 +52,61 @@ pub fn either_template(usual: Option<String>, for_tools: Option<String>) -> Opti
 /// The default has bytes for tokens, and no chat template.
 #[derive(Debug, Default)]
 pub struct Text {
-    /// With the bytes of each token.
-    tokenizer: Option<(Tokenizer, Vec<Box<[u8]>>)>,
+    tokenizer: Option<(Encoder, Vocabulary)>,
     settings: TextSettings,
+}
+
+/// What is known of a tokenizer outside its sandbox.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Vocabulary {
+    spellings: Vec<Spelling>,
+    /// What it puts before every text.
+    opening: Vec<u32>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+struct Spelling {
+    bytes: Box<[u8]>,
+    /// It stands for no text, and `bytes` is its name.
+    is_control: bool,
 }
 
 impl Text {
     pub fn new(mut settings: TextSettings, vocabulary: u32) -> Result<Text, tokenizers::Error> {
         let Some(json) = settings.tokenizer.take() else { return Ok(Text { tokenizer: None, settings }) };
-        let mut tokenizer = tokenizer::parse(&json)?;
-        // Leftovers from training would silently cut or pad a prompt.
-        tokenizer.with_truncation(None)?.with_padding(None);
-
-        let decoder = serde_json::to_string(&tokenizer.get_decoder())?;
-        let is_byte_level = decoder.contains("ByteLevel");
-        // A folder's decoder takes added tokens too, such as Gemma's runs of spaces. A GGUF file has them decoded.
-        let decodes_added = !is_byte_level && decoder.contains('▁');
-        let added = tokenizer.get_added_tokens_decoder();
-        let bytes = |token| match (added.get(&token), tokenizer.id_to_token(token)) {
-            (Some(added), _) if added.special => Box::default(),
-            (Some(added), _) if decodes_added => sentence_piece_bytes(&added.content).into(),
-            (Some(added), _) => added.content.as_bytes().into(),
-            (None, Some(piece)) if is_byte_level => {
-                piece.chars().map(byte_of).collect::<Option<_>>().unwrap_or_else(|| piece.as_bytes().into())
-            }
-            (None, Some(piece)) => sentence_piece_bytes(&piece).into(),
-            (None, None) => Box::default(),
-        };
-        let pieces = (0..vocabulary).map(bytes).collect();
-        Ok(Text { tokenizer: Some((tokenizer, pieces)), settings })
+        Ok(Text { tokenizer: Some(Encoder::load(json, vocabulary)?), settings })
     }
 
     pub fn recommended_sampling(&self) -> Option<&Sampling> {
         self.settings.sampling.as_ref()
     }
 
-    pub fn encode(&self, text: &str) -> Vec<u32> {
-        self.tokens(text, true)
-    }
-
     /// The tokens of what the chat template wrote. The model goes on from there, so no end token is added.
-    pub fn encode_chat(&self, text: &str) -> Vec<u32> {
+    pub fn encode_chat(&self, text: &str, most: usize) -> Result<Vec<u32>, InputError> {
         let TextSettings { chat_template, first_chat_token, bos_token, .. } = &self.settings;
-        let mut tokens = self.tokens(text, false);
+        let mut tokens = self.tokens(text, false, most)?;
         let opening = match chat_template {
             Some(_) => Vec::from_iter(*first_chat_token),
-            None => self.opening(),
+            None => {
+                self.tokenizer.as_ref().map(|(_, vocabulary)| vocabulary.opening.clone()).unwrap_or_default()
+            }
         };
         if tokens.is_empty() || tokens.starts_with(&opening) {
-            return tokens;
+            return Ok(tokens);
         }
         // The template may have spelt out a first token that the tokenizer takes for ordinary text.
         if let Some(rest) = text.strip_prefix(bos_token).filter(|_| !bos_token.is_empty()) {
-            tokens = self.tokens(rest, false);
+            tokens = self.tokens(rest, false, most)?;
         }
-        [opening, tokens].concat()
-    }
-
-    /// What the tokenizer puts before every text.
-    fn opening(&self) -> Vec<u32> {
-        let Some((tokenizer, _)) = &self.tokenizer else { return Vec::new() };
-        let text = Encoding::from_tokens(vec![Token::new(0, String::new(), (0, 0))], 0);
-        let whole = tokenizer.post_process(text, None, true).unwrap_or_default();
-        let added = whole.get_special_tokens_mask().iter().take_while(|&&is_added| is_added == 1).count();
-        whole.get_ids().iter().copied().take(added).collect()
+        Ok([opening, tokens].concat())
     }
 
     pub fn chat_template(&self, end_tokens: &[u32]) -> ChatTemplate {
         let TextSettings { chat_template, bos_token, eos_token, .. } = &self.settings;
-        let ends =
-            end_tokens.iter().map(|&token| String::from_utf8_lossy(&self.token_spelling(token)).into_owned());
+        let ends = end_tokens
+            .iter()
+            .take(MOST_END_TOKENS)
+            .map(|&token| String::from_utf8_lossy(&self.token_spelling(token)).into_owned());
         ChatTemplate::new(
             chat_template.as_deref(),
             bos_token,
@@ -125,26 +116,68 @@ impl Text {
     }
 
     pub fn token_bytes(&self, token: u32) -> Vec<u8> {
-        match &self.tokenizer {
-            Some((_, pieces)) => pieces.get(token as usize).map(|bytes| bytes.to_vec()).unwrap_or_default(),
-            None => u8::try_from(token).into_iter().collect(),
-        }
+        self.spell(token, false)
     }
 
     pub fn token_spelling(&self, token: u32) -> Vec<u8> {
-        let bytes = self.token_bytes(token);
-        let name = || self.tokenizer.as_ref()?.0.id_to_token(token);
-        if bytes.is_empty() { name().unwrap_or_default().into() } else { bytes }
+        self.spell(token, true)
     }
 
-    /// Text that the tokenizer cannot take gives no tokens, which no session accepts.
-    pub fn tokens(&self, text: &str, with_start: bool) -> Vec<u32> {
-        let Some((tokenizer, _)) = &self.tokenizer else { return text.bytes().map(u32::from).collect() };
-        tokenizer
-            .encode_fast(text, with_start)
-            .map(|encoding| encoding.get_ids().to_vec())
-            .unwrap_or_default()
+    fn spell(&self, token: u32, with_controls: bool) -> Vec<u8> {
+        let Some((_, Vocabulary { spellings, .. })) = &self.tokenizer else {
+            return u8::try_from(token).into_iter().collect();
+        };
+        let spelling = spellings.get(token as usize).filter(|it| with_controls || !it.is_control);
+        spelling.map(|it| it.bytes.to_vec()).unwrap_or_default()
     }
+
+    pub fn tokens(&self, text: &str, with_start: bool, most: usize) -> Result<Vec<u32>, InputError> {
+        match &self.tokenizer {
+            Some((encoder, _)) => encoder.encode(text, with_start, most),
+            None if text.len() > most => Err(InputError::too_many_tokens(most)),
+            None => Ok(text.bytes().map(u32::from).collect()),
+        }
+    }
+}
+
+/// Reads a `tokenizer.json`, and spells each token of the model's `vocabulary`. It runs in the [`Encoder`]'s sandbox.
+pub fn load(json: &str, vocabulary: u32) -> Result<(Tokenizer, Vocabulary), tokenizers::Error> {
+    let mut tokenizer = tokenizer::parse(json)?;
+    // Leftovers from training would silently cut or pad a prompt.
+    tokenizer.with_truncation(None)?.with_padding(None);
+
+    let decoder = serde_json::to_string(&tokenizer.get_decoder())?;
+    let is_byte_level = decoder.contains("ByteLevel");
+    // A folder's decoder takes added tokens too, such as Gemma's runs of spaces. A GGUF file has them decoded.
+    let decodes_added = !is_byte_level && decoder.contains('▁');
+    let added = tokenizer.get_added_tokens_decoder();
+    let bytes = |token| match (added.get(&token), tokenizer.id_to_token(token)) {
+        (Some(added), _) if added.special => Box::default(),
+        (Some(added), _) if decodes_added => sentence_piece_bytes(&added.content).into(),
+        (Some(added), _) => added.content.as_bytes().into(),
+        (None, Some(piece)) if is_byte_level => {
+            piece.chars().map(byte_of).collect::<Option<_>>().unwrap_or_else(|| piece.as_bytes().into())
+        }
+        (None, Some(piece)) => sentence_piece_bytes(&piece).into(),
+        (None, None) => Box::default(),
+    };
+    let spelling = |token| {
+        let bytes: Box<[u8]> = bytes(token);
+        let is_control = bytes.is_empty();
+        let name = || tokenizer.id_to_token(token).unwrap_or_default().into_bytes().into();
+        let bytes = if is_control { name() } else { bytes };
+        if bytes.len() > LONGEST_TOKEN {
+            return Err(format!("its token {token} has over {LONGEST_TOKEN} bytes"));
+        }
+        Ok(Spelling { bytes, is_control })
+    };
+    let spellings = (0..vocabulary).map(spelling).collect::<Result<_, _>>()?;
+
+    let text = Encoding::from_tokens(vec![Token::new(0, String::new(), (0, 0))], 0);
+    let whole = tokenizer.post_process(text, None, true).unwrap_or_default();
+    let added = whole.get_special_tokens_mask().iter().take_while(|&&is_added| is_added == 1).count();
+    let opening = whole.get_ids().iter().copied().take(added).collect();
+    Ok((tokenizer, Vocabulary { spellings, opening }))
 }
 
 /// GPT-2 writes a printable byte as itself, and the others in order from U+0100 on.

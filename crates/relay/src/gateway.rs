@@ -2,7 +2,6 @@
 
 use std::io::ErrorKind;
 use std::net::{Ipv4Addr, SocketAddr};
-use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Context;
@@ -137,10 +136,6 @@ impl Http {
             max_sessions,
             stall_timeout,
             buttons: None,
-            // Linux's name for this program holds even after an upgrade has replaced its file.
-            sandbox: Some("/proc/self/exe".into())
-                .filter(|path: &PathBuf| path.exists())
-                .or_else(|| std::env::current_exe().ok()),
             responses: relay_disk::state_dir().ok().map(|dir| dir.join("responses")),
         }
     }

@@ -57,7 +57,7 @@ pub async fn run(
             (prompt, format) = client.model().chat_prompt(&[ChatMessage::new("user", content)])?;
             (prompt, Show::Text)
         }
-        Some(text) => (client.model().encode(&text), Show::Text),
+        Some(text) => (client.model().try_encode(&text, true)?, Show::Text),
         None => (ids, Show::Ids),
     };
 

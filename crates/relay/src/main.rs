@@ -27,11 +27,13 @@ mod up;
 mod watch;
 
 use std::num::NonZeroUsize;
+use std::path::PathBuf;
 use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser, Subcommand};
 #[cfg(target_os = "linux")]
 use relay_lab::processes;
+use relay_model::sandbox;
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 
@@ -94,9 +96,9 @@ enum Command {
     #[command(name = processes::SUBCOMMAND, hide = true)]
     #[cfg(target_os = "linux")]
     LabNode,
-    /// The process in which a gateway works on a caller's JSON schemas
-    #[command(name = relay_gateway::sandbox::SUBCOMMAND, hide = true)]
-    SchemaSandbox,
+    /// The process in which another command runs a tokenizer, a template or a caller's JSON schemas
+    #[command(name = sandbox::SUBCOMMAND, hide = true)]
+    Sandbox { service: String },
 }
 
 fn main() -> ExitCode {
@@ -111,6 +113,13 @@ fn main() -> ExitCode {
         .with(tracing_subscriber::fmt::layer().with_writer(std::io::stderr))
         .with(log)
         .init();
+    if !matches!(command, Command::Sandbox { .. }) {
+        // Linux's name for this program holds even after an upgrade has replaced its file.
+        let program = Some(PathBuf::from("/proc/self/exe")).filter(|path| path.exists());
+        if let Some(program) = program.or_else(|| std::env::current_exe().ok()) {
+            sandbox::set_program(program);
+        }
+    }
     let result = match command {
         Command::Up(args) => block_on_cores(up::run(args, output)),
         Command::Serve(args) => block_on(serve::run(args, output)),
@@ -129,7 +138,7 @@ fn main() -> ExitCode {
         Command::Lab(args) => {
             return lab::run(args, output).unwrap_or_else(|error| failure::report(&error, output));
         }
-        Command::SchemaSandbox => relay_gateway::sandbox::main().map_err(Into::into),
+        Command::Sandbox { service } => relay_gateway::sandbox_main(&service).map_err(Into::into),
         Command::Export(args) => export::run(args, output),
     };
     result.map_or_else(|error| failure::report(&error, output), |()| ExitCode::SUCCESS)

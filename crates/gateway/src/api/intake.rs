@@ -3,6 +3,7 @@
 //! Parsing, the chat template and tokenizing take up to several hundred times a body's size for a moment, so only a few
 //! requests are read at once. They wait in three lanes, so that the costly kinds hold up only their own.
 
+use std::cell::Cell;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -28,9 +29,6 @@ const SMALL_BODY_BYTES: usize = 128 << 10;
 const SCHEMA_FIELDS: [&str; 6] =
     ["tools", "response_format", "text", "output_format", "output_config", "format"];
 
-/// For all texts of a request, unless the model's context asks for more. A tokenizer takes about 500 bytes for each.
-/// The largest body holds about as many tokens of English.
-const MOST_TOKENS: usize = 1 << 19;
 /// Texts are counted in pieces of this size.
 const PIECE_BYTES: usize = 32 << 10;
 
@@ -88,7 +86,7 @@ pub fn count_values(json: &Value) -> usize {
 
 /// Refuses a request that is too much to tokenize at once, by counting it in pieces.
 pub fn check_tokens(fields: &Fields, model: &Model) -> Result<(), ApiError> {
-    let most = MOST_TOKENS.max(2 * model.info().context as usize);
+    let most = model.most_tokens();
     let field_over = |count: &dyn Fn(&str) -> usize| {
         let mut total = 0;
         fields.iter().find(|(_, value)| {
@@ -96,10 +94,15 @@ pub fn check_tokens(fields: &Fields, model: &Model) -> Result<(), ApiError> {
             total > most
         })
     };
-    let in_pieces = |text: &str| {
-        let encode = |piece| model.encode_bare(&String::from_utf8_lossy(piece)).len();
-        text.as_bytes().chunks(PIECE_BYTES).map(encode).sum()
+    // Once the tokenizer has failed, each piece counts by its bytes, so that it fails only once.
+    let has_failed = Cell::new(false);
+    let count_piece = |piece: &[u8]| {
+        let tokens =
+            (!has_failed.get()).then(|| model.try_encode(&String::from_utf8_lossy(piece), false).ok());
+        has_failed.set(tokens.as_ref().is_none_or(Option::is_none));
+        tokens.flatten().map_or(piece.len(), |tokens| tokens.len())
     };
+    let in_pieces = |text: &str| text.as_bytes().chunks(PIECE_BYTES).map(count_piece).sum();
     // A token has at least one byte, which spares nearly every request the counting.
     let Some((name, _)) = field_over(&str::len).and_then(|_| field_over(&in_pieces)) else { return Ok(()) };
     let problem = format!("the request's texts have over {most} tokens together");

@@ -75,7 +75,9 @@ impl Content {
             match block {
                 Block::Text { text } => texts.push(text),
                 Block::ToolUse { id, name, input } => {
-                    tool_calls.push(ToolCall { id, name, arguments: input.to_string() })
+                    // An object has been quoted, so that none of its numbers is rounded.
+                    let arguments = input.as_str().map_or_else(|| input.to_string(), Into::into);
+                    tool_calls.push(ToolCall { id, name, arguments })
                 }
                 Block::ToolResult { tool_use_id, content, is_error } => {
                     let result = content.and_then(|content| content.into_messages("tool").pop());
@@ -151,7 +153,7 @@ fn read_chat(fields: &mut Fields) -> Result<Chat, ApiError> {
 
 pub async fn count_tokens(caller: Caller, fields: Fields) -> Result<Response, ApiError> {
     let ((prompt, _), ignored) = super::read(&caller, fields, |fields, served| {
-        read_chat(fields)?.prompt(&served.model).map_err(|error| ApiError::bad_field("messages", error))
+        read_chat(fields)?.prompt(&served.model).map_err(|error| ApiError::of_text("messages", error))
     })
     .await?;
     Ok(ignored.tell(Json(json!({"input_tokens": prompt.len()}))))
@@ -167,6 +169,7 @@ pub struct Message {
 
 impl Reply for Message {
     type Event = Event;
+    const ARGUMENTS: Option<&str> = Some("input");
 
     fn read(fields: &mut Fields, served: &Served, id: u64) -> Result<(Order, Message), ApiError> {
         let (chat, limit) = (read_chat(fields)?, (fields.take("max_tokens")?, "max_tokens"));
@@ -194,7 +197,11 @@ impl Reply for Message {
     fn piece(&mut self, _: usize, piece: Piece) -> Vec<Event> {
         let event = |change| match change {
             Change::Opened(index, item) => {
-                typed("content_block_start", json!({"index": index, "content_block": block(&item)}))
+                let mut block = block(&item);
+                if let Some(input) = block.get_mut("input") {
+                    *input = json!({});
+                }
+                typed("content_block_start", json!({"index": index, "content_block": block}))
             }
             Change::MoreThoughts(index, more) => {
                 let delta = json!({"type": "thinking_delta", "thinking": more});
@@ -260,7 +267,7 @@ fn block(item: &Item) -> Value {
         Item::Thoughts(thoughts) => json!({"type": "thinking", "thinking": thoughts, "signature": ""}),
         Item::Text(text) => json!({"type": "text", "text": text}),
         Item::Call(call) => {
-            json!({"type": "tool_use", "id": call.id, "name": call.name, "input": call.parsed_arguments()})
+            json!({"type": "tool_use", "id": call.id, "name": call.name, "input": call.whole_arguments().unwrap_or("{}")})
         }
     }
 }

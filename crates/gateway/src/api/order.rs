@@ -58,8 +58,9 @@ impl Prompt {
     /// Its token ids, which the model can prefill. `add_start` puts the model's start token before a text.
     pub fn encode(self, model: &Model, field: &'static str, add_start: bool) -> Result<Vec<u32>, ApiError> {
         let ids = match self {
-            Prompt::Text(text) if add_start => model.encode(&text),
-            Prompt::Text(text) => model.encode_bare(&text),
+            Prompt::Text(text) => {
+                model.try_encode(&text, add_start).map_err(|error| ApiError::of_text(field, error))?
+            }
             Prompt::Ids(ids) => ids,
         };
         check_length(model, (&ids, field), (1, field))?;
@@ -119,7 +120,7 @@ pub fn for_chat(
     (chat, field): Named<&Chat>,
     limit: Named<Option<u32>>,
 ) -> Result<Order, ApiError> {
-    let prompt = chat.prompt(&served.model).map_err(|error| ApiError::bad_field(field, error))?;
+    let prompt = chat.prompt(&served.model).map_err(|error| ApiError::of_text(field, error))?;
     for_prompt(fields, served, (chat, field), prompt, limit)
 }
 

@@ -8,6 +8,7 @@ use std::time::Duration;
 use axum::response::sse::Event;
 use axum::response::{IntoResponse, Response, Sse};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
+use relay_model::{Model, unquote_arguments};
 use serde_json::{Value, json};
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -29,11 +30,17 @@ const KEPT_BYTES: usize = 128;
 /// and a number.
 const ALTERNATIVE_BYTES: usize = 10 * VALUE_BYTES;
 const ECHOED_ALTERNATIVE_BYTES: usize = 2 * VALUE_BYTES;
+/// Those estimates hold for tokens up to this long. Each further byte is kept, built into JSON, and written with escapes.
+const USUAL_TOKEN_BYTES: usize = 32;
+const ESCAPED_COPIES: usize = 16;
 
 /// One API's way to ask for generated text, and to answer.
 pub trait Reply: Sized + Send + 'static {
     /// What its streams are made of.
     type Event: Streamed;
+    /// The key under which its answers have a call's arguments as an object. They are text until the answer is
+    /// written, since a `Value` would round their numbers.
+    const ARGUMENTS: Option<&str> = None;
 
     /// Reads the request that has this `id`.
     fn read(fields: &mut Fields, served: &Served, id: u64) -> Result<(Order, Self), ApiError>;
@@ -107,7 +114,7 @@ pub async fn generate_with<R: Reply>(
     .await?;
     prepare(&mut reply);
     let charge = caller.charge.clone();
-    charge.add(echo_bytes(&order, is_streamed))?;
+    charge.add(echo_bytes(caller.model(), &order, is_streamed))?;
     let count = order.choices();
     let at_once = match order.scores_prompt() {
         true => caller.charge_taps(&order.prompts, count, order.verify)?,
@@ -121,7 +128,20 @@ pub async fn generate_with<R: Reply>(
         let (caller, order) = (caller.clone(), order.clone());
         move |choice| {
             let pieces = generation::start(caller.clone(), order.clone(), choice);
-            generation::checked(caller.clone(), order.clone(), pieces)
+            let (pieces, caller, order) =
+                (generation::checked(caller.clone(), order.clone(), pieces), caller.clone(), order.clone());
+            // An echoed prompt is one piece, with all its alternatives.
+            let fitting = move |step| {
+                if let Step::Output(piece) = &step {
+                    caller.charge.check_size(long_token_bytes(
+                        caller.model(),
+                        &order,
+                        Piece::spelt_tokens(piece),
+                    ))?;
+                }
+                Ok(step)
+            };
+            pieces.and_then(move |step| std::future::ready(fitting(step))).boxed()
         }
     });
     if !is_streamed {
@@ -149,6 +169,7 @@ async fn gather<R: Reply>(
     let mut built_bytes = 0;
     while let Some((choice, step)) = steps.try_next().await? {
         let Step::Output(piece) = step else { continue };
+        built_bytes += long_token_bytes(caller.model(), order, piece.spelt_tokens());
         choices[choice].append(piece);
         // A piece has one generated token at most.
         built_bytes += token_bytes(order, ALTERNATIVE_BYTES);
@@ -160,7 +181,9 @@ async fn gather<R: Reply>(
     }
     reply.store(&mut choices).await?;
     let _turn = if built_bytes > FREE_BYTES { lanes.long_answers.acquire().await.ok() } else { None };
-    Ok(Answer::grown(reply.whole(choices).to_string(), caller.charge.clone(), share))
+    let whole = reply.whole(choices);
+    let text = R::ARGUMENTS.map_or_else(|| whole.to_string(), |key| unquote_arguments(&whole, key));
+    Ok(Answer::grown(text, caller.charge.clone(), share))
 }
 
 /// The steps that a stream's status waits for. That is the first token, since a session may be refused up to then. But a long prefill
@@ -208,14 +231,24 @@ fn prompt_bytes(order: &Order, at_once: usize) -> usize {
 }
 
 /// The memory that the repeated prompts take. A stream holds only those of the choices that are running.
-fn echo_bytes(order: &Order, is_streamed: bool) -> usize {
-    let lengths = order.prompts.iter().map(Vec::len);
-    let tokens = match (order.echo, is_streamed) {
+fn echo_bytes(model: &Model, order: &Order, is_streamed: bool) -> usize {
+    let sizes = order.prompts.iter().map(|prompt| {
+        prompt.len() * token_bytes(order, ECHOED_ALTERNATIVE_BYTES)
+            + long_token_bytes(model, order, prompt.iter().copied())
+    });
+    match (order.echo, is_streamed) {
         (false, _) => 0,
-        (true, false) => lengths.sum::<usize>() * order.n,
-        (true, true) => lengths.max().unwrap_or(0) * order.choices().min(batch::MOST_AT_ONCE),
-    };
-    tokens.saturating_mul(token_bytes(order, ECHOED_ALTERNATIVE_BYTES))
+        (true, false) => sizes.sum::<usize>().saturating_mul(order.n),
+        (true, true) => sizes.max().unwrap_or(0) * order.choices().min(batch::MOST_AT_ONCE),
+    }
+}
+
+/// What the other estimates leave out where `tokens` are far longer than usual, as a checkpoint may make them.
+fn long_token_bytes(model: &Model, order: &Order, tokens: impl Iterator<Item = u32>) -> usize {
+    let excess: usize =
+        tokens.map(|token| model.token_spelling(token).len().saturating_sub(USUAL_TOKEN_BYTES)).sum();
+    // A chat's log probabilities have a number for each byte.
+    excess * if order.logprobs.is_some() && !order.echo { VALUE_BYTES } else { ESCAPED_COPIES }
 }
 
 /// Only a stream whose choices have all ended gets its reply's end.

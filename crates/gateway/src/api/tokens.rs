@@ -53,29 +53,34 @@ fn encode(fields: &mut Fields, Served { model, .. }: &Served) -> Result<Vec<u32>
         return chat::read_chat(fields)?
             .prompt(model)
             .map(|(prompt, _)| prompt)
-            .map_err(|error| ApiError::bad_field("messages", error));
+            .map_err(|error| ApiError::of_text("messages", error));
     }
     let (text, add_start) = match fields.take::<String>("content")? {
         Some(text) => (text, add_start.unwrap_or(false)),
         None => (fields.require("prompt")?, add_start.unwrap_or(true)),
     };
-    Ok(if add_start { model.encode(&text) } else { model.encode_bare(&text) })
+    model.try_encode(&text, add_start).map_err(|error| ApiError::of_text("prompt", error))
 }
 
 pub async fn detokenize(caller: Caller, fields: Fields) -> Result<Response, ApiError> {
-    let (bytes, ignored) = super::read(&caller, fields, |fields, Served { model, .. }| {
+    let charge = caller.charge.clone();
+    let (bytes, ignored) = super::read(&caller, fields, move |fields, Served { model, .. }| {
         let (tokens, vocabulary) = (fields.require::<Vec<u32>>("tokens")?, model.info().vocabulary);
         match tokens.iter().find(|&&token| token >= vocabulary) {
             Some(&token) => {
                 Err(ApiError::bad_field("tokens", InputError::UnknownToken { token, vocabulary }))
             }
-            None => Ok(tokens.into_iter().flat_map(|token| model.token_spelling(token)).collect::<Vec<u8>>()),
+            None => {
+                let spellings = || tokens.iter().map(|&token| model.token_spelling(token));
+                charge.add(spellings().map(|bytes| bytes.len()).sum())?;
+                Ok(spellings().flatten().collect::<Vec<u8>>())
+            }
         }
     })
     .await?;
     let text = String::from_utf8_lossy(&bytes);
     // The text is in the answer twice, and the answer is first built and then written.
-    caller.charge.add(5 * text.len())?;
+    caller.charge.add(4 * text.len())?;
     Ok(ignored.tell(Answer::new(&json!({"prompt": text, "content": text}), caller.charge)))
 }
 

@@ -66,6 +66,13 @@ impl AddAssign for Usage {
 }
 
 impl Piece {
+    /// Its tokens, and their alternatives.
+    pub fn spelt_tokens(&self) -> impl Iterator<Item = u32> {
+        let alternatives =
+            self.tokens.iter().flat_map(|token| &token.logprobs).flat_map(|scores| &scores.top);
+        self.tokens.iter().map(|token| token.id).chain(alternatives.map(|&(id, _)| id))
+    }
+
     pub fn append(&mut self, next: Piece) {
         self.parts.append(next.parts);
         self.tokens.extend(next.tokens);

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use relay_model::sandbox::{Service, resident_bytes};
 use relay_model::{AnswerFormat, Chat, GrammarCompiler, Model, ModelSpec, ResponseFormat, Tool, ToolChoice};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -31,7 +32,7 @@ pub struct Outcome {
 }
 
 impl Job {
-    pub fn run(self) -> Outcome {
+    fn run(self) -> Outcome {
         match self {
             Job::Compile { answer, tools, must_call, format } => {
                 let chat = Chat {
@@ -54,6 +55,16 @@ impl Job {
     }
 }
 
-pub fn resident_bytes() -> usize {
-    memory_stats::memory_stats().map_or(0, |stats| stats.physical_mem)
+#[derive(Default)]
+pub struct Jobs;
+
+impl Service for Jobs {
+    const NAME: &str = "schemas";
+    /// A [`Job`], as JSON.
+    type Request = String;
+    type Reply = Outcome;
+
+    fn handle(&mut self, job: String) -> Outcome {
+        validate::read_deep::<Job>(&job).expect("the gateway wrote it").run()
+    }
 }

@@ -1,25 +1,27 @@
 //! What the gateway does about a caller's JSON schemas, besides sampling under their grammar.
 //!
-//! The grammar compiler has no budget and cannot be stopped, so each request is first compiled on trial in a
-//! [`sandbox`]. And its grammars have had holes, so each finished answer is also put through a validator. A schema can
-//! make that costly too, so it runs in the sandbox as well.
+//! The grammar compiler has no budget and cannot be stopped, so each request is first compiled on trial in a sandbox of
+//! its own, where it holds up no other. And its grammars have had holes, so each finished answer is also put through a
+//! validator. A schema can make that costly too, so it runs in such a sandbox as well.
 
 mod job;
-pub mod sandbox;
+mod numbers;
 mod validate;
 
-use std::path::PathBuf;
+use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
+use relay_model::sandbox::{self, Cost, Failure, Sandbox, Service};
 use relay_model::{AnswerFormat, Chat, ResponseFormat, Tool};
 use serde_json::{Value, json};
 use tokio::sync::Semaphore;
 
 pub use self::job::Job;
-use self::job::Outcome;
-use self::sandbox::Failure;
+use self::job::{Jobs, Outcome};
 use crate::error::ApiError;
 
+const MOST_FOR_A_JOB: Cost = Cost { cpu: Duration::from_secs(2), bytes: 200_000_000 };
 /// An honest check takes milliseconds. A hostile one takes all that the sandbox allows.
 const MOST_CHECKS_AT_ONCE: usize = 4;
 /// Even the smallest schema makes a new process grow by up to this much.
@@ -38,16 +40,16 @@ pub struct Schemas {
 
 /// Runs the jobs of one gateway.
 pub struct SchemaChecker {
-    /// Without it, jobs run in this process, with no limits.
-    sandbox: Option<PathBuf>,
     pub checks: Arc<Semaphore>,
 }
 
-impl SchemaChecker {
-    pub fn new(sandbox: Option<PathBuf>) -> SchemaChecker {
-        SchemaChecker { sandbox, checks: Arc::new(Semaphore::new(MOST_CHECKS_AT_ONCE)) }
+impl Default for SchemaChecker {
+    fn default() -> SchemaChecker {
+        SchemaChecker { checks: Arc::new(Semaphore::new(MOST_CHECKS_AT_ONCE)) }
     }
+}
 
+impl SchemaChecker {
     /// Refuses a chat whose grammar is too costly to compile. It blocks while it finds out.
     pub fn admit(&self, chat: &Chat, format: &AnswerFormat) -> Result<Schemas, ApiError> {
         let answer = match &chat.response_format {
@@ -59,7 +61,7 @@ impl SchemaChecker {
             |tool: &Tool| json!({"name": tool.name, "parameters": tool.parameters, "strict": tool.strict});
         let tools: Vec<Value> = callable.clone().map(to_json).collect();
         let mut grammar_bytes = 0;
-        if self.sandbox.is_some() && (answer.is_some() || !tools.is_empty()) {
+        if sandbox::is_in_use() && (answer.is_some() || !tools.is_empty()) {
             let field = if answer.is_some() { "response_format" } else { "tools" };
             let (must_call, format) = (chat.must_call(), Box::new(format.clone()));
             let Outcome { grown_bytes, .. } =
@@ -74,12 +76,20 @@ impl SchemaChecker {
     }
 
     pub fn run(&self, job: Job, field: &'static str) -> Result<Outcome, ApiError> {
-        let Some(program) = &self.sandbox else { return Ok(job.run()) };
-        sandbox::run(program, &job).map_err(|failure| match failure {
-            Failure::CannotStart(_) => ApiError::unavailable("busy", failure),
-            Failure::TooCostly => {
-                ApiError::bad_field(field, format_args!("the schema cannot be enforced: {failure}"))
+        let job = serde_json::to_string(&job).expect("a job is JSON");
+        Sandbox::<Jobs>::default().call(job, MOST_FOR_A_JOB).map_err(|failure| match failure {
+            Failure::CannotStart(_) => {
+                ApiError::unavailable("busy", format_args!("the schema must wait: {failure}"))
             }
+            Failure::TooCostly(_) => ApiError::bad_field(
+                field,
+                format_args!("the schema cannot be enforced: {failure}; simplify it"),
+            ),
         })
     }
+}
+
+/// The child's side of any [`sandbox`] that a gateway starts.
+pub fn sandbox_main(service: &str) -> io::Result<()> {
+    if service == Jobs::NAME { sandbox::serve::<Jobs>() } else { sandbox::main(service) }
 }

@@ -1,7 +1,7 @@
 //! How a model writes tool calls. [`probe`](super::probe) learns it from the model's template.
 
+use super::json::Json;
 use super::message::CallShape;
-use super::template::dumps;
 use super::{ChatMessage, Tool};
 use serde::{Deserialize, Serialize};
 
@@ -91,11 +91,7 @@ impl CallFormat {
                 _ => {
                     let mut message = ChatMessage { thoughts, ..ChatMessage::new(role, content) };
                     for call in &tool_calls {
-                        append(
-                            &mut message.content,
-                            "\n",
-                            &self.write(&call.name, &dumps(&call.parsed_arguments())),
-                        );
+                        append(&mut message.content, "\n", &self.write(&call.name, &call.spaced_arguments()));
                     }
                     spelt.push(message);
                 }
@@ -106,21 +102,17 @@ impl CallFormat {
     }
 
     /// Tells the model of `tools` in the system message, for a template that would not.
-    pub fn describe(&self, tools: &[Tool], messages: &mut Vec<ChatMessage>) {
+    pub fn describe(&self, tools: &[Tool], is_spelt_out: bool, messages: &mut Vec<ChatMessage>) {
         if messages.first().is_none_or(|first| !matches!(first.role.as_str(), "system" | "developer")) {
             messages.insert(0, ChatMessage::new("system", ""));
         }
-        let list: String = tools.iter().map(|tool| dumps(&tool.to_json()) + "\n").collect();
+        let list: String = tools.iter().map(|tool| Json::from(tool.to_json()).spaced() + "\n").collect();
         let arguments = match &self.tags {
             None => "{\"ARGUMENT\": VALUE}".into(),
             Some(tags) => [&tags.open, "ARGUMENT", &tags.before_string, "VALUE", &tags.close].concat(),
         };
         let example = self.write("NAME", &arguments);
-        let result = if self.support == Support::None {
-            "Its result will come back in <tool_response> tags. "
-        } else {
-            ""
-        };
+        let result = if is_spelt_out { "Its result will come back in <tool_response> tags. " } else { "" };
         let instructions = format!(
             "You can call these functions:\n<tools>\n{list}</tools>\n\nTo call one, write:\n{example}\n\n\
              {result}If you need no function, just answer."

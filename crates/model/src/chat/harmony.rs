@@ -3,7 +3,9 @@
 //! A turn is a series of messages. Each has a header, which names its channel and perhaps a function as its recipient.
 //! The template cannot teach us this, since the model writes headers in more ways than the template does.
 
-use super::ChatMessage;
+use super::call_format::Support;
+use super::message::CallShape;
+use super::{CallFormat, ChatMessage};
 
 pub const START: &str = "<|start|>";
 pub const CHANNEL: &str = "<|channel|>";
@@ -31,4 +33,25 @@ pub(super) fn merge_preamble(message: &mut ChatMessage) {
     if !message.tool_calls.is_empty() && !message.thoughts.is_empty() && !message.content.is_empty() {
         message.thoughts = format!("{}\n\n{}", message.thoughts, std::mem::take(&mut message.content));
     }
+}
+
+/// The template has no way to write a preamble. So it is given one as an answer that begins with [`PREAMBLE`].
+pub(super) fn restore_preambles(prompt: &str) -> String {
+    prompt.replace(&[ANSWERS[0], PREAMBLE].concat(), PREAMBLE)
+}
+
+/// How we write calls ourselves, where a template turns out not to.
+pub(super) fn call_format() -> CallFormat {
+    let (open, middle) = ([CALL_CHANNELS[0], RECIPIENT].concat(), CALL_HEADER_ENDS[0].into());
+    let support = Support::Full(CallShape::default());
+    CallFormat { open, middle, tags: None, between: None, close: String::new(), support }
+}
+
+/// For a call that will be written as text: its thoughts become a message before it.
+pub(super) fn with_thoughts_apart(mut message: ChatMessage) -> impl Iterator<Item = ChatMessage> {
+    let thoughts = (!message.tool_calls.is_empty() && !message.thoughts.is_empty()).then(|| ChatMessage {
+        thoughts: std::mem::take(&mut message.thoughts),
+        ..ChatMessage::new(&message.role, "")
+    });
+    thoughts.into_iter().chain([message])
 }

@@ -1,7 +1,12 @@
 //! The parts of a conversation. They read OpenAI's JSON.
 
+use super::json::Json;
 use serde::{Deserialize, Deserializer, Serialize};
+use serde_json::value::RawValue;
 use serde_json::{Value, json};
+
+/// In bytes, for a tool and for a call.
+pub(super) const LONGEST_NAME: usize = 128;
 
 /// One turn of a conversation.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
@@ -84,8 +89,7 @@ impl ChatMessage {
         let role = if self.is_system() { "system" } else { &self.role };
         let mut json = json!({"role": role, "content": self.content});
         if !self.tool_calls.is_empty() {
-            json["tool_calls"] =
-                self.tool_calls.iter().map(|call| call.to_json(shape.has_string_arguments)).collect();
+            json["tool_calls"] = self.tool_calls.iter().map(ToolCall::to_json).collect();
             if shape.has_null_content {
                 json["content"] = Value::Null;
             }
@@ -144,15 +148,21 @@ impl From<CallJson> for ToolCall {
 }
 
 impl ToolCall {
-    /// Its arguments, or none if they are no JSON object, as after a call that `max_tokens` cut short.
-    pub fn parsed_arguments(&self) -> Value {
-        Value::Object(serde_json::from_str(&self.arguments).unwrap_or_default())
+    /// Its arguments, unless they are no JSON object, as after a call that `max_tokens` cut short. They stay text,
+    /// since a `Value` would round their numbers.
+    pub fn whole_arguments(&self) -> Option<&str> {
+        let json: &RawValue = serde_json::from_str(&self.arguments).ok()?;
+        Some(json.get()).filter(|text| text.starts_with('{'))
     }
 
-    fn to_json(&self, has_string_arguments: bool) -> Value {
-        let arguments = self.parsed_arguments();
-        let arguments =
-            if has_string_arguments { super::template::dumps(&arguments).into() } else { arguments };
+    /// As a prompt has them.
+    pub(super) fn spaced_arguments(&self) -> String {
+        self.whole_arguments().and_then(Json::parse).map_or("{}".into(), |json| json.spaced())
+    }
+
+    /// The arguments are text here. Where a template wants an object, that is made as it runs.
+    fn to_json(&self) -> Value {
+        let arguments = self.spaced_arguments();
         json!({"id": self.id, "type": "function", "function": {"name": self.name, "arguments": arguments}})
     }
 }
@@ -182,7 +192,7 @@ impl TryFrom<Value> for Tool {
         let function = tool.get("function").unwrap_or(&tool);
         let name = function["name"].as_str().unwrap_or_default();
         let is_allowed = |letter: char| letter.is_ascii_alphanumeric() || "_-.:/".contains(letter);
-        if !(1..=128).contains(&name.len()) || !name.chars().all(is_allowed) {
+        if !(1..=LONGEST_NAME).contains(&name.len()) || !name.chars().all(is_allowed) {
             return Err("a tool needs a name of up to 128 letters, digits and `_-.:/`".into());
         }
         let parameters = match &function["parameters"] {

@@ -3,6 +3,9 @@
 mod answer_format;
 mod call_format;
 pub(crate) mod harmony;
+mod jinja;
+mod json;
+mod layout;
 mod message;
 pub(crate) mod parameter;
 mod probe;
@@ -11,14 +14,16 @@ mod template;
 mod thoughts;
 
 use crate::{InputError, Model};
-use call_format::Support;
 use serde::Deserialize;
 use serde_json::{Map, Value};
 use std::time::SystemTime;
 
 pub use answer_format::AnswerFormat;
 pub(crate) use call_format::{ArgumentTags, CallFormat};
-use message::CallShape;
+pub(crate) use jinja::Jinja;
+pub use json::{quote_arguments, unquote_arguments};
+use layout::Renderer;
+use message::{CallShape, LONGEST_NAME};
 pub use message::{ChatMessage, ResponseFormat, Tool, ToolCall, ToolChoice};
 pub use reader::{AnswerReader, CallPiece, Parts};
 pub use template::ChatTemplate;
@@ -65,8 +70,8 @@ impl Chat {
     /// The tokens after which `model` gives the assistant's next turn, and how that turn is written.
     pub fn prompt(&self, model: &Model) -> Result<(Vec<u32>, AnswerFormat), InputError> {
         let template = model.chat_template();
-        let (text, format) = self.prompt_text(&template).map_err(|reason| InputError::Chat { reason })?;
-        Ok((model.text().encode_chat(&text), format))
+        let (text, format) = self.prompt_text(&template)?;
+        Ok((model.text().encode_chat(&text, model.most_tokens())?, format))
     }
 
     /// The tools that `tool_choice` leaves.
@@ -83,23 +88,30 @@ impl Chat {
         matches!(self.tool_choice, ToolChoice::Required | ToolChoice::Named(_))
     }
 
-    fn prompt_text(&self, template: &ChatTemplate) -> Result<(String, AnswerFormat), String> {
+    fn prompt_text(&self, template: &ChatTemplate) -> Result<(String, AnswerFormat), InputError> {
+        let refusal = |reason: &str| Err(InputError::Chat { reason: reason.into() });
+        // Each result gets a copy of its call's name.
+        if self.messages.iter().flat_map(|it| &it.tool_calls).any(|call| call.name.len() > LONGEST_NAME) {
+            return refusal(&format!("a call's name may have up to {LONGEST_NAME} bytes"));
+        }
         let (earlier, begun) = match self.messages.split_last() {
-            None => return Err("there are no messages".into()),
+            None => return refusal("there are no messages"),
             Some((last, earlier)) if self.continue_final_message => {
                 if last.role != "assistant" || !last.tool_calls.is_empty() {
-                    return Err("`continue_final_message` needs a last message that is the assistant's, with no calls".into());
+                    return refusal(
+                        "`continue_final_message` needs a last message that is the assistant's, with no calls",
+                    );
                 }
                 (earlier, Some(last))
             }
             Some(_) => (&self.messages[..], None),
         };
         let thoughts = ThoughtFormat::of_template(template);
-        let (mut messages, calls) = (number_calls(earlier), self.call_format(template, thoughts));
-        if thoughts == ThoughtFormat::Harmony {
-            messages.iter_mut().for_each(harmony::merge_preamble);
-        }
-        let mut text = self.render(template, messages, calls.as_ref())?;
+        let calls = self.call_format(template, thoughts);
+        let of_harmony = (thoughts == ThoughtFormat::Harmony).then(harmony::call_format);
+        let renderer =
+            Renderer { chat: self, template, thoughts, calls: calls.as_ref().or(of_harmony.as_ref()) };
+        let mut text = renderer.render(&number_calls(earlier))?;
         let start = match begun {
             Some(begun) => thoughts.resume(&mut text, begun),
             None => thoughts.start_after(&text),
@@ -113,54 +125,6 @@ impl Chat {
         (has_tools && thoughts != ThoughtFormat::Harmony)
             .then(|| probe::call_format(template).unwrap_or_else(CallFormat::generic))
     }
-
-    /// The text up to the assistant's next turn. What the template leaves undone about tools is done for it.
-    fn render(
-        &self,
-        template: &ChatTemplate,
-        mut messages: Vec<ChatMessage>,
-        calls: Option<&CallFormat>,
-    ) -> Result<String, String> {
-        let (mut tools, mut shape) = (&self.tools[..], CallShape::default());
-        if let Some(calls) = calls {
-            match calls.support {
-                Support::None => messages = calls.spell_out(messages),
-                Support::History(wanted) | Support::Full(wanted) => shape = wanted,
-            }
-            if !matches!(calls.support, Support::Full(_)) && !tools.is_empty() {
-                calls.describe(std::mem::take(&mut tools), &mut messages);
-            }
-        }
-        let render = |messages: &[ChatMessage]| {
-            let mut variables = self.chat_template_kwargs.clone();
-            variables.extend(template_variables(messages, tools, shape));
-            variables.insert("add_generation_prompt".into(), true.into());
-            template.render(variables, self.created)
-        };
-        // Some templates refuse a system message, or a second one, or two turns of one speaker. Agents send all three.
-        render(&messages).or_else(|reason| {
-            let attempt = |has_system| render(&alternating(&messages, has_system));
-            attempt(true).or_else(|_| attempt(false)).map_err(|_| reason)
-        })
-    }
-}
-
-/// Joins each run of system or user messages. A system message becomes the user's, unless it may open the conversation.
-fn alternating(messages: &[ChatMessage], has_system: bool) -> Vec<ChatMessage> {
-    let opening = messages.iter().take_while(|it| has_system && it.is_system()).count();
-    let mut joined: Vec<ChatMessage> = Vec::new();
-    for (index, message) in messages.iter().enumerate() {
-        if !message.is_system() && message.role != "user" {
-            joined.push(message.clone());
-            continue;
-        }
-        let role = if index < opening { "system" } else { "user" };
-        match joined.last_mut().filter(|last| last.role == role) {
-            Some(last) => last.content += &format!("\n\n{}", message.content),
-            None => joined.push(ChatMessage { role: role.into(), ..message.clone() }),
-        }
-    }
-    joined
 }
 
 /// Gives the calls the ids `call00001`, `call00002` and so on, and each result the name of its tool. The prompt then

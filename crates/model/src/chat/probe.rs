@@ -16,6 +16,8 @@ const DESCRIPTION: &str = "zq_description";
 const ARGUMENTS: &str = r#"{"zq_key":"zq_value"}"#;
 const TWO_ARGUMENTS: &str = r#"{"zq_key":"zq_value","zq_count":7315}"#;
 const ANSWER: &str = "Zq_Z";
+/// Real templates write a few kilobytes for them. What is read off is searched for at each token of an answer.
+const LONGEST_TEXT: usize = 64 << 10;
 
 /// `None` unless the template writes a call as a name, and then JSON or a pair of tags for each argument.
 pub(super) fn call_format(template: &ChatTemplate) -> Option<CallFormat> {
@@ -122,7 +124,7 @@ impl Probe<'_> {
         let messages = number_calls(&[ChatMessage::new("user", "zq_question"), turn]);
         let mut variables = template_variables(&messages, &NAMES.map(tool), self.shape);
         variables.insert("add_generation_prompt".into(), false.into());
-        self.template.render(variables, 0).ok()
+        self.template.render(variables, self.shape, 0).ok().filter(|text| text.len() <= LONGEST_TEXT)
     }
 }
 

@@ -1,21 +1,35 @@
-//! Runs a checkpoint's Jinja template as Hugging Face's transformers does.
+//! A checkpoint's Jinja template, and what it may cost. [`jinja`](super::jinja) runs it.
 
-use minijinja::value::{Kwargs, Serde};
-use minijinja::{Environment, ErrorKind, syntax::SyntaxConfig};
-use serde::Serialize;
-use serde_json::ser::{Formatter, PrettyFormatter};
-use serde_json::{Map, Serializer, Value};
-use std::io::{self, Write};
-use time::{OffsetDateTime, format_description::parse_strftime_borrowed};
+use super::jinja::{Jinja, Reply, Request};
+use super::message::CallShape;
+use crate::InputError;
+use crate::sandbox::{Cost, Failure, Sandbox, lock};
+use serde_json::{Map, Value};
+use std::cell::Cell;
+use std::sync::Mutex;
+use std::time::Duration;
 
-/// A template is a stranger's program, so it is not let run for ever. Real ones take dozens of steps a turn.
+/// Real templates take dozens of steps a turn. But gpt-oss's looks through all later messages at each call, which takes
+/// three steps for each pair of messages. So the limits grow with the pairs, up to so many messages.
 const MOST_STEPS: u64 = 5_000_000;
+const STEPS_PER_PAIR: u64 = 5;
+const MOST_MESSAGES_COUNTED: u32 = 9000;
+/// The time is for all renderings that one prompt needs. Those are two to five, and each takes 200 ns for a pair.
+const MOST: Cost = Cost { cpu: Duration::from_secs(3), bytes: 256_000_000 };
+const CPU_PER_PAIR: Duration = Duration::from_nanos(1500);
+/// From these sizes on, a conversation that costs too much is itself to blame, and not its template.
+const MANY_MESSAGES: u32 = 100;
+const MANY_BYTES: usize = 128 << 10;
+/// A process that has grown larger is not kept for the next prompt.
+const MOST_IDLE_BYTES: usize = 50_000_000;
+
+static IDLE: Mutex<Vec<Sandbox<Jinja>>> = Mutex::new(Vec::new());
 
 /// For models without a template: a script whose next line is the assistant's.
 const PLAIN: &str = "{% for message in messages %}{{ message.role }}: {{ message.content }}\n{% endfor %}\
                      {% if add_generation_prompt %}assistant:{% endif %}";
 
-/// How a model expects a conversation to be written.
+/// How a model expects a conversation to be written. Each prompt gets its own, since it counts what it has cost.
 #[derive(Clone, Debug)]
 pub struct ChatTemplate {
     /// In Jinja.
@@ -26,6 +40,7 @@ pub struct ChatTemplate {
     pub eos_token: String,
     /// All tokens that end a session, spelt out.
     pub(crate) end_tokens: Vec<String>,
+    cpu_spent: Cell<Duration>,
 }
 
 impl ChatTemplate {
@@ -37,90 +52,55 @@ impl ChatTemplate {
     ) -> Self {
         let (source, bos_token, eos_token) =
             (source.unwrap_or(PLAIN).into(), bos_token.into(), eos_token.into());
-        ChatTemplate { source, bos_token, eos_token, end_tokens }
+        ChatTemplate { source, bos_token, eos_token, end_tokens, cpu_spent: Cell::default() }
     }
 
-    /// The text for these `variables` at `unix_seconds`, or the template's objection.
+    /// The text for these `variables` at `unix_seconds`. Their calls are in this `shape`.
     pub(super) fn render(
         &self,
         mut variables: Map<String, Value>,
+        shape: CallShape,
         unix_seconds: u64,
-    ) -> Result<String, String> {
+    ) -> Result<String, InputError> {
         variables.insert("bos_token".into(), self.bos_token.as_str().into());
         variables.insert("eos_token".into(), self.eos_token.as_str().into());
-        let run = || {
-            let mut jinja = Environment::new();
-            jinja.set_syntax(SyntaxConfig::builder().trim_blocks(true).lstrip_blocks(true).build()?);
-            jinja.set_fuel(Some(MOST_STEPS));
-            jinja.set_unknown_method_callback(minijinja_contrib::pycompat::unknown_method_callback);
-            jinja.add_filter("tojson", tojson);
-            jinja.add_function("raise_exception", |reason: String| Err::<(), _>(invalid(reason)));
-            jinja.add_function("strftime_now", move |format: &str| strftime(unix_seconds, format));
-            jinja.render_str(&without_generation_tags(&self.source), Serde(&variables))
+        let messages = variables.get("messages").and_then(Value::as_array).map_or(0, Vec::len);
+        let messages = messages.min(MOST_MESSAGES_COUNTED as usize) as u32;
+        let (pairs, variables) = (messages * messages, Value::Object(variables).to_string());
+        let is_long = messages >= MANY_MESSAGES || variables.len() >= MANY_BYTES;
+        let request = Request {
+            source: self.source.clone(),
+            variables,
+            parses_arguments: !shape.has_string_arguments,
+            unix_seconds,
+            fuel: MOST_STEPS + STEPS_PER_PAIR * u64::from(pairs),
         };
-        run().map_err(|error| error.detail().map_or(error.to_string(), Into::into))
-    }
-}
-
-/// transformers has a tag of its own, which marks the assistant's words for training and changes no text.
-fn without_generation_tags(source: &str) -> String {
-    let tags = [(" endgeneration ", " endif "), (" generation ", " if true ")];
-    let replace = |source: String, (opening, (old, new)): (&str, (&str, &str))| {
-        source.replace(&[opening, old].concat(), &[opening, new].concat())
-    };
-    ["{%", "{%-"].into_iter().flat_map(|opening| tags.map(|tag| (opening, tag))).fold(source.into(), replace)
-}
-
-/// The time of day is left at midnight, so that the turns of a conversation share a prefix and its KV cache.
-fn strftime(unix_seconds: u64, format: &str) -> Result<String, minijinja::Error> {
-    let midnight = (unix_seconds - unix_seconds % 86_400) as i64;
-    let date = OffsetDateTime::from_unix_timestamp(midnight).map_err(invalid)?;
-    date.format(&parse_strftime_borrowed(format).map_err(invalid)?).map_err(invalid)
-}
-
-/// Python's `json.dumps`, which models were trained on. Jinja's own filter escapes HTML, and omits spaces.
-fn tojson(value: minijinja::Value, options: Kwargs) -> Result<String, minijinja::Error> {
-    let value = serde_json::to_value(value).map_err(invalid)?;
-    let is_compact =
-        options.get::<Option<Vec<String>>>("separators")?.is_some_and(|given| given == [",", ":"]);
-    Ok(match options.get::<Option<u8>>("indent")? {
-        Some(indent) => write_json(&value, PrettyFormatter::with_indent(&vec![b' '; indent.into()])),
-        None if is_compact => value.to_string(),
-        None => dumps(&value),
-    })
-}
-
-/// JSON on one line, with a space after each comma and colon.
-pub(super) fn dumps(value: &Value) -> String {
-    write_json(value, Spaced)
-}
-
-fn write_json(value: &Value, formatter: impl Formatter) -> String {
-    let mut bytes = Vec::new();
-    value
-        .serialize(&mut Serializer::with_formatter(&mut bytes, formatter))
-        .expect("any value can be written");
-    String::from_utf8(bytes).expect("JSON is UTF-8")
-}
-
-struct Spaced;
-
-impl Formatter for Spaced {
-    fn begin_array_value<W: ?Sized + Write>(&mut self, writer: &mut W, first: bool) -> io::Result<()> {
-        writer.write_all(if first { b"" } else { b", " })
+        let reason = match self.run(request, MOST.cpu + CPU_PER_PAIR * pairs) {
+            Ok(Reply::Text(text)) => return Ok(text),
+            Ok(Reply::Objection(reason)) => return Err(InputError::Chat { reason }),
+            Err(Failure::CannotStart(reason)) => return Err(InputError::NoProcess { reason }),
+            Ok(Reply::TooLong) => "the model's template makes too much text of it",
+            Ok(Reply::OutOfFuel) | Err(Failure::TooCostly(_)) => {
+                "the model's template takes too much time or memory for it, or crashes"
+            }
+        };
+        // No other way to render it is tried.
+        self.cpu_spent.set(Duration::MAX);
+        let reason = reason.into();
+        Err(if is_long { InputError::TooMuchText { reason } } else { InputError::Chat { reason } })
     }
 
-    fn begin_object_key<W: ?Sized + Write>(&mut self, writer: &mut W, first: bool) -> io::Result<()> {
-        self.begin_array_value(writer, first)
+    fn run(&self, request: Request, cpu_for_all: Duration) -> Result<Reply, Failure> {
+        let cpu = cpu_for_all.checked_sub(self.cpu_spent.get()).ok_or(Failure::TooCostly(MOST))?;
+        let mut sandbox = lock(&IDLE).pop().unwrap_or_default();
+        sandbox.has_ended();
+        let reply = sandbox.call(request, Cost { cpu, ..MOST })?;
+        self.cpu_spent.set(self.cpu_spent.get() + sandbox.last_cost().cpu);
+        if sandbox.last_cost().bytes <= MOST_IDLE_BYTES {
+            lock(&IDLE).push(sandbox);
+        }
+        Ok(reply)
     }
-
-    fn begin_object_value<W: ?Sized + Write>(&mut self, writer: &mut W) -> io::Result<()> {
-        writer.write_all(b": ")
-    }
-}
-
-fn invalid(reason: impl ToString) -> minijinja::Error {
-    minijinja::Error::new(ErrorKind::InvalidOperation, reason.to_string())
 }
 
 #[cfg(test)]
@@ -130,7 +110,9 @@ mod tests {
 
     fn render(source: &str) -> String {
         let variables = Map::from_iter([("x".to_owned(), json!({"b": ["<é>", 1], "a": {}}))]);
-        ChatTemplate::new(Some(source), "", "", Vec::new()).render(variables, 1_798_843_055).unwrap()
+        ChatTemplate::new(Some(source), "", "", Vec::new())
+            .render(variables, CallShape::default(), 1_798_843_055)
+            .unwrap()
     }
 
     #[test]

@@ -14,6 +14,11 @@ const UNKNOWN: i64 = 2;
 const CONTROL: i64 = 3;
 const USER_DEFINED: i64 = 4;
 
+/// Each cut of each token is tried as a merge. Gemma 3's vocabulary, which is the largest of its kind, has about half
+/// a million merges, and its cuts have some tens of megabytes.
+const MOST_CUT_BYTES: u64 = 150_000_000;
+const MOST_MERGES: usize = 1_500_000;
+
 /// Chat models end their turn with one of these, which their files often fail to say.
 const TURN_ENDS: [&str; 8] = [
     "<|eot_id|>",
@@ -64,7 +69,7 @@ impl<'a> Vocabulary<'a> {
     pub fn settings(&self) -> Result<TextSettings, String> {
         let (mut tokenizer, starts_with_bos) = match self.string("model") {
             "gpt2" => self.byte_level()?,
-            "llama" => (self.sentence_piece(), true),
+            "llama" => (self.sentence_piece()?, true),
             other => return Err(format!("its tokenizer, `{other}`, is not supported")),
         };
         self.obey_newer_keys(&mut tokenizer);
@@ -127,7 +132,12 @@ impl<'a> Vocabulary<'a> {
 
     /// Llama 2's kind. It has scores in place of merges: of all neighbours, those merge first whose
     /// result scores highest.
-    fn sentence_piece(&self) -> Value {
+    fn sentence_piece(&self) -> Result<Value, String> {
+        let too_many = || Err("its tokens can be cut in too many ways".into());
+        let cut_bytes = self.tokens.iter().map(|(text, _)| (text.len() as u64).saturating_pow(2));
+        if cut_bytes.fold(0, u64::saturating_add) > MOST_CUT_BYTES {
+            return too_many();
+        }
         let scores = list(self.metadata, "scores").iter().map(|score| score.as_f64().unwrap_or(f64::MIN));
         let mut scored: Vec<_> =
             self.tokens.iter().zip(scores).filter(|((_, kind), _)| *kind == NORMAL).collect();
@@ -137,14 +147,18 @@ impl<'a> Vocabulary<'a> {
             .flat_map(|((text, _), _)| text.char_indices().skip(1).map(|(at, _)| text.split_at(at)));
         let merges: Vec<_> = cuts
             .filter(|(left, right)| self.ids.contains_key(left) && self.ids.contains_key(right))
+            .take(MOST_MERGES + 1)
             .collect();
+        if merges.len() > MOST_MERGES {
+            return too_many();
+        }
 
         let prefix = self.flag("add_space_prefix", true).then(|| json!({"type": "Prepend", "prepend": "▁"}));
         let spaces = json!({"type": "Replace", "pattern": {"String": " "}, "content": "▁"});
-        json!({
+        Ok(json!({
             "normalizer": {"type": "Sequence", "normalizers": Value::from_iter(prefix.into_iter().chain([spaces]))},
             "model": {"type": "BPE", "vocab": self.ids, "merges": merges, "byte_fallback": true},
-        })
+        }))
     }
 
     /// The token with this role, if it is to be added to each text.
@@ -172,4 +186,24 @@ impl<'a> Vocabulary<'a> {
 
 fn list<'a>(metadata: &'a Value, key: &str) -> &'a [Value] {
     metadata[format!("tokenizer.ggml.{key}")].as_array().map_or(&[], Vec::as_slice)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_vocabulary_whose_merges_would_take_gigabytes_is_refused() {
+        let settings = |longest: usize| {
+            let tokens = Vec::from_iter((1..=longest).map(|length| "a".repeat(length)));
+            let metadata = json!({
+                "tokenizer.ggml.model": "llama", "tokenizer.ggml.tokens": tokens, "tokenizer.ggml.scores": vec![0; longest],
+            });
+            Vocabulary::read(&metadata).unwrap().settings().map(drop)
+        };
+        assert_eq!(
+            (settings(100), settings(800)),
+            (Ok(()), Err("its tokens can be cut in too many ways".into()))
+        );
+    }
 }

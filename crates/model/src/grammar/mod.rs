@@ -4,6 +4,8 @@
 //! request and the tokens so far, so a constrained session is as repeatable as any other.
 
 mod lark;
+mod matchers;
+mod pool;
 mod schema_limits;
 mod tagged;
 #[cfg(test)]
@@ -12,48 +14,60 @@ mod turn;
 
 pub use self::lark::GrammarError;
 use self::lark::error;
+pub(crate) use self::matchers::Matchers;
+use self::matchers::{Reply, Request};
+use self::pool::{Handle, Pool, Recipe, Tenant};
 use self::tagged::{Rigour, TaggedRules};
 use self::turn::Ending;
 use crate::chat::ArgumentTags;
 use crate::{AnswerFormat, Chat, Model, ResponseFormat, Tool, ToolChoice};
-use llguidance::api::TopLevelGrammar;
-use llguidance::toktrie::{ApproximateTokEnv, TokEnv, TokRxInfo, TokTrie};
-use llguidance::{Matcher, ParserFactory};
 use serde_json::{Value, json};
+use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 use std::thread;
 
 /// Enough for the deepest schema within `schema_limits`. It is only address space until a schema goes that deep.
 const COMPILER_STACK_BYTES: usize = 256 << 20;
-/// The trie of tokens cannot hold longer ones.
-const LONGEST_TOKEN: usize = 255;
 
 /// Compiles grammars for one model. It indexes the vocabulary when it is first needed.
 pub struct GrammarCompiler {
     model: Arc<Model>,
-    vocabulary: OnceLock<Vocabulary>,
-}
-
-struct Vocabulary {
-    factory: ParserFactory,
+    pool: Pool,
     /// Tokens such as `<|im_start|>`, each with its spelling. The end tokens are not among them.
-    control_tokens: Vec<(u32, String)>,
+    control_tokens: OnceLock<Vec<(u32, String)>>,
 }
 
 /// What the rest of one answer may be.
 pub struct Grammar {
-    matcher: Matcher,
-    /// What to blame if the matcher fails.
+    compiled: Arc<Compiled>,
+    matcher: Handle,
+    /// The answer so far.
+    tokens: Vec<u32>,
+}
+
+/// What all answers to one request share.
+struct Compiled {
+    tenant: Tenant,
+    lark: String,
+    /// The matcher of which each answer gets a copy.
+    original: Handle,
+    /// What to blame if a matcher fails.
     field: &'static str,
     /// Control tokens that are no part of the answer's markup.
     banned: Vec<u32>,
     end_tokens: Vec<u32>,
 }
 
+/// The making of one request's grammar.
+struct Compilation<'a> {
+    compiler: &'a GrammarCompiler,
+    tenant: Tenant,
+}
+
 impl GrammarCompiler {
     /// Costs nothing until it is used.
     pub fn new(model: Arc<Model>) -> GrammarCompiler {
-        GrammarCompiler { model, vocabulary: OnceLock::new() }
+        GrammarCompiler { pool: Pool::new(&model), model, control_tokens: OnceLock::new() }
     }
 
     /// The grammar of the answer to `chat`, which is written in `format`. `None` if any answer will do.
@@ -65,9 +79,12 @@ impl GrammarCompiler {
         if tools.is_empty() && chat.response_format == ResponseFormat::Text {
             return Ok(None);
         }
+        let compilation = Compilation { compiler: self, tenant: self.pool.admit() };
         thread::scope(|scope| {
             let builder = thread::Builder::new().stack_size(COMPILER_STACK_BYTES);
-            match builder.spawn_scoped(scope, || self.build(chat, format, &tools)).map(|thread| thread.join())
+            match builder
+                .spawn_scoped(scope, || compilation.build(chat, format, &tools))
+                .map(|thread| thread.join())
             {
                 Ok(Ok(grammar)) => grammar.map(Some),
                 _ => Err(error(
@@ -78,7 +95,19 @@ impl GrammarCompiler {
         })
     }
 
-    fn build(&self, chat: &Chat, format: &AnswerFormat, tools: &[&Tool]) -> Result<Grammar, GrammarError> {
+    fn control_tokens(&self) -> &[(u32, String)] {
+        self.control_tokens.get_or_init(|| {
+            let (model, ends) = (&self.model, BTreeSet::from_iter(&self.model.info().end_tokens));
+            let is_control = |token: &u32| !ends.contains(token) && model.token_bytes(*token).is_empty();
+            let spelt = |token| (token, String::from_utf8_lossy(&model.token_spelling(token)).into());
+            (0..model.info().vocabulary).filter(is_control).map(spelt).collect()
+        })
+    }
+}
+
+impl Compilation<'_> {
+    fn build(self, chat: &Chat, format: &AnswerFormat, tools: &[&Tool]) -> Result<Grammar, GrammarError> {
+        let end_tokens = self.compiler.model.info().end_tokens.clone();
         let json = match &chat.response_format {
             ResponseFormat::Text => None,
             ResponseFormat::Json(schema) => {
@@ -88,7 +117,7 @@ impl GrammarCompiler {
         // A model with no end token could never say that it has made its last call.
         let may_repeat = chat.parallel_tool_calls
             && !matches!(chat.tool_choice, ToolChoice::Named(_))
-            && !self.model.info().end_tokens.is_empty();
+            && !end_tokens.is_empty();
         let names = tools.iter().map(|tool| tool.name.clone()).collect();
         let mut lark = turn::rules(chat, format, &Ending { json, tools: names, may_repeat })?;
         for (index, tool) in tools.iter().enumerate() {
@@ -99,14 +128,12 @@ impl GrammarCompiler {
             };
         }
         let field = if tools.is_empty() { "response_format" } else { "tools" };
-        let banned =
-            self.vocabulary().control_tokens.iter().filter(|(_, spelling)| !format.mentions(spelling));
-        Ok(Grammar {
-            matcher: self.matcher(lark).map_err(|problem| error(field, problem))?,
-            field,
-            banned: banned.map(|&(token, _)| token).collect(),
-            end_tokens: self.model.info().end_tokens.clone(),
-        })
+        let banned = self.compiler.control_tokens().iter().filter(|(_, spelling)| !format.mentions(spelling));
+        let (banned, original) = (banned.map(|&(token, _)| token).collect(), self.tenant.new_handle());
+        self.tenant.compile(Some(&original), &lark).map_err(|problem| error(field, problem))?;
+        let matcher = self.tenant.new_handle();
+        let compiled = Compiled { tenant: self.tenant, lark, original, field, banned, end_tokens };
+        Ok(Grammar { compiled: Arc::new(compiled), matcher, tokens: Vec::new() })
     }
 
     /// Defines `name` as the arguments of `tool`, each in `tags`.
@@ -118,7 +145,7 @@ impl GrammarCompiler {
             }
             let json_rule = &|schema: &Value| self.json_rule(schema, tool.strict);
             let rules = TaggedRules { tags, schema: &tool.parameters, rigour, json_rule }.define(name)?;
-            self.matcher(format!("start: {name}\n{rules}{}", turn::TEXT)).map(|_| rules)
+            self.tenant.compile(None, &format!("start: {name}\n{rules}{}", turn::TEXT)).map(|()| rules)
         };
         let rules = if tool.strict {
             define(Rigour::Strict)
@@ -154,84 +181,53 @@ impl GrammarCompiler {
             "whitespace_flexible": false, "item_separator": ", ?", "key_separator": ": ?", "lenient": !is_strict,
         });
         let rule = format!("%json {schema}");
-        match self.matcher(format!("start: {rule}")) {
-            Ok(_) => Ok(rule),
+        match self.tenant.compile(None, &format!("start: {rule}")) {
+            Ok(()) => Ok(rule),
             Err(problem) => Err(format!("the schema cannot be enforced: {problem}")),
         }
-    }
-
-    fn matcher(&self, lark: String) -> Result<Matcher, String> {
-        let parser = self.vocabulary().factory.create_parser(TopLevelGrammar::from_lark(lark));
-        let mut matcher = Matcher::new(Ok(parser.map_err(first_line)?));
-        // Some faults show only now, as in a schema that nothing satisfies.
-        matcher.compute_mask().map_err(first_line)?;
-        Ok(matcher)
-    }
-
-    fn vocabulary(&self) -> &Vocabulary {
-        self.vocabulary.get_or_init(|| Vocabulary::of(&self.model))
-    }
-}
-
-impl Vocabulary {
-    fn of(model: &Model) -> Vocabulary {
-        let info = model.info();
-        let ordinary = || (0..info.vocabulary).filter(|token| !info.end_tokens.contains(token));
-        let controls = ordinary().filter(|&token| model.token_bytes(token).is_empty());
-        let control_tokens = controls
-            .map(|token| (token, String::from_utf8_lossy(&model.token_spelling(token)).into()))
-            .collect();
-
-        // A token with no bytes is never allowed. The matcher gets an end token of its own, after the model's tokens,
-        // because a model may have none or several.
-        let mut words = vec![Vec::new(); info.vocabulary as usize];
-        for token in ordinary() {
-            let bytes = model.token_spelling(token);
-            if bytes.len() <= LONGEST_TOKEN && !bytes.contains(&TokTrie::SPECIAL_TOKEN_MARKER) {
-                words[token as usize] = bytes;
-            }
-        }
-        words.push([&[TokTrie::SPECIAL_TOKEN_MARKER][..], b"end"].concat());
-        let trie = TokTrie::from(&TokRxInfo::new(info.vocabulary + 1, info.vocabulary), &words);
-        let tokens: TokEnv = Arc::new(ApproximateTokEnv::new(trie));
-        let mut factory = ParserFactory::new_simple(&tokens).expect("the library's own patterns compile");
-        factory.quiet().limits_mut().verbose_errors = false;
-        Vocabulary { factory, control_tokens }
     }
 }
 
 impl Grammar {
     /// Whether each token of a vocabulary of this size may come next.
     pub(crate) fn allowed(&mut self, vocabulary: u32) -> Result<Vec<bool>, GrammarError> {
-        let mask = self.matcher.compute_mask_or_eos().map_err(|problem| self.stuck(problem))?;
-        let mut allowed: Vec<bool> = (0..vocabulary).map(|token| mask.is_allowed(token)).collect();
-        self.banned.iter().for_each(|&token| allowed[token as usize] = false);
-        for &token in self.end_tokens.iter().filter(|&&token| token < vocabulary) {
-            allowed[token as usize] = mask.is_allowed(vocabulary);
+        let Reply::Mask(mask) = self.step(Request::Mask)? else { return Err(self.stuck("it has no mask")) };
+        let has =
+            |token: u32| mask.get(token as usize / 32).is_some_and(|bits| bits >> (token % 32) & 1 == 1);
+        let mut allowed: Vec<bool> = (0..vocabulary).map(has).collect();
+        self.compiled.banned.iter().for_each(|&token| allowed[token as usize] = false);
+        for &token in self.compiled.end_tokens.iter().filter(|&&token| token < vocabulary) {
+            allowed[token as usize] = has(vocabulary);
         }
         Ok(allowed)
     }
 
     /// Takes the next token, and says whether the answer is complete with it.
     pub(crate) fn advance(&mut self, token: u32) -> Result<bool, GrammarError> {
-        if self.end_tokens.contains(&token) {
+        if self.compiled.end_tokens.contains(&token) {
             return Ok(true);
         }
-        self.matcher.consume_token(token).map_err(|problem| self.stuck(problem))?;
-        Ok(self.matcher.is_stopped())
+        let reply = self.step(|id| Request::Consume(id, vec![token]))?;
+        self.tokens.push(token);
+        Ok(matches!(reply, Reply::Consumed { is_complete: true }))
     }
 
     pub(crate) fn stuck(&self, problem: impl ToString) -> GrammarError {
-        error(self.field, format_args!("the answer cannot go on within it: {}", first_line(problem)))
+        error(self.compiled.field, format_args!("the answer cannot go on within it: {}", first_line(problem)))
+    }
+
+    fn step(&self, request: impl Fn(u64) -> Request) -> Result<Reply, GrammarError> {
+        let Compiled { tenant, lark, original, .. } = &*self.compiled;
+        let recipe = Recipe { lark, grammar: original, answer: &self.matcher, tokens: &self.tokens };
+        tenant.step(&recipe, request).map_err(|problem| self.stuck(problem))
     }
 }
 
-/// For another answer to the same request. The two share no lock, and no budget of states.
+/// For another answer to the same request. Its matcher is made at its first step.
 impl Clone for Grammar {
     fn clone(&self) -> Grammar {
-        let Grammar { matcher, field, banned, end_tokens } = self;
-        let (banned, end_tokens) = (banned.clone(), end_tokens.clone());
-        Grammar { matcher: matcher.deep_clone(), field, banned, end_tokens }
+        let matcher = self.compiled.tenant.new_handle();
+        Grammar { compiled: self.compiled.clone(), matcher, tokens: self.tokens.clone() }
     }
 }
 

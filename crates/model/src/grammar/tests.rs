@@ -425,3 +425,15 @@ fn whatever_a_grammar_allows_is_read_as_a_call_that_follows_its_schema() {
         }
     }
 }
+
+#[test]
+fn an_argument_of_any_type_keeps_all_its_digits() {
+    let (family, request) = (qwen3_coder(), with_tools(json!({"properties": {"any": {}}})));
+    let (_, format) = family.compile(&request).unwrap();
+    let value = "[94001118992231974228490,1e999]";
+    let call = format!(
+        "<tool_call>\n<function=f>\n<parameter=any>\n{value}\n</parameter>\n</function>\n</tool_call>"
+    );
+    let parts = AnswerReader::new(format).read_whole(&family.model, &family.model.encode_bare(&call));
+    assert_eq!(parts.whole_calls(|_| String::new())[0].arguments, format!("{{\"any\": {value}}}"));
+}

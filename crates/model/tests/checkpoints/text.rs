@@ -14,6 +14,11 @@ fn chat(model: &Model, role: &str) -> Result<Vec<u32>, InputError> {
     model.chat_prompt(&[ChatMessage::new(role, " hi ")]).map(|(prompt, _)| prompt)
 }
 
+/// For a template that writes no message.
+fn empty_chat(model: &Model) -> Vec<u32> {
+    model.chat_prompt(&[ChatMessage::new("user", "")]).unwrap().0
+}
+
 fn gguf_with(keys: impl IntoIterator<Item = (&'static str, Vec<u8>)>) -> Model {
     let (dir, mut gguf) = (tempdir().unwrap(), Gguf::tiny(1));
     gguf.metadata.extend(keys);
@@ -46,7 +51,7 @@ fn a_gguf_file_s_chat_has_its_first_token_once_whoever_writes_it() {
             ("tokenizer.ggml.add_bos_token", flag(adds_first)),
             ("tokenizer.ggml.bos_token_id", number(first)),
         ]);
-        chat(&model, "user").unwrap()
+        empty_chat(&model)
     };
     assert_eq!(prompt("!", true, 258), [258, 33]);
     assert_eq!(prompt("{{ bos_token }}!", true, 258), [258, 33]);
@@ -62,7 +67,7 @@ fn a_folder_s_chat_has_only_what_its_template_writes() {
         ("tokenizer.json", json!({"added_tokens": [added_token(1, "<s>", true)], "model": model})),
         ("tokenizer_config.json", json!({"add_bos_token": true, "bos_token": "<s>", "chat_template": "h"})),
     ]);
-    assert_eq!((model.encode("h"), chat(&model, "user").unwrap()), (vec![1, 0], vec![0]));
+    assert_eq!((model.encode("h"), empty_chat(&model)), (vec![1, 0], vec![0]));
 }
 
 #[test]

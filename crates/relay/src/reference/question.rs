@@ -114,6 +114,7 @@ struct Call {
 
 impl Question {
     pub fn parse(bytes: &[u8], model: &Model, grammars: &GrammarCompiler) -> anyhow::Result<Question> {
+        let bytes = &*relay_model::quote_arguments(bytes);
         let malformed = |error| BadInput(format!("{error}; write lines like {EXAMPLE}"));
         let mut line: Line = serde_json::from_slice(bytes).map_err(malformed)?;
         let mut chat: Chat = serde_json::from_slice(bytes).map_err(malformed)?;
@@ -127,8 +128,7 @@ impl Question {
         let raw = |prompt| (prompt, AnswerFormat::of_raw_prompt(&chat, model));
         let (prompt, format) = match &line.prompt {
             Prompt::Ids(ids) => raw(ids.clone()),
-            Prompt::Text(text) if line.add_special_tokens == Some(false) => raw(model.encode_bare(text)),
-            Prompt::Text(text) => raw(model.encode(text)),
+            Prompt::Text(text) => raw(model.try_encode(text, line.add_special_tokens != Some(false))?),
             Prompt::Chat(messages) => {
                 chat.messages.clone_from(messages);
                 chat.prompt(model)?

@@ -7,7 +7,7 @@ use axum::body::Body;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use futures::{Stream, StreamExt};
-use relay_model::Parts;
+use relay_model::{Parts, unquote_arguments};
 use serde_json::{Value, json};
 
 use crate::api::Fields;
@@ -15,6 +15,8 @@ use crate::api::reply::{Reply, Streamed, add_proof};
 use crate::error::ApiError;
 use crate::generation::{Finish, Order, Piece};
 use crate::served::Served;
+
+const ARGUMENTS: &str = "arguments";
 
 pub struct Answering<const IS_CHAT: bool> {
     model: String,
@@ -29,13 +31,14 @@ pub struct Line(Value);
 
 impl Streamed for Line {
     fn respond(lines: impl Stream<Item = Line> + Send + 'static) -> Response {
-        let lines = lines.map(|Line(json)| Ok::<_, Infallible>(format!("{json}\n")));
+        let lines = lines.map(|Line(json)| Ok::<_, Infallible>(unquote_arguments(&json, ARGUMENTS) + "\n"));
         ([(CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(lines)).into_response()
     }
 }
 
 impl<const IS_CHAT: bool> Reply for Answering<IS_CHAT> {
     type Event = Line;
+    const ARGUMENTS: Option<&str> = Some(ARGUMENTS);
 
     fn read(fields: &mut Fields, served: &Served, id: u64) -> Result<(Order, Self), ApiError> {
         Ok((super::read_order(fields, served, IS_CHAT)?, Answering::new(served, id)))
@@ -108,10 +111,10 @@ impl<const IS_CHAT: bool> Answering<IS_CHAT> {
         let end = self.so_far.end.as_ref().expect("the answer has ended");
         let mut calls = self.so_far.parts.whole_calls(|call| format!("call_{:016x}_{call}", self.id));
         // Arguments are objects here, so those of a call that was cut short would pass for none.
-        calls.retain(|call| serde_json::from_str::<Value>(&call.arguments).is_ok());
+        calls.retain(|call| call.whole_arguments().is_some());
         if !calls.is_empty() {
             let calls = calls.iter().enumerate().map(|(index, call)| {
-                json!({"id": call.id, "function": {"index": index, "name": call.name, "arguments": call.parsed_arguments()}})
+                json!({"id": call.id, "function": {"index": index, "name": call.name, "arguments": call.whole_arguments()}})
             });
             json["message"]["tool_calls"] = calls.collect();
         }

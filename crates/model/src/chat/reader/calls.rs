@@ -2,9 +2,10 @@
 
 use super::json::JsonScanner;
 use super::{Parts, Unread};
+use crate::chat::json::Json;
 use crate::chat::parameter::ValueKind;
 use crate::chat::{AnswerFormat, ArgumentTags, CallFormat, CallPiece};
-use serde_json::{Value, json};
+use serde_json::json;
 
 #[derive(Clone, Debug, Default)]
 pub struct CallReader {
@@ -89,8 +90,8 @@ impl CallReader {
             State::Undecided(kind, text) => {
                 unread.move_until(&value_ends, text)?;
                 let is_json = *kind == ValueKind::Any || text == "null";
-                let value = serde_json::from_str::<Value>(text).ok().filter(|_| is_json);
-                *json += &value.unwrap_or(json!(text)).to_string();
+                let value = Json::parse(text).filter(|_| is_json);
+                *json += &value.map_or_else(|| json!(text).to_string(), |value| value.compact());
                 State::AfterValue
             }
             _ => unread.skip(&[&tags.close, tags.close.trim_start()]).map(|_| State::BeforeKey)?,

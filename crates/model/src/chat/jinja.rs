@@ -1,0 +1,161 @@
+//! Runs a Jinja template as Hugging Face's transformers does. That happens in a sandbox, since fuel bounds neither
+//! the stack, nor memory, nor what one comparison costs.
+
+use super::json::Json;
+use crate::sandbox::Service;
+use minijinja::value::{Kwargs, Object, ObjectRepr, Serde, Value, ValueKind};
+use minijinja::{Environment, Error, ErrorKind, syntax::SyntaxConfig};
+use serde::{Deserialize, Serialize};
+use std::fmt;
+use std::sync::Arc;
+use time::{OffsetDateTime, format_description::parse_strftime_borrowed};
+
+/// Twice the text that a request and the stored responses that it names can have together.
+const MOST_PROMPT_BYTES: usize = 8 << 20;
+const LONGEST_OBJECTION: usize = 500;
+
+#[derive(Default)]
+pub struct Jinja;
+
+#[derive(Serialize, Deserialize)]
+pub struct Request {
+    pub source: String,
+    /// A JSON object. The arguments of its messages' calls are text.
+    pub variables: String,
+    /// Whether the template is to get those arguments as objects.
+    pub parses_arguments: bool,
+    pub unix_seconds: u64,
+    pub fuel: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Reply {
+    Text(String),
+    Objection(String),
+    OutOfFuel,
+    TooLong,
+}
+
+impl Service for Jinja {
+    const NAME: &str = "template";
+    type Request = Request;
+    type Reply = Reply;
+
+    fn handle(&mut self, request: Request) -> Reply {
+        match render(request) {
+            Ok(text) if text.len() > MOST_PROMPT_BYTES => Reply::TooLong,
+            Ok(text) => Reply::Text(text),
+            Err(error) if error.kind() == ErrorKind::OutOfFuel => Reply::OutOfFuel,
+            Err(error) => {
+                let reason = error.detail().map_or(error.to_string(), Into::into);
+                Reply::Objection(reason.chars().take(LONGEST_OBJECTION).collect())
+            }
+        }
+    }
+}
+
+fn render(
+    Request { source, variables, parses_arguments, unix_seconds, fuel }: Request,
+) -> Result<String, Error> {
+    let mut jinja = Environment::new();
+    jinja.set_syntax(SyntaxConfig::builder().trim_blocks(true).lstrip_blocks(true).build()?);
+    jinja.set_fuel(Some(fuel));
+    jinja.set_unknown_method_callback(minijinja_contrib::pycompat::unknown_method_callback);
+    jinja.add_filter("tojson", tojson);
+    jinja.add_function("raise_exception", |reason: String| Err::<(), _>(invalid(reason)));
+    jinja.add_function("strftime_now", move |format: &str| strftime(unix_seconds, format));
+    // Our own nesting comes on top of the request's, whose depth has been limited.
+    let mut reader = serde_json::Deserializer::from_str(&variables);
+    reader.disable_recursion_limit();
+    let variables = serde_json::Value::deserialize(&mut reader).map_err(invalid)?;
+    let path = ["messages", "tool_calls", "function", "arguments"];
+    let variables = if parses_arguments { parsed_at(&variables, &path) } else { Serde(&variables).into() };
+    jinja.render_str(&without_generation_tags(&source), variables)
+}
+
+/// `json`, with the text at the end of `path` read as JSON. The path leads through each item of a list.
+fn parsed_at(json: &serde_json::Value, path: &[&str]) -> Value {
+    match (json, path) {
+        (serde_json::Value::String(text), []) => Json::parse(text).map_or(text.into(), to_value),
+        (serde_json::Value::Array(items), _) => items.iter().map(|item| parsed_at(item, path)).collect(),
+        (serde_json::Value::Object(fields), [next, rest @ ..]) => Value::from_pairs(
+            fields
+                .iter()
+                .map(|(key, it)| (key, if key == next { parsed_at(it, rest) } else { Serde(it).into() })),
+        ),
+        _ => Serde(json).into(),
+    }
+}
+
+/// What Jinja has no value for, such as a number of 50 digits. It is written as it was given.
+#[derive(Debug)]
+struct Verbatim(Json);
+
+impl Object for Verbatim {
+    fn repr(self: &Arc<Self>) -> ObjectRepr {
+        ObjectRepr::Plain
+    }
+
+    fn render(self: &Arc<Self>, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.0.spaced())
+    }
+}
+
+fn to_value(json: Json) -> Value {
+    match json {
+        Json::Plain(plain) => Serde(plain).into(),
+        Json::List(items) => items.into_iter().map(to_value).collect(),
+        Json::Object(fields) => Value::from_pairs(fields.into_iter().map(|(key, it)| (key, to_value(it)))),
+        Json::Verbatim(ref text) => match text.get().parse::<i128>() {
+            Ok(integer) => integer.into(),
+            Err(_) => Value::from_object(Verbatim(json)),
+        },
+    }
+}
+
+fn to_json(value: &Value) -> Result<Json, Error> {
+    if let Some(Verbatim(json)) = value.downcast_object_ref() {
+        return Ok(json.clone());
+    }
+    let field = |key: Value| Ok((key.to_string(), to_json(&value.get_item(&key)?)?));
+    match value.kind() {
+        ValueKind::Map => value.try_iter()?.map(field).collect::<Result<_, Error>>().map(Json::Object),
+        ValueKind::Seq | ValueKind::Iterable => {
+            value.try_iter()?.map(|item| to_json(&item)).collect::<Result<_, _>>().map(Json::List)
+        }
+        _ if value.is_integer() => Json::parse(&value.to_string()).ok_or_else(|| invalid("it is no number")),
+        _ => serde_json::to_value(value).map(Json::Plain).map_err(invalid),
+    }
+}
+
+/// transformers has a tag of its own, which marks the assistant's words for training and changes no text.
+fn without_generation_tags(source: &str) -> String {
+    let tags = [(" endgeneration ", " endif "), (" generation ", " if true ")];
+    let replace = |source: String, (opening, (old, new)): (&str, (&str, &str))| {
+        source.replace(&[opening, old].concat(), &[opening, new].concat())
+    };
+    ["{%", "{%-"].into_iter().flat_map(|opening| tags.map(|tag| (opening, tag))).fold(source.into(), replace)
+}
+
+/// The time of day is left at midnight, so that the turns of a conversation share a prefix and its KV cache.
+fn strftime(unix_seconds: u64, format: &str) -> Result<String, Error> {
+    let midnight = (unix_seconds - unix_seconds % 86_400) as i64;
+    let date = OffsetDateTime::from_unix_timestamp(midnight).map_err(invalid)?;
+    date.format(&parse_strftime_borrowed(format).map_err(invalid)?).map_err(invalid)
+}
+
+/// Python's `json.dumps`, which models were trained on. Jinja's own filter escapes HTML, and omits spaces.
+fn tojson(value: Value, options: Kwargs) -> Result<String, Error> {
+    let json = to_json(&value)?;
+    let is_compact =
+        options.get::<Option<Vec<String>>>("separators")?.is_some_and(|given| given == [",", ":"]);
+    Ok(match options.get::<Option<u8>>("indent")? {
+        Some(indent) => json.indented(indent.into()),
+        None if is_compact => json.compact(),
+        None => json.spaced(),
+    })
+}
+
+fn invalid(reason: impl ToString) -> Error {
+    Error::new(ErrorKind::InvalidOperation, reason.to_string())
+}

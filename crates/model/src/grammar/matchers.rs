@@ -1,0 +1,104 @@
+//! All that calls `llguidance`. It runs in a sandbox, since one step of a matcher can take any time and memory.
+
+use super::first_line;
+use crate::sandbox::Service;
+use llguidance::api::TopLevelGrammar;
+use llguidance::toktrie::{ApproximateTokEnv, TokEnv, TokRxInfo, TokTrie};
+use llguidance::{Matcher, ParserFactory};
+use serde::{Deserialize, Serialize};
+use std::collections::HashMap;
+use std::sync::Arc;
+
+/// The trie of tokens cannot hold longer ones.
+const LONGEST_TOKEN: usize = 255;
+/// A matcher gets new fuel only with a mask, so a replay computes one after so many tokens.
+const TOKENS_PER_REFUEL: usize = 16;
+
+/// The compiled grammars, and a copy of one for each answer that is being written. Each has an id.
+#[derive(Default)]
+pub struct Matchers {
+    factory: Option<ParserFactory>,
+    by_id: HashMap<u64, Matcher>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Request {
+    /// The bytes of each token. One with none is never allowed.
+    Vocabulary(Vec<Vec<u8>>),
+    /// With no id, it is only tried.
+    Compile(Option<u64>, String),
+    Copy {
+        from: u64,
+        to: u64,
+    },
+    Mask(u64),
+    Consume(u64, Vec<u32>),
+    Forget(Vec<u64>),
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Reply {
+    Done,
+    /// No matcher has that id.
+    Unknown,
+    /// A bit for each token, and one more for the end.
+    Mask(Vec<u32>),
+    Consumed {
+        is_complete: bool,
+    },
+}
+
+impl Service for Matchers {
+    const NAME: &str = "grammars";
+    type Request = Request;
+    type Reply = Result<Reply, String>;
+
+    fn handle(&mut self, request: Request) -> Result<Reply, String> {
+        match request {
+            Request::Vocabulary(words) => self.factory = Some(factory(words)),
+            Request::Compile(id, lark) => {
+                let factory = self.factory.as_ref().expect("the vocabulary comes first");
+                let parser = factory.create_parser(TopLevelGrammar::from_lark(lark)).map_err(first_line)?;
+                let mut matcher = Matcher::new(Ok(parser));
+                // Some faults show only now, as in a schema that nothing satisfies.
+                matcher.compute_mask().map_err(first_line)?;
+                self.by_id.extend(id.map(|id| (id, matcher)));
+            }
+            Request::Copy { from, to } => {
+                let Some(matcher) = self.by_id.get(&from) else { return Ok(Reply::Unknown) };
+                // The two share no budget of states.
+                self.by_id.insert(to, matcher.deep_clone());
+            }
+            Request::Mask(id) => {
+                let Some(matcher) = self.by_id.get_mut(&id) else { return Ok(Reply::Unknown) };
+                return Ok(Reply::Mask(matcher.compute_mask_or_eos().map_err(first_line)?.as_slice().into()));
+            }
+            Request::Consume(id, tokens) => {
+                let Some(matcher) = self.by_id.get_mut(&id) else { return Ok(Reply::Unknown) };
+                for (index, &token) in tokens.iter().enumerate() {
+                    if index % TOKENS_PER_REFUEL == 1 {
+                        matcher.invalidate_bias_cache();
+                        matcher.compute_mask().map_err(first_line)?;
+                    }
+                    matcher.consume_token(token).map_err(first_line)?;
+                }
+                return Ok(Reply::Consumed { is_complete: matcher.is_stopped() });
+            }
+            Request::Forget(ids) => ids.iter().for_each(|id| drop(self.by_id.remove(id))),
+        }
+        Ok(Reply::Done)
+    }
+}
+
+fn factory(mut words: Vec<Vec<u8>>) -> ParserFactory {
+    let is_unfit = |word: &[u8]| word.len() > LONGEST_TOKEN || word.contains(&TokTrie::SPECIAL_TOKEN_MARKER);
+    words.iter_mut().filter(|word| is_unfit(word)).for_each(Vec::clear);
+    // The matcher gets an end token of its own, after the model's tokens, because a model may have none or several.
+    let end = words.len() as u32;
+    words.push([&[TokTrie::SPECIAL_TOKEN_MARKER][..], b"end"].concat());
+    let tokens: TokEnv =
+        Arc::new(ApproximateTokEnv::new(TokTrie::from(&TokRxInfo::new(end + 1, end), &words)));
+    let mut factory = ParserFactory::new_simple(&tokens).expect("the library's own patterns compile");
+    factory.quiet().limits_mut().verbose_errors = false;
+    factory
+}

@@ -1,0 +1,68 @@
+//! The child's side: it answers calls until its parent goes, and watches what each costs.
+
+use super::{Cost, Service, lock, receive, send};
+use std::sync::{LazyLock, Mutex};
+use std::time::{Duration, Instant};
+use std::{io, process, thread};
+
+/// A process can touch some tens of megabytes in this time.
+const WATCH_EVERY: Duration = Duration::from_millis(10);
+/// The grammar compiler and the validator follow each `$ref` by recursion. It is only address space until then.
+const STACK_BYTES: usize = 256 << 20;
+
+/// While a call runs, the totals at which the process ends.
+static LIMIT: Mutex<Option<Cost>> = Mutex::new(None);
+
+/// Reads calls from stdin, and writes their replies to stdout.
+pub fn serve<S: Service>() -> io::Result<()> {
+    let watcher = thread::Builder::new().spawn(watch)?;
+    let answer_all = move || {
+        let mut service = S::default();
+        while let Ok((most, request)) = receive::<(Cost, S::Request)>(&mut io::stdin()) {
+            let before = cpu_time();
+            *lock(&LIMIT) = Some(Cost { cpu: before + most.cpu, ..most });
+            watcher.thread().unpark();
+            let reply = service.handle(request);
+            let totals = check();
+            *lock(&LIMIT) = None;
+            send(&mut io::stdout(), &(reply, Cost { cpu: totals.cpu - before, ..totals }))?;
+        }
+        Ok(())
+    };
+    let worker = thread::Builder::new().stack_size(STACK_BYTES).spawn(answer_all)?;
+    worker.join().map_err(|_| io::Error::other("the service panicked"))?
+}
+
+fn watch() {
+    loop {
+        if lock(&LIMIT).is_none() {
+            thread::park();
+        }
+        thread::sleep(WATCH_EVERY);
+        check();
+    }
+}
+
+/// Ends the process if it is over its limit.
+fn check() -> Cost {
+    let totals = Cost { cpu: cpu_time(), bytes: resident_bytes() };
+    if lock(&LIMIT).is_some_and(|limit| totals.cpu > limit.cpu || totals.bytes > limit.bytes) {
+        process::exit(1);
+    }
+    totals
+}
+
+/// This process's.
+pub fn resident_bytes() -> usize {
+    memory_stats::memory_stats().map_or(0, |stats| stats.physical_mem)
+}
+
+/// Where the system does not tell it, the time that has passed stands in.
+fn cpu_time() -> Duration {
+    static STARTED: LazyLock<Instant> = LazyLock::new(Instant::now);
+    #[cfg(unix)]
+    if let Ok(time) = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime).try_into() {
+        return time;
+    }
+    STARTED.elapsed()
+}

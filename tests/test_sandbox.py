@@ -1,0 +1,170 @@
+"""Templates, tokenizers and grammars run in child processes. What they cost ends a request, and never its gateway."""
+
+import json
+import os
+import signal
+import subprocess
+from pathlib import Path
+
+import pytest
+from harness import ENVIRONMENT, PATIENCE, RELAY, Swarm, reference, request, until
+from talker import CALL, END, LONG_TOKENS, write_talker
+from test_limits import HELLO, form, refusal
+
+TREES = "{% set n = namespace(a=[1], b=[1]) %}{% for _ in range(60) %}{% set n.a = [n.a, n.a] %}{% set n.b = [n.b, n.b] %}{% endfor %}"
+HOSTILE_TEMPLATES = {
+    "overflow": "{% set n = namespace(a=1) %}{% set n.a = n %}{{ n }}",
+    "compare": TREES + "{{ n.a == n.b }}",
+    "double": "{% set n = namespace(a='a') %}{% for _ in range(33) %}{% set n.a = n.a ~ n.a %}{% endfor %}",
+}
+LONG = 248
+BYTE_LEVEL = {"type": "ByteLevel", "add_prefix_space": False, "trim_offsets": False}
+# As gpt-oss's does, it looks through all later messages at each call.
+LOOKS_AHEAD = """{% for m in messages %}{% if m.tool_calls %}{% for later in messages[loop.index:] %}
+{%- if later.role == "assistant" and not later.tool_calls %}!{% endif %}{% endfor %}
+{%- for call in m.tool_calls %}<|call|>{{ call.function | tojson }};{% endfor %}{% endif %}{{ m.content }}<|end|>{% endfor %}"""
+
+
+@pytest.fixture(scope="module")
+def moody(tmp_path_factory):
+    """A gateway whose model turns hostile when the template's variable `mood`, or a letter of the text, says so."""
+    moods = "".join(f"{{% if mood == '{mood}' %}}{source}{{% endif %}}" for mood, source in HOSTILE_TEMPLATES.items())
+    folder = write_talker(tmp_path_factory.mktemp("models") / "moody", moods + LOOKS_AHEAD)
+    tokenizer = json.loads((folder / "tokenizer.json").read_text())
+    steps = [{"type": "Replace", "pattern": {"String": "^"}, "content": "^^"}] * 26
+    tokenizer["model"]["vocab"]["z" * 4000] = tokenizer["model"]["vocab"].pop(LONG_TOKENS[LONG])
+    (folder / "tokenizer.json").write_text(json.dumps(tokenizer | {"normalizer": {"type": "Sequence", "normalizers": steps}}))
+    with Swarm(folder) as swarm:
+        swarm.serve("0..8")
+        yield swarm.gateway()
+
+
+def tokenize(gateway, **body):
+    return request(f"{gateway.url}/tokenize", "POST", body)
+
+
+def peak_megabytes(gateway):
+    status = Path(f"/proc/{gateway.child.pid}/status").read_text()
+    return int(status.split("VmHWM:")[1].split()[0]) // 1000
+
+
+def sandboxes(gateway, service):
+    def is_one(process):
+        try:
+            is_child = f"PPid:\t{gateway.child.pid}\n" in (process / "status").read_text()
+            return is_child and (process / "cmdline").read_text().endswith(f"{service}\0")
+        except OSError:
+            return False
+
+    return [int(process.name) for process in Path("/proc").glob("[0-9]*") if is_one(process)]
+
+
+def has_ended(pid):
+    try:
+        status = Path(f"/proc/{pid}/status").read_text()
+    except OSError:
+        return True
+    return "State:\tZ" in status and "Threads:\t1\n" in status
+
+
+def calls(count, name="f"):
+    pair = [{"role": "assistant", "tool_calls": [{"id": "a", "function": {"name": name}}]}, {"role": "tool", "tool_call_id": "a"}]
+    return HELLO + pair * count
+
+
+@pytest.mark.parametrize("mood", HOSTILE_TEMPLATES)
+def test_a_hostile_template_fails_only_its_request(moody, mood):
+    assert refusal(tokenize(moody, messages=HELLO, chat_template_kwargs={"mood": mood})) == (400, "bad_input", "messages")
+    assert moody.post("chat/completions", messages=HELLO, max_tokens=1).status == 200
+    assert peak_megabytes(moody) < 300
+
+
+def test_a_hostile_tokenizer_fails_only_its_request(moody):
+    response = tokenize(moody, prompt="^")
+    assert response.status == 400 and "tokenizer" in response.read().decode()
+    assert json.load(tokenize(moody, prompt="a", add_special_tokens=False))["tokens"] == [97]
+    assert peak_megabytes(moody) < 300
+
+
+@pytest.mark.parametrize(
+    "change, problem",
+    [
+        ({"normalizer": {"type": "Prepend", "prepend": ""}, "pre_tokenizer": BYTE_LEVEL}, "the model's tokenizer fails"),
+        ({"model": {"type": "BPE", "vocab": {"a" * 100_000: 0}, "merges": []}}, "token 0 has over"),
+    ],
+)
+def test_a_tokenizer_that_panics_or_has_a_huge_token_gives_an_error(tmp_path, change, problem):
+    file = write_talker(tmp_path / "model") / "tokenizer.json"
+    file.write_text(json.dumps(json.loads(file.read_text()) | change))
+    command, question = [RELAY, "reference", "--model", file.parent], json.dumps({"prompt": "Hello é", "max_tokens": 1})
+    done = subprocess.run(command, input=question, capture_output=True, text=True, env=ENVIRONMENT, timeout=PATIENCE)
+    assert done.returncode in (1, 2) and problem in done.stderr
+
+
+def test_a_models_long_tokens_are_charged_by_their_length(moody):
+    assert refusal(moody.post(prompt=[LONG] * 1000, echo=True, n=8, max_tokens=1)) == (400, "too_large", None)
+    chat = {"messages": HELLO, "logit_bias": {LONG: 100}, "logprobs": True, "max_tokens": 100, "n": 8}
+    assert refusal(moody.post("chat/completions", **chat)) == (400, "too_large", None)
+
+
+def test_a_long_agents_conversation_is_rendered_and_a_far_longer_one_is_called_too_long(moody):
+    assert refusal(tokenize(moody, messages=calls(800))) == (200, None, None)
+    too_long = tokenize(moody, messages=calls(60), chat_template_kwargs={"mood": "double"})
+    assert refusal(too_long) == (400, "context_length_exceeded", "messages")
+
+
+def test_a_prompt_is_measured_after_its_template_has_enlarged_it(talker):
+    escapes = [{"name": "f", "description": "\x01" * 100_000}]
+    assert refusal(tokenize(talker, messages=HELLO, tools=escapes)) == (400, "context_length_exceeded", "messages")
+    assert refusal(tokenize(talker, messages=calls(1, " " * 129))) == (400, "bad_input", "messages")
+
+
+def test_a_pattern_that_explodes_in_mid_answer_fails_only_its_request(moody):
+    pattern = "^xyz" + "".join(" {0,%d}" % most for most in range(2, 14000)) + "$"
+    response = moody.post(prompt="a", response_format=form({"type": "string", "pattern": pattern}), max_tokens=8, n=2, seed=1)
+    assert response.status == 400 and "cannot go on" in response.read().decode()
+    assert moody.post(prompt="a", response_format=form({"type": "integer"}), max_tokens=2).status == 200
+    assert peak_megabytes(moody) < 300
+
+
+def test_an_answer_goes_on_exactly_when_its_sandboxes_are_killed(talker):
+    item = {"type": "string", "pattern": "^[a-f]{3}[0-9]{1,4}$"}
+    settings = {"response_format": form({"type": "array", "items": item, "minItems": 1000}), "seed": 1, "temperature": 1}
+    response, tokens = talker.post(prompt=[1], max_tokens=900, stream=True, **settings), []
+    for line in filter(lambda line: line.startswith(b"data: {"), response):
+        tokens += json.loads(line[6:])["choices"][0]["token_ids"]
+        if len(tokens) == 300:
+            victims = sandboxes(talker, "grammars") + sandboxes(talker, "tokenizer")
+            assert len(victims) >= 2
+            for victim in victims:
+                os.kill(victim, signal.SIGKILL)
+    assert tokens == reference([1], 900, talker.folder, **settings)["tokens"]
+    until(lambda: all(map(has_ended, victims)))
+    assert tokenize(talker, prompt="a").status == 200
+
+
+NUMBER = 94001118992231974228490
+
+
+@pytest.mark.parametrize("path, stream", [("v1/messages", False), ("api/chat", False), ("api/chat", True)])
+def test_a_long_integer_in_a_call_is_never_rounded(talker, path, stream):
+    # The model calls, writes nines until the penalty outweighs their bias, and ends its turn.
+    schema = {"type": "object", "properties": {"id": {"type": "integer"}}, "required": ["id"]}
+    settings = {"logit_bias": {ord("9"): 100, END: 55, CALL: 60}, "frequency_penalty": 2, "temperature": 0, "seed": 1, "max_tokens": 200}
+    if path == "v1/messages":
+        tools = {"tools": [{"name": "f", "input_schema": schema, "strict": True}]}
+    else:
+        tools = {"tools": [{"type": "function", "function": {"name": "f", "parameters": schema}}]}
+    body = {"messages": HELLO, "stream": stream, "parallel_tool_calls": False, **tools, **settings}
+    answer = json.loads(request(f"{talker.url}/{path}", "POST", body).read().splitlines()[-1])
+    arguments = answer["content"][-1]["input"] if path == "v1/messages" else answer["message"]["tool_calls"][0]["function"]["arguments"]
+    assert isinstance(arguments["id"], int) and abs(arguments["id"]) > 2**64
+
+
+def test_a_long_integer_in_the_history_is_never_rounded(talker):
+    turn = {"role": "assistant", "tool_calls": [{"function": {"name": "f", "arguments": {"id": NUMBER}}}]}
+    tokens = json.load(tokenize(talker, messages=[*HELLO, turn]))["tokens"]
+    assert str(NUMBER) in json.load(request(f"{talker.url}/detokenize", "POST", {"tokens": tokens}))["prompt"]
+
+    use = {"role": "assistant", "content": [{"type": "tool_use", "id": "a", "name": "f", "input": {"id": NUMBER}}]}
+    assert json.load(talker.post("messages/count_tokens", messages=[*HELLO, use]))["input_tokens"] == len(tokens)
