@@ -1,89 +1,55 @@
-# The audit
+# The audit's runs
 
-The lab was written with the protocol, and may share its blind spots. So `audit/` holds real processes to the promises a second
-time. It is written from the documents and `--help` alone, without reading the code, and shares none with the lab. It visits eleven
-worlds side by side. **Its last run, at 6d5efae, failed 4 of its 28 checks.** All 213,687 tokens of 6,167 sessions were exact and in order, and no session failed.
+[audit/README.md](../audit/README.md) says how to run it, how it judges, and what it does not check. Numbers are those of [the promises](../audit/PROMISES.md),
+and ids those of the files in [bugs/](bugs). The newest run is first. A finding was given its id by how it showed, and was not traced again.
 
-| world | is | sessions | tokens | broken checks, at 6d5efae | in the run before, at 63fef36 |
+## cd07f71, seeds 101 to 145
+
+**99 runs, 44,512 sessions (refused ones included), 2,015,047 tokens and 1,663 faults. Among honest nodes no token or digest was wrong,** and no session that had a token
+failed, but with its own gateway or by `--stall-timeout`. No new bug was found. The runs shared six cores, four to seven at a time.
+
+| worlds | seeds | runs | sessions | tokens | faults |
 | --- | --- | --- | --- | --- | --- |
-| `crowd` | 104 peers, 384 callers | 2,252 | 75,354 | `estimates_are_near` 1, `comes_to_rest` 1 | `estimates_are_near` 2, `comes_to_rest` 1, `chains_are_apart` 1 |
-| `busy-gateway` | 1,000 streams on one gateway, which is cut off for 30 s | 1,302 | 46,779 | none | none |
-| `trio` | 3 peers that each hold all blocks, and no bootstrap node | 446 | 16,792 | `old_sessions_first` 1 | none |
-| `friends` | 20 peers that choose their blocks | 623 | 22,681 | none | none |
-| `slow` | 8 peers, 1.8 to 3.6 s a token | 45 | 395 | `estimates_are_near` 3, `resumes_in_time` 1 | `estimates_are_near` 5 |
-| `long-prompts` | 9 peers; 6,000 positions take 36 s a hop, with faults in mid-prefill | 100 | 4,139 | none | none |
-| `long-answers` | 3 peers whose KV caches cannot hold all that is asked | 43 | 10,200 | none | none |
-| `conversations` | 10 peers that reuse KV cache | 960 | 25,145 | `estimates_are_near` 7 | `estimates_are_near` 6 |
-| `checkpoint` | SmolLM2 on 6 peers | 200 | 4,647 | none | none |
-| `liars` | 13 peers, some computing wrongly; all sessions verified | 196 | 7,555 | none | none |
-| `probes` | 42 single questions to quiet nodes | 0 | 0 | none | none |
+| `drawn`, and 30 worlds of load and faults | 102 to 145; 101 | 74 | 39,897 | 1,779,778 | 1,430 |
+| the eleven new worlds, from `hostile` to `folders`, some in early forms; `calm`; six stories | 101 to 103 | 25 | 4,615 | 235,269 | 233 |
 
-Each is one run of seed 1, on 20 of 32 cores that had other work too. The load average was about 35 in both, and between 19 and 59 in the last.
-The run before failed 3 checks, and its 212,321 tokens of 6,152 sessions were exact. The one fix between the two changes only when `progress` and
-`replaying` are sent, so the findings that came or went are probably races that both commits have.
-An earlier run, at 5fa5610 and a load average of about 80, also broke `reasons_are_true` 267 times. **That may have gone with the load**, and not with the fixes since.
+Not run, for want of cores or time: `seventy`, `crowd`, `busy-gateway`, `slow-friends`, `long-prompts` and `checkpoint`.
 
-```sh
-python3 audit                               # builds, runs for 5 minutes, and exits 1 on any finding
-python3 audit trio slow                     # only these worlds
-python3 audit --check --out runs/audit-…    # judges the records again
-```
+| bug | broke | how | world:seed |
+| --- | --- | --- | --- |
+| K1 | B1, 1 | a peer of the route lies: 7 wrong digests in 12 sessions that were not verified, 4 with wrong tokens | `deceived:101` |
+| K2, C8 | 2 | a stand-in that lies ends a session, although its honest holder comes back | `deceived:101` |
+| G14 | 34 | stored responses are lost at each restart of their gateway | `stored:101` |
+| G4 | 28, 32 | an integer of 23 digits becomes a float | `tools:102` |
+| N7 | 49 | `relay export` replaces a model | `folders:103` |
+| G1, G2 | 78, 61, 2 | one request takes the gateway to 3 GB, and its honest sessions with it | `tools:102`, `hostile:101` |
+| G7, G9 | 78, B4 | unread refusals take 1 GB; a running answer is ended as `busy` | `hostile:101` |
+| P1, P2 | B3, B4, 7, 8 | 16 requests hang in an idle swarm; 38 streams get no byte for up to 141 s; 5 are refused late | `drawn:134`, `138` |
+| P6 | B3, 3 | 195 waits of over 10 s with every block held. **The longest is 79 s, twice what was known** | `heavy:101`, `drawn:110`, `133` |
+| P4 | B4 | 7 sessions starve with no fault, for up to 67 s | `growth:101`, `outgrow:101` |
+| P7 | 7 | neither token nor refusal for up to 162 s, 87 times | `queue:101`, `crawl:101`, `drawn:102`, `110`, `135` |
+| P5 | 53, 61 | without gossip no peer finds its weights, and gateways exit for want of the head | `drawn:132` |
+| N10, L2 | 57, 6, 16 | the founder comes back alone; while it is off, members are shut out | `founder:101`, `103` |
+| P8 | 6 | 52 verified requests are told `no_holder` with two holders of every block | `drawn:105`, `127`, `129`, `131` |
+| P9a | B4 | only `progress` in a hole; also for verified requests whose block has one holder left, for 22 s | `drawn:102`, `verified:101` |
+| P9b | 5 | verified sessions say `capacity` with ample room, 98 times | `verified:101`, `ragged:101`, `far:101` to `103` |
+| P9d | 9 | 12 wild estimates | `small:101`, four seeds of `drawn` |
+| P9e | 41 | `/health` is 503 20 s after a hole has closed, from a survey that old | `unborn:101` |
+| K14 | 5 | `no_holder` 5.5 and 6.5 s after a holder was back | `drawn:127`, `131` |
+| G10, G11, G12 | 29, 30, 37, 42 | five fields are neither obeyed nor refused; two hang-ups go unnoticed; a refused prompt is logged | `fields:102`, `hangups:101` |
 
-It needs Python 3.11, `ip`, and a Linux that allows user namespaces. Every node has a network namespace of its own, and
-nothing can leave the machine. SmolLM2 is fetched from PyPI first.
+**`capacity` was excused 2,636 times.** 158 waits of over 10 s passed because the KV caches were short. 2,456 notices were believed because room or compute was not surely ample,
+11 because a lone holder was replaying, 9 because a verified session lacked a holder for one chain, and 2 because the machine was late.
 
-## What it does
+Round trips of 40 to 160 ms with up to 2% loss (`far`), and liars beside verified sessions (`liar`, `liars`), broke nothing but P9b.
 
-Callers keep asking through `relay generate --json` and the streaming API, and every event that they get is recorded. What
-was true comes from the faults dealt and the peers' `serving` events, never from what clients believe. Every token and digest
-is compared with `relay reference`. To show that the checks can fail, a run ends by forging its own records in 38 ways. A forgery
-that goes unnoticed fails the run, and so does a world that never met what it was built for, such as a repair under a schema.
+**One finding is the check's own fault.** In `trio:101` the storm restarted a peer on an empty disk while both others were cut off. It exited with `unreachable`, as it should, and
+`nodes_behave` reported that, and then its new identity. The story is unchanged: it should start such a peer again, as the other worlds do.
 
-- **`crowd`** has the acts, load and limits of the earlier audit: the busiest peers, all bootstrap nodes and the gateways fail;
-  a block loses all holders, and gets back one with too little room; free peers must fill a hole; one holder is left.
-- **`busy-gateway`** has one holder of each block, so the peers' own count of positions shows any replay. In the last run all 1,007 streams that were under way
-  resumed within 1.5 s of the heal, and the peers computed 2% more than the sessions needed. The run before had 1.5 s and 2%.
-- **`trio`, `friends`, `slow`, `conversations` and `checkpoint`** share a story. The busiest peer is killed, paused, cut off both
-  ways and one way, and told to leave, each for 12 s, and is restarted at once on an old and on an empty disk. Then 14 faults overlap.
-  Then every node but the gateways is down for 15 s, and comes back without `--join`. Last, the gateways die too, and half of the disks are lost.
-- **`friends`** first meets strangers, who hold 900 connections open, send noise, and post malformed requests.
-- **`conversations`** has two gateways with three API keys each. Callers go on, regenerate, hang up, cut their history or change one
-  token of it, often at the edge of a page, under penalties, biases and a JSON schema. All keys share system prompts, and some send another's very prompt.
-- **`checkpoint`** holds such conversations in text, and one through `relay chat` with a kill between turns. Only the founder has the
-  model's file. Two peers come back with bits flipped in their weights.
-- **`liars`** overwrites one weight in a peer's memory, for 15 s or for one step, in one peer or two, also beside a crash.
+## Before cd07f71
 
-## The promises
-
-| promise | where | check in `promises.py` |
-| --- | --- | --- |
-| Tokens and digest are `relay reference`'s, with any sampling, penalty or schema, from reused KV cache, and beside liars if verified | README, GATEWAY, VERIFIED | `exact` |
-| No gap, repeat or retraction | README | `in_order`; for the API, which has no indices, `exact` |
-| No session fails while every block has a holder, or gets one back | README | `survives` |
-| No wait over 10 s, from coverage returning or a fault in the route | README, SCENARIOS | `resumes_in_time` |
-| A wait over 5 s has a notice within 5 s; a hole is called `no_holder` (we allow 10 s) | SCENARIOS, README | `stalls_are_told`, `holes_are_told` |
-| `no_holder`, `capacity`, `busy` and `unreachable` are true | README, INTERFACE, GATEWAY | `reasons_are_true` |
-| A first token or a refusal within 30 s; a long prompt is seen through, and never refused later | SCENARIOS, INTERFACE | `answers_in_time` |
-| `progress` comes every 5 s, never falls, and ends with the first token | SCENARIOS, INTERFACE | `progress_is_told` |
-| `replaying` comes every 5 s in a long replay, and only in a stall; its estimate is near (we allow a factor of 3, and 10 s) | README, INTERFACE | `replays_are_told`, `estimates_are_near` |
-| After a cut, sessions go back to their KV cache and replay nothing (we allow 5% more work) | [heal](heal.md) | `probes_hold`, in `busy-gateway` |
-| New sessions are refused before old ones starve | README, SCENARIOS | `old_sessions_first` |
-| API keys and clients never share KV cache; a verified session reuses none; `usage` counts right | GATEWAY, SECURITY, VERIFIED | `usage_is_true`, `timing_tells_nothing` |
-| A JSON answer follows its schema | GATEWAY | `formats_are_kept` |
-| SIGTERM hands sessions over; no move leaves a hole | VOLUNTEERING, SCENARIOS | `leavers_hand_over`, `moves_leave_no_hole` |
-| Exit codes; whole chains; `resumed` after a stall; 503 with `Retry-After`; how a stream ends; `waiting` after 3 s (we allow 4) | INTERFACE, GATEWAY | `interface_holds`, `streams_stay_alive` |
-| `--data` keeps an identity; no node dies by itself, whatever strangers send | VOLUNTEERING, SECURITY | `nodes_behave` |
-| An ended session frees its chain; `status` lists the holders, and not the dead (we allow 30 s) | GATEWAY, INTERFACE | `comes_to_rest`, `status_forgets_the_dead` |
-| A route and its witness share no peer; no token comes without a second holder; only liars are called so | VERIFIED | `chains_are_apart`, `lone_holders_confirm_nothing`, `tokens_are_confirmed`, `nobody_is_slandered` |
-| A lie that is replayed ends an ordinary session; private swarms; variables; fields obeyed or refused; 400 to 404; prompts are never logged | VERIFIED, NETWORKS, INTERFACE, GATEWAY | `probes_hold` |
-
-Two checks are stricter than the pages. `old_sessions_first` follows SCENARIOS, and does not grant the second that
-[LIMITS.md](../docs/LIMITS.md) does. In `crowd`, `chains_are_apart` lets no peer ever change chains, though VERIFIED does once both start anew.
-
-Some are loose. `capacity` and `busy` count as true while `crowd` has lost most holders of a block, all through `slow` and `long-answers`,
-in `long-prompts` once it is no longer idle, and in `busy-gateway` while its callers first arrive; `repairing` always does. A prompt that alone takes over 10 s gets its prefill's time on top of the 10 s and the 30 s.
-
-## What it found
+Until then the audit was only the stories, and `slow-friends` was called `slow`. At 6d5efae they failed 4 of their 28 checks; all 213,687 tokens of 6,167 sessions
+were exact and in order, and no session failed. The run before was at 63fef36, and one at 5fa5610 had a load average of about 80. This file at cd07f71 has their tables.
 
 No run had a wrong token, a failed session or a leak between keys.
 
@@ -104,7 +70,7 @@ No run had a wrong token, a failed session or a leak between keys.
 | A gateway that was paused blamed its first hops for `capacity`, and one that was cut off said `capacity` for `no_holder` | `crowd` | fixed |
 | A stall before the first token had no `resumed` | most | fixed |
 
-## Checks that were wrong
+### Checks that were wrong
 
 - `reasons_are_true` doubted `capacity` wherever the swarm had room. It is true in three more cases, now listed in
   `capacity_is_short`: a client that was itself held up, a lone holder that is busy with replays, and a verified session whose
@@ -112,16 +78,5 @@ No run had a wrong token, a failed session or a leak between keys.
 - The probes expected penalties and `n` to be refused, and `busy` for a request that no KV cache can hold. The gateway now obeys
   the former, and the latter is `bad_input`. They now compare each field's answer with the reference, and fill a peer before they expect `busy`.
 
-## What it cannot see
-
-| promises | why not |
-| --- | --- |
-| Most rows of SECURITY's "Defended": forged messages, capability tokens, shares, signed adverts | the attacker would have to speak the protocol. The fuzzer and the protocol's own tests do |
-| A fault that `relay reference` shares, in kernels, tokenizer, template or sampling | it is the same binary. Only the schemas are judged apart |
-| A leak by timing of less than a hop's prefill, or through a peer's load | the check is a lower bound on the time to the first token |
-| Pace, `--bandwidth`, `--memory`, and anything that needs delay, loss or a narrow link | links here have none of these |
-| Relays and hole punching; shards; `--no-gossip`; models on the web; other families and CPUs | there is no NAT, at most 104 peers, and one checkpoint |
-| Tools, `stop`, `echo`, `n`, embeddings, hidden states, `/v1/responses`, `/v1/messages`, the dashboard, `relay up` | not written |
-
-Many findings are races, so one clean run does not show that they are gone. The twelve earlier rounds, on the first control plane,
+The twelve earlier rounds, on the first control plane,
 are in this file at commit 30e4102. Other entries that name a round or a finding by number mean those.
