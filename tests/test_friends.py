@@ -84,9 +84,12 @@ def an_invitation_outlasts_a_restart_but_not_a_new_key_or_another_model(world):
     assert "cut off" in (said := fails(world.type(ben, f"chat {invitation[:-9]}"), 2)) and invitation[:30] not in said
     assert found("seeded:4") == invitation
     assert world.type(ben, f"generate --join {invitation} --max-tokens 3 Hello").end()["event"] == "done"
-    found("seeded:5")
+    [key] = (world.folder / ada.public_ip).rglob("swarm.key")
+    found(f"seeded:5 --swarm-key {key}")
     assert "to another model" in fails(world.type(ben, f"status {invitation}"), 2)
-    (world.folder / ada.public_ip / "relay/swarm.key").unlink()
+    found("seeded:5")
+    assert "may have been replaced" in fails(world.type(ben, f"status {invitation}"), 1)
+    key.unlink()
     assert found("seeded:4") != invitation
     assert "may have been replaced" in fails(world.type(ben, f"status {invitation}"), 1)
 
@@ -102,6 +105,54 @@ def a_founder_who_starts_again_is_back_among_friends_whom_it_cannot_dial(world):
     founder.end()
     found().latest("complete")
     assert world.type(ben, f"generate --join {invitation} --max-tokens 3 Hello").end()["event"] == "done"
+
+
+def stop(command):
+    command.child.kill(), command.child.wait()
+
+
+def until_remembered(folder, command):
+    until(lambda: list(folder.rglob(command.latest("listening")["peer"])))
+
+
+def seen_as(observer, machine, ip):
+    """Makes `observer` believe, and so tell, that `machine` calls from `ip` and can be dialed there."""
+    rules = f"""table ip lie {{
+        chain inward {{ type nat hook input priority 100; ip saddr {machine.public_ip} snat to {ip}; }}
+        chain outward {{ type nat hook output priority -100; ip daddr {ip} dnat to {machine.public_ip}; }}
+    }}"""
+    observer.run("nft", "-f", "-", input=rules + "\n")
+
+
+def a_remembered_stranger_does_not_decide_where_a_peer_is_dialed(world):
+    ada, ben, stranger = (world.internet.server() for _ in range(3))
+    found = lambda: world.type(ada, f"serve --model seeded:4 --span 0 --listen 0.0.0.0:4001 --data {world.folder}/ada")
+    founder = found()
+    address = founder.latest("listening")["address"]
+    join = lambda: world.type(ben, f"serve --join {address} --span 0")
+    member, liar = join(), world.type(stranger, f"serve --join {address} --span 0")
+    until_remembered(world.folder / "ada", liar)
+    until_remembered(world.folder / ben.public_ip, liar)
+    stop(founder), stop(member)
+    seen_as(stranger, ada, "203.0.113.7")
+    seen_as(stranger, ben, "203.0.113.8")
+
+    member = join()
+    assert member.latest("listening")["address"] == address, "it takes a relay, and sends others to the node that it trusts"
+    stop(member)
+    founder = found()
+    assert founder.latest("listening")["address"] == address and "rejoining" in founder.said()
+
+
+def a_gateway_only_dials_out_unless_it_is_told_to_listen(world):
+    ada, ben = world.internet.server(), world.internet.server()
+    address = world.type(ada, "serve --model seeded:4 --listen 0.0.0.0:4001").latest("listening")["address"]
+    listens = lambda: [line.split()[3] for line in ben.run("ss", "-Hltn").splitlines()]
+    url = world.type(ben, f"gateway --join {address}").latest("ready")["http"]
+    until(lambda: json.loads(ben.run(sys.executable, "-c", FETCH, f"{url}/swarm"))["peers"])
+    assert all(socket.startswith("127.0.0.1:") for socket in listens())
+    told = world.type(ben, f"gateway --join {address} --listen 0.0.0.0:4002")
+    assert told.latest("listening")["address"].startswith(f"/ip4/{ben.public_ip}/tcp/4002/")
 
 
 def neighbours_find_a_swarm_with_no_address_and_join_only_when_told(world):
@@ -240,6 +291,8 @@ STORIES = [
     three_friends_go_from_an_invitation_to_an_agent_s_tool_call_while_one_is_killed,
     an_invitation_outlasts_a_restart_but_not_a_new_key_or_another_model,
     a_founder_who_starts_again_is_back_among_friends_whom_it_cannot_dial,
+    a_remembered_stranger_does_not_decide_where_a_peer_is_dialed,
+    a_gateway_only_dials_out_unless_it_is_told_to_listen,
     neighbours_find_a_swarm_with_no_address_and_join_only_when_told,
     a_peer_keeps_nothing_that_it_hears_by_mdns_and_is_still_found,
     a_false_router_s_xml_takes_none_of_a_peer_s_memory,

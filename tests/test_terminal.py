@@ -93,6 +93,22 @@ def test_a_chat_edits_lines_recalls_them_and_survives_an_interrupted_answer(swar
         assert terminal.child.wait(PATIENCE) == 0
 
 
+def test_an_interrupted_answer_leaves_no_line_twice(swarm):
+    # With a token a second, the answer is still on its first line at Ctrl-C.
+    swarm.serve("0..8", "--step-ms 100")
+    with contextlib.ExitStack() as cleanup:
+        terminal = Terminal("chat", "--join", swarm.join, "--no-history", "--seed", "1")
+        cleanup.callback(terminal.kill)
+        terminal.until(">>>$")
+        terminal.type("lanternfish\r")
+        terminal.until("s a token$")
+        rows = terminal.screen.cursor.y
+        terminal.type("\x03")
+        terminal.until(r"\n>>>$")
+        # Of the answer, a blank line, the chain and the pace, only the first is left above the prompt.
+        assert terminal.screen.cursor.y == rows - 2
+
+
 def test_a_lab_run_ends_in_a_table(tmp_path):
     scenario = Path(__file__).parent.parent / "scenarios" / "smoke.toml"
     with contextlib.ExitStack() as cleanup:

@@ -27,6 +27,15 @@ pub struct ModelInfo {
 }
 
 impl ModelInfo {
+    /// Longer than the names of files on the Hub, and short enough for a line.
+    const MOST_NAME_CHARS: usize = 128;
+
+    /// A file's or another node's `name` for a model, less whatever would steer a terminal or reorder its text.
+    pub fn printable_name(name: &str) -> String {
+        let is_bidi = |c| matches!(c, '\u{202a}'..='\u{202e}' | '\u{2066}'..='\u{2069}');
+        name.chars().filter(|&c| !c.is_control() && !is_bidi(c)).take(ModelInfo::MOST_NAME_CHARS).collect()
+    }
+
     /// What one position's activation takes on the wire.
     pub fn activation_bytes(&self) -> usize {
         self.width * self.precision.bytes()

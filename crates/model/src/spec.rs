@@ -26,6 +26,14 @@ impl ModelSpec {
     pub fn is_remote(&self) -> bool {
         matches!(self, Self::Url(_) | Self::Hub(_))
     }
+
+    /// How it is written, less a URL's password and query.
+    pub fn without_secrets(&self) -> String {
+        match self {
+            Self::Url(url) => crate::checkpoint::without_secrets(url),
+            _ => self.to_string(),
+        }
+    }
 }
 
 /// Whether `name` has the form of [`ModelSpec::Hub`]. It is still a path if a local folder has the owner's name.

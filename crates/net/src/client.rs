@@ -42,6 +42,8 @@ impl Client {
 
     /// Starts without contacting the swarm. The first dial is made when the client is first used.
     pub fn start(options: NodeOptions) -> Result<Client, NetError> {
+        // It may have the options of a founder on its machine.
+        let options = NodeOptions { has_founded: false, ..options };
         let (id, model) = (options.identity.id(), options.model.clone());
         let machine = relay_protocol::Client::new(options.config()).beside(options.companion);
         let node = Node::new(
@@ -94,6 +96,13 @@ impl Client {
     pub async fn survey(&self) -> Vec<Arc<Advert>> {
         let (answer, adverts) = oneshot::channel();
         let _ = self.commands.send(Command::Survey(answer));
+        adverts.await.unwrap_or_default()
+    }
+
+    /// The adverts that it has, without a look at the swarm.
+    pub async fn known_peers(&self) -> Vec<Arc<Advert>> {
+        let (answer, adverts) = oneshot::channel();
+        let _ = self.commands.send(Command::Recall(answer));
         adverts.await.unwrap_or_default()
     }
 
@@ -181,6 +190,7 @@ impl Task {
                 self.node.machine.survey(now);
                 self.surveys.push(answer);
             }
+            Command::Recall(answer) => drop(answer.send(self.node.machine.adverts().cloned().collect())),
         }
     }
 

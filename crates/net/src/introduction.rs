@@ -88,7 +88,10 @@ async fn ask_model(stream: &mut Stream) -> io::Result<ModelInfo> {
     outbox.greet(&Hello { model: None, listens: None })?;
     poll_fn(|cx| outbox.poll_write(cx, stream, None)).await?;
     match poll_fn(|cx| inbox.poll_frame(cx, stream, &mut [0; 256])).await? {
-        Frame::Hello(hello) => hello.model.ok_or(io::ErrorKind::InvalidData.into()),
+        Frame::Hello(hello) => {
+            let model = hello.model.ok_or(io::ErrorKind::InvalidData)?;
+            Ok(ModelInfo { name: ModelInfo::printable_name(&model.name), ..model })
+        }
         _ => Err(io::ErrorKind::InvalidData.into()),
     }
 }

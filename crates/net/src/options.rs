@@ -20,6 +20,10 @@ pub struct NodeOptions {
     pub model: Arc<Model>,
     /// Any nodes of the swarm. A peer without them founds one.
     pub join: Vec<JoinAddress>,
+    /// Those of `join` that no user named. They are strangers, whom it only remembers.
+    pub remembered: Vec<NodeId>,
+    /// It is a peer that founded the swarm in an earlier run, so `join` only leads it back to the others.
+    pub has_founded: bool,
     /// A node on the same machine. That it answers a client does not show that the swarm is in reach.
     pub companion: Option<NodeId>,
     /// The swarm's secret, if it is private.
@@ -49,6 +53,8 @@ impl NodeOptions {
             position_bytes: model.info().activation_bytes() as u32,
             model,
             join,
+            remembered: Vec::new(),
+            has_founded: false,
             companion: None,
             key: None,
             link: Link::default(),
@@ -68,12 +74,28 @@ impl NodeOptions {
         self.bandwidth = Some(bandwidth);
     }
 
+    /// Whether nobody is there to tell it where it can be dialed, since it joins by no node that a user named.
+    pub fn is_founder(&self) -> bool {
+        self.has_founded || self.join.is_empty()
+    }
+
+    /// Those of `join` that a user named, and that it therefore trusts.
+    pub fn named(&self) -> impl Iterator<Item = &JoinAddress> {
+        self.join.iter().filter(|node| !self.remembered.contains(&node.0.id))
+    }
+
     pub(crate) fn config(&self) -> NodeConfig {
         NodeConfig {
             id: self.identity.id(),
             keys: Arc::new(self.identity.clone()),
             model: self.model.info().clone(),
-            bootstrap: self.join.iter().map(|address| address.0.clone()).collect(),
+            // A peer waits for its bootstrap nodes. A founder waits for no stranger, and finds the others in the DHT.
+            bootstrap: self
+                .join
+                .iter()
+                .filter(|_| !self.has_founded)
+                .map(|address| address.0.clone())
+                .collect(),
             link: self.link,
             position_bytes: self.position_bytes,
             head_blocks: self.model.head_blocks(),
@@ -93,6 +115,10 @@ pub struct PeerOptions {
     /// Where others are told to dial, if not where it listens: a router's forwarded port, say. Port 0 is the one
     /// that it listens on. Without this the peer finds out whether and where it can be dialed.
     pub announce: Option<SocketAddr>,
+    /// Where it may well be dialed: its last run's address, or its router's. A stranger is believed about these.
+    pub likely_addresses: Vec<SocketAddr>,
+    /// It acts as a peer that cannot be dialed, without asking.
+    pub only_dials_out: bool,
     /// How many peers that cannot be dialed may be reached through this one, if it can.
     pub guests: usize,
     /// Which blocks it may hold.
@@ -117,6 +143,8 @@ impl PeerOptions {
             node,
             listen: (Ipv4Addr::LOCALHOST, 0).into(),
             announce: None,
+            likely_addresses: Vec::new(),
+            only_dials_out: false,
             guests: PeerOptions::GUESTS,
             holding,
             cache_positions: 65_536,

@@ -2,7 +2,7 @@
 
 use std::future::poll_fn;
 use std::io;
-use std::net::{SocketAddr, TcpListener};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener};
 use std::sync::Arc;
 use std::task::Poll;
 use std::time::{Duration, SystemTime};
@@ -21,7 +21,7 @@ use crate::introduction::check_swarm;
 use crate::node::{Node, NodeEvent, SHUTDOWN_GRACE};
 use crate::reach::{AddressWatch, Reachability, RelayedPeer, probe, start_relaying};
 use crate::weights::Seeder;
-use crate::{Edge, JoinAddress, Monitor, NetError, PeerOptions, Report};
+use crate::{Edge, JoinAddress, Monitor, NetError, NodeOptions, PeerOptions, Report};
 
 /// An owner who lets so many events pile up misses the later ones.
 const MOST_EVENTS: usize = 256;
@@ -31,6 +31,7 @@ type Events = mpsc::Sender<Result<PeerEvent, NetError>>;
 /// Serves blocks from a task of the current runtime. Dropping it stops the peer at once, like a crash.
 pub struct Peer {
     address: JoinAddress,
+    local_address: JoinAddress,
     /// For a relayed peer, which others cannot join by.
     joined_by: Option<JoinAddress>,
     leave: mpsc::Sender<()>,
@@ -53,7 +54,8 @@ impl Peer {
         let bound = listen(&mut swarm, options.listen).await;
         let bound = bound.map_err(|source| NetError::Listen { address: options.listen, source })?;
         let public = match options.announce {
-            None => probe(&mut swarm, &options.node, bound).await,
+            None if options.only_dials_out => None,
+            None => probe(&mut swarm, &options.node, bound, &options.likely_addresses).await,
             Some(at) if at.port() == 0 => Some((at.ip(), bound.port()).into()),
             announced => announced,
         };
@@ -62,9 +64,10 @@ impl Peer {
         }
         let reachability =
             public.map_or_else(|| Reachability::RelayedPeer(RelayedPeer::new()), |_| Reachability::Reachable);
-        let joined_by = options.node.join.first().filter(|_| public.is_none()).cloned();
+        let joined_by = way_in(&options.node).filter(|_| public.is_none()).cloned();
         let socket = public.unwrap_or(bound);
         let address = JoinAddress::new(options.node.identity.id(), socket);
+        let local_address = JoinAddress::new(address.0.id, from_within(options.listen.ip(), bound.port()));
         let cost = Cost {
             step_ms: options.measured.step_ms.max(options.cost.step_ms),
             position_ms: options.measured.position_ms.max(options.cost.position_ms),
@@ -100,12 +103,17 @@ impl Peer {
             let end = run(node, edge, seeder, commands, questions, &sender).await;
             let _ = sender.send(end.map(|()| PeerEvent::Left)).await;
         });
-        Ok(Peer { address, joined_by, leave, monitor: Monitor(monitor), events })
+        Ok(Peer { address, local_address, joined_by, leave, monitor: Monitor(monitor), events })
     }
 
     /// Where it is dialed. Behind a router, that works only from its own side.
     pub fn address(&self) -> &JoinAddress {
         &self.address
+    }
+
+    /// Where its own machine can dial it, whatever the network does.
+    pub fn local_address(&self) -> &JoinAddress {
+        &self.local_address
     }
 
     /// What anyone can join its swarm by: its own address, unless it cannot be dialed.
@@ -126,6 +134,19 @@ impl Peer {
     /// What it does next. [`PeerEvent::Left`] or an error comes last. Safe to cancel.
     pub async fn next_event(&mut self) -> Result<PeerEvent, NetError> {
         self.events.recv().await.unwrap_or(Err(NetError::Stopped))
+    }
+}
+
+/// The node that others are sent to. They will trust it, so in a public swarm a named one comes before a stranger.
+fn way_in(node: &NodeOptions) -> Option<&JoinAddress> {
+    node.named().next().filter(|_| node.key.is_none()).or(node.join.first())
+}
+
+fn from_within(listens_on: IpAddr, port: u16) -> SocketAddr {
+    match listens_on {
+        IpAddr::V4(ip) if ip.is_unspecified() => (Ipv4Addr::LOCALHOST, port).into(),
+        IpAddr::V6(ip) if ip.is_unspecified() => (Ipv6Addr::LOCALHOST, port).into(),
+        ip => (ip, port).into(),
     }
 }
 

@@ -123,4 +123,5 @@ pub(crate) enum Command {
     },
     Cancel(Ticket),
     Survey(oneshot::Sender<Vec<Arc<Advert>>>),
+    Recall(oneshot::Sender<Vec<Arc<Advert>>>),
 }

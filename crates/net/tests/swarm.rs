@@ -184,3 +184,16 @@ async fn joining_says_what_is_wrong() {
     drop(swarm);
     assert!(matches!(swarm_model(&join, None).await, Err(NetError::Unreachable(_))));
 }
+
+#[tokio::test]
+async fn a_founder_does_not_wait_for_a_stranger_that_it_remembers() {
+    let model = Arc::new(Model::open(&ModelSpec::Seeded(2)).unwrap());
+    let mute = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let stranger =
+        relay_net::JoinAddress::new(relay_net::Identity::random().id(), mute.local_addr().unwrap());
+    let (remembered, join) = (vec![stranger.0.id], vec![stranger]);
+    let node = NodeOptions { remembered, has_founded: true, ..NodeOptions::new(model, join) };
+    let mut founder = Peer::start(PeerOptions::new(node, Holding::Any(2))).await.unwrap();
+    let serves = async { while !matches!(founder.next_event().await.unwrap(), PeerEvent::Serving(_)) {} };
+    tokio::time::timeout(Duration::from_secs(60), serves).await.expect("it never serves");
+}

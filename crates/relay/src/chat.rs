@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use clap::builder::BoolishValueParser;
 use relay_model::{AnswerFormat, ChatMessage, InputError, Model, Sampling};
 use relay_net::Client;
+use relay_protocol::GenerateError;
 use rustyline::DefaultEditor;
 use rustyline::error::ReadlineError;
 
@@ -40,14 +41,23 @@ pub struct Args {
 
 pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     let swarm = args.swarm.resolve(output).await?;
-    let node = swarm.client_options(&swarm.cached_memory(), args.device, output).await?;
-    let (watch, client) = (Watch::start(&node)?, Client::start(node)?);
-    let result = converse(&client, &watch, &args, output).await;
+    let mut memory = swarm.cached_memory();
+    let node = swarm.client_options(&memory, args.device, output).await?;
+    let (watch, client) = (Watch::start(&node)?, Client::start(node.clone())?);
+    let remember = async || memory.pin_client(&swarm, &node, &client).await;
+    let result = converse(&client, &watch, &args, remember, output).await;
     client.close().await;
     result
 }
 
-async fn converse(client: &Client, watch: &Watch, args: &Args, output: Output) -> anyhow::Result<()> {
+/// It calls `remember` after each answer, since a chat often ends with its terminal.
+async fn converse(
+    client: &Client,
+    watch: &Watch,
+    args: &Args,
+    mut remember: impl AsyncFnMut() -> anyhow::Result<()>,
+    output: Output,
+) -> anyhow::Result<()> {
     let mut keyboard = Keyboard::open(!args.no_history)?;
     let mut conversation = Conversation::new(args.system.as_deref());
     if keyboard.is_terminal {
@@ -83,6 +93,7 @@ async fn converse(client: &Client, watch: &Watch, args: &Args, output: Output) -
                     Err(error) if keyboard.is_terminal => output.warn(format_args!("{error:#}")),
                     Err(error) => return Err(error),
                 }
+                remember().await?;
             }
         }
     }
@@ -101,28 +112,42 @@ async fn answer(
 ) -> anyhow::Result<()> {
     let model = client.model();
     conversation.messages.push(ChatMessage::new("user", question));
-    let (prompt, format, forgotten) = conversation.fit(model, generation.max_tokens)?;
-    if forgotten > 0 {
-        output.note(format_args!(
-            "forgot the oldest {} to fit the model's context",
-            count(forgotten, "exchange")
-        ));
-    }
     let usual = model.recommended_sampling().unwrap_or(Sampling::new(0, TEMPERATURE));
-    let mut request = generation.request(prompt, Sampling { seed: rand::random::<u32>().into(), ..usual });
-    conversation.last_seed = Some(request.sampling.seed);
-    output.event(&Event::Seed { seed: request.sampling.seed })?;
-    let room = model.info().context.saturating_sub(request.prompt.len() as u32);
-    request.max_tokens = request.max_tokens.min(room.max(1));
+    let usual = Sampling { seed: rand::random::<u32>().into(), ..usual };
+    let seed = generation.request(Vec::new(), usual.clone()).sampling.seed;
+    conversation.last_seed = Some(seed);
+    output.event(&Event::Seed { seed })?;
 
-    let mut transcript = Transcript::start(client, watch, request, format, Show::Answer, output);
-    tokio::select! {
-        result = transcript.until_end() => result?,
-        _ = tokio::signal::ctrl_c(), if may_interrupt => transcript.interrupt()?,
+    let (mut context, mut limit) = (model.info().context, "the model's context");
+    loop {
+        let (prompt, format, forgotten) = conversation.fit(model, context, generation.max_tokens)?;
+        if forgotten > 0 {
+            output.note(format_args!("forgot the oldest {} to fit {limit}", count(forgotten, "exchange")));
+        }
+        let mut request = generation.request(prompt, usual.clone());
+        let room = context.saturating_sub(request.prompt.len() as u32);
+        request.max_tokens = request.max_tokens.min(room.max(1));
+
+        let mut transcript = Transcript::start(client, watch, request, format, Show::Answer, output);
+        let result = tokio::select! {
+            result = transcript.until_end() => result,
+            _ = tokio::signal::ctrl_c(), if may_interrupt => Ok(transcript.interrupt()?),
+        };
+        match result.as_ref().map_err(anyhow::Error::downcast_ref) {
+            // The swarm may have less room than the model, and tells how much only by this refusal.
+            Err(Some(&GenerateError::TooLarge { most_positions, .. }))
+                if most_positions < context && transcript.generated().tokens.is_empty() =>
+            {
+                (context, limit) = (most_positions, "the swarm's KV cache");
+            }
+            _ => {
+                result?;
+                transcript.tell_if_cut_short();
+                conversation.messages.push(transcript.into_message());
+                return Ok(());
+            }
+        }
     }
-    transcript.tell_if_cut_short();
-    conversation.messages.push(transcript.into_message());
-    Ok(())
 }
 
 #[derive(Clone)]
@@ -140,8 +165,12 @@ impl Conversation {
     }
 
     /// The prompt, its answer's format, and how many of the oldest exchanges were forgotten to leave room for an answer.
-    fn fit(&mut self, model: &Model, max_tokens: u32) -> Result<(Vec<u32>, AnswerFormat, usize), InputError> {
-        let context = model.info().context;
+    fn fit(
+        &mut self,
+        model: &Model,
+        context: u32,
+        max_tokens: u32,
+    ) -> Result<(Vec<u32>, AnswerFormat, usize), InputError> {
         // An answer is seldom as long as it may be, so it is not worth more than half of the context.
         let most = (context - max_tokens.min(context / 2)) as usize;
         let mut forgotten = 0;
@@ -207,7 +236,7 @@ mod tests {
         {
             conversation.messages.push(ChatMessage::new(role, letter.repeat(quarter)));
         }
-        let (prompt, _, forgotten) = conversation.fit(&model, 10).unwrap();
+        let (prompt, _, forgotten) = conversation.fit(&model, model.info().context, 10).unwrap();
         let text = String::from_iter(prompt.iter().map(|&byte| char::from(byte as u8)));
         assert!(text.starts_with("system: Be brief.\nuser: ccc") && text.ends_with("eee\nassistant:"));
         assert_eq!(forgotten, 1);

@@ -8,7 +8,8 @@ use relay_model::{InputError, ModelError};
 use relay_net::NetError;
 use relay_protocol::GenerateError;
 
-use crate::output::{Code, Event, Output};
+use crate::output::{Code, Event, Output, harmless};
+use crate::swarm::Invitation;
 
 /// A mistake of the user's that no library's error describes.
 #[derive(Debug, thiserror::Error)]
@@ -59,9 +60,24 @@ impl Code {
 /// Tells the user what went wrong.
 pub fn report(error: &anyhow::Error, output: Output) -> ExitCode {
     let code = error.chain().find_map(Code::of).unwrap_or(Code::Failed);
-    let message = format!("{error:#}");
+    let message = harmless(format_args!("{error:#}"));
     // A closed pipe may be the very error.
     let _ = writeln!(io::stderr(), "error: {message}");
     let _ = output.event(&Event::Error { code, message });
     ExitCode::from(code.exit_code())
+}
+
+/// Ends as clap does on bad usage or `--help`. But clap repeats arguments and variables, which may be invitations.
+pub fn exit_with_usage(error: clap::Error) -> ! {
+    let text = error.render().to_string();
+    let blanked = Invitation::blank_out(&text);
+    if blanked == text {
+        error.exit()
+    }
+    let _ = if error.use_stderr() {
+        write!(io::stderr(), "{blanked}")
+    } else {
+        write!(io::stdout(), "{blanked}")
+    };
+    std::process::exit(error.exit_code())
 }

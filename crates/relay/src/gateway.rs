@@ -28,7 +28,7 @@ pub struct Args {
     swarm: Invited,
     #[command(flatten)]
     device: DeviceFlag,
-    /// Where to listen for other nodes, which can join the swarm through it [default: as for `serve`]
+    /// Where to listen for other nodes, which can join the swarm through it [default: it only dials out]
     #[arg(long, env = "RELAY_LISTEN", value_name = "HOST:PORT", value_parser = flags::socket)]
     listen: Option<SocketAddr>,
     #[command(flatten)]
@@ -70,13 +70,16 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     let mut memory = swarm.cached_memory();
     let mut node = swarm.client_options(&memory, args.device, output).await?;
     memory.pin(&swarm, &node)?;
-    let listen = args.listen.unwrap_or_else(|| default_socket(&node.join));
+    let listen = args.listen.unwrap_or((Ipv4Addr::LOCALHOST, 0).into());
+    let only_dials_out = args.listen.is_none() && !default_socket(&node.join).ip().is_loopback();
     let mut signals = StopSignals::catch()?;
 
     // As a member that holds nothing, it keeps in touch with the swarm even if those it joined by go.
     let member = NodeOptions { identity: Identity::random(), ..node.clone() };
     node.companion = Some(member.identity.id());
-    let member = Peer::start(PeerOptions { listen, ..PeerOptions::new(member, Holding::Any(0)) }).await?;
+    let member =
+        Peer::start(PeerOptions { listen, only_dials_out, ..PeerOptions::new(member, Holding::Any(0)) })
+            .await?;
     output.event(&Event::listening(&member))?;
     node.join.push(member.address().clone());
 

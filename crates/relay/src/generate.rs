@@ -48,8 +48,9 @@ pub async fn run(
         text => text,
     };
     let swarm = swarm.resolve(output).await?;
-    let node = swarm.client_options(&swarm.cached_memory(), device, output).await?;
-    let (watch, client) = (Watch::start(&node)?, Client::start(node)?);
+    let mut memory = swarm.cached_memory();
+    let node = swarm.client_options(&memory, device, output).await?;
+    let (watch, client) = (Watch::start(&node)?, Client::start(node.clone())?);
     let mut format = AnswerFormat::default();
     let (prompt, show) = match text {
         Some(content) if chat => {
@@ -72,6 +73,7 @@ pub async fn run(
     let result = transcript.until_end().await;
     transcript.tell_if_cut_short();
     drop(transcript);
+    memory.pin_client(&swarm, &node, &client).await?;
     client.close().await;
     result
 }

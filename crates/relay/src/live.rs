@@ -4,13 +4,15 @@ use std::io::{self, IsTerminal, Write};
 use std::time::{Duration, Instant};
 
 use console::{Term, measure_text_width, style};
-use indicatif::{ProgressBar, ProgressDrawTarget, ProgressStyle};
+use indicatif::{ProgressBar, ProgressDrawTarget, ProgressStyle, TermLike};
 use relay_protocol::{NodeId, Span};
 
 use crate::output::count;
 use crate::watch::Names;
 
 const REDRAW_EVERY: Duration = Duration::from_millis(80);
+/// What indicatif allows on stderr.
+const MOST_HZ: u8 = 20;
 /// More would push the text off the screen.
 const NOTES_SHOWN: usize = 4;
 
@@ -38,10 +40,11 @@ pub struct Live {
 impl Live {
     /// `None` unless both stdout and stderr are a terminal that can be redrawn.
     pub fn start(names: Names) -> Option<Live> {
-        let target = ProgressDrawTarget::stderr();
-        if target.is_hidden() || !io::stdout().is_terminal() {
+        if ProgressDrawTarget::stderr().is_hidden() || !io::stdout().is_terminal() {
             return None;
         }
+        let target =
+            ProgressDrawTarget::term_like_with_hz(Box::new(Screen(Term::buffered_stderr())), MOST_HZ);
         let layout =
             ProgressStyle::with_template("{prefix}\n{spinner:.cyan} {msg}").expect("it is well formed");
         let screen =
@@ -171,6 +174,54 @@ impl Live {
         let chain = format!("chain: {}", hops.collect::<Vec<_>>().join(" > "));
         let lines = notes.iter().map(|note| style(note).yellow().for_stderr().to_string());
         lines.chain([chain]).collect::<Vec<_>>().join("\n")
+    }
+}
+
+/// A terminal whose cursor rests at the start of the last line. indicatif leaves it at the end, where the echo of a
+/// key, such as `^C`, begins a new line. The next redraw would then start a line too low.
+#[derive(Debug)]
+struct Screen(Term);
+
+impl TermLike for Screen {
+    fn flush(&self) -> io::Result<()> {
+        self.0.write_str("\r")?;
+        self.0.flush()
+    }
+
+    fn width(&self) -> u16 {
+        self.0.size().1
+    }
+
+    fn height(&self) -> u16 {
+        self.0.size().0
+    }
+
+    fn move_cursor_up(&self, n: usize) -> io::Result<()> {
+        self.0.move_cursor_up(n)
+    }
+
+    fn move_cursor_down(&self, n: usize) -> io::Result<()> {
+        self.0.move_cursor_down(n)
+    }
+
+    fn move_cursor_right(&self, n: usize) -> io::Result<()> {
+        self.0.move_cursor_right(n)
+    }
+
+    fn move_cursor_left(&self, n: usize) -> io::Result<()> {
+        self.0.move_cursor_left(n)
+    }
+
+    fn write_line(&self, text: &str) -> io::Result<()> {
+        self.0.write_line(text)
+    }
+
+    fn write_str(&self, text: &str) -> io::Result<()> {
+        self.0.write_str(text)
+    }
+
+    fn clear_line(&self) -> io::Result<()> {
+        self.0.clear_line()
     }
 }
 

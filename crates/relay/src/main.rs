@@ -102,7 +102,8 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let Cli { command, output, log, threads } = Cli::parse();
+    let Cli { command, output, log, threads } =
+        Cli::try_parse().unwrap_or_else(|it| failure::exit_with_usage(it));
     if let Command::Serve(args) = &command {
         args.set_priority(output);
     }

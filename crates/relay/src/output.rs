@@ -9,6 +9,8 @@ use relay_net::{Gap, Peer, peer_name};
 use relay_protocol::{Cost, NodeId, Span};
 use serde::Serialize;
 
+use crate::swarm::Invitation;
+
 /// Where a command reports.
 #[derive(Clone, Copy, clap::Args)]
 #[command(next_help_heading = "Output")]
@@ -167,7 +169,7 @@ impl Output {
 
     /// Tells of something that the user should fix, even under `--quiet`.
     pub fn warn(self, text: impl Display) {
-        let _ = writeln!(io::stderr(), "warning: {text}");
+        let _ = writeln!(io::stderr(), "warning: {}", harmless(text));
     }
 
     /// Shows a model's thoughts as they come. They are no part of the result, so they go to stderr.
@@ -183,6 +185,11 @@ impl Output {
             let _ = writeln!(io::stderr(), "{text}");
         }
     }
+}
+
+/// An error may quote the user, a file or another node. This gives away no invitation, and steers no terminal.
+pub fn harmless(text: impl Display) -> String {
+    Invitation::blank_out(&text.to_string()).replace(|c: char| c.is_control() && c != '\n', " ")
 }
 
 /// Writes `value` to stdout at once.

@@ -51,7 +51,7 @@ struct Machine {
 struct Fit {
     fits: bool,
     unheld: u16,
-    /// Holders of every block beyond its first.
+    /// Whole chains beyond the first, no two of which share a machine.
     standbys: u32,
     /// Whether the others can hold all blocks without the largest machine.
     survives_any_loss: bool,
@@ -106,10 +106,35 @@ impl Fit {
         Fit {
             fits: sum(&spans) >= all,
             unheld: all.saturating_sub(sum(&spans)) as u16,
-            standbys: (sum(&spans) / all).saturating_sub(1),
+            standbys: chains(spans.clone(), blocks).saturating_sub(1),
             survives_any_loss: sum(&spans[1..]) >= all,
             hops: (1..spans.len()).find(|&hops| sum(&spans[..hops]) >= all).unwrap_or(spans.len()),
         }
+    }
+}
+
+/// How many groups of machines can each hold all blocks. A span is consecutive, so what one chain has to spare is of
+/// no use to another. Each chain takes the machines that waste least. That finds two chains wherever there are two, and
+/// never more than there are.
+fn chains(mut spans: Vec<u16>, blocks: u16) -> u32 {
+    let (blocks, mut chains) = (usize::from(blocks), 0);
+    loop {
+        // For each sum of spans, the machine that first completed it. No span is longer than the model.
+        let mut last_machine = vec![None; 2 * blocks];
+        for (machine, span) in spans.iter().map(|&span| usize::from(span).min(blocks)).enumerate() {
+            for sum in (0..blocks).rev().filter(|_| span > 0) {
+                if sum == 0 || last_machine[sum].is_some() {
+                    last_machine[sum + span].get_or_insert((machine, span));
+                }
+            }
+        }
+        let Some(mut sum) = (blocks..2 * blocks).find(|&sum| last_machine[sum].is_some()) else {
+            return chains;
+        };
+        while let Some((machine, span)) = last_machine[sum] {
+            (spans[machine], sum) = (0, sum - span);
+        }
+        chains += 1;
     }
 }
 
@@ -148,7 +173,10 @@ impl fmt::Display for Plan {
         }
         let loss = match (fit.standbys, fit.survives_any_loss) {
             (1.., _) => "An answer goes on if a machine is lost.",
-            (0, true) => "If a machine is lost, answers wait while the others take over its blocks.",
+            (0, true) => {
+                "If a machine is lost, answers wait while the others take over its blocks. \
+                 They can take over the founder's only if one of them has the model too, and gives it to --model."
+            }
             (0, false) => "If the largest machine is lost, answers wait until it is back.",
         };
         writeln!(f, "It fits, with {} for each block. {loss}", count(fit.standbys, "standby"))?;
@@ -179,5 +207,18 @@ mod tests {
         assert_eq!(fit(&[10, 60, 20]), (0, 0, false, 2));
         assert_eq!(fit(&[40, 40, 40]), (0, 0, true, 2));
         assert_eq!(fit(&[80, 50, 30]), (0, 1, true, 1));
+    }
+
+    #[test]
+    fn a_standby_needs_two_groups_of_machines_that_each_hold_the_model() {
+        let standbys = |spans: &[u16], blocks| Fit::of(spans.into(), blocks).standbys;
+        assert_eq!([standbys(&[54; 3], 80), standbys(&[12; 5], 30), standbys(&[40; 4], 80)], [0, 0, 1]);
+        assert_eq!([standbys(&[27; 9], 80), standbys(&[0, 80, 0], 80)], [2, 0]);
+        // Any five machines, for a model of 6 blocks, beside every way to part them.
+        for number in 0..7_u16.pow(5) {
+            let spans = [0, 1, 2, 3, 4].map(|digit| number / 7_u16.pow(digit) % 7);
+            let sum = |group: u8| (0..5).filter(|at| group >> at & 1 == 1).map(|at| spans[at]).sum::<u16>();
+            assert_eq!(standbys(&spans, 6) > 0, (0..32).any(|group| sum(group) >= 6 && sum(!group) >= 6));
+        }
     }
 }

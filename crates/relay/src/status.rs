@@ -33,8 +33,9 @@ const LONGEST_SILENCE: Duration = Duration::from_secs(1);
 
 pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     let swarm = args.swarm.resolve(output).await?;
-    let options = swarm.node_options(&swarm.cached_memory(), output).await?;
-    let (key, client) = (options.key, Client::start(options)?);
+    let mut memory = swarm.cached_memory();
+    let options = swarm.node_options(&memory, output).await?;
+    let (key, client) = (options.key, Client::start(options.clone())?);
     let mut adverts = client.survey().await;
     let mut answers = ask_peers(&adverts, key).await;
     // The swarm may take a while to forget a peer, above all after many have restarted together.
@@ -50,6 +51,7 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     if output.json {
         json_line(&status)?;
     }
+    memory.pin_client(&swarm, &options, &client).await?;
     client.close().await;
     Ok(())
 }

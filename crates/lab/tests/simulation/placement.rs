@@ -39,3 +39,31 @@ fn peers_that_join_together_cover_every_block_evenly_though_the_dht_lags() {
         assert!(holders.iter().all(is_fair), "{joiners} peers, seed {seed}: {holders:?}");
     }
 }
+
+/// `relay plan` promises these peers a standby for each block.
+// Known issue: journal/bugs/l1b-placement-misses-two-chains.md
+#[test]
+#[should_panic(expected = "a block has no standby")]
+fn friends_with_room_for_two_chains_hold_every_block_twice() {
+    for (friends, span) in [(6, 33), (4, 50), (4, 60)] {
+        for seed in 1..=100 {
+            let class = format!(
+                "{{ class = 'free', count = 0, span = [{span}, {span}], regions = [1], step_ms = 1, \
+                 position_ms = 0.05, cache_positions = 4096, load_s = 0.2, up_mbit = 100, down_mbit = 100 }}"
+            );
+            let join = |nth| format!("{{ at_s = {}, do = 'join', class = 'free', count = 1 }}, ", 10 * nth);
+            let joins: String = (0..friends).map(join).collect();
+            let settings = [
+                format!("seed={seed}"),
+                format!("model.blocks={BLOCKS}"),
+                format!("peers=[{class}]"),
+                format!("events=[{joins}{{ at_s = 200, do = 'surge', sessions = 1, for_s = 0 }}]"),
+                "load.output_tokens=[2, 2]".into(),
+            ];
+            let (history, violations) = Story::with(&[], &settings.each_ref().map(String::as_str)).judge();
+            assert_eq!(violations, []);
+            let is_missed = holders(&history).contains(&1);
+            assert!(!is_missed, "a block has no standby: {friends} spans of {span}, seed {seed}");
+        }
+    }
+}

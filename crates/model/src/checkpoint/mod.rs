@@ -25,9 +25,10 @@ pub use manifest::{CHUNK_BYTES, Chunk};
 pub(crate) use names::stored_names;
 pub use outline::Outline;
 pub use web::PARALLEL_REQUESTS;
+pub(crate) use web::without_secrets;
 pub(crate) use weights::PartWeights;
 
-use crate::{ModelError, Part};
+use crate::{ModelError, ModelInfo, Part};
 use origin::Origin;
 use rayon::prelude::*;
 use std::ops::Range;
@@ -57,7 +58,14 @@ impl Checkpoint {
         let manifest: Manifest = postcard::from_bytes(&bytes).map_err(|error| bad(error.to_string()))?;
         manifest.check().map_err(bad)?;
         let store = Some(Store::new(dir, hash));
-        Ok(Checkpoint { name: name.into(), hash, manifest, manifest_bytes: bytes, store, origin: None })
+        Ok(Checkpoint {
+            name: ModelInfo::printable_name(name),
+            hash,
+            manifest,
+            manifest_bytes: bytes,
+            store,
+            origin: None,
+        })
     }
 
     /// See [`Model::with_origin`](crate::Model::with_origin).

@@ -7,7 +7,7 @@ use super::origin::Origin;
 use super::store::Store;
 use super::web::PARALLEL_REQUESTS;
 use super::{Checkpoint, gguf, hugging_face};
-use crate::{Model, ModelError, ModelSpec};
+use crate::{Model, ModelError, ModelInfo, ModelSpec};
 use rayon::prelude::*;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
@@ -26,10 +26,7 @@ pub struct Outline {
 impl Outline {
     /// Reads the settings and headers of a GGUF file or a Hugging Face folder, on disk or on the web.
     pub fn read(spec: &ModelSpec) -> Result<Outline, ModelError> {
-        let path = PathBuf::from(match spec {
-            ModelSpec::Url(url) => super::web::without_secrets(url),
-            _ => spec.to_string(),
-        });
+        let path = PathBuf::from(spec.without_secrets());
         let read = || {
             let Location { folder, gguf, name } = match spec {
                 ModelSpec::Path(path) => Location::on_disk(path),
@@ -43,7 +40,7 @@ impl Outline {
             };
             let (manifest, extents) = contents.import()?;
             Ok(Outline {
-                name,
+                name: ModelInfo::printable_name(&name),
                 manifest,
                 origin: Origin { path: path.clone(), is_remote: spec.is_remote(), extents },
             })

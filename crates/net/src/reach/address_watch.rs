@@ -3,7 +3,7 @@
 //! There are two signs: the addresses of the machine change, or a connection breaks and nobody calls. Either makes the
 //! peer repeat the probe that it ran at its start, which shows where others can dial it now.
 
-use std::net::{SocketAddr, UdpSocket};
+use std::net::SocketAddr;
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
@@ -11,7 +11,7 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 
-use super::probe::ask;
+use super::probe::{ask, is_own};
 use crate::{JoinAddress, NodeOptions};
 
 /// After a connection has broken, a call within this time shows that the address still works.
@@ -99,16 +99,18 @@ impl AddressWatch {
     }
 
     fn start_probes<'a>(&mut self, acquaintances: impl Iterator<Item = &'a JoinAddress>) {
-        let named = self.options.join.iter().take(ASKED).map(|node| (node.clone(), true));
-        let is_stranger = |node: &&JoinAddress| self.options.join.iter().all(|named| named.0.id != node.0.id);
+        let named = self.options.named().take(ASKED).map(|node| (node.clone(), true));
+        let is_stranger = |node: &&JoinAddress| self.options.named().all(|named| named.0.id != node.0.id);
         let strangers = acquaintances.filter(is_stranger).take(ASKED).map(|node| (node.clone(), false));
         for (node, is_trusted) in named.chain(strangers) {
-            let (options, bound) = (self.options.clone(), self.bound);
-            // A stranger could name any address, so it is believed only about one that this machine has.
-            let is_believed = move |socket: &SocketAddr| {
-                socket.port() == bound.port() && (is_trusted || UdpSocket::bind((socket.ip(), 0)).is_ok())
+            let (options, bound, asked) = (self.options.clone(), self.bound, [node]);
+            let probe = async move {
+                // A stranger could name any address, so it is believed only about one that this machine has.
+                let is_believed =
+                    |at: &SocketAddr| at.port() == bound.port() && (is_trusted || is_own(at.ip(), &asked));
+                ask(&options, &asked, bound).await.filter(is_believed)
             };
-            self.probes.push(async move { ask(&options, &[node], bound).await.filter(is_believed) }.boxed());
+            self.probes.push(probe.boxed());
         }
     }
 }

@@ -1,6 +1,6 @@
 //! Finding out whether a peer can be dialed: it asks the nodes that it joins by to try.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -20,19 +20,42 @@ const PATIENCE: Duration = DIAL_TIMEOUT.saturating_mul(3);
 
 /// Where a peer that listens at `bound` can be dialed from outside. `None` if it cannot, or if nobody says:
 /// a circuit works for any peer, and a wrong address for none.
+///
+/// A stranger could name any address, so it is believed only about one that is `likely`, or [`is_own`].
 pub async fn probe(
     swarm: &mut Swarm<Behaviour>,
     options: &NodeOptions,
     bound: SocketAddr,
+    likely: &[SocketAddr],
 ) -> Option<SocketAddr> {
-    if bound.ip().is_loopback() || dialable(&options.join).next().is_none() {
+    if options.is_founder() || bound.ip().is_loopback() || dialable(&options.join).next().is_none() {
         return Some(bound);
     }
+    // It has strangers to join by only if the named nodes were silent a moment ago.
+    let is_trusted = options.remembered.is_empty();
+    let mut asked = options.join.clone();
+    asked.retain(|node| is_trusted || options.remembered.contains(&node.0.id));
+    dialable(&asked).next()?;
+    let is_believed = |at: &SocketAddr| {
+        is_trusted || likely.contains(at) || at.port() == bound.port() && is_own(at.ip(), &asked)
+    };
     tokio::select! {
-        verdict = ask(options, &options.join, bound) => verdict,
+        verdict = ask(options, &asked, bound) => verdict.filter(is_believed),
         // The calls back are answered only while the swarm is polled.
         _ = swarm.for_each(|_| async {}) => None,
     }
+}
+
+/// Whether this machine calls one of `nodes` from `ip`. With no router between them, that is what they see.
+pub fn is_own(ip: IpAddr, nodes: &[JoinAddress]) -> bool {
+    let source = |to: SocketAddr| {
+        let any =
+            if to.is_ipv4() { IpAddr::from(Ipv4Addr::UNSPECIFIED) } else { Ipv6Addr::UNSPECIFIED.into() };
+        // This only looks the route up, and sends nothing.
+        let socket = UdpSocket::bind((any, 0))?;
+        socket.connect(to).and_then(|()| socket.local_addr())
+    };
+    dialable(nodes).any(|(_, at)| source(at).is_ok_and(|source| source.ip() == ip))
 }
 
 /// Asks one of `nodes` to dial the port of `bound`, at the IP address that it sees the question come from.

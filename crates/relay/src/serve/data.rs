@@ -4,11 +4,12 @@
 //! out of the same folder. A copy of the folder is found out through the swarm: the advert under our key then
 //! leads to a *twin*, a node that can prove that key and is not this process.
 
-use std::fs::{self, File, TryLockError};
+use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail};
+use relay_disk::Readers;
 use relay_net::settings::DIAL_TIMEOUT;
 use relay_net::{About, Client, Identity, Monitor, NodeOptions, Report};
 use relay_protocol::{Address, PeerState};
@@ -28,7 +29,8 @@ pub struct Data {
 
 impl Data {
     pub fn lock(dir: &Path) -> anyhow::Result<Data> {
-        let file = fs::create_dir_all(dir).and_then(|()| File::create(dir.join("lock")));
+        let open = |()| File::options().write(true).create(true).truncate(false).open(dir.join("lock"));
+        let file = relay_disk::create_folder(dir, Readers::Usual).and_then(open);
         let file =
             file.with_context(|| format!("cannot write to {}; choose another --data", dir.display()))?;
         // Some file systems have no locks. The search for twins covers those.
@@ -39,6 +41,10 @@ impl Data {
             )));
         }
         Ok(Data { dir: dir.into(), _lock: file })
+    }
+
+    pub fn dir(&self) -> &Path {
+        &self.dir
     }
 
     /// The folder's identity, or a new one if a peer of `node`'s swarm is using that already.

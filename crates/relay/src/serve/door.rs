@@ -1,12 +1,11 @@
 //! How others find this peer and reach it: the router's port, the local network, and the invitation.
 
+use std::io;
 use std::net::{SocketAddr, TcpListener};
-use std::path::{Path, PathBuf};
-use std::{fs, io};
+use std::path::Path;
 
-use relay_net::{NodeOptions, Peer, PeerOptions, SwarmKey};
+use relay_net::{NodeOptions, Peer, PeerOptions};
 
-use crate::flags::cache_dir;
 use crate::lan::Lan;
 use crate::lan::mdns::Beacon;
 use crate::lan::port_mapping::Mapping;
@@ -38,9 +37,10 @@ impl Door {
                 mapping.protocol()
             ));
             // Others ask the swarm where they can be dialed. A founder has only the router's word.
-            if options.node.join.is_empty() || options.announce.is_some() {
+            if options.node.is_founder() || options.announce.is_some() {
                 options.announce = mapping.outside().or(options.announce);
             }
+            options.likely_addresses.extend(mapping.outside());
         }
         let beacon = (!lan.no_mdns).then(|| Beacon::start(&options.node, socket)).transpose();
         let beacon =
@@ -62,48 +62,36 @@ impl Door {
         }
     }
 
-    /// `key_file` is where a founder keeps the key that it made.
-    pub fn invite(
-        &self,
-        node: &NodeOptions,
-        peer: &Peer,
-        key_file: Option<&Path>,
-        output: Output,
-    ) -> io::Result<()> {
+    pub fn invitation(&self, node: &NodeOptions, peer: &Peer) -> Invitation {
         let host = &peer.join_address().0;
         // Not every router lets those inside it call its outside address.
         let inside = self.mapping.as_ref().filter(|_| peer.join_address() == peer.address());
         let sockets =
             host.address.0.parse().ok().into_iter().chain(inside.map(|it| SocketAddr::from(it.inside)));
-        let invitation = Invitation::new(node, host.id, sockets.collect());
-        output.event(&Event::Invitation { invitation: invitation.to_string() })?;
-        output.text(format_args!("\n  {invitation}\n\n"))?;
-        output.note("With this INVITATION a friend can run any of these, and so can you:");
-        output.note("  relay serve INVITATION --name NAME   # lend a machine");
-        output.note("  relay chat INVITATION                # talk to the model");
-        output.note("  relay gateway INVITATION             # serve the API and the dashboard");
-        if node.key.is_some() {
-            output.note(
-                "It is a secret: whoever has it can use the swarm, and read what passes their machine.",
-            );
-        }
-        if let Some(file) = key_file {
-            let file = file.display();
-            output.note(format_args!(
-                "To shut somebody out, delete {file}, start again, and have the others join by the new one."
-            ));
-        }
-        Ok(())
+        Invitation::new(node, host.id, sockets.collect())
     }
 }
 
-/// A founder's key, and its file. The key outlasts a restart, and so the invitation does.
-pub fn founders_key(data: Option<&Path>) -> anyhow::Result<(SwarmKey, PathBuf)> {
-    let folder = data.map_or_else(cache_dir, Path::to_owned);
-    // If this fails, so does the next step, with a better message.
-    let _ = fs::create_dir_all(&folder);
-    let file = folder.join("swarm.key");
-    Ok((if file.exists() { SwarmKey::load(&file) } else { SwarmKey::create(&file) }?, file))
+/// `key_file` is where a founder keeps the key that it made.
+pub fn invite(invitation: &Invitation, key_file: Option<&Path>, output: Output) -> io::Result<()> {
+    output.event(&Event::Invitation { invitation: invitation.to_string() })?;
+    output.text(format_args!("\n  {invitation}\n\n"))?;
+    output.note("With this INVITATION a friend can run any of these, and so can you:");
+    output.note("  relay serve INVITATION --name NAME   # lend a machine");
+    output.note("  relay chat INVITATION                # talk to the model");
+    output.note("  relay gateway INVITATION             # serve the API and the dashboard");
+    if invitation.key().is_some() {
+        output.note("It is a secret: whoever has it can use the swarm, and read what passes their machine.");
+    } else {
+        output.warn("the swarm that this peer has joined is public: anyone can use it without an invitation");
+    }
+    if let Some(file) = key_file {
+        let file = file.display();
+        output.note(format_args!(
+            "To shut somebody out, delete {file}, start again, and have the others join by the new one."
+        ));
+    }
+    Ok(())
 }
 
 /// Says whether others can dial a peer that has started. One that they cannot is told when it has a relay.

@@ -4,6 +4,8 @@ pub mod budget;
 mod contribution;
 mod data;
 mod door;
+mod founder;
+mod home;
 mod offer;
 mod relayed;
 
@@ -14,6 +16,7 @@ use std::{io, process, thread};
 
 use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
+use relay_model::Model;
 use relay_model::device::Device;
 use relay_net::{JoinAddress, NodeOptions, Peer, PeerOptions, SwarmKey};
 use relay_protocol::{Cost, Holding, PeerEvent, Span};
@@ -21,8 +24,8 @@ use relay_protocol::{Cost, Holding, PeerEvent, Span};
 use self::budget::Budget;
 pub use self::budget::{LEAST_POSITIONS, MOST_POSITIONS, device_memory, free_bytes};
 use self::contribution::Contribution;
-use self::data::Data;
 use self::door::Door;
+use self::home::Home;
 use self::offer::Offer;
 use self::relayed::Relayed;
 use crate::device::{DeviceFlag, Work};
@@ -31,7 +34,7 @@ use crate::fetches::Fetches;
 use crate::flags::{self, Capacity};
 use crate::lan::Lan;
 use crate::output::{Event, Output, ends};
-use crate::swarm::{Invited, Memory, Swarm};
+use crate::swarm::{Fallback, Invited, Memory, Swarm};
 use crate::system::{self, StopSignals};
 use crate::watch::Watch;
 
@@ -80,7 +83,7 @@ pub struct Args {
     blocks: Option<Span>,
     #[command(flatten)]
     capacity: Capacity,
-    /// Keep this peer's identity, swarm, model and weights here, to come back with [default: a new identity at each start; ~/.cache/relay for a founder with --invite]
+    /// Keep this peer's identity, swarm, model and weights here, to come back with [default: a new identity at each start; in ~/.local/state/relay for a founder with --invite]
     #[arg(long, env = "RELAY_DATA", value_name = "DIR")]
     data: Option<PathBuf>,
     /// How often to say what it contributes
@@ -101,7 +104,7 @@ enum Priority {
     Normal,
 }
 
-pub async fn run(mut args: Args, output: Output) -> anyhow::Result<()> {
+pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     if args.die_with_parent {
         thread::spawn(|| {
             let _ = io::copy(&mut io::stdin(), &mut io::sink());
@@ -110,25 +113,14 @@ pub async fn run(mut args: Args, output: Output) -> anyhow::Result<()> {
     }
     let metrics = args.metrics.map(relay_gateway::listen).transpose();
     let metrics = metrics.context("cannot serve metrics there; choose another place with --metrics")?;
-    let mut data = args.data.as_deref().map(Data::lock).transpose()?;
     let mut swarm = args.swarm.resolve(output).await?;
-    // Members call their founder by its identity. With a new one it would come back to a swarm of its own.
-    if args.invite && data.is_none() && !swarm.is_named() && swarm.has_named_model() {
-        (data, args.data) = Data::lock(&flags::cache_dir()).ok().map(|it| (it, flags::cache_dir())).unzip();
-    }
-    let mut memory = match &args.data {
-        Some(dir) => Memory::binding(dir.clone()),
-        None if args.die_with_parent => Memory::default(),
-        None => swarm.cached_memory(),
-    };
-    swarm.weights = swarm.weights.or(args.data.as_ref().map(|dir| dir.join("weights")));
-    let founds_by_invitation = args.invite && !swarm.is_named() && !memory.has_joined();
-    let mut key_file = None;
-    if founds_by_invitation && swarm.key.is_none() {
-        (swarm.key, key_file) = Some(door::founders_key(args.data.as_deref())?).unzip();
+    let Home { data, mut memory, model, founds_by_invitation, key_file } =
+        Home::open(args.data.as_deref(), args.invite, &mut swarm, output)?;
+    if args.die_with_parent && data.is_none() {
+        memory = Memory::default();
     }
     let listen = args.listen.or(founds_by_invitation.then(|| (Ipv4Addr::UNSPECIFIED, INVITING_PORT).into()));
-    let mut options = args.peer_options(&swarm, listen, &memory, output).await?;
+    let mut options = args.peer_options(&swarm, model, listen, &memory, output).await?;
     if let Some(data) = &data {
         options.node.identity = data.identity(&options.node, output).await?;
     }
@@ -139,16 +131,23 @@ pub async fn run(mut args: Args, output: Output) -> anyhow::Result<()> {
     let is_public = (listen.is_some() || swarm.is_invited()) && !args.die_with_parent;
     let door = if is_public { Door::open(&mut options, &args.lan, output).await } else { Door::default() };
     let holds_blocks = budget::length(options.holding) > 0;
-    let is_probed = options.announce.is_none() && !node.join.is_empty();
+    let is_probed = options.announce.is_none() && !node.is_founder();
     let peer = Peer::start(options).await?;
     memory.pin_place(&peer)?;
+    let invitation = args.invite.then(|| door.invitation(&node, &peer));
+    if !args.die_with_parent {
+        let named = swarm.named_nodes(&memory, Some(node.model.info())).into_iter().take(1);
+        for target in named.chain(invitation.as_ref().and_then(|it| it.targets().next())) {
+            memory.share(&target, &swarm, &node, &peer);
+        }
+    }
     let signals = StopSignals::catch()?;
 
     output.event(&Event::listening(&peer))?;
     let (model, address) = (&node.model.info().name, peer.join_address());
-    if args.invite {
+    if let Some(invitation) = &invitation {
         output.note(format_args!("In a swarm that runs {model}."));
-        door.invite(&node, &peer, key_file.as_deref(), output)?;
+        door::invite(invitation, key_file.as_deref(), output)?;
     } else if swarm.is_invited() {
         output.note(format_args!(
             "In a swarm that runs {model}. To use it, give the same invitation to `relay chat`."
@@ -158,7 +157,7 @@ pub async fn run(mut args: Args, output: Output) -> anyhow::Result<()> {
         output.note(format_args!("In a swarm that runs {model}. Others can join it, or use it:"));
         output.note(format_args!("  relay serve --join {address}{key}\n  relay chat --join {address}{key}"));
     }
-    if !swarm.is_named() && !swarm.has_named_model() && !memory.is_binding() {
+    if !swarm.is_named() && !swarm.has_named_model() && args.data.is_none() {
         output.note(
             "this is a new swarm, whose test model writes no prose; \
              give an invitation or --join to be part of another, or --model to found one that talks",
@@ -265,6 +264,7 @@ impl Args {
     async fn peer_options(
         &self,
         swarm: &Swarm,
+        model: Option<Model>,
         listen: Option<SocketAddr>,
         memory: &Memory,
         output: Output,
@@ -273,7 +273,8 @@ impl Args {
         // knows where it is dialed can start alone: the others must ask the swarm.
         let own_ip = memory.own_ip();
         let may_start_alone = own_ip.is_some() || self.announce.is_some();
-        let (mut node, is_alone) = swarm.find(memory, may_start_alone, output).await?;
+        let fallback = if may_start_alone { Fallback::OtherPeersOrAlone } else { Fallback::OtherPeers };
+        let (mut node, is_alone) = swarm.find(model, memory, fallback, output).await?;
         node.name = self.name.clone();
         if let Some(mbit) = self.bandwidth {
             node.limit_bandwidth(mbit);
@@ -301,6 +302,7 @@ impl Args {
         Ok(PeerOptions {
             listen: listen.unwrap_or_else(|| socket_for(&node.join, memory)),
             announce: self.announce.or(own_ip.filter(|_| is_alone).map(|ip| (ip, 0).into())),
+            likely_addresses: memory.socket().into_iter().collect(),
             guests: self.guests,
             cache_positions,
             measured: offer::measure(&node.model, holding)?,
@@ -317,7 +319,7 @@ fn socket_for(join: &[JoinAddress], memory: &Memory) -> SocketAddr {
     if let Some(ip) = memory.own_ip().filter(|_| join.is_empty()) {
         socket.set_ip(ip);
     }
-    let last = memory.port().map(|port| SocketAddr::new(socket.ip(), port));
+    let last = memory.socket().map(|last| SocketAddr::new(socket.ip(), last.port()));
     last.filter(|last| TcpListener::bind(last).is_ok()).unwrap_or(socket)
 }
 

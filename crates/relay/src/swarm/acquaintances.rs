@@ -31,7 +31,7 @@ impl Acquaintances {
     /// Older ones stay while there is room, so that a short run does not forget a long one's.
     pub fn update(&mut self, latest: &[JoinAddress]) {
         let Some(folder) = &self.folder else { return };
-        let new: Vec<_> = latest.iter().filter(|peer| !self.saved.contains(peer)).collect();
+        let new: Vec<_> = latest.iter().take(MOST).filter(|peer| !self.saved.contains(peer)).collect();
         if !new.is_empty()
             && let Err(error) = save(folder, &new)
         {
@@ -54,8 +54,12 @@ fn save(folder: &Path, peers: &[&JoinAddress]) -> io::Result<()> {
     Ok(())
 }
 
+/// Only files that are named after a peer, since a user's `--data` may have a folder of this name with others.
 fn newest_first(folder: &Path) -> Vec<PathBuf> {
     let mut files: Vec<_> = fs::read_dir(folder).into_iter().flatten().flatten().collect();
+    files.retain(|file| {
+        format!("/ip4/0.0.0.0/tcp/0/p2p/{}", file.file_name().display()).parse::<JoinAddress>().is_ok()
+    });
     files.sort_by_cached_key(|file| Reverse(file.metadata().and_then(|about| about.modified()).ok()));
     files.iter().map(fs::DirEntry::path).collect()
 }
@@ -80,7 +84,10 @@ mod tests {
         second.update(&met[1..]);
         assert!(met.iter().all(|peer| open().recall().contains(peer)));
 
+        let foreign = folder.path().join("peers/review.txt");
+        fs::write(&foreign, "not ours").unwrap();
         (0..2 * MOST).for_each(|_| first.update(&[someone()]));
         assert_eq!(newest_first(&folder.path().join("peers")).len(), MOST);
+        assert!(foreign.exists());
     }
 }

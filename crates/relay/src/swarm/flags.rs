@@ -37,7 +37,7 @@ pub struct SwarmFlags {
     /// A .gguf file or a Hugging Face folder, by path or URL; a Hugging Face name; seeded:N or hashed:N [default: the joined swarm's, else seeded:96]
     #[arg(long, env = "RELAY_MODEL")]
     model: Option<ModelSpec>,
-    /// Keep weights that were fetched from the swarm here [default: in --data, else in ~/.cache/relay]
+    /// Keep weights that were fetched from the swarm here [default: in --data, else in ~/.cache/relay/weights]
     #[arg(long, env = "RELAY_WEIGHTS", value_name = "DIR")]
     weights: Option<PathBuf>,
     /// Learn of peers from the DHT alone, where joins and failures show later

@@ -3,9 +3,9 @@
 //! It is `relay1`, and then in base 32 its contents and four bytes of their hash. Letters and digits alone survive
 //! a chat's formatting, and a double click selects them all.
 
-use std::fmt;
 use std::net::SocketAddr;
 use std::str::FromStr;
+use std::{env, fmt};
 
 use data_encoding::BASE32_NOPAD;
 use relay_net::{JoinAddress, JoinTarget, NodeOptions, SwarmKey};
@@ -20,6 +20,8 @@ const VERSION: char = '1';
 /// Room for several addresses. A longer text is not decoded, which also bounds how many are dialed.
 const MOST_CHARS: usize = 300;
 const CHECK_BYTES: usize = 4;
+/// So many letters of base 32 in a row are taken for a piece of an invitation. Words and host names have fewer.
+const LEAST_PIECE: usize = 16;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Invitation {
@@ -50,6 +52,18 @@ impl Invitation {
         text.trim_start().starts_with(PREFIX) && !text.contains(['/', ':'])
     }
 
+    /// `text` without any invitation, for errors that repeat what the user typed. One that a line break has cut in
+    /// two becomes two arguments, so if there is one among those, all that could be a piece of it goes too.
+    pub fn blank_out(text: &str) -> String {
+        let is_typed = || env::args_os().any(|it| words(&it.to_string_lossy()).any(has_beginning));
+        let is_secret = |word: &str| has_beginning(word) || is_piece(word) && is_typed();
+        let blanked = |part: &str| {
+            let word = part.trim_end_matches(|c: char| !c.is_ascii_alphanumeric());
+            if is_secret(word) { format!("INVITATION{}", &part[word.len()..]) } else { part.to_owned() }
+        };
+        text.split_inclusive(|c: char| !c.is_ascii_alphanumeric()).map(blanked).collect()
+    }
+
     pub fn key(&self) -> Option<SwarmKey> {
         if let Trust::Key(key) = self.trust { Some(SwarmKey::from_bytes(key)) } else { None }
     }
@@ -71,6 +85,22 @@ impl Invitation {
         let is_whole = blake3::hash(contents).as_bytes().starts_with(check);
         postcard::from_bytes(contents).ok().filter(|it: &Invitation| is_whole && !it.sockets.is_empty())
     }
+}
+
+fn words(text: &str) -> impl Iterator<Item = &str> {
+    text.split(|c: char| !c.is_ascii_alphanumeric())
+}
+
+/// Whether an invitation of any version begins in this word of letters and digits.
+fn has_beginning(word: &str) -> bool {
+    let word = word.to_ascii_lowercase();
+    let letters =
+        word.split_once(PREFIX).and_then(|(_, rest)| rest.strip_prefix(|c: char| c.is_ascii_digit()));
+    letters.is_some_and(|letters| letters.len() >= LEAST_PIECE)
+}
+
+fn is_piece(word: &str) -> bool {
+    word.len() >= LEAST_PIECE && word.chars().all(|c| matches!(c, 'a'..='z' | '2'..='7'))
 }
 
 impl fmt::Display for Invitation {

@@ -1,23 +1,31 @@
 //! What a node remembers of its swarm between runs: the model, the nodes that it joined by, and other peers.
 
-use std::fs::{self, File};
-use std::io::{self, Write};
+use std::fmt::Display;
 use std::net::{IpAddr, SocketAddr, TcpListener};
 use std::path::{self, Path, PathBuf};
-use std::process;
+use std::{fs, io};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
+use relay_disk::Readers;
 use relay_model::{Checkpoint, Model, ModelInfo, ModelSpec, Outline};
-use relay_net::{JoinAddress, JoinTarget, NodeOptions, Peer, SwarmKey};
-use serde::{Deserialize, Serialize};
+use relay_net::{
+    Client, Identity, JoinAddress, JoinTarget, NodeOptions, Peer, SwarmKey, fetch_model, peer_name,
+};
+use relay_protocol::PeerState;
 
 use super::acquaintances::Acquaintances;
+use super::pin::{Label, Pin, as_file_name};
 use super::{Swarm, open_built_in};
 use crate::failure::BadInput;
+use crate::flags::cache_dir;
 
-const PIN_FILE: &str = "swarm.json";
+pub const PIN_FILE: &str = "swarm.json";
 /// With this a peer can open its checkpoint while nobody else is up.
-const MANIFEST_FILE: &str = "manifest";
+pub const MANIFEST_FILE: &str = "manifest";
+pub const PEERS_FOLDER: &str = "peers";
+
+/// Of the nodes that have answered at named addresses. Older ones are forgotten.
+const MOST_ANSWERED: usize = 8;
 
 /// The default remembers nothing.
 #[derive(Default)]
@@ -27,42 +35,45 @@ pub struct Memory {
     is_binding: bool,
     pin: Option<Pin>,
     acquaintances: Acquaintances,
-}
-
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
-struct Pin {
-    model: String,
-    /// A checkpoint's hash, which covers all of its weights.
-    manifest: Option<[u8; 32]>,
-    /// The file that `--model` named, which may be the swarm's only copy.
-    file: Option<PathBuf>,
-    /// Or the files on the web that it named.
-    web: Option<ModelSpec>,
-    is_private: bool,
-    /// As the user wrote them, so that host names are looked up again. Empty for a founder.
-    join: Vec<String>,
-    /// Where it was dialed, unless it was reached through a relay.
-    socket: Option<SocketAddr>,
-}
-
-impl Pin {
-    fn is_of(&self, model: &ModelInfo) -> bool {
-        self.manifest == model.manifest && (self.manifest.is_some() || self.model == model.name)
-    }
+    /// The peers of this machine. Only clients join by them, since they say nothing of how a peer is reached.
+    local_peers: Acquaintances,
+    /// The caches that it keeps up to date for this machine's other commands.
+    shared: Vec<Memory>,
 }
 
 impl Memory {
-    /// The memory in a `--data` folder.
-    pub fn binding(folder: PathBuf) -> Memory {
-        Memory { is_binding: true, ..Memory::cached(folder) }
+    /// The memory in a `--data` folder. It refuses one in which it would replace somebody else's files.
+    ///
+    /// A pin that cannot be read may have been a private swarm's, so only a swarm that `is_named` may replace it.
+    pub fn binding(folder: PathBuf, is_named: bool) -> Result<Memory, BadInput> {
+        let (is_ours, memory) = (Identity::is_kept_in(&folder), Memory::cached(folder.clone()));
+        let at_risk: &[_] = match (&memory.pin, is_ours) {
+            (None, false) => &[PIN_FILE, MANIFEST_FILE],
+            (None, true) if !is_named => &[PIN_FILE],
+            _ => &[],
+        };
+        match at_risk.iter().map(|name| folder.join(name)).find(|file| file.symlink_metadata().is_ok()) {
+            Some(file) => Err(BadInput(format!(
+                "{} is damaged, or another program's; restore it, move it away, or choose another --data",
+                file.display()
+            ))),
+            None => Ok(Memory { is_binding: true, ..memory }),
+        }
+    }
+
+    /// What this machine remembers of the swarm that is joined by `target`.
+    pub fn of_swarm_at(target: &JoinTarget) -> Memory {
+        let name = target.id().map_or_else(|| as_file_name(&target.to_string()), peer_name);
+        Memory::cached(cache_dir().join("swarms").join(name))
     }
 
     pub fn cached(folder: PathBuf) -> Memory {
         Memory {
             pin: fs::read(folder.join(PIN_FILE)).ok().and_then(|json| serde_json::from_slice(&json).ok()),
-            acquaintances: Acquaintances::new(folder.join("peers")),
+            acquaintances: Acquaintances::new(folder.join(PEERS_FOLDER)),
+            local_peers: Acquaintances::new(folder.join("local-peers")),
             folder: Some(folder),
-            is_binding: false,
+            ..Memory::default()
         }
     }
 
@@ -70,9 +81,19 @@ impl Memory {
         self.is_binding
     }
 
-    /// Whether its swarm is one that somebody else founded.
-    pub fn has_joined(&self) -> bool {
-        self.pin.as_ref().is_some_and(|pin| !pin.join.is_empty())
+    /// Of the pinned model.
+    pub fn label(&self) -> Option<Label> {
+        self.pin.as_ref().map(Pin::label)
+    }
+
+    /// Whether it ran that model in a swarm that somebody else founded.
+    pub fn has_joined(&self, model: &Label) -> bool {
+        self.pin.as_ref().is_some_and(|pin| pin.label() == *model && !pin.join.is_empty())
+    }
+
+    /// The model of the private swarm that it founded, if it did.
+    pub fn founded_privately(&self) -> Option<Label> {
+        self.pin.as_ref().filter(|pin| pin.is_private && pin.join.is_empty()).map(Pin::label)
     }
 
     pub fn binds_to(&self, model: &ModelInfo) -> bool {
@@ -84,6 +105,18 @@ impl Memory {
         let needs_key = self.is_binding && self.pin.as_ref().is_some_and(|pin| pin.is_private);
         let advice = "--data belongs to a private swarm; give its invitation or --swarm-key, --invite if you founded it so, or another --data";
         ensure!(key.is_some() || !needs_key, BadInput(advice.into()));
+        Ok(())
+    }
+
+    /// Refuses a `model` that is read from the pinned one's place, and is another. It would give other answers
+    /// under the old name.
+    pub fn check_unchanged(&self, spec: &ModelSpec, model: &ModelInfo) -> anyhow::Result<()> {
+        if let (Some(pin), Some(folder)) = (&self.pin, &self.folder)
+            && !pin.is_of(model)
+            && (pin.came_from(spec) || self.is_binding && pin.may_have_moved_to(model))
+        {
+            bail!(BadInput(changed(spec.without_secrets(), folder)));
+        }
         Ok(())
     }
 
@@ -101,25 +134,56 @@ impl Memory {
         let (Some(pin), Some(folder)) = (&self.pin, &self.folder) else { return Ok(None) };
         let Some(hash) = pin.manifest else { return open_built_in(&pin.model).map(Some) };
         let own = pin.file.clone().and_then(|file| Model::open(&ModelSpec::Path(file)).ok());
+        if let Some(file) = pin.file.as_ref().filter(|_| own.as_ref().is_some_and(|it| !pin.is_of(it.info())))
+        {
+            tracing::warn!(
+                "{}; until then its weights must come from other peers",
+                changed(file.display(), folder)
+            );
+        }
         let fetched = || {
             let manifest = fs::read(folder.join(MANIFEST_FILE)).ok()?;
             Checkpoint::fetched(&pin.model, hash, manifest, weights).ok().map(Model::from)
         };
         let with_web = || fetched()?.with_origin(Outline::read(pin.web.as_ref()?).ok()?).ok();
-        let model = own.filter(|model| pin.is_of(model.info())).or_else(with_web).or_else(fetched);
-        ensure!(
-            model.is_some() || !self.is_binding,
-            BadInput(format!(
-                "the manifest of `{}` in --data is damaged; delete {PIN_FILE} there, and give --join or --model",
-                pin.model
-            ))
+        Ok(own.filter(|model| pin.is_of(model.info())).or_else(with_web).or_else(fetched))
+    }
+
+    /// As [`open_model`](Self::open_model), but a damaged manifest is fetched again. Its hash is pinned, so
+    /// strangers may give it as well as the nodes that the user has `named`.
+    pub async fn open_or_mend_model(
+        &self,
+        named: &[JoinTarget],
+        key: Option<SwarmKey>,
+        weights: &Path,
+    ) -> anyhow::Result<Option<Model>> {
+        let model = self.open_model(weights)?;
+        let (None, Some(pin @ Pin { manifest: Some(hash), .. })) = (&model, &self.pin) else {
+            return Ok(model);
+        };
+        let named = if named.is_empty() { parsed(&pin.join) } else { named.to_vec() };
+        let mut asked = self.acquaintances.recall();
+        asked.extend(relay_net::find_swarm(&named, key, None).await.map(|(found, _)| found));
+        let advice = format!(
+            "the manifest of `{}` in --data is damaged, and no node of its swarm gave it again; try again once \
+             one is up, or delete {PIN_FILE} there, and give --join or --model",
+            pin.model
         );
-        Ok(model)
+        let fetched =
+            fetch_model(&asked, key, &pin.model, *hash, weights).await.map_err(|_| BadInput(advice))?;
+        // With a good manifest, the pin's files on the web are of use again.
+        self.write(MANIFEST_FILE, fetched.checkpoint().map_or(&[], Checkpoint::manifest_bytes))?;
+        self.open_model(weights)
     }
 
     /// The nodes that the user named when it last ran `model`.
     pub fn joined_by(&self, model: &ModelInfo) -> Vec<JoinTarget> {
-        self.pin_of(model).iter().flat_map(|pin| &pin.join).filter_map(|text| text.parse().ok()).collect()
+        self.pin_of(model).map(|pin| parsed(&pin.join)).unwrap_or_default()
+    }
+
+    /// The nodes that have answered at addresses which name none, the latest first.
+    pub fn answered(&self, model: &ModelInfo) -> Vec<JoinAddress> {
+        self.pin_of(model).map(|pin| parsed(&pin.answered)).unwrap_or_default()
     }
 
     /// The peers that it met when it last ran `model`, the latest first.
@@ -127,14 +191,19 @@ impl Memory {
         self.pin_of(model).map(|_| self.acquaintances.recall()).unwrap_or_default()
     }
 
-    /// The port at which it was last dialed.
-    pub fn port(&self) -> Option<u16> {
-        Some(self.pin.as_ref()?.socket?.port())
+    /// The peers that have run `model` on this machine, the latest first.
+    pub fn local_peers_running(&self, model: &ModelInfo) -> Vec<JoinAddress> {
+        self.pin_of(model).map(|_| self.local_peers.recall()).unwrap_or_default()
+    }
+
+    /// Where it was last dialed.
+    pub fn socket(&self) -> Option<SocketAddr> {
+        self.pin.as_ref()?.socket
     }
 
     /// The address at which it was last dialed, if that is still one of this machine's own.
     pub fn own_ip(&self) -> Option<IpAddr> {
-        Some(self.pin.as_ref()?.socket?.ip()).filter(|&ip| TcpListener::bind((ip, 0)).is_ok())
+        Some(self.socket()?.ip()).filter(|&ip| TcpListener::bind((ip, 0)).is_ok())
     }
 
     /// Records the swarm that `flags` have led to.
@@ -149,16 +218,18 @@ impl Memory {
         if let Some(checkpoint) = node.model.checkpoint() {
             self.write(MANIFEST_FILE, checkpoint.manifest_bytes())?;
         }
+        let named = flags.named_nodes(self, Some(model));
         self.set(Pin {
             model: model.name.clone(),
             manifest: model.manifest,
             file,
             web,
             is_private: node.key.is_some(),
-            join: flags.named_nodes(self, Some(model)).iter().map(JoinTarget::to_string).collect(),
-            socket: self.pin.as_ref().and_then(|pin| pin.socket),
+            join: named.iter().map(JoinTarget::to_string).collect(),
+            answered: self.answered_with(&named, node),
+            socket: self.socket(),
         })?;
-        self.remember(&node.join);
+        self.remember(&Vec::from_iter(node.named().cloned()));
         Ok(())
     }
 
@@ -169,8 +240,47 @@ impl Memory {
         self.set(Pin { socket: dialed_at.and_then(|own| own.0.address.0.parse().ok()), ..pin })
     }
 
+    /// From now on, this machine's commands that join by `target` can fall back on `peer`, and on those that it meets.
+    pub fn share(&mut self, target: &JoinTarget, flags: &Swarm, node: &NodeOptions, peer: &Peer) {
+        let mut cache = Memory::of_swarm_at(target);
+        cache.local_peers.update(std::slice::from_ref(peer.local_address()));
+        if cache.folder != self.folder && cache.pin(flags, node).is_ok() {
+            self.shared.push(cache);
+        }
+    }
+
     pub fn remember(&mut self, peers: &[JoinAddress]) {
         self.acquaintances.update(peers);
+        self.shared.iter_mut().for_each(|cache| cache.remember(peers));
+    }
+
+    /// Records the swarm of a `client` that was started with `node`, and the peers that it has heard of.
+    pub async fn pin_client(
+        &mut self,
+        flags: &Swarm,
+        node: &NodeOptions,
+        client: &Client,
+    ) -> anyhow::Result<()> {
+        let adverts = client.known_peers().await;
+        let present = adverts.iter().filter(|advert| advert.state != PeerState::Gone);
+        let mut peers = Vec::from_iter(present.map(|advert| JoinAddress(advert.contact.clone())));
+        // A relayed peer cannot be joined by.
+        peers.retain(|peer| peer.0.address.0.parse::<SocketAddr>().is_ok());
+        self.pin(flags, node)?;
+        self.remember(&peers);
+        Ok(())
+    }
+
+    /// Those of `node`'s nodes that `named` leads to without naming them, and earlier ones at other addresses.
+    fn answered_with(&self, named: &[JoinTarget], node: &NodeOptions) -> Vec<String> {
+        let is_unnamed = |node: &&JoinAddress| named.iter().all(|target| target.id() != Some(node.0.id));
+        let mut answered = Vec::<JoinAddress>::new();
+        for found in node.named().filter(is_unnamed).cloned().chain(self.answered(node.model.info())) {
+            if answered.iter().all(|later| later.0.address != found.0.address) {
+                answered.push(found);
+            }
+        }
+        answered.iter().take(MOST_ANSWERED).map(JoinAddress::to_string).collect()
     }
 
     fn pin_of(&self, model: &ModelInfo) -> Option<&Pin> {
@@ -183,24 +293,31 @@ impl Memory {
         Ok(())
     }
 
-    /// A cache that cannot be written is no reason to stop.
     fn write(&self, name: &str, bytes: &[u8]) -> anyhow::Result<()> {
         let Some(folder) = &self.folder else { return Ok(()) };
-        let written = replace(folder, name, bytes)
-            .with_context(|| format!("cannot write to {}; choose another --data", folder.display()));
-        if self.is_binding { written } else { Ok(()) }
+        let path = folder.join(name);
+        let save = || -> io::Result<()> {
+            relay_disk::create_folder(folder, Readers::Usual)?;
+            relay_disk::update(&path, bytes, Readers::Owner)
+        };
+        if self.is_binding {
+            return save()
+                .with_context(|| format!("cannot write to {}; choose another --data", folder.display()));
+        }
+        // A cache that cannot be written is no reason to stop, nor one that is up to date to wait for the disk.
+        let _ = (!relay_disk::holds(&path, bytes)).then(save);
+        Ok(())
     }
 }
 
-/// A power cut leaves either the old file or the new one.
-fn replace(folder: &Path, name: &str, bytes: &[u8]) -> io::Result<()> {
-    let (path, draft) = (folder.join(name), folder.join(format!("{name}.{}", process::id())));
-    if fs::read(&path).is_ok_and(|old| old == bytes) {
-        return Ok(());
-    }
-    fs::create_dir_all(folder)?;
-    let mut file = File::create(&draft)?;
-    file.write_all(bytes)?;
-    file.sync_all()?;
-    fs::rename(draft, path)
+fn changed(model: impl Display, folder: &Path) -> String {
+    format!(
+        "{model} is no longer the model that this swarm ran: it is damaged or has changed, or this release reads it \
+         differently; restore it, or delete {} and give it to --model to found a new swarm",
+        folder.join(PIN_FILE).display()
+    )
+}
+
+fn parsed<T: std::str::FromStr>(texts: &[String]) -> Vec<T> {
+    texts.iter().filter_map(|text| text.parse().ok()).collect()
 }

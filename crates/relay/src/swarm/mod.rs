@@ -7,22 +7,27 @@ mod acquaintances;
 mod flags;
 mod invitation;
 mod memory;
+mod pin;
 
+use std::future::ready;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use relay_model::{Model, ModelInfo, ModelSpec, Outline};
 use relay_net::{
-    JoinAddress, JoinTarget, NetError, NodeOptions, SwarmKey, fetch_ends, fetch_model, find_swarm, peer_name,
+    JoinAddress, JoinTarget, NetError, NodeOptions, SwarmKey, fetch_ends, fetch_model, find_swarm,
 };
 use relay_protocol::Strategy;
 
 pub use self::flags::{Invited, SwarmFlags, WAYS_IN};
 pub use self::invitation::Invitation;
-pub use self::memory::Memory;
+pub use self::memory::{MANIFEST_FILE, Memory, PEERS_FOLDER, PIN_FILE};
+pub use self::pin::Label;
 use crate::device::{DeviceFlag, Work};
 use crate::failure::BadInput;
 use crate::fetches::{Fetches, bar};
@@ -35,6 +40,10 @@ const RETRY_EVERY: Duration = Duration::from_secs(2);
 /// A peer that starts alone keeps calling so many remembered peers. Dead ones slow its DHT lookups for good.
 const MOST_CALLED: usize = 8;
 
+/// A node rejoins through at most so many remembered peers: those that answer this soon after the first.
+const MOST_REJOINED: usize = 3;
+const WAIT_FOR_OTHERS: Duration = Duration::from_millis(300);
+
 /// Which swarm to be part of.
 pub struct Swarm {
     join: Vec<JoinTarget>,
@@ -44,6 +53,16 @@ pub struct Swarm {
     pub key: Option<SwarmKey>,
     pub weights: Option<PathBuf>,
     no_gossip: bool,
+}
+
+/// What a node may do when none of the nodes that the user named answers.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Fallback {
+    /// A client may join by the peers of its own machine too.
+    AnyPeer,
+    OtherPeers,
+    /// If those are silent as well, a peer that `--data` binds to its swarm starts without them.
+    OtherPeersOrAlone,
 }
 
 impl Swarm {
@@ -62,14 +81,23 @@ impl Swarm {
 
     /// What this machine remembers of the first node at `--join`, so that the same command works once it is gone.
     pub fn cached_memory(&self) -> Memory {
-        let Some(first) = self.join.first() else { return Memory::default() };
-        let as_file_name = || first.to_string().replace(|c: char| !c.is_ascii_alphanumeric(), "-");
-        Memory::cached(cache_dir().join("swarms").join(first.id().map_or_else(as_file_name, peer_name)))
+        self.join.first().map(Memory::of_swarm_at).unwrap_or_default()
+    }
+
+    /// The model that `--model` names, unless that is only where a volunteer gets the weights of the swarm's.
+    pub fn open_named_model(&self, output: Output) -> anyhow::Result<Option<Model>> {
+        let spec = self.model.as_ref().filter(|spec| !spec.is_remote() || self.join.is_empty());
+        spec.map(|spec| open_model(spec, &self.weights_dir(), output)).transpose()
+    }
+
+    /// Refuses `--model`, which was opened as `model`, if it has changed since `memory` was of it.
+    pub fn check_unchanged(&self, memory: &Memory, model: &ModelInfo) -> anyhow::Result<()> {
+        self.model.as_ref().map_or(Ok(()), |spec| memory.check_unchanged(spec, model))
     }
 
     /// Finds the swarm and opens its model, without fetching any weights.
     pub async fn node_options(&self, memory: &Memory, output: Output) -> anyhow::Result<NodeOptions> {
-        Ok(self.find(memory, false, output).await?.0)
+        Ok(self.find(self.open_named_model(output)?, memory, Fallback::AnyPeer, output).await?.0)
     }
 
     /// The same for one who runs sessions, and so needs the head and the tokenizer.
@@ -87,41 +115,38 @@ impl Swarm {
     }
 
     /// As [`node_options`](Self::node_options), and says whether the node is alone in a swarm that it did not found.
+    /// `opened` is from [`open_named_model`](Self::open_named_model).
     ///
     /// A peer that its `--data` binds to a swarm never gives up on it. It starts alone if it may, and else waits.
     pub async fn find(
         &self,
+        opened: Option<Model>,
         memory: &Memory,
-        may_start_alone: bool,
+        fallback: Fallback,
         output: Output,
     ) -> anyhow::Result<(NodeOptions, bool)> {
-        let key = self.key;
+        let (key, weights) = (self.key, self.weights_dir());
         memory.check_key(key)?;
-        let ours = match &self.model {
-            Some(spec) if spec.is_remote() && !self.join.is_empty() => {
-                Some(self.open_as_volunteer(spec, memory, key).await?)
+        let ours = match (opened, &self.model) {
+            (Some(model), _) => Some(model),
+            (None, Some(spec)) => Some(self.open_as_volunteer(spec, memory, key).await?),
+            (None, None) if memory.is_binding() => {
+                memory.open_or_mend_model(&self.join, key, &weights).await?
             }
-            Some(spec) => Some(open_model(spec, &self.weights_dir(), output)?),
-            None if memory.is_binding() => memory.open_model(&self.weights_dir())?,
-            None => None,
+            (None, None) => None,
         };
         let named = self.named_nodes(memory, ours.as_ref().map(Model::info));
-        let strategy = || Strategy { gossip: !self.no_gossip, ..Strategy::default() };
-        let options = |model, join| NodeOptions {
-            key,
-            strategy: strategy(),
-            ..NodeOptions::new(Arc::new(model), join)
-        };
 
         let silence = match find_swarm(&named, key, ours.as_ref().map(Model::info)).await {
             Ok((found, theirs)) => {
                 self.check_invitation(&theirs)?;
-                let join = with_resolved(vec![found], &named).await;
+                let answered = [vec![found.clone()], memory.answered(&theirs)].concat();
+                let join = joined(vec![found], resolved(&named, &answered).await);
                 let model = match ours {
                     Some(ours) => ours,
                     None => self.open_theirs(&theirs, &join, key).await?,
                 };
-                return Ok((options(model, join), false));
+                return Ok((self.options(model, join), false));
             }
             Err(NetError::OtherModel { theirs, .. }) if self.model.is_none() => {
                 bail!(memory.mismatch(&theirs))
@@ -130,39 +155,73 @@ impl Swarm {
             Err(error) => return Err(error).context(self.cannot_join()),
         };
 
-        let model = match ours.map_or_else(|| memory.open_model(&self.weights_dir()), |it| Ok(Some(it)))? {
-            Some(model) => model,
-            None if named.is_empty() => return Ok((options(default_model(memory)?, Vec::new()), false)),
-            None => return Err(silence).context(self.cannot_join()),
+        let model = match ours {
+            Some(ours) => {
+                self.check_invitation(ours.info())?;
+                Some(ours)
+            }
+            // The cache may be of an earlier swarm at the same address.
+            None => memory.open_model(&weights)?.filter(|model| self.check_invitation(model.info()).is_ok()),
         };
-        self.check_invitation(model.info())?;
-        let peers = memory.peers_running(model.info());
+        match model {
+            Some(model) => self.rejoin(model, &named, memory, fallback, output).await,
+            None if named.is_empty() => Some((self.options(default_model(memory)?, Vec::new()), false)),
+            None => None,
+        }
+        .ok_or(silence)
+        .context(self.cannot_join())
+    }
+
+    /// Goes back to the swarm of `model`, while none of the `named` nodes answers.
+    async fn rejoin(
+        &self,
+        model: Model,
+        named: &[JoinTarget],
+        memory: &Memory,
+        fallback: Fallback,
+        output: Output,
+    ) -> Option<(NodeOptions, bool)> {
+        let (info, mut peers) = (model.info(), memory.peers_running(model.info()));
+        if fallback == Fallback::AnyPeer {
+            peers.extend(memory.local_peers_running(info));
+        }
         let mut candidates: Vec<_> = peers.iter().map(JoinTarget::from).collect();
-        for attempt in 0.. {
-            if let Ok((found, _)) = find_swarm(&candidates, key, Some(model.info())).await {
+        let mut is_waiting = false;
+        let (first, is_alone) = loop {
+            let answering = answering(&candidates, self.key, info).await;
+            if let Some(found) = answering.first() {
                 output.note(format_args!("rejoining through a peer that it remembers, {found}"));
-                return Ok((options(model, with_resolved(vec![found], &named).await), false));
+                break (answering, false);
             }
             if named.is_empty() {
-                break;
+                break (Vec::new(), false);
             }
-            if !memory.binds_to(model.info()) {
-                return Err(silence).context(self.cannot_join());
+            if !memory.binds_to(info) {
+                return None;
             }
-            if attempt == 0 {
-                let name = &model.info().name;
+            if !std::mem::replace(&mut is_waiting, true) {
+                let name = &info.name;
                 output.note(format_args!(
                     "no node of its swarm, which runs {name}, answers yet; it keeps trying"
                 ));
                 candidates.extend(named.iter().cloned());
             }
-            if may_start_alone {
-                let latest = peers.into_iter().take(MOST_CALLED).collect();
-                return Ok((options(model, with_resolved(latest, &named).await), true));
+            if fallback == Fallback::OtherPeersOrAlone {
+                break (peers.iter().take(MOST_CALLED).cloned().collect(), true);
             }
             tokio::time::sleep(RETRY_EVERY).await;
-        }
-        Ok((options(model, Vec::new()), false))
+        };
+        let known = resolved(named, &memory.answered(info)).await;
+        let is_stranger =
+            |peer: &&JoinAddress| peers.contains(peer) && known.iter().all(|it| it.0.id != peer.0.id);
+        let remembered = first.iter().filter(is_stranger).map(|peer| peer.0.id).collect();
+        let options = self.options(model, joined(first, known));
+        Some((NodeOptions { remembered, has_founded: named.is_empty(), ..options }, is_alone))
+    }
+
+    fn options(&self, model: Model, join: Vec<JoinAddress>) -> NodeOptions {
+        let strategy = Strategy { gossip: !self.no_gossip, ..Strategy::default() };
+        NodeOptions { key: self.key, strategy, ..NodeOptions::new(Arc::new(model), join) }
     }
 
     fn check_invitation(&self, model: &ModelInfo) -> Result<(), BadInput> {
@@ -184,7 +243,7 @@ impl Swarm {
     }
 
     /// The nodes that the user named, now or when `--data` was last used.
-    fn named_nodes(&self, memory: &Memory, model: Option<&ModelInfo>) -> Vec<JoinTarget> {
+    pub fn named_nodes(&self, memory: &Memory, model: Option<&ModelInfo>) -> Vec<JoinTarget> {
         match &self.join[..] {
             [] => model.map(|model| memory.joined_by(model)).unwrap_or_default(),
             join => join.to_vec(),
@@ -256,7 +315,7 @@ pub fn open_model(spec: &ModelSpec, dir: &Path, output: Output) -> anyhow::Resul
 
 /// A swarm for trying things out needs no flags. One that is meant to last must name its model, or else a peer
 /// that lost its disk would found a swarm of its own.
-fn default_model(memory: &Memory) -> anyhow::Result<Model> {
+pub fn default_model(memory: &Memory) -> anyhow::Result<Model> {
     ensure!(
         !memory.is_binding(),
         BadInput(
@@ -274,13 +333,42 @@ fn open_built_in(name: &str) -> anyhow::Result<Model> {
     }
 }
 
-/// `join`, and the other `named` nodes, which the node keeps calling in case they come back.
-async fn with_resolved(mut join: Vec<JoinAddress>, named: &[JoinTarget]) -> Vec<JoinAddress> {
-    for target in named {
-        if let Some(id) = target.id().filter(|&id| join.iter().all(|known| known.0.id != id)) {
-            let socket = target.resolve().await.ok().and_then(|sockets| sockets.first().copied());
-            join.extend(socket.map(|socket| JoinAddress::new(id, socket)));
+/// The first few of `candidates` to answer with `model`. With only the quickest, one stranger could hide the swarm.
+async fn answering(candidates: &[JoinTarget], key: Option<SwarmKey>, model: &ModelInfo) -> Vec<JoinAddress> {
+    let calls = candidates.chunks(1).map(|candidate| find_swarm(candidate, key, Some(model)));
+    let mut answers =
+        FuturesUnordered::from_iter(calls).filter_map(|answer| ready(answer.ok().map(|it| it.0)));
+    let Some(first) = answers.next().await else { return Vec::new() };
+    let others = answers.take(MOST_REJOINED - 1).take_until(tokio::time::sleep(WAIT_FOR_OTHERS));
+    joined(vec![first], others.collect().await)
+}
+
+/// The nodes that are `named`, as far as it is known who they are. An address that names no node stands for the
+/// one that `answered` there. If none did, its host has moved, and it stands for the latest.
+async fn resolved(named: &[JoinTarget], answered: &[JoinAddress]) -> Vec<JoinAddress> {
+    let (mut nodes, mut unknown) = (Vec::new(), Vec::new());
+    for target in named.iter().filter(|target| target.id().is_some() || !answered.is_empty()) {
+        let sockets = target.resolve().await.unwrap_or_default();
+        let is_there = |node: &&JoinAddress| node.0.address.0.parse().is_ok_and(|at| sockets.contains(&at));
+        match (target.id(), answered.iter().find(is_there)) {
+            (Some(id), _) => nodes.extend(sockets.first().map(|&socket| JoinAddress::new(id, socket))),
+            (None, Some(node)) => nodes.push(node.clone()),
+            (None, None) => unknown.extend(sockets.first()),
         }
     }
-    join
+    if nodes.is_empty() {
+        nodes
+            .extend(answered.first().zip(unknown.first()).map(|(node, &at)| JoinAddress::new(node.0.id, at)));
+    }
+    nodes
+}
+
+/// `first`, and those of `others` that are not among them. A node keeps calling all, in case they come back.
+fn joined(mut first: Vec<JoinAddress>, others: Vec<JoinAddress>) -> Vec<JoinAddress> {
+    for node in others {
+        if first.iter().all(|known| known.0.id != node.0.id) {
+            first.push(node);
+        }
+    }
+    first
 }

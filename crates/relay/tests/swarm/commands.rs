@@ -9,6 +9,7 @@ use serde_json::{Value, json};
 use tempfile::TempDir;
 
 use crate::harness::{Node, PATIENCE, Process, Session, Swarm, relay, status};
+use crate::tiny::Gguf;
 
 #[test]
 fn reference_answers_in_the_order_asked() {
@@ -204,4 +205,34 @@ fn up(args: &str) -> (Process, String, Vec<u64>) {
 fn is_running(pid: &u64) -> bool {
     let zombie = fs::read_to_string(format!("/proc/{pid}/stat")).is_ok_and(|stat| stat.contains(") Z "));
     !zombie && nix::sys::signal::kill(nix::unistd::Pid::from_raw(*pid as i32), None).is_ok()
+}
+
+#[test]
+fn a_chat_goes_on_in_a_swarm_with_less_room_than_the_model_has() {
+    let swarm = Swarm::of("seeded:2", "--cache-positions 200");
+    let _peers = swarm.pinned(&["0..2"]);
+    let questions = format!("{}\n", "lanternfish ".repeat(5)).repeat(3);
+    let mut chat =
+        Process::start(&mut relay(&format!("chat --join {} --seed 0", swarm.join))).fed(&questions);
+    assert_eq!(chat.expect_exit(0).iter().filter(|line| line.is("done")).count(), 3);
+    assert!(chat.stderr().contains("to fit the swarm's KV cache"));
+}
+
+#[test]
+fn the_name_of_a_model_steers_no_terminal() {
+    let dir = tempfile::tempdir().unwrap();
+    let file = Gguf::tiny(1).write(dir.path(), "fish\u{1b}[2J\u{9b}.gguf");
+    let own = format!("--span 0 --data {}", dir.path().join("own").display());
+    let name = |args: &str| status(&Node::start(args).address)["model"].take();
+    assert_eq!(name(&format!("{own} --model {}", file.display())), "fish[2J");
+
+    // As a node of an earlier release may have passed it on.
+    let pin = dir.path().join("own/swarm.json");
+    fs::write(&pin, fs::read_to_string(&pin).unwrap().replace("fish[", r"fish\u001b[")).unwrap();
+    fs::write(&file, "no model").unwrap();
+    assert_eq!(name(&own), "fish[2J");
+
+    let mut refused = Process::start(relay("reference --model").arg(&file));
+    refused.expect_error(2, &["fish"]);
+    assert!(!refused.stderr().contains(['\u{1b}', '\u{9b}']));
 }

@@ -4,6 +4,8 @@ mod bad_input;
 mod commands;
 mod families;
 mod faults;
+mod founders;
+mod friends;
 #[cfg(target_os = "linux")]
 mod gpu;
 mod harness;

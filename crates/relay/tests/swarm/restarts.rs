@@ -60,6 +60,21 @@ fn a_founder_comes_back_at_its_address_with_its_own_file() {
 }
 
 #[test]
+fn a_damaged_manifest_is_fetched_again() {
+    let dir = tempdir().unwrap();
+    let model = Gguf::tiny(2).write(dir.path(), "tiny.gguf");
+    let swarm = Swarm::of(model.display().to_string().leak(), "");
+    let (own, manifest) = (format!("--span 2 {}", data(dir.path(), "own")), dir.path().join("own/manifest"));
+    drop(swarm.serve(&own));
+    let whole = fs::read(&manifest).unwrap();
+    for join in [format!("--join {}", swarm.join), String::new()] {
+        fs::write(&manifest, &whole[1..]).unwrap();
+        Node::start(&format!("{own} {join}")).process.until_event("serving");
+        assert_eq!(fs::read(&manifest).unwrap(), whole);
+    }
+}
+
+#[test]
 fn a_remembered_stranger_cannot_choose_the_model() {
     let (mut swarm, dir) = (Swarm::new(), tempdir().unwrap());
     let own = format!("--span 8 --report-every 1s {}", data(dir.path(), "own"));

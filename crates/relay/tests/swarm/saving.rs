@@ -6,7 +6,8 @@ use std::process::Command;
 
 use tempfile::tempdir;
 
-use crate::harness::{Process, relay};
+use crate::harness::{Machine, Node, Process, relay};
+use crate::tiny::Gguf;
 
 /// `command` on a disk that takes no byte more.
 fn on_a_full_disk(command: &Command) -> Process {
@@ -47,4 +48,25 @@ fn export_replaces_no_other_model_and_may_be_repeated() {
     }
     let dir = tempdir().unwrap();
     (0..2).for_each(|_| drop(export(dir.path()).expect_exit(0).to_vec()));
+}
+
+#[test]
+fn a_founder_on_a_full_disk_invites_nobody_and_starts_once_there_is_room() {
+    let (ada, command) = (Machine::new(), "serve --invite --model seeded:1 --listen 127.0.0.1:0");
+    assert!(on_a_full_disk(&ada.relay(command)).expect_exit(1).iter().all(|line| line.is("error")));
+    let first = Node::of(ada.run(command)).peer;
+    assert_eq!(Node::of(ada.run(command)).peer, first);
+}
+
+#[test]
+fn data_replaces_none_of_the_files_that_were_in_its_folder() {
+    for name in ["manifest", "swarm.json", "lock"] {
+        let ada = Machine::new();
+        Gguf::tiny(1).write(&ada.path(""), "tiny.gguf");
+        fs::write(ada.path(name), "mine").unwrap();
+        let mut peer = ada.run("serve --model tiny.gguf --span 0 --data .");
+        let outcome = peer.until(|line| line.is("listening") || line.is("error"));
+        assert_eq!(fs::read(ada.path(name)).unwrap(), b"mine");
+        assert!(name == "lock" || outcome.text("message").contains(name));
+    }
 }

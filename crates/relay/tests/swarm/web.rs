@@ -157,3 +157,19 @@ fn a_reference_without_the_memory_for_its_model_reads_the_rest_again_for_each_pa
     assert_eq!(answer(reference("--memory 9MB")), expected);
     assert!(hub.take_sent_bytes() > 5 * length);
 }
+
+#[test]
+fn a_url_is_kept_from_other_users_since_it_may_hold_a_password() {
+    use std::os::unix::fs::PermissionsExt;
+
+    let (hub, _, dir) = published();
+    let url = format!("{}/owner/model/resolve/main/tiny-Q4_K_M.gguf", hub.endpoint);
+    let pin = dir.path().join("own/swarm.json");
+    for _ in 0..2 {
+        let args = format!("--model {url} --span 0 --data {}", dir.path().join("own").display());
+        drop(Node::of(serve(&hub, &dir, "weights", &args)));
+        assert_eq!(pin.metadata().unwrap().permissions().mode() & 0o077, 0);
+        // As earlier releases left it.
+        fs::set_permissions(&pin, PermissionsExt::from_mode(0o644)).unwrap();
+    }
+}

@@ -1,5 +1,6 @@
 //! A swarm of real processes. [`Session::finish`] checks the promises, so that tests only tell a story.
 
+mod machine;
 mod port;
 mod process;
 mod session;
@@ -9,6 +10,7 @@ use std::time::Instant;
 
 use serde_json::Value;
 
+pub use machine::Machine;
 pub use port::Port;
 pub use process::{Line, PATIENCE, Process, relay};
 pub use session::{LONGEST_PAUSE, LONGEST_START, Session};

@@ -1,5 +1,6 @@
 //! One `relay generate`, and the promises that it must keep.
 
+use std::process::Command;
 use std::time::Duration;
 
 use serde_json::{Value, json};
@@ -26,6 +27,18 @@ pub struct Session {
 
 impl Session {
     pub fn start(join: &str, model: &'static str, prompt: &[u32], seed: u64, max_tokens: u32) -> Session {
+        Session::start_by(relay, join, model, prompt, seed, max_tokens)
+    }
+
+    /// The same, with another maker of commands than [`relay`].
+    pub fn start_by(
+        relay: impl Fn(&str) -> Command,
+        join: &str,
+        model: &'static str,
+        prompt: &[u32],
+        seed: u64,
+        max_tokens: u32,
+    ) -> Session {
         let ids = prompt.iter().map(u32::to_string).collect::<Vec<_>>().join(",");
         let process = Process::start(&mut relay(&format!(
             "generate --join {join} --ids {ids} --seed {seed} --temperature {TEMPERATURE} --max-tokens {max_tokens}"

@@ -1,0 +1,98 @@
+//! What a founder with `--invite` must never lose: a folder for each swarm, and the swarm's key.
+//!
+//! A key is of one model. Otherwise a member of one swarm could enter any other that the machine founds.
+
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use anyhow::Context;
+use relay_disk::Readers;
+use relay_model::ModelInfo;
+use relay_net::SwarmKey;
+
+use crate::failure::BadInput;
+use crate::flags::cache_dir;
+use crate::output::Output;
+use crate::swarm::{Label, MANIFEST_FILE, Memory, PEERS_FOLDER, PIN_FILE, Swarm};
+
+/// The key of a folder's first swarm. Later ones have the model's label in their names.
+const KEY_FILE: &str = "swarm.key";
+/// Holds the label of the model that [`KEY_FILE`] is of.
+const OWNER_FILE: &str = "swarm.key.model";
+/// In the cache, it says that the keys there have been copied. So one that is deleted on purpose stays deleted.
+const COPIED_FILE: &str = "keys-copied";
+
+/// What takes the place of `--data` for the founder of a swarm that runs `model`.
+pub fn folder(swarm: &Swarm, model: &ModelInfo) -> anyhow::Result<PathBuf> {
+    let all = relay_disk::state_dir().context("cannot keep the swarm's key; give --data")?.join("founded");
+    let label = Label::of(model);
+    copy_from_cache(&all, &label)
+        .with_context(|| format!("cannot copy the keys in {} to {}", cache_dir().display(), all.display()))?;
+    for other in fs::read_dir(&all).into_iter().flatten().flatten() {
+        swarm.check_unchanged(&Memory::cached(other.path()), model)?;
+    }
+    let folder = all.join(label.0);
+    relay_disk::create_folder(&folder, Readers::Owner)
+        .with_context(|| format!("cannot keep the swarm's key in {}; give --data", folder.display()))?;
+    Ok(folder)
+}
+
+/// Earlier releases kept a founder's files in the cache. If they name no model, they are taken to be of `present`.
+fn copy_from_cache(all: &Path, present: &Label) -> io::Result<()> {
+    let (cache, keys) = (cache_dir(), [KEY_FILE, "identity.key"]);
+    if cache.join(COPIED_FILE).exists() || !keys.iter().any(|name| cache.join(name).exists()) {
+        return Ok(());
+    }
+    let founded = Memory::cached(cache.clone()).founded_privately();
+    let folder = all.join(&founded.as_ref().unwrap_or(present).0);
+    relay_disk::create_folder(&folder.join(PEERS_FOLDER), Readers::Owner)?;
+    let mut names = Vec::from(keys.map(PathBuf::from));
+    if founded.is_some() {
+        let peers = fs::read_dir(cache.join(PEERS_FOLDER)).into_iter().flatten().flatten();
+        names.extend([MANIFEST_FILE, PIN_FILE].map(PathBuf::from));
+        names.extend(peers.map(|peer| Path::new(PEERS_FOLDER).join(peer.file_name())));
+    }
+    for name in names.iter().filter(|name| cache.join(name).is_file() && !folder.join(name).exists()) {
+        relay_disk::create(&folder.join(name), &fs::read(cache.join(name))?, Readers::Owner)?;
+    }
+    let note = format!("The founder's keys are now in {}.\n", folder.display());
+    relay_disk::replace(&cache.join(COPIED_FILE), note.as_bytes(), Readers::Usual)
+}
+
+/// Earlier releases did not note which model a folder's key is of. Its `memory` still tells, until it is of another.
+pub fn note_owner(folder: &Path, memory: &Memory) -> anyhow::Result<()> {
+    let is_unowned = folder.join(KEY_FILE).exists() && !folder.join(OWNER_FILE).exists();
+    memory.founded_privately().filter(|_| is_unowned).map_or(Ok(()), |model| set_owner(folder, &model))
+}
+
+/// The key of `model`'s swarm, and its file. The key outlasts a restart, and so the invitation does.
+pub fn key(folder: &Path, model: &Label, output: Output) -> anyhow::Result<(SwarmKey, PathBuf)> {
+    let (first, later) = (folder.join(KEY_FILE), folder.join(format!("swarm-{}.key", model.0)));
+    let exists = |file: &Path| file.symlink_metadata().is_ok();
+    let is_first_taken = exists(&first) && exists(&folder.join(OWNER_FILE));
+    if !exists(&later) && !is_first_taken {
+        set_owner(folder, model)?;
+    }
+    let is_first = !exists(&later) && owner(folder)? == *model;
+    let file = if is_first { first } else { later };
+    if !exists(&file) {
+        let key = SwarmKey::create(&file)?;
+        output.note(format_args!("this is a new swarm, whose key is kept in {}", file.display()));
+        return Ok((key, file));
+    }
+    let advice = format!(
+        "cannot read the swarm's key in {}; restore it, or delete it to make a new key and a new invitation",
+        file.display()
+    );
+    Ok((SwarmKey::load(&file).map_err(|_| BadInput(advice))?, file))
+}
+
+fn owner(folder: &Path) -> anyhow::Result<Label> {
+    let file = folder.join(OWNER_FILE);
+    fs::read_to_string(&file).map(Label).with_context(|| format!("cannot read {}", file.display()))
+}
+
+fn set_owner(folder: &Path, model: &Label) -> anyhow::Result<()> {
+    relay_disk::replace(&folder.join(OWNER_FILE), model.0.as_bytes(), Readers::Usual)
+        .with_context(|| format!("cannot write to {}; choose another --data", folder.display()))
+}

@@ -1,0 +1,72 @@
+//! Where a peer keeps what it comes back with, and whether it founds a private swarm.
+
+use std::path::{Path, PathBuf};
+
+use relay_model::Model;
+
+use super::data::Data;
+use super::founder;
+use crate::output::Output;
+use crate::swarm::{Label, Memory, Swarm, default_model};
+
+pub struct Home {
+    pub data: Option<Data>,
+    pub memory: Memory,
+    /// What [`Swarm::open_named_model`] gave.
+    pub model: Option<Model>,
+    pub founds_by_invitation: bool,
+    /// Where a founder keeps the key that it made.
+    pub key_file: Option<PathBuf>,
+}
+
+impl Home {
+    /// Gives `swarm` its key, if that is a founder's own. `dir` is `--data`, and `invites` is `--invite`.
+    pub fn open(
+        dir: Option<&Path>,
+        invites: bool,
+        swarm: &mut Swarm,
+        output: Output,
+    ) -> anyhow::Result<Home> {
+        swarm.weights = swarm.weights.take().or(dir.map(|dir| dir.join("weights")));
+        let mut home = match dir {
+            Some(dir) => {
+                let home = Home::in_folder(dir, swarm)?;
+                Home { model: swarm.open_named_model(output)?, ..home }
+            }
+            // Members call their founder by its identity. With a new one it would come back to a swarm of its own.
+            None if invites && !swarm.is_named() => {
+                let model = swarm.open_named_model(output)?;
+                let model = model.map_or_else(|| default_model(&Memory::default()), Ok)?;
+                let home = Home::in_folder(&founder::folder(swarm, model.info())?, swarm)?;
+                Home { model: Some(model), ..home }
+            }
+            None => Home { model: swarm.open_named_model(output)?, ..Home::new(None, swarm.cached_memory()) },
+        };
+        // A node that the user has named vouches for the model.
+        if swarm.is_named() {
+            return Ok(home);
+        }
+        if let Some(model) = &home.model {
+            swarm.check_unchanged(&home.memory, model.info())?;
+        }
+        let label = home.model.as_ref().map(|model| Label::of(model.info())).or(home.memory.label());
+        if let (true, Some(data), Some(label)) = (invites, &home.data, label) {
+            home.founds_by_invitation = !home.memory.has_joined(&label);
+            if home.founds_by_invitation && swarm.key.is_none() {
+                (swarm.key, home.key_file) = Some(founder::key(data.dir(), &label, output)?).unzip();
+            }
+        }
+        Ok(home)
+    }
+
+    fn in_folder(dir: &Path, swarm: &Swarm) -> anyhow::Result<Home> {
+        let data = Data::lock(dir)?;
+        let memory = Memory::binding(dir.into(), swarm.is_named())?;
+        founder::note_owner(dir, &memory)?;
+        Ok(Home::new(Some(data), memory))
+    }
+
+    fn new(data: Option<Data>, memory: Memory) -> Home {
+        Home { data, memory, model: None, founds_by_invitation: false, key_file: None }
+    }
+}

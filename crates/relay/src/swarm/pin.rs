@@ -1,0 +1,75 @@
+//! `swarm.json`: which swarm a node was in, and how it got there.
+
+use std::fs;
+use std::net::SocketAddr;
+use std::path::{self, PathBuf};
+
+use data_encoding::HEXLOWER;
+use relay_model::{ModelInfo, ModelSpec};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Pin {
+    pub model: String,
+    /// A checkpoint's hash, which covers all of its weights.
+    pub manifest: Option<[u8; 32]>,
+    /// The file that `--model` named, which may be the swarm's only copy.
+    pub file: Option<PathBuf>,
+    /// Or the files on the web that it named. A URL may hold a password.
+    pub web: Option<ModelSpec>,
+    pub is_private: bool,
+    /// As the user wrote them, so that host names are looked up again. Empty for a founder.
+    pub join: Vec<String>,
+    /// The nodes that have answered at those of `join` that name none, the latest first.
+    #[serde(default)]
+    pub answered: Vec<String>,
+    /// Where it was dialed, unless it was reached through a relay.
+    pub socket: Option<SocketAddr>,
+}
+
+/// What tells one model from another in the names of files.
+#[derive(Clone, PartialEq)]
+pub struct Label(pub String);
+
+impl Pin {
+    pub fn is_of(&self, model: &ModelInfo) -> bool {
+        self.manifest == model.manifest && (self.manifest.is_some() || self.model == model.name)
+    }
+
+    pub fn label(&self) -> Label {
+        Label::new(&self.model, self.manifest)
+    }
+
+    /// Whether its model was read from the place that `spec` names.
+    pub fn came_from(&self, spec: &ModelSpec) -> bool {
+        match (spec, &self.file, &self.web) {
+            (ModelSpec::Path(new), Some(old), _) => {
+                path::absolute(new).is_ok_and(|new| new == *old)
+                    || fs::canonicalize(new)
+                        .is_ok_and(|new| fs::canonicalize(old).is_ok_and(|old| new == old))
+            }
+            // A signed URL is another at each signing.
+            (_, _, Some(old)) => spec.without_secrets() == old.without_secrets(),
+            _ => false,
+        }
+    }
+
+    /// Whether its file is gone, and `model` has that file's name.
+    pub fn may_have_moved_to(&self, model: &ModelInfo) -> bool {
+        self.model == model.name && self.file.as_ref().is_some_and(|file| !file.exists())
+    }
+}
+
+impl Label {
+    pub fn of(model: &ModelInfo) -> Label {
+        Label::new(&model.name, model.manifest)
+    }
+
+    fn new(name: &str, manifest: Option<[u8; 32]>) -> Label {
+        Label(manifest.map_or_else(|| as_file_name(name), |hash| HEXLOWER.encode(&hash[..16])))
+    }
+}
+
+pub fn as_file_name(text: &str) -> String {
+    text.replace(|c: char| !c.is_ascii_alphanumeric(), "-")
+}

@@ -1,0 +1,139 @@
+//! A founder's swarm is private, has a key of its own, and is the same swarm after a restart.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use data_encoding::BASE32_NOPAD;
+use relay_net::{Identity, SwarmKey, peer_name};
+
+use crate::harness::{Machine, Node, Swarm};
+use crate::tiny::Gguf;
+
+const HERE: &str = "--span 0 --listen 127.0.0.1:0";
+
+/// `None` if it is to a public swarm.
+fn key_of(invitation: &str) -> Option<[u8; 32]> {
+    let bytes = BASE32_NOPAD.decode(invitation["relay1".len()..].to_uppercase().as_bytes()).unwrap();
+    (bytes[0] == 0).then(|| bytes[1..33].try_into().unwrap())
+}
+
+/// The identity and the key that these flags lead to.
+fn found(machine: &Machine, args: &str) -> (String, [u8; 32]) {
+    let (node, invitation) = machine.invite(&format!("{HERE} {args}"));
+    (node.peer, key_of(&invitation).expect("the swarm is private"))
+}
+
+fn only_folder_in(folder: &Path) -> PathBuf {
+    let [only] = Vec::from_iter(fs::read_dir(folder).unwrap()).try_into().unwrap();
+    only.unwrap().path()
+}
+
+#[test]
+fn a_former_volunteer_founds_a_private_swarm() {
+    let (ada, public) = (Machine::new(), Swarm::new());
+    drop(ada.serve(&format!("--join {} --span 0 --data own", public.join)));
+    let first = found(&ada, "--model seeded:2 --data own");
+    assert_eq!(found(&ada, "--model seeded:2 --data own"), first);
+    assert_eq!(found(&ada, "--data own"), first);
+}
+
+#[test]
+fn each_model_has_a_key_of_its_own_and_keeps_it() {
+    for data in ["", "--data own"] {
+        let ada = Machine::new();
+        let key = |blocks| found(&ada, &format!("--model seeded:{blocks} {data}")).1;
+        let keys = [2, 3].map(key);
+        assert_ne!(keys[0], keys[1]);
+        assert_eq!([2, 3].map(key), keys);
+    }
+}
+
+#[test]
+fn two_swarms_run_side_by_side_but_not_one_twice() {
+    let ada = Machine::new();
+    let [(_first, one), (_second, other)] =
+        ["--model seeded:2", ""].map(|it| ada.invite(&format!("{HERE} {it}")));
+    assert_ne!(key_of(&one), key_of(&other));
+    ada.run(&format!("serve --invite {HERE} --model seeded:2")).expect_error(2, &["another peer", "--data"]);
+}
+
+#[test]
+fn the_cache_may_be_deleted_and_keys_that_an_earlier_release_left_there_are_kept() {
+    let ada = Machine::new();
+    let (peer, key) = found(&ada, "--model seeded:2 --data cache/relay");
+    // Earlier releases had no such file.
+    fs::remove_file(ada.path("cache/relay/swarm.key.model")).unwrap();
+
+    assert_ne!(found(&ada, "--model seeded:3").1, key);
+    assert_eq!(found(&ada, "--model seeded:2"), (peer.clone(), key));
+    fs::remove_dir_all(ada.path("cache")).unwrap();
+    assert_eq!(found(&ada, "--model seeded:2"), (peer, key));
+}
+
+#[test]
+fn an_old_key_that_was_deleted_to_shut_somebody_out_does_not_come_back() {
+    let ada = Machine::new();
+    let identity = Identity::load_or_create(&ada.path("cache/relay")).unwrap();
+    let old = SwarmKey::create(&ada.path("cache/relay/swarm.key")).unwrap().to_bytes();
+    assert_eq!(found(&ada, "--model seeded:2"), (peer_name(identity.id()), old));
+
+    fs::remove_file(only_folder_in(&ada.path("state/relay/founded")).join("swarm.key")).unwrap();
+    assert_ne!(found(&ada, "--model seeded:2").1, old);
+}
+
+#[test]
+fn a_founder_whose_file_is_damaged_refuses_until_it_is_restored_or_the_change_is_meant() {
+    for flags in ["--data own", "--invite"] {
+        let ada = Machine::new();
+        let file = Gguf::tiny(2).write(&ada.path(""), "tiny.gguf");
+        let (command, whole) = (format!("serve {HERE} {flags} --model tiny.gguf"), fs::read(&file).unwrap());
+        let first = Node::of(ada.run(&command)).peer;
+        let mut damaged = whole.clone();
+        damaged[whole.len() / 2] ^= 1;
+
+        fs::write(&file, &damaged).unwrap();
+        ada.run(&command).expect_error(2, &["tiny.gguf", "damaged", "swarm.json"]);
+        if flags != "--invite" {
+            let without_model = ada.serve(&format!("{HERE} {flags}"));
+            assert!(without_model.process.stderr().contains("tiny.gguf is no longer the model"));
+        }
+        fs::write(&file, whole).unwrap();
+        assert_eq!(Node::of(ada.run(&command)).peer, first);
+
+        fs::write(&file, damaged).unwrap();
+        let is_own = ada.path("own").exists();
+        let folder = if is_own { ada.path("own") } else { only_folder_in(&ada.path("state/relay/founded")) };
+        fs::remove_file(folder.join("swarm.json")).unwrap();
+        Node::of(ada.run(&command));
+    }
+}
+
+#[test]
+fn a_private_swarm_does_not_turn_public_when_its_pin_is_damaged() {
+    let ada = Machine::new();
+    found(&ada, "--model seeded:2 --data own");
+    fs::write(ada.path("own/swarm.json"), "{").unwrap();
+    ada.run("serve --model seeded:2 --data own").expect_error(2, &["swarm.json", "damaged"]);
+}
+
+#[test]
+fn no_error_repeats_an_invitation() {
+    let ada = Machine::new();
+    let (_, invitation) = ada.invite(&format!("{HERE} --model seeded:2"));
+    let (head, tail) = invitation.split_at(30);
+    for args in [
+        format!("status --join `{invitation}`"),
+        format!("status --join {invitation}:"),
+        format!("status --join {}", invitation.to_uppercase()),
+        format!("status --join 127.0.0.1:1 --swarm-key {invitation}"),
+        format!("chat {invitation} {invitation}"),
+        format!("chat {head} {tail}"),
+        format!("serve --model {invitation}"),
+        format!("up {invitation}"),
+        invitation.clone(),
+    ] {
+        let mut command = ada.run(&args);
+        let said = format!("{:?}", command.expect_exit(2)) + &command.stderr();
+        assert!(said.contains("error") && !said.to_lowercase().contains(&invitation[32..48]), "{said}");
+    }
+}
