@@ -168,3 +168,17 @@ def test_a_long_integer_in_the_history_is_never_rounded(talker):
 
     use = {"role": "assistant", "content": [{"type": "tool_use", "id": "a", "name": "f", "input": {"id": NUMBER}}]}
     assert json.load(talker.post("messages/count_tokens", messages=[*HELLO, use]))["input_tokens"] == len(tokens)
+
+
+class Rounded(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=Rounded, reason="journal/bugs/chat-schema-numbers-rounded.md")
+def test_a_long_integer_in_a_tools_schema_is_shown_as_it_was_given(talker):
+    tool = {"name": "f", "parameters": {"properties": {"id": {"default": NUMBER}}}}
+    tokens = json.load(tokenize(talker, messages=HELLO, tools=[tool]))["tokens"]
+    prompt = json.load(request(f"{talker.url}/detokenize", "POST", {"tokens": tokens}))["prompt"]
+    assert '"default": 9' in prompt
+    if str(NUMBER) not in prompt:
+        raise Rounded(prompt)
