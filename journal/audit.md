@@ -3,6 +3,16 @@
 [audit/README.md](../audit/README.md) says how to run it, how it judges, and what it does not check. Numbers are those of [the promises](../audit/PROMISES.md),
 and ids those of the files in [bugs/](bugs). The newest run is first. A finding was given its id by how it showed, and was not traced again.
 
+## 1bd9817, seeds 104, 105, 132 and 170 to 172
+
+A debug build with the first fixes. **34 runs, 14,309 sessions, 993,303 tokens and 447 faults. Among honest nodes no token or digest was wrong.**
+9 runs were short of CPU. `capacity` was excused 986 times, 173 of them for a wait of over 10 s.
+
+- **Gone:** G7, G9, G11, G12, G14, N7, P5, and G10's five fields.
+- **Still there:** K1 and K2 (`deceived`); G1 and G4 (`tools`); G2 (`hostile`); N10 and L2 (`founder`); P4, for up to 84 s (`growth`, `outgrow`); P6, 20 s (`heavy`);
+  P7 (`queue`, `crawl`, `drawn:132`); P8 (`drawn:132`, `172`); P9a and P9b (`verified`, `ragged`, `far`); P9d (`heavy`).
+- **P6 with K13**, in `drawn:171`: 13 sessions waited for up to 14 s with every block held, while newcomers were let in and got tokens.
+
 ## cd07f71, seeds 101 to 145
 
 **99 runs, 44,512 sessions (refused ones included), 2,015,047 tokens and 1,663 faults. Among honest nodes no token or digest was wrong,** and no session that had a token
