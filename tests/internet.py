@@ -122,6 +122,15 @@ class Internet:
             "route replace default via 10.0.0.1 dev up0 onlink",
         )
 
+    def move_behind_a_router(self, machine):
+        """Carries a server to a home, as one would a laptop."""
+        router = self.server()
+        router.run("nft", "-f", "-", input=ROUTER.format(ports="fully-random", forward=""))
+        self.cut(machine)
+        machine.ip("link delete up0")
+        router.plug(machine, "home", "192.168.0.1", AT_HOME)
+        machine.public_ip, machine.router = router.public_ip, router
+
     def cut(self, machine, verb="add"):
         """Drops all its packets in silence: no reset, no ICMP."""
         self.core.ip(*(f"rule {verb} priority 1 {way} {machine.public_ip} blackhole" for way in ("from", "to")))

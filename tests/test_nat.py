@@ -3,7 +3,7 @@
 import time
 
 import pytest
-from harness import MODEL, run, until
+from harness import MODEL, PATIENCE, run, until
 from world import all_at_once, check, flow
 
 
@@ -101,7 +101,70 @@ def a_sole_holder_that_gets_another_address_is_found_there(world):
     check(world.generate(client, 1))
 
 
+def a_peer_that_moves_behind_a_router_takes_a_relay(world):
+    world.found()
+    peers = [world.serve(world.internet.server(), f"--blocks {blocks} --listen 0.0.0.0:4001") for blocks in ("0..4", "4..8")]
+    client = world.internet.server()
+    world.until_served(client, peers)
+    sessions = world.generate(client, 1)
+    flow(sessions)
+    world.internet.move_behind_a_router(peers[1].machine)
+    # The router drops the probe's call in silence, and only its timeout tells.
+    check(sessions, hole_s=5)
+    check(world.generate(client, 1))
+
+
+class NotFollowed(Exception):
+    pass
+
+
+def follows_its_router(world, peer, within=PATIENCE):
+    """Renumbers the router of a peer that holds the second half of the model, in the middle of a session."""
+    other, client = world.serve(world.internet.server(), "--blocks 0..4 --listen 0.0.0.0:4001"), world.internet.server()
+    world.until_served(client, [peer, other])
+    sessions = world.generate(client, 1)
+    flow(sessions, 40)
+    world.internet.renumber(peer.machine.router)
+    try:
+        until(lambda: f"is now {peer.machine.router.public_ip}:4001" in peer.said(), within)
+    except AssertionError:
+        raise NotFollowed() from None
+    # Nothing on its own machine has changed, so it learns of the change when a connection times out.
+    check(sessions, hole_s=10)
+
+
+def behind_a_forwarded_port(world, args=""):
+    machine = world.internet.home(is_punchable=False, forwarded_port=4001)
+    return world.serve(machine, f"--blocks 4..8 --listen 0.0.0.0:4001 --no-port-mapping --announce {machine.public_ip}:4001 {args}")
+
+
+def a_given_address_follows_its_router(world):
+    world.found()
+    follows_its_router(world, behind_a_forwarded_port(world))
+
+
+def a_private_founder_follows_its_router(world):
+    run("key", world.folder / "key")
+    world.flags = f"--swarm-key {world.folder}/key"
+    founder = behind_a_forwarded_port(world, f"--model {MODEL}")
+    world.flags += f" --join {founder.latest('listening')['address']}"
+    follows_its_router(world, founder)
+
+
+def a_public_founder_follows_its_router(world):
+    founder = behind_a_forwarded_port(world, f"--model {MODEL}")
+    world.flags = f"--join {founder.latest('listening')['address']}"
+    follows_its_router(world, founder, within=25)
+
+
 STORIES = [
+    a_peer_that_moves_behind_a_router_takes_a_relay,
+    a_given_address_follows_its_router,
+    a_private_founder_follows_its_router,
+    pytest.param(
+        a_public_founder_follows_its_router,
+        marks=pytest.mark.xfail(strict=True, raises=NotFollowed, reason="journal/bugs/k4-public-founder-s-router.md"),
+    ),
     a_sole_holder_that_gets_another_address_is_found_there,
     holes_are_punched_and_then_no_host_is_needed,
     circuits_carry_a_private_swarm_and_outlive_their_hosts,

@@ -88,8 +88,11 @@ impl Peer {
         if options.boasts {
             machine.boast();
         }
-        let found = public.filter(|socket| options.announce.is_none() && !socket.ip().is_loopback());
-        let watch = found.map(|socket| AddressWatch::new(options.node.clone(), bound, socket));
+        // An owner who names the one address that it listens on has left it no other.
+        let found =
+            public.filter(|socket| !socket.ip().is_loopback() && options.announce != Some(options.listen));
+        let watch = found
+            .map(|socket| AddressWatch::new(options.node.clone(), bound, socket, options.announce.is_some()));
         let edge = options.node.edge.clone();
         let seeder = Seeder::new(&options.node.model, options.holding);
         let mut node = Node::new(machine, swarm, options.node, Some(socket), reachability, options.cost)?;
@@ -185,10 +188,14 @@ async fn run(
             node.machine.set_address(node.now(), address, Some(circuit));
             cx.waker().wake_by_ref();
         }
-        if let Some(socket) = node.poll_address(cx) {
-            tracing::warn!("this peer's address has changed, and is now {socket}");
-            let JoinAddress(contact) = JoinAddress::new(node.machine.advert().contact.id, socket);
-            node.machine.set_address(node.now(), contact.address, None);
+        if let Some(moved) = node.poll_address(cx) {
+            if let Some(socket) = moved.to {
+                tracing::warn!("this peer's address has changed, and is now {socket}");
+                let JoinAddress(contact) = JoinAddress::new(node.machine.advert().contact.id, socket);
+                node.machine.set_address(node.now(), contact.address, None);
+            } else {
+                tracing::warn!("this peer can no longer be dialed, and looks for a relay");
+            }
             cx.waker().wake_by_ref();
         }
         while let Some(NodeEvent::Event(event)) = node.news.pop_front() {

@@ -1,9 +1,10 @@
-//! Noticing that a reachable peer's address has changed, as after a new DHCP lease or a router's reconnection.
+//! Noticing that a reachable peer's address has changed, as after a new DHCP lease or a router's reconnection, or that
+//! it no longer has one, as after a move behind a router.
 //!
 //! There are two signs: the addresses of the machine change, or a connection breaks and nobody calls. Either makes the
 //! peer repeat the probe that it ran at its start, which shows where others can dial it now.
 
-use std::net::SocketAddr;
+use std::net::{SocketAddr, UdpSocket};
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
@@ -11,28 +12,39 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 
-use super::probe::{ask, is_own};
+use super::probe::{Verdict, is_own, verdict};
 use crate::{JoinAddress, NodeOptions};
 
 /// After a connection has broken, a call within this time shows that the address still works.
 const CALL_WAIT: Duration = Duration::from_secs(2);
 /// Connections break all the time in a large swarm, so they cause a probe at most this often.
 const PROBE_PERIOD: Duration = Duration::from_secs(30);
-/// How many of the nodes that it joined by, and how many recent acquaintances, are asked at once.
+/// Up to so many of the nodes that it joined by are asked, and with witnesses and acquaintances twice as many.
 const ASKED: usize = 3;
 
 pub struct AddressWatch {
     options: NodeOptions,
-    /// Where the peer listens.
+    /// Where the peer listens, but with the port that others dial.
     bound: SocketAddr,
-    /// Where others have been told to dial it.
-    announced: SocketAddr,
+    /// Where others have been told to dial it. `None` while they go through a relay.
+    announced: Option<SocketAddr>,
+    /// Whether its owner gave the address. That may be meant for only some of the machine's networks, so no node is
+    /// believed that it has changed but a witness.
+    is_given: bool,
+    /// The latest nodes that have dialed it at the announced address.
+    witnesses: Vec<JoinAddress>,
+    /// Whether any node has ever given a verdict.
+    was_judged: bool,
+    /// Whether the machine has lost the address of `bound`, and no probe has reached it since.
+    has_moved: bool,
+    /// Whether anybody has called since the probes began. A call that was too slow for a prober is no reason to move.
+    was_called: bool,
     doubt: Option<Doubt>,
     rested: Instant,
     /// The rest after the next probe. A new address often comes a moment before its route, so after a change of
     /// interfaces the rest starts short, and doubles up to [`PROBE_PERIOD`].
     rest: Duration,
-    probes: FuturesUnordered<BoxFuture<'static, Option<SocketAddr>>>,
+    probes: FuturesUnordered<BoxFuture<'static, (JoinAddress, Option<Verdict>)>>,
 }
 
 /// Why the announced address is in doubt.
@@ -43,15 +55,31 @@ enum Doubt {
     ConnectionBroke(Instant),
 }
 
+/// Where a peer was dialed, and where it is now. `None` is through a relay.
+pub struct Move {
+    pub from: Option<SocketAddr>,
+    pub to: Option<SocketAddr>,
+}
+
 impl AddressWatch {
-    pub fn new(options: NodeOptions, bound: SocketAddr, announced: SocketAddr) -> AddressWatch {
+    pub fn new(
+        options: NodeOptions,
+        bound: SocketAddr,
+        announced: SocketAddr,
+        is_given: bool,
+    ) -> AddressWatch {
         AddressWatch {
             options,
-            bound,
-            announced,
+            bound: if is_local(announced) { announced } else { (bound.ip(), announced.port()).into() },
+            announced: Some(announced),
+            is_given,
+            witnesses: Vec::new(),
+            was_judged: false,
+            has_moved: false,
+            was_called: false,
             doubt: None,
             rested: Instant::now(),
-            rest: PROBE_PERIOD,
+            rest: if is_given { CALL_WAIT } else { PROBE_PERIOD },
             probes: FuturesUnordered::new(),
         }
     }
@@ -60,6 +88,7 @@ impl AddressWatch {
         // Probes that are under way may have left by an interface that is gone.
         self.probes.clear();
         (self.doubt, self.rest) = (Some(Doubt::InterfacesChanged), CALL_WAIT);
+        self.has_moved |= !is_local(self.bound);
     }
 
     pub fn on_connection_broke(&mut self) {
@@ -67,50 +96,133 @@ impl AddressWatch {
     }
 
     pub fn on_called(&mut self) {
+        self.was_called = true;
         self.doubt.take_if(|doubt| matches!(doubt, Doubt::ConnectionBroke(_)));
     }
 
-    /// Yields the old address and the new one when they differ. It must be polled at least every second or so.
+    /// It must be polled at least every second or so.
     pub fn poll<'a>(
         &mut self,
         cx: &mut Context<'_>,
         acquaintances: impl Iterator<Item = &'a JoinAddress>,
-    ) -> Poll<(SocketAddr, SocketAddr)> {
+    ) -> Poll<Move> {
         let is_due = |doubt: &mut Doubt| !matches!(*doubt, Doubt::ConnectionBroke(at) if Instant::now() < at);
-        if self.probes.is_empty() && self.doubt.take_if(is_due).is_some() {
-            self.rested = Instant::now() + self.rest;
-            self.rest = (2 * self.rest).min(PROBE_PERIOD);
+        // A given address needs witnesses before it changes, and a peer that has lost its address may get one again.
+        let is_unsure = self.is_given && !self.was_judged || self.announced.is_none();
+        if self.probes.is_empty()
+            && (self.doubt.take_if(is_due).is_some() || is_unsure && self.rested <= Instant::now())
+        {
             self.start_probes(acquaintances);
         }
         while !self.probes.is_empty() {
-            let Poll::Ready(Some(verdict)) = self.probes.poll_next_unpin(cx) else { break };
-            match verdict {
-                Some(socket) => {
+            let Poll::Ready(Some((node, verdict))) = self.probes.poll_next_unpin(cx) else { break };
+            self.was_judged |= verdict.is_some();
+            match verdict.filter(|&verdict| self.believes(&node, verdict)).map(Verdict::socket) {
+                Some(to) if to != self.announced => {
                     self.probes.clear();
-                    if socket != self.announced {
-                        return Poll::Ready((std::mem::replace(&mut self.announced, socket), socket));
-                    }
+                    self.rest = CALL_WAIT;
+                    self.on_reached(node, to);
+                    return Poll::Ready(Move { from: std::mem::replace(&mut self.announced, to), to });
                 }
-                None if self.probes.is_empty() => self.on_connection_broke(),
-                None => {}
+                Some(at @ Some(_)) => {
+                    // The others may see it from another network. A given address is safe from them.
+                    if !self.is_given {
+                        self.probes.clear();
+                    }
+                    self.on_reached(node, at);
+                }
+                _ if self.probes.is_empty() && (!self.is_given || !self.witnesses.is_empty()) => {
+                    self.on_connection_broke();
+                }
+                _ => {}
             }
         }
         Poll::Pending
     }
 
-    fn start_probes<'a>(&mut self, acquaintances: impl Iterator<Item = &'a JoinAddress>) {
-        let named = self.options.named().take(ASKED).map(|node| (node.clone(), true));
-        let is_stranger = |node: &&JoinAddress| self.options.named().all(|named| named.0.id != node.0.id);
-        let strangers = acquaintances.filter(is_stranger).take(ASKED).map(|node| (node.clone(), false));
-        for (node, is_trusted) in named.chain(strangers) {
-            let (options, bound, asked) = (self.options.clone(), self.bound, [node]);
-            let probe = async move {
-                // A stranger could name any address, so it is believed only about one that this machine has.
-                let is_believed =
-                    |at: &SocketAddr| at.port() == bound.port() && (is_trusted || is_own(at.ip(), &asked));
-                ask(&options, &asked, bound).await.filter(is_believed)
-            };
-            self.probes.push(probe.boxed());
+    fn on_reached(&mut self, node: JoinAddress, at: Option<SocketAddr>) {
+        let Some(at) = at else { return };
+        if is_local(at) {
+            self.bound.set_ip(at.ip());
         }
+        self.has_moved = false;
+        self.witnesses.retain(|witness| witness.0.id != node.0.id);
+        self.witnesses.insert(0, node);
+        self.witnesses.truncate(ASKED);
+    }
+
+    /// A stranger could say anything, so it is believed only as far as this machine bears it out.
+    fn believes(&self, node: &JoinAddress, verdict: Verdict) -> bool {
+        let is_it = |other: &JoinAddress| other.0.id == node.0.id;
+        let (is_witness, is_private) = (self.witnesses.iter().any(is_it), self.options.key.is_some());
+        // A private swarm trusts its members, but one on this machine's own network does not see its router.
+        let is_trusted = self.options.named().any(is_it) || is_witness && is_private;
+        let may_move_it = is_witness || !self.is_given || self.has_moved;
+        let is_own = |at: SocketAddr| is_own(at.ip(), std::slice::from_ref(node));
+        match verdict {
+            Verdict::Reached(at) if Some(at) == self.announced => is_trusted || is_private || is_own(at),
+            Verdict::Reached(at) => {
+                may_move_it && at.port() == self.bound.port() && (is_trusted || is_own(at))
+            }
+            Verdict::Unreached => may_move_it && !self.was_called && (is_trusted || self.has_moved),
+        }
+    }
+
+    fn start_probes<'a>(&mut self, acquaintances: impl Iterator<Item = &'a JoinAddress>) {
+        let mut asked: Vec<JoinAddress> = Vec::new();
+        let known = self.options.named().take(ASKED).chain(&self.witnesses).cloned();
+        for node in known.chain(acquaintances.take(2 * ASKED).cloned()) {
+            if asked.len() < 2 * ASKED && asked.iter().all(|other| other.0.id != node.0.id) {
+                asked.push(node);
+            }
+        }
+        if asked.is_empty() {
+            return;
+        }
+        (self.rested, self.was_called) = (Instant::now() + self.rest, false);
+        self.rest = (2 * self.rest).min(PROBE_PERIOD);
+        for node in asked {
+            let (options, bound) = (self.options.clone(), self.bound);
+            self.probes.push(async move { (node.clone(), verdict(&options, &[node], bound).await) }.boxed());
+        }
+    }
+}
+
+fn is_local(socket: SocketAddr) -> bool {
+    UdpSocket::bind((socket.ip(), 0)).is_ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use relay_model::{Model, ModelSpec};
+
+    use super::*;
+    use crate::Identity;
+
+    #[test]
+    fn a_stranger_is_believed_only_as_far_as_the_machine_bears_it_out() {
+        let [own, outside, elsewhere] =
+            ["127.0.0.1:1", "198.51.100.1:1", "198.51.100.2:1"].map(|at| at.parse().unwrap());
+        let [named, stranger] = [(); 2].map(|()| JoinAddress::new(Identity::random().id(), elsewhere));
+        let options =
+            NodeOptions::new(Arc::new(Model::open(&ModelSpec::Hashed(8)).unwrap()), vec![named.clone()]);
+        let believed = |watch: &AddressWatch, node| {
+            [Verdict::Reached(elsewhere), Verdict::Unreached].map(|verdict| watch.believes(node, verdict))
+        };
+
+        let mut found = AddressWatch::new(options.clone(), own, outside, false);
+        assert_eq!([believed(&found, &named), believed(&found, &stranger)], [[true; 2], [false; 2]]);
+        found.has_moved = true;
+        assert_eq!(believed(&found, &stranger), [false, true]);
+        found.on_called();
+        assert_eq!(believed(&found, &named), [true, false]);
+
+        let mut given = AddressWatch::new(options, own, outside, true);
+        assert_eq!(believed(&given, &named), [false; 2], "it may never have been meant for that node");
+        given.on_reached(named.clone(), Some(outside));
+        given.on_reached(stranger.clone(), Some(outside));
+        assert_eq!([believed(&given, &named), believed(&given, &stranger)], [[true; 2], [false; 2]]);
     }
 }

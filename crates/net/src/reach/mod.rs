@@ -7,6 +7,7 @@
 mod address_watch;
 mod behaviours;
 mod boxed;
+mod call_back;
 mod gate;
 mod probe;
 mod relayed_peer;
@@ -14,7 +15,7 @@ mod relayed_peer;
 use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::time::{Duration, Instant};
 
-pub use address_watch::AddressWatch;
+pub use address_watch::{AddressWatch, Move};
 pub use behaviours::{Circuits, CircuitsEvent, Relaying};
 pub use gate::Gate;
 use libp2p::swarm::dial_opts::{DialOpts, PeerCondition};
@@ -87,6 +88,15 @@ impl Reach {
     /// Whether [`Reach::on_heartbeat`] has anything to do.
     pub fn is_active(&self) -> bool {
         matches!(self.reachability, Reachability::RelayedPeer(_)) || !self.relays.is_empty()
+    }
+
+    /// A peer has lost its address, or has one again.
+    pub fn set_reachable(&mut self, is_reachable: bool) {
+        self.reachability = if is_reachable {
+            Reachability::Reachable
+        } else {
+            Reachability::RelayedPeer(RelayedPeer::new())
+        };
     }
 
     pub fn is_client(&self) -> bool {

@@ -58,8 +58,25 @@ pub fn is_own(ip: IpAddr, nodes: &[JoinAddress]) -> bool {
     dialable(nodes).any(|(_, at)| source(at).is_ok_and(|source| source.ip() == ip))
 }
 
+async fn ask(options: &NodeOptions, nodes: &[JoinAddress], bound: SocketAddr) -> Option<SocketAddr> {
+    verdict(options, nodes, bound).await?.socket()
+}
+
+/// What came of a node's attempt to dial this one.
+#[derive(Clone, Copy)]
+pub enum Verdict {
+    Reached(SocketAddr),
+    Unreached,
+}
+
+impl Verdict {
+    pub fn socket(self) -> Option<SocketAddr> {
+        if let Verdict::Reached(at) = self { Some(at) } else { None }
+    }
+}
+
 /// Asks one of `nodes` to dial the port of `bound`, at the IP address that it sees the question come from.
-pub async fn ask(options: &NodeOptions, nodes: &[JoinAddress], bound: SocketAddr) -> Option<SocketAddr> {
+pub async fn verdict(options: &NodeOptions, nodes: &[JoinAddress], bound: SocketAddr) -> Option<Verdict> {
     let config = autonat::Config {
         boot_delay: Duration::ZERO,
         retry_interval: Duration::from_secs(1),
@@ -75,8 +92,8 @@ pub async fn ask(options: &NodeOptions, nodes: &[JoinAddress], bound: SocketAddr
         loop {
             if let SwarmEvent::Behaviour(Event::StatusChanged { new, .. }) = asker.select_next_some().await {
                 match new {
-                    NatStatus::Public(at) => return socket_of(&at),
-                    NatStatus::Private => return None,
+                    NatStatus::Public(at) => return socket_of(&at).map(Verdict::Reached),
+                    NatStatus::Private => return Some(Verdict::Unreached),
                     NatStatus::Unknown => {}
                 }
             }

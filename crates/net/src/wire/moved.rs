@@ -15,9 +15,9 @@ use super::dial_limit::Cause;
 use crate::address::{multiaddr, peer_id};
 
 impl Wire {
-    /// This node has moved to `socket`. It drops all its connections, and names the new address on those that follow.
-    pub fn on_own_move(&mut self, socket: SocketAddr) {
-        self.hello.listens = Some(socket);
+    /// This node has moved to `socket`, or behind a router. It drops all its connections, and says so on those that follow.
+    pub fn on_own_move(&mut self, socket: Option<SocketAddr>) {
+        self.hello.listens = socket;
         for connection in self.channels.keys().copied().collect::<Vec<_>>() {
             self.fail(connection, &io::ErrorKind::AddrNotAvailable.into());
         }

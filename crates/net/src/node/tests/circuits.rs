@@ -201,6 +201,25 @@ async fn a_relay_passes_circuits_only_to_its_guests_and_cannot_read_them() {
 }
 
 #[tokio::test]
+async fn a_prober_is_dialed_only_at_the_address_that_it_came_from() {
+    let mut test_swarm = TestSwarm::with_relay().await;
+    let (relay, identity) = (test_swarm.adverts[0].contact.clone(), Identity::random());
+    let story = async {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let third_party = multiaddr(([127, 0, 0, 2], listener.local_addr().unwrap().port()).into());
+        let field = |tag: u8, value: Vec<u8>| [vec![tag << 3 | 2, value.len() as u8], value].concat();
+        let prober = [field(1, peer_id(identity.id()).to_bytes()), field(2, third_party.to_vec())].concat();
+        let request = [vec![1 << 3, 0], field(2, field(1, prober))].concat();
+        let mut stranger = Stranger::dial(&identity, &relay).await;
+        let mut stream = stranger.open(libp2p::autonat::DEFAULT_PROTOCOL_NAME).await;
+        stream.write_all(&[vec![request.len() as u8], request].concat()).await.unwrap();
+        stream.flush().await.unwrap();
+        listener.accept().await.unwrap();
+    };
+    test_swarm.during(story).await;
+}
+
+#[tokio::test]
 async fn a_guest_cannot_make_its_caller_dial_a_third_party_more_than_a_few_times() {
     let mut test_swarm = TestSwarm::with_relay().await;
     let (relay, caller) = (test_swarm.adverts[0].contact.clone(), test_swarm.add().await);

@@ -1,0 +1,19 @@
+# K4. The founder of a public swarm does not follow a change of its router's address
+
+**Status:** open
+
+**How it showed.** The router in front of a founder got another outside address. The founder could still call its members, but went on announcing the old one,
+so its own blocks had no holder.
+
+**Cause.** Only other nodes can see the new address, and to the founder of a public swarm they are all strangers. Its own machine shows no change.
+
+**Tried.** [Witnesses](k4-address-changes.md) mend this for every peer that joins by a named node, and for a private swarm. Believing a stranger would let one take
+any founder off the network (N13), and so would taking a relay at a stranger's word. Left to try: where the port was mapped by UPnP or NAT-PMP, take the
+address from the router at each renewal.
+
+**Test.** `a_public_founder_follows_its_router` in `tests/test_nat.py`, which is expected to fail.
+
+**Cost.** None.
+
+**Known issue.** If the founder of a public swarm is behind a router whose outside address changes, its blocks cannot be reached until it is restarted.
+Other peers, and the founders of private swarms, follow such a change by themselves.
