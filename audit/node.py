@@ -1,8 +1,10 @@
 """One run of one `relay` process, and what it said of itself."""
 
 import asyncio
+import contextlib
 import json
 import os
+import pathlib
 import subprocess
 
 from network import home_at
@@ -114,11 +116,7 @@ class Node:
         return bool(self.blocks) and self.blocks[0] <= block < self.blocks[1]
 
     def megabytes(self):
-        try:
-            with open(f"/proc/{self.process.pid}/statm") as pages:
-                return int(pages.read().split()[1]) // 256
-        except (OSError, IndexError):
-            return 0
+        return pages_of(self.process.pid) // 256
 
     def signal(self, number):
         if self.process.returncode is None:
@@ -131,3 +129,17 @@ class Node:
         if self.alive:
             self.facts["ended"], self.facts["ended_by"] = self.w.now(), how
         self.signal(number)
+
+
+def pages_of(pid):
+    """The resident memory of a process and of its children, in which a node runs templates and grammars."""
+    try:
+        own = int(pathlib.Path(f"/proc/{pid}/statm").read_text().split()[1])
+    except (OSError, IndexError):
+        return 0
+    children = []
+    with contextlib.suppress(OSError):
+        for thread in pathlib.Path(f"/proc/{pid}/task").iterdir():
+            with contextlib.suppress(OSError):
+                children += (thread / "children").read_text().split()
+    return own + sum(map(pages_of, children))

@@ -3,6 +3,11 @@
 [audit/README.md](../audit/README.md) says how to run it, how it judges, and what it does not check. Numbers are those of [the promises](../audit/PROMISES.md),
 and ids those of the files in [bugs/](bugs). The newest run is first. A finding was given its id by how it showed, and was not traced again.
 
+## b9542b0, seed 106
+
+Only `hostile`, `tools`, `founder`, `apis` and `calm`, on a debug build: 834 sessions, 71,581 tokens and 18 faults. **Every promise held**, so G1, G2, G4, N10 and L2 no longer show.
+From here on a node's memory includes that of its children, which now run its templates and grammars.
+
 ## 1bd9817, seeds 104, 105, 132 and 170 to 172
 
 A debug build with the first fixes. **34 runs, 14,309 sessions, 993,303 tokens and 447 faults. Among honest nodes no token or digest was wrong.**
