@@ -1,0 +1,262 @@
+//! What a client gets on its word alone: room, compute and a place in line.
+
+use std::time::Duration;
+
+use relay_model::{History, Sampling};
+use relay_protocol::*;
+
+use crate::bench::*;
+
+const STRANGER: NodeId = node(1);
+const HONEST: NodeId = node(2);
+
+impl Bench {
+    /// Whether a session of 500 positions is let in, and computes.
+    fn serves(&mut self, claim: Claim) -> bool {
+        let Some(spec) = self.open(HONEST, 500, claim, 500) else { return false };
+        let is_served = self.give(HONEST, &spec).is_some();
+        self.close(HONEST, spec.id);
+        is_served
+    }
+
+    /// For a minute, a newcomer and a repair each try once in 3 s, after `attack`. Returns how often each was refused.
+    fn refusals_in_a_minute(&mut self, mut attack: impl FnMut(&mut Bench)) -> [u32; 2] {
+        let mut refusals = [0; 2];
+        for _ in 0..20 {
+            attack(self);
+            self.wait(1.0);
+            for (count, claim) in refusals.iter_mut().zip([NEWCOMER, REPAIR]) {
+                *count += u32::from(!self.serves(claim));
+            }
+            self.wait(2.0);
+        }
+        refusals
+    }
+
+    /// Four sessions of 500 positions, which keep to what they were granted.
+    fn honest_sessions(&mut self) -> [ReplicaSpec; 4] {
+        self.wait(0.001);
+        [(); 4].map(|()| {
+            let mut spec = self.spec(600, NEWCOMER);
+            spec.demand.length = 500;
+            self.start(HONEST, spec, 500).expect("there is room")
+        })
+    }
+
+    fn survivors(&mut self, sessions: &[ReplicaSpec]) -> usize {
+        sessions.iter().filter(|spec| self.give(HONEST, spec).is_some()).count()
+    }
+
+    /// A spec for one position, of a replica that may grow to `limit`.
+    fn tiny_spec(&mut self, limit: u32, claim: Claim) -> ReplicaSpec {
+        ReplicaSpec { demand: demand(1), ..self.spec(limit, claim) }
+    }
+}
+
+// Known issue: journal/bugs/s2-a-stranger-evicts-running-sessions.md
+#[test]
+#[should_panic(expected = "of 4 running sessions are left")]
+fn a_claim_that_has_shrunk_takes_its_grant_with_it() {
+    let mut bench = Bench::new();
+    let mut stranger = bench.open(STRANGER, CACHE - 100, REPAIR, 1).unwrap();
+    stranger.demand = demand(1);
+    bench.give(STRANGER, &stranger).unwrap();
+    let honest = bench.honest_sessions();
+    bench.say(STRANGER, prompt(stranger.id, CACHE - 100));
+    bench.wait(1.0);
+    let survivors = bench.survivors(&honest);
+    assert!(survivors == 4, "{survivors} of 4 running sessions are left");
+}
+
+// Known issue: journal/bugs/s2-a-stranger-evicts-running-sessions.md
+#[test]
+#[should_panic(expected = "of 4 running sessions are left")]
+fn rows_that_are_only_saved_evict_nobody() {
+    const CLAIM: u32 = 5400;
+    let mut bench = Bench::new();
+    let spec = ReplicaSpec { demand: demand(CLAIM), ..bench.spec(3 * CLAIM, REPAIR) };
+    let stranger = bench.start(STRANGER, spec, 1).unwrap();
+    let honest = bench.honest_sessions();
+    bench.say(STRANGER, prompt(stranger.id, 3 * CLAIM));
+    let survivors = bench.survivors(&honest);
+    assert!(survivors == 4, "{survivors} of 4 running sessions are left");
+}
+
+// Known issue: journal/bugs/s3-cheap-claims-close-a-peer.md
+#[test]
+#[should_panic(expected = "an idle peer refused")]
+fn one_computed_token_does_not_let_a_stranger_starve_for_ever() {
+    let mut bench = Bench::new();
+    bench.open(STRANGER, 1, NEWCOMER, 1).unwrap();
+    let starving = Starving { span: BLOCKS, demand: Demand { rank: u64::MAX, ..demand(CACHE) } };
+    let refusals = bench.refusals_in_a_minute(|bench| drop(bench.say(STRANGER, Message::Starving(starving))));
+    assert!(
+        refusals[0] <= 4 && refusals[1] == 0,
+        "an idle peer refused {refusals:?} newcomers and repairs of 20"
+    );
+}
+
+// Known issue: journal/bugs/s3-cheap-claims-close-a-peer.md
+#[test]
+#[should_panic(expected = "an idle peer refused")]
+fn a_claim_that_was_never_granted_reserves_nothing() {
+    let mut bench = Bench::new();
+    let spec = bench.tiny_spec(100_000, NEWCOMER);
+    let mut stranger = bench.start(STRANGER, spec, 1).unwrap();
+    stranger.demand = demand(100_000);
+    let refusals = bench.refusals_in_a_minute(|bench| bench.step(STRANGER, &stranger));
+    assert!(
+        refusals[0] <= 4 && refusals[1] == 0,
+        "an idle peer refused {refusals:?} newcomers and repairs of 20"
+    );
+}
+
+// Known issue: journal/bugs/s3-cheap-claims-close-a-peer.md
+#[test]
+#[should_panic(expected = "an idle peer refused")]
+fn strangers_who_play_a_cut_do_not_keep_newcomers_out() {
+    let mut bench = Bench::new();
+    let specs: Vec<_> = (100..104).map(|nth| bench.open(node(nth), 1, NEWCOMER, 1).unwrap()).collect();
+    bench.wait(16.0);
+    let refusals = bench.refusals_in_a_minute(|bench| {
+        bench.feed(Input::Lost(node(100)));
+        bench.give(node(100), &specs[0]).unwrap();
+    });
+    assert!(refusals[0] <= 4, "an idle peer refused {refusals:?} newcomers and repairs of 20");
+}
+
+// Known issue: journal/bugs/s3-cheap-claims-close-a-peer.md
+#[test]
+#[should_panic(expected = "an idle peer refused")]
+fn slow_replicas_do_not_saturate_a_peer() {
+    let mut bench = Bench::new();
+    let mut held = Vec::new();
+    for _ in 0..16 {
+        let mut spec = bench.tiny_spec(1000, REPAIR);
+        spec.demand.pace_ms = 0.0;
+        held.push((spec.clone(), bench.start(STRANGER, spec, 1).unwrap()));
+    }
+    let refusals = bench.refusals_in_a_minute(|bench| {
+        for (first, spec) in &held {
+            bench.step(STRANGER, spec);
+            // They read from beyond the end of the log, so nothing is ever sent.
+            let subscription = Subscription { from: 999, ..subscription(1, Class::Background) };
+            for epoch in 0..4 {
+                let reader = ReplicaId { epoch, ..spec.id };
+                let subscribe = Subscribe { reader, subscription, ..subscribe(first, STRANGER) };
+                bench.say(STRANGER, Message::Subscribe(Box::new(subscribe)));
+            }
+        }
+    });
+    assert!(refusals[0] <= 4, "an idle peer refused {refusals:?} newcomers and repairs of 20");
+}
+
+// Known issue: journal/bugs/s3-cheap-claims-close-a-peer.md
+#[test]
+#[should_panic(expected = "an idle peer refused")]
+fn a_table_that_is_full_of_empty_replicas_has_room_for_a_session() {
+    let mut bench = Bench::new();
+    let mut held = Vec::new();
+    for _ in 0..8192 {
+        let spec = ReplicaSpec { demand: Demand { rank: u64::MAX, ..demand(0) }, ..bench.spec(1, REPAIR) };
+        bench.give(STRANGER, &spec).unwrap();
+        held.push(spec);
+        bench.wait(0.001);
+    }
+    let mut alias = 100;
+    let refusals = bench.refusals_in_a_minute(|bench| {
+        // A new identity that defaults keeps the peer wary, so that it believes no newcomer before its first row.
+        alias += 1;
+        let spec = ReplicaSpec { demand: held[0].demand, ..bench.spec(1, REPAIR) };
+        bench.give(node(alias), &spec);
+        held.rotate_left(1400);
+        // Each lease is renewed, or its replica opened again.
+        held[..1400].iter().for_each(|spec| drop(bench.give(STRANGER, spec)));
+    });
+    assert!(
+        refusals[0] <= 4 && refusals[1] == 0,
+        "an idle peer refused {refusals:?} newcomers and repairs of 20"
+    );
+}
+
+// Known issue: journal/bugs/s6-a-ring-spins.md
+#[test]
+#[should_panic(expected = "its timer is still always due")]
+fn a_ring_that_its_client_has_left_does_not_keep_a_peer_spinning() {
+    let all = Span::new(0, MODEL.info().blocks);
+    let mut bench = Bench::holding(PEER, all);
+    let [mut last, mut first] = [(); 2].map(|()| {
+        let spec = bench.tiny_spec(100, REPAIR);
+        ReplicaSpec { open: spec.open.map(|open| Open { span: all, ..open }), ..spec }
+    });
+    last.sampler = Some(Sampler { sampling: Sampling::default(), history: History::default() });
+    let capability = last.open.unwrap().secret.capability(PEER);
+    first.source =
+        Some(Source { contact: contact(PEER), id: last.id, capability, from: 0, warn_after_ms: Some(1) });
+    first.demand.pace_ms = 0.0;
+    bench.give(STRANGER, &last).unwrap();
+    bench.give(STRANGER, &first).unwrap();
+    bench.say(STRANGER, prompt(last.id, 1));
+    bench.feed(Input::Lost(STRANGER));
+    for _ in 0..3600 {
+        bench.now += Duration::from_millis(250);
+        bench.feed(Input::Timeout);
+    }
+    assert!(bench.peer.poll_timeout() > Some(bench.now), "after 15 minutes its timer is still always due");
+}
+
+// Known issue: journal/bugs/s9-one-clients-steps-fill-a-batch.md
+#[test]
+#[should_panic(expected = "one honest step shares its batch with")]
+fn a_stranger_s_steps_do_not_fill_a_batch() {
+    let mut bench = Bench::sized(PEER, BLOCKS, 1.0, 65_536);
+    let honest = bench.open(HONEST, 600, NEWCOMER, 599).unwrap();
+    let mut held = Vec::new();
+    while let spec = bench.tiny_spec(64, REPAIR)
+        && let Some(spec) = bench.start(STRANGER, spec, 1)
+    {
+        held.push(spec);
+    }
+    bench.hold_work();
+    held.iter().for_each(|spec| drop(bench.say(STRANGER, prompt(spec.id, 3))));
+    bench.say(HONEST, prompt(honest.id, 600));
+    bench.run_held_to(u16::MAX);
+    let rows = |work: &Work| {
+        if let Work::Batch(jobs) = work { jobs.iter().map(|job| job.positions).sum() } else { 0 }
+    };
+    let rows: u32 = bench.held_work.iter().flatten().map(rows).sum();
+    assert!(rows < 400, "one honest step shares its batch with {} rows of one stranger", rows - 1);
+}
+
+// Known issue: journal/bugs/s11-empty-replicas-take-memory.md
+#[test]
+#[should_panic(expected = "refused rows have left memory behind")]
+fn rows_that_were_refused_leave_no_memory_behind() {
+    let mut bench = Bench::new();
+    let mut spec = ReplicaSpec { demand: demand(0), ..bench.spec(8, REPAIR) };
+    spec.open = spec.open.map(|open| Open { span: Span::new(1, 2), ..open });
+    bench.give(STRANGER, &spec).unwrap();
+    let before = bench.peer.footprint();
+    let values = vec![0.0; 8 * MODEL.info().width].into();
+    bench.say(STRANGER, inputs(spec.id, Rows { start: 0, prefixes: vec![0; 8].into(), values, hash: 0 }));
+    // The footprint shows only the marks. Room for the eight rows is kept in the same way, and charged to nobody.
+    assert_eq!(bench.peer.footprint(), before, "refused rows have left memory behind");
+}
+
+// Known issue: journal/bugs/s13-admitted-denials-of-service.md
+#[test]
+#[should_panic(expected = "each question walks through")]
+fn a_spec_costs_about_as_much_however_many_empty_replicas_a_stranger_has() {
+    // Every forecast walks through all the replicas that the peer keeps, and the footprint counts those.
+    let bytes_kept = |replicas| {
+        let mut bench = Bench::new();
+        let before = bench.peer.footprint().table_bytes;
+        for _ in 0..replicas {
+            let spec = ReplicaSpec { demand: demand(0), ..bench.spec(1, REPAIR) };
+            bench.start(STRANGER, spec, 0).unwrap();
+        }
+        bench.peer.footprint().table_bytes - before
+    };
+    let (few, many) = (bytes_kept(10), bytes_kept(8000));
+    assert!(many < 20 * few, "each question walks through {} replicas", 10 * many / few);
+}

@@ -1,0 +1,156 @@
+//! What invented, forged and replayed adverts can make a peer do.
+
+use std::sync::Arc;
+
+use relay_protocol::*;
+
+use crate::bench::*;
+
+const STRANGER: NodeId = node(1);
+const HONEST: NodeId = node(2);
+
+fn signed(advert: Advert) -> Arc<Advert> {
+    let text = postcard::to_extend(&advert, b"relay-chain gossip\0".to_vec()).unwrap();
+    let signature = ToyKeys(advert.contact.id).sign(&text[..text.len() - size_of::<Signature>()]);
+    Arc::new(Advert { signature, ..advert })
+}
+
+/// An advert of a peer that does not exist, and says that its relay is a minute away.
+fn invented(number: u16, span: Span) -> GossipEntry {
+    let advert = Advert::clone(Bench::holding(node(number), span).peer.advert());
+    let circuit = Some(Circuit { round_trip_ms: u16::MAX, relayed_percent: 0 });
+    GossipEntry::new(signed(Advert { circuit, ..advert }))
+}
+
+/// A peer that has chosen four of the eight blocks, beside a holder of the others who answers its pings.
+struct Pair {
+    chooser: Bench,
+    other: Bench,
+}
+
+impl Pair {
+    fn new() -> Pair {
+        let mut chooser = Bench::new();
+        let config = PeerConfig {
+            node: node_config(PEER, Vec::new()),
+            address: contact(PEER).address,
+            holding: Holding::Any(4),
+            cache_positions: CACHE,
+            cost: Cost { step_ms: 1.0, position_ms: 0.05, context_ms: 0.0 },
+            stride: 1,
+            started_ms: 1_000_000,
+        };
+        chooser.peer = Peer::new(chooser.now, config);
+        let mut pair = Pair { chooser, other: Bench::holding(HONEST, Span::new(4, 8)) };
+        pair.chooser.say(HONEST, Message::Ping { stamp: 0, advert: Some(pair.other.peer.advert().clone()) });
+        pair.run(20, &mut []);
+        assert_eq!(pair.role(), (BLOCKS, PeerState::Serving));
+        pair
+    }
+
+    fn role(&self) -> (Span, PeerState) {
+        (self.chooser.peer.advert().span, self.chooser.peer.advert().state)
+    }
+
+    /// The `guests` answer the chooser too.
+    fn run(&mut self, seconds: u32, guests: &mut [Bench]) {
+        for _ in 0..4 * seconds {
+            let sent = self.chooser.wait(0.25);
+            for bench in guests.iter_mut().chain([&mut self.other]) {
+                let id = bench.id();
+                bench.wait_until(self.chooser.now);
+                for (_, message) in sent.iter().filter(|(to, _)| *to == id) {
+                    for (_, answer) in bench.say(PEER, message.clone()).into_iter().filter(|it| it.0 == PEER)
+                    {
+                        self.chooser.say(id, answer);
+                    }
+                }
+            }
+        }
+    }
+}
+
+// Known issue: journal/bugs/s1-invented-holders-drain-a-peer.md
+#[test]
+#[should_panic(expected = "it refused every session for")]
+fn one_gossip_message_does_not_keep_a_sole_holder_draining() {
+    let mut pair = Pair::new();
+    // With far coordinates too, the 524 s become 8 hours.
+    pair.chooser.say(STRANGER, Message::Gossip((100..103).map(|nth| invented(nth, BLOCKS)).collect()));
+    let mut closed_s = 0;
+    for _ in 0..600 {
+        pair.run(1, &mut []);
+        closed_s += u32::from(pair.role().1 != PeerState::Serving);
+    }
+    assert!(closed_s < 30, "it refused every session for {closed_s} s of 600");
+}
+
+// Known issue: journal/bugs/s7-false-ages-hide-peers.md
+#[test]
+#[should_panic(expected = "and drop the advert")]
+fn a_false_age_does_not_hide_a_peer_from_clients() {
+    let (mut bench, mut subject) = (Bench::new(), Bench::of(HONEST));
+    bench.wait(300.0);
+    bench.say(HONEST, Message::Ping { stamp: 0, advert: Some(subject.peer.advert().clone()) });
+    subject.wait(1.0);
+    // Anybody who pings a peer is given its newest advert, signed.
+    let Some((_, Message::Pong { advert, .. })) =
+        subject.say(STRANGER, Message::Ping { stamp: 0, advert: None }).pop()
+    else {
+        panic!("a ping is answered")
+    };
+    bench.say(STRANGER, Message::Gossip(vec![GossipEntry { advert, age_s: 239, down_for_ms: None }]));
+    bench.wait(0.1);
+    let answer = bench.say(node(3), Message::Sync { scope: Scope::Shard, known: Default::default() }).pop();
+    let Some((_, Message::SyncReply { entries, .. })) = answer else { panic!("{answer:?}") };
+    let age_s = entries.iter().find(|entry| entry.advert.contact.id == HONEST).map(|entry| entry.age_s);
+    assert!(
+        age_s.is_some_and(|age_s| age_s < 240),
+        "clients are told an age of {age_s:?}, and drop the advert"
+    );
+}
+
+// Known issue: journal/bugs/s8-forgeries-of-a-peers-own-advert.md
+#[test]
+#[should_panic(expected = "adverts, and its version is")]
+fn forgeries_of_its_own_advert_cost_a_peer_one_answer_and_do_not_drag_its_version() {
+    let mut bench = Bench::new();
+    let advert = bench.peer.advert().clone();
+    let forged = |nth: u64| Advert { version: advert.version + nth * 80_000, ..Advert::clone(&advert) };
+    let entries = (1..=4000).map(|nth| GossipEntry::new(Arc::new(forged(nth)))).collect();
+    let answers = bench.say(STRANGER, Message::Gossip(entries)).len();
+    let ahead_s = (bench.peer.advert().version - advert.version) / 1000;
+    assert!(
+        answers <= 2 && ahead_s <= 90,
+        "it signed {answers} adverts, and its version is {ahead_s} s ahead"
+    );
+}
+
+// Known issue: journal/bugs/s10-posers-move-the-last-holder.md
+#[test]
+#[should_panic(expected = "the only true holder of")]
+fn a_stranger_who_says_it_holds_blocks_does_not_make_their_last_holder_move() {
+    let mut pair = Pair::new();
+    // It answers pings, and will never be asked to compute.
+    let mut poser = [Bench::holding(STRANGER, BLOCKS)];
+    pair.chooser.say(STRANGER, Message::Ping { stamp: 0, advert: Some(poser[0].peer.advert().clone()) });
+    let friend = GossipEntry::new(Bench::holding(node(100), BLOCKS).peer.advert().clone());
+    pair.chooser.say(STRANGER, Message::Gossip(vec![friend, invented(101, Span::new(0, 4))]));
+    pair.run(30, &mut poser);
+    assert!(pair.role().0 == BLOCKS, "the only true holder of {BLOCKS} has moved to {}", pair.role().0);
+}
+
+// Known issue: journal/bugs/s12-one-advert-takes-room.md
+#[test]
+#[should_panic(expected = "and 15 without the advert")]
+fn one_advert_does_not_take_two_thirds_of_a_peer_s_room() {
+    let mut bench = Bench::new();
+    let advert = Advert::clone(Bench::of(node(100)).peer.advert());
+    let load = Load { spare_positions: 2 * CACHE, ..advert.load };
+    let circuit = Some(Circuit { round_trip_ms: u16::MAX, relayed_percent: 0 });
+    let advert = signed(Advert { cache_positions: 2 * CACHE, load, circuit, ..advert });
+    bench.say(STRANGER, Message::Gossip(vec![GossipEntry::new(advert)]));
+    bench.wait(200.0);
+    let admitted = std::iter::from_fn(|| bench.open(HONEST, 500, NEWCOMER, 500)).count();
+    assert!(admitted >= 8, "it takes {admitted} sessions, and 15 without the advert");
+}
