@@ -13,6 +13,8 @@ use crate::*;
 
 pub(super) struct Dht {
     next_announcement: Time,
+    /// Every change of state puts the next announcement off, and must not put off forgetting the dead too.
+    next_expiry: Time,
     next_cross_check: Time,
     next_read: Time,
     lookups: Lookups,
@@ -27,6 +29,7 @@ impl Dht {
     pub fn new(now: Time, local: &mut Local) -> Dht {
         Dht {
             next_announcement: now,
+            next_expiry: now,
             next_cross_check: now + GOSSIP_TIMEOUT + DHT_CROSS_CHECK_PERIOD.mul_f32(local.rng.random()),
             next_read: now,
             lookups: Lookups::default(),
@@ -77,12 +80,15 @@ impl Dht {
     }
 
     pub fn tick(&mut self, now: Time, local: &mut Local, is_gossiping: bool) {
+        if now >= self.next_announcement.min(self.next_expiry) {
+            self.next_expiry = now + DHT_ANNOUNCE_PERIOD;
+            local.table.expire(now);
+        }
         if now >= self.next_announcement {
             // A new version is free if only the DHT carries it.
             if !is_gossiping {
                 local.own.publish(now);
             }
-            local.table.expire(now);
             self.announce(now, local);
         }
         let keys = DhtKey::all(local.table.shard(), local.blocks);
