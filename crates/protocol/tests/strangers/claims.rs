@@ -179,9 +179,7 @@ fn a_table_that_is_full_of_empty_replicas_has_room_for_a_session() {
     );
 }
 
-// Known issue: journal/bugs/s6-a-ring-spins.md
 #[test]
-#[should_panic(expected = "its timer is still always due")]
 fn a_ring_that_its_client_has_left_does_not_keep_a_peer_spinning() {
     let all = Span::new(0, MODEL.info().blocks);
     let mut bench = Bench::holding(PEER, all);
@@ -203,6 +201,23 @@ fn a_ring_that_its_client_has_left_does_not_keep_a_peer_spinning() {
         bench.feed(Input::Timeout);
     }
     assert!(bench.peer.poll_timeout() > Some(bench.now), "after 15 minutes its timer is still always due");
+}
+
+#[test]
+fn a_ring_soon_stops_without_its_client_however_wide_a_window_that_has_named() {
+    let all = Span::new(0, MODEL.info().blocks);
+    let mut bench = Bench::holding(PEER, all);
+    let mut spec = bench.tiny_spec(CACHE, REPAIR);
+    let open = Open { span: all, window: u32::MAX, ..spec.open.unwrap() };
+    let capability = open.secret.capability(PEER);
+    spec.open = Some(open);
+    spec.sampler = Some(Sampler { sampling: Sampling::default(), history: History::default() });
+    spec.source =
+        Some(Source { contact: contact(PEER), id: spec.id, capability, from: 0, warn_after_ms: None });
+    let spec = bench.start(STRANGER, spec, 1).unwrap();
+    bench.wait(1.0);
+    let computed = bench.give(STRANGER, &spec).unwrap().computed;
+    assert!((32..100).contains(&computed), "it has run on for {computed} tokens");
 }
 
 // Known issue: journal/bugs/s9-one-clients-steps-fill-a-batch.md

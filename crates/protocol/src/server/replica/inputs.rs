@@ -54,7 +54,11 @@ impl Replica {
         if is_from_source {
             self.inlet.unanswered_since = None;
             if rows.count() > 0 {
-                (self.inlet.fed, self.inlet.watch) = (Some(now), Watch::Waiting);
+                self.inlet.fed = Some(now);
+                // A ring answers each question with its latest token. If that led to another question, they would never end.
+                if rows.end() > self.inlet.furthest {
+                    (self.inlet.furthest, self.inlet.watch) = (rows.end(), Watch::Waiting);
+                }
             }
         }
         let was_waiting = self.inputs.end() == self.begun;

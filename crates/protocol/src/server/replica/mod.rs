@@ -29,6 +29,8 @@ use crate::*;
 const EARLIEST_STEP: f32 = 0.85;
 /// A sampler's tokens and biases are so much smaller than a row that this many count as one.
 const SAMPLER_ITEMS_PER_ROW: usize = 16;
+/// However wide a window its client has named, a ring stops this many tokens after the client has gone.
+const WIDEST_WINDOW: u32 = PAGE_POSITIONS;
 
 pub(super) type Replicas = FxHashMap<ReplicaId, Box<Replica>>;
 
@@ -248,7 +250,7 @@ impl Replica {
         let allowed = if self.is_on_probation {
             0
         } else if self.open.span.start == 0 {
-            self.acknowledged.saturating_add(self.open.window)
+            self.acknowledged.saturating_add(self.open.window.min(WIDEST_WINDOW))
         } else {
             u32::MAX
         };

@@ -15,10 +15,12 @@ pub(super) struct Inlet {
     /// When it last subscribed, and when its source last sent it rows.
     pub renewed: Time,
     pub fed: Option<Time>,
+    /// The end of the furthest rows that its source has sent.
+    pub furthest: u32,
     pub watch: Watch,
 }
 
-/// What it has done about its source's silence since the last rows.
+/// What it has done about its source's silence since the last new rows.
 #[derive(Clone, Copy, Default, PartialEq)]
 pub(super) enum Watch {
     #[default]
