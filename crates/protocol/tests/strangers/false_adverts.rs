@@ -8,6 +8,8 @@ use crate::bench::*;
 
 const STRANGER: NodeId = node(1);
 const HONEST: NodeId = node(2);
+/// The longest round trip to a relay that an advert may name.
+const FARTHEST_MS: u16 = 2000;
 
 fn signed(advert: Advert) -> Arc<Advert> {
     let text = postcard::to_extend(&advert, b"relay-chain gossip\0".to_vec()).unwrap();
@@ -15,10 +17,10 @@ fn signed(advert: Advert) -> Arc<Advert> {
     Arc::new(Advert { signature, ..advert })
 }
 
-/// An advert of a peer that does not exist, and says that its relay is a minute away.
-fn invented(number: u16, span: Span) -> GossipEntry {
+/// An advert of a peer that does not exist, and says that its relay is so far away.
+fn invented(number: u16, span: Span, round_trip_ms: u16) -> GossipEntry {
     let advert = Advert::clone(Bench::holding(node(number), span).peer.advert());
-    let circuit = Some(Circuit { round_trip_ms: u16::MAX, relayed_percent: 0 });
+    let circuit = Some(Circuit { round_trip_ms, relayed_percent: 0 });
     GossipEntry::new(signed(Advert { circuit, ..advert }))
 }
 
@@ -70,19 +72,37 @@ impl Pair {
     }
 }
 
-// Known issue: journal/bugs/s1-invented-holders-drain-a-peer.md
 #[test]
-#[should_panic(expected = "it refused every session for")]
 fn one_gossip_message_does_not_keep_a_sole_holder_draining() {
-    let mut pair = Pair::new();
-    // With far coordinates too, the 524 s become 8 hours.
-    pair.chooser.say(STRANGER, Message::Gossip((100..103).map(|nth| invented(nth, BLOCKS)).collect()));
-    let mut closed_s = 0;
-    for _ in 0..600 {
-        pair.run(1, &mut []);
-        closed_s += u32::from(pair.role().1 != PeerState::Serving);
+    for round_trip_ms in [u16::MAX, FARTHEST_MS] {
+        let mut pair = Pair::new();
+        let entries = (100..103).map(|nth| invented(nth, BLOCKS, round_trip_ms)).collect();
+        pair.chooser.say(STRANGER, Message::Gossip(entries));
+        let mut closed_s = 0;
+        for _ in 0..600 {
+            pair.run(1, &mut []);
+            closed_s += u32::from(pair.role().1 != PeerState::Serving);
+        }
+        assert!(closed_s < 30, "it refused every session for {closed_s} s of 600");
     }
-    assert!(closed_s < 30, "it refused every session for {closed_s} s of 600");
+}
+
+#[test]
+fn an_advert_that_is_too_far_away_is_refused_and_no_honest_peer_makes_one() {
+    let is_kept = |advert: Advert| {
+        let mut bench = Bench::new();
+        bench.say(STRANGER, Message::Gossip(vec![GossipEntry::new(signed(advert))]));
+        bench.peer.adverts_kept() == 1
+    };
+    let mut honest = Bench::of(HONEST);
+    let circuit = Some(Circuit { round_trip_ms: u16::MAX, relayed_percent: u8::MAX });
+    honest.peer.set_address(honest.now, Address("through a relay".into()), circuit);
+    let advert = Advert::clone(honest.peer.advert());
+    assert!(is_kept(advert.clone()) && !is_kept(Advert { circuit, ..advert.clone() }));
+    for (axis, height) in [(-3000.0, 1.0), (1.0, 3000.0), (f32::NAN, 1.0)] {
+        let coordinates = Some(Coordinates { point: [0.0, 0.0, axis], height });
+        assert!(!is_kept(Advert { coordinates, ..advert.clone() }));
+    }
 }
 
 // Known issue: journal/bugs/s7-false-ages-hide-peers.md
@@ -135,7 +155,7 @@ fn a_stranger_who_says_it_holds_blocks_does_not_make_their_last_holder_move() {
     let mut poser = [Bench::holding(STRANGER, BLOCKS)];
     pair.chooser.say(STRANGER, Message::Ping { stamp: 0, advert: Some(poser[0].peer.advert().clone()) });
     let friend = GossipEntry::new(Bench::holding(node(100), BLOCKS).peer.advert().clone());
-    pair.chooser.say(STRANGER, Message::Gossip(vec![friend, invented(101, Span::new(0, 4))]));
+    pair.chooser.say(STRANGER, Message::Gossip(vec![friend, invented(101, Span::new(0, 4), FARTHEST_MS)]));
     pair.run(30, &mut poser);
     assert!(pair.role().0 == BLOCKS, "the only true holder of {BLOCKS} has moved to {}", pair.role().0);
 }
@@ -147,10 +167,10 @@ fn one_advert_does_not_take_two_thirds_of_a_peer_s_room() {
     let mut bench = Bench::new();
     let advert = Advert::clone(Bench::of(node(100)).peer.advert());
     let load = Load { spare_positions: 2 * CACHE, ..advert.load };
-    let circuit = Some(Circuit { round_trip_ms: u16::MAX, relayed_percent: 0 });
+    let circuit = Some(Circuit { round_trip_ms: FARTHEST_MS, relayed_percent: 0 });
     let advert = signed(Advert { cache_positions: 2 * CACHE, load, circuit, ..advert });
     bench.say(STRANGER, Message::Gossip(vec![GossipEntry::new(advert)]));
-    bench.wait(200.0);
+    bench.wait(3.0);
     let admitted = std::iter::from_fn(|| bench.open(HONEST, 500, NEWCOMER, 500)).count();
     assert!(admitted >= 8, "it takes {admitted} sessions, and 15 without the advert");
 }

@@ -121,6 +121,7 @@ impl Member {
 
     /// From now on the peer is reached at `address`, through a relay if `circuit` is set.
     pub fn set_address(&mut self, now: Time, address: Address, circuit: Option<Circuit>) {
+        let circuit = circuit.map(Circuit::bounded);
         self.update(now, |advert| (advert.contact.address, advert.circuit) = (address, circuit));
     }
 

@@ -173,11 +173,12 @@ impl Membership {
     }
 
     pub(super) fn dial_and_answer_time(&self, id: NodeId) -> Duration {
-        match self.advert(id).and_then(|advert| advert.circuit) {
+        let expected = match self.advert(id).and_then(|advert| advert.circuit) {
             None => self.round_trip(id) * 5 / 2,
             // The relay has to be dialed first, and then the peer through it.
             Some(circuit) => (self.round_trip(id) + from_ms(circuit.round_trip_ms.into())) * 8,
-        }
+        };
+        expected.min(LONGEST_DIAL_AND_ANSWER)
     }
 
     pub fn footprint(&self) -> Footprint {
