@@ -54,14 +54,29 @@ impl Pair {
         (self.chooser.peer.advert().span, self.chooser.peer.advert().state)
     }
 
+    /// Three strangers who tell the chooser that they hold its blocks.
+    fn meet_posers(&mut self) -> [Bench; 3] {
+        [100, 101, 102].map(|nth| {
+            let poser = Bench::of(node(nth));
+            self.chooser
+                .say(node(nth), Message::Ping { stamp: 0, advert: Some(poser.peer.advert().clone()) });
+            poser
+        })
+    }
+
     /// The `guests` answer the chooser too.
     fn run(&mut self, seconds: u32, guests: &mut [Bench]) {
+        self.run_hearing(seconds, guests, |_| true);
+    }
+
+    /// The same, but the guests get only the messages that they `hear`.
+    fn run_hearing(&mut self, seconds: u32, guests: &mut [Bench], hears: impl Fn(&Message) -> bool) {
         for _ in 0..4 * seconds {
             let sent = self.chooser.wait(0.25);
             for bench in guests.iter_mut().chain([&mut self.other]) {
                 let id = bench.id();
                 bench.wait_until(self.chooser.now);
-                for (_, message) in sent.iter().filter(|(to, _)| *to == id) {
+                for (_, message) in sent.iter().filter(|(to, it)| *to == id && (id == HONEST || hears(it))) {
                     for (_, answer) in bench.say(PEER, message.clone()).into_iter().filter(|it| it.0 == PEER)
                     {
                         self.chooser.say(id, answer);
@@ -85,6 +100,31 @@ fn one_gossip_message_does_not_keep_a_sole_holder_draining() {
         }
         assert!(closed_s < 30, "it refused every session for {closed_s} s of 600");
     }
+}
+
+#[test]
+fn a_stream_of_invented_holders_never_makes_a_sole_holder_drain() {
+    let mut pair = Pair::new();
+    for second in 0..120 {
+        let entries = (0..3).map(|nth| invented(100 + 3 * second + nth, BLOCKS, FARTHEST_MS)).collect();
+        pair.chooser.say(STRANGER, Message::Gossip(entries));
+        pair.run(1, &mut []);
+        assert_eq!(pair.role(), (BLOCKS, PeerState::Serving));
+    }
+}
+
+#[test]
+fn holders_that_answer_only_until_a_peer_drains_make_it_drain_ever_more_seldom() {
+    let mut pair = Pair::new();
+    let (mut posers, mut closed_s) = (pair.meet_posers(), 0);
+    for _ in 0..600 {
+        let is_serving = pair.role().1 == PeerState::Serving;
+        closed_s += u32::from(!is_serving);
+        // The ping that asks them to confirm carries the advert of a draining peer.
+        let confirms = |it: &Message| matches!(it, Message::Ping { advert: Some(advert), .. } if advert.state == PeerState::Draining);
+        pair.run_hearing(1, &mut posers, |it| is_serving && !confirms(it));
+    }
+    assert!((1..30).contains(&closed_s), "it refused every session for {closed_s} s of 600");
 }
 
 #[test]
@@ -146,9 +186,7 @@ fn forgeries_of_its_own_advert_cost_a_peer_one_answer_and_do_not_drag_its_versio
     );
 }
 
-// Known issue: journal/bugs/s10-posers-move-the-last-holder.md
 #[test]
-#[should_panic(expected = "the only true holder of")]
 fn a_stranger_who_says_it_holds_blocks_does_not_make_their_last_holder_move() {
     let mut pair = Pair::new();
     // It answers pings, and will never be asked to compute.
@@ -157,6 +195,16 @@ fn a_stranger_who_says_it_holds_blocks_does_not_make_their_last_holder_move() {
     let friend = GossipEntry::new(Bench::holding(node(100), BLOCKS).peer.advert().clone());
     pair.chooser.say(STRANGER, Message::Gossip(vec![friend, invented(101, Span::new(0, 4), FARTHEST_MS)]));
     pair.run(30, &mut poser);
+    assert!(pair.role().0 == BLOCKS, "the only true holder of {BLOCKS} has moved to {}", pair.role().0);
+}
+
+// Known issue: journal/bugs/s10-posers-move-the-last-holder.md
+#[test]
+#[should_panic(expected = "the only true holder of")]
+fn several_strangers_who_answer_pings_and_compute_nothing_do_not_make_the_last_holder_move() {
+    let mut pair = Pair::new();
+    let mut posers = pair.meet_posers();
+    pair.run_hearing(30, &mut posers, |it| it.kind() == Kind::Discovery);
     assert!(pair.role().0 == BLOCKS, "the only true holder of {BLOCKS} has moved to {}", pair.role().0);
 }
 

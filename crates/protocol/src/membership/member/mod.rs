@@ -130,6 +130,11 @@ impl Member {
         self.local.introduce(now, to);
     }
 
+    /// Pings a peer, and holds it to be down unless it answers in time.
+    pub fn probe(&mut self, now: Time, id: NodeId) {
+        self.probes.probe_if_up(now, &mut self.local, id);
+    }
+
     /// Sets how late the peer's own timers fire. Every wait for an answer grows by it.
     pub fn set_lag(&mut self, lag: Duration) {
         self.local.table.lag = lag;
@@ -233,6 +238,8 @@ impl Member {
                 gossip.push(local.id);
             }
             gossip.tick(now, late, local, self.probes.successor());
+        } else {
+            self.probes.mark_overdue(now, late, local);
         }
     }
 

@@ -72,11 +72,15 @@ impl Probes {
     }
 
     /// Returns the peers that have just been found down. `late` is how much later than planned this tick runs.
-    pub fn tick(&mut self, now: Time, late: Duration, local: &mut Local) -> Vec<NodeId> {
+    pub fn mark_overdue(&mut self, now: Time, late: Duration, local: &mut Local) -> Vec<NodeId> {
         self.pending.iter_mut().for_each(|(_, due)| *due += late);
         let overdue = self.pending.extract_if(.., |&mut (_, due)| due <= now);
-        let down: Vec<NodeId> =
-            overdue.map(|(id, _)| id).filter(|&id| local.table.mark_down(now, id)).collect();
+        overdue.map(|(id, _)| id).filter(|&id| local.table.mark_down(now, id)).collect()
+    }
+
+    /// The same, and the probes of the next round if that is due.
+    pub fn tick(&mut self, now: Time, late: Duration, local: &mut Local) -> Vec<NodeId> {
+        let down = self.mark_overdue(now, late, local);
         let is_back = |&id: &NodeId| local.table.get(id).is_some_and(|entry| entry.is_live());
         let has_healed = self.reported.iter().any(is_back);
         self.reported.retain(|&id| local.table.is_reported_down(id));
