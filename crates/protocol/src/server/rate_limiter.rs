@@ -59,9 +59,9 @@ impl RateLimiter {
         let is_sync = matches!(message, Message::Sync { .. });
         let time = match message {
             Message::Inputs { .. } => Duration::ZERO,
-            Message::Gossip(entries) | Message::SyncReply { entries, .. } => {
-                ADVERT_HANDLING * entries.len().min(256) as u32
-            }
+            Message::Gossip(entries)
+            | Message::SyncReply { entries, .. }
+            | Message::Redirect { entries, .. } => ADVERT_HANDLING * entries.len() as u32,
             _ => MESSAGE_HANDLING,
         };
         let loads = if is_sync { &self.syncs } else { &self.others };

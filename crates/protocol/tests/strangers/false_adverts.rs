@@ -170,9 +170,7 @@ fn a_false_age_does_not_hide_a_peer_from_clients() {
     );
 }
 
-// Known issue: journal/bugs/s8-forgeries-of-a-peers-own-advert.md
 #[test]
-#[should_panic(expected = "adverts, and its version is")]
 fn forgeries_of_its_own_advert_cost_a_peer_one_answer_and_do_not_drag_its_version() {
     let mut bench = Bench::new();
     let advert = bench.peer.advert().clone();
@@ -184,6 +182,22 @@ fn forgeries_of_its_own_advert_cost_a_peer_one_answer_and_do_not_drag_its_versio
         answers <= 2 && ahead_s <= 90,
         "it signed {answers} adverts, and its version is {ahead_s} s ahead"
     );
+}
+
+#[test]
+fn forgeries_that_come_one_by_one_neither_drag_a_version_nor_are_all_answered() {
+    for lead_ms in [1000, 80_000] {
+        let mut bench = Bench::new();
+        let (first, mut answers) = (bench.peer.advert().version, 0);
+        for _ in 0..1000 {
+            let advert = bench.peer.advert();
+            let forged = Arc::new(Advert { version: advert.version + lead_ms, ..Advert::clone(advert) });
+            answers += bench.say(STRANGER, Message::Gossip(vec![GossipEntry::new(forged)])).len();
+            bench.wait(0.01);
+        }
+        let ahead_s = (bench.peer.advert().version - first) / 1000;
+        assert!((1..=6).contains(&answers) && ahead_s <= 100, "{answers} answers, and {ahead_s} s ahead");
+    }
 }
 
 #[test]

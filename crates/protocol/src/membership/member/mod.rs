@@ -42,6 +42,8 @@ use crate::*;
 
 /// How many holders on each side of its span a peer tells in person that it has new blocks.
 const NEIGHBOURS_TOLD: usize = 4;
+/// After this many forgeries the rest of a message is dropped. An honest peer's spot checks would have found one of so many.
+const MOST_FORGERIES: u64 = 256;
 
 /// A peer's membership table and its own advert.
 pub(crate) struct Member {
@@ -172,14 +174,12 @@ impl Member {
             Message::Redirect { depth, entries } if self.is_partner(from) => {
                 self.resharding.on_depth(now, depth, !self.has_joined(), &mut self.local.table);
                 let next = entries.first().map(|entry| entry.advert.contact.clone());
-                entries.into_iter().for_each(|entry| self.merge(now, from, entry, false));
+                self.merge_all(now, from, entries, false);
                 self.gossip
                     .iter_mut()
                     .for_each(|gossip| gossip.on_redirect(now, &mut self.local, from, next.as_ref()));
             }
-            Message::Gossip(entries) => {
-                entries.into_iter().for_each(|entry| self.merge(now, from, entry, true))
-            }
+            Message::Gossip(entries) => self.merge_all(now, from, entries, true),
             _ => {}
         }
     }
@@ -328,8 +328,21 @@ impl Member {
         if is_outsider {
             self.local.table.shard_contacts.thin_out(their_shard);
         }
-        entries.into_iter().for_each(|entry| self.merge(now, from, entry, has_joined));
+        self.merge_all(now, from, entries, has_joined);
         self.resharding.on_reply(now, &mut self.local, from);
+    }
+
+    /// Merges the entries of one message, as far as an honest one could go: it says one thing of this peer, and has few forgeries.
+    fn merge_all(&mut self, now: Time, from: NodeId, entries: Vec<GossipEntry>, pass_on: bool) {
+        let (forgeries, mut has_named_me) = (self.local.table.forgeries, false);
+        for entry in entries {
+            if self.local.table.forgeries - forgeries >= MOST_FORGERIES {
+                return;
+            }
+            if entry.advert.contact.id != self.local.id || !std::mem::replace(&mut has_named_me, true) {
+                self.merge(now, from, entry, pass_on);
+            }
+        }
     }
 
     /// Merges an entry that `from` has sent. If it is urgent and `pass_on` is set, it is pushed to the partners.

@@ -37,6 +37,8 @@ pub(crate) struct Membership {
     /// see [`Membership::merge_same_version`].
     is_client: bool,
     signatures: SignatureChecks,
+    /// How many signatures have failed their check.
+    pub(super) forgeries: u64,
     /// The earliest time of the next [`Update::AskPeer`].
     next_question: Time,
     /// The table is full and has no entry that hearsay could displace, so it is not searched for one until then.
@@ -246,6 +248,7 @@ impl Membership {
             sought: (Span::EMPTY, Time::ZERO),
             is_client,
             signatures: SignatureChecks::new(config),
+            forgeries: 0,
             next_question: Time::ZERO,
             closed_until: Time::ZERO,
             locator: Locator::default(),
@@ -328,6 +331,7 @@ impl Membership {
     /// Checks an advert's signature. The first forgery also drops every other forgery from the table.
     pub(super) fn verify(&mut self, now: Time, advert: &Advert) -> bool {
         let is_genuine = self.signatures.is_genuine(advert);
+        self.forgeries += u64::from(!is_genuine);
         if !is_genuine && self.signatures.on_forgery(now) {
             self.entries.retain(|_, entry| {
                 std::mem::replace(&mut entry.is_verified, true) || self.signatures.is_genuine(&entry.advert)
