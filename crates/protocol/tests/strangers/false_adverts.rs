@@ -145,9 +145,7 @@ fn an_advert_that_is_too_far_away_is_refused_and_no_honest_peer_makes_one() {
     }
 }
 
-// Known issue: journal/bugs/s7-false-ages-hide-peers.md
 #[test]
-#[should_panic(expected = "and drop the advert")]
 fn a_false_age_does_not_hide_a_peer_from_clients() {
     let (mut bench, mut subject) = (Bench::new(), Bench::of(HONEST));
     bench.wait(300.0);
@@ -168,6 +166,34 @@ fn a_false_age_does_not_hide_a_peer_from_clients() {
         age_s.is_some_and(|age_s| age_s < 240),
         "clients are told an age of {age_s:?}, and drop the advert"
     );
+}
+
+#[test]
+fn false_ages_hide_no_peer_though_they_come_first_and_always_outrun_its_own_word() {
+    let (mut bench, mut subject) = (Bench::new(), Bench::of(HONEST));
+    bench.wait(300.0);
+    for round in 0..300 {
+        let published = subject.peer.advert().clone();
+        subject.wait(1.0);
+        // At first the stranger tries one false age alone, and then one in each round.
+        if round == 0 || round > 10 {
+            let advert = subject.peer.advert().clone();
+            bench.say(STRANGER, Message::Gossip(vec![GossipEntry { advert, age_s: 239, down_for_ms: None }]));
+        }
+        for (_, message) in bench.wait(2.0).into_iter().filter(|it| it.0 == HONEST) {
+            if let Message::Ping { stamp, .. } = message {
+                bench.say(HONEST, Message::Pong { stamp, depth: 0, advert: published.clone() });
+            }
+        }
+        bench.say(node(4), Message::Gossip(vec![GossipEntry::new(published)]));
+        let answer =
+            bench.say(node(3), Message::Sync { scope: Scope::Shard, known: Default::default() }).pop();
+        let Some((_, Message::SyncReply { entries, .. })) = answer else { panic!("{answer:?}") };
+        assert!(
+            entries.iter().any(|it| it.advert.contact.id == HONEST && it.age_s < 240),
+            "in round {round}"
+        );
+    }
 }
 
 #[test]

@@ -23,6 +23,8 @@ impl Membership {
         {
             return Update::Minor;
         }
+        let age =
+            if origin == Origin::Gossip && !self.is_client { self.weigh_age(now, &advert, age) } else { age };
         let down_since = down_for_ms.map(|ms| now.saturating_sub(Duration::from_millis(ms.into())));
         if let Some(known) = self.entries.get(&id)
             && advert.version == known.advert.version
@@ -83,6 +85,18 @@ impl Membership {
         let update = self.merge(now, GossipEntry { down_for_ms: None, ..gossip }, Origin::FirstHand);
         self.mark_heard(now, from);
         if was_down { Update::Major } else { update }
+    }
+
+    /// The age to believe of an advert from gossip. Anybody can get a peer's newest advert by a ping and pass it on as about to expire,
+    /// and it would outrank the true word everywhere.
+    fn weigh_age(&mut self, now: Time, advert: &Advert, age: Duration) -> Duration {
+        match self.entries.get_mut(&advert.contact.id) {
+            Some(known) if advert.version > known.advert.version => return age.min(OLDEST_NEWS),
+            // The false age may have come first. No advert is older than one that it has replaced.
+            Some(known) if known.is_live() && !known.is_fresh(now) => known.issued = now.saturating_sub(age),
+            _ => {}
+        }
+        age
     }
 
     /// Takes an advert that the table has already, perhaps with a report that a probe of its peer failed.
