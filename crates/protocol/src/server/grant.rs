@@ -32,13 +32,15 @@ impl From<Demand> for Growth {
 pub(super) struct Grant {
     /// How far along its course the replica may be by now.
     positions: f32,
+    /// The length that it last said it was catching up to.
+    length: u32,
     end: u32,
     pace: Duration,
 }
 
 impl Grant {
     pub fn new(Growth { length, end, pace }: Growth) -> Grant {
-        Grant { positions: length.saturating_add(PAGE_POSITIONS) as f32, end, pace }
+        Grant { positions: length.saturating_add(PAGE_POSITIONS) as f32, length, end, pace }
     }
 
     pub fn end(&self) -> u32 {
@@ -54,6 +56,15 @@ impl Grant {
         growth.length <= self.positions()
             && growth.end <= self.end
             && self.pace <= growth.pace.mul_f32(PACE_TOLERANCE)
+    }
+
+    /// Gives up whatever a replica that has so many `positions` no longer claims, since forecasts go by the claim.
+    pub fn cut_back(&mut self, growth: Growth, positions: u32) {
+        if growth.length < std::mem::replace(&mut self.length, growth.length) {
+            let most = growth.length.max(positions).saturating_add(PAGE_POSITIONS);
+            self.positions = self.positions.min(most as f32);
+        }
+        (self.end, self.pace) = (self.end.min(growth.end), self.pace.max(growth.pace));
     }
 
     /// Lets time pass for a replica that has come so far.
@@ -90,6 +101,17 @@ mod tests {
         let mut grant = Grant::new(GROWTH);
         (0..1000).for_each(|_| grant.advance(SECOND, 100));
         assert!(grant.positions() < 100 + 2 * PAGE_POSITIONS);
+    }
+
+    #[test]
+    fn what_a_replica_has_ceased_to_claim_needs_a_new_forecast() {
+        let first = Growth { length: 4000, ..GROWTH };
+        let lesser = [GROWTH, Growth { end: 4000, ..first }, Growth { pace: 2 * first.pace, ..first }];
+        for growth in lesser {
+            let mut grant = Grant::new(first);
+            grant.cut_back(growth, 1);
+            assert!(grant.covers(growth) && !grant.covers(first), "{growth:?}");
+        }
     }
 
     #[test]

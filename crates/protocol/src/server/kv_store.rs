@@ -48,8 +48,14 @@ struct Entry {
 }
 
 impl Entry {
-    fn protection(&self) -> Protection {
-        let size = self.positions.max(self.saved_rows / 3);
+    /// A replay may keep up to three rows for each position. But when the peer `lacks_rows`, it has a right only to the one
+    /// that forecasts count, and to a sampler's history.
+    fn protection(&self, lacks_rows: bool) -> Protection {
+        let by_rows = match lacks_rows {
+            true => (self.saved_rows - self.saved_rows / 16).saturating_sub(PAGE_POSITIONS),
+            false => 0,
+        };
+        let size = self.positions.max(self.saved_rows / 3).max(by_rows);
         match (self.standing, self.grant) {
             (_, Some(grant)) if size > grant.end() => Protection::None,
             (Standing::Stalled { .. }, _) => Protection::Size,
@@ -141,10 +147,15 @@ impl<K: Copy + Ord + Hash> KvStore<K> {
     }
 
     /// Grants a running replica the course that it now names, if that leaves room for all the others, however slow they are.
-    pub fn extend_grant(&mut self, key: K) {
-        let Entry { span, grant, standing, .. } = self.entries[&key];
-        let Standing::Running { growth, .. } = standing else { return };
-        if grant.is_none_or(|grant| grant.covers(growth)) {
+    /// It keeps nothing beyond that course.
+    pub fn adjust_grant(&mut self, key: K) {
+        let entry = self.entries.get_mut(&key).expect("only stored replicas change");
+        let (Standing::Running { growth, .. }, Some(grant)) = (entry.standing, &mut entry.grant) else {
+            return;
+        };
+        let span = entry.span;
+        grant.cut_back(growth, entry.positions);
+        if grant.covers(growth) {
             return;
         }
         let pace = |entry: &Entry| match entry.standing {
@@ -238,8 +249,9 @@ impl<K: Copy + Ord + Hash> KvStore<K> {
             lacks_memory && !matches!(entry.standing, Standing::Stalled { .. })
                 || entry.positions.max(entry.saved_rows) > PAGE_POSITIONS
         };
-        let order =
-            |(key, entry): &(&K, &Entry)| (entry.protection(), is_large(entry), entry.standing, **key);
+        let order = |(key, entry): &(&K, &Entry)| {
+            (entry.protection(has_too_many_rows), is_large(entry), entry.standing, **key)
+        };
         self.entries
             .iter()
             .filter(|&(&key, entry)| may_go(key) && frees_room(entry))

@@ -53,9 +53,7 @@ impl Bench {
     }
 }
 
-// Known issue: journal/bugs/s2-a-stranger-evicts-running-sessions.md
 #[test]
-#[should_panic(expected = "of 4 running sessions are left")]
 fn a_claim_that_has_shrunk_takes_its_grant_with_it() {
     let mut bench = Bench::new();
     let mut stranger = bench.open(STRANGER, CACHE - 100, REPAIR, 1).unwrap();
@@ -68,9 +66,7 @@ fn a_claim_that_has_shrunk_takes_its_grant_with_it() {
     assert!(survivors == 4, "{survivors} of 4 running sessions are left");
 }
 
-// Known issue: journal/bugs/s2-a-stranger-evicts-running-sessions.md
 #[test]
-#[should_panic(expected = "of 4 running sessions are left")]
 fn rows_that_are_only_saved_evict_nobody() {
     const CLAIM: u32 = 5400;
     let mut bench = Bench::new();
