@@ -158,8 +158,9 @@ impl ActivationLog {
         // The running hash of the tokens is what the rows of all other boundaries name as their prefix.
         let hash = chain(before, if self.holds_tokens { 0 } else { prefix }, row);
         if self.marks.len() == self.marks.capacity() {
-            // Logs are most of a client's memory, so they grow by a quarter where a `Vec` would double.
-            let rows = self.marks.len() / 4 + 8;
+            // Logs are most of a client's memory, so they grow by a quarter where a `Vec` would double. A peer
+            // counts only their rows, so a short one has little room to spare too.
+            let rows = self.marks.len() / 4 + (self.marks.len() + 1).min(8);
             self.marks.reserve_exact(rows);
             self.values.reserve_exact(rows * self.width);
         }
@@ -194,6 +195,7 @@ impl ActivationLog {
         }
         if self.marks[(rows.end() - 1 - self.first) as usize].hash != rows.hash {
             self.truncate(end);
+            self.shrink();
             return Err(Rejected::Mismatch);
         }
         Ok(())
@@ -239,7 +241,7 @@ impl ActivationLog {
 
     /// Keeps its memory in proportion to its rows, which are all that a peer counts.
     fn trim(&mut self) {
-        let rows = 2 * self.marks.len() + 8;
+        let rows = 2 * self.marks.len() + 1;
         self.marks.shrink_to(rows);
         self.values.shrink_to(rows * self.width);
     }
@@ -297,6 +299,16 @@ pub(crate) mod tests {
         assert_eq!(log.accept(&other.rows(2, 1)), Err(Rejected::Mismatch));
         assert_eq!(log.accept(&other.rows(1, 1)), Err(Rejected::Mismatch));
         assert_eq!(log.end(), 2);
+    }
+
+    #[test]
+    fn a_log_never_keeps_room_for_many_more_rows_than_it_has() {
+        for count in 0..100 {
+            let mut log = tokens(0..count);
+            assert!(log.marks.capacity() <= 2 * count as usize);
+            log.forget_before(count);
+            assert!(log.marks.capacity() <= 1 && log.values.capacity() <= 1);
+        }
     }
 
     #[test]

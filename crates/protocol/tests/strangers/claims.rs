@@ -239,9 +239,7 @@ fn a_stranger_s_steps_do_not_fill_a_batch() {
     assert!(rows < 400, "one honest step shares its batch with {} rows of one stranger", rows - 1);
 }
 
-// Known issue: journal/bugs/s11-empty-replicas-take-memory.md
 #[test]
-#[should_panic(expected = "refused rows have left memory behind")]
 fn rows_that_were_refused_leave_no_memory_behind() {
     let mut bench = Bench::new();
     let mut spec = ReplicaSpec { demand: demand(0), ..bench.spec(8, REPAIR) };
