@@ -113,6 +113,9 @@ impl Server {
             self.check_room_to_spare(now, owner.0, spec, open.span)?;
         }
         self.admit(now, owner, spec, open.span, parent.map_or(0, |parent| parent.positions))?;
+        while let Some(surplus) = self.table.surplus(now) {
+            self.evict(now, surplus, Refusal::Backlogged);
+        }
         let mut replica = Replica::new(now, &self.model, owner, self.table.next_slot(), open, spec);
         if let Some(parent) = parent {
             let is_kept = self.table.keep_parent(now, parent, open.span);

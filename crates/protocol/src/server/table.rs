@@ -2,11 +2,17 @@
 
 use std::time::Duration;
 
+use relay_model::PAGE_POSITIONS;
+use rustc_hash::FxHashMap;
+
 use super::grant::Growth;
 use super::kv_store::{KvStore, Standing};
 use super::replica::{Replica, Replicas};
 use super::retention::Retention;
-use crate::{NodeId, Open, Parent, ReplicaId, Role, Slot, Span, Time, Work};
+use crate::{NodeId, Open, Parent, ReplicaId, Role, Slot, SourceIp, Span, Time, Work};
+
+/// A peer keeps one [weightless](Replica::is_weightless) replica for each page of its KV cache, and so many more.
+const SPARE_WEIGHTLESS: usize = 64;
 
 pub(super) struct Table {
     pub live: Replicas,
@@ -57,6 +63,21 @@ impl Table {
             last += if held.contains(span.end.saturating_sub(1)) { length } else { 0.0 };
         }
         (f32::max(first, last) / self.capacity.max(1) as f32).min(1.0)
+    }
+
+    /// The replica that must go before another is opened, while there are too many that no other limit counts: the oldest of the
+    /// address that has the most.
+    pub fn surplus(&self, now: Time) -> Option<ReplicaId> {
+        let most = (self.capacity / PAGE_POSITIONS) as usize + SPARE_WEIGHTLESS;
+        let weightless = || self.live.values().filter(|it| it.is_weightless(now));
+        if self.live.len() < most || weightless().count() < most {
+            return None;
+        }
+        let mut counts = FxHashMap::<SourceIp, usize>::default();
+        weightless().for_each(|it| *counts.entry(it.source_ip).or_default() += 1);
+        weightless()
+            .max_by_key(|it| (counts[&it.source_ip], it.lease.age(now), it.spec.id))
+            .map(|it| it.spec.id)
     }
 
     pub fn next_slot(&mut self) -> Slot {

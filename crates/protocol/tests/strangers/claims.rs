@@ -147,9 +147,7 @@ fn slow_replicas_do_not_saturate_a_peer() {
     assert!(refusals[0] <= 4, "an idle peer refused {refusals:?} newcomers and repairs of 20");
 }
 
-// Known issue: journal/bugs/s3-cheap-claims-close-a-peer.md
 #[test]
-#[should_panic(expected = "an idle peer refused")]
 fn a_table_that_is_full_of_empty_replicas_has_room_for_a_session() {
     let mut bench = Bench::new();
     let mut held = Vec::new();
@@ -252,9 +250,7 @@ fn rows_that_were_refused_leave_no_memory_behind() {
     assert_eq!(bench.peer.footprint(), before, "refused rows have left memory behind");
 }
 
-// Known issue: journal/bugs/s13-admitted-denials-of-service.md
 #[test]
-#[should_panic(expected = "each question walks through")]
 fn a_spec_costs_about_as_much_however_many_empty_replicas_a_stranger_has() {
     // Every forecast walks through all the replicas that the peer keeps, and the footprint counts those.
     let bytes_kept = |replicas| {

@@ -191,6 +191,13 @@ impl Replica {
         self.inputs.end() == 0 && self.spec.role == Role::Active
     }
 
+    /// Whether it has no page of KV cache, is not forecast to take one, and has few saved rows.
+    pub fn is_weightless(&self, now: Time) -> bool {
+        self.begun == 0
+            && self.saved_rows() < PAGE_POSITIONS
+            && !matches!(self.standing(now), Standing::Running { growth, .. } if growth.end > 0)
+    }
+
     /// The part of `lapse` that it has gone without inputs, on a peer of that `capacity`.
     pub fn lapsed(&self, now: Time, lapse: Duration, capacity: u32) -> f32 {
         let hoarded = if self.is_unused() { self.spec.demand.expected_length } else { 0 };
