@@ -248,17 +248,38 @@ fn several_strangers_who_answer_pings_and_compute_nothing_do_not_make_the_last_h
     assert!(pair.role().0 == BLOCKS, "the only true holder of {BLOCKS} has moved to {}", pair.role().0);
 }
 
-// Known issue: journal/bugs/s12-one-advert-takes-room.md
-#[test]
-#[should_panic(expected = "and 15 without the advert")]
-fn one_advert_does_not_take_two_thirds_of_a_peer_s_room() {
-    let mut bench = Bench::new();
+/// The advert of a holder with twice the KV cache of a [`Bench`].
+fn large_holder(round_trip_ms: u16) -> Arc<Advert> {
     let advert = Advert::clone(Bench::of(node(100)).peer.advert());
     let load = Load { spare_positions: 2 * CACHE, ..advert.load };
-    let circuit = Some(Circuit { round_trip_ms: FARTHEST_MS, relayed_percent: 0 });
-    let advert = signed(Advert { cache_positions: 2 * CACHE, load, circuit, ..advert });
-    bench.say(STRANGER, Message::Gossip(vec![GossipEntry::new(advert)]));
-    bench.wait(3.0);
+    let circuit = Some(Circuit { round_trip_ms, relayed_percent: 0 });
+    signed(Advert { cache_positions: 2 * CACHE, load, circuit, ..advert })
+}
+
+#[test]
+fn one_advert_does_not_take_two_thirds_of_a_peer_s_room() {
+    for (round_trip_ms, wait_s) in [(u16::MAX, 200.0), (FARTHEST_MS, 200.0), (FARTHEST_MS, 3.0)] {
+        let mut bench = Bench::new();
+        bench.say(STRANGER, Message::Gossip(vec![GossipEntry::new(large_holder(round_trip_ms))]));
+        bench.wait(wait_s);
+        let admitted = std::iter::from_fn(|| bench.open(HONEST, 500, NEWCOMER, 500)).count();
+        assert!(admitted >= 8, "it takes {admitted} sessions, and 15 without the advert");
+    }
+}
+
+// Known issue: journal/bugs/peer-a-poser-raises-reserves.md
+#[test]
+#[should_panic(expected = "and 15 without the poser")]
+fn a_stranger_who_answers_pings_and_computes_nothing_does_not_take_two_thirds_of_a_peer_s_room() {
+    let (mut bench, advert) = (Bench::new(), large_holder(0));
+    bench.say(node(100), Message::Ping { stamp: 0, advert: Some(advert.clone()) });
+    for _ in 0..40 {
+        for (_, message) in bench.wait(0.25) {
+            if let Message::Ping { stamp, .. } = message {
+                bench.say(node(100), Message::Pong { stamp, depth: 0, advert: advert.clone() });
+            }
+        }
+    }
     let admitted = std::iter::from_fn(|| bench.open(HONEST, 500, NEWCOMER, 500)).count();
-    assert!(admitted >= 8, "it takes {admitted} sessions, and 15 without the advert");
+    assert!(admitted >= 8, "it takes {admitted} sessions, and 15 without the poser");
 }
