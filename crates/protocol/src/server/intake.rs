@@ -3,6 +3,7 @@
 use super::Server;
 use super::admission::Applicant;
 use super::grant::Growth;
+use super::promise::Promise;
 use super::replica::Replica;
 use super::reputation::Owner;
 use crate::feed::BACKGROUND_ROWS;
@@ -58,6 +59,7 @@ impl Server {
         }
         replica.obey(now, &mut self.out, spec);
         if granted.is_some() {
+            replica.promise = Promise::new(replica.spec.demand, replica.inputs.end());
             replica
                 .lease
                 .on_admitted(now, replica.begun > 0 || self.reputation.believes(now, replica.owner()));
@@ -244,10 +246,9 @@ impl Server {
                 && (it.spec.class != Class::Background || class == Class::Background)
                 && Some(it.spec.id) != own
         });
-        self.out.downlink.quote_ms(
-            bytes(rows),
-            others.map(|it| bytes(it.spec.demand.length.saturating_sub(it.inputs.end()))),
-        )
+        self.out
+            .downlink
+            .quote_ms(bytes(rows), others.map(|it| bytes(it.demand().length.saturating_sub(it.inputs.end()))))
     }
 
     pub(super) fn on_starving(&mut self, now: Time, owner: Owner, Starving { span, demand }: Starving) {

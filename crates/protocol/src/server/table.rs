@@ -58,7 +58,7 @@ impl Table {
         let awaited = self.retention.awaited().map(|id| &self.retained[&id]);
         let (mut first, mut last) = (0.0, 0.0);
         for replica in self.live.values().filter(|it| it.lease.is_live() && !it.is_unused()).chain(awaited) {
-            let (held, length) = (replica.open.span, replica.spec.demand.length as f32);
+            let (held, length) = (replica.open.span, replica.demand().length as f32);
             first += if held.contains(span.start) { length } else { 0.0 };
             last += if held.contains(span.end.saturating_sub(1)) { length } else { 0.0 };
         }

@@ -92,9 +92,7 @@ fn one_computed_token_does_not_let_a_stranger_starve_for_ever() {
     );
 }
 
-// Known issue: journal/bugs/s3-cheap-claims-close-a-peer.md
 #[test]
-#[should_panic(expected = "an idle peer refused")]
 fn a_claim_that_was_never_granted_reserves_nothing() {
     let mut bench = Bench::new();
     let spec = bench.tiny_spec(100_000, NEWCOMER);
@@ -103,6 +101,67 @@ fn a_claim_that_was_never_granted_reserves_nothing() {
     let refusals = bench.refusals_in_a_minute(|bench| bench.step(STRANGER, &stranger));
     assert!(
         refusals[0] <= 4 && refusals[1] == 0,
+        "an idle peer refused {refusals:?} newcomers and repairs of 20"
+    );
+}
+
+#[test]
+fn a_later_spec_neither_fills_the_cache_nor_the_queue_with_rows_that_never_come() {
+    for claim in [CACHE, 100_000] {
+        let mut bench = Bench::new();
+        let spec = bench.tiny_spec(claim, REPAIR);
+        let mut stranger = bench.start(STRANGER, spec, 1).unwrap();
+        stranger.demand = demand(claim);
+        assert_eq!(bench.refusals_in_a_minute(|bench| bench.step(STRANGER, &stranger)), [0, 0]);
+    }
+}
+
+#[test]
+fn a_replay_that_is_sent_slowly_soon_keeps_neither_its_room_nor_its_place_in_the_queue() {
+    // It claims the whole of a small cache, or 20 s of compute in a large one.
+    for (cache, claim) in [(CACHE, CACHE), (1 << 20, 100_000)] {
+        let mut bench = Bench::sized(PEER, BLOCKS, 1.0, cache);
+        let stranger = bench.open(STRANGER, claim, REPAIR, 1).unwrap();
+        let [first, second] =
+            [(); 2].map(|()| bench.refusals_in_a_minute(|bench| bench.step(STRANGER, &stranger)));
+        assert!((1..=11).contains(&first[0]) && second == [0, 0], "{first:?} and then {second:?}");
+    }
+}
+
+// Known issue: journal/bugs/peer-cheap-sessions-fill-a-peer.md
+#[test]
+#[should_panic(expected = "an idle peer refused")]
+fn a_stranger_that_keeps_promising_new_replays_does_not_close_a_peer() {
+    let (mut bench, mut held) = (Bench::new(), None);
+    let refusals = bench.refusals_in_a_minute(|bench| {
+        held.take().map(|id| bench.close(STRANGER, id));
+        held = bench.open(STRANGER, CACHE, REPAIR, 1).map(|spec| spec.id);
+    });
+    assert!(
+        refusals[0] <= 4 && refusals[1] <= 4,
+        "an idle peer refused {refusals:?} newcomers and repairs of 20"
+    );
+}
+
+// Known issue: journal/bugs/peer-cheap-sessions-fill-a-peer.md
+#[test]
+#[should_panic(expected = "an idle peer refused")]
+fn a_slow_session_in_every_page_does_not_close_a_peer() {
+    let (mut bench, mut held) = (Bench::new(), Vec::new());
+    while let spec = bench.tiny_spec(64, REPAIR)
+        && let Some(spec) = bench.start(STRANGER, spec, 1)
+    {
+        held.push(spec);
+    }
+    let refusals = bench.refusals_in_a_minute(|bench| {
+        for spec in &held {
+            if let Some(status) = bench.give(STRANGER, spec) {
+                bench.say(STRANGER, prompt(spec.id, status.received + 1));
+            }
+        }
+    });
+    assert!(
+        refusals[0] <= 4 && refusals[1] <= 4,
         "an idle peer refused {refusals:?} newcomers and repairs of 20"
     );
 }

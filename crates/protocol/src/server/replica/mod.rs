@@ -16,6 +16,7 @@ use super::kv_store::Standing;
 use super::lease::Lease;
 use super::load::{StepKind, Steps};
 use super::out::Out;
+use super::promise::Promise;
 use super::rations::Rations;
 use super::reputation::Owner;
 use crate::activation_log::ActivationLog;
@@ -42,6 +43,7 @@ pub(super) struct Replica {
     /// The client's latest word.
     pub spec: ReplicaSpec,
     pub lease: Lease,
+    pub promise: Promise,
     /// It must not compute yet, as older sessions may be about to come back.
     pub is_on_probation: bool,
     pub inputs: ActivationLog,
@@ -84,6 +86,7 @@ impl Replica {
             open,
             spec: ReplicaSpec { source: None, ..spec.clone() },
             lease: Lease::new(now),
+            promise: Promise::new(spec.demand, 0),
             is_on_probation: false,
             inputs: ActivationLog::new(model, open.span.start, 0..open.limit),
             outputs: ActivationLog::new(model, open.span.end, open.outputs_from..open.limit),
@@ -177,8 +180,13 @@ impl Replica {
         }))
     }
 
+    /// As much of its client's demand as is believed.
+    pub fn demand(&self) -> Demand {
+        self.promise.believe(self.spec.demand, self.inputs.end())
+    }
+
     pub fn standing(&self, now: Time) -> Standing {
-        self.lease.standing(now, self.spec.role, self.spec.demand, self.computed > 0)
+        self.lease.standing(now, self.spec.role, self.demand(), self.computed > 0)
     }
 
     /// Whether it has KV cache, and its client has missed a renewal but may still be only cut off.
@@ -227,7 +235,7 @@ impl Replica {
 
     /// The length that it is believed to be catching up to.
     pub fn promised(&self) -> u32 {
-        if self.lease.is_live() && self.class() != Class::Background { self.spec.demand.length } else { 0 }
+        if self.lease.is_live() && self.class() != Class::Background { self.demand().length } else { 0 }
     }
 
     /// Whether a reader that a session waits for has bulk in the uplink's queue.

@@ -1,0 +1,84 @@
+//! How much of its client's demand a replica is believed to bring. Room and a place in the queues are kept for that much.
+//!
+//! Only the first demand passes admission control, so a later one is believed as far as a session could have grown since. And a
+//! replay is believed as far as the rate at which its rows come bears it out.
+
+use std::time::Duration;
+
+use relay_model::PAGE_POSITIONS;
+
+use crate::Demand;
+use crate::limits::{LONGEST_PROMISE, REPLAY_TRIAL};
+use crate::spec::GROWTH_POSITIONS;
+
+pub(super) struct Promise {
+    admitted: Demand,
+    /// The inputs that it had when the present trial began, and how long the peer has waited for more since.
+    trial: (u32, Duration),
+    /// The rows that came in the last trial.
+    tried_rows: Option<u32>,
+}
+
+impl Promise {
+    /// Of a replica that has been admitted, and has `received` so many inputs.
+    pub fn new(admitted: Demand, received: u32) -> Promise {
+        Promise { admitted, trial: (received, Duration::ZERO), tried_rows: None }
+    }
+
+    /// As much of the latest `demand` as is believed.
+    pub fn believe(&self, demand: Demand, received: u32) -> Demand {
+        let grown = self.admitted.length.max(received).saturating_add(GROWTH_POSITIONS);
+        let length = demand.length.min(grown);
+        let furthest = self.admitted.expected_length.max(length.saturating_add(length.max(GROWTH_POSITIONS)));
+        let late = self.tried_rows.map_or(0, |rows| {
+            let rows = rows.max(received.saturating_sub(self.trial.0));
+            let coming = rows.saturating_mul((LONGEST_PROMISE.as_secs() / REPLAY_TRIAL.as_secs()) as u32);
+            length.saturating_sub(received).saturating_sub(coming.max(PAGE_POSITIONS))
+        });
+        Demand {
+            length: length - late,
+            expected_length: demand.expected_length.min(furthest) - late,
+            ..demand
+        }
+    }
+
+    /// Notes that the peer has waited for rows of a session of that `length`. True if that ends a trial.
+    pub fn on_waited(&mut self, waited: Duration, length: u32, received: u32) -> bool {
+        if received.saturating_add(PAGE_POSITIONS) >= length {
+            return false;
+        }
+        self.trial.1 += waited;
+        let has_ended = self.trial.1 >= REPLAY_TRIAL;
+        if has_ended {
+            self.tried_rows = Some(received.saturating_sub(self.trial.0));
+            self.trial = (received, Duration::ZERO);
+        }
+        has_ended
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn demand(length: u32, expected_length: u32) -> Demand {
+        Demand { length, expected_length, pace_ms: 100.0, rank: 0, max_queue_ms: 0.0, owed_rows: 0 }
+    }
+
+    #[test]
+    fn a_session_that_grows_as_sessions_do_is_always_believed() {
+        let promise = Promise::new(demand(10, 1034), 0);
+        for length in 10..10_000 {
+            let grown = demand(length, length + (length - 10).max(GROWTH_POSITIONS));
+            assert_eq!(promise.believe(grown, length - 1), grown);
+        }
+    }
+
+    #[test]
+    fn a_slow_replay_is_believed_again_as_it_speeds_up() {
+        let claim = demand(8000, 9000);
+        let mut promise = Promise::new(claim, 0);
+        assert!(promise.on_waited(REPLAY_TRIAL, claim.length, 10));
+        assert_eq!([10, 810].map(|received| promise.believe(claim, received)), [demand(110, 1110), claim]);
+    }
+}

@@ -1,0 +1,18 @@
+# S3, K4. A demand that was never admitted, or a replay that was sent slowly, closed an idle peer
+
+**Status:** fixed
+
+**How it showed.** A stranger got in for one position, sent a spec for more than the KV cache, and then a token every 3 s. All of 20 newcomers and 20
+repairs were refused. One long replay that was promised and sent as slowly did the same for as long as it liked.
+
+**Cause.** Forecasts and quotes counted whatever the latest spec said, for as long as any row came every few seconds.
+
+**Fix.** They count what is believed of it (`server/promise.rs`). A later length is believed up to 1,024 positions beyond the admitted one or the rows
+received, and its end as far as a session's may be. Once the peer has waited 30 s for a replay's rows, it believes only as many as would come in 5
+minutes at that rate. A stranger that keeps starting afresh is [still believed](peer-cheap-sessions-fill-a-peer.md).
+
+**Test.** `a_claim_that_was_never_granted_reserves_nothing`, `a_later_spec_neither_fills_the_cache_nor_the_queue_with_rows_that_never_come` and
+`a_replay_that_is_sent_slowly_soon_keeps_neither_its_room_nor_its_place_in_the_queue` in `crates/protocol/tests/strangers/claims.rs`.
+
+**Cost.** An honest replay or prefill that a slower hop stretches beyond 5 minutes reserves its room 5 minutes ahead, and not all at once. On a peer
+that fills up meanwhile it can be evicted.
