@@ -6,18 +6,22 @@
 
 use rustc_hash::FxHashSet;
 
+use super::allowance::Allowance;
 use crate::limits::{STARVING_LEASE, SYN_PERIOD};
 use crate::{NodeId, ReplicaId, Time};
 
 /// Clients vanish all the time. It is taken for a cut if this many are silent, and they have this share of the replicas.
 const CLIENTS_OF_A_CUT: usize = 3;
 const SHARE_OF_A_CUT: f32 = 0.1;
+/// A cut can be played, so belief in returns is rationed. It comes back soon enough for a link that flaps.
+const BELIEF_RETURNS: u32 = 4;
 
 #[derive(Default)]
 pub(super) struct Absentees {
     is_cut: bool,
     /// Until when those that are back keep newcomers out. By then each has either resumed or said that it starves.
     go_first_until: Time,
+    belief: Allowance<BELIEF_RETURNS>,
     /// Each newcomer's replica, and when it may start.
     on_probation: Vec<(ReplicaId, Time)>,
 }
@@ -42,7 +46,7 @@ impl Absentees {
 
     /// Notes that a silent client is back, and returns the newcomers that must give way.
     pub fn on_return(&mut self, now: Time) -> Vec<ReplicaId> {
-        if !self.is_cut {
+        if !self.is_cut || !self.belief.draw(now) {
             return Vec::new();
         }
         self.go_first_until = now + STARVING_LEASE;

@@ -1,11 +1,10 @@
 //! Whom a peer believes. It cannot check what a client claims, so it stops believing the clients, and the addresses, whose
 //! replicas lapse without ever computing.
 
-use std::time::Duration;
-
 use rustc_hash::FxHashMap;
 
-use crate::limits::{CONTENTION_MEMORY, DEFAULTER_MEMORY, STARVING_LEASE, UNPROVEN_STARVING, WARINESS};
+use super::allowance::Allowance;
+use crate::limits::{CONTENTION_MEMORY, DEFAULTER_MEMORY, WARINESS};
 use crate::{NodeId, SourceIp, Time};
 
 /// When the table is full, only addresses are noted.
@@ -25,26 +24,17 @@ pub(super) struct Reputation {
     /// How many defaults each client and address has run up, and when last.
     defaulters: FxHashMap<NodeId, (f32, Time)>,
     defaults_by_address: FxHashMap<SourceIp, (f32, Time)>,
-    /// How much belief in unproven starvation is used up, and when it was last called on.
-    belief: (Duration, Time),
+    /// In unproven starvation.
+    belief: Allowance<BELIEF_RETURNS>,
     /// The last two clients that found no room.
     turned_away: [Option<(NodeId, SourceIp, Time)>; 2],
 }
 
 impl Reputation {
-    /// Whether a client that says that it starves should get a place in line. Its claim is `proven` if it computes here, or if this
-    /// peer would indeed refuse it. Otherwise it draws on a small allowance that all strangers share.
+    /// Whether a client that says that it starves should get a place in line. Unless the peer's own state bears
+    /// the claim out, so that it `is_proven`, it draws on a small allowance that all strangers share.
     pub fn believes_starving(&mut self, now: Time, owner: Owner, is_proven: bool) -> bool {
-        !self.has_defaulted(owner) && (is_proven || self.draw_belief(now))
-    }
-
-    fn draw_belief(&mut self, now: Time) -> bool {
-        let (used, last) = self.belief;
-        let quiet = (now - last).saturating_sub(STARVING_LEASE);
-        let used = used.saturating_sub(quiet / BELIEF_RETURNS)
-            + if quiet.is_zero() { now - last } else { Duration::ZERO };
-        self.belief = (used.min(2 * UNPROVEN_STARVING), now);
-        used < UNPROVEN_STARVING
+        !self.has_defaulted(owner) && (is_proven || self.belief.draw(now))
     }
 
     /// Whether room should be kept on this client's word alone. Hoarders can take turns, so when several have just been found
@@ -120,7 +110,10 @@ impl Reputation {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::*;
+    use crate::limits::UNPROVEN_STARVING;
 
     #[test]
     fn a_stranger_who_cries_hunger_beside_free_room_is_soon_not_believed() {

@@ -166,9 +166,7 @@ fn a_slow_session_in_every_page_does_not_close_a_peer() {
     );
 }
 
-// Known issue: journal/bugs/s3-cheap-claims-close-a-peer.md
 #[test]
-#[should_panic(expected = "an idle peer refused")]
 fn strangers_who_play_a_cut_do_not_keep_newcomers_out() {
     let mut bench = Bench::new();
     let specs: Vec<_> = (100..104).map(|nth| bench.open(node(nth), 1, NEWCOMER, 1).unwrap()).collect();
@@ -178,6 +176,18 @@ fn strangers_who_play_a_cut_do_not_keep_newcomers_out() {
         bench.give(node(100), &specs[0]).unwrap();
     });
     assert!(refusals[0] <= 4, "an idle peer refused {refusals:?} newcomers and repairs of 20");
+}
+
+#[test]
+fn a_stranger_who_starves_again_just_as_its_lease_ends_is_soon_not_believed() {
+    let (mut bench, mut refusals) = (Bench::new(), 0);
+    for _ in 0..20 {
+        bench.say(STRANGER, Message::Starving(Starving { span: BLOCKS, demand: demand(100) }));
+        bench.wait(2.0);
+        refusals += u32::from(!bench.serves(NEWCOMER));
+        bench.wait(2.1);
+    }
+    assert!((1..=4).contains(&refusals), "an idle peer refused {refusals} newcomers of 20");
 }
 
 // Known issue: journal/bugs/s3-cheap-claims-close-a-peer.md
