@@ -8,8 +8,14 @@ use super::replica::Replica;
 use super::reputation::Owner;
 use crate::feed::BACKGROUND_ROWS;
 use crate::limits::SHORT_PREFILL;
+use crate::spec::GROWTH_POSITIONS;
 use crate::time::to_ms;
 use crate::*;
+
+/// A peer is in use once this share of its KV cache, of its time for bulk or of its uplink is taken.
+const IN_USE: f32 = 1.0 / 8.0;
+/// A starving session is owed up to this many positions for each that its client has computed on the peer, and room to grow.
+const OWED_PER_COMPUTED: u32 = 8;
 
 impl Server {
     pub(super) fn on_spec(&mut self, now: Time, owner: Owner, spec: ReplicaSpec) {
@@ -255,15 +261,32 @@ impl Server {
         let span = span.intersect(self.span);
         if !span.is_empty() {
             let applicant = self.applicant(now, owner.0, span, (Role::Active, Class::Repair), demand, 0);
-            let computes_here = self.table.live.values().any(|it| it.client == owner.0 && it.computed > 0);
             let is_short = self.admission.check(self.table.store(), &applicant).is_err();
-            // A stranger holds up others' repairs only for a little room, and only where that is short.
-            let is_owed = computes_here || is_short && demand.expected_length <= self.table.capacity() / 4;
+            let (capacity, is_in_use) = (self.table.capacity(), self.is_in_use());
+            let own = self.table.live.values().filter(|it| it.client == owner.0);
+            let computed = own.fold(0, |sum: u32, it| sum.saturating_add(it.computed));
+            let has_others =
+                self.table.live.values().any(|it| it.source_ip != owner.1 && it.spec.role == Role::Active);
+            // Keeping newcomers out ends no shortage that is the claimant's own doing, or that an empty cache would not end.
+            let lacks_room = is_short && demand.expected_length <= capacity && (is_in_use || has_others);
+            let is_proven = lacks_room || is_in_use && computed > 0;
+            // Others' repairs are held up only for a little room where that is short, or in proportion to the claimant's work here.
+            let earned = computed.saturating_mul(OWED_PER_COMPUTED).saturating_add(GROWTH_POSITIONS);
+            let is_owed = is_proven && computed > 0 && demand.expected_length <= earned
+                || is_short && demand.expected_length <= capacity / 4;
             let demand = if is_owed { demand } else { Demand { length: 0, expected_length: 0, ..demand } };
-            if self.reputation.believes_starving(now, owner, computes_here || is_short) {
+            if self.reputation.believes_starving(now, owner, is_proven) {
                 self.admission.on_starving(now, owner.0, Starving { span, demand });
+            } else {
+                self.admission.forget(owner.0);
             }
         }
         self.out.outbox.reply(now, owner.0, Message::Load(self.load()));
+    }
+
+    /// Whether the peer has enough to do that a session could be short of room or of time here.
+    fn is_in_use(&self) -> bool {
+        let Load { cache_share, bulk_share, uplink_share, .. } = self.load;
+        cache_share.max(bulk_share).max(uplink_share) >= IN_USE || self.is_saturated()
     }
 }

@@ -78,9 +78,7 @@ fn rows_that_are_only_saved_evict_nobody() {
     assert!(survivors == 4, "{survivors} of 4 running sessions are left");
 }
 
-// Known issue: journal/bugs/s3-cheap-claims-close-a-peer.md
 #[test]
-#[should_panic(expected = "an idle peer refused")]
 fn one_computed_token_does_not_let_a_stranger_starve_for_ever() {
     let mut bench = Bench::new();
     bench.open(STRANGER, 1, NEWCOMER, 1).unwrap();
@@ -90,6 +88,35 @@ fn one_computed_token_does_not_let_a_stranger_starve_for_ever() {
         refusals[0] <= 4 && refusals[1] == 0,
         "an idle peer refused {refusals:?} newcomers and repairs of 20"
     );
+}
+
+#[test]
+fn no_size_of_claim_to_starve_closes_an_idle_peer_for_long() {
+    for (claim, is_running) in [1, CACHE, 2 * CACHE].into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut bench = Bench::new();
+        let spec = bench.tiny_spec(64, NEWCOMER);
+        let running = is_running.then(|| bench.start(STRANGER, spec, 1).unwrap());
+        let starving = Starving { span: BLOCKS, demand: Demand { rank: u64::MAX, ..demand(claim) } };
+        let refusals = bench.refusals_in_a_minute(|bench| {
+            running.iter().for_each(|spec| bench.step(STRANGER, spec));
+            bench.say(STRANGER, Message::Starving(starving));
+        });
+        assert!(refusals[0] <= 4 && refusals[1] == 0, "{refusals:?} for a claim of {claim}");
+    }
+}
+
+// Known issue: journal/bugs/k4-crying-starvation.md
+#[test]
+#[should_panic(expected = "a peer with room refused")]
+fn a_stranger_who_starves_for_the_whole_cache_does_not_keep_newcomers_from_a_peer_that_is_half_full() {
+    let mut bench = Bench::new();
+    let spec = ReplicaSpec { demand: demand(CACHE / 2), ..bench.spec(CACHE, NEWCOMER) };
+    let running = bench.start(node(3), spec, CACHE / 2).unwrap();
+    let refusals = bench.refusals_in_a_minute(|bench| {
+        bench.step(node(3), &running);
+        bench.say(STRANGER, Message::Starving(Starving { span: BLOCKS, demand: demand(CACHE) }));
+    });
+    assert!(refusals[0] <= 4, "a peer with room refused {refusals:?} newcomers and repairs of 20");
 }
 
 #[test]
