@@ -20,6 +20,8 @@ pub(super) struct SteadyLoad {
     pub decoding_sessions: u16,
     pub decoding_steps_per_ms: f32,
     uplink_share: f32,
+    /// The part of that which is only claimed: the steps have long been coming much more slowly.
+    unused_uplink_share: f32,
 }
 
 /// One replica's steps.
@@ -42,8 +44,7 @@ pub(super) enum StepKind {
 impl SteadyLoad {
     /// Counts a replica, on a peer that has this `cost`, of a model with so many `blocks`.
     pub fn add(&mut self, steps: Steps, cost: Cost, blocks: u16) {
-        // No session is believed to be faster than this peer would be with the whole model.
-        let pace_ms = steps.pace_ms.max(f32::from(blocks) * cost.block_ms(1.0) / 2.0);
+        let pace_ms = believed_pace_ms(steps, cost, blocks);
         self.uplink_share += steps.send_ms / pace_ms.max(to_ms(FASTEST_OWED_PACE));
         if steps.kind != StepKind::Standby {
             self.sessions = self.sessions.saturating_add(1);
@@ -53,6 +54,12 @@ impl SteadyLoad {
             self.decoding_sessions = self.decoding_sessions.saturating_add(1);
             self.decoding_steps_per_ms += 1.0 / pace_ms;
         }
+    }
+
+    /// Notes that the `steps` of a replica that has been counted are in fact at least `pace_ms` apart.
+    pub fn discount(&mut self, steps: Steps, pace_ms: f32, cost: Cost, blocks: u16) {
+        let claimed_ms = believed_pace_ms(steps, cost, blocks).max(to_ms(FASTEST_OWED_PACE));
+        self.unused_uplink_share += steps.send_ms / claimed_ms - steps.send_ms / claimed_ms.max(pace_ms);
     }
 
     /// The share of the uplink that is left for bulk.
@@ -66,8 +73,15 @@ impl SteadyLoad {
         let round_ms = |sessions: u16| f32::from(blocks) * cost.block_ms(sessions.into());
         let is_too_slow = round_ms(self.sessions) > to_ms(LONGEST_ROUND).max(round_ms(2 * ALWAYS_ADMITTED));
         self.sessions >= ALWAYS_ADMITTED
-            && (is_too_slow || self.uplink_share > MOST_STEADY_UPLINK || is_overloaded)
+            && (is_too_slow
+                || self.uplink_share - self.unused_uplink_share > MOST_STEADY_UPLINK
+                || is_overloaded)
     }
+}
+
+/// No session is believed to be faster than this peer would be with the whole model.
+fn believed_pace_ms(steps: Steps, cost: Cost, blocks: u16) -> f32 {
+    steps.pace_ms.max(f32::from(blocks) * cost.block_ms(1.0) / 2.0)
 }
 
 /// The share of its time for which something has lately been busy.

@@ -217,9 +217,7 @@ fn a_stranger_who_starves_again_just_as_its_lease_ends_is_soon_not_believed() {
     assert!((1..=4).contains(&refusals), "an idle peer refused {refusals} newcomers of 20");
 }
 
-// Known issue: journal/bugs/s3-cheap-claims-close-a-peer.md
 #[test]
-#[should_panic(expected = "an idle peer refused")]
 fn slow_replicas_do_not_saturate_a_peer() {
     let mut bench = Bench::new();
     let mut held = Vec::new();

@@ -22,7 +22,7 @@ use super::reputation::Owner;
 use crate::activation_log::ActivationLog;
 use crate::config::transfer_ms;
 use crate::feed::{BACKGROUND_ROWS, DECODE_ROWS};
-use crate::limits::FASTEST_OWED_PACE;
+use crate::limits::{FASTEST_OWED_PACE, LAPSE};
 use crate::time::{from_ms, to_ms};
 use crate::*;
 
@@ -247,6 +247,12 @@ impl Replica {
     pub fn believed_pace_ms(&self, now: Time) -> f32 {
         let steps_per_ms = 2.0 * self.computed as f32 / to_ms(self.lease.age(now)).max(1.0);
         self.spec.demand.pace_ms.max(to_ms(FASTEST_OWED_PACE).min(1.0 / steps_per_ms))
+    }
+
+    /// The fastest that it can have been since its admission, generously: as if all its rows had been steps, in half the time.
+    pub fn fastest_pace_ms(&self, now: Time) -> f32 {
+        let rows = self.inputs.end().max(self.demand().length).max(1);
+        to_ms(self.lease.age(now).saturating_sub(LAPSE)) / (2.0 * rows as f32)
     }
 
     /// Ends all its streams, and keeps only what another replica could start from.
