@@ -53,7 +53,7 @@ impl<K: Copy + PartialEq> Scheduler<K> {
 
     /// Queues a job that is expected to take `cost_ms`.
     pub fn push(&mut self, class: Class, client: NodeId, key: K, cost_ms: f32) {
-        // Every waiting decode step joins the next batch, so their order does not matter.
+        // Decode steps go in the order of their coming. The batcher shares them out if they are too many.
         let (tag, frees_client) =
             if class == Class::Decode { (0.0, 0.0) } else { self.tags(class, client, cost_ms) };
         let (queue, job) =

@@ -10,6 +10,7 @@ use super::budget::{Budget, Conditions};
 use super::catch_up::Leaders;
 use super::replica::{Replica, Replicas};
 use super::running::{Purpose, Running};
+use super::step_shares::StepShares;
 use crate::feed::DECODE_ROWS;
 use crate::health::{EventLoopLag, Speed};
 use crate::scheduler::{Scheduler, Turn};
@@ -246,7 +247,13 @@ impl Batcher {
         let left = batch.iter().map(|(_, job)| job.pass).reduce(Span::hull).expect("it has jobs");
         let leaders = self.leaders_at(left, batch.len(), conditions.steps_per_ms, Duration::ZERO);
         if let Some(from) = leaders.join_from(self.late_steps(replicas)) {
-            self.add_steps(now, replicas, |span| span.start >= from && span.overlaps(left), &mut batch);
+            self.add_steps(
+                now,
+                replicas,
+                self.budget(conditions),
+                |span| span.start >= from && span.overlaps(left),
+                &mut batch,
+            );
         }
         batch
     }
@@ -271,7 +278,7 @@ impl Batcher {
 
     /// Adds every waiting step, and the repairs and prefills that are worth its delay. Returns how long those take.
     fn add_urgent(&mut self, now: Time, replicas: &mut Replicas, budget: Budget, batch: &mut Batch) -> f32 {
-        self.add_steps(now, replicas, |_| true, batch);
+        self.add_steps(now, replicas, budget, |_| true, batch);
         self.steps_in_a_row = if batch.is_empty() { 0 } else { self.steps_in_a_row.saturating_add(1) };
         // A ring that lies on this peer alone leaves no gap, however few its steps.
         let is_gap_coming =
@@ -292,18 +299,40 @@ impl Batcher {
         &mut self,
         now: Time,
         replicas: &mut Replicas,
+        budget: Budget,
         joins: impl Fn(Span) -> bool,
         batch: &mut Batch,
     ) {
+        let mut shares = self.step_shares(replicas, budget, batch);
         self.scheduler.serve(Class::Decode, |id| {
             let replica = replicas.get_mut(&id).expect("closed replicas leave the queue");
             if replica.begun > replica.computed || !joins(replica.open.span) {
+                return Turn::Used(0.0);
+            }
+            if shares.as_mut().is_some_and(|shares| !shares.take(replica, replica.backlog())) {
                 return Turn::Used(0.0);
             }
             replica.queued = None;
             batch.push((id, replica.begin(now, replica.backlog())));
             Turn::Done(0.0)
         });
+    }
+
+    /// What each client has had of `batch`, if there are so many steps that they must be shared out.
+    fn step_shares(&self, replicas: &Replicas, budget: Budget, batch: &Batch) -> Option<StepShares> {
+        let steps = || {
+            let waiting = self.scheduler.jobs(Class::Decode).map(|id| &replicas[&id]);
+            waiting.map(|it| budget.cost.rows_ms(it.open.span, it.computed, ready_rows(it)))
+        };
+        let begun = batch.iter().map(|(_, job)| budget.cost.rows_ms(job.span, job.start, job.positions));
+        if steps().chain(begun).sum::<f32>() <= budget.most_steps_ms() {
+            return None;
+        }
+        let mut clients = replicas.values().filter(|it| it.lease.is_live()).map(|it| it.client);
+        let first = clients.next()?;
+        let mut shares = StepShares::new(budget.cost, budget.most_steps_ms());
+        batch.iter().for_each(|(id, job)| _ = shares.take(&replicas[id], job.positions));
+        clients.any(|client| client != first).then_some(shares)
     }
 
     /// Adds background work that cannot wait for idle time, or could not be interrupted there.

@@ -64,6 +64,11 @@ impl Budget {
         (MOST_FIXED_COSTS * fixed_ms).min(to_ms(LONGEST_BULK_BATCH).max(fixed_ms))
     }
 
+    /// How long one client's decode steps may make a batch that others wait for.
+    pub fn most_steps_ms(self) -> f32 {
+        MOST_FIXED_COSTS * self.next_batch_ms()
+    }
+
     /// How much bulk of a class one batch takes.
     pub fn bulk_ms(self, class: Class) -> f32 {
         self.best_ms(class, BATCHES_A_STEP)

@@ -308,9 +308,7 @@ fn a_ring_soon_stops_without_its_client_however_wide_a_window_that_has_named() {
     assert!((32..100).contains(&computed), "it has run on for {computed} tokens");
 }
 
-// Known issue: journal/bugs/s9-one-clients-steps-fill-a-batch.md
 #[test]
-#[should_panic(expected = "one honest step shares its batch with")]
 fn a_stranger_s_steps_do_not_fill_a_batch() {
     let mut bench = Bench::sized(PEER, BLOCKS, 1.0, 65_536);
     let honest = bench.open(HONEST, 600, NEWCOMER, 599).unwrap();
