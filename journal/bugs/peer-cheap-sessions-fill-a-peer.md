@@ -8,7 +8,7 @@ up. Or it keeps a session in each page, with a token every 3 s. An idle peer ref
 **Cause.** Each of those replicas looks like an honest one: a repair that has just begun, or a slow session. A peer never evicts a running session for
 another, and the share of a half holds back only what calls itself new.
 
-**Tried.** One replica can no longer do it for over 30 s (`server/promise.rs`). Left to try: hold an abandoned replay against its address, and let a
+**Tried.** One replica with a token every 3 s no longer does it for over 30 s (`server/promise.rs`). Left to try: hold an abandoned replay against its address, and let a
 repair evict from an address that has over half of the KV cache. Both need care, as a gateway's honest sessions all come from one address, and they
 would not stop a stranger with several addresses.
 

@@ -10,8 +10,11 @@ repairs were refused. One long replay that was promised and sent as slowly did t
 **Fix.** They count what is believed of it (`server/promise.rs`). A later length is believed up to 1,024 positions beyond the admitted one or the rows
 received, and its end as far as a session's may be. Once the peer has waited 30 s for a replay's rows, it believes only as many as would come in 5
 minutes at that rate. A stranger that keeps starting afresh is [still believed](peer-cheap-sessions-fill-a-peer.md).
+A session's claimed pace and end are likewise held to its rows so far: at most eight times as fast, and at most an hour or 1,024 positions ahead.
 
-**Test.** `a_claim_that_was_never_granted_reserves_nothing`, `a_later_spec_neither_fills_the_cache_nor_the_queue_with_rows_that_never_come` and
+**Test.** `a_slow_session_that_says_it_will_soon_fill_the_cache_loses_that_room_for_good`,
+`a_standby_that_stays_though_it_was_refused_reserves_no_more_than_a_session_could_grow`,
+`a_claim_that_was_never_granted_reserves_nothing`, `a_later_spec_neither_fills_the_cache_nor_the_queue_with_rows_that_never_come` and
 `a_replay_that_is_sent_slowly_soon_keeps_neither_its_room_nor_its_place_in_the_queue` in `crates/protocol/tests/strangers/claims.rs`.
 
 **Cost.** An honest replay or prefill that a slower hop stretches beyond 5 minutes reserves its room 5 minutes ahead, and not all at once. On a peer

@@ -64,8 +64,8 @@ impl Server {
             self.out.downlink.add(spec.class);
         }
         replica.obey(now, &mut self.out, spec);
-        if granted.is_some() {
-            replica.promise = Promise::new(replica.spec.demand, replica.inputs.end());
+        if let Some(growth) = granted {
+            replica.promise = Promise::new(growth, replica.inputs.end());
             replica
                 .lease
                 .on_admitted(now, replica.begun > 0 || self.reputation.believes(now, replica.owner()));

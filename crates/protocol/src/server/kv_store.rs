@@ -147,15 +147,10 @@ impl<K: Copy + Ord + Hash> KvStore<K> {
     }
 
     /// Grants a running replica the course that it now names, if that leaves room for all the others, however slow they are.
-    /// It keeps nothing beyond that course.
-    pub fn adjust_grant(&mut self, key: K) {
-        let entry = self.entries.get_mut(&key).expect("only stored replicas change");
-        let (Standing::Running { growth, .. }, Some(grant)) = (entry.standing, &mut entry.grant) else {
-            return;
-        };
-        let span = entry.span;
-        grant.cut_back(growth, entry.positions);
-        if grant.covers(growth) {
+    pub fn extend_grant(&mut self, key: K) {
+        let Entry { span, grant, standing, .. } = self.entries[&key];
+        let Standing::Running { growth, .. } = standing else { return };
+        if grant.is_none_or(|grant| grant.covers(growth)) {
             return;
         }
         let pace = |entry: &Entry| match entry.standing {
@@ -199,8 +194,11 @@ impl<K: Copy + Ord + Hash> KvStore<K> {
         let entry = self.entries.get_mut(&key).expect("only stored replicas change");
         let (span, positions) = (entry.span, entry.positions);
         let old = std::mem::replace(&mut entry.standing, standing);
-        if let (Standing::Stalled { .. }, Some(grant)) = (standing, &mut entry.grant) {
-            grant.suspend(positions);
+        // A replica keeps no right to room that forecasts have ceased to count.
+        match (standing, &mut entry.grant) {
+            (Standing::Stalled { .. }, Some(grant)) => grant.suspend(positions),
+            (Standing::Running { growth, .. }, Some(grant)) => grant.cut_back(growth, positions),
+            _ => {}
         }
         let charge = i64::from(self.charge(positions));
         self.count_closed(old, span, -charge);

@@ -1,18 +1,23 @@
 //! How much of its client's demand a replica is believed to bring. Room and a place in the queues are kept for that much.
 //!
 //! Only the first demand passes admission control, so a later one is believed as far as a session could have grown since. And a
-//! replay is believed as far as the rate at which its rows come bears it out.
+//! replay is believed as far as the rate at which its rows come bears it out. So are the pace and the end of a session.
 
 use std::time::Duration;
 
 use relay_model::PAGE_POSITIONS;
 
+use super::grant::Growth;
 use crate::Demand;
-use crate::limits::{LONGEST_PROMISE, REPLAY_TRIAL};
+use crate::limits::{LONGEST_FORECAST, LONGEST_PROMISE, REPLAY_TRIAL};
 use crate::spec::GROWTH_POSITIONS;
+use crate::time::to_ms;
+
+/// A session that was held up may go on this many times faster than it has been on average.
+const MOST_SPEED_UP: f32 = 4.0;
 
 pub(super) struct Promise {
-    admitted: Demand,
+    admitted: Growth,
     /// The inputs that it had when the present trial began, and how long the peer has waited for more since.
     trial: (u32, Duration),
     /// The rows that came in the last trial.
@@ -21,7 +26,7 @@ pub(super) struct Promise {
 
 impl Promise {
     /// Of a replica that has been admitted, and has `received` so many inputs.
-    pub fn new(admitted: Demand, received: u32) -> Promise {
+    pub fn new(admitted: Growth, received: u32) -> Promise {
         Promise { admitted, trial: (received, Duration::ZERO), tried_rows: None }
     }
 
@@ -29,7 +34,7 @@ impl Promise {
     pub fn believe(&self, demand: Demand, received: u32) -> Demand {
         let grown = self.admitted.length.max(received).saturating_add(GROWTH_POSITIONS);
         let length = demand.length.min(grown);
-        let furthest = self.admitted.expected_length.max(length.saturating_add(length.max(GROWTH_POSITIONS)));
+        let furthest = self.admitted.end.max(length.saturating_add(length.max(GROWTH_POSITIONS)));
         let late = self.tried_rows.map_or(0, |rows| {
             let rows = rows.max(received.saturating_sub(self.trial.0));
             let coming = rows.saturating_mul((LONGEST_PROMISE.as_secs() / REPLAY_TRIAL.as_secs()) as u32);
@@ -57,6 +62,16 @@ impl Promise {
     }
 }
 
+/// As much of a `demand` as is believed of a session whose rows have been at least `pace_ms` apart.
+pub(super) fn at_pace(demand: Demand, pace_ms: f32) -> Demand {
+    let reach = ((to_ms(LONGEST_FORECAST) / pace_ms) as u32).max(GROWTH_POSITIONS);
+    Demand {
+        expected_length: demand.expected_length.min(demand.length.saturating_add(reach)),
+        pace_ms: demand.pace_ms.max(pace_ms / MOST_SPEED_UP),
+        ..demand
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -67,7 +82,7 @@ mod tests {
 
     #[test]
     fn a_session_that_grows_as_sessions_do_is_always_believed() {
-        let promise = Promise::new(demand(10, 1034), 0);
+        let promise = Promise::new(demand(10, 1034).into(), 0);
         for length in 10..10_000 {
             let grown = demand(length, length + (length - 10).max(GROWTH_POSITIONS));
             assert_eq!(promise.believe(grown, length - 1), grown);
@@ -77,7 +92,7 @@ mod tests {
     #[test]
     fn a_slow_replay_is_believed_again_as_it_speeds_up() {
         let claim = demand(8000, 9000);
-        let mut promise = Promise::new(claim, 0);
+        let mut promise = Promise::new(claim.into(), 0);
         assert!(promise.on_waited(REPLAY_TRIAL, claim.length, 10));
         assert_eq!([10, 810].map(|received| promise.believe(claim, received)), [demand(110, 1110), claim]);
     }

@@ -157,7 +157,7 @@ impl Table {
     /// A replica's claim has changed, or is believed again. It gets as much more as there is room for.
     pub fn on_claim(&mut self, now: Time, id: ReplicaId) {
         self.store.set_standing(id, self.live[&id].standing(now));
-        self.store.adjust_grant(id);
+        self.store.extend_grant(id);
     }
 
     pub fn on_resized(&mut self, id: ReplicaId) {

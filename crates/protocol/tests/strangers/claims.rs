@@ -144,6 +144,34 @@ fn a_later_spec_neither_fills_the_cache_nor_the_queue_with_rows_that_never_come(
 }
 
 #[test]
+fn a_standby_that_stays_though_it_was_refused_reserves_no_more_than_a_session_could_grow() {
+    let mut bench = Bench::new();
+    let spec = bench.tiny_spec(100_000, STANDBY);
+    let mut stranger = bench.start(STRANGER, spec, 1).unwrap();
+    bench.wait(1.0);
+    (stranger.role, stranger.class) = REPAIR;
+    stranger.demand.expected_length = 100_000;
+    assert_eq!(bench.refusals_in_a_minute(|bench| bench.step(STRANGER, &stranger)), [0, 0]);
+}
+
+#[test]
+fn a_slow_session_that_says_it_will_soon_fill_the_cache_loses_that_room_for_good() {
+    let mut bench = Bench::new();
+    let demand = Demand { length: 1, pace_ms: 0.0, ..demand(CACHE) };
+    let spec = ReplicaSpec { demand, ..bench.spec(CACHE, REPAIR) };
+    let stranger = bench.start(STRANGER, spec, 1).unwrap();
+    for length in 2..9 {
+        bench.wait(3.0);
+        bench.say(STRANGER, prompt(stranger.id, length));
+    }
+    let honest = bench.honest_sessions();
+    bench.wait(1.0);
+    bench.say(STRANGER, prompt(stranger.id, CACHE));
+    bench.wait(1.0);
+    assert_eq!(bench.survivors(&honest), 4);
+}
+
+#[test]
 fn a_replay_that_is_sent_slowly_soon_keeps_neither_its_room_nor_its_place_in_the_queue() {
     // It claims the whole of a small cache, or 20 s of compute in a large one.
     for (cache, claim) in [(CACHE, CACHE), (1 << 20, 100_000)] {

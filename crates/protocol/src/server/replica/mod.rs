@@ -16,7 +16,7 @@ use super::kv_store::Standing;
 use super::lease::Lease;
 use super::load::{StepKind, Steps};
 use super::out::Out;
-use super::promise::Promise;
+use super::promise::{Promise, at_pace};
 use super::rations::Rations;
 use super::reputation::Owner;
 use crate::activation_log::ActivationLog;
@@ -86,7 +86,7 @@ impl Replica {
             open,
             spec: ReplicaSpec { source: None, ..spec.clone() },
             lease: Lease::new(now),
-            promise: Promise::new(spec.demand, 0),
+            promise: Promise::new(spec.demand.into(), 0),
             is_on_probation: false,
             inputs: ActivationLog::new(model, open.span.start, 0..open.limit),
             outputs: ActivationLog::new(model, open.span.end, open.outputs_from..open.limit),
@@ -186,7 +186,12 @@ impl Replica {
     }
 
     pub fn standing(&self, now: Time) -> Standing {
-        self.lease.standing(now, self.spec.role, self.demand(), self.computed > 0)
+        self.lease.standing(
+            now,
+            self.spec.role,
+            at_pace(self.demand(), self.fastest_pace_ms(now)),
+            self.computed > 0,
+        )
     }
 
     /// Whether it has KV cache, and its client has missed a renewal but may still be only cut off.
