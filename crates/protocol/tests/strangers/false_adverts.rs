@@ -5,6 +5,7 @@ use std::sync::Arc;
 use relay_protocol::*;
 
 use crate::bench::*;
+use crate::swarm::{Seen, Swarm, request};
 
 const STRANGER: NodeId = node(1);
 const HONEST: NodeId = node(2);
@@ -282,4 +283,24 @@ fn a_stranger_who_answers_pings_and_computes_nothing_does_not_take_two_thirds_of
     }
     let admitted = std::iter::from_fn(|| bench.open(HONEST, 500, NEWCOMER, 500)).count();
     assert!(admitted >= 8, "it takes {admitted} sessions, and 15 without the poser");
+}
+
+// Known issue: journal/bugs/s13b-invented-peers-delay-sessions.md
+#[test]
+#[should_panic(expected = "among invented peers")]
+fn a_thousand_invented_peers_do_not_hold_up_a_first_token() {
+    let mut swarm = Swarm::new(vec![Bench::costing(PEER, BLOCKS, 10.0)]);
+    swarm.ask(1, 1);
+    swarm.run_for_tokens(1);
+    swarm.gossip((100..1100).map(|nth| Bench::of(node(nth)).peer.advert().clone()));
+    let asked = swarm.now;
+    swarm.client.ask(asked, Request { prompt: vec![2], ..request(1, 1) });
+    while (swarm.now - asked).as_secs() < 5 {
+        match swarm.next() {
+            Seen::Message(envelope) => swarm.deliver(envelope),
+            Seen::Event(SessionEvent::Token { .. }) => return,
+            _ => {}
+        }
+    }
+    panic!("among invented peers, a session has had no token in 5 s");
 }
