@@ -19,6 +19,8 @@ use crate::*;
 
 /// The table's bound, at which it still fits one frame. See [`Membership::make_room`] for what happens when it is full.
 const MAX_ENTRIES: usize = 2048;
+/// A dial across the world and its answer take about this many times a round trip to a neighbour.
+const WAIT_PER_SHORTEST_ROUND_TRIP: u32 = 48;
 
 /// What one node knows of the peers in its shard, and of a few peers outside it.
 pub(crate) struct Membership {
@@ -185,7 +187,15 @@ impl Membership {
             // The relay has to be dialed first, and then the peer through it.
             Some(circuit) => (self.round_trip(id) + from_ms(circuit.round_trip_ms.into())) * 8,
         };
-        expected.min(LONGEST_DIAL_AND_ANSWER)
+        self.at_most(expected, LONGEST_DIAL_AND_ANSWER)
+    }
+
+    /// Cuts a `wait` that follows from others' figures to the `longest`, or less far if even this node's nearest peer is very distant.
+    pub fn at_most(&self, wait: Duration, longest: Duration) -> Duration {
+        if wait <= longest {
+            return wait;
+        }
+        wait.min(longest.max(WAIT_PER_SHORTEST_ROUND_TRIP * self.locator.shortest_round_trip()))
     }
 
     pub fn footprint(&self) -> Footprint {
