@@ -12,6 +12,7 @@ answered.
 answer are reckoned at 6 s at most. A peer probes the other claimants of its blocks while it still serves, and drains only if the move holds up
 without those that have not answered (`placement/witnesses.rs`). It waits at most 3 s for a confirmation. After each drain in vain it asks them all
 anew, and puts off moves that close no hole for twice as long, up to 5 minutes.
+Both limits on waits stretch to 48 times the node's own shortest round trip, which no stranger can raise, so a swarm of very slow links still works.
 
 **Test.** `one_gossip_message_does_not_keep_a_sole_holder_draining`, `a_stream_of_invented_holders_never_makes_a_sole_holder_drain`,
 `holders_that_answer_only_until_a_peer_drains_make_it_drain_ever_more_seldom` and

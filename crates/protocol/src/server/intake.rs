@@ -51,7 +51,7 @@ impl Server {
 
     /// Has a replica follow its spec, with the growth that it has just been `granted`, if any.
     fn obey(&mut self, now: Time, mut spec: ReplicaSpec, granted: Option<Growth>) {
-        let (id, row_ms) = (spec.id, self.out.row_ms());
+        let (id, row_ms, capacity) = (spec.id, self.out.row_ms(), self.table.capacity());
         granted.into_iter().for_each(|growth| self.table.grant(id, growth));
         let replica = self.table.live.get_mut(&id).expect("it was admitted");
         // Only a holder of the last block has the output head.
@@ -65,7 +65,9 @@ impl Server {
         }
         replica.obey(now, &mut self.out, spec);
         if let Some(growth) = granted {
-            replica.promise = Promise::new(growth, replica.inputs.end());
+            // One that stays though it was refused has been granted no growth, but may well need some.
+            let end = growth.end.max(replica.spec.demand.expected_length.min(capacity / 4));
+            replica.promise = Promise::new(Growth { end, ..growth }, replica.inputs.end());
             replica
                 .lease
                 .on_admitted(now, replica.begun > 0 || self.reputation.believes(now, replica.owner()));
