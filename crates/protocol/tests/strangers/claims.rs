@@ -287,7 +287,7 @@ fn a_table_that_is_full_of_empty_replicas_has_room_for_a_session() {
         bench.give(node(alias), &spec);
         held.rotate_left(1400);
         // Each lease is renewed, or its replica opened again.
-        held[..1400].iter().for_each(|spec| drop(bench.give(STRANGER, spec)));
+        held[..1400].iter().for_each(|spec| _ = bench.give(STRANGER, spec));
     });
     assert!(
         refusals[0] <= 4 && refusals[1] == 0,
