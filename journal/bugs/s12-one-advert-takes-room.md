@@ -12,4 +12,4 @@ instead of 15.
 
 **Test.** `one_advert_does_not_take_two_thirds_of_a_peer_s_room` in `crates/protocol/tests/strangers/false_adverts.rs`.
 
-**Cost.** One ping for each large fellow holder, which counts towards the reserve up to 2.5 s later.
+**Cost.** One ping for each large fellow holder, which counts towards the reserve about 5 s later.
