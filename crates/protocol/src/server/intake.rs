@@ -3,12 +3,19 @@
 use super::Server;
 use super::admission::Applicant;
 use super::grant::Growth;
+use super::promise::Promise;
 use super::replica::Replica;
 use super::reputation::Owner;
 use crate::feed::BACKGROUND_ROWS;
 use crate::limits::SHORT_PREFILL;
+use crate::spec::GROWTH_POSITIONS;
 use crate::time::to_ms;
 use crate::*;
+
+/// A peer is in use once this share of its KV cache, of its time for bulk or of its uplink is taken.
+const IN_USE: f32 = 1.0 / 8.0;
+/// A starving session is owed up to this many positions for each that its client has computed on the peer, and room to grow.
+const OWED_PER_COMPUTED: u32 = 8;
 
 impl Server {
     pub(super) fn on_spec(&mut self, now: Time, owner: Owner, spec: ReplicaSpec) {
@@ -44,7 +51,7 @@ impl Server {
 
     /// Has a replica follow its spec, with the growth that it has just been `granted`, if any.
     fn obey(&mut self, now: Time, mut spec: ReplicaSpec, granted: Option<Growth>) {
-        let (id, row_ms) = (spec.id, self.out.row_ms());
+        let (id, row_ms, capacity) = (spec.id, self.out.row_ms(), self.table.capacity());
         granted.into_iter().for_each(|growth| self.table.grant(id, growth));
         let replica = self.table.live.get_mut(&id).expect("it was admitted");
         // Only a holder of the last block has the output head.
@@ -57,7 +64,10 @@ impl Server {
             self.out.downlink.add(spec.class);
         }
         replica.obey(now, &mut self.out, spec);
-        if granted.is_some() {
+        if let Some(growth) = granted {
+            // One that stays though it was refused has been granted no growth, but may well need some.
+            let end = growth.end.max(replica.spec.demand.expected_length.min(capacity / 4));
+            replica.promise = Promise::new(Growth { end, ..growth }, replica.inputs.end());
             replica
                 .lease
                 .on_admitted(now, replica.begun > 0 || self.reputation.believes(now, replica.owner()));
@@ -113,6 +123,9 @@ impl Server {
             self.check_room_to_spare(now, owner.0, spec, open.span)?;
         }
         self.admit(now, owner, spec, open.span, parent.map_or(0, |parent| parent.positions))?;
+        while let Some(surplus) = self.table.surplus(now) {
+            self.evict(now, surplus, Refusal::Backlogged);
+        }
         let mut replica = Replica::new(now, &self.model, owner, self.table.next_slot(), open, spec);
         if let Some(parent) = parent {
             let is_kept = self.table.keep_parent(now, parent, open.span);
@@ -241,25 +254,41 @@ impl Server {
                 && (it.spec.class != Class::Background || class == Class::Background)
                 && Some(it.spec.id) != own
         });
-        self.out.downlink.quote_ms(
-            bytes(rows),
-            others.map(|it| bytes(it.spec.demand.length.saturating_sub(it.inputs.end()))),
-        )
+        self.out
+            .downlink
+            .quote_ms(bytes(rows), others.map(|it| bytes(it.demand().length.saturating_sub(it.inputs.end()))))
     }
 
     pub(super) fn on_starving(&mut self, now: Time, owner: Owner, Starving { span, demand }: Starving) {
         let span = span.intersect(self.span);
         if !span.is_empty() {
             let applicant = self.applicant(now, owner.0, span, (Role::Active, Class::Repair), demand, 0);
-            let computes_here = self.table.live.values().any(|it| it.client == owner.0 && it.computed > 0);
             let is_short = self.admission.check(self.table.store(), &applicant).is_err();
-            // A stranger holds up others' repairs only for a little room, and only where that is short.
-            let is_owed = computes_here || is_short && demand.expected_length <= self.table.capacity() / 4;
+            let (capacity, is_in_use) = (self.table.capacity(), self.is_in_use());
+            let own = self.table.live.values().filter(|it| it.client == owner.0);
+            let computed = own.fold(0, |sum: u32, it| sum.saturating_add(it.computed));
+            let has_others =
+                self.table.live.values().any(|it| it.source_ip != owner.1 && it.spec.role == Role::Active);
+            // Keeping newcomers out ends no shortage that is the claimant's own doing, or that an empty cache would not end.
+            let lacks_room = is_short && demand.expected_length <= capacity && (is_in_use || has_others);
+            let is_proven = lacks_room || is_in_use && computed > 0;
+            // Others' repairs are held up only for a little room where that is short, or in proportion to the claimant's work here.
+            let earned = computed.saturating_mul(OWED_PER_COMPUTED).saturating_add(GROWTH_POSITIONS);
+            let is_owed = is_proven && computed > 0 && demand.expected_length <= earned
+                || is_short && demand.expected_length <= capacity / 4;
             let demand = if is_owed { demand } else { Demand { length: 0, expected_length: 0, ..demand } };
-            if self.reputation.believes_starving(now, owner, computes_here || is_short) {
+            if self.reputation.believes_starving(now, owner, is_proven) {
                 self.admission.on_starving(now, owner.0, Starving { span, demand });
+            } else {
+                self.admission.forget(owner.0);
             }
         }
         self.out.outbox.reply(now, owner.0, Message::Load(self.load()));
+    }
+
+    /// Whether the peer has enough to do that a session could be short of room or of time here.
+    fn is_in_use(&self) -> bool {
+        let Load { cache_share, bulk_share, uplink_share, .. } = self.load;
+        cache_share.max(bulk_share).max(uplink_share) >= IN_USE || self.is_saturated()
     }
 }

@@ -48,8 +48,14 @@ struct Entry {
 }
 
 impl Entry {
-    fn protection(&self) -> Protection {
-        let size = self.positions.max(self.saved_rows / 3);
+    /// A replay may keep up to three rows for each position. But when the peer `lacks_rows`, it has a right only to the one
+    /// that forecasts count, and to a sampler's history.
+    fn protection(&self, lacks_rows: bool) -> Protection {
+        let by_rows = match lacks_rows {
+            true => (self.saved_rows - self.saved_rows / 16).saturating_sub(PAGE_POSITIONS),
+            false => 0,
+        };
+        let size = self.positions.max(self.saved_rows / 3).max(by_rows);
         match (self.standing, self.grant) {
             (_, Some(grant)) if size > grant.end() => Protection::None,
             (Standing::Stalled { .. }, _) => Protection::Size,
@@ -188,8 +194,11 @@ impl<K: Copy + Ord + Hash> KvStore<K> {
         let entry = self.entries.get_mut(&key).expect("only stored replicas change");
         let (span, positions) = (entry.span, entry.positions);
         let old = std::mem::replace(&mut entry.standing, standing);
-        if let (Standing::Stalled { .. }, Some(grant)) = (standing, &mut entry.grant) {
-            grant.suspend(positions);
+        // A replica keeps no right to room that forecasts have ceased to count.
+        match (standing, &mut entry.grant) {
+            (Standing::Stalled { .. }, Some(grant)) => grant.suspend(positions),
+            (Standing::Running { growth, .. }, Some(grant)) => grant.cut_back(growth, positions),
+            _ => {}
         }
         let charge = i64::from(self.charge(positions));
         self.count_closed(old, span, -charge);
@@ -238,8 +247,9 @@ impl<K: Copy + Ord + Hash> KvStore<K> {
             lacks_memory && !matches!(entry.standing, Standing::Stalled { .. })
                 || entry.positions.max(entry.saved_rows) > PAGE_POSITIONS
         };
-        let order =
-            |(key, entry): &(&K, &Entry)| (entry.protection(), is_large(entry), entry.standing, **key);
+        let order = |(key, entry): &(&K, &Entry)| {
+            (entry.protection(has_too_many_rows), is_large(entry), entry.standing, **key)
+        };
         self.entries
             .iter()
             .filter(|&(&key, entry)| may_go(key) && frees_room(entry))

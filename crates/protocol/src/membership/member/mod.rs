@@ -42,6 +42,8 @@ use crate::*;
 
 /// How many holders on each side of its span a peer tells in person that it has new blocks.
 const NEIGHBOURS_TOLD: usize = 4;
+/// After this many forgeries the rest of a message is dropped. An honest peer's spot checks would have found one of so many.
+const MOST_FORGERIES: u64 = 256;
 
 /// A peer's membership table and its own advert.
 pub(crate) struct Member {
@@ -121,12 +123,25 @@ impl Member {
 
     /// From now on the peer is reached at `address`, through a relay if `circuit` is set.
     pub fn set_address(&mut self, now: Time, address: Address, circuit: Option<Circuit>) {
+        let circuit = circuit.map(Circuit::bounded);
         self.update(now, |advert| (advert.contact.address, advert.circuit) = (address, circuit));
     }
 
     /// Pings a peer. [`Membership::has_answered_ping`] tells the result.
     pub fn ping(&mut self, now: Time, to: &Contact) {
         self.local.introduce(now, to);
+    }
+
+    /// Pings a peer, and holds it to be down unless it answers in time.
+    pub fn probe(&mut self, now: Time, id: NodeId) {
+        self.probes.probe_if_up(now, &mut self.local, id);
+    }
+
+    /// Pings a peer to hear from it, and holds nothing against it if its answer is late.
+    pub fn hail(&mut self, now: Time, id: NodeId) {
+        if let Some(advert) = self.local.table.advert(id) {
+            self.local.actions.ping(now, &advert.contact);
+        }
     }
 
     /// Sets how late the peer's own timers fire. Every wait for an answer grows by it.
@@ -166,14 +181,12 @@ impl Member {
             Message::Redirect { depth, entries } if self.is_partner(from) => {
                 self.resharding.on_depth(now, depth, !self.has_joined(), &mut self.local.table);
                 let next = entries.first().map(|entry| entry.advert.contact.clone());
-                entries.into_iter().for_each(|entry| self.merge(now, from, entry, false));
+                self.merge_all(now, from, entries, false);
                 self.gossip
                     .iter_mut()
                     .for_each(|gossip| gossip.on_redirect(now, &mut self.local, from, next.as_ref()));
             }
-            Message::Gossip(entries) => {
-                entries.into_iter().for_each(|entry| self.merge(now, from, entry, true))
-            }
+            Message::Gossip(entries) => self.merge_all(now, from, entries, true),
             _ => {}
         }
     }
@@ -232,6 +245,8 @@ impl Member {
                 gossip.push(local.id);
             }
             gossip.tick(now, late, local, self.probes.successor());
+        } else {
+            self.probes.mark_overdue(now, late, local);
         }
     }
 
@@ -320,8 +335,21 @@ impl Member {
         if is_outsider {
             self.local.table.shard_contacts.thin_out(their_shard);
         }
-        entries.into_iter().for_each(|entry| self.merge(now, from, entry, has_joined));
+        self.merge_all(now, from, entries, has_joined);
         self.resharding.on_reply(now, &mut self.local, from);
+    }
+
+    /// Merges the entries of one message, as far as an honest one could go: it says one thing of this peer, and has few forgeries.
+    fn merge_all(&mut self, now: Time, from: NodeId, entries: Vec<GossipEntry>, pass_on: bool) {
+        let (forgeries, mut has_named_me) = (self.local.table.forgeries, false);
+        for entry in entries {
+            if self.local.table.forgeries - forgeries >= MOST_FORGERIES {
+                return;
+            }
+            if entry.advert.contact.id != self.local.id || !std::mem::replace(&mut has_named_me, true) {
+                self.merge(now, from, entry, pass_on);
+            }
+        }
     }
 
     /// Merges an entry that `from` has sent. If it is urgent and `pass_on` is set, it is pushed to the partners.

@@ -19,6 +19,8 @@ use crate::*;
 
 /// The table's bound, at which it still fits one frame. See [`Membership::make_room`] for what happens when it is full.
 const MAX_ENTRIES: usize = 2048;
+/// A dial across the world and its answer take about this many times a round trip to a neighbour.
+const WAIT_PER_SHORTEST_ROUND_TRIP: u32 = 48;
 
 /// What one node knows of the peers in its shard, and of a few peers outside it.
 pub(crate) struct Membership {
@@ -37,6 +39,8 @@ pub(crate) struct Membership {
     /// see [`Membership::merge_same_version`].
     is_client: bool,
     signatures: SignatureChecks,
+    /// How many signatures have failed their check.
+    pub(super) forgeries: u64,
     /// The earliest time of the next [`Update::AskPeer`].
     next_question: Time,
     /// The table is full and has no entry that hearsay could displace, so it is not searched for one until then.
@@ -144,6 +148,11 @@ impl Membership {
         self.get(id).is_some_and(Entry::is_down)
     }
 
+    /// Whether the peer itself has ever sent this node something.
+    pub fn has_heard(&self, id: NodeId) -> bool {
+        self.get(id).is_some_and(|entry| entry.heard.is_some())
+    }
+
     /// Whether the peer has answered a ping that was sent at `sent` or later. Its advert is then at least that recent.
     pub fn has_answered_ping(&self, id: NodeId, sent: Time) -> bool {
         self.get(id).is_some_and(|entry| entry.answered_ping >= Some(sent))
@@ -173,11 +182,20 @@ impl Membership {
     }
 
     pub(super) fn dial_and_answer_time(&self, id: NodeId) -> Duration {
-        match self.advert(id).and_then(|advert| advert.circuit) {
+        let expected = match self.advert(id).and_then(|advert| advert.circuit) {
             None => self.round_trip(id) * 5 / 2,
             // The relay has to be dialed first, and then the peer through it.
             Some(circuit) => (self.round_trip(id) + from_ms(circuit.round_trip_ms.into())) * 8,
+        };
+        self.at_most(expected, LONGEST_DIAL_AND_ANSWER)
+    }
+
+    /// Cuts a `wait` that follows from others' figures to the `longest`, or less far if even this node's nearest peer is very distant.
+    pub fn at_most(&self, wait: Duration, longest: Duration) -> Duration {
+        if wait <= longest {
+            return wait;
         }
+        wait.min(longest.max(WAIT_PER_SHORTEST_ROUND_TRIP * self.locator.shortest_round_trip()))
     }
 
     pub fn footprint(&self) -> Footprint {
@@ -245,6 +263,7 @@ impl Membership {
             sought: (Span::EMPTY, Time::ZERO),
             is_client,
             signatures: SignatureChecks::new(config),
+            forgeries: 0,
             next_question: Time::ZERO,
             closed_until: Time::ZERO,
             locator: Locator::default(),
@@ -327,6 +346,7 @@ impl Membership {
     /// Checks an advert's signature. The first forgery also drops every other forgery from the table.
     pub(super) fn verify(&mut self, now: Time, advert: &Advert) -> bool {
         let is_genuine = self.signatures.is_genuine(advert);
+        self.forgeries += u64::from(!is_genuine);
         if !is_genuine && self.signatures.on_forgery(now) {
             self.entries.retain(|_, entry| {
                 std::mem::replace(&mut entry.is_verified, true) || self.signatures.is_genuine(&entry.advert)

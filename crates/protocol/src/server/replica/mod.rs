@@ -16,12 +16,13 @@ use super::kv_store::Standing;
 use super::lease::Lease;
 use super::load::{StepKind, Steps};
 use super::out::Out;
+use super::promise::{Promise, at_pace};
 use super::rations::Rations;
 use super::reputation::Owner;
 use crate::activation_log::ActivationLog;
 use crate::config::transfer_ms;
 use crate::feed::{BACKGROUND_ROWS, DECODE_ROWS};
-use crate::limits::FASTEST_OWED_PACE;
+use crate::limits::{FASTEST_OWED_PACE, LAPSE};
 use crate::time::{from_ms, to_ms};
 use crate::*;
 
@@ -29,6 +30,8 @@ use crate::*;
 const EARLIEST_STEP: f32 = 0.85;
 /// A sampler's tokens and biases are so much smaller than a row that this many count as one.
 const SAMPLER_ITEMS_PER_ROW: usize = 16;
+/// However wide a window its client has named, a ring stops this many tokens after the client has gone.
+const WIDEST_WINDOW: u32 = PAGE_POSITIONS;
 
 pub(super) type Replicas = FxHashMap<ReplicaId, Box<Replica>>;
 
@@ -40,6 +43,7 @@ pub(super) struct Replica {
     /// The client's latest word.
     pub spec: ReplicaSpec,
     pub lease: Lease,
+    pub promise: Promise,
     /// It must not compute yet, as older sessions may be about to come back.
     pub is_on_probation: bool,
     pub inputs: ActivationLog,
@@ -82,6 +86,7 @@ impl Replica {
             open,
             spec: ReplicaSpec { source: None, ..spec.clone() },
             lease: Lease::new(now),
+            promise: Promise::new(spec.demand.into(), 0),
             is_on_probation: false,
             inputs: ActivationLog::new(model, open.span.start, 0..open.limit),
             outputs: ActivationLog::new(model, open.span.end, open.outputs_from..open.limit),
@@ -175,8 +180,18 @@ impl Replica {
         }))
     }
 
+    /// As much of its client's demand as is believed.
+    pub fn demand(&self) -> Demand {
+        self.promise.believe(self.spec.demand, self.inputs.end())
+    }
+
     pub fn standing(&self, now: Time) -> Standing {
-        self.lease.standing(now, self.spec.role, self.spec.demand, self.computed > 0)
+        self.lease.standing(
+            now,
+            self.spec.role,
+            at_pace(self.demand(), self.fastest_pace_ms(now)),
+            self.computed > 0,
+        )
     }
 
     /// Whether it has KV cache, and its client has missed a renewal but may still be only cut off.
@@ -187,6 +202,13 @@ impl Replica {
     /// Whether it has been promised room, and never been given a row.
     pub fn is_unused(&self) -> bool {
         self.inputs.end() == 0 && self.spec.role == Role::Active
+    }
+
+    /// Whether it has no page of KV cache, is not forecast to take one, and has few saved rows.
+    pub fn is_weightless(&self, now: Time) -> bool {
+        self.begun == 0
+            && self.saved_rows() < PAGE_POSITIONS
+            && !matches!(self.standing(now), Standing::Running { growth, .. } if growth.end > 0)
     }
 
     /// The part of `lapse` that it has gone without inputs, on a peer of that `capacity`.
@@ -218,7 +240,7 @@ impl Replica {
 
     /// The length that it is believed to be catching up to.
     pub fn promised(&self) -> u32 {
-        if self.lease.is_live() && self.class() != Class::Background { self.spec.demand.length } else { 0 }
+        if self.lease.is_live() && self.class() != Class::Background { self.demand().length } else { 0 }
     }
 
     /// Whether a reader that a session waits for has bulk in the uplink's queue.
@@ -230,6 +252,12 @@ impl Replica {
     pub fn believed_pace_ms(&self, now: Time) -> f32 {
         let steps_per_ms = 2.0 * self.computed as f32 / to_ms(self.lease.age(now)).max(1.0);
         self.spec.demand.pace_ms.max(to_ms(FASTEST_OWED_PACE).min(1.0 / steps_per_ms))
+    }
+
+    /// The fastest that it can have been since its admission, generously: as if all its rows had been steps, in half the time.
+    pub fn fastest_pace_ms(&self, now: Time) -> f32 {
+        let rows = self.inputs.end().max(self.demand().length).max(1);
+        to_ms(self.lease.age(now).saturating_sub(LAPSE)) / (2.0 * rows as f32)
     }
 
     /// Ends all its streams, and keeps only what another replica could start from.
@@ -248,7 +276,7 @@ impl Replica {
         let allowed = if self.is_on_probation {
             0
         } else if self.open.span.start == 0 {
-            self.acknowledged.saturating_add(self.open.window)
+            self.acknowledged.saturating_add(self.open.window.min(WIDEST_WINDOW))
         } else {
             u32::MAX
         };

@@ -15,13 +15,15 @@ pub(super) struct Inlet {
     /// When it last subscribed, and when its source last sent it rows.
     pub renewed: Time,
     pub fed: Option<Time>,
+    /// The end of the furthest rows that its source has sent.
+    pub furthest: u32,
     pub watch: Watch,
     /// The inputs that it had before this source was named, and the end of the last rows that this one has sent.
     pub inherited: u32,
     pub confirmed: u32,
 }
 
-/// What it has done about its source's silence since the last rows.
+/// What it has done about its source's silence since the last new rows.
 #[derive(Clone, Copy, Default, PartialEq)]
 pub(super) enum Watch {
     #[default]

@@ -1,0 +1,306 @@
+//! What invented, forged and replayed adverts can make a peer do.
+
+use std::sync::Arc;
+
+use relay_protocol::*;
+
+use crate::bench::*;
+use crate::swarm::{Seen, Swarm, request};
+
+const STRANGER: NodeId = node(1);
+const HONEST: NodeId = node(2);
+/// The longest round trip to a relay that an advert may name.
+const FARTHEST_MS: u16 = 2000;
+
+fn signed(advert: Advert) -> Arc<Advert> {
+    let text = postcard::to_extend(&advert, b"relay-chain gossip\0".to_vec()).unwrap();
+    let signature = ToyKeys(advert.contact.id).sign(&text[..text.len() - size_of::<Signature>()]);
+    Arc::new(Advert { signature, ..advert })
+}
+
+/// An advert of a peer that does not exist, and says that its relay is so far away.
+fn invented(number: u16, span: Span, round_trip_ms: u16) -> GossipEntry {
+    let advert = Advert::clone(Bench::holding(node(number), span).peer.advert());
+    let circuit = Some(Circuit { round_trip_ms, relayed_percent: 0 });
+    GossipEntry::new(signed(Advert { circuit, ..advert }))
+}
+
+/// A peer that has chosen four of the eight blocks, beside a holder of the others who answers its pings.
+struct Pair {
+    chooser: Bench,
+    other: Bench,
+}
+
+impl Pair {
+    fn new() -> Pair {
+        let mut chooser = Bench::new();
+        let config = PeerConfig {
+            node: node_config(PEER, Vec::new()),
+            address: contact(PEER).address,
+            holding: Holding::Any(4),
+            cache_positions: CACHE,
+            cost: Cost { step_ms: 1.0, position_ms: 0.05, context_ms: 0.0 },
+            stride: 1,
+            started_ms: 1_000_000,
+        };
+        chooser.peer = Peer::new(chooser.now, config);
+        let mut pair = Pair { chooser, other: Bench::holding(HONEST, Span::new(4, 8)) };
+        pair.chooser.say(HONEST, Message::Ping { stamp: 0, advert: Some(pair.other.peer.advert().clone()) });
+        pair.run(20, &mut []);
+        assert_eq!(pair.role(), (BLOCKS, PeerState::Serving));
+        pair
+    }
+
+    fn role(&self) -> (Span, PeerState) {
+        (self.chooser.peer.advert().span, self.chooser.peer.advert().state)
+    }
+
+    /// Three strangers who tell the chooser that they hold its blocks.
+    fn meet_posers(&mut self) -> [Bench; 3] {
+        [100, 101, 102].map(|nth| {
+            let poser = Bench::of(node(nth));
+            self.chooser
+                .say(node(nth), Message::Ping { stamp: 0, advert: Some(poser.peer.advert().clone()) });
+            poser
+        })
+    }
+
+    /// The `guests` answer the chooser too.
+    fn run(&mut self, seconds: u32, guests: &mut [Bench]) {
+        self.run_hearing(seconds, guests, |_| true);
+    }
+
+    /// The same, but the guests get only the messages that they `hear`.
+    fn run_hearing(&mut self, seconds: u32, guests: &mut [Bench], hears: impl Fn(&Message) -> bool) {
+        for _ in 0..4 * seconds {
+            let sent = self.chooser.wait(0.25);
+            for bench in guests.iter_mut().chain([&mut self.other]) {
+                let id = bench.id();
+                bench.wait_until(self.chooser.now);
+                for (_, message) in sent.iter().filter(|(to, it)| *to == id && (id == HONEST || hears(it))) {
+                    for (_, answer) in bench.say(PEER, message.clone()).into_iter().filter(|it| it.0 == PEER)
+                    {
+                        self.chooser.say(id, answer);
+                    }
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn one_gossip_message_does_not_keep_a_sole_holder_draining() {
+    for round_trip_ms in [u16::MAX, FARTHEST_MS] {
+        let mut pair = Pair::new();
+        let entries = (100..103).map(|nth| invented(nth, BLOCKS, round_trip_ms)).collect();
+        pair.chooser.say(STRANGER, Message::Gossip(entries));
+        let mut closed_s = 0;
+        for _ in 0..600 {
+            pair.run(1, &mut []);
+            closed_s += u32::from(pair.role().1 != PeerState::Serving);
+        }
+        assert!(closed_s < 30, "it refused every session for {closed_s} s of 600");
+    }
+}
+
+#[test]
+fn a_stream_of_invented_holders_never_makes_a_sole_holder_drain() {
+    let mut pair = Pair::new();
+    for second in 0..120 {
+        let entries = (0..3).map(|nth| invented(100 + 3 * second + nth, BLOCKS, FARTHEST_MS)).collect();
+        pair.chooser.say(STRANGER, Message::Gossip(entries));
+        pair.run(1, &mut []);
+        assert_eq!(pair.role(), (BLOCKS, PeerState::Serving));
+    }
+}
+
+#[test]
+fn holders_that_answer_only_until_a_peer_drains_make_it_drain_ever_more_seldom() {
+    let mut pair = Pair::new();
+    let (mut posers, mut closed_s) = (pair.meet_posers(), 0);
+    for _ in 0..600 {
+        let is_serving = pair.role().1 == PeerState::Serving;
+        closed_s += u32::from(!is_serving);
+        // The ping that asks them to confirm carries the advert of a draining peer.
+        let confirms = |it: &Message| matches!(it, Message::Ping { advert: Some(advert), .. } if advert.state == PeerState::Draining);
+        pair.run_hearing(1, &mut posers, |it| is_serving && !confirms(it));
+    }
+    assert!((1..30).contains(&closed_s), "it refused every session for {closed_s} s of 600");
+}
+
+#[test]
+fn an_advert_that_is_too_far_away_is_refused_and_no_honest_peer_makes_one() {
+    let is_kept = |advert: Advert| {
+        let mut bench = Bench::new();
+        bench.say(STRANGER, Message::Gossip(vec![GossipEntry::new(signed(advert))]));
+        bench.peer.adverts_kept() == 1
+    };
+    let mut honest = Bench::of(HONEST);
+    let circuit = Some(Circuit { round_trip_ms: u16::MAX, relayed_percent: u8::MAX });
+    honest.peer.set_address(honest.now, Address("through a relay".into()), circuit);
+    let advert = Advert::clone(honest.peer.advert());
+    assert!(is_kept(advert.clone()) && !is_kept(Advert { circuit, ..advert.clone() }));
+    for (axis, height) in [(-3000.0, 1.0), (1.0, 3000.0), (f32::NAN, 1.0)] {
+        let coordinates = Some(Coordinates { point: [0.0, 0.0, axis], height });
+        assert!(!is_kept(Advert { coordinates, ..advert.clone() }));
+    }
+}
+
+#[test]
+fn a_false_age_does_not_hide_a_peer_from_clients() {
+    let (mut bench, mut subject) = (Bench::new(), Bench::of(HONEST));
+    bench.wait(300.0);
+    bench.say(HONEST, Message::Ping { stamp: 0, advert: Some(subject.peer.advert().clone()) });
+    subject.wait(1.0);
+    // Anybody who pings a peer is given its newest advert, signed.
+    let Some((_, Message::Pong { advert, .. })) =
+        subject.say(STRANGER, Message::Ping { stamp: 0, advert: None }).pop()
+    else {
+        panic!("a ping is answered")
+    };
+    bench.say(STRANGER, Message::Gossip(vec![GossipEntry { advert, age_s: 239, down_for_ms: None }]));
+    bench.wait(0.1);
+    let answer = bench.say(node(3), Message::Sync { scope: Scope::Shard, known: Default::default() }).pop();
+    let Some((_, Message::SyncReply { entries, .. })) = answer else { panic!("{answer:?}") };
+    let age_s = entries.iter().find(|entry| entry.advert.contact.id == HONEST).map(|entry| entry.age_s);
+    assert!(
+        age_s.is_some_and(|age_s| age_s < 240),
+        "clients are told an age of {age_s:?}, and drop the advert"
+    );
+}
+
+#[test]
+fn false_ages_hide_no_peer_though_they_come_first_and_always_outrun_its_own_word() {
+    let (mut bench, mut subject) = (Bench::new(), Bench::of(HONEST));
+    bench.wait(300.0);
+    for round in 0..300 {
+        let published = subject.peer.advert().clone();
+        subject.wait(1.0);
+        // At first the stranger tries one false age alone, and then one in each round.
+        if round == 0 || round > 10 {
+            let advert = subject.peer.advert().clone();
+            bench.say(STRANGER, Message::Gossip(vec![GossipEntry { advert, age_s: 239, down_for_ms: None }]));
+        }
+        for (_, message) in bench.wait(2.0).into_iter().filter(|it| it.0 == HONEST) {
+            if let Message::Ping { stamp, .. } = message {
+                bench.say(HONEST, Message::Pong { stamp, depth: 0, advert: published.clone() });
+            }
+        }
+        bench.say(node(4), Message::Gossip(vec![GossipEntry::new(published)]));
+        let answer =
+            bench.say(node(3), Message::Sync { scope: Scope::Shard, known: Default::default() }).pop();
+        let Some((_, Message::SyncReply { entries, .. })) = answer else { panic!("{answer:?}") };
+        assert!(
+            entries.iter().any(|it| it.advert.contact.id == HONEST && it.age_s < 240),
+            "in round {round}"
+        );
+    }
+}
+
+#[test]
+fn forgeries_of_its_own_advert_cost_a_peer_one_answer_and_do_not_drag_its_version() {
+    let mut bench = Bench::new();
+    let advert = bench.peer.advert().clone();
+    let forged = |nth: u64| Advert { version: advert.version + nth * 80_000, ..Advert::clone(&advert) };
+    let entries = (1..=4000).map(|nth| GossipEntry::new(Arc::new(forged(nth)))).collect();
+    let answers = bench.say(STRANGER, Message::Gossip(entries)).len();
+    let ahead_s = (bench.peer.advert().version - advert.version) / 1000;
+    assert!(
+        answers <= 2 && ahead_s <= 90,
+        "it signed {answers} adverts, and its version is {ahead_s} s ahead"
+    );
+}
+
+#[test]
+fn forgeries_that_come_one_by_one_neither_drag_a_version_nor_are_all_answered() {
+    for lead_ms in [1000, 80_000] {
+        let mut bench = Bench::new();
+        let (first, mut answers) = (bench.peer.advert().version, 0);
+        for _ in 0..1000 {
+            let advert = bench.peer.advert();
+            let forged = Arc::new(Advert { version: advert.version + lead_ms, ..Advert::clone(advert) });
+            answers += bench.say(STRANGER, Message::Gossip(vec![GossipEntry::new(forged)])).len();
+            bench.wait(0.01);
+        }
+        let ahead_s = (bench.peer.advert().version - first) / 1000;
+        assert!((1..=6).contains(&answers) && ahead_s <= 100, "{answers} answers, and {ahead_s} s ahead");
+    }
+}
+
+#[test]
+fn a_stranger_who_says_it_holds_blocks_does_not_make_their_last_holder_move() {
+    let mut pair = Pair::new();
+    // It answers pings, and will never be asked to compute.
+    let mut poser = [Bench::holding(STRANGER, BLOCKS)];
+    pair.chooser.say(STRANGER, Message::Ping { stamp: 0, advert: Some(poser[0].peer.advert().clone()) });
+    let friend = GossipEntry::new(Bench::holding(node(100), BLOCKS).peer.advert().clone());
+    pair.chooser.say(STRANGER, Message::Gossip(vec![friend, invented(101, Span::new(0, 4), FARTHEST_MS)]));
+    pair.run(30, &mut poser);
+    assert!(pair.role().0 == BLOCKS, "the only true holder of {BLOCKS} has moved to {}", pair.role().0);
+}
+
+// Known issue: journal/bugs/s10-posers-move-the-last-holder.md
+#[test]
+#[should_panic(expected = "the only true holder of")]
+fn several_strangers_who_answer_pings_and_compute_nothing_do_not_make_the_last_holder_move() {
+    let mut pair = Pair::new();
+    let mut posers = pair.meet_posers();
+    pair.run_hearing(30, &mut posers, |it| it.kind() == Kind::Discovery);
+    assert!(pair.role().0 == BLOCKS, "the only true holder of {BLOCKS} has moved to {}", pair.role().0);
+}
+
+/// The advert of a holder with twice the KV cache of a [`Bench`].
+fn large_holder(round_trip_ms: u16) -> Arc<Advert> {
+    let advert = Advert::clone(Bench::of(node(100)).peer.advert());
+    let load = Load { spare_positions: 2 * CACHE, ..advert.load };
+    let circuit = Some(Circuit { round_trip_ms, relayed_percent: 0 });
+    signed(Advert { cache_positions: 2 * CACHE, load, circuit, ..advert })
+}
+
+#[test]
+fn one_advert_does_not_take_two_thirds_of_a_peer_s_room() {
+    for (round_trip_ms, wait_s) in [(u16::MAX, 200.0), (FARTHEST_MS, 200.0), (FARTHEST_MS, 3.0)] {
+        let mut bench = Bench::new();
+        bench.say(STRANGER, Message::Gossip(vec![GossipEntry::new(large_holder(round_trip_ms))]));
+        bench.wait(wait_s);
+        let admitted = std::iter::from_fn(|| bench.open(HONEST, 500, NEWCOMER, 500)).count();
+        assert!(admitted >= 8, "it takes {admitted} sessions, and 15 without the advert");
+    }
+}
+
+// Known issue: journal/bugs/peer-a-poser-raises-reserves.md
+#[test]
+#[should_panic(expected = "and 15 without the poser")]
+fn a_stranger_who_answers_pings_and_computes_nothing_does_not_take_two_thirds_of_a_peer_s_room() {
+    let (mut bench, advert) = (Bench::new(), large_holder(0));
+    bench.say(node(100), Message::Ping { stamp: 0, advert: Some(advert.clone()) });
+    for _ in 0..40 {
+        for (_, message) in bench.wait(0.25) {
+            if let Message::Ping { stamp, .. } = message {
+                bench.say(node(100), Message::Pong { stamp, depth: 0, advert: advert.clone() });
+            }
+        }
+    }
+    let admitted = std::iter::from_fn(|| bench.open(HONEST, 500, NEWCOMER, 500)).count();
+    assert!(admitted >= 8, "it takes {admitted} sessions, and 15 without the poser");
+}
+
+// Known issue: journal/bugs/s13b-invented-peers-delay-sessions.md
+#[test]
+#[should_panic(expected = "among invented peers")]
+fn a_thousand_invented_peers_do_not_hold_up_a_first_token() {
+    let mut swarm = Swarm::new(vec![Bench::costing(PEER, BLOCKS, 10.0)]);
+    swarm.ask(1, 1);
+    swarm.run_for_tokens(1);
+    swarm.gossip((100..1100).map(|nth| Bench::of(node(nth)).peer.advert().clone()));
+    let asked = swarm.now;
+    swarm.client.ask(asked, Request { prompt: vec![2], ..request(1, 1) });
+    while (swarm.now - asked).as_secs() < 5 {
+        match swarm.next() {
+            Seen::Message(envelope) => swarm.deliver(envelope),
+            Seen::Event(SessionEvent::Token { .. }) => return,
+            _ => {}
+        }
+    }
+    panic!("among invented peers, a session has had no token in 5 s");
+}
