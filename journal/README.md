@@ -1,6 +1,6 @@
 # Journal
 
-One file for each decision: the problem, the options with their numbers, and the wrong guesses.
+One file for each decision: the problem, the options with their numbers, and the wrong guesses. [bugs](bugs/README.md) has one for each bug.
 
 | | decided |
 | --- | --- |

@@ -2,6 +2,7 @@
 
 import json
 import subprocess
+import sys
 from pathlib import Path
 
 
@@ -10,3 +11,7 @@ def test_a_bare_cargo_run_means_relay():
     command = ["cargo", "metadata", "--no-deps", "--format-version", "1"]
     packages = json.loads(subprocess.check_output(command, cwd=Path(__file__).parent))["packages"]
     assert [package["default_run"] for package in packages if package["default_run"]] == ["relay"]
+
+
+def test_the_known_issues_are_the_open_bugs_and_each_has_a_test_that_is_expected_to_fail():
+    subprocess.run([sys.executable, Path(__file__).parents[1] / "scripts/list-bugs", "--check"], check=True)

@@ -1,6 +1,6 @@
 # Clients that are gone make every first token a second slower
 
-**Status:** open
+**Status:** open (admission)
 
 **How it showed.** With one `relay generate` killed every 20 s or so, the median first token went from 0.08 s to about 1 s, for all clients, and
 stayed there. In the test it goes from 0.1 to 1.2 s.

@@ -1,6 +1,6 @@
 # A long integer in a tool's schema is shown to the model rounded
 
-**Status:** open
+**Status:** open (answers)
 
 **How it showed.** Found while fixing G4. A tool whose parameter has `"default": 94001118992231974228490` is listed in the prompt with `9.400111899223197e+22`.
 

@@ -1,6 +1,6 @@
 # K10. Real connections heal slowly after a cut
 
-**Status:** open
+**Status:** open (waits)
 
 **How it showed.** On real machines a region's cut healed in 16 to 26 s, with false `no_holder` notices ([storms.md](../storms.md)). In the simulator
 with the real transport, a cut of 5 s takes 3.0 to 4.3 s to heal, and cuts that flap 4.1 to 6.4 s, where others take under 3.

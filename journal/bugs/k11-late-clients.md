@@ -1,6 +1,6 @@
 # K11. A client that is short of CPU replaces a dead peer late
 
-**Status:** open
+**Status:** open (waits)
 
 **How it showed.** `shared-cores.toml` has waits of up to 12.7 s on some seeds. In the test's world half of the seeds have waits of 10 to 13 s, most
 of which pass before the new route.

@@ -1,6 +1,6 @@
 # K12. A batch that began in a slow spell, or a row of dead peers, holds a repair up
 
-**Status:** open
+**Status:** open (waits)
 
 **How it showed.** The fuzzer's seed 403322 waits 210 s, and 4025, 2080, 4561, 6750 and 4535 wait 11 to 18 s.
 

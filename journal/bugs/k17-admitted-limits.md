@@ -1,6 +1,6 @@
 # K17. Limits that earlier work admitted, and that are not mended
 
-**Status:** open
+**Status:** open (waits)
 
 **How it showed.** Packet loss is not seen in a swarm's first half minute, within a region, or on one path among good ones. Measured again: a prompt
 that takes 6 s in an older swarm takes 17 to 28 s in a young one, on five seeds of six. Not measured again: eleven liars that pass the known-answer

@@ -1,6 +1,6 @@
 # K1b. A hop of an ordinary session's route that computes wrongly changes its tokens
 
-**Status:** open
+**Status:** open (answers)
 
 **How it showed.** A peer forges every row that it computes, with a running hash to match. The session ends normally, with another digest.
 

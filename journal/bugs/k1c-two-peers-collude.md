@@ -1,6 +1,6 @@
 # K1c. Two peers that tell the same lie get it past `--verify`
 
-**Status:** open
+**Status:** open (answers)
 
 **How it showed.** One in each chain forges the same rows. The chains agree, and the session ends normally, with another digest.
 

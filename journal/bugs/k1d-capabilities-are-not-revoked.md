@@ -1,6 +1,6 @@
 # K1d. A peer that has left the route can still read the hop before it
 
-**Status:** open
+**Status:** open (strangers)
 
 **How it showed.** A replaced hop subscribes to its old source again, with its old capability token, and is sent every row.
 

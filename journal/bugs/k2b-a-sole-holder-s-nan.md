@@ -1,6 +1,6 @@
 # K2b. A block's only holder can end a session with a NaN
 
-**Status:** open
+**Status:** open (answers)
 
 **How it showed.** The session ends with the error that the model gives no number, which is false if the peer made the NaN up.
 

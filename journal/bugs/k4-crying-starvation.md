@@ -1,6 +1,6 @@
 # K4. A stranger who says that it starves keeps newcomers off a peer that is in use
 
-**Status:** open
+**Status:** open (strangers)
 
 **How it showed.** A peer is half full, and a stranger says every 3 s that it starves for the whole KV cache. All of 20 newcomers are refused, until
 the sessions that are there have ended. Repairs pass.

@@ -1,6 +1,6 @@
 # K4. The founder of a public swarm does not follow a change of its router's address
 
-**Status:** open
+**Status:** open (other)
 
 **How it showed.** The router in front of a founder got another outside address. The founder could still call its members, but went on announcing the old one,
 so its own blocks had no holder.

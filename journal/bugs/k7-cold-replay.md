@@ -1,6 +1,6 @@
 # K7. A cold replay of a large model takes a minute
 
-**Status:** open
+**Status:** open (waits)
 
 **How it showed.** A 70B on CPUs paused for 55 and 63 s, with two holders of a block ([pooled-70b.md](../pooled-70b.md)).
 

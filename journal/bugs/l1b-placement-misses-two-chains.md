@@ -1,6 +1,6 @@
 # L1b. Placement can miss two whole chains where there is room for them
 
-**Status:** open
+**Status:** open (other)
 
 **How it showed.** Six peers with 27 of 80 blocks each ended with one on 52..79, so block 79 had one holder (1 of 4).
 

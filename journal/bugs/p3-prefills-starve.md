@@ -1,6 +1,6 @@
 # P3. With no fault, newcomers' prefills starve running sessions
 
-**Status:** open
+**Status:** open (admission)
 
 **How it showed.** Three peers take 2.9 s a token when idle. Once newcomers bring prompts of 200 tokens, running sessions wait up to 14.7 s for a
 token, 5 to 27 times a run. As processes it was 14.2 s.

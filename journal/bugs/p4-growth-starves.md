@@ -1,6 +1,6 @@
 # P4. With no fault, admitted answers outgrow the KV cache and starve
 
-**Status:** open
+**Status:** open (admission)
 
 **How it showed.** Seven requests for 3,000 tokens were all admitted to a cache of 8,000, and four then waited up to 52 s. Six that name no limit wait
 for minutes.

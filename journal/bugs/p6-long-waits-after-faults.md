@@ -1,6 +1,6 @@
 # P6. Waits of 11 to 40 s after faults, with every block held
 
-**Status:** open
+**Status:** open (waits)
 
 **How it showed.** As processes, among slow peers or with long contexts. Six sessions took two of three holders that came back together, and waited 21
 s where 14.5 would do. A session moved to cold peers 0.6 s after its old one had answered again. Nine of 70 peers vanished, and left some blocks one

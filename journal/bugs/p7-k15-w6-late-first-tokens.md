@@ -1,6 +1,6 @@
 # P7, K15, W6. Neither a first token nor a refusal comes within 30 s
 
-**Status:** open
+**Status:** open (admission)
 
 **How it showed.** Of 50 prompts that take 6 s each, about 30 get their first token after 30 s, and the last after 80 to 115 s. They are told only
 `progress`. The fuzzer has both late first tokens (seed 2042) and refusals in mid-prefill (3059).

@@ -1,6 +1,6 @@
 # P8. A full swarm tells verified requests that a block lacks a holder
 
-**Status:** open
+**Status:** open (notices)
 
 **How it showed.** Every block has two holders, with spans that overlap unevenly. 21 to 38 of 200 verified requests are refused with `verifying needs
 one more holder of blocks 2..8`, where the swarm is only full.

@@ -1,6 +1,6 @@
 # P9a. A request without a token gets the wrong word in a hole
 
-**Status:** open
+**Status:** open (notices)
 
 **How it showed.** A prompt is told only `progress` for the first 9 s of a hole, and as processes for 13 s. Others were refused as `busy` 15 s into
 one.

@@ -1,6 +1,6 @@
 # P9b. Verified sessions are told `capacity` beside ample room
 
-**Status:** open
+**Status:** open (notices)
 
 **How it showed.** While one of a block's two holders is away, verified sessions are told `repairing`, and after 8 s `capacity`, with the caches
 nearly empty.

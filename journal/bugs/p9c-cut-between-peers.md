@@ -1,6 +1,6 @@
 # P9c. A cut between peers makes a route swing, and is called `capacity`
 
-**Status:** open
+**Status:** open (notices)
 
 **How it showed.** The holders of one hop could not reach those of the next, and the client reached them all. As processes a session changed chains 12
 times in 4 s, and got no token for 5 s. In the simulator, where such packets vanish and no connection breaks, one changed 27 times and waited 28 s.

@@ -1,6 +1,6 @@
 # P9d. A replay's estimate can be far off
 
-**Status:** open
+**Status:** open (notices)
 
 **How it showed.** `replaying` said 43 s and took 1.2, or said 0 s and took 11.6. In the test it says 4.6 s and takes over 14, and later says 36 s
 where a few are left.

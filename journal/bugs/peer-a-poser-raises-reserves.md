@@ -1,6 +1,6 @@
 # A stranger who answers pings can take two thirds of a peer's room
 
-**Status:** open
+**Status:** open (strangers)
 
 **How it showed.** As in S12, but the stranger keeps a connection and answers pings. The peer takes 5 sessions instead of 15.
 

@@ -1,6 +1,6 @@
 # A stranger can fill a peer with sessions that cost it next to nothing
 
-**Status:** open
+**Status:** open (strangers)
 
 **How it showed.** While S3 was being fixed. A stranger opens a repair for the whole KV cache, sends one token, and starts afresh before its 30 s are
 up. Or it keeps a session in each page, with a token every 3 s. An idle peer refuses 20 of 20 newcomers and 20 of 20 repairs.

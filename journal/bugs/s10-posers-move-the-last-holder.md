@@ -1,6 +1,6 @@
 # S10. Strangers can make the last holder of some blocks move away
 
-**Status:** open
+**Status:** open (strangers)
 
 **How it showed.** A stranger with no weights advertised a sole holder's span, answered its pings, and gossiped two invented holders. The holder moved
 within 5 s, and the hole lasted 41 s, of which the stranger stayed for 10.

@@ -1,6 +1,6 @@
 # S13. A crowd of invented peers delays new sessions
 
-**Status:** open
+**Status:** open (strangers)
 
 **How it showed.** On processes, 10 invented peers cost nothing, 100 delayed first tokens by up to 12 s, and 1,000 by 33 s.
 

@@ -1,6 +1,6 @@
 # W1, K8. A herd without warm standbys waits over 10 s
 
-**Status:** open
+**Status:** open (waits)
 
 **How it showed.** When a large holder fails in a swarm that is half full, its sessions wait 10 to 20 s: about 100 times in a run of `chats.toml`, and
 in `overload` and `two-sites`. In the test's world 15 of 20 sessions wait, some for a minute.

@@ -1,6 +1,6 @@
 # W2, K9. The reserve for replays refuses sessions in small swarms that have room
 
-**Status:** open
+**Status:** open (admission)
 
 **How it showed.** With a tenth of the main job's peers and load, 6 to 69% of all requests are refused, on each of eight seeds. The limit is 0.1%.
 

@@ -1,6 +1,6 @@
 # W3, K13. Newcomers pass sessions that have starved
 
-**Status:** open
+**Status:** open (admission)
 
 **How it showed.** A newcomer that asks just as a cut heals has its token before the sessions that starved beyond the cut. `flapping.toml` shows it on
 its usual run, and the test's world on each of six seeds.

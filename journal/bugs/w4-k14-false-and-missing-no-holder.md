@@ -1,6 +1,6 @@
 # W4, K14. `no_holder` is said with no hole, or comes late in one
 
-**Status:** open
+**Status:** open (notices)
 
 **How it showed.** On a link that flaps, `no_holder` is said 3 to 4 s into a later cut although the client's own region holds every block. And where
 dozens of holders freeze together, the notice is still `repairing` after 5 s. That is half of the fuzzer's failures (seeds 847, 5537, 5720, 6943,

@@ -1,6 +1,6 @@
 # W5. The reason for a wait flips between `repairing` and `capacity`
 
-**Status:** open
+**Status:** open (notices)
 
 **How it showed.** One wait of 20 s has 11 to 18 notices, and one in a larger swarm had 38, some 1 ms apart. Up to half of the time in a queue is told
 as `repairing`.

@@ -1,0 +1,159 @@
+# Bugs
+
+One file for each: how it showed, its cause, the fix or what was tried, its test and its cost. `scripts/list-bugs` writes this page.
+
+## Open: 32
+
+- [Clients that are gone make every first token a second slower](admission-gone-clients-delay-newcomers.md)
+- [A long integer in a tool's schema is shown to the model rounded](chat-schema-numbers-rounded.md)
+- [K1b. A hop of an ordinary session's route that computes wrongly changes its tokens](k1b-a-hop-computes-wrongly.md)
+- [K1c. Two peers that tell the same lie get it past `--verify`](k1c-two-peers-collude.md)
+- [K1d. A peer that has left the route can still read the hop before it](k1d-capabilities-are-not-revoked.md)
+- [K2b. A block's only holder can end a session with a NaN](k2b-a-sole-holder-s-nan.md)
+- [K4. A stranger who says that it starves keeps newcomers off a peer that is in use](k4-crying-starvation.md)
+- [K4. The founder of a public swarm does not follow a change of its router's address](k4-public-founder-s-router.md)
+- [K7. A cold replay of a large model takes a minute](k7-cold-replay.md)
+- [K10. Real connections heal slowly after a cut](k10-real-cuts.md)
+- [K11. A client that is short of CPU replaces a dead peer late](k11-late-clients.md)
+- [K12. A batch that began in a slow spell, or a row of dead peers, holds a repair up](k12-stuck-batches-and-dead-neighbours.md)
+- [K17. Limits that earlier work admitted, and that are not mended](k17-admitted-limits.md)
+- [L1b. Placement can miss two whole chains where there is room for them](l1b-placement-misses-two-chains.md)
+- [P3. With no fault, newcomers' prefills starve running sessions](p3-prefills-starve.md)
+- [P4. With no fault, admitted answers outgrow the KV cache and starve](p4-growth-starves.md)
+- [P6. Waits of 11 to 40 s after faults, with every block held](p6-long-waits-after-faults.md)
+- [P7, K15, W6. Neither a first token nor a refusal comes within 30 s](p7-k15-w6-late-first-tokens.md)
+- [P8. A full swarm tells verified requests that a block lacks a holder](p8-full-called-no-holder.md)
+- [P9a. A request without a token gets the wrong word in a hole](p9a-wrong-word-before-the-first-token.md)
+- [P9b. Verified sessions are told `capacity` beside ample room](p9b-verified-capacity.md)
+- [P9c. A cut between peers makes a route swing, and is called `capacity`](p9c-cut-between-peers.md)
+- [P9d. A replay's estimate can be far off](p9d-wild-estimates.md)
+- [A stranger who answers pings can take two thirds of a peer's room](peer-a-poser-raises-reserves.md)
+- [A stranger can fill a peer with sessions that cost it next to nothing](peer-cheap-sessions-fill-a-peer.md)
+- [S10. Strangers can make the last holder of some blocks move away](s10-posers-move-the-last-holder.md)
+- [S13. A crowd of invented peers delays new sessions](s13b-invented-peers-delay-sessions.md)
+- [W1, K8. A herd without warm standbys waits over 10 s](w1-k8-herds.md)
+- [W2, K9. The reserve for replays refuses sessions in small swarms that have room](w2-k9-reserve-refuses.md)
+- [W3, K13. Newcomers pass sessions that have starved](w3-k13-overtaken.md)
+- [W4, K14. `no_holder` is said with no hole, or comes late in one](w4-k14-false-and-missing-no-holder.md)
+- [W5. The reason for a wait flips between `repairing` and `capacity`](w5-reasons-flip.md)
+
+## Fixed: 118
+
+- [C1. A peer that answered every spec with `Unknown` was chosen again for ever](c1-unknown-refusals.md)
+- [C2. A peer set its own deadline, and could lengthen other peers'](c2-a-peer-sets-its-own-deadline.md)
+- [C3, K4. A last hop could withhold its outputs for good](c3-k4-withheld-outputs.md)
+- [C4. A chat could not fail over to an idle holder with a smaller KV cache](c4-no-failover-to-a-smaller-holder.md)
+- [C5. A verified session that lacked a second holder made its gateway refuse everybody](c5-one-waiting-session-closes-its-gateway.md)
+- [C6. Each `Load` made every session on that peer plan again](c6-loads-bring-plans.md)
+- [C7. One liar stopped a verified session for good](c7-one-liar-stops-a-verified-session.md)
+- [C8, K2. One peer could end a session with the false verdict that its tokens were not to be trusted](c8-k2-false-verdicts.md)
+- [C9. A verified session never left a stuck peer if the other side had touched the spare holders](c9-a-verified-session-keeps-a-stuck-peer.md)
+- [C10, L4. `--stall-timeout` ended replays that advanced, and did not end a wait for the first token](c10-l4-the-stall-timeout.md)
+- [C11. A hop could make its client save rows up to the end of the context](c11-rows-beyond-the-session.md)
+- [C12. One advert's coordinates hid every hole](c12-coordinates-hide-holes.md)
+- [C13. A young client that had been stopped suspected every peer](c13-a-frozen-young-client.md)
+- [A chat was refused for good once it outgrew a small swarm's KV cache](commands-chat-outgrows-cache.md)
+- [Ctrl-C in `relay chat` left the answer's last line on the screen twice](commands-interrupt-repeats-line.md)
+- [G1. One request of 1.6 MB took all of a gateway's memory](g1-prompt-outgrows-request.md)
+- [G2, K5. A schema that passed its trial took gigabytes while the gateway sampled](g2-k5-grammar-grows.md)
+- [G3. With some templates, system messages were left out of the prompt](g3-system-messages-dropped.md)
+- [G4. A long integer in a call's arguments became a rounded float](g4-long-integers-rounded.md)
+- [G5. Two tabs of the dashboard erased each other's turns](g5-two-tabs-erase-turns.md)
+- [G6. One overlong message deleted all of the dashboard's conversations](g6-paste-wipes-history.md)
+- [G7. Refusals held 14 MB each, outside the budget](g7-errors-hold-memory.md)
+- [G8. Hidden states that were not read piled up, outside the budget](g8-hidden-states-hold-memory.md)
+- [G9. A running answer was ended as `busy`, while new requests were let in](g9-running-answer-refused.md)
+- [G10a. Of a chat's two limits, the higher could count](g10a-higher-limit-counted.md)
+- [G10b. `seed: -1` gave the same answer every time](g10b-seed-minus-one.md)
+- [G10c. Some of Ollama's options were neither obeyed nor refused](g10c-ollama-options-ignored.md)
+- [G10d. `relay reference` ignored `reasoning_effort`](g10d-reference-ignored-effort.md)
+- [G10e. `continue_final_message` put the user's words into the assistant's turn](g10e-user-message-continued.md)
+- [G10f. Fields inside messages and settings were dropped](g10f-nested-fields-dropped.md)
+- [G10g. `add_special_tokens: false` left the start token in](g10g-start-token-kept.md)
+- [G11. A hang-up was not noticed if any byte followed the request](g11-hang-up-unnoticed.md)
+- [G12. Prompts could reach the log](g12-prompt-logged.md)
+- [G13. With `--api-key`, a site of `--cors-origin` could kill peers](g13-buttons-open-to-site.md)
+- [G14. A response that was confirmed as stored was lost at a restart](g14-stored-response-lost.md)
+- [A crash of the browser lost the dashboard's latest turns](gateway-browser-crash-loses-turns.md)
+- [More fields that were neither obeyed nor refused](gateway-more-fields-ignored.md)
+- [The copies of a prompt were charged to no budget](gateway-prompt-copies-uncharged.md)
+- [K1. A peer that had left the route could still change a token](k1-a-departed-hop-changes-tokens.md)
+- [K3. A JSON answer that the validator could not judge was passed as right](k3-answers-not-judged.md)
+- [K3. An unknown setting was judged by its words, which could err both ways](k3-unknown-setting-judged-by-words.md)
+- [K4. A peer that was given `--announce`, or moved behind a router, stayed out of reach until it was restarted](k4-address-changes.md)
+- [K4. A caller who stopped reading kept its chain for as long as it stayed connected](k4-caller-stops-reading.md)
+- [K4. A relay that answered but passed nothing on was never left](k4-relay-passes-nothing-on.md)
+- [K4. Sixty-four slow sources held up a newcomer's weights](k4-slow-sources.md)
+- [K6. Without gossip, a session resumed up to 30 s after coverage returns](k6-resuming-without-gossip.md)
+- [K14. Ollama's streams were silent in a stall](k14-ollama-silent-in-stall.md)
+- [K16. A `route` named peers that did not compute the token](k16-false-routes.md)
+- [L1a. `relay plan` and the README promised three friends a standby that they cannot have](l1a-plan-promises-standby.md)
+- [L2. While the founder was off, members were shut out of a whole swarm](l2-members-shut-out-without-founder.md)
+- [L3. A peer that woke from a suspend could stay out of the DHT for good](l3-woken-peer-signs-old-dates.md)
+- [L5. The founder's key was in a folder that may be deleted at will](l5-keys-in-the-cache.md)
+- [L6. A node kept some memory for every identity that had ever called it](l6-every-caller-is-kept.md)
+- [M1. A chat with a GGUF file lost its first token if the template left that to the tokenizer](m1-chat-without-first-token.md)
+- [M2. Gemma 3 from a folder wrote `▁▁▁▁` for every run of spaces](m2-gemma-spaces.md)
+- [M3. A folder's own `lm_head.weight` was dropped in silence if its config said `tie_word_embeddings`](m3-head-dropped.md)
+- [M4. A stranger's repository could make its founder publish other weights](m4-index-leaves-folder.md)
+- [M5, K3. A NaN in gpt-oss's experts, in an attention sink or in a router gave an answer and no error](m5-k3-nan-swallowed.md)
+- [M6, K5. A checkpoint's template or tokenizer aborted, hung or exhausted whoever joined its swarm](m6-k5-hostile-template-or-tokenizer.md)
+- [M7. `add_eos_token` was ignored, so an embedding model's GGUF file gave wrong vectors](m7-end-token-not-added.md)
+- [M8. Older GGUF files of Kimi K2 were let in by their shape, and ran with the wrong RoPE](m8-old-kimi-rope.md)
+- [M9. gpt-oss refused an agent's conversation from its 669th call on](m9-template-out-of-fuel.md)
+- [M10. A folder with both `model.safetensors` and an index ran the shards](m10-stale-shards.md)
+- [M11. BPE dropout in a `tokenizer.json` made prompts random](m11-tokenizer-dropout.md)
+- [DeepSeek's two latent norms took `rms_norm_eps`](model-latent-norms-epsilon.md)
+- [Over a million spaces in a row were cut into other tokens than the original's](model-million-spaces.md)
+- [`relay reference` aborted when its GPU was lost or full](model-reference-aborts.md)
+- [A tokenizer's other settings were neither obeyed nor refused](model-tokenizer-keys-ignored.md)
+- [`top_k` kept the lowest ids at a very high temperature](model-top-k-ranks-weights.md)
+- [N1. A stranger aborted any peer that can be dialed](n1-renewal-aborts-relay.md)
+- [N2. A relay aborted its guests with one number](n2-relay-aborts-guest.md)
+- [N3, K5. One address took a peer's memory without limit](n3-k5-unread-memory.md)
+- [N4. Datagrams from anywhere filled the memory of a peer that answers mDNS](n4-mdns-cache.md)
+- [N5. `--invite` founded a swarm that was open to all, if `--data` had joined another](n5-invite-founds-public-swarm.md)
+- [N6. All swarms that one machine founded had one key](n6-one-key-for-all-swarms.md)
+- [N7. `relay export` and other commands replaced files that were not theirs](n7-commands-replace-files.md)
+- [N8. The swarm's key was lost in a power cut, or on a full disk](n8-key-lost-in-power-cut.md)
+- [N9. A founder with a damaged model file came back as another swarm](n9-damaged-model-new-swarm.md)
+- [N10. The founder of an invited swarm came back alone, for good](n10-founder-comes-back-alone.md)
+- [N11. Peers behind one router needed minutes to come back after a cut](n11-one-router-many-peers.md)
+- [N12. A full relay dropped all its guests after 45 minutes](n12-full-relay-drops-guests.md)
+- [N13. A remembered peer decided a restarted founder's address](n13-remembered-peer-decides-address.md)
+- [N14. A peer behind a router whose clock was over an hour ahead was never reached](n14-clock-ahead-no-relay.md)
+- [N15. A stranger made every node flood a third party with dials](n15-dials-third-party.md)
+- [N16. One identity made all of a node's DHT answers unreadable](n16-dht-addresses.md)
+- [N17. Whoever answered as the router could hold up a peer's start, and take its memory](n17-router-entities.md)
+- [N18. A stranger filled the disk through a peer's log](n18-log-flood.md)
+- [N19. A model's name steered the terminal](n19-model-name-steers-terminal.md)
+- [N20a. `swarm.json` showed a URL's password to other users](n20a-password-in-swarm-json.md)
+- [N20b. A gateway listened for nodes on all interfaces](n20b-gateway-listens.md)
+- [N20c. Errors repeated an invitation](n20c-errors-repeat-invitation.md)
+- [N20d. A flipped bit in `identity.key` silently gave another identity](n20d-damaged-identity.md)
+- [N20e. A damaged `manifest` stopped a volunteer at every start](n20e-damaged-manifest.md)
+- [A relayed peer could make its callers dial a third party without limit](net-punching-without-limit.md)
+- [Messages could overtake each other when two direct connections replaced a circuit](net-reordering-after-a-circuit.md)
+- [P1. Queued requests hung for good in a whole and idle swarm](p1-queued-requests-hang.md)
+- [P2. A stream that had no chain got no byte for as long as it waited](p2-stream-without-chain-silent.md)
+- [P5. Under `--no-gossip`, volunteers waited for their weights for good](p5-weights-without-gossip.md)
+- [P9e. `/health` was up to 30 s out of date](p9e-stale-health.md)
+- [S1. One gossip message closed a swarm for up to eight hours](s1-invented-holders-drain-a-peer.md)
+- [S2. A stranger could evict all the running sessions of a peer](s2-a-stranger-evicts-running-sessions.md)
+- [S3. One computed token let a stranger starve for ever, and close an idle peer](s3a-one-token-proved-starving.md)
+- [S3, K4. A demand that was never admitted, or a replay that was sent slowly, closed an idle peer](s3b-k4-claims-that-were-never-granted.md)
+- [S3. Strangers who played a cut kept newcomers out of an idle peer](s3c-strangers-play-a-cut.md)
+- [S3. Sixteen slow replicas made an idle peer think its uplink full](s3d-slow-replicas-saturate-a-peer.md)
+- [S4. A peer that slid said that it served, and computed nothing while it downloaded](s4-slide-stalls.md)
+- [S5. Without gossip, a peer could count dead peers as holders for ever, and a hole stayed open](s5-dead-holders-never-forgotten.md)
+- [S6. A few messages left a peer spinning after the stranger had gone](s6-a-ring-spins.md)
+- [S7. A stranger hid honest peers from clients, by replaying their own signed adverts](s7-false-ages-hide-peers.md)
+- [S8. Forgeries of a peer's own advert froze its network thread](s8-forgeries-of-a-peers-own-advert.md)
+- [S9. One client's decode steps filled every batch](s9-one-clients-steps-fill-a-batch.md)
+- [S11. Empty replicas took memory beyond `--memory`](s11-empty-replicas-take-memory.md)
+- [S12. One advert took two thirds of a peer's room](s12-one-advert-takes-room.md)
+- [S13. Thousands of empty replicas made every spec costly, and filled a peer's table](s13-admitted-denials-of-service.md)
+- [S13. A client could take all of a peer's files with dials](s13-pending-dials.md)
+- [A dashboard test failed now and then on a busy machine](tests-dashboard-measured-across-redraws.md)
+- [Four fault tests could kill their peer after the answer had ended](tests-fault-after-the-answer.md)
+- [Five tests freed a port and bound it again, so another test could take it](tests-ports-bound-twice.md)
