@@ -7,7 +7,7 @@
 use crate::limits::LONGEST_REPAIR;
 use crate::spec::STANDBYS_FILL;
 use crate::time::to_ms;
-use crate::{Advert, NodeId, Span};
+use crate::{Advert, Span};
 
 /// Even a sole holder keeps this much, for forecasts that turn out wrong.
 pub(super) const LEAST_RESERVE: f32 = 0.04;
@@ -16,28 +16,6 @@ pub(super) const LEAST_RESERVE: f32 = 0.04;
 const MOST_SPARED: f32 = 2.0;
 /// A herd's replays never spread evenly, so only this share of the holders' spare rate is counted on.
 const USABLE_RATE: f32 = 0.5;
-/// A holder that is known only by hearsay may have this share of a block's KV cache, and so set a reserve of this share.
-const MOST_ON_HEARSAY: f32 = 0.25;
-
-/// The `holders` of `span` that are too large to be spared on their adverts alone, which anybody can invent. None of them `is_known`.
-pub(crate) fn unproven(span: Span, holders: &[&Advert], is_known: impl Fn(NodeId) -> bool) -> Vec<NodeId> {
-    let (mut by_size, mut unproven) = (holders.to_vec(), Vec::new());
-    by_size.sort_by_key(|it| std::cmp::Reverse(it.cache_positions));
-    for block in span.blocks() {
-        let all = || by_size.iter().filter(|it| it.span.contains(block));
-        let mut total: u64 = all().map(|it| u64::from(it.cache_positions)).sum();
-        for holder in all().filter(|it| !is_known(it.contact.id)) {
-            if holder.cache_positions as f32 <= MOST_ON_HEARSAY * total as f32 {
-                break;
-            }
-            total -= u64::from(holder.cache_positions);
-            unproven.push(holder.contact.id);
-        }
-    }
-    unproven.sort_unstable();
-    unproven.dedup();
-    unproven
-}
 
 /// The share of its KV cache that `own` keeps free. The `holders` of its blocks include itself.
 pub(super) fn reserve_share(own: &Advert, holders: &[&Advert], position_bytes: u32) -> f32 {

@@ -137,13 +137,6 @@ impl Member {
         self.probes.probe_if_up(now, &mut self.local, id);
     }
 
-    /// Pings a peer to hear from it, and holds nothing against it if its answer is late.
-    pub fn hail(&mut self, now: Time, id: NodeId) {
-        if let Some(advert) = self.local.table.advert(id) {
-            self.local.actions.ping(now, &advert.contact);
-        }
-    }
-
     /// Sets how late the peer's own timers fire. Every wait for an answer grows by it.
     pub fn set_lag(&mut self, lag: Duration) {
         self.local.table.lag = lag;

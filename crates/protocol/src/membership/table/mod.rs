@@ -148,11 +148,6 @@ impl Membership {
         self.get(id).is_some_and(Entry::is_down)
     }
 
-    /// Whether the peer itself has ever sent this node something.
-    pub fn has_heard(&self, id: NodeId) -> bool {
-        self.get(id).is_some_and(|entry| entry.heard.is_some())
-    }
-
     /// Whether the peer has answered a ping that was sent at `sent` or later. Its advert is then at least that recent.
     pub fn has_answered_ping(&self, id: NodeId, sent: Time) -> bool {
         self.get(id).is_some_and(|entry| entry.answered_ping >= Some(sent))
