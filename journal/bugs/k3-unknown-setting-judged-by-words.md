@@ -1,4 +1,4 @@
-# K3. An unknown setting was judged by its words, which could err both ways
+# K3. An unknown setting was judged by its words, which let some through that change the model
 
 **Status:** fixed
 
@@ -13,6 +13,10 @@ file, was refused.
 families. llama.cpp reads no GGUF key for them outside the namespaces that we judge. transformers' boilerplate is listed as inert.
 
 **Test.** `a_field_is_a_note_only_if_no_code_that_the_file_is_for_can_heed_it` in `crates/model/src/family/tests.rs`.
+
+**Attacked.** The fields that transformers 5.27 reads for our families were listed again from its source. Those for
+[picking tokens](model-generation-settings-ignored.md) still passed as notes. The twelve published settings that we have all pass. The error in
+the other direction, a note that is refused, [is still open](k3-notes-with-arithmetic-words.md).
 
 **Cost.** A file with code of its own, or from a later transformers, is refused by the name of any unlisted field. So is, as before, a real
 note with a word such as `rope` in its name: nothing in a file tells it from a setting for another engine, and a refusal is never a wrong

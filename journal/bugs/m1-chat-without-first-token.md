@@ -12,4 +12,7 @@ so, and drops a copy that the template wrote.
 **Test.** `a_gguf_file_s_chat_has_its_first_token_once_whoever_writes_it` and `a_folder_s_chat_has_only_what_its_template_writes` in
 `crates/model/tests/checkpoints/text.rs`.
 
+**Attacked.** A folder's template got an empty first token if only `special_tokens_map.json` named it:
+[fixed too](model-tokenizer-files-ignored.md). Nothing was found in the GGUF path.
+
 **Cost.** A GGUF file that adds a first token has a new identity. Text settings that an earlier build stored are still read.

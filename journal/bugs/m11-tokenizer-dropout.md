@@ -10,4 +10,6 @@
 
 **Test.** `the_dropout_of_a_tokenizer_s_training_is_not_used` in `crates/model/tests/checkpoints/text.rs`.
 
+**Attacked.** Nothing else in a tokenizer draws numbers. But [settings for picking tokens](model-generation-settings-ignored.md) were ignored.
+
 **Cost.** None.

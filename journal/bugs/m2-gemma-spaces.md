@@ -12,4 +12,7 @@ file's, as in llama.cpp. A byte-level token with a letter that stands for no byt
 
 **Test.** `added_tokens_are_decoded_as_the_tokenizer_s_decoder_says` in `crates/model/tests/checkpoints/text.rs`.
 
+**Attacked.** Read against each kind of decoder that is let in, and nothing was found. But added tokens that only `tokenizer_config.json`
+lists were missing: [fixed too](model-tokenizer-files-ignored.md).
+
 **Cost.** None.

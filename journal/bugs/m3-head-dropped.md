@@ -11,5 +11,7 @@ by a median of 1.5.
 
 **Test.** `a_folder_s_own_head_is_used_although_its_settings_tie_it` in `crates/model/tests/checkpoints/folders.rs`.
 
+**Attacked.** Other trained weights were still dropped in silence, those of an adapter in the folder: [fixed too](model-adapter-ignored.md).
+
 **Cost.** Such a folder has a new identity. If its head is only a copy, a node that holds both the first and the last block has the matrix
 twice.

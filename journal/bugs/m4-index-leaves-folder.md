@@ -14,5 +14,8 @@ list of files. A folder's file may be a link only to a place within it, or to a 
 **Test.** `an_index_names_only_files_within_its_folder` and `a_link_leaves_a_folder_only_for_the_blobs_of_hugging_face_s_cache` in
 `crates/model/tests/checkpoints/folders.rs`.
 
+**Attacked.** Four ways were left, and are closed: [three on disk](model-links-and-pipes.md) and [redirects](model-redirects-inward.md). We found no
+way to let a user's own folder of links in, as a clone's links look the same. A GGUF file that the user names may itself be a link to anywhere.
+
 **Cost.** A folder that its user made of symbolic links to other places is refused too, as it cannot be told from a stranger's. The error
 says to copy or hard-link. A link to a whole folder, or to a GGUF file, works as before.

@@ -16,5 +16,9 @@ is not finite. A setting that is not finite as an `f32` is refused, and so is an
 `no_sink_router_cap_or_norm_hides_what_is_not_finite` in `crates/gpu/src/tests/mod.rs`, where an older test had asserted the fault and now
 asserts its absence.
 
+**Attacked.** 204 damaged scales and codes in the folders of MXFP4 and FP8 each gave an error or left the answer as it was. But MXFP4's own NaN, the
+exponent 255, showed only by overflowing, and so not on small products. It now spoils its output on both devices, which the GPU's test above checks.
+The older test's new expectation is the stricter one: both devices must still agree, and now on an error.
+
 **Cost.** The arithmetic's revision is 3, so every checkpoint has a new id, and its invitations are new. No sound model's bits change by
 this fix, and fetched weights stay good.

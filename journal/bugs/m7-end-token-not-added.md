@@ -11,4 +11,6 @@ that asks for either token and does not name it is refused.
 
 **Test.** `a_gguf_file_may_ask_for_an_end_token_after_each_text_but_a_chat_s` in `crates/model/tests/checkpoints/text.rs`.
 
+**Attacked.** A folder's `add_eos_token` is ignored, but so it is by transformers 5.27 wherever there is a `tokenizer.json`.
+
 **Cost.** Such a file has a new identity.

@@ -11,4 +11,6 @@
 
 **Test.** `an_older_file_of_kimi_k2_gets_its_published_ramp` in `crates/model/src/family/tests.rs`.
 
+**Attacked.** Read for files with and without each of the keys, and for folders. Nothing was found.
+
 **Cost.** Such a file has a new identity and new digests.

@@ -13,4 +13,7 @@ original library, and 300 texts around the edge of 256 give the same ids.
 
 **Test.** `a_run_of_over_a_million_spaces_leaves_its_last_to_the_next_word` in `crates/model/tests/checkpoints/text.rs`.
 
-**Cost.** None. A `ByteLevel` step that adds a space of its own is left as it is; no supported family has one.
+**Attacked.** The fault was still there with a `ByteLevel` step that adds a space, and in a pattern that begins with the branch. Both are fixed:
+`a_long_run_of_spaces_is_cut_alike_after_an_added_space_and_by_any_branch_of_a_pattern`.
+
+**Cost.** None.

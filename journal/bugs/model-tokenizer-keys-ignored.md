@@ -15,5 +15,7 @@ follow is refused.
 **Test.** `a_gguf_file_s_tokenizer_keys_are_obeyed` and `a_conversation_with_tools_takes_the_template_for_tools` in
 `crates/model/tests/checkpoints/text.rs`. `a_tokenizer_s_setting_that_is_not_obeyed_is_refused_by_its_name` in `refusals.rs` beside it.
 
+**Attacked.** A folder's counterparts were still ignored: [fixed too](model-tokenizer-files-ignored.md).
+
 **Cost.** A checkpoint whose tokens or template change by this has a new identity. With the scheme `first` we follow the original tokenizer,
 where llama.cpp puts a space after each control token too. One more request for a folder on the web.

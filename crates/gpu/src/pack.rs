@@ -159,9 +159,12 @@ impl Share {
     fn add_group(&mut self, format: Format, group: usize, stored: &[u8]) {
         let scale = &mut self.head[2 * group..][..2];
         if format == Format::MXFP4 {
-            // 2 to the power of the exponent less 128, as a bfloat16. The two smallest are subnormal.
-            let exponent = i16::from(stored[0]);
-            scale.copy_from_slice(&((exponent - 1) << 7).max((exponent + 1) << 5).to_le_bytes());
+            // 2 to the power of the exponent less 128, as a bfloat16. The two smallest are subnormal, and the largest is a NaN.
+            let bits = match i16::from(stored[0]) {
+                255 => i16::MAX,
+                exponent => ((exponent - 1) << 7).max((exponent + 1) << 5),
+            };
+            scale.copy_from_slice(&bits.to_le_bytes());
         } else {
             scale.copy_from_slice(&stored[..2]);
             spoil_infinities(scale);

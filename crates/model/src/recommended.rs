@@ -1,12 +1,56 @@
 //! The sampling settings that a checkpoint's own files recommend.
 
 use crate::Sampling;
-use serde_json::Value;
+use crate::family::unsupported;
+use serde_json::{Value, json};
+
+/// What else changes the tokens that transformers picks, each with the number that turns it off.
+#[rustfmt::skip]
+const UNSUPPORTED_FIELDS: &[(&str, Option<f64>)] = &[
+    ("suppress_tokens", None), ("begin_suppress_tokens", None), ("bad_words_ids", None), ("sequence_bias", None),
+    ("forced_bos_token_id", None), ("forced_eos_token_id", None), ("force_words_ids", None), ("constraints", None),
+    ("stop_strings", None), ("exponential_decay_length_penalty", None), ("watermarking_config", None),
+    ("token_healing", None), ("dola_layers", None), ("top_h", None),
+    ("min_length", Some(0.0)), ("min_new_tokens", Some(0.0)), ("penalty_alpha", Some(0.0)),
+    ("no_repeat_ngram_size", Some(0.0)), ("encoder_no_repeat_ngram_size", Some(0.0)),
+    ("epsilon_cutoff", Some(0.0)), ("eta_cutoff", Some(0.0)),
+    ("typical_p", Some(1.0)), ("num_beams", Some(1.0)), ("guidance_scale", Some(1.0)),
+    ("encoder_repetition_penalty", Some(1.0)),
+];
+
+/// The same for llama.cpp.
+const UNSUPPORTED_KEYS: &[(&str, Option<f64>)] =
+    &[("general.sampling.mirostat", Some(0.0)), ("general.sampling.xtc_probability", Some(0.0))];
+
+/// Refuses a `generation_config.json` that asks for a way of picking tokens that we lack.
+pub fn check_generation_config(json: &Value) -> Result<(), String> {
+    check(json, UNSUPPORTED_FIELDS)
+}
+
+/// The same for a GGUF file.
+pub fn check_gguf(metadata: &Value) -> Result<(), String> {
+    check(metadata, UNSUPPORTED_KEYS)
+}
+
+fn check(json: &Value, settings: &[(&str, Option<f64>)]) -> Result<(), String> {
+    let is_on = |value: &Value, off: Option<f64>| {
+        ![Value::Null, json!(false), json!([])].contains(value) && (off.is_none() || value.as_f64() != off)
+    };
+    match settings.iter().find(|&&(name, off)| is_on(&json[name], off)) {
+        Some((name, _)) => {
+            Err(format!("{}; remove it to pick tokens without it", unsupported(name, &json[name])))
+        }
+        None => Ok(()),
+    }
+}
 
 /// Those of a `generation_config.json`, if it has any.
 pub fn in_generation_config(json: &Value) -> Option<Sampling> {
     let names = ["temperature", "top_k", "top_p", "min_p", "repetition_penalty"];
-    let found = names.map(|name| json[name].as_f64());
+    let mut found = names.map(|name| json[name].as_f64());
+    if json["do_sample"] == false {
+        found[0] = Some(0.0);
+    }
     found.iter().any(Option::is_some).then(|| overlay(found, Sampling::new(0, 1.0)))
 }
 
@@ -36,7 +80,6 @@ fn overlay([temperature, top_k, top_p, min_p, penalty]: [Option<f64>; 5], usual:
 #[cfg(test)]
 mod tests {
     use super::*;
-    use serde_json::json;
 
     #[test]
     fn a_file_s_settings_go_before_the_usual_ones_unless_they_make_no_sense() {

@@ -42,18 +42,25 @@ fn check_decoder(decoder: &Value) -> Result<(), String> {
 /// at a million, and the library then leaves the rest of the text uncut. `LONG_RUN` matches the same, and remembers one
 /// letter in 256.
 fn allow_long_runs(step: &mut Value) {
-    const RUN: &str = r"|\s+(?!\S)";
-    const LONG_RUN: &str = r"|(?:\s{256}(?=\s\s))*\s+(?!\S)";
+    const RUN: &str = r"\s+(?!\S)";
+    const LONG_RUN: &str = r"(?:\s{256}(?=\s\s))*\s+(?!\S)";
     /// What the step `ByteLevel` cuts by, unless it is told not to.
     const GPT_2: &str = r"'s|'t|'re|'ve|'m|'ll|'d| ?\p{L}+| ?\p{N}+| ?[^\s\p{L}\p{N}]+|\s+(?!\S)|\s+";
-    if step["type"] == "ByteLevel" && step["use_regex"] != false && step["add_prefix_space"] == false {
+    if step["type"] == "ByteLevel" && step["use_regex"] != false {
         step["use_regex"] = false.into();
         let split =
             json!({"type": "Split", "pattern": {"Regex": GPT_2}, "behavior": "Isolated", "invert": false});
-        *step = json!({"type": "Sequence", "pretokenizers": [split, step.take()]});
+        // Its space must come before the cuts, or every word would get one.
+        let space = (std::mem::replace(&mut step["add_prefix_space"], false.into()) == true).then(
+            || json!({"type": "Metaspace", "replacement": " ", "prepend_scheme": "always", "split": false}),
+        );
+        let steps = Value::from_iter(space.into_iter().chain([split, step.take()]));
+        *step = json!({"type": "Sequence", "pretokenizers": steps});
     }
-    if let Some(Value::String(pattern)) = step.pointer_mut("/pattern/Regex") {
-        *pattern = pattern.replacen(RUN, LONG_RUN, 1);
+    if let Some(Value::String(pattern)) = step.pointer_mut("/pattern/Regex")
+        && let Some((before, after)) = pattern.split_once(RUN).filter(|(before, _)| !before.ends_with('\\'))
+    {
+        *pattern = [before, LONG_RUN, after].concat();
     }
     step.get_mut("pretokenizers")
         .and_then(Value::as_array_mut)

@@ -338,6 +338,13 @@ fn no_sink_router_cap_or_norm_hides_what_is_not_finite() {
             );
         }
     }
+    // MXFP4's NaN, on codes that are too small to make it overflow.
+    let no_number = |bytes: &mut [u8]| {
+        bytes[..17].fill(0);
+        bytes[0] = 0xff;
+    };
+    let dense = shape(32, attention(2, 1, 16), FeedForwardConfig::Dense(32), &[Format::MXFP4]);
+    assert!(is_spoilt(Pair::of(&dense, &Changed(weights(&dense), "ffn_up", no_number))));
     let normed = with(attention(2, 1, 16), |it| it.normed = true);
     let qwen = shape(32, normed, FeedForwardConfig::Dense(32), &[Format::F32]);
     assert!(is_spoilt(Pair::of(&qwen, &Changed(weights(&qwen), "attn_q", times(1e30)))));

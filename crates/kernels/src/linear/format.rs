@@ -50,12 +50,13 @@ impl Format {
         matches!(self, Format::IQ2_XXS | Format::IQ2_XS | Format::IQ2_S | Format::IQ3_XXS | Format::IQ3_S)
     }
 
-    /// Whether every half float of a stored row is finite, be it a weight or a scale.
-    pub(super) fn has_finite_halves(self, row: &[u8]) -> bool {
+    /// Whether every half float of a stored row is finite, be it a weight or a scale, and no exponent of MXFP4 is its NaN.
+    pub(super) fn is_finite(self, row: &[u8]) -> bool {
         const EXPONENT: u16 = 0x7c00;
         let bytes = self.unit().1;
         let halves = match self {
-            Format::F32 | Format::BF16 | Format::MXFP4 => return true,
+            Format::F32 | Format::BF16 => return true,
+            Format::MXFP4 => return row.iter().step_by(bytes).all(|&exponent| exponent != u8::MAX),
             Format::F16 => 0..bytes,
             Format::Q8_0 | Format::Q4_0 | Format::Q5_0 | Format::IQ4_NL | Format::IQ4_XS => 0..2,
             Format::IQ2_XXS | Format::IQ2_XS | Format::IQ2_S | Format::IQ3_XXS | Format::IQ3_S => 0..2,

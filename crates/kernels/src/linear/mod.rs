@@ -64,7 +64,7 @@ struct Tensor {
     slab_words: usize,
     /// Slab after slab. The last is padded with outputs that nothing reads.
     words: Words,
-    /// The outputs whose rows have a half float that is not finite. The kernels take that for a large number, so these
+    /// The outputs whose rows have a half float or an exponent that is not finite. The kernels take that for a large number, so these
     /// outputs are made NaN afterwards.
     spoilt: Vec<usize>,
 }
@@ -155,8 +155,7 @@ impl Tensor {
         };
         let slabs = rows.par_chunks(SLAB).zip(words.get_mut().par_chunks_mut(slab_words));
         slabs.for_each(|(rows, words)| pack(format, rows, words));
-        let spoilt =
-            (0..rows.len()).into_par_iter().filter(|&output| !format.has_finite_halves(rows[output]));
+        let spoilt = (0..rows.len()).into_par_iter().filter(|&output| !format.is_finite(rows[output]));
         Tensor { format, outputs: rows.len(), slab_words, words, spoilt: spoilt.collect() }
     }
 

@@ -1,10 +1,11 @@
 //! A checkpoint's own files, on this machine's disk or on a web server.
 
-use super::web::{WebFile, WebFolder};
+use super::web::{MOST_TEXT_BYTES, WebFile, WebFolder};
 use positioned_io::ReadAt;
+use std::fs;
+use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::{fs, io};
 
 pub enum Folder {
     Disk(PathBuf),
@@ -20,47 +21,56 @@ pub enum File {
 impl Folder {
     /// A file of weights, of which nothing is read yet.
     pub fn open(&self, name: &str) -> Result<Arc<File>, String> {
-        self.file(name).map(Arc::new).map_err(|error| format!("cannot read {name}: {error}"))
+        self.open_beside(name, None)
+    }
+
+    /// The same for one of a model's files, if our user has `named` one of them. That one may be a link to anywhere, and
+    /// the others may then lie beside its target.
+    pub fn open_beside(&self, name: &str, named: Option<&str>) -> Result<Arc<File>, String> {
+        self.file(name, named).map(Arc::new).map_err(|error| format!("cannot read {name}: {error}"))
     }
 
     /// Whether there is a file of weights of that name.
     pub fn has(&self, name: &str) -> Result<bool, String> {
-        Ok(if_found(name, self.file(name))?.is_some())
+        Ok(if_found(name, self.file(name, None))?.is_some())
     }
 
     /// All of a small file, if there is one of that name.
     pub fn text(&self, name: &str) -> Result<Option<String>, String> {
         let read = match self {
-            Folder::Disk(dir) => check_link(dir, name).map(|()| fs::read_to_string(dir.join(name)))?,
+            Folder::Disk(dir) => open_within(dir, name, None).and_then(|(file, length)| {
+                if length >= MOST_TEXT_BYTES as u64 {
+                    return Err(io::ErrorKind::FileTooLarge.into());
+                }
+                io::read_to_string(file.take(length))
+            }),
             Folder::Web(folder) => folder.text(name),
         };
         if_found(name, read)
     }
 
-    /// For a file that the model's publisher names, and not our user. What is read of it goes to the whole swarm, so it
-    /// must not lead to the user's other files, on disk or on a server that has their token.
-    pub fn check_inside(&self, name: &str) -> Result<(), String> {
-        // URLs and Windows read much into other signs, and drop some dots and spaces.
-        let is_plain = |part: &str| {
-            part.contains(char::is_alphanumeric)
-                && part.chars().all(|letter| letter.is_alphanumeric() || "-_.,+=@~()[] ".contains(letter))
-        };
-        if !name.trim_start_matches("./").split('/').all(is_plain) {
-            return Err(format!("it names the file {name:?}, which is no plain path within it"));
-        }
+    fn file(&self, name: &str, named: Option<&str>) -> io::Result<File> {
         match self {
-            Folder::Disk(dir) => check_link(dir, name),
-            Folder::Web(_) => Ok(()),
-        }
-    }
-
-    fn file(&self, name: &str) -> io::Result<File> {
-        match self {
-            Folder::Disk(dir) => fs::File::open(dir.join(name))
-                .and_then(|file| Ok(File::Disk { length: file.metadata()?.len(), file })),
+            Folder::Disk(dir) => {
+                open_within(dir, name, named).map(|(file, length)| File::Disk { file, length })
+            }
             Folder::Web(folder) => folder.open(name).map(|file| File::Web(file.into())),
         }
     }
+}
+
+/// For a file that the model's publisher names, and not our user. What is read of it goes to the whole swarm, so it
+/// must not lead to the user's other files, on disk or on a server that has their token.
+pub fn check_plain(name: &str) -> Result<(), String> {
+    // URLs and Windows read much into other signs, and drop some dots and spaces.
+    let is_plain = |part: &str| {
+        part.contains(char::is_alphanumeric)
+            && part.chars().all(|letter| letter.is_alphanumeric() || "-_.,+=@~()[] ".contains(letter))
+    };
+    if !name.trim_start_matches("./").split('/').all(is_plain) {
+        return Err(format!("it names the file {name:?}, which is no plain path within it"));
+    }
+    Ok(())
 }
 
 fn if_found<T>(name: &str, read: io::Result<T>) -> Result<Option<T>, String> {
@@ -71,24 +81,53 @@ fn if_found<T>(name: &str, read: io::Result<T>) -> Result<Option<T>, String> {
     }
 }
 
-/// Refuses a symbolic link that leaves `dir`, as an archive or a clone may bring. But in Hugging Face's cache every file of
-/// `models--NAME/snapshots/REVISION` is a link to a blob, of that model or of the whole cache.
-fn check_link(dir: &Path, name: &str) -> Result<(), String> {
-    // Whoever reads a file that is not there says so.
-    let (Ok(dir), Ok(target)) = (dir.canonicalize(), dir.join(name).canonicalize()) else { return Ok(()) };
+/// A file of `dir`, and its length. It refuses a symbolic link that leaves `dir`, as an archive or a clone may bring.
+fn open_within(dir: &Path, name: &str, named: Option<&str>) -> io::Result<(fs::File, u64)> {
+    let path = dir.join(name);
+    // Opening a pipe would wait for ever.
+    if !path.metadata()?.is_file() {
+        return Err(io::Error::other("it is no ordinary file"));
+    }
+    let file = fs::File::open(&path)?;
+    // A link may be changed at any time, so we ask where the open file is, if the system tells.
+    let target = place_of(&file).map_or_else(|| path.canonicalize(), Ok)?;
+    let place = |name| {
+        fs::File::open(dir.join(name))
+            .ok()
+            .as_ref()
+            .and_then(place_of)
+            .map_or_else(|| dir.join(name).canonicalize(), Ok)
+    };
+    let is_beside = |named| place(named).is_ok_and(|it| it.parent() == target.parent());
+    if named == Some(name) || named.is_some_and(is_beside) || is_within(&place(".")?, &target) {
+        return file.metadata().map(|metadata| (file, metadata.len()));
+    }
+    Err(io::Error::other(format!(
+        "it is a link from the model's folder to {}, which lies outside it; to share that file, copy it in or make a hard link",
+        target.display()
+    )))
+}
+
+#[cfg(target_os = "linux")]
+fn place_of(file: &fs::File) -> Option<PathBuf> {
+    fs::read_link(format!("/proc/self/fd/{}", std::os::fd::AsRawFd::as_raw_fd(file))).ok()
+}
+
+#[cfg(not(target_os = "linux"))]
+fn place_of(_: &fs::File) -> Option<PathBuf> {
+    None
+}
+
+/// In Hugging Face's cache every file of `models--NAME/snapshots/REVISION` is a link to a blob, of that model or of the
+/// whole cache. Those count as within it.
+fn is_within(dir: &Path, target: &Path) -> bool {
     let is_cached_model = |path: &&Path| {
         path.file_name().is_some_and(|name| name.to_string_lossy().starts_with("models--"))
             && dir.starts_with(path.join("snapshots"))
     };
     let caches =
         dir.ancestors().find(is_cached_model).into_iter().flat_map(|model| model.ancestors().take(2));
-    if caches.map(|cache| cache.join("blobs")).chain([dir.clone()]).any(|root| target.starts_with(root)) {
-        return Ok(());
-    }
-    Err(format!(
-        "its {name} is a link to {}, which lies outside it; to share that file, copy it in or make a hard link",
-        target.display()
-    ))
+    caches.map(|cache| cache.join("blobs")).chain([dir.into()]).any(|root| target.starts_with(root))
 }
 
 impl File {

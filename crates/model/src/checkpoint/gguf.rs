@@ -5,6 +5,7 @@ use super::gguf_header::Header;
 use super::gguf_tokenizer::Vocabulary;
 use super::import::{Contents, Stored, Tensors, add_tensors};
 use crate::family::{Dialect, Family, Reader, Settings};
+use crate::recommended;
 use serde_json::Value;
 use std::collections::BTreeMap;
 
@@ -12,6 +13,7 @@ pub fn read(folder: &Folder, name: &str) -> Result<Contents, String> {
     let (metadata, mut stored) = read_files(folder, name)?;
     let architecture = metadata["general.architecture"].as_str().unwrap_or("unnamed");
     let family = Family::named(Dialect::Gguf, architecture)?;
+    recommended::check_gguf(&metadata)?;
     let vocabulary = Vocabulary::read(&metadata)?;
     let rope_divisors = stored.remove("rope_freqs.weight").map(read_rope_divisors).transpose()?;
     let tied_head = !stored.contains_key("output.weight");
@@ -43,7 +45,8 @@ pub fn split_name(name: &str) -> Option<(&str, u16)> {
 
 /// The metadata of the first file, and the tensors of all. `name` may be any of them.
 fn read_files(folder: &Folder, name: &str) -> Result<(Value, BTreeMap<String, Stored>), String> {
-    let Header { mut metadata, tensors } = Header::read(&folder.open(name)?)?;
+    let open = |file: &str| folder.open_beside(file, Some(name));
+    let Header { mut metadata, tensors } = Header::read(&open(name)?)?;
     let count = metadata["split.count"].as_u64().unwrap_or(1);
     let mut all = BTreeMap::new();
     if count <= 1 {
@@ -56,7 +59,7 @@ fn read_files(folder: &Folder, name: &str) -> Result<(Value, BTreeMap<String, St
     };
     for index in 0..count {
         let name = format!("{stem}-{:05}-of-{count:05}.gguf", index + 1);
-        let header = Header::read(&folder.open(&name)?).map_err(|problem| format!("{name}: {problem}"))?;
+        let header = Header::read(&open(&name)?).map_err(|problem| format!("{name}: {problem}"))?;
         if header.metadata["split.no"] != index || header.metadata["split.count"] != count {
             return Err(format!("{name} is not file {} of {count}", index + 1));
         }

@@ -1,11 +1,11 @@
 //! Hugging Face folders: `config.json`, the tokenizer's files, and one or several safetensors files.
 
-use super::files::{File, Folder};
+use super::files::{File, Folder, check_plain};
+use super::hugging_face_text;
 use super::import::{Contents, Stored, Tensors, add_tensors};
 use crate::family::{Dialect, Family, Reader, Settings};
 use crate::recommended;
-use crate::text::{TextSettings, either_template};
-use crate::tokenizer::with_first_token;
+use crate::text::TextSettings;
 use safetensors::tensor::Metadata;
 use serde::Deserialize;
 use serde_json::Value;
@@ -29,6 +29,7 @@ pub fn read(folder: &Folder) -> Result<Contents, String> {
     let reader = Reader::new(Dialect::HuggingFace, &json);
     let may_tie = reader.get("tie_word_embeddings").unwrap_or(json["model_type"] == "gemma3_text");
 
+    check_no_adapter(folder)?;
     let mut stored = tensors(folder)?;
     // A fine-tune may have trained a head of its own and kept the setting. transformers then uses that head.
     let tied_head = may_tie && !stored.contains_key("lm_head.weight");
@@ -47,17 +48,36 @@ pub fn read(folder: &Folder) -> Result<Contents, String> {
         tensor_exists: &|block, name| tensors.exists(block, name),
     };
     let generation = json_file(folder, "generation_config.json")?;
+    // Older folders have these settings among the model's, and transformers then takes them from there.
+    let for_sampling = if generation.is_null() { &json } else { &generation };
+    recommended::check_generation_config(for_sampling)?;
     let ends = [&json, &generation].map(|json| ids(&json["eos_token_id"]));
     Ok(Contents {
         config: family.config(&settings)?,
         draft_blocks: settings.draft_blocks(),
         end_tokens: BTreeSet::from_iter(ends.concat()).into_iter().collect(),
         text: TextSettings {
-            sampling: recommended::in_generation_config(&generation),
-            ..text(folder, vocabulary)?
+            sampling: recommended::in_generation_config(for_sampling),
+            ..hugging_face_text::read(folder, vocabulary)?
         },
         tensors,
     })
+}
+
+/// transformers adds an adapter to the weights beside it. Nothing says whether they have it merged in already.
+fn check_no_adapter(folder: &Folder) -> Result<(), String> {
+    if folder.text("adapter_config.json")?.is_none() {
+        return Ok(());
+    }
+    for name in ["adapter_model.safetensors", "adapter_model.bin"] {
+        if folder.has(name)? {
+            return Err(format!(
+                "its adapter_config.json asks for {name} to be added to its weights, which is not supported; merge the \
+                 adapter if that is not done yet, and remove both files"
+            ));
+        }
+    }
+    Ok(())
 }
 
 /// One id, a list of them, or none.
@@ -66,42 +86,10 @@ fn ids(json: &Value) -> Vec<u32> {
     values.iter().filter_map(|id| u32::deserialize(id).ok()).collect()
 }
 
-fn text(folder: &Folder, vocabulary: usize) -> Result<TextSettings, String> {
-    let tokenizer = folder.text("tokenizer.json")?;
-    // A vocabulary of 256 needs none: it is bytes, as `relay export` writes it.
-    if tokenizer.is_none() && vocabulary != 256 {
-        return Err("it has no tokenizer.json".into());
-    }
-    let json = json_file(folder, "tokenizer_config.json")?;
-    let token =
-        |key: &str| json[key].as_str().or(json[key]["content"].as_str()).unwrap_or_default().to_owned();
-    // DeepSeek-V3's first token is named only here, and not in `tokenizer.json`.
-    let wants_first = tokenizer.as_ref().filter(|_| json["add_bos_token"] == true);
-    Ok(TextSettings {
-        tokenizer: wants_first.and_then(|plain| with_first_token(plain, &token("bos_token"))).or(tokenizer),
-        chat_template: template(folder, &json["chat_template"])?,
-        bos_token: token("bos_token"),
-        eos_token: token("eos_token"),
-        ..TextSettings::default()
-    })
-}
-
-/// Templates in files of their own go before those `in_config`, which has one or a list of named ones.
-fn template(folder: &Folder, in_config: &Value) -> Result<Option<String>, String> {
-    let for_tools = folder.text("additional_chat_templates/tool_use.jinja")?;
-    let in_files = either_template(folder.text("chat_template.jinja")?, for_tools);
-    let named = |name: &str| {
-        let entry = in_config.as_array()?.iter().find(|one| one["name"] == name)?;
-        entry["template"].as_str().map(str::to_owned)
-    };
-    let usual = in_config.as_str().map(str::to_owned).or_else(|| named("default"));
-    Ok(in_files.or_else(|| either_template(usual, named("tool_use"))))
-}
-
 fn tensors(folder: &Folder) -> Result<BTreeMap<String, Stored>, String> {
     let mut tensors = BTreeMap::new();
     for name in weight_files(folder)? {
-        folder.check_inside(&name)?;
+        check_plain(&name)?;
         let file = folder.open(&name)?;
         let (header, start) = header(&file).map_err(|problem| format!("{name} {problem}"))?;
         let stored = header.tensors().into_iter().map(|(name, tensor)| {
@@ -141,7 +129,7 @@ fn header(file: &File) -> Result<(Metadata, u64), String> {
 }
 
 /// Null if there is no such file.
-fn json_file(folder: &Folder, name: &str) -> Result<Value, String> {
+pub fn json_file(folder: &Folder, name: &str) -> Result<Value, String> {
     let Some(text) = folder.text(name)? else { return Ok(Value::Null) };
     serde_json::from_str(&text).map_err(|error| format!("{name}: {error}"))
 }

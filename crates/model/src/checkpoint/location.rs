@@ -1,6 +1,6 @@
 //! From what a user writes after `--model` to a folder of files: a path, a URL, or a name on the Hugging Face Hub.
 
-use super::files::Folder;
+use super::files::{Folder, check_plain};
 use super::gguf::split_name;
 use super::web::WebFolder;
 use serde_json::Value;
@@ -73,7 +73,7 @@ impl Location {
             return Ok(Location { folder, gguf: None, name: repository.into() });
         }
         let file = choose(&files, quantisation)?;
-        folder.check_inside(file)?;
+        check_plain(file)?;
         Ok(Location::of_gguf(folder, file))
     }
 

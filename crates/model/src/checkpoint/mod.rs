@@ -3,12 +3,14 @@
 //! passed on unless it has the hash that the manifest gives.
 
 mod encoding;
+mod fence;
 mod files;
 mod gguf;
 mod gguf_header;
 mod gguf_tokenizer;
 mod gguf_tokenizer_keys;
 mod hugging_face;
+mod hugging_face_text;
 mod import;
 mod location;
 mod manifest;

@@ -1,5 +1,6 @@
 //! Files on a web server, read by HTTP range requests. A broken transfer goes on from the byte that it reached.
 
+use super::fence::Fence;
 use rustls::crypto::ring;
 use std::io::{self, ErrorKind, Read};
 use std::sync::Mutex;
@@ -7,6 +8,7 @@ use std::time::{Duration, Instant};
 use std::{fmt, thread};
 use ureq::http::{Response, Uri};
 use ureq::tls::TlsConfig;
+use ureq::unversioned::transport::DefaultConnector;
 use ureq::{Agent, Body, ResponseExt};
 use url::Url;
 
@@ -25,7 +27,7 @@ const MOST_REDIRECTS: usize = 10;
 const PATIENCE: Duration = Duration::from_secs(30);
 
 /// A tokenizer or an index of tensors is at most a few tens of megabytes.
-const MOST_TEXT_BYTES: usize = 128 << 20;
+pub const MOST_TEXT_BYTES: usize = 128 << 20;
 
 #[derive(Clone)]
 pub struct WebFolder {
@@ -56,6 +58,10 @@ enum Failure {
 impl WebFolder {
     /// The folder at `prefix`, which ends in a slash. `query` is empty, or begins with `?`.
     pub fn new(prefix: String, query: String, token: Option<String>) -> WebFolder {
+        WebFolder::behind(Fence::default(), prefix, query, token)
+    }
+
+    fn behind(fence: Fence, prefix: String, query: String, token: Option<String>) -> WebFolder {
         #[allow(
             deprecated,
             reason = "Noise links `ring` already, and the other provider is a second large C library"
@@ -71,7 +77,12 @@ impl WebFolder {
             .timeout_connect(Some(PATIENCE))
             .timeout_recv_response(Some(PATIENCE))
             .timeout_recv_body(Some(PATIENCE));
-        WebFolder { agent: config.build().new_agent(), prefix, query, token }
+        WebFolder {
+            agent: Agent::with_parts(config.build(), DefaultConnector::new(), fence),
+            prefix,
+            query,
+            token,
+        }
     }
 
     pub fn open(&self, name: &str) -> io::Result<WebFile> {
@@ -118,7 +129,10 @@ impl WebFolder {
         if let Some(token) = self.token.as_ref().filter(|_| is_own) {
             request = request.header("authorization", format!("Bearer {token}"));
         }
-        request.call().map_err(|error| Failure::Passing(io::Error::other(error)))
+        request.call().map_err(|error| match error {
+            ureq::Error::Io(error) if error.kind() == ErrorKind::PermissionDenied => Failure::Final(error),
+            other => Failure::Passing(io::Error::other(other)),
+        })
     }
 
     /// Follows redirects. The library would too, but it sends credentials on to any port of the same host.
@@ -289,6 +303,23 @@ mod tests {
         for other in ["https://a:8443", "http://a", "http://a:443", "https://b.a", "https://a@b"] {
             assert!(!stays("https://a", other), "{other}");
         }
+    }
+
+    #[test]
+    fn a_server_on_the_internet_cannot_have_this_machine_called() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let port = listener.local_addr().unwrap().port();
+        for host in ["127.0.0.1", "localhost", "0x7f.1", "[::ffff:127.0.0.1]"] {
+            let prefix = format!("http://{host}:{port}/");
+            let folder = WebFolder::behind(Fence::for_the_internet(), prefix, String::new(), None);
+            // With a proxy in the environment, that would be called instead.
+            if folder.agent.config().proxy().is_none() {
+                let error = folder.text("secret").unwrap_err().to_string();
+                assert!(error.contains("on this machine or its network"), "{error}");
+            }
+        }
+        listener.set_nonblocking(true).unwrap();
+        assert!(listener.accept().is_err());
     }
 
     #[test]

@@ -186,3 +186,11 @@ fn a_field_is_a_note_only_if_no_code_that_the_file_is_for_can_heed_it() {
         assert_names(folder("llama-3", json!({key: "other"})), key);
     }
 }
+
+// Known issue: journal/bugs/k3-notes-with-arithmetic-words.md
+#[test]
+#[should_panic(expected = "a note was refused")]
+fn a_note_is_let_in_whatever_its_name() {
+    folder("llama-3", json!({"remark": "tuned twice", "use_flash_attn": true})).unwrap();
+    assert!(folder("llama-3", json!({"rope_remark": "tuned twice"})).is_ok(), "a note was refused");
+}

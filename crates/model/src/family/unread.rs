@@ -20,14 +20,16 @@ const INERT_FIELDS: &[&str] = &[
     // Where it came from, and how transformers runs it.
     "_*", "*_version", "unsloth_*", "architectures", "auto_map", "is_llama_config", "transformers.js_config", "*dtype",
     "use_cache", "pretraining_tp", "ep_size", "attn_implementation", "cache_implementation",
+    "use_flash_attn", "use_flash_attention", "use_flash_attention_2", "flash_attn",
     "output_attentions", "output_hidden_states", "output_past", "output_router_logits", "output_scores",
     // Some versions of transformers write these into every file. They are for other tasks and runtimes.
     "chunk_size_feed_forward", "finetuning_task", "id2label", "is_decoder", "label2id", "prefix", "problem_type",
     "return_dict", "task_specific_params", "tf_legacy_loss", "tokenizer_class", "torchscript", "use_bfloat16",
-    // And these for generation, for which it now has a file of its own.
+    // And these for generation, which are judged with the sampling.
     "do_sample", "early_stopping", "max_length", "min_length", "num_beams", "num_beam_groups", "num_return_sequences",
     "temperature", "top_k", "top_p", "typical_p", "diversity_penalty", "length_penalty", "repetition_penalty",
     "no_repeat_ngram_size", "encoder_no_repeat_ngram_size", "remove_invalid_values", "return_dict_in_generate",
+    "*suppress_tokens", "bad_words_ids", "max_new_tokens",
     // vLLM's name, which transformers and llama.cpp ignore.
     "rope.attn_factor",
 ];

@@ -1,6 +1,7 @@
 //! Which of a folder's files and tensors are the model.
 
 use crate::refusals::assert_refused;
+use crate::tiny::{Gguf, number};
 use crate::{configure, open, run};
 use relay_model::{Model, ModelSpec, export};
 use serde_json::json;
@@ -79,4 +80,101 @@ fn a_link_leaves_a_folder_only_for_the_blobs_of_hugging_face_s_cache() {
     let dir = exported(1);
     symlink(private.path().join("config.json"), dir.path().join("chat_template.jinja")).unwrap();
     assert_refused(dir.path(), "outside it");
+}
+
+#[cfg(unix)]
+#[test]
+fn the_other_files_of_a_split_gguf_lie_beside_the_one_that_is_named() {
+    use std::os::unix::fs::symlink;
+    let elsewhere = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/families/gpt-oss-mxfp4");
+    let (dir, names) = (tempdir().unwrap(), [1, 2, 3].map(|it| format!("model-0000{it}-of-00003.gguf")));
+    names.iter().for_each(|name| symlink(elsewhere.join(name), dir.path().join(name)).unwrap());
+    let named = dir.path().join(&names[0]);
+    open(&named);
+
+    fs::remove_file(&named).unwrap();
+    fs::copy(elsewhere.join(&names[0]), &named).unwrap();
+    assert_refused(&named, "outside it");
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_link_that_is_changed_while_the_folder_is_read_leads_nowhere_else() {
+    let (dir, private) = (exported(1), tempdir().unwrap());
+    let [own, secret, link, draft] =
+        [(&dir, "own"), (&private, "secret"), (&dir, "config.json"), (&dir, "draft")]
+            .map(|(dir, name)| dir.path().join(name));
+    fs::write(&own, r#"{"model_type": "own"}"#).unwrap();
+    fs::write(&secret, r#"{"model_type": "leaked"}"#).unwrap();
+    std::thread::scope(|scope| {
+        let reader = scope.spawn(|| {
+            let read = |_| relay_model::Outline::read(&ModelSpec::Path(dir.path().into())).err();
+            (0..5000).filter_map(read).map(|error| error.to_string()).find(|error| error.contains("leaked"))
+        });
+        for target in [&own, &secret].into_iter().cycle().take_while(|_| !reader.is_finished()) {
+            std::os::unix::fs::symlink(target, &draft).unwrap();
+            fs::rename(&draft, &link).unwrap();
+        }
+        assert_eq!(reader.join().unwrap(), None);
+    });
+}
+
+#[cfg(unix)]
+#[test]
+fn a_pipe_or_a_huge_file_in_the_place_of_a_small_one_is_refused() {
+    let dir = exported(1);
+    let template = dir.path().join("chat_template.jinja");
+    fs::File::create(&template).unwrap().set_len(128 << 20).unwrap();
+    assert_refused(dir.path(), "too large");
+    fs::remove_file(&template).unwrap();
+    assert!(std::process::Command::new("mkfifo").arg(&template).status().unwrap().success());
+    assert_refused(dir.path(), "no ordinary file");
+}
+
+#[test]
+fn an_adapter_beside_the_weights_is_refused() {
+    let dir = exported(1);
+    // Merging leaves this behind.
+    fs::write(dir.path().join("adapter_config.json"), "{}").unwrap();
+    open(dir.path());
+    fs::write(dir.path().join("adapter_model.safetensors"), "").unwrap();
+    assert_refused(dir.path(), "adapter_config.json");
+}
+
+#[test]
+fn a_way_of_picking_tokens_is_obeyed_or_refused_by_its_name() {
+    let dir = exported(1);
+    let generation = dir.path().join("generation_config.json");
+    let temperature = || open(dir.path()).recommended_sampling().map(|sampling| sampling.temperature);
+    let unsupported = json!({
+        "suppress_tokens": [3], "begin_suppress_tokens": [3], "bad_words_ids": [[3, 4]], "forced_bos_token_id": 0,
+        "no_repeat_ngram_size": 3, "min_new_tokens": 5, "typical_p": 0.9,
+    });
+    for (name, value) in unsupported.as_object().unwrap() {
+        fs::write(&generation, json!({name: value}).to_string()).unwrap();
+        assert_refused(dir.path(), &format!("`{name}`"));
+    }
+    let usual = json!({
+        "suppress_tokens": [], "bad_words_ids": null, "num_beams": 1, "typical_p": 1.0, "min_length": 0,
+        "token_healing": false, "max_new_tokens": 2048, "do_sample": false, "temperature": 0.5,
+    });
+    fs::write(&generation, usual.to_string()).unwrap();
+    configure(dir.path(), "temperature", 0.25);
+    assert_eq!(temperature(), Some(0.0));
+
+    fs::remove_file(&generation).unwrap();
+    assert_eq!(temperature(), Some(0.25));
+    configure(dir.path(), "suppress_tokens", json!([3]));
+    assert_refused(dir.path(), "`suppress_tokens`");
+
+    let mut gguf = Gguf::tiny(1);
+    gguf.metadata.insert("general.sampling.mirostat", number(2));
+    assert_refused(&gguf.write(dir.path(), "tiny.gguf"), "`general.sampling.mirostat`");
+}
+
+#[test]
+fn a_tokenizer_that_is_to_spell_out_special_tokens_is_refused() {
+    let dir = exported(1);
+    fs::write(dir.path().join("tokenizer_config.json"), r#"{"split_special_tokens": true}"#).unwrap();
+    assert_refused(dir.path(), "`split_special_tokens`");
 }

@@ -281,3 +281,51 @@ fn a_conversation_with_tools_takes_the_template_for_tools() {
         assert!(with_tools.starts_with("with [") && with_tools.contains("fish"), "{with_tools}");
     }
 }
+
+/// The ids are transformers'.
+#[test]
+fn a_folder_s_other_files_add_tokens_to_its_tokenizer() {
+    let model = json!({"type": "BPE", "vocab": {"a": 0, "b": 1, " ": 2}, "merges": []});
+    let tokenizer =
+        ("tokenizer.json", json!({"added_tokens": [added_token(3, "<s>", true)], "model": model}));
+    let tokens = |name, json| folder_with(&[tokenizer.clone(), (name, json)]).encode("ab<s> b");
+    let config = |json| tokens("tokenizer_config.json", json);
+    assert_eq!(config(json!({})), [0, 1, 3, 2, 1]);
+    assert_eq!(config(json!({"added_tokens_decoder": {"4": added_token(4, "ab", false)}})), [4, 3, 2, 1]);
+    assert_eq!(
+        config(json!({"added_tokens_decoder": {"3": {"content": "<s>", "rstrip": true}}})),
+        [0, 1, 3, 1]
+    );
+    assert_eq!(config(json!({"pad_token": " b", "additional_special_tokens": ["ab"]})), [5, 3, 4]);
+    assert_eq!(tokens("added_tokens.json", json!({" b": 5, "ab": 4})), [4, 3, 5]);
+    assert_eq!(tokens("special_tokens_map.json", json!({"eos_token": {"content": "ab"}})), [4, 3, 2, 1]);
+}
+
+#[test]
+fn a_template_knows_each_special_token_by_its_role_in_either_file() {
+    let template = "\n{{ bos_token }}{{ pad_token }}{{ messages[0].content }}{{ image_token }}";
+    let model = folder_with(&[
+        (
+            "tokenizer_config.json",
+            json!({"chat_template": template, "extra_special_tokens": {"image_token": "\"\\"}}),
+        ),
+        ("special_tokens_map.json", json!({"bos_token": "<s>", "pad_token": {"content": "<p>"}})),
+    ]);
+    assert_eq!(decode(&model, &chat(&model, "user").unwrap()), "\n<s><p> hi \"\\");
+}
+
+#[test]
+fn a_long_run_of_spaces_is_cut_alike_after_an_added_space_and_by_any_branch_of_a_pattern() {
+    let bytes = |cuts| json!({"type": "ByteLevel", "add_prefix_space": cuts, "trim_offsets": false, "use_regex": cuts});
+    let pattern = json!({"Regex": r"\s+(?!\S)| ?\p{L}+|\s+"});
+    let split = json!({"type": "Split", "pattern": pattern, "behavior": "Isolated", "invert": false});
+    let model =
+        json!({"type": "BPE", "vocab": {"a": 0, "Ġ": 1, "ĠĠ": 2, "Ġa": 3, "1": 4}, "merges": ["Ġ Ġ", "Ġ a"]});
+    for (steps, first) in
+        [(json!({"type": "Sequence", "pretokenizers": [split, bytes(false)]}), 0), (bytes(true), 3)]
+    {
+        let model = folder_with(&[("tokenizer.json", json!({"pre_tokenizer": steps, "model": model}))]);
+        let tokens = model.encode_bare(&format!("a1{}a", " ".repeat(1_000_100)));
+        assert!(tokens == [vec![first, 4], vec![2; 500_049], vec![1, 3]].concat(), "{steps}");
+    }
+}

@@ -7,7 +7,7 @@ use std::{fs, io};
 
 use anyhow::{Context, bail, ensure};
 use relay_disk::Readers;
-use relay_model::{Checkpoint, Model, ModelInfo, ModelSpec, Outline};
+use relay_model::{Checkpoint, Model, ModelError, ModelInfo, ModelSpec, Outline};
 use relay_net::{
     Client, Identity, JoinAddress, JoinTarget, NodeOptions, Peer, SwarmKey, fetch_model, peer_name,
 };
@@ -133,7 +133,11 @@ impl Memory {
     pub fn open_model(&self, weights: &Path) -> anyhow::Result<Option<Model>> {
         let (Some(pin), Some(folder)) = (&self.pin, &self.folder) else { return Ok(None) };
         let Some(hash) = pin.manifest else { return open_built_in(&pin.model).map(Some) };
-        let own = pin.file.clone().and_then(|file| Model::open(&ModelSpec::Path(file)).ok());
+        // Without a word, the only holder would wait for weights that nobody has.
+        let warn =
+            |error: &ModelError| tracing::warn!("{error}; meanwhile its weights must come from other peers");
+        let own =
+            pin.file.clone().and_then(|file| Model::open(&ModelSpec::Path(file)).inspect_err(warn).ok());
         if let Some(file) = pin.file.as_ref().filter(|_| own.as_ref().is_some_and(|it| !pin.is_of(it.info())))
         {
             tracing::warn!(
@@ -145,7 +149,10 @@ impl Memory {
             let manifest = fs::read(folder.join(MANIFEST_FILE)).ok()?;
             Checkpoint::fetched(&pin.model, hash, manifest, weights).ok().map(Model::from)
         };
-        let with_web = || fetched()?.with_origin(Outline::read(pin.web.as_ref()?).ok()?).ok();
+        let with_web = || {
+            let (web, model) = (pin.web.as_ref()?, fetched()?);
+            Outline::read(web).and_then(|files| model.with_origin(files)).inspect_err(warn).ok()
+        };
         Ok(own.filter(|model| pin.is_of(model.info())).or_else(with_web).or_else(fetched))
     }
 

@@ -137,3 +137,13 @@ fn no_error_repeats_an_invitation() {
         assert!(said.contains("error") && !said.to_lowercase().contains(&invitation[32..48]), "{said}");
     }
 }
+
+#[test]
+fn a_founder_whose_file_is_now_refused_says_why() {
+    let ada = Machine::new();
+    let file = Gguf::tiny(2).write(&ada.path(""), "tiny.gguf");
+    Node::of(ada.run(&format!("serve {HERE} --data own --model tiny.gguf")));
+    fs::write(file, "something else").unwrap();
+    let stderr = ada.serve(&format!("{HERE} --data own")).process.stderr();
+    assert!(stderr.contains("tiny.gguf") && stderr.contains("no GGUF file"), "{stderr}");
+}
