@@ -2,7 +2,7 @@
 
 One file for each: how it showed, its cause, the fix or what was tried, its test and its cost. `scripts/list-bugs` writes this page.
 
-## Open: 32
+## Open: 34
 
 - [Clients that are gone make every first token a second slower](admission-gone-clients-delay-newcomers.md)
 - [A long integer in a tool's schema is shown to the model rounded](chat-schema-numbers-rounded.md)
@@ -10,6 +10,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [K1c. Two peers that tell the same lie get it past `--verify`](k1c-two-peers-collude.md)
 - [K1d. A peer that has left the route can still read the hop before it](k1d-capabilities-are-not-revoked.md)
 - [K2b. A block's only holder can end a session with a NaN](k2b-a-sole-holder-s-nan.md)
+- [K3. A publisher's note is refused if its name sounds like arithmetic](k3-notes-with-arithmetic-words.md)
 - [K4. A stranger who says that it starves keeps newcomers off a peer that is in use](k4-crying-starvation.md)
 - [K4. The founder of a public swarm does not follow a change of its router's address](k4-public-founder-s-router.md)
 - [K7. A cold replay of a large model takes a minute](k7-cold-replay.md)
@@ -27,9 +28,10 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [P9b. Verified sessions are told `capacity` beside ample room](p9b-verified-capacity.md)
 - [P9c. A cut between peers makes a route swing, and is called `capacity`](p9c-cut-between-peers.md)
 - [P9d. A replay's estimate can be far off](p9d-wild-estimates.md)
-- [A stranger who answers pings can take two thirds of a peer's room](peer-a-poser-raises-reserves.md)
 - [A stranger can fill a peer with sessions that cost it next to nothing](peer-cheap-sessions-fill-a-peer.md)
+- [S1b. Invented holders can still close a peer for some seconds every ten minutes](s1b-one-drain-in-vain.md)
 - [S10. Strangers can make the last holder of some blocks move away](s10-posers-move-the-last-holder.md)
+- [S12. One advert takes two thirds of a peer's room](s12-one-advert-takes-room.md)
 - [S13. A crowd of invented peers delays new sessions](s13b-invented-peers-delay-sessions.md)
 - [W1, K8. A herd without warm standbys waits over 10 s](w1-k8-herds.md)
 - [W2, K9. The reserve for replays refuses sessions in small swarms that have room](w2-k9-reserve-refuses.md)
@@ -37,7 +39,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [W4, K14. `no_holder` is said with no hole, or comes late in one](w4-k14-false-and-missing-no-holder.md)
 - [W5. The reason for a wait flips between `repairing` and `capacity`](w5-reasons-flip.md)
 
-## Fixed: 118
+## Fixed: 123
 
 - [C1. A peer that answered every spec with `Unknown` was chosen again for ever](c1-unknown-refusals.md)
 - [C2. A peer set its own deadline, and could lengthen other peers'](c2-a-peer-sets-its-own-deadline.md)
@@ -79,7 +81,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [The copies of a prompt were charged to no budget](gateway-prompt-copies-uncharged.md)
 - [K1. A peer that had left the route could still change a token](k1-a-departed-hop-changes-tokens.md)
 - [K3. A JSON answer that the validator could not judge was passed as right](k3-answers-not-judged.md)
-- [K3. An unknown setting was judged by its words, which could err both ways](k3-unknown-setting-judged-by-words.md)
+- [K3. An unknown setting was judged by its words, which let some through that change the model](k3-unknown-setting-judged-by-words.md)
 - [K4. A peer that was given `--announce`, or moved behind a router, stayed out of reach until it was restarted](k4-address-changes.md)
 - [K4. A caller who stopped reading kept its chain for as long as it stayed connected](k4-caller-stops-reading.md)
 - [K4. A relay that answered but passed nothing on was never left](k4-relay-passes-nothing-on.md)
@@ -103,9 +105,15 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [M9. gpt-oss refused an agent's conversation from its 669th call on](m9-template-out-of-fuel.md)
 - [M10. A folder with both `model.safetensors` and an index ran the shards](m10-stale-shards.md)
 - [M11. BPE dropout in a `tokenizer.json` made prompts random](m11-tokenizer-dropout.md)
+- [An adapter in a model's folder was ignored](model-adapter-ignored.md)
+- [A checkpoint's other settings for picking tokens were ignored](model-generation-settings-ignored.md)
 - [DeepSeek's two latent norms took `rms_norm_eps`](model-latent-norms-epsilon.md)
+- [A stranger's files could still lead out of their folder, or hold a founder up](model-links-and-pipes.md)
 - [Over a million spaces in a row were cut into other tokens than the original's](model-million-spaces.md)
+- [A stranger's server could make a founder publish what its own network serves](model-redirects-inward.md)
 - [`relay reference` aborted when its GPU was lost or full](model-reference-aborts.md)
+- [After an upgrade, a founder whose model was now refused waited without a reason](model-refused-file-silent-wait.md)
+- [What a folder said of its tokens outside `tokenizer.json` was ignored](model-tokenizer-files-ignored.md)
 - [A tokenizer's other settings were neither obeyed nor refused](model-tokenizer-keys-ignored.md)
 - [`top_k` kept the lowest ids at a very high temperature](model-top-k-ranks-weights.md)
 - [N1. A stranger aborted any peer that can be dialed](n1-renewal-aborts-relay.md)
@@ -151,7 +159,6 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [S8. Forgeries of a peer's own advert froze its network thread](s8-forgeries-of-a-peers-own-advert.md)
 - [S9. One client's decode steps filled every batch](s9-one-clients-steps-fill-a-batch.md)
 - [S11. Empty replicas took memory beyond `--memory`](s11-empty-replicas-take-memory.md)
-- [S12. One advert took two thirds of a peer's room](s12-one-advert-takes-room.md)
 - [S13. Thousands of empty replicas made every spec costly, and filled a peer's table](s13-admitted-denials-of-service.md)
 - [S13. A client could take all of a peer's files with dials](s13-pending-dials.md)
 - [A dashboard test failed now and then on a busy machine](tests-dashboard-measured-across-redraws.md)

@@ -1,6 +1,6 @@
 # K3. A publisher's note is refused if its name sounds like arithmetic
 
-**Status:** open
+**Status:** open (other)
 
 **How it showed.** A `config.json` with `"rope_remark": "tuned twice"` is refused by that name, although transformers runs the model.
 
