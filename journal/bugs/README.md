@@ -39,7 +39,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [W4, K14. `no_holder` is said with no hole, or comes late in one](w4-k14-false-and-missing-no-holder.md)
 - [W5. The reason for a wait flips between `repairing` and `capacity`](w5-reasons-flip.md)
 
-## Fixed: 123
+## Fixed: 126
 
 - [C1. A peer that answered every spec with `Unknown` was chosen again for ever](c1-unknown-refusals.md)
 - [C2. A peer set its own deadline, and could lengthen other peers'](c2-a-peer-sets-its-own-deadline.md)
@@ -55,7 +55,10 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [C12. One advert's coordinates hid every hole](c12-coordinates-hide-holes.md)
 - [C13. A young client that had been stopped suspected every peer](c13-a-frozen-young-client.md)
 - [A chat was refused for good once it outgrew a small swarm's KV cache](commands-chat-outgrows-cache.md)
+- [A wrong digit in `swarm.key` silently gave another swarm](commands-damaged-key.md)
+- [Without gossip, a founder who came back chose her blocks blindly](commands-founder-chooses-blindly.md)
 - [Ctrl-C in `relay chat` left the answer's last line on the screen twice](commands-interrupt-repeats-line.md)
+- [A founder could still get a key that others know](commands-keys-still-shared.md)
 - [G1. One request of 1.6 MB took all of a gateway's memory](g1-prompt-outgrows-request.md)
 - [G2, K5. A schema that passed its trial took gigabytes while the gateway sampled](g2-k5-grammar-grows.md)
 - [G3. With some templates, system messages were left out of the prompt](g3-system-messages-dropped.md)

@@ -11,4 +11,7 @@ be taken over only if somebody else has the model.
 
 **Test.** `a_standby_needs_two_groups_of_machines_that_each_hold_the_model` in `crates/relay/src/plan.rs`.
 
+**Attacked.** `relay plan` was asked about files in the shapes of the README's three models. With 5.4, 12 and 29 GB a machine holds 18 of 32, 24 of 48 and 41 of 80
+blocks, so four make two chains. But 8 GB held only 15 of Qwen's 48, so the column for three friends now says 8.5.
+
 **Cost.** None. Beyond two chains, the count may be too low.

@@ -13,4 +13,6 @@ only one left, and to one who only chats.
 **Test.** `members_get_answers_while_the_founder_is_off` and `a_member_whose_peer_has_met_only_the_founder_gets_answers_from_it` in
 `crates/relay/tests/swarm/friends.rs`.
 
+**Attacked.** Its reproducer was run again, and held. No other attack was run.
+
 **Cost.** A manifest and up to 64 addresses in the cache for each swarm that a client has used. They are written after the answer.

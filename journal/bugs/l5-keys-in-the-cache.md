@@ -12,4 +12,6 @@ so that a key which is deleted on purpose does not come back.
 **Test.** `the_cache_may_be_deleted_and_keys_that_an_earlier_release_left_there_are_kept` and
 `an_old_key_that_was_deleted_to_shut_somebody_out_does_not_come_back` in `crates/relay/tests/swarm/founders.rs`.
 
+**Attacked.** Keys that `cd07f71` wrote to the cache were found again, except [that of the test model](commands-keys-still-shared.md).
+
 **Cost.** A founder with no home folder needs `--data` or `XDG_STATE_HOME`.

@@ -11,4 +11,6 @@ served again, in 13 runs.
 
 **Test.** `the_founder_is_found_again_by_friends_who_restarted_while_she_was_off` in `crates/relay/tests/swarm/friends.rs`.
 
+**Attacked.** A founder was killed and started again beside a member, with and without gossip. The swarm was whole again in each of 8 runs.
+
 **Cost.** `swarm.json` has a field more. Older files are read, and get it once the founder has answered.

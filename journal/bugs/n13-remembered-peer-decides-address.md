@@ -14,5 +14,9 @@ others to a named node. A node rejoins through up to three remembered peers, so 
 **Test.** `a_remembered_stranger_does_not_decide_where_a_peer_is_dialed` in `tests/test_friends.py`, and
 `a_founder_does_not_wait_for_a_stranger_that_it_remembers` in `crates/net/tests/swarm.rs`.
 
+**Attacked.** The fix made a founder [choose her blocks blindly](commands-founder-chooses-blindly.md) without gossip. And a gateway that had rejoined through a stranger
+sent its dashboard's visitors to that stranger. It now names the node that a peer would:
+`visitors_are_sent_to_a_named_node_and_not_to_a_remembered_stranger` in `crates/gateway/src/directory.rs`.
+
 **Cost.** A peer with no `--data` and a port that was forwarded by hand takes a relay, if it starts while its named nodes are down. Rejoining takes up to 0.3 s
 longer.

@@ -14,4 +14,6 @@ with a warning. A damaged pin is refused, unless the user names a swarm to join.
 **Test.** `a_former_volunteer_founds_a_private_swarm` and `a_private_swarm_does_not_turn_public_when_its_pin_is_damaged` in
 `crates/relay/tests/swarm/founders.rs`.
 
+**Attacked.** The reproducer was run again, and every way from flags and an old pin to a swarm without a key was traced. None was found.
+
 **Cost.** None.

@@ -12,5 +12,8 @@
 **Test.** `each_model_has_a_key_of_its_own_and_keeps_it` and `two_swarms_run_side_by_side_but_not_one_twice` in `crates/relay/tests/swarm/founders.rs`. In
 `tests/test_friends.py`, the story of an invitation to another model relied on the shared key, and now passes it by `--swarm-key`.
 
+**Attacked.** Three ways to a shared key were left, and are [fixed](commands-keys-still-shared.md). The changed story in `tests/test_friends.py` was reviewed: it keeps
+every assertion, and has one more.
+
 **Cost.** Of several swarms that a machine founded before, only the last keeps its key, which the members of the others still know. The changelog says to
 replace it.

@@ -13,4 +13,7 @@ A renewed identity no longer replaces an earlier `identity.old`, and there is no
 **Test.** `a_key_or_an_export_that_cannot_be_written_leaves_nothing_in_the_way` in `crates/relay/tests/swarm/saving.rs`, and
 `every_earlier_identity_is_kept` in `crates/net/src/identity.rs`. The power cut needs a loop device, and was tried by hand.
 
+**Attacked.** The power cut and the full disk were run again, and held. A crash between `manifest` and `swarm.json` was traced: the manifest is mended or rewritten.
+A wrong digit in the key [went unnoticed](commands-damaged-key.md).
+
 **Cost.** A few more syncs when a peer starts.

@@ -11,4 +11,7 @@ error names the `swarm.json` to delete if the change is meant. A founder without
 
 **Test.** `a_founder_whose_file_is_damaged_refuses_until_it_is_restored_or_the_change_is_meant` in `crates/relay/tests/swarm/founders.rs`.
 
+**Attacked.** A founder of SmolLM2 and her members were upgraded from `cd07f71`, with and without `--data`. She keeps her key, and an old invitation gets "ask for a new
+one" at once.
+
 **Cost.** Who replaces a model in place, or upgrades to a release that reads it differently, must delete one file.

@@ -11,4 +11,6 @@ It does so with gossip too, since its volunteers may run without.
 
 **Test.** `without_gossip_a_volunteer_finds_a_founder_that_has_the_files_and_no_blocks` in `crates/net/src/weights/tests.rs`.
 
+**Attacked.** Its reproducer was run again, and held. No other attack was run.
+
 **Cost.** One more advert in the DHT for each such peer. No format changed.

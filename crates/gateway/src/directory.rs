@@ -62,7 +62,7 @@ fn lock(state: &Mutex<State>) -> MutexGuard<'_, State> {
     state.lock().expect("nothing panics with the lock")
 }
 
-/// What a visitor needs for joining the swarm: the node that this gateway joined by.
+/// What a visitor needs for joining the swarm: a node that this gateway joined by.
 #[derive(Serialize)]
 pub struct Invitation {
     address: Option<String>,
@@ -73,11 +73,29 @@ pub struct Invitation {
 
 impl Invitation {
     pub fn of(node: &NodeOptions) -> Invitation {
-        let socket = node.join.first().and_then(|join| join.0.address.0.parse::<SocketAddr>().ok());
+        let socket = node.way_in().and_then(|join| join.0.address.0.parse::<SocketAddr>().ok());
         Invitation {
-            address: node.join.first().map(ToString::to_string),
+            address: node.way_in().map(ToString::to_string),
             is_local: socket.is_some_and(|socket| socket.ip().is_loopback()),
             needs_key: node.key.is_some(),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use relay_model::{Model, ModelSpec};
+    use relay_net::{Identity, JoinAddress};
+
+    use super::*;
+
+    #[test]
+    fn visitors_are_sent_to_a_named_node_and_not_to_a_remembered_stranger() {
+        let [stranger, named] =
+            [1, 2].map(|port| JoinAddress::new(Identity::random().id(), ([192, 0, 2, 1], port).into()));
+        let (model, remembered) = (Model::open(&ModelSpec::Seeded(2)).unwrap(), vec![stranger.0.id]);
+        let node =
+            NodeOptions { remembered, ..NodeOptions::new(model.into(), vec![stranger, named.clone()]) };
+        assert_eq!(Invitation::of(&node).address, Some(named.to_string()));
     }
 }

@@ -8,6 +8,9 @@ use relay_disk::Readers;
 
 use crate::NetError;
 
+/// Begins a line after the three that libp2p reads. Any 64 digits are a key, so only this shows that one is damaged.
+const CHECK: &str = "/check/";
+
 /// Without it no connection to a private swarm's nodes gets as far as a handshake. Its file is libp2p's `swarm.key`.
 #[derive(Clone, Copy, Debug)]
 pub struct SwarmKey(pub(crate) PreSharedKey);
@@ -15,18 +18,24 @@ pub struct SwarmKey(pub(crate) PreSharedKey);
 impl SwarmKey {
     /// A new key, saved in a file that only its owner can read. It never replaces one.
     pub fn create(path: &Path) -> Result<SwarmKey, NetError> {
-        let key = PreSharedKey::new(rand::random());
-        let written = relay_disk::create(path, key.to_key_file().as_bytes(), Readers::Owner);
-        written.map(|()| SwarmKey(key)).map_err(|source| NetError::NewKey { path: path.into(), source })
+        let key = SwarmKey::from_bytes(rand::random());
+        let written = relay_disk::create(path, key.to_file().as_bytes(), Readers::Owner);
+        written.map(|()| key).map_err(|source| NetError::NewKey { path: path.into(), source })
     }
 
     /// The key in a file.
     pub fn load(path: &Path) -> Result<SwarmKey, NetError> {
-        // libp2p's parser panics on anything but ASCII.
-        let parse = |text: String| text.is_ascii().then(|| text.parse().ok()).flatten();
-        let key =
-            fs::read_to_string(path).and_then(|text| parse(text).ok_or(io::ErrorKind::InvalidData.into()));
-        key.map(SwarmKey).map_err(|source| NetError::BadKey { path: path.into(), source })
+        let damaged = || io::Error::new(io::ErrorKind::InvalidData, "it is damaged, or is no key");
+        let key = fs::read_to_string(path).and_then(|text| SwarmKey::parse(&text).ok_or_else(damaged));
+        key.map_err(|source| NetError::BadKey { path: path.into(), source })
+    }
+
+    /// Adds its check to the file that this key is from, if an earlier release wrote that. A file that cannot be
+    /// replaced, or is a link, goes on as it is.
+    pub fn add_check(self, path: &Path) {
+        if !path.is_symlink() && relay_disk::holds(path, self.0.to_key_file().as_bytes()) {
+            let _ = relay_disk::replace(path, self.to_file().as_bytes(), Readers::Owner);
+        }
     }
 
     /// The secret itself, for passing it on.
@@ -47,6 +56,17 @@ impl SwarmKey {
     /// seen a connection can forge bytes in it.
     pub(crate) fn prologue(self) -> Vec<u8> {
         self.0.to_key_file().into_bytes()
+    }
+
+    fn to_file(self) -> String {
+        format!("{}{CHECK}{}\n", self.0.to_key_file(), self.0.fingerprint())
+    }
+
+    fn parse(text: &str) -> Option<SwarmKey> {
+        // libp2p's parser panics on anything but ASCII.
+        let key: PreSharedKey = text.is_ascii().then(|| text.parse().ok())??;
+        let check = text.lines().find_map(|line| line.strip_prefix(CHECK));
+        check.is_none_or(|check| check.trim() == key.fingerprint().to_string()).then_some(SwarmKey(key))
     }
 }
 

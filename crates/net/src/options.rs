@@ -84,6 +84,11 @@ impl NodeOptions {
         self.join.iter().filter(|node| !self.remembered.contains(&node.0.id))
     }
 
+    /// The node that others are sent to. They will trust it, so in a public swarm a named one comes before a stranger.
+    pub fn way_in(&self) -> Option<&JoinAddress> {
+        self.named().next().filter(|_| self.key.is_none()).or(self.join.first())
+    }
+
     pub(crate) fn config(&self) -> NodeConfig {
         NodeConfig {
             id: self.identity.id(),

@@ -11,7 +11,7 @@ use futures::StreamExt;
 use libp2p::Swarm;
 use libp2p::kad::Mode;
 use libp2p::swarm::SwarmEvent;
-use relay_protocol::{Address, Cost, PeerConfig, PeerEvent, Time};
+use relay_protocol::{Address, Advert, Cost, Holding, Input, Machine, PeerConfig, PeerEvent, Time};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
 
@@ -21,10 +21,12 @@ use crate::introduction::check_swarm;
 use crate::node::{Node, NodeEvent, SHUTDOWN_GRACE};
 use crate::reach::{AddressWatch, Reachability, RelayedPeer, probe, start_relaying};
 use crate::weights::Seeder;
-use crate::{Edge, JoinAddress, Monitor, NetError, NodeOptions, PeerOptions, Report};
+use crate::{Client, Edge, Identity, JoinAddress, Monitor, NetError, NodeOptions, PeerOptions, Report};
 
 /// An owner who lets so many events pile up misses the later ones.
 const MOST_EVENTS: usize = 256;
+/// A founder who comes back looks at its swarm for at most so long, since strangers decide how long that takes.
+const LONGEST_LOOK: Duration = Duration::from_secs(3);
 
 type Events = mpsc::Sender<Result<PeerEvent, NetError>>;
 
@@ -50,6 +52,7 @@ impl Peer {
 
     /// Starts whether or not the swarm can be reached just now. Behind a router it takes some seconds to find out.
     pub async fn start(options: PeerOptions) -> Result<Peer, NetError> {
+        let others = seen_by_founder(&options).await?;
         let mut swarm = behaviour::swarm(&options.node, Mode::Server);
         let bound = listen(&mut swarm, options.listen).await;
         let bound = bound.map_err(|source| NetError::Listen { address: options.listen, source })?;
@@ -64,7 +67,7 @@ impl Peer {
         }
         let reachability =
             public.map_or_else(|| Reachability::RelayedPeer(RelayedPeer::new()), |_| Reachability::Reachable);
-        let joined_by = way_in(&options.node).filter(|_| public.is_none()).cloned();
+        let joined_by = options.node.way_in().filter(|_| public.is_none()).cloned();
         let socket = public.unwrap_or(bound);
         let address = JoinAddress::new(options.node.identity.id(), socket);
         let local_address = JoinAddress::new(address.0.id, from_within(options.listen.ip(), bound.port()));
@@ -85,6 +88,9 @@ impl Peer {
             started_ms: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
         };
         let mut machine = relay_protocol::Peer::new(Time::ZERO, config);
+        if others.is_some() {
+            machine.handle(Time::ZERO, Input::Found { dht_key: Seeder::DHT_KEY, adverts: others });
+        }
         if options.boasts {
             machine.boast();
         }
@@ -140,9 +146,19 @@ impl Peer {
     }
 }
 
-/// The node that others are sent to. They will trust it, so in a public swarm a named one comes before a stranger.
-fn way_in(node: &NodeOptions) -> Option<&JoinAddress> {
-    node.named().next().filter(|_| node.key.is_none()).or(node.join.first())
+/// The other peers, for a founder who is to choose its blocks. It waits for no node, and so would else choose blindly.
+async fn seen_by_founder(options: &PeerOptions) -> Result<Option<Vec<Arc<Advert>>>, NetError> {
+    let node = &options.node;
+    if !node.has_founded || node.join.is_empty() || !matches!(options.holding, Holding::Any(1..)) {
+        return Ok(None);
+    }
+    let scout = Client::start(NodeOptions { identity: Identity::random(), ..node.clone() })?;
+    let mut adverts = match timeout(LONGEST_LOOK, scout.survey()).await {
+        Ok(adverts) => adverts,
+        Err(_) => scout.known_peers().await,
+    };
+    adverts.retain(|advert| advert.contact.id != node.identity.id());
+    Ok(Some(adverts))
 }
 
 fn from_within(listens_on: IpAddr, port: u16) -> SocketAddr {

@@ -2,18 +2,18 @@
 //!
 //! A key is of one model. Otherwise a member of one swarm could enter any other that the machine founds.
 
+use std::fs::{self, File};
 use std::path::{Path, PathBuf};
-use std::{fs, io};
 
 use anyhow::Context;
 use relay_disk::Readers;
 use relay_model::ModelInfo;
-use relay_net::SwarmKey;
+use relay_net::{Identity, SwarmKey};
 
 use crate::failure::BadInput;
 use crate::flags::cache_dir;
 use crate::output::Output;
-use crate::swarm::{Label, MANIFEST_FILE, Memory, PEERS_FOLDER, PIN_FILE, Swarm};
+use crate::swarm::{Label, MANIFEST_FILE, Memory, PEERS_FOLDER, PIN_FILE, Swarm, default_model};
 
 /// The key of a folder's first swarm. Later ones have the model's label in their names.
 const KEY_FILE: &str = "swarm.key";
@@ -37,14 +37,28 @@ pub fn folder(swarm: &Swarm, model: &ModelInfo) -> anyhow::Result<PathBuf> {
     Ok(folder)
 }
 
-/// Earlier releases kept a founder's files in the cache. If they name no model, they are taken to be of `present`.
-fn copy_from_cache(all: &Path, present: &Label) -> io::Result<()> {
+/// Earlier releases kept a founder's files in the cache. Those of the test model's founder were only a key. Others that
+/// name no model are taken to be of `present`.
+fn copy_from_cache(all: &Path, present: &Label) -> anyhow::Result<()> {
     let (cache, keys) = (cache_dir(), [KEY_FILE, "identity.key"]);
-    if cache.join(COPIED_FILE).exists() || !keys.iter().any(|name| cache.join(name).exists()) {
+    let is_due = || !cache.join(COPIED_FILE).exists() && keys.iter().any(|name| cache.join(name).exists());
+    if !is_due() {
+        return Ok(());
+    }
+    // Founders who start at once must not each take the key. Some file systems have no locks.
+    relay_disk::create_folder(all, Readers::Owner)?;
+    let lock = File::create(all.with_extension("lock"))?;
+    let _ = lock.lock();
+    if !is_due() {
         return Ok(());
     }
     let founded = Memory::cached(cache.clone()).founded_privately();
-    let folder = all.join(&founded.as_ref().unwrap_or(present).0);
+    let label = match &founded {
+        Some(label) => label.clone(),
+        None if Identity::is_kept_in(&cache) => present.clone(),
+        None => Label::of(default_model(&Memory::default())?.info()),
+    };
+    let folder = all.join(label.0);
     relay_disk::create_folder(&folder.join(PEERS_FOLDER), Readers::Owner)?;
     let mut names = Vec::from(keys.map(PathBuf::from));
     if founded.is_some() {
@@ -56,13 +70,14 @@ fn copy_from_cache(all: &Path, present: &Label) -> io::Result<()> {
         relay_disk::create(&folder.join(name), &fs::read(cache.join(name))?, Readers::Owner)?;
     }
     let note = format!("The founder's keys are now in {}.\n", folder.display());
-    relay_disk::replace(&cache.join(COPIED_FILE), note.as_bytes(), Readers::Usual)
+    Ok(relay_disk::replace(&cache.join(COPIED_FILE), note.as_bytes(), Readers::Usual)?)
 }
 
-/// Earlier releases did not note which model a folder's key is of. Its `memory` still tells, until it is of another.
+/// Nothing says which model a key is of if an earlier release made it, or if a member has put it there. The folder's
+/// `memory` still tells, until it is of another.
 pub fn note_owner(folder: &Path, memory: &Memory) -> anyhow::Result<()> {
     let is_unowned = folder.join(KEY_FILE).exists() && !folder.join(OWNER_FILE).exists();
-    memory.founded_privately().filter(|_| is_unowned).map_or(Ok(()), |model| set_owner(folder, &model))
+    memory.label().filter(|_| is_unowned).map_or(Ok(()), |model| set_owner(folder, &model))
 }
 
 /// The key of `model`'s swarm, and its file. The key outlasts a restart, and so the invitation does.
@@ -84,7 +99,9 @@ pub fn key(folder: &Path, model: &Label, output: Output) -> anyhow::Result<(Swar
         "cannot read the swarm's key in {}; restore it, or delete it to make a new key and a new invitation",
         file.display()
     );
-    Ok((SwarmKey::load(&file).map_err(|_| BadInput(advice))?, file))
+    let key = SwarmKey::load(&file).map_err(|_| BadInput(advice))?;
+    key.add_check(&file);
+    Ok((key, file))
 }
 
 fn owner(folder: &Path) -> anyhow::Result<Label> {

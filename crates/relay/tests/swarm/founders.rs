@@ -1,7 +1,8 @@
 //! A founder's swarm is private, has a key of its own, and is the same swarm after a restart.
 
-use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+use std::{fs, thread};
 
 use data_encoding::BASE32_NOPAD;
 use relay_net::{Identity, SwarmKey, peer_name};
@@ -106,6 +107,82 @@ fn a_founder_whose_file_is_damaged_refuses_until_it_is_restored_or_the_change_is
         fs::remove_file(folder.join("swarm.json")).unwrap();
         Node::of(ada.run(&command));
     }
+}
+
+#[test]
+fn an_old_key_of_the_test_model_opens_no_other_swarm() {
+    let ada = Machine::new();
+    fs::create_dir_all(ada.path("cache/relay")).unwrap();
+    let old = SwarmKey::create(&ada.path("cache/relay/swarm.key")).unwrap().to_bytes();
+    assert_ne!(found(&ada, "--model seeded:2").1, old);
+    assert_eq!(found(&ada, "").1, old);
+}
+
+#[test]
+fn an_old_key_goes_to_one_of_the_founders_who_start_at_once() {
+    let ada = Machine::new();
+    Identity::load_or_create(&ada.path("cache/relay")).unwrap();
+    let old = SwarmKey::create(&ada.path("cache/relay/swarm.key")).unwrap().to_bytes();
+    let mut founders = [2, 3, 4].map(|it| ada.run(&format!("serve --invite {HERE} --model seeded:{it}")));
+    let keys = founders.each_mut().map(|it| key_of(it.until_event("invitation").text("invitation")));
+    assert_eq!(keys.iter().filter(|&&key| key == Some(old)).count(), 1);
+}
+
+#[test]
+fn a_former_member_does_not_found_her_swarm_with_the_key_that_she_was_given() {
+    let (ada, ben) = (Machine::new(), Machine::new());
+    fs::create_dir(ada.path("own")).unwrap();
+    let theirs = SwarmKey::create(&ada.path("own/swarm.key")).unwrap().to_bytes();
+    let (_founder, invitation) =
+        ben.invite(&format!("{HERE} --model seeded:3 --swarm-key {}", ada.path("own/swarm.key").display()));
+    drop(ada.serve(&format!("{invitation} {HERE} --data own")));
+    assert_ne!(found(&ada, "--model seeded:2 --data own").1, theirs);
+}
+
+#[test]
+fn a_key_with_a_wrong_digit_is_refused_even_if_an_earlier_release_made_it() {
+    let (ada, flags) = (Machine::new(), "--model seeded:2 --data own");
+    let (first, file) = (found(&ada, flags), ada.path("own/swarm.key"));
+    let whole = fs::read_to_string(&file).unwrap();
+    let as_libp2p_writes_it: String = whole.split_inclusive('\n').take(3).collect();
+    fs::write(&file, &as_libp2p_writes_it).unwrap();
+    assert_eq!(found(&ada, flags), first);
+
+    let mut damaged = fs::read(&file).unwrap();
+    let digit = &mut damaged[as_libp2p_writes_it.len() - 2];
+    *digit = if *digit == b'0' { b'1' } else { b'0' };
+    fs::write(&file, damaged).unwrap();
+    ada.run(&format!("serve --invite {HERE} {flags}")).expect_error(2, &["swarm.key", "restore"]);
+    ada.run("status --join 127.0.0.1:1 --swarm-key own/swarm.key").expect_error(2, &["swarm.key", "damaged"]);
+    fs::write(&file, whole).unwrap();
+    assert_eq!(found(&ada, flags), first);
+}
+
+#[test]
+fn a_founder_who_comes_back_without_gossip_takes_the_blocks_that_nobody_holds() {
+    let come_back = |(held, missing)| {
+        let (ada, flags) = (Machine::new(), "--no-gossip --model seeded:8");
+        let founder = ada.serve(&format!("{flags} --data own --span 0"));
+        let mut member = ada.serve(&format!("{flags} --join {} --blocks {held}", founder.address));
+        member.process.until_event("serving");
+        let deadline = Instant::now() + Duration::from_secs(60);
+        while !fs::metadata(ada.path("own/peers").join(&member.peer)).is_ok_and(|file| file.len() > 0) {
+            assert!(Instant::now() < deadline, "the member was never remembered");
+            thread::sleep(Duration::from_millis(20));
+        }
+        drop(founder);
+
+        let mut founder = ada.serve(&format!("{flags} --data own --span 4"));
+        founder.process.until_event("serving");
+        let said = founder.process.stderr();
+        assert!(said.contains(&format!("loading blocks {missing}")), "{said}");
+    };
+    // A blind choice is right half of the time.
+    thread::scope(|scope| {
+        for spans in [("0..4", "4..8"), ("4..8", "0..4")].repeat(3) {
+            scope.spawn(move || come_back(spans));
+        }
+    });
 }
 
 #[test]

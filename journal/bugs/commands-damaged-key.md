@@ -1,0 +1,13 @@
+# A wrong digit in `swarm.key` silently gave another swarm
+
+**Status:** fixed
+
+**How it showed.** The founder started without a word, and every invitation was dead.
+
+**Cause.** Any 64 digits are a key.
+
+**Fix.** The file has a fourth line with the key's fingerprint, and is refused if they disagree. A founder adds the line to a key of an earlier release.
+
+**Test.** `a_key_with_a_wrong_digit_is_refused_even_if_an_earlier_release_made_it` in `crates/relay/tests/swarm/founders.rs`.
+
+**Cost.** One more line, which libp2p and earlier builds ignore. A file without it that is given to `--swarm-key` is neither checked nor changed.

@@ -1,0 +1,17 @@
+# A founder could still get a key that others know
+
+**Status:** fixed
+
+**How it showed.** Ada had shared an invitation to the test model. After an upgrade her first real swarm had that key, and the test model's had another. Two founders
+who started at once both took the key in the cache, or one failed, in 10 runs of 10. And a member who kept her swarm's `swarm.key` in `--data` founded her own with it.
+
+**Cause.** A key whose model was not noted went to the next model, and nothing kept two processes from copying it.
+
+**Fix.** In the cache, a key with no identity beside it is the test model's, since only that founder kept none. The copy is made under a lock. In `--data`, a key is of
+the model that `swarm.json` names, whoever founded that swarm.
+
+**Test.** `an_old_key_of_the_test_model_opens_no_other_swarm`, `an_old_key_goes_to_one_of_the_founders_who_start_at_once` and
+`a_former_member_does_not_found_her_swarm_with_the_key_that_she_was_given` in `crates/relay/tests/swarm/founders.rs`.
+
+**Cost.** Who founded a swarm with an earlier release, and then joined another with the same `--data`, gets a new key for the first and is told so. The old one stays in
+`swarm.key`, for `--swarm-key`.
