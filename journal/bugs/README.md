@@ -39,7 +39,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [W4, K14. `no_holder` is said with no hole, or comes late in one](w4-k14-false-and-missing-no-holder.md)
 - [W5. The reason for a wait flips between `repairing` and `capacity`](w5-reasons-flip.md)
 
-## Fixed: 126
+## Fixed: 129
 
 - [C1. A peer that answered every spec with `Unknown` was chosen again for ever](c1-unknown-refusals.md)
 - [C2. A peer set its own deadline, and could lengthen other peers'](c2-a-peer-sets-its-own-deadline.md)
@@ -143,8 +143,11 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [N20c. Errors repeated an invitation](n20c-errors-repeat-invitation.md)
 - [N20d. A flipped bit in `identity.key` silently gave another identity](n20d-damaged-identity.md)
 - [N20e. A damaged `manifest` stopped a volunteer at every start](n20e-damaged-manifest.md)
+- [A caller that did not read could cost a relayed peer all its circuits](net-caller-evicts-guest.md)
+- [Three ways round the limit on dials](net-dials-beyond-the-limit.md)
 - [A relayed peer could make its callers dial a third party without limit](net-punching-without-limit.md)
 - [Messages could overtake each other when two direct connections replaced a circuit](net-reordering-after-a-circuit.md)
+- [A stranger could make a peer behind a router announce its address at home](net-stranger-names-home-address.md)
 - [P1. Queued requests hung for good in a whole and idle swarm](p1-queued-requests-hang.md)
 - [P2. A stream that had no chain got no byte for as long as it waited](p2-stream-without-chain-silent.md)
 - [P5. Under `--no-gossip`, volunteers waited for their weights for good](p5-weights-without-gossip.md)

@@ -16,4 +16,6 @@ the move. We now answer probes ourselves (`reach/call_back.rs`), at the address 
 **Test.** `a_peer_that_moves_behind_a_router_takes_a_relay`, `a_given_address_follows_its_router` and `a_private_founder_follows_its_router` in
 `tests/test_nat.py`, and `a_stranger_is_believed_only_as_far_as_the_machine_bears_it_out` in `crates/net/src/reach/address_watch.rs`.
 
+**Attacked.** One break: [a stranger could name the peer's private address](net-stranger-names-home-address.md).
+
 **Cost.** A peer with `--announce` makes one probe after its start. One that has lost its address makes one every 30 s.

@@ -13,5 +13,7 @@ that gives a chunk moves among them. Trials grow from 4 s to 64 s and back, in c
 
 **Test.** `nor_do_more_of_them_than_are_ever_asked_at_once` in `crates/net/src/weights/tests.rs`, and the one in `roster.rs`.
 
+**Attacked.** By reading, for a chunk that is lost when its call is hung up, and for a trial that never ends. Neither was found.
+
 **Cost.** On a link of a few Mbit/s a fetch spreads over many sources sooner. Sources that together give one true chunk in every 4 s are still not replaced: that
 fetch ends, but at 2 Mbit/s.

@@ -13,4 +13,6 @@ is right.
 
 **Test.** `what_it_heard_before_a_sleep_does_not_outvote_what_it_hears_after` in `crates/net/src/clock_offset.rs`.
 
+**Attacked.** By reading, with dates at both ends of their range. Nothing was found.
+
 **Cost.** One more signature for some announcements.

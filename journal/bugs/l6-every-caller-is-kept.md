@@ -11,4 +11,7 @@ kept an entry for each hole punched.
 
 **Test.** `callers_that_have_gone_leave_nothing_behind` in `crates/net/tests/memory.rs`.
 
+**Attacked.** By reading each table that is kept by node, connection or address in the new code. Each entry ends with its connection, its dial or its
+time.
+
 **Cost.** None.

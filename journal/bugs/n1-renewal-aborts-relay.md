@@ -16,4 +16,8 @@ none, but did replace [hole punching](net-punching-without-limit.md) and [the DH
 **Test.** `an_answer_to_a_renewal_that_is_kept_waiting_is_given_up` and `a_relay_passes_circuits_only_to_its_guests_and_cannot_read_them` in
 `crates/net/src/node/tests/circuits.rs`.
 
+**Attacked.** The code, AutoNAT's client, multistream-select and Kademlia's asking side were read for panics and unbounded memory, and none was found.
+Damaged requests are now a test, `no_damaged_request_for_a_circuit_a_probe_or_the_dht_harms_a_relay`. With the libraries that it replaces, the code
+shares no run of 14 words but signatures of traits.
+
 **Cost.** About 700 lines of our own to keep up. Nothing changes on the wire.

@@ -10,4 +10,6 @@
 
 **Test.** `a_full_relay_renews_its_guests_and_takes_them_back_as_often_as_they_are_cut_off` in `crates/net/src/node/tests/circuits.rs`.
 
+**Attacked.** By reading: a renewal never meets the limit, and the end of an old connection does not take the place that a new one has.
+
 **Cost.** None.

@@ -12,4 +12,6 @@ do.
 **Test.** `a_guest_takes_no_notice_of_the_date_at_which_its_relay_says_that_the_reservation_ends` in `crates/net/src/node/tests/circuits.rs`, and
 `a_reservation_is_renewed_well_before_it_ends_by_the_peer_s_own_clock` in `crates/net/src/reach/relayed_peer.rs`.
 
+**Attacked.** By reading: neither side uses a wall clock for anything but the date that the relay writes.
+
 **Cost.** None.

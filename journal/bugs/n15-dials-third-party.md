@@ -10,4 +10,7 @@
 
 **Test.** `a_dht_answer_causes_only_a_few_dials_however_many_it_names` in `crates/net/src/node/tests/strangers.rs`.
 
+**Attacked.** By reading every kind of answer that Kademlia takes. An answer's excess is decoded before it is cut, within its 256 KiB, and is then
+freed.
+
 **Cost.** None.

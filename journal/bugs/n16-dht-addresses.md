@@ -10,4 +10,6 @@
 
 **Test.** `a_node_that_names_ever_new_addresses_is_known_by_its_latest` in `crates/net/src/node/tests/strangers.rs`.
 
+**Attacked.** By reading both ways in which an entry gains an address. Each is followed by the cut.
+
 **Cost.** None.

@@ -12,4 +12,6 @@ so a false router does not hide the true one by being slow.
 
 **Test.** `a_false_router_s_xml_takes_none_of_a_peer_s_memory` in `tests/test_friends.py`, and those in `crates/relay/src/lan/upnp.rs`. `by_upnp` still runs against miniupnpd.
 
+**Attacked.** Five million random mixes of tags and wide characters caused no panic in the search for tags. The rest was read, and nothing was found.
+
 **Cost.** A router that describes itself at another address than the one that it answers from is not asked. No router but miniupnpd has been tried.

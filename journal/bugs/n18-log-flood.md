@@ -12,4 +12,6 @@ malformed frame, a node logs ten and then one a minute, with the number left out
 **Test.** `a_second_hello_ends_the_connection` in `crates/net/src/node/tests/strangers.rs`, and `a_flood_of_warnings_is_cut_short_and_counted` in
 `crates/net/src/wire/warnings.rs`.
 
+**Attacked.** By reading the other warnings of the network's code. No stranger can repeat one at will.
+
 **Cost.** None.

@@ -11,4 +11,6 @@ instant`.
 
 **Test.** `a_guest_takes_no_notice_of_the_date_at_which_its_relay_says_that_the_reservation_ends` in `crates/net/src/node/tests/circuits.rs`.
 
+**Attacked.** By reading: no number of a relay's is used but the status, and a circuit is taken only from the relay that was asked.
+
 **Cost.** None.

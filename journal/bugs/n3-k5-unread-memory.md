@@ -20,4 +20,8 @@ by the same rule. The 128 MiB of frames are counted by capacity, as they grow, w
 `transport/yamux/session/tests.rs`; `a_long_record_is_refused_in_a_handshake_and_counted_afterwards` in `transport/noise/tests.rs`; and the two about
 memory in `wire/frame.rs`.
 
+**Attacked.** The order of locks was followed, and nothing takes another while it has the budget's. One break: [a caller could have a relayed peer
+evicted](net-caller-evicts-guest.md). The changed test is as strict: 15 full connections fit where 16 did because their streams are counted too, and
+the bound of 256 MiB is the same.
+
 **Cost.** A connection takes a shared lock a few times for each message. Nothing changes on the wire.

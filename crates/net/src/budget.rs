@@ -97,9 +97,15 @@ impl Share {
         }
     }
 
-    /// If so, it is no longer counted, and must give up all that it holds.
+    /// If so, it is no longer counted, and must give up all that it holds, or some and [`Share::rejoin`].
     pub fn is_evicted(&self) -> bool {
         self.eviction.is_due.load(Ordering::Acquire)
+    }
+
+    /// After an eviction, for a holder that has given up enough to go on. It must then say what it holds.
+    pub fn rejoin(&mut self) {
+        self.bytes = 0;
+        self.eviction.is_due.store(false, Ordering::Release);
     }
 
     /// The task is also woken when the share is dropped.

@@ -21,11 +21,15 @@ use rustc_hash::FxHashMap;
 use super::PUNCH;
 use super::messages::Punch;
 use crate::address::{is_circuit, multiaddr, socket_of};
+use crate::open_files;
 use crate::requests::{Command, Handler, Lent, receive, send};
 
 /// The other side names the addresses, and must not be able to aim many dials.
-const MOST_ADDRESSES: usize = 8;
+const MOST_ADDRESSES: usize = 7;
 const MOST_ATTEMPTS: u8 = 3;
+/// Each address takes a file for up to 5 s, and circuits cost a stranger nothing. Beyond so many addresses at once, or
+/// an eighth of the process's files, a circuit stays a circuit.
+const MOST_DIALED: usize = 512;
 
 #[derive(Default)]
 pub struct Punching {
@@ -34,8 +38,8 @@ pub struct Punching {
     circuits: FxHashMap<ConnectionId, Circuit>,
     /// Each yields its circuit, and the other side's addresses at the moment to dial them.
     exchanges: FuturesUnordered<BoxFuture<'static, (ConnectionId, io::Result<Punch>)>>,
-    /// The circuit that each dial is for.
-    dials: FxHashMap<ConnectionId, ConnectionId>,
+    /// The circuit that each dial is for, and how many addresses it tries.
+    dials: FxHashMap<ConnectionId, (ConnectionId, usize)>,
     actions: VecDeque<ToSwarm<Infallible, Command>>,
 }
 
@@ -84,11 +88,16 @@ impl Punching {
     fn dial(&mut self, circuit: ConnectionId, theirs: Punch) -> Option<DialOpts> {
         let &Circuit { peer, leads, .. } = self.circuits.get(&circuit)?;
         let sockets = theirs.addresses.into_iter().filter_map(|bytes| socket_of(&bytes.try_into().ok()?));
-        let addresses = sockets.map(multiaddr).take(MOST_ADDRESSES).collect();
+        let addresses: Vec<_> = sockets.map(multiaddr).take(MOST_ADDRESSES).collect();
+        let (count, under_way) =
+            (addresses.len(), self.dials.values().map(|(_, count)| count).sum::<usize>());
+        if under_way + count > (open_files::limit() / 8).min(MOST_DIALED) {
+            return None;
+        }
         let dial = DialOpts::peer_id(peer).condition(PeerCondition::Always).addresses(addresses);
         // The two dials make one connection, and one side must act as if it had been called.
         let dial = if leads { dial.override_role() } else { dial }.build();
-        self.dials.insert(dial.connection_id(), circuit);
+        self.dials.insert(dial.connection_id(), (circuit, count));
         Some(dial)
     }
 }
@@ -128,7 +137,10 @@ impl NetworkBehaviour for Punching {
             FromSwarm::ConnectionEstablished(new) => drop(self.dials.remove(&new.connection_id)),
             FromSwarm::ConnectionClosed(closed) => drop(self.circuits.remove(&closed.connection_id)),
             FromSwarm::DialFailure(failure) => {
-                self.dials.remove(&failure.connection_id).into_iter().for_each(|circuit| self.lead(circuit));
+                self.dials
+                    .remove(&failure.connection_id)
+                    .into_iter()
+                    .for_each(|(circuit, _)| self.lead(circuit));
             }
             FromSwarm::NewExternalAddrCandidate(candidate) => {
                 self.seen_at.retain(|address| address != candidate.addr);
@@ -159,5 +171,29 @@ impl NetworkBehaviour for Punching {
             }
         }
         Poll::Pending
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use libp2p::swarm::{DialError, DialFailure};
+
+    use super::*;
+
+    #[test]
+    fn many_circuits_together_take_only_so_many_files_at_once() {
+        let punch = |punching: &mut Punching, nth| {
+            let (circuit, peer) = (ConnectionId::new_unchecked(nth), PeerId::random());
+            punching.circuits.insert(circuit, Circuit { peer, leads: false, attempts: 1 });
+            let addresses = (1..100).map(|port| multiaddr(([127, 0, 0, 1], port).into()).to_vec()).collect();
+            punching.dial(circuit, Punch { kind: Punch::CONNECT, addresses })
+        };
+        let mut punching = Punching::default();
+        let dials: Vec<_> = (0..1000).filter_map(|nth| punch(&mut punching, nth)).collect();
+        assert!((1..=512).contains(&(dials.len() * MOST_ADDRESSES)), "{} dials", dials.len());
+
+        let (connection_id, error) = (dials[0].connection_id(), &DialError::Aborted);
+        punching.on_swarm_event(FromSwarm::DialFailure(DialFailure { peer_id: None, error, connection_id }));
+        assert!(punch(&mut punching, 1000).is_some());
     }
 }

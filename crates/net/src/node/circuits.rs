@@ -1,4 +1,4 @@
-//! Connects a node's libp2p swarm and its wire to [`Reach`], which handles relayed peers.
+//! Connects a node's libp2p swarm and its wire to [`Reach`](crate::reach::Reach), which handles relayed peers.
 
 use std::net::SocketAddr;
 use std::time::Instant;
@@ -9,7 +9,7 @@ use relay_protocol::{Contact, Machine, Message, NodeId};
 
 use super::Node;
 use crate::address::{socket_of, source_of};
-use crate::reach::{CircuitsEvent, Reach};
+use crate::reach::CircuitsEvent;
 use crate::transport::is_dialer;
 use crate::wire::HEARTBEAT_EVERY;
 
@@ -63,7 +63,8 @@ impl<M: Machine> Node<M> {
     /// A relayed peer dials back any caller that listens. That needs no hole punching, so it works behind any router.
     pub(super) fn dial_back_if_relayed(&mut self, node: NodeId, listens: SocketAddr) {
         if self.reach.relayed_peer().is_some() && self.wire.is_relayed(node) {
-            Reach::dial_back(&mut self.swarm, node, listens);
+            self.wire.dial_back(&mut self.swarm, node, listens);
+            self.swarm_source.wake();
         }
     }
 

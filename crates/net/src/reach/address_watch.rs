@@ -4,7 +4,7 @@
 //! There are two signs: the addresses of the machine change, or a connection breaks and nobody calls. Either makes the
 //! peer repeat the probe that it ran at its start, which shows where others can dial it now.
 
-use std::net::{SocketAddr, UdpSocket};
+use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
@@ -12,7 +12,7 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 
-use super::probe::{Verdict, is_own, verdict};
+use super::probe::{Verdict, is_own, is_private_ip, verdict};
 use crate::{JoinAddress, NodeOptions};
 
 /// After a connection has broken, a call within this time shows that the address still works.
@@ -31,6 +31,10 @@ pub struct AddressWatch {
     /// Whether its owner gave the address. That may be meant for only some of the machine's networks, so no node is
     /// believed that it has changed but a witness.
     is_given: bool,
+    /// Whether the address that it last announced was one of the internet.
+    was_public: bool,
+    /// [`is_own`], unless a test plays the machine.
+    is_own: fn(IpAddr, &[JoinAddress]) -> bool,
     /// The latest nodes that have dialed it at the announced address.
     witnesses: Vec<JoinAddress>,
     /// Whether any node has ever given a verdict.
@@ -73,6 +77,8 @@ impl AddressWatch {
             bound: if is_local(announced) { announced } else { (bound.ip(), announced.port()).into() },
             announced: Some(announced),
             is_given,
+            was_public: !is_private_ip(announced.ip()),
+            is_own,
             witnesses: Vec::new(),
             was_judged: false,
             has_moved: false,
@@ -145,7 +151,7 @@ impl AddressWatch {
         if is_local(at) {
             self.bound.set_ip(at.ip());
         }
-        self.has_moved = false;
+        (self.has_moved, self.was_public) = (false, !is_private_ip(at.ip()));
         self.witnesses.retain(|witness| witness.0.id != node.0.id);
         self.witnesses.insert(0, node);
         self.witnesses.truncate(ASKED);
@@ -158,7 +164,9 @@ impl AddressWatch {
         // A private swarm trusts its members, but one on this machine's own network does not see its router.
         let is_trusted = self.options.named().any(is_it) || is_witness && is_private;
         let may_move_it = is_witness || !self.is_given || self.has_moved;
-        let is_own = |at: SocketAddr| is_own(at.ip(), std::slice::from_ref(node));
+        // A machine behind a router has a private address too, and announcing that would hide it from the internet.
+        let would_hide = |at: SocketAddr| self.was_public && is_private_ip(at.ip());
+        let is_own = |at: SocketAddr| !would_hide(at) && (self.is_own)(at.ip(), std::slice::from_ref(node));
         match verdict {
             Verdict::Reached(at) if Some(at) == self.announced => is_trusted || is_private || is_own(at),
             Verdict::Reached(at) => {
@@ -200,6 +208,24 @@ mod tests {
 
     use super::*;
     use crate::Identity;
+
+    #[test]
+    fn a_stranger_cannot_make_a_peer_on_the_internet_announce_the_address_that_it_has_at_home() {
+        let [any, outside, moved, home, old_home] =
+            ["0.0.0.0:1", "198.51.100.1:1", "198.51.100.2:1", "192.168.1.5:1", "192.168.1.4:1"]
+                .map(|at| at.parse().unwrap());
+        let stranger = JoinAddress::new(Identity::random().id(), "192.168.1.6:1".parse().unwrap());
+        let options = NodeOptions::new(Arc::new(Model::open(&ModelSpec::Hashed(8)).unwrap()), Vec::new());
+        let watch = |announced| AddressWatch {
+            is_own: |_, _| true,
+            ..AddressWatch::new(options.clone(), any, announced, false)
+        };
+        let believed =
+            |watch: AddressWatch| [home, moved].map(|at| watch.believes(&stranger, Verdict::Reached(at)));
+        assert_eq!(believed(watch(outside)), [false, true]);
+        assert_eq!(believed(AddressWatch { announced: None, ..watch(outside) }), [false, true]);
+        assert_eq!(believed(watch(old_home)), [true, true], "a swarm within one home");
+    }
 
     #[test]
     fn a_stranger_is_believed_only_as_far_as_the_machine_bears_it_out() {

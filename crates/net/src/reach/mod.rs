@@ -128,11 +128,6 @@ impl Reach {
         }
     }
 
-    /// A relayed peer has learnt, through a circuit, that the other side listens.
-    pub fn dial_back(swarm: &mut Swarm<Behaviour>, node: NodeId, listens: SocketAddr) {
-        let _ = swarm.dial(dial(node, multiaddr(listens)));
-    }
-
     pub fn on_connected(&mut self, connection: ConnectionId) {
         self.circuits.entry(connection).and_modify(|dialed| dialed.is_open = true);
     }

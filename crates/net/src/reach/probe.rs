@@ -47,6 +47,7 @@ pub async fn probe(
 }
 
 /// Whether this machine calls one of `nodes` from `ip`. With no router between them, that is what they see.
+/// Between a private address and a public one there always is a router.
 pub fn is_own(ip: IpAddr, nodes: &[JoinAddress]) -> bool {
     let source = |to: SocketAddr| {
         let any =
@@ -55,7 +56,19 @@ pub fn is_own(ip: IpAddr, nodes: &[JoinAddress]) -> bool {
         let socket = UdpSocket::bind((any, 0))?;
         socket.connect(to).and_then(|()| socket.local_addr())
     };
-    dialable(nodes).any(|(_, at)| source(at).is_ok_and(|source| source.ip() == ip))
+    dialable(nodes).any(|(_, at)| can_see(at.ip(), ip) && source(at).is_ok_and(|source| source.ip() == ip))
+}
+
+fn can_see(node: IpAddr, own: IpAddr) -> bool {
+    is_private_ip(node) || !is_private_ip(own)
+}
+
+/// Whether `ip` means something only within one home, firm or provider.
+pub fn is_private_ip(ip: IpAddr) -> bool {
+    match ip.to_canonical() {
+        IpAddr::V4(ip) => ip.is_private() || ip.is_link_local() || matches!(ip.octets(), [100, 64..128, ..]),
+        IpAddr::V6(ip) => ip.is_unique_local() || ip.is_unicast_link_local(),
+    }
 }
 
 async fn ask(options: &NodeOptions, nodes: &[JoinAddress], bound: SocketAddr) -> Option<SocketAddr> {
@@ -107,4 +120,18 @@ fn dialable(nodes: &[JoinAddress]) -> impl Iterator<Item = (NodeId, SocketAddr)>
     let socket =
         |JoinAddress(node): &JoinAddress| Some((node.id, node.address.0.parse::<SocketAddr>().ok()?));
     nodes.iter().filter_map(socket).filter(|(_, at)| !at.ip().is_loopback())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_node_on_the_internet_can_have_seen_a_private_address() {
+        let sees = |node: &str, own: &str| can_see(node.parse().unwrap(), own.parse().unwrap());
+        for own in ["192.168.1.5", "10.0.0.5", "100.64.0.5", "fd00::5"] {
+            assert!(!sees("198.51.100.1", own) && sees("192.168.1.6", own));
+        }
+        assert!(sees("198.51.100.1", "198.51.100.2"));
+    }
 }

@@ -1,21 +1,23 @@
 //! Messages that wait for a dial.
 
 use std::io;
+use std::net::SocketAddr;
 use std::time::Instant;
 
 use libp2p::Swarm;
 use libp2p::swarm::dial_opts::{DialOpts, PeerCondition};
-use libp2p::swarm::{DialError, NetworkBehaviour};
-use relay_protocol::{Address, NodeId};
+use libp2p::swarm::{ConnectionId, DialError, NetworkBehaviour};
+use relay_protocol::{Address, NodeId, SourceIp};
 
-use super::dial_limit::Cause;
+use super::dial_limit::{Cause, Way};
 use super::{Frame, Outbox, Wire, WireEvent};
-use crate::address::{circuit_relay, dialable, peer_id};
+use crate::address::{circuit_relay, dialable, multiaddr, peer_id};
 use crate::settings::LATE_IN_A_DIAL;
 
 /// The messages for one node, in order.
 pub(super) struct Dial {
     began: Instant,
+    cause: Cause,
     early: Outbox,
     /// Those that came after the dial may have sent its last SYN, and where to dial again for them. Without this, a
     /// message sent just after a cut has healed could fail with a dial that was made during the cut.
@@ -25,8 +27,8 @@ pub(super) struct Dial {
 }
 
 impl Dial {
-    fn new(early: Outbox) -> Dial {
-        Dial { began: Instant::now(), early, late: None, through: None }
+    fn new(early: Outbox, cause: Cause) -> Dial {
+        Dial { began: Instant::now(), cause, early, late: None, through: None }
     }
 
     fn push(&mut self, direct: Option<&Address>, frame: &Frame, weight: Option<u32>) -> io::Result<()> {
@@ -62,8 +64,8 @@ impl Wire {
         let direct = address.filter(|_| relay.is_none());
         let is_other_relay =
             relay.is_some() && self.dialing.get(&to).is_some_and(|it| it.through.as_ref() != address);
-        if (is_new && address.is_some() || is_other_relay)
-            && !self.dial_limit.admit(to, cause, Instant::now())
+        if (is_new && relay.is_some() || is_other_relay)
+            && !self.dial_limit.admit(Way::Circuit(to), cause, Instant::now())
         {
             self.drop_dial(to);
             return false;
@@ -71,10 +73,10 @@ impl Wire {
         let through = address.filter(|_| relay.is_some()).cloned();
         if let Some(relay) = relay {
             self.events.push_back(WireEvent::Wanted(to, relay.0));
-        } else if is_new && !direct.is_some_and(|address| self.dial(swarm, to, address)) {
+        } else if is_new && !direct.is_some_and(|address| self.dial(swarm, to, address, cause)) {
             return false;
         }
-        let dial = self.dialing.entry(to).or_insert_with(|| Dial::new(Outbox::default()));
+        let dial = self.dialing.entry(to).or_insert_with(|| Dial::new(Outbox::default(), cause));
         dial.through = through.or(dial.through.take());
         let before = dial.buffered_bytes();
         match dial.push(direct, frame, weight).map(|()| dial.buffered_bytes() - before) {
@@ -96,26 +98,70 @@ impl Wire {
 
     /// Says whether it has dialed again, after which the swarm needs polling.
     pub fn on_dial_failed<B: NetworkBehaviour>(&mut self, swarm: &mut Swarm<B>, node: NodeId) -> bool {
-        let cause = self.dial_limit.on_ended(node);
-        let Some(failed) = self.dialing.remove(&node) else { return false };
+        let Some(Dial { late, cause, .. }) = self.dialing.remove(&node) else { return false };
         self.events.push_back(WireEvent::Lost(node));
-        let Some((_, late)) = failed.late.filter(|(address, _)| self.dial(swarm, node, address)) else {
+        let Some((_, late)) = late.filter(|(address, _)| self.dial(swarm, node, address, cause)) else {
             return false;
         };
-        self.dial_limit.count(node, cause.unwrap_or(Cause::Own), Instant::now());
-        self.dialing.insert(node, Dial::new(late));
+        self.dialing.insert(node, Dial::new(late, cause));
         true
     }
 
+    /// This very dial has failed, whatever becomes of others to the same node.
+    pub fn on_dial_ended(&mut self, dial: ConnectionId) {
+        self.dial_limit.on_ended(Way::Straight(dial));
+    }
+
+    /// A relayed peer has learnt, through a circuit, that the other side listens. All who come by circuit count as
+    /// one address.
+    pub fn dial_back<B: NetworkBehaviour>(
+        &mut self,
+        swarm: &mut Swarm<B>,
+        node: NodeId,
+        listens: SocketAddr,
+    ) {
+        self.dial_beside(swarm, node, listens, Cause::Asked(SourceIp::default()));
+    }
+
+    /// Dials a node that has a connection already. Says whether that has begun.
+    pub(super) fn dial_beside<B: NetworkBehaviour>(
+        &mut self,
+        swarm: &mut Swarm<B>,
+        node: NodeId,
+        socket: SocketAddr,
+        cause: Cause,
+    ) -> bool {
+        let dial = DialOpts::peer_id(peer_id(node)).addresses(vec![multiaddr(socket)]);
+        self.dial_within_limit(swarm, dial.condition(PeerCondition::Always).build(), cause).is_ok()
+    }
+
     /// Says whether a dial is now under way. If Kademlia is dialing already, its connection will do.
-    fn dial<B: NetworkBehaviour>(&mut self, swarm: &mut Swarm<B>, to: NodeId, address: &Address) -> bool {
+    fn dial<B: NetworkBehaviour>(
+        &mut self,
+        swarm: &mut Swarm<B>,
+        to: NodeId,
+        address: &Address,
+        cause: Cause,
+    ) -> bool {
         let dial = DialOpts::peer_id(peer_id(to)).addresses(dialable(address).into_iter().collect());
-        let outcome = swarm.dial(dial.condition(PeerCondition::NotDialing).build());
+        let outcome = self.dial_within_limit(swarm, dial.condition(PeerCondition::NotDialing).build(), cause);
         let is_under_way = matches!(outcome, Ok(()) | Err(DialError::DialPeerConditionFalse(_)));
         if !is_under_way {
-            self.dial_limit.on_ended(to);
             self.events.push_back(WireEvent::Lost(to));
         }
         is_under_way
+    }
+
+    fn dial_within_limit<B: NetworkBehaviour>(
+        &mut self,
+        swarm: &mut Swarm<B>,
+        dial: DialOpts,
+        cause: Cause,
+    ) -> Result<(), DialError> {
+        let way = Way::Straight(dial.connection_id());
+        if !self.dial_limit.admit(way, cause, Instant::now()) {
+            return Err(DialError::Aborted);
+        }
+        swarm.dial(dial).inspect_err(|_| self.dial_limit.on_ended(way))
     }
 }

@@ -4,6 +4,7 @@
 
 use std::time::Instant;
 
+use libp2p::swarm::ConnectionId;
 use relay_protocol::{Message, NodeId, SourceIp};
 
 use crate::open_files;
@@ -33,10 +34,19 @@ impl Cause {
     }
 }
 
+/// What ends a dial before its time is up. No other connection to its node does, or a stranger could free its places
+/// by calling under the names that it had this node dial.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Way {
+    Straight(ConnectionId),
+    /// Through a relay, which takes two dials: it ends when a circuit that this node has dialed is open.
+    Circuit(NodeId),
+}
+
 pub struct DialLimit {
     most: usize,
     /// The dials that may still be under way, oldest first.
-    pending: Vec<(NodeId, Cause, Instant)>,
+    pending: Vec<(Way, Cause, Instant)>,
 }
 
 impl DialLimit {
@@ -45,26 +55,24 @@ impl DialLimit {
     }
 
     /// Says whether a dial may begin, and counts it if so.
-    pub fn admit(&mut self, to: NodeId, cause: Cause, now: Instant) -> bool {
+    pub fn admit(&mut self, way: Way, cause: Cause, now: Instant) -> bool {
+        if cause == Cause::Own {
+            return true;
+        }
         self.pending.drain(..self.pending.partition_point(|&(.., began)| now - began > DIAL_TIMEOUT));
         let its = || self.pending.iter().filter(|&&(_, other, _)| other == cause).count();
         let count = self.pending.len();
-        let has_room = cause == Cause::Own || count < self.most || count < 2 * self.most && its() < FEW;
+        let has_room = count < self.most || count < 2 * self.most && its() < FEW;
         if has_room {
-            self.count(to, cause, now);
+            self.pending.push((way, cause, now));
         }
         has_room
     }
 
-    pub fn count(&mut self, to: NodeId, cause: Cause, now: Instant) {
-        if cause != Cause::Own {
-            self.pending.push((to, cause, now));
+    /// A dial has succeeded or failed.
+    pub fn on_ended(&mut self, way: Way) {
+        if let Some(at) = self.pending.iter().position(|&(other, ..)| other == way) {
+            self.pending.remove(at);
         }
-    }
-
-    /// One dial to `node` has succeeded or failed. Says what caused it, if it was counted.
-    pub fn on_ended(&mut self, node: NodeId) -> Option<Cause> {
-        let at = self.pending.iter().position(|&(to, ..)| to == node)?;
-        Some(self.pending.remove(at).1)
     }
 }

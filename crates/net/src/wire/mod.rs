@@ -22,7 +22,7 @@ use std::time::Instant;
 use channel::Channel;
 pub use circuit::HEARTBEAT_EVERY;
 use dial::Dial;
-use dial_limit::{Cause, DialLimit};
+use dial_limit::{Cause, DialLimit, Way};
 pub use frame::{Frame, Hello, Inbox, Outbox};
 use libp2p::Swarm;
 use libp2p::swarm::{ConnectionId, NetworkBehaviour};
@@ -167,7 +167,9 @@ impl Wire {
             self.dialing.remove(&node).map(Dial::into_outbox),
             self.wakeups.source(connection),
         );
-        self.dial_limit.on_ended(node);
+        if dialed {
+            self.dial_limit.on_ended(remote.map_or(Way::Circuit(node), |_| Way::Straight(connection)));
+        }
         channel.may_supersede = self.open.contains_key(&node);
         self.channels.insert(connection, channel);
         self.open.entry(node).or_default().push(connection);

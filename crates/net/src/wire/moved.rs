@@ -3,16 +3,13 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::time::Instant;
 
 use libp2p::Swarm;
-use libp2p::swarm::dial_opts::{DialOpts, PeerCondition};
 use libp2p::swarm::{ConnectionId, NetworkBehaviour};
 use relay_protocol::{Address, NodeId};
 
 use super::Wire;
 use super::dial_limit::Cause;
-use crate::address::{multiaddr, peer_id};
 
 impl Wire {
     /// This node has moved to `socket`, or behind a router. It drops all its connections, and says so on those that follow.
@@ -32,15 +29,15 @@ impl Wire {
         address: &Address,
         cause: Cause,
     ) -> bool {
-        let (Some(channel), Ok(socket)) = (self.channels.get_mut(&connection), address.0.parse()) else {
+        let (Some(channel), Ok(socket)) = (self.channels.get(&connection), address.0.parse()) else {
             return false;
         };
-        if !channel.is_elsewhere(socket) || !self.dial_limit.admit(channel.node, cause, Instant::now()) {
-            return false;
+        let node = channel.node;
+        let has_dialed = channel.is_elsewhere(socket) && self.dial_beside(swarm, node, socket, cause);
+        if has_dialed {
+            self.channels.entry(connection).and_modify(|channel| channel.also_dialed = Some(socket));
         }
-        channel.also_dialed = Some(socket);
-        let dial = DialOpts::peer_id(peer_id(channel.node)).addresses(vec![multiaddr(socket)]);
-        swarm.dial(dial.condition(PeerCondition::Always).build()).is_ok()
+        has_dialed
     }
 
     /// `node` says on a new connection that it listens at `socket`. Connections on which it said otherwise are dropped.

@@ -244,3 +244,59 @@ async fn a_guest_cannot_make_its_caller_dial_a_third_party_more_than_a_few_times
     };
     assert_eq!(test_swarm.during(story).await, 3);
 }
+
+#[tokio::test]
+async fn callers_by_circuit_cannot_take_a_guest_s_files_by_being_dialed_back() {
+    let mut test_swarm = TestSwarm::with_relay().await;
+    let (guest, (silent, _)) = (test_swarm.add_relayed_peer().await, third_party().await);
+    let node = test_swarm.node(guest);
+    for _ in 0..600 {
+        let circuit = libp2p::swarm::dial_opts::DialOpts::from(multiaddr(silent)).connection_id();
+        let caller = NodeId(rand::random());
+        node.wire.on_connected(caller, SourceIp::default(), circuit, false, None);
+        node.dial_back_if_relayed(caller, silent);
+    }
+    let pending = node.swarm.network_info().connection_counters().num_pending_outgoing();
+    assert!((1..550).contains(&pending), "{pending} dials are under way");
+}
+
+#[tokio::test]
+async fn no_damaged_request_for_a_circuit_a_probe_or_the_dht_harms_a_relay() {
+    use prost::Message as _;
+    use rand::{RngExt, SeedableRng};
+
+    let mut test_swarm = TestSwarm::with_relay().await;
+    let (relay, guest) = (test_swarm.adverts[0].contact.clone(), test_swarm.add_relayed_peer().await);
+    let field = |tag: u8, value: Vec<u8>| [vec![tag << 3 | 2, value.len() as u8], value].concat();
+    let address = multiaddr(third_party().await.0).to_vec();
+    let record = field(3, [field(1, vec![7; 32]), field(2, vec![7; 60])].concat());
+    let requests = [
+        (HOP, Hop::reserve().encode_to_vec()),
+        (HOP, Hop::connect(peer_id(test_swarm.id(guest))).encode_to_vec()),
+        // Its last bytes are the port that is dialed, and they are never damaged.
+        (
+            libp2p::autonat::DEFAULT_PROTOCOL_NAME,
+            [vec![8, 0], field(2, field(1, field(2, address)))].concat(),
+        ),
+        (dht::DHT_PROTOCOL, [vec![8, 0], field(2, vec![7; 32]), record].concat()),
+        (dht::DHT_PROTOCOL, [vec![8, 1], field(2, vec![7; 32])].concat()),
+    ];
+    let story = async {
+        let (mut stranger, mut rng) =
+            (Stranger::dial(&Identity::random(), &relay).await, rand::rngs::StdRng::seed_from_u64(1));
+        for (protocol, request) in requests.iter().cycle().take(3000) {
+            let mut bytes = [&[request.len() as u8], &request[..]].concat();
+            for _ in 0..rng.random_range(1..4) {
+                let at = rng.random_range(0..bytes.len() - 2);
+                bytes[at] = if rng.random() { rng.random() } else { bytes[at] ^ 1 << rng.random_range(0..8) };
+            }
+            let mut stream = stranger.open(protocol.clone()).await;
+            let _ = stream.write_all(&bytes).await.and(stream.close().await);
+            let _ = stream.read_to_end(&mut Vec::new()).await;
+        }
+    };
+    test_swarm.during(story).await;
+    let caller = test_swarm.add().await;
+    test_swarm.send(caller, 0, 7);
+    assert_eq!(test_swarm.receive(0).await, 7);
+}

@@ -200,3 +200,18 @@ async fn one_address_cannot_make_a_peer_dial_without_limit_nor_keep_it_from_dial
     test_swarm.send(0, honest, 8);
     assert_eq!(test_swarm.receive(honest).await, 8);
 }
+
+#[tokio::test]
+async fn a_stranger_frees_no_dial_by_calling_under_the_name_that_it_had_dialed() {
+    let (mut test_swarm, _) = TestSwarm::alone().await;
+    let (node, (silent, _)) = (test_swarm.node(0), third_party().await);
+    for _ in 0..600 {
+        let to = JoinAddress::new(NodeId(rand::random()), silent).0;
+        let message = Message::Ping { stamp: 7, advert: None };
+        node.wire.send(&mut node.swarm, Time::ZERO, to.id, Some(&to.address), message, Some(SourceIp(1)));
+        let call = libp2p::swarm::dial_opts::DialOpts::from(multiaddr(silent)).connection_id();
+        node.wire.on_connected(to.id, SourceIp(1), call, false, Some(silent));
+    }
+    let pending = node.swarm.network_info().connection_counters().num_pending_outgoing();
+    assert!(pending < 550, "{pending} dials are under way");
+}

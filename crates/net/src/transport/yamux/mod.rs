@@ -64,8 +64,13 @@ impl Connection {
         }
         self.pump = Some(cx.waker().clone());
         let end = self.send(cx, socket);
+        let unsent = self.session.unsent.len();
         if self.session.poll_evicted(cx).is_ready() {
             return Poll::Ready(Err(io::ErrorKind::OutOfMemory.into()));
+        }
+        if self.session.unsent.len() > unsent {
+            // It has reset streams to make room.
+            self.wake_pump();
         }
         if has_more {
             // Even a socket that can no longer be written is read to its end.

@@ -72,6 +72,8 @@ struct Stream {
     unsaid: u8,
     said_end: bool,
     heard_end: bool,
+    /// It was reset to make room, and whatever is still on its way is dropped.
+    is_shed: bool,
     reader: Option<Waker>,
     writer: Option<Waker>,
 }
@@ -97,7 +99,7 @@ impl Session {
 
     /// Ready once the node can no longer afford this session, which has then ended and given up its buffers.
     pub fn poll_evicted(&mut self, cx: &Context<'_>) -> Poll<()> {
-        self.count();
+        self.count_or_shed();
         ready!(self.share.poll_evicted(cx));
         (self.unsent, self.partial) = (Queue::default(), Queue::default());
         self.streams.values_mut().for_each(|stream| stream.unread = Queue::default());
@@ -203,9 +205,29 @@ impl Session {
         }
         partial.tidy();
         self.partial = partial;
-        self.count();
+        self.count_or_shed();
         let fits = !self.share.is_evicted() && self.unsent.len() <= MOST_UNSENT;
         if fits { Ok(()) } else { Err(io::ErrorKind::OutOfMemory.into()) }
+    }
+
+    /// When it is evicted, a session first resets only the streams that have a backlog. A relayed peer's connection
+    /// carries the circuits of all its callers, and one that does not read must not cost the others theirs.
+    fn count_or_shed(&mut self) {
+        self.count();
+        if !self.share.is_evicted() || self.ended.is_some() {
+            return;
+        }
+        let mut has_shed = false;
+        for (&id, stream) in self.streams.iter_mut().filter(|(_, it)| it.unread.held() > STREAM_BYTES) {
+            (stream.unread, stream.is_shed, has_shed) = (Queue::default(), true, true);
+            (stream.said_end, stream.heard_end) = (true, true);
+            stream.wake();
+            self.unsent.push(&header(DATA, RST, id, 0));
+        }
+        if has_shed {
+            self.share.rejoin();
+            self.count();
+        }
     }
 
     fn count(&mut self) {
@@ -227,7 +249,7 @@ impl Session {
                 self.unsent.push(&header(DATA, RST, id, 0));
             }
         }
-        let Some(stream) = self.streams.get_mut(&id) else { return Ok(()) };
+        let Some(stream) = self.streams.get_mut(&id).filter(|stream| !stream.is_shed) else { return Ok(()) };
         let room = (stream.window - stream.read) as usize - stream.unread.len();
         if body.len() > room || (stream.heard_end && !body.is_empty()) {
             return Err(io::ErrorKind::InvalidData.into());

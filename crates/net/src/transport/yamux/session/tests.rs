@@ -179,3 +179,29 @@ fn one_byte_does_not_keep_the_memory_of_a_large_frame() {
     session.receive(&[&header(DATA, 0, 99, 1 << 20)[..], &vec![0; (1 << 20) + 1]].concat()).unwrap();
     assert!(session.partial.held() < 100);
 }
+
+#[test]
+fn a_session_that_must_make_way_loses_only_the_streams_that_nobody_reads() {
+    let (budget, body) = (Budget::new(2 << 20), vec![7; 200_000]);
+    let data = |flags, id, body: &[u8]| [&header(DATA, flags, id, body.len() as u32)[..], body].concat();
+    let mut guest = counted(&budget, 1);
+    guest.receive(&data(SYN, 1, b"before")).unwrap();
+    (1..8).for_each(|nth| guest.receive(&data(SYN, 2 * nth + 1, &body)).unwrap());
+    let mut other = budget.share(SourceIp(2));
+    other.set(1 << 20);
+    assert!(!is_evicted(&mut guest) && !other.is_evicted());
+    assert!(guest.streams.values().map(|stream| stream.unread.held()).sum::<usize>() < 100);
+    assert!(guest.unsent.chunks(HEADER_BYTES).any(|frame| frame == header(DATA, RST, 3, 0)));
+
+    // A stream that has lost bytes never gives later ones.
+    guest.receive(&[data(0, 3, b"late"), data(0, 1, b", after")].concat()).unwrap();
+    let mut out = [0; 64];
+    assert_eq!(guest.read(3, &mut out, Waker::noop()), Poll::Ready(0));
+    assert_eq!(guest.read(1, &mut out, Waker::noop()), Poll::Ready(13));
+    assert!(out.starts_with(b"before, after"));
+
+    // It is counted again, so with nothing more to give up it ends.
+    other.set(2 << 20);
+    assert!(other.is_evicted());
+    assert!((8..200).any(|nth| guest.receive(&data(SYN, 2 * nth + 1, b"")).is_err()));
+}
