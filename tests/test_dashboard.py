@@ -390,3 +390,15 @@ def test_a_finished_turn_and_a_deletion_outlast_a_killed_browser(actor, browser,
 
     with launch() as context:
         assert kept(open_chat(context.new_page(), actor.url)) == [["one", "two"]]
+
+
+def test_a_save_that_did_not_reach_the_synced_copy_brings_no_older_conversation_back(actor, page):
+    type_in(open_chat(page, actor.url), "one")
+    # As when the tab is reloaded in mid-answer.
+    page.evaluate("() => { IDBObjectStore.prototype.put = () => { throw new Error() } }")
+    for question in ["two", "three"]:
+        type_in(page, question)
+    assert kept(open_chat(page, actor.url)) == [["one", "two", "three"]]
+    page.get_by_role("button", name="Delete").click()
+    type_in(page, "four")
+    assert kept(open_chat(page, actor.url)) == [["four"]]

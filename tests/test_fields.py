@@ -83,6 +83,17 @@ def said(**fields):
         ("chat/completions", "audio", said(audio={"id": "1"})),
         ("chat/completions", "prefix", said(prefix=True)),
         ("chat/completions", "repeat_last_n", {"repeat_last_n": 0}),
+        ("chat/completions", "messages.toolCalls", said(toolCalls=[CALL])),
+        ("chat/completions", "messages.parts", said(content=None, parts=[{"text": "Hi"}])),
+        ("chat/completions", "messages.image_url", said(content=[{"type": "text", "text": "Hi", "image_url": "a.png"}])),
+        ("chat/completions", "messages.args", said(tool_calls=[{"function": {"name": "f", "args": {"a": 1}}}])),
+        ("chat/completions", "input_schema", {"tools": [{"name": "f", "input_schema": {"type": "object"}}]}),
+        ("chat/completions", "parameters", {"tools": [{"function": {"name": "f"}, "parameters": {"type": "object"}}]}),
+        ("chat/completions", "strict", {"tools": [{"name": "f", "strict": "true"}]}),
+        ("responses", "tools.inputSchema", {"tools": [{"name": "f", "inputSchema": {"type": "object"}}]}),
+        ("responses", "input.text", {"input": [{"role": "user", "text": "Hi"}]}),
+        ("messages", "messages.tool_calls", said(tool_calls=[CALL])),
+        ("messages", "tools.input_examples", {"tools": [{"name": "f", "input_schema": {}, "input_examples": [{"a": 1}]}]}),
         ("responses", "text.verbosity", {"text": {"verbosity": "low"}}),
         ("responses", "reasoning.max_tokens", {"reasoning": {"max_tokens": 5}}),
         ("responses", "text", {"text": "short"}),
@@ -103,6 +114,12 @@ def test_empty_fields_of_a_message_pass_and_unknown_nested_fields_are_named(stri
     assert striver.post("chat/completions", max_tokens=1, **empty).status == 200
     response = striver.post("responses", input="a", max_tokens=1, text={"verbosity": "medium", "colour": "red"})
     assert response.status == 200 and "text.colour" in response.headers["ignored-fields"]
+
+
+def test_unknown_keys_inside_messages_and_tools_are_named(striver):
+    messages = [{"role": "user", "content": [{"type": "text", "text": "Hi", "cache_control": {"type": "ephemeral"}}], "parts": ["Hi"], "_id": "1"}]
+    response = striver.post("chat/completions", messages=messages, tools=[{"function": {"name": "f", "colour": "red"}}], max_tokens=1)
+    assert (response.status, response.headers["ignored-fields"]) == (200, "messages._id, messages.cache_control, messages.parts, tools.colour")
 
 
 def test_the_model_is_shown_that_a_tool_failed_and_what_a_namespace_is_for(striver):

@@ -1,5 +1,6 @@
 """What one caller can and cannot make a gateway do."""
 
+import http.client
 import json
 import signal
 import socket
@@ -161,6 +162,24 @@ def test_a_full_budget_refuses_new_activations_and_ends_no_running_answer():
         assert refusal(gateway.post(prompt="a" * 3000, n=16, max_tokens=1)) == (503, "busy", None)
         uploads.close()
         until(lambda: gateway.post("hidden_states", prompt="a" * 3000).status == 200)
+
+
+def test_an_answer_that_waits_for_others_to_give_back_memory_is_not_ended():
+    with Swarm("seeded:2") as swarm, ThreadPoolExecutor(7) as pool:
+        swarm.serve("0..2", "--cache-positions 200000")
+        gateway = swarm.gateway("--stall-timeout 1s")
+
+        def ask(seed):
+            # It is silent until it is whole, and the last waits for all the others.
+            connection = http.client.HTTPConnection(gateway.url.removeprefix("http://"), timeout=600)
+            body = {"messages": HELLO, "n": 4, "max_tokens": 2700, "logprobs": True, "top_logprobs": 20, "seed": seed}
+            connection.request("POST", "/v1/chat/completions", json.dumps(body))
+            response = connection.getresponse()
+            return "whole" if response.status == 200 and response.read() else json.load(response)["error"]["message"]
+
+        ends = list(pool.map(ask, range(7)))
+        # So short a time-out may also end a session on a machine that is starved of CPU. That is another matter.
+        assert "whole" in ends and not any("memory" in end for end in ends), ends
 
 
 def test_another_site_cannot_press_the_buttons_even_with_a_key_and_nobody_starts_peers_without_end():

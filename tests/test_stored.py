@@ -23,6 +23,8 @@ def test_stored_responses_and_their_deletion_outlast_a_killed_gateway(folder, sw
     whole, deleted = create(first), create(first)
     went_on = create(first, previous_response_id=whole.id, store=False)
     first.openai.responses.delete(deleted.id)
+    with pytest.raises(openai.NotFoundError):
+        first.openai.responses.delete(whole.output[0].id)
     streamed = next(event.response for event in create(first, stream=True) if event.type == "response.incomplete")
     first.kill()
 

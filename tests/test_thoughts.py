@@ -87,6 +87,18 @@ def test_anthropics_thinking_blocks_go_out_and_come_back(thinker, said):
     assert [block.type for block in terse.content] == ["text"]
 
 
+@pytest.mark.parametrize("form", [None, {"type": "json_schema", "schema": SCHEMA}])
+def test_thoughts_end_at_their_budget_and_the_answer_follows(thinker, form):
+    endless = {**PENSIVE, "logit_bias": {**PENSIVE["logit_bias"], str(THOUGHT): -100, str(END): -100}}
+    thinking = {"type": "enabled", "budget_tokens": 20}
+    message = thinker.anthropic.messages.create(
+        model="thinker", messages=QUESTION, max_tokens=60, thinking=thinking, extra_body={**endless, "output_format": form}
+    )
+    assert [block.type for block in message.content] == ["thinking", "text"]
+    assert message.token_ids.index(THOUGHT) == 19
+    assert message.digest == reference(QUESTION, 60, thinker.folder, thinking_budget=20, response_format=form or {"type": "text"}, **endless)["digest"]
+
+
 def test_a_responses_reasoning_items_go_out_and_come_back(thinker, said):
     options = {"model": "thinker", "max_output_tokens": 2000, "extra_body": PENSIVE}
     with thinker.openai.responses.stream(input=QUESTION, **options) as stream:

@@ -39,7 +39,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [W4, K14. `no_holder` is said with no hole, or comes late in one](w4-k14-false-and-missing-no-holder.md)
 - [W5. The reason for a wait flips between `repairing` and `capacity`](w5-reasons-flip.md)
 
-## Fixed: 129
+## Fixed: 134
 
 - [C1. A peer that answered every spec with `Unknown` was chosen again for ever](c1-unknown-refusals.md)
 - [C2. A peer set its own deadline, and could lengthen other peers'](c2-a-peer-sets-its-own-deadline.md)
@@ -79,9 +79,14 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [G12. Prompts could reach the log](g12-prompt-logged.md)
 - [G13. With `--api-key`, a site of `--cors-origin` could kill peers](g13-buttons-open-to-site.md)
 - [G14. A response that was confirmed as stored was lost at a restart](g14-stored-response-lost.md)
+- [A running answer was still ended as `busy`, after waiting for others' memory](gateway-answer-ended-while-waiting-for-memory.md)
 - [A crash of the browser lost the dashboard's latest turns](gateway-browser-crash-loses-turns.md)
+- [Unknown keys inside messages and tools were dropped in silence](gateway-inner-keys-dropped.md)
 - [More fields that were neither obeyed nor refused](gateway-more-fields-ignored.md)
 - [The copies of a prompt were charged to no budget](gateway-prompt-copies-uncharged.md)
+- [A reload in mid-answer doubled a conversation, and the copy outlasted Delete](gateway-reload-doubles-a-conversation.md)
+- [`thinking.budget_tokens` was neither obeyed nor refused](gateway-thought-budget-ignored.md)
+- [A wrong date, or an item's id, removed stored responses](gateway-wrong-date-removes-responses.md)
 - [K1. A peer that had left the route could still change a token](k1-a-departed-hop-changes-tokens.md)
 - [K3. A JSON answer that the validator could not judge was passed as right](k3-answers-not-judged.md)
 - [K3. An unknown setting was judged by its words, which let some through that change the model](k3-unknown-setting-judged-by-words.md)

@@ -10,4 +10,6 @@
 
 **Test.** `test_the_lower_of_a_chat_s_two_limits_counts` in `tests/test_fields.py`.
 
+**Attacked.** Read beside each API's reader, and the stock clients' tests were run. Nothing was found.
+
 **Cost.** None.

@@ -10,4 +10,6 @@
 
 **Test.** `test_the_seed_minus_one_is_a_random_one` in `tests/test_fields.py`.
 
+**Attacked.** Read beside each API's reader, and the stock clients' tests were run. Nothing was found.
+
 **Cost.** Who wants that seed must write it as 18446744073709551615, which is what the answer has always said.

@@ -13,4 +13,6 @@ different values.
 
 **Test.** `test_ollama_s_window_for_penalties_is_obeyed_or_refused` in `tests/test_fields.py`.
 
+**Attacked.** Read beside each API's reader, and the stock clients' tests were run. Nothing was found.
+
 **Cost.** A client that sends a penalty together with `repeat_last_n: 64` is now refused, and told what to send.

@@ -10,4 +10,6 @@
 
 **Test.** `test_an_effort_reaches_the_template_in_every_api_and_in_the_reference` in `tests/test_fields.py`.
 
+**Attacked.** Read beside each API's reader, and the stock clients' tests were run. Nothing was found.
+
 **Cost.** None.

@@ -11,4 +11,6 @@ true` beside it was ignored.
 
 **Test.** `test_what_is_not_obeyed_is_refused_by_name` in `tests/test_fields.py`.
 
+**Attacked.** Read beside each API's reader, and the stock clients' tests were run. Nothing was found.
+
 **Cost.** None.

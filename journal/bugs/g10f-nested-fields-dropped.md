@@ -14,4 +14,6 @@ APIs' efforts.
 **Test.** `test_what_is_not_obeyed_is_refused_by_name` and `test_empty_fields_of_a_message_pass_and_unknown_nested_fields_are_named` in
 `tests/test_fields.py`.
 
+**Attacked.** Other keys were still dropped: see `gateway-inner-keys-dropped.md` and `gateway-thought-budget-ignored.md`.
+
 **Cost.** None.

@@ -11,4 +11,6 @@ the caller's options.
 
 **Test.** `test_the_start_token_is_left_out_wherever_that_is_asked` in `tests/test_fields.py`.
 
+**Attacked.** Read beside each API's reader, and the stock clients' tests were run. Nothing was found.
+
 **Cost.** None.

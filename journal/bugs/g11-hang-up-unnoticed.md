@@ -11,4 +11,6 @@ unread for a second, further input is discarded, and the present answer is the c
 
 **Test.** `a_hang_up_is_noticed_whatever_followed_the_request` in `crates/gateway/src/server.rs`.
 
+**Attacked.** 300 pipelined requests, 600 behind a slow answer, a half-close, and an upload with pauses of 1.5 s were all answered.
+
 **Cost.** A client that pipelines over 16 KiB behind a slow answer must send it again on a new connection, as HTTP provides.

@@ -10,4 +10,6 @@
 
 **Test.** `test_no_prompt_or_answer_is_logged` in `tests/test_limits.py`.
 
+**Attacked.** By reading only. Nothing was found.
+
 **Cost.** The log says less about why a request was refused.

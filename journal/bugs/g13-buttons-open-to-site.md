@@ -11,4 +11,6 @@ proxy may change the host. At most 16 peers run beyond `--peers`.
 
 **Test.** `test_another_site_cannot_press_the_buttons_even_with_a_key_and_nobody_starts_peers_without_end` in `tests/test_limits.py`.
 
+**Attacked.** By reading only. Nothing was found.
+
 **Cost.** A proxy with no TLS must pass on the `Host` header for the dashboard to work.

@@ -13,5 +13,8 @@ those never come back for it. A damaged file is an error.
 
 **Test.** `tests/test_stored.py`, and the tests in `crates/gateway/src/response_store.rs`.
 
+**Attacked.** A copy of an ext4 image, taken from under the gateway, had a whole and a streamed response, and not a deleted one. A full disk gave
+`not_stored`, left no draft and lost nothing. Made-up keys share one room, so they cannot fill the disk. See also `gateway-wrong-date-removes-responses.md`.
+
 **Cost.** Two syncs at the end of each stored response. Conversations now lie on the gateway's disk, in the clear, for 30 days. A key that has filled
 its room stores nothing until it deletes some.

@@ -12,4 +12,7 @@ end with a conversation each.
 
 **Test.** `test_two_tabs_lose_none_of_each_other_s_turns` in `tests/test_dashboard.py`.
 
+**Attacked.** A reload in mid-answer doubled the conversation: see `gateway-reload-doubles-a-conversation.md`. By reading, no order of two tabs' saves, loads
+and deletions loses a turn.
+
 **Cost.** None. Old entries are read as before.

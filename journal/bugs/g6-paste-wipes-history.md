@@ -13,4 +13,7 @@ is whole. If nothing comes, the old one is shown again.
 
 **Test.** `test_a_full_storage_loses_nothing_and_the_page_says_what_is_not_saved` and `test_regenerating_loses_no_turn` in `tests/test_dashboard.py`.
 
+**Attacked.** A reload in mid-answer doubled the conversation: see `gateway-reload-doubles-a-conversation.md`. By reading, no order of two tabs' saves, loads
+and deletions loses a turn.
+
 **Cost.** A user whose storage is full (about 5 MB) must delete conversations by hand.

@@ -11,4 +11,7 @@ that a response repeats.
 
 **Test.** `test_a_refusal_is_short_whatever_it_quotes` in `tests/test_limits.py`.
 
+**Attacked.** By reading only: no other refusal quotes without limit, and every tap is charged first. What a stream keeps of its own answer is not
+charged. That is some 100 bytes for each token that its caller has had generated, up to the context.
+
 **Cost.** None.

@@ -12,5 +12,8 @@ at once if they would take over 64 MiB.
 
 **Test.** `test_a_full_budget_refuses_new_activations_and_ends_no_running_answer` in `tests/test_limits.py`.
 
+**Attacked.** By reading only: no other refusal quotes without limit, and every tap is charged first. What a stream keeps of its own answer is not
+charged. That is some 100 bytes for each token that its caller has had generated, up to the context.
+
 **Cost.** The limit of 256 MiB for a request now holds for these too: one prompt of a 70B may have about 8,000 positions, and a longer one is refused
 as `too_large`. Large batches of long prompts run with fewer at once.

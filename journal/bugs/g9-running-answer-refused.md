@@ -13,4 +13,6 @@ at a time. At half of that budget, newcomers whose answers could be long are ref
 **Test.** `test_a_full_budget_refuses_new_activations_and_ends_no_running_answer` in `tests/test_limits.py`. The test in
 `crates/gateway/src/growth.rs` has the order.
 
+**Attacked.** Seven honest chats that filled the budget together broke it: see `gateway-answer-ended-while-waiting-for-memory.md`.
+
 **Cost.** A gateway may hold up to 384 MiB of answers beside its 512 MiB of requests.

@@ -11,4 +11,6 @@ loading, the page puts back what `localStorage` has lost.
 
 **Test.** `test_a_finished_turn_and_a_deletion_outlast_a_killed_browser` in `tests/test_dashboard.py`.
 
+**Attacked.** The synced copy brought a replaced entry back: see `gateway-reload-doubles-a-conversation.md`.
+
 **Cost.** Each conversation is stored twice, and each save leaves a marker of some tens of bytes.

@@ -11,4 +11,6 @@ other streams.
 
 **Test.** `test_ollama_s_stream_tells_of_a_stall_in_pieces_that_add_nothing` in `tests/test_faults.py`.
 
+**Attacked.** By reading, and with the stock client's tests. Nothing was found.
+
 **Cost.** A client that counts pieces as tokens counts too many after a stall.

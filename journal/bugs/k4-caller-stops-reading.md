@@ -11,4 +11,8 @@ memory likewise.
 
 **Test.** `a_caller_may_pause_again_and_again_but_not_stop_reading_for_good` in `crates/gateway/src/server.rs`.
 
-**Cost.** A reader that sleeps for over two minutes with full buffers finds its stream broken off, without its API's normal end.
+**Attacked.** Readers that were far behind, and took 600 or 2,000 bytes a second for 170 s, got all of their streams. One that took 200 was cut off:
+TCP tells of reading only in lumps, so the gateway cannot tell it from one that has stopped.
+
+**Cost.** A reader that sleeps for over two minutes with full buffers finds its stream broken off, without its API's normal end. So does one that is
+130 kB behind and reads under about 550 bytes a second.

@@ -11,4 +11,6 @@ which the session tells only once.
 
 **Test.** `a_stream_that_has_no_chain_begins_within_30_s_and_with_the_stall_that_is_in_force` in `crates/gateway/src/api/reply.rs`.
 
+**Attacked.** On real processes, a stream whose only holder was frozen got the status 503 `no_holder` after 26 s.
+
 **Cost.** A refusal that comes later than that is an error event, and not a status.

@@ -11,4 +11,6 @@
 
 **Test.** `test_health_is_true_the_first_time_after_nobody_has_looked_for_a_while` in `tests/test_api.py`.
 
+**Attacked.** After the only holder had been frozen, the first look said 503, in 0.5 s.
+
 **Cost.** A check that comes seldom takes as long as a survey: a round trip or two, or some seconds while the DHT still shows dead peers.

@@ -13,4 +13,6 @@ same.
 
 **Test.** That test, in `tests/test_dashboard.py`.
 
+**Attacked.** The change was reviewed. It is as strict: each hop must still have just one circle and one bar, and the one inside the other.
+
 **Cost.** None.

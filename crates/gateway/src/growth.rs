@@ -2,14 +2,17 @@
 //!
 //! Nobody knows at the start how long an answer will be, and reserving each one's limit would leave room for a few dozen chats.
 //! So they share a budget that no request can fill. One that finds it full waits, and newcomers are refused meanwhile.
-//! One at a time may draw on a reserve until it is finished, so that they cannot all wait for each other.
+//! One at a time may draw on a reserve until it is finished, so that they cannot all wait for each other. If even that one
+//! finds no room, finished answers have it, and those that are read too slowly make way. So every wait ends.
 
 use std::sync::Arc;
 
 use tokio::sync::watch;
+use tokio::time::Instant;
 
 use crate::budget::{FREE_BYTES, MOST_BYTES_EACH};
 use crate::error::ApiError;
+use crate::socket::WRITE_TIMEOUT;
 
 /// For all answers together: about a million tokens.
 const SHARED_BYTES: usize = 128 << 20;
@@ -22,6 +25,8 @@ struct State {
     /// Of all answers, what each has beyond [`FREE_BYTES`].
     bytes: usize,
     is_reserve_taken: bool,
+    /// The answer that has the reserve is waiting too.
+    is_stuck: bool,
 }
 
 /// One answer's part. Dropping it gives that back.
@@ -29,6 +34,7 @@ pub struct Share {
     growth: Growth,
     bytes: usize,
     has_reserve: bool,
+    finished: Option<Instant>,
 }
 
 impl Growth {
@@ -39,7 +45,7 @@ impl Growth {
             let advice = "the gateway has no memory left for long answers; retry, or stream";
             return Err(ApiError::unavailable("busy", advice));
         }
-        Ok(Share { growth: self.clone(), bytes: 0, has_reserve: false })
+        Ok(Share { growth: self.clone(), bytes: 0, has_reserve: false, finished: None })
     }
 }
 
@@ -64,6 +70,9 @@ impl Share {
             }
             let reserve = if self.has_reserve { MOST_BYTES_EACH } else { 0 };
             fits = charged == 0 || state.bytes + charged <= SHARED_BYTES + reserve;
+            if self.has_reserve {
+                state.is_stuck = !fits;
+            }
             if fits {
                 (state.bytes, self.bytes) = (state.bytes + charged, self.bytes + more);
             }
@@ -76,10 +85,19 @@ impl Share {
     /// The answer is finished, and holds this much until it has been read.
     pub fn settle(&mut self, bytes: usize) {
         let before = std::mem::replace(&mut self.bytes, bytes);
+        self.finished = Some(Instant::now());
         self.growth.0.send_modify(|state| {
-            state.is_reserve_taken &= !std::mem::take(&mut self.has_reserve);
+            if std::mem::take(&mut self.has_reserve) {
+                (state.is_reserve_taken, state.is_stuck) = (false, false);
+            }
             state.bytes = state.bytes - charged(before) + charged(bytes);
         });
+    }
+
+    /// Whether its caller has had ample time to read it, and no running answer can go on until it is gone.
+    pub fn is_in_the_way(&self) -> bool {
+        let is_overdue = self.finished.is_some_and(|finished| finished.elapsed() >= WRITE_TIMEOUT);
+        is_overdue && charged(self.bytes) > 0 && self.growth.0.borrow().is_stuck
     }
 }
 
@@ -117,5 +135,22 @@ mod tests {
         assert!(waiting.now_or_never().is_some(), "the reserve has passed to it");
         drop((first, second));
         assert_eq!(growth.0.borrow().bytes, 0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_answer_that_is_read_too_slowly_makes_way_only_if_no_running_one_can_go_on() {
+        let growth = Growth::default();
+        let [mut running, mut old, mut recent] = [(); 3].map(|()| growth.admit(usize::MAX).unwrap());
+        old.settle(MOST_BYTES_EACH);
+        tokio::time::sleep(WRITE_TIMEOUT).await;
+        recent.settle(SHARED_BYTES / 2);
+        running.grow(SHARED_BYTES / 4).now_or_never().unwrap();
+        assert!(!old.is_in_the_way());
+
+        let mut waiting = Box::pin(running.grow(SHARED_BYTES / 2));
+        assert!(waiting.as_mut().now_or_never().is_none());
+        assert!(old.is_in_the_way() && !recent.is_in_the_way());
+        drop(old);
+        assert!(waiting.now_or_never().is_some() && !growth.0.borrow().is_stuck);
     }
 }

@@ -44,7 +44,7 @@ mod surveyor;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use axum::{Router, middleware};
 use relay_net::{Client, Identity, NetError, NodeOptions};
@@ -113,7 +113,9 @@ impl Gateway {
             options,
             stopping: stopping.clone(),
         });
-        tokio::spawn(stopping.clone().run_until_cancelled_owned(app.responses.clone().keep_tidy()));
+        tokio::spawn(
+            stopping.clone().run_until_cancelled_owned(app.responses.clone().keep_tidy(SystemTime::now)),
+        );
         let guard = |area| middleware::from_fn_with_state((app.clone(), area), app::guard);
         let operator = dashboard::routes().merge(scrape::routes()).route_layer(guard(Area::Operator));
         let router = Router::new()

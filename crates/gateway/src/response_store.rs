@@ -29,6 +29,10 @@ const MOST_BYTES: u64 = 1 << 30;
 const LEAST_BYTES: u64 = 8 << 10;
 /// How often old responses are removed. A draft of this age was left by a crash.
 const TIDY_EVERY: Duration = Duration::from_secs(3600);
+/// Nothing is removed this soon after the start. A machine that has just come up may not know the date yet.
+const FIRST_TIDY_AFTER: Duration = Duration::from_secs(600);
+/// If the date leaps further than this between two tidyings, that is not taken for time that has passed.
+const LONGEST_LEAP: Duration = Duration::from_secs(24 * 3600);
 /// A store that seems full is counted again, since others may have deleted files, but no more often than this.
 const RECOUNT_AFTER: Duration = Duration::from_secs(10);
 
@@ -63,12 +67,14 @@ impl ResponseStore {
         ResponseStore { folder, has_keys, most_bytes: MOST_BYTES, usage: Arc::default() }
     }
 
-    pub async fn keep_tidy(self) {
+    pub async fn keep_tidy(self, date: impl Fn() -> SystemTime) {
+        let (mut now, mut rest) = (date(), FIRST_TIDY_AFTER);
         loop {
-            let store = self.clone();
-            let _ =
-                tokio::task::spawn_blocking(move || store.tidy(&mut store.lock(), SystemTime::now())).await;
-            tokio::time::sleep(TIDY_EVERY).await;
+            tokio::time::sleep(rest).await;
+            let (store, told) = (self.clone(), date());
+            now = if told > now + rest + LONGEST_LEAP { now + rest } else { told };
+            let _ = tokio::task::spawn_blocking(move || store.tidy(&mut store.lock(), now)).await;
+            rest = TIDY_EVERY;
         }
     }
 
@@ -96,7 +102,8 @@ impl ResponseStore {
     }
 
     pub fn remove(&self, owner: Owner, id: &str) -> Result<(), ApiError> {
-        let path = self.path(owner, id).ok_or_else(not_found)?;
+        // An item's id leads to its response's file too.
+        let path = self.path(owner, id).filter(|_| id.starts_with("resp_")).ok_or_else(not_found)?;
         match fs::metadata(&path).and_then(|file| relay_disk::remove(&path).map(|()| file.len())) {
             Ok(bytes) => self.give_room(owner, bytes),
             Err(error) if is_missing(&error) => return Err(not_found()),
@@ -166,7 +173,8 @@ impl ResponseStore {
         let (mut usage, account, bytes) = (self.lock(), self.account(owner), bytes.max(LEAST_BYTES));
         let fits = |usage: &Usage| usage.bytes.get(&account).unwrap_or(&0) + bytes <= self.most_bytes;
         if usage.counted.is_none_or(|counted| !fits(&usage) && counted.elapsed() >= RECOUNT_AFTER) {
-            self.tidy(&mut usage, SystemTime::now());
+            // This only counts, as nothing is old at that date.
+            self.tidy(&mut usage, SystemTime::UNIX_EPOCH);
         }
         if !fits(&usage) {
             return Err(not_stored(format_args!(
@@ -335,6 +343,23 @@ mod tests {
             [Duration::ZERO, KEPT_FOR - TIDY_EVERY, KEPT_FOR + TIDY_EVERY].map(files_after),
             [3, 2, 1]
         );
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_date_that_is_wrong_at_the_start_or_leaps_removes_no_response_early() {
+        let folder = tempfile::tempdir().unwrap();
+        let store = store(folder.path(), true);
+        store.insert(ADA, 1, "[]", &body(1)).unwrap();
+        let (start, started) = (SystemTime::now(), tokio::time::Instant::now());
+        let date = move || {
+            let is_right = (FIRST_TIDY_AFTER / 2..2 * TIDY_EVERY).contains(&started.elapsed());
+            start + started.elapsed() + if is_right { Duration::ZERO } else { 10 * KEPT_FOR }
+        };
+        tokio::spawn(store.clone().keep_tidy(date));
+        tokio::time::sleep(KEPT_FOR - 2 * TIDY_EVERY).await;
+        assert_eq!(read(&store, ADA, 1), Ok(body(1)));
+        tokio::time::sleep(5 * TIDY_EVERY).await;
+        assert_eq!(read(&store, ADA, 1), Err("not_found"));
     }
 
     #[test]

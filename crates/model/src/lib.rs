@@ -62,8 +62,8 @@ pub use block::Block;
 pub use blocks::{Blocks, SpanLane};
 pub use cache::{Cache, Lane};
 pub use chat::{
-    AnswerFormat, AnswerReader, CallPiece, Chat, ChatMessage, ChatTemplate, Parts, ResponseFormat, Tool,
-    ToolCall, ToolChoice, quote_arguments, unquote_arguments,
+    AnswerFormat, AnswerReader, CallPiece, Chat, ChatMessage, ChatTemplate, Parts, ResponseFormat,
+    ThoughtBudget, Tool, ToolCall, ToolChoice, quote_arguments, unquote_arguments,
 };
 pub use checkpoint::{CHUNK_BYTES, Checkpoint, Chunk, Outline, PARALLEL_REQUESTS};
 pub use decimal::Decimal;

@@ -1,6 +1,6 @@
 //! One answer's choices, for sessions whose client has to see each token's logits.
 
-use crate::{Grammar, GrammarError, History, Logprobs, Model, NotFinite, Sampling};
+use crate::{Grammar, GrammarError, History, Logprobs, Model, NotFinite, Sampling, ThoughtBudget};
 
 /// Picks the tokens of one answer in turn. The gateway and the reference run use the same one.
 #[derive(Clone)]
@@ -9,6 +9,7 @@ pub struct Sampler {
     history: History,
     grammar: Option<Grammar>,
     top_logprobs: Option<usize>,
+    thought_budget: Option<ThoughtBudget>,
 }
 
 /// A [`Sampler`]'s choice.
@@ -41,7 +42,12 @@ impl Sampler {
         grammar: Option<Grammar>,
         top_logprobs: Option<usize>,
     ) -> Sampler {
-        Sampler { sampling, history: History::of_prompt(prompt), grammar, top_logprobs }
+        Sampler { sampling, history: History::of_prompt(prompt), grammar, top_logprobs, thought_budget: None }
+    }
+
+    /// The same, and it ends thoughts that have used up their budget.
+    pub fn within(self, thought_budget: Option<ThoughtBudget>) -> Sampler {
+        Sampler { thought_budget, ..self }
     }
 
     /// Picks the next token from the last block's output for the token before it.
@@ -50,13 +56,16 @@ impl Sampler {
         let position = history.tokens.len() as u32 - 1;
         let logits = model.logits(activation);
         NotFinite::check(&logits)?;
-        let (token, is_last) = match &mut self.grammar {
-            None => (model.sample_from(activation, || &logits, sampling, position, history)?, false),
-            Some(grammar) => {
+        let due = self.thought_budget.as_ref().and_then(ThoughtBudget::due);
+        let (token, is_last) = match (&mut self.grammar, due.filter(|&due| (due as usize) < logits.len())) {
+            (None, Some(token)) => (token, false),
+            (None, None) => (model.sample_from(activation, || &logits, sampling, position, history)?, false),
+            (Some(grammar), due) => {
                 let allowed = grammar.allowed(model.info().vocabulary)?;
                 let mask = |(&logit, &is_allowed)| if is_allowed { logit } else { f32::NEG_INFINITY };
                 let masked: Vec<f32> = logits.iter().zip(&allowed).map(mask).collect();
-                let token = sampling.pick(&masked, position, history);
+                let due = due.filter(|&due| allowed[due as usize]);
+                let token = due.unwrap_or_else(|| sampling.pick(&masked, position, history));
                 if !allowed[token as usize] {
                     return Err(grammar.stuck("no token is allowed").into());
                 }
@@ -64,6 +73,7 @@ impl Sampler {
             }
         };
         self.history.tokens.push(token);
+        self.thought_budget.iter_mut().for_each(|budget| budget.push(model, token));
         Ok(Pick { token, logprobs: self.top_logprobs.map(|top| Logprobs::of(token, &logits, top)), is_last })
     }
 }

@@ -1,7 +1,7 @@
 //! From tokens' bytes to text. A character may be split over several tokens.
 
 /// Holds back the start of a character until its end has come.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Utf8Stream {
     pending: Vec<u8>,
 }

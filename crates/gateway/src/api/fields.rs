@@ -184,11 +184,23 @@ type Table = [(&'static str, &'static str)];
 /// `maxTokens` and `reasoning.max_tokens` are found under `max_tokens`.
 fn neutral_values(table: &Table, name: &str) -> Option<&'static str> {
     let name = name.rsplit_once('.').map_or(name, |(_, key)| key);
+    let lists_it = |names: &str| names.split(' ').any(|known| is_spelling_of(name, known));
+    table.iter().find(|(names, _)| lists_it(names)).map(|&(_, neutral)| neutral)
+}
+
+pub fn is_spelling_of(name: &str, known: &str) -> bool {
     fn letters(name: &str) -> impl Iterator<Item = u8> {
         name.bytes().filter(|byte| !b"_-".contains(byte)).map(|byte| byte.to_ascii_lowercase())
     }
-    let lists_it = |names: &str| names.split(' ').any(|known| letters(known).eq(letters(name)));
-    table.iter().find(|(names, _)| lists_it(names)).map(|&(_, neutral)| neutral)
+    letters(name).eq(letters(known))
+}
+
+pub fn says_nothing(value: &Value) -> bool {
+    match value {
+        Value::Array(items) => items.is_empty(),
+        Value::Object(fields) => fields.is_empty(),
+        other => other.is_null() || other == false || other == "",
+    }
 }
 
 /// Whether `value` is in the JSON list `neutral`. 1 and 1.0 are the same.

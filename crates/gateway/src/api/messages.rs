@@ -3,10 +3,11 @@
 use axum::Json;
 use axum::response::Response;
 use axum::response::sse::Event;
-use relay_model::{Chat, ChatMessage, ResponseFormat, Tool, ToolCall, ToolChoice};
+use relay_model::{Chat, ChatMessage, ResponseFormat, ThoughtBudget, Tool, ToolCall, ToolChoice};
 use serde::Deserialize;
-use serde_json::{Value, json};
+use serde_json::{Map, Value, json};
 
+use super::fields::says_nothing;
 use super::output::{Change, Item, Output};
 use super::reply::{Reply, add_proof, typed};
 use super::{Fields, order};
@@ -19,7 +20,13 @@ use crate::session::Caller;
 struct Turn {
     role: String,
     content: Content,
+    #[serde(flatten)]
+    rest: Map<String, Value>,
 }
+
+/// What the other APIs' messages have beside their content.
+const FOREIGN_KEYS: &str =
+    "tool_calls tool_call_id function_call reasoning_content reasoning thinking images";
 
 #[derive(Deserialize)]
 #[serde(untagged, expecting = "content must be text, or blocks of text, thinking, tool_use and tool_result")]
@@ -105,6 +112,11 @@ fn read_chat(fields: &mut Fields) -> Result<Chat, ApiError> {
     let system =
         fields.take::<Content>("system")?.into_iter().flat_map(|system| system.into_messages("system"));
     let turns = fields.require::<Vec<Turn>>("messages")?.into_iter();
+    let is_given =
+        |key: &&str| turns.as_slice().iter().any(|turn| !turn.rest.get(*key).is_none_or(says_nothing));
+    if let Some(key) = FOREIGN_KEYS.split(' ').find(is_given) {
+        return Err(ApiError::unsupported(format!("messages.{key}")));
+    }
     chat.messages = system.chain(turns.flat_map(|turn| turn.content.into_messages(&turn.role))).collect();
     chat.continue_final_message |=
         chat.messages.last().is_some_and(|last| last.role == "assistant" && last.tool_calls.is_empty());
@@ -135,8 +147,8 @@ fn read_chat(fields: &mut Fields) -> Result<Chat, ApiError> {
     if let Some(effort) = fields.take_nested::<String>("output_config", "effort")? {
         chat.chat_template_kwargs.insert("reasoning_effort".into(), effort.into());
     }
-    if let Some(thinking) = fields.take::<Value>("thinking")? {
-        let is_wanted = match thinking["type"].as_str() {
+    if fields.peek("thinking").is_some() {
+        let is_wanted = match fields.take_nested::<String>("thinking", "type")?.as_deref() {
             Some("enabled" | "adaptive") => true,
             Some("disabled") => false,
             _ => {
@@ -174,7 +186,14 @@ impl Reply for Message {
     fn read(fields: &mut Fields, served: &Served, id: u64) -> Result<(Order, Message), ApiError> {
         let (chat, limit) = (read_chat(fields)?, (fields.take("max_tokens")?, "max_tokens"));
         let stops = order::stops(fields, "stop_sequences")?;
-        let order = Order { stops, ..order::for_chat(fields, served, (&chat, "messages"), limit)? };
+        let mut order = Order { stops, ..order::for_chat(fields, served, (&chat, "messages"), limit)? };
+        // A budget that cannot be overspent leaves the picking to the last peer, which is faster. A negative one is none.
+        let budget =
+            fields.take::<i64>("thinking.budget_tokens")?.and_then(|tokens| u32::try_from(tokens).ok());
+        if let Some(tokens) = budget.filter(|&tokens| tokens < order.max_tokens) {
+            order.thought_budget = ThoughtBudget::new(&served.model, &order.format, tokens)
+                .map_err(|error| ApiError::of_text("thinking", error))?;
+        }
         let message = Message {
             id: format!("msg_{id:016x}"),
             model: served.model.info().name.clone(),

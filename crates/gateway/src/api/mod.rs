@@ -8,6 +8,7 @@ mod completions;
 mod embeddings;
 mod fields;
 mod hidden_states;
+mod inner_keys;
 mod intake;
 mod messages;
 mod models;
@@ -18,14 +19,16 @@ mod reply;
 mod responses;
 mod tokens;
 
+use std::io;
 use std::sync::Arc;
 
 use axum::Router;
-use axum::body::Bytes;
+use axum::body::{Body, Bytes};
 use axum::http::HeaderValue;
-use axum::http::header::CONTENT_TYPE;
+use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
+use futures::stream;
 use relay_model::Model;
 use serde_json::Value;
 
@@ -89,6 +92,7 @@ pub struct Answer {
 
 impl Answer {
     const JSON: &str = "application/json";
+    const PIECE_BYTES: usize = 16 << 10;
 
     pub fn new(json: &Value, charge: Arc<Charge>) -> Answer {
         Answer::of_kind(Answer::JSON, json.to_string().into(), charge)
@@ -101,12 +105,23 @@ impl Answer {
     }
 
     /// One that was generated stays in the `share` in which it grew. What came from its request stays in the request's `charge`.
-    fn grown(text: String, charge: Arc<Charge>, mut share: Share) -> Answer {
+    /// It goes out in pieces, so that it can be broken off if it is [in the way](Share::is_in_the_way).
+    fn grown(text: String, charge: Arc<Charge>, mut share: Share) -> Response {
         let (mut bytes, grown) = (text.into_bytes(), share.bytes());
+        let length = bytes.len();
         bytes.shrink_to_fit();
-        share.settle(bytes.len().min(grown));
-        charge.settle(bytes.len().saturating_sub(grown));
-        Answer { bytes, kind: Answer::JSON, _charge: Box::new((charge, share)) }
+        share.settle(length.min(grown));
+        charge.settle(length.saturating_sub(grown));
+        let share = Arc::new(share);
+        let answer = Answer { bytes, kind: Answer::JSON, _charge: Box::new((charge, share.clone())) };
+        let bytes = Bytes::from_owner(answer);
+        let pieces = (0..length).step_by(Answer::PIECE_BYTES).map(move |start| match share.is_in_the_way() {
+            true => Err(io::Error::from(io::ErrorKind::TimedOut)),
+            false => Ok(bytes.slice(start..length.min(start + Answer::PIECE_BYTES))),
+        });
+        let headers =
+            [(CONTENT_TYPE, HeaderValue::from_static(Answer::JSON)), (CONTENT_LENGTH, length.into())];
+        (headers, Body::from_stream(stream::iter(pieces))).into_response()
     }
 }
 
@@ -132,7 +147,9 @@ async fn read<T: Send + 'static>(
     app.served.check_name(&fields.take::<String>("model")?.unwrap_or_default())?;
     let read_all = move |model: &Model| {
         intake::check_tokens(&fields, model)?;
-        Ok((read(&mut fields, &app.served)?, Ignored(fields.finish()?)))
+        // The reader's own refusal says more.
+        let (inner, read) = (inner_keys::unknown(&fields), read(&mut fields, &app.served)?);
+        Ok((read, Ignored(fields.finish()?.into_iter().chain(inner?).collect())))
     };
     caller.compute(read_all).await?
 }

@@ -10,7 +10,7 @@ use axum::response::{IntoResponse, Response, Sse};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use relay_model::{Model, unquote_arguments};
 use serde_json::{Value, json};
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, timeout_at};
 
 use super::{Answer, Fields};
 use crate::app::App;
@@ -160,8 +160,8 @@ async fn gather<R: Reply>(
     order: &Order,
     mut reply: R,
     mut steps: impl Stream<Item = Result<(usize, Step<Piece>), ApiError>> + Unpin,
-) -> Result<Answer, ApiError> {
-    let App { growth, lanes, options, stopping, .. } = &*caller.app;
+) -> Result<Response, ApiError> {
+    let App { growth, lanes, stopping, .. } = &*caller.app;
     let kept_bytes = KEPT_BYTES * (1 + order.logprobs.map_or(0, |alternatives| alternatives + 1));
     let mut share =
         growth.admit((order.choices() * kept_bytes).saturating_mul(order.max_tokens as usize + 1))?;
@@ -174,10 +174,7 @@ async fn gather<R: Reply>(
         // A piece has one generated token at most.
         built_bytes += token_bytes(order, ALTERNATIVE_BYTES);
         caller.charge.check_size(built_bytes)?;
-        let room = timeout(options.stall_timeout, share.grow(kept_bytes));
-        let no_room =
-            |_| ApiError::unavailable("busy", "the answer has waited too long for the gateway's memory");
-        stopping.run_until_cancelled(room).await.ok_or_else(ApiError::stopping)?.map_err(no_room)?;
+        stopping.run_until_cancelled(share.grow(kept_bytes)).await.ok_or_else(ApiError::stopping)?;
     }
     reply.store(&mut choices).await?;
     let _turn = if built_bytes > FREE_BYTES { lanes.long_answers.acquire().await.ok() } else { None };
@@ -312,6 +309,8 @@ pub fn add_proof(object: &mut Value, piece: &Piece) {
 
 #[cfg(test)]
 mod tests {
+    use tokio::time::timeout;
+
     use super::*;
 
     #[tokio::test]

@@ -26,6 +26,8 @@ export async function read() {
 async function transact(mode, work) {
   const transaction = (await database).transaction(STORE, mode, { durability: "strict" });
   const result = work(transaction.objectStore(STORE));
+  // Left to itself it would wait for the page, which may be closing.
+  transaction.commit();
   return new Promise((resolve, reject) => {
     transaction.oncomplete = () => resolve(result);
     transaction.onabort = () => reject(transaction.error);

@@ -6,14 +6,23 @@
 import * as backup from "./backup.js";
 
 const PREFIX = "chat ";
+/** Before the key of a removed entry, until the backup knows of that. A tab can be closed before then. */
+const GONE = "gone ";
 /** The gateway takes no longer request. */
 const MOST_LETTERS = 2 << 20;
 
 /** Makes good what a crash of the browser has undone. */
 export async function recover() {
   const entries = await backup.read().catch(() => []);
-  for (const [key, text] of entries) if (text === null) localStorage.removeItem(key);
-  for (const [key, text] of entries) if (text !== null && localStorage.getItem(key) === null) put(key, text);
+  for (const [key, text] of entries) if (text === null) [key, GONE + key].forEach((it) => localStorage.removeItem(it));
+  for (const [key, text] of entries) if (text !== null && !(key in localStorage || GONE + key in localStorage)) put(key, text);
+}
+
+/** Tells the backup that the entry `oldKey` is gone, and of the new `entries`. */
+async function backUp(oldKey, ...entries) {
+  put(GONE + oldKey, "");
+  await backup.write([[oldKey, null], ...entries]);
+  localStorage.removeItem(GONE + oldKey);
 }
 
 /** The latest first. */
@@ -24,7 +33,7 @@ export function saved() {
 
 export function forget(id) {
   localStorage.removeItem(PREFIX + id);
-  backup.write([[PREFIX + id, null]]).catch(() => {});
+  backUp(PREFIX + id).catch(() => {});
 }
 
 /** Calls `changed` whenever another tab changes the storage, with the conversation that it has saved, if any. */
@@ -48,7 +57,7 @@ export async function save(chat) {
     }
     chat.id = id;
     try {
-      await backup.write([[oldKey, null], [key, text]]);
+      await backUp(oldKey, [key, text]);
     } catch {
       return "The latest turns may not be saved: this browser cannot write to its disk. Copy them.";
     }

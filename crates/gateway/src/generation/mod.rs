@@ -60,8 +60,11 @@ impl Generation {
             let unscored = if order.scores_prompt() { &prompt[..1] } else { prompt };
             unscored.iter().for_each(|&token| writer.echo(token, None));
         }
-        let sampler = (order.grammar.is_some() || order.logprobs.is_some())
-            .then(|| Sampler::new(prompt, sampling, order.grammar.clone(), order.logprobs));
+        let sampler = (order.grammar.is_some() || order.logprobs.is_some() || order.thought_budget.is_some())
+            .then(|| {
+                Sampler::new(prompt, sampling, order.grammar.clone(), order.logprobs)
+                    .within(order.thought_budget.clone())
+            });
         let scoring = order.scores_prompt().then(Scoring::default);
         let mut generation = Generation {
             max_tokens: order.max_tokens,

@@ -1,6 +1,6 @@
 //! What a caller wants, whichever API it asked by.
 
-use relay_model::{AnswerFormat, Grammar, Sampling};
+use relay_model::{AnswerFormat, Grammar, Sampling, ThoughtBudget};
 
 use crate::schema::Schemas;
 
@@ -17,6 +17,7 @@ pub struct Order {
     pub ignore_eos: bool,
     pub format: AnswerFormat,
     pub grammar: Option<Grammar>,
+    pub thought_budget: Option<ThoughtBudget>,
     pub schemas: Schemas,
     pub stops: Vec<String>,
     /// If set, each token comes with its log probability, and with so many alternatives.

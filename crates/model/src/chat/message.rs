@@ -196,12 +196,27 @@ impl TryFrom<Value> for Tool {
             return Err("a tool needs a name of up to 128 letters, digits and `_-.:/`".into());
         }
         let parameters = match &function["parameters"] {
+            Value::Null if !(function["input_schema"].is_null() && tool["parameters"].is_null()) => {
+                return Err(format!(
+                    "give the schema of `{name}` as `parameters` beside its name, not as `input_schema` or outside"
+                ));
+            }
             Value::Null => json!({"type": "object", "properties": {}}),
             schema @ Value::Object(_) => schema.clone(),
             _ => return Err(format!("the parameters of `{name}` must be a JSON schema")),
         };
-        let description = function["description"].as_str().unwrap_or_default().into();
-        Ok(Tool { name: name.into(), description, parameters, strict: function["strict"] == true })
+        // Some clients put these beside `function`.
+        let setting = |key| if function[key].is_null() { &tool[key] } else { &function[key] };
+        let description = Option::deserialize(setting("description"))
+            .map_err(|_| format!("the `description` of `{name}` must be text"))?;
+        let strict = Option::deserialize(setting("strict"))
+            .map_err(|_| format!("`strict` of `{name}` must be true or false"))?;
+        Ok(Tool {
+            name: name.into(),
+            description: description.unwrap_or_default(),
+            parameters,
+            strict: strict == Some(true),
+        })
     }
 }
 

@@ -11,6 +11,7 @@ pub(crate) mod parameter;
 mod probe;
 mod reader;
 mod template;
+mod thought_budget;
 mod thoughts;
 
 use crate::{InputError, Model};
@@ -27,6 +28,7 @@ use message::{CallShape, LONGEST_NAME};
 pub use message::{ChatMessage, ResponseFormat, Tool, ToolCall, ToolChoice};
 pub use reader::{AnswerReader, CallPiece, Parts};
 pub use template::ChatTemplate;
+pub use thought_budget::ThoughtBudget;
 pub(crate) use thoughts::{Start, ThoughtFormat};
 
 /// A conversation, and what its next turn must look like. In JSON it has the fields of OpenAI's chat request.

@@ -7,7 +7,7 @@ use relay_model::{
     AnswerFormat, AnswerReader, Chat, ChatMessage, Generated, Grammar, GrammarCompiler, Logprobs, Model,
     NotFinite, Pick, PickError, Pooler, Pooling,
 };
-use relay_model::{Reference, Sampler, Sampling};
+use relay_model::{Reference, Sampler, Sampling, ThoughtBudget};
 use serde::{Deserialize, Serialize, Serializer};
 
 use crate::failure::BadInput;
@@ -20,6 +20,7 @@ struct Line {
     prompt: Prompt,
     max_tokens: u32,
     reasoning_effort: Option<String>,
+    thinking_budget: Option<u32>,
     add_special_tokens: Option<bool>,
     #[serde(default)]
     seed: u64,
@@ -161,7 +162,9 @@ impl Question {
             logprobs.extend([None].into_iter().chain(scores.iter().map(|scores| Some(scores.logprob))));
         }
 
-        let mut sampler = Sampler::new(&prompt, sampling, grammar, line.logprobs.then_some(0));
+        let budget =
+            line.thinking_budget.map_or(Ok(None), |tokens| ThoughtBudget::new(model, &format, tokens))?;
+        let mut sampler = Sampler::new(&prompt, sampling, grammar, line.logprobs.then_some(0)).within(budget);
         let choose = |activation: &[f32]| match sampler.pick(model, activation) {
             Ok(Pick { token, logprobs: scores, is_last }) => {
                 logprobs.extend(scores.map(|scores| Some(scores.logprob)));

@@ -18,6 +18,7 @@ pub use parts::{CallPiece, Parts};
 use unread::Unread;
 
 /// Reads one answer.
+#[derive(Clone)]
 pub struct AnswerReader {
     format: AnswerFormat,
     utf8: Utf8Stream,
@@ -25,6 +26,7 @@ pub struct AnswerReader {
     markup: Markup,
 }
 
+#[derive(Clone)]
 enum Markup {
     Inline(InlineReader),
     Harmony(HarmonyReader),

@@ -1,0 +1,46 @@
+//! Ends a model's thoughts when they have had their tokens, by writing their end for it.
+
+use super::{AnswerFormat, AnswerReader, ThoughtFormat, harmony};
+use crate::{InputError, Model};
+
+/// Follows one answer. A [`Sampler`](crate::Sampler) obeys it.
+#[derive(Clone)]
+pub struct ThoughtBudget {
+    reader: AnswerReader,
+    /// Tags count, as they do in an answer's usage.
+    tokens_left: usize,
+    closing: Vec<u32>,
+    /// How much of `closing` has been written.
+    closed: usize,
+}
+
+impl ThoughtBudget {
+    /// `None` if the model does not think aloud.
+    pub fn new(model: &Model, format: &AnswerFormat, tokens: u32) -> Result<Option<Self>, InputError> {
+        let closing = match format.thoughts {
+            ThoughtFormat::None => return Ok(None),
+            ThoughtFormat::Tags(tags) => tags.close().into(),
+            // The next header says whether a call follows, and that is the model's choice.
+            ThoughtFormat::Harmony if format.may_call => harmony::NEXT_MESSAGE.into(),
+            ThoughtFormat::Harmony => [harmony::NEXT_MESSAGE, harmony::ANSWERS[0]].concat(),
+        };
+        let closing = model.text().encode_chat(&closing, model.most_tokens())?;
+        let reader = AnswerReader::new(format.clone());
+        Ok(Some(ThoughtBudget { reader, tokens_left: tokens as usize, closing, closed: 0 }))
+    }
+
+    /// The token that must come next, if any.
+    pub(crate) fn due(&self) -> Option<u32> {
+        let is_spent = self.reader.is_thinking() && self.tokens_left <= self.closing.len();
+        self.closing.get(self.closed).copied().filter(|_| is_spent || self.closed > 0)
+    }
+
+    /// Takes the answer's next token. That may be another than the one that was due, as a grammar lets no letter be cut in two.
+    pub(crate) fn push(&mut self, model: &Model, token: u32) {
+        self.closed = if self.due() == Some(token) { (self.closed + 1) % self.closing.len() } else { 0 };
+        let was_thinking = self.reader.is_thinking();
+        self.reader.push(model, token);
+        let is_thought = was_thinking || self.reader.is_thinking();
+        self.tokens_left = self.tokens_left.saturating_sub(is_thought.into());
+    }
+}
