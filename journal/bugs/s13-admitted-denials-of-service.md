@@ -13,4 +13,7 @@ the highest rank, an idle peer refused 8 of 20 newcomers and repairs (the fifth 
 **Test.** `a_spec_costs_about_as_much_however_many_empty_replicas_a_stranger_has` and `a_table_that_is_full_of_empty_replicas_has_room_for_a_session`
 in `crates/protocol/tests/strangers/claims.rs`.
 
+**Attacked.** By reading only: honest standbys that have yet to compute count as such replicas too, but only beyond one for each page, where they
+could not all have fitted.
+
 **Cost.** None for honest clients, whose replicas each reserve a page when they are admitted.

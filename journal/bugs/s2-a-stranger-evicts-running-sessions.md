@@ -14,5 +14,7 @@ them than its grant has positions loses its protection.
 **Test.** `a_claim_that_has_shrunk_takes_its_grant_with_it` and `rows_that_are_only_saved_evict_nobody` in
 `crates/protocol/tests/strangers/claims.rs`; `what_a_replica_has_ceased_to_claim_needs_a_new_forecast` in `crates/protocol/src/server/grant.rs`.
 
+**Attacked.** By reading only: a claim that is hidden by turning standby, by lapsing or by a lease's end needs a new admission or has lost its grant.
+
 **Cost.** A session that slows down and then speeds up again needs a new forecast. If saved rows run out, a replay that has outrun its compute goes
 before sessions that came later.

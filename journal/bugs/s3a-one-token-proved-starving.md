@@ -14,4 +14,7 @@ positions (`on_starving` in `server/intake.rs`). A peer that is in use [can stil
 **Test.** `one_computed_token_does_not_let_a_stranger_starve_for_ever` and `no_size_of_claim_to_starve_closes_an_idle_peer_for_long` in
 `crates/protocol/tests/strangers/claims.rs`.
 
+**Attacked.** A stranger with a second address, or with an eighth of the cache, still closes an otherwise idle peer: see
+[K4](k4-crying-starvation.md).
+
 **Cost.** A peer that is nearly idle and has room for a starving session keeps newcomers out for its sake for 10 s, and no longer.

@@ -17,5 +17,8 @@ A session's claimed pace and end are likewise held to its rows so far: at most e
 `a_claim_that_was_never_granted_reserves_nothing`, `a_later_spec_neither_fills_the_cache_nor_the_queue_with_rows_that_never_come` and
 `a_replay_that_is_sent_slowly_soon_keeps_neither_its_room_nor_its_place_in_the_queue` in `crates/protocol/tests/strangers/claims.rs`.
 
+**Attacked.** Honest replays were sent slowly among newcomers. One of four minutes kept its room, and [one of ten did
+not](peer-a-long-replay-loses-its-room.md). By reading, no demand that is valid can overflow the new arithmetic.
+
 **Cost.** An honest replay or prefill that a slower hop stretches beyond 5 minutes reserves its room 5 minutes ahead, and not all at once. On a peer
 that fills up meanwhile it can be evicted.

@@ -14,5 +14,7 @@ question was due at once.
 **Test.** `a_ring_that_its_client_has_left_does_not_keep_a_peer_spinning` and
 `a_ring_soon_stops_without_its_client_however_wide_a_window_that_has_named` in `crates/protocol/tests/strangers/claims.rs`.
 
+**Attacked.** By reading only: a source that sends rows far ahead silences no watch but that of its own reader.
+
 **Cost.** A first hop asks after one overdue token once, as other hops always did. If its source fails after answering, the client finds that by its
 own polls.

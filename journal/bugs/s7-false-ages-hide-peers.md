@@ -14,4 +14,7 @@ stays ahead of every heartbeat would let it run out too.
 **Test.** `a_false_age_does_not_hide_a_peer_from_clients` and `false_ages_hide_no_peer_though_they_come_first_and_always_outrun_its_own_word` in
 `crates/protocol/tests/strangers/false_adverts.rs`.
 
+**Attacked.** By reading only: since any version corrects the age, a stranger can keep a live entry from running out, until a probe finds its peer
+dead. That gives it no more than an invented advert does.
+
 **Cost.** An advert that was held up behind a cut is kept for longer. Dead peers are found by probes, not by that.

@@ -13,4 +13,7 @@ each further address that a stranger has.
 
 **Test.** `a_stranger_s_steps_do_not_fill_a_batch` in `crates/protocol/tests/strangers/claims.rs`.
 
+**Attacked.** By reading only: a share is never zero, so each client gets a step into every batch while its address has room, and steps that wait go
+first in the next.
+
 **Cost.** A gateway with so many steps on a shared peer pays the fixed cost once more for each share, which is at most a sixteenth more compute.

@@ -385,3 +385,74 @@ fn a_spec_costs_about_as_much_however_many_empty_replicas_a_stranger_has() {
     let (few, many) = (bytes_kept(10), bytes_kept(8000));
     assert!(many < 20 * few, "each question walks through {} replicas", 10 * many / few);
 }
+
+// Known issue: journal/bugs/k4-crying-starvation.md
+#[test]
+#[should_panic(expected = "an idle peer refused")]
+fn a_stranger_with_one_token_at_a_second_address_does_not_starve_for_ever() {
+    let mut bench = Bench::new();
+    let spec = bench.tiny_spec(64, NEWCOMER);
+    let obstacle = bench.start(node(3), spec, 1).unwrap();
+    let refusals = bench.refusals_in_a_minute(|bench| {
+        bench.give(node(3), &obstacle).unwrap();
+        bench.say(STRANGER, Message::Starving(Starving { span: BLOCKS, demand: demand(CACHE) }));
+    });
+    assert!(refusals[0] <= 4, "an idle peer refused {refusals:?} newcomers and repairs of 20");
+}
+
+// Known issue: journal/bugs/k4-crying-starvation.md
+#[test]
+#[should_panic(expected = "a peer with room refused")]
+fn a_stranger_who_fills_an_eighth_of_a_peer_and_starves_does_not_keep_repairs_out() {
+    let mut bench = Bench::new();
+    let spec = ReplicaSpec { demand: demand(CACHE / 8), ..bench.spec(CACHE, NEWCOMER) };
+    let own = bench.start(STRANGER, spec, CACHE / 8).unwrap();
+    bench.wait(1.0);
+    let starving = Starving { span: BLOCKS, demand: Demand { rank: u64::MAX, ..demand(CACHE) } };
+    let refusals = bench.refusals_in_a_minute(|bench| {
+        bench.step(STRANGER, &own);
+        bench.say(STRANGER, Message::Starving(starving));
+    });
+    assert!(refusals[1] == 0, "a peer with room refused {refusals:?} newcomers and repairs of 20");
+}
+
+/// Replays 6,000 positions at so many `rows` a second, while newcomers take what room they are given. False if it is evicted.
+fn replay_keeps_its_room(rows: u32) -> bool {
+    const LENGTH: u32 = 6000;
+    let (mut bench, mut newcomers) = (Bench::new(), Vec::new());
+    let replay = bench.open(HONEST, LENGTH, REPAIR, rows).unwrap();
+    for (second, sent) in (rows..LENGTH).step_by(rows as usize).enumerate() {
+        bench.wait(1.0);
+        bench.say(HONEST, inputs(replay.id, tokens(1, sent..LENGTH.min(sent + rows))));
+        if bench.give(HONEST, &replay).is_none() {
+            return false;
+        }
+        // Each newcomer gets a token a second, and keeps to what it has named.
+        let (client, demand) =
+            (node(100 + second as u16), Demand { length: 100, pace_ms: 1000.0, ..demand(800) });
+        let spec = ReplicaSpec { demand, ..bench.spec(800, NEWCOMER) };
+        newcomers.extend(bench.start(client, spec, 100).map(|spec| (client, spec)));
+        newcomers.retain_mut(|(client, spec)| {
+            let Some(status) = bench.give(*client, spec) else { return false };
+            spec.demand.length = status.received + 1;
+            bench.say(*client, inputs(spec.id, tokens(1, status.received..spec.demand.length)));
+            true
+        });
+    }
+    true
+}
+
+#[test]
+fn a_replay_of_four_minutes_keeps_its_room_from_newcomers() {
+    assert!(replay_keeps_its_room(25));
+}
+
+// Known issue: journal/bugs/peer-a-long-replay-loses-its-room.md
+#[test]
+#[should_panic(expected = "evicted for sessions that came later")]
+fn a_replay_of_ten_minutes_keeps_its_room_from_newcomers() {
+    assert!(
+        replay_keeps_its_room(10),
+        "a replay whose rows never paused was evicted for sessions that came later"
+    );
+}
