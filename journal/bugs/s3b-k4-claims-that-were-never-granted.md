@@ -8,7 +8,7 @@ repairs were refused. One long replay that was promised and sent as slowly did t
 **Cause.** Forecasts and quotes counted whatever the latest spec said, for as long as any row came every few seconds.
 
 **Fix.** They count what is believed of it (`server/promise.rs`). A later length is believed up to 1,024 positions beyond the admitted one or the rows
-received, and its end as far as a session's may be. Once the peer has waited 30 s for a replay's rows, it believes only as many as would come in 5
+received, and its end as far as a session's may be. Once the peer has waited 30 s for a replay's rows and got under 32, it believes only as many as would come in 5
 minutes at that rate. A stranger that keeps starting afresh is [still believed](peer-cheap-sessions-fill-a-peer.md).
 A session's claimed pace and end are likewise held to its rows so far: at most eight times as fast, and at most an hour or 1,024 positions ahead.
 
@@ -20,5 +20,5 @@ A session's claimed pace and end are likewise held to its rows so far: at most e
 **Attacked.** Honest replays were sent slowly among newcomers. One of four minutes kept its room, and [one of ten did
 not](peer-a-long-replay-loses-its-room.md). By reading, no demand that is valid can overflow the new arithmetic.
 
-**Cost.** An honest replay or prefill that a slower hop stretches beyond 5 minutes reserves its room 5 minutes ahead, and not all at once. On a peer
+**Cost.** An honest replay or prefill that a slower hop holds to a row a second or less reserves its room 5 minutes ahead, and not all at once. On a peer
 that fills up meanwhile it can be evicted.

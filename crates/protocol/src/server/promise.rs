@@ -15,6 +15,8 @@ use crate::time::to_ms;
 
 /// A session that was held up may go on this many times faster than it has been on average.
 const MOST_SPEED_UP: f32 = 4.0;
+/// A replay that brings this many rows in a trial is believed however long it will take, as a large model's does behind a CPU.
+const STEADY_ROWS: u32 = PAGE_POSITIONS / 2;
 
 pub(super) struct Promise {
     admitted: Growth,
@@ -35,8 +37,8 @@ impl Promise {
         let grown = self.admitted.length.max(received).saturating_add(GROWTH_POSITIONS);
         let length = demand.length.min(grown);
         let furthest = self.admitted.end.max(length.saturating_add(length.max(GROWTH_POSITIONS)));
-        let late = self.tried_rows.map_or(0, |rows| {
-            let rows = rows.max(received.saturating_sub(self.trial.0));
+        let tried_rows = self.tried_rows.map(|rows| rows.max(received.saturating_sub(self.trial.0)));
+        let late = tried_rows.filter(|&rows| rows < STEADY_ROWS).map_or(0, |rows| {
             let coming = rows.saturating_mul((LONGEST_PROMISE.as_secs() / REPLAY_TRIAL.as_secs()) as u32);
             length.saturating_sub(received).saturating_sub(coming.max(PAGE_POSITIONS))
         });
