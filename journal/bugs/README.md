@@ -2,7 +2,7 @@
 
 One file for each: how it showed, its cause, the fix or what was tried, its test and its cost. `scripts/list-bugs` writes this page.
 
-## Open: 34
+## Open: 35
 
 - [Clients that are gone make every first token a second slower](admission-gone-clients-delay-newcomers.md)
 - [A long integer in a tool's schema is shown to the model rounded](chat-schema-numbers-rounded.md)
@@ -28,6 +28,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [P9b. Verified sessions are told `capacity` beside ample room](p9b-verified-capacity.md)
 - [P9c. A cut between peers makes a route swing, and is called `capacity`](p9c-cut-between-peers.md)
 - [P9d. A replay's estimate can be far off](p9d-wild-estimates.md)
+- [A long replay can be evicted for sessions that came after it](peer-a-long-replay-loses-its-room.md)
 - [A stranger can fill a peer with sessions that cost it next to nothing](peer-cheap-sessions-fill-a-peer.md)
 - [S1b. Invented holders can still close a peer for some seconds every ten minutes](s1b-one-drain-in-vain.md)
 - [S10. Strangers can make the last holder of some blocks move away](s10-posers-move-the-last-holder.md)

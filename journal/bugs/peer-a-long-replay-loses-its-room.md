@@ -1,6 +1,6 @@
 # A long replay can be evicted for sessions that came after it
 
-**Status:** open
+**Status:** open (admission)
 
 **How it showed.** In an attack on the fix of S3, which brought it. An honest replay of 6,000 positions came at 10 rows a second, as a large model's
 does behind a CPU. The peer let newcomers into its room, and evicted it before it had caught up.
