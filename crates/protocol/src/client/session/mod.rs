@@ -41,6 +41,8 @@ pub(super) struct Session {
     prefilled: u32,
     /// When the client itself last kept it from starting.
     held_back: Time,
+    /// The chains that have come into force while a token is being picked. That token is still the old route's, so it goes first.
+    next_chains: Vec<SessionEvent>,
 }
 
 impl Session {
@@ -65,6 +67,7 @@ impl Session {
             inherited,
             prefilled: 0,
             held_back: now,
+            next_chains: Vec::new(),
         }
     }
 
@@ -150,6 +153,9 @@ impl Session {
             self.close(now, shared, self.stream.length());
             return self.tell(now, shared, SessionEvent::Done(self.digest));
         }
+        self.next_chains
+            .drain(..)
+            .for_each(|it| shared.outbox.push(now, Output::Event((self.stream.id, it))));
         self.stream.tokens.push_token(token);
         // A token that has gone round a ring cannot be held back.
         let rest = shared.rest(now, self.stream.pace.mean_ms());
@@ -233,13 +239,20 @@ impl Session {
     fn report_routes(&mut self, now: Time, shared: &mut Shared) {
         let events = self.verifier.take_events();
         if events.iter().any(|event| matches!(event, SessionEvent::Route(_))) {
+            self.next_chains.clear();
             self.stream.pace.on_route(self.verifier.token_ms());
             self.was_repaired |= self.verifier.is_repairing();
             if self.stream.phase == Phase::Admitting {
                 self.stream.phase = Phase::Prefilling;
             }
         }
-        events.into_iter().for_each(|event| shared.outbox.push(now, Output::Event((self.stream.id, event))));
+        for event in events {
+            if self.stream.is_sampling() && !matches!(event, SessionEvent::Liar(_)) {
+                self.next_chains.push(event);
+            } else {
+                shared.outbox.push(now, Output::Event((self.stream.id, event)));
+            }
+        }
     }
 
     /// Frees the chain. Its peers retain the KV cache of the first `positions`, for a session that continues this one.
