@@ -17,6 +17,8 @@ pub(super) struct Report {
     pub source: Option<u32>,
     /// By how much its computing has overrun, and the arrival of its inputs.
     pub overruns_ms: (f32, f32),
+    /// The part of the latter that passed under earlier sources.
+    pub earlier_input_ms: f32,
     pub queue_ms: f32,
 }
 
@@ -44,12 +46,13 @@ impl Poller {
 /// The replicas that are stuck, and for how many ms. A queue that was announced holds up the hops behind it too, and is
 /// nobody's fault.
 pub(super) fn blame(reports: impl Iterator<Item = Report>, announced_ms: f32) -> Vec<(Option<u32>, f32)> {
-    let shares = |Report { epoch, source, overruns_ms: (compute_ms, input_ms), queue_ms }| {
-        // Rows that do not arrive are more likely their sender's fault, but their reader may be denying them. One that
-        // reports a queue is rationing them.
-        let source = source.filter(|_| queue_ms < to_ms(NOTABLE_PAUSE));
-        [(Some(epoch), compute_ms.max(input_ms / 2.0)), (source, input_ms)]
-    };
+    let shares =
+        |Report { epoch, source, overruns_ms: (compute_ms, input_ms), earlier_input_ms, queue_ms }| {
+            // Rows that do not arrive are more likely their sender's fault, but their reader may be denying them. One that
+            // reports a queue is rationing them.
+            let source = source.filter(|_| queue_ms < to_ms(NOTABLE_PAUSE));
+            [(Some(epoch), compute_ms.max(input_ms / 2.0)), (source, input_ms - earlier_input_ms)]
+        };
     let excess = |(epoch, ms): (_, f32)| (ms > announced_ms).then_some((epoch, ms - announced_ms));
     reports.flat_map(shares).filter_map(excess).collect()
 }
@@ -58,7 +61,13 @@ pub(super) fn blame(reports: impl Iterator<Item = Report>, announced_ms: f32) ->
 mod tests {
     use super::*;
 
-    const STARVED: Report = Report { epoch: 2, source: Some(1), overruns_ms: (0.0, 1000.0), queue_ms: 0.0 };
+    const STARVED: Report = Report {
+        epoch: 2,
+        source: Some(1),
+        overruns_ms: (0.0, 1000.0),
+        earlier_input_ms: 0.0,
+        queue_ms: 0.0,
+    };
 
     #[test]
     fn rows_that_do_not_come_count_more_against_their_sender_unless_the_reader_rations_them() {

@@ -115,6 +115,7 @@ impl Pipeline {
             epoch: it.id.epoch,
             source: it.source(),
             overruns_ms: it.overruns_ms(shared, length, progress.pace_ms),
+            earlier_input_ms: it.delays.earlier_input_ms(),
             queue_ms: it.delays.queue_ms(),
         };
         let waits_in_vain =

@@ -15,6 +15,8 @@ pub(in crate::client) struct Delays {
     compute: Overrun,
     /// Its source's, in sending to it.
     input: Overrun,
+    /// The part of that which is an earlier source's.
+    earlier_input_ms: f32,
     /// Its own, in sending a tap's outputs to the client, and how many of those had come.
     output: (Overrun, u32),
 }
@@ -56,9 +58,19 @@ impl Delays {
         self.stuck_ms = self.stuck_ms.max(ms);
     }
 
+    /// It has been told to read another source, which is not to blame for the wait so far.
+    pub(super) fn on_rewired(&mut self) {
+        self.earlier_input_ms = self.input.ms;
+    }
+
+    pub fn earlier_input_ms(&self) -> f32 {
+        self.earlier_input_ms
+    }
+
     pub(super) fn on_status(&mut self, now: Time, compute: Advance, input: Advance, queue_ms: f32) {
         self.compute.update(now, compute);
         self.input.update(now, input);
+        self.earlier_input_ms = self.earlier_input_ms.min(self.input.ms);
         self.queue_ms = queue_ms;
         self.longest_queue_ms = self.longest_queue_ms.max(queue_ms).min(to_ms(LONGEST_QUEUE));
     }

@@ -277,6 +277,7 @@ impl Replica {
         spec.serial = self.exchange.next_serial();
         if let Some(source) = wiring.source.filter(|&it| self.span.start > 0 && self.last_source != Some(it))
         {
+            self.delays.on_rewired();
             // The rows that the client has replayed to it were another's too.
             if self.last_source.replace(source).is_some() || self.feeder.next() >= spec.demand.length {
                 self.vouching = Vouching::after(spec.serial);
