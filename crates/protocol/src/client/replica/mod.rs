@@ -41,6 +41,8 @@ pub(super) struct Replica {
     seen_length: u32,
     /// The same two figures as it gave them, without what the client has inferred since.
     reported: (u32, u32),
+    /// The client has sent it the rows before this one, and by now it must have them or be getting them again.
+    owed_until: u32,
     /// The positions that it had from its parent.
     pub reused: u32,
     /// Raised to have its outputs sent to the client again.
@@ -129,6 +131,7 @@ impl Replica {
             computed: positions,
             seen_length: 0,
             reported: (0, 0),
+            owed_until: 0,
             reused: 0,
             copy_serial: 0,
             provenance: Provenance::NEW,
@@ -352,7 +355,17 @@ impl Replica {
         // Between the client and a replica there is nobody else to blame for missing rows.
         let owes_rows = lacks_fed_rows || matches!(awaited, Some(Awaited::Step)) && done == length;
         let available = status.received.min(most).max(done + u32::from(owes_rows));
-        let compute = Advance { done, available, expected_ms: computed as f32 * row_ms };
+        // One that admits to one more row each time has not finished all that it had. Only tokens take no time on the way.
+        if has_lost_rows || self.span.start == 0 {
+            self.owed_until = self.owed_until.max(sent.fed);
+        }
+        let is_resent = self.span.start > 0 && self.received < self.owed_until;
+        let link_ms = if is_resent { shared.own_row_ms() + shared.path_row_ms(&self.advert) } else { 0.0 };
+        let compute = Advance {
+            done,
+            available: available.max(self.owed_until.min(most)),
+            expected_ms: computed as f32 * row_ms + received as f32 * link_ms,
+        };
         if let Some(Awaited::Bulk { received }) = awaited {
             self.delays.on_outputs(now, received, done, shared.row_receive_ms(&self.advert, length));
         }
