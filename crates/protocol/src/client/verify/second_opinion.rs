@@ -17,8 +17,8 @@ pub(super) struct SecondOpinion {
 }
 
 impl SecondOpinion {
-    /// Takes the peers of a `chain` that gave a NaN, and says whether another chain is worth trying. All but the first
-    /// try use up a suspect, so they come to an end.
+    /// Takes the peers of a `chain` that gave a NaN, and says whether another chain is worth trying. A chain that does
+    /// without a suspect clears it, so the tries come to an end.
     pub fn is_wanted(
         &mut self,
         length: u32,
@@ -30,6 +30,8 @@ impl SecondOpinion {
         if is_first {
             self.suspects = chain;
         } else {
+            // One that was to be avoided is let back in when the others are silent or full for a moment.
+            self.suspects.append(&mut self.avoided);
             self.suspects.retain(|peer| chain.contains(peer));
         }
         self.avoided.clear();
@@ -60,5 +62,14 @@ mod tests {
         assert_eq!(avoided_after([a, b]), Some(vec![a]));
         assert_eq!(avoided_after([c, b]), Some(vec![b]));
         assert_eq!(avoided_after([a, d]), None);
+    }
+
+    #[test]
+    fn a_suspect_that_has_got_into_the_second_chain_too_is_not_cleared_by_it() {
+        let ([liar, honest], all) = ([1, 2].map(|id| NodeId([id; 32])), Span::new(0, 8));
+        let mut opinion = SecondOpinion::default();
+        let wanted = [liar, liar, honest]
+            .map(|peer| opinion.is_wanted(9, vec![peer], all, &[(liar, all), (honest, all)]));
+        assert_eq!(wanted, [true, true, false]);
     }
 }
