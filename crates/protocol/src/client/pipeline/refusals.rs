@@ -83,6 +83,11 @@ impl Refusals {
         Some(holes(span, refused.map(|entry| entry.blocks)))
     }
 
+    /// The peers that are not to be asked for some of `blocks` now.
+    pub fn refusers(&self, now: Time, blocks: Span) -> impl Iterator<Item = NodeId> {
+        self.entries.iter().filter(move |it| it.until > now && it.blocks.overlaps(blocks)).map(|it| it.peer)
+    }
+
     /// Whether a holder of some of `blocks` has said that it is full, and none that its trouble will soon pass.
     pub fn are_full(&self, now: Time, blocks: Span) -> bool {
         let reasons = || {

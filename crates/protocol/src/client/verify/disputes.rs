@@ -5,6 +5,7 @@ use relay_model::NotFinite;
 use rustc_hash::FxHashMap;
 
 use super::Verifier;
+use super::doubts::leave_out;
 use super::known_answers::KnownAnswers;
 use super::partition::partition;
 use super::side::Side;
@@ -157,20 +158,34 @@ impl Verifier {
         let since = self.starved_since.take().unwrap_or(now);
         self.unbar_if_others_are_full(now, shared, progress);
         let is_starved = (0..self.sides.len()).any(|index| self.starved(shared, index).is_some());
-        let stuck = Vec::from_iter((0..self.sides.len()).flat_map(|index| self.stuck_peers(shared, index)));
+        let mut stuck =
+            Vec::from_iter((0..self.sides.len()).flat_map(|index| self.stuck_peers(shared, index)));
+        if now - progress.waiting_since >= LONGEST_STUCK_HOP {
+            stuck.extend((0..self.sides.len()).flat_map(|index| self.last_refusers(now, shared, index)));
+        }
         if !is_starved && stuck.is_empty() {
             return;
         }
         self.starved_since = is_starved.then_some(since);
+        // A peer that refuses, or that is given a new replica, looks sound between two tries.
+        let since = if is_starved { since } else { since.min(progress.waiting_since + LONGEST_STUCK_HOP) };
         // Sharing the holders out anew takes a fresh view of all blocks, and not only of those that are lacking.
         shared.discovery.refresh(now);
         let mut holders: Vec<_> = holders(shared, progress.expected_length())
-            .filter(|(peer, _)| !self.liars.contains_key(peer) && (is_starved || !stuck.contains(peer)))
+            .filter(|(peer, _)| !self.liars.contains_key(peer))
             .collect();
         holders.shuffle(&mut shared.rng);
         let blocks = self.lead().blocks().end;
         let split = |holders: &[_], count, shown: &_| partition(holders.to_vec(), shown, blocks, count);
         let suffice = |holders: &[_], count| split(holders, count, &FxHashMap::default()).is_some();
+        if !is_starved {
+            // A hop and its source are blamed together, and the swarm may be able to spare only one.
+            stuck.shuffle(&mut shared.rng);
+            stuck.retain(|&peer| leave_out(&mut holders, peer, |others| suffice(others, self.quorum)));
+            if stuck.is_empty() {
+                return self.pardon(now);
+            }
+        }
         // With too few for a third side, two new ones may still do without the liar, or find it reformed.
         let Some(count) = [self.sides.len(), self.quorum].into_iter().find(|&count| suffice(&holders, count))
         else {
@@ -234,7 +249,7 @@ impl Verifier {
 
     /// Blocks that a side lacks and that have holders, but none that it may use.
     pub(super) fn starved(&self, shared: &Shared, index: usize) -> Option<Span> {
-        self.out_of_reach(shared, index, self.sides[index].pipeline.gaps(shared), None)
+        self.out_of_reach(shared, index, self.sides[index].pipeline.gaps(shared), &[])
     }
 
     /// The peers of a side that answer and yield nothing, and that it may not replace by any of their blocks' other holders.
@@ -242,25 +257,34 @@ impl Verifier {
         let stuck = self.sides[index].pipeline.replicas().filter(|it| {
             it.is_active()
                 && it.delays.stuck_ms() >= to_ms(LONGEST_STUCK_HOP)
-                && self.out_of_reach(shared, index, vec![it.span], Some(it.peer())).is_some()
+                && self.out_of_reach(shared, index, vec![it.span], &[it.peer()]).is_some()
         });
         stuck.map(Replica::peer).collect()
     }
 
-    /// Those of `gaps` that have holders `besides` that one, but none that a side may use.
+    /// The peers that have refused a side some blocks, if it may use none of their other holders.
+    fn last_refusers(&self, now: Time, shared: &Shared, index: usize) -> Vec<NodeId> {
+        let refused = self.sides[index].pipeline.refused(now).filter(|_| self.quorum > 1);
+        let are_last = |(blocks, peers): &(Span, Vec<_>)| {
+            self.out_of_reach(shared, index, vec![*blocks], peers).is_some()
+        };
+        refused.filter(are_last).map(|(_, peers)| peers).unwrap_or_default()
+    }
+
+    /// Those of `gaps` that have holders `besides` these, but none that a side may use.
     fn out_of_reach(
         &self,
         shared: &Shared,
         index: usize,
         gaps: Vec<Span>,
-        besides: Option<NodeId>,
+        besides: &[NodeId],
     ) -> Option<Span> {
         if gaps.is_empty() {
             return None;
         }
         let barred = self.barred_from(index);
         let (barred, usable): (Vec<_>, Vec<_>) = holders(shared, 0)
-            .filter(|&(peer, _)| Some(peer) != besides)
+            .filter(|(peer, _)| !besides.contains(peer))
             .partition(|(peer, _)| barred.contains(peer));
         let mut lacking = gaps.into_iter().flat_map(|gap| holes(gap, usable.iter().map(|&(_, span)| span)));
         lacking.find(|&hole| barred.iter().any(|(_, span)| span.overlaps(hole)))

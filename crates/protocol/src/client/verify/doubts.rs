@@ -79,10 +79,7 @@ impl Doubts {
     /// Takes as many doubted peers out of `holders` as leaves them `enough`, the most doubted first.
     pub fn leave_out(&self, holders: &mut Vec<(NodeId, Span)>, enough: impl Fn(&[(NodeId, Span)]) -> bool) {
         for doubted in self.most_doubted_first() {
-            let others = Vec::from_iter(holders.iter().copied().filter(|&(peer, _)| peer != doubted));
-            if others.len() < holders.len() && enough(&others) {
-                *holders = others;
-            }
+            leave_out(holders, doubted, &enough);
         }
     }
 
@@ -92,6 +89,20 @@ impl Doubts {
             .sort_by_key(|peer| (Reverse((self.peers[peer].disputes, self.peers[peer].barred_since)), *peer));
         peers
     }
+}
+
+/// Takes `peer` out of `holders` if the others are `enough`. True if it has.
+pub(super) fn leave_out(
+    holders: &mut Vec<(NodeId, Span)>,
+    peer: NodeId,
+    enough: impl Fn(&[(NodeId, Span)]) -> bool,
+) -> bool {
+    let others = Vec::from_iter(holders.iter().copied().filter(|it| it.0 != peer));
+    let is_spare = others.len() < holders.len() && enough(&others);
+    if is_spare {
+        *holders = others;
+    }
+    is_spare
 }
 
 #[cfg(test)]
