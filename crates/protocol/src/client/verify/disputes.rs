@@ -2,7 +2,7 @@
 
 use rand::seq::SliceRandom;
 use relay_model::NotFinite;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Verifier;
 use super::doubts::leave_out;
@@ -191,7 +191,14 @@ impl Verifier {
         else {
             return self.pardon(now);
         };
+        let mut spared = Vec::from_iter(holders.iter().map(|it| it.0));
+        if count < self.sides.len() && !std::mem::replace(&mut self.is_disagreement_noted, true) {
+            // No third side can decide, so each new pair of chains does without some of those that have differed.
+            let hops = self.sides.iter().flat_map(|side| side.pipeline.route());
+            self.doubts.on_disagreement(&Vec::from_iter(hops.map(|hop| hop.peer).collect::<FxHashSet<_>>()));
+        }
         self.doubts.leave_out(&mut holders, |others| suffice(others, count));
+        spared.retain(|&peer| holders.iter().all(|it| it.0 != peer) && !self.doubts.is_barred(peer));
         let needed = Vec::from_iter(holders.iter().map(|it| it.0).filter(|&it| self.doubts.is_barred(it)));
         if !needed.is_empty() || self.quorum == 1 {
             self.starved_since = Some(since);
@@ -209,6 +216,8 @@ impl Verifier {
             self.shown.clear();
         }
         self.doubts.bar(now, if is_starved { &[] } else { &stuck });
+        self.doubts.bar(now, &spared);
+        self.is_disagreement_noted = false;
         self.sides.drain(sets.len()..).for_each(|mut side| drop(side.pipeline.close(now, shared, |_| false)));
         for (index, set) in sets.into_iter().enumerate() {
             self.restart(now, shared, progress, index);

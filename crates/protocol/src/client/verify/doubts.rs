@@ -39,6 +39,12 @@ impl Doubts {
         }
     }
 
+    /// Notes that the chains of these `peers` differ. They stay in use, as a third chain may yet decide.
+    pub fn on_disagreement(&mut self, peers: &[NodeId]) {
+        self.make_room(peers.len());
+        peers.iter().for_each(|&peer| self.peers.entry(peer).or_default().disputes += 1);
+    }
+
     pub fn on_token(&mut self) {
         self.in_every_dispute = None;
     }
@@ -49,9 +55,7 @@ impl Doubts {
     }
 
     pub fn bar(&mut self, now: Time, peers: &[NodeId]) {
-        if self.peers.len() + peers.len() > MOST_DOUBTED {
-            self.most_doubted_first().iter().skip(MOST_DOUBTED / 2).for_each(|it| _ = self.peers.remove(it));
-        }
+        self.make_room(peers.len());
         peers.iter().for_each(|&peer| self.peers.entry(peer).or_default().barred_since = Some(now));
     }
 
@@ -80,6 +84,12 @@ impl Doubts {
     pub fn leave_out(&self, holders: &mut Vec<(NodeId, Span)>, enough: impl Fn(&[(NodeId, Span)]) -> bool) {
         for doubted in self.most_doubted_first() {
             leave_out(holders, doubted, &enough);
+        }
+    }
+
+    fn make_room(&mut self, count: usize) {
+        if self.peers.len() + count > MOST_DOUBTED {
+            self.most_doubted_first().iter().skip(MOST_DOUBTED / 2).for_each(|it| _ = self.peers.remove(it));
         }
     }
 

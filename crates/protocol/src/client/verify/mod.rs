@@ -51,6 +51,8 @@ pub(super) struct Verifier {
     liars: FxHashMap<NodeId, Time>,
     /// Peers among which a liar must be. They are used only for want of others.
     doubts: Doubts,
+    /// Whether `doubts` has been told of the two sides that now wait for a third.
+    is_disagreement_noted: bool,
     /// The boundary of the latest dispute.
     disputed: u16,
     /// Since when some side has lacked holders that it may use.
@@ -79,6 +81,7 @@ impl Verifier {
             second_opinion: SecondOpinion::default(),
             liars: FxHashMap::default(),
             doubts: Doubts::default(),
+            is_disagreement_noted: false,
             disputed: boundary,
             starved_since: None,
             next_partition: now,
@@ -289,6 +292,7 @@ impl Verifier {
         }
         self.sides.iter_mut().for_each(|side| side.is_on_trial = false);
         self.doubts.on_token();
+        self.is_disagreement_noted = false;
         Some(rows)
     }
 
