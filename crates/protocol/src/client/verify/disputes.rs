@@ -12,7 +12,10 @@ use super::side::Side;
 use crate::client::progress::{Progress, WaitReason};
 use crate::client::replica::Replica;
 use crate::client::shared::Shared;
-use crate::limits::{CHAIN_SWITCH_DELAY, LIAR_RETEST, LONGEST_DISPUTE, LONGEST_STUCK_HOP, PARTITION_PERIOD};
+use crate::limits::{
+    CHAIN_SWITCH_DELAY, LIAR_RETEST, LONGEST_DISPUTE, LONGEST_STUCK_HOP, PARTITION_PERIOD,
+    SECOND_OPINION_PATIENCE,
+};
 use crate::routing::holes;
 use crate::time::to_ms;
 use crate::*;
@@ -128,13 +131,18 @@ impl Verifier {
     ) -> Result<(), GenerateError> {
         self.doubts.unbar(&self.second_opinion.avoided);
         let is_trusted = |(peer, _): &_| !self.liars.contains_key(peer) && !self.doubts.is_barred(*peer);
-        let holders = Vec::from_iter(holders(shared, progress.expected_length()).filter(is_trusted));
+        let may_answer =
+            |peer| shared.detector.suspicion(peer).is_none_or(|it| now - it.since < SECOND_OPINION_PATIENCE);
+        let holders =
+            Vec::from_iter(holders_that(shared, progress.expected_length(), may_answer).filter(is_trusted));
         let (chain, blocks) = (self.sides[0].servers.iter().map(|hop| hop.0).collect(), self.lead().blocks());
         if self.quorum > 1 || !self.second_opinion.is_wanted(progress.length(), chain, blocks, &holders) {
             return Err(NotFinite.into());
         }
         self.doubts.bar(now, &self.second_opinion.avoided);
         shared.discovery.refresh(now);
+        // A holder that has once missed an answer stays a suspect until it is asked again.
+        shared.probe_silent_holders(now, blocks);
         self.restart(now, shared, progress, 0);
         Ok(())
     }
@@ -302,8 +310,16 @@ impl Verifier {
 
 /// The peers that are believed to serve, and whose KV cache could hold `positions`.
 fn holders(shared: &Shared, positions: u32) -> impl Iterator<Item = (NodeId, Span)> {
+    holders_that(shared, positions, |peer| !shared.detector.is_suspect(peer))
+}
+
+fn holders_that(
+    shared: &Shared,
+    positions: u32,
+    may_answer: impl Fn(NodeId) -> bool,
+) -> impl Iterator<Item = (NodeId, Span)> {
     let usable = move |advert: &&std::sync::Arc<Advert>| {
-        advert.cache_positions >= positions && !shared.detector.is_suspect(advert.contact.id)
+        advert.cache_positions >= positions && may_answer(advert.contact.id)
     };
     shared.discovery.membership().serving().filter(usable).map(|advert| (advert.contact.id, advert.span))
 }
