@@ -58,6 +58,10 @@ impl Replica {
         spent: Spent,
     ) {
         let is_from_source = from != self.client;
+        // An earlier source on the same peer may pass on what a peer that has left the route has fed it. Tokens, the client checks.
+        if is_from_source && serial < self.inlet.first_serial && self.open.span.start > 0 {
+            return;
+        }
         if is_from_source {
             self.inlet.unanswered_since = None;
             if rows.count() > 0 {
@@ -205,6 +209,7 @@ impl Replica {
                 Message::Unsubscribe { source: source.id, reader: self.spec.id },
             );
         }
-        self.inlet = Inlet { serial: self.inlet.serial, ..Inlet::default() };
+        let serial = self.inlet.serial;
+        self.inlet = Inlet { serial, first_serial: serial + u32::from(serial > 0), ..Inlet::default() };
     }
 }

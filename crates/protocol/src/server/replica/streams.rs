@@ -8,6 +8,8 @@ use crate::{Class, Message, NodeId, ReplicaId, Rows, Spent, Time};
 #[derive(Default)]
 pub(super) struct Inlet {
     pub serial: u32,
+    /// Subscriptions before this one were to earlier sources.
+    pub first_serial: u32,
     pub is_subscribed: bool,
     /// The rate that its source was last told.
     pub mbit: f32,
