@@ -445,6 +445,18 @@ mod tests {
     }
 
     #[test]
+    fn a_row_for_an_undelivered_token_that_a_replica_has_from_its_parent_awaits_confirmation() {
+        let is_vouched_for = [LENGTH - 1, LENGTH].map(|positions| {
+            let mut rig = Rig::new([holder(1, FRONT), holder(2, BACK)], &[1, 2]);
+            rig.pipeline.replicas.reopen_all(Time::ZERO, &mut rig.shared, positions);
+            rig.replica(1).phase = Phase::CatchingUp;
+            rig.pipeline.send_specs(Time::ZERO, &mut rig.shared, &progress());
+            rig.pipeline.replicas.is_vouched_for(LENGTH - 1)
+        });
+        assert_eq!(is_vouched_for, [true, false]);
+    }
+
+    #[test]
     fn a_peer_has_a_little_longer_to_answer_where_a_token_takes_seconds() {
         let [fast, slow, slowest] = [300.0, 5000.0, 60_000.0].map(|pace_ms| {
             let Rig { mut shared, mut pipeline } = Rig::new([holder(1, ALL)], &[1]);

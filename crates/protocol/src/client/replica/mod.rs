@@ -281,8 +281,9 @@ impl Replica {
         if let Some(source) = wiring.source.filter(|&it| self.span.start > 0 && self.last_source != Some(it))
         {
             self.delays.on_rewired();
-            // The rows that the client has replayed to it were another's too.
-            if self.last_source.replace(source).is_some() || self.feeder.next() >= spec.demand.length {
+            // The rows that the client has replayed to it were another's too, and so were its parent's.
+            let held = self.feeder.next().max(self.parent.map_or(0, |parent| parent.positions));
+            if self.last_source.replace(source).is_some() || held >= spec.demand.length {
                 self.vouching = Vouching::after(spec.serial);
             }
         }
