@@ -31,10 +31,7 @@ impl Pipeline {
         }
         match message {
             Message::Outputs { serial, rows, is_forwarded, spent, .. } => {
-                // No honest hop has rows beyond what a ring may run ahead, and the client would have to keep them.
-                let is_possible = rows.end() <= progress.length() + progress.window;
-                let is_last = is_possible && self.on_outputs(now, id.epoch, *serial, rows);
-                if is_last {
+                if self.on_outputs(now, id.epoch, *serial, rows, progress.length() + progress.window) {
                     self.ring.on_output(*is_forwarded);
                     self.spent = *spent;
                     self.check_awaited(now, shared, progress);
@@ -130,8 +127,9 @@ impl Pipeline {
         self.check_awaited(now, shared, progress);
     }
 
-    /// Saves a replica's outputs. True if they are the last block's.
-    fn on_outputs(&mut self, now: Time, epoch: u32, serial: u32, rows: &Rows) -> bool {
+    /// Saves a replica's outputs before `most`, which is as far as a ring may run ahead. Rows beyond are a liar's doing, but an honest
+    /// hop may be passing them on with those that the session waits for. True if they are the last block's.
+    fn on_outputs(&mut self, now: Time, epoch: u32, serial: u32, rows: &Rows, most: u32) -> bool {
         let Some(replica) = self.replicas.get_mut(epoch).filter(|it| provenance::may_reach_client(*it))
         else {
             return false;
@@ -143,7 +141,12 @@ impl Pipeline {
             return false;
         };
         match log.accept(rows) {
-            Ok(()) => return is_last,
+            Ok(()) => {
+                if log.end() > most {
+                    log.truncate(most);
+                }
+                return is_last;
+            }
             Err(Rejected::Gap) if serial == replica.copy_serial => {
                 (replica.copy_serial, self.reconcile_at) = (serial + 1, now)
             }
