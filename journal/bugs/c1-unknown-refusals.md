@@ -11,4 +11,7 @@ brings a rest, which doubles twice (`client/pipeline/refusals.rs`).
 
 **Test.** `a_repair_leaves_a_peer_that_refuses_every_spec_as_unknown` and the two tests after it, in `crates/protocol/tests/strangers/holdups.rs`.
 
+**Attacked.** Random worlds with one liar (`crates/protocol/tests/strangers/random_worlds.rs`) refused as `Unknown` always or now and then, and no
+ordinary session hung.
+
 **Cost.** A peer that restarts twice in one wait is asked again after 1 to 2 s.

@@ -13,4 +13,8 @@ with its time on the link (`client/replica/delay.rs`).
 **Test.** `a_last_hop_that_sends_nothing_and_says_each_time_that_it_has_computed_one_more_is_left` and the test after it, in
 `crates/protocol/tests/strangers/holdups.rs`.
 
+**Attacked.** Random worlds with one liar (`crates/protocol/tests/strangers/random_worlds.rs`) found that [a first hop could
+creep](client-a-first-hop-creeps.md), that [a successor inherited blame](client-a-successor-inherits-blame.md), and that [blame still ends with its
+replica](client-a-session-returns-to-a-peer-that-held-it-up.md).
+
 **Cost.** None.

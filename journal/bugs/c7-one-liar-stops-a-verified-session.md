@@ -13,4 +13,7 @@ let back in.
 **Test.** `a_false_mismatch_does_not_stop_a_verified_session_that_has_three_holders_of_every_block` and the test after it, in
 `crates/protocol/tests/strangers/holdups.rs`.
 
+**Attacked.** Random worlds with one liar (`crates/protocol/tests/strangers/random_worlds.rs`) found [a forger that was chosen for
+ever](client-a-forger-without-a-third-chain.md).
+
 **Cost.** After a dispute the session avoids more honest peers than before, while others have room.

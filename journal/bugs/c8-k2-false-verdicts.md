@@ -19,5 +19,8 @@ time-out.
 `an_ordinary_session_says_so_when_its_tokens_prove_wrong`, in the lab's `liars.rs`, had demanded the end after 8 s. That half is now
 `with_nobody_to_decide_it_stalls_without_a_further_token_until_somebody_comes`.
 
+**Attacked.** Random worlds with one liar (`crates/protocol/tests/strangers/random_worlds.rs`) never brought `Disproved` or `Contradiction` on right
+tokens. They did bring [a false verdict on the model](client-a-nan-beside-a-silent-holder.md).
+
 **Cost.** Where the tokens really are wrong, and some block has no holder outside the dispute, the user is told `capacity` until the stall time-out,
 and not of the disagreement after 8 s. Meanwhile the session is replayed again and again, with rests of up to 4 s.

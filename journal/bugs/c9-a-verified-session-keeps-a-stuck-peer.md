@@ -12,4 +12,7 @@
 **Test.** `a_verified_session_leaves_a_stuck_peer_although_the_other_side_has_a_standby_on_the_third_holder` in
 `crates/protocol/tests/strangers/holdups.rs`.
 
+**Attacked.** Random worlds with one liar (`crates/protocol/tests/strangers/random_worlds.rs`) found [two more ways to stop a
+side](client-a-verified-side-is-refused.md), and [one to have it refused](client-a-false-full-refuses-a-verified-request.md).
+
 **Cost.** Both chains then start again from the tokens.

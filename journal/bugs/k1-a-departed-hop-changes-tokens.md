@@ -20,6 +20,10 @@ now repeats it at each spec, and confirms anew when it has missed a spec.
 **Test.** `a_forged_row_that_overtakes_the_spec_which_names_the_next_source_changes_no_token`, in sixteen worlds, and the three tests after it in
 `crates/protocol/tests/strangers/departures.rs`.
 
+**Attacked.** Random worlds with one liar (`crates/protocol/tests/strangers/random_worlds.rs`) had forged and planted rows, lost and delayed messages,
+crashes, rings and second turns. Wrong tokens got through [while one was being picked](client-a-token-under-the-next-route.md) and [from an earlier
+source](client-rows-of-a-departed-hop-slip-in.md). Both are fixed. No figure made a peer or the client abort.
+
 **Cost.** A token that was already past a lost hop waits for that hop's replacement. A simulated real cut of 30 s heals about 0.1 to 0.2 s later
 (means of 14 seeds: 2.2 and 2.4 s, against 2.1 and 2.2 s). A peer keeps 8 more bytes for each position. Peers send their client an `Inputs` without
 rows, which no encoding changes for: an older client ignores it, and behind an older peer the client cuts back instead.

@@ -193,6 +193,32 @@ fn an_output_that_the_last_hop_has_planted_is_not_sampled_once_it_has_left() {
     assert_eq!((is_gone, tokens, digest), (true, right.tokens, right.digest));
 }
 
+/// The old source is honest, but it has been fed by a hop that has left, and its rows are still on their way.
+#[test]
+fn rows_of_an_earlier_source_on_the_same_peer_are_not_taken_for_the_present_one_s() {
+    let (mut bench, upstream) = (Bench::holding(PEER, BACK), node(10));
+    let mut spec = bench.spec(8, REPAIR);
+    spec.open.as_mut().unwrap().span = BACK;
+    for epoch in [7, 8] {
+        let id = ReplicaId { epoch, ..spec.id };
+        spec.source =
+            Some(Source { contact: contact(upstream), id, capability: 0, from: 0, warn_after_ms: None });
+        spec.serial += 1;
+        bench.give(CLIENT, &spec).unwrap();
+    }
+    let row = vec![0.5; MODEL.info().width];
+    let hash = chain(chain(MODEL.info().id, BACK.start.into(), &[]), 0, &row);
+    let rows = Rows { start: 0, prefixes: vec![0].into(), values: row.into(), hash };
+    let received = [1, 2].map(|serial| {
+        bench.say(
+            upstream,
+            Message::Inputs { to: spec.id, serial, rows: rows.clone(), spent: Spent::default() },
+        );
+        bench.give(CLIENT, &spec).unwrap().received
+    });
+    assert_eq!(received, [0, 1]);
+}
+
 // Known issue: journal/bugs/k1d-capabilities-are-not-revoked.md
 #[test]
 #[should_panic(expected = "a peer that has left the route still reads the session")]

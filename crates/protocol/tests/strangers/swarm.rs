@@ -21,6 +21,9 @@ pub struct Swarm {
     pub latency: Duration,
     /// How long the client takes to pick a token. Nothing else happens meanwhile.
     pub sampling: Duration,
+    /// How long it takes to pick one on another thread, while all else goes on.
+    pub background_sampling: Duration,
+    picked: VecDeque<(Time, Computed)>,
     /// The client's own, which picks tokens.
     worker: Worker,
     network: VecDeque<(Time, Envelope)>,
@@ -58,6 +61,8 @@ impl Swarm {
             lag: Duration::ZERO,
             latency: Duration::ZERO,
             sampling: Duration::ZERO,
+            background_sampling: Duration::ZERO,
+            picked: VecDeque::new(),
             worker: Worker::new(MODEL.clone()),
             network: VecDeque::new(),
         }
@@ -111,6 +116,10 @@ impl Swarm {
             match output {
                 Output::Send { to, message, .. } => self.post(CLIENT, vec![(to, message)]),
                 Output::Event((_, event)) => return Seen::Event(event),
+                Output::Work(work) if !self.background_sampling.is_zero() => {
+                    let sampled = self.worker.run(work).unwrap().unwrap();
+                    self.picked.push_back((self.now + self.background_sampling, sampled));
+                }
                 Output::Work(work) => {
                     let sampled = self.worker.run(work).unwrap().unwrap();
                     self.now += self.sampling;
@@ -122,9 +131,14 @@ impl Swarm {
         if let Some((_, envelope)) = self.network.pop_front_if(|(arrival, _)| *arrival <= self.now) {
             return Seen::Message(envelope);
         }
+        if let Some((_, sampled)) = self.picked.pop_front_if(|(at, _)| *at <= self.now) {
+            self.client.handle(self.now, Input::Computed(sampled));
+            return Seen::Nothing;
+        }
         let client_wakes = self.client.poll_timeout().map(|due| due + self.lag);
         let peers_wake = self.peers.iter().filter_map(|bench| bench.peer.poll_timeout());
-        let next = peers_wake.chain(client_wakes).chain(self.network.front().map(|it| it.0)).min();
+        let arrivals = [self.network.front().map(|it| it.0), self.picked.front().map(|it| it.0)];
+        let next = peers_wake.chain(client_wakes).chain(arrivals.into_iter().flatten()).min();
         self.now = self.now.max(next.expect("peers always have a timer"));
         for index in 0..self.peers.len() {
             let sent = self.peers[index].wait_until(self.now);
@@ -160,4 +174,32 @@ impl Envelope {
 
 pub fn request(prompt: usize, max_tokens: u32) -> Request {
     Request { ignore_eos: true, ..Request::new(vec![1; prompt], max_tokens, Sampling::new(1, 0.8)) }
+}
+
+/// What an event tells its user of the model's outputs.
+pub fn result(event: &SessionEvent) -> Option<SessionEvent> {
+    match *event {
+        SessionEvent::Token { index, id, digest, .. } => {
+            Some(SessionEvent::Token { index, id, digest, spent: Spent::default() })
+        }
+        SessionEvent::Activations { .. } | SessionEvent::Done(_) | SessionEvent::Failed(_) => {
+            Some(event.clone())
+        }
+        _ => None,
+    }
+}
+
+/// The results of a request on one honest peer.
+pub fn right_results(request: &Request) -> VecDeque<SessionEvent> {
+    let (mut swarm, mut results) =
+        (Swarm::new(vec![Bench::holding(PEER, Span::new(0, MODEL.info().blocks))]), VecDeque::new());
+    swarm.client.ask(swarm.now, Request { verified: false, ..request.clone() });
+    while !matches!(results.back(), Some(SessionEvent::Done(_))) {
+        match swarm.next() {
+            Seen::Message(envelope) => swarm.deliver(envelope),
+            Seen::Event(event) => results.extend(result(&event)),
+            Seen::Nothing => {}
+        }
+    }
+    results
 }
