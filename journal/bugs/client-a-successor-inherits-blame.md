@@ -10,4 +10,5 @@
 
 **Test.** `the_successor_of_a_hop_that_withholds_its_rows_is_not_blamed_for_that_wait` in `crates/protocol/tests/strangers/random_worlds.rs`.
 
-**Cost.** None.
+**Cost.** A reader that is moved after a cut no longer has its new source blamed at once. One simulated heal after a real cut of 180 s took 4.2 s, where it
+had taken under 3.

@@ -31,7 +31,8 @@ impl Pipeline {
         }
         match message {
             Message::Outputs { serial, rows, is_forwarded, spent, .. } => {
-                if self.on_outputs(now, id.epoch, *serial, rows, progress.length() + progress.window) {
+                let most = progress.length() + progress.window;
+                if self.on_outputs(now, id.epoch, *serial, rows, most) {
                     self.ring.on_output(*is_forwarded);
                     self.spent = *spent;
                     self.check_awaited(now, shared, progress);

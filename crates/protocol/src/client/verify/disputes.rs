@@ -166,11 +166,7 @@ impl Verifier {
         let since = self.starved_since.take().unwrap_or(now);
         self.unbar_if_others_are_full(now, shared, progress);
         let is_starved = (0..self.sides.len()).any(|index| self.starved(shared, index).is_some());
-        let mut stuck =
-            Vec::from_iter((0..self.sides.len()).flat_map(|index| self.stuck_peers(shared, index)));
-        if now - progress.waiting_since >= LONGEST_STUCK_HOP {
-            stuck.extend((0..self.sides.len()).flat_map(|index| self.last_refusers(now, shared, index)));
-        }
+        let mut stuck = self.all_stuck_peers(now, shared, progress);
         if !is_starved && stuck.is_empty() {
             return;
         }
@@ -200,11 +196,7 @@ impl Verifier {
             return self.pardon(now);
         };
         let mut spared = Vec::from_iter(holders.iter().map(|it| it.0));
-        if count < self.sides.len() && !std::mem::replace(&mut self.is_disagreement_noted, true) {
-            // No third side can decide, so each new pair of chains does without some of those that have differed.
-            let hops = self.sides.iter().flat_map(|side| side.pipeline.route());
-            self.doubts.on_disagreement(&Vec::from_iter(hops.map(|hop| hop.peer).collect::<FxHashSet<_>>()));
-        }
+        self.note_disagreement(count);
         self.doubts.leave_out(&mut holders, |others| suffice(others, count));
         spared.retain(|&peer| holders.iter().all(|it| it.0 != peer) && !self.doubts.is_barred(peer));
         let needed = Vec::from_iter(holders.iter().map(|it| it.0).filter(|&it| self.doubts.is_barred(it)));
@@ -212,9 +204,8 @@ impl Verifier {
             self.starved_since = Some(since);
             return self.unbar_rested(now, needed);
         }
-        let sets =
-            split(&holders, count, &self.shown).or_else(|| split(&holders, count, &FxHashMap::default()));
-        let sets = sets.expect("they suffice");
+        let anew = || split(&holders, count, &FxHashMap::default());
+        let sets = split(&holders, count, &self.shown).or_else(anew).expect("they suffice");
         let changes_side = |side, peer| self.shown.get(peer).is_some_and(|&old| old != side);
         if sets.iter().enumerate().any(|(side, set)| set.iter().any(|peer| changes_side(side, peer))) {
             if now - since < CHAIN_SWITCH_DELAY {
@@ -232,6 +223,24 @@ impl Verifier {
             self.sides[index].peers.extend(set);
         }
         self.starved_since = None;
+    }
+
+    /// If the holders suffice only for `count` sides, no third can decide. Each new pair then does without some peers of the last.
+    fn note_disagreement(&mut self, count: usize) {
+        if count < self.sides.len() && !std::mem::replace(&mut self.is_disagreement_noted, true) {
+            let hops = self.sides.iter().flat_map(|side| side.pipeline.route());
+            self.doubts.on_disagreement(&Vec::from_iter(hops.map(|hop| hop.peer).collect::<FxHashSet<_>>()));
+        }
+    }
+
+    /// The peers that hold some side up, by yielding nothing or by refusing it.
+    fn all_stuck_peers(&self, now: Time, shared: &Shared, progress: &Progress<'_>) -> Vec<NodeId> {
+        let mut stuck =
+            Vec::from_iter((0..self.sides.len()).flat_map(|index| self.stuck_peers(shared, index)));
+        if now - progress.waiting_since >= LONGEST_STUCK_HOP {
+            stuck.extend((0..self.sides.len()).flat_map(|index| self.last_refusers(now, shared, index)));
+        }
+        stuck
     }
 
     /// Most of the doubted are honest, so a session that all others have refused tries the least doubted.
