@@ -1,6 +1,6 @@
 # A session returns to a peer that has held it up
 
-**Status:** open
+**Status:** open (strangers)
 
 **How it showed.** A fast peer withheld its outputs, and was chosen again after each token and in the middle of the honest replay. On links with
 delays the waits were 21 to 32 s. Of 2,000 random ordinary worlds with no other fault, none had a wait of 10 s.

@@ -8,7 +8,8 @@
 
 **Tried.** No fix can tell them apart: see [K1b](k1b-a-hop-computes-wrongly.md). The session could stall until a second holder comes, as it does for a
 mismatch. But a damaged model would then hang for ten minutes in every small swarm, where an error is promised, and
-`a_nan_that_every_holder_gives_ends_the_session_after_the_tokens_before_it` demands it. No token is wrong either way.
+`a_nan_that_every_holder_gives_ends_the_session_after_the_tokens_before_it` demands it. So this is a choice between two faults, and no token is wrong
+either way.
 
 **Test.** `a_block_s_only_holder_cannot_end_a_session_with_a_nan_of_its_own` in `crates/protocol/tests/strangers/holdups.rs`, expected to fail.
 

@@ -387,3 +387,17 @@ fn a_peer_that_says_it_is_full_does_not_get_a_verified_request_refused() {
     let lie = Lie::Refuses(Refusal::Full(Span::new(0, 8)));
     ends_well(verified(calm(&[&[0, 2, 7, 8], &[0, 4, 8]], Span::new(4, 8), lie, 0)));
 }
+
+// Known issue: journal/bugs/client-a-false-full-refuses-a-verified-request.md
+#[test]
+#[should_panic(expected = "it was refused at once")]
+fn nor_an_ordinary_one() {
+    run_seed(103_399).unwrap_or_else(|error| panic!("{error}"));
+}
+
+// Known issue: journal/bugs/client-a-nan-while-a-holder-is-away.md
+#[test]
+#[should_panic(expected = "it failed with NotFinite")]
+fn one_peer_s_nan_is_not_put_down_to_the_model_while_the_other_holder_is_away() {
+    run_seed(110_443).unwrap_or_else(|error| panic!("{error}"));
+}
