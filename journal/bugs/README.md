@@ -39,7 +39,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [W4, K14. `no_holder` is said with no hole, or comes late in one](w4-k14-false-and-missing-no-holder.md)
 - [W5. The reason for a wait flips between `repairing` and `capacity`](w5-reasons-flip.md)
 
-## Fixed: 134
+## Fixed: 135
 
 - [C1. A peer that answered every spec with `Unknown` was chosen again for ever](c1-unknown-refusals.md)
 - [C2. A peer set its own deadline, and could lengthen other peers'](c2-a-peer-sets-its-own-deadline.md)
@@ -175,3 +175,4 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A dashboard test failed now and then on a busy machine](tests-dashboard-measured-across-redraws.md)
 - [Four fault tests could kill their peer after the answer had ended](tests-fault-after-the-answer.md)
 - [Five tests freed a port and bound it again, so another test could take it](tests-ports-bound-twice.md)
+- [On Windows, a file named `\proc\self\exe` was run in the place of the sandbox](windows-sandbox-program.md)

@@ -116,7 +116,8 @@ fn main() -> ExitCode {
         .init();
     if !matches!(command, Command::Sandbox { .. }) {
         // Linux's name for this program holds even after an upgrade has replaced its file.
-        let program = Some(PathBuf::from("/proc/self/exe")).filter(|path| path.exists());
+        let program =
+            Some(PathBuf::from("/proc/self/exe")).filter(|path| cfg!(target_os = "linux") && path.exists());
         if let Some(program) = program.or_else(|| std::env::current_exe().ok()) {
             sandbox::set_program(program);
         }
