@@ -2,10 +2,13 @@
 
 One file for each: how it showed, its cause, the fix or what was tried, its test and its cost. `scripts/list-bugs` writes this page.
 
-## Open: 35
+## Open: 38
 
 - [Clients that are gone make every first token a second slower](admission-gone-clients-delay-newcomers.md)
 - [A long integer in a tool's schema is shown to the model rounded](chat-schema-numbers-rounded.md)
+- [One peer that says it is full can get a verified request refused](client-a-false-full-refuses-a-verified-request.md)
+- [One peer's NaN can end a session while its blocks' other holder is away](client-a-nan-while-a-holder-is-away.md)
+- [A session returns to a peer that has held it up](client-a-session-returns-to-a-peer-that-held-it-up.md)
 - [K1b. A hop of an ordinary session's route that computes wrongly changes its tokens](k1b-a-hop-computes-wrongly.md)
 - [K1c. Two peers that tell the same lie get it past `--verify`](k1c-two-peers-collude.md)
 - [K1d. A peer that has left the route can still read the hop before it](k1d-capabilities-are-not-revoked.md)
@@ -40,7 +43,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [W4, K14. `no_holder` is said with no hole, or comes late in one](w4-k14-false-and-missing-no-holder.md)
 - [W5. The reason for a wait flips between `repairing` and `capacity`](w5-reasons-flip.md)
 
-## Fixed: 135
+## Fixed: 143
 
 - [C1. A peer that answered every spec with `Unknown` was chosen again for ever](c1-unknown-refusals.md)
 - [C2. A peer set its own deadline, and could lengthen other peers'](c2-a-peer-sets-its-own-deadline.md)
@@ -55,6 +58,14 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [C11. A hop could make its client save rows up to the end of the context](c11-rows-beyond-the-session.md)
 - [C12. One advert's coordinates hid every hole](c12-coordinates-hide-holes.md)
 - [C13. A young client that had been stopped suspected every peer](c13-a-frozen-young-client.md)
+- [A first hop could make a replay last as long as it liked](client-a-first-hop-creeps.md)
+- [A forger stopped a verified session that had too few holders for a third chain](client-a-forger-without-a-third-chain.md)
+- [One peer's NaN was put down to the model if the honest holder had missed an answer](client-a-nan-beside-a-silent-holder.md)
+- [A session went back and forth for ever between a hop that withheld its rows and an honest one](client-a-successor-inherits-blame.md)
+- [A token was delivered after a route that had not computed it](client-a-token-under-the-next-route.md)
+- [One peer could stop a verified session by refusing it, or by withholding rows from a reader that could not be spared](client-a-verified-side-is-refused.md)
+- [Rows planted in an honest hop made the client drop all that hop's outputs](client-planted-rows-hide-true-ones.md)
+- [Rows of a hop that had left the route could still pass for confirmed](client-rows-of-a-departed-hop-slip-in.md)
 - [A chat was refused for good once it outgrew a small swarm's KV cache](commands-chat-outgrows-cache.md)
 - [A wrong digit in `swarm.key` silently gave another swarm](commands-damaged-key.md)
 - [Without gossip, a founder who came back chose her blocks blindly](commands-founder-chooses-blindly.md)
