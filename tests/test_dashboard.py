@@ -402,3 +402,17 @@ def test_a_save_that_did_not_reach_the_synced_copy_brings_no_older_conversation_
     page.get_by_role("button", name="Delete").click()
     type_in(page, "four")
     assert kept(open_chat(page, actor.url)) == [["four"]]
+
+
+def test_done_is_said_only_once_every_token_is_drawn(page, gateway):
+    page.goto(gateway.url)
+    page.get_by_label("Tokens").fill("300")
+    page.evaluate(
+        """() => new MutationObserver(() => {
+            if (document.querySelector("#story").textContent.includes("Done"))
+                window.drawn ??= document.querySelector(".answer").textContent;
+        }).observe(document.querySelector("#story"), { childList: true })"""
+    )
+    page.get_by_role("button", name="Run").click()
+    expect(page.locator("#story")).to_contain_text("Done")
+    assert len(page.evaluate("window.drawn").split()) == 300

@@ -29,13 +29,16 @@ class Terminal:
         command = ["setsid", "--ctty", RELAY, *args]
         self.child = subprocess.Popen(command, env=environment, stdin=theirs, stdout=theirs, stderr=theirs)
         os.close(theirs)
+        # `select` cannot take a descriptor beyond 1,023.
+        self.output = select.poll()
+        self.output.register(self.ours, select.POLLIN)
 
     def text(self):
         return "\n".join(line.rstrip() for line in self.screen.display).rstrip()
 
     def until(self, pattern):
         while not re.search(pattern, self.text()):
-            assert select.select([self.ours], [], [], PATIENCE)[0], self.text()
+            assert self.output.poll(PATIENCE * 1000), self.text()
             self.emulator.feed(os.read(self.ours, 65536))
 
     def type(self, keys):

@@ -80,7 +80,8 @@ export class Run {
     this.frame ??= requestAnimationFrame(() => this.showPace());
     if (this.sabotages && this.tokens >= KILL_AT_TOKEN) this.sabotage();
     if (choice.finish_reason === "length" && this.model.chats) this.turn.message.note = "Cut short";
-    if (choice.finish_reason) this.tell(`Done: seed ${seed}, digest ${digest}`, "good");
+    // The last tokens may have yet to be drawn.
+    if (choice.finish_reason) this.turn.drawing.then(() => this.tell(`Done: seed ${seed}, digest ${digest}`, "good"));
   }
 
   sabotage() {
