@@ -1,9 +1,13 @@
 """Templates, tokenizers and grammars run in child processes. What they cost ends a request, and never its gateway."""
 
+import http.client
 import json
 import os
+import resource
 import signal
 import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -29,7 +33,7 @@ LOOKS_AHEAD = """{% for m in messages %}{% if m.tool_calls %}{% for later in mes
 def moody(tmp_path_factory):
     """A gateway whose model turns hostile when the template's variable `mood`, or a letter of the text, says so."""
     moods = "".join(f"{{% if mood == '{mood}' %}}{source}{{% endif %}}" for mood, source in HOSTILE_TEMPLATES.items())
-    folder = write_talker(tmp_path_factory.mktemp("models") / "moody", moods + LOOKS_AHEAD)
+    folder = write_talker(tmp_path_factory.mktemp("models") / "moody", moods + "{{ note }}" + LOOKS_AHEAD)
     tokenizer = json.loads((folder / "tokenizer.json").read_text())
     steps = [{"type": "Replace", "pattern": {"String": "^"}, "content": "^^"}] * 26
     tokenizer["model"]["vocab"]["z" * 4000] = tokenizer["model"]["vocab"].pop(LONG_TOKENS[LONG])
@@ -65,6 +69,11 @@ def has_ended(pid):
     except OSError:
         return True
     return "State:\tZ" in status and "Threads:\t1\n" in status
+
+
+def cpu_seconds(pid):
+    ticks = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[11:13]
+    return sum(map(int, ticks)) / os.sysconf("SC_CLK_TCK")
 
 
 def calls(count, name="f"):
@@ -143,6 +152,68 @@ def test_an_answer_goes_on_exactly_when_its_sandboxes_are_killed(talker):
     assert tokenize(talker, prompt="a").status == 200
 
 
+def test_a_modest_answer_outlives_any_number_of_sandboxes_that_end_during_its_steps(talker):
+    item = {"type": "string", "pattern": "^[a-f]{3}[0-9]{1,4}$"}
+    settings = {"response_format": form({"type": "array", "items": item, "minItems": 1000}), "seed": 2, "temperature": 1}
+    with ThreadPoolExecutor() as pool:
+        answer = pool.submit(lambda: json.load(talker.post(prompt=[1], max_tokens=2500, **settings)))
+        count = talker.metric("gateway_tokens_total")
+        for _ in range(5):
+            until(lambda: answer.done() or talker.metric("gateway_tokens_total") > count + 20)
+            victims = sandboxes(talker, "grammars")
+            for victim in victims:
+                os.kill(victim, signal.SIGSTOP)
+            # The pause only makes it likely that a step is waiting for its victim.
+            time.sleep(0.1)
+            count = talker.metric("gateway_tokens_total")
+            for victim in victims:
+                os.kill(victim, signal.SIGKILL)
+    assert "error" not in answer.result()
+    assert answer.result()["choices"][0]["token_ids"] == reference([1], 2500, talker.folder, **settings)["tokens"]
+
+
+def test_a_prompt_is_the_same_or_refused_when_processes_start_only_now_and_then(talker_folder):
+    with Swarm(talker_folder) as swarm, ThreadPoolExecutor() as pool:
+        swarm.serve("0..8")
+        gateway, answers = swarm.gateway(), []
+        pid, connection = gateway.child.pid, http.client.HTTPConnection(gateway.url.removeprefix("http://"), timeout=PATIENCE)
+        limits = resource.prlimit(pid, resource.RLIMIT_NOFILE)
+
+        def ask():
+            connection.request("POST", "/tokenize", json.dumps({"messages": calls(1)}))
+            response = connection.getresponse()
+            return response.status, json.load(response).get("tokens")
+
+        expected = ask()
+        for _ in range(40):
+            for victim in sandboxes(gateway, "template"):
+                os.kill(victim, signal.SIGKILL)
+                until(lambda: has_ended(victim))
+            answer = pool.submit(ask)
+            while not answer.done():
+                # With so few file descriptors it has no pipes for a child, and yet one that inherits the limit can start.
+                for most in (8, limits[0]):
+                    resource.prlimit(pid, resource.RLIMIT_NOFILE, (most, limits[1]))
+                    time.sleep(0.0001)
+            answers.append(answer.result())
+        connection.close()
+    assert expected[0] == 200 and [answer for answer in answers if answer not in (expected, (503, None))] == []
+
+
+def test_a_busy_sandbox_ends_with_its_gateway(tmp_path):
+    with Swarm(write_talker(tmp_path / "model", HOSTILE_TEMPLATES["compare"])) as swarm:
+        swarm.serve("0..8")
+        gateway = swarm.gateway()
+        # So many messages may take longer than a test waits.
+        connection = http.client.HTTPConnection(gateway.url.removeprefix("http://"))
+        connection.request("POST", "/tokenize", json.dumps({"messages": HELLO * 9000}))
+        until(lambda: any(cpu_seconds(pid) > 1 for pid in sandboxes(gateway, "template")))
+        orphans = sandboxes(gateway, "template")
+        gateway.child.kill()
+        until(lambda: all(map(has_ended, orphans)))
+        connection.close()
+
+
 NUMBER = 94001118992231974228490
 
 
@@ -170,15 +241,52 @@ def test_a_long_integer_in_the_history_is_never_rounded(talker):
     assert json.load(talker.post("messages/count_tokens", messages=[*HELLO, use]))["input_tokens"] == len(tokens)
 
 
-class Rounded(Exception):
-    pass
+def shown(gateway, **body):
+    tokens = json.load(tokenize(gateway, **body))["tokens"]
+    return json.load(request(f"{gateway.url}/detokenize", "POST", {"tokens": tokens}))["prompt"]
 
 
-@pytest.mark.xfail(strict=True, raises=Rounded, reason="journal/bugs/chat-schema-numbers-rounded.md")
 def test_a_long_integer_in_a_tools_schema_is_shown_as_it_was_given(talker):
-    tool = {"name": "f", "parameters": {"properties": {"id": {"default": NUMBER}}}}
-    tokens = json.load(tokenize(talker, messages=HELLO, tools=[tool]))["tokens"]
-    prompt = json.load(request(f"{talker.url}/detokenize", "POST", {"tokens": tokens}))["prompt"]
-    assert '"default": 9' in prompt
-    if str(NUMBER) not in prompt:
-        raise Rounded(prompt)
+    schema = {"properties": {"id": {"default": NUMBER, "maximum": 10**50}}}
+    tool = {"name": "f", "parameters": schema}
+    assert json.dumps(schema) in shown(talker, messages=HELLO, tools=[tool])
+    assert json.dumps(schema) in shown(talker, messages=HELLO, tools=[{"type": "function", "function": tool}])
+
+    # The other APIs show no prompt. Its length would be another if a number were rounded.
+    length = json.load(tokenize(talker, messages=HELLO, tools=[tool]))["count"]
+    counted = talker.post("messages/count_tokens", messages=HELLO, tools=[{"name": "f", "input_schema": schema}])
+    response = json.load(talker.post("responses", input=HELLO, tools=[tool], max_output_tokens=1))
+    assert json.load(counted)["input_tokens"] == response["usage"]["input_tokens"] == length
+    assert list(response["tools"][0]["parameters"]) == ["properties"]
+
+
+def test_a_long_integer_in_a_responses_history_is_never_rounded(talker):
+    def length(arguments):
+        call = {"type": "function_call", "call_id": "a", "name": "f", "arguments": arguments}
+        return json.load(talker.post("responses", input=[*HELLO, call], max_output_tokens=1))["usage"]["input_tokens"]
+
+    assert length({"id": 10**50}) == length(json.dumps({"id": 10**50}))
+
+
+def test_a_long_integer_among_a_templates_variables_is_never_rounded(moody):
+    assert str(NUMBER) in shown(moody, messages=HELLO, chat_template_kwargs={"note": NUMBER})
+
+
+@pytest.mark.parametrize(
+    "path, settings",
+    [
+        ("v1/chat/completions", lambda schema: {"response_format": form(schema)}),
+        ("v1/chat/completions", lambda schema: {"tools": [{"name": "f", "parameters": schema, "strict": True}]}),
+        ("v1/messages", lambda schema: {"output_config": {"format": {"type": "json_schema", "schema": schema}}}),
+        ("api/chat", lambda schema: {"format": schema, "stream": False}),
+    ],
+)
+def test_a_schema_is_refused_rather_than_enforced_with_a_rounded_number(talker, path, settings):
+    def status(keyword, number):
+        schema = {"type": "object", "properties": {"n": {keyword: "NUMBER"}}}
+        body = json.dumps({"messages": HELLO, "max_tokens": 1, **settings(schema)}).replace('"NUMBER"', number)
+        response = request(f"{talker.url}/{path}", "POST", body)
+        return response.status, b"too many digits" in response.read()
+
+    assert status("const", "3.14159265358979323846") == status("minimum", "1e-999") == (400, True)
+    assert status("default", "3.14159265358979323846") == status("const", "0.10000000000000001") == (200, False)

@@ -2,10 +2,9 @@
 
 One file for each: how it showed, its cause, the fix or what was tried, its test and its cost. `scripts/list-bugs` writes this page.
 
-## Open: 38
+## Open: 37
 
 - [Clients that are gone make every first token a second slower](admission-gone-clients-delay-newcomers.md)
-- [A long integer in a tool's schema is shown to the model rounded](chat-schema-numbers-rounded.md)
 - [One peer that says it is full can get a verified request refused](client-a-false-full-refuses-a-verified-request.md)
 - [One peer's NaN can end a session while its blocks' other holder is away](client-a-nan-while-a-holder-is-away.md)
 - [A session returns to a peer that has held it up](client-a-session-returns-to-a-peer-that-held-it-up.md)
@@ -43,7 +42,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [W4, K14. `no_holder` is said with no hole, or comes late in one](w4-k14-false-and-missing-no-holder.md)
 - [W5. The reason for a wait flips between `repairing` and `capacity`](w5-reasons-flip.md)
 
-## Fixed: 143
+## Fixed: 150
 
 - [C1. A peer that answered every spec with `Unknown` was chosen again for ever](c1-unknown-refusals.md)
 - [C2. A peer set its own deadline, and could lengthen other peers'](c2-a-peer-sets-its-own-deadline.md)
@@ -58,6 +57,13 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [C11. A hop could make its client save rows up to the end of the context](c11-rows-beyond-the-session.md)
 - [C12. One advert's coordinates hid every hole](c12-coordinates-hide-holes.md)
 - [C13. A young client that had been stopped suspected every peer](c13-a-frozen-young-client.md)
+- [Arguments in the history that were no JSON object became `{}`](chat-broken-arguments-emptied.md)
+- [A busy child process outlived its gateway by minutes](chat-busy-child-outlives-parent.md)
+- [One message could hide the loss of another](chat-forged-marks.md)
+- [A small grammar was refused for what its neighbours took](chat-grammar-blamed-for-neighbours.md)
+- [A gateway that was short of processes could make another prompt](chat-probe-without-process.md)
+- [A schema's long decimals were enforced after rounding](chat-schema-enforced-rounded.md)
+- [A long integer in a tool's schema was shown to the model rounded](chat-schema-numbers-rounded.md)
 - [A first hop could make a replay last as long as it liked](client-a-first-hop-creeps.md)
 - [A forger stopped a verified session that had too few holders for a third chain](client-a-forger-without-a-third-chain.md)
 - [One peer's NaN was put down to the model if the honest holder had missed an answer](client-a-nan-beside-a-silent-holder.md)

@@ -11,4 +11,6 @@ before it is tokenized whole, and refused as `context_length_exceeded`. `/detoke
 
 **Test.** `test_a_prompt_is_measured_after_its_template_has_enlarged_it` in `tests/test_sandbox.py`.
 
+**Attacked.** The reproducer was run again. Nesting beyond the parser's limit, through `serde_json`'s private key for raw values, is refused. The pages now say that the children's memory comes on top of the budget.
+
 **Cost.** A text of over 512 KiB is tokenized twice.

@@ -13,5 +13,8 @@ Limits on a pattern's size would have closed only these two ways in. A process f
 
 **Test.** `test_a_pattern_that_explodes_in_mid_answer_fails_only_its_request` and `test_an_answer_goes_on_exactly_when_its_sandboxes_are_killed` in `tests/test_sandbox.py`.
 
+**Attacked.** One and then six exploding patterns ran beside five constrained streams and a plain one. The plain one never waited, the others at most 3 s at a time, and all six were refused within 25 s.
+But a request could be blamed for its neighbours: see `chat-grammar-blamed-for-neighbours.md`.
+
 **Cost.** Two round trips through a pipe for each constrained token (about 0.3 ms in all), and up to four indexes of the vocabulary (70 MB each for DeepSeek's). With more than four such requests at once, some share a process,
 and a hostile one holds its neighbours up for seconds before it fails.

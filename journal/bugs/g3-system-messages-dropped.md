@@ -15,4 +15,7 @@ Four conversations went through the 82 templates in llama.cpp's tree, before and
 
 **Test.** `whatever_a_template_would_leave_out_is_shown_in_another_way` and the tests beside it, in `crates/model/src/chat/layout.rs`.
 
+**Attacked.** Messages full of tags such as `</think>` and `<tool_response>` went through the 82 templates. Only an assistant's words before `</think>` were left out, which those templates take for thoughts.
+Marks could be forged (`chat-forged-marks.md`), and broken arguments were emptied (`chat-broken-arguments-emptied.md`).
+
 **Cost.** Each prompt is rendered at least twice. Prompts that lacked a part now differ from transformers', which drops it too.

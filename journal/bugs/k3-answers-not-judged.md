@@ -12,4 +12,6 @@ A schema is tried again without its idle keywords. Whatever still cannot be judg
 
 **Test.** `numbers_are_judged_exactly_however_long` and `no_answer_passes_unjudged` in `crates/gateway/src/schema/validate.rs`.
 
+**Attacked.** By reading only: stand-ins that collide with an answer's own numbers, huge exponents, and steps whose arithmetic overflows. Nothing was found.
+
 **Cost.** An answer to a schema that is invalid under every draft, even so, is now an error.

@@ -14,5 +14,7 @@ The gateway charges long tokens by their length. A GGUF vocabulary's merges are 
 **Test.** `test_a_hostile_template_fails_only_its_request`, `test_a_hostile_tokenizer_fails_only_its_request` and `test_a_tokenizer_that_panics_or_has_a_huge_token_gives_an_error`
 in `tests/test_sandbox.py`; `a_vocabulary_whose_merges_would_take_gigabytes_is_refused` in `crates/model/src/checkpoint/gguf_tokenizer.rs`.
 
+**Attacked.** Children were killed, orphaned and kept from starting. That found `chat-probe-without-process.md` and `chat-busy-child-outlives-parent.md`. A gateway whose binary is replaced goes on starting children.
+
 **Cost.** A node with a tokenizer has a child process, and keeps the tokenizer's JSON to start it again. Short texts are tokenized one at a time. Texts of over 256 KiB
 get a second process, with a second copy of the tokenizer.

@@ -37,6 +37,28 @@ impl Decimal {
         (!number.is_f64() || is_same()).then_some(number)
     }
 
+    /// Cuts valid JSON into its numbers and what lies between them, and says which each piece is.
+    pub fn pieces(mut json: &str) -> impl Iterator<Item = (bool, &str)> {
+        std::iter::from_fn(move || {
+            let starts_number = |byte: u8| byte == b'-' || byte.is_ascii_digit();
+            let is_number = starts_number(json.bytes().next()?);
+            let (mut in_string, mut is_escaped) = (false, false);
+            let length = json.bytes().position(|byte| {
+                match byte {
+                    _ if is_number => return !starts_number(byte) && !b"+.eE".contains(&byte),
+                    _ if std::mem::take(&mut is_escaped) => {}
+                    b'\\' => is_escaped = true,
+                    b'"' => in_string = !in_string,
+                    _ => {}
+                }
+                !in_string && starts_number(byte)
+            });
+            let piece;
+            (piece, json) = json.split_at(length.unwrap_or(json.len()));
+            Some((is_number, piece))
+        })
+    }
+
     /// Whether it has no fraction.
     pub fn is_integer(&self) -> bool {
         self.last_place() >= 0

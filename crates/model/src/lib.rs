@@ -63,7 +63,7 @@ pub use blocks::{Blocks, SpanLane};
 pub use cache::{Cache, Lane};
 pub use chat::{
     AnswerFormat, AnswerReader, CallPiece, Chat, ChatMessage, ChatTemplate, Parts, ResponseFormat,
-    ThoughtBudget, Tool, ToolCall, ToolChoice, quote_arguments, unquote_arguments,
+    ThoughtBudget, Tool, ToolCall, ToolChoice, drop_kept_text, keep_numbers, unquote_arguments,
 };
 pub use checkpoint::{CHUNK_BYTES, Checkpoint, Chunk, Outline, PARALLEL_REQUESTS};
 pub use decimal::Decimal;

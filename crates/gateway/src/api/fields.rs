@@ -76,7 +76,7 @@ pub struct Fields {
 
 impl Fields {
     pub fn parse(body: &[u8]) -> Result<Fields, ApiError> {
-        let values = serde_json::from_slice(&relay_model::quote_arguments(body)).map_err(|error| {
+        let values = serde_json::from_slice(&relay_model::keep_numbers(body)).map_err(|error| {
             ApiError::new(
                 StatusCode::BAD_REQUEST,
                 "bad_input",

@@ -23,7 +23,7 @@ impl StandIns {
     /// With `json`, in which they have taken their places.
     pub fn put_into(json: &str) -> (StandIns, String) {
         let (mut by_number, mut written, mut replaced) = (HashMap::new(), HashMap::new(), String::new());
-        for (is_number, text) in pieces(json) {
+        for (is_number, text) in Decimal::pieces(json) {
             let is_ordinary = |float: f64| float == 0.0 || (2.0 * FRACTIONS..INTEGERS).contains(&float.abs());
             if !is_number || Decimal::held_exactly(text).and_then(|it| it.as_f64()).is_some_and(is_ordinary) {
                 replaced += text;
@@ -96,26 +96,4 @@ impl<'i> Keyword<'i> for Exact {
             _ => number.is_multiple_of(limit),
         }
     }
-}
-
-/// Cuts valid JSON into its numbers and what lies between them, and says which each piece is.
-fn pieces(mut json: &str) -> impl Iterator<Item = (bool, &str)> {
-    std::iter::from_fn(move || {
-        let starts_number = |byte: u8| byte == b'-' || byte.is_ascii_digit();
-        let is_number = starts_number(json.bytes().next()?);
-        let (mut in_string, mut is_escaped) = (false, false);
-        let length = json.bytes().position(|byte| {
-            match byte {
-                _ if is_number => return !starts_number(byte) && !b"+.eE".contains(&byte),
-                _ if std::mem::take(&mut is_escaped) => {}
-                b'\\' => is_escaped = true,
-                b'"' => in_string = !in_string,
-                _ => {}
-            }
-            !in_string && starts_number(byte)
-        });
-        let piece;
-        (piece, json) = json.split_at(length.unwrap_or(json.len()));
-        Some((is_number, piece))
-    })
 }

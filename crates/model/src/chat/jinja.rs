@@ -67,23 +67,26 @@ fn render(
     // Our own nesting comes on top of the request's, whose depth has been limited.
     let mut reader = serde_json::Deserializer::from_str(&variables);
     reader.disable_recursion_limit();
-    let variables = serde_json::Value::deserialize(&mut reader).map_err(invalid)?;
-    let path = ["messages", "tool_calls", "function", "arguments"];
-    let variables = if parses_arguments { parsed_at(&variables, &path) } else { Serde(&variables).into() };
-    jinja.render_str(&without_generation_tags(&source), variables)
+    let mut variables = Json::from(serde_json::Value::deserialize(&mut reader).map_err(invalid)?);
+    if parses_arguments {
+        parse_at(&mut variables, &["messages", "tool_calls", "function", "arguments"]);
+    }
+    jinja.render_str(&without_generation_tags(&source), to_value(variables))
 }
 
-/// `json`, with the text at the end of `path` read as JSON. The path leads through each item of a list.
-fn parsed_at(json: &serde_json::Value, path: &[&str]) -> Value {
-    match (json, path) {
-        (serde_json::Value::String(text), []) => Json::parse(text).map_or(text.into(), to_value),
-        (serde_json::Value::Array(items), _) => items.iter().map(|item| parsed_at(item, path)).collect(),
-        (serde_json::Value::Object(fields), [next, rest @ ..]) => Value::from_pairs(
-            fields
-                .iter()
-                .map(|(key, it)| (key, if key == next { parsed_at(it, rest) } else { Serde(it).into() })),
-        ),
-        _ => Serde(json).into(),
+/// Reads the text at the end of `path` as JSON. The path leads through each item of a list.
+fn parse_at(json: &mut Json, path: &[&str]) {
+    match (&mut *json, path) {
+        (Json::Plain(serde_json::Value::String(text)), []) => {
+            if let Some(parsed) = Json::parse(text) {
+                *json = parsed;
+            }
+        }
+        (Json::List(items), _) => items.iter_mut().for_each(|item| parse_at(item, path)),
+        (Json::Object(fields), [next, rest @ ..]) => {
+            fields.get_mut(*next).into_iter().for_each(|field| parse_at(field, rest));
+        }
+        _ => {}
     }
 }
 

@@ -3,15 +3,19 @@
 
 use crate::Decimal;
 use indexmap::IndexMap;
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 use serde_json::ser::{CompactFormatter, Formatter, PrettyFormatter};
 use serde_json::value::RawValue;
-use serde_json::{Serializer, Value};
+use serde_json::{Map, Serializer, Value};
 use std::borrow::Cow;
 use std::io::{self, Write};
 
 /// Each level reads its text again. What lies deeper is kept as it was written.
 const DEEPEST: usize = 32;
+/// `serde_json` refuses a request that is deeper.
+const DEEPEST_REQUEST: usize = 128;
+/// An object whose numbers a `Value` would round carries its own text under this key, which no schema has by chance.
+const AS_WRITTEN: &str = "\0as written";
 
 #[derive(Clone, Debug)]
 pub enum Json {
@@ -68,11 +72,28 @@ impl From<Value> for Json {
     fn from(value: Value) -> Json {
         match value {
             Value::Array(items) => Json::List(items.into_iter().map(Json::from).collect()),
-            Value::Object(fields) => {
-                Json::Object(fields.into_iter().map(|(key, it)| (key, it.into())).collect())
+            Value::Object(mut fields) => {
+                let mut written = take_written(&mut fields);
+                let exact = |(key, value): (String, Value)| {
+                    // A field that has been set since, as `enable_thinking` may be, keeps its new value.
+                    let is_same =
+                        |it: &Json| serde_json::from_str::<Value>(&it.compact()).is_ok_and(|it| it == value);
+                    let json = written.swap_remove(&key).filter(is_same).unwrap_or_else(|| value.into());
+                    (key, json)
+                };
+                Json::Object(fields.into_iter().map(exact).collect())
             }
             plain => Json::Plain(plain),
         }
+    }
+}
+
+/// The fields of an object as they were written, if [`keep_numbers`] has kept them.
+pub fn take_written(fields: &mut Map<String, Value>) -> IndexMap<String, Json> {
+    let read = |text: Value| Some(Json::read(serde_json::from_str(text.as_str()?).ok()?, DEEPEST_REQUEST));
+    match fields.shift_remove(AS_WRITTEN).and_then(read) {
+        Some(Json::Object(written)) => written,
+        _ => IndexMap::new(),
     }
 }
 
@@ -114,53 +135,79 @@ impl Formatter for Spaced {
     }
 }
 
-/// The same request, in which each call's arguments that were an object are text, as OpenAI has them. Reading the
-/// request then rounds none of their numbers. Its conversation is in the field `messages` or `prompt`.
-pub fn quote_arguments(request: &[u8]) -> Cow<'_, [u8]> {
-    /// All places where a call's arguments can be, in Anthropic's API and in the others.
-    #[derive(Default, Deserialize)]
-    struct Places<'a> {
-        #[serde(borrow)]
-        messages: Option<&'a RawValue>,
-        prompt: Option<&'a RawValue>,
-        content: Option<&'a RawValue>,
-        input: Option<&'a RawValue>,
-        tool_calls: Option<&'a RawValue>,
-        function: Option<&'a RawValue>,
-        arguments: Option<&'a RawValue>,
+/// The same request, which can now be read as a `Value` and still give the model each number as it was written.
+///
+/// A call's arguments become text, as OpenAI has them. Schemas and the template's variables stay objects, and
+/// get their own text as one more field if they need it. The conversation is in `messages`, `prompt` or `input`.
+pub fn keep_numbers(request: &[u8]) -> Cow<'_, [u8]> {
+    type Fields<'a> = IndexMap<String, &'a RawValue>;
+    fn fields<'a>(object: Option<&&'a RawValue>) -> Fields<'a> {
+        object.and_then(|raw| serde_json::from_str(raw.get()).ok()).unwrap_or_default()
     }
-    let is_object = |raw: &&RawValue| raw.get().starts_with('{');
-    fn places(raw: &RawValue) -> Places<'_> {
-        serde_json::from_str(raw.get()).unwrap_or_default()
-    }
-    fn each(list: Option<&RawValue>) -> impl Iterator<Item = Places<'_>> {
+    fn each<'a>(list: Option<&&'a RawValue>) -> impl Iterator<Item = Fields<'a>> + use<'a> {
         let items: Option<Vec<&RawValue>> = list.and_then(|list| serde_json::from_str(list.get()).ok());
-        items.into_iter().flatten().filter(|item| item.get().starts_with('{')).map(places)
+        items.into_iter().flatten().map(|item| fields(Some(&item)))
     }
 
-    let top: Places<'_> = serde_json::from_slice(request).unwrap_or_default();
-    let mut found = Vec::new();
-    for message in each(top.messages).chain(each(top.prompt)) {
-        found.extend(each(message.content).filter_map(|block| block.input).filter(is_object));
-        let calls = each(message.tool_calls);
-        found.extend(calls.filter_map(|call| places(call.function?).arguments).filter(is_object));
+    let top: Fields<'_> = serde_json::from_slice(request).unwrap_or_default();
+    let mut arguments = Vec::new();
+    for message in each(top.get("messages")).chain(each(top.get("prompt"))) {
+        arguments.extend(each(message.get("content")).map(|block| block.get("input").copied()));
+        let functions = each(message.get("tool_calls")).map(|call| fields(call.get("function")));
+        arguments.extend(functions.map(|function| function.get("arguments").copied()));
     }
-    if found.is_empty() {
+    arguments.extend(each(top.get("input")).map(|item| item.get("arguments").copied()));
+    // Ollama's `format` is a schema itself.
+    let mut objects = Vec::from(["chat_template_kwargs", "format"].map(|key| top.get(key).copied()));
+    let nested = ["text", "output_config"].map(|key| fields(fields(top.get(key)).get("format")));
+    for format in
+        ["response_format", "output_format"].map(|key| fields(top.get(key))).into_iter().chain(nested)
+    {
+        objects.extend([fields(format.get("json_schema")), format].map(|it| it.get("schema").copied()));
+    }
+    for tool in each(top.get("tools")) {
+        for function in each(tool.get("tools")).chain([fields(tool.get("function")), tool]) {
+            objects.extend(["parameters", "input_schema"].map(|key| function.get(key).copied()));
+        }
+    }
+
+    let quote = |text: &str| Value::from(text).to_string();
+    let arguments = arguments.into_iter().flatten().map(RawValue::get);
+    let arguments = arguments.filter(|text| !text.starts_with(['"', 'n'])).map(|text| (text, quote(text)));
+    let would_round = |(is_number, text)| is_number && Decimal::held_exactly(text).is_none();
+    let objects = objects.into_iter().flatten().map(RawValue::get);
+    let objects = objects.filter(|text| Decimal::pieces(text).any(would_round)).filter_map(|text| {
+        Some((text, format!("{},{}:{}}}", text.strip_suffix('}')?, quote(AS_WRITTEN), quote(text))))
+    });
+    let mut changes: Vec<(&str, String)> = arguments.chain(objects).collect();
+    if changes.is_empty() {
         return request.into();
     }
-    found.sort_by_key(|raw| raw.get().as_ptr());
-    let (mut quoted, mut done) = (Vec::with_capacity(request.len()), 0);
-    for text in found.into_iter().map(RawValue::get) {
-        let start = text.as_ptr().addr() - request.as_ptr().addr();
-        quoted.extend(&request[done..start]);
-        serde_json::to_writer(&mut quoted, text).expect("any text can be written");
-        done = start + text.len();
+    changes.sort_by_key(|(old, _)| old.as_ptr());
+    let (mut changed, mut done) = (Vec::with_capacity(request.len()), 0);
+    for (old, new) in changes {
+        let start = old.as_ptr().addr() - request.as_ptr().addr();
+        changed.extend(&request[done..start]);
+        changed.extend(new.bytes());
+        done = start + old.len();
     }
-    quoted.extend(&request[done..]);
-    quoted.into()
+    changed.extend(&request[done..]);
+    changed.into()
 }
 
-/// The other way: `answer` as JSON, in which each text under the key `field` is written as the object that it spells.
+/// Takes out the fields that [`keep_numbers`] has added.
+pub fn drop_kept_text(json: &mut Value) {
+    match json {
+        Value::Array(items) => items.iter_mut().for_each(drop_kept_text),
+        Value::Object(fields) => {
+            fields.shift_remove(AS_WRITTEN);
+            fields.values_mut().for_each(drop_kept_text);
+        }
+        _ => {}
+    }
+}
+
+/// The other way for arguments: `answer` as JSON, in which each text under the key `field` is written as the object that it spells.
 pub fn unquote_arguments(answer: &Value, field: &str) -> String {
     struct Unquoted<'a>(&'a Value, &'a str, bool);
 
@@ -204,7 +251,7 @@ mod tests {
     fn arguments_pass_through_a_request_and_an_answer_as_they_were_written() {
         let request = br#"{"input": {}, "messages": [{"content": "a"}, 7,
             {"tool_calls": [{"function": {"arguments": {"n": 1e999}}}], "content": [{"input": {"input": {}}}]}]}"#;
-        let request: Value = serde_json::from_slice(&quote_arguments(request)).unwrap();
+        let request: Value = serde_json::from_slice(&keep_numbers(request)).unwrap();
         let turn = &request["messages"][2];
         assert_eq!(
             (&request["input"], &turn["content"][0]["input"]),

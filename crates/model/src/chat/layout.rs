@@ -10,9 +10,7 @@ use super::{CallFormat, Chat, ChatMessage, ChatTemplate, ThoughtFormat, Tool, ha
 use crate::InputError;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-/// A mark is this and a number of seven digits. Filters such as `upper`, `trim` and `tojson` leave digits alone.
-const MARK: &str = "90817263545463728190";
-/// Likewise, but it begins the name of a call, to show where its preamble belongs.
+/// This and a number of seven digits begin the name of a call, to show where its preamble belongs.
 const PLACE: &str = "80917263545463728190";
 const MARK_DIGITS: usize = 7;
 
@@ -59,7 +57,8 @@ pub(super) struct Renderer<'a> {
 impl Renderer<'_> {
     /// The text of `messages` and the chat's tools, up to the assistant's next turn.
     pub fn render(&self, messages: &[ChatMessage]) -> Result<String, InputError> {
-        let (marked, marked_tools, parts) = mark(messages, &self.chat.tools);
+        let stem = stem_of_marks(self.chat);
+        let (marked, marked_tools, parts) = mark(messages, &self.chat.tools, &stem);
         let support = self.calls.map(|calls| calls.support);
         let mut layout = Layout {
             describes_tools: matches!(support, Some(Support::None | Support::History(_))),
@@ -72,7 +71,7 @@ impl Renderer<'_> {
         loop {
             let (refusal, next) = match self.render_as(&layout, &marked, &marked_tools) {
                 Ok(text) => {
-                    let mut lost = unmarked(&text, &parts);
+                    let mut lost = unmarked(&text, &parts, &stem);
                     // A template that repeats a call's name must not be left with our number in it.
                     if !layout.has_preambles_apart && text.contains(PLACE) {
                         lost.extend(layout.preambles.iter().map(|&index| Part::Text(index)));
@@ -176,11 +175,18 @@ impl Layout {
     }
 }
 
+/// A mark is this and a number of seven digits. Filters such as `upper`, `trim` and `tojson` leave digits alone. It is
+/// a hash of the chat, so that no message can hold the mark of another and hide its loss.
+fn stem_of_marks(Chat { messages, tools, chat_template_kwargs, .. }: &Chat) -> String {
+    let hash = blake3::hash(format!("{messages:?}{tools:?}{chat_template_kwargs:?}").as_bytes());
+    format!("{:020}", u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("it has 32 bytes")))
+}
+
 /// Copies in which each part ends with its mark, and the parts in the order of their marks' numbers.
-fn mark(messages: &[ChatMessage], tools: &[Tool]) -> (Vec<ChatMessage>, Vec<Tool>, Vec<Part>) {
+fn mark(messages: &[ChatMessage], tools: &[Tool], stem: &str) -> (Vec<ChatMessage>, Vec<Tool>, Vec<Part>) {
     let (mut messages, mut tools, mut parts) = (messages.to_vec(), tools.to_vec(), Vec::new());
     let mut add = |text: &mut String, part| {
-        *text += &format!("{MARK}{:0MARK_DIGITS$}", parts.len());
+        *text += &format!("{stem}{:0MARK_DIGITS$}", parts.len());
         parts.push(part);
     };
     for (index, message) in messages.iter_mut().enumerate() {
@@ -194,8 +200,8 @@ fn mark(messages: &[ChatMessage], tools: &[Tool]) -> (Vec<ChatMessage>, Vec<Tool
 }
 
 /// The parts whose marks are not in `text`.
-fn unmarked(text: &str, parts: &[Part]) -> Vec<Part> {
-    let numbers = text.split(MARK).skip(1).filter_map(|rest| rest.get(..MARK_DIGITS)?.parse().ok());
+fn unmarked(text: &str, parts: &[Part], stem: &str) -> Vec<Part> {
+    let numbers = text.split(stem).skip(1).filter_map(|rest| rest.get(..MARK_DIGITS)?.parse().ok());
     let shown: BTreeSet<usize> = numbers.collect();
     parts.iter().enumerate().filter(|(number, _)| !shown.contains(number)).map(|(_, &part)| part).collect()
 }
@@ -347,7 +353,8 @@ mod tests {
             let parts =
                 "First rule.,Second rule.,Late rule.,Preamble.,tool_a,tool_b,Result a.,Result b.,shell";
             assert!(parts.split(',').all(|part| text.matches(part).count() == 1), "{source}\n{text}");
-            assert!(text.matches("Question.").count() == 2 && !text.contains(MARK), "{source}\n{text}");
+            let has_mark = text.as_bytes().windows(MARK_DIGITS).any(|run| run.iter().all(u8::is_ascii_digit));
+            assert!(text.matches("Question.").count() == 2 && !has_mark, "{source}\n{text}");
         }
     }
 
@@ -379,6 +386,33 @@ mod tests {
         let expected = "[assistant]<|channel|>commentary<|message|>Preamble.<end>\
                         [assistant]tool_a<end>[tool]Result a.<end>[assistant]tool_b<end>[tool]Result b.<end>";
         assert!(text.contains(expected), "{text}");
+    }
+
+    #[test]
+    fn a_message_that_holds_the_marks_of_another_chat_hides_no_loss() {
+        let chat = |question: &str| {
+            json!([said("system", "First rule."), said("system", "Second rule."), said("user", question)])
+        };
+        let telltale =
+            prompt("{{ raise_exception(messages[1].content) }}", chat("")).unwrap_err().to_string();
+        let source = turns("if m.role != 'system' or m is sameas messages[0]", "{{ m.content }}");
+        let mark = telltale.split_once("Second rule.").unwrap().1;
+        let text = prompt(&source, chat(mark)).unwrap();
+        assert!(text.contains("Second rule."), "{text}");
+    }
+
+    #[test]
+    fn arguments_that_are_no_object_are_shown_as_text() {
+        let source = turns("", &format!("{{{{ m.content }}}}{CALLS}"));
+        for (arguments, shown) in [
+            (json!(r#"{"city": "Os"#), r#"{"invalid_arguments": "{\"city\": \"Os"}"#),
+            (json!([1, 2]), r#"{"invalid_arguments": "[1,2]"}"#),
+            (json!(""), "{}"),
+        ] {
+            let call = json!({"function": {"name": "f", "arguments": arguments}});
+            let text = prompt(&source, json!([{"role": "assistant", "tool_calls": [call]}])).unwrap();
+            assert!(text.contains(&format!(r#"{{"name": "f", "arguments": {shown}}}"#)), "{text}");
+        }
     }
 
     #[test]

@@ -155,9 +155,14 @@ impl ToolCall {
         Some(json.get()).filter(|text| text.starts_with('{'))
     }
 
-    /// As a prompt has them.
+    /// As a prompt has them. Templates need an object, so anything else is put into one, as text. To refuse it would end
+    /// the conversation of an agent whose call was once cut short.
     pub(super) fn spaced_arguments(&self) -> String {
-        self.whole_arguments().and_then(Json::parse).map_or("{}".into(), |json| json.spaced())
+        match self.whole_arguments().and_then(Json::parse) {
+            Some(object) => object.spaced(),
+            None if matches!(self.arguments.trim(), "" | "null") => "{}".into(),
+            None => Json::from(json!({"invalid_arguments": self.arguments})).spaced(),
+        }
     }
 
     /// The arguments are text here. Where a template wants an object, that is made as it runs.

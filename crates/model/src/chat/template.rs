@@ -5,7 +5,7 @@ use super::message::CallShape;
 use crate::InputError;
 use crate::sandbox::{Cost, Failure, Sandbox, lock};
 use serde_json::{Map, Value};
-use std::cell::Cell;
+use std::cell::{Cell, OnceCell};
 use std::sync::Mutex;
 use std::time::Duration;
 
@@ -41,6 +41,8 @@ pub struct ChatTemplate {
     /// All tokens that end a session, spelt out.
     pub(crate) end_tokens: Vec<String>,
     cpu_spent: Cell<Duration>,
+    /// Why a rendering had no process. All later ones fail too, or a probe's failure would pass for the template's answer.
+    no_process: OnceCell<String>,
 }
 
 impl ChatTemplate {
@@ -52,7 +54,14 @@ impl ChatTemplate {
     ) -> Self {
         let (source, bos_token, eos_token) =
             (source.unwrap_or(PLAIN).into(), bos_token.into(), eos_token.into());
-        ChatTemplate { source, bos_token, eos_token, end_tokens, cpu_spent: Cell::default() }
+        ChatTemplate {
+            source,
+            bos_token,
+            eos_token,
+            end_tokens,
+            cpu_spent: Cell::default(),
+            no_process: OnceCell::new(),
+        }
     }
 
     /// The text for these `variables` at `unix_seconds`. Their calls are in this `shape`.
@@ -78,7 +87,9 @@ impl ChatTemplate {
         let reason = match self.run(request, MOST.cpu + CPU_PER_PAIR * pairs) {
             Ok(Reply::Text(text)) => return Ok(text),
             Ok(Reply::Objection(reason)) => return Err(InputError::Chat { reason }),
-            Err(Failure::CannotStart(reason)) => return Err(InputError::NoProcess { reason }),
+            Err(Failure::CannotStart(reason)) => {
+                return Err(InputError::NoProcess { reason: self.no_process.get_or_init(|| reason).clone() });
+            }
             Ok(Reply::TooLong) => "the model's template makes too much text of it",
             Ok(Reply::OutOfFuel) | Err(Failure::TooCostly(_)) => {
                 "the model's template takes too much time or memory for it, or crashes"
@@ -91,6 +102,9 @@ impl ChatTemplate {
     }
 
     fn run(&self, request: Request, cpu_for_all: Duration) -> Result<Reply, Failure> {
+        if let Some(reason) = self.no_process.get() {
+            return Err(Failure::CannotStart(reason.clone()));
+        }
         let cpu = cpu_for_all.checked_sub(self.cpu_spent.get()).ok_or(Failure::TooCostly(MOST))?;
         let mut sandbox = lock(&IDLE).pop().unwrap_or_default();
         sandbox.has_ended();

@@ -173,9 +173,10 @@ impl Compilation<'_> {
 
     /// A rule's body for JSON that follows `schema`. Unless `is_strict`, keywords that cannot be enforced are skipped.
     fn json_rule(&self, schema: &Value, is_strict: bool) -> Result<String, String> {
-        schema_limits::check(schema, is_strict)
-            .map_err(|problem| format!("the schema cannot be enforced: {problem}"))?;
         let mut schema = schema.clone();
+        schema_limits::check_written(&mut schema)
+            .and_then(|()| schema_limits::check(&schema, is_strict))
+            .map_err(|problem| format!("the schema cannot be enforced: {problem}"))?;
         // Free whitespace would let a weak model write nothing else, and each token costs a turn of the ring.
         schema["x-guidance"] = json!({
             "whitespace_flexible": false, "item_separator": ", ?", "key_separator": ": ?", "lenient": !is_strict,

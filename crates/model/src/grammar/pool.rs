@@ -26,6 +26,8 @@ const MOST_CPU_STORED: Duration = Duration::from_secs(2);
 const CPU_PER_STEP: Duration = Duration::from_millis(50);
 /// How often a sandbox may end during one request's calls. Once proves nothing, since others may have filled it.
 const MOST_ENDINGS: u32 = 3;
+/// An ending is not counted if the request had added no more than this to the process, and then goes on in the next.
+const MODEST_BYTES: usize = MOST_BYTES / 4;
 
 pub struct Pool([Arc<Member>; SANDBOXES]);
 
@@ -41,6 +43,8 @@ struct Process {
     sandbox: Sandbox<Matchers>,
     /// Its size with no matchers. `None` until it has the vocabulary.
     empty_bytes: Option<usize>,
+    /// How many have been started.
+    generation: u64,
 }
 
 /// One request's use of a sandbox.
@@ -50,9 +54,13 @@ pub struct Tenant {
     account: Mutex<Result<Account, String>>,
 }
 
+#[derive(Default)]
 struct Account {
     cpu_stored: Duration,
     endings: u32,
+    /// By how much its calls have made the process of this `generation` grow.
+    grown_bytes: usize,
+    generation: u64,
 }
 
 /// The name of a matcher in a sandbox. Dropping it frees the matcher.
@@ -81,7 +89,7 @@ impl Pool {
     /// In the sandbox that is least used.
     pub fn admit(&self) -> Tenant {
         let member = self.0.iter().min_by_key(|member| Arc::strong_count(member)).expect("there are some");
-        let account = Account { cpu_stored: MOST_CPU_STORED, endings: 0 };
+        let account = Account { cpu_stored: MOST_CPU_STORED, ..Account::default() };
         Tenant { member: member.clone(), account: Mutex::new(Ok(account)) }
     }
 }
@@ -117,15 +125,20 @@ impl Tenant {
     /// Tries `work` again in a new process if the old one ends during it.
     fn run(&self, work: impl Fn(&mut Process, &mut Account) -> Outcome) -> Result<Reply, String> {
         let mut standing = lock(&self.account);
+        let mut excusable = 0;
         loop {
             let account = standing.as_mut().map_err(|problem| problem.clone())?;
             let mut process = lock(&self.member.process);
-            let failure = match process.prepare(&self.member).and_then(|()| work(&mut process, account)) {
-                Ok(reply) => return reply,
+            let failure = match process.prepare(&self.member).and_then(|()| process.charge(account, &work)) {
+                Ok(reply) => {
+                    account.endings -= excusable;
+                    return reply;
+                }
                 Err(failure) => failure,
             };
             process.empty_bytes = None;
             account.endings += 1;
+            excusable += u32::from(account.grown_bytes <= MODEST_BYTES);
             if account.endings == MOST_ENDINGS {
                 *standing = Err(match failure {
                     Failure::TooCostly(_) => "it takes too much time or memory to follow; simplify it".into(),
@@ -144,6 +157,7 @@ impl Process {
             let words = (0..model.info().vocabulary).map(word).collect();
             let _ = self.sandbox.call(Request::Vocabulary(words), MOST_TO_INDEX)?;
             self.empty_bytes = Some(self.sandbox.last_cost().bytes);
+            self.generation += 1;
         }
         let unused = std::mem::take(&mut *lock(unused));
         if unused.is_empty() {
@@ -151,6 +165,21 @@ impl Process {
         } else {
             self.call(Request::Forget(unused), MOST_CPU_TO_BUILD).map(drop)
         }
+    }
+
+    /// Does `work`, and notes in `account` by how much that made the process grow.
+    fn charge(
+        &mut self,
+        account: &mut Account,
+        work: impl Fn(&mut Process, &mut Account) -> Outcome,
+    ) -> Outcome {
+        if account.generation != self.generation {
+            (account.generation, account.grown_bytes) = (self.generation, 0);
+        }
+        let before = self.sandbox.last_cost().bytes;
+        let reply = work(self, account)?;
+        account.grown_bytes = (account.grown_bytes + self.sandbox.last_cost().bytes).saturating_sub(before);
+        Ok(reply)
     }
 
     fn build(&mut self, &Recipe { lark, grammar, answer, tokens }: &Recipe<'_>) -> Outcome {

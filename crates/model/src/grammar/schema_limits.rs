@@ -1,5 +1,7 @@
 //! Refuses the JSON schemas that the grammar compiler would accept and then mishandle. They come from strangers.
 
+use crate::Decimal;
+use crate::chat::{Json, take_written};
 use serde_json::Value;
 use std::collections::BTreeSet;
 
@@ -19,6 +21,29 @@ const MOST_STEP_DIGITS: usize = 8;
 /// Unless `is_strict`, keywords that can be enforced only in part are let through.
 pub fn check(schema: &Value, is_strict: bool) -> Result<(), String> {
     Tally { is_strict, objects: 0, remainders: 1, steps: BTreeSet::new() }.visit(schema, false)
+}
+
+/// Takes the schema's own text out of it, if it has kept that. It is refused if a number that binds has been rounded.
+pub fn check_written(schema: &mut Value) -> Result<(), String> {
+    fn visit(json: &Json, constrains: bool) -> Result<(), String> {
+        match json {
+            Json::Verbatim(raw) if constrains && is_rounded(raw.get()) => {
+                Err(format!("{:.50} has too many digits for a 64-bit float", raw.get()))
+            }
+            Json::List(items) => items.iter().try_for_each(|item| visit(item, constrains)),
+            Json::Object(fields) => fields
+                .iter()
+                .try_for_each(|(key, it)| visit(it, constrains || NUMERIC_KEYWORDS.contains(&key.as_str()))),
+            _ => Ok(()),
+        }
+    }
+    visit(&Json::Object(schema.as_object_mut().map(take_written).unwrap_or_default()), false)
+}
+
+/// Some libraries write each float with 17 digits, and so `0.10000000000000001` for 0.1.
+fn is_rounded(number: &str) -> bool {
+    let float = number.parse::<f64>().ok().filter(|float| float.is_finite());
+    float.is_none_or(|float| Decimal::parse(&format!("{float:.16e}")) != Decimal::parse(number))
 }
 
 struct Tally {

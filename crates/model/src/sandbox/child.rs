@@ -34,12 +34,19 @@ pub fn serve<S: Service>() -> io::Result<()> {
 }
 
 fn watch() {
+    #[cfg(unix)]
+    let parent = std::os::unix::process::parent_id();
     loop {
         if lock(&LIMIT).is_none() {
             thread::park();
         }
         thread::sleep(WATCH_EVERY);
         check();
+        // A call may take minutes, and only then would the closed pipe be noticed.
+        #[cfg(unix)]
+        if std::os::unix::process::parent_id() != parent {
+            process::exit(1);
+        }
     }
 }
 

@@ -115,7 +115,7 @@ struct Call {
 
 impl Question {
     pub fn parse(bytes: &[u8], model: &Model, grammars: &GrammarCompiler) -> anyhow::Result<Question> {
-        let bytes = &*relay_model::quote_arguments(bytes);
+        let bytes = &*relay_model::keep_numbers(bytes);
         let malformed = |error| BadInput(format!("{error}; write lines like {EXAMPLE}"));
         let mut line: Line = serde_json::from_slice(bytes).map_err(malformed)?;
         let mut chat: Chat = serde_json::from_slice(bytes).map_err(malformed)?;

@@ -1,0 +1,13 @@
+# A busy child process outlived its gateway by minutes
+
+**Status:** fixed
+
+**How it showed.** A gateway was killed while a template worked on 9,000 messages. The child went on using a core, which its limit allows for 125 s.
+
+**Cause.** A child noticed that its parent had gone only between calls, by the closed pipe.
+
+**Fix.** On Unix, the thread that watches a child's cost also ends it when its parent has changed. On Windows it still ends at its limit.
+
+**Test.** `test_a_busy_sandbox_ends_with_its_gateway` in `tests/test_sandbox.py`.
+
+**Cost.** None.
