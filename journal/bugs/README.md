@@ -42,7 +42,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [W4, K14. `no_holder` is said with no hole, or comes late in one](w4-k14-false-and-missing-no-holder.md)
 - [W5. The reason for a wait flips between `repairing` and `capacity`](w5-reasons-flip.md)
 
-## Fixed: 150
+## Fixed: 151
 
 - [C1. A peer that answered every spec with `Unknown` was chosen again for ever](c1-unknown-refusals.md)
 - [C2. A peer set its own deadline, and could lengthen other peers'](c2-a-peer-sets-its-own-deadline.md)
@@ -59,6 +59,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [C13. A young client that had been stopped suspected every peer](c13-a-frozen-young-client.md)
 - [Arguments in the history that were no JSON object became `{}`](chat-broken-arguments-emptied.md)
 - [A busy child process outlived its gateway by minutes](chat-busy-child-outlives-parent.md)
+- [Thoughts that had spent their budget were ended with a text's first token](chat-first-token-in-thoughts.md)
 - [One message could hide the loss of another](chat-forged-marks.md)
 - [A small grammar was refused for what its neighbours took](chat-grammar-blamed-for-neighbours.md)
 - [A gateway that was short of processes could make another prompt](chat-probe-without-process.md)

@@ -24,7 +24,7 @@ impl ThoughtBudget {
             ThoughtFormat::Harmony if format.may_call => harmony::NEXT_MESSAGE.into(),
             ThoughtFormat::Harmony => [harmony::NEXT_MESSAGE, harmony::ANSWERS[0]].concat(),
         };
-        let closing = model.text().encode_chat(&closing, model.most_tokens())?;
+        let closing = model.try_encode(&closing, false)?;
         let reader = AnswerReader::new(format.clone());
         Ok(Some(ThoughtBudget { reader, tokens_left: tokens as usize, closing, closed: 0 }))
     }

@@ -1,6 +1,8 @@
 use crate::open;
 use crate::tiny::{Gguf, flag, list, number, string, text};
-use relay_model::{Chat, ChatMessage, InputError, Model, ModelSpec, export};
+use relay_model::{
+    Chat, ChatMessage, InputError, Model, ModelSpec, Sampler, Sampling, ThoughtBudget, export,
+};
 use serde_json::json;
 use std::collections::BTreeMap;
 use std::{fs, path::Path};
@@ -58,6 +60,21 @@ fn a_gguf_file_s_chat_has_its_first_token_once_whoever_writes_it() {
     assert_eq!(prompt("!", false, 258), [33]);
     // This first token is spelt `Ġhi`, and is no control token.
     assert_eq!(prompt("{{ bos_token }}!", true, 257), [257, 33]);
+}
+
+#[test]
+fn thoughts_that_are_cut_short_end_without_a_chat_s_first_token() {
+    let model = gguf_with([
+        ("tokenizer.chat_template", text("{# </think> #}<think>")),
+        ("tokenizer.ggml.add_bos_token", flag(true)),
+        ("tokenizer.ggml.bos_token_id", number(258)),
+    ]);
+    let (prompt, format) = model.chat_prompt(&[ChatMessage::new("user", "")]).unwrap();
+    assert_eq!(prompt[0], 258);
+    let budget = ThoughtBudget::new(&model, &format, 0).unwrap();
+    let mut sampler = Sampler::new(&prompt, Sampling::new(0, 1.0), None, None).within(budget);
+    let pick = sampler.pick(&model, &vec![1.0; model.info().width]).unwrap();
+    assert_eq!(model.token_spelling(pick.token), b"<");
 }
 
 #[test]
