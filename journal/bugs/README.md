@@ -42,7 +42,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [W4, K14. `no_holder` is said with no hole, or comes late in one](w4-k14-false-and-missing-no-holder.md)
 - [W5. The reason for a wait flips between `repairing` and `capacity`](w5-reasons-flip.md)
 
-## Fixed: 151
+## Fixed: 153
 
 - [C1. A peer that answered every spec with `Unknown` was chosen again for ever](c1-unknown-refusals.md)
 - [C2. A peer set its own deadline, and could lengthen other peers'](c2-a-peer-sets-its-own-deadline.md)
@@ -78,6 +78,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [Without gossip, a founder who came back chose her blocks blindly](commands-founder-chooses-blindly.md)
 - [Ctrl-C in `relay chat` left the answer's last line on the screen twice](commands-interrupt-repeats-line.md)
 - [A founder could still get a key that others know](commands-keys-still-shared.md)
+- [The dashboard said "Done" before it had drawn the last tokens](dashboard-done-before-the-last-token.md)
 - [G1. One request of 1.6 MB took all of a gateway's memory](g1-prompt-outgrows-request.md)
 - [G2, K5. A schema that passed its trial took gigabytes while the gateway sampled](g2-k5-grammar-grows.md)
 - [G3. With some templates, system messages were left out of the prompt](g3-system-messages-dropped.md)
@@ -194,4 +195,5 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A dashboard test failed now and then on a busy machine](tests-dashboard-measured-across-redraws.md)
 - [Four fault tests could kill their peer after the answer had ended](tests-fault-after-the-answer.md)
 - [Five tests freed a port and bound it again, so another test could take it](tests-ports-bound-twice.md)
+- [The tests of the terminal failed if they ran after certain others](tests-select-beyond-1023.md)
 - [On Windows, a file named `\proc\self\exe` was run in the place of the sandbox](windows-sandbox-program.md)
