@@ -1,3 +1,5 @@
+import resource
+
 import pytest
 from actor import write_actor
 from harness import Swarm
@@ -7,6 +9,13 @@ from talker import write_talker
 def pytest_addoption(parser):
     parser.addoption("--delay-ms", type=float, default=0, help="each way across test_nat.py's internet")
     parser.addoption("--sessions", type=int, default=6, help="in each of test_nat.py's stories")
+
+
+def pytest_configure():
+    """test_nat.py's stories together keep over 1,024 files open, which is the usual limit."""
+    soft, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
+    if 0 < soft < 4096:
+        resource.setrlimit(resource.RLIMIT_NOFILE, (hard if 0 < hard < 4096 else 4096, hard))
 
 
 def pytest_terminal_summary(terminalreporter):

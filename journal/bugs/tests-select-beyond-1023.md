@@ -4,10 +4,10 @@
 
 **How it showed.** All four failed with "filedescriptor out of range in select()", in one run of all tests.
 
-**Cause.** `select` takes no descriptor beyond 1,023, and earlier tests in the same process had left that many open. Which files share a process varies
+**Cause.** `select` takes no descriptor beyond 1,023, and `test_nat.py`'s stories had left 1,131 open in the same process. Which files share a process varies
 from run to run.
 
-**Fix.** They wait with `poll`, as long as before.
+**Fix.** They wait with `poll`, as long as before. The tests also raise their own limit on open files to 4,096.
 
 **Test.** The same four, in `tests/test_terminal.py`.
 
