@@ -3,6 +3,36 @@
 [audit/README.md](../audit/README.md) says how to run it, how it judges, and what it does not check. Numbers are those of [the promises](../audit/PROMISES.md),
 and ids those of the files in [bugs/](bugs). The newest run is first. A finding was given its id by how it showed, and was not traced again.
 
+## aabf578, seeds 138 and 201 to 204
+
+A release build with most of the fixes; later commits are not covered. These are the twenty minutes of audit/README.md, and `drawn:138`.
+**34 runs, 15,409 sessions, 1,035,878 tokens and 392 faults. Among honest nodes no token or digest was wrong,** no session that had a token failed but with its own gateway
+or by `--stall-timeout`, and no node died. 25 runs broke nothing. None was short of CPU, though the machine was busy and single timers were up to 0.5 s late.
+
+| bug | broke | how | world:seed |
+| --- | --- | --- | --- |
+| K1b | B1, 1 | a peer of the route lies: 6 wrong digests in 9 sessions that were not verified, 4 with wrong tokens | `deceived:201` |
+| the cost of C8, K2 | B3, 3 | **new**: one wait of 16.3 s, described below | `deceived:201` |
+| P6 | B3, 3 | 6 waits of over 10 s with every block held, up to 21 s | `heavy:201` |
+| P4 | B4 | 6 sessions starve with no fault, for up to 65 s | `growth:201`, `outgrow:201` |
+| P7 | 7 | neither token nor refusal in 30 s, 73 times. **The longest is 171 s** | `queue:201`, `crawl:201` |
+| P9a | B4 | 3 verified requests get no stall or refusal while a block has one holder for 15 s | `verified:201` |
+| P9b | 5 | verified sessions say `capacity` with ample room, 109 times | `verified:201`, `ragged:201`, `far:201` |
+
+- **The new wait.** A block's honest holder is paused for 15 s, and its only other holder lies. At cd07f71 that ended the session. Now it waits, goes on 1.3 s after the honest
+  holder wakes, and is exact. The judge counts the liar as a holder. Meanwhile the session is told `capacity` four times, which is false, and passed only because a timer was late.
+- **No longer seen in the worlds that showed them:** P1 and P2 (`drawn:138`), K2's ended session, P9e, G1, G2, G4, G7, G9 to G12, G14, N7, N10 and L2.
+  P8, P9d and K14 did not show either, but are open. P5's seed was not run.
+- **`capacity` was excused 877 times:** 657 notices as room or compute was not surely ample, 4 as the machine was late, and 216 waits of over 10 s as the KV caches were short.
+  135 of those waits are in `overload:201`, and 73 in `comeback:201`. To compare, `overload:201` was run twice more, outside the totals: cd07f71 had 73, and aabf578 then 71.
+  The longest was 30 s each time.
+
+**The finding in `trio:101` at cd07f71 was reviewed independently, and is the check's fault.** The peer started at 141.2 s, and exited at 150.1 s. All that time both others
+were paused or cut off, but for two instants of 1 ms and its first 2 ms. Tried apart at both commits, a peer whose `--join` is silent exits with `unreachable` on an empty folder, and keeps
+trying on an old one, as promise 54 says. The second complaint follows from the first: `Node.start` calls any folder that exists `old`, and the record learns of a wipe only
+from a peer that comes to listen. The story is still unchanged. Its replacement should excuse only a peer with an empty disk that could reach nobody, and start it again.
+`judge/nodes.py` is no model for that: its promise 61 excuses any `unreachable` at a start, without asking whether somebody was in reach.
+
 ## b9542b0, seed 106
 
 Only `hostile`, `tools`, `founder`, `apis` and `calm`, on a debug build: 834 sessions, 71,581 tokens and 18 faults. **Every promise held**, so G1, G2, G4, N10 and L2 no longer show.
