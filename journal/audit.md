@@ -3,6 +3,12 @@
 [audit/README.md](../audit/README.md) says how to run it, how it judges, and what it does not check. Numbers are those of [the promises](../audit/PROMISES.md),
 and ids those of the files in [bugs/](bugs). The newest run is first. A finding was given its id by how it showed, and was not traced again.
 
+## 1d520ab, seeds 301 to 303
+
+A release build with all of these fixes of the protocol and the transport: `storm`, `verified`, `heal`, `liar`, `handover`, `comeback`, `pairs`, `chats`, `dht`, `homes`,
+`unborn`, `hostile`, `drawn:302` and `drawn:303`. **14 runs, 8,749 sessions, 832,678 tokens and 339 faults. No token or digest was wrong.** Only `verified` broke promises:
+P9a three times and P9b 48 times. `capacity` was excused 367 times, 48 of them for a wait of over 10 s. The worlds that show P4, P6 and P7 were not run again.
+
 ## aabf578, seeds 138 and 201 to 204
 
 A release build with most of the fixes; later commits are not covered. These are the twenty minutes of audit/README.md, and `drawn:138`.

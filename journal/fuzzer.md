@@ -2,9 +2,11 @@
 
 Each seed's world is now taken towards the extremes, and is held to every promise. A wait may pass the usual limit only up to twice
 what a cold start costs in that world. [docs/LAB.md](../docs/LAB.md) says how to run it. At 6d5efae, `relay lab fuzz --seeds 400000..430000`, which were fresh, fails
-**37 seeds, or 0.12%**, which [failing-seeds.txt](failing-seeds.txt) lists. At bd0ada5 the first 10,000 of them fail 14, against 11 then.
-Nine of the 14 are not on the list. Four of them are [mended](#a-second-round-of-causes), and 400756, 401592, 403894, 404252 and 407324 are not. No token was wrong, and no session failed or stuck. The goal of a million seeds
+**37 seeds, or 0.12%**. At bd0ada5 the first 10,000 of them fail 14, against 11 then.
+Nine of the 14 were not among the 37. Four of them are [mended](#a-second-round-of-causes), and 400756, 401592, 403894, 404252 and 407324 are not. No token was wrong, and no session failed or stuck. The goal of a million seeds
 without a failure has not been reached. The old control plane, at c8b8743, failed 3.3% of seeds 0 to 20,000, and the new one, at 01bc920, 247 of seeds 50,000 to 100,000.
+At 1d520ab four of those 37 still fail, and ten of `0..10000`, where cd07f71 had 14: [failing-seeds.txt](failing-seeds.txt) lists them. Of 2,000 fresh seeds with
+`--patient`, at aabf578, three had a late token or notice, and none hung.
 The table is of those 50,000, which were used to find causes.
 
 | symptom | of those 247, at 4600bb0 | of all 50,000, at 022614d | what is left |

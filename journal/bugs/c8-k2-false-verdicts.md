@@ -22,5 +22,6 @@ time-out.
 **Attacked.** Random worlds with one liar (`crates/protocol/tests/strangers/random_worlds.rs`) never brought `Disproved` or `Contradiction` on right
 tokens. They did bring [a false verdict on the model](client-a-nan-beside-a-silent-holder.md).
 
-**Cost.** Where the tokens really are wrong, and some block has no holder outside the dispute, the user is told `capacity` until the stall time-out,
+**Cost.** A session whose only honest holder is paused waits for it, beside a liar: 16.3 s in the audit's `deceived:201`, where it used to end.
+Where the tokens really are wrong, and some block has no holder outside the dispute, the user is told `capacity` until the stall time-out,
 and not of the disagreement after 8 s. Meanwhile the session is replayed again and again, with rests of up to 4 s.
