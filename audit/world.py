@@ -112,10 +112,16 @@ class World:
     def joins(self):
         return [x for address in self.boots for x in ("--join", address)]
 
+    def _hosts_named_in(self, args):
+        """The machines that these arguments join by, at an address or by an invitation."""
+        ways_in = lambda n: (f"{self.ips[n.host]}:4001", n.said.get("invitation", {}).get("invitation"))
+        return sorted({n.host for n in self.nodes if any(way in args for way in ways_in(n))})
+
     async def _run(self, name, kind, args, host=None, wait=True, fresh=True, **facts):
         """Starts a node. One that could reach nobody is started again, as its owner would."""
         for _ in range(15):
-            node = Node(self, name, kind, self.machine(host or name), args, fresh=fresh, **facts)
+            doors = self._hosts_named_in(args)
+            node = Node(self, name, kind, self.machine(host or name), args, fresh=fresh, doors=doors, **facts)
             node.recipe, self.current[name] = (args, facts), node
             if kind == "gateway":
                 node.http = (self.ips[node.host], 8080)

@@ -58,6 +58,13 @@ def forgeries(record):
         hosts = [n["host"] for n in r["nodes"] if n["spans"] and n["spans"][0][2] == 0]
         r["cuts"].append(dict(a=sorted(set(hosts))[1:], b=None, t0=s["times"][0] - 2, t1=s["ended"] + 1))
 
+    def give_up(r, fresh):
+        """On an empty disk with the swarm in reach, or on an old one and cut off."""
+        start, gone = r["end"] - 10, dict(name="late", ready=None, spans=[], ended_by="itself", exit=1)
+        r["nodes"].append({**peer(r), **gone, "host": "late", "started": start, "ended": start + 9, "fresh": fresh})
+        r["nodes"][-1]["error"] = ["unreachable", "forged"]
+        r["cuts"] += [dict(a=["late"], b=None, t0=start, t1=r["end"])] * (not fresh)
+
     stall = lambda reason, blocks=None: {"event": "stalled", "reason": reason, "blocks": blocks}
     spoilers = [
         ("B1", "a wrong token", lambda r: pick(r)["tokens"].__setitem__(7, pick(r)["tokens"][7] ^ 1)),
@@ -122,6 +129,8 @@ def forgeries(record):
             lambda r: r["probes"].append(dict(kind="question", promise="34", what="", at=0, got=404, expected=200)),
         ),
         ("61", "a node that dies", lambda r: peer(r).update(ended=r["end"] - 1, ended_by="itself")),
+        ("61", "a newcomer that gives up with the swarm in reach", lambda r: give_up(r, fresh=True)),
+        ("61", "a peer that gives up on its old disk", lambda r: give_up(r, fresh=False)),
     ]
     for promise, name, spoil in spoilers:
         forged = {**copy.deepcopy(record), "late": []}

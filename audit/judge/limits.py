@@ -3,5 +3,6 @@
 RESUME_S, NOTICE_S, FIRST_S = 10, 5, 30
 SLACK_S = 0.3  # on every limit, besides the lateness that was measured at the time
 STALE_S = 5  # how long a reason may stay false after holders have come: "a join is known in seconds"
+DIAL_S = 5  # after which a node gives up a dial
 FOREVER = 1e9
 REFUSALS = ("busy", "no_holder", "unreachable")

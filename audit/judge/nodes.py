@@ -20,16 +20,19 @@ def judge_nodes(v, truth):
             continue
         before, earlier[n["name"]] = earlier.get(n["name"]), n
         locked_out = n["ready"] is None and (n["error"] or [""])[0] == "unreachable"
+        # Only a peer's --data promises to keep trying. Gateways have none.
+        has_old_data = n["kind"] != "gateway" and n.get("keeps_data", True) and not n["fresh"]
+        may_give_up = locked_out and not has_old_data and not truth.could_join(n)
         v.hold(
             "61",
-            n["ended_by"] != "itself" or locked_out,
+            n["ended_by"] != "itself" or may_give_up,
             "a node ended by itself",
             None,
             lambda: f"{name} at {n['ended']:.1f}: {n['exit']} {n['error']}",
         )
         if (
             n["kind"] == "peer"
-            and not locked_out
+            and not may_give_up
             and (n["ended"] or r["end"]) - n["started"] > 55
             and not n["paused"]
             and not r["cuts"]

@@ -3,7 +3,7 @@
 import bisect
 import collections
 
-from .limits import FOREVER, REFUSALS, STALE_S
+from .limits import DIAL_S, FOREVER, REFUSALS, STALE_S
 from .spells import clip, closed, minus
 
 
@@ -42,6 +42,18 @@ class Truth:
             and node["ready"] <= t < (node["ended"] or FOREVER)
             and not any(a <= t < b for a, b in closed(node["paused"]))
             and not self.parted(host, node["host"], t)
+        )
+
+    def could_join(self, node):
+        """Whether a node that it was to join by answered all through its first second, or later for a whole dial's time."""
+        start, end = node["started"], node["ended"]
+        doors = [n for n in self.nodes if n["kind"] in ("peer", "boot") and n["host"] in node["doors"]]
+        changes = [t for t in self.times if start < t < end]
+        tries = [(start, min(start + 1, end))] + [(t, t + DIAL_S) for t in changes if t + DIAL_S <= end]
+        return any(
+            all(self.answers(door, node["host"], t) for t in [lo, *(t for t in changes if lo < t < hi)])
+            for door in doors
+            for lo, hi in tries
         )
 
     def view(self, host, t):

@@ -21,6 +21,8 @@ ESTIMATE_FACTOR = 3
 # A prompt that alone takes this long through idle peers cannot be held to the 10 s or the 30 s (SCENARIOS.md's
 # `resume_s` and `first_token_s`). It gets that time on top, for each long prompt that it may queue behind.
 LONG_PREFILL_S = 10
+# After which a node gives up a dial.
+DIAL_S = 5
 EXIT_CODES = {"done": 0, "bad_input": 2, "busy": 3, "no_holder": 4}
 
 
@@ -366,9 +368,23 @@ def streams_stay_alive(truth):
                     yield session, f"silent from {before['t']} to {after['t']}"
 
 
+def may_give_up(truth, start, end):
+    """A node with nothing on its disk may, unless one that it joins by answers all through its first second, or later for a whole dial."""
+    first_second = min(start["t"] + 1, end["t"])
+    could_join = any(
+        since <= start["t"] and first_second <= until or min(until, end["t"]) - max(since, start["t"]) >= DIAL_S
+        for door in start["doors"]
+        for since, until in truth.spells(door, "up")
+    )
+    return end["locked_out"] and start["disk"] != "old" and not could_join
+
+
 def nodes_behave(truth):
+    starts = {}
     for line in truth.record.all("node"):
-        if line.get("unasked"):
+        if "doors" in line:
+            starts[line["node"]] = line
+        if line.get("unasked") and not may_give_up(truth, starts[line["node"]], line):
             yield line, f"{line['node']} exited by itself with {line['exit']}"
     known = {}
     for line in truth.record.all("identity"):

@@ -91,6 +91,20 @@ def forgotten_identity(truth):
     next(line for line in truth.record.all("identity") if line["disk"] == "old")["peer"] = "another"
 
 
+def give_up(truth, **start):
+    peer = {"node": "pinned0", "peer": None, "blocks": None}
+    truth.record.add("node", **peer, t=truth.end, state="starting", **start)
+    truth.record.add("node", **peer, t=truth.end + 9, state="down", exit=1, unasked=True, locked_out=True)
+
+
+def giving_up_within_reach(truth):
+    give_up(truth, disk="empty", doors=["pinned1"])
+
+
+def giving_up_on_an_old_disk(truth):
+    give_up(truth, disk="old", doors=[])
+
+
 def leaked_session(truth):
     truth.record.all("rest")[0]["still_open"]["gateway0"] += 1
 
@@ -222,7 +236,11 @@ CROWD = [
 FORGERIES = {
     "crowd": CROWD,
     "probes": [(failed_probe, checks.probes_hold)],
-    "trio": [(own_witness, checks.chains_are_apart)],
+    "trio": [
+        (own_witness, checks.chains_are_apart),
+        (giving_up_within_reach, checks.nodes_behave),
+        (giving_up_on_an_old_disk, checks.nodes_behave),
+    ],
     "liars": [(slandered_beside_liars, checks.nobody_is_slandered)],
     "long-prompts": [
         (silent_prefill, checks.progress_is_told),

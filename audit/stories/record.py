@@ -14,7 +14,8 @@ class Record:
     """Lines of JSON, each with a `type` and a time `t`.
 
     world     the fields of the `World` that was built
-    node      a change of `state`: starting, up, paused, cut, leaving or down; `blocks` is what it serves
+    node      a change of `state`: starting, up, paused, cut, leaving or down; `blocks` is what it serves.
+              A start has its `disk` and the `doors` that it joins by, and an exit whether it was `locked_out`
     identity  the `peer` that a node became, on a new, an old or an empty `disk`
     session   a `request`, its `door` and API `key`, whether to `verify` it, and the `events` that came back
     act       the start of a part of the story, with the sessions then `open`

@@ -22,7 +22,15 @@ class SmallStory(Story):
         return [self.each_harm_in_turn, self.storm, self.swarm_restarts, self.power_cut]
 
     def settle(self):
-        wait_until(lambda: all(peer.state == "up" and peer.blocks for peer in self.swarm.peers), 30)
+        """A peer that could reach nobody is started again, as its owner would."""
+
+        def all_serve():
+            for peer in self.swarm.peers:
+                if peer.is_locked_out:
+                    peer.restore()
+            return all(peer.state == "up" and peer.blocks for peer in self.swarm.peers)
+
+        wait_until(all_serve, 30)
 
     def each_harm_in_turn(self):
         """Each lasts longer than the 10 s, so that only a repair keeps the promise."""

@@ -61,12 +61,13 @@ class Node:
         self.disk = swarm.out / "disks" / name
         self.state, self.blocks, self.peer, self.address = "down", None, None, None
         self.listening = threading.Event()
+        self.disk_is, self.is_locked_out = "new", False
 
     def start(self, join, wipe=False, cache=None):
         world = self.swarm.world
-        disk = "new" if not self.disk.exists() else "empty" if wipe else "old"
-        if wipe:
+        if wipe and self.disk.exists():
             shutil.rmtree(self.disk, ignore_errors=True)
+            self.disk_is = "empty"
         command = self.swarm.command(self.host, *self.arguments, "--listen", f"{self.host.ip}:{PEER_PORT}", join=join)
         if self.arguments[0] == "serve":
             command += ["--data", self.disk, f"--cache-positions={cache or world.cache_positions}"]
@@ -79,25 +80,32 @@ class Node:
         else:
             command += ["--http", f"{self.host.ip}:{HTTP_PORT}", *(f"--api-key={key}" for key in API_KEYS)]
         self.listening.clear()
-        self.blocks = None
-        self.become("starting")
+        self.blocks, self.is_locked_out = None, False
+        self.become("starting", disk=self.disk_is, doors=[node.name for node in join])
         with open(self.swarm.out / "logs" / f"{self.name}.log", "a") as log:
             self.process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=log)
-        self.reader = threading.Thread(target=self.follow, args=[disk], daemon=True)
+        self.reader = threading.Thread(target=self.follow, daemon=True)
         self.reader.start()
 
-    def follow(self, disk):
+    def follow(self):
+        is_locked_out = False
         for line in self.process.stdout:
             event = json.loads(line)
             if event["event"] == "listening":
                 self.peer, self.address = event["peer"], event["address"]
-                self.swarm.record.add("identity", node=self.name, peer=self.peer, disk=disk)
+                self.swarm.record.add("identity", node=self.name, peer=self.peer, disk=self.disk_is)
+                # Gateways keep nothing there.
+                self.disk_is = "old" if self.disk.exists() else "new"
                 self.become("up" if self.state == "starting" else self.state)
                 self.listening.set()
             elif event["event"] in ("loading", "serving"):
                 self.blocks = event["blocks"] if event["event"] == "serving" else None
                 self.become(self.state)
-        self.become("down", exit=self.process.wait(), unasked=self.state not in ("down", "leaving"))
+            elif event["event"] == "error":
+                is_locked_out = event["code"] == "unreachable" and self.state == "starting"
+        unasked = self.state not in ("down", "leaving")
+        self.become("down", exit=self.process.wait(), unasked=unasked, locked_out=is_locked_out)
+        self.is_locked_out = is_locked_out
 
     def become(self, state, **details):
         self.state = state
