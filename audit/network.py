@@ -13,6 +13,16 @@ PEER_PORT = 4001
 HTTP_PORT = 8080
 # Every link has these two hardware addresses, so that no machine waits for ARP after a cut.
 NEAR, FAR = "02:00:00:00:00:01", "02:00:00:00:00:02"
+AT_HOME, HOME_ROUTER = "192.168.0.2", "192.168.0.1"
+# It translates what goes out, and drops in silence what nobody inside has asked for. Only our own calls to a gateway are let in.
+HOME_RULES = f"""
+table ip home {{
+    chain outward {{ type nat hook postrouting priority srcnat; oifname eth0 masquerade %s; }}
+    chain inward {{ type nat hook prerouting priority dstnat; iifname eth0 tcp dport {HTTP_PORT} dnat to {AT_HOME}; }}
+    chain itself {{ type filter hook input priority filter; iifname eth0 drop; }}
+    chain inside {{ type filter hook forward priority filter; iifname eth0 ct state new ct status ! dnat drop; }}
+}}
+"""
 # The tools are in sbin, which an ordinary user's PATH may lack.
 os.environ["PATH"] += ":/usr/sbin:/sbin"
 
@@ -43,8 +53,8 @@ def ip(*commands, machine=None):
     subprocess.run(["ip", *where, "-batch", "-"], input="\n".join(commands), text=True, check=True)
 
 
-def nft(rules):
-    subprocess.run(["nft", "-f", "-"], input="\n".join(rules) + "\n", text=True, check=True)
+def nft(rules, prefix=()):
+    subprocess.run([*prefix, "nft", "-f", "-"], input="\n".join(rules) + "\n", text=True, check=True)
 
 
 class Network:
@@ -52,6 +62,8 @@ class Network:
 
     def __init__(self):
         self.ips, self.addresses = {}, 0
+        # For a machine behind a router, the namespace that has its address.
+        self.routers = {}
         # `ip netns` keeps its names in /run, which only the real root may write.
         subprocess.run(["mount", "-t", "tmpfs", "none", "/run"], check=True)
         ip("link set lo up", f"address add {ROUTER}/32 dev lo")
@@ -59,15 +71,37 @@ class Network:
             forwarding.write("1")
 
     def add(self, name, address=None):
+        edge = self.routers.get(name, name)
         ip(
-            f"netns add {name}",
-            f"link add name v{name} address {NEAR} type veth peer name eth0 address {FAR} netns {name}",
+            f"netns add {edge}",
+            f"link add name v{name} address {NEAR} type veth peer name eth0 address {FAR} netns {edge}",
             f"link set v{name} up",
         )
         self._connect(name, address or self._next_address())
 
+    def add_home(self, name, is_punchable):
+        """A machine behind a router of its own. No hole can be punched in one that gives each connection a new port."""
+        router = self.routers[name] = f"{name}-router"
+        self.add(name)
+        ip(f"netns add {name}")
+        ip(
+            f"link add name home type veth peer name eth0 netns {name}",
+            f"address add {HOME_ROUTER}/24 dev home",
+            "link set home up",
+            machine=router,
+        )
+        ip(
+            "link set lo up",
+            f"address add {AT_HOME}/24 dev eth0",
+            "link set eth0 up",
+            f"route add default via {HOME_ROUTER}",
+            machine=name,
+        )
+        subprocess.run([*self.prefix(router), "sh", "-c", "echo 1 >/proc/sys/net/ipv4/ip_forward"], check=True)
+        nft([HOME_RULES % ("" if is_punchable else "fully-random")], self.prefix(router))
+
     def renumber(self, name):
-        """Gives a running machine another address. Packets to the old one vanish."""
+        """Gives a running machine, or its router, another address. Packets to the old one vanish."""
         ip(f"route flush dev v{name}")
         self._connect(name, self._next_address())
         return self.ips[name]
@@ -120,7 +154,7 @@ class Network:
             "link set eth0 up",
             f"route replace default via {ROUTER} dev eth0 onlink",
             f"neigh replace {ROUTER} lladdr {NEAR} dev eth0 nud permanent",
-            machine=name,
+            machine=self.routers.get(name, name),
         )
 
 

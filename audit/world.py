@@ -42,6 +42,7 @@ class World:
         self.network, self.lock, self.lies = Network(), asyncio.Lock(), []
         self.ips, self.busy, self.boots, self.current = self.network.ips, collections.Counter(), [], {}
         self.loading, self.keeps_data = True, True
+        self.intruders = []
         self.spawn(self._watch_machine())
 
     def now(self):
@@ -582,6 +583,7 @@ class World:
                 cores=len(os.sched_getaffinity(0)),
                 probes=self.probes,
                 lies=self.lies,
+                intruders=self.intruders,
                 errors=self.errors,
             )
         )

@@ -3,6 +3,7 @@
 RESUME_S, NOTICE_S, FIRST_S = 10, 5, 30
 SLACK_S = 0.3  # on every limit, besides the lateness that was measured at the time
 STALE_S = 5  # how long a reason may stay false after holders have come: "a join is known in seconds"
+RELAY_LOSS_S = 3  # in which a peer notices a silent relay (promise 59)
 DIAL_S = 5  # after which a node gives up a dial
 FOREVER = 1e9
 REFUSALS = ("busy", "no_holder", "unreachable")

@@ -399,11 +399,14 @@ def judge_routes(v, truth, s, asleep):
     routes = [n for n in chains if n["event"] == "route"]
     if s["tokens"]:
         v.hold("12", bool(routes) and routes[0]["after"] == 0, "a token before any route", s)
+    # A client cannot know that a stranger who has granted it a replica holds nothing.
+    posers = [intruder["peer"] for intruder in truth.r.get("intruders", []) if intruder["attack"] == "boast"]
     for n in chains:
         edges = [0] + [x for hop in n["chain"] for x in hop[1:]] + [truth.n]
         held = all(
             any(t0 <= n["at"] + 1 and lo <= a < b <= hi for p in truth.by_id[peer] for t0, _, lo, hi in p["spans"])
             for peer, a, b in n["chain"]
+            if peer not in posers
         )
         v.hold(
             "12", edges[::2] == edges[1::2] and held, "a route that is not a whole chain of holders", s, lambda: str(n)

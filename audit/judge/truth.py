@@ -3,7 +3,7 @@
 import bisect
 import collections
 
-from .limits import DIAL_S, FOREVER, REFUSALS, STALE_S
+from .limits import DIAL_S, FOREVER, REFUSALS, RELAY_LOSS_S, STALE_S
 from .spells import clip, closed, minus
 
 
@@ -86,7 +86,10 @@ class Truth:
         return minus(spells, self.held(host, need) + leaving)
 
     def held_for(self, host, t, need=1, blocks=None):
-        """For how long each of these blocks has had the same holders that answer. One that is stopped nine tenths of the time may seem not to."""
+        """For how long each of these blocks has had the same holders that answer.
+
+        One that is stopped nine tenths of the time may seem not to, and so may one that has yet to notice the loss of its relay.
+        """
         since, i = 0, bisect.bisect_right(self.times, t)
         for b in range(*blocks or (0, self.n)):
             starts = []
@@ -96,9 +99,8 @@ class Truth:
                     while j and any(q is p for q in self.view(host, self.times[j - 1])[b]):
                         j -= 1
                     self.spells[id(p), host, b, i] = self.times[j]
-                starts.append(
-                    max([self.spells[id(p), host, b, i]] + [min(z, t) for a, z in closed(p["slow"]) if a < t])
-                )
+                doubtful = closed(p["slow"]) + [(at, at + RELAY_LOSS_S) for at in p.get("lost_relay", [])]
+                starts.append(max([self.spells[id(p), host, b, i]] + [min(z, t) for a, z in doubtful if a < t]))
             since = max(since, (sorted(starts) + [t] * need)[need - 1])
         return t - since
 

@@ -14,7 +14,7 @@ from judge import judge, unnoticed
 from reference import reference
 from world import World
 
-from . import cuts, faults, hostile, requests, scarcity, volunteers  # noqa: F401 (each adds to WORLDS)
+from . import cuts, faults, hostile, intruders, requests, routers, scarcity, volunteers  # noqa: F401 (each adds to WORLDS)
 from .common import WORLDS
 
 LIMIT_S = 225

@@ -1,0 +1,94 @@
+"""The frames of docs/PROTOCOL.md that the attacks need, in postcard."""
+
+import collections
+import ipaddress
+import os
+import struct
+import time
+
+from connection import sized, take_varint, varint
+
+WIRE, KAD = "/relay-chain/1.2", "/relay-chain/kad/1"
+PING, PONG, GOSSIP, SPEC, STATUS, STARVING = 0, 1, 5, 6, 7, 14
+SERVING, GONE_FOR_GOOD = 1, 3
+ACTIVE, REPAIR, PREFILL = 0, 1, 2
+NONE, SOME = b"\0", b"\1"
+
+# `info` is the whole `ModelInfo`, as a hello needs it.
+Model = collections.namedtuple("Model", "info id blocks context")
+
+
+def numbers(*values):
+    return b"".join(struct.pack("<f", value) if isinstance(value, float) else varint(value) for value in values)
+
+
+def take_numbers(data, at, count):
+    """So many integers, and where the next field starts."""
+    values = []
+    for _ in range(count):
+        value, at = take_varint(data, at)
+        values.append(value)
+    return values, at
+
+
+def frame(body):
+    return struct.pack("<I", len(body)) + body
+
+
+def message(kind, *fields):
+    return frame(bytes([1, kind]) + b"".join(fields))
+
+
+def hello(model, listens=None):
+    socket = listens and b"\0" + ipaddress.ip_address(listens[0]).packed + varint(listens[1])
+    return frame(b"\0" + (SOME + model.info if model else NONE) + (SOME + socket if socket else NONE))
+
+
+def model_in(hello):
+    length, at = take_varint(hello, 2)
+    id, at = take_varint(hello, at + length)
+    at += 33 if hello[at] else 1
+    (_precision, blocks, _width, _vocabulary, context, end_tokens), at = take_numbers(hello, at, 6)
+    return Model(hello[2 : take_numbers(hello, at, end_tokens)[1]], id, blocks, context)
+
+
+def idle_load(cache):
+    """That of a peer which is far quicker than any honest one."""
+    return numbers(0.1, 0.0001, 0.0, cache, cache, 0.0, 0, *[0.0] * 5)
+
+
+def advert(signer, model, address, span, state=SERVING, id=None, cache=200_000):
+    """It is a forgery if `id` is another's."""
+    text = (id or signer.id) + sized(address.encode()) + numbers(int(time.time() * 1000), model.id, *span, state)
+    text += NONE + b"\1" + numbers(1000.0, 1000.0) + NONE + NONE + numbers(cache) + idle_load(cache) + NONE + b"\0"
+    return text + signer.key.sign(b"relay-chain gossip\0" + text)
+
+
+def parts_of(advert):
+    """Its peer's id, address and span."""
+    length, at = take_varint(advert, 32)
+    (_version, _model, *span), _ = take_numbers(advert, at + length, 4)
+    return advert[:32], advert[at : at + length].decode(), span
+
+
+def ping(advert=None):
+    return message(PING, numbers(0), SOME + advert if advert else NONE)
+
+
+def gossip(adverts, as_down=False):
+    entries = [advert + b"\0" + (SOME + numbers(100) if as_down else NONE) for advert in adverts]
+    return message(GOSSIP, numbers(len(entries)), *entries)
+
+
+def demand(length, rank=0):
+    return numbers(length, length, 100.0, rank, 1e6, 0)
+
+
+def spec(model, span, session, length, urgency):
+    """Opens a replica with no source, no copy and no sampler."""
+    opening = SOME + numbers(model.id, *span, 0, model.context, 8) + os.urandom(16) + NONE
+    return message(SPEC, numbers(session, 0, session, 1), opening, numbers(ACTIVE, urgency), demand(length), bytes(4))
+
+
+def starving(span, length):
+    return message(STARVING, numbers(*span), demand(length, rank=1 << 62))
