@@ -3,6 +3,8 @@
 import json
 import signal
 import socket
+import subprocess
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
 from itertools import islice
@@ -11,7 +13,7 @@ import anthropic
 import ollama
 import openai
 import pytest
-from harness import MODEL, PATIENCE, Swarm, as_float32, proof, reference, request, scrape, text_of, until
+from harness import MODEL, PATIENCE, Swarm, as_float32, proof, reference, request, run, scrape, text_of, until
 from relay_chain import Client
 
 # Eight blocks at 2 ms each: 300 tokens last 5 s on any machine, so a fault lands in their middle.
@@ -288,3 +290,23 @@ def test_a_slow_reader_holds_back_only_its_own_session():
         *_, (_, last), done = lines(body)
         assert last["digest"] == reference([1], 8000, "hashed:2", seed=1, temperature=1)["digest"]
         assert done == ("data", "[DONE]")
+
+
+class RefusedLate(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=RefusedLate, reason="journal/bugs/commands-joining-is-not-counted.md")
+def test_a_command_that_was_slow_to_join_is_still_refused_within_thirty_seconds():
+    with Swarm() as swarm:
+        door, holder = swarm.serve("0..4"), swarm.serve("4..8")
+        run("generate", "--join", door.address, "--ids", "1", "--max-tokens", "1")
+        for peer in (door, holder):
+            peer.child.send_signal(signal.SIGSTOP)
+        # A dial lasts 5 s. The other peer stays frozen.
+        threading.Timer(4, door.child.send_signal, [signal.SIGCONT]).start()
+        began = time.monotonic()
+        with pytest.raises(subprocess.CalledProcessError):
+            run("generate", "--join", door.address, "--ids", "1", "--max-tokens", "1")
+        if (took := time.monotonic() - began) > 30:
+            raise RefusedLate(took)
