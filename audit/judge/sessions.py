@@ -422,7 +422,7 @@ def judge_routes(v, truth, s, asleep):
                     s,
                     lambda: f"at {n['at']:.1f}",
                 )
-        for a, b in minus([(s["asked"], FOREVER)], truth.held(s["host"], 2)):
+        for a, b in clip(truth.lone(s["host"]), s["asked"], FOREVER):
             got = [t for t in s["times"] if a + 2 < t < b - 0.2]
             if (
                 s["times"]

@@ -80,6 +80,26 @@ class Truth:
             self.spells[key] = found
         return self.spells[key]
 
+    def lone(self, host):
+        """The longest spells in which some block had no holder within reach but one and the same.
+
+        Two that are within reach by turns are not alone: each chain of a verified session can run ahead in its turn.
+        """
+        if (host, "lone") not in self.spells:
+            found = set()
+            for block in range(self.n):
+                # When each holder was last within reach.
+                seen = {}
+                for t, after in zip(self.times, self.times[1:] + [FOREVER]):
+                    before = sorted([0, 0, *seen.values()])[-2]
+                    seen.update({p["name"]: after for p in self.view(host, t)[block]})
+                    since = sorted([0, 0, *seen.values()])[-2]
+                    if before < min(since, t):
+                        found.add((before, t))
+                found.add((since, FOREVER))
+            self.spells[host, "lone"] = sorted(found)
+        return self.spells[host, "lone"]
+
     def holes(self, host, spells, need=1):
         """The parts of these spells in which a block surely had too few holders. A peer that is leaving still answers until it exits."""
         leaving = [(p["ended"], p["exited"] or FOREVER) for p in self.peers if p["ended_by"] == "term"]
