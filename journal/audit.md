@@ -3,6 +3,37 @@
 [audit/README.md](../audit/README.md) says how to run it, how it judges, and what it does not check. Numbers are those of [the promises](../audit/PROMISES.md),
 and ids those of the files in [bugs/](bugs). The newest run is first. A finding was given its id by how it showed, and was not traced again.
 
+## 8729bcd, seeds 401 to 404
+
+A release build, before the last fixes. These are the twenty minutes of audit/README.md, with its four new worlds, `trio`, `friends` and a second `probes`.
+**40 runs, 15,404 sessions, 1,133,769 tokens and 549 faults. Among honest nodes no token or digest was wrong,** no session that had a token failed but with its own gateway
+or by `--stall-timeout`, and no node died. No run said `SHORT OF CPU`, though the machine was busy and single timers were up to 0.5 s late. But see `probes` below.
+
+| bug | broke | how | world:seed |
+| --- | --- | --- | --- |
+| K1b | B1, 1 | a peer of the route lies: 6 sessions that were not verified have wrong tokens | `deceived:401` |
+| the cost of C8, K2 | B3, 3 | one wait of 15.9 s while a block's only other holder lies | `deceived:401` |
+| P6 | B3, 3, B4 | 6 waits of over 10 s with every block held, up to 19 s. A newcomer passed one of them (K13) | `heavy:401`, `queue:401`, `slow:401` |
+| P4 | B4 | 5 sessions starve with no fault, for up to 64 s | `growth:401`, `outgrow:401` |
+| P7 | 7 | neither token nor refusal in 30 s, 67 times. The longest is 170 s | `queue:401`, `crawl:401` |
+| P9a | B4 | 3 verified requests get no stall or refusal while a block has one holder for 15 s | `verified:401` |
+| P9b | 5 | verified sessions say `capacity` with ample room, 65 times | `verified:401`, `ragged:401`, `far:401` |
+| P9d | 9 | one estimate of 14 s, where 0.6 s were left | `heavy:401` |
+| S13b | 5, 6 | beside invented peers, **12 requests are refused in a nearly empty swarm**, 8 as `busy` and 4 as `no_holder`, and 51 notices say `no_holder` falsely. Running sessions go on | `impostor:401` |
+
+- **`capacity` was excused 1,128 times,** 200 of them for a wait of over 10 s: 118 in `overload:401`, for up to 31 s, and 77 in `comeback:401`.
+- **The first `probes:401` failed two probes while another program had taken all of the machine's memory.** Its own clock was up to 4.9 s late for over four minutes.
+  A verified request beside one holder got `busy` for `no_holder`, and a `--join` timed out. Every other world had ended by then. The second run, with memory free, held.
+- **New: [a command's time to join is not counted](bugs/commands-joining-is-not-counted.md).** It showed in `trio:101`, which was run outside the totals to try the mended check.
+  That request was also told `busy` beside three idle holders, 6 s after a hole. `first_token::refusal` calls any repair that is unfinished at the last chance `busy`, as in `impostor`.
+- **The new worlds.** `routers` and `circuits` broke nothing, and no wait in their trial with seed 405 passed 4.5 s. Nor did `intruder`, or `impostor` before the peers were invented.
+  Their first trial, with seed 400, showed three faults of their own, which were mended before they were added: a router's new address broke the audit's own calls to
+  the gateway behind it, a route through the poser counted as false, and so did `no_holder` 4 s after a lone holder's relay had frozen.
+
+**Three faults of the check were mended.** A node may now exit with `unreachable` only if it has no old `--data` and nobody to join by, in the stories and in `judge/` alike; four
+new forgeries show that. The third is the one breach of promise 23 in this run. In `drawn:402` a block's two holders flapped out of step, and a verified session got 6 tokens in 6 s in which
+they were never both within reach. Each chain had run ahead in its turn, as VERIFIED.md allows. The judge now asks that the lone holder stay the same, and still catches its forgery.
+
 ## 1d520ab, seeds 301 to 303
 
 A release build with all of these fixes of the protocol and the transport: `storm`, `verified`, `heal`, `liar`, `handover`, `comeback`, `pairs`, `chats`, `dht`, `homes`,
