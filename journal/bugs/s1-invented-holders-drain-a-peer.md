@@ -11,7 +11,7 @@ answered.
 **Fix.** An advert is ignored if its round trip to a relay, its height or a coordinate passes 2 s, and honest peers cut theirs to that. A dial and an
 answer are reckoned at 6 s at most. A draining peer waits at most 3 s for a confirmation. For ten minutes after a drain in vain, it probes the other
 claimants of its blocks while it still serves, and drains only if the move holds up without those that have not answered (`placement/witnesses.rs`).
-After each such drain it puts off moves that close no hole for twice as long, up to 5 minutes. [The first drain](s1b-one-drain-in-vain.md) still happens.
+After each such drain it puts off moves that close no hole for twice as long, up to 5 minutes. [The first drain](s1b-one-drain-in-vain.md) was ended later.
 Both limits on waits stretch to 48 times the node's own shortest round trip, which no stranger can raise, so a swarm of very slow links still works.
 
 **Test.** `one_gossip_message_does_not_keep_a_sole_holder_draining`, `a_stream_of_invented_holders_makes_a_sole_holder_drain_only_once`,

@@ -7,14 +7,14 @@ within 5 s, and the hole lasted 41 s, of which the stranger stayed for 10.
 
 **Cause.** A pong is taken as proof of holding.
 
-**Tried.** Counting only holders that have answered towards a move (`placement/witnesses.rs`) ended the attack as it was found, but for now
-[applies only after a drain in vain](s1b-one-drain-in-vain.md). Identities that each answer pings would still do it.
+**Tried.** Counting only holders that have answered towards a move (`placement/witnesses.rs`) ended the attack as it was found.
+Identities that each answer pings would still do it.
 The existing known-answer test would not help: its input is fixed, so a stranger can ask the victim and repeat the answer.
 Left to try: a test on a fresh input that the mover chooses, which needs a new message and so a new version of the protocol. Even then a stranger who
 has the weights could pass, and leave.
 
-**Test.** `a_stranger_who_says_it_holds_blocks_does_not_make_their_last_holder_move` and
-`several_strangers_who_answer_pings_and_compute_nothing_do_not_make_the_last_holder_move` are expected to fail, in
+**Test.** `a_stranger_who_says_it_holds_blocks_does_not_make_their_last_holder_move` passes, and
+`several_strangers_who_answer_pings_and_compute_nothing_do_not_make_the_last_holder_move` is expected to fail, in
 `crates/protocol/tests/strangers/false_adverts.rs`.
 
 **Cost.** None.

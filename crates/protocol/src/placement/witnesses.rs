@@ -1,5 +1,5 @@
 //! The other peers that claim a peer's blocks, as far as they have answered it. Anybody can invent adverts, and a crashed
-//! holder's outlives it, so once a drain has been in vain, no further one rests on adverts alone.
+//! holder's outlives it, so no drain rests on adverts alone.
 
 use std::time::Duration;
 
@@ -20,11 +20,6 @@ pub(super) struct Witnesses {
 }
 
 impl Witnesses {
-    /// Whether a drain has lately been in vain.
-    pub fn are_needed(&self, now: Time) -> bool {
-        !self.backoff.is_zero() && now - self.doubted <= 2 * LONGEST_MOVE_BACKOFF
-    }
-
     /// Probes enough of the claimants that have not answered yet. Those that do not answer now are soon held to be down.
     pub fn call(&self, now: Time, member: &mut Member, rng: &mut Rng) {
         let (mut counts, mut silent) = self.roll(member);
@@ -57,7 +52,8 @@ impl Witnesses {
 
     /// Notes that the peer has drained, and that the holders which it counted on have not confirmed the move.
     pub fn on_unconfirmed(&mut self, now: Time) {
-        let doubled = if self.are_needed(now) { 2 * self.backoff } else { Duration::ZERO };
+        let is_repeat = now - self.doubted <= 2 * LONGEST_MOVE_BACKOFF;
+        let doubled = if is_repeat { 2 * self.backoff } else { Duration::ZERO };
         (self.doubted, self.backoff) = (now, doubled.clamp(PLACEMENT_PERIOD / 2, LONGEST_MOVE_BACKOFF));
     }
 

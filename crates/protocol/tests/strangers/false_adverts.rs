@@ -121,9 +121,7 @@ fn a_stream_of_invented_holders_makes_a_sole_holder_drain_only_once() {
     assert!(closed_s <= 8, "it refused every session for {closed_s} s");
 }
 
-// Known issue: journal/bugs/s1b-one-drain-in-vain.md
 #[test]
-#[should_panic(expected = "it has drained")]
 fn a_stream_of_invented_holders_never_makes_a_sole_holder_drain() {
     assert_eq!(closed_by_a_stream_s(), 0, "it has drained");
 }
@@ -241,9 +239,7 @@ fn forgeries_that_come_one_by_one_neither_drag_a_version_nor_are_all_answered() 
     }
 }
 
-// Known issue: journal/bugs/s10-posers-move-the-last-holder.md
 #[test]
-#[should_panic(expected = "the only true holder of")]
 fn a_stranger_who_says_it_holds_blocks_does_not_make_their_last_holder_move() {
     let mut pair = Pair::new();
     // It answers pings, and will never be asked to compute.
