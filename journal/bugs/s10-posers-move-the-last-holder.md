@@ -1,23 +1,25 @@
-# S10. Strangers can make the last holder of some blocks move away
+# S10. Strangers could make the last holder of some blocks move away
 
-**Status:** open (strangers)
+**Status:** fixed
 
 **How it showed.** A stranger with no weights advertised a sole holder's span, answered its pings, and gossiped two invented holders. The holder moved
 within 5 s, and the hole lasted 41 s, of which the stranger stayed for 10.
 
-**Cause.** A pong is taken as proof of holding.
+**Cause.** A pong was taken as proof of holding.
 
-**Tried.** Counting only holders that have answered towards a move (`placement/witnesses.rs`) ended the attack as it was found.
-Identities that each answer pings would still do it.
-The existing known-answer test would not help: its input is fixed, so a stranger can ask the victim and repeat the answer.
-Left to try: a test on a fresh input that the mover chooses, which needs a new message and so a new version of the protocol. Even then a stranger who
-has the weights could pass, and leave.
+**Fix.** [S1b](s1b-one-drain-in-vain.md) ended the attack as it was found, but not one by several identities that each answer pings. So a peer now gives up
+a block only for holders that have passed a [challenge](../../docs/PROTOCOL.md#challenges): a known-answer test on an input of its own, which it computes too.
+A poser cannot have a true holder work out the answer. The input follows from the asker's id, and no replica takes rows that look like it.
 
-**Test.** `a_stranger_who_says_it_holds_blocks_does_not_make_their_last_holder_move` passes, and
-`several_strangers_who_answer_pings_and_compute_nothing_do_not_make_the_last_holder_move` is expected to fail, in
-`crates/protocol/tests/strangers/false_adverts.rs`.
+A stranger who has fetched the blocks passes, and may then leave. No test can tell it from honest holders that crash together, and SECURITY.md says so.
 
-**Cost.** None.
+**Test.** In `crates/protocol/tests/strangers/false_adverts.rs`: `a_stranger_who_says_it_holds_blocks_does_not_make_their_last_holder_move`,
+`several_strangers_who_answer_pings_and_compute_nothing_do_not_make_the_last_holder_move`,
+`strangers_who_pass_a_challenge_on_to_a_true_holder_do_not_make_the_last_one_move` and `no_peer_computes_a_challenge_s_input_as_a_session`. Honest use:
+`holders_that_compute_its_blocks_do_let_a_peer_move` and `a_flood_of_challenges_gets_few_answers_and_crowds_nobody_out`.
 
-**Known issue.** In a public swarm, a stranger with no weights can pose as holders of some blocks, so that their last true
-holder moves away. Sessions then stall until the stranger has gone. Peers that were given `--blocks` never move.
+**Attacked.** Not yet.
+
+**Cost.** Before a peer's first move, it and up to four holders of each of its blocks compute two positions. If that takes over 1.5 s, the move waits for another
+review. A flood of challenges can take a tenth of a peer's time. No encoding changes, but the top bit of a test's stamp has a meaning: an older build gives a wrong
+answer to a challenge, so it serves as ever, but no peer gives up a block on its word.

@@ -18,14 +18,14 @@ pub type Floats = SmallVec<[f32; 4]>;
 pub struct Slot(pub u64);
 
 impl Slot {
-    /// The slot of a peer's self-test in one block. The slots of replicas count up from the other end.
-    pub(crate) fn of_self_test(block: u16) -> Slot {
-        Slot(u64::MAX - u64::from(block))
+    /// The slot of a peer's self-test in one block, for its `nth` input. The slots of replicas count up from the other end.
+    pub(crate) fn of_self_test(nth: u8, block: u16) -> Slot {
+        Slot(u64::MAX - (u64::from(nth) << 16 | u64::from(block)))
     }
 
     /// Whether it holds a session's KV cache, and not a self-test's.
     pub fn is_replica(self) -> bool {
-        self < Slot::of_self_test(u16::MAX)
+        self < Slot::of_self_test(u8::MAX, u16::MAX)
     }
 }
 
@@ -98,7 +98,7 @@ pub struct Job {
     pub start: u32,
     /// How many positions.
     pub positions: u32,
-    /// The inputs, and then the outputs. The inputs of block 0 are token ids, one float each.
+    /// The inputs, and then the outputs. The inputs of block 0 are token ids, one float each, except in a challenge.
     pub values: Floats,
     /// If set, the head runs on the last output.
     pub sampler: Option<Box<Sampler>>,
@@ -333,7 +333,7 @@ impl Worker {
         let skipped = usize::from(blocks.start - job.span.start);
         let caches = &mut caches.blocks[skipped..][..blocks.len().into()];
         assert!(caches.iter().all(|it| it.positions() == job.start), "a job must continue its cache");
-        if blocks.start == 0 {
+        if blocks.start == 0 && (job.slot.is_replica() || job.values.len() == job.positions as usize) {
             let tokens =
                 std::mem::replace(&mut job.values, Floats::from_elem(0.0, job.positions as usize * width));
             for (&token, row) in tokens.iter().zip(job.values.chunks_mut(width)) {

@@ -267,6 +267,10 @@ impl Swarm {
         let now = self.now;
         let found = if let Event::Found(key) = event { Some(self.read_dht(node, key)) } else { None };
         match (&mut self.nodes[node].role, event) {
+            (Role::Peer(peer), Event::Message(from, Message::KnownAnswerTest { stamp })) => {
+                let (first, hashes) = (peer.served.start, peer.served.blocks().map(u64::from).collect());
+                self.send(node, self.indices[&from], Message::Answers { stamp, first, hashes });
+            }
             (Role::Peer(peer), Event::Message(from, message)) => {
                 peer.member.handle_message(now, from, message)
             }

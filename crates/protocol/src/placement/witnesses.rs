@@ -1,5 +1,5 @@
 //! The other peers that claim a peer's blocks, as far as they have answered it. Anybody can invent adverts, and a crashed
-//! holder's outlives it, so no drain rests on adverts alone.
+//! holder's outlives it, so no drain rests on adverts alone. Anybody can answer pings too, so one that says it serves must also pass a challenge.
 
 use std::time::Duration;
 
@@ -29,6 +29,8 @@ impl Witnesses {
             if shared.iter().any(|&count| count < HOLDERS_ASKED) {
                 shared.iter_mut().for_each(|count| *count += 1);
                 member.probe(now, id);
+                let advert = member.membership().advert(id).filter(|it| lacks_proof(member, it)).cloned();
+                advert.inspect(|advert| _ = member.challenge(now, advert));
             }
         }
     }
@@ -62,7 +64,7 @@ impl Witnesses {
     }
 
     fn has_answered(&self, member: &Member, other: &Advert) -> bool {
-        member.membership().has_answered_ping(other.contact.id, self.doubted)
+        member.membership().has_answered_ping(other.contact.id, self.doubted) && !lacks_proof(member, other)
     }
 
     /// How many claimants of each block have answered, and those that have not, each with the blocks that it claims.
@@ -81,4 +83,11 @@ impl Witnesses {
         }
         (counts, silent)
     }
+}
+
+/// A peer that loads the blocks or only means to cannot compute them yet, and no block is given up on its word.
+fn lacks_proof(member: &Member, other: &Advert) -> bool {
+    other.state == PeerState::Serving
+        && other.span.overlaps(member.advert().span)
+        && !member.has_proof_of(other)
 }

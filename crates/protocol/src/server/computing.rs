@@ -1,13 +1,21 @@
 //! Hands batches to the worker, and their results to the replicas. The [`batcher`](super::batcher) chooses them.
 
+use relay_model::PAGE_POSITIONS;
+
 use super::budget::Conditions;
 use super::{Server, self_test};
 use crate::*;
 
 impl Server {
-    pub fn on_computed(&mut self, now: Time, jobs: Vec<Job>) {
-        for (client, answers) in self.self_test.on_computed(now, &jobs) {
-            self.out.outbox.reply(now, client, answers);
+    /// Returns the answers to the peer's own challenge, if the batch has them.
+    pub fn on_computed(&mut self, now: Time, me: NodeId, jobs: Vec<Job>) -> Option<Message> {
+        let mut own_answers = None;
+        for (asker, answers) in self.self_test.on_computed(now, &jobs) {
+            if asker == me {
+                own_answers = Some(answers);
+            } else {
+                self.out.outbox.reply(now, asker, answers);
+            }
         }
         for (id, job) in self.batcher.finish(now, &self.lag, jobs) {
             // The name may have gone to a new replica since the batch began, but the slot never does.
@@ -16,6 +24,7 @@ impl Server {
                 self.on_changed(now, id, true);
             }
         }
+        own_answers
     }
 
     /// See [`Peer::rows_wait_from`].
@@ -49,8 +58,10 @@ impl Server {
     }
 
     fn start_self_test(&mut self, now: Time) {
-        self.make_room(now, self.span, self_test::POSITIONS);
-        let jobs = self.self_test.start(now, self.span, self.model.width);
+        let jobs =
+            self.self_test.start(now, self.span, self.model.width, self.table.store().unused(self.span));
+        let inputs = jobs.len() as u32 / u32::from(self.span.len());
+        self.make_room(now, self.span, (inputs - 1) * PAGE_POSITIONS + self_test::POSITIONS);
         let slots: Vec<_> = jobs.iter().map(|job| job.slot).collect();
         self.batcher.start(now, Vec::new(), &jobs);
         self.out.outbox.push(now, Output::Work(Work::Batch(jobs)));

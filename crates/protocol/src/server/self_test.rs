@@ -1,14 +1,14 @@
 //! Passing a fixed input through each of a peer's blocks. Clients ask for that as a known-answer test of its arithmetic,
-//! and an idle peer runs it unasked to measure its own speed.
+//! and an idle peer runs it unasked to measure its own speed. Other peers ask for it with an input of their own, as a [`challenge`].
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use relay_model::question;
+use relay_model::{PAGE_POSITIONS, question};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::limits::{IDLE_MEASUREMENT, SELF_TEST_REST};
-use crate::*;
+use crate::{challenge, *};
 
 /// The second position attends to the first, so every weight has a part in the answer.
 pub(super) const POSITIONS: u32 = 2;
@@ -18,56 +18,126 @@ const REST_PER_RUN: u32 = 9;
 const REST_PER_MEASUREMENT: u32 = 200;
 /// Further clients are ignored, and ask again.
 const MOST_ASKERS: usize = 1024;
+/// After a failure many peers think of moving at once, so one run answers several challenges.
+const CHALLENGES_PER_RUN: u32 = 8;
+/// Beyond this many, the address that has the most waiting loses its newest.
+const MOST_CHALLENGES: usize = 64;
 
-/// Each client that has asked, and its latest stamp.
+/// Each node that has asked, and its latest stamp.
 type Askers = BTreeMap<NodeId, u64>;
 
 #[derive(Default)]
 pub(super) struct SelfTest {
     waiting: Askers,
-    /// Those for whom the run under way is, and when it began.
-    running: Option<(Askers, Time)>,
+    /// The oldest first.
+    challenges: Vec<Challenge>,
+    running: Option<Run>,
     rested: Time,
+    /// Challenges have a rest of their own, so that a flood of them holds up no client's test.
+    rested_from_challenges: Time,
     /// When the peer should measure itself, if it has computed nothing by then.
     measure_at: Time,
 }
 
+struct Challenge {
+    asker: NodeId,
+    address: SourceIp,
+    stamp: u64,
+}
+
+struct Run {
+    askers: Askers,
+    /// Each asker has jobs of its own, in the order of `askers`. Otherwise all share the same.
+    is_of_challenges: bool,
+    began: Time,
+}
+
 impl SelfTest {
-    pub fn on_asked(&mut self, client: NodeId, stamp: u64) {
-        if self.waiting.len() < MOST_ASKERS {
-            self.waiting.insert(client, stamp);
+    pub fn on_asked(&mut self, asker: NodeId, address: SourceIp, stamp: u64) {
+        if stamp & challenge::CHALLENGE == 0 {
+            if self.waiting.len() < MOST_ASKERS {
+                self.waiting.insert(asker, stamp);
+            }
+        } else if let Some(earlier) = self.challenges.iter_mut().find(|it| it.asker == asker) {
+            earlier.stamp = stamp;
+        } else {
+            self.challenges.push(Challenge { asker, address, stamp });
+            if self.challenges.len() > MOST_CHALLENGES {
+                let greediest = (0..self.challenges.len()).max_by_key(|&nth| self.crowd_of(nth));
+                self.challenges.remove(greediest.expect("there are many"));
+            }
         }
     }
 
     pub fn is_due(&self, now: Time) -> bool {
-        now >= if self.waiting.is_empty() { self.measure_at } else { self.rested }
+        self.are_challenges_due(now)
+            || now >= if self.waiting.is_empty() { self.measure_at } else { self.rested }
     }
 
-    /// The jobs of a run. Each block has its own, so that any two holders can be compared wherever they overlap. The
-    /// answers are worked out afresh each time: it is the arithmetic of this moment that is in doubt.
-    pub fn start(&mut self, now: Time, span: Span, width: usize) -> Vec<Job> {
-        self.running = Some((std::mem::take(&mut self.waiting), now));
-        let job = |block: u16| {
-            let values = match block {
-                0 => (0..POSITIONS).map(|token| token as f32).collect(),
-                _ => question(POSITIONS as usize * width).collect(),
-            };
-            Job::new(Slot::of_self_test(block), Span::new(block, block + 1), 0, POSITIONS, values)
+    /// The jobs of a run, in a KV cache with `room` for so many positions. Each block has its own, so that any two holders can be
+    /// compared wherever they overlap. The answers are worked out afresh each time: it is the arithmetic of this moment that is in doubt.
+    pub fn start(&mut self, now: Time, span: Span, width: usize, room: u32) -> Vec<Job> {
+        let count = POSITIONS as usize * width;
+        let job = |nth: u8, block: u16, values| {
+            Job::new(Slot::of_self_test(nth, block), Span::new(block, block + 1), 0, POSITIONS, values)
         };
-        span.blocks().map(job).collect()
+        let is_of_challenges = self.are_challenges_due(now);
+        let (askers, mut jobs);
+        if is_of_challenges {
+            askers = self.take_challenges((room / PAGE_POSITIONS).clamp(1, CHALLENGES_PER_RUN));
+            jobs = Vec::new();
+            for (nth, (&asker, &stamp)) in (0..).zip(&askers) {
+                let input = challenge::input(asker, stamp, count);
+                jobs.extend(span.blocks().map(|block| job(nth, block, input.clone())));
+            }
+        } else {
+            let input = |block| match block {
+                0 => (0..POSITIONS).map(|token| token as f32).collect(),
+                _ => question(count).collect(),
+            };
+            askers = std::mem::take(&mut self.waiting);
+            jobs = span.blocks().map(|block| job(0, block, input(block))).collect();
+        }
+        self.running = Some(Run { askers, is_of_challenges, began: now });
+        jobs
     }
 
     /// Takes any batch that has ended, and returns the answers that are owed if it was a run.
     pub fn on_computed(&mut self, now: Time, jobs: &[Job]) -> Vec<(NodeId, Message)> {
-        let (askers, began) = self.running.take().unwrap_or((Askers::new(), now));
-        let took: Duration = now - began;
+        let run = self.running.take();
+        let took = run.as_ref().map_or(Duration::ZERO, |run| now - run.began);
         self.measure_at = now + IDLE_MEASUREMENT.max(took.saturating_mul(REST_PER_MEASUREMENT));
-        if askers.is_empty() {
+        let Some(Run { askers, is_of_challenges, .. }) = run.filter(|run| !run.askers.is_empty()) else {
             return Vec::new();
-        }
-        self.rested = now + SELF_TEST_REST.max(took * REST_PER_RUN);
+        };
+        let (rested, inputs) = match is_of_challenges {
+            true => (&mut self.rested_from_challenges, askers.len()),
+            false => (&mut self.rested, 1),
+        };
+        *rested = now + SELF_TEST_REST.max(took * REST_PER_RUN);
         let hashes: Vec<u64> = jobs.iter().map(|job| xxh3_64(bytemuck::cast_slice(&job.values))).collect();
-        let answers = |stamp| Message::Answers { stamp, first: jobs[0].span.start, hashes: hashes.clone() };
-        askers.into_iter().map(|(client, stamp)| (client, answers(stamp))).collect()
+        let answers = |((asker, stamp), hashes): (_, &[u64])| {
+            (asker, Message::Answers { stamp, first: jobs[0].span.start, hashes: hashes.to_vec() })
+        };
+        askers.into_iter().zip(hashes.chunks(jobs.len() / inputs).cycle()).map(answers).collect()
+    }
+
+    fn are_challenges_due(&self, now: Time) -> bool {
+        !self.challenges.is_empty() && now >= self.rested_from_challenges
+    }
+
+    /// The addresses with the fewest challenges go first.
+    fn take_challenges(&mut self, most: u32) -> Askers {
+        let next = |_| {
+            let nth = (0..self.challenges.len()).min_by_key(|&nth| self.crowd_of(nth))?;
+            let Challenge { asker, stamp, .. } = self.challenges.remove(nth);
+            Some((asker, stamp))
+        };
+        (0..most).map_while(next).collect()
+    }
+
+    /// How many challenges wait that came from the same address as the `nth`.
+    fn crowd_of(&self, nth: usize) -> usize {
+        self.challenges.iter().filter(|it| it.address == self.challenges[nth].address).count()
     }
 }

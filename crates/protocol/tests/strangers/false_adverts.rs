@@ -1,5 +1,6 @@
 //! What invented, forged and replayed adverts can make a peer do.
 
+use std::cell::Cell;
 use std::sync::Arc;
 
 use relay_protocol::*;
@@ -251,14 +252,94 @@ fn a_stranger_who_says_it_holds_blocks_does_not_make_their_last_holder_move() {
     assert!(pair.role().0 == BLOCKS, "the only true holder of {BLOCKS} has moved to {}", pair.role().0);
 }
 
-// Known issue: journal/bugs/s10-posers-move-the-last-holder.md
 #[test]
-#[should_panic(expected = "the only true holder of")]
 fn several_strangers_who_answer_pings_and_compute_nothing_do_not_make_the_last_holder_move() {
     let mut pair = Pair::new();
     let mut posers = pair.meet_posers();
     pair.run_hearing(30, &mut posers, |it| it.kind() == Kind::Discovery);
     assert!(pair.role().0 == BLOCKS, "the only true holder of {BLOCKS} has moved to {}", pair.role().0);
+}
+
+#[test]
+fn holders_that_compute_its_blocks_do_let_a_peer_move() {
+    let mut pair = Pair::new();
+    let mut holders = pair.meet_posers();
+    pair.run(10, &mut holders);
+    assert_eq!(pair.role(), (Span::new(4, 8), PeerState::Serving));
+}
+
+/// The first block and the hashes of the answers that were `sent` to `asker`.
+fn answers_to(asker: NodeId, sent: Sent) -> Option<(u16, Vec<u64>)> {
+    sent.into_iter().find_map(|sent| match sent {
+        (to, Message::Answers { first, hashes, .. }) if to == asker => Some((first, hashes)),
+        _ => None,
+    })
+}
+
+#[test]
+fn strangers_who_pass_a_challenge_on_to_a_true_holder_do_not_make_the_last_one_move() {
+    for asks_for_fixed_input in [false, true] {
+        let (mut pair, mut oracle, passed_on) = (Pair::new(), Bench::of(node(3)), Cell::new(None));
+        let (mut posers, mut replies) = (pair.meet_posers(), 0);
+        for _ in 0..60 {
+            pair.run_hearing(1, &mut posers, |message| {
+                if let Message::KnownAnswerTest { stamp } = message {
+                    passed_on.set(Some(*stamp));
+                }
+                message.kind() == Kind::Discovery
+            });
+            let Some(stamp) = passed_on.take() else { continue };
+            for id in posers.each_ref().map(Bench::id) {
+                oracle.wait(1.0);
+                let test = Message::KnownAnswerTest { stamp: if asks_for_fixed_input { 0 } else { stamp } };
+                let (first, hashes) = answers_to(id, oracle.say(id, test)).expect("anybody is answered");
+                pair.chooser.say(id, Message::Answers { stamp, first, hashes });
+                replies += 1;
+            }
+            assert_eq!(pair.role(), (BLOCKS, PeerState::Serving));
+        }
+        assert!(replies > 0 && pair.role().0 == BLOCKS);
+    }
+}
+
+#[test]
+fn no_peer_computes_a_challenge_s_input_as_a_session() {
+    let mut bench = Bench::new();
+    bench.hold_work();
+    bench.say(HONEST, Message::KnownAnswerTest { stamp: u64::MAX });
+    let Some(Work::Batch(jobs)) = bench.held_work.iter().flatten().next() else { panic!("it runs at once") };
+    let (input, width) = (jobs[1].values.clone(), MODEL.info().width);
+    assert_eq!(jobs[0].values, input, "a session can give block 0 only tokens");
+    bench.release_work();
+    let computed = [1.0, 1.001, 0.5].map(|factor| {
+        let mut spec = bench.spec(2, NEWCOMER);
+        spec.open = spec.open.map(|open| Open { span: Span::new(1, 2), ..open });
+        let spec = bench.start(STRANGER, spec, 0).expect("there is room");
+        let values: Vec<f32> = input.iter().map(|value| value * factor).collect();
+        let hash = values.chunks(width).fold(chain(MODEL.info().id, 1, &[]), |hash, row| chain(hash, 0, row));
+        let rows = Rows { start: 0, prefixes: vec![0; 2].into(), values: values.into(), hash };
+        bench.say(STRANGER, inputs(spec.id, rows));
+        bench.give(STRANGER, &spec).expect("it stays").computed
+    });
+    assert_eq!(computed, [0, 0, 2]);
+}
+
+#[test]
+fn a_flood_of_challenges_gets_few_answers_and_crowds_nobody_out() {
+    let (mut bench, mut answered) = (Bench::new(), 0);
+    for round in 0..10 {
+        bench.source = Some(SourceIp(1));
+        let challenge = Message::KnownAnswerTest { stamp: u64::MAX };
+        let mut sent: Sent = (100..400).flat_map(|nth| bench.say(node(nth), challenge.clone())).collect();
+        bench.source = None;
+        sent.extend(bench.say(HONEST, challenge));
+        sent.extend(
+            [bench.say(node(3), Message::KnownAnswerTest { stamp: round }), bench.wait(0.3)].concat(),
+        );
+        answered += sent.iter().filter(|it| matches!(it.1, Message::Answers { .. })).count();
+        assert!([HONEST, node(3)].iter().all(|&asker| answers_to(asker, sent.clone()).is_some()));
+    }
+    assert!(answered < 150, "{answered} answers in 3 s");
 }
 
 // Known issue: journal/bugs/s12-one-advert-takes-room.md

@@ -6,6 +6,7 @@
 //! | [`dht`] | writes the advert to the DHT, and reads the DHT when gossip is off or fails |
 //! | [`gossip`] | syncs with a few partners, and pushes urgent changes to them |
 //! | [`probes`] | pings a few peers, so that every failure is noticed by somebody |
+//! | [`proofs`] | challenges other holders of the peer's blocks to compute them |
 //! | [`sampler`] | measures round trips for the peer's network coordinates |
 //! | [`resharding`] | splits and merges the peer's shard, and keeps in touch with other shards |
 //! | [`answers`] | answers syncs |
@@ -16,6 +17,7 @@ mod gossip;
 mod local;
 mod own_advert;
 mod probes;
+mod proofs;
 mod resharding;
 mod sampler;
 #[cfg(test)]
@@ -32,6 +34,7 @@ use self::gossip::Gossip;
 use self::local::Local;
 use self::own_advert::OwnAdvert;
 use self::probes::Probes;
+use self::proofs::Proofs;
 use self::resharding::Resharding;
 use self::sampler::Sampler;
 use super::actions::{Action, Actions};
@@ -52,6 +55,7 @@ pub(crate) struct Member {
     /// `None` if gossip is off.
     gossip: Option<Gossip>,
     probes: Probes,
+    proofs: Proofs,
     sampler: Sampler,
     resharding: Resharding,
     /// The advert to send to the peer's clients, if its span, state or address has changed.
@@ -76,6 +80,7 @@ impl Member {
             gossip: node.strategy.gossip.then(|| Gossip::join(now, &mut local)),
             dht: Dht::new(now, &mut local),
             probes: Probes::new(now, &mut local),
+            proofs: Proofs::new(node.seed),
             sampler: Sampler::new(now),
             resharding: Resharding::new(now, node.strategy.shard_size),
             change: None,
@@ -137,6 +142,16 @@ impl Member {
         self.probes.probe_if_up(now, &mut self.local, id);
     }
 
+    /// Asks another holder of this peer's blocks to compute them. False if it was asked too lately.
+    pub fn challenge(&mut self, now: Time, other: &Advert) -> bool {
+        self.proofs.ask(now, &mut self.local, other)
+    }
+
+    /// Whether another peer has shown that it can compute all the blocks that its advert shares with this peer's.
+    pub fn has_proof_of(&self, other: &Advert) -> bool {
+        self.proofs.has_proved(other.contact.id, other.span.intersect(self.advert().span))
+    }
+
     /// Sets how late the peer's own timers fire. Every wait for an answer grows by it.
     pub fn set_lag(&mut self, lag: Duration) {
         self.local.table.lag = lag;
@@ -158,7 +173,7 @@ impl Member {
         self.is_gossiping(now) || self.dht.shows(self.advert())
     }
 
-    /// Takes a message of [`Kind::Discovery`], and ignores any other.
+    /// Takes a message of [`Kind::Discovery`] or the answers to a challenge, and ignores any other.
     pub fn handle_message(&mut self, now: Time, from: NodeId, message: Message) {
         match message {
             Message::Ping { stamp, advert } => self.on_ping(now, from, stamp, advert),
@@ -180,6 +195,9 @@ impl Member {
                     .for_each(|gossip| gossip.on_redirect(now, &mut self.local, from, next.as_ref()));
             }
             Message::Gossip(entries) => self.merge_all(now, from, entries, true),
+            Message::Answers { stamp, first, hashes } => {
+                self.proofs.on_answers(&self.local, from, stamp, first, hashes)
+            }
             _ => {}
         }
     }
