@@ -1,19 +1,20 @@
-# S12. One advert takes two thirds of a peer's room
+# S12. One advert took two thirds of a peer's room
 
-**Status:** open (strangers)
+**Status:** fixed
 
-**How it showed.** An invented holder with twice the KV cache of all the others makes each keep 67% in reserve for its loss. A peer takes 5 sessions
-instead of 15.
+**How it showed.** An invented holder with twice the KV cache of all the others made each keep 67% in reserve for its loss. A peer took 5 sessions
+instead of 15. Five that said they were full did nearly the same, through the reserve for replays.
 
-**Cause.** The reserve is worked out from adverts alone.
+**Cause.** The reserve was worked out from adverts alone.
 
-**Tried.** Counting a holder with over a quarter of a block's KV cache only once it has been heard from, and pinging it until then (11f0b2c, 0487a0d and
-7b0d3eb), made the test pass. It was undone, for the reason that [S1b](s1b-one-drain-in-vain.md) gives. It did not stop a stranger who keeps a connection
-and answers pings, which takes the proof of holding that [S10](s10-posers-move-the-last-holder.md) needs.
+**Fix.** A reserve of over a quarter holds only as far as the holders that have passed a [challenge](s10-posers-move-the-last-holder.md) call for it. A peer
+whose table calls for more challenges the largest (`Reserve` in `server/reserve.rs`). An earlier fix only pinged large holders, which any poser could answer.
+A stranger who has a block is [another matter](s12b-holders-boast-of-their-cache.md).
 
-**Test.** `one_advert_does_not_take_two_thirds_of_a_peer_s_room` in `crates/protocol/tests/strangers/false_adverts.rs`, expected to fail.
+**Test.** `one_advert_does_not_take_two_thirds_of_a_peer_s_room` and `only_holders_that_compute_make_a_peer_keep_over_a_quarter_of_its_room` in
+`crates/protocol/tests/strangers/false_adverts.rs`.
 
-**Cost.** None.
+**Attacked.** Not yet.
 
-**Known issue.** In a public swarm, a stranger who poses as a very large holder can make peers keep up to two thirds of their KV cache from new
-sessions. Running sessions and repairs are not affected.
+**Cost.** Where a block has few holders, each computes two positions once for each of the others. A new holder counts in full 2.5 s later than it did,
+and one of an older build never.

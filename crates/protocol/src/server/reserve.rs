@@ -16,9 +16,35 @@ pub(super) const LEAST_RESERVE: f32 = 0.04;
 const MOST_SPARED: f32 = 2.0;
 /// A herd's replays never spread evenly, so only this share of the holders' spare rate is counted on.
 const USABLE_RATE: f32 = 0.5;
+/// Anybody can invent adverts, so a reserve beyond this share must be borne out by holders that have proved their blocks.
+const MOST_ON_HEARSAY: f32 = 0.25;
+/// With fewer other holders than this, the proven ones alone would call for a larger reserve than the swarm needs.
+const ENOUGH_PROVEN: usize = 4;
+
+/// What a peer keeps free.
+pub(super) struct Reserve {
+    pub share: f32,
+    /// Whether the share might change if more holders proved their blocks.
+    pub wants_proofs: bool,
+}
+
+impl Reserve {
+    /// `proven` are those of the `holders` that have passed a challenge. Both include `own`.
+    pub fn of(own: &Advert, holders: &[&Advert], proven: &[&Advert], position_bytes: u32) -> Reserve {
+        let claimed = reserve_share(own, holders, position_bytes);
+        if claimed <= MOST_ON_HEARSAY {
+            return Reserve { share: claimed, wants_proofs: false };
+        }
+        let believed = reserve_share(own, proven, position_bytes).max(MOST_ON_HEARSAY);
+        Reserve {
+            share: claimed.min(believed),
+            wants_proofs: believed < claimed || proven.len() <= ENOUGH_PROVEN,
+        }
+    }
+}
 
 /// The share of its KV cache that `own` keeps free. The `holders` of its blocks include itself.
-pub(super) fn reserve_share(own: &Advert, holders: &[&Advert], position_bytes: u32) -> f32 {
+fn reserve_share(own: &Advert, holders: &[&Advert], position_bytes: u32) -> f32 {
     let for_block = |block| {
         let all: Vec<&Advert> = holders.iter().copied().filter(|it| it.span.contains(block)).collect();
         for_cache(&all).max(for_replays(&all, position_bytes))

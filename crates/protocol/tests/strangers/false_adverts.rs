@@ -342,9 +342,7 @@ fn a_flood_of_challenges_gets_few_answers_and_crowds_nobody_out() {
     assert!(answered < 150, "{answered} answers in 3 s");
 }
 
-// Known issue: journal/bugs/s12-one-advert-takes-room.md
 #[test]
-#[should_panic(expected = "and 15 without the advert")]
 fn one_advert_does_not_take_two_thirds_of_a_peer_s_room() {
     let mut bench = Bench::new();
     let advert = Advert::clone(Bench::of(node(100)).peer.advert());
@@ -355,6 +353,62 @@ fn one_advert_does_not_take_two_thirds_of_a_peer_s_room() {
     bench.wait(3.0);
     let admitted = std::iter::from_fn(|| bench.open(HONEST, 500, NEWCOMER, 500)).count();
     assert!(admitted >= 8, "it takes {admitted} sessions, and 15 without the advert");
+}
+
+/// How many sessions a peer takes after 10 s beside other holders, which say that they are so full, and get the messages that they `hear`.
+fn admitted_beside(caches: &[u32], is_full: bool, hears: impl Fn(&Message) -> bool) -> usize {
+    let mut bench = Bench::new();
+    let other = |(nth, &cache)| Bench::sized(node(nth), BLOCKS, 1.0, cache);
+    let mut others: Vec<Bench> = (100..).zip(caches).map(other).collect();
+    let boast = |advert: &Advert| {
+        let load = Load { spare_positions: 0, sessions: 16, uplink_share: 1.0, ..advert.load };
+        signed(Advert { load: if is_full { load } else { advert.load }, ..advert.clone() })
+    };
+    for other in &others {
+        bench.say(other.id(), Message::Ping { stamp: 0, advert: Some(boast(other.peer.advert())) });
+    }
+    for _ in 0..40 {
+        for (to, message) in bench.wait(0.25).into_iter().filter(|it| hears(&it.1)) {
+            let other = others.iter_mut().find(|it| it.id() == to).expect("it knows nobody else");
+            other.wait_until(bench.now);
+            for (_, answer) in other.say(PEER, message) {
+                match answer {
+                    Message::Pong { stamp, depth, advert } => {
+                        bench.say(to, Message::Pong { stamp, depth, advert: boast(&advert) })
+                    }
+                    Message::Answers { .. } => bench.say(to, answer),
+                    _ => continue,
+                };
+            }
+        }
+    }
+    std::iter::from_fn(|| bench.open(HONEST, 500, NEWCOMER, 500)).count()
+}
+
+#[test]
+fn only_holders_that_compute_make_a_peer_keep_over_a_quarter_of_its_room() {
+    for (caches, is_full) in [(&[2 * CACHE][..], false), (&[CACHE; 5], true)] {
+        let beside_posers = admitted_beside(caches, is_full, |it| it.kind() == Kind::Discovery);
+        let beside_holders = admitted_beside(caches, is_full, |_| true);
+        assert!(beside_posers >= 12 && beside_holders <= 6, "{beside_posers} and {beside_holders} of 15");
+    }
+}
+
+// Known issue: journal/bugs/s12b-holders-boast-of-their-cache.md
+#[test]
+#[should_panic(expected = "and 15 without the stranger")]
+fn a_stranger_who_has_one_block_does_not_take_two_thirds_of_a_peer_s_room_by_a_boast() {
+    let (mut bench, mut stranger) = (Bench::new(), Bench::sized(STRANGER, Span::new(0, 1), 1.0, 2 * CACHE));
+    bench.say(STRANGER, Message::Ping { stamp: 0, advert: Some(stranger.peer.advert().clone()) });
+    // It takes no session, so it needs none of the KV cache that it speaks of.
+    for _ in 0..40 {
+        for (_, message) in bench.wait(0.25) {
+            stranger.wait_until(bench.now);
+            stranger.say(PEER, message).into_iter().for_each(|(_, answer)| drop(bench.say(STRANGER, answer)));
+        }
+    }
+    let admitted = std::iter::from_fn(|| bench.open(HONEST, 500, NEWCOMER, 500)).count();
+    assert!(admitted >= 8, "it takes {admitted} sessions, and 15 without the stranger");
 }
 
 // Known issue: journal/bugs/s13b-invented-peers-delay-sessions.md
