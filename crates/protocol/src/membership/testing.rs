@@ -31,6 +31,8 @@ pub(crate) struct Swarm {
     pub cut: Option<u8>,
     /// Whether the peers are told that they have stalled sessions.
     pub has_stalled: bool,
+    /// How many active replicas they are told that they have.
+    pub active_replicas: usize,
     pub bytes_sent: u64,
     /// How many messages were sent from one region to another, whether or not a cut swallowed them.
     pub sent_far: u64,
@@ -90,6 +92,7 @@ impl Swarm {
             dht_lag: Duration::from_secs(30),
             cut: None,
             has_stalled: false,
+            active_replicas: 0,
             bytes_sent: 0,
             sent_far: 0,
             model: Model::open(&ModelSpec::Hashed(blocks)).unwrap().info().clone(),
@@ -278,7 +281,7 @@ impl Swarm {
             (Role::Peer(peer), Event::Loaded(span)) => peer.placement.on_loaded(now, &mut peer.member, span),
             (Role::Peer(peer), Event::Timer) if now == peer.next_tick => {
                 peer.next_tick = now + PEER_TICK;
-                peer.placement.tick(now, &mut peer.member, 0, self.has_stalled);
+                peer.placement.tick(now, &mut peer.member, self.active_replicas, self.has_stalled);
                 peer.member.tick(now);
                 self.schedule(now + PEER_TICK, node, Event::Timer);
             }
