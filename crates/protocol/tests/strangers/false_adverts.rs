@@ -411,9 +411,7 @@ fn a_stranger_who_has_one_block_does_not_take_two_thirds_of_a_peer_s_room_by_a_b
     assert!(admitted >= 8, "it takes {admitted} sessions, and 15 without the stranger");
 }
 
-// Known issue: journal/bugs/s13b-invented-peers-delay-sessions.md
 #[test]
-#[should_panic(expected = "among invented peers")]
 fn a_thousand_invented_peers_do_not_hold_up_a_first_token() {
     let mut swarm = Swarm::new(vec![Bench::costing(PEER, BLOCKS, 10.0)]);
     swarm.ask(1, 1);
@@ -429,4 +427,51 @@ fn a_thousand_invented_peers_do_not_hold_up_a_first_token() {
         }
     }
     panic!("among invented peers, a session has had no token in 5 s");
+}
+
+/// The peers that `bench` tells a new client of, and does not report down.
+fn peers_named_by(bench: &mut Bench) -> Vec<NodeId> {
+    let answer = bench.say(node(3), Message::Sync { scope: Scope::Shard, known: Default::default() }).pop();
+    let Some((_, Message::SyncReply { entries, .. })) = answer else { panic!("{answer:?}") };
+    entries.iter().filter(|it| !it.is_down()).map(|it| it.advert.contact.id).collect()
+}
+
+/// Runs `peers` for a second, with all the messages between them that `pass`, by sender and receiver.
+fn run_together(peers: &mut [Bench], pass: impl Fn(NodeId, NodeId, &Message) -> bool) {
+    let from = |id: NodeId, sent: Sent| sent.into_iter().map(move |(to, message)| (id, to, message));
+    for _ in 0..4 {
+        let mut flying: Vec<_> = peers.iter_mut().flat_map(|it| from(it.id(), it.wait(0.25))).collect();
+        while let Some((sender, to, message)) = flying.pop() {
+            if let Some(peer) = peers.iter_mut().find(|it| it.id() == to && pass(sender, to, &message)) {
+                flying.extend(from(to, peer.say(sender, message)));
+            }
+        }
+    }
+}
+
+#[test]
+fn a_peer_soon_stops_passing_on_a_flood_of_invented_peers_and_still_learns_of_true_ones() {
+    let joiner = node(4);
+    let mut peers = [PEER, HONEST, joiner].map(Bench::of);
+    let [template, honest, joining] = peers.each_ref().map(|it| it.peer.advert().clone());
+    peers[0].say(HONEST, Message::Ping { stamp: 0, advert: Some(honest) });
+    for second in 0..200_u16 {
+        // Half are new, and half come again with a higher version.
+        let invent = |nth| {
+            let (contact, version) =
+                (contact(node(100 + 50 * second + nth)), template.version + u64::from(second));
+            GossipEntry::new(signed(Advert { contact, version, ..Advert::clone(&template) }))
+        };
+        peers[0].say(STRANGER, Message::Gossip((0..100).map(invent).collect()));
+        if second == 30 {
+            peers[1].say(joiner, Message::Ping { stamp: 0, advert: Some(joining.clone()) });
+        }
+        // The first peer hears from the joiner only if it asks.
+        run_together(&mut peers, |from, to, it| {
+            (from, to) != (joiner, PEER) || matches!(it, Message::Pong { .. })
+        });
+        let named = peers_named_by(&mut peers[0]);
+        assert!(second < 6 || named.len() <= 3, "after {second} s it names {} peers", named.len());
+        assert!(named.contains(&HONEST) && (second < 40 || named.contains(&joiner)), "after {second} s");
+    }
 }

@@ -47,6 +47,8 @@ use crate::*;
 const NEIGHBOURS_TOLD: usize = 4;
 /// After this many forgeries the rest of a message is dropped. An honest peer's spot checks would have found one of so many.
 const MOST_FORGERIES: u64 = 256;
+/// How many of the rumours that the table has turned down are pinged, of each sync with a partner.
+const RUMOURS_CHECKED: usize = 8;
 
 /// A peer's membership table and its own advert.
 pub(crate) struct Member {
@@ -76,6 +78,9 @@ impl Member {
             actions: Actions::default(),
             rng: Rng::seed_from_u64(!node.seed),
         };
+        if node.bootstrap.is_empty() {
+            local.table.on_synced();
+        }
         Member {
             gossip: node.strategy.gossip.then(|| Gossip::join(now, &mut local)),
             dht: Dht::new(now, &mut local),
@@ -194,7 +199,7 @@ impl Member {
                     .iter_mut()
                     .for_each(|gossip| gossip.on_redirect(now, &mut self.local, from, next.as_ref()));
             }
-            Message::Gossip(entries) => self.merge_all(now, from, entries, true),
+            Message::Gossip(entries) => drop(self.merge_all(now, from, entries, true)),
             Message::Answers { stamp, first, hashes } => {
                 self.proofs.on_answers(&self.local, from, stamp, first, hashes)
             }
@@ -346,25 +351,40 @@ impl Member {
         if is_outsider {
             self.local.table.shard_contacts.thin_out(their_shard);
         }
-        self.merge_all(now, from, entries, has_joined);
+        let rumours = self.merge_all(now, from, entries, has_joined);
+        if is_complete && self.is_partner(from) {
+            self.local.table.on_synced();
+            for contact in rumours.iter().sample(&mut self.local.rng, RUMOURS_CHECKED) {
+                self.local.introduce(now, contact);
+            }
+        }
         self.resharding.on_reply(now, &mut self.local, from);
     }
 
     /// Merges the entries of one message, as far as an honest one could go: it says one thing of this peer, and has few forgeries.
-    fn merge_all(&mut self, now: Time, from: NodeId, entries: Vec<GossipEntry>, pass_on: bool) {
-        let (forgeries, mut has_named_me) = (self.local.table.forgeries, false);
+    /// Returns the rumours that the table has turned down.
+    fn merge_all(
+        &mut self,
+        now: Time,
+        from: NodeId,
+        entries: Vec<GossipEntry>,
+        pass_on: bool,
+    ) -> Vec<Contact> {
+        let (forgeries, mut has_named_me, mut rumours) = (self.local.table.forgeries, false, Vec::new());
         for entry in entries {
             if self.local.table.forgeries - forgeries >= MOST_FORGERIES {
-                return;
+                break;
             }
             if entry.advert.contact.id != self.local.id || !std::mem::replace(&mut has_named_me, true) {
-                self.merge(now, from, entry, pass_on);
+                rumours.extend(self.merge(now, from, entry, pass_on));
             }
         }
+        rumours
     }
 
-    /// Merges an entry that `from` has sent. If it is urgent and `pass_on` is set, it is pushed to the partners.
-    fn merge(&mut self, now: Time, from: NodeId, entry: GossipEntry, pass_on: bool) {
+    /// Merges an entry that `from` has sent. If it is urgent and `pass_on` is set, it is pushed to the partners. Returns its peer if
+    /// that was turned down as a rumour.
+    fn merge(&mut self, now: Time, from: NodeId, entry: GossipEntry, pass_on: bool) -> Option<Contact> {
         let id = entry.advert.contact.id;
         if id == self.local.id {
             // The sender may be the only link to the side of a healed cut that holds the report.
@@ -374,9 +394,12 @@ impl Member {
         } else if id == from {
             self.merge_first_hand(now, from, entry, pass_on);
         } else {
-            let update = self.local.table.merge(now, entry, Origin::Gossip);
-            self.on_update(now, id, update, pass_on);
+            match self.local.table.merge(now, entry, Origin::Gossip) {
+                Update::Rumour(contact) => return Some(contact),
+                update => self.on_update(now, id, update, pass_on),
+            }
         }
+        None
     }
 
     fn merge_first_hand(&mut self, now: Time, from: NodeId, entry: GossipEntry, pass_on: bool) {
@@ -389,7 +412,7 @@ impl Member {
 
     fn on_update(&mut self, now: Time, id: NodeId, update: Update, pass_on: bool) {
         match update {
-            Update::Minor => {}
+            Update::Minor | Update::Rumour(_) => {}
             Update::DoubtfulReport(report) => self.probes.check_later(report),
             Update::AskPeer(contact) => self.local.introduce(now, &contact),
             Update::Major => self.gossip.iter_mut().filter(|_| pass_on).for_each(|gossip| gossip.push(id)),

@@ -45,6 +45,14 @@ impl Membership {
             None => {}
         }
 
+        let is_rumour = origin == Origin::Gossip && self.rumours.has_synced && self.shard.contains(id);
+        let down_since = down_since.filter(|_| self.is_client || !advert.is_slandered);
+        let would_bring_peer = down_since.is_none()
+            && self.entries.get(&id).is_none_or(|known| known.is_down() && known.rumoured.is_some());
+        if is_rumour && would_bring_peer && !self.is_client && self.rumours.turns_down(now) {
+            return Update::Rumour(advert.contact.clone());
+        }
+
         let known = self.entries.get(&id).map(|known| (&*known.advert, known.issued));
         let needs_check = origin == Origin::Gossip && self.signatures.is_due(now, &advert, known);
         if needs_check && !self.verify(now, &advert) {
@@ -54,10 +62,11 @@ impl Membership {
             issued: now.saturating_sub(age),
             changed: Time::ZERO,
             previous_version: advert.version,
-            down_since: down_since.filter(|_| self.is_client || !advert.is_slandered),
+            down_since,
             awaits_refutation: false,
             is_verified: needs_check || origin != Origin::Gossip,
             is_from_dht: origin == Origin::Dht,
+            rumoured: is_rumour.then_some(now),
             heard: None,
             answered_ping: None,
             round_trip: None,
@@ -182,8 +191,15 @@ impl Membership {
                 || !known.advert.has_same_role(&new.advert);
             let Entry { heard, answered_ping, round_trip, .. } = *known;
             let changed = if is_major { now } else { known.changed };
+            // A rumour that comes back is as new as it was the first time.
+            let rumoured = if known.is_down() {
+                known.rumoured.and(new.rumoured)
+            } else {
+                new.rumoured.and(known.rumoured)
+            };
             *known = Entry {
                 changed,
+                rumoured,
                 previous_version: known.advert.version,
                 heard,
                 answered_ping,

@@ -1,6 +1,7 @@
 //! The membership table: the newest advert that a node has of each peer, and which peers are reported down.
 
 mod merge;
+mod rumours;
 mod shards;
 
 use std::sync::Arc;
@@ -9,6 +10,7 @@ use std::time::Duration;
 use rand::RngExt;
 use rustc_hash::FxHashMap;
 
+use self::rumours::Rumours;
 use super::coordinates::Locator;
 use super::filter::Fingerprint;
 use super::shard_contacts::ShardContacts;
@@ -39,6 +41,7 @@ pub(crate) struct Membership {
     /// see [`Membership::merge_same_version`].
     is_client: bool,
     signatures: SignatureChecks,
+    rumours: Rumours,
     /// How many signatures have failed their check.
     pub(super) forgeries: u64,
     /// The earliest time of the next [`Update::AskPeer`].
@@ -67,6 +70,8 @@ pub(crate) struct Entry {
     is_verified: bool,
     /// The advert came from the DHT, and the peer has not been heard from since.
     is_from_dht: bool,
+    /// When gossip brought the peer, if it is still only one of the [`rumours`].
+    rumoured: Option<Time>,
     /// When the peer itself last sent something.
     heard: Option<Time>,
     /// When the latest ping that the peer has answered was sent.
@@ -87,6 +92,8 @@ pub(super) enum Update {
     /// The peer is said to be down, but the report is old or the peer has been slandered. The table
     /// does not believe that without a probe.
     DoubtfulReport(GossipEntry),
+    /// The peer may be invented, as many have lately been. The table takes it only if it answers a ping.
+    Rumour(Contact),
 }
 
 impl Entry {
@@ -258,6 +265,7 @@ impl Membership {
             sought: (Span::EMPTY, Time::ZERO),
             is_client,
             signatures: SignatureChecks::new(config),
+            rumours: Rumours::default(),
             forgeries: 0,
             next_question: Time::ZERO,
             closed_until: Time::ZERO,
@@ -278,6 +286,7 @@ impl Membership {
 
     /// Notes that the peer itself has sent something.
     pub(super) fn mark_heard(&mut self, now: Time, id: NodeId) {
+        self.bear_out(now, id);
         if let Some(entry) = self.entries.get_mut(&id) {
             entry.awaits_refutation |= entry.is_down();
             (entry.down_since, entry.is_from_dht, entry.heard) = (None, false, Some(now));
@@ -288,7 +297,9 @@ impl Membership {
     pub(super) fn mark_down(&mut self, now: Time, id: NodeId) -> bool {
         self.shard_contacts.forget(id);
         let entry = self.entries.get_mut(&id).filter(|entry| !entry.is_down());
-        entry.map(|entry| entry.down_since = Some(now)).is_some()
+        let is_news = entry.map(|entry| entry.down_since = Some(now)).is_some();
+        self.on_silent(now, id);
+        is_news
     }
 
     /// Notes the answer to a ping. True if a second ping is needed to measure the round trip without a dial.
