@@ -7,10 +7,9 @@
 **Cause.** A peer that was to be avoided counted as cleared, although it had been let back into the second chain while the others were silent. And a
 holder that was a suspect counted as gone, and was not asked again.
 
-**Fix.** Only a chain without it clears a peer (`client/verify/second_opinion.rs`). A NaN has the silent holders probed, and one that has been silent
-for under 3 s still counts. A holder that is silent for longer is taken for gone, which leaves [K2b](k2b-a-sole-holder-s-nan.md).
+**Fix.** Only a chain without it clears a peer (`client/verify/second_opinion.rs`). A NaN has the silent holders probed, and they
+still count: at first for 3 s, and [now for as long as their adverts last](client-a-nan-while-a-holder-is-away.md).
 
-**Test.** `a_suspect_that_has_got_into_the_second_chain_too_is_not_cleared_by_it` in `crates/protocol/src/client/verify/second_opinion.rs`. The probes
-and the 3 s have no test of their own.
+**Test.** `a_suspect_that_has_got_into_the_second_chain_too_is_not_cleared_by_it` in `crates/protocol/src/client/verify/second_opinion.rs`.
 
 **Cost.** A model's own NaN is tried again for as long as the other holders are full, up to the stall time-out.

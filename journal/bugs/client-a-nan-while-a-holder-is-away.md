@@ -1,17 +1,21 @@
-# One peer's NaN can end a session while its blocks' other holder is away
+# One peer's NaN could end a session while its blocks' other holder was away
 
-**Status:** open (answers)
+**Status:** fixed
 
 **How it showed.** In one of 12,000 random worlds (`WORLDS=110443..110444`), a session ended with the error that the model gives no number. The NaN was the
-liar's, and its blocks had one honest holder. That world also has a crash, a restart and lost messages.
+liar's, and its blocks had one honest holder.
 
-**Cause.** Not traced. Probably the honest holder had been silent for longer than the 3 s that [a second opinion waits](client-a-nan-beside-a-silent-holder.md),
-which leaves the liar as [the only holder](k2b-a-sole-holder-s-nan.md).
+**Cause.** A lost message had made the honest holder a suspect. After the 3 s that [a second opinion waited](client-a-nan-beside-a-silent-holder.md) it
+counted as gone, which left the liar as [the only holder](k2b-a-sole-holder-s-nan.md). So did a holder that was loading, or reported down.
 
-**Tried.** Those 3 s mended the other such worlds. Left to try: stall for as long as a known holder that has not given the NaN may come back.
+**Fix.** `Verifier::retry_nan` (`protocol/src/client/verify/disputes.rs`) counts every holder whose advert has not expired, and the session stalls until
+one of those has given its opinion. Meanwhile it tries the same peers again, with rests of up to 4 s. If its stall time-out comes first, the error says
+that the blocks need one more holder, and does not blame the model.
 
-**Test.** `one_peer_s_nan_is_not_put_down_to_the_model_while_the_other_holder_is_away` in `crates/protocol/tests/strangers/random_worlds.rs`, expected to fail.
+**Test.** `one_peer_s_nan_is_not_put_down_to_the_model_while_the_other_holder_is_away` in `crates/protocol/tests/strangers/random_worlds.rs`, and
+`a_nan_waits_for_the_opinion_of_a_holder_that_is_away` and the test after it in `crates/protocol/tests/strangers/not_finite.rs`.
 
-**Cost.** None.
+**Attacked.** Not yet.
 
-**Known issue.** If a peer sends a NaN while its blocks' only other holder is away, the answer can end with an error that blames the model. No token is wrong.
+**Cost.** Where the model itself is damaged, and some block's only other holder has lately gone, the error comes up to four minutes later: when that
+holder's advert expires.

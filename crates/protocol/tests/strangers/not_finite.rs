@@ -76,6 +76,46 @@ fn a_nan_from_one_peer_costs_no_token() {
     }
 }
 
+/// The first half has two holders. One gives a NaN from `position` on, and the other is away for the first `absence`.
+fn beside_an_absent_holder(
+    position: u32,
+    absence: Duration,
+    stall_timeout: Duration,
+) -> (Vec<u32>, SessionEvent) {
+    let mut swarm = swarm(3, true);
+    swarm.peers[0].nan_from = Some(position);
+    let (absentee, back_at, mut tokens) = (swarm.peers[2].id(), swarm.now + absence, Vec::new());
+    swarm.client.ask(swarm.now, request(PROMPT, TOKENS).waiting_up_to(stall_timeout));
+    loop {
+        match swarm.next() {
+            Seen::Message(it) if swarm.now < back_at && [it.from, it.to].contains(&absentee) => {}
+            Seen::Message(envelope) => swarm.deliver(envelope),
+            Seen::Event(SessionEvent::Token { id, .. }) => tokens.push(id),
+            Seen::Event(end @ (SessionEvent::Done(_) | SessionEvent::Failed(_))) => {
+                assert!(swarm.now < back_at + Duration::from_secs(10), "it went on late");
+                return (tokens, end);
+            }
+            _ => {}
+        }
+    }
+}
+
+#[test]
+fn a_nan_waits_for_the_opinion_of_a_holder_that_is_away() {
+    for (position, seconds) in [(70, 8), (70, 20), (120, 8), (120, 20), (120, 60)] {
+        let end = beside_an_absent_holder(position, Duration::from_secs(seconds), Duration::from_secs(600));
+        assert_eq!(end, right(), "a NaN at {position}, and {seconds} s of absence");
+    }
+}
+
+#[test]
+fn if_that_holder_stays_away_the_session_ends_for_lack_of_it_and_does_not_blame_the_model() {
+    for position in POSITIONS {
+        let (_, end) = beside_an_absent_holder(position, Duration::from_secs(600), Duration::from_secs(20));
+        assert_eq!(end, SessionEvent::Failed(GenerateError::NoWitness { blocks: Span::new(0, 4) }));
+    }
+}
+
 #[test]
 fn a_nan_in_place_of_delivered_outputs_does_not_disprove_them() {
     let mut positions = [120, 0].into_iter();

@@ -395,9 +395,7 @@ fn nor_an_ordinary_one() {
     run_seed(103_399).unwrap_or_else(|error| panic!("{error}"));
 }
 
-// Known issue: journal/bugs/client-a-nan-while-a-holder-is-away.md
 #[test]
-#[should_panic(expected = "it failed with NotFinite")]
 fn one_peer_s_nan_is_not_put_down_to_the_model_while_the_other_holder_is_away() {
     run_seed(110_443).unwrap_or_else(|error| panic!("{error}"));
 }

@@ -12,10 +12,7 @@ use super::side::Side;
 use crate::client::progress::{Progress, WaitReason};
 use crate::client::replica::Replica;
 use crate::client::shared::Shared;
-use crate::limits::{
-    CHAIN_SWITCH_DELAY, LIAR_RETEST, LONGEST_DISPUTE, LONGEST_STUCK_HOP, PARTITION_PERIOD,
-    SECOND_OPINION_PATIENCE,
-};
+use crate::limits::{CHAIN_SWITCH_DELAY, LIAR_RETEST, LONGEST_DISPUTE, LONGEST_STUCK_HOP, PARTITION_PERIOD};
 use crate::routing::holes;
 use crate::time::to_ms;
 use crate::*;
@@ -130,15 +127,19 @@ impl Verifier {
         progress: &Progress<'_>,
     ) -> Result<(), GenerateError> {
         self.doubts.unbar(&self.second_opinion.avoided);
-        let is_trusted = |(peer, _): &_| !self.liars.contains_key(peer) && !self.doubts.is_barred(*peer);
-        let may_answer =
-            |peer| shared.detector.suspicion(peer).is_none_or(|it| now - it.since < SECOND_OPINION_PATIENCE);
-        let holders =
-            Vec::from_iter(holders_that(shared, progress.expected_length(), may_answer).filter(is_trusted));
         let (chain, blocks) = (self.sides[0].servers.iter().map(|hop| hop.0).collect(), self.lead().blocks());
-        if self.quorum > 1 || !self.second_opinion.is_wanted(progress.length(), chain, blocks, &holders) {
+        // Holders that are away are waited for, as they would be in a hole.
+        let known = shared.discovery.membership().possible_holders(blocks);
+        let roomy = known.filter(|it| it.cache_positions >= progress.expected_length());
+        let is_trusted = |(peer, _): &_| !self.liars.contains_key(peer);
+        let known = Vec::from_iter(roomy.map(|it| (it.contact.id, it.span)).filter(is_trusted));
+        if self.quorum > 1 || !self.second_opinion.is_wanted(progress.length(), chain, blocks, &known) {
             return Err(NotFinite.into());
         }
+        let others = holders(shared, 0).filter(|(peer, _)| !self.second_opinion.avoided.contains(peer));
+        self.second_opinion.lacking = holes(blocks, others.map(|(_, span)| span)).first().copied();
+        // Meanwhile the same peers are tried again, with growing rests.
+        self.doubts.on_disagreement(&self.second_opinion.avoided);
         self.doubts.bar(now, &self.second_opinion.avoided);
         shared.discovery.refresh(now);
         // A holder that has once missed an answer stays a suspect until it is asked again.
@@ -319,16 +320,8 @@ impl Verifier {
 
 /// The peers that are believed to serve, and whose KV cache could hold `positions`.
 fn holders(shared: &Shared, positions: u32) -> impl Iterator<Item = (NodeId, Span)> {
-    holders_that(shared, positions, |peer| !shared.detector.is_suspect(peer))
-}
-
-fn holders_that(
-    shared: &Shared,
-    positions: u32,
-    may_answer: impl Fn(NodeId) -> bool,
-) -> impl Iterator<Item = (NodeId, Span)> {
     let usable = move |advert: &&std::sync::Arc<Advert>| {
-        advert.cache_positions >= positions && may_answer(advert.contact.id)
+        advert.cache_positions >= positions && !shared.detector.is_suspect(advert.contact.id)
     };
     shared.discovery.membership().serving().filter(usable).map(|advert| (advert.contact.id, advert.span))
 }

@@ -175,6 +175,9 @@ impl Verifier {
     /// A pipeline takes holders that it may not use for full ones. Its user should know better.
     pub fn explain(&self, shared: &Shared, error: GenerateError) -> GenerateError {
         match (error, (0..self.sides.len()).find_map(|index| self.starved(shared, index))) {
+            (GenerateError::Busy { .. }, _) if let Some(blocks) = self.second_opinion.lacking => {
+                GenerateError::NoWitness { blocks }
+            }
             (GenerateError::Busy { .. }, _) if self.is_undecided() => {
                 GenerateError::Contradiction { boundary: self.disputed }
             }
@@ -292,6 +295,7 @@ impl Verifier {
         }
         self.sides.iter_mut().for_each(|side| side.is_on_trial = false);
         self.doubts.on_token();
+        self.second_opinion.lacking = None;
         self.is_disagreement_noted = false;
         Some(rows)
     }

@@ -14,6 +14,8 @@ pub(super) struct SecondOpinion {
     suspects: Vec<NodeId>,
     /// Those that the present chain was told to avoid.
     pub avoided: Vec<NodeId>,
+    /// Blocks whose other holders were all away when the last NaN came, if no token has come since.
+    pub lacking: Option<Span>,
 }
 
 impl SecondOpinion {
