@@ -274,27 +274,35 @@ fn run(world: &World, rng: SmallRng) -> Result<(), String> {
 }
 
 fn run_seed(seed: u64) -> Result<(), String> {
+    run_changed(seed, |world| world)
+}
+
+fn run_changed(seed: u64, change: impl Fn(World) -> World) -> Result<(), String> {
     let mut rng = SmallRng::seed_from_u64(seed);
-    let world = World::draw(&mut rng);
+    let world = change(World::draw(&mut rng));
     let end = std::panic::catch_unwind(|| run(&world, rng)).unwrap_or(Err("it panicked".into()));
-    // Known issue: journal/bugs/client-a-false-full-refuses-a-verified-request.md
-    let says_it_is_full = world.lies.iter().any(|it| matches!(it.0, Lie::Refuses(Refusal::Full(_))));
-    match end {
-        Err(error) if error.starts_with("it was refused at once") && world.verified && says_it_is_full => {
-            Ok(())
-        }
-        _ => end.map_err(|error| format!("seed {seed}: {error}, in {world:?}")),
-    }
+    end.map_err(|error| format!("seed {seed}: {error}, in {world:?}"))
+}
+
+#[track_caller]
+fn all_end_well(change: impl Fn(World) -> World) {
+    let seeds = std::env::var("WORLDS").unwrap_or("0..300".into());
+    let (first, end) = seeds.split_once("..").expect("a range of seeds");
+    let failures = Vec::from_iter(
+        (first.parse().unwrap()..end.parse().unwrap()).filter_map(|seed| run_changed(seed, &change).err()),
+    );
+    assert!(failures.is_empty(), "{} worlds failed:\n{}", failures.len(), failures.join("\n"));
 }
 
 #[test]
 fn one_liar_neither_stops_a_session_nor_changes_it_from_outside_its_route() {
-    let seeds = std::env::var("WORLDS").unwrap_or("0..300".into());
-    let (first, end) = seeds.split_once("..").expect("a range of seeds");
-    let failures = Vec::from_iter(
-        (first.parse().unwrap()..end.parse().unwrap()).filter_map(|seed| run_seed(seed).err()),
-    );
-    assert!(failures.is_empty(), "{} worlds failed:\n{}", failures.len(), failures.join("\n"));
+    all_end_well(|world| world);
+}
+
+#[test]
+fn one_peer_that_is_always_full_gets_no_request_refused() {
+    let lies = vec![(Lie::Refuses(Refusal::Full(Span::new(0, MODEL_BLOCKS))), 0, 1.0)];
+    all_end_well(|world| World { lies: lies.clone(), ..world });
 }
 
 /// A world without accidents, of these honest `chains`, each given by its boundaries. The liar is the fastest, and lies all the time.
@@ -380,17 +388,13 @@ fn a_last_hop_that_withholds_its_outputs_on_jerky_links_holds_no_token_up_for_te
     });
 }
 
-// Known issue: journal/bugs/client-a-false-full-refuses-a-verified-request.md
 #[test]
-#[should_panic(expected = "it was refused at once")]
 fn a_peer_that_says_it_is_full_does_not_get_a_verified_request_refused() {
     let lie = Lie::Refuses(Refusal::Full(Span::new(0, 8)));
     ends_well(verified(calm(&[&[0, 2, 7, 8], &[0, 4, 8]], Span::new(4, 8), lie, 0)));
 }
 
-// Known issue: journal/bugs/client-a-false-full-refuses-a-verified-request.md
 #[test]
-#[should_panic(expected = "it was refused at once")]
 fn nor_an_ordinary_one() {
     run_seed(103_399).unwrap_or_else(|error| panic!("{error}"));
 }

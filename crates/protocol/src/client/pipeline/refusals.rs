@@ -88,6 +88,11 @@ impl Refusals {
         self.entries.iter().filter(move |it| it.until > now && it.blocks.overlaps(blocks)).map(|it| it.peer)
     }
 
+    pub fn full_peers(&self, now: Time) -> impl Iterator<Item = NodeId> {
+        let is_full = move |it: &&Entry| it.until > now && matches!(it.reason, Refusal::Full(_));
+        self.entries.iter().filter(is_full).map(|it| it.peer)
+    }
+
     /// Whether a holder of some of `blocks` has said that it is full, and none that its trouble will soon pass.
     pub fn are_full(&self, now: Time, blocks: Span) -> bool {
         let reasons = || {

@@ -116,12 +116,22 @@ impl Session {
             {
                 WaitReason::Refused { blocks, is_full: false }
             }
+            WaitReason::Refused { blocks, is_full: true } if self.may_get_round_refusal(now, shared) => {
+                WaitReason::Refused { blocks, is_full: false }
+            }
             reason if self.stream.delivered() == 0 => reason,
             reason => {
                 let (failed_at, since) = (self.verifier.failed_at(now), self.stream.waiting_since);
                 attribute(reason, all, since, failed_at, shared.last_freeze)
             }
         }
+    }
+
+    /// One peer's word that it is full does not refuse a newcomer before the other holders have had their turn.
+    fn may_get_round_refusal(&self, now: Time, shared: &Shared) -> bool {
+        let positions = self.stream.progress(now, shared, self.verifier.lead().forecast).expected_length();
+        now - self.stream.waiting_since < UNTRIED_HOLDER_PATIENCE
+            && self.verifier.has_untried_holders(now, shared, positions)
     }
 
     pub(super) fn report_replay(&mut self, now: Time, shared: &mut Shared) {

@@ -21,6 +21,8 @@ use crate::*;
 const MOST_SIDES: usize = 3;
 /// One to test the session's peers, and the rest to dial a stranger for a second opinion.
 const DISPUTE_ROUND_TRIPS: u32 = 5;
+/// When more peers than this say that they are full, so is the swarm.
+const MOST_DOUBTED_REFUSERS: usize = 2;
 
 impl Verifier {
     pub(super) fn judge(
@@ -129,10 +131,9 @@ impl Verifier {
         self.doubts.unbar(&self.second_opinion.avoided);
         let (chain, blocks) = (self.sides[0].servers.iter().map(|hop| hop.0).collect(), self.lead().blocks());
         // Holders that are away are waited for, as they would be in a hole.
-        let known = shared.discovery.membership().possible_holders(blocks);
-        let roomy = known.filter(|it| it.cache_positions >= progress.expected_length());
         let is_trusted = |(peer, _): &_| !self.liars.contains_key(peer);
-        let known = Vec::from_iter(roomy.map(|it| (it.contact.id, it.span)).filter(is_trusted));
+        let known =
+            Vec::from_iter(known_holders(shared, blocks, progress.expected_length()).filter(is_trusted));
         if self.quorum > 1 || !self.second_opinion.is_wanted(progress.length(), chain, blocks, &known) {
             return Err(NotFinite.into());
         }
@@ -244,6 +245,16 @@ impl Verifier {
         stuck
     }
 
+    /// Whether only a few peers have said that they are full, and the session could do without them: by holders that are silent for the moment,
+    /// or by sharing the holders out anew.
+    pub fn has_untried_holders(&self, now: Time, shared: &Shared, positions: u32) -> bool {
+        let refusers = FxHashSet::from_iter(self.sides.iter().flat_map(|side| side.pipeline.full_peers(now)));
+        let blocks = self.lead().blocks();
+        let others = known_holders(shared, blocks, positions).filter(|(peer, _)| !refusers.contains(peer));
+        refusers.len() <= MOST_DOUBTED_REFUSERS
+            && partition(others.collect(), &FxHashMap::default(), blocks.end, self.quorum).is_some()
+    }
+
     /// Most of the doubted are honest, so a session that all others have refused tries the least doubted.
     fn unbar_if_others_are_full(&mut self, now: Time, shared: &Shared, progress: &Progress<'_>) {
         let refused = |index: usize| match self.sides[index].pipeline.wait_reason(shared, progress.length()) {
@@ -324,4 +335,12 @@ fn holders(shared: &Shared, positions: u32) -> impl Iterator<Item = (NodeId, Spa
         advert.cache_positions >= positions && !shared.detector.is_suspect(advert.contact.id)
     };
     shared.discovery.membership().serving().filter(usable).map(|advert| (advert.contact.id, advert.span))
+}
+
+/// The same for `blocks`, with those that are silent, loading or leaving.
+fn known_holders(shared: &Shared, blocks: Span, positions: u32) -> impl Iterator<Item = (NodeId, Span)> {
+    let known = shared.discovery.membership().possible_holders(blocks);
+    known
+        .filter(move |advert| advert.cache_positions >= positions)
+        .map(|advert| (advert.contact.id, advert.span))
 }
