@@ -41,9 +41,7 @@ fn peers_that_join_together_cover_every_block_evenly_though_the_dht_lags() {
 }
 
 /// `relay plan` promises these peers a standby for each block.
-// Known issue: journal/bugs/l1b-placement-misses-two-chains.md
 #[test]
-#[should_panic(expected = "a block has no standby")]
 fn friends_with_room_for_two_chains_hold_every_block_twice() {
     for (friends, span) in [(6, 33), (4, 50), (4, 60)] {
         for seed in 1..=100 {
@@ -66,4 +64,36 @@ fn friends_with_room_for_two_chains_hold_every_block_twice() {
             assert!(!is_missed, "a block has no standby: {friends} spans of {span}, seed {seed}");
         }
     }
+}
+
+/// `relay plan` promises the same here: 60 and 36 blocks make one chain, and 50 and 46 another.
+// Known issue: journal/bugs/l1c-unequal-peers-miss-two-chains.md
+#[test]
+#[should_panic(expected = "a block has no standby")]
+fn unequal_friends_with_room_for_two_chains_hold_every_block_twice() {
+    let class = |span| {
+        format!(
+            "{{ class = 'of{span}', count = 0, span = [{span}, {span}], regions = [1], step_ms = 1, \
+             position_ms = 0.05, cache_positions = 4096, load_s = 0.2, up_mbit = 100, down_mbit = 100 }}, "
+        )
+    };
+    let join =
+        |(nth, span)| format!("{{ at_s = {}, do = 'join', class = 'of{span}', count = 1 }}, ", 10 * nth);
+    let orders = [[60, 36, 50, 46], [60, 50, 36, 46], [36, 46, 50, 60], [46, 60, 36, 50]];
+    let is_missed = |&(spans, seed): &([u16; 4], u64)| {
+        let joins: String = spans.into_iter().enumerate().map(join).collect();
+        let settings = [
+            format!("seed={seed}"),
+            format!("model.blocks={BLOCKS}"),
+            format!("peers=[{}]", spans.map(class).concat()),
+            format!("events=[{joins}{{ at_s = 200, do = 'surge', sessions = 1, for_s = 0 }}]"),
+            "load.output_tokens=[2, 2]".into(),
+        ];
+        let (history, violations) = Story::with(&[], &settings.each_ref().map(String::as_str)).judge();
+        assert_eq!(violations, []);
+        holders(&history).contains(&1)
+    };
+    let worlds = orders.into_iter().flat_map(|spans| (1..=10).map(move |seed| (spans, seed)));
+    let missed: Vec<_> = worlds.filter(is_missed).collect();
+    assert!(missed.is_empty(), "a block has no standby in {} of 40 worlds: {missed:?}", missed.len());
 }

@@ -4,6 +4,8 @@
 //! the same chains as the peer that chooses (see [`affinity`]). So each region's peers, and its fast peers among
 //! themselves, come to hold whole chains. Between spans of about equal worth, the one that lines up with its neighbours wins.
 
+use std::cmp::Reverse;
+
 use rand::RngExt;
 
 use super::seams;
@@ -40,6 +42,8 @@ pub(super) struct Coverage {
     /// Further worth, as for a block that is short of KV cache.
     need: Vec<f32>,
     has_seams: bool,
+    /// How many holders the thinnest blocks have, if the peer that chooses is to complete the first or the second chain.
+    thinnest: Option<u16>,
 }
 
 /// How far two peers belong in the same chains, from 0 to 1: they are near each other, and about equally fast. A full
@@ -88,7 +92,7 @@ impl Coverage {
             let core = if has_seams { seams::core(span, blocks) } else { span };
             similar[core.indices()].iter_mut().for_each(|sum| *sum += affinity);
         }
-        Coverage { holders, similar, need: vec![0.0; blocks.into()], has_seams }
+        Coverage { holders, similar, need: vec![0.0; blocks.into()], has_seams, thinnest: None }
     }
 
     /// Adds what more cache would be worth in each block.
@@ -101,6 +105,7 @@ impl Coverage {
     pub fn wary_of_sole_holders(mut self) -> Coverage {
         let sole = self.need.iter_mut().zip(&self.holders).filter(|(_, holders)| **holders == 1);
         sole.for_each(|(need, _)| *need += SECOND_HOLDER_WORTH);
+        self.thinnest = self.holders.iter().copied().min().filter(|&holders| holders < 2);
         self
     }
 
@@ -117,7 +122,7 @@ impl Coverage {
         let len = len.min(self.blocks());
         let mean =
             (0..self.blocks()).map(|block| self.worth_of(block)).sum::<f32>() / f32::from(self.blocks());
-        let mut best = (0.0, Span::new(0, len));
+        let mut best = ((Reverse(usize::MAX), 0.0), Span::new(0, len));
         // Where coverage last stepped down: spans laid end to end from there tile what follows.
         let mut step = 0;
         for start in 0..=self.blocks() - len {
@@ -127,11 +132,26 @@ impl Coverage {
             let span = Span::new(start, start + len);
             let fit = if self.has_seams { self.evenness(span, mean) } else { self.tiling(span, step) };
             let score = self.worth(span) * (fit + TILING_BONUS * rng.random::<f32>() / 2.0);
-            if score > best.0 {
-                best = (score, span);
+            let rank = (Reverse(self.spans_still_needed(span)), score);
+            if rank > best.0 {
+                best = (rank, span);
             }
         }
         best.1
+    }
+
+    /// How many more spans as long as `span` the thinnest blocks would then need. One that is left beside it takes a whole peer.
+    fn spans_still_needed(&self, span: Span) -> usize {
+        let Some(thinnest) = self.thinnest else { return 0 };
+        let (mut needed, mut reach) = (0, 0);
+        for block in
+            (0..self.blocks()).filter(|&it| self.holders[usize::from(it)] == thinnest && !span.contains(it))
+        {
+            if block >= reach {
+                (needed, reach) = (needed + 1, block.saturating_add(span.len()));
+            }
+        }
+        needed
     }
 
     fn blocks(&self) -> u16 {
