@@ -1,32 +1,30 @@
 # W4, K14. `no_holder` is said with no hole, or comes late in one
 
-**Status:** open (notices)
+**Status:** fixed
 
 **How it showed.** On a link that flaps, `no_holder` is said 3 to 4 s into a later cut although the client's own region holds every block. And where
 dozens of holders freeze together, the notice is still `repairing` after 5 s. That is half of the fuzzer's failures (seeds 847, 5537, 5720, 6943,
 401592, 420345, 428541).
 
-**Cause.** Both are in `Coverage::hole` (`protocol/src/client/coverage/mod.rs`). A mere lack of proof counts as a hole unless the client is
-*hindered*, which a cut makes it only through holders that are `Answer::CutOff`. After an earlier cut the far holders are suspects already, so none
-is.
+**Cause.** All are in `protocol/src/client/coverage/`.
 
-The late notice has two causes. In five of those seven seeds the client is short of CPU. It is then hindered, and tells of a hole only in a round in
-which no holder's answer is awaited. But its dials count up to eight times in `Budget::take_dial`, so it asks the holders one by one, and one is
-always awaited. In 420345 an earlier hole has spent that budget, and in 5720 the downlink is full.
+The false notice: one missed question cast a doubt that lasted until the swarm was proved whole, although another holder of those blocks had answered
+since. With witnesses beyond a flapping link that proof takes long, and its lack was then called a hole.
 
-And `Presence::lapses` (`coverage/presence.rs`) adds twice a peer's least round trip. For a peer whose only answer was held up by an earlier freeze,
-that is seconds. Such peers stand as witnesses one after another, and no roll call begins.
+The late one had four causes. A peer whose only answer a freeze had held up stood as a witness for seconds. A late client asked two holders, and the
+rest only when those had missed. Its dials ran out, so it asked the last holders one by one, and one answer was always awaited. And a downlink that
+replays kept full hid any hole.
 
-**Tried.** Counting the client as hindered whenever the failure detector sees an outage took 22 false notices to 1. Not waiting for the last holder's
-answer gave a false `no_holder` (seed 511547). Letting a silent round count for a second mended none of the seven seeds, and free dials for a punctual
-client mended one. Capping a presence's round trip at a far one plus `UNUSUAL_DELAY` mended the second hole on four seeds of four, but none of the
-seven, and was not tried on thin links.
+**Fix.** A miss counts only while the same blocks have stayed in doubt for a second. A witness stands for at most two far round trips beyond
+`LONGEST_SILENCE`. After 2 s without proof, eight holders of the scarcest block are asked together. Once they have missed, the others are dialled from
+a budget of their own, as are two in each region that has had no question. At `LATEST_NOTICE` the last few answers are no longer waited for. A full
+downlink excuses a silence only until a later question is answered.
 
 **Test.** `a_link_that_flaps_is_not_taken_for_a_hole`, `a_second_hole_among_many_holders_is_told_within_five_seconds` and
-`so_is_a_first_one_to_a_client_that_is_short_of_cpu` in `crates/lab/tests/simulation/known_issues/notices.rs`, expected to fail. K14's false
-`repairing` (seed 6466) and its notices that come late on slow models have none.
+`so_is_a_first_one_to_a_client_that_is_short_of_cpu` in `crates/lab/tests/simulation/notices.rs`. They failed on 26, 30 and 28 seeds of 30, and pass
+on all 40. Seeds 847, 5537, 6943 and 420345 pass. Seed 5720 is [K14b](k14b-hole-behind-a-full-downlink.md).
 
-**Cost.** None.
+**Attacked.** Not yet.
 
-**Known issue.** On a link that flaps, a session can be told `no_holder` for a moment although every block has a holder. When many holders freeze at
-once, that notice can come some seconds late.
+**Cost.** In a hole a client may dial twice as many holders as before. If one holder among dozens of silent ones is alive, and the budget does not
+reach it by then, `no_holder` is said although it would answer.

@@ -7,6 +7,7 @@ mod hostile;
 mod known_issues;
 mod liars;
 mod loss;
+mod notices;
 mod paths;
 mod placement;
 mod planted_bugs;

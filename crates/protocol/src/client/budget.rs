@@ -23,6 +23,8 @@ pub(super) struct Budget {
     polls: Bucket,
     /// Dials to peers that no session waits for, only to see whether they are there.
     dials: Bucket,
+    /// Those that ask the last holders of a block whose others are silent. Nothing else may use these up.
+    last_dials: Bucket,
 }
 
 struct Bucket {
@@ -39,6 +41,7 @@ impl Budget {
             questions: bucket(QUESTION_SPACING, QUESTIONS_AT_ONCE),
             polls: bucket(POLL_SPACING, QUESTIONS_AT_ONCE),
             dials: bucket(DIAL_SPACING, DIALS_AT_ONCE),
+            last_dials: bucket(DIAL_SPACING, DIALS_AT_ONCE),
         }
     }
 
@@ -61,16 +64,24 @@ impl Budget {
 
     /// Pays for a dial, if there is enough left. The more `slack` the client's lateness calls for, the dearer it is.
     pub fn take_dial(&mut self, now: Time, is_urgent: bool, slack: Duration) -> bool {
-        let is_allowed = self.dials.full_until(now, is_urgent).is_none();
-        if is_allowed {
-            self.dials
-                .charge(now, 1.0 + (LATE_DIAL - 1.0) * slack.div_duration_f32(LONGEST_LAG_SLACK).min(1.0));
-        }
-        is_allowed
+        self.dials.take_dial(now, is_urgent, slack)
+    }
+
+    /// The same for a dial that may yet disprove a hole.
+    pub fn take_last_dial(&mut self, now: Time, slack: Duration) -> bool {
+        self.last_dials.take_dial(now, true, slack)
     }
 }
 
 impl Bucket {
+    fn take_dial(&mut self, now: Time, is_urgent: bool, slack: Duration) -> bool {
+        let is_allowed = self.full_until(now, is_urgent).is_none();
+        if is_allowed {
+            self.charge(now, 1.0 + (LATE_DIAL - 1.0) * slack.div_duration_f32(LONGEST_LAG_SLACK).min(1.0));
+        }
+        is_allowed
+    }
+
     fn charge(&mut self, now: Time, count: f32) {
         self.drained_at = self.drained_at.max(now) + self.spacing.mul_f32(count);
     }

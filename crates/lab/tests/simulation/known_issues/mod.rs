@@ -20,12 +20,12 @@ use relay_protocol::Request;
 const SEEDS: Range<u64> = 1..41;
 
 /// One seed of one world.
-struct Run {
+pub struct Run {
     scenario: Scenario,
-    simulation: Simulation,
+    pub simulation: Simulation,
 }
 
-fn runs(world: &str) -> impl Iterator<Item = Run> {
+pub fn runs(world: &str) -> impl Iterator<Item = Run> {
     SEEDS.map(move |seed| {
         let scenario = Scenario::parse(world, &[format!("seed={seed}")]).unwrap();
         Run { simulation: Simulation::new(&scenario, &Options::default()).unwrap(), scenario }
@@ -33,27 +33,27 @@ fn runs(world: &str) -> impl Iterator<Item = Run> {
 }
 
 impl Run {
-    fn tapped(mut self, tap: impl Tap + 'static) -> Run {
+    pub fn tapped(mut self, tap: impl Tap + 'static) -> Run {
         self.simulation.set_tap(Some(Box::new(tap)));
         self
     }
 
     /// Its users ask as the gateway and the commands do.
-    fn patient(self) -> Run {
+    pub fn patient(self) -> Run {
         self.tapped(Patient)
     }
 
     /// Runs until so many seconds after time 0.
-    fn run_to(&mut self, seconds: f64) {
+    pub fn run_to(&mut self, seconds: f64) {
         self.simulation.run_until(|simulation| simulation.seconds().is_some_and(|now| now >= seconds));
     }
 
-    fn finish(self) -> History {
+    pub fn finish(self) -> History {
         self.simulation.finish()
     }
 
     /// Runs to the end, and fails with these words if the checker finds that `breach`.
-    fn must_not(self, breach: Breach, words: &str) {
+    pub fn must_not(self, breach: Breach, words: &str) {
         let history = self.simulation.finish();
         let violations = check(&self.scenario, &history).unwrap();
         if let Some(violation) = violations.iter().find(|violation| violation.kind == breach) {
@@ -62,7 +62,7 @@ impl Run {
     }
 }
 
-struct Patient;
+pub struct Patient;
 
 impl Tap for Patient {
     fn request(&mut self, request: &mut Request) {
@@ -71,7 +71,7 @@ impl Tap for Patient {
 }
 
 /// From each of its tokens to the next, or to the end of a session that was still waiting.
-fn waits(session: &Session) -> impl Iterator<Item = Range<Ms>> {
+pub fn waits(session: &Session) -> impl Iterator<Item = Range<Ms>> {
     let ends = session.tokens.iter().skip(1).map(|token| token.ms).chain([session.ended_ms]);
     session.tokens.iter().zip(ends).map(|(token, end)| token.ms..end)
 }

@@ -120,33 +120,6 @@ fn a_replay_takes_roughly_as_long_as_was_said() {
     }
 }
 
-// Known issue: journal/bugs/w4-k14-false-and-missing-no-holder.md
-#[test]
-#[should_panic(expected = "no_holder was said with no hole")]
-fn a_link_that_flaps_is_not_taken_for_a_hole() {
-    for run in runs(include_str!("worlds/flapping.toml")) {
-        run.must_not(Breach::FalseNoHolder, "no_holder was said with no hole");
-    }
-}
-
-// Known issue: journal/bugs/w4-k14-false-and-missing-no-holder.md
-#[test]
-#[should_panic(expected = "a hole was not called no_holder")]
-fn a_second_hole_among_many_holders_is_told_within_five_seconds() {
-    for run in runs(include_str!("worlds/second-hole.toml")) {
-        run.must_not(Breach::HiddenHole, "a hole was not called no_holder");
-    }
-}
-
-// Known issue: journal/bugs/w4-k14-false-and-missing-no-holder.md
-#[test]
-#[should_panic(expected = "a hole was not called no_holder")]
-fn so_is_a_first_one_to_a_client_that_is_short_of_cpu() {
-    for run in runs(include_str!("worlds/hole-and-late-clients.toml")) {
-        run.must_not(Breach::HiddenHole, "a hole was not called no_holder");
-    }
-}
-
 // Known issue: journal/bugs/w5-reasons-flip.md
 #[test]
 #[should_panic(expected = "the reason changed")]
@@ -163,5 +136,14 @@ fn the_reason_for_one_wait_does_not_flip_to_and_fro() {
                 assert!(told <= 6, "the reason changed {told} times in one wait");
             }
         }
+    }
+}
+
+// Known issue: journal/bugs/k14b-hole-behind-a-full-downlink.md
+#[test]
+#[should_panic(expected = "a hole was not called no_holder")]
+fn a_hole_is_told_in_time_to_a_client_whose_downlink_is_seconds_behind() {
+    for run in runs(include_str!("worlds/thin-downlink.toml")) {
+        run.must_not(Breach::HiddenHole, "a hole was not called no_holder");
     }
 }

@@ -17,11 +17,12 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 
 use self::presence::{PROOF_ROUND_TRIPS, Presence, Presences};
-use self::roll_call::{Answer, Holder, roll_call, take};
+use self::roll_call::{Answer, Holder, overlooked, roll_call, sample, take};
 use self::watch::Watch;
 use crate::health::{EventLoopLag, FailureDetector, Outage};
 use crate::limits::{
-    DOWNLINK_MEMORY, HOLE_NOTICE, LONGEST_LAG_SLACK, ROLL_CALL_PERIOD, UNUSUAL_DELAY, WHOLE_FOR,
+    DOWNLINK_MEMORY, HOLE_NOTICE, LATEST_NOTICE, LONGEST_LAG_SLACK, ROLL_CALL_PERIOD, UNUSUAL_DELAY,
+    WHOLE_FOR,
 };
 use crate::membership::Membership;
 use crate::routing::holes;
@@ -69,6 +70,8 @@ pub(super) struct Questions {
     pub witnesses: Vec<Arc<Advert>>,
     /// Holders of blocks that have no witness, and whether each is likely to answer.
     pub candidates: Vec<(Arc<Advert>, bool)>,
+    /// Holders that have yet to be asked, of blocks that are about to be called a hole.
+    pub last_hopes: Vec<Arc<Advert>>,
     /// Blocks for which other holders should be searched.
     pub searches: Vec<Span>,
 }
@@ -119,16 +122,38 @@ impl Coverage {
         if holders.iter().any(|it| it.answer == Answer::CutOff) {
             self.hindered_at = Some(now);
         }
-        let call = roll_call(&gaps, &holders, in_a_hurry);
+        let mut call = roll_call(&gaps, &holders, in_a_hurry);
+        // There is time for one more round of questions, but not for two.
+        let is_last_round = unproven_for >= HOLE_NOTICE / 2;
+        let overlooked = if is_last_round { overlooked(&gaps, &holders) } else { Vec::new() };
+        let sample = if is_last_round { sample(&gaps, &holders) } else { Vec::new() };
+        let more = Vec::from_iter(sample.iter().chain(&overlooked).filter(|it| !call.ask.contains(it)));
+        call.ask.extend(more);
+        // The last few answers are waited for only while the notice would still be in time.
+        if call.silent.is_empty()
+            && unproven_for >= LATEST_NOTICE - view.lag.slack().min(LONGEST_LAG_SLACK) / 2
+        {
+            call.silent.clone_from(&call.deserted);
+        }
         watch.on_round(now, &gaps, &call.silent, query.is_told);
-        // A miss among many holders, who were then not all asked, does not speak for a hole.
-        if !call.doubtful.is_empty() && holders.iter().any(|it| it.answer == Answer::Missed) {
+        // A miss does not speak for a hole if the other holders were not all asked, or have had no time to answer.
+        let is_lasting = watch.on_doubtful(now, &call.doubtful).is_some_and(|time| time >= WHOLE_FOR);
+        if is_lasting && holders.iter().any(|it| it.answer == Answer::Missed) {
             watch.on_missed(now);
         }
+        let is_last_hope = |&index: &usize| {
+            let Holder { span, answer, .. } = holders[index];
+            let is_due =
+                answer == Answer::Likely || view.detector.wants_probe(now, adverts[index].contact.id);
+            let is_deserted = call.deserted.iter().any(|it| it.overlaps(span));
+            answer != Answer::Missed && is_due && (is_deserted || overlooked.contains(&index))
+        };
+        let (last_hopes, others): (Vec<_>, Vec<_>) = call.ask.into_iter().partition(is_last_hope);
         let candidate = |index: usize| (adverts[index].clone(), holders[index].answer == Answer::Likely);
         Questions {
             witnesses,
-            candidates: call.ask.into_iter().map(candidate).collect(),
+            candidates: others.into_iter().map(candidate).collect(),
+            last_hopes: last_hopes.into_iter().map(|index| adverts[index].clone()).collect(),
             searches: call.doubtful,
         }
     }
@@ -148,8 +173,10 @@ impl Coverage {
         let is_hole = if query.is_told {
             could_prove || watch.has_gaps() || watch.was_silent(WHOLE_FOR)
         } else {
-            // The proof may only be held up by queues. In a hole, neither full links nor late answers last.
-            let is_congested = self.is_downlink_full(now) || self.presences.are_answering(now, query.blocks);
+            // The proof may only be held up by queues. In a hole late answers do not last, but replays may keep the downlink full.
+            let is_overtaken = |since| self.presences.have_answered_since(since + WHOLE_FOR);
+            let is_congested = self.is_downlink_full(now) && !watch.silent_since().is_some_and(is_overtaken)
+                || self.presences.are_answering(now, query.blocks);
             (could_prove && watch.has_doubt(query.since) || watch.was_silent(Duration::ZERO))
                 && !is_congested
                 && !view.lag.is_deaf()
@@ -331,6 +358,26 @@ mod tests {
     fn so_is_a_peer_that_is_leaving_while_its_connection_lasts() {
         let answers = [false, true].map(|is_lost| answer(3, PeerState::Gone, is_lost));
         assert_eq!(answers, [Answer::Likely, Answer::Missed]);
+    }
+
+    #[test]
+    fn a_full_downlink_hides_a_hole_only_until_later_questions_are_answered() {
+        let holes = [false, true].map(|is_answered| {
+            let mut shared = Shared::knowing([holder(1, FRONT), holder(2, BACK)]);
+            shared.detector.expect(at(0), id(2), None, None);
+            shared.detector.on_lost(at(0), id(2));
+            let query = Query { blocks: ALL, since: at(0), patience: HOLE_NOTICE, is_told: false };
+            let rounds = (1000..=4500).step_by(250).map(|ms| {
+                shared.coverage.on_received(at(ms), Duration::from_secs(1));
+                if is_answered {
+                    shared.on_answer(at(ms), id(1), None);
+                    shared.on_serving(at(ms), id(1), FRONT, at(ms - 500));
+                }
+                shared.find_hole(at(ms), query)
+            });
+            rounds.fold(None, |_, hole| hole)
+        });
+        assert_eq!(holes, [None, Some(BACK)]);
     }
 
     #[test]

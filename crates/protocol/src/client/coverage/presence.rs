@@ -36,6 +36,8 @@ pub(super) struct Presence {
     /// When it last owed an answer for much longer than usual. It may have been away meanwhile, too briefly to be suspected.
     pause: (Time, Time),
     least_round_trip: Duration,
+    /// Until when its blocks need no other witness. A freeze may have held up its only answer, so its own round trip counts only so far.
+    stands_until: Time,
 }
 
 impl Presence {
@@ -77,6 +79,7 @@ impl Presences {
             is_lost: false,
             pause,
             least_round_trip,
+            stands_until: now + LONGEST_SILENCE + 2 * least_round_trip.min(far),
         };
         self.peers.insert(peer, presence);
     }
@@ -101,7 +104,7 @@ impl Presences {
     /// The peers that had yet to fall silent `at` that time, the latest to be asked first.
     pub(super) fn present(&self, at: Time) -> Vec<(NodeId, Presence)> {
         let mut present: Vec<_> =
-            self.peers.iter().filter(|(_, it)| at <= it.lapses()).map(|(&id, &it)| (id, it)).collect();
+            self.peers.iter().filter(|(_, it)| at <= it.stands_until).map(|(&id, &it)| (id, it)).collect();
         present.sort_unstable_by_key(|&(id, presence)| (Reverse(presence.until), id));
         present
     }
@@ -110,6 +113,11 @@ impl Presences {
     pub(super) fn are_answering(&self, now: Time, blocks: Span) -> bool {
         let answering = self.peers.values().filter(|it| !it.is_lost && now - it.answered < LONGEST_SILENCE);
         holes(blocks, answering.map(|it| it.span)).is_empty()
+    }
+
+    /// Whether any peer has answered a question from after that `time`, so that answers to earlier ones have had their turn on the downlink.
+    pub(super) fn have_answered_since(&self, time: Time) -> bool {
+        self.peers.values().any(|it| it.until > time)
     }
 
     /// The latest instant at which each of `blocks` had a holder present.

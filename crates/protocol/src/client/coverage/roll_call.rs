@@ -51,6 +51,8 @@ pub(super) struct RollCall {
     pub silent: Vec<Span>,
     /// The blocks for which other holders should be searched.
     pub doubtful: Vec<Span>,
+    /// The blocks of which so many holders have missed that a hole will be told, unless one of the others answers.
+    pub deserted: Vec<Span>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -102,19 +104,58 @@ pub(super) fn roll_call(gaps: &[Span], holders: &[Holder], in_a_hurry: bool) -> 
                 || tally.missed.min(hope(tally)) >= ENOUGH_MISSED && has_missed_everywhere(holders, block)
         }),
         doubtful: blocks_that(&|_, tally| is_doubtful(tally)),
+        deserted: blocks_that(&|block, tally| tally.missed >= ENOUGH_MISSED && is_sampled(holders, block)),
     }
+}
+
+/// Whether holders of `block` have missed in the region of each that is likely to answer, or may yet.
+fn is_sampled(holders: &[Holder], block: u16) -> bool {
+    let holders = || holders.iter().filter(|it| it.span.contains(block));
+    let missed: Vec<_> = holders().filter(|it| it.answer == Answer::Missed).collect();
+    let mut hopeful = holders().filter(|it| matches!(it.answer, Answer::Likely | Answer::Awaited));
+    hopeful.all(|it| it.is_sampled_by(&missed))
+}
+
+/// Whom else to ask when time is running out: enough holders of the scarcest block that their silence would mean something.
+pub(super) fn sample(gaps: &[Span], holders: &[Holder]) -> Vec<usize> {
+    let Some((block, asked)) = scarcest(gaps, holders) else { return Vec::new() };
+    let is_left =
+        |&index: &usize| holders[index].span.contains(block) && holders[index].answer == Answer::Likely;
+    let mut left = unsampled_first(holders, (0..holders.len()).filter(is_left));
+    left.truncate(ENOUGH_MISSED.saturating_sub(asked.len()));
+    left
+}
+
+/// Once that many have been asked: a few holders from each region of which they say nothing.
+pub(super) fn overlooked(gaps: &[Span], holders: &[Holder]) -> Vec<usize> {
+    let Some((block, mut asked)) = scarcest(gaps, holders).filter(|it| it.1.len() >= ENOUGH_MISSED) else {
+        return Vec::new();
+    };
+    let is_overlooked = |&index: &usize| {
+        let holder = &holders[index];
+        let is_so = holder.span.contains(block)
+            && matches!(holder.answer, Answer::Likely | Answer::CutOff)
+            && !holder.is_sampled_by(&asked);
+        asked.extend(is_so.then_some(holder));
+        is_so
+    };
+    (0..holders.len()).filter(is_overlooked).collect()
+}
+
+/// Of the blocks whose holders have missed a question, the one with the fewest others, and its holders that have been asked.
+fn scarcest<'a>(gaps: &[Span], holders: &'a [Holder]) -> Option<(u16, Vec<&'a Holder>)> {
+    let of = |block| holders.iter().filter(move |it| it.span.contains(block));
+    let blocks = gaps.iter().flat_map(|gap| gap.blocks());
+    let missed = blocks.filter(|&block| of(block).any(|it| it.answer == Answer::Missed));
+    let block = missed.min_by_key(|&block| of(block).filter(|it| it.answer != Answer::Missed).count())?;
+    Some((block, of(block).filter(|it| matches!(it.answer, Answer::Awaited | Answer::Missed)).collect()))
 }
 
 /// Whether holders of `block` have missed in each region in which others might still answer. In a cut most of the misses are the cut's,
 /// and two that are not may be chance.
 fn has_missed_everywhere(holders: &[Holder], block: u16) -> bool {
-    let holders = || holders.iter().filter(|it| it.span.contains(block));
-    let missed: Vec<_> = holders().filter(|it| it.answer == Answer::Missed).collect();
-    holders().all(|it| match it.answer {
-        Answer::Likely | Answer::Awaited => it.is_sampled_by(&missed),
-        Answer::CutOff => false,
-        Answer::Unlikely | Answer::Missed => true,
-    })
+    is_sampled(holders, block)
+        && !holders.iter().any(|it| it.span.contains(block) && it.answer == Answer::CutOff)
 }
 
 /// Puts a few likely holders of each region before the others, as the budget may not reach them all.
@@ -185,10 +226,22 @@ mod tests {
         let mut holders = [[at(0.0, Likely); 8], [at(200.0, Likely); 8], [at(0.0, Missed); 8]].concat();
         let call = roll_call(&[FRONT], &holders, true);
         assert_eq!((&call.ask[..3], call.silent), (&[8, 9, 0][..], vec![]));
+        assert_eq!(overlooked(&[FRONT], &holders), [8, 9]);
         holders[8..10].fill(at(200.0, Missed));
         assert_eq!(roll_call(&[FRONT], &holders, true).silent, [FRONT]);
         holders.push(at(400.0, CutOff));
         assert_eq!(roll_call(&[FRONT], &holders, true).silent, []);
+    }
+
+    #[test]
+    fn a_sample_is_of_the_scarcest_block_that_has_had_a_miss() {
+        let holders = |front: &[Answer], back: &[Answer]| {
+            let at = |span| move |&answer| Holder { span, answer, coordinates: None };
+            Vec::from_iter(front.iter().map(at(FRONT)).chain(back.iter().map(at(BACK))))
+        };
+        let many = [&[Missed, Awaited][..], &[Likely; 20]].concat();
+        assert_eq!(sample(&[FRONT.hull(BACK)], &holders(&[Likely], &many)), [3, 4, 5, 6, 7, 8]);
+        assert_eq!(sample(&[FRONT.hull(BACK)], &holders(&[Likely, Missed], &many)), [0]);
     }
 
     #[test]

@@ -19,7 +19,11 @@ pub(super) struct Watch {
     has_gaps: bool,
     /// The last round in which the holders of some block had all had their chance.
     silent_at: Option<Time>,
-    /// The last round in which a holder of a block that nobody answered for had missed a question, and the others were few or doubted too.
+    /// The first of the rounds in a row in which they had.
+    silent_since: Option<Time>,
+    /// The blocks that were doubtful in the latest round, and since when they have been so in every round.
+    doubted: Vec<(Span, Time)>,
+    /// The latest round, if a holder of such blocks had then missed a question. Another holder's answer disposes of that doubt.
     missed_at: Option<Time>,
 }
 
@@ -50,6 +54,7 @@ impl Watch {
     /// Takes a round that found the swarm to have been whole a moment ago.
     pub fn on_idle_round(&mut self, now: Time) {
         (self.last_round, self.lacking, self.silent_at, self.has_gaps) = (now, None, None, false);
+        (self.silent_since, self.doubted, self.missed_at) = (None, Vec::new(), None);
     }
 
     /// Takes the `gaps` for which nobody answers, and the parts of them that are `silent`. Holders of other blocks may be late for a
@@ -63,7 +68,16 @@ impl Watch {
             .or(self.lacking.filter(|_| is_told || gaps.is_empty()))
             .or(gaps.first().copied());
         self.silent_at = if silent.is_empty() { self.silent_at } else { Some(now) };
-        (self.last_round, self.has_gaps) = (now, !gaps.is_empty());
+        self.silent_since = self.silent_since.or(Some(now)).filter(|_| !silent.is_empty());
+        (self.last_round, self.has_gaps, self.missed_at) = (now, !gaps.is_empty(), None);
+    }
+
+    /// Takes the blocks that are `doubtful` now, and says for how long some of them have been.
+    pub fn on_doubtful(&mut self, now: Time, doubtful: &[Span]) -> Option<Duration> {
+        let since =
+            |blocks: Span| self.doubted.iter().filter(|it| it.0.overlaps(blocks)).map(|it| it.1).min();
+        self.doubted = doubtful.iter().map(|&blocks| (blocks, since(blocks).unwrap_or(now))).collect();
+        self.doubted.iter().map(|&(_, since)| now - since).max()
     }
 
     pub fn on_missed(&mut self, now: Time) {
@@ -74,6 +88,10 @@ impl Watch {
     /// holder after another has no proof either.
     pub fn has_doubt(&self, since: Time) -> bool {
         self.missed_at.max(self.silent_at).is_some_and(|at| at >= since.max(self.whole_at))
+    }
+
+    pub fn silent_since(&self) -> Option<Time> {
+        self.silent_since
     }
 
     pub fn has_gaps(&self) -> bool {

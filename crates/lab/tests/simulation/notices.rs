@@ -1,0 +1,26 @@
+//! What a user is told is true, and is told in time. Each world in `worlds/` is run on forty seeds.
+
+use relay_lab::check::Breach;
+
+use crate::known_issues::runs;
+
+#[test]
+fn a_link_that_flaps_is_not_taken_for_a_hole() {
+    for run in runs(include_str!("worlds/flapping.toml")) {
+        run.must_not(Breach::FalseNoHolder, "no_holder was said with no hole");
+    }
+}
+
+#[test]
+fn a_second_hole_among_many_holders_is_told_within_five_seconds() {
+    for run in runs(include_str!("worlds/second-hole.toml")) {
+        run.must_not(Breach::HiddenHole, "a hole was not called no_holder");
+    }
+}
+
+#[test]
+fn so_is_a_first_one_to_a_client_that_is_short_of_cpu() {
+    for run in runs(include_str!("worlds/hole-and-late-clients.toml")) {
+        run.must_not(Breach::HiddenHole, "a hole was not called no_holder");
+    }
+}
