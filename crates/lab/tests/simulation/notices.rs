@@ -1,6 +1,8 @@
 //! What a user is told is true, and is told in time. Each world in `worlds/` is run on forty seeds.
 
 use relay_lab::check::Breach;
+use relay_lab::sim::Tap;
+use relay_protocol::Request;
 
 use crate::known_issues::runs;
 
@@ -22,5 +24,23 @@ fn a_second_hole_among_many_holders_is_told_within_five_seconds() {
 fn so_is_a_first_one_to_a_client_that_is_short_of_cpu() {
     for run in runs(include_str!("worlds/hole-and-late-clients.toml")) {
         run.must_not(Breach::HiddenHole, "a hole was not called no_holder");
+    }
+}
+
+#[test]
+fn a_full_swarm_refuses_verified_requests_as_busy() {
+    /// Only every other session is verified.
+    struct Mixed(bool);
+    impl Tap for Mixed {
+        fn request(&mut self, request: &mut Request) {
+            (request.verified, self.0) = (self.0, !self.0);
+        }
+    }
+
+    for run in runs(include_str!("worlds/uneven-spans.toml")) {
+        let mut errors =
+            run.tapped(Mixed(true)).finish().sessions.into_iter().filter_map(|session| session.error);
+        let untrue = errors.find(|error| error.contains("one more holder"));
+        assert!(untrue.is_none(), "a full swarm was said to lack a holder: {untrue:?}");
     }
 }

@@ -15,26 +15,6 @@ fn was_told(session: &Session, reason: Reason) -> Option<&Notice> {
     session.notices.iter().find(|notice| notice.reason() == Some(reason))
 }
 
-// Known issue: journal/bugs/p8-full-called-no-holder.md
-#[test]
-#[should_panic(expected = "a full swarm was said to lack a holder")]
-fn a_full_swarm_refuses_verified_requests_as_busy() {
-    /// Only every other session is verified.
-    struct Mixed(bool);
-    impl Tap for Mixed {
-        fn request(&mut self, request: &mut Request) {
-            (request.verified, self.0) = (self.0, !self.0);
-        }
-    }
-
-    for run in runs(include_str!("worlds/uneven-spans.toml")) {
-        let mut errors =
-            run.tapped(Mixed(true)).finish().sessions.into_iter().filter_map(|session| session.error);
-        let untrue = errors.find(|error| error.contains("one more holder"));
-        assert!(untrue.is_none(), "a full swarm was said to lack a holder: {untrue:?}");
-    }
-}
-
 // Known issue: journal/bugs/p9a-wrong-word-before-the-first-token.md
 #[test]
 #[should_panic(expected = "a hole was kept from a prompt")]

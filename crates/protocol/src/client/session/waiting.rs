@@ -166,7 +166,13 @@ impl Session {
     /// second holder are then kept out, so that they do not take it when it comes.
     fn keep_newcomers_out(&self, now: Time, shared: &mut Shared, blocks: Span) {
         if self.verifier.lacks_witness() {
-            shared.on_lack_of_witness(now, blocks);
+            let busy = GenerateError::Busy { full: blocks, retry_after: BUSY_RETRY };
+            let missing = self.verifier.missing_holder(shared);
+            shared.on_lack_of_witness(
+                now,
+                blocks,
+                missing.map_or(busy, |blocks| GenerateError::NoWitness { blocks }),
+            );
         } else if self.stream.most_room.is_none_or(|most| self.stream.length() <= most) {
             let demand = self.stream.progress(now, shared, self.verifier.lead().forecast).demand(false);
             shared.report_starving(now, Starving { span: blocks, demand });

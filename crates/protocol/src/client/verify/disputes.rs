@@ -290,6 +290,19 @@ impl Verifier {
         self.out_of_reach(shared, index, self.sides[index].pipeline.gaps(shared), &[])
     }
 
+    /// Blocks that have fewer holders than there are sides, if a side is starved. Otherwise the sides have only split them badly,
+    /// as when one has stepped around a peer that is full.
+    pub fn missing_holder(&self, shared: &Shared) -> Option<Span> {
+        let starved = (0..self.sides.len()).find_map(|index| self.starved(shared, index))?;
+        let spans =
+            Vec::from_iter(holders(shared, 0).filter(|it| !self.liars.contains_key(&it.0)).map(|it| it.1));
+        let has_enough =
+            |block: &u16| spans.iter().filter(|it| it.contains(*block)).count() >= self.sides.len();
+        let all = self.lead().blocks();
+        let short = holes(all, all.blocks().filter(has_enough).map(|block| Span::new(block, block + 1)));
+        short.iter().find(|it| it.overlaps(starved)).or(short.first()).copied()
+    }
+
     /// The peers of a side that answer and yield nothing, and that it may not replace by any of their blocks' other holders.
     fn stuck_peers(&self, shared: &Shared, index: usize) -> Vec<NodeId> {
         let stuck = self.sides[index].pipeline.replicas().filter(|it| {

@@ -174,7 +174,7 @@ impl Verifier {
 
     /// A pipeline takes holders that it may not use for full ones. Its user should know better.
     pub fn explain(&self, shared: &Shared, error: GenerateError) -> GenerateError {
-        match (error, (0..self.sides.len()).find_map(|index| self.starved(shared, index))) {
+        match (error, self.missing_holder(shared)) {
             (GenerateError::Busy { .. }, _) if let Some(blocks) = self.second_opinion.lacking => {
                 GenerateError::NoWitness { blocks }
             }
