@@ -1,6 +1,6 @@
 # W5. The reason for a wait flips between `repairing` and `capacity`
 
-**Status:** open (notices)
+**Status:** fixed
 
 **How it showed.** One wait of 20 s has 11 to 18 notices, and one in a larger swarm had 38, some 1 ms apart. Up to half of the time in a queue is told
 as `repairing`.
@@ -8,11 +8,11 @@ as `repairing`.
 **Cause.** `stall::name` (`protocol/src/client/session/stall.rs`) adds the peer's latest quote to `repairable_for`, a clock that
 `Notices::count_starvation` stops under `capacity`. So each poll can change the verdict.
 
-**Tried.** Only traced. The fix: once a wait has been `capacity` and has lasted 8 s, keep that until the next token or a hole. It lengthens the time
-in which W3 can happen, so the two belong together.
+**Fix.** A notice of `capacity` is taken back at most once, and not after the repair has lasted `LONGEST_REPAIR`. It then stands until the next token
+or a hole (`Notices::name`). No wait is called `capacity` that was not called so before.
 
-**Test.** `the_reason_for_one_wait_does_not_flip_to_and_fro` in `crates/lab/tests/simulation/known_issues/notices.rs`, expected to fail.
+**Test.** `the_reason_for_one_wait_does_not_flip_to_and_fro` in `crates/lab/tests/simulation/notices.rs`.
 
-**Cost.** None.
+**Attacked.** Not yet.
 
-**Known issue.** During a long repair, a session's notice can flip between `repairing` and `capacity` many times.
+**Cost.** A repair that has queued for long is still called `capacity` while its own replay runs, and newcomers are kept out a little sooner.

@@ -4,7 +4,7 @@ use relay_lab::check::Breach;
 use relay_lab::sim::Tap;
 use relay_protocol::Request;
 
-use crate::known_issues::runs;
+use crate::known_issues::{runs, waits};
 
 #[test]
 fn a_link_that_flaps_is_not_taken_for_a_hole() {
@@ -42,5 +42,22 @@ fn a_full_swarm_refuses_verified_requests_as_busy() {
             run.tapped(Mixed(true)).finish().sessions.into_iter().filter_map(|session| session.error);
         let untrue = errors.find(|error| error.contains("one more holder"));
         assert!(untrue.is_none(), "a full swarm was said to lack a holder: {untrue:?}");
+    }
+}
+
+#[test]
+fn the_reason_for_one_wait_does_not_flip_to_and_fro() {
+    for history in runs(include_str!("known_issues/worlds/heavy.toml")).map(|run| run.patient().finish()) {
+        for session in &history.sessions {
+            for wait in waits(session).filter(|wait| wait.end - wait.start > 5000) {
+                let told = session
+                    .notices
+                    .iter()
+                    .filter(|it| wait.contains(&it.ms) && it.reason().is_some())
+                    .count();
+                // A repair, a hole, a repair again and a shortage make four.
+                assert!(told <= 6, "the reason changed {told} times in one wait");
+            }
+        }
     }
 }

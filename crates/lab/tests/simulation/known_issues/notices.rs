@@ -9,7 +9,7 @@ use relay_lab::sim::Tap;
 use relay_lab::world::Node;
 use relay_protocol::{Request, SessionEvent};
 
-use super::{Patient, Run, runs, waits};
+use super::{Patient, Run, runs};
 
 fn was_told(session: &Session, reason: Reason) -> Option<&Notice> {
     session.notices.iter().find(|notice| notice.reason() == Some(reason))
@@ -96,25 +96,6 @@ fn a_replay_takes_roughly_as_long_as_was_said() {
                 took.is_empty() || took.iter().any(fits),
                 "an estimate was wild: {left_ms} ms, for one of {took:?}"
             );
-        }
-    }
-}
-
-// Known issue: journal/bugs/w5-reasons-flip.md
-#[test]
-#[should_panic(expected = "the reason changed")]
-fn the_reason_for_one_wait_does_not_flip_to_and_fro() {
-    for history in runs(include_str!("worlds/heavy.toml")).map(|run| run.patient().finish()) {
-        for session in &history.sessions {
-            for wait in waits(session).filter(|wait| wait.end - wait.start > 5000) {
-                let told = session
-                    .notices
-                    .iter()
-                    .filter(|it| wait.contains(&it.ms) && it.reason().is_some())
-                    .count();
-                // A repair, a hole, a repair again and a shortage make four.
-                assert!(told <= 6, "the reason changed {told} times in one wait");
-            }
         }
     }
 }

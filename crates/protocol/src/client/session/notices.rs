@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::replay_progress::ReplayProgress;
 use super::stall::{self, Wait};
 use crate::client::progress::WaitReason;
-use crate::limits::{NOTICE_AFTER, STARVING_AFTER, UNNOTICED_RETURN};
+use crate::limits::{LONGEST_REPAIR, NOTICE_AFTER, STARVING_AFTER, UNNOTICED_RETURN};
 use crate::{SessionEvent, Stall, Time};
 
 pub(super) struct Notices {
@@ -18,6 +18,8 @@ pub(super) struct Notices {
     pub replay: ReplayProgress,
     /// When the present repair could begin: at the last token or the end of a hole, but for the time spent short of capacity.
     repairable_since: Time,
+    /// From when a notice of `capacity` stands until the next token or hole: once the repair is overdue, or one has been taken back.
+    shortage_stands_from: Time,
     /// How much of this wait has been for lack of capacity, and when that was last added to.
     starved: (Duration, Time),
 }
@@ -30,6 +32,7 @@ impl Notices {
             owes_resumption: false,
             replay: ReplayProgress::default(),
             repairable_since: now,
+            shortage_stands_from: now + LONGEST_REPAIR,
             starved: (Duration::ZERO, now),
         }
     }
@@ -54,12 +57,13 @@ impl Notices {
 
     /// The session goes on after its reader has held it back.
     pub fn on_released(&mut self, now: Time) {
-        self.repairable_since = now;
+        self.begin_repair(now);
     }
 
     /// Ends the wait. True if the user must be told that the session has resumed.
     pub fn on_token(&mut self, now: Time) -> bool {
-        (self.stall, self.repairable_since, self.starved) = (None, now, (Duration::ZERO, now));
+        (self.stall, self.starved) = (None, (Duration::ZERO, now));
+        self.begin_repair(now);
         if self.owes_resumption {
             self.replay = ReplayProgress::default();
         }
@@ -69,7 +73,7 @@ impl Notices {
     /// Stops the clocks that do not run while the session waits for this `reason`.
     pub fn observe(&mut self, now: Time, reason: WaitReason) {
         if matches!(reason, WaitReason::Hole(_)) {
-            self.repairable_since = now.saturating_sub(UNNOTICED_RETURN);
+            self.begin_repair(now.saturating_sub(UNNOTICED_RETURN));
         }
         if matches!(reason, WaitReason::Hole(_) | WaitReason::Refused { .. }) {
             // This time says nothing of a replay's speed.
@@ -79,6 +83,13 @@ impl Notices {
 
     /// What a wait is called now. `queue` is the pipeline's, if it has met a shortage.
     pub fn name(&self, now: Time, reason: WaitReason, queue: Option<Duration>) -> Stall {
+        // Each new quote could otherwise change the verdict.
+        if let WaitReason::Repair(blocks, _) = reason
+            && self.is_starving()
+            && now >= self.shortage_stands_from
+        {
+            return Stall::Capacity(blocks);
+        }
         let repairable_for = now - self.repairable_since;
         stall::name(Wait { reason, repairable_for, queue, was_short_of_capacity: self.is_starving() })
     }
@@ -98,10 +109,17 @@ impl Notices {
     pub fn announce(&mut self, stall: Stall) -> bool {
         let is_news =
             self.stall != Some(stall) && !(self.is_starving() && matches!(stall, Stall::Capacity(_)));
+        if self.is_starving() && stall == Stall::Repairing {
+            self.shortage_stands_from = Time::ZERO;
+        }
         if is_news {
             self.stall = Some(stall);
         }
         is_news
+    }
+
+    fn begin_repair(&mut self, at: Time) {
+        (self.repairable_since, self.shortage_stands_from) = (at, at + LONGEST_REPAIR);
     }
 
     fn is_starving(&self) -> bool {
