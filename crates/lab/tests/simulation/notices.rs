@@ -1,10 +1,14 @@
 //! What a user is told is true, and is told in time. Each world in `worlds/` is run on forty seeds.
 
-use relay_lab::check::Breach;
-use relay_lab::sim::Tap;
-use relay_protocol::Request;
+use std::sync::mpsc::{Sender, channel};
+use std::time::Duration;
 
-use crate::known_issues::{runs, waits};
+use relay_lab::check::Breach;
+use relay_lab::history::Ms;
+use relay_lab::sim::Tap;
+use relay_protocol::{Request, SessionEvent};
+
+use crate::known_issues::{Patient, runs, waits};
 
 #[test]
 fn a_link_that_flaps_is_not_taken_for_a_hole() {
@@ -58,6 +62,46 @@ fn the_reason_for_one_wait_does_not_flip_to_and_fro() {
                 // A repair, a hole, a repair again and a shortage make four.
                 assert!(told <= 6, "the reason changed {told} times in one wait");
             }
+        }
+    }
+}
+
+#[test]
+fn a_replay_takes_roughly_as_long_as_was_said() {
+    /// Reports the length of each session that is being replayed, and the time that is said to be left.
+    struct Estimates(Sender<(usize, Duration)>);
+    impl Tap for Estimates {
+        fn request(&mut self, request: &mut Request) {
+            Patient.request(request);
+        }
+
+        fn event(&mut self, event: SessionEvent) -> Vec<SessionEvent> {
+            if let SessionEvent::Replaying { total, left, .. } = event {
+                self.0.send((total as usize, left)).unwrap();
+            }
+            vec![event]
+        }
+    }
+
+    for run in runs(include_str!("worlds/queued-replays.toml")) {
+        let (sender, estimates) = channel();
+        let (mut run, mut said) = (run.tapped(Estimates(sender)), Vec::new());
+        while run.simulation.run_for(0.1) {
+            let now_ms = (run.simulation.seconds().unwrap_or(0.0) * 1e3) as Ms;
+            said.extend(estimates.try_iter().map(|(length, left)| (now_ms, length, left.as_millis() as Ms)));
+        }
+        let history = run.finish();
+        for (at_ms, length, left_ms) in said {
+            // The sessions of that length may be several, and the estimate needs to fit only one.
+            let next_tokens =
+                history.sessions.iter().filter_map(|it| it.tokens.get(length - it.prompt.len()));
+            // An estimate is dated to the end of its step of 100 ms, in which its token may have come too.
+            let took: Vec<Ms> = next_tokens.map(|token| token.ms - at_ms).filter(|&ms| ms >= -100).collect();
+            let fits = |&took_ms: &Ms| took_ms.max(left_ms) <= 2 * took_ms.min(left_ms) + 5000;
+            assert!(
+                took.is_empty() || took.iter().any(fits),
+                "an estimate was wild: {left_ms} ms, for one of {took:?}"
+            );
         }
     }
 }

@@ -1,15 +1,11 @@
 //! What a user is told is true, and is told in time.
 
-use std::sync::mpsc::{Sender, channel};
-use std::time::Duration;
-
 use relay_lab::check::Breach;
 use relay_lab::history::{Ms, Notice, Reason, Session};
 use relay_lab::sim::Tap;
 use relay_lab::world::Node;
-use relay_protocol::{Request, SessionEvent};
 
-use super::{Patient, Run, runs};
+use super::{Run, runs};
 
 fn was_told(session: &Session, reason: Reason) -> Option<&Notice> {
     session.notices.iter().find(|notice| notice.reason() == Some(reason))
@@ -56,47 +52,6 @@ fn a_cut_between_peers_is_not_called_a_shortage() {
         let history = run.tapped(Apart(groups)).finish();
         let untrue = history.sessions.iter().find_map(|session| was_told(session, Reason::Capacity));
         assert!(untrue.is_none(), "capacity was said of a cut between peers: {untrue:?}");
-    }
-}
-
-// Known issue: journal/bugs/p9d-wild-estimates.md
-#[test]
-#[should_panic(expected = "an estimate was wild")]
-fn a_replay_takes_roughly_as_long_as_was_said() {
-    /// Reports the length of each session that is being replayed, and the time that is said to be left.
-    struct Estimates(Sender<(usize, Duration)>);
-    impl Tap for Estimates {
-        fn request(&mut self, request: &mut Request) {
-            Patient.request(request);
-        }
-
-        fn event(&mut self, event: SessionEvent) -> Vec<SessionEvent> {
-            if let SessionEvent::Replaying { total, left, .. } = event {
-                self.0.send((total as usize, left)).unwrap();
-            }
-            vec![event]
-        }
-    }
-
-    for run in runs(include_str!("worlds/queued-replays.toml")) {
-        let (sender, estimates) = channel();
-        let (mut run, mut said) = (run.tapped(Estimates(sender)), Vec::new());
-        while run.simulation.run_for(0.1) {
-            let now_ms = (run.simulation.seconds().unwrap_or(0.0) * 1e3) as Ms;
-            said.extend(estimates.try_iter().map(|(length, left)| (now_ms, length, left.as_millis() as Ms)));
-        }
-        let history = run.finish();
-        for (at_ms, length, left_ms) in said {
-            // The sessions of that length may be several, and the estimate needs to fit only one.
-            let next_tokens =
-                history.sessions.iter().filter_map(|it| it.tokens.get(length - it.prompt.len()));
-            let took: Vec<Ms> = next_tokens.map(|token| token.ms - at_ms).filter(|&ms| ms >= 0).collect();
-            let fits = |&took_ms: &Ms| took_ms.max(left_ms) <= 2 * took_ms.min(left_ms) + 5000;
-            assert!(
-                took.is_empty() || took.iter().any(fits),
-                "an estimate was wild: {left_ms} ms, for one of {took:?}"
-            );
-        }
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::limits::NOTICE_AFTER;
+use crate::limits::{LONGEST_BELIEVED_QUEUE, NOTABLE_PAUSE, NOTICE_AFTER};
 use crate::{SessionEvent, Time};
 
 /// The prediction weighs as much in the estimate as this share of the replay does.
@@ -15,6 +15,8 @@ pub(super) struct ReplayProgress {
     begun: Option<(Time, u32)>,
     /// How far it has come now, and since when.
     reached: (Time, u32),
+    /// The queue that its peers last quoted, and when that was noted.
+    queue: (Duration, Time),
     told: Option<Time>,
 }
 
@@ -23,8 +25,18 @@ impl ReplayProgress {
     pub fn restart(&mut self) {
         self.begun = None;
     }
+
+    /// Takes the `queue` that is quoted now. The time in a queue says nothing of the replay's own speed, and will not recur.
+    pub fn on_queue(&mut self, now: Time, queue: Duration) {
+        let (quoted, noted) = std::mem::replace(&mut self.queue, (queue.min(LONGEST_BELIEVED_QUEUE), now));
+        if let Some((since, _)) = self.begun.as_mut().filter(|_| quoted >= NOTABLE_PAUSE) {
+            let queued = now - noted.max(self.reached.0);
+            (*since, self.reached.0) = (*since + queued, self.reached.0 + queued);
+        }
+    }
+
     /// The event that is due, if any, now that `done` of `total` positions have been replayed. The estimate starts from the
-    /// `predicted` time, and moves towards the speed that the replay shows. A standstill is a queue or a lost peer, which is
+    /// `predicted` time, and moves towards the speed that the replay shows. A standstill that no quote explains is
     /// expected to last as long again, but not to recur for every row.
     pub fn report(&mut self, now: Time, done: u32, total: u32, predicted: Duration) -> Option<SessionEvent> {
         self.begun.take_if(|(_, first)| done < *first);
@@ -38,7 +50,7 @@ impl ReplayProgress {
         self.told = Some(now);
         let took = moved - since + predicted.mul_f32(PREDICTION_WEIGHT);
         let rows = (done - first) as f32 + PREDICTION_WEIGHT * (total - first) as f32;
-        let left = took.mul_f32((total - done) as f32 / rows) + (now - moved);
+        let left = took.mul_f32((total - done) as f32 / rows) + (now - moved) + self.queue.0;
         Some(SessionEvent::Replaying { done, total, left })
     }
 }

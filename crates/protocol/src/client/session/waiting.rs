@@ -143,9 +143,11 @@ impl Session {
             && let WaitReason::Repair(_, predicted) = self.verifier.wait_reason(shared, total)
             && let done = self.verifier.prefilled(total)
             && done + PAGE_POSITIONS < total
-            && let Some(event) = self.notices.replay.report(now, done, total, predicted)
         {
-            self.tell(now, shared, event);
+            self.notices.replay.on_queue(now, self.verifier.longest_quote(shared));
+            if let Some(event) = self.notices.replay.report(now, done, total, predicted) {
+                self.tell(now, shared, event);
+            }
         }
     }
 
