@@ -1,20 +1,21 @@
 # P9a. A request without a token gets the wrong word in a hole
 
-**Status:** open (notices)
+**Status:** fixed
 
 **How it showed.** A prompt is told only `progress` for the first 9 s of a hole, and as processes for 13 s. Others were refused as `busy` 15 s into
 one.
 
-**Cause.** `Session::wait_reason` (`protocol/src/client/session/waiting.rs`) gives a prefilling session `NEWCOMER_PATIENCE`, 8 s, in place of
-`HOLE_NOTICE`, because answers may queue behind a prefill's rows. The `busy` was not traced.
+**Cause.** `Session::wait_reason` (`protocol/src/client/session/waiting.rs`) gave a prefilling session 8 s in place of `HOLE_NOTICE`, because answers
+may queue behind a prefill's rows, and the notice then waited for the next report of progress. And a prompt whose hole closed just before the last
+chance to refuse it was told that every holder is full.
 
-**Tried.** Only traced. Left to try: use `HOLE_NOTICE` once the blocks' holders have all missed a question, and keep the longer time only for a mere
-lack of proof.
+**Fix.** The longer time holds only for a mere lack of proof, and not once all holders of a block have been silent for a second. A hole is told at
+once. A prompt that is refused within `HOLE_NOTICE` of a hole, and that no holder has turned away, is refused with `no_holder`.
 
-**Test.** `a_prompt_is_told_of_a_hole_within_five_seconds` in `crates/lab/tests/simulation/known_issues/notices.rs`, expected to fail. The `busy` has
-no test: three simulated worlds all said `no_holder`.
+**Test.** `a_prompt_is_told_of_a_hole_within_five_seconds` and `a_prompt_that_a_hole_has_left_too_little_time_is_not_told_that_the_swarm_is_full` in
+`crates/lab/tests/simulation/notices.rs`. The `busy` 15 s into a hole was never reproduced in the simulator, so it is not certain that this was its
+cause.
+
+**Attacked.** Not yet.
 
 **Cost.** None.
-
-**Known issue.** Before its first token, a request hears only after about 10 s that some block has no holder, and is now and then refused as `busy`
-instead.

@@ -4,11 +4,15 @@ use std::sync::mpsc::{Sender, channel};
 use std::time::Duration;
 
 use relay_lab::check::Breach;
-use relay_lab::history::Ms;
+use relay_lab::history::{Ms, Notice, Reason, Session};
 use relay_lab::sim::Tap;
 use relay_protocol::{Request, SessionEvent};
 
-use crate::known_issues::{Patient, runs, waits};
+use crate::known_issues::{Patient, Run, runs, waits};
+
+pub fn was_told(session: &Session, reason: Reason) -> Option<&Notice> {
+    session.notices.iter().find(|notice| notice.reason() == Some(reason))
+}
 
 #[test]
 fn a_link_that_flaps_is_not_taken_for_a_hole() {
@@ -103,5 +107,24 @@ fn a_replay_takes_roughly_as_long_as_was_said() {
                 "an estimate was wild: {left_ms} ms, for one of {took:?}"
             );
         }
+    }
+}
+
+#[test]
+fn a_prompt_is_told_of_a_hole_within_five_seconds() {
+    const HOLE_MS: Ms = 3000;
+    for history in runs(include_str!("worlds/hole-in-a-prefill.toml")).map(Run::finish) {
+        let session = &history.sessions[0];
+        let after_ms =
+            was_told(session, Reason::NoHolder).map_or(session.ended_ms, |notice| notice.ms) - HOLE_MS;
+        assert!(after_ms <= 5000, "a hole was kept from a prompt for {after_ms} ms");
+    }
+}
+
+#[test]
+fn a_prompt_that_a_hole_has_left_too_little_time_is_not_told_that_the_swarm_is_full() {
+    for history in runs(include_str!("worlds/hole-until-the-last-chance.toml")).map(Run::finish) {
+        let error = history.sessions[0].error.as_deref();
+        assert!(error.is_none_or(|it| it.starts_with("no peer holds blocks 4..8")), "{error:?}");
     }
 }

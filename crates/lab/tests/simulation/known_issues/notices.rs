@@ -1,28 +1,12 @@
 //! What a user is told is true, and is told in time.
 
 use relay_lab::check::Breach;
-use relay_lab::history::{Ms, Notice, Reason, Session};
+use relay_lab::history::Reason;
 use relay_lab::sim::Tap;
 use relay_lab::world::Node;
 
 use super::{Run, runs};
-
-fn was_told(session: &Session, reason: Reason) -> Option<&Notice> {
-    session.notices.iter().find(|notice| notice.reason() == Some(reason))
-}
-
-// Known issue: journal/bugs/p9a-wrong-word-before-the-first-token.md
-#[test]
-#[should_panic(expected = "a hole was kept from a prompt")]
-fn a_prompt_is_told_of_a_hole_within_five_seconds() {
-    const HOLE_MS: Ms = 3000;
-    for history in runs(include_str!("worlds/hole-in-a-prefill.toml")).map(Run::finish) {
-        let session = &history.sessions[0];
-        let after_ms =
-            was_told(session, Reason::NoHolder).map_or(session.ended_ms, |notice| notice.ms) - HOLE_MS;
-        assert!(after_ms <= 5000, "a hole was kept from a prompt for {after_ms} ms");
-    }
-}
+use crate::notices::was_told;
 
 // Known issue: journal/bugs/p9b-verified-capacity.md
 #[test]

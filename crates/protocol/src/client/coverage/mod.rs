@@ -48,7 +48,7 @@ pub(super) struct Coverage {
 pub(super) struct Query {
     pub blocks: Span,
     pub since: Time,
-    /// For how long the swarm may go unseen.
+    /// For how long the swarm may go unseen. Blocks whose holders have all been silent for a while get no more than [`HOLE_NOTICE`].
     pub patience: Duration,
     /// Whether its user has been told of a hole, which then stays until it is disproved.
     pub is_told: bool,
@@ -161,8 +161,10 @@ impl Coverage {
     /// The hole that the session waits in, if there is one.
     pub fn hole(&self, now: Time, view: View<'_>, query: Query) -> Option<Span> {
         let (watch, _) = self.watches.get(&query.blocks.end)?;
+        let is_silent = watch.silent_since().is_some_and(|since| now - since >= WHOLE_FOR);
+        let patience = if is_silent { query.patience.min(HOLE_NOTICE) } else { query.patience };
         // A late timer must not make the notice late.
-        let patience = query.patience - view.lag.slack().min(LONGEST_LAG_SLACK) / 2;
+        let patience = patience - view.lag.slack().min(LONGEST_LAG_SLACK) / 2;
         if watch.unproven_for(now, query.since) < patience.max(PROOF_ROUND_TRIPS * view.far_round_trip) {
             return None;
         }

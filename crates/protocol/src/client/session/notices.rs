@@ -5,14 +5,18 @@ use std::time::Duration;
 use super::replay_progress::ReplayProgress;
 use super::stall::{self, Wait};
 use crate::client::progress::WaitReason;
-use crate::limits::{LONGEST_REPAIR, NOTICE_AFTER, STARVING_AFTER, UNNOTICED_RETURN};
-use crate::{SessionEvent, Stall, Time};
+use crate::limits::{HOLE_NOTICE, LONGEST_REPAIR, NOTICE_AFTER, STARVING_AFTER, UNNOTICED_RETURN};
+use crate::{SessionEvent, Span, Stall, Time};
 
 pub(super) struct Notices {
     /// The stall that is in force.
     stall: Option<Stall>,
     /// When the user was last told anything.
     told: Time,
+    /// Whether that was of a hole.
+    was_told_of_hole: bool,
+    /// The last hole that the session has waited in, and when it last did.
+    hole: Option<(Span, Time)>,
     /// The user has heard of a stall, and must hear of its end.
     owes_resumption: bool,
     pub replay: ReplayProgress,
@@ -29,6 +33,8 @@ impl Notices {
         Notices {
             stall: None,
             told: now,
+            was_told_of_hole: false,
+            hole: None,
             owes_resumption: false,
             replay: ReplayProgress::default(),
             repairable_since: now,
@@ -50,8 +56,18 @@ impl Notices {
         now - self.told >= NOTICE_AFTER
     }
 
+    pub fn was_told_of_hole(&self) -> bool {
+        self.was_told_of_hole
+    }
+
+    /// The blocks that have only just got a holder again, if any.
+    pub fn recent_hole(&self, now: Time) -> Option<Span> {
+        self.hole.filter(|&(_, at)| now - at < HOLE_NOTICE).map(|(blocks, _)| blocks)
+    }
+
     pub fn on_told(&mut self, now: Time, event: &SessionEvent) {
         self.told = now;
+        self.was_told_of_hole = matches!(event, SessionEvent::Stalled(Stall::NoHolder(_)));
         self.owes_resumption |= matches!(event, SessionEvent::Stalled(_));
     }
 
@@ -72,7 +88,8 @@ impl Notices {
 
     /// Stops the clocks that do not run while the session waits for this `reason`.
     pub fn observe(&mut self, now: Time, reason: WaitReason) {
-        if matches!(reason, WaitReason::Hole(_)) {
+        if let WaitReason::Hole(blocks) = reason {
+            self.hole = Some((blocks, now));
             self.begin_repair(now.saturating_sub(UNNOTICED_RETURN));
         }
         if matches!(reason, WaitReason::Hole(_) | WaitReason::Refused { .. }) {

@@ -98,7 +98,7 @@ impl Session {
     /// What the next token waits for.
     fn wait_reason(&mut self, now: Time, shared: &mut Shared) -> WaitReason {
         let all = self.verifier.lead().blocks();
-        // Answers may queue behind a prefill's rows, and no time has been promised for this notice before the first token.
+        // Answers may queue behind a prefill's rows, so a mere lack of proof is borne for longer.
         // But the last chance to refuse the session must not be missed.
         let is_last_chance =
             (LATEST_REFUSAL..LATEST_REFUSAL + LAST_CHANCE).contains(&(now - self.stream.waiting_since));
@@ -202,7 +202,15 @@ impl Session {
             return self.fail(now, shared, error);
         }
         if let Some(error) = first_token::refusal(self.newcomer(now, shared, reason)) {
-            let error = self.verifier.explain(shared, error);
+            let error = match (error, self.notices.recent_hole(now)) {
+                // It is the hole that has left it too little time, and nobody has said that they are full.
+                (GenerateError::Busy { .. }, Some(missing))
+                    if !matches!(reason, WaitReason::Refused { .. }) =>
+                {
+                    GenerateError::NoHolder { missing }
+                }
+                (error, _) => self.verifier.explain(shared, error),
+            };
             return self.fail(now, shared, error);
         }
         // Once it can no longer be refused, it waits for room as any other session does.
@@ -213,8 +221,10 @@ impl Session {
             self.stream.has_starved |= stall.is_some();
             self.notices.set_stall(stall);
         }
+        let is_news =
+            matches!(reason, WaitReason::Hole(_)) && is_in_touch && !self.notices.was_told_of_hole();
         // A session that has heard from nobody has no prefill to report on, and will soon be refused.
-        if self.notices.is_due(now)
+        if (is_news || self.notices.is_due(now))
             && (is_in_touch || self.stream.phase != Phase::Admitting || waited >= LATEST_REFUSAL)
         {
             let event = match reason {
