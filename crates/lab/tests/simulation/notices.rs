@@ -128,3 +128,11 @@ fn a_prompt_that_a_hole_has_left_too_little_time_is_not_told_that_the_swarm_is_f
         assert!(error.is_none_or(|it| it.starts_with("no peer holds blocks 4..8")), "{error:?}");
     }
 }
+
+#[test]
+fn a_verified_session_that_waits_to_start_anew_is_not_told_that_room_is_short() {
+    for history in runs(include_str!("worlds/starting-anew.toml")).map(Run::finish) {
+        let untrue = history.sessions.iter().find_map(|session| was_told(session, Reason::Capacity));
+        assert!(untrue.is_none(), "capacity was said beside ample room: {untrue:?}");
+    }
+}

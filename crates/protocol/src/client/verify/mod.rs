@@ -126,10 +126,11 @@ impl Verifier {
         self.sides.iter().any(|side| side.pipeline.is_recovering())
     }
 
-    /// When a pipeline was last known to have failed, or to be in dispute.
+    /// When a pipeline was last known to have failed, to be in dispute, or to be starting anew.
     pub fn failed_at(&self, now: Time) -> Option<Time> {
         let failures = self.sides.iter().filter_map(|side| side.pipeline.failed_at(now));
-        self.dispute_ends.map(|_| now).or(failures.max())
+        let is_starting = self.sides.iter().any(|side| side.is_on_trial && side.pipeline.route().is_empty());
+        (is_starting || self.dispute_ends.is_some()).then_some(now).or(failures.max())
     }
 
     /// Whether it waits for another holder rather than for room, which refusing newcomers would not give it.
@@ -162,9 +163,11 @@ impl Verifier {
         }
     }
 
-    /// The longest of its pipelines' [queues](Pipeline::queue). A lack of holders that it may use is a shortage too.
+    /// The longest of its pipelines' [queues](Pipeline::queue). A lack of holders is a shortage too, but a wait to share them out anew is not.
     pub fn queue(&self, now: Time, shared: &Shared) -> Option<std::time::Duration> {
-        let lack = (self.lacks_witness() || self.is_undecided()).then_some(std::time::Duration::ZERO);
+        let lacks_holder =
+            self.lacks_witness() && self.missing_holder(shared).is_some() || self.is_undecided();
+        let lack = lacks_holder.then_some(std::time::Duration::ZERO);
         self.sides.iter().filter_map(|side| side.pipeline.queue(now, shared)).max().or(lack)
     }
 

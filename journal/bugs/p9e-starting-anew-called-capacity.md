@@ -1,0 +1,17 @@
+# P9e. A verified session that starts anew was told `capacity` beside ample room
+
+**Status:** fixed
+
+**How it showed.** A session that had holders enough, and had to share them out anew, was told `repairing`, `capacity` and `repairing` within some ms.
+
+**Cause.** A new pipeline has never failed, so until it had a route its wait counted as a slow step, which is called `capacity`. And the wait before a
+new start counted as a shortage.
+
+**Fix.** A side that has been started anew counts as being repaired (`Verifier::failed_at`). A lack of holders is a shortage only if some block really
+has too few. That case is [P9b](p9b-verified-capacity.md).
+
+**Test.** `a_verified_session_that_waits_to_start_anew_is_not_told_that_room_is_short` in `crates/lab/tests/simulation/notices.rs`.
+
+**Attacked.** Not yet.
+
+**Cost.** None.
