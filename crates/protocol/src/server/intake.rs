@@ -1,7 +1,8 @@
 //! What a peer makes of a spec: whether it takes the replica on, and what it quotes. [`admission`](super::admission) has the rule.
 
 use super::Server;
-use super::admission::Applicant;
+use super::admission::{Admission, Applicant};
+use super::giving_way::Repair;
 use super::grant::Growth;
 use super::promise::Promise;
 use super::replica::Replica;
@@ -14,8 +15,6 @@ use crate::*;
 
 /// A peer is in use once this share of its KV cache, of its time for bulk or of its uplink is taken.
 const IN_USE: f32 = 1.0 / 8.0;
-/// A starving session is owed up to this many positions for each that its client has computed on the peer, and room to grow.
-const OWED_PER_COMPUTED: u32 = 8;
 
 impl Server {
     pub(super) fn on_spec(&mut self, now: Time, owner: Owner, spec: ReplicaSpec) {
@@ -171,10 +170,26 @@ impl Server {
             return Err(Refusal::Full(span));
         }
         let verdict = self.admission.check(self.table.store(), &applicant);
+        if verdict.is_err() && self.has_given_way(now, (owner.0, spec.id.session), &applicant) {
+            return Ok(());
+        }
         if matches!(verdict, Err(Refusal::Full(_))) && spec.role == Role::Active {
             self.reputation.on_turned_away(now, owner);
         }
         verdict
+    }
+
+    /// Whether a refused applicant is a repair that has room, and has left it to the sessions that starve for long enough.
+    fn has_given_way(&mut self, now: Time, repair: Repair, applicant: &Applicant) -> bool {
+        if applicant.role != Role::Active || applicant.is_newcomer() {
+            return false;
+        }
+        let with_nobody_in_line = Admission::new(self.table.capacity());
+        if with_nobody_in_line.check(self.table.store(), applicant).is_err() {
+            self.giving_way.on_no_room(repair);
+            return false;
+        }
+        !self.giving_way.must_wait(now, repair)
     }
 
     /// Refuses a standby that would stay cold, and sends others elsewhere if they would displace awaited replicas.
@@ -272,8 +287,8 @@ impl Server {
             // Keeping newcomers out ends no shortage that is the claimant's own doing, or that an empty cache would not end.
             let lacks_room = is_short && demand.expected_length <= capacity && (is_in_use || has_others);
             let is_proven = lacks_room || is_in_use && computed > 0;
-            // Others' repairs are held up only for a little room where that is short, or in proportion to the claimant's work here.
-            let earned = computed.saturating_mul(OWED_PER_COMPUTED).saturating_add(GROWTH_POSITIONS);
+            // Others' repairs are held up only for a little room where that is short, or for as much as the claimant has computed here.
+            let earned = computed.saturating_add(GROWTH_POSITIONS);
             let is_owed = is_proven && computed > 0 && demand.expected_length <= earned
                 || is_short && demand.expected_length <= capacity / 4;
             let demand = if is_owed { demand } else { Demand { length: 0, expected_length: 0, ..demand } };

@@ -400,9 +400,7 @@ fn a_stranger_with_one_token_at_a_second_address_does_not_starve_for_ever() {
     assert!(refusals[0] <= 4, "an idle peer refused {refusals:?} newcomers and repairs of 20");
 }
 
-// Known issue: journal/bugs/k4-crying-starvation.md
 #[test]
-#[should_panic(expected = "a peer with room refused")]
 fn a_stranger_who_fills_an_eighth_of_a_peer_and_starves_does_not_keep_repairs_out() {
     let mut bench = Bench::new();
     let spec = ReplicaSpec { demand: demand(CACHE / 8), ..bench.spec(CACHE, NEWCOMER) };
@@ -414,6 +412,58 @@ fn a_stranger_who_fills_an_eighth_of_a_peer_and_starves_does_not_keep_repairs_ou
         bench.say(STRANGER, Message::Starving(starving));
     });
     assert!(refusals[1] == 0, "a peer with room refused {refusals:?} newcomers and repairs of 20");
+}
+
+/// A peer that is so full of another's session, and a crowd that starves there for all of it. Each has had a token computed.
+fn crowd_that_starves(taken: u32) -> (Bench, impl Fn(&mut Bench)) {
+    let mut bench = Bench::new();
+    let spec = ReplicaSpec { demand: demand(taken), ..bench.spec(CACHE, NEWCOMER) };
+    let mut held = vec![(node(3), bench.start(node(3), spec, taken).unwrap())];
+    for alias in (100..108).map(node) {
+        held.push((alias, bench.open(alias, 64, REPAIR, 1).unwrap()));
+    }
+    bench.wait(1.0);
+    let starving = Starving { span: BLOCKS, demand: Demand { rank: u64::MAX, ..demand(CACHE / 8) } };
+    let cry = move |bench: &mut Bench| {
+        held.iter().for_each(|(client, spec)| bench.step(*client, spec));
+        held[1..].iter().for_each(|(alias, _)| drop(bench.say(*alias, Message::Starving(starving))));
+    };
+    (bench, cry)
+}
+
+#[test]
+fn a_crowd_that_starves_holds_up_a_repair_that_has_room_for_three_seconds() {
+    for taken in [CACHE / 8, CACHE / 2, CACHE * 13 / 16] {
+        let (mut bench, cry) = crowd_that_starves(taken);
+        for _ in 0..3 {
+            let repair = bench.spec(500, REPAIR);
+            let waited = (0..20).position(|_| {
+                cry(&mut bench);
+                bench.wait(1.0);
+                bench.give(HONEST, &repair).is_some()
+            });
+            assert_eq!(waited, Some(3), "with {taken} positions taken");
+            bench.close(HONEST, repair.id);
+        }
+    }
+}
+
+#[test]
+fn room_that_comes_free_goes_to_the_older_session_however_long_a_younger_one_has_asked() {
+    let mut bench = Bench::new();
+    let running = [6500, 1200].map(|length| bench.open(node(3), length, REPAIR, length).unwrap());
+    let (older, mut younger) = (bench.spec(1000, REPAIR), bench.spec(1000, REPAIR));
+    younger.demand.rank = 0;
+    for second in 0..12 {
+        if second < 10 {
+            bench.say(node(4), Message::Starving(Starving { span: BLOCKS, demand: older.demand }));
+        } else {
+            bench.close(node(3), running[1].id);
+        }
+        assert!(bench.give(HONEST, &younger).is_none(), "it has passed the older one at {second} s");
+        bench.wait(1.0);
+    }
+    assert!(bench.give(node(4), &older).is_some());
 }
 
 /// Replays 6,000 positions at so many `rows` a second, while newcomers take what room they are given. False if it is evicted.
