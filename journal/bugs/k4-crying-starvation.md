@@ -3,20 +3,25 @@
 **Status:** open (strangers)
 
 **How it showed.** A peer is half full, and a stranger says every 3 s that it starves for the whole KV cache. All of 20 newcomers are refused, until
-the sessions that are there have ended. Repairs pass. The stranger can also provide the use itself. With one token in a replica at a second address, an
-idle peer refuses 20 of 20 newcomers. [Repairs](k4-a-claim-to-starve-kept-repairs-out.md) are no longer kept out.
+the sessions that are there have ended. The stranger can also provide the use itself, with a session at a second address that has a token every 3 s, or
+with an eighth of the cache.
 
-**Cause.** An honest long session says the very same, and is promised that newcomers are refused before it starves.
+**Cause.** An honest long session says the very same, and is promised that newcomers are refused before it starves. If its holder has died, this peer has never
+seen it. So until the room is free, a stranger can send each message that such a session sends, and a peer that lets a newcomer in for the one does so
+for the other. No rule at the peer keeps both promises. It would take a proof of the session's past that free identities cannot give each other.
 
-**Tried.** Peers with no replica of another address, and claims that can never fit, are now believed for 10 s only (S3). A time limit on the rest would break the promise to an
-honest session that waits for long ones to end. Left to try: stop believing an address that does not come for the room once that is free. A stranger
-would then need a new address each time that the peer has drained.
+**Tried.** What can be told apart is fixed: claims on [an idle peer](s3a-one-token-proved-starving.md), claims beside [replicas that have
+stopped](k4-one-idle-token-proved-starving.md), and the harm to [repairs](k4-a-claim-to-starve-kept-repairs-out.md). Two more rules were thought through, and not built:
+
+- A time limit, or letting in the newcomers that will end first. Either admits a newcomer past an honest session that starves, which
+  `strangers_who_say_they_starve_keep_newcomers_out_for_long_only_where_room_is_short` and the lab's promise 5 forbid.
+- To stop believing an address that does not come for the room once that is free. An honest client tells every holder of a block, and comes to one at most.
+  One that waits in a queue comes to none. And a stranger need only fall silent whenever the peer has drained.
 
 **Test.** `a_stranger_who_starves_for_the_whole_cache_does_not_keep_newcomers_from_a_peer_that_is_half_full` and
-`a_stranger_with_one_token_at_a_second_address_does_not_starve_for_ever` in
-`crates/protocol/tests/strangers/claims.rs`, all expected to fail.
+`a_stranger_with_a_slow_session_at_a_second_address_does_not_starve_for_ever` in `crates/protocol/tests/strangers/claims.rs`, both expected to fail.
 
 **Cost.** None.
 
 **Known issue.** In a public swarm, a stranger who claims to be waiting for room can keep new sessions off a peer for as long as it likes.
-Sessions that already run on that peer go on.
+Sessions that already run on that peer go on, and repairs wait 3 s.

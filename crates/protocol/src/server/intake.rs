@@ -282,8 +282,7 @@ impl Server {
             let (capacity, is_in_use) = (self.table.capacity(), self.is_in_use());
             let own = self.table.live.values().filter(|it| it.client == owner.0);
             let computed = own.fold(0, |sum: u32, it| sum.saturating_add(it.computed));
-            let has_others =
-                self.table.live.values().any(|it| it.source_ip != owner.1 && it.spec.role == Role::Active);
+            let has_others = self.has_others_at_work(now, owner.1);
             // Keeping newcomers out ends no shortage that is the claimant's own doing, or that an empty cache would not end.
             let lacks_room = is_short && demand.expected_length <= capacity && (is_in_use || has_others);
             let is_proven = lacks_room || is_in_use && computed > 0;
@@ -299,6 +298,17 @@ impl Server {
             }
         }
         self.out.outbox.reply(now, owner.0, Message::Load(self.load()));
+    }
+
+    /// Whether others than those at `address` have a session here that runs, or much KV cache. A few positions that have stopped
+    /// cost nothing to keep, and no waiting for them ends.
+    fn has_others_at_work(&self, now: Time, address: SourceIp) -> bool {
+        let others =
+            || self.table.live.values().filter(|it| it.source_ip != address && it.spec.role == Role::Active);
+        let held: u64 = others().map(|it| u64::from(it.computed)).sum();
+        let has_more_to_do = |it: &Replica| it.computed < it.spec.demand.expected_length;
+        others().any(|it| it.lease.is_live() && !it.lease.has_ended(now) && has_more_to_do(it))
+            || held as f32 >= IN_USE * self.table.capacity() as f32
     }
 
     /// Whether the peer has enough to do that a session could be short of room or of time here.

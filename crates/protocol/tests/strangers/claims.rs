@@ -386,9 +386,7 @@ fn a_spec_costs_about_as_much_however_many_empty_replicas_a_stranger_has() {
     assert!(many < 20 * few, "each question walks through {} replicas", 10 * many / few);
 }
 
-// Known issue: journal/bugs/k4-crying-starvation.md
 #[test]
-#[should_panic(expected = "an idle peer refused")]
 fn a_stranger_with_one_token_at_a_second_address_does_not_starve_for_ever() {
     let mut bench = Bench::new();
     let spec = bench.tiny_spec(64, NEWCOMER);
@@ -398,6 +396,34 @@ fn a_stranger_with_one_token_at_a_second_address_does_not_starve_for_ever() {
         bench.say(STRANGER, Message::Starving(Starving { span: BLOCKS, demand: demand(CACHE) }));
     });
     assert!(refusals[0] <= 4, "an idle peer refused {refusals:?} newcomers and repairs of 20");
+}
+
+// Known issue: journal/bugs/k4-crying-starvation.md
+#[test]
+#[should_panic(expected = "an idle peer refused [20, 0]")]
+fn a_stranger_with_a_slow_session_at_a_second_address_does_not_starve_for_ever() {
+    let mut bench = Bench::new();
+    let obstacle = bench.open(node(3), 64, NEWCOMER, 1).unwrap();
+    let refusals = bench.refusals_in_a_minute(|bench| {
+        bench.step(node(3), &obstacle);
+        bench.say(STRANGER, Message::Starving(Starving { span: BLOCKS, demand: demand(CACHE) }));
+    });
+    assert!(refusals[0] <= 4, "an idle peer refused {refusals:?} newcomers and repairs of 20");
+}
+
+#[test]
+fn sessions_that_have_stopped_bear_out_a_claim_to_starve_only_if_they_hold_much() {
+    for (rows, is_believed) in [(1, false), (500, false), (CACHE / 8, true)] {
+        let mut bench = Bench::new();
+        let obstacle = bench.open(node(3), CACHE / 2, NEWCOMER, rows).unwrap();
+        let [_, second] = [(); 2].map(|()| {
+            bench.refusals_in_a_minute(|bench| {
+                bench.give(node(3), &obstacle).unwrap();
+                bench.say(STRANGER, Message::Starving(Starving { span: BLOCKS, demand: demand(CACHE) }));
+            })
+        });
+        assert_eq!(second, [if is_believed { 20 } else { 0 }, 0], "beside {rows} rows");
+    }
 }
 
 #[test]
