@@ -19,12 +19,14 @@ pub(super) struct Growth {
     pub length: u32,
     pub end: u32,
     pub pace: Duration,
+    /// It is a replay that has taken long already, so its steps do not say when it will end.
+    pub lingers: bool,
 }
 
 impl From<Demand> for Growth {
     fn from(demand: Demand) -> Growth {
         let pace = crate::time::from_ms(demand.pace_ms).max(Duration::from_micros(1));
-        Growth { length: demand.length, end: demand.expected_length, pace }
+        Growth { length: demand.length, end: demand.expected_length, pace, lingers: false }
     }
 }
 
@@ -34,13 +36,15 @@ pub(super) struct Grant {
     positions: f32,
     /// The length that it last said it was catching up to.
     length: u32,
+    /// That length has never shrunk.
+    is_whole: bool,
     end: u32,
     pace: Duration,
 }
 
 impl Grant {
-    pub fn new(Growth { length, end, pace }: Growth) -> Grant {
-        Grant { positions: length.saturating_add(PAGE_POSITIONS) as f32, length, end, pace }
+    pub fn new(Growth { length, end, pace, .. }: Growth) -> Grant {
+        Grant { positions: length.saturating_add(PAGE_POSITIONS) as f32, length, is_whole: true, end, pace }
     }
 
     pub fn end(&self) -> u32 {
@@ -60,7 +64,12 @@ impl Grant {
 
     /// Gives up whatever a replica that has so many `positions` no longer claims, since forecasts go by the claim.
     pub fn cut_back(&mut self, growth: Growth, positions: u32) {
-        if growth.length < std::mem::replace(&mut self.length, growth.length) {
+        let before = std::mem::replace(&mut self.length, growth.length);
+        if growth.length < before {
+            // A replay that was granted its room at once may as well take it by and by, at a pace that is not its session's.
+            if std::mem::take(&mut self.is_whole) && growth.lingers && before <= self.positions() {
+                self.pace = growth.pace;
+            }
             let most = growth.length.max(positions).saturating_add(PAGE_POSITIONS);
             self.positions = self.positions.min(most as f32);
         }
@@ -85,7 +94,8 @@ mod tests {
     use super::*;
 
     const SECOND: Duration = Duration::from_secs(1);
-    const GROWTH: Growth = Growth { length: 100, end: 5000, pace: Duration::from_millis(100) };
+    const GROWTH: Growth =
+        Growth { length: 100, end: 5000, pace: Duration::from_millis(100), lingers: false };
 
     #[test]
     fn a_grant_keeps_ahead_of_a_session_at_its_pace_until_its_end() {

@@ -108,6 +108,8 @@ struct Tenant {
     length: u32,
     /// The steps until it ends. A stalled replica neither grows nor ends.
     left: Option<u32>,
+    /// It keeps its room when it has no steps left.
+    lingers: bool,
     /// The positions that it adds in one of the forecast's steps.
     speed: f32,
 }
@@ -278,16 +280,26 @@ impl<K: Copy + Ord + Hash> KvStore<K> {
     fn peaks(&self, span: Span, newcomer: Option<Growth>, ignore: Ignore, pace: Duration) -> Vec<u64> {
         let growing = |span, length: u32, growth: Growth| {
             let speed = (pace.div_duration_f32(growth.pace) / PACE_TOLERANCE).max(1.0);
-            Tenant { span, length, left: Some(growth.end.saturating_sub(length)), speed }
+            Tenant {
+                span,
+                length,
+                left: Some(growth.end.saturating_sub(length)),
+                lingers: growth.lingers,
+                speed,
+            }
         };
         let tenant = |entry: &Entry| match entry.standing {
             Standing::Running { .. } if ignore.unstarted && entry.positions == 0 => None,
             Standing::Running { growth, .. } => {
                 Some(growing(entry.span, growth.length.max(entry.positions), growth))
             }
-            Standing::Stalled { rank } if rank >= ignore.stalled_below => {
-                Some(Tenant { span: entry.span, length: entry.positions, left: None, speed: 0.0 })
-            }
+            Standing::Stalled { rank } if rank >= ignore.stalled_below => Some(Tenant {
+                span: entry.span,
+                length: entry.positions,
+                left: None,
+                lingers: true,
+                speed: 0.0,
+            }),
             _ => None,
         };
         let newcomer = newcomer.map(|growth| growing(span, growth.length, growth));
@@ -301,7 +313,7 @@ impl<K: Copy + Ord + Hash> KvStore<K> {
         while from <= furthest {
             steps.fill(0);
             let mut saved_rows = 0;
-            for tenant in tenants.iter().filter(|it| it.left.is_none_or(|left| left >= from)) {
+            for tenant in tenants.iter().filter(|it| it.lingers || it.left >= Some(from)) {
                 let length = tenant.length + tenant.left.unwrap_or(0).min((to as f32 * tenant.speed) as u32);
                 // A stalled replica reserves no more than it holds, or one row would keep a whole page from others.
                 let positions = if tenant.left.is_some() { self.charge(length) } else { length };
@@ -340,7 +352,7 @@ mod tests {
     }
 
     fn growth(length: u32, end: u32) -> Growth {
-        Growth { length, end, pace: Duration::from_millis(100) }
+        Growth { length, end, pace: Duration::from_millis(100), lingers: false }
     }
 
     fn running(admitted: u64, length: u32, end: u32) -> Standing {

@@ -3,9 +3,10 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
+use super::grant::Growth;
 use super::kv_store::Standing;
 use crate::limits::{LAPSE, LEASE, LONGEST_CUT, SUSPICION_MEMORY};
-use crate::{Demand, Role, Time};
+use crate::{Role, Time};
 
 /// How much faster a replica lapses that claims the whole KV cache and does not use it.
 const HOARDING_PENALTY: f32 = 4.0;
@@ -48,7 +49,13 @@ impl Lease {
         self.ends < now + LEASE / 2 && now < self.ends + LONGEST_CUT
     }
 
-    pub fn standing(&self, now: Time, role: Role, demand: Demand, has_cache: bool) -> Standing {
+    pub fn standing(
+        &self,
+        now: Time,
+        role: Role,
+        (growth, rank): (Growth, u64),
+        has_cache: bool,
+    ) -> Standing {
         let admitted = Reverse(self.admitted);
         match role {
             _ if now >= self.ends + SUSPICION_MEMORY => {
@@ -58,8 +65,8 @@ impl Lease {
             _ if now >= self.ends && has_cache => Standing::Standby { admitted: Reverse(Time::ZERO) },
             _ if now >= self.ends => Standing::Retained { since: self.ends },
             Role::Standby => Standing::Standby { admitted },
-            Role::Active if !self.is_live => Standing::Stalled { rank: demand.rank },
-            Role::Active => Standing::Running { admitted, growth: demand.into() },
+            Role::Active if !self.is_live => Standing::Stalled { rank },
+            Role::Active => Standing::Running { admitted, growth },
         }
     }
 
@@ -112,12 +119,13 @@ impl Lease {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Demand;
 
     const DEMAND: Demand =
         Demand { length: 10, expected_length: 20, pace_ms: 100.0, rank: 7, max_queue_ms: 0.0, owed_rows: 0 };
 
     fn standing(lease: &Lease, after: Duration) -> Standing {
-        lease.standing(Time::ZERO + after, Role::Active, DEMAND, true)
+        lease.standing(Time::ZERO + after, Role::Active, (DEMAND.into(), DEMAND.rank), true)
     }
 
     #[test]

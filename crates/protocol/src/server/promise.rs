@@ -15,8 +15,6 @@ use crate::time::to_ms;
 
 /// A session that was held up may go on this many times faster than it has been on average.
 const MOST_SPEED_UP: f32 = 4.0;
-/// A replay that brings this many rows in a trial is believed however long it will take, as a large model's does behind a CPU.
-const STEADY_ROWS: u32 = PAGE_POSITIONS / 2;
 
 pub(super) struct Promise {
     admitted: Growth,
@@ -32,21 +30,46 @@ impl Promise {
         Promise { admitted, trial: (received, Duration::ZERO), tried_rows: None }
     }
 
-    /// As much of the latest `demand` as is believed.
+    /// As much of the latest `demand` as is believed to come soon.
     pub fn believe(&self, demand: Demand, received: u32) -> Demand {
+        let demand = self.admissible(demand, received);
+        let late = self.late(demand.length, received);
+        Demand { length: demand.length - late, expected_length: demand.expected_length - late, ..demand }
+    }
+
+    /// What room is kept for, if the session's rows have been at least `pace_ms` apart. A slow replay grows into its room as a
+    /// session does, so only those that will have ended by then are let into it.
+    pub fn course(&self, demand: Demand, received: u32, pace_ms: f32) -> Growth {
+        let demand = self.admissible(demand, received);
+        let course = match (self.late(demand.length, received), self.rows_per_trial(received)) {
+            (late @ 1.., Some(rows)) => {
+                let row_ms = to_ms(REPLAY_TRIAL) / rows.max(1) as f32;
+                let coming = Demand { length: demand.length - late, ..demand };
+                Demand { pace_ms: row_ms / MOST_SPEED_UP, ..at_pace(coming, row_ms / 2.0) }
+            }
+            _ => at_pace(demand, pace_ms),
+        };
+        Growth { lingers: self.tried_rows.is_some() && received < self.admitted.length, ..course.into() }
+    }
+
+    /// As much of a `demand` as a session could have grown to since its admission.
+    fn admissible(&self, demand: Demand, received: u32) -> Demand {
         let grown = self.admitted.length.max(received).saturating_add(GROWTH_POSITIONS);
         let length = demand.length.min(grown);
         let furthest = self.admitted.end.max(length.saturating_add(length.max(GROWTH_POSITIONS)));
-        let tried_rows = self.tried_rows.map(|rows| rows.max(received.saturating_sub(self.trial.0)));
-        let late = tried_rows.filter(|&rows| rows < STEADY_ROWS).map_or(0, |rows| {
+        Demand { length, expected_length: demand.expected_length.min(furthest), ..demand }
+    }
+
+    /// The rows of a replay of that `length` that will not have come within [`LONGEST_PROMISE`].
+    fn late(&self, length: u32, received: u32) -> u32 {
+        self.rows_per_trial(received).map_or(0, |rows| {
             let coming = rows.saturating_mul((LONGEST_PROMISE.as_secs() / REPLAY_TRIAL.as_secs()) as u32);
             length.saturating_sub(received).saturating_sub(coming.max(PAGE_POSITIONS))
-        });
-        Demand {
-            length: length - late,
-            expected_length: demand.expected_length.min(furthest) - late,
-            ..demand
-        }
+        })
+    }
+
+    fn rows_per_trial(&self, received: u32) -> Option<u32> {
+        self.tried_rows.map(|rows| rows.max(received.saturating_sub(self.trial.0)))
     }
 
     /// Notes that the peer has waited for rows of a session of that `length`. True if that ends a trial.
@@ -65,7 +88,7 @@ impl Promise {
 }
 
 /// As much of a `demand` as is believed of a session whose rows have been at least `pace_ms` apart.
-pub(super) fn at_pace(demand: Demand, pace_ms: f32) -> Demand {
+fn at_pace(demand: Demand, pace_ms: f32) -> Demand {
     let reach = ((to_ms(LONGEST_FORECAST) / pace_ms) as u32).max(GROWTH_POSITIONS);
     Demand {
         expected_length: demand.expected_length.min(demand.length.saturating_add(reach)),

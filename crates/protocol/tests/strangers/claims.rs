@@ -527,9 +527,84 @@ fn a_replay_of_four_or_ten_or_fifty_minutes_keeps_its_room_from_newcomers() {
     }
 }
 
-// Known issue: journal/bugs/peer-a-long-replay-loses-its-room.md
 #[test]
-#[should_panic(expected = "evicted for later sessions")]
 fn a_replay_of_one_row_a_second_keeps_its_room_from_newcomers() {
     assert!(replay_keeps_its_room(1), "a replay whose rows never paused was evicted for later sessions");
+}
+
+#[test]
+fn a_replay_that_trickles_steadily_keeps_only_the_room_and_the_place_that_its_rate_needs() {
+    // It claims the whole of a small cache, or 20 s of compute in a large one.
+    for (cache, claim, rows) in [(CACHE, CACHE, 4), (65_536, 65_536, 30), (1 << 20, 100_000, 30)] {
+        let mut bench = Bench::sized(PEER, BLOCKS, 1.0, cache);
+        let mut spec = bench.spec(claim, REPAIR);
+        spec.demand.pace_ms = 0.0;
+        let stranger = bench.start(STRANGER, spec, 1).unwrap();
+        let trickle = |bench: &mut Bench| {
+            let received = bench.give(STRANGER, &stranger).unwrap().received;
+            bench.say(STRANGER, inputs(stranger.id, tokens(1, received..received + rows)));
+        };
+        let [first, second] = [(); 2].map(|()| bench.refusals_in_a_minute(trickle));
+        assert!(first[0] <= 11 && second == [0, 0], "{first:?} and then {second:?}, in {cache}");
+        let chat =
+            ReplicaSpec { demand: Demand { length: 100, ..demand(1124) }, ..bench.spec(1124, NEWCOMER) };
+        assert!(bench.give(HONEST, &chat).is_some(), "a chat is refused, in {cache}");
+    }
+}
+
+/// Replays 3,000 positions into a KV cache of 4,096, with `due` rows sent by each second. Newcomers take what room they are given, and
+/// go from 100 positions to `end` at `pace_ms`. Returns how many were let in, unless the replay is evicted.
+fn newcomers_beside_a_replay(due: impl Fn(u32) -> u32, end: u32, pace_ms: u32) -> Option<u32> {
+    const LENGTH: u32 = 3000;
+    let (mut bench, mut newcomers) = (Bench::sized(PEER, BLOCKS, 1.0, 4096), Vec::new());
+    let (replay, all) = (bench.open(HONEST, LENGTH, REPAIR, 1)?, tokens(1, 0..LENGTH).prefixes);
+    let send = |bench: &mut Bench, client, spec: &ReplicaSpec, until: u32| {
+        let start = bench.give(client, spec)?.received;
+        let prefixes = &all[start as usize..until.max(start) as usize];
+        let (values, hash) = (vec![1.0; prefixes.len()].into(), *prefixes.last().unwrap_or(&0));
+        bench.say(client, inputs(spec.id, Rows { start, prefixes: prefixes.into(), values, hash }));
+        Some(())
+    };
+    let mut admitted = 0;
+    for second in (1..).take_while(|&second| due(second - 1) < LENGTH) {
+        bench.wait(1.0);
+        send(&mut bench, HONEST, &replay, due(second).min(LENGTH))?;
+        let (client, demand) =
+            (node(100 + second as u16), Demand { length: 100, pace_ms: pace_ms as f32, ..demand(end) });
+        let spec = ReplicaSpec { demand, ..bench.spec(end, NEWCOMER) };
+        if let Some(spec) = bench.start(client, spec, 100) {
+            newcomers.push((client, spec, second));
+            admitted += 1;
+        }
+        newcomers.retain_mut(|(client, spec, since)| {
+            spec.demand.length = end.min(100 + (second - *since) * 1000 / pace_ms);
+            send(&mut bench, *client, spec, spec.demand.length).is_some()
+        });
+        for (client, spec, _) in newcomers.extract_if(.., |it| it.1.demand.length == end) {
+            bench.close(client, spec.id);
+        }
+    }
+    bench.give(HONEST, &replay).map(|_| admitted)
+}
+
+#[test]
+fn a_slow_replay_shares_its_room_with_newcomers_that_end_in_time() {
+    for rows_in_ten_seconds in [3, 10, 20, 50] {
+        for (end, pace_ms) in [(200, 4000), (800, 1000), (800, 4000), (1124, 333)] {
+            let admitted =
+                newcomers_beside_a_replay(|second| second * rows_in_ten_seconds / 10, end, pace_ms);
+            assert!(
+                admitted > Some(0),
+                "{admitted:?} at {rows_in_ten_seconds}, beside {end} at {pace_ms} ms"
+            );
+        }
+    }
+}
+
+// Known issue: journal/bugs/peer-a-replay-that-speeds-up-loses-its-room.md
+#[test]
+#[should_panic(expected = "evicted for later sessions")]
+fn a_slow_replay_that_suddenly_speeds_up_keeps_its_room_from_newcomers() {
+    let due = |second: u32| second.min(200) + 200 * second.saturating_sub(200);
+    assert!(newcomers_beside_a_replay(due, 1124, 333).is_some(), "it was evicted for later sessions");
 }

@@ -16,7 +16,7 @@ use super::kv_store::Standing;
 use super::lease::Lease;
 use super::load::{StepKind, Steps};
 use super::out::Out;
-use super::promise::{Promise, at_pace};
+use super::promise::Promise;
 use super::rations::Rations;
 use super::reputation::Owner;
 use crate::activation_log::ActivationLog;
@@ -186,12 +186,8 @@ impl Replica {
     }
 
     pub fn standing(&self, now: Time) -> Standing {
-        self.lease.standing(
-            now,
-            self.spec.role,
-            at_pace(self.demand(), self.fastest_pace_ms(now)),
-            self.computed > 0,
-        )
+        let course = self.promise.course(self.spec.demand, self.inputs.end(), self.fastest_pace_ms(now));
+        self.lease.standing(now, self.spec.role, (course, self.spec.demand.rank), self.computed > 0)
     }
 
     /// Whether it has KV cache, and its client has missed a renewal but may still be only cut off.
