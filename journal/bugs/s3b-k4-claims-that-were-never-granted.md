@@ -9,7 +9,7 @@ repairs were refused. One long replay that was promised and sent as slowly did t
 
 **Fix.** They count what is believed of it (`server/promise.rs`). A later length is believed up to 1,024 positions beyond the admitted one or the rows
 received, and its end as far as a session's may be. Once the peer has waited 30 s for a replay's rows and got under 32, it believes only as many as would come in 5
-minutes at that rate. That threshold has [since gone](peer-a-long-replay-loses-its-room.md). A stranger that keeps starting afresh is [still believed](peer-cheap-sessions-fill-a-peer.md).
+minutes at that rate. That threshold has [since gone](peer-a-long-replay-loses-its-room.md). A stranger that keeps starting afresh is [charged for it](peer-fresh-promises-closed-a-peer.md).
 A session's claimed pace and end are likewise held to its rows so far: at most eight times as fast, and at most an hour or 1,024 positions ahead.
 
 **Test.** `a_slow_session_that_says_it_will_soon_fill_the_cache_loses_that_room_for_good`,

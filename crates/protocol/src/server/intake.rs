@@ -8,7 +8,7 @@ use super::promise::Promise;
 use super::replica::Replica;
 use super::reputation::Owner;
 use crate::feed::BACKGROUND_ROWS;
-use crate::limits::SHORT_PREFILL;
+use crate::limits::{SHORT_PREFILL, UNPAID_ROOM};
 use crate::spec::GROWTH_POSITIONS;
 use crate::time::to_ms;
 use crate::*;
@@ -52,6 +52,7 @@ impl Server {
     fn obey(&mut self, now: Time, mut spec: ReplicaSpec, granted: Option<Growth>) {
         let (id, row_ms, capacity) = (spec.id, self.out.row_ms(), self.table.capacity());
         granted.into_iter().for_each(|growth| self.table.grant(id, growth));
+        let is_doubted = granted.is_some() && self.is_in_debt(self.table.live[&id].source_ip);
         let replica = self.table.live.get_mut(&id).expect("it was admitted");
         // Only a holder of the last block has the output head.
         spec.sampler.take_if(|_| replica.open.span.end != self.model.blocks);
@@ -66,7 +67,13 @@ impl Server {
         if let Some(growth) = granted {
             // One that stays though it was refused has been granted no growth, but may well need some.
             let end = growth.end.max(replica.spec.demand.expected_length.min(capacity / 4));
+            if replica.debt() > 0.0 {
+                self.reputation.on_settled(now, replica.source_ip, replica.debt());
+            }
             replica.promise = Promise::new(Growth { end, ..growth }, replica.inputs.end());
+            if is_doubted {
+                replica.promise.doubt();
+            }
             replica
                 .lease
                 .on_admitted(now, replica.begun > 0 || self.reputation.believes(now, replica.owner()));
@@ -81,6 +88,17 @@ impl Server {
         self.table.on_claim(now, id);
         self.on_changed(now, id, false);
         self.send_status(now, id);
+    }
+
+    /// Whether the replays that an address has given up have kept much more room empty than all its rows have paid for.
+    fn is_in_debt(&self, address: SourceIp) -> bool {
+        let most = self.table.capacity() as f32 * UNPAID_ROOM.as_secs_f32();
+        let credit = || {
+            let own = self.table.live.values().filter(|it| it.source_ip == address);
+            own.map(|it| (-it.debt()).max(0.0) as u64).sum::<u64>() as f32
+        };
+        let debt = self.reputation.debt(address);
+        debt > most && debt > most + credit()
     }
 
     pub(super) fn send_status(&mut self, now: Time, id: ReplicaId) {

@@ -22,12 +22,39 @@ pub(super) struct Promise {
     trial: (u32, Duration),
     /// The rows that came in the last trial.
     tried_rows: Option<u32>,
+    /// The inputs that it had at its admission.
+    first_row: u32,
+    /// The room that has stood empty for its replay, in positions times seconds.
+    empty_room: f32,
 }
 
 impl Promise {
     /// Of a replica that has been admitted, and has `received` so many inputs.
     pub fn new(admitted: Growth, received: u32) -> Promise {
-        Promise { admitted, trial: (received, Duration::ZERO), tried_rows: None }
+        Promise {
+            admitted,
+            trial: (received, Duration::ZERO),
+            tried_rows: None,
+            first_row: received,
+            empty_room: 0.0,
+        }
+    }
+
+    /// Believes its replay only as far as rows come, from the start.
+    pub fn doubt(&mut self) {
+        self.tried_rows = Some(0);
+    }
+
+    /// Notes that room has been kept for a `time` for the rest of a replay of that `length`.
+    pub fn on_room_kept(&mut self, time: Duration, length: u32, received: u32) {
+        self.empty_room +=
+            length.saturating_sub(received.saturating_add(PAGE_POSITIONS)) as f32 * time.as_secs_f32();
+    }
+
+    /// The room that has stood empty for it and that its rows have not paid for, in positions times seconds. Each row pays for
+    /// [`LONGEST_PROMISE`], so a replay that is seen through leaves a credit.
+    pub fn debt(&self, received: u32) -> f32 {
+        self.empty_room - received.saturating_sub(self.first_row) as f32 * LONGEST_PROMISE.as_secs_f32()
     }
 
     /// As much of the latest `demand` as is believed to come soon.

@@ -24,6 +24,8 @@ pub(super) struct Reputation {
     /// How many defaults each client and address has run up, and when last.
     defaulters: FxHashMap<NodeId, (f32, Time)>,
     defaults_by_address: FxHashMap<SourceIp, (f32, Time)>,
+    /// The [debt](super::promise::Promise::debt) that each address's replicas have left, and when it last grew.
+    debts: FxHashMap<SourceIp, (f32, Time)>,
     /// In unproven starvation.
     belief: Allowance<BELIEF_RETURNS>,
     /// The last two clients that found no room.
@@ -73,6 +75,19 @@ impl Reputation {
         self.defaults_by_address.entry(address).and_modify(|(count, _)| *count = (*count - 1.0).max(0.0));
     }
 
+    /// Takes the debt of a promise that has ended, or its credit if that is negative.
+    pub fn on_settled(&mut self, now: Time, address: SourceIp, debt: f32) {
+        if let Some((sum, grown)) = self.debts.get_mut(&address) {
+            (*sum, *grown) = ((*sum + debt).max(0.0), if debt > 0.0 { now } else { *grown });
+        } else if debt > 0.0 && self.debts.len() < MOST_DEFAULTERS {
+            self.debts.insert(address, (debt, now));
+        }
+    }
+
+    pub fn debt(&self, address: SourceIp) -> f32 {
+        self.debts.get(&address).map_or(0.0, |&(debt, _)| debt)
+    }
+
     pub fn on_turned_away(&mut self, now: Time, (client, address): Owner) {
         let previous = self.turned_away[0].filter(|&(last, ..)| last != client).or(self.turned_away[1]);
         self.turned_away = [Some((client, address, now)), previous];
@@ -104,6 +119,7 @@ impl Reputation {
 
     pub fn expire(&mut self, now: Time) {
         self.defaulters.retain(|_, (_, at)| now - *at < DEFAULTER_MEMORY);
+        self.debts.retain(|_, (debt, at)| *debt > 0.0 && now - *at < DEFAULTER_MEMORY);
         self.defaults_by_address.retain(|_, (count, at)| *count > 0.0 && now - *at < DEFAULTER_MEMORY);
     }
 }

@@ -183,15 +183,72 @@ fn a_replay_that_is_sent_slowly_soon_keeps_neither_its_room_nor_its_place_in_the
     }
 }
 
-// Known issue: journal/bugs/peer-cheap-sessions-fill-a-peer.md
 #[test]
-#[should_panic(expected = "an idle peer refused")]
 fn a_stranger_that_keeps_promising_new_replays_does_not_close_a_peer() {
     let (mut bench, mut held) = (Bench::new(), None);
     let refusals = bench.refusals_in_a_minute(|bench| {
         held.take().map(|id| bench.close(STRANGER, id));
         held = bench.open(STRANGER, CACHE, REPAIR, 1).map(|spec| spec.id);
     });
+    assert!(
+        refusals[0] <= 4 && refusals[1] <= 4,
+        "an idle peer refused {refusals:?} newcomers and repairs of 20"
+    );
+}
+
+#[test]
+fn no_way_of_starting_a_replay_afresh_closes_a_peer_for_long() {
+    type Afresh = fn(&mut Bench, &mut Option<(NodeId, ReplicaSpec)>, NodeId);
+    let under_a_new_name: Afresh = |bench, held, alias| {
+        held.take().map(|(client, spec)| bench.say(client, Message::Close { id: spec.id, retain: true }));
+        *held = bench.open(alias, CACHE, REPAIR, 1).map(|spec| (alias, spec));
+    };
+    let by_way_of_a_standby: Afresh = |bench, held, _| {
+        let (_, spec) =
+            held.get_or_insert_with(|| (STRANGER, bench.open(STRANGER, CACHE, REPAIR, 1).unwrap()));
+        bench.give(STRANGER, &ReplicaSpec { role: Role::Standby, ..spec.clone() });
+        bench.step(STRANGER, spec);
+    };
+    let forgiven_for_a_token: Afresh = |bench, held, _| {
+        held.take().map(|(client, spec)| bench.close(client, spec.id));
+        bench.open(STRANGER, 1, REPAIR, 1).map(|spec| bench.close(STRANGER, spec.id));
+        *held = bench.open(STRANGER, CACHE, REPAIR, 0).map(|spec| (STRANGER, spec));
+    };
+    for (way, afresh) in [under_a_new_name, by_way_of_a_standby, forgiven_for_a_token].iter().enumerate() {
+        let (mut bench, mut held, mut refusals) = (Bench::new(), None, 0);
+        for alias in 100..700 {
+            bench.source = Some(SourceIp(1));
+            afresh(&mut bench, &mut held, node(alias));
+            bench.source = None;
+            bench.wait(0.5);
+            refusals += u32::from(!bench.serves(NEWCOMER));
+        }
+        assert!(refusals < 100, "in way {way}, an idle peer refused {refusals} newcomers of 600");
+    }
+}
+
+#[test]
+fn a_gateway_that_gives_up_nine_replays_in_ten_is_still_kept_room_for() {
+    let mut bench = Bench::new();
+    for nth in 0..50 {
+        let replay = bench.open(node(3), CACHE - 300, REPAIR, 1).unwrap();
+        assert!(!bench.serves(NEWCOMER), "no room is kept for replay {nth}");
+        bench.wait(if nth % 10 == 0 { 4.0 } else { 0.8 });
+        if nth % 10 == 0 {
+            bench.say(node(3), prompt(replay.id, CACHE - 300));
+        }
+        bench.close(node(3), replay.id);
+    }
+}
+
+// Known issue: journal/bugs/peer-cheap-sessions-fill-a-peer.md
+#[test]
+#[should_panic(expected = "an idle peer refused [20, 20]")]
+fn a_long_prompt_and_then_a_token_now_and_then_do_not_close_a_peer() {
+    let mut bench = Bench::new();
+    let spec = ReplicaSpec { demand: demand(CACHE - 400), ..bench.spec(CACHE, REPAIR) };
+    let stranger = bench.start(STRANGER, spec, CACHE - 400).unwrap();
+    let refusals = bench.refusals_in_a_minute(|bench| bench.step(STRANGER, &stranger));
     assert!(
         refusals[0] <= 4 && refusals[1] <= 4,
         "an idle peer refused {refusals:?} newcomers and repairs of 20"

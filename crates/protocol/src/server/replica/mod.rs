@@ -185,6 +185,11 @@ impl Replica {
         self.promise.believe(self.spec.demand, self.inputs.end())
     }
 
+    /// See [`Promise::debt`].
+    pub fn debt(&self) -> f32 {
+        self.promise.debt(self.inputs.end())
+    }
+
     pub fn standing(&self, now: Time) -> Standing {
         let course = self.promise.course(self.spec.demand, self.inputs.end(), self.fastest_pace_ms(now));
         self.lease.standing(now, self.spec.role, (course, self.spec.demand.rank), self.computed > 0)
