@@ -8,6 +8,9 @@ use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use crate::{NodeId, ReplicaId, SessionId};
 
+/// A replica remembers this many revoked capability tokens, and then forgets the oldest.
+pub(crate) const MOST_REVOKED: usize = 256;
+
 /// A node's private key, and the means to check others' signatures.
 pub trait Keys: Debug + Send + Sync {
     /// Signs as this node.
@@ -64,6 +67,21 @@ impl Secret {
     /// The token that lets `reader`, and nobody else, subscribe to the replica.
     pub fn capability(self, reader: NodeId) -> u64 {
         self.derive(&reader.0).short()
+    }
+
+    /// The token for a `reader` that has had so many revoked. Any but the first names its `generation` in its lowest 16 bits.
+    pub(crate) fn capability_of(self, reader: NodeId, generation: u16) -> u64 {
+        match generation {
+            0 => self.capability(reader),
+            _ => {
+                self.derive(&reader.0).derive(&generation.to_le_bytes()).short() << 16 | u64::from(generation)
+            }
+        }
+    }
+
+    /// Whether `capability` is one of the tokens of `reader`.
+    pub(crate) fn is_capability(self, reader: NodeId, capability: u64) -> bool {
+        capability == self.capability(reader) || capability == self.capability_of(reader, capability as u16)
     }
 
     fn derive(self, label: &[u8]) -> Secret {

@@ -219,9 +219,7 @@ fn rows_of_an_earlier_source_on_the_same_peer_are_not_taken_for_the_present_one_
     assert_eq!(received, [0, 1]);
 }
 
-// Known issue: journal/bugs/k1d-capabilities-are-not-revoked.md
 #[test]
-#[should_panic(expected = "a peer that has left the route still reads the session")]
 fn a_peer_that_has_left_the_route_can_no_longer_read_the_hop_before_it() {
     let peers = [(PEER, FRONT, 1.0), (LIAR, BACK, 0.1), (node(10), BACK, 5.0)];
     let mut swarm = Swarm::new(peers.map(|(id, span, ms)| Bench::costing(id, span, ms)).into());
@@ -249,4 +247,44 @@ fn a_peer_that_has_left_the_route_can_no_longer_read_the_hop_before_it() {
     let again = Subscribe { subscription: subscription_anew, ..subscription.unwrap() };
     let sent = [swarm.peers[0].say(LIAR, Message::Subscribe(Box::new(again))), swarm.peers[0].wait(1.0)];
     assert_eq!(rows_to(LIAR, &sent.concat()), 0, "a peer that has left the route still reads the session");
+}
+
+#[test]
+fn a_revocation_that_is_lost_is_repeated_and_a_peer_that_is_taken_back_reads_with_a_new_token() {
+    let peers = [(PEER, FRONT, 1.0), (LIAR, BACK, 0.1), (node(10), BACK, 5.0)];
+    let mut swarm = Swarm::new(peers.map(|(id, span, ms)| Bench::costing(id, span, ms)).into());
+    swarm.latency = Duration::from_millis(40);
+    swarm.gossip(Vec::from_iter(swarm.peers.iter().map(|bench| bench.peer.advert().clone())));
+    swarm.ask(8, 300);
+    let (mut subscriptions, mut away, mut revocations, mut fed) = (Vec::new(), None, 0, 0);
+    loop {
+        match swarm.next() {
+            Seen::Message(it) if away.is_some_and(|away| [it.from, it.to].contains(&away)) => {}
+            Seen::Message(Envelope { from: CLIENT, message: Message::Unsubscribe { .. }, .. })
+                if revocations == 0 =>
+            {
+                revocations += 1
+            }
+            Seen::Message(envelope) => {
+                match (envelope.from, envelope.to, &envelope.message) {
+                    (LIAR, _, Message::Subscribe(subscribe)) => subscriptions.push(**subscribe),
+                    (PEER, LIAR, Message::Inputs { rows, .. }) => fed = fed.max(rows.end()),
+                    _ => {}
+                }
+                swarm.deliver(envelope)
+            }
+            Seen::Event(SessionEvent::Token { index: index @ (5 | 200), .. }) => {
+                away = Some(if index == 5 { LIAR } else { node(10) });
+                swarm.client.handle(swarm.now, Input::Lost(away.unwrap()));
+            }
+            Seen::Event(SessionEvent::Token { index: 290, .. }) => break,
+            _ => {}
+        }
+    }
+    assert!(revocations == 1 && fed > 290, "the peer that came back has been fed {fed} rows");
+    let answers = [subscriptions[0], *subscriptions.last().unwrap()].map(|subscribe| {
+        let again = Subscribe { wants_marker: true, ..subscribe };
+        !swarm.peers[0].say(LIAR, Message::Subscribe(Box::new(again))).is_empty()
+    });
+    assert_eq!(answers, [false, true]);
 }

@@ -73,6 +73,7 @@ impl Pipeline {
         }
         self.replicas.close_unneeded(now, shared, is_unsettled);
         let retry = self.send_specs(now, shared, progress);
+        self.replicas.revoke_leavers(now, shared);
         let probe = self.probe_suspects(now, shared, is_unsettled);
         let times = self
             .replanner
@@ -337,6 +338,10 @@ impl Pipeline {
         }
         replica.feeder.set_until(fed_until);
         replica.send(now, shared, wiring, spec);
+        let reader = replica.peer();
+        if let Some(source) = wiring.source.and_then(|epoch| self.replicas.get_mut(epoch)) {
+            source.readers.on_granted(reader);
+        }
         if let Some(source) = new_source {
             self.replicas.on_rewired(epoch, source);
         }

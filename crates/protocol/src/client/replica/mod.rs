@@ -3,6 +3,7 @@
 mod delay;
 mod exchange;
 mod feeder;
+mod readers;
 mod vouching;
 
 use std::sync::Arc;
@@ -14,6 +15,7 @@ use self::delay::{Advance, Delays};
 pub(super) use self::exchange::Wiring;
 use self::exchange::{Exchange, Reply, Sent};
 use self::feeder::Feeder;
+use self::readers::Readers;
 use self::vouching::Vouching;
 use super::provenance::{Link, Place, Provenance};
 use super::shared::Shared;
@@ -53,6 +55,7 @@ pub(super) struct Replica {
     last_source: Option<u32>,
     pub exchange: Exchange,
     pub feeder: Feeder,
+    pub readers: Readers,
     pub delays: Delays,
 }
 
@@ -139,6 +142,7 @@ impl Replica {
             last_source: None,
             exchange: Exchange::default(),
             feeder: Feeder::new(span.start == 0),
+            readers: Readers::default(),
             delays: Delays::default(),
         }
     }
@@ -299,12 +303,33 @@ impl Replica {
         // Where a token takes seconds every one is polled for, so even a rare late answer would break a sound route.
         let polled_for = from_ms(spec.demand.pace_ms).saturating_sub(*POLL_PERIOD.end());
         let grace = polled_for.mul_f32(GRACE_SHARE).min(LONGEST_GRACE);
+        self.send_revocations(now, shared);
         shared.ask_patiently(now, &self.advert, Message::Spec(Box::new(spec)), grace);
         if wiring.role == Role::Active && self.span.end == shared.config.model.blocks {
             shared.cost_model.far_paths.on_last_hop(now, self.id.session, self.peer());
         }
         if wiring.copy.is_some_and(|(_, is_background)| is_background) {
             shared.slow_start.expect_bulk(self.peer(), now + RENEWAL_PERIOD);
+        }
+    }
+
+    /// The token with which `reader` may subscribe to it.
+    pub fn capability(&self, shared: &Shared, reader: NodeId) -> u64 {
+        shared.secret.of_replica(self.id).capability_of(reader, self.readers.generation(reader))
+    }
+
+    /// Takes back the token of a `reader` that has left the session.
+    pub fn revoke(&mut self, now: Time, shared: &mut Shared, reader: NodeId) {
+        self.readers.on_revoked(reader, self.exchange.next_serial());
+        if !shared.detector.is_suspect(self.peer()) {
+            self.send_revocations(now, shared);
+        }
+    }
+
+    fn send_revocations(&self, now: Time, shared: &mut Shared) {
+        for (reader, generation) in self.readers.unconfirmed() {
+            let capability = shared.secret.of_replica(self.id).capability_of(reader, generation);
+            shared.outbox.reply(now, self.peer(), Message::revocation(self.id, capability));
         }
     }
 
@@ -340,6 +365,7 @@ impl Replica {
         self.reported = (status.received, status.computed);
         self.provenance.on_received(status.received);
         self.vouching.on_status(status);
+        self.readers.on_answered(status.serial);
         if self.phase == Phase::Opening {
             self.reused = status.computed;
         }

@@ -27,6 +27,11 @@ impl Replica {
             old.source.as_ref().map(|source| source.id) != self.spec.source.as_ref().map(|source| source.id);
         if is_rewired {
             self.unsubscribe(now, out, old.source.as_ref());
+        } else if old.source.as_ref().map(|it| it.capability)
+            != self.spec.source.as_ref().map(|it| it.capability)
+        {
+            // Its old token was revoked, so the source's silence has been no failure.
+            (self.inlet.is_subscribed, self.inlet.unanswered_since, self.inlet.fed) = (false, None, None);
         }
         // A spec that was lost may have named another source, for all that the client knows. A first hop reads only tokens.
         if (is_rewired || self.spec.serial - old.serial > 1) && self.open.span.start > 0 {

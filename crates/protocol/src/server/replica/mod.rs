@@ -55,6 +55,8 @@ pub(super) struct Replica {
     pub queued: Option<Class>,
     inlet: Inlet,
     pub readers: SmallVec<[Reader; 2]>,
+    /// The capability tokens that its client has taken back.
+    revoked: Vec<u64>,
     ring: Option<Ring>,
     /// The tokens that the client is known to have. A ring runs at most a window beyond them.
     acknowledged: u32,
@@ -95,6 +97,7 @@ impl Replica {
             queued: None,
             inlet: Inlet::default(),
             readers: SmallVec::new(),
+            revoked: Vec::new(),
             ring: None,
             acknowledged: 0,
             report_at: None,
@@ -265,7 +268,7 @@ impl Replica {
     pub fn close(&mut self, now: Time, out: &mut Out) {
         let source = self.spec.source.take();
         self.unsubscribe(now, out, source.as_ref());
-        (self.readers, self.ring, self.spec.sampler) = Default::default();
+        (self.readers, self.revoked, self.ring, self.spec.sampler) = Default::default();
         self.inputs.truncate(self.begun);
         self.inputs.forget_before(self.begun);
         self.inputs.shrink();

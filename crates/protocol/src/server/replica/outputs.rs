@@ -7,6 +7,7 @@ use relay_model::PAGE_POSITIONS;
 use super::Replica;
 use super::streams::{Reader, ReaderKey, Ring};
 use crate::feed::{DECODE_ROWS, Feed};
+use crate::keys::MOST_REVOKED;
 use crate::limits::LEASE;
 use crate::server::out::Out;
 use crate::time::to_ms;
@@ -19,6 +20,21 @@ const MOST_READERS: usize = 8;
 const MOST_URGENT_PASSES: u64 = 8;
 
 impl Replica {
+    /// Whether `node` may read it with this token.
+    pub fn admits(&self, node: NodeId, capability: u64) -> bool {
+        self.open.secret.is_capability(node, capability) && !self.revoked.contains(&capability)
+    }
+
+    /// Ends the streams of the node that has this token, and admits nobody with it again.
+    pub fn revoke(&mut self, capability: u64) {
+        if !self.revoked.contains(&capability) {
+            self.revoked.drain(..self.revoked.len().saturating_sub(MOST_REVOKED - 1));
+            self.revoked.push(capability);
+            let secret = self.open.secret;
+            self.drop_readers(|(node, _)| secret.is_capability(node, capability));
+        }
+    }
+
     /// Takes a subscription whose capability has been checked.
     pub fn on_subscribe(&mut self, now: Time, out: &mut Out, from: NodeId, subscribe: &Subscribe) {
         let (key, Subscription { serial, .. }) = ((from, subscribe.reader), subscribe.subscription);
