@@ -1,6 +1,9 @@
 //! A region that is cut off from its sessions' chains, and cannot replay them itself.
 
+use std::collections::BTreeSet;
+
 use relay_lab::check::check;
+use relay_lab::history::{History, PeerState};
 use relay_lab::scenario::Scenario;
 use relay_lab::score::Scores;
 use relay_lab::sim::{Options, Simulation};
@@ -63,6 +66,19 @@ pub fn heal_ms_of_seed(
     is_one_way: bool,
     is_real: bool,
 ) -> f64 {
+    let (scenario, history) = run(seed, peers, cuts, is_one_way, is_real);
+    let violations = check(&scenario, &history).unwrap();
+    assert!(violations.is_empty(), "{}", violations[0]);
+    Scores::of(&scenario, &history, &violations).heal_max.expect("there was a cut").0
+}
+
+fn run(
+    seed: u64,
+    peers: fn() -> String,
+    cuts: &[(u32, u32)],
+    is_one_way: bool,
+    is_real: bool,
+) -> (Scenario, History) {
     let event = |(at_s, for_s): &(u32, u32)| {
         format!(
             "{{ at_s = {at_s}, do = 'cut', who = {{ region = 'home' }}, for_s = {for_s}, one_way = {is_one_way} }}"
@@ -78,9 +94,7 @@ pub fn heal_ms_of_seed(
     ];
     let scenario = Scenario::parse(WORLD, &settings).unwrap();
     let history = Simulation::new(&scenario, &Options::default()).unwrap().finish();
-    let violations = check(&scenario, &history).unwrap();
-    assert!(violations.is_empty(), "{}", violations[0]);
-    Scores::of(&scenario, &history, &violations).heal_max.expect("there was a cut").0
+    (scenario, history)
 }
 
 #[test]
@@ -110,6 +124,26 @@ fn so_does_it_where_peers_choose_their_blocks() {
     ] {
         let heal_ms = heal_ms(free_peers, cuts, is_one_way, is_real);
         assert!(heal_ms <= 3000.0, "{heal_ms} ms after {cuts:?}");
+    }
+}
+
+/// Real connections break some seconds into a cut, and the leases of their replicas then end early.
+#[test]
+fn a_peer_keeps_its_blocks_for_sessions_that_are_beyond_a_cut() {
+    for seed in 1..=6 {
+        let (_, history) = run(seed, free_peers, &[(20, 30)], false, true);
+        // The peers abroad have no hole to close. A move that began before the cut is over by 30 s.
+        let moves = history.peers.iter().filter(|line| {
+            line.class == "abroad" && line.state == PeerState::Loading && (30_000..50_000).contains(&line.ms)
+        });
+        for line in moves {
+            let sessions = history.sessions.iter().filter(|session| {
+                let route = session.routes.iter().rfind(|route| route.ms < 20_000);
+                route.is_some_and(|route| route.chain.iter().any(|hop| hop.peer == line.peer))
+            });
+            let clients: BTreeSet<_> = sessions.map(|session| &session.client).collect();
+            assert!(clients.len() < 3, "{} left {} clients, on seed {seed}", line.peer, clients.len());
+        }
     }
 }
 

@@ -34,6 +34,11 @@ impl Absentees {
         self.is_cut = clients.len() >= CLIENTS_OF_A_CUT && count as f32 >= SHARE_OF_A_CUT * replicas as f32;
     }
 
+    /// Whether so many clients are silent that they are probably beyond a cut.
+    pub fn is_cut(&self) -> bool {
+        self.is_cut
+    }
+
     pub fn go_first(&self, now: Time) -> bool {
         now < self.go_first_until
     }
