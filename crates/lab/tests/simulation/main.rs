@@ -23,6 +23,7 @@ mod shortages;
 mod stories;
 mod storms;
 mod story;
+mod waits;
 
 use relay_lab::fuzz;
 use relay_lab::scenario::Scenario;

@@ -88,6 +88,16 @@ impl Pipeline {
             ignored.close(now, shared, false);
             self.on_refused(now, shared, progress, ignored.id.epoch, Refusal::NotHeld);
         }
+        // Where a replacement is dead too, others may be. Tried one after another, each would cost a dial's time-out.
+        let is_dead = |it: &&Replica| {
+            it.purpose == Purpose::Target
+                && it.phase == Phase::Opening
+                && shared.detector.is_suspect(it.peer())
+        };
+        let blocks = self.replicas.iter().filter(is_dead).map(|it| it.span).reduce(Span::hull);
+        if let Some(blocks) = blocks.filter(|_| self.state.is_broken() && progress.delivered > 0) {
+            shared.probe_unheard_holders(now, blocks, progress.waiting_since);
+        }
         if self.state.observe(now, self.replicas.is_sound(shared, &self.replicas.route)) {
             self.log_break(now, shared, progress);
             // The best repair may use peers that have joined since the session began, in any blocks.
