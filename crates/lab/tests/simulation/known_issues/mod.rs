@@ -26,7 +26,11 @@ pub struct Run {
 }
 
 pub fn runs(world: &str) -> impl Iterator<Item = Run> {
-    SEEDS.map(move |seed| {
+    runs_of_seeds(world, SEEDS)
+}
+
+fn runs_of_seeds(world: &str, seeds: Range<u64>) -> impl Iterator<Item = Run> {
+    seeds.map(move |seed| {
         let scenario = Scenario::parse(world, &[format!("seed={seed}")]).unwrap();
         Run { simulation: Simulation::new(&scenario, &Options::default()).unwrap(), scenario }
     })

@@ -2,7 +2,7 @@
 
 use relay_lab::check::Breach;
 
-use super::{Run, runs};
+use super::{Run, runs, runs_of_seeds};
 use crate::cuts::{FLAPPING, heal_ms_of_seed, pinned_peers};
 
 const LONG_WAIT: &str = "a session waited too long";
@@ -55,7 +55,9 @@ fn heals_in_three_seconds(cuts: &[(u32, u32)]) {
 #[test]
 #[should_panic(expected = "a session waited too long")]
 fn a_client_that_is_short_of_cpu_replaces_a_dead_peer_in_time() {
-    runs(include_str!("worlds/late-clients.toml")).for_each(|run| run.must_not(Breach::LongWait, LONG_WAIT));
+    // Few seeds show it.
+    runs_of_seeds(include_str!("worlds/late-clients.toml"), 1..1001)
+        .for_each(|run| run.must_not(Breach::LongWait, LONG_WAIT));
 }
 
 // Known issue: journal/bugs/k12-stuck-batches-and-dead-neighbours.md
