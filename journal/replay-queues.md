@@ -1,7 +1,7 @@
 # Quotes that hold when a herd arrives
 
 **Decision.** A repair's spec says how many rows the next hop is about to ask for. A peer counts those in its quotes at once, and serves replays of ordinary length in the order
-in which they came. A repair goes elsewhere if it is quoted over 2 s. A cold standby is priced like any other new replica.
+in which they came. A repair goes elsewhere if it is quoted over 2 s, or [more once it has waited](bugs/w1b-a-herd-s-plans-flip.md). A cold standby is priced like any other new replica.
 
 ## The problem
 

@@ -14,6 +14,18 @@ the waits in small worlds, for 10 to 45% of pace. But at full size it left 13 wa
 the cut, a price on a peer's fill, and standbys only for long sessions all failed. [failover.md](../failover.md) and
 [replay-queues.md](../replay-queues.md) have earlier attempts. Left to try: the cut only where standbys lack room, and then the client's slow replay.
 
+In a small `overload`, on its worst seed, the uplinks of the twelve holders that could feed the lost blocks carried replays for 60 to 85% of their time, beside
+their steps, for 14 s. All sent 250,000 rows, of which one boundary for each session would be 140,000. So no better choice after the loss can end those waits, though
+[steadier plans](w1b-a-herd-s-plans-flip.md) end some. It takes fewer sessions, warm standbys, or the clients' idle uplinks. These were each run from the same moment of
+the same three seeds, which had 208 waits:
+
+| tried | waits |
+| --- | --- |
+| 150 ms between two plans | 196 |
+| announced replays count for 30% in a quote | 201 |
+| a row on an uplink costs more once a long queue has been seen | 241 |
+| shorter replays pass longer ones (`REPAIR_YIELDS_SHARE` + 1) | 157, and 123 with the steadier plans. Not kept, as quotes would no longer hold, and no full scenario was run |
+
 **Test.** `a_herd_resumes_in_time_when_two_peers_must_replace_one` in `crates/lab/tests/simulation/known_issues/waits.rs`, expected to fail.
 
 **Cost.** None.

@@ -494,6 +494,24 @@ mod tests {
     }
 
     #[test]
+    fn a_repair_does_not_turn_back_to_a_source_as_soon_as_that_has_nothing_to_quote_for() {
+        let spans = [FRONT, BACK, BACK, FRONT];
+        let mut rig = Rig::new((1..).zip(spans).map(|(name, span)| holder(name, span)), &[1, 2]);
+        rig.shared.silence([2]);
+        let mut first_hops = Vec::new();
+        // The first hop's uplink has a long queue, which shows only while it is asked for a replay.
+        for serial in 1..=4 {
+            rig.pipeline.replan_by(Time::ZERO);
+            rig.advance(Time::ZERO);
+            let first_hop = rig.pipeline.replicas.target[0].peer;
+            let queue_ms = if first_hop == id(1) { 60_000 } else { 0 };
+            rig.answer(1, serial, LENGTH, queue_ms);
+            first_hops.push(first_hop);
+        }
+        assert_eq!(first_hops, [1, 4, 4, 4].map(id));
+    }
+
+    #[test]
     fn a_repair_that_stands_in_a_long_queue_looks_for_another_chain_at_each_poll() {
         let has_news = [1000, 3000].map(|queue_ms| {
             let mut rig = Rig::new([holder(1, ALL)], &[1]);

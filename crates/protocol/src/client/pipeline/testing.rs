@@ -58,11 +58,16 @@ impl Rig {
 
     /// Has a peer answer its first spec with a queue.
     pub fn quote(&mut self, name: u8, queue_ms: u32) {
+        self.answer(name, 1, 0, queue_ms);
+    }
+
+    /// Has a peer answer the spec with this `serial`, once it has computed so many `rows`.
+    pub fn answer(&mut self, name: u8, serial: u32, rows: u32, queue_ms: u32) {
         let status = Status {
             id: self.replica(name).id,
-            serial: 1,
-            received: 0,
-            computed: 0,
+            serial,
+            received: rows,
+            computed: rows,
             copied: 0,
             queue_ms,
             source_silent_ms: 0,

@@ -11,6 +11,10 @@ pub(in crate::client) const TOLERATED_SLOWNESS: f32 = 3.0;
 pub(in crate::client) struct Delays {
     queue_ms: f32,
     longest_queue_ms: f32,
+    /// Whether the last quote was for nothing but the replay that it was to send the next hop.
+    is_feed_quote: bool,
+    /// The latest such quote, and when it came. One that is not asked to send a replay quotes no queue, however full its uplink is.
+    feed_quote: Option<(Time, f32)>,
     stuck_ms: f32,
     compute: Overrun,
     /// Its source's, in sending to it.
@@ -44,7 +48,25 @@ impl Delays {
         self.queue_ms
     }
 
-    /// The longest such quote, as far as a repair would bear it.
+    /// The part of that which it has whether or not it sends the next hop a replay.
+    pub fn own_queue_ms(&self) -> f32 {
+        if self.is_feed_quote { 0.0 } else { self.queue_ms }
+    }
+
+    /// What is left of the queue that a replay from it was last quoted.
+    pub fn feed_queue_ms(&self, now: Time) -> Option<f32> {
+        self.feed_quote.map(|(at, ms)| (ms - to_ms(now - at)).max(0.0))
+    }
+
+    /// Notes whether its last quote was for nothing but a replay to the next hop.
+    pub(super) fn on_answer(&mut self, now: Time, is_feed_quote: bool) {
+        self.is_feed_quote = is_feed_quote;
+        if is_feed_quote {
+            self.feed_quote = Some((now, self.queue_ms));
+        }
+    }
+
+    /// Its longest quote, as far as a repair would bear it.
     pub fn longest_queue_ms(&self) -> f32 {
         self.longest_queue_ms
     }

@@ -403,6 +403,9 @@ impl Replica {
         let done = if is_unconfirmed { status.received.min(length - 1) } else { status.received };
         let input = Advance { done, available, expected_ms: received as f32 * send_ms };
         self.delays.on_status(now, compute, input, status.queue_ms as f32);
+        if reply == Reply::Answer {
+            self.delays.on_answer(now, sent.wiring.feeds_replay && status.computed + READY_ROWS >= length);
+        }
         let was_behind = self.phase == Phase::CatchingUp;
         self.phase = if status.computed + READY_ROWS >= length { Phase::Ready } else { Phase::CatchingUp };
         // It has reached the length of its last spec, but the session has gone on, so it must be told to report again.

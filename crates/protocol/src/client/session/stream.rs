@@ -8,7 +8,7 @@ use crate::client::pipeline::Forecast;
 use crate::client::progress::{Progress, WINDOW};
 use crate::client::shared::Shared;
 use crate::config::transfer_ms;
-use crate::limits::{LATEST_REFUSAL, LONGEST_ROW_BURST, REPAIR_QUEUE, SHORT_PREFILL};
+use crate::limits::{LATEST_REFUSAL, LONGEST_QUEUE, LONGEST_ROW_BURST, REPAIR_QUEUE, SHORT_PREFILL};
 use crate::time::{from_ms, to_ms};
 use crate::{Class, NodeConfig, Request, SessionId, Time};
 
@@ -117,12 +117,13 @@ impl Stream {
     }
 
     /// The longest queue that it joins. A newcomer that has lost time, as in a hole, must still get its token before it would be
-    /// refused, although those who waited with it join the same queues.
+    /// refused, although those who waited with it join the same queues. A repair that has found no short queue takes a longer one, or
+    /// it would only get a place by chance, and a whole chain's places at once hardly ever.
     fn max_queue(&self, now: Time, prefill_ms: f32) -> Duration {
         let own_work = 2 * from_ms(prefill_ms).min(SHORT_PREFILL);
         let time_left = LATEST_REFUSAL.saturating_sub(now - self.waiting_since + own_work);
         match self.request.max_queue {
-            _ if self.delivered() > 0 => REPAIR_QUEUE,
+            _ if self.delivered() > 0 => REPAIR_QUEUE + (now - self.waiting_since).min(LONGEST_QUEUE),
             most if self.phase == Phase::Admitting && most < LATEST_REFUSAL => most.min(time_left / 2),
             most => most,
         }
@@ -155,6 +156,13 @@ mod tests {
     fn a_newcomer_that_has_lost_time_joins_only_a_shorter_queue() {
         let queues = [0, 20_000].map(|ms| newcomer().max_queue(at(ms), 0.0));
         assert_eq!(queues, [newcomer().request.max_queue, Duration::from_secs(4)]);
+    }
+
+    #[test]
+    fn a_repair_that_has_waited_joins_a_longer_queue() {
+        let mut running = newcomer();
+        running.tokens.push_token(1);
+        assert_eq!([0, 3000, 60_000].map(|ms| running.max_queue(at(ms), 0.0).as_secs()), [2, 5, 6]);
     }
 
     #[test]
