@@ -53,6 +53,22 @@ impl Peer {
     /// Starts whether or not the swarm can be reached just now. Behind a router it takes some seconds to find out.
     pub async fn start(options: PeerOptions) -> Result<Peer, NetError> {
         let others = seen_by_founder(&options).await?;
+        Peer::start_knowing(options, others).await
+    }
+
+    /// The same for a peer that comes back while no node of its swarm answers. One that holds the whole model serves it
+    /// at once. Any other is of no use alone, and chooses its blocks when it has met somebody.
+    pub async fn start_alone(options: PeerOptions) -> Result<Peer, NetError> {
+        let length = match options.holding {
+            Holding::Any(length) => length,
+            Holding::Pinned(span) => span.len(),
+        };
+        let holds_all = length >= options.node.model.info().blocks;
+        Peer::start_knowing(options, holds_all.then(Vec::new)).await
+    }
+
+    /// With `others`, the peer takes them for the swarm, and waits for no answer before it chooses its blocks.
+    async fn start_knowing(options: PeerOptions, others: Option<Vec<Arc<Advert>>>) -> Result<Peer, NetError> {
         let mut swarm = behaviour::swarm(&options.node, Mode::Server);
         let bound = listen(&mut swarm, options.listen).await;
         let bound = bound.map_err(|source| NetError::Listen { address: options.listen, source })?;

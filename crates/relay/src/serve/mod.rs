@@ -120,19 +120,25 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
         memory = Memory::default();
     }
     let listen = args.listen.or(founds_by_invitation.then(|| (Ipv4Addr::UNSPECIFIED, INVITING_PORT).into()));
-    let mut options = args.peer_options(&swarm, model, listen, &memory, output).await?;
+    let (mut options, is_alone) = args.peer_options(&swarm, model, listen, &memory, output).await?;
     if let Some(data) = &data {
-        options.node.identity = data.identity(&options.node, output).await?;
+        match data.identity(&options.node, output).await {
+            Ok(identity) => options.node.identity = identity,
+            // A seat is part of the cache, and no reason to stop.
+            Err(error) if !memory.is_binding() => output.warn(format_args!("{error:#}")),
+            Err(error) => return Err(error),
+        }
     }
     memory.pin(&swarm, &options.node)?;
     let node = options.node.clone();
     let fetches = Fetches::of(&mut options.node, output);
     let offer = Offer::of(&options);
     let is_public = (listen.is_some() || swarm.is_invited()) && !args.die_with_parent;
-    let door = if is_public { Door::open(&mut options, &args.lan, output).await } else { Door::default() };
+    let mut door =
+        if is_public { Door::open(&mut options, &args.lan, output).await } else { Door::default() };
     let holds_blocks = budget::length(options.holding) > 0;
     let is_probed = options.announce.is_none() && !node.is_founder();
-    let peer = Peer::start(options).await?;
+    let peer = if is_alone { Peer::start_alone(options).await? } else { Peer::start(options).await? };
     memory.pin_place(&peer)?;
     let invitation = args.invite.then(|| door.invitation(&node, &peer));
     if !args.die_with_parent {
@@ -261,6 +267,7 @@ impl Args {
         }
     }
 
+    /// It also says whether the peer starts alone, in a swarm that it did not found.
     async fn peer_options(
         &self,
         swarm: &Swarm,
@@ -268,7 +275,7 @@ impl Args {
         listen: Option<SocketAddr>,
         memory: &Memory,
         output: Output,
-    ) -> anyhow::Result<PeerOptions> {
+    ) -> anyhow::Result<(PeerOptions, bool)> {
         // If all peers waited for another to answer, none would come back from a power cut. But only one that
         // knows where it is dialed can start alone: the others must ask the swarm.
         let own_ip = memory.own_ip();
@@ -299,7 +306,7 @@ impl Args {
                 .attach_if(model, Work::BlocksAndHead, output, |device| size(Some(device)).map(drop))?;
         }
         let (holding, cache_positions) = size(model.device())?;
-        Ok(PeerOptions {
+        let options = PeerOptions {
             listen: listen.unwrap_or_else(|| socket_for(&node.join, memory)),
             announce: self.announce.or(own_ip.filter(|_| is_alone).map(|ip| (ip, 0).into())),
             likely_addresses: memory.socket().into_iter().collect(),
@@ -308,7 +315,8 @@ impl Args {
             measured: offer::measure(&node.model, holding)?,
             cost: Cost { step_ms, position_ms, context_ms: 0.0 },
             ..PeerOptions::new(node, holding)
-        })
+        };
+        Ok((options, is_alone))
     }
 }
 

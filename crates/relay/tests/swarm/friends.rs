@@ -98,6 +98,18 @@ fn a_member_whose_peer_has_met_only_the_founder_gets_answers_from_it() {
 }
 
 #[test]
+fn a_member_who_holds_the_whole_model_serves_it_after_a_power_cut_while_nobody_else_is_back() {
+    let (ada, ben, port) = (Machine::new(), Machine::new(), Port::reserve());
+    let (founder, invitation) = ada.invite(&format!("--model {MODEL} --span 0 --listen 127.0.0.1:0"));
+    let command = format!("{invitation} --span 4 --data own --listen {}", port.socket);
+    ben.serve(&command).process.until_event("serving");
+    drop(founder);
+    let mut peer = ben.serve(&command);
+    peer.process.until_event("serving");
+    ben.generate(&invitation, MODEL, 3).finish();
+}
+
+#[test]
 fn the_founder_is_found_again_by_friends_who_restarted_while_she_was_off() {
     let cases = [([Ben, Cy], ""), ([Cy, Ben], ""), ([Cy, Ben], "--data own")];
     side_by_side(cases, |(order, flags)| {
