@@ -5,11 +5,12 @@ use std::path::{Path, PathBuf};
 use relay_model::Model;
 
 use super::data::Data;
-use super::founder;
+use super::{founder, seat};
 use crate::output::Output;
 use crate::swarm::{Label, Memory, Swarm, default_model};
 
 pub struct Home {
+    /// `--data`, or what takes its place: a founder's folder, or a member's [`seat`].
     pub data: Option<Data>,
     pub memory: Memory,
     /// What [`Swarm::open_named_model`] gave.
@@ -40,7 +41,10 @@ impl Home {
                 let home = Home::in_folder(&founder::folder(swarm, model.info())?, swarm)?;
                 Home { model: Some(model), ..home }
             }
-            None => Home { model: swarm.open_named_model(output)?, ..Home::new(None, swarm.cached_memory()) },
+            None => {
+                let (model, mut memory) = (swarm.open_named_model(output)?, swarm.cached_memory());
+                Home { model, ..Home::new(seat::take(swarm, &mut memory), memory) }
+            }
         };
         // A node that the user has named vouches for the model.
         if swarm.is_named() {

@@ -8,6 +8,7 @@ mod founder;
 mod home;
 mod offer;
 mod relayed;
+mod seat;
 
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener};
 use std::path::PathBuf;
@@ -83,7 +84,7 @@ pub struct Args {
     blocks: Option<Span>,
     #[command(flatten)]
     capacity: Capacity,
-    /// Keep this peer's identity, swarm, model and weights here, to come back with [default: a new identity at each start; in ~/.local/state/relay for a founder with --invite]
+    /// Keep this peer's identity, swarm, model and weights here, to come back with [default: a new identity at each start, but kept for a founder with --invite and for those whom it invites]
     #[arg(long, env = "RELAY_DATA", value_name = "DIR")]
     data: Option<PathBuf>,
     /// How often to say what it contributes

@@ -39,6 +39,10 @@ pub struct Memory {
     local_peers: Acquaintances,
     /// The caches that it keeps up to date for this machine's other commands.
     shared: Vec<Memory>,
+    /// Several nodes may share a cache, so a peer that is to come back on its port keeps that in a file of its own.
+    socket_file: Option<PathBuf>,
+    /// Whether it has been in this very swarm from that same seat. It then waits for the swarm, as with `--data`.
+    is_returning: bool,
 }
 
 impl Memory {
@@ -77,6 +81,11 @@ impl Memory {
         }
     }
 
+    /// Adds to a cache the folder that only this peer uses.
+    pub fn take_seat(&mut self, seat: &Path, is_returning: bool) {
+        (self.socket_file, self.is_returning) = (Some(seat.join("socket")), is_returning);
+    }
+
     pub fn is_binding(&self) -> bool {
         self.is_binding
     }
@@ -97,7 +106,7 @@ impl Memory {
     }
 
     pub fn binds_to(&self, model: &ModelInfo) -> bool {
-        self.is_binding && self.pin_of(model).is_some()
+        (self.is_binding || self.is_returning) && self.pin_of(model).is_some()
     }
 
     /// Without its key, a private swarm's peer would offer the swarm's weights to anyone.
@@ -205,7 +214,10 @@ impl Memory {
 
     /// Where it was last dialed.
     pub fn socket(&self) -> Option<SocketAddr> {
-        self.pin.as_ref()?.socket
+        match &self.socket_file {
+            Some(file) => fs::read_to_string(file).ok()?.parse().ok(),
+            None => self.pin.as_ref()?.socket,
+        }
     }
 
     /// The address at which it was last dialed, if that is still one of this machine's own.
@@ -234,17 +246,21 @@ impl Memory {
             is_private: node.key.is_some(),
             join: named.iter().map(JoinTarget::to_string).collect(),
             answered: self.answered_with(&named, node),
-            socket: self.socket(),
+            socket: self.pin.as_ref().and_then(|pin| pin.socket),
         })?;
         self.remember(&Vec::from_iter(node.named().cloned()));
         Ok(())
     }
 
-    /// Records where `peer` is dialed. Several nodes may share a cache, so only `--data` keeps that.
+    /// Records where `peer` is dialed, in `--data` or in its seat.
     pub fn pin_place(&mut self, peer: &Peer) -> anyhow::Result<()> {
-        let Some(pin) = self.pin.clone().filter(|_| self.is_binding) else { return Ok(()) };
         let dialed_at = Some(peer.address()).filter(|&own| own == peer.join_address());
-        self.set(Pin { socket: dialed_at.and_then(|own| own.0.address.0.parse().ok()), ..pin })
+        let socket = dialed_at.map_or("", |own| &own.0.address.0);
+        if let Some(file) = &self.socket_file {
+            let _ = relay_disk::update(file, socket.as_bytes(), Readers::Usual);
+        }
+        let Some(pin) = self.pin.clone().filter(|_| self.is_binding) else { return Ok(()) };
+        self.set(Pin { socket: socket.parse().ok(), ..pin })
     }
 
     /// From now on, this machine's commands that join by `target` can fall back on `peer`, and on those that it meets.

@@ -61,7 +61,7 @@ pub enum Fallback {
     /// A client may join by the peers of its own machine too.
     AnyPeer,
     OtherPeers,
-    /// If those are silent as well, a peer that `--data` binds to its swarm starts without them.
+    /// If those are silent as well, a peer that `--data` or a seat binds to its swarm starts without them.
     OtherPeersOrAlone,
 }
 
@@ -117,7 +117,7 @@ impl Swarm {
     /// As [`node_options`](Self::node_options), and says whether the node is alone in a swarm that it did not found.
     /// `opened` is from [`open_named_model`](Self::open_named_model).
     ///
-    /// A peer that its `--data` binds to a swarm never gives up on it. It starts alone if it may, and else waits.
+    /// A peer that its `--data` or its seat binds to a swarm never gives up on it. It starts alone if it may, and else waits.
     pub async fn find(
         &self,
         opened: Option<Model>,
@@ -201,8 +201,10 @@ impl Swarm {
             }
             if !std::mem::replace(&mut is_waiting, true) {
                 let name = &info.name;
+                let doubt =
+                    if self.is_invited() { ", though the invitation may have been replaced" } else { "" };
                 output.note(format_args!(
-                    "no node of its swarm, which runs {name}, answers yet; it keeps trying"
+                    "no node of its swarm, which runs {name}, answers yet; it keeps trying{doubt}"
                 ));
                 candidates.extend(named.iter().cloned());
             }

@@ -110,6 +110,20 @@ fn a_member_who_holds_the_whole_model_serves_it_after_a_power_cut_while_nobody_e
 }
 
 #[test]
+fn a_member_s_peers_each_come_back_as_themselves_and_a_damaged_seat_stops_none() {
+    let (ada, ben) = (Machine::new(), Machine::new());
+    let (_founder, invitation) = ada.invite(&format!("--model {MODEL} --span 0 --listen 127.0.0.1:0"));
+    let start_two = || [(); 2].map(|()| ben.serve(&format!("{invitation} --span 0"))).map(|node| node.peer);
+    let first = start_two();
+    assert_ne!(first[0], first[1]);
+    assert_eq!(start_two(), first);
+
+    let seats = std::fs::read_dir(ben.path("cache/relay/seats")).unwrap().next().unwrap().unwrap().path();
+    std::fs::write(seats.join("1/identity.key"), "torn").unwrap();
+    assert_eq!(start_two()[1], first[1]);
+}
+
+#[test]
 fn the_founder_is_found_again_by_friends_who_restarted_while_she_was_off() {
     let cases = [([Ben, Cy], ""), ([Cy, Ben], ""), ([Cy, Ben], "--data own")];
     side_by_side(cases, |(order, flags)| {

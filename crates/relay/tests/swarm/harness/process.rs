@@ -23,6 +23,10 @@ pub struct Line {
 }
 
 impl Line {
+    fn parse((at, text): (Instant, String)) -> Line {
+        Line { at, json: serde_json::from_str(&text).unwrap_or_else(|_| panic!("not JSON: {text}")) }
+    }
+
     pub fn is(&self, event: &str) -> bool {
         self.json["event"] == event
     }
@@ -116,9 +120,15 @@ impl Process {
             Err(RecvTimeoutError::Disconnected) => return None,
             Err(RecvTimeoutError::Timeout) => panic!("{} said nothing for {PATIENCE:?}", self.name),
         };
-        let json = serde_json::from_str(&text).unwrap_or_else(|_| panic!("not JSON: {text}"));
-        self.lines.push(Line { at, json });
+        self.lines.push(Line::parse((at, text)));
         self.lines.last().cloned()
+    }
+
+    /// All its lines up to now, without waiting for more.
+    #[allow(dead_code, reason = "only `three_friends` needs it")]
+    pub fn said(&mut self) -> &[Line] {
+        self.lines.extend(self.stdout.try_iter().map(Line::parse));
+        &self.lines
     }
 
     /// Reads on to the next line that is `wanted`.

@@ -101,10 +101,21 @@ impl Session {
     /// Checks only tokens and digest: a client that was itself frozen cannot keep time.
     #[track_caller]
     pub fn finish_exact(&mut self) -> Vec<Line> {
+        self.finish_as(&self.reference())
+    }
+
+    /// The single-machine run of its request.
+    #[track_caller]
+    pub fn reference(&self) -> Value {
         let mut reference =
             Process::start(&mut relay(&format!("reference --device cpu --model {}", self.model)))
                 .fed(&self.question.to_string());
-        let expected = &reference.expect_exit(0)[0].json;
+        reference.expect_exit(0)[0].json.clone()
+    }
+
+    /// As [`finish_exact`](Self::finish_exact), for a test that makes one request often.
+    #[track_caller]
+    pub fn finish_as(&mut self, expected: &Value) -> Vec<Line> {
         let lines = self.process.expect_exit(0);
         let tokens: Vec<Line> = lines.iter().filter(|line| line.is("token")).cloned().collect();
 
