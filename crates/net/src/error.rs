@@ -27,8 +27,8 @@ pub enum NetError {
     )]
     Unreachable(String),
     #[error(
-        "the swarm runs `{theirs}` and this node another model, `{ours}`; \
-         leave out --model, or give the swarm's"
+        "the swarm runs `{theirs}` and this node another model{}; leave out --model, or give the swarm's",
+        tell_apart(.ours, .theirs)
     )]
     OtherModel { ours: String, theirs: String },
     #[error("no peer has {0}; start one with the whole model, `relay serve --join ADDRESS --model FILE`")]
@@ -47,6 +47,15 @@ pub enum NetError {
     Model(#[from] ModelError),
     #[error("the node has stopped")]
     Stopped,
+}
+
+/// A model is named after its file, so two often have one name.
+fn tell_apart(ours: &str, theirs: &str) -> String {
+    if ours == theirs {
+        " of that name: its files differ, or its release reads them differently".into()
+    } else {
+        format!(", `{ours}`")
+    }
 }
 
 impl NetError {

@@ -132,8 +132,13 @@ impl Memory {
     /// The error for a swarm that runs `theirs`, which is not the pinned model.
     pub fn mismatch(&self, theirs: &str) -> BadInput {
         let ours = self.pin.as_ref().map_or("", |pin| &pin.model);
+        let theirs = if ours == theirs {
+            "another model of that name: its files differ, or its release reads them differently".into()
+        } else {
+            format!("`{theirs}`")
+        };
         BadInput(format!(
-            "--data belongs to a swarm that runs `{ours}`, but the node to join runs `{theirs}`; \
+            "--data belongs to a swarm that runs `{ours}`, but the node to join runs {theirs}; \
              to change swarms, give another --data, or delete {PIN_FILE} in this one"
         ))
     }

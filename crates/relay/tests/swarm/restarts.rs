@@ -97,6 +97,20 @@ fn a_remembered_stranger_cannot_choose_the_model() {
 }
 
 #[test]
+fn two_models_of_one_name_are_told_apart_in_errors() {
+    let dirs = [(); 2].map(|()| tempdir().unwrap());
+    let [old, new] = [0, 1].map(|at| Gguf::tiny(at as u32 + 1).write(dirs[at].path(), "tiny.gguf"));
+    let [first, second] =
+        [&old, &new].map(|file| Node::start(&format!("--span 0 --model {}", file.display())));
+    let own = format!("--span 0 {}", data(dirs[0].path(), "own"));
+    drop(Node::start(&format!("{own} --join {}", first.address)));
+    for flags in [own, format!("--model {}", old.display())] {
+        Process::start(&mut relay(&format!("serve {flags} --join {}", second.address)))
+            .expect_error(2, &["`tiny`", "another model of that name", "files differ"]);
+    }
+}
+
+#[test]
 fn an_empty_disk_founds_no_swarm_and_a_private_one_needs_its_key() {
     let dir = tempdir().unwrap();
     let (serve, key) = (format!("serve --span 0 {}", data(dir.path(), "own")), dir.path().join("key"));
