@@ -5,7 +5,7 @@
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
-use anyhow::Context;
+use anyhow::{Context, bail};
 use relay_disk::Readers;
 use relay_model::ModelInfo;
 use relay_net::{Identity, SwarmKey};
@@ -17,7 +17,7 @@ use crate::swarm::{Label, MANIFEST_FILE, Memory, PEERS_FOLDER, PIN_FILE, Swarm, 
 
 /// The key of a folder's first swarm. Later ones have the model's label in their names.
 const KEY_FILE: &str = "swarm.key";
-/// Holds the label of the model that [`KEY_FILE`] is of.
+/// Holds the label of the model that [`KEY_FILE`] is of, on two lines. Damage would otherwise make it another model's.
 const OWNER_FILE: &str = "swarm.key.model";
 /// In the cache, it says that the keys there have been copied. So one that is deleted on purpose stays deleted.
 const COPIED_FILE: &str = "keys-copied";
@@ -106,10 +106,25 @@ pub fn key(folder: &Path, model: &Label, output: Output) -> anyhow::Result<(Swar
 
 fn owner(folder: &Path) -> anyhow::Result<Label> {
     let file = folder.join(OWNER_FILE);
-    fs::read_to_string(&file).map(Label).with_context(|| format!("cannot read {}", file.display()))
+    let bytes = fs::read(&file).with_context(|| format!("cannot read {}", file.display()))?;
+    let is_label =
+        |line: &str| !line.is_empty() && line.chars().all(|c| c.is_ascii_alphanumeric() || c == '-');
+    match Vec::from_iter(String::from_utf8_lossy(&bytes).lines())[..] {
+        [label, again] if label == again => Ok(Label(label.into())),
+        // As earlier releases wrote it. Two lines that damage has joined have a sign between them.
+        [label] if is_label(label) => {
+            let label = Label(label.into());
+            let _ = set_owner(folder, &label);
+            Ok(label)
+        }
+        _ => bail!(BadInput(format!(
+            "{} is damaged; restore it, or delete it if {KEY_FILE} is the key of the swarm that was last run there",
+            file.display()
+        ))),
+    }
 }
 
 fn set_owner(folder: &Path, model: &Label) -> anyhow::Result<()> {
-    relay_disk::replace(&folder.join(OWNER_FILE), model.0.as_bytes(), Readers::Usual)
+    relay_disk::replace(&folder.join(OWNER_FILE), format!("{0}\n{0}\n", model.0).as_bytes(), Readers::Usual)
         .with_context(|| format!("cannot write to {}; choose another --data", folder.display()))
 }

@@ -159,6 +159,25 @@ fn a_key_with_a_wrong_digit_is_refused_even_if_an_earlier_release_made_it() {
 }
 
 #[test]
+fn damage_to_the_note_of_a_key_s_model_founds_no_other_swarm() {
+    let (ada, flags) = (Machine::new(), "--model seeded:2 --data own");
+    let (first, file) = (found(&ada, flags), ada.path("own/swarm.key.model"));
+    // As earlier releases wrote it.
+    fs::write(&file, "seeded-2").unwrap();
+    assert_eq!(found(&ada, flags), first);
+
+    let whole = fs::read(&file).unwrap();
+    let flipped = |at: usize| [&whole[..at], &[whole[at] ^ 1], &whole[at + 1..]].concat();
+    for damaged in (0..whole.len()).map(flipped).chain([Vec::new(), vec![0; whole.len()]]) {
+        fs::write(&file, damaged).unwrap();
+        let outcome = ada.run(&format!("serve --invite {HERE} {flags}")).next_line().unwrap();
+        assert!(outcome.is("error") && outcome.text("message").contains("swarm.key.model is damaged"));
+    }
+    fs::remove_file(&file).unwrap();
+    assert_eq!(found(&ada, flags), first);
+}
+
+#[test]
 fn a_founder_who_comes_back_without_gossip_takes_the_blocks_that_nobody_holds() {
     let come_back = |(held, missing)| {
         let (ada, flags) = (Machine::new(), "--no-gossip --model seeded:8");
