@@ -52,13 +52,23 @@ impl Draft {
         // Unlike a rename, a link fails if the name is taken.
         match fs::hard_link(&self.path, &self.place) {
             Ok(()) => fs::remove_file(&self.path)?,
-            Err(_) if self.place.symlink_metadata().is_ok() => {
-                return Err(io::Error::new(ErrorKind::AlreadyExists, "it exists already"));
-            }
-            // Some file systems, such as FAT, have no links.
-            Err(_) => fs::rename(&self.path, &self.place)?,
+            Err(_) => self.rename_unless_taken()?,
         }
         sync_parent(&self.place)
+    }
+
+    /// For file systems that have no links, such as FAT. Those who create files in one folder take turns.
+    fn rename_unless_taken(&self) -> io::Result<()> {
+        let check = || match self.place.symlink_metadata() {
+            Ok(_) => Err(io::Error::new(ErrorKind::AlreadyExists, "it exists already")),
+            Err(_) => Ok(()),
+        };
+        check()?;
+        let turn = File::create(self.place.with_file_name(format!("{PREFIX}lock")))?;
+        // Some have no locks either.
+        let _ = turn.lock();
+        check()?;
+        fs::rename(&self.path, &self.place)
     }
 
     /// Finishes as [`replace`](crate::replace) does.
@@ -89,4 +99,29 @@ impl Drop for Draft {
 /// Whether this file is a draft. A crash leaves one behind, which whoever has the folder to itself may delete.
 pub fn is_draft(path: &Path) -> bool {
     path.file_name().is_some_and(|name| name.to_string_lossy().starts_with(PREFIX))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Barrier;
+
+    use super::*;
+
+    #[test]
+    fn without_links_too_just_one_of_many_who_create_a_file_succeeds() {
+        let (folder, start) = (tempfile::tempdir().unwrap(), Barrier::new(8));
+        for round in 0..300 {
+            let path = folder.path().join(round.to_string());
+            let attempt = |byte| {
+                let draft = Draft::of(&path, &[byte], Readers::Usual).unwrap();
+                start.wait();
+                draft.rename_unless_taken().map(|()| byte)
+            };
+            let winners: Vec<u8> = std::thread::scope(|scope| {
+                let attempts: Vec<_> = (0..8).map(|byte| scope.spawn(move || attempt(byte))).collect();
+                attempts.into_iter().filter_map(|attempt| attempt.join().unwrap().ok()).collect()
+            });
+            assert_eq!(winners, fs::read(&path).unwrap());
+        }
+    }
 }
