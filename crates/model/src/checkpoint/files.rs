@@ -90,7 +90,10 @@ fn open_within(dir: &Path, name: &str, named: Option<&str>) -> io::Result<(fs::F
     }
     let file = fs::File::open(&path)?;
     // A link may be changed at any time, so we ask where the open file is, if the system tells.
-    let target = place_of(&file).map_or_else(|| path.canonicalize(), Ok)?;
+    let (file, target) = match place_of(&file) {
+        Some(target) => (file, target),
+        None => open_at_target(dir, &path)?,
+    };
     let place = |name| {
         fs::File::open(dir.join(name))
             .ok()
@@ -106,6 +109,28 @@ fn open_within(dir: &Path, name: &str, named: Option<&str>) -> io::Result<(fs::F
         "it is a link from the model's folder to {}, which lies outside it; to share that file, copy it in or make a hard link",
         target.display()
     )))
+}
+
+/// The file that `path` leads to, and where that is. Its way from `dir` is walked without following links, so a link
+/// that is changed meanwhile gives an error and no other file.
+#[cfg(unix)]
+fn open_at_target(dir: &Path, path: &Path) -> io::Result<(fs::File, PathBuf)> {
+    use rustix::fs::{Mode, OFlags, openat};
+
+    let (dir, target) = (dir.canonicalize()?, path.canonicalize()?);
+    let start = dir.ancestors().find(|folder| target.starts_with(folder)).expect("both begin at the root");
+    let mut file = fs::File::open(start)?;
+    for step in target.iter().skip(start.iter().count()) {
+        file =
+            openat(&file, step, OFlags::RDONLY | OFlags::NOFOLLOW | OFlags::CLOEXEC, Mode::empty())?.into();
+    }
+    Ok((file, target))
+}
+
+#[cfg(not(unix))]
+fn open_at_target(_: &Path, path: &Path) -> io::Result<(fs::File, PathBuf)> {
+    let target = path.canonicalize()?;
+    Ok((fs::File::open(&target)?, target))
 }
 
 #[cfg(target_os = "linux")]
@@ -178,4 +203,38 @@ pub fn gather(extents: &[Extent], mut skip: u64, mut out: &mut [u8]) -> io::Resu
         skip = skip.saturating_sub(extent.length());
     }
     Ok(())
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use rustix::fs::{CWD, RenameFlags, renameat_with};
+
+    use super::*;
+
+    /// It tests the way of the other systems. Only Linux can swap two names in one step.
+    #[test]
+    fn a_file_is_where_it_is_said_to_be_though_links_change_and_the_system_does_not_tell() {
+        let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let [dir, private] = folders.each_ref().map(|folder| folder.path().canonicalize().unwrap());
+        for (folder, text) in [(&dir, "own"), (&private, "secret")] {
+            fs::create_dir(folder.join("shards")).unwrap();
+            fs::write(folder.join("shards/first"), text).unwrap();
+        }
+        for name in ["shards", "shards/first"] {
+            let link = dir.join(format!("{}.link", name.replace('/', "-")));
+            std::os::unix::fs::symlink(private.join(name), &link).unwrap();
+            let swap = || renameat_with(CWD, &link, CWD, dir.join(name), RenameFlags::EXCHANGE).unwrap();
+            let is_leaked = |(file, target): (fs::File, PathBuf)| {
+                target.starts_with(&dir) && io::read_to_string(file).unwrap() == "secret"
+            };
+            let read = |_| open_at_target(&dir, &dir.join("shards/first")).ok();
+            std::thread::scope(|scope| {
+                let reader = scope.spawn(|| (0..20_000).filter_map(read).any(is_leaked));
+                while !reader.is_finished() {
+                    (0..2).for_each(|_| swap());
+                }
+                assert!(!reader.join().unwrap());
+            });
+        }
+    }
 }
