@@ -187,7 +187,8 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
         }
     };
     // Its own table is the freshest that it can ask, and is there when nobody else is.
-    let watched = NodeOptions { join: [&[peer.address().clone()], &node.join[..]].concat(), ..node.clone() };
+    let watched =
+        NodeOptions { join: [&[peer.local_address().clone()], &node.join[..]].concat(), ..node.clone() };
     let watch = Watch::start(&watched)?;
     let monitor = peer.monitor();
     let tell_gaps = async {
