@@ -9,8 +9,8 @@ import sys
 
 import pytest
 from actor import REPORT, write_actor
-from harness import EXAMPLES, PATIENCE, RELAY, TARGET, until
-from world import all_at_once
+from harness import EXAMPLES, MODEL, PATIENCE, RELAY, TARGET, until
+from world import all_at_once, check, flow
 
 FETCH = """
 import sys, urllib.request as web
@@ -279,6 +279,49 @@ def a_home_router_is_asked_for_a_port_which_is_closed_again(world, protocol, set
     assert founder.latest("listening")["address"].startswith(f"/ip4/{CLAIMED}/tcp/4001/")
 
 
+def a_public_founder_follows_the_router_that_forwards_its_port(world, settings):
+    if not MINIUPNPD:
+        pytest.skip("miniupnpd is not installed")
+    machine, member, client = world.internet.home(is_punchable=False), world.internet.server(), world.internet.server()
+    router, config, link = machine.router, world.folder / "miniupnpd.conf", "link" + machine.public_ip.rsplit(".", 1)[1]
+    router.ip("address del 192.168.0.1/32 dev home", "address add 192.168.0.1/24 dev home")
+
+    def connect(ip):
+        """The router starts with this address, which exists only on this world's internet, and with no mappings."""
+        router.run("nft", "-f", "-", input=FORWARDING.replace("masquerade", f"snat ip to {ip}"))
+        router.ip(f"address add {ip}/32 dev up0")
+        world.internet.core.ip(f"route add {ip} dev {link}")
+        config.write_text(f"ext_ifname=up0\next_ip={ip}\nlistening_ip=home\nipv6_disable=yes\nsecure_mode=yes\n{settings}\n")
+        daemon = subprocess.Popen([*router.prefix, MINIUPNPD, "-d", "-f", config, "-P", world.folder / ip], stderr=subprocess.DEVNULL)
+        world.internet.processes.append(daemon)
+        until(lambda: re.search(":1900|:5351", router.run("ss", "-uln")))
+        return daemon
+
+    daemon, later = connect(CLAIMED), CLAIMED + "0"
+    founder = world.serve(machine, f"--model {MODEL} --blocks 0..4 --listen 0.0.0.0:4001")
+    world.flags = f"--join {founder.latest('listening')['address']}"
+    other = world.serve(member, "--blocks 4..8 --listen 0.0.0.0:4001")
+    world.flags = f"--join {other.latest('listening')['address']}"
+    founder.latest("complete")
+    sessions = world.generate(client, 1, tokens=1200)
+    flow(sessions)
+
+    daemon.kill(), daemon.wait()
+    world.internet.core.ip(f"route replace blackhole {CLAIMED}")
+    connect(later)
+    until(lambda: f"is now {later}:4001" in founder.said(), 25)
+    check(sessions, hole_s=5, tokens=1200)
+    check(world.generate(client, 1))
+
+
+def by_upnp_to_a_new_address(world):
+    a_public_founder_follows_the_router_that_forwards_its_port(world, "enable_upnp=yes\nenable_natpmp=no")
+
+
+def by_nat_pmp_to_a_new_address(world):
+    a_public_founder_follows_the_router_that_forwards_its_port(world, "enable_upnp=no\nenable_natpmp=yes")
+
+
 def by_upnp(world):
     a_home_router_is_asked_for_a_port_which_is_closed_again(world, "UPnP", "enable_upnp=yes\nenable_natpmp=no")
 
@@ -299,6 +342,8 @@ STORIES = [
     a_node_on_loopback_sends_nothing_to_its_network,
     by_upnp,
     by_nat_pmp,
+    by_upnp_to_a_new_address,
+    by_nat_pmp_to_a_new_address,
 ]
 
 

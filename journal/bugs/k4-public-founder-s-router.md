@@ -1,4 +1,4 @@
-# K4. The founder of a public swarm does not follow a change of its router's address
+# K4. The founder of a public swarm does not follow a change of its router's address, if its port was forwarded by hand
 
 **Status:** open (other)
 
@@ -8,12 +8,13 @@ so its own blocks had no holder.
 **Cause.** Only other nodes can see the new address, and to the founder of a public swarm they are all strangers. Its own machine shows no change.
 
 **Tried.** [Witnesses](k4-address-changes.md) mend this for every peer that joins by a named node, and for a private swarm. Believing a stranger would let one take
-any founder off the network (N13), and so would taking a relay at a stranger's word. Left to try: where the port was mapped by UPnP or NAT-PMP, take the
-address from the router at each renewal.
+any founder off the network (N13), and so would taking a relay at a stranger's word. Where the port was mapped by UPnP or NAT-PMP,
+[the router is now asked](k4-founder-s-mapped-port.md). Otherwise no fix is known. The founder could check a stranger's word by calling itself at the new address, but many routers
+do not allow that, and a stranger can pass such a call on from an address of its own.
 
 **Test.** `a_public_founder_follows_its_router` in `tests/test_nat.py`, which is expected to fail.
 
 **Cost.** None.
 
-**Known issue.** If the founder of a public swarm is behind a router whose outside address changes, its blocks cannot be reached until it is restarted.
-Other peers, and the founders of private swarms, follow such a change by themselves.
+**Known issue.** If the founder of a public swarm has forwarded its port by hand, and its router's outside address changes, its blocks cannot be reached until it is restarted.
+Other peers, the founders of private swarms, and those whose router speaks UPnP or NAT-PMP follow such a change by themselves.

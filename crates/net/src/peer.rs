@@ -37,6 +37,7 @@ pub struct Peer {
     /// For a relayed peer, which others cannot join by.
     joined_by: Option<JoinAddress>,
     leave: mpsc::Sender<()>,
+    moves: mpsc::UnboundedSender<SocketAddr>,
     monitor: Monitor,
     events: mpsc::Receiver<Result<PeerEvent, NetError>>,
 }
@@ -122,13 +123,14 @@ impl Peer {
         node.set_stride(stride);
 
         let (leave, commands) = mpsc::channel(1);
+        let (moves, moved) = mpsc::unbounded_channel();
         let (monitor, questions) = mpsc::channel(1);
         let (sender, events) = mpsc::channel(MOST_EVENTS);
         tokio::spawn(async move {
-            let end = run(node, edge, seeder, commands, questions, &sender).await;
+            let end = run(node, edge, seeder, commands, moved, questions, &sender).await;
             let _ = sender.send(end.map(|()| PeerEvent::Left)).await;
         });
-        Ok(Peer { address, local_address, joined_by, leave, monitor: Monitor(monitor), events })
+        Ok(Peer { address, local_address, joined_by, leave, moves, monitor: Monitor(monitor), events })
     }
 
     /// Where it is dialed. Behind a router, that works only from its own side.
@@ -149,6 +151,14 @@ impl Peer {
     /// A handle for asking how it is doing.
     pub fn monitor(&self) -> Monitor {
         self.monitor.clone()
+    }
+
+    /// A function that gives it a new address in the place of [`PeerOptions::announce`], as when its router has one.
+    pub fn mover(&self) -> impl Fn(SocketAddr) + use<> {
+        let moves = self.moves.clone();
+        move |to| {
+            let _ = moves.send(to);
+        }
     }
 
     /// Withdraws from the swarm and hands over its sessions. [`PeerEvent::Left`] follows.
@@ -190,6 +200,7 @@ async fn run(
     edge: Option<Arc<dyn Edge>>,
     mut seeder: Option<Seeder>,
     mut commands: mpsc::Receiver<()>,
+    mut moved: mpsc::UnboundedReceiver<SocketAddr>,
     mut questions: mpsc::Receiver<oneshot::Sender<Report>>,
     events: &Events,
 ) -> Result<(), NetError> {
@@ -197,6 +208,9 @@ async fn run(
         while let Poll::Ready(command) = commands.poll_recv(cx) {
             command.ok_or(NetError::Stopped)?;
             node.machine.leave(node.now());
+        }
+        while let Poll::Ready(Some(to)) = moved.poll_recv(cx) {
+            node.address_watch.iter_mut().for_each(|watch| watch.on_told(to));
         }
         while let Poll::Ready(Some(answer)) = questions.poll_recv(cx) {
             let _ = answer.send(Report {

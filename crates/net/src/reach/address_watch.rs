@@ -43,6 +43,8 @@ pub struct AddressWatch {
     has_moved: bool,
     /// Whether anybody has called since the probes began. A call that was too slow for a prober is no reason to move.
     was_called: bool,
+    /// Where its owner has just said that it is.
+    told: Option<SocketAddr>,
     doubt: Option<Doubt>,
     rested: Instant,
     /// The rest after the next probe. A new address often comes a moment before its route, so after a change of
@@ -83,6 +85,7 @@ impl AddressWatch {
             was_judged: false,
             has_moved: false,
             was_called: false,
+            told: None,
             doubt: None,
             rested: Instant::now(),
             rest: if is_given { CALL_WAIT } else { PROBE_PERIOD },
@@ -101,6 +104,11 @@ impl AddressWatch {
         self.doubt.get_or_insert_with(|| Doubt::ConnectionBroke(self.rested.max(Instant::now() + CALL_WAIT)));
     }
 
+    /// Its owner is believed without a probe.
+    pub fn on_told(&mut self, at: SocketAddr) {
+        self.told = Some(at);
+    }
+
     pub fn on_called(&mut self) {
         self.was_called = true;
         self.doubt.take_if(|doubt| matches!(doubt, Doubt::ConnectionBroke(_)));
@@ -112,6 +120,13 @@ impl AddressWatch {
         cx: &mut Context<'_>,
         acquaintances: impl Iterator<Item = &'a JoinAddress>,
     ) -> Poll<Move> {
+        if let to @ Some(at) = self.told.take().filter(|&at| Some(at) != self.announced) {
+            // Those who dialed the old address have not seen this one.
+            self.probes.clear();
+            self.witnesses.clear();
+            (self.is_given, self.was_judged, self.was_public) = (true, false, !is_private_ip(at.ip()));
+            return Poll::Ready(Move { from: std::mem::replace(&mut self.announced, to), to });
+        }
         let is_due = |doubt: &mut Doubt| !matches!(*doubt, Doubt::ConnectionBroke(at) if Instant::now() < at);
         // A given address needs witnesses before it changes, and a peer that has lost its address may get one again.
         let is_unsure = self.is_given && !self.was_judged || self.announced.is_none();

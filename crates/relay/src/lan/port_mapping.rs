@@ -7,7 +7,7 @@ use std::time::Duration;
 use crab_nat::{InternetProtocol, PortMappingOptions, natpmp};
 use futures::FutureExt;
 use futures::future::select_ok;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::upnp::{self, SSDP};
 
@@ -17,6 +17,8 @@ const PATIENCE: Duration = Duration::from_secs(2);
 const LEASE: Duration = Duration::from_secs(1200);
 /// Often, since a router that restarts forgets its mappings.
 const RENEW_EVERY: Duration = Duration::from_secs(60);
+/// Nobody can call a peer whose router has a new address, until the peer has noticed.
+const ASK_EVERY: Duration = Duration::from_secs(3);
 
 /// A port that the router forwards, under the same number, to this machine.
 pub struct Mapping {
@@ -67,13 +69,34 @@ impl Mapping {
         if matches!(self.router, Router::Upnp(_)) { "UPnP" } else { "NAT-PMP" }
     }
 
-    /// Never ends.
-    pub async fn keep(&self) {
+    /// Keeps the port open, and gives each new [outside](Self::outside) address to `on_moved`. Never ends.
+    pub async fn keep(&mut self, on_moved: impl Fn(SocketAddr)) {
+        let (mut renewed, mut is_failing) = (Instant::now(), false);
         loop {
-            sleep(RENEW_EVERY).await;
-            if !matches!(timeout(RENEW_EVERY, self.renew()).await, Ok(Ok(()))) {
+            sleep(ASK_EVERY).await;
+            let is_unchanged =
+                matches!(timeout(PATIENCE, self.outside_ip()).await, Ok(Ok(ip)) if ip == self.outside_ip);
+            if is_unchanged && !is_failing && renewed.elapsed() < RENEW_EVERY {
+                continue;
+            }
+            if is_unchanged && matches!(timeout(RENEW_EVERY, self.renew()).await, Ok(Ok(()))) {
+                (renewed, is_failing) = (Instant::now(), false);
+                continue;
+            }
+            // A router that has restarted may also take requests at another port, so it is searched for again.
+            if let Some(mapping) = Mapping::request(self.inside.into()).await {
+                mapping.outside().filter(|&new| Some(new) != self.outside()).into_iter().for_each(&on_moved);
+                (*self, renewed, is_failing) = (mapping, Instant::now(), false);
+            } else if !std::mem::replace(&mut is_failing, true) {
                 tracing::warn!("the router did not renew the forwarding of port {}", self.inside.port());
             }
+        }
+    }
+
+    async fn outside_ip(&self) -> anyhow::Result<Ipv4Addr> {
+        match &self.router {
+            Router::Upnp(service) => service.outside_ip().await,
+            &Router::NatPmp(gateway) => Ok(natpmp::external_address(gateway.into(), None).await?),
         }
     }
 

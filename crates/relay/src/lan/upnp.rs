@@ -76,7 +76,7 @@ impl Service {
         self.call("DeletePortMapping", &outside_port(port)).await.map(drop)
     }
 
-    async fn outside_ip(&self) -> anyhow::Result<Ipv4Addr> {
+    pub async fn outside_ip(&self) -> anyhow::Result<Ipv4Addr> {
         let answer = self.call("GetExternalIPAddress", "").await?;
         Ok(text_of(&answer, "NewExternalIPAddress").context("it has no outside address")?.parse()?)
     }

@@ -16,6 +16,8 @@ use crate::swarm::Invitation;
 #[derive(Default)]
 pub struct Door {
     mapping: Option<Mapping>,
+    /// Whether the peer announces whatever address the router has.
+    follows_router: bool,
     _beacon: Option<Beacon>,
 }
 
@@ -30,14 +32,15 @@ impl Door {
         options.listen = socket;
         let is_wanted = !lan.no_port_mapping && options.announce.is_none_or(|at| at.port() == 0);
         let mapping = if is_wanted { Mapping::request(socket).await } else { None };
+        // Others ask the swarm where they can be dialed. A founder has only the router's word.
+        let follows_router = options.node.is_founder() || options.announce.is_some();
         if let Some(mapping) = &mapping {
             output.note(format_args!(
                 "the router now forwards port {} here, by {}",
                 socket.port(),
                 mapping.protocol()
             ));
-            // Others ask the swarm where they can be dialed. A founder has only the router's word.
-            if options.node.is_founder() || options.announce.is_some() {
+            if follows_router {
                 options.announce = mapping.outside().or(options.announce);
             }
             options.likely_addresses.extend(mapping.outside());
@@ -45,13 +48,14 @@ impl Door {
         let beacon = (!lan.no_mdns).then(|| Beacon::start(&options.node, socket)).transpose();
         let beacon =
             beacon.inspect_err(|error| output.warn(format_args!("cannot be found by --nearby: {error}")));
-        Door { mapping, _beacon: beacon.ok().flatten() }
+        Door { mapping, follows_router, _beacon: beacon.ok().flatten() }
     }
 
-    /// Never ends.
-    pub async fn keep_open(&self) {
-        match &self.mapping {
-            Some(mapping) => mapping.keep().await,
+    /// Never ends. `mover` is the [peer's](Peer::mover).
+    pub async fn keep_open(&mut self, mover: impl Fn(SocketAddr)) {
+        match &mut self.mapping {
+            Some(mapping) if self.follows_router => mapping.keep(mover).await,
+            Some(mapping) => mapping.keep(drop).await,
             None => std::future::pending().await,
         }
     }

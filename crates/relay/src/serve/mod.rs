@@ -199,12 +199,13 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
         watch.tell_gaps(output).await
     };
     let contribution = Contribution::new(args.report_every, output);
+    let mover = peer.mover();
     let result = tokio::select! {
         result = follow(peer, fetches, signals, contribution, memory, node.key, output) => result,
         error = twin => Err(error),
         // `relay up` looks at its swarm itself.
         Err(error) = tell_gaps, if !args.die_with_parent => Err(error.into()),
-        () = door.keep_open() => Ok(()),
+        () = door.keep_open(mover) => Ok(()),
     };
     door.close().await;
     result
