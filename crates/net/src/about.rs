@@ -9,6 +9,7 @@ use std::time::SystemTime;
 
 use futures::{AsyncReadExt, AsyncWriteExt};
 use libp2p::StreamProtocol;
+use relay_model::ModelInfo;
 use relay_protocol::Contact;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -81,7 +82,7 @@ impl About {
     /// A stranger wrote the texts, and they are shown on terminals.
     fn parse(json: &[u8]) -> io::Result<About> {
         let printable = |text: &str| -> String {
-            text.chars().filter(|c| !c.is_control()).take(About::MOST_NAME_CHARS).collect()
+            ModelInfo::printable_name(text).chars().take(About::MOST_NAME_CHARS).collect()
         };
         let about: About = serde_json::from_slice(json)?;
         Ok(About {
@@ -104,5 +105,11 @@ mod tests {
         let about = About::parse(json.as_bytes()).unwrap();
         assert_eq!(about.protocol, "/9");
         assert_eq!(about.name, Some(format!("[2J{}", "x".repeat(29))));
+    }
+
+    #[test]
+    fn a_name_cannot_reverse_the_rest_of_its_line() {
+        let about = About::parse(br#"{"name":"Ada\u202e\u2067","device":"\u202eCPU"}"#).unwrap();
+        assert_eq!((about.name.unwrap(), about.device.unwrap()), ("Ada".into(), "CPU".into()));
     }
 }
