@@ -5,7 +5,7 @@
 //! gossiped, because only people want them.
 
 use std::io;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use futures::{AsyncReadExt, AsyncWriteExt};
 use libp2p::StreamProtocol;
@@ -50,12 +50,20 @@ impl About {
 
     /// Asks `node`, on a connection of its own. Only the holder of that node's key can answer.
     pub async fn ask(node: &Contact, key: Option<SwarmKey>) -> io::Result<About> {
+        About::ask_within(DIAL_TIMEOUT, node, key).await
+    }
+
+    pub(crate) async fn ask_within(
+        time: Duration,
+        node: &Contact,
+        key: Option<SwarmKey>,
+    ) -> io::Result<About> {
         let answer = async {
             let (mut call, mut bytes) = (Call::make(node, ABOUT_PROTOCOL, key, None).await?, Vec::new());
             call.stream().take(MOST_ANSWER_BYTES).read_to_end(&mut bytes).await?;
             About::parse(&bytes)
         };
-        timeout(DIAL_TIMEOUT, answer).await?
+        timeout(time, answer).await?
     }
 
     /// Of a node of this build that starts now.

@@ -12,7 +12,7 @@ use relay_protocol::{Contact, NodeId};
 use crate::address::{circuit, circuit_relay, dialable, node_id, peer_id};
 use crate::transport::{self, CALLS_BUDGET, CircuitParts};
 use crate::wire::{Opened, Opener};
-use crate::{Edge, Identity, SwarmKey};
+use crate::{Edge, Identity, JoinAddress, SwarmKey};
 
 /// One stream to one node, outside any swarm and under no name. Dropping it hangs up.
 pub(crate) struct Call {
@@ -44,10 +44,22 @@ impl Call {
         key: Option<SwarmKey>,
         edge: Option<Arc<dyn Edge>>,
     ) -> io::Result<Call> {
-        let address =
-            circuit_relay(&to.address).map(|host| circuit(&host.0)).or_else(|| dialable(&to.address));
-        let dial = DialOpts::peer_id(peer_id(to.id)).addresses(address.into_iter().collect()).build();
-        Call::dial(dial, protocol, key, edge).await
+        let dial =
+            |node, address| DialOpts::peer_id(peer_id(node)).addresses(Vec::from_iter(address)).build();
+        let Some(JoinAddress(relay)) = circuit_relay(&to.address) else {
+            return Call::dial(dial(to.id, dialable(&to.address)), protocol, key, edge).await;
+        };
+        // The relay is dialed first, as a node does, so that each of the two dials has its own time.
+        let mut swarm = Call::swarm(protocol, key, edge);
+        swarm.dial(dial(relay.id, dialable(&relay.address))).map_err(io::Error::other)?;
+        loop {
+            match swarm.select_next_some().await {
+                SwarmEvent::ConnectionEstablished { .. } => break,
+                SwarmEvent::OutgoingConnectionError { error, .. } => return Err(io::Error::other(error)),
+                _ => {}
+            }
+        }
+        Call::dial_from(swarm, dial(to.id, Some(circuit(&relay)))).await
     }
 
     pub async fn dial(
@@ -56,8 +68,15 @@ impl Call {
         key: Option<SwarmKey>,
         edge: Option<Arc<dyn Edge>>,
     ) -> io::Result<Call> {
+        Call::dial_from(Call::swarm(protocol, key, edge), dial).await
+    }
+
+    fn swarm(protocol: StreamProtocol, key: Option<SwarmKey>, edge: Option<Arc<dyn Edge>>) -> Swarm<Caller> {
         let caller = |parts: CircuitParts| Caller { opener: Opener::new(protocol), relay: parts.relay };
-        let mut swarm = transport::swarm_with_circuits(&Identity::random(), key, edge, &CALLS_BUDGET, caller);
+        transport::swarm_with_circuits(&Identity::random(), key, edge, &CALLS_BUDGET, caller)
+    }
+
+    async fn dial_from(mut swarm: Swarm<Caller>, dial: DialOpts) -> io::Result<Call> {
         let (connection, mut node) = (dial.connection_id(), None);
         swarm.dial(dial).map_err(io::Error::other)?;
         loop {

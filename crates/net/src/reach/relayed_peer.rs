@@ -18,6 +18,11 @@ const RENEW_EVERY: Duration = Duration::from_secs(RESERVATION_LASTS.as_secs() / 
 /// A relay may answer heartbeats and yet pass nothing on. So when no message has come through it for this long, the peer calls
 /// itself through the relay.
 const CHECK_AFTER: Duration = Duration::from_secs(3);
+/// That call takes about a dozen round trips, so it has so many of them on top of a dial's time.
+const CHECK_ROUND_TRIPS: u32 = 16;
+/// Its circuit passes the way to the relay twice, and any other caller's once. From this distance on it therefore runs out of
+/// a dial's time while others get through. A peer that has left one relay, and has never found a nearer one, stops checking.
+const FARTHEST_CHECKED: Duration = Duration::from_secs(1);
 /// How many of the relays that failed that check are remembered.
 const MOST_FAILED: usize = 64;
 /// Its owner is told if it has had no relay for this long.
@@ -35,6 +40,8 @@ pub struct RelayedPeer {
     told: Option<Circuit>,
     /// The relays that have passed nothing on, the latest first. They are asked last.
     failed: VecDeque<NodeId>,
+    /// Whether it has ever had a relay within [`FARTHEST_CHECKED`].
+    was_near: bool,
     /// When it last had a relay, or started. `None` once its owner has been told that it has none.
     had_relay: Option<Instant>,
 }
@@ -55,27 +62,39 @@ pub struct Reservation {
     round_trip: Option<Duration>,
     /// When the relay last showed that it passes circuits on.
     passed: Instant,
+    is_checked: bool,
     /// Tells whether the call to itself has come through.
     check: Option<oneshot::Receiver<bool>>,
 }
 
 impl Reservation {
     pub fn new(relay: Contact, connection: ConnectionId, asked: Instant) -> Reservation {
-        Reservation { relay, connection, asked, round_trip: None, passed: asked, check: None }
+        Reservation {
+            relay,
+            connection,
+            asked,
+            round_trip: None,
+            passed: asked,
+            is_checked: true,
+            check: None,
+        }
     }
 
     fn poll(&mut self, now: Instant, own: NodeId, key: Option<SwarmKey>) -> Option<Due> {
-        if self.round_trip.is_none() {
+        let Some(round_trip) = self.round_trip else {
             return (now - self.asked > DIAL_TIMEOUT).then_some(Due::Leave);
-        }
+        };
         match self.check.as_mut().map(oneshot::Receiver::try_recv) {
             Some(Ok(true)) => (self.passed, self.check) = (now, None),
             Some(Ok(false)) => return Some(Due::Leave),
-            None if now - self.passed > CHECK_AFTER => {
+            None if now - self.passed > CHECK_AFTER && self.is_checked => {
                 let (verdict, check) = oneshot::channel();
                 let itself = Contact { id: own, address: through(&self.relay) };
                 self.check = Some(check);
-                tokio::spawn(async move { verdict.send(About::ask(&itself, key).await.is_ok()) });
+                let time = DIAL_TIMEOUT + CHECK_ROUND_TRIPS * round_trip;
+                tokio::spawn(
+                    async move { verdict.send(About::ask_within(time, &itself, key).await.is_ok()) },
+                );
             }
             Some(Err(_)) | None => {}
         }
@@ -93,6 +112,7 @@ impl RelayedPeer {
             relayed_share: 1.0,
             told: None,
             failed: VecDeque::new(),
+            was_near: false,
             had_relay: Some(Instant::now()),
         }
     }
@@ -129,8 +149,11 @@ impl RelayedPeer {
     }
 
     pub fn on_accepted(&mut self) {
-        if let Some(Reservation { asked, round_trip: round_trip @ None, .. }) = &mut self.reservation {
-            (*round_trip, self.told) = (Some(asked.elapsed()), None);
+        if let Some(Reservation { asked, round_trip: round_trip @ None, is_checked, .. }) =
+            &mut self.reservation
+        {
+            self.was_near |= *round_trip.insert(asked.elapsed()) < FARTHEST_CHECKED;
+            (*is_checked, self.told) = (self.was_near || self.failed.is_empty(), None);
         }
     }
 

@@ -145,6 +145,58 @@ async fn an_idle_guest_stays_with_a_relay_that_works() {
     assert!(!test_swarm.node(guest).reach.relayed_peer().unwrap().has_failed(relay));
 }
 
+/// An address that leads to `to`, with this delay in each direction.
+async fn far_from(to: SocketAddr, delay: Duration) -> SocketAddr {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::net::{TcpListener, TcpStream, tcp};
+
+    let carry = move |mut from: tcp::OwnedReadHalf, mut to: tcp::OwnedWriteHalf| async move {
+        let (sender, mut line) = tokio::sync::mpsc::unbounded_channel::<(tokio::time::Instant, Vec<u8>)>();
+        tokio::spawn(async move {
+            while let Some((sent, bytes)) = line.recv().await {
+                tokio::time::sleep_until(sent + delay).await;
+                let _ = to.write_all(&bytes).await;
+            }
+        });
+        let mut bytes = [0; 4096];
+        while let Ok(count @ 1..) = from.read(&mut bytes).await {
+            let _ = sender.send((tokio::time::Instant::now(), bytes[..count].to_vec()));
+        }
+    };
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let socket = listener.local_addr().unwrap();
+    tokio::spawn(async move {
+        while let (Ok((near, _)), Ok(far)) = (listener.accept().await, TcpStream::connect(to).await) {
+            let ((near_in, near_out), (far_in, far_out)) = (near.into_split(), far.into_split());
+            tokio::spawn(futures::future::join(carry(near_in, far_out), carry(far_in, near_out)));
+        }
+    });
+    socket
+}
+
+#[tokio::test]
+async fn an_idle_guest_stays_with_a_relay_that_works_and_is_far_away() {
+    let new_places = async |round_trip_ms: u64| {
+        let mut test_swarm = TestSwarm::with_relay().await;
+        let (relay, socket) = (test_swarm.id(0), test_swarm.adverts[0].contact.address.0.parse().unwrap());
+        let far = JoinAddress::new(relay, far_from(socket, Duration::from_millis(round_trip_ms / 2)).await);
+        let guest = test_swarm.add_as(Reachability::RelayedPeer(RelayedPeer::new())).await;
+        // Its only way to the relay is the long one.
+        test_swarm.node(guest).joined_by = vec![far.clone()];
+        test_swarm.node(0).wire.on_own_move(None);
+        assert_eq!(test_swarm.next_relay(guest).await, far.0);
+        let mut count = 0;
+        for _ in 0..40 {
+            test_swarm.run_for(Duration::from_secs(1)).await;
+            count += test_swarm.node(guest).reach.relayed_peer().unwrap().news().iter().count();
+        }
+        count
+    };
+    // Beyond a second, it takes one change to find out that all relays are so far.
+    let counts = futures::future::join_all([800, 1300].map(new_places)).await;
+    assert!(matches!(counts[..], [0, 0..=1]), "{counts:?}");
+}
+
 #[tokio::test]
 async fn a_full_relay_renews_its_guests_and_takes_them_back_as_often_as_they_are_cut_off() {
     let mut test_swarm = TestSwarm::of(1, Duration::ZERO).await;
