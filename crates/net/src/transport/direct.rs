@@ -1,5 +1,6 @@
 //! Connections straight to a socket: where they may go, which port they leave from, and the [`Edge`]'s delay.
 
+use std::collections::VecDeque;
 use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
@@ -7,12 +8,17 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll};
 
 use futures::FutureExt;
+use futures::channel::oneshot;
+use futures::future::{Either, select};
 use libp2p::core::muxing::StreamMuxerBox;
 use libp2p::core::transport::{Boxed, DialOpts, ListenerId, PortUse, TransportError, TransportEvent};
 use libp2p::{Multiaddr, PeerId, Transport};
 
-use crate::Edge;
 use crate::address::socket_of;
+use crate::{Edge, open_files};
+
+/// So many dials may be under way, or a quarter of the process's files. One more ends the oldest.
+const MOST_DIALS: usize = 2048;
 
 /// Says whether a dial leaves from the port that the node listens on.
 ///
@@ -31,6 +37,26 @@ pub struct Direct {
     pub connections: Connections,
     pub own_port: OwnPort,
     pub edge: Option<Arc<dyn Edge>>,
+    /// The oldest first. Sending on one cuts its dial short.
+    pub dials: VecDeque<oneshot::Sender<()>>,
+}
+
+impl Direct {
+    /// A dial that is answered is over in a moment, so the oldest is the least likely to be.
+    fn make_room_for(&mut self, dial: Dial) -> Dial {
+        self.dials.retain(|dial| !dial.is_canceled());
+        if self.dials.len() >= (open_files::limit() / 4).min(MOST_DIALS) {
+            self.dials.pop_front().map(|oldest| oldest.send(()));
+        }
+        let (cut, is_cut) = oneshot::channel();
+        self.dials.push_back(cut);
+        Box::pin(async move {
+            match select(is_cut, dial).await {
+                Either::Left(_) => Err(io::Error::other("too many dials are under way")),
+                Either::Right((connection, _)) => connection,
+            }
+        })
+    }
 }
 
 pub type Connections = Boxed<(PeerId, StreamMuxerBox)>;
@@ -84,6 +110,7 @@ impl Transport for Direct {
         } else {
             dial_from(PortUse::New)?
         };
+        let dial = self.make_room_for(dial);
         let Some(edge) = &self.edge else { return Ok(dial) };
         // The real handshake runs during the wait, so that its cost is not added to it.
         Ok(futures::future::join(dial, edge.dial(socket)).map(|(connection, ())| connection).boxed())

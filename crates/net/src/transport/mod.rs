@@ -92,7 +92,7 @@ pub fn swarm_with_circuits<B: NetworkBehaviour>(
         ),
     };
     let own_port = OwnPort::default();
-    let connections = Direct { connections, own_port: own_port.clone(), edge }
+    let connections = Direct { connections, own_port: own_port.clone(), edge, dials: Default::default() }
         .or_transport(circuits)
         .map(|either, _| either.into_inner());
     let config = swarm::Config::with_tokio_executor()

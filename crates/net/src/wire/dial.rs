@@ -109,7 +109,7 @@ impl Wire {
 
     /// This very dial has failed, whatever becomes of others to the same node.
     pub fn on_dial_ended(&mut self, dial: ConnectionId) {
-        self.dial_limit.on_ended(Way::Straight(dial));
+        self.dial_limit.on_failed(Way::Straight(dial));
     }
 
     /// A relayed peer has learnt, through a circuit, that the other side listens. All who come by circuit count as

@@ -1,6 +1,8 @@
 //! The limit on the dials that others make a peer begin, as a client does by naming a source in a spec.
 //!
 //! Each takes a file for up to 5 s. Below the limit one address may cause any number, since a gateway speaks for many.
+//! Beyond it every address still gets a few. If many addresses together ask for more than the files allow, the transport
+//! cuts the oldest dials short, which are those that nobody answers.
 
 use std::time::Instant;
 
@@ -10,9 +12,11 @@ use relay_protocol::{Message, NodeId, SourceIp};
 use crate::open_files;
 use crate::settings::DIAL_TIMEOUT;
 
-/// Beyond this many, or an eighth of the process's files, up to as many again are begun, but only [`FEW`] for a cause.
+/// Beyond this many, or an eighth of the process's files, only [`FEW`] are begun for a cause.
 const MOST: usize = 512;
 const FEW: usize = 8;
+/// It takes 2,000 addresses to fill the list.
+const MOST_COUNTED: usize = 16_384;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Cause {
@@ -62,14 +66,22 @@ impl DialLimit {
         self.pending.drain(..self.pending.partition_point(|&(.., began)| now - began > DIAL_TIMEOUT));
         let its = || self.pending.iter().filter(|&&(_, other, _)| other == cause).count();
         let count = self.pending.len();
-        let has_room = count < self.most || count < 2 * self.most && its() < FEW;
+        let has_room = count < self.most || count < MOST_COUNTED && its() < FEW;
         if has_room {
             self.pending.push((way, cause, now));
         }
         has_room
     }
 
-    /// A dial has succeeded or failed.
+    /// While dials may be cut short, one that fails counts for its full time. Otherwise those who asked for them could
+    /// ask again at once, and so cut every dial short.
+    pub fn on_failed(&mut self, way: Way) {
+        if self.pending.len() < 2 * self.most {
+            self.on_ended(way);
+        }
+    }
+
+    /// A dial has succeeded, or has not begun.
     pub fn on_ended(&mut self, way: Way) {
         if let Some(at) = self.pending.iter().position(|&(other, ..)| other == way) {
             self.pending.remove(at);

@@ -215,3 +215,46 @@ async fn a_stranger_frees_no_dial_by_calling_under_the_name_that_it_had_dialed()
     let pending = node.swarm.network_info().connection_counters().num_pending_outgoing();
     assert!(pending < 550, "{pending} dials are under way");
 }
+
+/// An address where no call is answered, for as long as the listener lives.
+fn black_hole() -> (SocketAddr, std::net::TcpListener) {
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    (listener.local_addr().unwrap(), listener)
+}
+
+impl TestSwarm {
+    /// Has the first node send a ping in answer to a message from `source`.
+    fn answer(&mut self, source: u64, to: Contact, stamp: u64) {
+        let (node, message) = (self.node(0), Message::Ping { stamp, advert: None });
+        node.wire.send(
+            &mut node.swarm,
+            Time::ZERO,
+            to.id,
+            Some(&to.address),
+            message,
+            Some(SourceIp(source)),
+        );
+        node.swarm_source.wake();
+    }
+}
+
+#[tokio::test]
+async fn hundreds_of_addresses_neither_take_a_peer_s_files_nor_keep_it_from_dialing_for_another() {
+    let mut test_swarm = TestSwarm::of(1, Duration::ZERO).await;
+    let (honest, (silent, _listener)) = (test_swarm.add().await, black_hole());
+    // They ask for far more than the limit, the first of them alone until it is refused.
+    let sources = std::iter::repeat_n(1, 600).chain((2..300).flat_map(|source| [source; 8]));
+    for source in sources {
+        test_swarm.answer(source, JoinAddress::new(NodeId(rand::random()), silent).0, 7);
+        // A dial that was cut short gives up its file when its task runs.
+        tokio::task::yield_now().await;
+    }
+    let asked = Instant::now();
+    test_swarm.answer(1000, test_swarm.adverts[honest].contact.clone(), 8);
+    assert_eq!(test_swarm.receive(honest).await, 8);
+
+    let pending =
+        |it: &mut TestSwarm| it.node(0).swarm.network_info().connection_counters().num_pending_outgoing();
+    test_swarm.until(|it, _| (pending(it) <= 2048).then_some(())).await;
+    assert!(asked.elapsed() < crate::settings::DIAL_TIMEOUT, "only their timeout ended the dials");
+}
