@@ -12,7 +12,7 @@ use relay_protocol::{Address, NodeId, SourceIp};
 use super::dial_limit::{Cause, Way};
 use super::{Frame, Outbox, Wire, WireEvent};
 use crate::address::{circuit_relay, dialable, multiaddr, peer_id};
-use crate::settings::LATE_IN_A_DIAL;
+use crate::settings::{DIAL_TIMEOUT, LATE_IN_A_DIAL};
 
 /// The messages for one node, in order.
 pub(super) struct Dial {
@@ -24,11 +24,31 @@ pub(super) struct Dial {
     late: Option<(Address, Outbox)>,
     /// Where it was last sought through a relay.
     through: Option<Address>,
+    /// Where it is being dialed straight. Anybody can name a false address for a node, so each that is named is tried.
+    straight: Vec<Attempt>,
+}
+
+struct Attempt {
+    address: Address,
+    /// `None` if it rests on a dial that Kademlia had begun.
+    dial: Option<ConnectionId>,
 }
 
 impl Dial {
     fn new(early: Outbox, cause: Cause) -> Dial {
-        Dial { began: Instant::now(), cause, early, late: None, through: None }
+        Dial { began: Instant::now(), cause, early, late: None, through: None, straight: Vec::new() }
+    }
+
+    /// Whether `address` is being dialed, or is next when the only dial, which is about to end, has failed.
+    fn tries(&self, address: &Address) -> bool {
+        let is_ending = self.straight.len() <= 1 && self.began.elapsed() >= LATE_IN_A_DIAL;
+        is_ending && self.late.as_ref().is_none_or(|(next, _)| next == address)
+            || self.straight.iter().any(|attempt| attempt.address == *address)
+    }
+
+    /// Ever new addresses must not keep it from ending.
+    fn has_hope(&self) -> bool {
+        self.straight.iter().any(|attempt| attempt.dial.is_some()) && self.began.elapsed() < 2 * DIAL_TIMEOUT
     }
 
     fn push(&mut self, direct: Option<&Address>, frame: &Frame, weight: Option<u32>) -> io::Result<()> {
@@ -71,19 +91,22 @@ impl Wire {
             return false;
         }
         let through = address.filter(|_| relay.is_some()).cloned();
+        let attempt = direct.and_then(|address| self.dial(swarm, to, address, cause));
         if let Some(relay) = relay {
             self.events.push_back(WireEvent::Wanted(to, relay.0));
-        } else if is_new && !direct.is_some_and(|address| self.dial(swarm, to, address, cause)) {
+        } else if is_new && attempt.is_none() {
             return false;
         }
+        let has_begun = is_new || attempt.is_some();
         let dial = self.dialing.entry(to).or_insert_with(|| Dial::new(Outbox::default(), cause));
+        dial.straight.extend(attempt);
         dial.through = through.or(dial.through.take());
         let before = dial.buffered_bytes();
         match dial.push(direct, frame, weight).map(|()| dial.buffered_bytes() - before) {
             Ok(bytes) => self.on_buffered(bytes),
             Err(_) => self.drop_dial(to),
         }
-        is_new
+        has_begun
     }
 
     pub fn waits_for(&self, node: NodeId) -> bool {
@@ -98,18 +121,23 @@ impl Wire {
 
     /// Says whether it has dialed again, after which the swarm needs polling.
     pub fn on_dial_failed<B: NetworkBehaviour>(&mut self, swarm: &mut Swarm<B>, node: NodeId) -> bool {
+        if self.dialing.get(&node).is_some_and(Dial::has_hope) {
+            return false;
+        }
         let Some(Dial { late, cause, .. }) = self.dialing.remove(&node) else { return false };
         self.events.push_back(WireEvent::Lost(node));
-        let Some((_, late)) = late.filter(|(address, _)| self.dial(swarm, node, address, cause)) else {
-            return false;
-        };
-        self.dialing.insert(node, Dial::new(late, cause));
+        let Some((address, late)) = late else { return false };
+        let Some(attempt) = self.dial(swarm, node, &address, cause) else { return false };
+        self.dialing.insert(node, Dial { straight: vec![attempt], ..Dial::new(late, cause) });
         true
     }
 
     /// This very dial has failed, whatever becomes of others to the same node.
-    pub fn on_dial_ended(&mut self, dial: ConnectionId) {
+    pub fn on_dial_ended(&mut self, node: Option<NodeId>, dial: ConnectionId) {
         self.dial_limit.on_failed(Way::Straight(dial));
+        if let Some(waiting) = node.and_then(|node| self.dialing.get_mut(&node)) {
+            waiting.straight.retain(|attempt| attempt.dial != Some(dial));
+        }
     }
 
     /// A relayed peer has learnt, through a circuit, that the other side listens. All who come by circuit count as
@@ -135,21 +163,32 @@ impl Wire {
         self.dial_within_limit(swarm, dial.condition(PeerCondition::Always).build(), cause).is_ok()
     }
 
-    /// Says whether a dial is now under way. If Kademlia is dialing already, its connection will do.
+    /// `None` if `address` is being dialed already, or cannot be. If Kademlia is dialing the node, its connection will do.
     fn dial<B: NetworkBehaviour>(
         &mut self,
         swarm: &mut Swarm<B>,
         to: NodeId,
         address: &Address,
         cause: Cause,
-    ) -> bool {
-        let dial = DialOpts::peer_id(peer_id(to)).addresses(dialable(address).into_iter().collect());
-        let outcome = self.dial_within_limit(swarm, dial.condition(PeerCondition::NotDialing).build(), cause);
-        let is_under_way = matches!(outcome, Ok(()) | Err(DialError::DialPeerConditionFalse(_)));
-        if !is_under_way {
-            self.events.push_back(WireEvent::Lost(to));
+    ) -> Option<Attempt> {
+        let waiting = self.dialing.get(&to);
+        if waiting.is_some_and(|waiting| waiting.tries(address)) {
+            return None;
         }
-        is_under_way
+        let is_first = waiting.is_none();
+        let dial = DialOpts::peer_id(peer_id(to)).addresses(dialable(address).into_iter().collect());
+        let dial =
+            dial.condition(if is_first { PeerCondition::NotDialing } else { PeerCondition::Always }).build();
+        let id = dial.connection_id();
+        let dial = match self.dial_within_limit(swarm, dial, cause) {
+            Ok(()) => Some(id),
+            Err(DialError::DialPeerConditionFalse(_)) => None,
+            Err(_) => {
+                self.events.extend(is_first.then_some(WireEvent::Lost(to)));
+                return None;
+            }
+        };
+        Some(Attempt { address: address.clone(), dial })
     }
 
     fn dial_within_limit<B: NetworkBehaviour>(

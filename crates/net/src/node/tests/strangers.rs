@@ -258,3 +258,19 @@ async fn hundreds_of_addresses_neither_take_a_peer_s_files_nor_keep_it_from_dial
     test_swarm.until(|it, _| (pending(it) <= 2048).then_some(())).await;
     assert!(asked.elapsed() < crate::settings::DIAL_TIMEOUT, "only their timeout ended the dials");
 }
+
+#[tokio::test]
+async fn a_false_address_for_a_node_does_not_keep_a_peer_from_dialing_its_true_one() {
+    for is_silent in [true, false] {
+        let mut test_swarm = TestSwarm::of(1, Duration::ZERO).await;
+        // It knows no other node, and so calls none.
+        let first = test_swarm.nodes[0].take();
+        let honest = test_swarm.add().await;
+        test_swarm.nodes[0] = first;
+        let ((silent, _listener), (rude, _)) = (black_hole(), third_party().await);
+        let lie = JoinAddress::new(test_swarm.id(honest), if is_silent { silent } else { rude }).0;
+        test_swarm.answer(1, lie, 7);
+        test_swarm.answer(2, test_swarm.adverts[honest].contact.clone(), 8);
+        while test_swarm.receive(honest).await != 8 {}
+    }
+}
