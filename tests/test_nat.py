@@ -4,7 +4,7 @@ import time
 
 import pytest
 from harness import MODEL, PATIENCE, run, until
-from world import all_at_once, check, flow
+from world import LONGEST_PAUSE, all_at_once, check, flow
 
 
 def holes_are_punched_and_then_no_host_is_needed(world):
@@ -157,7 +157,30 @@ def a_public_founder_follows_its_router(world):
     follows_its_router(world, founder, within=25)
 
 
+class NotRedialed(Exception):
+    pass
+
+
+def a_client_whose_router_gets_another_address_dials_again(world):
+    world.found()
+    guest, client = world.serve(world.internet.home(is_punchable=True), "--blocks 0..8"), world.internet.home(is_punchable=True)
+    world.until_served(client, [guest])
+    (session,) = world.generate(client, 1, tokens=1200)
+    until(lambda: client.connections_to(guest.machine))
+    flow([session], 100)
+    world.internet.renumber(client.router)
+    flow([session], 40)
+    # There is no delay here. With round trips of 120 ms, the dials that follow take 2 s more.
+    if session.pauses()[-1] > LONGEST_PAUSE - 2.5 or "no_holder" in [stall["reason"] for stall in session.events("stalled")]:
+        raise NotRedialed(session.pauses()[-1])
+    check([session], tokens=1200)
+
+
 STORIES = [
+    pytest.param(
+        a_client_whose_router_gets_another_address_dials_again,
+        marks=pytest.mark.xfail(strict=True, raises=NotRedialed, reason="journal/bugs/net-a-client-s-router-is-renumbered.md"),
+    ),
     a_peer_that_moves_behind_a_router_takes_a_relay,
     a_given_address_follows_its_router,
     a_private_founder_follows_its_router,
