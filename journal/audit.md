@@ -3,7 +3,7 @@
 [audit/README.md](../audit/README.md) says how to run it, how it judges, and what it does not check. Numbers are those of [the promises](../audit/PROMISES.md),
 and ids those of the files in [bugs/](bugs). The newest run is first. A finding was given its id by how it showed, and was not traced again.
 
-## 8729bcd, seeds 401 to 404
+## 8729bcd, seeds 401 to 414
 
 A release build, before the last fixes. These are the twenty minutes of audit/README.md, with its four new worlds, `trio`, `friends` and a second `probes`.
 **40 runs, 15,404 sessions, 1,133,769 tokens and 549 faults. Among honest nodes no token or digest was wrong,** no session that had a token failed but with its own gateway
@@ -30,8 +30,20 @@ or by `--stall-timeout`, and no node died. No run said `SHORT OF CPU`, though th
   Their first trial, with seed 400, showed three faults of their own, which were mended before they were added: a router's new address broke the audit's own calls to
   the gateway behind it, a route through the poser counted as false, and so did `no_holder` 4 s after a lone holder's relay had frozen.
 
+**28 more runs, with seeds 406 to 414,** went to worlds outside those twenty minutes: `slow-friends`, `conversations`, `liars`, `long-prompts`, `long-answers`, `flap`, `lonely`, `split`,
+`blink`, `single`, `churn`, `twice`, `small`, `stragglers`, `real`, `intruder`, `routers` and `circuits` twice each, and eight of `drawn`. **10,542 sessions, 882,690 tokens and 490 faults.
+No token or digest was wrong,** and none was short of CPU. `capacity` was excused 869 times, 10 of them for a wait of over 10 s.
+
+| bug | broke | how | world:seed |
+| --- | --- | --- | --- |
+| **new**: [a client's router is renumbered](bugs/net-a-client-s-router-is-renumbered.md) | 5 | 3 false `no_holder`, and a pause of 9.95 s. Tried apart with round trips of 120 ms, it breaks B3 too | `routers:406` |
+| P6, K13 | B3, 3, 23, B4 | 68 waits of over 10 s, up to 19 s. Newcomers passed 14 of them | `drawn:408`, `411`, `413`, `slow-friends:406` |
+| P7, P9a | 7, B4 | 9 late first tokens, up to 43 s, and 2 holes that were not told | `drawn:411` |
+| P8 | 6 | a full swarm tells 13 verified requests that a holder is lacking | `drawn:410`, `414` |
+| P9d | 9 | 9 estimates, up to 78 s too long | `drawn:408`, `410`, `411` |
+
 **Three faults of the check were mended.** A node may now exit with `unreachable` only if it has no old `--data` and nobody to join by, in the stories and in `judge/` alike; four
-new forgeries show that. The third is the one breach of promise 23 in this run. In `drawn:402` a block's two holders flapped out of step, and a verified session got 6 tokens in 6 s in which
+new forgeries show that. The third is the one breach of promise 23 in the first 40 runs. In `drawn:402` a block's two holders flapped out of step, and a verified session got 6 tokens in 6 s in which
 they were never both within reach. Each chain had run ahead in its turn, as VERIFIED.md allows. The judge now asks that the lone holder stay the same, and still catches its forgery.
 
 ## 1d520ab, seeds 301 to 303
