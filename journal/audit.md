@@ -52,6 +52,18 @@ A release build with all of these fixes of the protocol and the transport: `stor
 `unborn`, `hostile`, `drawn:302` and `drawn:303`. **14 runs, 8,749 sessions, 832,678 tokens and 339 faults. No token or digest was wrong.** Only `verified` broke promises:
 P9a three times and P9b 48 times. `capacity` was excused 367 times, 48 of them for a wait of over 10 s. The worlds that show P4, P6 and P7 were not run again.
 
+What those fixes cost the main job as 700 processes, old and new in turn on 32 cores (`relay lab run scenarios/lanternfish.toml --out DIR --settle-s 30 --set tail_s=60`,
+seeds 301 to 303). Timers were 68 to 127 ms late, so by the lab's own rule none of these scores count.
+
+| | broken | `pace_p99`, ms | `pause_p99`, s | CPU a token, ms | memory, GB |
+| --- | --- | --- | --- | --- | --- |
+| cd07f71 | 1, 1, 1 | 576, 500, 479 | 4.9, 3.6, 4.1 | 7.4, 6.6, 6.5 | 39.4 to 40.7 |
+| 1d520ab | 0, 0, 0 | 496, 546, 481 | 6.0, 4.4, 3.8 | 7.0, 7.1, 6.7 | 37.6 to 39.2 |
+
+Simulated, in the gate, it broke nothing, and its `pace_p99` was 329 and 320 ms with the real transport, against 328 and 317. Some of the gate's other runs were worse, within
+their limits: `overload` had 185 long waits for 9, `chats` 74 for 63, `flapping` 10 for 4 and `two-sites` 8 for 3, and `hostile` and `shared-cores` broke 2 promises each where
+they had been clean. A seed's count can swing tenfold. [W1](bugs/w1-k8-herds.md) says what `overload`'s waits are.
+
 ## aabf578, seeds 138 and 201 to 204
 
 A release build with most of the fixes; later commits are not covered. These are the twenty minutes of audit/README.md, and `drawn:138`.

@@ -1,4 +1,4 @@
-# P9e. A verified session that starts anew was told `capacity` beside ample room
+# P9f. A verified session that starts anew was told `capacity` beside ample room
 
 **Status:** fixed
 
