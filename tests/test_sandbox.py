@@ -128,6 +128,16 @@ def test_a_prompt_is_measured_after_its_template_has_enlarged_it(talker):
     assert refusal(tokenize(talker, messages=calls(1, " " * 129))) == (400, "bad_input", "messages")
 
 
+def test_many_short_texts_are_counted_in_few_calls_of_the_tokenizer(talker):
+    def waits():
+        tasks = [task for pid in sandboxes(talker, "tokenizer") for task in Path(f"/proc/{pid}/task").iterdir()]
+        return sum(int((task / "status").read_text().split("\nvoluntary_ctxt_switches:")[1].split()[0]) for task in tasks)
+
+    before = waits()
+    assert refusal(tokenize(talker, messages=[{"role": "u"}] * 120_000)) == (400, "context_length_exceeded", "messages")
+    assert waits() - before < 10_000
+
+
 def test_a_pattern_that_explodes_in_mid_answer_fails_only_its_request(moody):
     pattern = "^xyz" + "".join(" {0,%d}" % most for most in range(2, 14000)) + "$"
     response = moody.post(prompt="a", response_format=form({"type": "string", "pattern": pattern}), max_tokens=8, n=2, seed=1)

@@ -87,10 +87,15 @@ pub fn count_values(json: &Value) -> usize {
 /// Refuses a request that is too much to tokenize at once, by counting it in pieces.
 pub fn check_tokens(fields: &Fields, model: &Model) -> Result<(), ApiError> {
     let most = model.most_tokens();
-    let field_over = |count: &dyn Fn(&str) -> usize| {
-        let mut total = 0;
+    let field_over = |count: &dyn Fn(&[u8]) -> usize| {
+        // Each count is a round trip to the tokenizer's process, so short texts are counted together. Less than
+        // a piece is left uncounted, and the prompt is measured again once it is made.
+        let (mut total, mut texts) = (0, Vec::new());
         fields.iter().find(|(_, value)| {
-            total += count_tokens(value, 0, count);
+            total += gather_texts(value, 0, &mut texts);
+            let whole_pieces = texts.len() - texts.len() % PIECE_BYTES;
+            total += texts[..whole_pieces].chunks(PIECE_BYTES).map(count).sum::<usize>();
+            texts.drain(..whole_pieces);
             total > most
         })
     };
@@ -102,22 +107,30 @@ pub fn check_tokens(fields: &Fields, model: &Model) -> Result<(), ApiError> {
         has_failed.set(tokens.as_ref().is_none_or(Option::is_none));
         tokens.flatten().map_or(piece.len(), |tokens| tokens.len())
     };
-    let in_pieces = |text: &str| text.as_bytes().chunks(PIECE_BYTES).map(count_piece).sum();
     // A token has at least one byte, which spares nearly every request the counting.
-    let Some((name, _)) = field_over(&str::len).and_then(|_| field_over(&in_pieces)) else { return Ok(()) };
+    let Some((name, _)) = field_over(&<[u8]>::len).and_then(|_| field_over(&count_piece)) else {
+        return Ok(());
+    };
     let problem = format!("the request's texts have over {most} tokens together");
     Err(ApiError::bad_field(name, problem).with_code("context_length_exceeded"))
 }
 
-/// A chat template may write a tool's schema with each value indented by its depth. Lists of token ids are not that deep.
-fn count_tokens(json: &Value, depth: usize, count: &dyn Fn(&str) -> usize) -> usize {
-    let inner = |value| count_tokens(value, depth + 1, count);
-    let indentation = if depth > 2 { depth } else { 0 };
-    indentation
-        + match json {
-            Value::String(text) => count(text),
-            Value::Array(items) => items.iter().map(inner).sum(),
-            Value::Object(fields) => fields.iter().map(|(key, value)| count(key) + inner(value)).sum(),
-            _ => 0,
+/// Appends all texts and keys in `json` to `texts`, and returns the tokens of its indentation: a chat template may write a
+/// tool's schema with each value indented by its depth. Lists of token ids are not that deep.
+fn gather_texts(json: &Value, depth: usize, texts: &mut Vec<u8>) -> usize {
+    let mut indentation = if depth > 2 { depth } else { 0 };
+    match json {
+        Value::String(text) => texts.extend(text.as_bytes()),
+        Value::Array(items) => {
+            indentation += items.iter().map(|item| gather_texts(item, depth + 1, texts)).sum::<usize>();
         }
+        Value::Object(fields) => {
+            for (key, value) in fields {
+                texts.extend(key.as_bytes());
+                indentation += gather_texts(value, depth + 1, texts);
+            }
+        }
+        _ => {}
+    }
+    indentation
 }
