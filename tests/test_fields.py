@@ -109,6 +109,29 @@ def test_what_is_not_obeyed_is_refused_by_name(striver, path, name, fields):
     assert response.status == 400 and f"`{name}`" in json.load(response)["error"]["message"]
 
 
+@pytest.mark.parametrize(
+    "path, name, turn",
+    [
+        ("chat/completions", "messages.output", {"role": "tool", "tool_call_id": "1", "output": "42"}),
+        ("chat/completions", "messages.output", {"role": "tool", "type": "function_call_output", "output": "42"}),
+        ("chat/completions", "messages.arguments", {"role": "assistant", "tool_calls": [{"function": {"name": "f"}, "arguments": '{"a": 1}'}]}),
+        ("chat/completions", "messages.args", {"role": "assistant", "tool_calls": [{"function": {"name": "f"}, "args": {"a": 1}}]}),
+        ("responses", "input.content", {"type": "function_call_output", "call_id": "1", "content": "42"}),
+        ("responses", "input.input", {"type": "function_call", "call_id": "1", "name": "f", "input": {"a": 1}}),
+        ("messages", "messages.text", {"role": "user", "content": [{"type": "tool_result", "tool_use_id": "1", "text": "42"}]}),
+    ],
+)
+def test_a_key_that_only_another_kind_of_object_has_is_not_dropped(striver, path, name, turn):
+    response = striver.post(path, **{name.split(".")[0]: [*HELLO, turn]}, max_tokens=1)
+    assert response.status == 400 and f"`{name}`" in json.load(response)["error"]["message"]
+
+
+def test_such_a_key_is_named_where_the_object_lacks_nothing(striver):
+    messages = [{"role": "user", "content": [{"type": "text", "text": "Hi", "content": "Ho"}], "output": "Ha"}]
+    response = striver.post("chat/completions", messages=messages, max_tokens=1)
+    assert (response.status, response.headers["ignored-fields"]) == (200, "messages.content, messages.output")
+
+
 def test_empty_fields_of_a_message_pass_and_unknown_nested_fields_are_named(striver):
     empty = said(function_call=None, audio=None, refusal=None, images=[], annotations=[], prefix=False)
     assert striver.post("chat/completions", max_tokens=1, **empty).status == 200

@@ -12,4 +12,6 @@ format's name for the content, arguments or schema that is missing. `description
 
 **Test.** `test_what_is_not_obeyed_is_refused_by_name` and `test_unknown_keys_inside_messages_and_tools_are_named` in `tests/test_fields.py`.
 
+**Attacked.** Keys that belong to another API's objects passed unnamed, and emptied results and calls: see `gateway-keys-of-another-api.md`.
+
 **Cost.** None.

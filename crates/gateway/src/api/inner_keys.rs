@@ -11,7 +11,8 @@ use crate::error::ApiError;
 /// A header has room for no more.
 const MOST_NAMES: usize = 100;
 
-/// One kind of object, in all the APIs.
+/// One kind of object. A key is known only where it is read, since one API's key may be missed in another's object.
+#[derive(PartialEq)]
 struct Kind {
     /// These are read, or only repeat what an answer said of itself.
     known: &'static str,
@@ -22,21 +23,41 @@ struct Kind {
 }
 
 const MESSAGE: Kind = Kind {
-    known: "role content name tool_calls tool_call_id tool_name reasoning_content reasoning thinking type id status call_id \
-            namespace arguments output summary",
+    known: "role content name tool_calls tool_call_id tool_name reasoning_content reasoning thinking type id status",
     refused: "image image_url",
-    stand_ins: ("content", "text parts contents message prompt value"),
+    stand_ins: ("content", "text parts contents message prompt value output result arguments summary"),
 };
-const PART: Kind = Kind {
-    known: "type text id name input tool_use_id content is_error thinking signature data annotations",
-    refused: "image image_url input_audio file source",
-    stand_ins: ("text", ""),
-};
-const CALL: Kind = Kind {
-    known: "type id index function name arguments",
+const CALL_ITEM: Kind = Kind {
+    known: "type id status call_id name namespace arguments",
     refused: "",
-    stand_ins: ("arguments", "args input parameters"),
+    stand_ins: ("arguments", "args input parameters content"),
 };
+const RESULT_ITEM: Kind = Kind {
+    known: "type id status call_id name namespace output",
+    refused: "image image_url",
+    stand_ins: ("output", "content text result value"),
+};
+const THOUGHTS_ITEM: Kind =
+    Kind { known: "type id status content summary", refused: "", stand_ins: ("content", "") };
+const PART: Kind = Kind {
+    known: "type text annotations",
+    refused: "image image_url input_audio file source",
+    stand_ins: ("text", "content value"),
+};
+/// Anthropic's parts, other than text.
+const THOUGHTS_PART: Kind =
+    Kind { known: "type thinking signature data", refused: "", stand_ins: ("thinking", "") };
+const CALL_PART: Kind =
+    Kind { known: "type id name input", refused: "", stand_ins: ("input", "args arguments parameters") };
+const RESULT_PART: Kind = Kind {
+    known: "type tool_use_id content is_error",
+    refused: PART.refused,
+    stand_ins: ("content", "text output result value"),
+};
+/// Its `name` only repeats its function's.
+const CALL: Kind = Kind { known: "type id index function name", refused: "", stand_ins: FUNCTION.stand_ins };
+const FUNCTION: Kind =
+    Kind { known: "index name arguments", refused: "", stand_ins: ("arguments", "args input parameters") };
 const TOOL: Kind = Kind {
     known: "type function name description parameters input_schema strict tools external_web_access",
     refused: "input_examples",
@@ -58,6 +79,7 @@ fn walk(value: &Value, kind: &Kind, field: &str, names: &mut BTreeSet<String>) -
         Value::Object(object) => object,
         _ => return Ok(()),
     };
+    let kind = kind.by_type(object.get("type").and_then(Value::as_str).unwrap_or_default(), field);
     for (key, value) in object.iter().filter(|(_, value)| !says_nothing(value)) {
         if !kind.known.split(' ').any(|known| known == key) {
             let name = format!("{field}.{key:.64}");
@@ -70,6 +92,7 @@ fn walk(value: &Value, kind: &Kind, field: &str, names: &mut BTreeSet<String>) -
         match key.as_str() {
             "content" | "output" | "summary" => walk(value, &PART, field, names)?,
             "tool_calls" => walk(value, &CALL, field, names)?,
+            "function" if *kind == CALL => walk(value, &FUNCTION, field, names)?,
             "function" | "tools" => walk(value, kind, field, names)?,
             _ => {}
         }
@@ -78,13 +101,32 @@ fn walk(value: &Value, kind: &Kind, field: &str, names: &mut BTreeSet<String>) -
 }
 
 impl Kind {
+    /// What an object in this kind's place is, if it says that it has this type.
+    fn by_type(&self, name: &str, field: &str) -> &Kind {
+        let is_item = *self == MESSAGE && field == "input";
+        match name {
+            "function_call" if is_item => &CALL_ITEM,
+            "function_call_output" if is_item => &RESULT_ITEM,
+            "reasoning" if is_item => &THOUGHTS_ITEM,
+            "thinking" | "redacted_thinking" if *self == PART => &THOUGHTS_PART,
+            "tool_use" if *self == PART => &CALL_PART,
+            "tool_result" if *self == PART => &RESULT_PART,
+            _ => self,
+        }
+    }
+
     /// Whether passing over this unknown `key` of `object` would change the prompt.
     fn would_be_missed(&self, key: &str, object: &Map<String, Value>) -> bool {
         let lacks = |name| object.get(name).is_none_or(says_nothing);
         let spelt = |names: &'static str| names.split_whitespace().find(|name| is_spelling_of(key, name));
-        let is_empty = lacks(self.stand_ins.0) && lacks("function") && lacks("input_schema");
+        let (needed, stand_ins) = self.stand_ins;
+        if *self == CALL && (key == needed || spelt(stand_ins).is_some()) {
+            // Arguments are read only inside the function.
+            return object.get("function").is_none_or(|function| says_nothing(&function[needed]));
+        }
+        let is_empty = lacks(needed) && lacks("function") && lacks("input_schema");
         // A program's own `_id` or `_type` says nothing to a model.
         let is_misspelt = !key.starts_with('_') && spelt(self.known).is_some_and(lacks);
-        spelt(self.refused).is_some() || is_misspelt || is_empty && spelt(self.stand_ins.1).is_some()
+        spelt(self.refused).is_some() || is_misspelt || is_empty && spelt(stand_ins).is_some()
     }
 }
