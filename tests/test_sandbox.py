@@ -278,6 +278,14 @@ def test_a_long_integer_in_a_responses_history_is_never_rounded(talker):
     assert length({"id": 10**50}) == length(json.dumps({"id": 10**50}))
 
 
+def test_a_long_integer_in_a_chats_message_among_a_responses_input_is_never_rounded(talker):
+    def length(arguments):
+        turn = {"role": "assistant", "tool_calls": [{"function": {"name": "f", "arguments": arguments}}]}
+        return json.load(talker.post("responses", input=[*HELLO, turn], max_output_tokens=1))["usage"]["input_tokens"]
+
+    assert length({"id": 10**50}) == length(json.dumps({"id": 10**50}))
+
+
 def test_a_long_integer_among_a_templates_variables_is_never_rounded(moody):
     assert str(NUMBER) in shown(moody, messages=HELLO, chat_template_kwargs={"note": NUMBER})
 

@@ -151,12 +151,12 @@ pub fn keep_numbers(request: &[u8]) -> Cow<'_, [u8]> {
 
     let top: Fields<'_> = serde_json::from_slice(request).unwrap_or_default();
     let mut arguments = Vec::new();
-    for message in each(top.get("messages")).chain(each(top.get("prompt"))) {
+    for message in ["messages", "prompt", "input"].into_iter().flat_map(|key| each(top.get(key))) {
+        arguments.push(message.get("arguments").copied());
         arguments.extend(each(message.get("content")).map(|block| block.get("input").copied()));
         let functions = each(message.get("tool_calls")).map(|call| fields(call.get("function")));
         arguments.extend(functions.map(|function| function.get("arguments").copied()));
     }
-    arguments.extend(each(top.get("input")).map(|item| item.get("arguments").copied()));
     // Ollama's `format` is a schema itself.
     let mut objects = Vec::from(["chat_template_kwargs", "format"].map(|key| top.get(key).copied()));
     let nested = ["text", "output_config"].map(|key| fields(fields(top.get(key)).get("format")));
