@@ -14,4 +14,6 @@ no weights for is not added.
 **Test.** `a_folder_s_other_files_add_tokens_to_its_tokenizer` and `a_template_knows_each_special_token_by_its_role_in_either_file` in
 `crates/model/tests/checkpoints/text.rs`. `a_tokenizer_that_is_to_spell_out_special_tokens_is_refused` in `folders.rs` beside it.
 
+**Attacked.** Read for lost tokens and for panics. A unigram model's pieces were not found: see `model-unigram-special-token-spelt-out.md`.
+
 **Cost.** A folder whose files differ has a new identity. Up to two more requests for a folder on the web.

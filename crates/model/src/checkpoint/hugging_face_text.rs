@@ -133,10 +133,13 @@ fn with_added(json: &str, described: Vec<Added>, named: Vec<Added>, vocabulary: 
     let mut json = Value::Object(serde_json::from_str(json).ok()?);
     let pieces = &json["model"]["vocab"];
     let mut next_id = pieces.as_object().map(Map::len).or(pieces.as_array().map(Vec::len))? as u64;
+    // A unigram model lists its pieces with their scores, in the order of their ids.
+    let listed = pieces.as_array().into_iter().flatten().zip(0..);
+    let listed = BTreeMap::from_iter(listed.filter_map(|(piece, id)| Some((piece[0].as_str()?, id))));
+    let id_of_piece = |text: &str| pieces[text].as_u64().or(listed.get(text).copied());
     let mut entries = Vec::new();
     for (at, token) in tokens.iter().enumerate() {
-        let id =
-            json["added_tokens"][at]["id"].as_u64().or(pieces[&token.content].as_u64()).unwrap_or(next_id);
+        let id = json["added_tokens"][at]["id"].as_u64().or(id_of_piece(&token.content)).unwrap_or(next_id);
         next_id = next_id.max(id.saturating_add(1));
         // A token for padding is often added without weights. A text that spells it is then ordinary text.
         if at < own.len() || id < vocabulary as u64 {

@@ -319,6 +319,16 @@ fn a_folder_s_other_files_add_tokens_to_its_tokenizer() {
 }
 
 #[test]
+fn a_special_token_that_is_a_piece_of_a_full_unigram_vocabulary_is_cut_out() {
+    let pieces = [json!(["a", -1]), json!(["b", -1]), json!(["ab", -9])].into_iter();
+    let pieces = Vec::from_iter(pieces.chain((3..256).map(|id| json!([format!("<{id}>"), -1]))));
+    let tokenizer = ("tokenizer.json", json!({"model": {"type": "Unigram", "vocab": pieces}}));
+    let tokens = |config| folder_with(&[tokenizer.clone(), ("tokenizer_config.json", config)]).encode("abb");
+    assert_eq!(tokens(json!({})), [0, 1, 1]);
+    assert_eq!(tokens(json!({"eos_token": "ab"})), [2, 1]);
+}
+
+#[test]
 fn a_template_knows_each_special_token_by_its_role_in_either_file() {
     let template = "\n{{ bos_token }}{{ pad_token }}{{ messages[0].content }}{{ image_token }}";
     let model = folder_with(&[
