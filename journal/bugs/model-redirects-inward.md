@@ -13,5 +13,7 @@ first server's, in the order internet, own network, own machine. A proxy resolve
 **Test.** `no_later_server_is_nearer_than_the_first` in `crates/model/src/checkpoint/fence.rs`, and
 `a_server_on_the_internet_cannot_have_this_machine_called` in `web.rs` beside it.
 
+**Attacked.** Read for other ways inward. The first address was trusted even if it never answered: see `model-fence-set-by-the-first-address.md`.
+
 **Cost.** A public address that redirects to a mirror on the user's network is refused: name the mirror. A name with both public and private
 addresses is called only at the public ones. A server on one's own network can still lead to another there, and public addresses all count as the internet.

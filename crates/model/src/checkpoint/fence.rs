@@ -1,9 +1,11 @@
 //! What is read from a model's server is given to the swarm. So a server on the internet must not lead us, by a
 //! redirect or by what its name resolves to later, to one on our own network or machine.
 
+use crate::sandbox::lock;
+use std::collections::HashMap;
 use std::io::{self, ErrorKind};
 use std::net::IpAddr;
-use std::sync::OnceLock;
+use std::sync::{Arc, Mutex};
 use ureq::config::Config;
 use ureq::http::Uri;
 use ureq::unversioned::resolver::{DefaultResolver, ResolvedSocketAddrs, Resolver};
@@ -17,25 +19,30 @@ enum Distance {
     Internet,
 }
 
-/// Resolves a name to no address that is nearer than the first server's, which is the one that the user named.
-#[derive(Debug, Default)]
+/// Resolves a host to no address that is nearer than it has ever been, or than a host that has redirected to it. Clones
+/// share what they know.
+#[derive(Clone, Debug, Default)]
 pub struct Fence {
-    nearest: OnceLock<Distance>,
+    nearest: Arc<Mutex<HashMap<String, Distance>>>,
 }
 
 impl Fence {
-    /// Those of a name's addresses that may be called.
-    fn admit(&self, addresses: &[IpAddr]) -> Vec<IpAddr> {
-        // A stranger's name may have a near address beside the one that answers.
-        let farthest = || addresses.iter().copied().map(distance).max().unwrap_or(Distance::Internet);
-        let nearest = *self.nearest.get_or_init(farthest);
-        addresses.iter().copied().filter(|&address| distance(address) >= nearest).collect()
+    /// Notes a redirect, before it is followed.
+    pub fn lead(&self, from: &str, to: &str) {
+        let mut nearest = lock(&self.nearest);
+        // A host that has answered and was never resolved is behind a proxy.
+        let from = nearest.get(from).copied().unwrap_or(Distance::Internet);
+        let to = nearest.entry(to.into()).or_insert(from);
+        *to = from.max(*to);
     }
 
-    /// As after a first request to the internet.
-    #[cfg(test)]
-    pub fn for_the_internet() -> Fence {
-        Fence { nearest: Distance::Internet.into() }
+    /// Those of a host's addresses that may be called.
+    fn admit(&self, host: &str, addresses: &[IpAddr]) -> Vec<IpAddr> {
+        let mut nearest = lock(&self.nearest);
+        let nearest = nearest.entry(host.into()).or_insert(Distance::Machine);
+        // A stranger's name may have a near address beside the one that answers, or before it.
+        *nearest = addresses.iter().copied().map(distance).fold(*nearest, Distance::max);
+        addresses.iter().copied().filter(|&address| distance(address) >= *nearest).collect()
     }
 }
 
@@ -49,12 +56,11 @@ impl Resolver for Fence {
         let found = DefaultResolver::default().resolve(uri, config, timeout)?;
         if config.proxy().is_some_and(|proxy| proxy.uri() == uri) {
             // Only the proxy knows where the server is.
-            self.nearest.get_or_init(|| Distance::Internet);
             return Ok(found);
         }
-        let admitted = self.admit(&Vec::from_iter(found.iter().map(|address| address.ip())));
+        let host = uri.host().unwrap_or_default();
+        let admitted = self.admit(host, &Vec::from_iter(found.iter().map(|address| address.ip())));
         if admitted.is_empty() {
-            let host = uri.host().unwrap_or_default();
             let problem = format!(
                 "the server leads to {host}, which is on this machine or its network; to share a model from there, name its own URL"
             );
@@ -91,8 +97,9 @@ mod tests {
         let leads = |first: &[&str], later: &str| {
             let fence = Fence::default();
             let first = Vec::from_iter(first.iter().map(|address| address.parse().unwrap()));
-            assert_eq!(fence.admit(&first), first[..1]);
-            !fence.admit(&[later.parse().unwrap()]).is_empty()
+            assert_eq!(fence.admit("first", &first), first[..1]);
+            fence.lead("first", "later");
+            !fence.admit("later", &[later.parse().unwrap()]).is_empty()
         };
         for own in ["127.0.0.2", "0.0.0.0", "169.254.169.254", "::1", "::", "::ffff:127.0.0.1", "fe80::1"] {
             assert!(!leads(&["192.0.2.1", own], own) && !leads(&["10.0.0.1"], own), "{own}");
@@ -102,5 +109,29 @@ mod tests {
             assert!(!leads(&["2001:db8::1"], neighbour) && leads(&["10.0.0.1"], neighbour), "{neighbour}");
         }
         assert!(leads(&["10.0.0.1"], "192.0.2.1") && leads(&["192.0.2.1"], "198.51.100.1"));
+    }
+
+    fn may_call(fence: &Fence, host: &str, address: &str) -> bool {
+        !fence.admit(host, &[address.parse().unwrap()]).is_empty()
+    }
+
+    #[test]
+    fn a_name_that_was_near_at_first_leads_nowhere_near_once_it_has_been_far() {
+        let fence = Fence::default();
+        assert!(may_call(&fence, "stranger", "127.0.0.1") && may_call(&fence, "stranger", "192.0.2.1"));
+        fence.lead("stranger", "metadata");
+        assert!(
+            !may_call(&fence, "metadata", "169.254.169.254") && !may_call(&fence, "stranger", "127.0.0.1")
+        );
+    }
+
+    #[test]
+    fn a_near_mirror_may_lead_to_the_internet_but_that_not_back() {
+        let fence = Fence::default();
+        assert!(may_call(&fence, "mirror", "10.0.0.1"));
+        fence.lead("mirror", "stranger");
+        assert!(may_call(&fence, "stranger", "192.0.2.1") && may_call(&fence, "mirror", "10.0.0.1"));
+        fence.lead("stranger", "private");
+        assert!(!may_call(&fence, "private", "10.0.0.2"));
     }
 }

@@ -32,6 +32,8 @@ pub const MOST_TEXT_BYTES: usize = 128 << 20;
 #[derive(Clone)]
 pub struct WebFolder {
     agent: Agent,
+    /// The agent's.
+    fence: Fence,
     /// A file's URL is its name between these two.
     prefix: String,
     query: String,
@@ -58,10 +60,7 @@ enum Failure {
 impl WebFolder {
     /// The folder at `prefix`, which ends in a slash. `query` is empty, or begins with `?`.
     pub fn new(prefix: String, query: String, token: Option<String>) -> WebFolder {
-        WebFolder::behind(Fence::default(), prefix, query, token)
-    }
-
-    fn behind(fence: Fence, prefix: String, query: String, token: Option<String>) -> WebFolder {
+        let fence = Fence::default();
         #[allow(
             deprecated,
             reason = "Noise links `ring` already, and the other provider is a second large C library"
@@ -78,7 +77,8 @@ impl WebFolder {
             .timeout_recv_response(Some(PATIENCE))
             .timeout_recv_body(Some(PATIENCE));
         WebFolder {
-            agent: Agent::with_parts(config.build(), DefaultConnector::new(), fence),
+            agent: Agent::with_parts(config.build(), DefaultConnector::new(), fence.clone()),
+            fence,
             prefix,
             query,
             token,
@@ -149,6 +149,7 @@ impl WebFolder {
             let target = header(&response, "location").filter(|_| response.status().is_redirection());
             let Some(target) = target else { return Ok(response) };
             let mut next = url.join(target).map_err(malformed)?;
+            self.fence.lead(url.host_str().unwrap_or_default(), next.host_str().unwrap_or_default());
             is_own &= is_same_server(&url, &next);
             if is_own {
                 let _ = (next.set_username(url.username()), next.set_password(url.password()));
@@ -311,7 +312,9 @@ mod tests {
         let port = listener.local_addr().unwrap().port();
         for host in ["127.0.0.1", "localhost", "0x7f.1", "[::ffff:127.0.0.1]"] {
             let prefix = format!("http://{host}:{port}/");
-            let folder = WebFolder::behind(Fence::for_the_internet(), prefix, String::new(), None);
+            let url = Url::parse(&prefix).unwrap();
+            let folder = WebFolder::new(prefix, String::new(), None);
+            folder.fence.lead("stranger.example", url.host_str().unwrap());
             // With a proxy in the environment, that would be called instead.
             if folder.agent.config().proxy().is_none() {
                 let error = folder.text("secret").unwrap_err().to_string();
