@@ -1,18 +1,18 @@
-# K3. A publisher's note is refused if its name sounds like arithmetic
+# K3. A publisher's note was refused if its name sounded like arithmetic
 
-**Status:** open (other)
+**Status:** fixed
 
-**How it showed.** A `config.json` with `"rope_remark": "tuned twice"` is refused by that name, although transformers runs the model.
+**How it showed.** A `config.json` with `"rope_remark": "tuned twice"` was refused by that name, although transformers runs the model.
 
-**Cause.** An unknown field with a word such as `rope` or `attention` in its name is taken for a setting.
+**Cause.** An unknown field with a word such as `rope` or `attention` in its name was taken for a setting.
 
-**Tried.** The usual harmless ones are listed, now also the switches for flash attention. To let in all that transformers ignores would let in
-settings for other engines too, such as vLLM's `dual_chunk_attention_config`, and that gives wrong answers in silence. Left to try: a list
-of what those engines read, in the place of the words.
+**Fix.** Such a field is let in, with a warning, if its value is text and its name ends in a word such as `remark`, `note` or `comment`.
 
-**Test.** `a_note_is_let_in_whatever_its_name` in `crates/model/src/family/tests.rs`, which is expected to fail.
+Any other is still refused by name, as nothing in the file tells it from a setting: `"attention_kind": "dual chunk"` may be either. To let in all that transformers ignores would let in
+vLLM's `dual_chunk_attention_config`, and a list of what other engines read would be out of date with their next release. Both give wrong answers in silence.
+
+**Test.** `a_note_is_let_in_whatever_its_name` and `only_text_that_calls_itself_a_note_is_let_in_under_an_arithmetic_name` in `crates/model/src/family/tests.rs`.
+
+**Attacked.** Not yet.
 
 **Cost.** None.
-
-**Known issue.** A model can be refused for a harmless field of its `config.json` whose name has a word such as `rope` or `attention`. The error names the
-field: remove it from a copy of the folder.

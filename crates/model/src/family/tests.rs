@@ -187,9 +187,21 @@ fn a_field_is_a_note_only_if_no_code_that_the_file_is_for_can_heed_it() {
     }
 }
 
-// Known issue: journal/bugs/k3-notes-with-arithmetic-words.md
 #[test]
-#[should_panic(expected = "a note was refused")]
+fn only_text_that_calls_itself_a_note_is_let_in_under_an_arithmetic_name() {
+    folder("llama-3", json!({"attention_notes": ["a", "b"], "layer_norm_comment": "a"})).unwrap();
+    for setting in [
+        json!({"rope_remark": 2}),
+        json!({"rope_notes": {"factor": 2}}),
+        json!({"remark_rope": "linear"}),
+        json!({"attention_kind": "dual chunk"}),
+        json!({"rope_remark": "a", "auto_map": {"AutoModel": "own.Model"}}),
+    ] {
+        assert!(folder("llama-3", setting.clone()).is_err(), "{setting}");
+    }
+}
+
+#[test]
 fn a_note_is_let_in_whatever_its_name() {
     folder("llama-3", json!({"remark": "tuned twice", "use_flash_attn": true})).unwrap();
     assert!(folder("llama-3", json!({"rope_remark": "tuned twice"})).is_ok(), "a note was refused");

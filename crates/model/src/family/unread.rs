@@ -70,6 +70,13 @@ const ARITHMETIC_WORDS: &[&str] = &[
     "topk", "window", "yarn",
 ];
 
+/// A name that ends in one of these is about a setting, and is none itself, if its value is text.
+#[rustfmt::skip]
+const NOTE_WORDS: &[&str] = &[
+    "author", "citation", "comment", "comments", "credit", "credits", "description", "doc", "docs", "explanation", "help",
+    "license", "memo", "note", "notes", "paper", "rationale", "readme", "reason", "remark", "remarks", "todo", "warning",
+];
+
 /// Judges the setting that the file calls `key`. If it is among the architecture's keys or RoPE's parameters, which
 /// are all arithmetic, `inner` is its name there. A file may have notes only if it [is for known code](is_for_known_code).
 pub fn check(
@@ -85,11 +92,18 @@ pub fn check(
         return Ok(());
     }
     let has_word = name.split(['_', '.']).any(|word| ARITHMETIC_WORDS.contains(&word));
-    if !may_be_note || inner.is_some() || HEEDED_FIELDS.contains(&name) || has_word {
+    let may_be_setting = inner.is_some() || HEEDED_FIELDS.contains(&name) || has_word;
+    if !may_be_note || may_be_setting && !calls_itself_a_note(name, value) {
         return Err(unsupported(key, value));
     }
     tracing::warn!("the model's setting `{}` is unknown, and is taken to be a note", key.escape_debug());
     Ok(())
+}
+
+fn calls_itself_a_note(name: &str, value: &Value) -> bool {
+    let is_text =
+        value.is_string() || value.as_array().is_some_and(|lines| lines.iter().all(Value::is_string));
+    is_text && name.rsplit(['_', '.']).next().is_some_and(|word| NOTE_WORDS.contains(&word))
 }
 
 /// False if a `config.json` brings code of its own, or was written by a later transformers. Either may heed any field.
