@@ -72,7 +72,10 @@ def has_ended(pid):
 
 
 def cpu_seconds(pid):
-    ticks = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[11:13]
+    try:
+        ticks = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[11:13]
+    except OSError:
+        return 0
     return sum(map(int, ticks)) / os.sysconf("SC_CLK_TCK")
 
 
@@ -222,6 +225,33 @@ def test_a_busy_sandbox_ends_with_its_gateway(tmp_path):
         gateway.child.kill()
         until(lambda: all(map(has_ended, orphans)))
         connection.close()
+
+
+def test_a_conversation_that_takes_minutes_holds_up_no_other_request_and_a_slow_one_is_still_rendered(tmp_path):
+    slow = "{% for _ in range(rounds | default(0)) %}{% for _ in range(1000) %}{{ '' if 'b' in long }}{% endfor %}{% endfor %}"
+    template = f"{{% if endless %}}{HOSTILE_TEMPLATES['compare']}{{% endif %}}{slow}{{{{ note }}}}{LOOKS_AHEAD}"
+    with Swarm(write_talker(tmp_path / "model", template)) as swarm, ThreadPoolExecutor() as pool:
+        swarm.serve("0..8")
+        gateway = swarm.gateway()
+        expected = shown(gateway, messages=HELLO * 9000, chat_template_kwargs={"note": NUMBER})
+
+        connection = http.client.HTTPConnection(gateway.url.removeprefix("http://"))
+        connection.request("POST", "/tokenize", json.dumps({"messages": HELLO * 9000, "chat_template_kwargs": {"endless": True}}))
+        [endless] = until(lambda: [pid for pid in sandboxes(gateway, "template") if cpu_seconds(pid) > 5])
+        os.kill(endless, signal.SIGSTOP)
+        try:
+            assert shown(gateway, messages=HELLO * 9000, chat_template_kwargs={"note": NUMBER}) == expected
+        finally:
+            os.kill(endless, signal.SIGKILL)
+        assert refusal(connection.getresponse()) == (400, "context_length_exceeded", "messages")
+
+        # Its first try is ended by hand, as its limit would end it on a slower machine.
+        before = {pid: cpu_seconds(pid) for pid in sandboxes(gateway, "template")}
+        settings = {"note": NUMBER, "rounds": 300, "long": "a" * 50_000}
+        again = pool.submit(shown, gateway, messages=HELLO * 9000, chat_template_kwargs=settings)
+        busy = lambda: [pid for pid in sandboxes(gateway, "template") if cpu_seconds(pid) > before.get(pid, 0) + 0.1]
+        os.kill(until(busy)[0], signal.SIGKILL)
+        assert again.result() == expected
 
 
 NUMBER = 94001118992231974228490

@@ -11,6 +11,6 @@ gets `context_length_exceeded`.
 
 **Test.** `test_a_long_agents_conversation_is_rendered_and_a_far_longer_one_is_called_too_long` in `tests/test_sandbox.py`.
 
-**Attacked.** Only the cost below was found: whoever may use such a gateway can keep that lane busy, for up to 125 s of CPU with each request.
+**Attacked.** Whoever may use such a gateway could keep the lane for large requests busy for 125 s with each: see `gateway-long-conversation-holds-the-lane.md`.
 
-**Cost.** With such a template, a conversation of thousands of messages keeps the lane for large requests busy for seconds: 9 s for 2,000 calls and 24 s for 4,000, in the dev profile on a busy machine.
+**Cost.** With such a template, a conversation of thousands of messages takes seconds: 9 s for 2,000 calls and 24 s for 4,000, in the dev profile on a busy machine.

@@ -10,13 +10,16 @@ pub struct Lanes {
     pub small: Arc<Semaphore>,
     pub with_schemas: Arc<Semaphore>,
     pub large: Arc<Semaphore>,
+    /// For a request whose prompt was not made in the few seconds that the other lanes allow.
+    pub slow: Arc<Semaphore>,
     /// For turning a long answer into JSON, which takes ten times its size for a moment.
     pub long_answers: Semaphore,
 }
 
 impl Default for Lanes {
     fn default() -> Lanes {
-        let [small, with_schemas, large] = [4, 2, 1].map(|at_once| Arc::new(Semaphore::new(at_once)));
-        Lanes { small, with_schemas, large, long_answers: Semaphore::new(1) }
+        let [small, with_schemas, large, slow] =
+            [4, 2, 1, 1].map(|at_once| Arc::new(Semaphore::new(at_once)));
+        Lanes { small, with_schemas, large, slow, long_answers: Semaphore::new(1) }
     }
 }

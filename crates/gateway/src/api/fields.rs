@@ -72,18 +72,30 @@ pub struct Fields {
     values: Map<String, Value>,
     /// The request's turn to be read. It lasts as long as the reading, even if the caller hangs up.
     _turn: Option<OwnedSemaphorePermit>,
+    /// Whether that turn is in a lane that must not be held for long.
+    pub is_hurried: bool,
 }
 
 impl Fields {
     pub fn parse(body: &[u8]) -> Result<Fields, ApiError> {
-        let values = serde_json::from_slice(&relay_model::keep_numbers(body)).map_err(|error| {
+        Fields::reread(&relay_model::keep_numbers(body))
+    }
+
+    /// For a body whose numbers have been kept already.
+    pub fn reread(body: &[u8]) -> Result<Fields, ApiError> {
+        let values = serde_json::from_slice(body).map_err(|error| {
             ApiError::new(
                 StatusCode::BAD_REQUEST,
                 "bad_input",
                 format_args!("the body is no JSON object: {error}"),
             )
         })?;
-        Ok(Fields { values, _turn: None })
+        Ok(Fields { values, _turn: None, is_hurried: false })
+    }
+
+    /// A body from which [`reread`](Self::reread) gives the same fields. It is far smaller than they are.
+    pub fn to_body(&self) -> Vec<u8> {
+        serde_json::to_vec(&self.values).expect("they were JSON")
     }
 
     pub fn holding(self, turn: OwnedSemaphorePermit) -> Fields {

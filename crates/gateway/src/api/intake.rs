@@ -1,7 +1,7 @@
 //! Receives a request's body, and gives it a turn to be read.
 //!
 //! Parsing, the chat template and tokenizing take up to several hundred times a body's size for a moment, so only a few
-//! requests are read at once. They wait in three lanes, so that the costly kinds hold up only their own.
+//! requests are read at once. They wait in lanes, so that the costly kinds hold up only their own.
 
 use std::cell::Cell;
 use std::sync::Arc;

@@ -165,7 +165,8 @@ fn read_chat(fields: &mut Fields) -> Result<Chat, ApiError> {
 
 pub async fn count_tokens(caller: Caller, fields: Fields) -> Result<Response, ApiError> {
     let ((prompt, _), ignored) = super::read(&caller, fields, |fields, served| {
-        read_chat(fields)?.prompt(&served.model).map_err(|error| ApiError::of_text("messages", error))
+        let chat = read_chat(fields)?;
+        order::chat_prompt(fields, &served.model, (&chat, "messages"))
     })
     .await?;
     Ok(ignored.tell(Json(json!({"input_tokens": prompt.len()}))))

@@ -137,19 +137,30 @@ impl IntoResponse for Answer {
     }
 }
 
+/// The code of an error that no caller sees: the request is to be read again, in the lane for slow ones.
+const TAKES_LONG: &str = "takes_long";
+
 /// Reads a request with `read`, off the runtime's thread, and deals with `model` and with the fields that are left.
 async fn read<T: Send + 'static>(
     caller: &Caller,
     mut fields: Fields,
-    read: impl FnOnce(&mut Fields, &Served) -> Result<T, ApiError> + Send + 'static,
+    read: impl FnOnce(&mut Fields, &Served) -> Result<T, ApiError> + Clone + Send + 'static,
 ) -> Result<(T, Ignored), ApiError> {
     let app = caller.app.clone();
     app.served.check_name(&fields.take::<String>("model")?.unwrap_or_default())?;
-    let read_all = move |model: &Model| {
+    let read_all = move |mut fields: Fields, model: &Model| {
         intake::check_tokens(&fields, model)?;
         // The reader's own refusal says more.
         let (inner, read) = (inner_keys::unknown(&fields), read(&mut fields, &app.served)?);
-        Ok((read, Ignored(fields.finish()?.into_iter().chain(inner?).collect())))
+        Ok::<_, ApiError>((read, Ignored(fields.finish()?.into_iter().chain(inner?).collect())))
     };
-    caller.compute(read_all).await?
+    let read_again = read_all.clone();
+    fields.is_hurried = true;
+    match caller.compute(move |model| (fields.to_body(), read_all(fields, model))).await? {
+        (body, Err(error)) if error.code == TAKES_LONG => {
+            let turn = caller.app.lanes.slow.clone().acquire_owned().await.expect("a lane is never closed");
+            caller.compute(move |model| read_again(Fields::reread(&body)?.holding(turn), model)).await?
+        }
+        (_, outcome) => outcome,
+    }
 }

@@ -6,7 +6,7 @@ use relay_model::{AnswerFormat, Chat, InputError, Model, Sampling};
 use serde::Deserialize;
 use serde_json::{Map, Value};
 
-use super::Fields;
+use super::{Fields, TAKES_LONG};
 use crate::error::ApiError;
 use crate::generation::Order;
 use crate::served::Served;
@@ -113,6 +113,17 @@ pub fn check_length(model: &Model, prompt: Named<&[u32]>, limit: Named<u32>) -> 
     })
 }
 
+/// The prompt for the next turn of `chat`, and how that turn is written.
+pub fn chat_prompt(
+    fields: &Fields,
+    model: &Model,
+    (chat, field): Named<&Chat>,
+) -> Result<(Vec<u32>, AnswerFormat), ApiError> {
+    let prompt = if fields.is_hurried { chat.prompt_in_a_hurry(model) } else { Some(chat.prompt(model)) };
+    let prompt = prompt.ok_or_else(|| ApiError::unavailable(TAKES_LONG, "its prompt takes long to make"))?;
+    prompt.map_err(|error| ApiError::of_text(field, error))
+}
+
 /// The order for the next turn of `chat`, whose messages came from the field that it is named by.
 pub fn for_chat(
     fields: &mut Fields,
@@ -120,7 +131,7 @@ pub fn for_chat(
     (chat, field): Named<&Chat>,
     limit: Named<Option<u32>>,
 ) -> Result<Order, ApiError> {
-    let prompt = chat.prompt(&served.model).map_err(|error| ApiError::of_text(field, error))?;
+    let prompt = chat_prompt(fields, &served.model, (chat, field))?;
     for_prompt(fields, served, (chat, field), prompt, limit)
 }
 

@@ -10,7 +10,7 @@ use axum::response::Response;
 use relay_model::InputError;
 use serde_json::{Value, json};
 
-use super::{Answer, Fields, chat};
+use super::{Answer, Fields, chat, order};
 use crate::app::App;
 use crate::budget::VALUE_BYTES;
 use crate::error::ApiError;
@@ -19,7 +19,7 @@ use crate::session::Caller;
 
 pub async fn tokenize(caller: Caller, fields: Fields) -> Result<Response, ApiError> {
     let charge = caller.charge.clone();
-    let (answer, ignored) = super::read(&caller, fields, |fields, served| {
+    let (answer, ignored) = super::read(&caller, fields, move |fields, served| {
         let (tokens, model) = (encode(fields, served)?, &served.model);
         let (as_strings, as_objects) = (fields.flag("return_token_strs")?, fields.flag("with_pieces")?);
         charge
@@ -50,10 +50,8 @@ fn encode(fields: &mut Fields, Served { model, .. }: &Served) -> Result<Vec<u32>
                 "the chat template decides that for `messages`",
             ));
         }
-        return chat::read_chat(fields)?
-            .prompt(model)
-            .map(|(prompt, _)| prompt)
-            .map_err(|error| ApiError::of_text("messages", error));
+        let chat = chat::read_chat(fields)?;
+        return order::chat_prompt(fields, model, (&chat, "messages")).map(|(prompt, _)| prompt);
     }
     let (text, add_start) = match fields.take::<String>("content")? {
         Some(text) => (text, add_start.unwrap_or(false)),

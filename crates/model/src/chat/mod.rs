@@ -72,8 +72,22 @@ impl Default for Chat {
 impl Chat {
     /// The tokens after which `model` gives the assistant's next turn, and how that turn is written.
     pub fn prompt(&self, model: &Model) -> Result<(Vec<u32>, AnswerFormat), InputError> {
-        let template = model.chat_template();
-        let (text, format) = self.prompt_text(&template)?;
+        self.prompt_by(model, &model.chat_template())
+    }
+
+    /// The same, or `None` if that takes more than a few seconds. A long conversation may take minutes.
+    pub fn prompt_in_a_hurry(&self, model: &Model) -> Option<Result<(Vec<u32>, AnswerFormat), InputError>> {
+        let mut template = model.chat_template();
+        template.is_hurried = true;
+        Some(self.prompt_by(model, &template)).filter(|_| !template.was_cut_short.get())
+    }
+
+    fn prompt_by(
+        &self,
+        model: &Model,
+        template: &ChatTemplate,
+    ) -> Result<(Vec<u32>, AnswerFormat), InputError> {
+        let (text, format) = self.prompt_text(template)?;
         Ok((model.text().encode_chat(&text, model.most_tokens())?, format))
     }
 

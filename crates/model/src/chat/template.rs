@@ -17,6 +17,8 @@ const MOST_MESSAGES_COUNTED: u32 = 9000;
 /// The time is for all renderings that one prompt needs. Those are two to five, and each takes 200 ns for a pair.
 const MOST: Cost = Cost { cpu: Duration::from_secs(3), bytes: 256_000_000 };
 const CPU_PER_PAIR: Duration = Duration::from_nanos(1500);
+/// In a hurry, no conversation gets more.
+const MOST_CPU_IN_A_HURRY: Duration = Duration::from_secs(4);
 /// From these sizes on, a conversation that costs too much is itself to blame, and not its template.
 const MANY_MESSAGES: u32 = 100;
 const MANY_BYTES: usize = 128 << 10;
@@ -43,6 +45,9 @@ pub struct ChatTemplate {
     cpu_spent: Cell<Duration>,
     /// Why a rendering had no process. All later ones fail too, or a probe's failure would pass for the template's answer.
     no_process: OnceCell<String>,
+    pub(super) is_hurried: bool,
+    /// A rendering has failed that would have had more time if there were no hurry.
+    pub(super) was_cut_short: Cell<bool>,
 }
 
 impl ChatTemplate {
@@ -61,6 +66,8 @@ impl ChatTemplate {
             end_tokens,
             cpu_spent: Cell::default(),
             no_process: OnceCell::new(),
+            is_hurried: false,
+            was_cut_short: Cell::new(false),
         }
     }
 
@@ -84,7 +91,13 @@ impl ChatTemplate {
             unix_seconds,
             fuel: MOST_STEPS + STEPS_PER_PAIR * u64::from(pairs),
         };
-        let reason = match self.run(request, MOST.cpu + CPU_PER_PAIR * pairs) {
+        let due = MOST.cpu + CPU_PER_PAIR * pairs;
+        let cpu = if self.is_hurried { due.min(MOST_CPU_IN_A_HURRY) } else { due };
+        let reply = self.run(request, cpu);
+        if cpu < due && matches!(reply, Err(Failure::TooCostly(_))) {
+            self.was_cut_short.set(true);
+        }
+        let reason = match reply {
             Ok(Reply::Text(text)) => return Ok(text),
             Ok(Reply::Objection(reason)) => return Err(InputError::Chat { reason }),
             Err(Failure::CannotStart(reason)) => {
