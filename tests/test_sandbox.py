@@ -149,6 +149,29 @@ def test_a_pattern_that_explodes_in_mid_answer_fails_only_its_request(moody):
     assert peak_megabytes(moody) < 300
 
 
+def test_answers_go_on_exactly_while_a_neighbours_grammar_takes_seconds(talker_folder):
+    pattern = "^xyz" + "".join(" {0,%d}" % most for most in range(2, 14000)) + "$"
+    array = form({"type": "array", "items": {"type": "integer", "minimum": 0, "maximum": 99}, "minItems": 1000})
+    settings = [{"response_format": array, "seed": seed, "temperature": 1} for seed in range(4)]
+    with Swarm(talker_folder) as swarm, ThreadPoolExecutor(5) as pool:
+        swarm.serve("0..8", "--step-ms 1")
+        gateway = swarm.gateway()
+        # Each has a process to itself, so the newcomer must share one.
+        streams = [gateway.post(prompt=[1], max_tokens=500, stream=True, **own) for own in settings]
+        hostile = pool.submit(gateway.post, prompt="a", response_format=form({"type": "string", "pattern": pattern}), max_tokens=8, seed=1)
+        [slow] = until(lambda: [pid for pid in sandboxes(gateway, "grammars") if cpu_seconds(pid) > 1])
+        os.kill(slow, signal.SIGSTOP)
+        try:
+            for stream, own in zip(streams, settings):
+                lines = pool.submit(stream.readlines).result(PATIENCE)
+                chunks = [json.loads(line[6:]) for line in lines if line.startswith(b"data: {")]
+                tokens = [token for chunk in chunks for token in chunk["choices"][0]["token_ids"]]
+                assert tokens == reference([1], 500, talker_folder, **own)["tokens"]
+        finally:
+            os.kill(slow, signal.SIGKILL)
+        assert hostile.result().status == 400
+
+
 def test_an_answer_goes_on_exactly_when_its_sandboxes_are_killed(talker):
     item = {"type": "string", "pattern": "^[a-f]{3}[0-9]{1,4}$"}
     settings = {"response_format": form({"type": "array", "items": item, "minItems": 1000}), "seed": 1, "temperature": 1}

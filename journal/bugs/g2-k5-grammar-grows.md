@@ -17,4 +17,4 @@ Limits on a pattern's size would have closed only these two ways in. A process f
 But a request could be blamed for its neighbours: see `chat-grammar-blamed-for-neighbours.md`.
 
 **Cost.** Two round trips through a pipe for each constrained token (about 0.3 ms in all), and up to four indexes of the vocabulary (70 MB each for DeepSeek's). With more than four such requests at once, some share a process,
-and a hostile one holds its neighbours up for seconds before it fails.
+and a hostile one holds its neighbours up: see `chat-grammar-holds-up-neighbours.md`.

@@ -1,6 +1,6 @@
 //! The child's side: it answers calls until its parent goes, and watches what each costs.
 
-use super::{Cost, Service, lock, receive, send};
+use super::{Cost, OUT_OF_MEMORY, OUT_OF_TIME, Service, lock, receive, send};
 use std::sync::{LazyLock, Mutex};
 use std::time::{Duration, Instant};
 use std::{io, process, thread};
@@ -53,10 +53,11 @@ fn watch() {
 /// Ends the process if it is over its limit.
 fn check() -> Cost {
     let totals = Cost { cpu: cpu_time(), bytes: resident_bytes() };
-    if lock(&LIMIT).is_some_and(|limit| totals.cpu > limit.cpu || totals.bytes > limit.bytes) {
-        process::exit(1);
+    match *lock(&LIMIT) {
+        Some(limit) if totals.cpu > limit.cpu => process::exit(OUT_OF_TIME),
+        Some(limit) if totals.bytes > limit.bytes => process::exit(OUT_OF_MEMORY),
+        _ => totals,
     }
-    totals
 }
 
 /// This process's.

@@ -19,6 +19,10 @@ use std::time::Duration;
 /// A child is started with this argument, and then its service's name.
 pub const SUBCOMMAND: &str = "sandbox";
 
+/// The statuses with which a child ends itself. Windows gives 3 to one that aborts.
+const OUT_OF_TIME: i32 = 10;
+const OUT_OF_MEMORY: i32 = 11;
+
 static PROGRAM: OnceLock<PathBuf> = OnceLock::new();
 
 /// Names the program that calls [`main`] when it is given [`SUBCOMMAND`]. Without one, all work is done in this process,
@@ -82,6 +86,8 @@ pub struct Sandbox<S> {
     /// Used if there is no program.
     local: S,
     last_cost: Cost,
+    /// The exit status of the child that ended during the last call, if one did.
+    last_status: Option<i32>,
 }
 
 struct Running(Child);
@@ -90,10 +96,19 @@ impl<S: Service> Sandbox<S> {
     /// Blocks until the service replies, or has taken more than `most`.
     pub fn call(&mut self, request: S::Request, most: Cost) -> Result<S::Reply, Failure> {
         let Some(program) = PROGRAM.get() else { return Ok(self.local.handle(request)) };
+        self.last_status = None;
         let mut child = self.child.take().map_or_else(|| Running::start(program, S::NAME), Ok)?;
-        let (reply, cost) = child.exchange(&(most, request)).map_err(|_| Failure::TooCostly(most))?;
+        let Ok((reply, cost)) = child.exchange(&(most, request)) else {
+            self.last_status = child.end();
+            return Err(Failure::TooCostly(most));
+        };
         (self.child, self.last_cost) = (Some(child), cost);
         Ok(reply)
+    }
+
+    /// Whether the last call failed for its own time. The memory may have been an earlier call's.
+    pub fn was_too_slow(&self) -> bool {
+        self.last_status == Some(OUT_OF_TIME)
     }
 
     /// That of the last call that had a reply.
@@ -126,12 +141,17 @@ impl Running {
         send(self.0.stdin.as_mut().expect("it is piped"), request)?;
         receive(self.0.stdout.as_mut().expect("it is piped"))
     }
+
+    /// Gives the child's exit status, which it keeps if it had ended itself.
+    fn end(&mut self) -> Option<i32> {
+        let _ = self.0.kill();
+        self.0.wait().ok()?.code()
+    }
 }
 
 impl Drop for Running {
     fn drop(&mut self) {
-        let _ = self.0.kill();
-        let _ = self.0.wait();
+        self.end();
     }
 }
 
