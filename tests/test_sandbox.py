@@ -8,6 +8,7 @@ import signal
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -234,6 +235,26 @@ def test_a_prompt_is_the_same_or_refused_when_processes_start_only_now_and_then(
             answers.append(answer.result())
         connection.close()
     assert expected[0] == 200 and [answer for answer in answers if answer not in (expected, (503, None))] == []
+
+
+def test_only_two_children_at_a_time_take_much_memory_for_a_prompt_and_the_others_wait(tmp_path):
+    hoard = "{% set n = namespace(a=[]) %}{% for i in range(1300) %}{% set n.a = [n.a, i ~ 'x' * 100000] %}{% endfor %}{% set kept = n.a %}"
+    template = f"{hoard}{{% if endless %}}{HOSTILE_TEMPLATES['compare']}{{% endif %}}{LOOKS_AHEAD}"
+
+    def is_large(pid):
+        # One that is over its limit is ended in a moment, and well before it has had this much time.
+        with suppress(OSError):
+            return cpu_seconds(pid) > 1 and int(Path(f"/proc/{pid}/statm").read_text().split()[1]) * resource.getpagesize() > 100e6
+
+    with Swarm(write_talker(tmp_path / "model", template)) as swarm, ThreadPoolExecutor(4) as pool:
+        swarm.serve("0..8")
+        gateway, most = swarm.gateway(), 0
+        answers = [pool.submit(tokenize, gateway, messages=HELLO, chat_template_kwargs={"endless": True}) for _ in range(4)]
+        while not all(answer.done() for answer in answers):
+            most = max(most, sum(1 for pid in sandboxes(gateway, "template") if is_large(pid)))
+            time.sleep(0.05)
+        assert 1 <= most <= 2 and [answer.result().status for answer in answers] == [400] * 4
+        assert list(pool.map(lambda _: shown(gateway, messages=HELLO), range(4))) == ["Hello<|end|>"] * 4
 
 
 def test_a_busy_sandbox_ends_with_its_gateway(tmp_path):

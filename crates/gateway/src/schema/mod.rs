@@ -77,7 +77,7 @@ impl SchemaChecker {
 
     pub fn run(&self, job: Job, field: &'static str) -> Result<Outcome, ApiError> {
         let job = serde_json::to_string(&job).expect("a job is JSON");
-        Sandbox::<Jobs>::default().call(job, MOST_FOR_A_JOB).map_err(|failure| match failure {
+        Sandbox::<Jobs>::default().call_sparingly(job, MOST_FOR_A_JOB).map_err(|failure| match failure {
             Failure::CannotStart(_) => {
                 ApiError::unavailable("busy", format_args!("the schema must wait: {failure}"))
             }

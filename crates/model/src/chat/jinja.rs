@@ -17,7 +17,7 @@ const LONGEST_OBJECTION: usize = 500;
 #[derive(Default)]
 pub struct Jinja;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Request {
     pub source: String,
     /// A JSON object. The arguments of its messages' calls are text.

@@ -121,7 +121,7 @@ impl ChatTemplate {
         let cpu = cpu_for_all.checked_sub(self.cpu_spent.get()).ok_or(Failure::TooCostly(MOST))?;
         let mut sandbox = lock(&IDLE).pop().unwrap_or_default();
         sandbox.has_ended();
-        let reply = sandbox.call(request, Cost { cpu, ..MOST })?;
+        let reply = sandbox.call_sparingly(request, Cost { cpu, ..MOST })?;
         self.cpu_spent.set(self.cpu_spent.get() + sandbox.last_cost().cpu);
         if sandbox.last_cost().bytes <= MOST_IDLE_BYTES {
             lock(&IDLE).push(sandbox);

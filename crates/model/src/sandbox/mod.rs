@@ -5,9 +5,11 @@
 //! and is no barrier to hostile code.
 
 mod child;
+mod places;
 
 pub use child::{resident_bytes, serve};
 
+use places::Place;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::io::{self, Read, Write};
@@ -22,6 +24,9 @@ pub const SUBCOMMAND: &str = "sandbox";
 /// The statuses with which a child ends itself. Windows gives 3 to one that aborts.
 const OUT_OF_TIME: i32 = 10;
 const OUT_OF_MEMORY: i32 = 11;
+
+/// What a child has for a [sparing](Sandbox::call_sparingly) call at first. Most need half of it.
+const USUAL_BYTES: usize = 64_000_000;
 
 static PROGRAM: OnceLock<PathBuf> = OnceLock::new();
 
@@ -104,6 +109,24 @@ impl<S: Service> Sandbox<S> {
         };
         (self.child, self.last_cost) = (Some(child), cost);
         Ok(reply)
+    }
+
+    /// The same for a service that keeps nothing between calls, of which many may run at once. The call gets little memory.
+    /// If it needs more, it waits for one of the few places that this program has for that, and starts again.
+    pub fn call_sparingly(&mut self, request: S::Request, most: Cost) -> Result<S::Reply, Failure>
+    where
+        S::Request: Clone,
+    {
+        match self.call(request.clone(), Cost { bytes: USUAL_BYTES.min(most.bytes), ..most }) {
+            Err(_) if self.last_status == Some(OUT_OF_MEMORY) => {
+                let _place = Place::wait_for_one();
+                let reply = self.call(request, most);
+                self.child = None;
+                reply
+            }
+            Err(Failure::TooCostly(_)) => Err(Failure::TooCostly(most)),
+            reply => reply,
+        }
     }
 
     /// Whether the last call failed for its own time. The memory may have been an earlier call's.
