@@ -6,7 +6,7 @@
 
 **Cause.** A child noticed that its parent had gone only between calls, by the closed pipe.
 
-**Fix.** On Unix, the thread that watches a child's cost also ends it when its parent has changed. On Windows it still ends at its limit.
+**Fix.** On Unix, the thread that watches a child's cost also ends it when its parent has changed. For Windows, see `chat-sandbox-on-windows.md`.
 
 **Test.** `test_a_busy_sandbox_ends_with_its_gateway` in `tests/test_sandbox.py`.
 

@@ -1,8 +1,9 @@
 //! The child's side: it answers calls until its parent goes, and watches what each costs.
 
+use super::system::{Parent, cpu_time};
 use super::{Cost, OUT_OF_MEMORY, OUT_OF_TIME, Service, lock, receive, send};
-use std::sync::{LazyLock, Mutex};
-use std::time::{Duration, Instant};
+use std::sync::Mutex;
+use std::time::Duration;
 use std::{io, process, thread};
 
 /// A process can touch some tens of megabytes in this time.
@@ -34,8 +35,7 @@ pub fn serve<S: Service>() -> io::Result<()> {
 }
 
 fn watch() {
-    #[cfg(unix)]
-    let parent = std::os::unix::process::parent_id();
+    let parent = Parent::find();
     loop {
         if lock(&LIMIT).is_none() {
             thread::park();
@@ -43,8 +43,7 @@ fn watch() {
         thread::sleep(WATCH_EVERY);
         check();
         // A call may take minutes, and only then would the closed pipe be noticed.
-        #[cfg(unix)]
-        if std::os::unix::process::parent_id() != parent {
+        if parent.is_gone() {
             process::exit(1);
         }
     }
@@ -63,14 +62,4 @@ fn check() -> Cost {
 /// This process's.
 pub fn resident_bytes() -> usize {
     memory_stats::memory_stats().map_or(0, |stats| stats.physical_mem)
-}
-
-/// Where the system does not tell it, the time that has passed stands in.
-fn cpu_time() -> Duration {
-    static STARTED: LazyLock<Instant> = LazyLock::new(Instant::now);
-    #[cfg(unix)]
-    if let Ok(time) = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime).try_into() {
-        return time;
-    }
-    STARTED.elapsed()
 }

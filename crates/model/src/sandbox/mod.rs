@@ -6,6 +6,7 @@
 
 mod child;
 mod places;
+mod system;
 
 pub use child::{resident_bytes, serve};
 
