@@ -120,6 +120,29 @@ def test_a_models_long_tokens_are_charged_by_their_length(moody):
     assert refusal(moody.post("chat/completions", **chat)) == (400, "too_large", None)
 
 
+@pytest.mark.parametrize("path, stream", [("v1/responses", True), ("v1/messages", True), ("api/chat", True), ("v1/chat/completions", False)])
+def test_what_a_running_answer_keeps_is_charged_and_newcomers_are_refused_for_it(tmp_path, path, stream):
+    file = write_talker(tmp_path / "model") / "tokenizer.json"
+    file.write_text(file.read_text().replace(json.dumps(LONG_TOKENS[LONG]), json.dumps("z" * 4000)))
+    with Swarm(file.parent) as swarm, ThreadPoolExecutor(1) as pool:
+        peer = swarm.serve("0..8", "--step-ms 0.2")
+        gateway = swarm.gateway()
+        body = {"input" if "responses" in path else "messages": HELLO, "stream": stream, "logit_bias": {LONG: 100}, "max_tokens": 4000}
+        ask = lambda **more: request(f"{gateway.url}/{path}", "POST", body | more)
+        running = pool.submit(lambda: ask(max_tokens=20_000).read(100_000_000))
+        until(lambda: gateway.metric("gateway_tokens_total") > 1200)
+        peer.child.send_signal(signal.SIGSTOP)
+        try:
+            refused = ask()
+        finally:
+            peer.child.send_signal(signal.SIGCONT)
+        assert refused.status == 503 and b"no memory left" in refused.read()
+        assert ask(max_tokens=10).status == 200
+        # At last it is too large by itself.
+        assert len(running.result()) < 100_000_000 and b"too_large" in running.result()[-20_000_000:]
+        until(lambda: ask(max_tokens=2000, logit_bias={END: 100}).status == 200)
+
+
 def test_a_long_agents_conversation_is_rendered_and_a_far_longer_one_is_called_too_long(moody):
     assert refusal(tokenize(moody, messages=calls(800))) == (200, None, None)
     too_long = tokenize(moody, messages=calls(60), chat_template_kwargs={"mood": "double"})

@@ -27,6 +27,8 @@ pub struct App {
     pub access: Access,
     pub budget: Budget,
     pub growth: Growth,
+    /// Apart, since a stream goes on only as fast as it is read.
+    pub growth_of_streams: Growth,
     pub lanes: Lanes,
     pub responses: ResponseStore,
     pub surveyor: Surveyor,

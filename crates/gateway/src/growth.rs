@@ -1,4 +1,4 @@
-//! The memory of answers that are not streamed, which grow token by token.
+//! The memory of answers, which grow token by token. Streams have a budget of this kind apart from the others.
 //!
 //! Nobody knows at the start how long an answer will be, and reserving each one's limit would leave room for a few dozen chats.
 //! So they share a budget that no request can fill. One that finds it full waits, and newcomers are refused meanwhile.
@@ -42,7 +42,7 @@ impl Growth {
     pub fn admit(&self, most_bytes: usize) -> Result<Share, ApiError> {
         // Well before a running answer would have to wait.
         if most_bytes > FREE_BYTES && self.0.borrow().bytes > SHARED_BYTES / 2 {
-            let advice = "the gateway has no memory left for long answers; retry, or stream";
+            let advice = "the gateway has no memory left for long answers; retry, or ask for fewer tokens";
             return Err(ApiError::unavailable("busy", advice));
         }
         Ok(Share { growth: self.clone(), bytes: 0, has_reserve: false, finished: None })
@@ -56,6 +56,10 @@ impl Share {
 
     /// Waits until there is room for `more`.
     pub async fn grow(&mut self, more: usize) {
+        // Only those who wait are subscribed.
+        if self.try_to_grow(more) {
+            return;
+        }
         let mut changes = self.growth.0.subscribe();
         while !self.try_to_grow(more) {
             changes.changed().await.expect("the share holds the sender");
@@ -80,6 +84,21 @@ impl Share {
             false
         });
         fits
+    }
+
+    /// Gives some back.
+    pub fn shrink(&mut self, less: usize) {
+        let freed = charged(self.bytes) - charged(self.bytes - less);
+        self.bytes -= less;
+        self.growth.0.send_if_modified(|state| {
+            state.bytes -= freed;
+            freed > 0
+        });
+    }
+
+    /// Whether it holds memory that another answer is waiting for.
+    pub fn is_wanted(&self) -> bool {
+        charged(self.bytes) > 0 && self.growth.0.receiver_count() > 0
     }
 
     /// The answer is finished, and holds this much until it has been read.

@@ -104,6 +104,7 @@ impl Gateway {
             access: Access::new(&options, is_local),
             budget: Budget::default(),
             growth: Growth::default(),
+            growth_of_streams: Growth::default(),
             lanes: Lanes::default(),
             responses: ResponseStore::new(options.responses.clone(), !options.api_keys.is_empty()),
             surveyor,

@@ -182,6 +182,7 @@ pub struct Message {
 
 impl Reply for Message {
     type Event = Event;
+    const KEEPS_ANSWER: bool = true;
     const ARGUMENTS: Option<&str> = Some("input");
 
     fn read(fields: &mut Fields, served: &Served, id: u64) -> Result<(Order, Message), ApiError> {

@@ -17,6 +17,7 @@ mod order;
 mod output;
 mod reply;
 mod responses;
+mod stream_share;
 mod tokens;
 
 use std::io;

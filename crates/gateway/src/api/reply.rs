@@ -7,11 +7,13 @@ use std::time::Duration;
 
 use axum::response::sse::Event;
 use axum::response::{IntoResponse, Response, Sse};
+use futures::stream::BoxStream;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use relay_model::{Model, unquote_arguments};
 use serde_json::{Value, json};
 use tokio::time::{Instant, timeout_at};
 
+use super::stream_share::StreamShare;
 use super::{Answer, Fields};
 use crate::app::App;
 use crate::budget::{FREE_BYTES, VALUE_BYTES};
@@ -26,6 +28,8 @@ const KEEP_ALIVE: Duration = Duration::from_secs(3);
 const LATEST_START: Duration = Duration::from_millis(29_500);
 /// What a token, or one of its alternatives, takes while its answer grows, and again as text.
 const KEPT_BYTES: usize = 128;
+/// Of a stream that keeps no text, the session, the sampler and the grammar each still keep a token's id, with room to grow.
+const KEPT_ID_BYTES: usize = 24;
 /// In a chat, each alternative to a token is an object with a list of bytes. Only completions echo, and there it is a key
 /// and a number.
 const ALTERNATIVE_BYTES: usize = 10 * VALUE_BYTES;
@@ -41,6 +45,8 @@ pub trait Reply: Sized + Send + 'static {
     /// The key under which its answers have a call's arguments as an object. They are text until the answer is
     /// written, since a `Value` would round their numbers.
     const ARGUMENTS: Option<&str> = None;
+    /// Whether its streams keep all of their answer, for their last events.
+    const KEEPS_ANSWER: bool = false;
 
     /// Reads the request that has this `id`.
     fn read(fields: &mut Fields, served: &Served, id: u64) -> Result<(Order, Self), ApiError>;
@@ -124,7 +130,7 @@ pub async fn generate_with<R: Reply>(
     charge.add(order.schemas.grammar_bytes * (1 + at_once))?;
     charge.add(prompt_bytes(&order, at_once))?;
     let order = Arc::new(order);
-    let mut steps = batch::run(count, at_once, {
+    let steps = batch::run(count, at_once, {
         let (caller, order) = (caller.clone(), order.clone());
         move |choice| {
             let pieces = generation::start(caller.clone(), order.clone(), choice);
@@ -147,11 +153,51 @@ pub async fn generate_with<R: Reply>(
     if !is_streamed {
         return Ok(ignored.tell(gather(&caller, &order, reply, steps).await?));
     }
+    let (share, mut steps) = charged::<R>(&caller, &order, at_once, steps)?;
     let first_steps = opening(&mut steps, caller.asked + LATEST_START).await?;
     let events = events(reply, count, stream::iter(first_steps).map(Ok).chain(steps));
     // The reply holds parts of the request, also after its sessions have failed.
     let events = events.inspect(move |_| _ = &charge);
-    Ok(ignored.tell(R::Event::respond(events)))
+    Ok(ignored.tell(R::Event::respond(events).map(|body| share.hold_during(body))))
+}
+
+/// A step, and the number of its choice.
+type Numbered = Result<(usize, Step<Piece>), ApiError>;
+
+/// A stream's share of memory, and the same `steps`, each of which waits until the share has room for it.
+fn charged<R: Reply>(
+    caller: &Caller,
+    order: &Arc<Order>,
+    at_once: usize,
+    steps: impl Stream<Item = Numbered> + Send + 'static,
+) -> Result<(StreamShare, BoxStream<'static, Numbered>), ApiError> {
+    let keeps_text = R::KEEPS_ANSWER || order.is_checked();
+    let each = if keeps_text { KEPT_BYTES } else { KEPT_ID_BYTES };
+    let share =
+        caller.app.growth_of_streams.admit((at_once * each).saturating_mul(order.max_tokens as usize + 1))?;
+    let share = StreamShare::new(share, order.choices());
+    let all = (share.clone(), caller.clone(), order.clone());
+    let charge = move |(choice, step): (usize, Step<Piece>)| {
+        let (share, caller, order) = all.clone();
+        async move {
+            match &step {
+                Step::Output(Piece { end: Some(_), .. }) if !R::KEEPS_ANSWER => share.release(choice).await,
+                Step::Output(piece) => {
+                    let more =
+                        each + if keeps_text { long_text_bytes(caller.model(), &order, piece) } else { 0 };
+                    caller.charge.check_size(share.bytes().await + more)?;
+                    let grown = caller.app.stopping.run_until_cancelled(share.grow(choice, more)).await;
+                    grown.ok_or_else(ApiError::stopping)?;
+                }
+                Step::Notice(_) => {}
+            }
+            Ok((choice, step))
+        }
+    };
+    // Nothing follows an error, and the sessions end with it.
+    let next =
+        async |mut steps: BoxStream<'static, Numbered>| Ok(steps.try_next().await?.map(|step| (step, steps)));
+    Ok((share, stream::try_unfold(steps.and_then(charge).boxed(), next).boxed()))
 }
 
 /// The answer to a request that is not streamed. Once it has begun, no other request can have it refused.
@@ -170,11 +216,12 @@ async fn gather<R: Reply>(
     while let Some((choice, step)) = steps.try_next().await? {
         let Step::Output(piece) = step else { continue };
         built_bytes += long_token_bytes(caller.model(), order, piece.spelt_tokens());
+        let more = kept_bytes + long_text_bytes(caller.model(), order, &piece);
         choices[choice].append(piece);
         // A piece has one generated token at most.
         built_bytes += token_bytes(order, ALTERNATIVE_BYTES);
         caller.charge.check_size(built_bytes)?;
-        stopping.run_until_cancelled(share.grow(kept_bytes)).await.ok_or_else(ApiError::stopping)?;
+        stopping.run_until_cancelled(share.grow(more)).await.ok_or_else(ApiError::stopping)?;
     }
     reply.store(&mut choices).await?;
     let _turn = if built_bytes > FREE_BYTES { lanes.long_answers.acquire().await.ok() } else { None };
@@ -246,6 +293,11 @@ fn long_token_bytes(model: &Model, order: &Order, tokens: impl Iterator<Item = u
         tokens.map(|token| model.token_spelling(token).len().saturating_sub(USUAL_TOKEN_BYTES)).sum();
     // A chat's log probabilities have a number for each byte.
     excess * if order.logprobs.is_some() && !order.echo { VALUE_BYTES } else { ESCAPED_COPIES }
+}
+
+/// The same for the token that a piece has generated.
+fn long_text_bytes(model: &Model, order: &Order, piece: &Piece) -> usize {
+    long_token_bytes(model, order, piece.tokens.last().map(|token| token.id).into_iter())
 }
 
 /// Only a stream whose choices have all ended gets its reply's end.

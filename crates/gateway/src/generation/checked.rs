@@ -16,7 +16,7 @@ use crate::session::{Caller, Step};
 
 /// Passes the pieces of a choice on, but gives an error in place of the last if the choice breaks its schema.
 pub fn checked(caller: Caller, order: Arc<Order>, pieces: Task<Piece>) -> Task<Piece> {
-    if order.schemas.answer.is_none() && order.schemas.strict_tools.is_empty() {
+    if !order.is_checked() {
         return pieces;
     }
     let mut so_far = Piece::default();

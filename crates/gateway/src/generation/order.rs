@@ -42,6 +42,11 @@ impl Order {
         Sampling { seed: self.sampling.seed.wrapping_add((choice % self.n) as u64), ..self.sampling.clone() }
     }
 
+    /// Whether each choice's text is kept, to be validated at its end.
+    pub fn is_checked(&self) -> bool {
+        self.schemas.answer.is_some() || !self.schemas.strict_tools.is_empty()
+    }
+
     pub fn scores_prompt(&self) -> bool {
         self.echo && self.logprobs.is_some()
     }

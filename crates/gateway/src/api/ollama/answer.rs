@@ -38,6 +38,7 @@ impl Streamed for Line {
 
 impl<const IS_CHAT: bool> Reply for Answering<IS_CHAT> {
     type Event = Line;
+    const KEEPS_ANSWER: bool = true;
     const ARGUMENTS: Option<&str> = Some(ARGUMENTS);
 
     fn read(fields: &mut Fields, served: &Served, id: u64) -> Result<(Order, Self), ApiError> {

@@ -96,6 +96,7 @@ pub struct ResponseObject {
 
 impl Reply for ResponseObject {
     type Event = Event;
+    const KEEPS_ANSWER: bool = true;
 
     fn read(fields: &mut Fields, served: &Served, id: u64) -> Result<(Order, ResponseObject), ApiError> {
         let mut fixed = json!({
