@@ -8,7 +8,7 @@ import signal
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import pytest
@@ -112,6 +112,24 @@ def test_a_tokenizer_that_panics_or_has_a_huge_token_gives_an_error(tmp_path, ch
     command, question = [RELAY, "reference", "--model", file.parent], json.dumps({"prompt": "Hello é", "max_tokens": 1})
     done = subprocess.run(command, input=question, capture_output=True, text=True, env=ENVIRONMENT, timeout=PATIENCE)
     assert done.returncode in (1, 2) and problem in done.stderr
+
+
+def test_a_huge_template_is_refused(tmp_path):
+    command = [RELAY, "reference", "--model", write_talker(tmp_path / "model", "{#" + "a" * 2**20 + "#}")]
+    question = json.dumps({"prompt": "a", "max_tokens": 1})
+    done = subprocess.run(command, input=question, capture_output=True, text=True, env=ENVIRONMENT, timeout=PATIENCE)
+    assert done.returncode in (1, 2) and "chat template has over" in done.stderr
+
+
+def test_copies_of_a_template_that_nobody_reads_are_charged(tmp_path):
+    # Each of its letters takes six bytes in JSON.
+    with Swarm(write_talker(tmp_path / "model", "\x01" * 1_000_000)) as swarm, ExitStack() as unread:
+        swarm.serve("0..8")
+        url = f"{swarm.gateway().url}/tokenizer_info"
+        statuses = [unread.enter_context(request(url)).status for _ in range(100)]
+        assert (statuses[0], statuses[-1]) == (200, 503)
+        unread.close()
+        until(lambda: request(url).status == 200)
 
 
 def test_a_models_long_tokens_are_charged_by_their_length(moody):

@@ -7,6 +7,8 @@ use tokenizers::{Encoding, Token, Tokenizer};
 
 /// In bytes. The longest real ones have about a thousand, and each is copied wherever it is read or written.
 const LONGEST_TOKEN: usize = 4096;
+/// In bytes, with the first and the end token. Real ones have a few tens of thousands, and each rendering copies it.
+const LONGEST_TEMPLATE: usize = 1 << 20;
 /// Real models have a handful, and a template's text is searched for each.
 const MOST_END_TOKENS: usize = 64;
 
@@ -73,6 +75,12 @@ struct Spelling {
 
 impl Text {
     pub fn new(mut settings: TextSettings, vocabulary: u32) -> Result<Text, tokenizers::Error> {
+        let TextSettings { chat_template, bos_token, eos_token, .. } = &settings;
+        if chat_template.as_ref().map_or(0, String::len) + bos_token.len() + eos_token.len()
+            > LONGEST_TEMPLATE
+        {
+            return Err(format!("its chat template has over {LONGEST_TEMPLATE} bytes").into());
+        }
         let Some(json) = settings.tokenizer.take() else { return Ok(Text { tokenizer: None, settings }) };
         Ok(Text { tokenizer: Some(Encoder::load(json, vocabulary)?), settings })
     }

@@ -2,16 +2,11 @@
 //!
 //! vLLM calls the text `prompt`, and llama.cpp calls it `content`. Both are understood, each with its own defaults.
 
-use std::sync::Arc;
-
-use axum::Json;
-use axum::extract::State;
 use axum::response::Response;
 use relay_model::InputError;
-use serde_json::{Value, json};
+use serde_json::json;
 
 use super::{Answer, Fields, chat, order};
-use crate::app::App;
 use crate::budget::VALUE_BYTES;
 use crate::error::ApiError;
 use crate::served::Served;
@@ -83,9 +78,11 @@ pub async fn detokenize(caller: Caller, fields: Fields) -> Result<Response, ApiE
 }
 
 /// What lm-evaluation-harness needs in order to do without a tokenizer of its own.
-pub async fn info(State(app): State<Arc<App>>) -> Json<Value> {
-    let template = app.client.model().chat_template();
+pub async fn info(caller: Caller) -> Result<Answer, ApiError> {
+    let template = caller.model().chat_template();
     let [bos_token, eos_token] =
         [template.bos_token, template.eos_token].map(|token| Some(token).filter(|token| !token.is_empty()));
-    Json(json!({"bos_token": bos_token, "eos_token": eos_token, "chat_template": template.source}))
+    let answer = json!({"bos_token": bos_token, "eos_token": eos_token, "chat_template": template.source});
+    caller.charge.add(answer.to_string().len())?;
+    Ok(Answer::new(&answer, caller.charge))
 }
