@@ -122,6 +122,12 @@ def test_a_refusal_is_short_whatever_it_quotes(gateway, path):
         assert 400 <= response.status < 500 and len(response.read()) < 3000
 
 
+def test_the_dashboard_s_policy_allows_only_its_own_files(gateway):
+    policy = request(f"{gateway.url}/").headers["content-security-policy"]
+    rules = dict(rule.strip().split(" ", 1) for rule in policy.split(";"))
+    assert "default-src" in rules and {source for sources in rules.values() for source in sources.split()} <= {"'self'", "'none'", "data:"}
+
+
 def test_no_prompt_or_answer_is_logged(talker_folder):
     with Swarm(talker_folder) as swarm:
         swarm.serve("0..8")

@@ -69,5 +69,7 @@ mod tests {
         assert_eq!(html, format!("<p>{expected}</p>\n"));
         let table = format!("{}|\n{}|\n{}", "|a".repeat(1000), "|-".repeat(1000), "b|\n".repeat(1000));
         assert_eq!([to_html(&table), to_html(&"a".repeat(MOST_BYTES + 1))], [None, None]);
+        let links = format!("[a]: https://{}\n\n{}", "&".repeat(30_000), "[a] ".repeat(8000));
+        assert!(to_html(&links).is_none_or(|html| html.len() < 2 << 20));
     }
 }
