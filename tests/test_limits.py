@@ -97,15 +97,24 @@ def test_a_request_that_is_too_much_to_tokenize_is_refused_first(talker):
     assert tokenize(messages=HELLO, tools=[{"name": "f", "parameters": {"default": deep}}]) == (400, "context_length_exceeded", "tools")
 
 
-def test_an_answer_that_is_too_large_to_hold_is_refused_but_can_be_streamed(gateway):
+@pytest.fixture
+def unused(swarm):
+    """A gateway whose peers have had no session. One that is short of CPU says `busy` until it has dropped 16 that were hung up."""
+    swarm.serve("0..4")
+    swarm.serve("4..8")
+    return swarm.gateway()
+
+
+def test_an_answer_that_is_too_large_to_hold_is_refused_but_can_be_streamed(unused):
     echoes = {"prompt": [[1] * 1000] * 16, "n": 128, "echo": True, "max_tokens": 1}
-    assert refusal(gateway.post(**echoes)) == (400, "too_large", None)
-    with gateway.post(**echoes, stream=True) as response:
+    assert refusal(unused.post(**echoes)) == (400, "too_large", None)
+    with unused.post(**echoes, stream=True) as response:
         assert response.status == 200
 
-    # Its size shows only as it is generated.
+
+def test_an_answer_whose_size_shows_only_as_it_is_generated_is_refused_then(unused):
     odds = {"messages": HELLO, "n": 64, "max_tokens": 200, "logprobs": True, "top_logprobs": 20}
-    assert refusal(gateway.post("chat/completions", **odds)) == (400, "too_large", None)
+    assert refusal(unused.post("chat/completions", **odds)) == (400, "too_large", None)
 
 
 def test_a_large_grammar_is_charged_for_each_choice_that_runs(talker):

@@ -1,9 +1,11 @@
 //! Runs the sessions of one request, a few at a time.
 //!
 //! A request may hold a thousand prompts, and a small swarm has room for a few. It must not be refused as busy
-//! because of its own sessions, so one that is refused while others run waits for one of them to end.
+//! because of its own sessions, so one that is refused while others run waits for one of them to end. Peers learn of
+//! that end a moment later, so a request that has begun also outlasts some refusals with none running.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use futures::stream::{self, BoxStream, SelectAll};
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
@@ -13,6 +15,10 @@ use crate::error::ApiError;
 
 /// Enough for peers to batch, and few enough to leave the gateway's other callers their turn.
 pub const MOST_AT_ONCE: usize = 16;
+
+/// Together they outlast a peer's word that it is full.
+const PAUSE: Duration = Duration::from_secs(1);
+const MOST_PAUSES: u32 = 10;
 
 /// What a task of a request yields.
 pub enum Step<T> {
@@ -49,6 +55,7 @@ pub fn run<T: Send + 'static>(
         running: 0,
         window: most_at_once.min(count),
         may_retry: vec![false; count],
+        pauses_left: 0,
     };
     let next = async |mut batch: Batch<T>| Ok(batch.next().await?.map(|step| (step, batch)));
     stream::try_unfold(batch, next).boxed()
@@ -81,8 +88,10 @@ struct Batch<T> {
     running: usize,
     /// How many may run at once. A refusal lowers it to as many as were let in.
     window: usize,
-    /// For each task, whether it was started beside others and has given no output yet.
+    /// For each task, whether it has given no output yet, and was started beside others or with a pause left.
     may_retry: Vec<bool>,
+    /// Each output renews them.
+    pauses_left: u32,
 }
 
 impl<T: Send + 'static> Batch<T> {
@@ -96,13 +105,19 @@ impl<T: Send + 'static> Batch<T> {
             match self.steps.next().await {
                 None => return Ok(None),
                 Some((index, Some(Ok(step)))) => {
-                    self.may_retry[index] &= matches!(step, Step::Notice(_));
+                    if matches!(step, Step::Output(_)) {
+                        (self.may_retry[index], self.pauses_left) = (false, MOST_PAUSES);
+                    }
                     return Ok(Some((index, step)));
                 }
                 Some((index, Some(Err(error)))) => {
                     self.running -= 1;
                     if error.code != "busy" || !self.may_retry[index] {
                         return Err(error);
+                    }
+                    if self.running == 0 && self.pauses_left > 0 {
+                        self.pauses_left -= 1;
+                        tokio::time::sleep(PAUSE).await;
                     }
                     self.window = self.running.max(1);
                     self.waiting.insert(index);
@@ -122,7 +137,7 @@ impl<T: Send + 'static> Batch<T> {
         });
         self.steps.push(steps.boxed());
         self.running += 1;
-        self.may_retry[index] = self.window > 1;
+        self.may_retry[index] = self.window > 1 || self.pauses_left > 0;
     }
 }
 
@@ -160,5 +175,22 @@ mod tests {
             assert_eq!(run_with_places(places).await.unwrap(), Vec::from_iter(0..40));
         }
         assert_eq!(run_with_places(0).await.unwrap_err().code, "busy");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_batch_that_has_begun_outlasts_a_short_refusal_and_not_a_long_one() {
+        for (full_for, expected) in [(5 * PAUSE, Ok(())), (60 * PAUSE, Err("busy"))] {
+            let free_at = tokio::time::Instant::now() + full_for;
+            let start = move |index: usize| {
+                let is_let_in = index < MOST_AT_ONCE || tokio::time::Instant::now() >= free_at;
+                let output =
+                    is_let_in.then_some(Some(index)).ok_or_else(|| ApiError::unavailable("busy", ""));
+                task(output, async |output: Option<usize>| Ok(output.map(|it| (Step::Output(it), None))))
+            };
+            assert_eq!(
+                collect(40, MOST_AT_ONCE, start, |_, _| Ok(())).await.map_err(|error| error.code),
+                expected
+            );
+        }
     }
 }
