@@ -10,4 +10,6 @@
 
 **Test.** `test_a_modest_answer_outlives_any_number_of_sandboxes_that_end_during_its_steps` in `tests/test_sandbox.py`.
 
+**Attacked.** Five modest streams beside one and then six exploding patterns were never refused, and had the reference's tokens. They were held up: see `chat-grammar-holds-up-neighbours.md`.
+
 **Cost.** Modest requests that together overfill a process are replayed again and again, and so slow down, where some of them used to fail.

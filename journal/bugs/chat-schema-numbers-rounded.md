@@ -12,4 +12,7 @@ Refusing would not do, since generated schemas often have such a number as a har
 
 **Test.** `test_a_long_integer_in_a_tools_schema_is_shown_as_it_was_given` and the two tests after it, in `tests/test_sandbox.py`.
 
+**Attacked.** Forged copies of the kept text, up to 5,000 levels deep, changed no prompt, and 3,000 bodies of odd numbers, escapes and repeated keys got 200 or 400. One form of a call was
+still rounded: see `chat-numbers-rounded-in-a-response-s-messages.md`.
+
 **Cost.** Such a schema counts twice against the limit on a request's texts.
