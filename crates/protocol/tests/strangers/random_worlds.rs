@@ -305,6 +305,12 @@ fn one_peer_that_is_always_full_gets_no_request_refused() {
     all_end_well(|world| World { lies: lies.clone(), ..world });
 }
 
+#[test]
+fn one_liar_in_a_sound_swarm_holds_no_token_of_an_ordinary_session_up_for_ten_seconds() {
+    let patience = Duration::from_secs(10);
+    all_end_well(|world| World { accidents: Vec::new(), loss: 0.0, verified: false, patience, ..world });
+}
+
 /// A world without accidents, of these honest `chains`, each given by its boundaries. The liar is the fastest, and lies all the time.
 fn calm(chains: &[&[u16]], blocks: Span, lie: Lie, from: usize) -> World {
     let hops = chains.iter().flat_map(|chain| chain.windows(2));
@@ -376,16 +382,25 @@ fn rows_that_an_honest_hop_has_been_given_far_ahead_do_not_hide_those_before_the
     ends_well(verified(World { tokens: 50, ..world }));
 }
 
-// Known issue: journal/bugs/client-a-session-returns-to-a-peer-that-held-it-up.md
-#[test]
-#[should_panic(expected = "it hangs")]
-fn a_last_hop_that_withholds_its_outputs_on_jerky_links_holds_no_token_up_for_ten_seconds() {
+fn withhold_outputs_on_jerky_links(seeds: std::ops::Range<u64>) {
     let mut world = calm(&[&[0, 2, 4, 5, 6, 7, 8]], Span::new(0, 8), Lie::Withholds(Readers::Client), 5);
     (world.latency, world.delays, world.prompt, world.tokens) = (Duration::from_millis(40), 0.03, 400, 60);
     (world.caller_chooses, world.patience) = (false, Duration::from_secs(10));
-    (0..100).for_each(|seed| {
+    seeds.for_each(|seed| {
         run(&world, SmallRng::seed_from_u64(seed)).unwrap_or_else(|error| panic!("seed {seed}: {error}"))
     });
+}
+
+#[test]
+fn a_last_hop_that_withholds_its_outputs_on_jerky_links_holds_no_token_up_for_ten_seconds() {
+    withhold_outputs_on_jerky_links(0..100);
+}
+
+// Known issue: journal/bugs/client-a-long-way-round-is-overpriced.md
+#[test]
+#[should_panic(expected = "it hangs")]
+fn nor_on_any_of_thousands_of_seeds() {
+    withhold_outputs_on_jerky_links(100..10_000);
 }
 
 #[test]

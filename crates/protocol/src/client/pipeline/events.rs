@@ -98,6 +98,7 @@ impl Pipeline {
         for replica in self.replicas.iter_mut().filter(|replica| replica.purpose == Purpose::Route) {
             let has_served = replica.provenance.has_served_before(length - 1);
             is_proven &= has_served;
+            self.holdups.forgive(replica.peer());
             if has_served && replica.is_granted() && !self.state.is_broken() {
                 replica.on_token(length);
             }

@@ -71,7 +71,7 @@ impl Pipeline {
         if self.standbys.due().is_some_and(|at| at <= now) && !is_unsettled {
             self.plan_standbys(now, shared, progress);
         }
-        self.replicas.close_unneeded(now, shared, is_unsettled);
+        self.replicas.close_unneeded(now, shared, is_unsettled || self.replicas.is_route_stuck());
         let retry = self.send_specs(now, shared, progress);
         self.replicas.revoke_leavers(now, shared);
         let probe = self.probe_suspects(now, shared, is_unsettled);
@@ -140,10 +140,10 @@ impl Pipeline {
         let next_poll = self.poller.rest(now + shared.lag.slack(), interval);
         self.replicas.iter_mut().filter(|it| it.is_active()).for_each(|it| it.exchange.ask_again());
         for &(epoch, ms) in &blamed {
-            epoch
-                .and_then(|epoch| self.replicas.get_mut(epoch))
-                .into_iter()
-                .for_each(|it| it.delays.blame(ms));
+            if let Some(replica) = epoch.and_then(|epoch| self.replicas.get_mut(epoch)) {
+                self.holdups.add(now, replica.peer(), (ms - replica.delays.stuck_ms()).max(0.0));
+                replica.delays.blame(ms);
+            }
         }
         if self.state.is_repairing() || waited >= NOTICE_AFTER {
             let behind =
@@ -201,6 +201,9 @@ impl Pipeline {
             Decision::Aim(_) if is_newcomer && let Some(until) = self.replanner.herd_until(now) => {
                 self.reconsider_by(until)
             }
+            Decision::Aim(plan) if let Some(until) = self.way_round_awaited_until(now, shared, &plan) => {
+                self.reconsider_by(until)
+            }
             Decision::Aim(plan) => self.aim(now, shared, progress, plan),
             Decision::Lack(blocks, shortage) => {
                 self.shortage = shortage;
@@ -220,6 +223,18 @@ impl Pipeline {
                 self.replan_by(now + SEARCH_PERIOD + shared.lag.slack());
             }
         }
+    }
+
+    /// If a plan falls back on a peer that has held the session up, because one on the way round it has just missed an answer: until
+    /// when that one is waited for. The plan would throw away the replays so far, and probably yield nothing.
+    fn way_round_awaited_until(&self, now: Time, shared: &Shared, plan: &Plan) -> Option<Time> {
+        let has_held_up = |peer| self.holdups.ms(now, peer) >= to_ms(NOTABLE_DELAY);
+        let way_round = if self.replicas.target.is_empty() { self.route() } else { &self.replicas.target };
+        let is_left = |peer| way_round.iter().all(|hop| hop.peer != peer);
+        plan.hops.iter().map(|hop| hop.advert.contact.id).find(|&peer| has_held_up(peer) && is_left(peer))?;
+        let silent_since =
+            way_round.iter().filter_map(|hop| Some(shared.detector.suspicion(hop.peer)?.since));
+        Some(silent_since.min()? + MISSED_ANSWER_PATIENCE).filter(|&until| now < until)
     }
 
     /// Makes a plan the target.
@@ -430,6 +445,7 @@ impl Pipeline {
             replicas: &self.replicas,
             saved: &self.saved,
             refusals: &self.refusals,
+            holdups: &self.holdups,
             excluded: &self.excluded,
             salt: self.salt,
             is_ring: self.ring.is_closed(),

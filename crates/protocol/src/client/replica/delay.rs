@@ -17,6 +17,8 @@ pub(in crate::client) struct Delays {
     feed_quote: Option<(Time, f32)>,
     stuck_ms: f32,
     compute: Overrun,
+    /// What that had come to each time that it left the route.
+    earlier_compute_ms: f32,
     /// Its source's, in sending to it.
     input: Overrun,
     /// The part of that which is an earlier source's.
@@ -80,6 +82,11 @@ impl Delays {
         self.stuck_ms = self.stuck_ms.max(ms);
     }
 
+    /// It owes nothing outside the route. But if it comes back in this wait, it has used up that much of its allowance.
+    pub fn on_left_route(&mut self) {
+        self.earlier_compute_ms += std::mem::take(&mut self.compute).ms;
+    }
+
     /// It has been told to read another source, which is not to blame for the wait so far.
     pub(super) fn on_rewired(&mut self) {
         self.earlier_input_ms = self.input.ms;
@@ -107,7 +114,8 @@ impl Delays {
 
     /// By how much its own work has overrun, and its source's sending, beyond an allowance for each.
     pub(super) fn overruns_ms(&self, allowance_ms: impl FnOnce() -> f32) -> (f32, f32) {
-        let own_ms = self.compute.ms.max(self.output.0.ms);
+        let earlier_ms = if self.compute.busy.is_some() { self.earlier_compute_ms } else { 0.0 };
+        let own_ms = (earlier_ms + self.compute.ms).max(self.output.0.ms);
         if own_ms + self.input.ms == 0.0 {
             return (0.0, 0.0);
         }
