@@ -1,20 +1,22 @@
 # P9c. A cut between peers makes a route swing, and is called `capacity`
 
-**Status:** open (notices)
+**Status:** fixed
 
 **How it showed.** The holders of one hop could not reach those of the next, and the client reached them all. As processes a session changed chains 12
 times in 4 s, and got no token for 5 s. In the simulator, where such packets vanish and no connection breaks, one changed 27 times and waited 28 s.
 
-**Cause.** Not traced in full. Each peer answers the client, so none is a suspect. The reader's warning lays the blame on its source
-(`Pipeline::note_status`, `protocol/src/client/pipeline/events.rs`), whose next answer clears it. A step that is late with no failure is
-`WaitReason::Slow`, which `stall::name` always calls `capacity`.
+**Cause.** The client carries the rows between two peers once the reader has not heard its source for three time-outs. That is a *bridge*. But the
+hedge against a stuck hop comes at about the same time. Each new route started the reader's silence again, and dropped the copy that the bridge had
+begun. That copy starts from the first row, and until it reached the last, the source was blamed for sending nothing, which brought the next hedge.
 
-**Tried.** Nothing yet. Left to try: remember for some time which pairs of peers passed nothing, for all of a client's sessions, and carry the rows
-through the client at such a boundary.
+**Fix.** The silences of one wait's routes add up (`pipeline/hop_silence.rs`). Rows that have reached the client for a bridge count as the source's
+progress, at their expected rate. Once a second route lies across a cut, no hedge replaces it while its bridge keeps that rate. A wait that needs a
+bridge is called `repairing`.
 
-**Test.** `a_cut_between_peers_is_not_called_a_shortage` in `crates/lab/tests/simulation/known_issues/notices.rs`, expected to fail.
+**Test.** `a_cut_between_peers_is_not_called_a_shortage` in `crates/lab/tests/simulation/notices.rs`, which now also demands that no wait lasts over
+10 s. On its first seed the longest fell from 23.3 s to 4.9.
 
-**Cost.** None.
+**Attacked.** Not yet.
 
-**Known issue.** If peers cannot reach each other although the client reaches them all, a session can swing between chains and pause, and is told
-`capacity`.
+**Cost.** After one hedge in vain, a session waits for its bridge although a further hedge might have been quicker. The client still does not remember
+which peers cannot reach each other, so a session may later migrate across the same cut, and pause for some seconds again.

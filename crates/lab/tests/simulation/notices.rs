@@ -6,6 +6,7 @@ use std::time::Duration;
 use relay_lab::check::Breach;
 use relay_lab::history::{Ms, Notice, Reason, Session};
 use relay_lab::sim::Tap;
+use relay_lab::world::Node;
 use relay_protocol::{Request, SessionEvent};
 
 use crate::known_issues::{Patient, Run, runs, waits};
@@ -134,5 +135,26 @@ fn a_verified_session_that_waits_to_start_anew_is_not_told_that_room_is_short() 
     for history in runs(include_str!("worlds/starting-anew.toml")).map(Run::finish) {
         let untrue = history.sessions.iter().find_map(|session| was_told(session, Reason::Capacity));
         assert!(untrue.is_none(), "capacity was said beside ample room: {untrue:?}");
+    }
+}
+
+#[test]
+fn a_cut_between_peers_is_not_called_a_shortage() {
+    /// Nothing passes between these two groups.
+    struct Apart([Vec<Node>; 2]);
+    impl Tap for Apart {
+        fn loses(&mut self, from: Node, to: Node) -> bool {
+            [(from, to), (to, from)].iter().any(|(a, b)| self.0[0].contains(a) && self.0[1].contains(b))
+        }
+    }
+
+    for mut run in runs(include_str!("worlds/roomy.toml")) {
+        run.run_to(10.0);
+        let groups = [0, 4].map(|block| run.simulation.director().holders_of(block).collect());
+        let history = run.tapped(Apart(groups)).finish();
+        let untrue = history.sessions.iter().find_map(|session| was_told(session, Reason::Capacity));
+        assert!(untrue.is_none(), "capacity was said of a cut between peers: {untrue:?}");
+        let longest_ms = history.sessions.iter().flat_map(waits).map(|wait| wait.end - wait.start).max();
+        assert!(longest_ms <= Some(10_000), "a session waited for {longest_ms:?} ms");
     }
 }

@@ -2,8 +2,6 @@
 
 use relay_lab::check::Breach;
 use relay_lab::history::Reason;
-use relay_lab::sim::Tap;
-use relay_lab::world::Node;
 
 use super::{Run, runs};
 use crate::notices::was_told;
@@ -15,27 +13,6 @@ fn a_verified_session_that_lacks_a_witness_is_not_told_that_room_is_short() {
     for history in runs(include_str!("worlds/lost-witness.toml")).map(Run::finish) {
         let untrue = history.sessions.iter().find_map(|session| was_told(session, Reason::Capacity));
         assert!(untrue.is_none(), "capacity was said beside ample room: {untrue:?}");
-    }
-}
-
-// Known issue: journal/bugs/p9c-cut-between-peers.md
-#[test]
-#[should_panic(expected = "capacity was said of a cut between peers")]
-fn a_cut_between_peers_is_not_called_a_shortage() {
-    /// Nothing passes between these two groups.
-    struct Apart([Vec<Node>; 2]);
-    impl Tap for Apart {
-        fn loses(&mut self, from: Node, to: Node) -> bool {
-            [(from, to), (to, from)].iter().any(|(a, b)| self.0[0].contains(a) && self.0[1].contains(b))
-        }
-    }
-
-    for mut run in runs(include_str!("worlds/roomy.toml")) {
-        run.run_to(10.0);
-        let groups = [0, 4].map(|block| run.simulation.director().holders_of(block).collect());
-        let history = run.tapped(Apart(groups)).finish();
-        let untrue = history.sessions.iter().find_map(|session| was_told(session, Reason::Capacity));
-        assert!(untrue.is_none(), "capacity was said of a cut between peers: {untrue:?}");
     }
 }
 

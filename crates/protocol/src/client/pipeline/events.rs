@@ -94,6 +94,7 @@ impl Pipeline {
         self.replicas.iter_mut().for_each(Replica::forgive);
         self.was_turned_away = false;
         self.refusals.on_token();
+        self.hop_silence = Default::default();
         let mut is_proven = true;
         for replica in self.replicas.iter_mut().filter(|replica| replica.purpose == Purpose::Route) {
             let has_served = replica.provenance.has_served_before(length - 1);
@@ -225,6 +226,7 @@ impl Pipeline {
             .filter(|it| it.span.end < self.blocks.end)
             .map(|it| (it.progress(length).1, send_ms(it)));
         let patience = live_source.map(|it| 3 * shared.timeout(now, &it.advert));
+        let carry_ms = live_source.map_or(0.0, |it| shared.row_receive_ms(&it.advert, length));
         let is_overdue = !self.state.is_repairing() && progress.overdue_at.is_some_and(|at| at <= now);
         if let Some(source) = source.filter(|it| {
             is_in_route && is_overdue && replica.is_warning(shared, status, it, progress.pace_ms)
@@ -243,9 +245,16 @@ impl Pipeline {
             });
         let replica = self.replicas.get_mut(epoch).expect("just seen");
         replica.on_status(now, shared, status, length, upstream, awaited);
+        let saved = self.saved.end(replica.span.start).unwrap_or(0);
+        replica.delays.on_carried(replica.feeder.on_saved(now, saved, carry_ms));
         if is_in_route {
             let patience = patience.map(|it| it + 3 * shared.timeout(now, &replica.advert));
-            replica.feeder.on_source_silence(Duration::from_millis(status.source_silent_ms.into()), patience);
+            let (silence, was_bridged) =
+                (Duration::from_millis(status.source_silent_ms.into()), replica.feeder.is_bridged());
+            replica.feeder.on_source_silence(silence, patience.map(|it| self.hop_silence.bear(silence, it)));
+            if replica.feeder.is_bridged() && !was_bridged {
+                self.state.on_link_failed(now);
+            }
         } else {
             replica.feeder.end_bridge();
         }

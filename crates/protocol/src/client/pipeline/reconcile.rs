@@ -266,6 +266,11 @@ impl Pipeline {
         if !self.replicas.is_sound(shared, &self.replicas.target) || !joining().all(Replica::is_granted) {
             return false;
         }
+        // Where two routes have lain across a cut the next may too, and its bridge would have to start again.
+        let is_carrying = self.replicas.hops().flatten().any(|it| it.feeder.is_carrying());
+        if is_carrying && self.hop_silence.has_recurred() && !self.state.is_broken() {
+            return false;
+        }
         // A repair that has yet to yield a token is not worth keeping beside a chain that has little to catch up on.
         if self.state.is_broken() || self.state.is_recovering() && joining().all(|it| it.is_warm(length)) {
             return true;
@@ -286,6 +291,7 @@ impl Pipeline {
         self.state.on_switch(now, is_repair);
         (self.is_rerouted, self.shortage) = (true, None);
         self.refusals.on_chain();
+        self.hop_silence.on_switch();
         self.tracer = Tracer::new(length);
         self.choose_sampler(now, shared, progress);
         self.ring.distrust_until(length + progress.window);

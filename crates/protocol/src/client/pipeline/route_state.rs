@@ -67,6 +67,11 @@ impl RouteState {
         }
     }
 
+    /// One hop cannot hear the one before, so that the client must carry its rows.
+    pub fn on_link_failed(&mut self, now: Time) {
+        self.failed_at = Some(now);
+    }
+
     /// Its replicas have been cut back, and must catch up again.
     pub fn on_cut_back(&mut self) {
         self.state = match self.state {

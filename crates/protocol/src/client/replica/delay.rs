@@ -104,6 +104,12 @@ impl Delays {
         self.longest_queue_ms = self.longest_queue_ms.max(queue_ms).min(to_ms(LONGEST_QUEUE));
     }
 
+    /// Rows that should take `expected_ms` have come part of the way to it, from its source to the client.
+    pub fn on_carried(&mut self, expected_ms: f32) {
+        self.input.ms = (self.input.ms - TOLERATED_SLOWNESS * expected_ms).max(0.0);
+        self.earlier_input_ms = self.earlier_input_ms.min(self.input.ms);
+    }
+
     /// Takes how many of its `computed` outputs the client has `received`, each of which should take `row_ms`.
     pub(super) fn on_outputs(&mut self, now: Time, received: u32, computed: u32, row_ms: f32) {
         let (overrun, before) = &mut self.output;

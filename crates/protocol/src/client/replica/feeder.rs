@@ -2,20 +2,32 @@
 
 use std::time::Duration;
 
+use super::TOLERATED_SLOWNESS;
 use crate::feed::Feed;
-use crate::{Class, Subscription};
+use crate::time::to_ms;
+use crate::{Class, Subscription, Time};
 
 pub(in crate::client) struct Feeder {
     /// There is none until the replica has said what it lacks.
     feed: Option<Feed>,
     until: u32,
     is_bridged: bool,
+    /// How many of its inputs the client had saved when it last looked, and when that was.
+    saved: (u32, Time),
+    /// Whether they had come fast enough since the look before, or the bridge has only just gone up.
+    is_advancing: bool,
 }
 
 impl Feeder {
     /// The client sends a first hop all its inputs, and any other none until it decides on a replay.
     pub(super) fn new(is_first_hop: bool) -> Feeder {
-        Feeder { feed: None, until: if is_first_hop { u32::MAX } else { 0 }, is_bridged: false }
+        Feeder {
+            feed: None,
+            until: if is_first_hop { u32::MAX } else { 0 },
+            is_bridged: false,
+            saved: (0, Time::ZERO),
+            is_advancing: false,
+        }
     }
 
     /// The client sends the positions before this one, and the replica's source the rest.
@@ -39,6 +51,20 @@ impl Feeder {
     /// Takes how long the replica's source has been silent, and how long it may be if the client still hears it.
     pub fn on_source_silence(&mut self, silence: Duration, patience: Option<Duration>) {
         self.is_bridged = patience.is_some_and(|it| silence > it) || self.is_bridged && !silence.is_zero();
+    }
+
+    /// Takes how many of its inputs the client has `saved`, each of which should take `row_ms` to come. A bridge starts from the
+    /// first row. Says how long those should have taken that have come for one since the last call.
+    pub fn on_saved(&mut self, now: Time, saved: u32, row_ms: f32) -> f32 {
+        let (before, at) = std::mem::replace(&mut self.saved, (saved, now));
+        let expected_ms = if self.is_bridged { saved.saturating_sub(before) as f32 * row_ms } else { 0.0 };
+        self.is_advancing = !self.is_bridged || TOLERATED_SLOWNESS * expected_ms >= to_ms(now - at);
+        expected_ms
+    }
+
+    /// Whether rows are on their way to it over a bridge.
+    pub fn is_carrying(&self) -> bool {
+        self.is_bridged && self.is_advancing
     }
 
     pub fn end_bridge(&mut self) {
@@ -78,6 +104,17 @@ mod tests {
             feeder.open().is_some()
         });
         assert_eq!(is_fed, [false, true, true, false]);
+    }
+
+    #[test]
+    fn a_source_that_trickles_its_rows_does_not_keep_a_bridge_in_force() {
+        let (mut feeder, seconds) = (Feeder::new(false), Duration::from_secs);
+        feeder.on_source_silence(seconds(3), Some(seconds(2)));
+        let is_carrying = [(1, 100), (2, 101)].map(|(at, saved)| {
+            feeder.on_saved(Time::ZERO + seconds(at), saved, 10.0);
+            feeder.is_carrying()
+        });
+        assert_eq!(is_carrying, [true, false]);
     }
 
     #[test]
