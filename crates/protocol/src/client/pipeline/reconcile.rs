@@ -517,8 +517,9 @@ mod tests {
 
     #[test]
     fn a_repair_does_not_turn_back_to_a_source_as_soon_as_that_has_nothing_to_quote_for() {
-        let spans = [FRONT, BACK, BACK, FRONT];
-        let mut rig = Rig::new((1..).zip(spans).map(|(name, span)| holder(name, span)), &[1, 2]);
+        let mut slow = holder(4, FRONT);
+        slow.load.cost.position_ms = 1.0;
+        let mut rig = Rig::new([holder(1, FRONT), holder(2, BACK), holder(3, BACK), slow], &[1, 2]);
         rig.shared.silence([2]);
         let mut first_hops = Vec::new();
         // The first hop's uplink has a long queue, which shows only while it is asked for a replay.
