@@ -9,14 +9,18 @@ to 4.8 s to heal on 8 of 40 seeds.
 replicas end 5 s later. The peer then took itself for idle, and moved for a small gain, since half of the swarm seemed to be gone. At the heal its
 sessions had to replay across the regions, on new connections.
 
-**Fix.** While so many of its clients are silent that it takes that for a cut (`server/absentees.rs`), a peer moves only to close a hole.
+A second way was a move that had been decided in the cut's first seconds, before any session counted as stalled. The drain then ran out on
+sessions that could not migrate.
 
-Of the same 40 seeds, 2 are left, with 3.2 and 4.4 s. The longer was traced: a peer on the clients' side had moved, where that side lacked blocks, and
-600 rows had to cross a path of 200 ms. That is within the 10 s that are promised, but not within the test's 3 s, so about one change in twenty that
-reshuffles the world will still fail that test. Keeping standbys that had not yet reported a row left 1 seed of 40, which may be chance, and was not kept.
+**Fix.** A peer moves only to close a hole while so many of its clients are silent that it takes that for a cut (`server/absentees.rs`), or for a minute
+after the lease of any one that has KV cache there. It gives up a drain as soon as that is so, or a session stalls (`placement/mod.rs`).
 
-**Test.** `a_peer_keeps_its_blocks_for_sessions_that_are_beyond_a_cut` in `crates/lab/tests/simulation/cuts.rs`.
+Of 80 seeds one is left, with 4.0 s, where 9 were. Three others, as before, have a first token after over 30 s, for a prompt that the cut met in its prefill.
+Keeping standbys that had not yet reported a row made no clear difference, and was not kept.
+
+**Test.** `a_peer_keeps_its_blocks_for_sessions_that_are_beyond_a_cut` in `crates/lab/tests/simulation/cuts.rs`, and
+`a_peer_whose_sessions_stall_while_it_drains_stays_for_them` in `crates/protocol/src/placement/tests.rs`.
 
 **Attacked.** Not yet.
 
-**Cost.** A peer that three clients with a tenth of its replicas have left without a word makes no optional move for up to five minutes.
+**Cost.** A peer that three clients with a tenth of its replicas have left without a word makes no optional move for up to five minutes. One such client puts it off for a minute.
