@@ -1,6 +1,7 @@
 """Long prompts over HTTP: no caller waits in silence, and none is told to retry in vain."""
 
 import json
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import openai
@@ -30,12 +31,26 @@ def test_a_request_that_can_never_fit_gets_a_400_that_says_what_would(swarm):
     assert "retry-after" not in error.value.response.headers
 
 
-def test_a_burst_of_slow_prompts_is_queued_and_all_are_served(swarm):
-    # 2 s a prompt, so the last waits for longer than a request that names no limit would.
+def test_a_burst_of_slow_prompts_is_queued_as_far_as_30_s_allow_and_the_rest_are_served_when_they_ask_again(swarm):
+    # 2 s a prompt, so all of them take longer than a first token may.
     swarm.serve("0..8", SLOW)
     gateway = swarm.gateway()
     prompts = [[first, *PROMPT[:255]] for first in range(16)]
-    ask = lambda prompt: gateway.openai.completions.create(model=MODEL, prompt=prompt, max_tokens=2, temperature=0)
+    complete = lambda prompt: gateway.openai.completions.create(model=MODEL, prompt=prompt, max_tokens=2, temperature=0)
+
+    def ask(prompt):
+        asked = time.monotonic()
+        try:
+            answer = complete(prompt)
+        except openai.InternalServerError as error:
+            assert error.code == "busy"
+            answer = None
+        assert time.monotonic() - asked < 30
+        return answer
+
     with ThreadPoolExecutor(len(prompts)) as pool:
         answers = list(pool.map(ask, prompts))
+    # A queue of 10 s, which is as long as any prompt joins, holds six at once.
+    assert sum(answer is not None for answer in answers) > 6
+    answers = [answer or complete(prompt) for answer, prompt in zip(answers, prompts)]
     assert [proof(answer.choices[0]) for answer in answers] == [reference(prompt, 2) for prompt in prompts]

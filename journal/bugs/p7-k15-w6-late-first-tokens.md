@@ -1,6 +1,6 @@
 # P7, K15, W6. Neither a first token nor a refusal comes within 30 s
 
-**Status:** open (admission)
+**Status:** fixed
 
 **How it showed.** Of 50 prompts that take 6 s each, about 30 get their first token after 30 s, and the last after 80 to 115 s. They are told only
 `progress`. The fuzzer has both late first tokens (seed 2042) and refusals in mid-prefill (3059).
@@ -12,13 +12,21 @@ the same burst breaks nothing: about 40 are refused, and the last first token co
 And `refusal` spares every prompt whose prefill is forecast at `SHORT_PREFILL`, 4 s, or more. A shorter one is refused at 28 s even if it is nearly
 done, which is the fuzzer's other complaint.
 
-**Tried.** Only traced. The most promising fix: cap `max_queue` at 30 s less the prompt's own prefill, and refuse at 28 s whatever idle peers would
-have finished in well under 30 s. Callers that send bursts would then have to retry.
+**Fix.** Only a prompt that is forecast at `LONG_PREFILL`, 10 s, may queue for as long as its request allows. Any other joins a queue of 10 s at
+most (`client/session/stream.rs`), and keeps asking for as long as three times its prefill still fits in 28 s. At 28 s it is refused, unless it is long by
+itself (`first_token.rs`). That is so if it is forecast at 10 s; or at 4 s, with 10 s of compute over all its hops; or if nothing has held it up, since
+adverts can make a prompt look short, and it would then be refused on every try.
+
+Refusing all that is forecast at under 10 s was tried first. That refused one session in 130 of `cpus.toml` and `friends.toml` on three of six
+seeds, where none may be. Each needed 16 to 27 s of compute.
 
 **Test.** `each_of_a_burst_of_prompts_has_a_token_or_a_refusal_in_thirty_seconds` and
-`so_has_a_prompt_of_six_seconds_that_is_held_up_once_it_has_begun` in `crates/lab/tests/simulation/known_issues/admission.rs`, expected to fail. The
-refusal in mid-prefill has no test: it is what the promise asks of a prompt that cannot be in time.
+`so_has_a_prompt_of_six_seconds_that_is_held_up_once_it_has_begun` in `crates/lab/tests/simulation/admission.rs`, and the test after them for a
+prompt that only looks short. `tests/test_prefill.py` asked that a burst of 33 s be served whole, which is the bug. It now asks for an answer or `busy`
+within 30 s, and that each retry is served.
 
-**Cost.** None.
+**Attacked.** Not yet.
 
-**Known issue.** In a busy swarm a request can queue for minutes before its first token, instead of being refused within 30 s.
+**Cost.** A caller that sends more than some 25 s of prompts at once gets `busy` for the rest, and must retry. A quote can be wrong, so more prompts are
+refused after their prefill has begun. The fuzzer counts that as a failure: on seeds 0 to 3,000 it now does so on 2540 and 2821, whose swarms are
+overloaded. With `--patient` those two also fail, and 1260, 2042, 2292 and 2779 no longer do. A prompt that only looks short is refused while its peers are busy.

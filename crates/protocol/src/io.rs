@@ -110,7 +110,8 @@ pub struct Request {
     pub max_tokens: u32,
     /// How to pick each.
     pub sampling: Sampling,
-    /// It would rather be refused than have its prefill wait longer than this behind other sessions'.
+    /// It would rather be refused than have its prefill wait longer than this behind other sessions'. Over 10 s counts in full
+    /// only for a prompt that is long by itself.
     pub max_queue: Duration,
     /// The model's end tokens do not end the session.
     pub ignore_eos: bool,
@@ -149,8 +150,8 @@ impl Request {
         Request { tap: Some(boundary), ..Request::new(prompt, 1, Sampling::default()) }
     }
 
-    /// The same request from a user who waits this long, whether in a stall or behind other sessions' prefills. A burst
-    /// that the swarm can work off in that time is queued, and not refused.
+    /// The same request from a user who waits this long, whether in a stall or behind other sessions' prefills. But
+    /// a prompt that is not long by itself is queued only while its first token can still come within 30 s.
     pub fn waiting_up_to(self, patience: Duration) -> Request {
         // No quote is ever this long, and peers take a far longer limit for nonsense.
         const LONGEST_QUEUE: Duration = Duration::from_secs(24 * 3600);

@@ -1,5 +1,6 @@
 //! The protocol in the simulator, and the simulator itself.
 
+mod admission;
 mod charges;
 mod cuts;
 mod detours;

@@ -139,10 +139,14 @@ fn a_dispute_before_the_first_token_that_nobody_can_decide_comes_to_an_end() {
     swarm.peers[0].nan_from = Some(0);
     let request = Request { verified: true, ..request(PROMPT, TOKENS) };
     swarm.client.ask(swarm.now, request.waiting_up_to(Duration::from_secs(60)));
-    // The prefill ends only when the session can no longer be refused.
+    // The prefill ends only when the session can no longer be refused, as its client is frozen through the last chance.
     swarm.peers.iter_mut().for_each(Bench::hold_work);
     let prefilled = swarm.now + Duration::from_secs(35);
+    let frozen = swarm.now + Duration::from_secs(27)..swarm.now + Duration::from_secs(30);
     loop {
+        if frozen.contains(&swarm.now) {
+            swarm.now = frozen.end;
+        }
         let held = swarm.peers.iter_mut().filter(|bench| bench.held_work.is_some() && swarm.now > prefilled);
         held.for_each(Bench::release_work);
         match swarm.next() {

@@ -28,24 +28,6 @@ fn sessions_that_were_let_in_have_room_to_grow() {
     }
 }
 
-// Known issue: journal/bugs/p7-k15-w6-late-first-tokens.md
-#[test]
-#[should_panic(expected = "neither a token nor a refusal came in time")]
-fn each_of_a_burst_of_prompts_has_a_token_or_a_refusal_in_thirty_seconds() {
-    for run in runs(include_str!("worlds/burst.toml")) {
-        run.patient().must_not(Breach::LateAnswer, "neither a token nor a refusal came in time");
-    }
-}
-
-// Known issue: journal/bugs/p7-k15-w6-late-first-tokens.md
-#[test]
-#[should_panic(expected = "neither a token nor a refusal came in time")]
-fn so_has_a_prompt_of_six_seconds_that_is_held_up_once_it_has_begun() {
-    for run in runs(include_str!("worlds/slow-prefill.toml")) {
-        run.must_not(Breach::LateAnswer, "neither a token nor a refusal came in time");
-    }
-}
-
 // Known issue: journal/bugs/w2-k9-reserve-refuses.md
 #[test]
 #[should_panic(expected = "a swarm with room refused")]

@@ -81,7 +81,7 @@ fn a_repair_gets_past_a_row_of_dead_peers_in_time() {
 fn a_young_swarm_keeps_a_long_prompt_off_a_lossy_path() {
     for history in runs(include_str!("worlds/young-lossy-swarm.toml")).map(Run::finish) {
         // It takes 7 s in a swarm that is a minute older.
-        let first_ms = history.sessions[0].tokens[0].ms;
+        let first_ms = history.sessions[0].tokens.first().map_or(i64::MAX, |token| token.ms);
         assert!(first_ms < 14_000, "a prompt was sent over a lossy path, and took {first_ms} ms");
     }
 }

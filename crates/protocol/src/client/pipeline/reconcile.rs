@@ -242,9 +242,10 @@ impl Pipeline {
         if let Some(change) = plan.change {
             (self.target_class, self.forecast.catch_up_ms) = (change.class, change.catch_up_ms);
             if self.is_newcomer(progress) {
-                self.forecast.prefill_ms = change.prefill_ms;
+                (self.forecast.prefill_ms, self.forecast.compute_ms) = (change.prefill_ms, change.compute_ms);
             } else if progress.delivered == 0 {
                 self.forecast.prefill_ms = self.forecast.prefill_ms.max(change.prefill_ms);
+                self.forecast.compute_ms = self.forecast.compute_ms.max(change.compute_ms);
             }
         }
         self.forecast.token_ms = plan.token_ms;

@@ -102,6 +102,7 @@ pub(super) struct Change {
     pub class: Class,
     pub catch_up_ms: f32,
     pub prefill_ms: f32,
+    pub compute_ms: f32,
 }
 
 impl Replanner {
@@ -200,7 +201,9 @@ impl Search<'_> {
                 catch_up_ms,
                 "planned a new chain"
             );
-            Change { class, catch_up_ms, prefill_ms: catch_up_ms + planner.idle_token_ms(&best) }
+            let idle_ms = planner.idle_token_ms(&best);
+            let (prefill_ms, compute_ms) = (catch_up_ms + idle_ms, planner.compute_ms(&best) + idle_ms);
+            Change { class, catch_up_ms, prefill_ms, compute_ms }
         });
         Decision::Aim(Plan {
             hops,

@@ -1,4 +1,4 @@
-//! Whether a session that has had no token yet is refused. It is refused early or not at all: work that has begun is seen through.
+//! Whether a session that has had no token yet is refused. It is refused early or not at all, and a long prompt is seen through.
 
 use std::time::Duration;
 
@@ -8,6 +8,8 @@ use crate::limits::*;
 
 /// When a hole closes, a prefill takes this many times as long as it would alone.
 const QUEUE_AFTER_A_HOLE: f32 = 4.0;
+/// However short a queue a prompt asks for, a peer may put it behind twice its own work.
+const PREFILLS_OF_A_LATE_START: u32 = 3;
 /// The swarm is out of reach once nobody has answered for this many time-outs.
 const SILENT_TIMEOUTS: u32 = 3;
 
@@ -23,9 +25,14 @@ pub(super) struct Newcomer {
     pub is_in_touch: bool,
     /// Of the blocks that hold it up: whether any holder is known, live or not.
     pub had_holder: bool,
+    /// Whether anything but its own work has cost it time: a late start, a queue, a failure, or peers that are busy or have slowed.
+    pub is_held_up: bool,
+    /// What its request allows.
     pub max_queue: Duration,
     /// How long its prompt should take on idle peers.
     pub prefill: Duration,
+    /// And how long if its hops did not work side by side, as they may not on peers that have other work.
+    pub compute: Duration,
     /// How long an answer from a stranger may take.
     pub timeout: Duration,
 }
@@ -34,8 +41,8 @@ pub(super) struct Newcomer {
 pub(super) fn refusal(newcomer: Newcomer) -> Option<GenerateError> {
     let Newcomer { reason, waited, .. } = newcomer;
     let is_last_chance = waited >= LATEST_REFUSAL;
-    let is_impatient =
-        is_last_chance || !newcomer.is_admitted && waited >= ADMISSION_PATIENCE.max(newcomer.max_queue);
+    let patience = patience(newcomer.max_queue, newcomer.prefill);
+    let is_impatient = is_last_chance || !newcomer.is_admitted && waited >= patience;
     let busy = GenerateError::Busy { full: reason.blocks(), retry_after: BUSY_RETRY };
     let is_silent = !newcomer.is_in_touch
         && newcomer.tried_for >= NEWCOMER_PATIENCE.max(SILENT_TIMEOUTS * newcomer.timeout);
@@ -58,18 +65,28 @@ pub(super) fn refusal(newcomer: Newcomer) -> Option<GenerateError> {
         WaitReason::Refused { is_full, .. } => {
             (is_full && !newcomer.is_admitted || is_impatient).then_some(busy)
         }
-        // It is not a short prompt's own work that takes so long, so its user is better off asking again, unless it has a sound
-        // chain and they would sit out a long queue.
-        WaitReason::Slow(_) | WaitReason::Repair(..) => {
-            let is_queued = newcomer.is_admitted && matches!(reason, WaitReason::Slow(_));
-            let is_short =
-                newcomer.prefill < SHORT_PREFILL && !(is_queued && newcomer.max_queue >= LATEST_REFUSAL);
-            let is_too_late = is_last_chance
-                || !newcomer.is_admitted && waited + newcomer.timeout + newcomer.prefill >= LATEST_REFUSAL;
+        WaitReason::Slow(_) | WaitReason::Repair(..) if !newcomer.is_admitted => {
+            let is_too_late = newcomer.prefill < SHORT_PREFILL
+                && waited + newcomer.timeout + newcomer.prefill >= LATEST_REFUSAL;
             // Nothing of a prompt that has no chain has been begun, however long it is.
-            (is_too_late && is_short || is_last_chance && !newcomer.is_admitted).then_some(busy)
+            (is_too_late || is_last_chance).then_some(busy)
+        }
+        // Adverts can make a prompt look shorter than it is. If nothing has held it up, asking again would only end the same way.
+        WaitReason::Slow(_) | WaitReason::Repair(..) => {
+            let may_be_long = newcomer.prefill >= SHORT_PREFILL || newcomer.max_queue >= LATEST_REFUSAL;
+            let is_long = newcomer.prefill >= LONG_PREFILL
+                || newcomer.prefill >= SHORT_PREFILL && newcomer.compute >= LONG_PREFILL
+                || may_be_long && !newcomer.is_held_up;
+            (is_last_chance && !is_long).then_some(busy)
         }
     }
+}
+
+/// How long a session keeps asking for a chain, if its request allows `max_queue`. Unless its `prefill` is long by itself, its token is
+/// due within 30 s however patient its user is.
+fn patience(max_queue: Duration, prefill: Duration) -> Duration {
+    let own_time = if prefill < LONG_PREFILL { PREFILLS_OF_A_LATE_START * prefill } else { Duration::ZERO };
+    max_queue.min(LATEST_REFUSAL.saturating_sub(own_time)).max(ADMISSION_PATIENCE)
 }
 
 #[cfg(test)]
@@ -89,8 +106,10 @@ mod tests {
             is_admitted,
             is_in_touch: true,
             had_holder: true,
+            is_held_up: true,
             max_queue: seconds(12),
             prefill: seconds(60),
+            compute: seconds(60),
             timeout: seconds(1),
         };
         assert!((0..600).all(|waited| refusal(newcomer(WaitReason::Slow(BLOCKS), waited, true)).is_none()));

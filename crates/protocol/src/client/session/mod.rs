@@ -41,6 +41,8 @@ pub(super) struct Session {
     prefilled: u32,
     /// When the client itself last kept it from starting.
     held_back: Time,
+    /// Whether it was long without a first chain.
+    is_late_to_start: bool,
     /// The chains that have come into force while a token is being picked. That token is still the old route's, so it goes first.
     next_chains: Vec<SessionEvent>,
 }
@@ -67,6 +69,7 @@ impl Session {
             inherited,
             prefilled: 0,
             held_back: now,
+            is_late_to_start: false,
             next_chains: Vec::new(),
         }
     }

@@ -8,7 +8,10 @@ use crate::client::pipeline::Forecast;
 use crate::client::progress::{Progress, WINDOW};
 use crate::client::shared::Shared;
 use crate::config::transfer_ms;
-use crate::limits::{LATEST_REFUSAL, LONGEST_QUEUE, LONGEST_ROW_BURST, REPAIR_QUEUE, SHORT_PREFILL};
+use crate::limits::{
+    LATEST_REFUSAL, LONG_PREFILL, LONGEST_QUEUE, LONGEST_ROW_BURST, NEWCOMER_QUEUE, REPAIR_QUEUE,
+    SHORT_PREFILL,
+};
 use crate::time::{from_ms, to_ms};
 use crate::{Class, NodeConfig, Request, SessionId, Time};
 
@@ -122,18 +125,24 @@ impl Stream {
     fn max_queue(&self, now: Time, prefill_ms: f32) -> Duration {
         let own_work = 2 * from_ms(prefill_ms).min(SHORT_PREFILL);
         let time_left = LATEST_REFUSAL.saturating_sub(now - self.waiting_since + own_work);
-        match self.request.max_queue {
+        match self.allowed_queue(prefill_ms) {
             _ if self.delivered() > 0 => REPAIR_QUEUE + (now - self.waiting_since).min(LONGEST_QUEUE),
             most if self.phase == Phase::Admitting && most < LATEST_REFUSAL => most.min(time_left / 2),
             most => most,
         }
     }
 
+    /// Only a prompt that is long by itself may queue for as long as its request allows. Any other is due within 30 s.
+    fn allowed_queue(&self, prefill_ms: f32) -> Duration {
+        let is_long = from_ms(prefill_ms) >= LONG_PREFILL;
+        if is_long { self.request.max_queue } else { self.request.max_queue.min(NEWCOMER_QUEUE) }
+    }
+
     /// A prefill that has had its time in the queue counts as a session under way. So does one that starves: peers keep
     /// newcomers out for its sake only if they would refuse it as a repair too.
     fn class(&self, now: Time, prefill_ms: f32) -> Class {
         let has_waited = self.phase != Phase::Admitting
-            && now - self.waiting_since > self.request.max_queue + from_ms(2.0 * prefill_ms);
+            && now - self.waiting_since > self.allowed_queue(prefill_ms) + from_ms(2.0 * prefill_ms);
         if self.delivered() > 0 || has_waited || self.has_starved { Class::Repair } else { Class::Prefill }
     }
 }

@@ -201,6 +201,7 @@ impl Session {
         {
             return self.fail(now, shared, error);
         }
+        self.is_late_to_start |= self.stream.phase == Phase::Admitting && waited >= NEWCOMER_PATIENCE;
         if let Some(error) = first_token::refusal(self.newcomer(now, shared, reason)) {
             let error = match (error, self.notices.recent_hole(now)) {
                 // It is the hole that has left it too little time, and nobody has said that they are full.
@@ -252,6 +253,10 @@ impl Session {
             is_admitted: stream.phase != Phase::Admitting,
             is_in_touch: shared.is_in_touch(now, stream.waiting_since),
             had_holder: shared.discovery.membership().possible_holders(reason.blocks()).next().is_some(),
+            is_held_up: self.is_late_to_start
+                || self.standstill.length(now) >= ADMISSION_PATIENCE
+                || self.verifier.failed_at(now).is_some()
+                || self.verifier.lead().is_held_up(),
             max_queue: stream.request.max_queue,
             prefill: match reason {
                 WaitReason::Hole(blocks) => {
@@ -259,6 +264,7 @@ impl Session {
                 }
                 _ => from_ms(work_ms).max(OPENING_ROUND_TRIPS * shared.far_round_trip),
             },
+            compute: from_ms(self.verifier.lead().forecast.compute_ms),
             timeout: shared.typical_timeout(),
         }
     }
