@@ -37,6 +37,8 @@ pub(super) struct Progress<'a> {
     pub window: u32,
     /// Whether only its stated limit can end it.
     pub is_sure_to_last: bool,
+    /// It asks room for its stated limit, although it may end sooner.
+    pub reserves_limit: bool,
     /// The most positions that it asks room for, while no holder of some block has a KV cache for all that it may need.
     pub most_room: Option<u32>,
     /// Breaks ties of rank.
@@ -70,6 +72,11 @@ impl Progress<'_> {
 
     /// The length that it asks room for.
     pub fn expected_length(&self) -> u32 {
+        if self.reserves_limit { self.request.positions() } else { self.planned_length() }
+    }
+
+    /// The length over which its plans should pay off.
+    pub fn planned_length(&self) -> u32 {
         self.likely_length().min(self.most_room.unwrap_or(u32::MAX).max(self.length()))
     }
 
@@ -81,7 +88,7 @@ impl Progress<'_> {
     }
 
     pub fn remaining_tokens(&self) -> u32 {
-        self.expected_length() + 1 - self.length()
+        self.planned_length() + 1 - self.length()
     }
 
     pub fn demand(&self, is_background: bool) -> Demand {

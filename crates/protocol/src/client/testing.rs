@@ -71,6 +71,7 @@ pub(super) fn progress() -> Progress<'static> {
         is_sampling: false,
         window: WINDOW,
         is_sure_to_last: true,
+        reserves_limit: false,
         most_room: None,
         ticket: 0,
         max_queue: REPAIR_QUEUE,

@@ -17,7 +17,7 @@ fn newcomers_prefills_leave_running_sessions_a_token_every_ten_seconds() {
     }
 }
 
-// Known issue: journal/bugs/p4-growth-starves.md
+// Known issue: journal/bugs/admission-answers-without-a-limit-outgrow.md
 #[test]
 #[should_panic(expected = "an admitted session starved")]
 fn sessions_that_were_let_in_have_room_to_grow() {

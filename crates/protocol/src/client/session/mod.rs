@@ -182,6 +182,7 @@ impl Session {
                 return self.hold_back(now, shared, reason);
             }
             shared.discovery.locate(now);
+            self.stream.reserve_limit(shared);
         }
         if self.stream.phase == Phase::Closed {
             return None;

@@ -13,7 +13,7 @@ use crate::limits::{
     SHORT_PREFILL,
 };
 use crate::time::{from_ms, to_ms};
-use crate::{Class, NodeConfig, Request, SessionId, Time};
+use crate::{Class, NodeConfig, Request, SessionId, Span, Time};
 
 /// In a verified session one chain must not get far ahead of the other.
 const VERIFIED_WINDOW: u32 = 4;
@@ -35,6 +35,8 @@ pub(super) struct Stream {
     pub is_held: bool,
     /// It has been told that capacity is short, when it was too late to refuse it.
     pub has_starved: bool,
+    /// See [`Progress::reserves_limit`].
+    pub reserves_limit: bool,
     /// See [`Progress::most_room`].
     pub most_room: Option<u32>,
     /// Its request was for the model's whole context, so it ends where the swarm's KV caches do.
@@ -63,6 +65,7 @@ impl Stream {
             is_sure_to_last: (request.ignore_eos || model.end_tokens.is_empty())
                 && request.positions() + 1 < model.context,
             names_no_limit: request.positions() + 1 >= model.context,
+            reserves_limit: false,
             most_room: None,
             request,
             phase: Phase::Admitting,
@@ -83,6 +86,15 @@ impl Stream {
 
     pub fn delivered(&self) -> u32 {
         self.length() - self.request.prompt.len() as u32
+    }
+
+    /// Has a newcomer that may end at any token ask room for its limit, so that it is refused now and does not starve later. A limit
+    /// that only an empty KV cache could meet is as good as none, and reserving it would keep all others out.
+    pub fn reserve_limit(&mut self, shared: &Shared) {
+        let blocks = Span::new(0, shared.config.model.blocks);
+        self.reserves_limit = !self.is_sure_to_last
+            && !self.names_no_limit
+            && shared.too_small_cache(blocks, self.request.positions() + 1).is_none();
     }
 
     pub fn is_sampling(&self) -> bool {
@@ -111,6 +123,7 @@ impl Stream {
             may_be_refused: self.phase == Phase::Admitting,
             may_start: true,
             is_sure_to_last: self.is_sure_to_last,
+            reserves_limit: self.reserves_limit,
             most_room: self.most_room,
             is_sampling: self.is_sampling(),
             window: window(&shared.config, &self.request),

@@ -32,6 +32,10 @@ impl Session {
             && matches!(reason, WaitReason::Refused { .. } | WaitReason::Repair(..))
             && self.verifier.meets_a_shortage()
         {
+            // A session under way would rather go on in the room that there is than wait for all that it may need.
+            if std::mem::take(&mut self.stream.reserves_limit) {
+                self.verifier.pipelines().for_each(|pipeline| pipeline.replan_by(now));
+            }
             self.fit_room_to_holders(now, shared);
         }
         // A queue may yet be served in time. But where every holder has refused a repair, a newcomer would take the next room.

@@ -1,0 +1,74 @@
+//! An answer that may end at any token is let in only if there is room for the limit that it names.
+
+use std::time::Duration;
+
+use relay_protocol::*;
+
+use crate::bench::*;
+use crate::swarm::*;
+
+/// One peer, and a client whose model has an end token that is never picked.
+fn swarm() -> Swarm {
+    let mut config = node_config(CLIENT, vec![contact(PEER)]);
+    (config.model.blocks, config.model.end_tokens) = (BLOCKS.end, vec![config.model.vocabulary]);
+    let mut swarm = Swarm::new(vec![Bench::new()]);
+    (swarm.client, swarm.latency) = (Client::new(config), Duration::from_millis(4));
+    swarm
+}
+
+fn ask(swarm: &mut Swarm, max_tokens: u32) {
+    swarm.client.ask(swarm.now, Request { ignore_eos: false, ..request(20, max_tokens) });
+}
+
+fn next_event(swarm: &mut Swarm) -> SessionEvent {
+    loop {
+        match swarm.next() {
+            Seen::Message(envelope) => swarm.deliver(envelope),
+            Seen::Event(event) => return event,
+            Seen::Nothing => {}
+        }
+    }
+}
+
+#[test]
+fn answers_that_were_let_in_have_room_for_their_limits() {
+    let (mut swarm, mut done, mut refused) = (swarm(), 0, 0);
+    (0..7).for_each(|_| ask(&mut swarm, 3000));
+    while done + refused < 7 {
+        match next_event(&mut swarm) {
+            SessionEvent::Stalled(stall) => panic!("an admitted session starved: {stall:?}"),
+            SessionEvent::Done(_) => done += 1,
+            SessionEvent::Failed(GenerateError::Busy { .. }) => refused += 1,
+            _ => {}
+        }
+    }
+    assert_eq!(done, CACHE / 3020);
+}
+
+#[test]
+fn chats_with_no_limit_or_with_one_as_large_as_the_cache_run_side_by_side() {
+    for max_tokens in [MODEL.info().context - 20, CACHE + 1 - 20] {
+        let (mut swarm, mut begun) = (swarm(), 0);
+        (0..6).for_each(|_| ask(&mut swarm, max_tokens));
+        while begun < 6 {
+            match next_event(&mut swarm) {
+                SessionEvent::Token { index: 0, .. } => begun += 1,
+                event @ (SessionEvent::Done(_) | SessionEvent::Failed(_)) => panic!("{event:?}"),
+                _ => {}
+            }
+        }
+    }
+}
+
+#[test]
+fn a_repair_that_finds_no_room_for_its_limit_goes_on_in_the_room_that_there_is() {
+    let mut swarm = swarm();
+    ask(&mut swarm, 6000);
+    swarm.run_for_tokens(5);
+    swarm.peers[0] = Bench::new();
+    swarm.peers[0].wait_until(swarm.now);
+    swarm.peers[0].open(node(3), 5000, REPAIR, 5000).unwrap();
+    let restarted = swarm.now;
+    swarm.run_for_tokens(10);
+    assert!(swarm.now - restarted < Duration::from_secs(4), "{:?}", swarm.now - restarted);
+}
