@@ -1,6 +1,6 @@
 # P3. With no fault, newcomers' prefills starve running sessions
 
-**Status:** open (admission)
+**Status:** fixed
 
 **How it showed.** Three peers take 2.9 s a token when idle. Once newcomers bring prompts of 200 tokens, running sessions wait up to 14.7 s for a
 token, 5 to 27 times a run. As processes it was 14.2 s.
@@ -9,12 +9,15 @@ token, 5 to 27 times a run. As processes it was 14.2 s.
 load. A step waits for the batch that it finds and rides the next, at every hop. Nothing compares the sum over a chain with the 10 s. And
 `Admission::check` (`server/admission.rs`) refuses a newcomer for the queue that it would meet, not for the delay that it would cause.
 
-**Tried.** Only traced. The most promising fix: give each hop a share of the running sessions' slack, which is 10 s less their idle token, by its
-share of the model's blocks. Hold two batches' bulk within that, and refuse newcomers whose prefill would then take over 30 s.
+**Fix.** Each hop has a share of `LONGEST_TOKEN`, 9 s, by its share of the model's blocks. While a peer has running sessions, two of its batches must
+fit in that share, and prefills get what the steps leave (`Budget::most_prefill_ms`). That also holds for a prefill that has waited long and goes with
+the repairs. Quotes count the smaller batches, so more newcomers are refused.
 
-**Test.** `newcomers_prefills_leave_running_sessions_a_token_every_ten_seconds` in `crates/lab/tests/simulation/known_issues/admission.rs`, expected
-to fail.
+Prefills always get a quarter of a batch's fixed cost, so [much slower peers](admission-prefills-on-the-slowest-peers.md) can still pass 10 s.
 
-**Cost.** None.
+**Test.** `newcomers_prefills_leave_running_sessions_a_token_every_ten_seconds` in `crates/lab/tests/simulation/admission.rs`.
 
-**Known issue.** On slow peers, where a token takes some seconds, a stream of new prompts can make running answers wait 15 s for a token.
+**Attacked.** Not yet.
+
+**Cost.** In the test's world the longest wait fell from 14.7 to 7.1 s, and refusals rose from 60 to 78%. Slow peers prefill at about half their
+rate while they have running sessions.

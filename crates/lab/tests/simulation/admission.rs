@@ -28,3 +28,10 @@ fn a_prompt_that_only_looks_short_is_seen_through_if_nothing_holds_it_up() {
     let session = runs(&world).next().unwrap().patient().finish().sessions.swap_remove(0);
     assert!(session.tokens.first().is_some_and(|token| token.ms > 30_000), "{:?}", session.error);
 }
+
+#[test]
+fn newcomers_prefills_leave_running_sessions_a_token_every_ten_seconds() {
+    for run in runs(include_str!("worlds/prefills.toml")) {
+        run.patient().must_not(Breach::LongWait, "a running session waited behind prefills");
+    }
+}

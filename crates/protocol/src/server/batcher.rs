@@ -390,6 +390,7 @@ impl Batcher {
         batch: &mut Batch,
     ) -> f32 {
         let (Budget { cost, mut conditions }, mut used_ms) = (budget, 0.0);
+        let most_prefill_ms = budget.most_prefill_ms();
         self.scheduler.serve(class, |id| {
             if used_ms >= budget_ms {
                 return Turn::NoRoom;
@@ -398,6 +399,9 @@ impl Batcher {
             let (span, backlog) = (replica.open.span, computable(replica, conditions));
             let row_ms = cost.rows_ms(span, replica.begun, 1);
             let chunk = budget.pipeline_chunk(span, replica.spec.demand.length, row_ms);
+            // A prefill that has waited long goes with the repairs, but may hold steps up no longer than before.
+            let is_prefill = class == Class::Repair && !replica.spec.demand.has_tokens();
+            let budget_ms = if is_prefill { budget_ms.min(most_prefill_ms) } else { budget_ms };
             let rows = backlog.min(chunk).min(((budget_ms - used_ms) / row_ms).ceil() as u32);
             if rows == 0 {
                 return Turn::Used(0.0);

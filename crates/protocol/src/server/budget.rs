@@ -1,6 +1,6 @@
 //! How much bulk a batch takes, by what it costs the decode steps that wait for it.
 
-use crate::limits::LONGEST_BULK_BATCH;
+use crate::limits::{LONGEST_BULK_BATCH, LONGEST_TOKEN};
 use crate::time::to_ms;
 use crate::{Class, Cost, Span};
 
@@ -10,6 +10,10 @@ const FIXED_COST_ROWS: std::ops::RangeInclusive<f32> = 4.0..=128.0;
 const MOST_FIXED_COSTS: f32 = 16.0;
 /// A step waits for half of the batch that it finds, and rides the whole of the next.
 const BATCHES_A_STEP: f32 = 1.5;
+/// At worst it waits for the whole of the first.
+const MOST_BATCHES_A_STEP: f32 = 2.0;
+/// However little time running sessions can spare, prefills may take this share of a batch's fixed cost, or they would never end.
+const LEAST_PREFILL_SHARE: f32 = 1.0 / 4.0;
 /// Decode steps leave gaps if the time between two is this many times a batch's fixed cost.
 const GAP_FIXED_COSTS: f32 = 2.5;
 /// With more sessions than this, some step may always be about to come.
@@ -71,7 +75,21 @@ impl Budget {
 
     /// How much bulk of a class one batch takes.
     pub fn bulk_ms(self, class: Class) -> f32 {
-        self.best_ms(class, BATCHES_A_STEP)
+        let best_ms = self.best_ms(class, BATCHES_A_STEP);
+        if class == Class::Prefill { best_ms.min(self.most_prefill_ms()) } else { best_ms }
+    }
+
+    /// How much of newcomers' prompts a batch may take. Each hop has a share of [`LONGEST_TOKEN`], by its share of the model's
+    /// blocks, so that running sessions have their tokens in time however their chains are laid.
+    pub fn most_prefill_ms(self) -> f32 {
+        let Conditions { span, model_blocks, sessions, .. } = self.conditions;
+        let share_ms = to_ms(LONGEST_TOKEN) * f32::from(span.len()) / f32::from(model_blocks);
+        let steps_ms = f32::from(span.len()) * self.cost.block_ms(sessions.into());
+        // Where the steps alone take longer, nothing is gained by holding prefills up.
+        if sessions == 0 || steps_ms >= share_ms {
+            return f32::INFINITY;
+        }
+        (share_ms / MOST_BATCHES_A_STEP - steps_ms).max(LEAST_PREFILL_SHARE * self.next_batch_ms())
     }
 
     /// How much background work a batch takes that a step waits for only half a `stride` of.

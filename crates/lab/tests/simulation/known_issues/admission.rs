@@ -8,15 +8,6 @@ use relay_lab::world::Session;
 
 use super::{Run, runs, waits};
 
-// Known issue: journal/bugs/p3-prefills-starve.md
-#[test]
-#[should_panic(expected = "a running session waited behind prefills")]
-fn newcomers_prefills_leave_running_sessions_a_token_every_ten_seconds() {
-    for run in runs(include_str!("worlds/prefills.toml")) {
-        run.patient().must_not(Breach::LongWait, "a running session waited behind prefills");
-    }
-}
-
 // Known issue: journal/bugs/admission-answers-without-a-limit-outgrow.md
 #[test]
 #[should_panic(expected = "an admitted session starved")]
