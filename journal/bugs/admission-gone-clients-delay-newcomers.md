@@ -1,6 +1,6 @@
 # Clients that are gone make every first token a second slower
 
-**Status:** open (admission)
+**Status:** fixed
 
 **How it showed.** With one `relay generate` killed every 20 s or so, the median first token went from 0.08 s to about 1 s, for all clients, and
 stayed there. In the test it goes from 0.1 to 1.2 s.
@@ -9,12 +9,13 @@ stayed there. In the test it goes from 0.1 to 1.2 s.
 and then holds each newcomer back for `SYN_PERIOD`. Their replicas are kept for minutes, so on a quiet peer three clients that went at different times
 are enough.
 
-**Tried.** Only traced. The fix: count only clients that fell silent within a few seconds of each other, and not those whose connection was closed or
-reset. Clients that do go together cannot be told from a cut, so for those the hold should end after a minute. W3 wants this same hold to be stronger,
-so the two belong together.
+**Fix.** Only clients that fell silent within 15 s of each other count. And they count for 45 s, unless a whole chain of peers has been
+[missed](w3-k13-overtaken.md) since. Only then can they be starving for room, and not waiting in a hole.
 
-**Test.** `clients_that_are_long_gone_do_not_delay_first_tokens` in `crates/lab/tests/simulation/known_issues/admission.rs`, expected to fail.
+**Test.** `clients_that_are_long_gone_do_not_delay_first_tokens` in `crates/lab/tests/simulation/admission.rs`, and
+`clients_that_fell_silent_one_by_one_are_not_taken_for_a_cut` in `crates/protocol/tests/strangers/absentees.rs`.
 
-**Cost.** None.
+**Attacked.** Not yet.
 
-**Known issue.** After three or more clients have been killed in mid-answer, first tokens take a second longer for up to five minutes.
+**Cost.** Three clients that are killed together still make first tokens a second slower, for 45 s. After a longer cut that parts only clients from the
+swarm, newcomers do not wait for them.

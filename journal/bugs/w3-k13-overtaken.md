@@ -1,21 +1,21 @@
 # W3, K13. Newcomers pass sessions that have starved
 
-**Status:** open (admission)
+**Status:** fixed
 
 **How it showed.** A newcomer that asks just as a cut heals has its token before the sessions that starved beyond the cut. `flapping.toml` shows it on
 its usual run, and the test's world on each of six seeds.
 
 **Cause.** A starved client needs a dial before it is heard again. `Absentees` (`protocol/src/server/absentees.rs`) holds newcomers back for that only
-if three silent clients have a tenth of the peer's replicas, and only for 1 s. Nor are newcomers kept out in the first `STARVING_AFTER`, 6 s, of a
-queue, or for over 10 s on the word of a client that the peer has not served.
+if three silent clients have a tenth of the peer's replicas, and only for 1 s.
 
-**Tried.** In a prototype a peer said in its `Load` that 8% of its table was down, and newcomers then held their last position back for 3.5 s. That
-took 32 cases to 0. But three ordinary exits set it off in a small swarm, so it should count only peers that went down together. It would not see a
-cut that parts only clients from the swarm.
+**Fix.** A session can starve for room beyond a cut only if every block has a holder there. So a peer looks in its table for peers that went down
+within 15 s of each other and hold every block between them (`Membership::cut_off_chain`): three or more, or fewer if a client fell silent with them.
+Ordinary exits seldom make such a set. While there is one, and for 15 s more, a newcomer's last hop waits for `HEAL_TIME`, 3 s. No message has changed.
+A newcomer that has under 3 s left to queue is not held: the fuzzer showed some that had sat out a hole, and were then refused at 28 s.
 
-**Test.** `after_a_cut_those_who_starved_go_before_newcomers` in `crates/lab/tests/simulation/known_issues/admission.rs`, expected to fail. K13's
-other two ways in have no test.
+**Test.** `after_a_cut_those_who_starved_go_before_newcomers` in `crates/lab/tests/simulation/admission.rs`.
 
-**Cost.** None.
+**Attacked.** Not yet.
 
-**Known issue.** When a network cut heals or holders return, a new request can be served up to 15 s before sessions that were already waiting.
+**Cost.** First tokens take 3 s longer during such a cut, and for up to four minutes after a whole chain of peers has died at once. In a small world
+like `flapping.toml` their median went from 1.7 to 3.7 s. A stranger can bring that about with invented peers that it lets fall silent.

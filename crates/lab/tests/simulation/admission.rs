@@ -2,7 +2,7 @@
 
 use relay_lab::check::Breach;
 
-use crate::known_issues::runs;
+use crate::known_issues::{Run, runs};
 
 #[test]
 fn each_of_a_burst_of_prompts_has_a_token_or_a_refusal_in_thirty_seconds() {
@@ -33,5 +33,22 @@ fn a_prompt_that_only_looks_short_is_seen_through_if_nothing_holds_it_up() {
 fn newcomers_prefills_leave_running_sessions_a_token_every_ten_seconds() {
     for run in runs(include_str!("worlds/prefills.toml")) {
         run.patient().must_not(Breach::LongWait, "a running session waited behind prefills");
+    }
+}
+
+#[test]
+fn after_a_cut_those_who_starved_go_before_newcomers() {
+    for run in runs(include_str!("worlds/heal.toml")) {
+        run.must_not(Breach::Overtaken, "a newcomer went first");
+    }
+}
+
+#[test]
+fn clients_that_are_long_gone_do_not_delay_first_tokens() {
+    for history in runs(include_str!("worlds/gone-clients.toml")).map(Run::finish) {
+        for session in history.sessions.iter().filter(|session| session.asked_ms >= 60_000) {
+            let first_ms = session.tokens.first().map_or(0, |token| token.ms - session.asked_ms);
+            assert!(first_ms < 700, "an idle peer held a newcomer back for {first_ms} ms");
+        }
     }
 }

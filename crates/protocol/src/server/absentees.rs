@@ -3,22 +3,32 @@
 //! A session that starves beyond a cut cannot say so. After the heal its client needs a dial to be heard, and a nearby
 //! newcomer can have a token sooner than that. So while many of a peer's clients are silent, a newcomer is on *probation*
 //! for as long as a dial may take, and is sent away if one of them turns up meanwhile.
+//!
+//! Few of those sessions may have used this peer, so it also looks at its membership table. A session can be short of room beyond a
+//! cut only if every block has a holder there. While such a chain is missing, a newcomer's last hop waits for as long as they need.
 
 use rustc_hash::FxHashSet;
 
 use super::allowance::Allowance;
-use crate::limits::{STARVING_LEASE, SYN_PERIOD};
+use crate::limits::{CUT_MEMORY, CUT_SPREAD, HEAL_TIME, LONGEST_ABSENCE, STARVING_LEASE, SYN_PERIOD};
+use crate::time::to_ms;
 use crate::{NodeId, ReplicaId, Time};
 
 /// Clients vanish all the time. It is taken for a cut if this many are silent, and they have this share of the replicas.
 const CLIENTS_OF_A_CUT: usize = 3;
 const SHARE_OF_A_CUT: f32 = 0.1;
+/// So do peers. Fewer than this many count only if a client fell silent with them.
+const PEERS_OF_A_CUT: usize = 3;
 /// A cut can be played, so belief in returns is rationed. It comes back soon enough for a link that flaps.
 const BELIEF_RETURNS: u32 = 4;
 
 #[derive(Default)]
 pub(super) struct Absentees {
     is_cut: bool,
+    /// Whether they fell silent together, and not so long ago that they have most likely been stopped.
+    are_awaited: bool,
+    /// When a whole chain of peers was last seen to be cut off.
+    chain_missed: Option<Time>,
     /// Until when those that are back keep newcomers out. By then each has either resumed or said that it starves.
     go_first_until: Time,
     belief: Allowance<BELIEF_RETURNS>,
@@ -27,11 +37,34 @@ pub(super) struct Absentees {
 }
 
 impl Absentees {
-    /// Takes the client of each replica that has gone silent, and the number of all replicas.
-    pub fn recount(&mut self, silent: impl Iterator<Item = NodeId>, replicas: usize) {
-        let mut clients = FxHashSet::default();
-        let count = silent.map(|client| clients.insert(client)).count();
-        self.is_cut = clients.len() >= CLIENTS_OF_A_CUT && count as f32 >= SHARE_OF_A_CUT * replicas as f32;
+    /// Takes the client of each replica that has gone silent, with the time of its last inputs, and the number of all replicas.
+    pub fn recount(&mut self, now: Time, silent: impl Iterator<Item = (NodeId, Time)>, replicas: usize) {
+        let mut silent: Vec<_> = silent.collect();
+        let are_many = |silent: &[(NodeId, Time)]| {
+            let clients: FxHashSet<_> = silent.iter().map(|&(client, _)| client).collect();
+            clients.len() >= CLIENTS_OF_A_CUT && silent.len() as f32 >= SHARE_OF_A_CUT * replicas as f32
+        };
+        self.is_cut = are_many(&silent);
+        silent.retain(|&(_, since)| now - since < LONGEST_ABSENCE || self.chain_missed >= Some(since));
+        silent.sort_unstable_by_key(|&(_, since)| since);
+        let together = |first: usize| {
+            &silent[first..silent.partition_point(|&(_, since)| since < silent[first].1 + CUT_SPREAD)]
+        };
+        self.are_awaited = (0..silent.len()).map(together).max_by_key(|it| it.len()).is_some_and(are_many);
+    }
+
+    /// Takes how many `peers` went down together that have every block between them, `since` when, and the last inputs of each
+    /// replica that has gone `silent`.
+    pub fn on_cut_off_chain(
+        &mut self,
+        now: Time,
+        peers: usize,
+        since: Time,
+        mut silent: impl Iterator<Item = Time>,
+    ) {
+        if peers >= PEERS_OF_A_CUT || silent.any(|at| (at - since).max(since - at) < CUT_SPREAD) {
+            self.chain_missed = Some(now);
+        }
     }
 
     /// Whether so many clients are silent that they are probably beyond a cut.
@@ -44,9 +77,16 @@ impl Absentees {
     }
 
     /// Notes that a newcomer has been admitted. True if it must not start yet.
-    pub fn on_newcomer(&mut self, now: Time, id: ReplicaId) -> bool {
-        self.on_probation.extend(self.is_cut.then_some((id, now + SYN_PERIOD)));
-        self.is_cut
+    pub fn on_newcomer(&mut self, now: Time, id: ReplicaId, is_last_hop: bool, max_queue_ms: f32) -> bool {
+        // The other hops can do their part meanwhile, and those behind a hop that waited would take its client for a hoarder.
+        // A newcomer that has no time left for it has already waited for longer.
+        let may_wait = is_last_hop && max_queue_ms >= to_ms(HEAL_TIME);
+        let wait = match self.chain_missed {
+            Some(at) if may_wait && now - at < CUT_MEMORY => Some(HEAL_TIME),
+            _ => self.are_awaited.then_some(SYN_PERIOD),
+        };
+        self.on_probation.extend(wait.map(|wait| (id, now + wait)));
+        wait.is_some()
     }
 
     /// Notes that a silent client is back, and returns the newcomers that must give way.

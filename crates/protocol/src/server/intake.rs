@@ -58,7 +58,9 @@ impl Server {
         spec.sampler.take_if(|_| replica.open.span.end != self.model.blocks);
         replica.lease.renew(now);
         if granted.is_some() && spec.class == Class::Prefill {
-            replica.is_on_probation = self.absentees.on_newcomer(now, id);
+            let is_last_hop = replica.open.span.end == self.model.blocks;
+            replica.is_on_probation =
+                self.absentees.on_newcomer(now, id, is_last_hop, spec.demand.max_queue_ms);
         }
         if granted.is_some() && replica.lacks_bulk(spec.demand.length) {
             self.out.downlink.add(spec.class);

@@ -34,3 +34,14 @@ fn a_session_that_comes_back_meanwhile_goes_first() {
     bench.wait(5.0);
     assert!(bench.open(LATECOMER, 100, NEWCOMER, 50).is_some());
 }
+
+#[test]
+fn clients_that_fell_silent_one_by_one_are_not_taken_for_a_cut() {
+    let mut bench = Bench::new();
+    for nth in 1..=3 {
+        bench.open(node(nth), 100, NEWCOMER, 50).unwrap();
+        bench.wait(if nth < 3 { 10.0 } else { 20.0 });
+    }
+    let newcomer = bench.open(LATECOMER, 100, NEWCOMER, 50).unwrap();
+    assert_eq!(bench.give(LATECOMER, &newcomer).unwrap().computed, 50);
+}

@@ -1,6 +1,5 @@
 //! Newcomers are refused in time and before any session starves, and only if there is a reason.
 
-use relay_lab::check::Breach;
 use relay_lab::history::End;
 use relay_lab::scenario::Scenario;
 use relay_lab::sim::{Options, Simulation};
@@ -46,27 +45,6 @@ fn seventy_peers_take_a_tenth_of_the_main_job_s_load() {
             let sessions = (0..).map_while(|nth| simulation.director().session(Session(nth)));
             let refused = sessions.filter(|session| session.end == End::Refused).count();
             assert!(refused < 10, "a swarm with room refused {refused} sessions, on seed {seed}");
-        }
-    }
-}
-
-// Known issue: journal/bugs/w3-k13-overtaken.md
-#[test]
-#[should_panic(expected = "a newcomer went first")]
-fn after_a_cut_those_who_starved_go_before_newcomers() {
-    for run in runs(include_str!("worlds/heal.toml")) {
-        run.must_not(Breach::Overtaken, "a newcomer went first");
-    }
-}
-
-// Known issue: journal/bugs/admission-gone-clients-delay-newcomers.md
-#[test]
-#[should_panic(expected = "an idle peer held a newcomer back")]
-fn clients_that_are_long_gone_do_not_delay_first_tokens() {
-    for history in runs(include_str!("worlds/gone-clients.toml")).map(Run::finish) {
-        for session in history.sessions.iter().filter(|session| session.asked_ms >= 60_000) {
-            let first_ms = session.tokens.first().map_or(0, |token| token.ms - session.asked_ms);
-            assert!(first_ms < 700, "an idle peer held a newcomer back for {first_ms} ms");
         }
     }
 }

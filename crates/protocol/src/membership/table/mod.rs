@@ -16,6 +16,7 @@ use super::filter::Fingerprint;
 use super::shard_contacts::ShardContacts;
 use super::signatures::SignatureChecks;
 use crate::limits::*;
+use crate::routing::holes;
 use crate::time::{from_ms, to_ms};
 use crate::*;
 
@@ -149,6 +150,26 @@ impl Membership {
     /// Every peer whose advert names some of `span`, also if it is loading, leaving or reported down.
     pub fn possible_holders(&self, span: Span) -> impl Iterator<Item = &Arc<Advert>> {
         self.entries().map(|entry| &entry.advert).filter(move |advert| advert.span.overlaps(span))
+    }
+
+    /// The most peers that went down together and hold every block between them, so that sessions could go on among them, and when
+    /// the first of them did.
+    pub fn cut_off_chain(&self) -> Option<(usize, Time)> {
+        let is_missed = |entry: &&Entry| entry.advert.state == PeerState::Serving;
+        let mut down: Vec<_> = self
+            .entries()
+            .filter(is_missed)
+            .filter_map(|it| Some((it.down_since?, it.advert.span)))
+            .collect();
+        down.sort_unstable_by_key(|&(since, _)| since);
+        let mut starts: Vec<_> = down.iter().map(|&(since, _)| since).collect();
+        starts.dedup_by(|later, kept| *later - *kept < SUCCESSOR_PROBE_PERIOD);
+        let before = |time| down.partition_point(|&(since, _)| since < time);
+        let groups = starts.into_iter().map(|start| &down[before(start)..before(start + CUT_SPREAD)]);
+        let is_whole = |group: &&[(Time, Span)]| {
+            holes(Span::new(0, self.blocks), group.iter().map(|&(_, span)| span)).is_empty()
+        };
+        groups.filter(is_whole).map(|group| (group.len(), group[0].0)).max()
     }
 
     pub fn is_reported_down(&self, id: NodeId) -> bool {
