@@ -1,5 +1,6 @@
 //! Newcomers are refused in time and before any session starves, and only if there is a reason.
 
+use relay_lab::check::Breach;
 use relay_lab::history::End;
 use relay_lab::scenario::Scenario;
 use relay_lab::sim::{Options, Simulation};
@@ -46,5 +47,15 @@ fn seventy_peers_take_a_tenth_of_the_main_job_s_load() {
             let refused = sessions.filter(|session| session.end == End::Refused).count();
             assert!(refused < 10, "a swarm with room refused {refused} sessions, on seed {seed}");
         }
+    }
+}
+
+// Known issue: journal/bugs/admission-prefills-on-the-slowest-peers.md
+#[test]
+#[should_panic(expected = "a running session waited behind prefills")]
+fn newcomers_leave_running_sessions_a_token_every_ten_seconds_where_an_idle_one_takes_six() {
+    let world = include_str!("../worlds/prefills.toml").replace("step_ms = 240", "step_ms = 500");
+    for run in runs(&world) {
+        run.patient().must_not(Breach::LongWait, "a running session waited behind prefills");
     }
 }
