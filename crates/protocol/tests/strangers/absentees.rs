@@ -45,3 +45,15 @@ fn clients_that_fell_silent_one_by_one_are_not_taken_for_a_cut() {
     let newcomer = bench.open(LATECOMER, 100, NEWCOMER, 50).unwrap();
     assert_eq!(bench.give(LATECOMER, &newcomer).unwrap().computed, 50);
 }
+
+// Known issue: journal/bugs/k13-starving-on-its-word-alone.md
+#[test]
+#[should_panic(expected = "a newcomer went first")]
+fn a_session_that_starves_beside_a_peer_with_room_is_not_passed_there() {
+    let mut bench = Bench::new();
+    for _ in 0..20 {
+        bench.say(node(1), Message::Starving(Starving { span: BLOCKS, demand: demand(100) }));
+        bench.wait(1.0);
+    }
+    assert!(bench.open(LATECOMER, 100, NEWCOMER, 50).is_none(), "a newcomer went first");
+}
