@@ -43,6 +43,8 @@ pub(super) fn refusal(newcomer: Newcomer) -> Option<GenerateError> {
     let is_last_chance = waited >= LATEST_REFUSAL;
     let patience = patience(newcomer.max_queue, newcomer.prefill);
     let is_impatient = is_last_chance || !newcomer.is_admitted && waited >= patience;
+    let is_long = newcomer.prefill >= LONG_PREFILL
+        || newcomer.prefill >= SHORT_PREFILL && newcomer.compute >= LONG_PREFILL;
     let busy = GenerateError::Busy { full: reason.blocks(), retry_after: BUSY_RETRY };
     let is_silent = !newcomer.is_in_touch
         && newcomer.tried_for >= NEWCOMER_PATIENCE.max(SILENT_TIMEOUTS * newcomer.timeout);
@@ -62,6 +64,8 @@ pub(super) fn refusal(newcomer: Newcomer) -> Option<GenerateError> {
             (!newcomer.had_holder || is_last_chance || is_too_late)
                 .then_some(GenerateError::NoHolder { missing })
         }
+        // A backlog soon passes, and is no reason to throw a long prefill away.
+        WaitReason::Refused { is_full: false, .. } if newcomer.is_admitted && is_long => None,
         WaitReason::Refused { is_full, .. } => {
             (is_full && !newcomer.is_admitted || is_impatient).then_some(busy)
         }
@@ -74,10 +78,8 @@ pub(super) fn refusal(newcomer: Newcomer) -> Option<GenerateError> {
         // Adverts can make a prompt look shorter than it is. If nothing has held it up, asking again would only end the same way.
         WaitReason::Slow(_) | WaitReason::Repair(..) => {
             let may_be_long = newcomer.prefill >= SHORT_PREFILL || newcomer.max_queue >= LATEST_REFUSAL;
-            let is_long = newcomer.prefill >= LONG_PREFILL
-                || newcomer.prefill >= SHORT_PREFILL && newcomer.compute >= LONG_PREFILL
-                || may_be_long && !newcomer.is_held_up;
-            (is_last_chance && !is_long).then_some(busy)
+            let is_seen_through = is_long || may_be_long && !newcomer.is_held_up;
+            (is_last_chance && !is_seen_through).then_some(busy)
         }
     }
 }
@@ -118,6 +120,10 @@ mod tests {
             refusal(newcomer(WaitReason::Refused { blocks: BLOCKS, is_full: false }, 1, false)).is_none()
         );
         assert!(refusal(newcomer(WaitReason::Hole(BLOCKS), 40, true)).is_none());
+        let backlog = WaitReason::Refused { blocks: BLOCKS, is_full: false };
+        assert!(
+            refusal(newcomer(backlog, 28, true)).is_none() && refusal(newcomer(backlog, 28, false)).is_some()
+        );
         let short = |is_admitted| Newcomer {
             prefill: seconds(2),
             ..newcomer(WaitReason::Repair(BLOCKS, Duration::ZERO), 26, is_admitted)
