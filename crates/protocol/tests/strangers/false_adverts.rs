@@ -6,7 +6,7 @@ use std::sync::Arc;
 use relay_protocol::*;
 
 use crate::bench::*;
-use crate::swarm::{Seen, Swarm, request};
+use crate::swarm::{Envelope, Seen, Swarm, request};
 
 const STRANGER: NodeId = node(1);
 const HONEST: NodeId = node(2);
@@ -474,4 +474,46 @@ fn a_peer_soon_stops_passing_on_a_flood_of_invented_peers_and_still_learns_of_tr
         assert!(second < 6 || named.len() <= 3, "after {second} s it names {} peers", named.len());
         assert!(named.contains(&HONEST) && (second < 40 || named.contains(&joiner)), "after {second} s");
     }
+}
+
+#[test]
+fn a_few_strangers_who_come_in_person_do_not_vouch_for_a_crowd_of_invented_ones() {
+    let (mut bench, template) = (Bench::new(), Advert::clone(Bench::new().peer.advert()));
+    let advert = |id| signed(Advert { contact: contact(id), ..template.clone() });
+    bench
+        .say(STRANGER, Message::Gossip((100..1100).map(|nth| GossipEntry::new(advert(node(nth)))).collect()));
+    let present: Vec<NodeId> = (100..130).map(node).collect();
+    for _ in 0..24 {
+        for &id in &present {
+            bench.say(id, Message::Pong { stamp: bench.now.as_nanos(), depth: 0, advert: advert(id) });
+        }
+        bench.wait(0.25);
+    }
+    let named = peers_named_by(&mut bench).len();
+    assert!(named <= 1 + present.len(), "after 6 s it names {named} peers");
+}
+
+// Known issue: journal/bugs/s13c-a-crowd-that-answers-pings.md
+#[test]
+#[should_panic(expected = "among strangers who answer pings")]
+fn a_thousand_strangers_who_answer_pings_and_nothing_else_do_not_hold_up_a_new_client() {
+    let mut swarm = Swarm::new(vec![Bench::costing(PEER, BLOCKS, 10.0)]);
+    let template = Advert::clone(Bench::new().peer.advert());
+    let advert = |id| signed(Advert { contact: contact(id), ..template.clone() });
+    let crowd = (100..1100).map(|nth| GossipEntry::new(advert(node(nth)))).collect();
+    swarm.deliver(Envelope { from: node(100), to: PEER, message: Message::Gossip(crowd) });
+    let asked = swarm.now;
+    swarm.ask(1, 1);
+    while (swarm.now - asked).as_secs() < 20 {
+        match swarm.next() {
+            Seen::Message(Envelope { from, to, message: Message::Ping { stamp, .. } }) if to != PEER => {
+                let message = Message::Pong { stamp, depth: 0, advert: advert(to) };
+                swarm.deliver(Envelope { from: to, to: from, message });
+            }
+            Seen::Message(envelope) => swarm.deliver(envelope),
+            Seen::Event(SessionEvent::Token { .. }) => return,
+            _ => {}
+        }
+    }
+    panic!("among strangers who answer pings, a session has had no token in 20 s");
 }

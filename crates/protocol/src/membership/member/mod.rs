@@ -6,12 +6,14 @@
 //! | [`dht`] | writes the advert to the DHT, and reads the DHT when gossip is off or fails |
 //! | [`gossip`] | syncs with a few partners, and pushes urgent changes to them |
 //! | [`probes`] | pings a few peers, so that every failure is noticed by somebody |
+//! | [`crowd_check`] | pings a few of a crowd of new peers, in case it is invented |
 //! | [`proofs`] | challenges other holders of the peer's blocks to compute them |
 //! | [`sampler`] | measures round trips for the peer's network coordinates |
 //! | [`resharding`] | splits and merges the peer's shard, and keeps in touch with other shards |
 //! | [`answers`] | answers syncs |
 
 mod answers;
+mod crowd_check;
 mod dht;
 mod gossip;
 mod local;
@@ -29,6 +31,7 @@ use std::time::Duration;
 use rand::SeedableRng;
 use rand::seq::IteratorRandom;
 
+use self::crowd_check::CrowdCheck;
 use self::dht::Dht;
 use self::gossip::Gossip;
 use self::local::Local;
@@ -58,6 +61,7 @@ pub(crate) struct Member {
     gossip: Option<Gossip>,
     probes: Probes,
     proofs: Proofs,
+    crowd_check: CrowdCheck,
     sampler: Sampler,
     resharding: Resharding,
     /// The advert to send to the peer's clients, if its span, state or address has changed.
@@ -86,6 +90,7 @@ impl Member {
             dht: Dht::new(now, &mut local),
             probes: Probes::new(now, &mut local),
             proofs: Proofs::new(node.seed),
+            crowd_check: CrowdCheck::default(),
             sampler: Sampler::new(now),
             resharding: Resharding::new(now, node.strategy.shard_size),
             change: None,
@@ -254,6 +259,7 @@ impl Member {
             for id in self.probes.tick(now, late, local) {
                 gossip.push(id);
             }
+            self.crowd_check.tick(now, late, local);
             if has_new_shard {
                 gossip.on_new_shard(local);
             }

@@ -318,9 +318,7 @@ impl Membership {
     pub(super) fn mark_down(&mut self, now: Time, id: NodeId) -> bool {
         self.shard_contacts.forget(id);
         let entry = self.entries.get_mut(&id).filter(|entry| !entry.is_down());
-        let is_news = entry.map(|entry| entry.down_since = Some(now)).is_some();
-        self.on_silent(now, id);
-        is_news
+        entry.map(|entry| entry.down_since = Some(now)).is_some()
     }
 
     /// Notes the answer to a ping. True if a second ping is needed to measure the round trip without a dial.

@@ -3,6 +3,7 @@
 //! A *rumour* is a peer that gossip has brought, and that has never answered this node. Nearly all are true, so all are believed
 //! until a node finds that those of a recent crowd do not answer.
 //!
+//! A peer pings a random few of the crowd, and a client goes by those that its sessions have tried.
 //! A peer then reports the whole crowd down, and for a while takes a new peer only in person or from the DHT. A true peer refutes that
 //! as it would any report. A client may need any holder that there is, so it only puts the crowd and later rumours last.
 
@@ -12,7 +13,7 @@ use crate::*;
 
 /// Probes soon find fewer invented peers than this one by one.
 const CROWD: usize = 16;
-/// So many recent rumours must have been silent, and more than have answered.
+/// So many recent rumours must have been silent to a client, and more than have answered.
 const ENOUGH_SILENT: u32 = 2;
 /// A node that has turned down so many rumours stays wary. Honest peers do not join so fast.
 const FLOOD: u32 = 256;
@@ -77,27 +78,39 @@ impl Membership {
             && self.get(id).is_some_and(|entry| entry.rumoured >= Some(self.rumours.crowd_since))
     }
 
-    /// Notes that a peer has not answered this node.
+    /// The recent rumours that are not reported down, if they are a crowd.
+    pub(in crate::membership) fn crowd(&self, now: Time) -> Vec<NodeId> {
+        let recent = self.entries.iter().filter(|(_, it)| it.is_recent_rumour(now) && !it.is_down());
+        let crowd: Vec<NodeId> = recent.map(|(&id, _)| id).collect();
+        if crowd.len() < CROWD { Vec::new() } else { crowd }
+    }
+
+    /// Whether a peer has still not been heard from.
+    pub(in crate::membership) fn is_rumour(&self, id: NodeId) -> bool {
+        self.get(id).is_none_or(|entry| entry.rumoured.is_some())
+    }
+
+    /// For a peer: holds the crowd, as it was `since` and has grown, to be down.
+    pub(in crate::membership) fn dismiss_crowd(&mut self, now: Time, since: Time) {
+        tracing::debug!("a crowd of new peers does not answer");
+        self.rumours.wary_until = now + RUMOUR_WARINESS;
+        let crowd = self.entries.values_mut().filter(|it| it.is_recent_rumour(since) && !it.is_down());
+        crowd.for_each(|entry| entry.down_since = Some(now));
+    }
+
+    /// For a client: notes that a peer has not answered.
     pub(in crate::membership) fn on_silent(&mut self, now: Time, id: NodeId) {
         if !self.get(id).is_some_and(|entry| entry.is_recent_rumour(now)) {
             return;
         }
         self.rumours.count(now, true);
-        let is_in_crowd = |entry: &Entry| entry.is_recent_rumour(now) && !entry.is_down();
-        if self.rumours.silent < ENOUGH_SILENT.max(self.rumours.answered + 1)
-            || self.entries().filter(|entry| is_in_crowd(entry)).count() < CROWD
+        if self.rumours.silent >= ENOUGH_SILENT.max(self.rumours.answered + 1) && !self.crowd(now).is_empty()
         {
-            return;
-        }
-        tracing::debug!("a crowd of new peers does not answer");
-        if now >= self.rumours.wary_until {
-            self.rumours.crowd_since = now.saturating_sub(RECENT_RUMOUR);
-        }
-        if self.is_client {
+            tracing::debug!("a crowd of new peers does not answer");
+            if now >= self.rumours.wary_until {
+                self.rumours.crowd_since = now.saturating_sub(RECENT_RUMOUR);
+            }
             self.rumours.wary_until = now + ADVERT_LIFETIME;
-        } else {
-            self.rumours.wary_until = now + RUMOUR_WARINESS;
-            self.entries.values_mut().filter(|it| is_in_crowd(it)).for_each(|it| it.down_since = Some(now));
         }
     }
 }

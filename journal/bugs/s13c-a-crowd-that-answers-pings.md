@@ -1,0 +1,17 @@
+# S13c. A crowd of strangers who answer pings delays sessions
+
+**Status:** open (strangers)
+
+**How it showed.** As in [S13](s13b-invented-peers-delay-sessions.md), but each of 1,000 identities answers pings, and nothing else. A new client had no token in 20 s.
+
+**Cause.** A client loses a time-out on each that it tries, and to the peers they look alive.
+
+**Tried.** S13's fix, which raises the price from one message to a node that answers for each identity. Left to try: peers check a crowd by [challenges](s10-posers-move-the-last-holder.md)
+where it claims their own blocks, and a client asks several holders at once after a few have ignored it.
+
+**Test.** `a_thousand_strangers_who_answer_pings_and_nothing_else_do_not_hold_up_a_new_client` in `crates/protocol/tests/strangers/false_adverts.rs`, expected to fail.
+
+**Cost.** None.
+
+**Known issue.** In a public swarm, a stranger who runs hundreds of identities that answer pings and serve nobody can delay new sessions and repairs by tens of seconds,
+for as long as it stays.
