@@ -11,6 +11,6 @@ a peer moved to a slightly better span 7 s after it had taken a session. That se
 
 **Test.** `a_distant_peer_gives_its_sessions_longer_to_migrate_unless_its_move_closes_a_hole` in `crates/protocol/src/placement/tests.rs`.
 
-**Attacked.** Not yet.
+**Attacked.** The other holders were killed as the drain began. [The longer drain went on](placement-a-long-drain-outlasted-its-reason.md), which is fixed.
 
 **Cost.** A peer whose nearest neighbour is over 104 ms away may refuse sessions for longer before a move, while other holders of all its blocks take them.
