@@ -13,6 +13,6 @@ blocks. It missed in none of 780 worlds of 14 shapes, with 4 to 12 equal peers. 
 
 **Test.** `friends_with_room_for_two_chains_hold_every_block_twice` in `crates/lab/tests/simulation/placement.rs`.
 
-**Attacked.** Not yet.
+**Attacked.** Only by reading: the new rank applies to joining peers alone, and always leaves a span to choose.
 
 **Cost.** None.

@@ -18,7 +18,8 @@ A stranger who has fetched the blocks passes, and may then leave. No test can te
 `strangers_who_pass_a_challenge_on_to_a_true_holder_do_not_make_the_last_one_move` and `no_peer_computes_a_challenge_s_input_as_a_session`. Honest use:
 `holders_that_compute_its_blocks_do_let_a_peer_move` and `a_flood_of_challenges_gets_few_answers_and_crowds_nobody_out`.
 
-**Attacked.** Not yet.
+**Attacked.** By reading, no way was found to have a true holder answer another's challenge. Posers that said they were loading, draining or about to come, in twelve
+combinations, made the last holder neither move nor drain. But [posers still keep a hole open, and a flood of challenges now can](s10b-posers-keep-a-hole-open.md).
 
 **Cost.** Before a peer's first move, it and up to four holders of each of its blocks compute two positions. If that takes over 1.5 s, the move waits for another
 review. A flood of challenges can take a tenth of a peer's time. No encoding changes, but the top bit of a test's stamp has a meaning: an older build gives a wrong

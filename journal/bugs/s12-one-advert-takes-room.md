@@ -14,7 +14,8 @@ A stranger who has a block is [another matter](s12b-holders-boast-of-their-cache
 **Test.** `one_advert_does_not_take_two_thirds_of_a_peer_s_room` and `only_holders_that_compute_make_a_peer_keep_over_a_quarter_of_its_room` in
 `crates/protocol/tests/strangers/false_adverts.rs`.
 
-**Attacked.** Not yet.
+**Attacked.** Only by reading. Eight posers with larger caches would take all the turns for challenges, and so hold an honest reserve to a quarter. One advert of a huge cache
+could lower it further already.
 
 **Cost.** Where a block has few holders, each computes two positions once for each of the others. A new holder counts in full 2.5 s later than it did,
 and one of an older build never.

@@ -17,7 +17,7 @@ pings a few of those that its partners name.
 `crates/protocol/tests/strangers/false_adverts.rs`. The peers at first went by their ordinary probes, and 30 identities that came in person then covered for 970 others:
 `a_few_strangers_who_come_in_person_do_not_vouch_for_a_crowd_of_invented_ones`.
 
-**Attacked.** Not yet.
+**Attacked.** A crowd that introduces itself in person, once, is no rumour, and [is not found out](s13c-a-crowd-that-answers-pings.md).
 
 **Cost.** Six pings in 10 s from each peer while a herd joins. The first seconds of a flood still cost a session two time-outs or more. During one, news of a true peer's joining spreads by syncs and pings, in
 some seconds, and no longer by pushes. A true peer that joined with the crowd may be reported down once.

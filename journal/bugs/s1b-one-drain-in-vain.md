@@ -12,6 +12,6 @@ so that tests on fixed seeds met other bugs.
 
 **Test.** `a_stream_of_invented_holders_never_makes_a_sole_holder_drain` in `crates/protocol/tests/strangers/false_adverts.rs`.
 
-**Attacked.** Not yet.
+**Attacked.** Six strangers that answered pings said that they were loading, draining or about to come, in twelve combinations. The holder never drained in 2 minutes.
 
 **Cost.** A few pings before a move, and one more review (3 s) if their answers take over 1.5 s.

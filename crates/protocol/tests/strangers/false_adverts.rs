@@ -517,3 +517,59 @@ fn a_thousand_strangers_who_answer_pings_and_nothing_else_do_not_hold_up_a_new_c
     }
     panic!("among strangers who answer pings, a session has had no token in 20 s");
 }
+
+// Known issue: journal/bugs/s10b-posers-keep-a-hole-open.md
+#[test]
+#[should_panic(expected = "nobody has moved to the blocks that only posers claim")]
+fn strangers_who_answer_pings_and_compute_nothing_do_not_keep_a_hole_open() {
+    let mut pair = Pair::new();
+    // The only holder of the other blocks turns out to be a poser, as a second one is.
+    let mut guests = [Bench::of(node(100)), Bench::holding(node(101), Span::new(4, 8))];
+    for guest in &guests {
+        pair.chooser.say(guest.id(), Message::Ping { stamp: 0, advert: Some(guest.peer.advert().clone()) });
+    }
+    for _ in 0..480 {
+        for (to, message) in pair.chooser.wait(0.25) {
+            let Some(bench) = guests.iter_mut().chain([&mut pair.other]).find(|it| it.id() == to) else {
+                continue;
+            };
+            bench.wait_until(pair.chooser.now);
+            if to == node(100) || message.kind() == Kind::Discovery {
+                let answers = bench.say(PEER, message).into_iter().filter(|it| it.0 == PEER);
+                answers.for_each(|(_, answer)| drop(pair.chooser.say(to, answer)));
+            }
+        }
+    }
+    assert!(pair.role().0 != BLOCKS, "in 2 minutes nobody has moved to the blocks that only posers claim");
+}
+
+// Known issue: journal/bugs/s10b-posers-keep-a-hole-open.md
+#[test]
+#[should_panic(expected = "0 of 20 honest challenges")]
+fn a_flood_of_challenges_from_many_addresses_crowds_nobody_out() {
+    let (mut bench, mut answered) = (Bench::new(), 0);
+    let challenge = Message::KnownAnswerTest { stamp: u64::MAX };
+    for tick in 0..320 {
+        (100..180).for_each(|nth| drop(bench.say(node(nth), challenge.clone())));
+        let asked = if tick % 16 == 0 { bench.say(HONEST, challenge.clone()) } else { Vec::new() };
+        answered += u32::from(answers_to(HONEST, [asked, bench.wait(0.25)].concat()).is_some());
+    }
+    assert!(answered >= 10, "{answered} of 20 honest challenges were answered");
+}
+
+// Known issue: journal/bugs/s13c-a-crowd-that-answers-pings.md
+#[test]
+#[should_panic(expected = "after 30 s it names")]
+fn a_crowd_that_comes_in_person_once_and_never_answers_is_soon_found_out() {
+    let (mut bench, template) = (Bench::new(), Advert::clone(Bench::new().peer.advert()));
+    bench.source = Some(SourceIp(1));
+    for id in (100..1100).map(node) {
+        let advert = Some(signed(Advert { contact: contact(id), ..template.clone() }));
+        bench.say(id, Message::Ping { stamp: 0, advert });
+        bench.wait(0.005);
+    }
+    bench.source = None;
+    bench.wait(30.0);
+    let named = peers_named_by(&mut bench).len();
+    assert!(named < 100, "after 30 s it names {named} peers");
+}
