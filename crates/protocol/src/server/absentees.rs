@@ -40,17 +40,14 @@ impl Absentees {
     /// Takes the client of each replica that has gone silent, with the time of its last inputs, and the number of all replicas.
     pub fn recount(&mut self, now: Time, silent: impl Iterator<Item = (NodeId, Time)>, replicas: usize) {
         let mut silent: Vec<_> = silent.collect();
-        let are_many = |silent: &[(NodeId, Time)]| {
-            let clients: FxHashSet<_> = silent.iter().map(|&(client, _)| client).collect();
-            clients.len() >= CLIENTS_OF_A_CUT && silent.len() as f32 >= SHARE_OF_A_CUT * replicas as f32
-        };
-        self.is_cut = are_many(&silent);
+        self.is_cut = are_many(&silent, replicas);
         silent.retain(|&(_, since)| now - since < LONGEST_ABSENCE || self.chain_missed >= Some(since));
         silent.sort_unstable_by_key(|&(_, since)| since);
         let together = |first: usize| {
             &silent[first..silent.partition_point(|&(_, since)| since < silent[first].1 + CUT_SPREAD)]
         };
-        self.are_awaited = (0..silent.len()).map(together).max_by_key(|it| it.len()).is_some_and(are_many);
+        let most_together = (0..silent.len()).map(together).max_by_key(|it| it.len());
+        self.are_awaited = most_together.is_some_and(|silent| are_many(silent, replicas));
     }
 
     /// Takes how many `peers` went down together that have every block between them, `since` when, and the last inputs of each
@@ -102,4 +99,10 @@ impl Absentees {
     pub fn take_passed(&mut self, now: Time) -> impl Iterator<Item = ReplicaId> {
         self.on_probation.extract_if(.., move |(_, until)| *until <= now).map(|(id, _)| id)
     }
+}
+
+/// Whether so many of a peer's `replicas` are `silent` that it looks like a cut.
+fn are_many(silent: &[(NodeId, Time)], replicas: usize) -> bool {
+    let clients: FxHashSet<_> = silent.iter().map(|&(client, _)| client).collect();
+    clients.len() >= CLIENTS_OF_A_CUT && silent.len() as f32 >= SHARE_OF_A_CUT * replicas as f32
 }
