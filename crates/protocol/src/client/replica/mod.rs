@@ -329,7 +329,7 @@ impl Replica {
     fn send_revocations(&self, now: Time, shared: &mut Shared) {
         for (reader, generation) in self.readers.unconfirmed() {
             let capability = shared.secret.of_replica(self.id).capability_of(reader, generation);
-            shared.outbox.reply(now, self.peer(), Message::revocation(self.id, capability));
+            shared.outbox.send(now, &self.advert.contact, Message::revocation(self.id, capability));
         }
     }
 

@@ -56,3 +56,25 @@ impl Readers {
         self.0.iter_mut().for_each(|it| _ = it.unconfirmed.take_if(|first| *first <= serial));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use crate::client::replica::Replica;
+    use crate::client::shared::Shared;
+    use crate::client::testing::*;
+    use crate::*;
+
+    /// Else it would be dropped for want of a connection, and the answer to the spec that dials one would pass for its confirmation.
+    #[test]
+    fn a_revocation_dials_its_source() {
+        let mut shared = Shared::knowing([holder(1, ALL)]);
+        let mut replica = Replica::new(shared.next_replica(SESSION), shared.advert(1), ALL, None);
+        replica.readers.on_granted(id(2));
+        replica.revoke(Time::ZERO, &mut shared, id(2));
+        let sent = shared.outbox.pop();
+        assert!(matches!(
+            sent,
+            Some(Output::Send { address: Some(_), message: Message::Unsubscribe { .. }, .. })
+        ));
+    }
+}
