@@ -16,7 +16,7 @@ quarter of the cache holds repairs up only for as much as its client has compute
 `a_crowd_that_starves_holds_up_a_repair_that_has_room_for_three_seconds` in `crates/protocol/tests/strangers/claims.rs`.
 `room_that_comes_free_goes_to_the_older_session_however_long_a_younger_one_has_asked` guards the honest case.
 
-**Attacked.** Not yet.
+**Attacked.** Only by reading. 4,096 refused repairs fill the table, after which no repair gives way to an older session. A stranger gains nothing by that which a false rank would not give it.
 
 **Cost.** Room is no longer saved up, bit by bit, for a long session that starves: shorter repairs pass it after 3 s. It waits for them to end, and no
 [newcomer](k4-crying-starvation.md) gets in meanwhile.

@@ -13,6 +13,6 @@ Any other claim draws on the allowance of 10 s. A stranger that keeps its second
 **Test.** `a_stranger_with_one_token_at_a_second_address_does_not_starve_for_ever` and
 `sessions_that_have_stopped_bear_out_a_claim_to_starve_only_if_they_hold_much` in `crates/protocol/tests/strangers/claims.rs`.
 
-**Attacked.** Not yet.
+**Attacked.** Only by reading, which found no cheaper way than those that are [still open](k4-crying-starvation.md).
 
 **Cost.** A session that needs over seven eighths of a peer, and is kept out only by stalled ones, holds newcomers off for 10 s, and then again as soon as one runs.

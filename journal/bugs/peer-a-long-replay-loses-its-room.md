@@ -16,7 +16,8 @@ newcomers that get in are those that will have ended in time.
 **Test.** `a_replay_of_one_row_a_second_keeps_its_room_from_newcomers`, `a_slow_replay_shares_its_room_with_newcomers_that_end_in_time` and
 `a_replay_that_trickles_steadily_keeps_only_the_room_and_the_place_that_its_rate_needs` in `crates/protocol/tests/strangers/claims.rs`.
 
-**Attacked.** Not yet.
+**Attacked.** In 600 random series, a stranger trickled a long replay at 1 to 100 rows in 3 s, changed its length, end and pace, and then sent all its rows at once. None of the
+sessions that had been let in meanwhile was evicted.
 
 **Cost.** A replay that has over 5 minutes to go, and then comes [much faster](peer-a-replay-that-speeds-up-loses-its-room.md), can be evicted. That was so only below
 32 rows in 30 s.

@@ -14,7 +14,10 @@ The rows of its other sessions count, so a gateway's finished replays pay for th
 **Test.** `a_stranger_that_keeps_promising_new_replays_does_not_close_a_peer` and `no_way_of_starting_a_replay_afresh_closes_a_peer_for_long` in
 `crates/protocol/tests/strangers/claims.rs`. `a_gateway_that_gives_up_nine_replays_in_ten_is_still_kept_room_for` guards the honest case.
 
-**Attacked.** Not yet.
+**Attacked.** Two ways still had an idle peer refuse 20 of 20 newcomers and repairs. A replay that was shrunk to one position, and never closed, was never charged. And a session of one
+token could promise to grow to the whole KV cache at once. Now a replay that has been given up counts while it is still open, rows that are overdue by a session's own pace are charged
+like a replay's, and a debtor's growth is believed only as far as its rows bear out: `replays_that_are_given_up_and_never_closed_do_not_close_a_peer_for_long` and
+`a_stranger_that_keeps_promising_to_grow_at_once_does_not_close_a_peer`.
 
 **Cost.** A client that shares its address with such a stranger, as all who come by circuit do, has room kept for ten times the rows that it has sent, and not for all at once.
 Each new address is believed anew, and a stranger that sends the rows [can still fill a peer](peer-cheap-sessions-fill-a-peer.md).

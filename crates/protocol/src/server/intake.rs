@@ -95,12 +95,10 @@ impl Server {
     /// Whether the replays that an address has given up have kept much more room empty than all its rows have paid for.
     fn is_in_debt(&self, address: SourceIp) -> bool {
         let most = self.table.capacity() as f32 * UNPAID_ROOM.as_secs_f32();
-        let credit = || {
-            let own = self.table.live.values().filter(|it| it.source_ip == address);
-            own.map(|it| (-it.debt()).max(0.0) as u64).sum::<u64>() as f32
-        };
-        let debt = self.reputation.debt(address);
-        debt > most && debt > most + credit()
+        // A replay that is under way may yet pay. One that has been given up counts whether or not it has been closed.
+        let own = self.table.live.values().filter(|it| it.source_ip == address);
+        let open = own.map(|it| if it.awaits_replay() { it.debt().min(0.0) } else { it.debt() } as i64);
+        self.reputation.debt(address) + open.sum::<i64>() as f32 > most
     }
 
     pub(super) fn send_status(&mut self, now: Time, id: ReplicaId) {

@@ -15,6 +15,8 @@ use crate::time::to_ms;
 
 /// A session that was held up may go on this many times faster than it has been on average.
 const MOST_SPEED_UP: f32 = 4.0;
+/// A session that is doubted is believed to grow by this many times the rows that it has sent.
+const DOUBTED_GROWTH: u32 = 10;
 
 pub(super) struct Promise {
     admitted: Growth,
@@ -26,6 +28,8 @@ pub(super) struct Promise {
     first_row: u32,
     /// The room that has stood empty for its replay, in positions times seconds.
     empty_room: f32,
+    /// Its address has broken such promises before.
+    is_doubted: bool,
 }
 
 impl Promise {
@@ -37,15 +41,16 @@ impl Promise {
             tried_rows: None,
             first_row: received,
             empty_room: 0.0,
+            is_doubted: false,
         }
     }
 
-    /// Believes its replay only as far as rows come, from the start.
+    /// Believes its replay and its growth only as far as rows come, from the start.
     pub fn doubt(&mut self) {
-        self.tried_rows = Some(0);
+        (self.tried_rows, self.is_doubted) = (Some(0), true);
     }
 
-    /// Notes that room has been kept for a `time` for the rest of a replay of that `length`.
+    /// Notes that room has been kept for a `time` for rows that were due, up to that `length`.
     pub fn on_room_kept(&mut self, time: Duration, length: u32, received: u32) {
         self.empty_room +=
             length.saturating_sub(received.saturating_add(PAGE_POSITIONS)) as f32 * time.as_secs_f32();
@@ -83,7 +88,11 @@ impl Promise {
     fn admissible(&self, demand: Demand, received: u32) -> Demand {
         let grown = self.admitted.length.max(received).saturating_add(GROWTH_POSITIONS);
         let length = demand.length.min(grown);
-        let furthest = self.admitted.end.max(length.saturating_add(length.max(GROWTH_POSITIONS)));
+        let mut furthest = self.admitted.end.max(length.saturating_add(length.max(GROWTH_POSITIONS)));
+        if self.is_doubted {
+            let growth = received.saturating_mul(DOUBTED_GROWTH).max(PAGE_POSITIONS);
+            furthest = furthest.min(length.saturating_add(growth));
+        }
         Demand { length, expected_length: demand.expected_length.min(furthest), ..demand }
     }
 

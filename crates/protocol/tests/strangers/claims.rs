@@ -228,6 +228,38 @@ fn no_way_of_starting_a_replay_afresh_closes_a_peer_for_long() {
 }
 
 #[test]
+fn replays_that_are_given_up_and_never_closed_do_not_close_a_peer_for_long() {
+    type GiveUp = fn(ReplicaSpec) -> ReplicaSpec;
+    let ways: [GiveUp; 2] = [
+        |spec| ReplicaSpec { demand: demand(1), ..spec },
+        |spec| ReplicaSpec { role: Role::Standby, ..spec },
+    ];
+    for (way, give_up) in ways.iter().enumerate() {
+        let (mut bench, mut held) = (Bench::new(), None);
+        let refusals = bench.refusals_in_a_minute(|bench| {
+            held.take().map(|spec| bench.give(STRANGER, &give_up(spec)));
+            held = bench.open(STRANGER, CACHE - 400, REPAIR, 1);
+        });
+        assert!(refusals[0] <= 4 && refusals[1] <= 4, "in way {way}, it refused {refusals:?} of 20");
+    }
+}
+
+#[test]
+fn a_stranger_that_keeps_promising_to_grow_at_once_does_not_close_a_peer() {
+    let (mut bench, mut held) = (Bench::new(), None::<ReplicaSpec>);
+    let demand = Demand { length: 1, pace_ms: 0.0, ..demand(CACHE - 100) };
+    let refusals = bench.refusals_in_a_minute(|bench| {
+        held.take().map(|spec| bench.close(STRANGER, spec.id));
+        let spec = ReplicaSpec { demand, ..bench.spec(CACHE, REPAIR) };
+        held = bench.start(STRANGER, spec, 1);
+    });
+    assert!(
+        refusals[0] <= 4 && refusals[1] <= 4,
+        "an idle peer refused {refusals:?} newcomers and repairs of 20"
+    );
+}
+
+#[test]
 fn a_gateway_that_gives_up_nine_replays_in_ten_is_still_kept_room_for() {
     let mut bench = Bench::new();
     for nth in 0..50 {

@@ -188,6 +188,19 @@ impl Replica {
         self.promise.believe(self.spec.demand, self.inputs.end())
     }
 
+    /// Whether room is kept for the rest of a replay.
+    pub fn awaits_replay(&self) -> bool {
+        self.spec.role == Role::Active
+            && self.lease.is_live()
+            && self.demand().length > self.inputs.end().saturating_add(relay_model::PAGE_POSITIONS)
+    }
+
+    /// The length that it would have by now, if it had gone on at the pace that it claims since its last row.
+    pub fn due_length(&self, now: Time) -> u32 {
+        let Demand { length, expected_length, pace_ms, .. } = self.demand();
+        length.saturating_add((to_ms(now - self.lease.progressed()) / pace_ms) as u32).min(expected_length)
+    }
+
     /// See [`Promise::debt`].
     pub fn debt(&self) -> f32 {
         self.promise.debt(self.inputs.end())
