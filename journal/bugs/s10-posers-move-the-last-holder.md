@@ -19,7 +19,8 @@ A stranger who has fetched the blocks passes, and may then leave. No test can te
 `holders_that_compute_its_blocks_do_let_a_peer_move` and `a_flood_of_challenges_gets_few_answers_and_crowds_nobody_out`.
 
 **Attacked.** By reading, no way was found to have a true holder answer another's challenge. Posers that said they were loading, draining or about to come, in twelve
-combinations, made the last holder neither move nor drain. But [posers still keep a hole open, and a flood of challenges now can](s10b-posers-keep-a-hole-open.md).
+combinations, made the last holder neither move nor drain. But [posers still keep a hole open](s10b-posers-keep-a-hole-open.md). And 80 addresses that kept
+challenging a holder left 0 of 20 honest challenges answered. It now keeps 1,024 waiting, and addresses take turns: `a_flood_of_challenges_from_many_addresses_crowds_nobody_out`.
 
 **Cost.** Before a peer's first move, it and up to four holders of each of its blocks compute two positions. If that takes over 1.5 s, the move waits for another
 review. A flood of challenges can take a tenth of a peer's time. No encoding changes, but the top bit of a test's stamp has a meaning: an older build gives a wrong

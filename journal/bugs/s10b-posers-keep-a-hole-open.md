@@ -3,17 +3,15 @@
 **Status:** open (strangers)
 
 **How it showed.** In an attack on the fix of [S10](s10-posers-move-the-last-holder.md). Two strangers advertise the blocks that nobody holds, and answer only pings. A peer that could be
-spared elsewhere has not moved there after 2 minutes. Without them it moves in 7 s. And 80 addresses that keep challenging a true holder leave 0 of 20 honest challenges answered,
-so that no peer would give up a block on that holder's word.
+spared elsewhere has not moved there after 2 minutes. Without them it moves in 7 s.
 
-**Cause.** A peer can challenge only the holders of blocks that it has itself, so it takes all other adverts at their word. A holder keeps 64 challenges waiting, and among addresses
-with one each it drops the newest. Before S10's fix, a move needed no challenge.
+**Cause.** A peer can challenge only the holders of blocks that it has itself, so it takes all other adverts at their word.
 
 **Tried.** Nothing yet. Left to try: peers that have a claimant's blocks could report it down when it fails their challenge, but in a hole there are none. Clients know who
-has served them, but an accusation proves nothing. For the flood, the challenge to drop could be drawn by lot.
+has served them, but an accusation proves nothing.
 
-**Test.** `strangers_who_answer_pings_and_compute_nothing_do_not_keep_a_hole_open` and `a_flood_of_challenges_from_many_addresses_crowds_nobody_out` in
-`crates/protocol/tests/strangers/false_adverts.rs`, both expected to fail.
+**Test.** `strangers_who_answer_pings_and_compute_nothing_do_not_keep_a_hole_open` in
+`crates/protocol/tests/strangers/false_adverts.rs`, expected to fail.
 
 **Cost.** None.
 

@@ -20,8 +20,8 @@ const REST_PER_MEASUREMENT: u32 = 200;
 const MOST_ASKERS: usize = 1024;
 /// After a failure many peers think of moving at once, so one run answers several challenges.
 const CHALLENGES_PER_RUN: u32 = 8;
-/// Beyond this many, the address that has the most waiting loses its newest.
-const MOST_CHALLENGES: usize = 64;
+/// Beyond this many, the last in line is dropped. That is the newest of the address with the most.
+const MOST_CHALLENGES: usize = 1024;
 
 /// Each node that has asked, and its latest stamp.
 type Askers = BTreeMap<NodeId, u64>;
@@ -29,8 +29,10 @@ type Askers = BTreeMap<NodeId, u64>;
 #[derive(Default)]
 pub(super) struct SelfTest {
     waiting: Askers,
-    /// The oldest first.
+    /// In the order of their turns.
     challenges: Vec<Challenge>,
+    /// The turn of the last challenge that was run.
+    turn: u64,
     running: Option<Run>,
     rested: Time,
     /// Challenges have a rest of their own, so that a flood of them holds up no client's test.
@@ -43,6 +45,8 @@ struct Challenge {
     asker: NodeId,
     address: SourceIp,
     stamp: u64,
+    /// Each address has one challenge in a turn.
+    turn: u64,
 }
 
 struct Run {
@@ -61,11 +65,11 @@ impl SelfTest {
         } else if let Some(earlier) = self.challenges.iter_mut().find(|it| it.asker == asker) {
             earlier.stamp = stamp;
         } else {
-            self.challenges.push(Challenge { asker, address, stamp });
-            if self.challenges.len() > MOST_CHALLENGES {
-                let greediest = (0..self.challenges.len()).max_by_key(|&nth| self.crowd_of(nth));
-                self.challenges.remove(greediest.expect("there are many"));
-            }
+            let turn =
+                1 + self.challenges.iter().rfind(|it| it.address == address).map_or(self.turn, |it| it.turn);
+            let place = self.challenges.partition_point(|it| it.turn <= turn);
+            self.challenges.insert(place, Challenge { asker, address, stamp, turn });
+            self.challenges.truncate(MOST_CHALLENGES);
         }
     }
 
@@ -126,18 +130,10 @@ impl SelfTest {
         !self.challenges.is_empty() && now >= self.rested_from_challenges
     }
 
-    /// The addresses with the fewest challenges go first.
     fn take_challenges(&mut self, most: u32) -> Askers {
-        let next = |_| {
-            let nth = (0..self.challenges.len()).min_by_key(|&nth| self.crowd_of(nth))?;
-            let Challenge { asker, stamp, .. } = self.challenges.remove(nth);
-            Some((asker, stamp))
-        };
-        (0..most).map_while(next).collect()
-    }
-
-    /// How many challenges wait that came from the same address as the `nth`.
-    fn crowd_of(&self, nth: usize) -> usize {
-        self.challenges.iter().filter(|it| it.address == self.challenges[nth].address).count()
+        let taken: Vec<Challenge> =
+            self.challenges.drain(..self.challenges.len().min(most as usize)).collect();
+        self.turn = taken.last().map_or(self.turn, |it| it.turn);
+        taken.into_iter().map(|it| (it.asker, it.stamp)).collect()
     }
 }

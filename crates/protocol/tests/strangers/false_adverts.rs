@@ -543,9 +543,7 @@ fn strangers_who_answer_pings_and_compute_nothing_do_not_keep_a_hole_open() {
     assert!(pair.role().0 != BLOCKS, "in 2 minutes nobody has moved to the blocks that only posers claim");
 }
 
-// Known issue: journal/bugs/s10b-posers-keep-a-hole-open.md
 #[test]
-#[should_panic(expected = "0 of 20 honest challenges")]
 fn a_flood_of_challenges_from_many_addresses_crowds_nobody_out() {
     let (mut bench, mut answered) = (Bench::new(), 0);
     let challenge = Message::KnownAnswerTest { stamp: u64::MAX };
