@@ -19,4 +19,4 @@ quarter of the cache holds repairs up only for as much as its client has compute
 **Attacked.** Only by reading. 4,096 refused repairs fill the table, after which no repair gives way to an older session. A stranger gains nothing by that which a false rank would not give it.
 
 **Cost.** Room is no longer saved up, bit by bit, for a long session that starves: shorter repairs pass it after 3 s. It waits for them to end, and no
-[newcomer](k4-crying-starvation.md) gets in meanwhile.
+[newcomer](k4-crying-starvation.md) gets in meanwhile. A stranger can still add 3 s, and a retry, to each repair on a peer that is in use or short of room.

@@ -6,6 +6,10 @@
 the sessions that are there have ended. The stranger can also provide the use itself, with a session at a second address that has a token every 3 s, or
 with an eighth of the cache.
 
+In random worlds with one lying client (`crates/protocol/tests/strangers/lying_clients.rs`), the liar got a first request refused in 7,264 of 40,000 fresh seeds, by its claims or by
+filling a peer. Each was served once the liar had left. No token was wrong, and no later one took 10 s. In an earlier 29,000, one did (seed 112118, at that time): a verified session
+had spent 4.5 s on sharing out its holders, and its repair then gave way to the liar's claims for as long again.
+
 **Cause.** An honest long session says the very same, and is promised that newcomers are refused before it starves. If its holder has died, this peer has never
 seen it. So until the room is free, a stranger can send each message that such a session sends, and a peer that lets a newcomer in for the one does so
 for the other. No rule at the peer keeps both promises. It would take a proof of the session's past that free identities cannot give each other.
