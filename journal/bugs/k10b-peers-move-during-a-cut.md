@@ -15,7 +15,7 @@ sessions that could not migrate.
 **Fix.** A peer moves only to close a hole while so many of its clients are silent that it takes that for a cut (`server/absentees.rs`), or for a minute
 after the lease of any one that has KV cache there. It gives up a drain as soon as that is so, or a session stalls (`placement/mod.rs`).
 
-Of 80 seeds one is left, with 4.0 s, where 9 were. Three others, as before, have a first token after over 30 s, for a prompt that the cut met in its prefill.
+Of 80 seeds [one was left](k10c-an-orphan-beyond-a-cut-is-dropped.md), where 9 had been. Three others, as before, have a first token after over 30 s, for a prompt that the cut met in its prefill.
 Keeping standbys that had not yet reported a row made no clear difference, and was not kept.
 
 **Test.** `a_peer_keeps_its_blocks_for_sessions_that_are_beyond_a_cut` in `crates/lab/tests/simulation/cuts.rs`, and

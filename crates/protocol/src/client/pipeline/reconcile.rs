@@ -495,6 +495,23 @@ mod tests {
     }
 
     #[test]
+    fn an_orphan_on_a_silent_peer_keeps_its_trusted_rows_until_that_is_back() {
+        let adverts = [holder(1, FRONT), holder(2, BACK), holder(3, FRONT), holder(4, BACK)];
+        let mut rig = Rig::new(adverts, &[1, 2]);
+        let orphan = rig.replica(2).id.epoch;
+        rig.aim_at(&[3, 4]);
+        let unseen = rig.replica(3).id.epoch;
+        rig.pipeline.replicas.on_rewired(orphan, unseen);
+        rig.shared.silence([2]);
+        rig.move_to(&[1, 4], true);
+        rig.pipeline.replicas.remove(unseen);
+        rig.pipeline.replicas.cut_back_orphans(at(5000), &mut rig.shared);
+        rig.shared.on_answer(at(30_000), id(2), None);
+        assert!(rig.pipeline.replicas.cut_back_orphans(at(30_000), &mut rig.shared));
+        assert!(rig.replica(2).provenance.is_clean() && rig.replica(2).is_warm(LENGTH));
+    }
+
+    #[test]
     fn a_peer_has_a_little_longer_to_answer_where_a_token_takes_seconds() {
         let [fast, slow, slowest] = [300.0, 5000.0, 60_000.0].map(|pace_ms| {
             let Rig { mut shared, mut pipeline } = Rig::new([holder(1, ALL)], &[1]);
