@@ -2,48 +2,40 @@
 
 One file for each: how it showed, its cause, the fix or what was tried, its test and its cost. `scripts/list-bugs` writes this page.
 
-## Open: 37
+## Open: 27
 
-- [Clients that are gone make every first token a second slower](admission-gone-clients-delay-newcomers.md)
-- [One peer that says it is full can get a verified request refused](client-a-false-full-refuses-a-verified-request.md)
-- [One peer's NaN can end a session while its blocks' other holder is away](client-a-nan-while-a-holder-is-away.md)
-- [A session returns to a peer that has held it up](client-a-session-returns-to-a-peer-that-held-it-up.md)
+- [Answers that name no limit can outgrow the KV cache and starve](admission-answers-without-a-limit-outgrow.md)
+- [Where an idle token takes 5 s, newcomers still make running sessions wait over 10 s](admission-prefills-on-the-slowest-peers.md)
+- [A stuck peer is borne for too long where many hops must replace it](client-a-long-way-round-is-overpriced.md)
+- [A command that was slow to join is refused later than 30 s](commands-joining-is-not-counted.md)
 - [K1b. A hop of an ordinary session's route that computes wrongly changes its tokens](k1b-a-hop-computes-wrongly.md)
 - [K1c. Two peers that tell the same lie get it past `--verify`](k1c-two-peers-collude.md)
-- [K1d. A peer that has left the route can still read the hop before it](k1d-capabilities-are-not-revoked.md)
 - [K2b. A block's only holder can end a session with a NaN](k2b-a-sole-holder-s-nan.md)
-- [K3. A publisher's note is refused if its name sounds like arithmetic](k3-notes-with-arithmetic-words.md)
 - [K4. A stranger who says that it starves keeps newcomers off a peer that is in use](k4-crying-starvation.md)
-- [K4. The founder of a public swarm does not follow a change of its router's address](k4-public-founder-s-router.md)
+- [K4. The founder of a public swarm does not follow a change of its router's address, if its port was forwarded by hand](k4-public-founder-s-router.md)
 - [K7. A cold replay of a large model takes a minute](k7-cold-replay.md)
 - [K10. Real connections heal slowly after a cut](k10-real-cuts.md)
 - [K11. A client that is short of CPU replaces a dead peer late](k11-late-clients.md)
-- [K12. A batch that began in a slow spell, or a row of dead peers, holds a repair up](k12-stuck-batches-and-dead-neighbours.md)
+- [K12. A batch that began in a slow spell, or a row of dead peers far away, holds a repair up](k12-stuck-batches-and-dead-neighbours.md)
+- [K13. A peer that has room lets newcomers pass a session that starves](k13-starving-on-its-word-alone.md)
+- [K14b. `no_holder` comes late to a client whose downlink is seconds behind](k14b-hole-behind-a-full-downlink.md)
 - [K17. Limits that earlier work admitted, and that are not mended](k17-admitted-limits.md)
-- [L1b. Placement can miss two whole chains where there is room for them](l1b-placement-misses-two-chains.md)
-- [P3. With no fault, newcomers' prefills starve running sessions](p3-prefills-starve.md)
-- [P4. With no fault, admitted answers outgrow the KV cache and starve](p4-growth-starves.md)
+- [L1c. Peers of unequal sizes can miss two whole chains](l1c-unequal-peers-miss-two-chains.md)
+- [A client whose router gets a new address waits for its dead connections](net-a-client-s-router-is-renumbered.md)
 - [P6. Waits of 11 to 40 s after faults, with every block held](p6-long-waits-after-faults.md)
-- [P7, K15, W6. Neither a first token nor a refusal comes within 30 s](p7-k15-w6-late-first-tokens.md)
-- [P8. A full swarm tells verified requests that a block lacks a holder](p8-full-called-no-holder.md)
-- [P9a. A request without a token gets the wrong word in a hole](p9a-wrong-word-before-the-first-token.md)
 - [P9b. Verified sessions are told `capacity` beside ample room](p9b-verified-capacity.md)
-- [P9c. A cut between peers makes a route swing, and is called `capacity`](p9c-cut-between-peers.md)
-- [P9d. A replay's estimate can be far off](p9d-wild-estimates.md)
-- [A long replay can be evicted for sessions that came after it](peer-a-long-replay-loses-its-room.md)
+- [A slow replay that suddenly speeds up can be evicted for sessions that came after it](peer-a-replay-that-speeds-up-loses-its-room.md)
 - [A stranger can fill a peer with sessions that cost it next to nothing](peer-cheap-sessions-fill-a-peer.md)
-- [S1b. Invented holders can still close a peer for some seconds every ten minutes](s1b-one-drain-in-vain.md)
-- [S10. Strangers can make the last holder of some blocks move away](s10-posers-move-the-last-holder.md)
-- [S12. One advert takes two thirds of a peer's room](s12-one-advert-takes-room.md)
-- [S13. A crowd of invented peers delays new sessions](s13b-invented-peers-delay-sessions.md)
+- [S10b. Strangers with no weights can keep a hole open](s10b-posers-keep-a-hole-open.md)
+- [S12b. A stranger who has a block can boast of its KV cache](s12b-holders-boast-of-their-cache.md)
+- [S13c. A crowd of strangers who answer pings delays sessions](s13c-a-crowd-that-answers-pings.md)
 - [W1, K8. A herd without warm standbys waits over 10 s](w1-k8-herds.md)
 - [W2, K9. The reserve for replays refuses sessions in small swarms that have room](w2-k9-reserve-refuses.md)
-- [W3, K13. Newcomers pass sessions that have starved](w3-k13-overtaken.md)
-- [W4, K14. `no_holder` is said with no hole, or comes late in one](w4-k14-false-and-missing-no-holder.md)
-- [W5. The reason for a wait flips between `repairing` and `capacity`](w5-reasons-flip.md)
 
-## Fixed: 153
+## Fixed: 212
 
+- [Clients that are gone make every first token a second slower](admission-gone-clients-delay-newcomers.md)
+- [A long prefill was refused at 28 s if a replacement had a backlog just then](admission-long-prefill-thrown-away.md)
 - [C1. A peer that answered every spec with `Unknown` was chosen again for ever](c1-unknown-refusals.md)
 - [C2. A peer set its own deadline, and could lengthen other peers'](c2-a-peer-sets-its-own-deadline.md)
 - [C3, K4. A last hop could withhold its outputs for good](c3-k4-withheld-outputs.md)
@@ -62,23 +54,36 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [Thoughts that had spent their budget were ended with a text's first token](chat-first-token-in-thoughts.md)
 - [One message could hide the loss of another](chat-forged-marks.md)
 - [A small grammar was refused for what its neighbours took](chat-grammar-blamed-for-neighbours.md)
+- [A hostile grammar held up its neighbours' tokens for seconds](chat-grammar-holds-up-neighbours.md)
+- [A huge template took a gateway's memory outside its sandbox](chat-huge-template.md)
+- [A call's long numbers were still rounded in a message of a response's input](chat-numbers-rounded-in-a-response-s-messages.md)
 - [A gateway that was short of processes could make another prompt](chat-probe-without-process.md)
+- [On Windows a child was limited by the clock, and outlived its gateway](chat-sandbox-on-windows.md)
 - [A schema's long decimals were enforced after rounding](chat-schema-enforced-rounded.md)
 - [A long integer in a tool's schema was shown to the model rounded](chat-schema-numbers-rounded.md)
+- [One peer that said it was full could get a request refused](client-a-false-full-refuses-a-verified-request.md)
 - [A first hop could make a replay last as long as it liked](client-a-first-hop-creeps.md)
 - [A forger stopped a verified session that had too few holders for a third chain](client-a-forger-without-a-third-chain.md)
 - [One peer's NaN was put down to the model if the honest holder had missed an answer](client-a-nan-beside-a-silent-holder.md)
+- [One peer's NaN could end a session while its blocks' other holder was away](client-a-nan-while-a-holder-is-away.md)
+- [A session returned to a peer that had held it up](client-a-session-returns-to-a-peer-that-held-it-up.md)
 - [A session went back and forth for ever between a hop that withheld its rows and an honest one](client-a-successor-inherits-blame.md)
 - [A token was delivered after a route that had not computed it](client-a-token-under-the-next-route.md)
 - [One peer could stop a verified session by refusing it, or by withholding rows from a reader that could not be spared](client-a-verified-side-is-refused.md)
 - [Rows planted in an honest hop made the client drop all that hop's outputs](client-planted-rows-hide-true-ones.md)
 - [Rows of a hop that had left the route could still pass for confirmed](client-rows-of-a-departed-hop-slip-in.md)
+- [A peer that came back alone served nothing, though it had room for the whole model](commands-a-lone-peer-loads-nothing.md)
 - [A chat was refused for good once it outgrew a small swarm's KV cache](commands-chat-outgrows-cache.md)
 - [A wrong digit in `swarm.key` silently gave another swarm](commands-damaged-key.md)
+- [A wrong bit in `swarm.key.model` gave a founder another key](commands-damaged-note-of-a-key.md)
 - [Without gossip, a founder who came back chose her blocks blindly](commands-founder-chooses-blindly.md)
+- [A founder behind a router was never told that her swarm could answer](commands-founder-never-told-complete.md)
 - [Ctrl-C in `relay chat` left the answer's last line on the screen twice](commands-interrupt-repeats-line.md)
 - [A founder could still get a key that others know](commands-keys-still-shared.md)
+- [Friends who gave no `--data` could lose each other while the founder was off](commands-members-come-back-as-strangers.md)
+- [An error said that a swarm runs `m`, but the node runs `m`](commands-two-models-of-one-name.md)
 - [The dashboard said "Done" before it had drawn the last tokens](dashboard-done-before-the-last-token.md)
+- [On a file system without links, two who created one file could both succeed](disk-creators-race-without-links.md)
 - [G1. One request of 1.6 MB took all of a gateway's memory](g1-prompt-outgrows-request.md)
 - [G2, K5. A schema that passed its trial took gigabytes while the gateway sampled](g2-k5-grammar-grows.md)
 - [G3. With some templates, system messages were left out of the prompt](g3-system-messages-dropped.md)
@@ -101,23 +106,40 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [G14. A response that was confirmed as stored was lost at a restart](g14-stored-response-lost.md)
 - [A running answer was still ended as `busy`, after waiting for others' memory](gateway-answer-ended-while-waiting-for-memory.md)
 - [A crash of the browser lost the dashboard's latest turns](gateway-browser-crash-loses-turns.md)
+- [A request could be refused for sessions of its own that had just ended](gateway-busy-from-its-own-sessions.md)
+- [A gateway's child processes had no budget together](gateway-children-outside-the-budget.md)
 - [Unknown keys inside messages and tools were dropped in silence](gateway-inner-keys-dropped.md)
+- [A key that one API reads was dropped in silence by the others](gateway-keys-of-another-api.md)
+- [One long conversation kept all large requests waiting for minutes](gateway-long-conversation-holds-the-lane.md)
 - [More fields that were neither obeyed nor refused](gateway-more-fields-ignored.md)
 - [The copies of a prompt were charged to no budget](gateway-prompt-copies-uncharged.md)
 - [A reload in mid-answer doubled a conversation, and the copy outlasted Delete](gateway-reload-doubles-a-conversation.md)
+- [A request of many short texts held the lane for large ones for half a minute](gateway-short-texts-hold-the-lane.md)
+- [What a stream kept of its answer was charged to nobody](gateway-stream-not-charged.md)
 - [`thinking.budget_tokens` was neither obeyed nor refused](gateway-thought-budget-ignored.md)
 - [A wrong date, or an item's id, removed stored responses](gateway-wrong-date-removes-responses.md)
 - [K1. A peer that had left the route could still change a token](k1-a-departed-hop-changes-tokens.md)
+- [K1d. A peer that had left the route could still read the hop before it](k1d-capabilities-are-not-revoked.md)
 - [K3. A JSON answer that the validator could not judge was passed as right](k3-answers-not-judged.md)
+- [K3. A publisher's note was refused if its name sounded like arithmetic](k3-notes-with-arithmetic-words.md)
 - [K3. An unknown setting was judged by its words, which let some through that change the model](k3-unknown-setting-judged-by-words.md)
+- [K4. A stranger who said that it starved kept repairs off a peer that had room for them](k4-a-claim-to-starve-kept-repairs-out.md)
 - [K4. A peer that was given `--announce`, or moved behind a router, stayed out of reach until it was restarted](k4-address-changes.md)
 - [K4. A caller who stopped reading kept its chain for as long as it stayed connected](k4-caller-stops-reading.md)
+- [K4. A public founder did not follow the router that forwarded its port](k4-founder-s-mapped-port.md)
+- [K4. One idle token at a second address let a stranger starve for ever](k4-one-idle-token-proved-starving.md)
 - [K4. A relay that answered but passed nothing on was never left](k4-relay-passes-nothing-on.md)
 - [K4. Sixty-four slow sources held up a newcomer's weights](k4-slow-sources.md)
 - [K6. Without gossip, a session resumed up to 30 s after coverage returns](k6-resuming-without-gossip.md)
+- [K10b. Peers gave up the KV caches of sessions beyond a cut](k10b-peers-move-during-a-cut.md)
+- [K10c. A warm replica beyond a cut was thrown away](k10c-an-orphan-beyond-a-cut-is-dropped.md)
+- [K11b. A late client excused a dead peer for as long as it was late](k11b-a-late-client-excuses-the-dead.md)
+- [K12b. A repair tried dead holders one after another](k12b-dead-holders-one-after-another.md)
 - [K14. Ollama's streams were silent in a stall](k14-ollama-silent-in-stall.md)
+- [K14c. A new client was told `no_holder` where round trips take seconds](k14c-a-new-client-in-a-distant-swarm.md)
 - [K16. A `route` named peers that did not compute the token](k16-false-routes.md)
 - [L1a. `relay plan` and the README promised three friends a standby that they cannot have](l1a-plan-promises-standby.md)
+- [L1b. Placement could miss two whole chains where there was room for them](l1b-placement-misses-two-chains.md)
 - [L2. While the founder was off, members were shut out of a whole swarm](l2-members-shut-out-without-founder.md)
 - [L3. A peer that woke from a suspend could stay out of the DHT for good](l3-woken-peer-signs-old-dates.md)
 - [L5. The founder's key was in a folder that may be deleted at will](l5-keys-in-the-cache.md)
@@ -134,8 +156,10 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [M10. A folder with both `model.safetensors` and an index ran the shards](m10-stale-shards.md)
 - [M11. BPE dropout in a `tokenizer.json` made prompts random](m11-tokenizer-dropout.md)
 - [An adapter in a model's folder was ignored](model-adapter-ignored.md)
+- [A stranger's name could open the fence by being near at first](model-fence-set-by-the-first-address.md)
 - [A checkpoint's other settings for picking tokens were ignored](model-generation-settings-ignored.md)
 - [DeepSeek's two latent norms took `rms_norm_eps`](model-latent-norms-epsilon.md)
+- [Off Linux, a link that was changed at the right moment still led out of a model's folder](model-link-race-off-linux.md)
 - [A stranger's files could still lead out of their folder, or hold a founder up](model-links-and-pipes.md)
 - [Over a million spaces in a row were cut into other tokens than the original's](model-million-spaces.md)
 - [A stranger's server could make a founder publish what its own network serves](model-redirects-inward.md)
@@ -144,6 +168,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [What a folder said of its tokens outside `tokenizer.json` was ignored](model-tokenizer-files-ignored.md)
 - [A tokenizer's other settings were neither obeyed nor refused](model-tokenizer-keys-ignored.md)
 - [`top_k` kept the lowest ids at a very high temperature](model-top-k-ranks-weights.md)
+- [A unigram tokenizer's special token was spelt out if only its settings named it](model-unigram-special-token-spelt-out.md)
 - [N1. A stranger aborted any peer that can be dialed](n1-renewal-aborts-relay.md)
 - [N2. A relay aborted its guests with one number](n2-relay-aborts-guest.md)
 - [N3, K5. One address took a peer's memory without limit](n3-k5-unread-memory.md)
@@ -168,16 +193,33 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [N20c. Errors repeated an invitation](n20c-errors-repeat-invitation.md)
 - [N20d. A flipped bit in `identity.key` silently gave another identity](n20d-damaged-identity.md)
 - [N20e. A damaged `manifest` stopped a volunteer at every start](n20e-damaged-manifest.md)
+- [A false address for a node kept a peer from dialing its true one](net-a-false-address-blocks-a-dial.md)
+- [A peer's name could reverse the rest of its line](net-a-peer-s-name-reorders-text.md)
 - [A caller that did not read could cost a relayed peer all its circuits](net-caller-evicts-guest.md)
 - [Three ways round the limit on dials](net-dials-beyond-the-limit.md)
+- [A peer that was far from its relay kept changing relays](net-far-guest-changes-relays.md)
+- [Some 64 addresses could keep a peer from dialing for anybody](net-many-addresses-fill-the-dial-limit.md)
 - [A relayed peer could make its callers dial a third party without limit](net-punching-without-limit.md)
 - [Messages could overtake each other when two direct connections replaced a circuit](net-reordering-after-a-circuit.md)
 - [A stranger could make a peer behind a router announce its address at home](net-stranger-names-home-address.md)
 - [P1. Queued requests hung for good in a whole and idle swarm](p1-queued-requests-hang.md)
 - [P2. A stream that had no chain got no byte for as long as it waited](p2-stream-without-chain-silent.md)
+- [P3. With no fault, newcomers' prefills starve running sessions](p3-prefills-starve.md)
+- [P4. With no fault, admitted answers outgrow the KV cache and starve](p4-growth-starves.md)
 - [P5. Under `--no-gossip`, volunteers waited for their weights for good](p5-weights-without-gossip.md)
+- [P7, K15, W6. Neither a first token nor a refusal comes within 30 s](p7-k15-w6-late-first-tokens.md)
+- [P8. A full swarm tells verified requests that a block lacks a holder](p8-full-called-no-holder.md)
+- [P9a. A request without a token gets the wrong word in a hole](p9a-wrong-word-before-the-first-token.md)
+- [P9c. A cut between peers makes a route swing, and is called `capacity`](p9c-cut-between-peers.md)
+- [P9d. A replay's estimate can be far off](p9d-wild-estimates.md)
 - [P9e. `/health` was up to 30 s out of date](p9e-stale-health.md)
+- [P9f. A verified session that starts anew was told `capacity` beside ample room](p9f-starting-anew-called-capacity.md)
+- [A long replay was evicted for sessions that came after it, and one row a second closed a peer](peer-a-long-replay-loses-its-room.md)
+- [A stranger closed a peer by promising one long replay after another](peer-fresh-promises-closed-a-peer.md)
+- [A peer that was far from all others moved before its sessions could migrate](placement-a-drain-too-short-for-distant-peers.md)
+- [A distant peer went on draining when its blocks had lost their other holders](placement-a-long-drain-outlasted-its-reason.md)
 - [S1. One gossip message closed a swarm for up to eight hours](s1-invented-holders-drain-a-peer.md)
+- [S1b. Invented holders could still close a peer for some seconds every ten minutes](s1b-one-drain-in-vain.md)
 - [S2. A stranger could evict all the running sessions of a peer](s2-a-stranger-evicts-running-sessions.md)
 - [S3. One computed token let a stranger starve for ever, and close an idle peer](s3a-one-token-proved-starving.md)
 - [S3, K4. A demand that was never admitted, or a replay that was sent slowly, closed an idle peer](s3b-k4-claims-that-were-never-granted.md)
@@ -189,11 +231,18 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [S7. A stranger hid honest peers from clients, by replaying their own signed adverts](s7-false-ages-hide-peers.md)
 - [S8. Forgeries of a peer's own advert froze its network thread](s8-forgeries-of-a-peers-own-advert.md)
 - [S9. One client's decode steps filled every batch](s9-one-clients-steps-fill-a-batch.md)
+- [S10. Strangers could make the last holder of some blocks move away](s10-posers-move-the-last-holder.md)
 - [S11. Empty replicas took memory beyond `--memory`](s11-empty-replicas-take-memory.md)
+- [S12. One advert took two thirds of a peer's room](s12-one-advert-takes-room.md)
 - [S13. Thousands of empty replicas made every spec costly, and filled a peer's table](s13-admitted-denials-of-service.md)
 - [S13. A client could take all of a peer's files with dials](s13-pending-dials.md)
+- [S13. A crowd of invented peers delayed new sessions](s13b-invented-peers-delay-sessions.md)
 - [A dashboard test failed now and then on a busy machine](tests-dashboard-measured-across-redraws.md)
 - [Four fault tests could kill their peer after the answer had ended](tests-fault-after-the-answer.md)
 - [Five tests freed a port and bound it again, so another test could take it](tests-ports-bound-twice.md)
 - [The tests of the terminal failed if they ran after certain others](tests-select-beyond-1023.md)
+- [W1b. A repair in a herd changed its plan at every answer](w1b-a-herd-s-plans-flip.md)
+- [W3, K13. Newcomers pass sessions that have starved](w3-k13-overtaken.md)
+- [W4, K14. `no_holder` is said with no hole, or comes late in one](w4-k14-false-and-missing-no-holder.md)
+- [W5. The reason for a wait flips between `repairing` and `capacity`](w5-reasons-flip.md)
 - [On Windows, a file named `\proc\self\exe` was run in the place of the sandbox](windows-sandbox-program.md)
