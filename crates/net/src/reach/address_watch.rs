@@ -12,7 +12,7 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 
-use super::probe::{Verdict, is_own, is_private_ip, verdict};
+use super::probe::{Verdict, is_heard, is_own, is_private_ip, verdict};
 use crate::{JoinAddress, NodeOptions};
 
 /// After a connection has broken, a call within this time shows that the address still works.
@@ -181,7 +181,9 @@ impl AddressWatch {
         let may_move_it = is_witness || !self.is_given || self.has_moved;
         // A machine behind a router has a private address too, and announcing that would hide it from the internet.
         let would_hide = |at: SocketAddr| self.was_public && is_private_ip(at.ip());
-        let is_own = |at: SocketAddr| !would_hide(at) && (self.is_own)(at.ip(), std::slice::from_ref(node));
+        let is_own = |at: SocketAddr| {
+            is_heard(at, self.bound) && !would_hide(at) && (self.is_own)(at.ip(), std::slice::from_ref(node))
+        };
         match verdict {
             Verdict::Reached(at) if Some(at) == self.announced => is_trusted || is_private || is_own(at),
             Verdict::Reached(at) => {
@@ -240,6 +242,16 @@ mod tests {
         assert_eq!(believed(watch(outside)), [false, true]);
         assert_eq!(believed(AddressWatch { announced: None, ..watch(outside) }), [false, true]);
         assert_eq!(believed(watch(old_home)), [true, true], "a swarm within one home");
+    }
+
+    #[test]
+    fn a_stranger_cannot_make_a_peer_announce_its_address_of_the_other_ip_version() {
+        let [any, own, unheard] =
+            ["0.0.0.0:1", "198.51.100.1:1", "[2001:db8::1]:1"].map(|at| at.parse().unwrap());
+        let stranger = JoinAddress::new(Identity::random().id(), "[2001:db8::2]:1".parse().unwrap());
+        let options = NodeOptions::new(Arc::new(Model::open(&ModelSpec::Hashed(8)).unwrap()), Vec::new());
+        let watch = AddressWatch { is_own: |_, _| true, ..AddressWatch::new(options, any, own, false) };
+        assert!(!watch.believes(&stranger, Verdict::Reached(unheard)));
     }
 
     #[test]

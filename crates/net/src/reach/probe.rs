@@ -37,13 +37,18 @@ pub async fn probe(
     asked.retain(|node| is_trusted || options.remembered.contains(&node.0.id));
     dialable(&asked).next()?;
     let is_believed = |at: &SocketAddr| {
-        is_trusted || likely.contains(at) || at.port() == bound.port() && is_own(at.ip(), &asked)
+        is_trusted || likely.contains(at) || is_heard(*at, bound) && is_own(at.ip(), &asked)
     };
     tokio::select! {
         verdict = ask(options, &asked, bound) => verdict.filter(is_believed),
         // The calls back are answered only while the swarm is polled.
         _ = swarm.for_each(|_| async {}) => None,
     }
+}
+
+/// Whether a peer that is `bound` so can be called `at` an address of its machine. It listens on one version of IP.
+pub fn is_heard(at: SocketAddr, bound: SocketAddr) -> bool {
+    at.port() == bound.port() && at.is_ipv4() == bound.is_ipv4()
 }
 
 /// Whether this machine calls one of `nodes` from `ip`. With no router between them, that is what they see.
