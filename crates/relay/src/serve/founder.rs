@@ -80,9 +80,19 @@ pub fn note_owner(folder: &Path, memory: &Memory) -> anyhow::Result<()> {
     memory.label().filter(|_| is_unowned).map_or(Ok(()), |model| set_owner(folder, &model))
 }
 
+/// Whether [`key`] would find one, and make none.
+pub fn has_key(folder: &Path, model: &Label) -> bool {
+    let is_first = || folder.join(KEY_FILE).exists() && owner(folder).is_ok_and(|owner| owner == *model);
+    later_file(folder, model).exists() || is_first()
+}
+
+fn later_file(folder: &Path, model: &Label) -> PathBuf {
+    folder.join(format!("swarm-{}.key", model.0))
+}
+
 /// The key of `model`'s swarm, and its file. The key outlasts a restart, and so the invitation does.
 pub fn key(folder: &Path, model: &Label, output: Output) -> anyhow::Result<(SwarmKey, PathBuf)> {
-    let (first, later) = (folder.join(KEY_FILE), folder.join(format!("swarm-{}.key", model.0)));
+    let (first, later) = (folder.join(KEY_FILE), later_file(folder, model));
     let exists = |file: &Path| file.symlink_metadata().is_ok();
     let is_first_taken = exists(&first) && exists(&folder.join(OWNER_FILE));
     if !exists(&later) && !is_first_taken {

@@ -56,7 +56,9 @@ impl Home {
         let label = home.model.as_ref().map(|model| Label::of(model.info())).or(home.memory.label());
         if let (true, Some(data), Some(label)) = (invites, &home.data, label) {
             home.founds_by_invitation = !home.memory.has_joined(&label);
-            if home.founds_by_invitation && swarm.key.is_none() {
+            // She may have come back to her own swarm by a friend's invitation, and so has joined it too.
+            let has_key = || home.memory.is_private() && founder::has_key(data.dir(), &label);
+            if swarm.key.is_none() && (home.founds_by_invitation || has_key()) {
                 (swarm.key, home.key_file) = Some(founder::key(data.dir(), &label, output)?).unzip();
             }
         }

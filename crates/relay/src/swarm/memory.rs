@@ -95,6 +95,10 @@ impl Memory {
         self.pin.as_ref().map(Pin::label)
     }
 
+    pub fn is_private(&self) -> bool {
+        self.pin.as_ref().is_some_and(|pin| pin.is_private)
+    }
+
     /// Whether it ran that model in a swarm that somebody else founded.
     pub fn has_joined(&self, model: &Label) -> bool {
         self.pin.as_ref().is_some_and(|pin| pin.label() == *model && !pin.join.is_empty())
@@ -111,7 +115,7 @@ impl Memory {
 
     /// Without its key, a private swarm's peer would offer the swarm's weights to anyone.
     pub fn check_key(&self, key: Option<SwarmKey>) -> anyhow::Result<()> {
-        let needs_key = self.is_binding && self.pin.as_ref().is_some_and(|pin| pin.is_private);
+        let needs_key = self.is_binding && self.is_private();
         let advice = "--data belongs to a private swarm; give its invitation or --swarm-key, --invite if you founded it so, or another --data";
         ensure!(key.is_some() || !needs_key, BadInput(advice.into()));
         Ok(())

@@ -140,6 +140,17 @@ fn a_former_member_does_not_found_her_swarm_with_the_key_that_she_was_given() {
 }
 
 #[test]
+fn a_founder_who_has_once_come_back_by_a_friend_s_invitation_still_has_her_key() {
+    let (ada, ben, flags) = (Machine::new(), Machine::new(), "--model seeded:2 --data own");
+    let (founder, hers) = ada.invite(&format!("{HERE} {flags}"));
+    let (_member, his) = ben.invite(&format!("{hers} {HERE}"));
+    let first = (founder.peer.clone(), key_of(&hers).unwrap());
+    drop(founder);
+    drop(ada.serve(&format!("{his} {HERE} --data own")));
+    assert_eq!(found(&ada, flags), first);
+}
+
+#[test]
 fn a_key_with_a_wrong_digit_is_refused_even_if_an_earlier_release_made_it() {
     let (ada, flags) = (Machine::new(), "--model seeded:2 --data own");
     let (first, file) = (found(&ada, flags), ada.path("own/swarm.key"));
