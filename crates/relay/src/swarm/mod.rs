@@ -43,6 +43,8 @@ const MOST_CALLED: usize = 8;
 /// A node rejoins through at most so many remembered peers: those that answer this soon after the first.
 const MOST_REJOINED: usize = 3;
 const WAIT_FOR_OTHERS: Duration = Duration::from_millis(300);
+/// A greeting takes about four round trips. A client waits so long only if all its other friends are silent.
+const WAIT_FOR_SPARE: Duration = Duration::from_secs(1);
 
 /// Which swarm to be part of.
 pub struct Swarm {
@@ -141,7 +143,10 @@ impl Swarm {
             Ok((found, theirs)) => {
                 self.check_invitation(&theirs)?;
                 let answered = [vec![found.clone()], memory.answered(&theirs)].concat();
-                let join = joined(vec![found], resolved(&named, &answered).await);
+                let mut join = joined(vec![found], resolved(&named, &answered).await);
+                if fallback == Fallback::AnyPeer && key.is_some() {
+                    join.extend(spare(memory, &join, key, &theirs).await);
+                }
                 let model = match ours {
                     Some(ours) => ours,
                     None => self.open_theirs(&theirs, &join, key).await?,
@@ -343,6 +348,20 @@ async fn answering(candidates: &[JoinTarget], key: Option<SwarmKey>, model: &Mod
     let Some(first) = answers.next().await else { return Vec::new() };
     let others = answers.take(MOST_REJOINED - 1).take_until(tokio::time::sleep(WAIT_FOR_OTHERS));
     joined(vec![first], others.collect().await)
+}
+
+/// A second way into a private swarm, whose members are all trusted. The node that has just answered may go before a
+/// client has heard of any other.
+async fn spare(
+    memory: &Memory,
+    join: &[JoinAddress],
+    key: Option<SwarmKey>,
+    model: &ModelInfo,
+) -> Option<JoinAddress> {
+    let peers = memory.peers_running(model);
+    let others = peers.iter().filter(|peer| join.iter().all(|node| node.0.id != peer.0.id));
+    let others = Vec::from_iter(others.take(MOST_CALLED).map(JoinTarget::from));
+    Some(tokio::time::timeout(WAIT_FOR_SPARE, find_swarm(&others, key, Some(model))).await.ok()?.ok()?.0)
 }
 
 /// The nodes that are `named`, as far as it is known who they are. An address that names no node stands for the

@@ -1,6 +1,8 @@
 //! The README's three friends come and go. Whenever every block has a holder, each member gets an exact answer.
 
+use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::time::Instant;
+use std::{io, thread};
 
 use crate::harness::{LONGEST_PAUSE, Machine, Node, Port};
 
@@ -70,7 +72,7 @@ impl Friends {
 
 /// These stories mostly wait.
 fn side_by_side<T: Send>(cases: impl IntoIterator<Item = T>, story: impl Fn(T) + Sync) {
-    std::thread::scope(|scope| cases.into_iter().for_each(|case| drop(scope.spawn(|| story(case)))));
+    thread::scope(|scope| cases.into_iter().for_each(|case| drop(scope.spawn(|| story(case)))));
 }
 
 #[test]
@@ -121,6 +123,37 @@ fn a_member_s_peers_each_come_back_as_themselves_and_a_damaged_seat_stops_none()
     let seats = std::fs::read_dir(ben.path("cache/relay/seats")).unwrap().next().unwrap().unwrap().path();
     std::fs::write(seats.join("1/identity.key"), "torn").unwrap();
     assert_eq!(start_two()[1], first[1]);
+}
+
+/// Passes the next call at `door` on to `to`. Nothing listens there afterwards.
+fn pass_one_call(door: TcpListener, to: SocketAddr) {
+    thread::spawn(move || {
+        let (caller, callee) = (door.accept().unwrap().0, TcpStream::connect(to).unwrap());
+        drop(door);
+        let carry = |mut from: &TcpStream, mut to: &TcpStream| drop(io::copy(&mut from, &mut to));
+        thread::scope(|scope| {
+            scope.spawn(|| carry(&caller, &callee));
+            carry(&callee, &caller);
+        });
+    });
+}
+
+#[test]
+fn a_member_gets_an_answer_though_the_founder_goes_just_after_she_has_greeted_him() {
+    let (ada, ben, door) = (Machine::new(), Machine::new(), Port::reserve());
+    ada.run("key swarm.key").expect_exit(0);
+    let key = format!("--swarm-key {}", ada.path("swarm.key").display());
+    let founder = ada.serve(&format!("{key} --model {MODEL} --span 0 --listen {}", door.socket));
+    let join = format!("{} {key}", door.socket);
+    let mut peer = ben.serve(&format!("--join {join} --span 4"));
+    peer.process.until_event("serving");
+    ben.generate(&join, MODEL, 3).finish();
+    drop(founder);
+
+    // This one knows nobody, so its greeting is all that comes from that address.
+    let greeter = ada.serve(&format!("{key} --model {MODEL} --span 0"));
+    pass_one_call(TcpListener::bind(door.socket).unwrap(), greeter.socket());
+    ben.generate(&join, MODEL, 3).finish();
 }
 
 #[test]
