@@ -10,4 +10,6 @@
 
 **Test.** `a_chat_goes_on_in_a_swarm_with_less_room_than_the_model_has` in `crates/relay/tests/swarm/commands.rs`.
 
+**Attacked.** Only by reading. Each retry has a smaller limit than the last, so it ends, and a question that still fails leaves the conversation as it was.
+
 **Cost.** None.

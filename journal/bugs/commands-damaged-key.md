@@ -10,4 +10,6 @@
 
 **Test.** `a_key_with_a_wrong_digit_is_refused_even_if_an_earlier_release_made_it` in `crates/relay/tests/swarm/founders.rs`.
 
+**Attacked.** One bit was flipped in each of its 136 bytes, and it was cut at each length. Each start was refused with the file untouched, or had the same key. Line ends from Windows are read.
+
 **Cost.** One more line, which libp2p and earlier builds ignore. A file without it that is given to `--swarm-key` is neither checked nor changed.

@@ -13,7 +13,6 @@ SECURITY.md says that a relay can cut its peers off.
 **Test.** `a_relay_that_passes_nothing_on_is_left_for_one_that_does` and `an_idle_guest_stays_with_a_relay_that_works` in
 `crates/net/src/node/tests/circuits.rs`.
 
-**Attacked.** By reading. A check has 5 s for about ten round trips, so a peer that is over half a second from its relay would try others in turn. It
-keeps its place meanwhile.
+**Attacked.** One break: [a peer that was far from its relay left it](net-far-guest-changes-relays.md).
 
 **Cost.** An idle relayed peer makes one short connection to its relay about every 4 s.

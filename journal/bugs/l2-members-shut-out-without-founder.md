@@ -13,6 +13,7 @@ only one left, and to one who only chats.
 **Test.** `members_get_answers_while_the_founder_is_off` and `a_member_whose_peer_has_met_only_the_founder_gets_answers_from_it` in
 `crates/relay/tests/swarm/friends.rs`.
 
-**Attacked.** Its reproducer was run again, and held. No other attack was run.
+**Attacked.** [Every order of going and coming back](commands-members-come-back-as-strangers.md) was played. That found members who lost each other, [a lone peer that loaded nothing](commands-a-lone-peer-loads-nothing.md),
+and [a founder who goes after her greeting](commands-founder-goes-after-her-greeting.md).
 
 **Cost.** A manifest and up to 64 addresses in the cache for each swarm that a client has used. They are written after the answer.

@@ -7,8 +7,8 @@ to a folder could change a link between its check and its use. A pipe named `con
 
 **Cause.** Only a folder's shards and texts were checked, by their paths, before they were opened.
 
-**Fix.** Every file is opened first, and judged by where it is. Linux tells that of the open file; elsewhere the path is resolved just after,
-which leaves a short race to a user of the same machine. A split GGUF's files may also lie beside the target of the one that the user named. Only ordinary
+**Fix.** Every file is opened first, and judged by where it is. Linux tells that of the open file; other systems
+[go another way](model-link-race-off-linux.md). A split GGUF's files may also lie beside the target of the one that the user named. Only ordinary
 files are read, and texts up to 128 MiB as on the web.
 
 **Test.** `the_other_files_of_a_split_gguf_lie_beside_the_one_that_is_named`, `a_link_that_is_changed_while_the_folder_is_read_leads_nowhere_else` and

@@ -11,6 +11,6 @@ warnings lose control characters too, since they quote files and other nodes.
 
 **Test.** `the_name_of_a_model_steers_no_terminal` in `crates/relay/tests/swarm/commands.rs`.
 
-**Attacked.** Its reproducer was run again, and held. No other attack was run.
+**Attacked.** The other texts that a stranger gives were read: [a peer's name could still reorder a line](net-a-peer-s-name-reorders-text.md).
 
 **Cost.** None. A model's identity does not depend on its name.

@@ -10,4 +10,6 @@
 
 **Test.** `a_url_is_kept_from_other_users_since_it_may_hold_a_password` in `crates/relay/tests/swarm/web.rs`.
 
+**Attacked.** Its reproducer was run again, and held. By reading, the copies in the cache are written in the same way.
+
 **Cost.** None.

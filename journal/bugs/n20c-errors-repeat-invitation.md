@@ -10,4 +10,6 @@
 
 **Test.** `no_error_repeats_an_invitation` in `crates/relay/tests/swarm/founders.rs`.
 
+**Attacked.** A founder, a member and a client ran with `--log trace`. The key and the invitation were in no log, and in no file but the founder's `swarm.key`, which only she can read.
+
 **Cost.** None.

@@ -13,4 +13,7 @@ such stream. A stream that was reset gives no later bytes.
 
 **Test.** `a_session_that_must_make_way_loses_only_the_streams_that_nobody_reads` in `crates/net/src/transport/yamux/session/tests.rs`.
 
+**Attacked.** Only by reading. Circuits that keep under 16 KiB unread are not shed, and put at most 8 MiB on their guest. To make that the largest share of a full budget takes over 30 addresses that each hold less.
+The guest then loses its connection, and dials again. That was not run.
+
 **Cost.** An honest circuit that has a backlog at that moment is reset too, as it was before.

@@ -15,4 +15,6 @@ of one address. Hole punching has a limit of its own, of 512 addresses at once o
 `callers_by_circuit_cannot_take_a_guest_s_files_by_being_dialed_back` in `circuits.rs` beside it, and
 `many_circuits_together_take_only_so_many_files_at_once` in `crates/net/src/circuit/punching.rs`.
 
+**Attacked.** Two more breaks: [many addresses together](net-many-addresses-fill-the-dial-limit.md), and [a false address for an honest node](net-a-false-address-blocks-a-dial.md).
+
 **Cost.** During such a flood, an honest caller of a relayed peer may stay on its circuit.

@@ -14,4 +14,6 @@ address was public to a private one.
 **Test.** `a_stranger_cannot_make_a_peer_on_the_internet_announce_the_address_that_it_has_at_home` in `crates/net/src/reach/address_watch.rs`, and
 `no_node_on_the_internet_can_have_seen_a_private_address` in `probe.rs` beside it.
 
+**Attacked.** Loopback, unspecified and mapped addresses are not believed, by reading. [One of the other IP version](net-stranger-names-the-other-ip-version.md) was.
+
 **Cost.** A peer that moves from the internet into a swarm's own network, and finds none of the nodes that it joined by, takes a relay there.

@@ -12,7 +12,7 @@ A dial that is refused is reported as one that failed.
 
 **Test.** `one_address_cannot_make_a_peer_dial_without_limit_nor_keep_it_from_dialing_for_another` in `crates/net/src/node/tests/strangers.rs`.
 
-**Attacked.** [Three ways round the limit](net-dials-beyond-the-limit.md) were found and closed. Some 64 addresses together can still fill it, as they
-can the other limits that go by address.
+**Attacked.** [Three ways round the limit](net-dials-beyond-the-limit.md) were found and closed. Some 64 addresses together
+[could fill it](net-many-addresses-fill-the-dial-limit.md).
 
 **Cost.** During such a flood, a subscription whose connection has broken may not be dialed again until its client sends a spec.

@@ -10,6 +10,6 @@
 
 **Test.** `a_peer_computes_with_the_blocks_that_it_has_while_it_fetches_another` in `crates/net/src/weights/tests.rs`.
 
-**Attacked.** Its reproducer was run again, and held. No other attack was run.
+**Attacked.** Its reproducer was run again, and held. The order of fetches, loads and batches was read for a way to hold a batch up, and none was found. No other attack was run.
 
 **Cost.** None. A slide that has begun is still seen through, even if the hole has closed meanwhile.
