@@ -132,6 +132,25 @@ def test_such_a_key_is_named_where_the_object_lacks_nothing(striver):
     assert (response.status, response.headers["ignored-fields"]) == (200, "messages.content, messages.output")
 
 
+def test_what_a_tool_says_twice_is_named_or_refused(striver):
+    schema, other = {"type": "object"}, {"type": "object", "required": ["a"]}
+    function = {"name": "f", "description": "Opens", "parameters": schema}
+    ask = lambda tool: striver.post("chat/completions", messages=HELLO, tools=[tool], max_tokens=1)
+    assert "ignored-fields" not in ask({"function": function, **function}).headers
+    response = ask({"function": function, "description": "Shuts", "parameters": other, "tools": [{"name": "g"}]})
+    assert (response.status, response.headers["ignored-fields"]) == (200, "tools.description, tools.parameters, tools.tools")
+    response = ask({"function": {**function, "input_schema": other}})
+    assert response.status == 400 and "`tools.input_schema`" in json.load(response)["error"]["message"]
+
+
+def test_a_result_s_tool_name_is_read_in_a_chat_too(tmp_path):
+    with Swarm(write_talker(tmp_path / "model", "{% for m in messages %}{{ m.name }}{{ m.content }}{% endfor %}")) as swarm:
+        swarm.serve("0..8")
+        gateway = swarm.gateway()
+        tokens = lambda **key: post(gateway, "/tokenize", messages=[*HELLO, {"role": "tool", "content": "a", **key}])["tokens"]
+        assert tokens(tool_name="f") == tokens(name="f") != tokens()
+
+
 def test_empty_fields_of_a_message_pass_and_unknown_nested_fields_are_named(striver):
     empty = said(function_call=None, audio=None, refusal=None, images=[], annotations=[], prefix=False)
     assert striver.post("chat/completions", max_tokens=1, **empty).status == 200

@@ -81,9 +81,13 @@ fn walk(value: &Value, kind: &Kind, field: &str, names: &mut BTreeSet<String>) -
     };
     let kind = kind.by_type(object.get("type").and_then(Value::as_str).unwrap_or_default(), field);
     for (key, value) in object.iter().filter(|(_, value)| !says_nothing(value)) {
-        if !kind.known.split(' ').any(|known| known == key) {
+        let is_overruled = *kind == TOOL && is_overruled(key, object);
+        if is_overruled || !kind.known.split(' ').any(|known| known == key) {
             let name = format!("{field}.{key:.64}");
-            if kind.would_be_missed(key, object) {
+            // Which of two schemas beside each other counts would depend on the API.
+            let is_refused =
+                if is_overruled { key == "input_schema" } else { kind.would_be_missed(key, object) };
+            if is_refused {
                 return Err(ApiError::unsupported(&name));
             }
             names.extend((names.len() < MOST_NAMES).then_some(name));
@@ -98,6 +102,18 @@ fn walk(value: &Value, kind: &Kind, field: &str, names: &mut BTreeSet<String>) -
         }
     }
     Ok(())
+}
+
+/// Whether this known `key` of a tool is passed over, since the tool says something else in the place that is read.
+fn is_overruled(key: &str, tool: &Map<String, Value>) -> bool {
+    let inner = |key| tool.get("function").map(|function| &function[key]);
+    let read = match key {
+        "tools" => return tool.get("type").is_none_or(|kind| kind != "namespace"),
+        "description" | "parameters" | "strict" => inner(key),
+        "input_schema" => inner("parameters").or(tool.get("parameters")),
+        _ => None,
+    };
+    read.is_some_and(|read| !read.is_null() && *read != tool[key])
 }
 
 impl Kind {

@@ -57,6 +57,8 @@ impl TryFrom<MessageJson> for ChatMessage {
             return Err(format!("a message's `{field}` is not supported"));
         }
         let MessageJson { role, content, tool_calls, tool_call_id, name, .. } = json;
+        // Ollama's name for it.
+        let name = json.rest.get("tool_name").and_then(Value::as_str).map(str::to_owned).or(name);
         let others =
             [json.reasoning, json.thinking].into_iter().filter_map(|it| Some(it?.as_str()?.to_owned()));
         let thoughts = json.reasoning_content.into_iter().chain(others).find(|text| !text.is_empty());

@@ -143,6 +143,5 @@ fn settings(fields: &mut Fields) -> Result<Chat, ApiError> {
 }
 
 fn message(json: Value) -> Result<ChatMessage, ApiError> {
-    let message = ChatMessage::deserialize(&json).map_err(|error| ApiError::bad_field("messages", error))?;
-    Ok(ChatMessage { name: json["tool_name"].as_str().map(str::to_owned).or(message.name), ..message })
+    ChatMessage::deserialize(&json).map_err(|error| ApiError::bad_field("messages", error))
 }
