@@ -12,6 +12,6 @@ On two busy cores, the longest wait is now 0.3 s beside one such pattern, and 0.
 
 **Test.** `test_answers_go_on_exactly_while_a_neighbours_grammar_takes_seconds` in `tests/test_sandbox.py`.
 
-**Attacked.** Not yet.
+**Attacked.** Eight callers sent 116 slow patterns without a pause, on two cores, beside six answers of 1,500 tokens with a format. All six were exact, and their longest pauses were 1.1 to 2.1 s.
 
 **Cost.** One more process. An honest grammar that takes over 250 ms to compile ends a shared process once, and then has the hostile ones for neighbours.

@@ -11,6 +11,6 @@ caller who did not read it.
 
 **Test.** `test_a_huge_template_is_refused` and `test_copies_of_a_template_that_nobody_reads_are_charged` in `tests/test_sandbox.py`.
 
-**Attacked.** Not yet.
+**Attacked.** Only by reading: no other endpoint gives the template out.
 
 **Cost.** None for real templates, which have a few tens of kilobytes.

@@ -10,6 +10,6 @@
 
 **Test.** `test_a_long_integer_in_a_chats_message_among_a_responses_input_is_never_rounded` in `tests/test_sandbox.py`.
 
-**Attacked.** Not yet.
+**Attacked.** A number of 51 digits deep inside a call's arguments was kept, and a result that is an object is refused. Both were tried in a chat, and the fields of a response were only read.
 
 **Cost.** None.

@@ -11,6 +11,6 @@ and the client had caught up. That is a true `busy`. But a request's own later c
 
 **Test.** `a_batch_that_has_begun_outlasts_a_short_refusal_and_not_a_long_one` in `crates/gateway/src/session/batch.rs`.
 
-**Attacked.** Not yet.
+**Attacked.** Only by reading. The retries end. But they are counted and not timed, so where each refusal itself comes after a wait, the request learns of it ten such waits later.
 
 **Cost.** Such a request learns 10 s later that a swarm has really filled up.

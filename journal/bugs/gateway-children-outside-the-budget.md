@@ -11,6 +11,6 @@ The tokenizers and the grammars keep their limits: their number is fixed, and th
 
 **Test.** `test_only_two_children_at_a_time_take_much_memory_for_a_prompt_and_the_others_wait` in `tests/test_sandbox.py`.
 
-**Attacked.** Not yet.
+**Attacked.** Only by reading. The slow lane can hold just one of the two places, so the other is given up within seconds.
 
 **Cost.** A call that needs over 64 MB is begun twice, may take its time twice, and can wait behind hostile ones.

@@ -11,6 +11,6 @@ A call with `arguments` beside its `function` had none. No header named any of t
 
 **Test.** `test_a_key_that_only_another_kind_of_object_has_is_not_dropped` and `test_such_a_key_is_named_where_the_object_lacks_nothing` in `tests/test_fields.py`.
 
-**Attacked.** Not yet.
+**Attacked.** Eighteen keys were put into every object of four APIs, in 537 requests. No result or call was emptied in silence, but [some keys of tools, and `tool_name`, passed unnamed](gateway-what-a-tool-says-twice.md).
 
 **Cost.** None.

@@ -11,6 +11,6 @@ Short messages fit a small body, so four such requests could hold the other lane
 
 **Test.** `test_a_conversation_that_takes_minutes_holds_up_no_other_request_and_a_slow_one_is_still_rendered` in `tests/test_sandbox.py`.
 
-**Attacked.** Not yet.
+**Attacked.** Only by reading. A caller can still hold the lane for large requests for 4 s with each request, or 8 s if it also needs much memory.
 
 **Cost.** Such a request loses its first 4 s, and still waits for others of its kind. Each request's fields are written out once more.

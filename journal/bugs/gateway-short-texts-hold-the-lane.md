@@ -10,6 +10,6 @@
 
 **Test.** `test_many_short_texts_are_counted_in_few_calls_of_the_tokenizer` in `tests/test_sandbox.py`.
 
-**Attacked.** Not yet.
+**Attacked.** Only by reading, for a count that is now too high or a call for each text. Nothing was found.
 
 **Cost.** The count is a little lower, so a few more requests are refused only once their prompt has been made.

@@ -12,6 +12,6 @@ only as fast as it is read. While a stream waits for room, those whose callers h
 
 **Test.** `test_what_a_running_answer_keeps_is_charged_and_newcomers_are_refused_for_it` in `tests/test_sandbox.py`, and the test in `crates/gateway/src/api/stream_share.rs`.
 
-**Attacked.** Not yet.
+**Attacked.** Only by reading, for shares that are never given back and for honest streams that are ended. Nothing was found.
 
 **Cost.** New long streams are refused as `busy` while running ones keep half a million tokens, beyond the first thousand of each. For plain chats and completions it is 2.8 million.

@@ -13,6 +13,6 @@ vLLM's `dual_chunk_attention_config`, and a list of what other engines read woul
 
 **Test.** `a_note_is_let_in_whatever_its_name` and `only_text_that_calls_itself_a_note_is_let_in_under_an_arithmetic_name` in `crates/model/src/family/tests.rs`.
 
-**Attacked.** Not yet.
+**Attacked.** Only by reading. No setting of transformers, vLLM or llama.cpp came to mind that is text and ends in one of those words.
 
 **Cost.** None.

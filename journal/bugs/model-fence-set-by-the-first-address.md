@@ -11,6 +11,6 @@ machine or network. So could a server on the internet to which a mirror on the f
 
 **Test.** `a_name_that_was_near_at_first_leads_nowhere_near_once_it_has_been_far` and `a_near_mirror_may_lead_to_the_internet_but_that_not_back` in `crates/model/src/checkpoint/fence.rs`.
 
-**Attacked.** Not yet.
+**Attacked.** Only by reading: every redirect is noted before it is followed, and under the same spelling of the host as is resolved. Nothing was found.
 
 **Cost.** A mirror on one's own network is refused once a server on the internet has redirected back to it.

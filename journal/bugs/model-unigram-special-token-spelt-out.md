@@ -10,6 +10,6 @@
 
 **Test.** `a_special_token_that_is_a_piece_of_a_full_unigram_vocabulary_is_cut_out` in `crates/model/tests/checkpoints/text.rs`.
 
-**Attacked.** Not yet.
+**Attacked.** Only by reading, for lists that are malformed. Nothing was found.
 
 **Cost.** Such a folder has a new identity.
