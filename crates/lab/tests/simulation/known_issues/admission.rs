@@ -1,6 +1,7 @@
 //! Newcomers are refused in time and before any session starves, and only if there is a reason.
 
 use relay_lab::check::Breach;
+use relay_lab::fuzz::{self, Symptom};
 use relay_lab::history::End;
 use relay_lab::scenario::Scenario;
 use relay_lab::sim::{Options, Simulation};
@@ -58,4 +59,14 @@ fn newcomers_leave_running_sessions_a_token_every_ten_seconds_where_an_idle_one_
     for run in runs(&world) {
         run.patient().must_not(Breach::LongWait, "a running session waited behind prefills");
     }
+}
+
+// Known issue: journal/bugs/admission-prefills-begun-in-vain.md
+#[test]
+#[should_panic(expected = "a prefill was begun in vain")]
+fn a_prompt_that_cannot_be_in_time_is_refused_before_it_is_begun() {
+    let seeds = [592, 2027, 2540, 2944, 3224, 3386, 3917, 8001, 8002, 9004, 9739];
+    let failures = fuzz::run(seeds, &fuzz::Options::default()).unwrap().failures;
+    let mut problems = failures.iter().flat_map(|failure| &failure.problems);
+    assert!(problems.all(|it| it.symptom != Symptom::NeedlessRefusal), "a prefill was begun in vain");
 }
