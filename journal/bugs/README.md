@@ -2,9 +2,10 @@
 
 One file for each: how it showed, its cause, the fix or what was tried, its test and its cost. `scripts/list-bugs` writes this page.
 
-## Open: 27
+## Open: 28
 
 - [Answers that name no limit can outgrow the KV cache and starve](admission-answers-without-a-limit-outgrow.md)
+- [A prompt can be refused at 28 s with most of its prefill done](admission-prefills-begun-in-vain.md)
 - [Where an idle token takes 5 s, newcomers still make running sessions wait over 10 s](admission-prefills-on-the-slowest-peers.md)
 - [A stuck peer is borne for too long where many hops must replace it](client-a-long-way-round-is-overpriced.md)
 - [A command that was slow to join is refused later than 30 s](commands-joining-is-not-counted.md)
@@ -32,7 +33,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [W1, K8. A herd without warm standbys waits over 10 s](w1-k8-herds.md)
 - [W2, K9. The reserve for replays refuses sessions in small swarms that have room](w2-k9-reserve-refuses.md)
 
-## Fixed: 212
+## Fixed: 216
 
 - [Clients that are gone make every first token a second slower](admission-gone-clients-delay-newcomers.md)
 - [A long prefill was refused at 28 s if a replacement had a backlog just then](admission-long-prefill-thrown-away.md)
@@ -77,6 +78,8 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A wrong digit in `swarm.key` silently gave another swarm](commands-damaged-key.md)
 - [A wrong bit in `swarm.key.model` gave a founder another key](commands-damaged-note-of-a-key.md)
 - [Without gossip, a founder who came back chose her blocks blindly](commands-founder-chooses-blindly.md)
+- [A member was told that no node answers if the founder went just after she had greeted him](commands-founder-goes-after-her-greeting.md)
+- [A founder who had once come back by a friend's invitation was refused her own key](commands-founder-locked-out-after-joining.md)
 - [A founder behind a router was never told that her swarm could answer](commands-founder-never-told-complete.md)
 - [Ctrl-C in `relay chat` left the answer's last line on the screen twice](commands-interrupt-repeats-line.md)
 - [A founder could still get a key that others know](commands-keys-still-shared.md)
@@ -117,6 +120,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A request of many short texts held the lane for large ones for half a minute](gateway-short-texts-hold-the-lane.md)
 - [What a stream kept of its answer was charged to nobody](gateway-stream-not-charged.md)
 - [`thinking.budget_tokens` was neither obeyed nor refused](gateway-thought-budget-ignored.md)
+- [What a tool said in two places, and a result's `tool_name`, were dropped in silence](gateway-what-a-tool-says-twice.md)
 - [A wrong date, or an item's id, removed stored responses](gateway-wrong-date-removes-responses.md)
 - [K1. A peer that had left the route could still change a token](k1-a-departed-hop-changes-tokens.md)
 - [K1d. A peer that had left the route could still read the hop before it](k1d-capabilities-are-not-revoked.md)
@@ -202,6 +206,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A relayed peer could make its callers dial a third party without limit](net-punching-without-limit.md)
 - [Messages could overtake each other when two direct connections replaced a circuit](net-reordering-after-a-circuit.md)
 - [A stranger could make a peer behind a router announce its address at home](net-stranger-names-home-address.md)
+- [A stranger could make a peer announce an IPv6 address at which it does not listen](net-stranger-names-the-other-ip-version.md)
 - [P1. Queued requests hung for good in a whole and idle swarm](p1-queued-requests-hang.md)
 - [P2. A stream that had no chain got no byte for as long as it waited](p2-stream-without-chain-silent.md)
 - [P3. With no fault, newcomers' prefills starve running sessions](p3-prefills-starve.md)
