@@ -80,15 +80,19 @@ impl Wire {
         (frame, weight): (&Frame, Option<u32>),
         cause: Cause,
     ) -> bool {
-        let (is_new, relay) = (!self.dialing.contains_key(&to), address.and_then(circuit_relay));
+        let (is_new, mut relay) = (!self.dialing.contains_key(&to), address.and_then(circuit_relay));
         let direct = address.filter(|_| relay.is_none());
         let is_other_relay =
             relay.is_some() && self.dialing.get(&to).is_some_and(|it| it.through.as_ref() != address);
         if (is_new && relay.is_some() || is_other_relay)
             && !self.dial_limit.admit(Way::Circuit(to), cause, Instant::now())
         {
-            self.drop_dial(to);
-            return false;
+            if is_new {
+                self.drop_dial(to);
+                return false;
+            }
+            // Others' messages are waiting, and this one shares their fate.
+            relay = None;
         }
         let through = address.filter(|_| relay.is_some()).cloned();
         let attempt = direct.and_then(|address| self.dial(swarm, to, address, cause));

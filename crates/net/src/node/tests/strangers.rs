@@ -274,3 +274,29 @@ async fn a_false_address_for_a_node_does_not_keep_a_peer_from_dialing_its_true_o
         while test_swarm.receive(honest).await != 8 {}
     }
 }
+
+/// A swarm, and a node of it that knows no other, and so calls none.
+async fn with_an_unknown_node() -> (TestSwarm, usize) {
+    let mut test_swarm = TestSwarm::of(1, Duration::ZERO).await;
+    let first = test_swarm.nodes[0].take();
+    let honest = test_swarm.add().await;
+    test_swarm.nodes[0] = first;
+    (test_swarm, honest)
+}
+
+#[tokio::test]
+async fn a_stranger_who_is_refused_a_circuit_takes_no_other_s_messages_with_it() {
+    let ((mut test_swarm, honest), (silent, _listener)) = (with_an_unknown_node().await, black_hole());
+    for _ in 0..600 {
+        test_swarm.answer(1, JoinAddress::new(NodeId(rand::random()), silent).0, 7);
+    }
+    let relay = crate::address::peer_id(NodeId(rand::random()));
+    let lie = Contact {
+        id: test_swarm.id(honest),
+        address: relay_protocol::Address(format!("{relay}@{silent}").into()),
+    };
+    assert!(crate::address::circuit_relay(&lie.address).is_some());
+    test_swarm.answer(2, test_swarm.adverts[honest].contact.clone(), 8);
+    test_swarm.answer(1, lie, 7);
+    while test_swarm.receive(honest).await != 8 {}
+}
