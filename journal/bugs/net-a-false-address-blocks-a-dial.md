@@ -11,6 +11,6 @@ The stranger could repeat that for as long as the two had no connection.
 
 **Test.** `a_false_address_for_a_node_does_not_keep_a_peer_from_dialing_its_true_one` in `crates/net/src/node/tests/strangers.rs`.
 
-**Attacked.** Not yet.
+**Attacked.** A stranger could still have the waiting messages dropped (`net-a-refused-circuit-drops-others-messages.md`), or put off (`net-a-late-true-address-waits-for-lies.md`).
 
 **Cost.** A node that has moved may be dialed at its old address and its new one at once. A message still rests on a dial that Kademlia has begun, whose address a DHT answer gave.

@@ -22,6 +22,8 @@ pub(super) struct Dial {
     /// Those that came after the dial may have sent its last SYN, and where to dial again for them. Without this, a
     /// message sent just after a cut has healed could fail with a dial that was made during the cut.
     late: Option<(Address, Outbox)>,
+    /// Whether that address has had its new dial while others are still under way.
+    is_late_dialed: bool,
     /// Where it was last sought through a relay.
     through: Option<Address>,
     /// Where it is being dialed straight. Anybody can name a false address for a node, so each that is named is tried.
@@ -36,7 +38,15 @@ struct Attempt {
 
 impl Dial {
     fn new(early: Outbox, cause: Cause) -> Dial {
-        Dial { began: Instant::now(), cause, early, late: None, through: None, straight: Vec::new() }
+        Dial {
+            began: Instant::now(),
+            cause,
+            early,
+            late: None,
+            is_late_dialed: false,
+            through: None,
+            straight: Vec::new(),
+        }
     }
 
     /// Whether `address` is being dialed, or is next when the only dial, which is about to end, has failed.
@@ -95,7 +105,8 @@ impl Wire {
             relay = None;
         }
         let through = address.filter(|_| relay.is_some()).cloned();
-        let attempt = direct.and_then(|address| self.dial(swarm, to, address, cause));
+        let untried = direct.filter(|address| !self.dialing.get(&to).is_some_and(|it| it.tries(address)));
+        let attempt = untried.and_then(|address| self.dial(swarm, to, address, cause));
         if let Some(relay) = relay {
             self.events.push_back(WireEvent::Wanted(to, relay.0));
         } else if is_new && attempt.is_none() {
@@ -126,13 +137,31 @@ impl Wire {
     /// Says whether it has dialed again, after which the swarm needs polling.
     pub fn on_dial_failed<B: NetworkBehaviour>(&mut self, swarm: &mut Swarm<B>, node: NodeId) -> bool {
         if self.dialing.get(&node).is_some_and(Dial::has_hope) {
-            return false;
+            return self.dial_late_address(swarm, node);
         }
         let Some(Dial { late, cause, .. }) = self.dialing.remove(&node) else { return false };
         self.events.push_back(WireEvent::Lost(node));
         let Some((address, late)) = late else { return false };
         let Some(attempt) = self.dial(swarm, node, &address, cause) else { return false };
         self.dialing.insert(node, Dial { straight: vec![attempt], ..Dial::new(late, cause) });
+        true
+    }
+
+    /// An address that was put off for one dial must not wait for those that began after it, which may be lies.
+    fn dial_late_address<B: NetworkBehaviour>(&mut self, swarm: &mut Swarm<B>, node: NodeId) -> bool {
+        let Some(Dial { late: Some((address, _)), is_late_dialed, straight, cause, .. }) =
+            self.dialing.get_mut(&node)
+        else {
+            return false;
+        };
+        if straight.iter().any(|attempt| attempt.address == *address)
+            || std::mem::replace(is_late_dialed, true)
+        {
+            return false;
+        }
+        let (address, cause) = (address.clone(), *cause);
+        let Some(attempt) = self.dial(swarm, node, &address, cause) else { return false };
+        self.dialing.entry(node).and_modify(|dial| dial.straight.push(attempt));
         true
     }
 
@@ -167,7 +196,7 @@ impl Wire {
         self.dial_within_limit(swarm, dial.condition(PeerCondition::Always).build(), cause).is_ok()
     }
 
-    /// `None` if `address` is being dialed already, or cannot be. If Kademlia is dialing the node, its connection will do.
+    /// `None` if `address` cannot be dialed. If Kademlia is dialing the node, its connection will do.
     fn dial<B: NetworkBehaviour>(
         &mut self,
         swarm: &mut Swarm<B>,
@@ -175,11 +204,7 @@ impl Wire {
         address: &Address,
         cause: Cause,
     ) -> Option<Attempt> {
-        let waiting = self.dialing.get(&to);
-        if waiting.is_some_and(|waiting| waiting.tries(address)) {
-            return None;
-        }
-        let is_first = waiting.is_none();
+        let is_first = !self.dialing.contains_key(&to);
         let dial = DialOpts::peer_id(peer_id(to)).addresses(dialable(address).into_iter().collect());
         let dial =
             dial.condition(if is_first { PeerCondition::NotDialing } else { PeerCondition::Always }).build();

@@ -300,3 +300,17 @@ async fn a_stranger_who_is_refused_a_circuit_takes_no_other_s_messages_with_it()
     test_swarm.answer(1, lie, 7);
     while test_swarm.receive(honest).await != 8 {}
 }
+
+#[tokio::test]
+async fn a_true_address_that_is_named_late_in_a_dial_waits_for_that_dial_and_for_no_later_lie() {
+    let (mut test_swarm, honest) = with_an_unknown_node().await;
+    let holes = [(); 2].map(|()| black_hole());
+    let lies = holes.each_ref().map(|(silent, _)| JoinAddress::new(test_swarm.id(honest), *silent).0);
+    test_swarm.answer(1, lies[0].clone(), 7);
+    test_swarm.during(tokio::time::sleep(crate::settings::LATE_IN_A_DIAL)).await;
+    test_swarm.answer(2, test_swarm.adverts[honest].contact.clone(), 8);
+    test_swarm.answer(1, lies[1].clone(), 7);
+    while test_swarm.receive(honest).await != 8 {}
+    let pending = test_swarm.node(0).swarm.network_info().connection_counters().num_pending_outgoing();
+    assert!(pending > 0, "it was dialed only once the later lie had failed too");
+}
