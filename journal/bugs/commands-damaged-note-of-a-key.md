@@ -10,6 +10,6 @@
 
 **Test.** `damage_to_the_note_of_a_key_s_model_founds_no_other_swarm` in `crates/relay/tests/swarm/founders.rs`.
 
-**Attacked.** Not yet.
+**Attacked.** Other bits, and a file that is cut short, still got through: see `commands-note-of-a-key-joined-or-cut.md`.
 
 **Cost.** An earlier build takes the two lines for another model's label, and makes a key of its own beside the first. Later builds then use that one, until it is deleted.

@@ -117,12 +117,10 @@ pub fn key(folder: &Path, model: &Label, output: Output) -> anyhow::Result<(Swar
 fn owner(folder: &Path) -> anyhow::Result<Label> {
     let file = folder.join(OWNER_FILE);
     let bytes = fs::read(&file).with_context(|| format!("cannot read {}", file.display()))?;
-    let is_label =
-        |line: &str| !line.is_empty() && line.chars().all(|c| c.is_ascii_alphanumeric() || c == '-');
     match Vec::from_iter(String::from_utf8_lossy(&bytes).lines())[..] {
         [label, again] if label == again => Ok(Label(label.into())),
-        // As earlier releases wrote it. Two lines that damage has joined have a sign between them.
-        [label] if is_label(label) => {
+        // As earlier releases wrote it.
+        [label] if Label::is_well_formed(label) => {
             let label = Label(label.into());
             let _ = set_owner(folder, &label);
             Ok(label)

@@ -65,6 +65,14 @@ impl Label {
         Label::new(&model.name, model.manifest)
     }
 
+    /// Whether any model could have this label: a checkpoint's hash, or a test model's kind and depth.
+    pub fn is_well_formed(text: &str) -> bool {
+        match text.split_once('-') {
+            Some((kind, blocks)) => ["seeded", "hashed"].contains(&kind) && blocks.parse::<u16>().is_ok(),
+            None => HEXLOWER.decode(text.as_bytes()).is_ok_and(|hash| hash.len() == 16),
+        }
+    }
+
     fn new(name: &str, manifest: Option<[u8; 32]>) -> Label {
         Label(manifest.map_or_else(|| as_file_name(name), |hash| HEXLOWER.encode(&hash[..16])))
     }

@@ -189,6 +189,23 @@ fn damage_to_the_note_of_a_key_s_model_founds_no_other_swarm() {
 }
 
 #[test]
+fn a_note_of_a_key_s_model_whose_lines_are_joined_by_a_letter_or_cut_short_is_refused() {
+    let (ada, flags) = (Machine::new(), "--model seeded:2 --data own");
+    let (first, file) = (found(&ada, flags), ada.path("own/swarm.key.model"));
+    // One wrong bit makes a J of a line break.
+    for damaged in ["seeded-2Jseeded-2\n", "seeded-", "see", "0123456789abcdef"] {
+        fs::write(&file, damaged).unwrap();
+        let outcome = ada.run(&format!("serve --invite {HERE} {flags}")).next_line().unwrap();
+        assert!(
+            outcome.is("error") && outcome.text("message").contains("swarm.key.model is damaged"),
+            "{damaged}"
+        );
+    }
+    fs::write(&file, "seeded-2\n").unwrap();
+    assert_eq!(found(&ada, flags), first);
+}
+
+#[test]
 fn a_founder_who_comes_back_without_gossip_takes_the_blocks_that_nobody_holds() {
     let come_back = |(held, missing)| {
         let (ada, flags) = (Machine::new(), "--no-gossip --model seeded:8");
