@@ -11,6 +11,6 @@ since it is of no use alone and would choose blindly.
 
 **Test.** `a_member_who_holds_the_whole_model_serves_it_after_a_power_cut_while_nobody_else_is_back` in `crates/relay/tests/swarm/friends.rs`.
 
-**Attacked.** Not yet.
+**Attacked.** With the founder off and its old port taken, such a peer served after 8.5 s. Its own machine's client got an exact answer, and so did another machine's once the founder was back.
 
 **Cost.** None.

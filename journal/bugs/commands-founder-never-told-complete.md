@@ -10,6 +10,6 @@
 
 **Test.** `a_public_founder_follows_the_router_that_forwards_its_port` in `tests/test_friends.py` waits for her `complete`.
 
-**Attacked.** Not yet.
+**Attacked.** Only read. Nothing was found.
 
 **Cost.** None.

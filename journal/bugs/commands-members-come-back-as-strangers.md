@@ -15,7 +15,8 @@ From a seat that it has used before, it waits for its swarm as a peer with `--da
 crashes and with Ctrl-C, and the eight shortest with sleep, for three ways of sharing the blocks. It takes 165 s on two cores.
 `a_member_s_peers_each_come_back_as_themselves_and_a_damaged_seat_stops_none` is in `crates/relay/tests/swarm/friends.rs`.
 
-**Attacked.** Not yet.
+**Attacked.** Six peers that started at once took six seats. Two that were killed in mid-answer came back five times with each other's seats, and the answer was exact; twice timed, it went on within
+0.5 s of their serving. A seat whose port was taken, and a cache that was deleted under a running peer, stopped nobody.
 
 **Cost.** A member who has been shut out is no longer ended with an error: his peer keeps trying, and says that the invitation may have been replaced. A cloned
 cache is found out like a cloned `--data`. A member whose port was taken meanwhile is still lost to a friend who was away, until the founder is back.

@@ -12,4 +12,4 @@
 
 **Attacked.** Not yet.
 
-**Cost.** None. A wrong digit in an earlier release's single line still cannot be told.
+**Cost.** None. A wrong digit in an earlier release's single line still cannot be told. Of all 180 wrong bits and cuts of one note, one gets through: `seeded-24` cut to `seeded-2`, another test model's label.

@@ -10,6 +10,6 @@
 
 **Test.** `two_models_of_one_name_are_told_apart_in_errors` in `crates/relay/tests/swarm/restarts.rs`.
 
-**Attacked.** Not yet.
+**Attacked.** Only read. Nothing was found.
 
 **Cost.** None.

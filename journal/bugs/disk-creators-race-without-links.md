@@ -10,6 +10,6 @@
 
 **Test.** `without_links_too_just_one_of_many_who_create_a_file_succeeds` in `crates/disk/src/draft.rs`. It takes that way on an ordinary file system.
 
-**Attacked.** Not yet.
+**Attacked.** Only read, for a taken name and for a lock that is tidied away. Nothing was found.
 
 **Cost.** On such a disk an empty `.relay-draft-lock` stays in the folder. Other programs do not take the lock, and a file system with neither links nor locks keeps the race.

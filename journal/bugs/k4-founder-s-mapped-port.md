@@ -11,6 +11,6 @@
 
 **Test.** `a_public_founder_follows_the_router_that_forwards_its_port` in `tests/test_friends.py`, by UPnP and by NAT-PMP, in the middle of a session.
 
-**Attacked.** Not yet.
+**Attacked.** Only read, for a router that is silent, restarts or has no outside address for a while. Nothing was found beyond the cost below.
 
 **Cost.** One small request to the router every 3 s, and a search as often while it is silent. A neighbour who poses as the router can now do so whenever the true one is silent, and not only at the start.

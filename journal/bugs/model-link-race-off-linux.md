@@ -10,6 +10,6 @@
 
 **Test.** `a_file_is_where_it_is_said_to_be_though_links_change_and_the_system_does_not_tell` in `crates/model/src/checkpoint/files.rs`.
 
-**Attacked.** Not yet.
+**Attacked.** Only read. No way out of the folder was found on Unix.
 
 **Cost.** None. It has run only on Linux. Windows resolves the path and then opens it, so another user who may write to the folder and make links there still has a short race. No test here can show that.

@@ -10,6 +10,6 @@
 
 **Test.** `a_name_cannot_reverse_the_rest_of_its_line` in `crates/net/src/about.rs`.
 
-**Attacked.** Not yet.
+**Attacked.** Only read. The marks U+200E, U+200F and U+061C are kept, which can move the signs and digits beside them, but reverse no text.
 
 **Cost.** None.

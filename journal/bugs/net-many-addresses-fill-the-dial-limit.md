@@ -11,7 +11,7 @@ An honest dial is over long before it is the oldest. During such a flood a dial 
 
 **Test.** `hundreds_of_addresses_neither_take_a_peer_s_files_nor_keep_it_from_dialing_for_another` in `crates/net/src/node/tests/strangers.rs`.
 
-**Attacked.** Not yet.
+**Attacked.** A stranger who had used up its dials could have others' messages dropped: see `net-a-refused-circuit-drops-others-messages.md`. The cutting short of dials was only read.
 
 **Cost.** A node's own dials count towards the 2,048 too. About 200 addresses that ask at one moment can cut short the honest dials of that moment, once in 5 s, and 2,000 can still fill the count.
 With a limit of 4,096 files the first takes 64.

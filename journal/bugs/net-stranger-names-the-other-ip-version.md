@@ -10,6 +10,6 @@
 
 **Test.** `a_stranger_cannot_make_a_peer_announce_its_address_of_the_other_ip_version` in `crates/net/src/reach/address_watch.rs`.
 
-**Attacked.** Not yet.
+**Attacked.** Only read. Nothing was found.
 
 **Cost.** None.
