@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 
 import pytest
-from harness import Swarm, reference, request, until
+from harness import Swarm, reference, request, scrape, until
 
 HELLO = [{"role": "user", "content": "Hello"}]
 ENDPOINTS = {"completions": {"prompt": "a"}, "chat/completions": {"messages": HELLO}, "responses": {"input": "a"}, "messages": {"messages": HELLO}}
@@ -121,6 +121,14 @@ def test_a_large_grammar_is_charged_for_each_choice_that_runs(talker):
     words = form({"enum": [f"x{i}" for i in range(40_000)]})
     ask = lambda n: refusal(talker.post(prompt="a", response_format=words, max_tokens=1, n=n))
     assert [ask(1), ask(16)] == [(200, None, None), (400, "too_large", None)]
+
+
+def test_a_stream_of_many_choices_that_is_hung_up_frees_its_peers_for_the_next_request(swarm):
+    peers, gateway = [swarm.serve("0..4"), swarm.serve("4..8")], swarm.gateway()
+    with gateway.post(prompt=[[1] * 1000] * 16, n=128, echo=True, max_tokens=1, stream=True) as response:
+        assert response.status == 200
+    until(lambda: gateway.metric("gateway_open_sessions") == 0 and not any(scrape(peer.metrics)["relay_peer_hops"] for peer in peers))
+    assert gateway.post(prompt=[1], n=64, max_tokens=2).status == 200
 
 
 @pytest.mark.parametrize("path", ["v1/chat/completions", "v1/messages", "api/chat"])

@@ -9,7 +9,8 @@ and the client had caught up. That is a true `busy`. But a request's own later c
 
 **Fix.** Once a request has had output, a session of it that is refused with none running is tried again each second, ten times. The test's two halves each have a swarm of their own, with the same requests and checks.
 
-**Test.** `a_batch_that_has_begun_outlasts_a_short_refusal_and_not_a_long_one` in `crates/gateway/src/session/batch.rs`.
+**Test.** `a_batch_that_has_begun_outlasts_a_short_refusal_and_not_a_long_one` in `crates/gateway/src/session/batch.rs`. That one swarm serves again after such a hang-up is in
+`test_a_stream_of_many_choices_that_is_hung_up_frees_its_peers_for_the_next_request` in `tests/test_limits.py`.
 
 **Attacked.** Only by reading. The retries end. But they are counted and not timed, so where each refusal itself comes after a wait, the request learns of it ten such waits later.
 
