@@ -21,6 +21,7 @@ Keeping standbys that had not yet reported a row made no clear difference, and w
 **Test.** `a_peer_keeps_its_blocks_for_sessions_that_are_beyond_a_cut` in `crates/lab/tests/simulation/cuts.rs`, and
 `a_peer_whose_sessions_stall_while_it_drains_stays_for_them` in `crates/protocol/src/placement/tests.rs`.
 
-**Attacked.** Not yet.
+**Attacked.** Independently, on twelve fresh seeds each, before and after. The test's world healed within 2.7 s on all, against 5.4 s. With all sessions on
+one client nothing was gained: the longest was 4.2 s against 3.0 s, and after a cut of 120 s one seed took 13 to 14 s either way, which was not traced.
 
 **Cost.** A peer that three clients with a tenth of its replicas have left without a word makes no optional move for up to five minutes. One such client puts it off for a minute.

@@ -16,6 +16,8 @@ Of the 40 seeds one is left, with one wait: see [K11](k11-late-clients.md).
 **Test.** `a_client_that_is_always_late_suspects_a_peer_once_others_answer_much_later_questions` and the test after it in
 `crates/protocol/src/health/failure_detector.rs`.
 
-**Attacked.** Not yet.
+**Attacked.** Independently, for harm to honest peers, with no fault. On late clients and on links of 1 Mbit/s the throughput stayed the same. With round trips
+of 300 to 600 ms and half the CPU, 24 seeds had 73 late notices against 58, in a build that had other changes too. By reading: a peer can forge the stamp of a pong, and so
+overtake questions that a late client has not yet sent. That would cost such a client failovers, and was not tried.
 
 **Cost.** A late client now suspects a live peer that is over a second later than its others, which costs a failover.

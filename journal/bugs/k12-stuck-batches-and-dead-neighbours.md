@@ -19,7 +19,7 @@ holder whose dial has taken longer than usual, once three peers are suspects, to
 suspects only to 7. On one that was traced no plan left the overdue holder, for a reason that was not found. It was not kept. Left to try: have the lab price the rest of a
 batch anew when a spell ends, which changes the world and so needs a review; and let a peer that is leaving take a repair for which there is nobody else.
 
-**Test.** `a_slow_spell_that_is_over_holds_no_repair_up` and `a_repair_gets_past_a_row_of_dead_peers_in_time` in
+**Test.** `a_slow_spell_that_is_over_holds_no_repair_up`, `a_repair_gets_past_twenty_dead_holders_in_time_on_real_connections` and `a_repair_gets_past_a_row_of_dead_peers_in_time` in
 `crates/lab/tests/simulation/known_issues/waits.rs`, expected to fail.
 
 **Cost.** None.

@@ -21,6 +21,7 @@ Each seed was run to the loss once, and from there with each design. With half o
 **Test.** `a_repair_does_not_turn_back_to_a_source_as_soon_as_that_has_nothing_to_quote_for` in `crates/protocol/src/client/pipeline/reconcile.rs`, and
 `a_repair_that_has_waited_joins_a_longer_queue` in `client/session/stream.rs`.
 
-**Attacked.** Not yet.
+**Attacked.** Independently: after a hole every repair bears the longest queue at once, and might not spread. With 12 and 15 sessions and three holders that come
+back empty, 40 seeds had 16 long waits against 14 before, so no harm was shown. A false quote is remembered without a bound, but by reading it counts only against the liar.
 
 **Cost.** None was measured.
