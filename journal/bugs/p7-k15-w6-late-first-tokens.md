@@ -28,5 +28,5 @@ within 30 s, and that each retry is served.
 **Attacked.** Not yet.
 
 **Cost.** A caller that sends more than some 25 s of prompts at once gets `busy` for the rest, and must retry. A quote can be wrong, so more prompts are
-refused after their prefill has begun. The fuzzer counts that as a failure: on seeds 0 to 3,000 it now does so on 2540 and 2821, whose swarms are
-overloaded. With `--patient` those two also fail, and 1260, 2042, 2292 and 2779 no longer do. A prompt that only looks short is refused while its peers are busy.
+refused after their prefill has begun. The fuzzer counts that as a failure. With `--patient` it does so on 5 of the seeds 70,000 to 72,500, where it did on none, while it
+used to excuse such a prompt's late token. Without that flag, seed 2540 now fails so. A prompt that only looks short is refused while its peers are busy.
