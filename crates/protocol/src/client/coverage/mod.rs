@@ -129,15 +129,16 @@ impl Coverage {
         let sample = if is_last_round { sample(&gaps, &holders) } else { Vec::new() };
         let more = Vec::from_iter(sample.iter().chain(&overlooked).filter(|it| !call.ask.contains(it)));
         call.ask.extend(more);
-        // The last few answers are waited for only while the notice would still be in time.
+        let is_lasting = watch.on_doubtful(now, &call.doubtful).is_some_and(|time| time >= WHOLE_FOR);
+        // Once they have had a moment, the last few answers are waited for only while the notice would still be in time.
         if call.silent.is_empty()
+            && is_lasting
             && unproven_for >= LATEST_NOTICE - view.lag.slack().min(LONGEST_LAG_SLACK) / 2
         {
             call.silent.clone_from(&call.deserted);
         }
         watch.on_round(now, &gaps, &call.silent, query.is_told);
         // A miss does not speak for a hole if the other holders were not all asked, or have had no time to answer.
-        let is_lasting = watch.on_doubtful(now, &call.doubtful).is_some_and(|time| time >= WHOLE_FOR);
         if is_lasting && holders.iter().any(|it| it.answer == Answer::Missed) {
             watch.on_missed(now);
         }
@@ -360,6 +361,23 @@ mod tests {
     fn so_is_a_peer_that_is_leaving_while_its_connection_lasts() {
         let answers = [false, true].map(|is_lost| answer(3, PeerState::Gone, is_lost));
         assert_eq!(answers, [Answer::Likely, Answer::Missed]);
+    }
+
+    #[test]
+    fn a_last_holder_has_a_moment_to_answer_however_long_the_swarm_has_gone_unseen() {
+        let mut shared = Shared::knowing((1..=9).map(|name| holder(name, ALL)));
+        shared.silence(1..=7);
+        let query = Query { blocks: ALL, since: at(0), patience: HOLE_NOTICE, is_told: false };
+        // A witness whose answers prove no instant.
+        for ms in (5000..=10_000).step_by(250) {
+            shared.coverage.presences.on_suspect(id(8));
+            shared.on_answer(at(ms), id(8), None);
+            shared.on_serving(at(ms), id(8), ALL, at(ms - 20));
+            assert_eq!(shared.find_hole(at(ms), query), None);
+        }
+        shared.detector.on_lost(at(10_100), id(8));
+        shared.coverage.presences.on_lost(id(8));
+        assert_eq!(shared.find_hole(at(10_250), query), None);
     }
 
     #[test]
