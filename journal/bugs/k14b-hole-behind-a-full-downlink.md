@@ -3,7 +3,9 @@
 **Status:** open (notices)
 
 **How it showed.** Forty sessions share a downlink of 1 Mbit/s, and a block's only holder freezes. On three seeds of six, ten sessions had not been
-told `no_holder` after 5 s. In the fuzzer's seed 5720, answers of holders that had crashed went on arriving for 5 s.
+told `no_holder` after 5 s. In the fuzzer's seed 5720, answers of holders that had crashed went on arriving for 5 s. The reverse is seen too: with
+`--real-transport`, a sole holder whose answers were seconds late was said to be missing (702066 and 703741, two of 4,000 seeds). Seed 702682 had a
+late notice that was not traced.
 
 **Cause.** The client learns of a hole from answers that stop, or from a reset. Both wait behind the rows that were sent before.
 
@@ -16,4 +18,5 @@ fail. K14's false `repairing` in a slow chain (seed 700520) and its notices that
 
 **Cost.** None.
 
-**Known issue.** If a client's own downlink is several seconds behind, it hears of a block without a holder that much later.
+**Known issue.** If a client's own downlink is several seconds behind, it hears of a block without a holder that much later. And a sole holder whose
+answers are seconds late can be said to be missing.

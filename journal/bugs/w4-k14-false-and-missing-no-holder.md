@@ -23,9 +23,8 @@ downlink excuses a silence only until a later question is answered.
 That limit first applied to a gap however new, and so a late client said `no_holder` as the last holders were leaving (seed 700769,
 `--real-transport`). It now applies once the blocks have been in doubt for a second.
 
-Of the fuzzer's seeds 700000..704000, five failed by a false, late or missing notice and now none. Of 710000..711500 without gossip, three and now
-one. With `--real-transport`, one before and four just after, of which that seed and [703741](p9a-wrong-word-before-the-first-token.md) are mended. In
-702066 a sole holder's answer took over 4 s, and 702682 is a late notice that was not traced.
+Of the fuzzer's seeds 700000..704000, five failed by a false or late notice and now none. Of 710000..711500 without gossip, three and now one. With
+`--real-transport`, one before and four just after, of which that seed is mended. The others are in [K14b](k14b-hole-behind-a-full-downlink.md).
 
 **Test.** `a_link_that_flaps_is_not_taken_for_a_hole`, `a_second_hole_among_many_holders_is_told_within_five_seconds` and
 `so_is_a_first_one_to_a_client_that_is_short_of_cpu` in `crates/lab/tests/simulation/notices.rs`. They failed on 26, 30 and 28 seeds of 30, and pass

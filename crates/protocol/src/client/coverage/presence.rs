@@ -30,6 +30,8 @@ pub(super) struct Presence {
     /// When the latest question was sent that it has answered.
     pub until: Time,
     answered: Time,
+    /// When a hop of a prefill last reported new rows from it.
+    passed_rows: Time,
     is_broken: bool,
     /// Its connection has broken, so no late answer is on its way.
     is_lost: bool,
@@ -75,6 +77,7 @@ impl Presences {
             since,
             until,
             answered: now,
+            passed_rows: Time::ZERO,
             is_broken: false,
             is_lost: false,
             pause,
@@ -89,12 +92,17 @@ impl Presences {
         self.peers.entry(peer).and_modify(|presence| presence.is_broken = true);
     }
 
+    /// Notes that a peer's rows reach its reader. Its answers may be seconds behind them on its uplink.
+    pub fn on_passed_rows(&mut self, now: Time, peer: NodeId) {
+        self.peers.entry(peer).and_modify(|presence| presence.passed_rows = now);
+    }
+
     pub fn on_lost(&mut self, peer: NodeId) {
         self.peers.entry(peer).and_modify(|presence| presence.is_lost = true);
     }
 
     pub fn expire(&mut self, now: Time) {
-        self.peers.retain(|_, presence| now < presence.lapses() + HOLE_NOTICE);
+        self.peers.retain(|_, presence| now < presence.lapses().max(presence.passed_rows) + HOLE_NOTICE);
     }
 
     pub(super) fn answers(&self) -> u64 {
@@ -111,7 +119,10 @@ impl Presences {
 
     /// Whether holders of all `blocks` are still answering, however late. In a hole that does not last.
     pub(super) fn are_answering(&self, now: Time, blocks: Span) -> bool {
-        let answering = self.peers.values().filter(|it| !it.is_lost && now - it.answered < LONGEST_SILENCE);
+        let answering = self
+            .peers
+            .values()
+            .filter(|it| !it.is_lost && now - it.answered.max(it.passed_rows) < LONGEST_SILENCE);
         holes(blocks, answering.map(|it| it.span)).is_empty()
     }
 
@@ -175,6 +186,16 @@ mod tests {
         assert!(presences.are_answering(at(600), ALL));
         presences.on_lost(NodeId([1; 32]));
         assert!(!presences.are_answering(at(600), ALL));
+    }
+
+    #[test]
+    fn one_whose_rows_reach_its_reader_is() {
+        let mut presences = Presences::default();
+        answer(&mut presences, 0, 0..=500);
+        answer(&mut presences, 1, 0..=5000);
+        assert!(!presences.are_answering(at(5100), ALL));
+        presences.on_passed_rows(at(5020), NodeId([0; 32]));
+        assert!(presences.are_answering(at(5100), ALL));
     }
 
     #[test]
