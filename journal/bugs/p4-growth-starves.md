@@ -16,7 +16,7 @@ repair that is refused goes back to asking for 1,024 positions more, so it waits
 **Test.** `answers_that_were_let_in_have_room_for_their_limits` in `crates/protocol/tests/strangers/growth.rs`. The two after it hold what must
 not be lost.
 
-**Attacked.** Not yet.
+**Attacked.** With holders of unequal size, and with a dead one. Both made an idle swarm [refuse requests](p4b-a-limit-that-one-holder-meets.md), which is fixed.
 
 **Cost.** Callers that name a large limit and stop early are refused sooner. A cache of 65,536 positions takes two short prompts with `max_tokens`
 30,000 at once, where it took about sixty.

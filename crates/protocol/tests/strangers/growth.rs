@@ -72,3 +72,29 @@ fn a_repair_that_finds_no_room_for_its_limit_goes_on_in_the_room_that_there_is()
     swarm.run_for_tokens(10);
     assert!(swarm.now - restarted < Duration::from_secs(4), "{:?}", swarm.now - restarted);
 }
+
+/// Asks for a limit that fits only a further, larger holder, and runs until the first token.
+fn begins_beside_one_large_holder(verified: bool, is_alive: bool) {
+    let (mut swarm, mut large) = (swarm(), Bench::sized(node(2), BLOCKS, 1.0, 2 * CACHE));
+    large.wait_until(swarm.now);
+    swarm.gossip([&large, &swarm.peers[0]].map(|it| it.peer.advert().clone()));
+    swarm.peers.extend(is_alive.then_some(large));
+    swarm.client.ask(swarm.now, Request { ignore_eos: false, verified, ..request(20, CACHE + 1000) });
+    loop {
+        match next_event(&mut swarm) {
+            SessionEvent::Token { .. } => return,
+            SessionEvent::Failed(error) => panic!("an idle swarm refused: {error:?}"),
+            _ => {}
+        }
+    }
+}
+
+#[test]
+fn a_verified_request_is_served_though_only_one_holder_has_room_for_its_limit() {
+    begins_beside_one_large_holder(true, true);
+}
+
+#[test]
+fn a_request_is_served_though_the_one_holder_with_room_for_its_limit_is_dead() {
+    begins_beside_one_large_holder(false, false);
+}

@@ -89,12 +89,14 @@ impl Stream {
     }
 
     /// Has a newcomer that may end at any token ask room for its limit, so that it is refused now and does not starve later. A limit
-    /// that only an empty KV cache could meet is as good as none, and reserving it would keep all others out.
+    /// that only an empty KV cache could meet is as good as none, and reserving it would keep all others out. Only holders that answer
+    /// count, and each of its chains needs one.
     pub fn reserve_limit(&mut self, shared: &Shared) {
         let blocks = Span::new(0, shared.config.model.blocks);
+        let chains = 1 + usize::from(self.request.verified);
         self.reserves_limit = !self.is_sure_to_last
             && !self.names_no_limit
-            && shared.too_small_cache(blocks, self.request.positions() + 1).is_none();
+            && shared.most_room(blocks, chains).is_some_and(|most| most > self.request.positions());
     }
 
     pub fn is_sampling(&self) -> bool {
