@@ -25,7 +25,8 @@ seeds, where none may be. Each needed 16 to 27 s of compute.
 prompt that only looks short. `tests/test_prefill.py` asked that a burst of 33 s be served whole, which is the bug. It now asks for an answer or `busy`
 within 30 s, and that each retry is served.
 
-**Attacked.** Not yet.
+**Attacked.** With 150 prompts of mixed lengths in 40 s, also while one peer vanishes and another freezes, on eight fresh seeds each: no answer was late. Three seeds of a cut that meets prompts
+in their prefill had late first tokens before, and have none. Prompts that are long by themselves still take over 30 s in a queue, as intended. All these asked with the lab's own patience.
 
 **Cost.** A caller that sends more than some 25 s of prompts at once gets `busy` for the rest, and must retry. A quote can be wrong, so more prompts are
 refused after their prefill has begun. The fuzzer counts that as a failure. With `--patient` it does so on 5 of the seeds 70,000 to 72,500, where it did on none, while it

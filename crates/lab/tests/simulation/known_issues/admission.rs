@@ -70,3 +70,27 @@ fn a_prompt_that_cannot_be_in_time_is_refused_before_it_is_begun() {
     let mut problems = failures.iter().flat_map(|failure| &failure.problems);
     assert!(problems.all(|it| it.symptom != Symptom::NeedlessRefusal), "a prefill was begun in vain");
 }
+
+// Known issue: journal/bugs/p3b-overlapping-spans.md
+#[test]
+#[should_panic(expected = "a running session waited behind prefills")]
+fn newcomers_leave_running_sessions_a_token_every_ten_seconds_where_spans_overlap() {
+    let world = include_str!("../worlds/prefills.toml")
+        .replace("pin = [0, 4]", "pin = [0, 5]")
+        .replace("pin = [4, 8]", "pin = [1, 11]")
+        .replace("pin = [8, 12]", "pin = [7, 12]");
+    for run in runs(&world) {
+        run.must_not(Breach::LongWait, "a running session waited behind prefills");
+    }
+}
+
+// Known issue: journal/bugs/w3b-a-peer-that-no-absentee-used.md
+#[test]
+#[should_panic(expected = "a newcomer went first")]
+fn after_a_cut_those_who_starved_go_first_on_a_peer_that_none_of_them_used() {
+    let world =
+        include_str!("../worlds/heal.toml").replace(r#""abroad", count = 1"#, r#""abroad", count = 3"#);
+    for run in runs(&world) {
+        run.must_not(Breach::Overtaken, "a newcomer went first");
+    }
+}
