@@ -21,6 +21,6 @@ first token, a peer also counts as answering while the next hop reports new rows
 `crates/lab/tests/simulation/notices.rs`. The `busy` 15 s into a hole was never reproduced in the simulator, so it is not certain that this was its
 cause.
 
-**Attacked.** Not yet.
+**Attacked.** Four prefills at once over uplinks of 2 Mbit/s, with 250 ms and 1% of loss, so that answers queue behind rows: none of 16 seeds had a false `no_holder`.
 
 **Cost.** None.

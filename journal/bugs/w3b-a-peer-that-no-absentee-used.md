@@ -3,7 +3,8 @@
 **Status:** open (admission)
 
 **How it showed.** In the world of [W3](w3-k13-overtaken.md) with three holders abroad in place of one, 6 of 40 seeds have a newcomer that is served up to a second after the heal, before
-a session that starved. With one holder and a round trip of 600 ms between the regions, 2 of 40 do.
+a session that starved. With one holder and a round trip of 600 ms between the regions, 2 of 40 do. So do 7 of 32 seeds of the tests' `flapping.toml` once each cut is 0.7 s longer,
+which is about as many as before. On the seed that was looked at, the newcomer asks during a cut and is served 4 s after its end.
 
 **Cause.** By reading, not by a trace: fewer than three missing peers count as a cut only on a peer whose own client fell silent with them (`Absentees::on_cut_off_chain`). A peer that
 served none of those sessions sees one ordinary exit. And on a long path a dial and a repair can take longer than `HEAL_TIME`.
