@@ -165,14 +165,14 @@ impl Verifier {
             return;
         }
         self.next_partition = now + PARTITION_PERIOD;
-        let since = self.starved_since.take().unwrap_or(now);
+        let since = self.take_starved_since(now, progress);
         self.unbar_if_others_are_full(now, shared, progress);
         let is_starved = (0..self.sides.len()).any(|index| self.starved(shared, index).is_some());
         let mut stuck = self.all_stuck_peers(now, shared, progress);
         if !is_starved && stuck.is_empty() {
             return;
         }
-        self.starved_since = is_starved.then_some(since);
+        (self.starved_since, self.last_starved) = is_starved.then_some((since, (since, now))).unzip();
         // A peer that refuses, or that is given a new replica, looks sound between two tries.
         let since = if is_starved { since } else { since.min(progress.waiting_since + LONGEST_STUCK_HOP) };
         // Sharing the holders out anew takes a fresh view of all blocks, and not only of those that are lacking.
@@ -224,7 +224,14 @@ impl Verifier {
             self.restart(now, shared, progress, index);
             self.sides[index].peers.extend(set);
         }
-        self.starved_since = None;
+        (self.starved_since, self.last_starved) = (None, None);
+    }
+
+    /// A peer that answers pings and no specs is a suspect only by fits, and those must not each start the wait anew.
+    fn take_starved_since(&mut self, now: Time, progress: &Progress<'_>) -> Time {
+        let is_same_wait = |&(_, seen): &_| seen >= progress.waiting_since && now - seen < LONGEST_STUCK_HOP;
+        let earlier = self.last_starved.filter(is_same_wait).map(|(since, _)| since);
+        self.starved_since.take().or(earlier).unwrap_or(now)
     }
 
     /// If the holders suffice only for `count` sides, no third can decide. Each new pair then does without some peers of the last.

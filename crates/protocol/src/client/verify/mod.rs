@@ -57,6 +57,8 @@ pub(super) struct Verifier {
     disputed: u16,
     /// Since when some side has lacked holders that it may use.
     starved_since: Option<Time>,
+    /// When that began and when it was last seen, though it may have ended since.
+    last_starved: Option<(Time, Time)>,
     next_partition: Time,
     events: Vec<SessionEvent>,
     is_rerouted: bool,
@@ -84,6 +86,7 @@ impl Verifier {
             is_disagreement_noted: false,
             disputed: boundary,
             starved_since: None,
+            last_starved: None,
             next_partition: now,
             events: Vec::new(),
             is_rerouted: false,
