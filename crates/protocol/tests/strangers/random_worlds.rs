@@ -377,6 +377,11 @@ fn a_verified_session_shares_its_holders_out_anew_to_leave_a_peer_that_answers_o
 }
 
 #[test]
+fn a_verified_session_that_lacks_a_second_chain_asks_after_the_suspects_of_all_blocks() {
+    run_seed(314_650).unwrap_or_else(|error| panic!("{error}"));
+}
+
+#[test]
 fn a_verified_session_that_has_no_holders_for_a_third_chain_still_gets_rid_of_a_forger() {
     ends_well(verified(calm(&[&[0, 2, 5, 8], &[0, 5, 7, 8]], Span::new(7, 8), Lie::Forges(Readers::All), 0)));
 }

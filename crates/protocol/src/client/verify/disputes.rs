@@ -195,6 +195,8 @@ impl Verifier {
         // With too few for a third side, two new ones may still do without the liar, or find it reformed.
         let Some(count) = [self.sides.len(), self.quorum].into_iter().find(|&count| suffice(&holders, count))
         else {
+            // A side asks only after the holders of the first blocks that it lacks.
+            shared.probe_silent_holders(now, self.lead().blocks());
             return self.pardon(now);
         };
         let mut spared = Vec::from_iter(holders.iter().map(|it| it.0));
@@ -218,13 +220,12 @@ impl Verifier {
         }
         self.doubts.bar(now, if is_starved { &[] } else { &stuck });
         self.doubts.bar(now, &spared);
-        self.is_disagreement_noted = false;
         self.sides.drain(sets.len()..).for_each(|mut side| drop(side.pipeline.close(now, shared, |_| false)));
         for (index, set) in sets.into_iter().enumerate() {
             self.restart(now, shared, progress, index);
             self.sides[index].peers.extend(set);
         }
-        (self.starved_since, self.last_starved) = (None, None);
+        (self.starved_since, self.last_starved, self.is_disagreement_noted) = (None, None, false);
     }
 
     /// A peer that answers pings and no specs is a suspect only by fits, and those must not each start the wait anew.
