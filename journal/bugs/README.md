@@ -2,7 +2,7 @@
 
 One file for each: how it showed, its cause, the fix or what was tried, its test and its cost. `scripts/list-bugs` writes this page.
 
-## Open: 28
+## Open: 31
 
 - [Answers that name no limit can outgrow the KV cache and starve](admission-answers-without-a-limit-outgrow.md)
 - [A prompt can be refused at 28 s with most of its prefill done](admission-prefills-begun-in-vain.md)
@@ -20,9 +20,11 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [K12. A batch that began in a slow spell, or a row of dead peers far away, holds a repair up](k12-stuck-batches-and-dead-neighbours.md)
 - [K13. A peer that has room lets newcomers pass a session that starves](k13-starving-on-its-word-alone.md)
 - [K14b. `no_holder` comes late to a client whose downlink is seconds behind](k14b-hole-behind-a-full-downlink.md)
+- [K14d. A hole among many distant holders can be told late](k14d-a-hole-among-distant-holders.md)
 - [K17. Limits that earlier work admitted, and that are not mended](k17-admitted-limits.md)
 - [L1c. Peers of unequal sizes can miss two whole chains](l1c-unequal-peers-miss-two-chains.md)
 - [A client whose router gets a new address waits for its dead connections](net-a-client-s-router-is-renumbered.md)
+- [P3b. Where peers' spans overlap, newcomers' prefills still make running sessions wait over 10 s](p3b-overlapping-spans.md)
 - [P6. Waits of 11 to 40 s after faults, with every block held](p6-long-waits-after-faults.md)
 - [P9b. Verified sessions are told `capacity` beside ample room](p9b-verified-capacity.md)
 - [A slow replay that suddenly speeds up can be evicted for sessions that came after it](peer-a-replay-that-speeds-up-loses-its-room.md)
@@ -32,8 +34,9 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [S13c. A crowd of strangers who answer pings delays sessions](s13c-a-crowd-that-answers-pings.md)
 - [W1, K8. A herd without warm standbys waits over 10 s](w1-k8-herds.md)
 - [W2, K9. The reserve for replays refuses sessions in small swarms that have room](w2-k9-reserve-refuses.md)
+- [W3b. At a heal, a newcomer can still pass starved sessions on a peer that none of them used](w3b-a-peer-that-no-absentee-used.md)
 
-## Fixed: 216
+## Fixed: 222
 
 - [Clients that are gone make every first token a second slower](admission-gone-clients-delay-newcomers.md)
 - [A long prefill was refused at 28 s if a replacement had a backlog just then](admission-long-prefill-thrown-away.md)
@@ -67,9 +70,11 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A forger stopped a verified session that had too few holders for a third chain](client-a-forger-without-a-third-chain.md)
 - [One peer's NaN was put down to the model if the honest holder had missed an answer](client-a-nan-beside-a-silent-holder.md)
 - [One peer's NaN could end a session while its blocks' other holder was away](client-a-nan-while-a-holder-is-away.md)
+- [A peer that answered pings and no specs could hang a verified session](client-a-peer-that-answers-only-pings-hangs-a-verified-session.md)
 - [A session returned to a peer that had held it up](client-a-session-returns-to-a-peer-that-held-it-up.md)
 - [A session went back and forth for ever between a hop that withheld its rows and an honest one](client-a-successor-inherits-blame.md)
 - [A token was delivered after a route that had not computed it](client-a-token-under-the-next-route.md)
+- [A verified session waited for good for a holder that one lost answer had made a suspect](client-a-verified-session-never-asks-after-a-suspect.md)
 - [One peer could stop a verified session by refusing it, or by withholding rows from a reader that could not be spared](client-a-verified-side-is-refused.md)
 - [Rows planted in an honest hop made the client drop all that hop's outputs](client-planted-rows-hide-true-ones.md)
 - [Rows of a hop that had left the route could still pass for confirmed](client-rows-of-a-departed-hop-slip-in.md)
@@ -84,6 +89,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [Ctrl-C in `relay chat` left the answer's last line on the screen twice](commands-interrupt-repeats-line.md)
 - [A founder could still get a key that others know](commands-keys-still-shared.md)
 - [Friends who gave no `--data` could lose each other while the founder was off](commands-members-come-back-as-strangers.md)
+- [One wrong bit in `swarm.key.model` could still give a founder another key](commands-note-of-a-key-joined-or-cut.md)
 - [An error said that a swarm runs `m`, but the node runs `m`](commands-two-models-of-one-name.md)
 - [The dashboard said "Done" before it had drawn the last tokens](dashboard-done-before-the-last-token.md)
 - [On a file system without links, two who created one file could both succeed](disk-creators-race-without-links.md)
@@ -198,7 +204,9 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [N20d. A flipped bit in `identity.key` silently gave another identity](n20d-damaged-identity.md)
 - [N20e. A damaged `manifest` stopped a volunteer at every start](n20e-damaged-manifest.md)
 - [A false address for a node kept a peer from dialing its true one](net-a-false-address-blocks-a-dial.md)
+- [A true address that was named late in a dial waited for every later lie](net-a-late-true-address-waits-for-lies.md)
 - [A peer's name could reverse the rest of its line](net-a-peer-s-name-reorders-text.md)
+- [A stranger who was refused a circuit took others' messages with it](net-a-refused-circuit-drops-others-messages.md)
 - [A caller that did not read could cost a relayed peer all its circuits](net-caller-evicts-guest.md)
 - [Three ways round the limit on dials](net-dials-beyond-the-limit.md)
 - [A peer that was far from its relay kept changing relays](net-far-guest-changes-relays.md)
@@ -211,6 +219,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [P2. A stream that had no chain got no byte for as long as it waited](p2-stream-without-chain-silent.md)
 - [P3. With no fault, newcomers' prefills starve running sessions](p3-prefills-starve.md)
 - [P4. With no fault, admitted answers outgrow the KV cache and starve](p4-growth-starves.md)
+- [P4b. An idle swarm refused a request whose limit only one holder could meet](p4b-a-limit-that-one-holder-meets.md)
 - [P5. Under `--no-gossip`, volunteers waited for their weights for good](p5-weights-without-gossip.md)
 - [P7, K15, W6. Neither a first token nor a refusal comes within 30 s](p7-k15-w6-late-first-tokens.md)
 - [P8. A full swarm tells verified requests that a block lacks a holder](p8-full-called-no-holder.md)
