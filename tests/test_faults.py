@@ -1,5 +1,6 @@
 """The API while peers die, room runs out and callers misbehave."""
 
+import contextlib
 import json
 import signal
 import socket
@@ -13,7 +14,7 @@ import anthropic
 import ollama
 import openai
 import pytest
-from harness import MODEL, PATIENCE, Swarm, as_float32, proof, reference, request, run, scrape, text_of, until
+from harness import ENVIRONMENT, MODEL, PATIENCE, RELAY, Swarm, as_float32, proof, reference, request, run, scrape, text_of, until
 from relay_chain import Client
 
 # Eight blocks at 2 ms each: 300 tokens last 5 s on any machine, so a fault lands in their middle.
@@ -310,3 +311,42 @@ def test_a_command_that_was_slow_to_join_is_still_refused_within_thirty_seconds(
             run("generate", "--join", door.address, "--ids", "1", "--max-tokens", "1")
         if (took := time.monotonic() - began) > 30:
             raise RefusedLate(took)
+
+
+class NotHandedOver(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=NotHandedOver, reason="journal/bugs/client-a-verified-session-stays-on-a-leaver.md")
+def test_a_verified_session_leaves_a_peer_that_is_stopping_although_the_others_have_been_on_one_side():
+    with Swarm() as swarm, contextlib.ExitStack() as cleanup:
+        peers = {peer.peer: peer for peer in (swarm.serve("0..8", "--step-ms 10") for _ in range(2))}
+        ask = f"generate --json --join {swarm.join} --verify --ids 1 --max-tokens 2000"
+        client = cleanup.enter_context(subprocess.Popen([RELAY, *ask.split()], env=ENVIRONMENT, stdout=subprocess.PIPE))
+        cleanup.callback(client.kill)
+        events, sides = map(json.loads, client.stdout), {}
+
+        def follow(tokens):
+            while tokens:
+                event = next(events)
+                tokens -= event["event"] == "token"
+                if "chain" in event:
+                    sides[event["event"]] = event["chain"][0][0]
+
+        # The route moves to a third peer, and its first peer comes back.
+        follow(5)
+        first, leaver = peers[sides["route"]], peers[sides["witness"]]
+        first.child.send_signal(signal.SIGSTOP)
+        swarm.serve("0..8", "--step-ms 10")
+        while sides["route"] == first.peer:
+            follow(1)
+        first.child.send_signal(signal.SIGCONT)
+        follow(30)
+
+        leaver.child.terminate()
+        told = time.monotonic()
+        while leaver.peer in sides.values():
+            follow(1)
+        # A peer waits 8 s for its sessions to leave.
+        if (took := time.monotonic() - told) > 8:
+            raise NotHandedOver(took)
