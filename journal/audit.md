@@ -3,6 +3,25 @@
 [audit/README.md](../audit/README.md) says how to run it, how it judges, and what it does not check. Numbers are those of [the promises](../audit/PROMISES.md),
 and ids those of the files in [bugs/](bugs). The newest run is first. A finding was given its id by how it showed, and was not traced again.
 
+## cb227f5, seeds 501 to 504
+
+A release build with most of the last fixes; later commits are not covered. These are the twenty minutes of audit/README.md, `trio` and `friends`, six at a time on five cores.
+**39 runs, 14,973 sessions, 1,126,866 tokens and 551 faults. Among honest nodes no token or digest was wrong,** no session that had a token failed but with its own gateway
+or by `--stall-timeout`, and no node died. 33 runs broke nothing. **11 were `SHORT OF CPU`:** `chats`, `far`, the three `drawn`, `handover`, `routers`, `homes`, `circuits`, `hostile` and `intruder`.
+A late machine is granted more, so those say less about time.
+
+| bug | broke | how | world:seed |
+| --- | --- | --- | --- |
+| K1b | 1 | a peer of the route lies: 4 sessions that were not verified have a wrong digest | `deceived:501` |
+| the cost of C8, K2 | B3, 3 | one wait of 15.7 s while a block's only other holder lies | `deceived:501` |
+| P6 | B3, 3 | 6 waits of over 10 s with every block held, up to 20 s | `heavy:501` |
+| P9b | 5 | verified sessions say `capacity` with ample room, 11 times. It was 65 | `verified:501`, `ragged:501`, `far:501` |
+| **new**: [no handover of a verified session](bugs/client-a-verified-session-stays-on-a-leaver.md) | 18 | its witness was told to leave and was kept, and it paused for 4.1 s. 8729bcd does the same | `trio:501` |
+
+- **No longer seen in the worlds that showed them, on other seeds:** P4 (`growth`, `outgrow`), P7 (`queue`, `crawl`), P9a (`verified`), P9d (`heavy`) and S13b (`impostor`, which refused nobody).
+- **More is refused instead.** Against seed 401, `queue` finished 64 long prompts where it had finished 99, and `crawl` 39 newcomers for 55. `outgrow` finished 5 long answers for 10, but 83 short ones for 8.
+- **`capacity` was excused 832 times,** 176 of them for a wait of over 10 s: 114 in `overload:501`, 60 in `comeback:501` and 2 in `drawn:502`.
+
 ## 8729bcd, seeds 401 to 414
 
 A release build, before the last fixes. These are the twenty minutes of audit/README.md, with its four new worlds, `trio`, `friends` and a second `probes`.
