@@ -42,6 +42,8 @@ struct World {
     has_second_turn: bool,
     /// The longest that a token may be held up.
     patience: Duration,
+    /// From the first token on, no peer reaches another.
+    parts_peers: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -109,6 +111,7 @@ impl World {
             tap: rng.random_bool(0.1).then(|| rng.random_range(1..=MODEL_BLOCKS)),
             has_second_turn: rng.random_bool(0.3),
             patience: PATIENCE,
+            parts_peers: false,
         }
     }
 
@@ -218,6 +221,9 @@ impl Run<'_> {
 
     fn carry(&mut self, envelope: Envelope) {
         let link = (envelope.from, envelope.to);
+        if self.world.parts_peers && !self.tokens.is_empty() && ![link.0, link.1].contains(&CLIENT) {
+            return;
+        }
         if self.dead.contains(&link.0) || self.dead.contains(&link.1) || self.rng.random_bool(self.world.loss)
         {
             return;
@@ -331,6 +337,7 @@ fn calm(chains: &[&[u16]], blocks: Span, lie: Lie, from: usize) -> World {
         tap: None,
         has_second_turn: false,
         patience: PATIENCE,
+        parts_peers: false,
     }
 }
 
@@ -427,4 +434,19 @@ fn nor_an_ordinary_one() {
 #[test]
 fn one_peer_s_nan_is_not_put_down_to_the_model_while_the_other_holder_is_away() {
     run_seed(110_443).unwrap_or_else(|error| panic!("{error}"));
+}
+
+// Known issue: journal/bugs/p9f-many-bridges.md
+#[test]
+#[should_panic(expected = "it hangs")]
+fn a_session_whose_peers_reach_only_its_client_goes_on_within_ten_seconds() {
+    all_end_well(|world| World {
+        lies: Vec::new(),
+        accidents: Vec::new(),
+        loss: 0.0,
+        has_second_turn: false,
+        patience: Duration::from_secs(10),
+        parts_peers: true,
+        ..world
+    });
 }
