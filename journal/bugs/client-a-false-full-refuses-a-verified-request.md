@@ -14,6 +14,6 @@ taken by the second chain, or had just missed an answer.
 **Test.** `one_peer_that_is_always_full_gets_no_request_refused`, `a_peer_that_says_it_is_full_does_not_get_a_verified_request_refused` and
 `nor_an_ordinary_one` in `crates/protocol/tests/strangers/random_worlds.rs`. The random worlds no longer excuse such a refusal.
 
-**Attacked.** Not yet.
+**Attacked.** Independently, on 6,000 fresh random worlds with a peer that is always full. No request was refused.
 
 **Cost.** Where a block's one or two live holders are really full, and another has lately gone, the refusal comes after 5 s.

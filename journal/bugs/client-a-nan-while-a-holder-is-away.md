@@ -15,7 +15,8 @@ that the blocks need one more holder, and does not blame the model.
 **Test.** `one_peer_s_nan_is_not_put_down_to_the_model_while_the_other_holder_is_away` in `crates/protocol/tests/strangers/random_worlds.rs`, and
 `a_nan_waits_for_the_opinion_of_a_holder_that_is_away` and the test after it in `crates/protocol/tests/strangers/not_finite.rs`.
 
-**Attacked.** Not yet.
+**Attacked.** Independently, on 8,600 random worlds whose liar sends NaNs and tells one other lie, half of them with peers frozen for up to 9 s. None
+failed.
 
 **Cost.** Where the model itself is damaged, and some block's only other holder has lately gone, the error comes up to four minutes later: when that
 holder's advert expires.

@@ -17,6 +17,7 @@ that peer. A replica keeps what it has used of its allowance. Beyond a second, t
 **Test.** `a_last_hop_that_withholds_its_outputs_on_jerky_links_holds_no_token_up_for_ten_seconds` and
 `one_liar_in_a_sound_swarm_holds_no_token_of_an_ordinary_session_up_for_ten_seconds` in `crates/protocol/tests/strangers/random_worlds.rs`.
 
-**Attacked.** Not yet.
+**Attacked.** Independently, on 6,000 fresh sound worlds with one liar. In one (303012) a token took over 10 s, beside a liar that forges and leaves
+again and again. That was not traced.
 
 **Cost.** A peer that was only slow for a while is gone back to some tens of seconds later, and one that is slow for over a second is hedged sooner.

@@ -15,4 +15,8 @@ await confirmation like any others (`client/replica/mod.rs`).
 **Test.** `rows_of_an_earlier_source_on_the_same_peer_are_not_taken_for_the_present_one_s` in `crates/protocol/tests/strangers/departures.rs`;
 `a_row_for_an_undelivered_token_that_a_replica_has_from_its_parent_awaits_confirmation` in `crates/protocol/src/client/pipeline/reconcile.rs`.
 
+**Attacked.** Independently, on 17,800 random worlds whose liar forges or plants rows and also lies about its source, its progress or its
+confirmations. Most had frozen peers or cuts between peers, so that the client carried rows. No token was wrong from outside the route. Some with cuts
+[were slow](p9f-many-bridges.md).
+
 **Cost.** The dropped rows are sent again.
