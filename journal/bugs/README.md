@@ -2,12 +2,13 @@
 
 One file for each: how it showed, its cause, the fix or what was tried, its test and its cost. `scripts/list-bugs` writes this page.
 
-## Open: 31
+## Open: 33
 
 - [Answers that name no limit can outgrow the KV cache and starve](admission-answers-without-a-limit-outgrow.md)
 - [A prompt can be refused at 28 s with most of its prefill done](admission-prefills-begun-in-vain.md)
 - [Where an idle token takes 5 s, newcomers still make running sessions wait over 10 s](admission-prefills-on-the-slowest-peers.md)
 - [A stuck peer is borne for too long where many hops must replace it](client-a-long-way-round-is-overpriced.md)
+- [A verified session stays on a peer that is stopping, if the other holders have been on one side](client-a-verified-session-stays-on-a-leaver.md)
 - [A command that was slow to join is refused later than 30 s](commands-joining-is-not-counted.md)
 - [K1b. A hop of an ordinary session's route that computes wrongly changes its tokens](k1b-a-hop-computes-wrongly.md)
 - [K1c. Two peers that tell the same lie get it past `--verify`](k1c-two-peers-collude.md)
@@ -27,6 +28,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [P3b. Where peers' spans overlap, newcomers' prefills still make running sessions wait over 10 s](p3b-overlapping-spans.md)
 - [P6. Waits of 11 to 40 s after faults, with every block held](p6-long-waits-after-faults.md)
 - [P9b. Verified sessions are told `capacity` beside ample room](p9b-verified-capacity.md)
+- [P9f. A session can wait over 10 s where no peer reaches any other](p9f-many-bridges.md)
 - [A slow replay that suddenly speeds up can be evicted for sessions that came after it](peer-a-replay-that-speeds-up-loses-its-room.md)
 - [A stranger can fill a peer with sessions that cost it next to nothing](peer-cheap-sessions-fill-a-peer.md)
 - [S10b. Strangers with no weights can keep a hole open](s10b-posers-keep-a-hole-open.md)
@@ -227,7 +229,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [P9c. A cut between peers makes a route swing, and is called `capacity`](p9c-cut-between-peers.md)
 - [P9d. A replay's estimate can be far off](p9d-wild-estimates.md)
 - [P9e. `/health` was up to 30 s out of date](p9e-stale-health.md)
-- [P9f. A verified session that starts anew was told `capacity` beside ample room](p9f-starting-anew-called-capacity.md)
+- [P9g. A verified session that starts anew was told `capacity` beside ample room](p9g-starting-anew-called-capacity.md)
 - [A long replay was evicted for sessions that came after it, and one row a second closed a peer](peer-a-long-replay-loses-its-room.md)
 - [A stranger closed a peer by promising one long replay after another](peer-fresh-promises-closed-a-peer.md)
 - [A peer that was far from all others moved before its sessions could migrate](placement-a-drain-too-short-for-distant-peers.md)

@@ -9,7 +9,7 @@ nearly empty.
 `stall::name` calls any repair that has met a queue `capacity` after `LONGEST_REPAIR`. That is also what makes peers keep newcomers out for such a
 session.
 
-**Tried.** A session that has holders enough and only starts anew is now told `repairing` ([P9f](p9f-starting-anew-called-capacity.md)). What is left
+**Tried.** A session that has holders enough and only starts anew is now told `repairing` ([P9g](p9g-starting-anew-called-capacity.md)). What is left
 is a block with too few holders: one, or two that disagree with nobody to decide. None of the three reasons is true of that. `no_holder` promises that
 no holder answers, `repairing` that the wait ends by itself within 10 s, and the checker holds the client to both. `docs/VERIFIED.md` promises
 `capacity` here, and two tests in `simulation/liars.rs` demand it. So no other word was tried: the fix is a fourth reason, which changes the

@@ -1,4 +1,4 @@
-# P9f. A verified session that starts anew was told `capacity` beside ample room
+# P9g. A verified session that starts anew was told `capacity` beside ample room
 
 **Status:** fixed
 
