@@ -350,3 +350,23 @@ def test_a_verified_session_leaves_a_peer_that_is_stopping_although_the_others_h
         # A peer waits 8 s for its sessions to leave.
         if (took := time.monotonic() - told) > 8:
             raise NotHandedOver(took)
+
+
+class NotTold(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=NotTold, reason="journal/bugs/p9a2-a-verified-prompt-loses-a-holder.md")
+def test_a_verified_prompt_is_told_when_only_one_holder_is_left():
+    with Swarm() as swarm, contextlib.ExitStack() as cleanup:
+        # The prefill takes 16 s.
+        peers = {peer.peer: peer for peer in (swarm.serve("0..8", "--position-ms 10") for _ in range(2))}
+        ask = f"generate --json --join {swarm.join} --verify --ids {','.join(['1'] * 200)} --max-tokens 1"
+        client = cleanup.enter_context(subprocess.Popen([RELAY, *ask.split()], env=ENVIRONMENT, stdout=subprocess.PIPE))
+        cleanup.callback(client.kill)
+        events = map(json.loads, client.stdout)
+        peers[next(event for event in events if event["event"] == "route")["chain"][0][0]].kill()
+        killed = time.monotonic()
+        word = next(event for event in events if event["event"] == "error" or event.get("reason") in ("no_holder", "capacity"))
+        if (took := time.monotonic() - killed) > LONGEST_PAUSE:
+            raise NotTold(took, word)
