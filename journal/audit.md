@@ -22,6 +22,11 @@ A late machine is granted more, so those say less about time.
 - **More is refused instead.** Against seed 401, `queue` finished 64 long prompts where it had finished 99, and `crawl` 39 newcomers for 55. `outgrow` finished 5 long answers for 10, but 83 short ones for 8.
 - **`capacity` was excused 832 times,** 176 of them for a wait of over 10 s: 114 in `overload:501`, 60 in `comeback:501` and 2 in `drawn:502`.
 
+**Five drawn worlds that had broken promises at 8729bcd were then run again with their seeds:** 408, 410, 411, 413 and 414, with 2,380 sessions, 11,151 tokens and 178 faults. The faults differ,
+as they follow the routes. No token was wrong, and none was short of CPU. P7, P8 and P9d no longer showed, and nobody was passed. P6 did, with 36 waits of over 10 s in `drawn:408` and `drawn:411`.
+**The longest was 27 s, where it had been 19 s:** four of five slow peers were lost together. `drawn:411` also showed what is left of P9a, [P9a2](bugs/p9a2-a-verified-prompt-loses-a-holder.md).
+`capacity` was excused 444 times, 12 of them for a wait of over 10 s.
+
 ## 8729bcd, seeds 401 to 414
 
 A release build, before the last fixes. These are the twenty minutes of audit/README.md, with its four new worlds, `trio`, `friends` and a second `probes`.
