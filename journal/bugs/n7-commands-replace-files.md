@@ -14,7 +14,7 @@ and strange files in `peers` as they are. Whole files are saved through `crates/
 **Test.** `export_replaces_no_other_model_and_may_be_repeated` and `data_replaces_none_of_the_files_that_were_in_its_folder` in `crates/relay/tests/swarm/saving.rs`, and
 `out_replaces_an_earlier_run_and_nothing_else` in `crates/relay/tests/lab.rs`.
 
-**Attacked.** `key` and `export` write through no dangling link. `--data .` left a foreign `swarm.key`, `peers`, `weights` and `identity.old` as they were. It does replace a foreign `swarm.key.model`,
-and adds to a foreign `identity.key` of just 32 bytes, which it cannot tell from its own. [Without links](disk-creators-race-without-links.md), two creators could both succeed.
+**Attacked.** `key` and `export` write through no dangling link. `--data .` left a foreign `swarm.key`, `peers`, `weights` and `identity.old` as they were. It [replaced a foreign `swarm.key.model`,
+and added to a foreign `identity.key`](commands-foreign-files-in-data.md) of just 32 bytes. [Without links](disk-creators-race-without-links.md), two creators could both succeed.
 
 **Cost.** A run's folder whose `scenario.toml` was edited, or written by a release with other settings, must be deleted by hand before it is used again.

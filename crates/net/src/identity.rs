@@ -11,6 +11,8 @@ use crate::NetError;
 
 /// The secret key and then the public one, which shows whether either is damaged.
 const FILE: &str = "identity.key";
+/// The public key, beside a file that holds only the secret.
+const CHECK_FILE: &str = "identity.key.check";
 
 /// The key that a node proves itself and signs its adverts with.
 #[derive(Clone, Debug)]
@@ -58,9 +60,19 @@ impl Identity {
 
     fn read(path: &Path, mut bytes: Vec<u8>) -> io::Result<Identity> {
         if let Ok(secret) = bytes[..].try_into() {
-            // Earlier releases kept only the secret. A file that cannot be added to, or is a link, goes on as it is.
-            let identity = Identity::from_secret(secret);
-            let _ = (!path.is_symlink()).then(|| identity.replace(path));
+            // Earlier releases kept only the secret. Any program's 32 bytes look the same, so the file stays as it is.
+            let (identity, check) = (Identity::from_secret(secret), path.with_file_name(CHECK_FILE));
+            match fs::read(&check) {
+                Ok(public) if public == identity.id().0 => {}
+                Ok(_) => {
+                    let problem = format!(
+                        "it or {CHECK_FILE} is damaged; delete that if the key was changed on purpose"
+                    );
+                    return Err(io::Error::new(io::ErrorKind::InvalidData, problem));
+                }
+                // In a folder that cannot be written, it goes unchecked.
+                Err(_) => drop(relay_disk::create(&check, &identity.id().0, Readers::Usual)),
+            }
             return Ok(identity);
         }
         let damaged = |_| io::Error::new(io::ErrorKind::InvalidData, "the file is damaged");
@@ -125,6 +137,20 @@ mod tests {
         for _ in 0..2 {
             assert_eq!(load().unwrap().id(), Identity::from_secret([7; 32]).id());
         }
+        let whole = fs::read(&path).unwrap();
+        for bit in 0..8 * whole.len() {
+            let mut damaged = whole.clone();
+            damaged[bit / 8] ^= 1 << (bit % 8);
+            fs::write(&path, &damaged).unwrap();
+            assert!(load().is_err() && relay_disk::holds(&path, &damaged), "bit {bit}");
+        }
+    }
+
+    #[test]
+    fn any_flipped_bit_of_a_new_file_is_noticed() {
+        let dir = tempfile::tempdir().unwrap();
+        let (path, load) = (dir.path().join(FILE), || Identity::load_or_create(dir.path()));
+        load().unwrap();
         let whole = fs::read(&path).unwrap();
         for bit in 0..8 * whole.len() {
             let mut damaged = whole.clone();

@@ -76,7 +76,7 @@ fn copy_from_cache(all: &Path, present: &Label) -> anyhow::Result<()> {
 /// Nothing says which model a key is of if an earlier release made it, or if a member has put it there. The folder's
 /// `memory` still tells, until it is of another.
 pub fn note_owner(folder: &Path, memory: &Memory) -> anyhow::Result<()> {
-    let is_unowned = folder.join(KEY_FILE).exists() && !folder.join(OWNER_FILE).exists();
+    let is_unowned = folder.join(KEY_FILE).exists() && !exists(&folder.join(OWNER_FILE));
     memory.label().filter(|_| is_unowned).map_or(Ok(()), |model| set_owner(folder, &model))
 }
 
@@ -93,9 +93,8 @@ fn later_file(folder: &Path, model: &Label) -> PathBuf {
 /// The key of `model`'s swarm, and its file. The key outlasts a restart, and so the invitation does.
 pub fn key(folder: &Path, model: &Label, output: Output) -> anyhow::Result<(SwarmKey, PathBuf)> {
     let (first, later) = (folder.join(KEY_FILE), later_file(folder, model));
-    let exists = |file: &Path| file.symlink_metadata().is_ok();
-    let is_first_taken = exists(&first) && exists(&folder.join(OWNER_FILE));
-    if !exists(&later) && !is_first_taken {
+    // A note without its key stays too, since it may be another program's file.
+    if !exists(&later) && !exists(&folder.join(OWNER_FILE)) {
         set_owner(folder, model)?;
     }
     let is_first = !exists(&later) && owner(folder)? == *model;
@@ -114,6 +113,11 @@ pub fn key(folder: &Path, model: &Label, output: Output) -> anyhow::Result<(Swar
     Ok((key, file))
 }
 
+/// A broken link counts.
+fn exists(file: &Path) -> bool {
+    file.symlink_metadata().is_ok()
+}
+
 fn owner(folder: &Path) -> anyhow::Result<Label> {
     let file = folder.join(OWNER_FILE);
     let bytes = fs::read(&file).with_context(|| format!("cannot read {}", file.display()))?;
@@ -122,11 +126,12 @@ fn owner(folder: &Path) -> anyhow::Result<Label> {
         // As earlier releases wrote it.
         [label] if Label::is_well_formed(label) => {
             let label = Label(label.into());
-            let _ = set_owner(folder, &label);
+            let _ = folder.join(KEY_FILE).exists().then(|| set_owner(folder, &label));
             Ok(label)
         }
         _ => bail!(BadInput(format!(
-            "{} is damaged; restore it, or delete it if {KEY_FILE} is the key of the swarm that was last run there",
+            "{} is damaged, or another program's; restore it, choose another --data, or move it away if there is no \
+             {KEY_FILE} or that is the key of the swarm that was last run there",
             file.display()
         ))),
     }

@@ -233,6 +233,28 @@ fn a_founder_who_comes_back_without_gossip_takes_the_blocks_that_nobody_holds() 
 }
 
 #[test]
+fn another_program_s_file_is_not_replaced_by_the_note_of_a_key_s_model() {
+    for foreign in ["my notes\n", "twice\ntwice\n", "0123456789abcdef0123456789abcdef\n"] {
+        let ada = Machine::new();
+        fs::write(ada.path("swarm.key.model"), foreign).unwrap();
+        let outcome =
+            ada.run(&format!("serve --invite {HERE} --model seeded:2 --data .")).next_line().unwrap();
+        assert_eq!(fs::read_to_string(ada.path("swarm.key.model")).unwrap(), foreign);
+        assert!(!outcome.is("error") || outcome.text("message").contains("another program's"));
+    }
+}
+
+#[test]
+fn an_identity_of_the_secret_alone_is_used_and_left_as_it_is() {
+    let (ada, secret) = (Machine::new(), [7; 32]);
+    fs::write(ada.path("identity.key"), secret).unwrap();
+    for _ in 0..2 {
+        assert_eq!(found(&ada, "--model seeded:2 --data .").0, peer_name(Identity::from_secret(secret).id()));
+        assert_eq!(fs::read(ada.path("identity.key")).unwrap(), secret);
+    }
+}
+
+#[test]
 fn a_private_swarm_does_not_turn_public_when_its_pin_is_damaged() {
     let ada = Machine::new();
     found(&ada, "--model seeded:2 --data own");
