@@ -11,6 +11,6 @@
 **Test.** `a_founder_who_has_once_come_back_by_a_friend_s_invitation_still_has_her_key` in `crates/relay/tests/swarm/founders.rs`.
 
 **Attacked.** A former founder took her folder into another's private swarm of the same model, and then gave `--invite` alone. She got her own old key and never his, and could join him again.
-But her invitation is then to her old swarm, and only "no node of its swarm answers yet" hints at that, where she used to get an error.
+But [her invitation was then to her old swarm](commands-old-key-for-another-s-swarm.md), where she used to get an error.
 
 **Cost.** None.

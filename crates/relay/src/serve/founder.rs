@@ -80,10 +80,11 @@ pub fn note_owner(folder: &Path, memory: &Memory) -> anyhow::Result<()> {
     memory.label().filter(|_| is_unowned).map_or(Ok(()), |model| set_owner(folder, &model))
 }
 
-/// Whether [`key`] would find one, and make none.
-pub fn has_key(folder: &Path, model: &Label) -> bool {
-    let is_first = || folder.join(KEY_FILE).exists() && owner(folder).is_ok_and(|owner| owner == *model);
-    later_file(folder, model).exists() || is_first()
+/// The key that [`key`] would find, if it would make none.
+pub fn kept_key(folder: &Path, model: &Label) -> Option<SwarmKey> {
+    let is_first = || owner(folder).is_ok_and(|owner| owner == *model);
+    let later = Some(later_file(folder, model)).filter(|file| exists(file));
+    SwarmKey::load(&later.or_else(|| is_first().then(|| folder.join(KEY_FILE)))?).ok()
 }
 
 fn later_file(folder: &Path, model: &Label) -> PathBuf {

@@ -57,7 +57,8 @@ impl Home {
         if let (true, Some(data), Some(label)) = (invites, &home.data, label) {
             home.founds_by_invitation = !home.memory.has_joined(&label);
             // She may have come back to her own swarm by a friend's invitation, and so has joined it too.
-            let has_key = || home.memory.is_private() && founder::has_key(data.dir(), &label);
+            let has_key =
+                || founder::kept_key(data.dir(), &label).is_some_and(|key| home.memory.had_key(key));
             if swarm.key.is_none() && (home.founds_by_invitation || has_key()) {
                 (swarm.key, home.key_file) = Some(founder::key(data.dir(), &label, output)?).unzip();
             }

@@ -14,7 +14,7 @@ use relay_net::{
 use relay_protocol::PeerState;
 
 use super::acquaintances::Acquaintances;
-use super::pin::{Label, Pin, as_file_name};
+use super::pin::{Label, Pin, as_file_name, key_hash};
 use super::{Swarm, open_built_in};
 use crate::failure::BadInput;
 use crate::flags::cache_dir;
@@ -95,8 +95,13 @@ impl Memory {
         self.pin.as_ref().map(Pin::label)
     }
 
-    pub fn is_private(&self) -> bool {
+    fn is_private(&self) -> bool {
         self.pin.as_ref().is_some_and(|pin| pin.is_private)
+    }
+
+    /// Whether `key` is known to be that of the swarm which it was last in.
+    pub fn had_key(&self, key: SwarmKey) -> bool {
+        self.pin.as_ref().is_some_and(|pin| pin.key_hash == Some(key_hash(key)))
     }
 
     /// Whether it ran that model in a swarm that somebody else founded.
@@ -253,6 +258,7 @@ impl Memory {
             file,
             web,
             is_private: node.key.is_some(),
+            key_hash: node.key.map(key_hash),
             join: named.iter().map(JoinTarget::to_string).collect(),
             answered: self.answered_with(&named, node),
             socket: self.pin.as_ref().and_then(|pin| pin.socket),

@@ -6,6 +6,7 @@ use std::path::{self, PathBuf};
 
 use data_encoding::HEXLOWER;
 use relay_model::{ModelInfo, ModelSpec};
+use relay_net::SwarmKey;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -18,6 +19,8 @@ pub struct Pin {
     /// Or the files on the web that it named. A URL may hold a password.
     pub web: Option<ModelSpec>,
     pub is_private: bool,
+    /// It tells one private swarm of a model from another. Earlier releases wrote none.
+    pub key_hash: Option<String>,
     /// As the user wrote them, so that host names are looked up again. Empty for a founder.
     pub join: Vec<String>,
     /// The nodes that have answered at those of `join` that name none, the latest first.
@@ -76,6 +79,10 @@ impl Label {
     fn new(name: &str, manifest: Option<[u8; 32]>) -> Label {
         Label(manifest.map_or_else(|| as_file_name(name), |hash| HEXLOWER.encode(&hash[..16])))
     }
+}
+
+pub fn key_hash(key: SwarmKey) -> String {
+    HEXLOWER.encode(&blake3::derive_key("relay-chain pin", &key.to_bytes())[..8])
 }
 
 pub fn as_file_name(text: &str) -> String {

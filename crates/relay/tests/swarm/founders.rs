@@ -151,6 +151,20 @@ fn a_founder_who_has_once_come_back_by_a_friend_s_invitation_still_has_her_key()
 }
 
 #[test]
+fn a_former_founder_who_has_joined_another_s_swarm_is_not_given_her_old_key_for_it() {
+    let (ada, ben, flags) = (Machine::new(), Machine::new(), "--model seeded:2 --data own");
+    let first = found(&ada, flags);
+    let (_founder, his) = ben.invite(&format!("{HERE} {flags}"));
+    drop(ada.serve(&format!("{his} {HERE} --data own")));
+    for flags in [flags, "--data own"] {
+        let outcome = ada.run(&format!("serve --invite {HERE} {flags}")).next_line().unwrap();
+        assert!(outcome.is("error") && outcome.text("message").contains("belongs to a private swarm"));
+    }
+    fs::remove_file(ada.path("own/swarm.json")).unwrap();
+    assert_eq!(found(&ada, flags), first);
+}
+
+#[test]
 fn a_key_with_a_wrong_digit_is_refused_even_if_an_earlier_release_made_it() {
     let (ada, flags) = (Machine::new(), "--model seeded:2 --data own");
     let (first, file) = (found(&ada, flags), ada.path("own/swarm.key"));
@@ -206,6 +220,28 @@ fn a_note_of_a_key_s_model_whose_lines_are_joined_by_a_letter_or_cut_short_is_re
 }
 
 #[test]
+fn another_program_s_file_is_not_replaced_by_the_note_of_a_key_s_model() {
+    for foreign in ["my notes\n", "twice\ntwice\n", "0123456789abcdef0123456789abcdef\n"] {
+        let ada = Machine::new();
+        fs::write(ada.path("swarm.key.model"), foreign).unwrap();
+        let outcome =
+            ada.run(&format!("serve --invite {HERE} --model seeded:2 --data .")).next_line().unwrap();
+        assert_eq!(fs::read_to_string(ada.path("swarm.key.model")).unwrap(), foreign);
+        assert!(!outcome.is("error") || outcome.text("message").contains("another program's"));
+    }
+}
+
+#[test]
+fn an_identity_of_the_secret_alone_is_used_and_left_as_it_is() {
+    let (ada, secret) = (Machine::new(), [7; 32]);
+    fs::write(ada.path("identity.key"), secret).unwrap();
+    for _ in 0..2 {
+        assert_eq!(found(&ada, "--model seeded:2 --data .").0, peer_name(Identity::from_secret(secret).id()));
+        assert_eq!(fs::read(ada.path("identity.key")).unwrap(), secret);
+    }
+}
+
+#[test]
 fn a_founder_who_comes_back_without_gossip_takes_the_blocks_that_nobody_holds() {
     let come_back = |(held, missing)| {
         let (ada, flags) = (Machine::new(), "--no-gossip --model seeded:8");
@@ -230,28 +266,6 @@ fn a_founder_who_comes_back_without_gossip_takes_the_blocks_that_nobody_holds() 
             scope.spawn(move || come_back(spans));
         }
     });
-}
-
-#[test]
-fn another_program_s_file_is_not_replaced_by_the_note_of_a_key_s_model() {
-    for foreign in ["my notes\n", "twice\ntwice\n", "0123456789abcdef0123456789abcdef\n"] {
-        let ada = Machine::new();
-        fs::write(ada.path("swarm.key.model"), foreign).unwrap();
-        let outcome =
-            ada.run(&format!("serve --invite {HERE} --model seeded:2 --data .")).next_line().unwrap();
-        assert_eq!(fs::read_to_string(ada.path("swarm.key.model")).unwrap(), foreign);
-        assert!(!outcome.is("error") || outcome.text("message").contains("another program's"));
-    }
-}
-
-#[test]
-fn an_identity_of_the_secret_alone_is_used_and_left_as_it_is() {
-    let (ada, secret) = (Machine::new(), [7; 32]);
-    fs::write(ada.path("identity.key"), secret).unwrap();
-    for _ in 0..2 {
-        assert_eq!(found(&ada, "--model seeded:2 --data .").0, peer_name(Identity::from_secret(secret).id()));
-        assert_eq!(fs::read(ada.path("identity.key")).unwrap(), secret);
-    }
 }
 
 #[test]
