@@ -143,6 +143,29 @@ def test_what_a_tool_says_twice_is_named_or_refused(striver):
     assert response.status == 400 and "`tools.input_schema`" in json.load(response)["error"]["message"]
 
 
+def anthropic(**turn):
+    return {"messages": [*HELLO, {"role": "assistant", "content": "a", **turn}, *HELLO], "max_tokens": 1}
+
+
+def responses(**result):
+    items = [{"type": "function_call", "call_id": "1", **CALL["function"]}, {"type": "function_call_output", "call_id": "1", "output": "a", **result}]
+    return {"input": [*HELLO, *items], "max_output_tokens": 1}
+
+
+@pytest.mark.parametrize("path, body, name", [
+    ("messages", anthropic(tool_name="f"), "messages.tool_name"),
+    ("messages", anthropic(name="f"), "messages.name"),
+    ("messages", anthropic(content=[{"type": "thinking", "thinking": "a", "data": "b"}]), "messages.data"),
+    ("messages", {**anthropic(), "tools": [{"name": "f", "input_schema": {"type": "object"}, "function": {"name": "g"}}]}, "tools.function"),
+    ("chat/completions", {**anthropic(), "tools": [{"function": {"name": "f", "function": {"name": "g"}}}]}, "tools.function"),
+    ("responses", responses(namespace="n"), "input.namespace"),
+    ("responses", responses(name="g"), "input.name"),
+])
+def test_a_key_that_only_a_neighbouring_object_reads_is_named(striver, path, body, name):
+    response = striver.post(path, **body)
+    assert (response.status, response.headers["ignored-fields"]) == (200, name)
+
+
 def test_a_result_s_tool_name_is_read_in_a_chat_too(tmp_path):
     with Swarm(write_talker(tmp_path / "model", "{% for m in messages %}{{ m.name }}{{ m.content }}{% endfor %}")) as swarm:
         swarm.serve("0..8")

@@ -11,7 +11,6 @@
 
 **Test.** `test_what_a_tool_says_twice_is_named_or_refused` and `test_a_result_s_tool_name_is_read_in_a_chat_too` in `tests/test_fields.py`.
 
-**Attacked.** Not yet.
+**Attacked.** The readers of the four APIs were compared with the lists of known keys. [Seven keys still passed unnamed](gateway-keys-that-a-neighbour-reads.md).
 
-**Cost.** A chat with `tool_name` has another prompt under a template that writes names. Keys that add nothing to a whole object still pass unnamed in five places: `tool_name` in Anthropic's
-messages, `data` beside its `thinking`, `function` in its tools, `function` within a function, and a result's `namespace`.
+**Cost.** A chat with `tool_name` has another prompt under a template that writes names.

@@ -33,7 +33,7 @@ const CALL_ITEM: Kind = Kind {
     stand_ins: ("arguments", "args input parameters content"),
 };
 const RESULT_ITEM: Kind = Kind {
-    known: "type id status call_id name namespace output",
+    known: "type id status call_id output",
     refused: "image image_url",
     stand_ins: ("output", "content text result value"),
 };
@@ -46,7 +46,8 @@ const PART: Kind = Kind {
 };
 /// Anthropic's parts, other than text.
 const THOUGHTS_PART: Kind =
-    Kind { known: "type thinking signature data", refused: "", stand_ins: ("thinking", "") };
+    Kind { known: "type thinking signature", refused: "", stand_ins: ("thinking", "") };
+const REDACTED_PART: Kind = Kind { known: "type data", refused: "", stand_ins: ("data", "") };
 const CALL_PART: Kind =
     Kind { known: "type id name input", refused: "", stand_ins: ("input", "args arguments parameters") };
 const RESULT_PART: Kind = Kind {
@@ -97,7 +98,12 @@ fn walk(value: &Value, kind: &Kind, field: &str, names: &mut BTreeSet<String>) -
             "content" | "output" | "summary" => walk(value, &PART, field, names)?,
             "tool_calls" => walk(value, &CALL, field, names)?,
             "function" if *kind == CALL => walk(value, &FUNCTION, field, names)?,
-            "function" | "tools" => walk(value, kind, field, names)?,
+            "function" | "tools" => {
+                if key == "function" && !says_nothing(&value[key]) {
+                    names.insert(format!("{field}.{key}"));
+                }
+                walk(value, kind, field, names)?
+            }
             _ => {}
         }
     }
@@ -124,7 +130,8 @@ impl Kind {
             "function_call" if is_item => &CALL_ITEM,
             "function_call_output" if is_item => &RESULT_ITEM,
             "reasoning" if is_item => &THOUGHTS_ITEM,
-            "thinking" | "redacted_thinking" if *self == PART => &THOUGHTS_PART,
+            "thinking" if *self == PART => &THOUGHTS_PART,
+            "redacted_thinking" if *self == PART => &REDACTED_PART,
             "tool_use" if *self == PART => &CALL_PART,
             "tool_result" if *self == PART => &RESULT_PART,
             _ => self,

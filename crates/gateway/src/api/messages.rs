@@ -28,6 +28,10 @@ struct Turn {
 const FOREIGN_KEYS: &str =
     "tool_calls tool_call_id function_call reasoning_content reasoning thinking images";
 
+/// The other APIs read these too, but nothing is missing here without them.
+const UNREAD_KEYS: [(&str, &str); 3] =
+    [("messages", "name"), ("messages", "tool_name"), ("tools", "function")];
+
 #[derive(Deserialize)]
 #[serde(untagged, expecting = "content must be text, or blocks of text, thinking, tool_use and tool_result")]
 enum Content {
@@ -109,6 +113,13 @@ impl Content {
 
 fn read_chat(fields: &mut Fields) -> Result<Chat, ApiError> {
     let mut chat = order::chat_settings(fields)?;
+    for (field, key) in UNREAD_KEYS {
+        let mut objects = fields.peek(field).and_then(Value::as_array).into_iter().flatten();
+        if objects.any(|object| !says_nothing(&object[key])) {
+            // Nobody takes it, so it is named as ignored.
+            fields.put(&format!("{field}.{key}"), true.into());
+        }
+    }
     let system =
         fields.take::<Content>("system")?.into_iter().flat_map(|system| system.into_messages("system"));
     let turns = fields.require::<Vec<Turn>>("messages")?.into_iter();
