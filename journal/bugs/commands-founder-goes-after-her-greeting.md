@@ -10,6 +10,6 @@
 
 **Test.** `a_member_gets_an_answer_though_the_founder_goes_just_after_she_has_greeted_him` in `crates/relay/tests/swarm/friends.rs`.
 
-**Attacked.** Only read. Nothing was found.
+**Attacked.** Only read. [Public swarms were left out](commands-public-founder-goes-after-her-greeting.md).
 
-**Cost.** Such a client starts one greeting later, or 1 s if none answers in that time. It then has only the one node, as in a public swarm, and must be run again if that goes in the same moment.
+**Cost.** Such a client starts one greeting later, or 1 s if none answers in that time. It then has only the one node, and must be run again if that goes in the same moment.

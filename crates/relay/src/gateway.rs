@@ -75,7 +75,11 @@ pub async fn run(args: Args, output: Output) -> anyhow::Result<()> {
     let mut signals = StopSignals::catch()?;
 
     // As a member that holds nothing, it keeps in touch with the swarm even if those it joined by go.
-    let member = NodeOptions { identity: Identity::random(), ..node.clone() };
+    let mut member = NodeOptions { identity: Identity::random(), ..node.clone() };
+    // If a named node has answered, no stranger is asked whether it can be dialed.
+    if node.named().next() == node.join.first() {
+        (member.join, member.remembered) = (node.named().cloned().collect(), Vec::new());
+    }
     node.companion = Some(member.identity.id());
     let member =
         Peer::start(PeerOptions { listen, only_dials_out, ..PeerOptions::new(member, Holding::Any(0)) })

@@ -43,7 +43,7 @@ const MOST_CALLED: usize = 8;
 /// A node rejoins through at most so many remembered peers: those that answer this soon after the first.
 const MOST_REJOINED: usize = 3;
 const WAIT_FOR_OTHERS: Duration = Duration::from_millis(300);
-/// A greeting takes about four round trips. A client waits so long only if all its other friends are silent.
+/// A greeting takes about four round trips. A client waits so long only if all the peers that it remembers are silent.
 const WAIT_FOR_SPARE: Duration = Duration::from_secs(1);
 
 /// Which swarm to be part of.
@@ -144,14 +144,19 @@ impl Swarm {
                 self.check_invitation(&theirs)?;
                 let answered = [vec![found.clone()], memory.answered(&theirs)].concat();
                 let mut join = joined(vec![found], resolved(&named, &answered).await);
-                if fallback == Fallback::AnyPeer && key.is_some() {
-                    join.extend(spare(memory, &join, key, &theirs).await);
-                }
+                let spare = if fallback == Fallback::AnyPeer {
+                    spare(memory, &join, key, &theirs).await
+                } else {
+                    None
+                };
+                // Only in a private swarm are all members trusted.
+                let remembered = spare.iter().filter(|_| key.is_none()).map(|peer| peer.0.id).collect();
+                join.extend(spare);
                 let model = match ours {
                     Some(ours) => ours,
                     None => self.open_theirs(&theirs, &join, key).await?,
                 };
-                return Ok((self.options(model, join), false));
+                return Ok((NodeOptions { remembered, ..self.options(model, join) }, false));
             }
             Err(NetError::OtherModel { theirs, .. }) if self.model.is_none() => {
                 bail!(memory.mismatch(&theirs))
@@ -350,8 +355,7 @@ async fn answering(candidates: &[JoinTarget], key: Option<SwarmKey>, model: &Mod
     joined(vec![first], others.collect().await)
 }
 
-/// A second way into a private swarm, whose members are all trusted. The node that has just answered may go before a
-/// client has heard of any other.
+/// A second way into the swarm. The node that has just answered may go before a client has heard of any other.
 async fn spare(
     memory: &Memory,
     join: &[JoinAddress],

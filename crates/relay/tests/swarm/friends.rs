@@ -157,6 +157,21 @@ fn a_member_gets_an_answer_though_the_founder_goes_just_after_she_has_greeted_hi
 }
 
 #[test]
+fn so_does_a_client_of_a_public_swarm() {
+    let (ada, ben, door) = (Machine::new(), Machine::new(), Port::reserve());
+    let founder = ada.serve(&format!("--model {MODEL} --span 0 --listen {}", door.socket));
+    let join = door.socket.to_string();
+    let mut peer = ben.serve(&format!("--join {join} --span 4"));
+    peer.process.until_event("serving");
+    ben.generate(&join, MODEL, 3).finish();
+    drop(founder);
+
+    let greeter = ada.serve(&format!("--model {MODEL} --span 0"));
+    pass_one_call(TcpListener::bind(door.socket).unwrap(), greeter.socket());
+    ben.generate(&join, MODEL, 3).finish();
+}
+
+#[test]
 fn the_founder_is_found_again_by_friends_who_restarted_while_she_was_off() {
     let cases = [([Ben, Cy], ""), ([Cy, Ben], ""), ([Cy, Ben], "--data own")];
     side_by_side(cases, |(order, flags)| {
