@@ -128,7 +128,11 @@ fn open_at_target(dir: &Path, path: &Path) -> io::Result<(fs::File, PathBuf)> {
 }
 
 #[cfg(not(unix))]
-fn open_at_target(_: &Path, path: &Path) -> io::Result<(fs::File, PathBuf)> {
+use resolve_and_open as open_at_target;
+
+/// A link that is changed between the two steps leads to another file than it says.
+#[cfg(any(not(unix), all(test, target_os = "linux")))]
+fn resolve_and_open(_: &Path, path: &Path) -> io::Result<(fs::File, PathBuf)> {
     let target = path.canonicalize()?;
     Ok((fs::File::open(&target)?, target))
 }
@@ -207,6 +211,8 @@ pub fn gather(extents: &[Extent], mut skip: u64, mut out: &mut [u8]) -> io::Resu
 
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
+    use std::time::{Duration, Instant};
+
     use rustix::fs::{CWD, RenameFlags, renameat_with};
 
     use super::*;
@@ -236,5 +242,30 @@ mod tests {
                 assert!(!reader.join().unwrap());
             });
         }
+    }
+
+    // Known issue: journal/bugs/model-link-race-on-windows.md
+    #[test]
+    #[should_panic(expected = "a file outside the folder was read")]
+    fn so_is_it_in_the_way_of_windows() {
+        let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let [dir, private] = folders.each_ref().map(|folder| folder.path().canonicalize().unwrap());
+        let (path, link) = (dir.join("first"), dir.join("link"));
+        fs::write(&path, "own").unwrap();
+        fs::write(private.join("first"), "secret").unwrap();
+        std::os::unix::fs::symlink(private.join("first"), &link).unwrap();
+        let is_leaked = |(file, target): (fs::File, PathBuf)| {
+            target.starts_with(&dir) && io::read_to_string(file).is_ok_and(|text| text == "secret")
+        };
+        // It ends at the first leak, which takes longer on a loaded machine.
+        let end = Instant::now() + Duration::from_secs(120);
+        let read = || (Instant::now() < end).then(|| resolve_and_open(&dir, &path).ok());
+        std::thread::scope(|scope| {
+            let reader = scope.spawn(|| std::iter::from_fn(read).flatten().any(is_leaked));
+            while !reader.is_finished() {
+                renameat_with(CWD, &link, CWD, &path, RenameFlags::EXCHANGE).unwrap();
+            }
+            assert!(!reader.join().unwrap(), "a file outside the folder was read");
+        });
     }
 }
