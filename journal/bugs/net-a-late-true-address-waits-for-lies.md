@@ -11,6 +11,7 @@ only when that had failed too. With more lies that is up to 15 s after the first
 
 **Test.** `a_true_address_that_is_named_late_in_a_dial_waits_for_that_dial_and_for_no_later_lie` in `crates/net/src/node/tests/strangers.rs`.
 
-**Attacked.** Not yet.
+**Attacked.** The true address was named in 16 orders with silent addresses, closed ports, silent relays and used-up dials. In 14 the message came within 2 s. In two
+[a later relay put it off](net-a-late-true-address-waits-for-relays.md).
 
 **Cost.** An address that is named late may be dialed once more.

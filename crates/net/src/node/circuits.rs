@@ -48,7 +48,12 @@ impl<M: Machine> Node<M> {
 
     /// A relayed peer that has moved may be dialed through its old relay and its new one at once.
     pub(super) fn give_up_unless_dialing(&mut self, node: NodeId) {
-        if !self.reach.is_dialing(node) && self.wire.on_dial_failed(&mut self.swarm, node) {
+        let has_dialed = if self.reach.is_dialing(node) {
+            self.wire.dial_late_address(&mut self.swarm, node)
+        } else {
+            self.wire.on_dial_failed(&mut self.swarm, node)
+        };
+        if has_dialed {
             self.swarm_source.wake();
         }
     }

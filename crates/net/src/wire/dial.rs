@@ -148,7 +148,7 @@ impl Wire {
     }
 
     /// An address that was put off for one dial must not wait for those that began after it, which may be lies.
-    fn dial_late_address<B: NetworkBehaviour>(&mut self, swarm: &mut Swarm<B>, node: NodeId) -> bool {
+    pub fn dial_late_address<B: NetworkBehaviour>(&mut self, swarm: &mut Swarm<B>, node: NodeId) -> bool {
         let Some(Dial { late: Some((address, _)), is_late_dialed, straight, cause, .. }) =
             self.dialing.get_mut(&node)
         else {

@@ -314,3 +314,18 @@ async fn a_true_address_that_is_named_late_in_a_dial_waits_for_that_dial_and_for
     let pending = test_swarm.node(0).swarm.network_info().connection_counters().num_pending_outgoing();
     assert!(pending > 0, "it was dialed only once the later lie had failed too");
 }
+
+#[tokio::test]
+async fn nor_does_it_wait_for_a_false_relay() {
+    let (mut test_swarm, honest) = with_an_unknown_node().await;
+    let (id, [(silent, _first), (relay_at, _second)]) =
+        (test_swarm.id(honest), [(); 2].map(|()| black_hole()));
+    test_swarm.answer(1, JoinAddress::new(id, silent).0, 7);
+    test_swarm.during(tokio::time::sleep(crate::settings::LATE_IN_A_DIAL)).await;
+    test_swarm.answer(2, test_swarm.adverts[honest].contact.clone(), 8);
+    let relay = crate::address::peer_id(NodeId(rand::random()));
+    let address = relay_protocol::Address(format!("{relay}@{relay_at}").into());
+    test_swarm.answer(1, Contact { id, address }, 7);
+    while test_swarm.receive(honest).await != 8 {}
+    assert!(test_swarm.node(0).reach.is_dialing(id), "it was dialed only once the relay had failed too");
+}
