@@ -10,6 +10,6 @@
 
 **Test.** `a_note_of_a_key_s_model_whose_lines_are_joined_by_a_letter_or_cut_short_is_refused` in `crates/relay/tests/swarm/founders.rs`.
 
-**Attacked.** Not yet.
+**Attacked.** [Two equal lines of anything](commands-note-of-two-equal-lines.md) still passed.
 
 **Cost.** None. A wrong digit in an earlier release's single line still cannot be told. Of all 180 wrong bits and cuts of one note, one gets through: `seeded-24` cut to `seeded-2`, another test model's label.

@@ -123,7 +123,7 @@ fn owner(folder: &Path) -> anyhow::Result<Label> {
     let file = folder.join(OWNER_FILE);
     let bytes = fs::read(&file).with_context(|| format!("cannot read {}", file.display()))?;
     match Vec::from_iter(String::from_utf8_lossy(&bytes).lines())[..] {
-        [label, again] if label == again => Ok(Label(label.into())),
+        [label, again] if label == again && Label::is_well_formed(label) => Ok(Label(label.into())),
         // As earlier releases wrote it.
         [label] if Label::is_well_formed(label) => {
             let label = Label(label.into());

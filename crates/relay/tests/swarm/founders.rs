@@ -220,6 +220,17 @@ fn a_note_of_a_key_s_model_whose_lines_are_joined_by_a_letter_or_cut_short_is_re
 }
 
 #[test]
+fn two_equal_lines_that_are_no_label_found_no_other_swarm() {
+    let (ada, flags) = (Machine::new(), "--model seeded:2 --data own");
+    found(&ada, flags);
+    for damaged in ["\n\n", "seeded\nseeded\n"] {
+        fs::write(ada.path("own/swarm.key.model"), damaged).unwrap();
+        let outcome = ada.run(&format!("serve --invite {HERE} {flags}")).next_line().unwrap();
+        assert!(outcome.is("error") && outcome.text("message").contains("swarm.key.model is damaged"));
+    }
+}
+
+#[test]
 fn another_program_s_file_is_not_replaced_by_the_note_of_a_key_s_model() {
     for foreign in ["my notes\n", "twice\ntwice\n", "0123456789abcdef0123456789abcdef\n"] {
         let ada = Machine::new();
