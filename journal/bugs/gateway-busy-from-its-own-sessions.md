@@ -13,5 +13,6 @@ and the client had caught up. That is a true `busy`. But a request's own later c
 `test_a_stream_of_many_choices_that_is_hung_up_frees_its_peers_for_the_next_request` in `tests/test_limits.py`.
 
 **Attacked.** Only by reading. The retries end. But they are counted and not timed, so where each refusal itself comes after a wait, the request learns of it ten such waits later.
+The test of a hang-up passed three runs of three on a loaded machine. It waits until the peers are free, so it does not show what a request meets before that.
 
 **Cost.** Such a request learns 10 s later that a swarm has really filled up.
