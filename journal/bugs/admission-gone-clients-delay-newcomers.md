@@ -15,7 +15,8 @@ are enough.
 **Test.** `clients_that_are_long_gone_do_not_delay_first_tokens` in `crates/lab/tests/simulation/admission.rs`, and
 `clients_that_fell_silent_one_by_one_are_not_taken_for_a_cut` in `crates/protocol/tests/strangers/absentees.rs`.
 
-**Attacked.** Not yet.
+**Attacked.** Independently, on 10 fresh seeds each: the test's world, with the gone clients 200 ms away, and with three peers. No later first token took over
+121 ms. Clients that keep going in threes were not tried.
 
 **Cost.** Three clients that are killed together still make first tokens a second slower, for 45 s. After a longer cut that parts only clients from the
 swarm, newcomers do not wait for them.

@@ -11,6 +11,6 @@ twice, and at 28 s the session ended as `busy`. A prompt that is long by itself 
 
 **Test.** `a_prefill_that_advances_is_never_refused_and_a_full_swarm_refuses_at_once` in the same file.
 
-**Attacked.** Not yet.
+**Attacked.** Only with `cpus.toml` on six fresh seeds: none of 780 sessions was refused, and no promise was broken. No backlog was aimed at the last chance.
 
 **Cost.** None.

@@ -11,6 +11,7 @@ again every second, and never had another token.
 
 **Test.** `a_verified_session_shares_its_holders_out_anew_to_leave_a_peer_that_answers_only_pings` in `crates/protocol/tests/strangers/random_worlds.rs`.
 
-**Attacked.** Not yet.
+**Attacked.** Independently, in about 3,000 fresh verified random worlds whose liar ignores all, nine tenths or half of its specs, from the start or from the
+third token, beside the usual crashes and losses. None hung.
 
 **Cost.** An honest holder that keeps falling silent during one wait may be left out of the new sides, which then compute everything again.

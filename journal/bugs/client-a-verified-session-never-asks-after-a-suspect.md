@@ -11,6 +11,7 @@ of them had missed an answer earlier. The session never had another token.
 
 **Test.** `a_verified_session_that_lacks_a_second_chain_asks_after_the_suspects_of_all_blocks` in `crates/protocol/tests/strangers/random_worlds.rs`.
 
-**Attacked.** Not yet.
+**Attacked.** Independently, in about 2,500 fresh verified random worlds in which up to four peers at a time also fall silent for 0.5 to 9 s, up to three times.
+None hung, and no token was wrong. Nor did 600 fresh seeds of the fuzzer with `--liars` fail.
 
 **Cost.** More probes of suspects while a verified session lacks holders.

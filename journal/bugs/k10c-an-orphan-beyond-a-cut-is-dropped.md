@@ -13,6 +13,9 @@ seed that also has a late first token.
 
 **Test.** `an_orphan_on_a_silent_peer_keeps_its_trusted_rows_until_that_is_back` in `crates/protocol/src/client/pipeline/reconcile.rs`.
 
-**Attacked.** Not yet.
+**Attacked.** Independently, for a row that the user never saw. By reading, none can get in: the waiting replica stays tied or disowned, epochs are not used
+twice, it is cut back as soon as it has any purpose, its readers stay tied to it, and no later session inherits it. In 16,000 fresh random worlds, a liar forged
+or planted rows for standbys or other peers while up to six peers at a time fell silent for 0.5 to 9 s. No token was changed from outside the route, and nothing
+hung or panicked. How many of those worlds had such an orphan was not counted.
 
 **Cost.** None.

@@ -13,6 +13,7 @@ seemed to miss their questions.
 
 **Test.** `a_first_timing_lifts_the_limit_on_how_far_peers_are_believed_to_be` in `crates/protocol/src/client/shared.rs`.
 
-**Attacked.** Not yet.
+**Attacked.** Independently, in the distant world of `simulation/scale.rs`, slowed 30 and 100 times, on 6 fresh seeds each. None of some 1,700 sessions was told
+of any stall.
 
 **Cost.** None.

@@ -11,6 +11,8 @@ witness, on every try. So was an ordinary one, as `busy`, once the large holder 
 
 **Test.** `a_verified_request_is_served_though_only_one_holder_has_room_for_its_limit` and the test after it in `crates/protocol/tests/strangers/growth.rs`.
 
-**Attacked.** Not yet.
+**Attacked.** Independently, with ordinary and verified requests. They are served if the large holder dies before or after the first token, ignores specs, or is
+one of six that are dead. With 31 dead ones an ordinary request was refused after 26 s, and served on its second try. A large holder that answers and will not
+serve [still gets them refused](p4c-a-stranger-with-the-largest-cache.md).
 
 **Cost.** Such a request can outgrow its holders, as [one without a limit](admission-answers-without-a-limit-outgrow.md) can.

@@ -14,6 +14,7 @@ has chains. That also holds for the requests that a client holds back for the sa
 
 **Test.** `a_full_swarm_refuses_verified_requests_as_busy` in `crates/lab/tests/simulation/notices.rs`.
 
-**Attacked.** Not yet.
+**Attacked.** Independently, with every request verified, on 6 fresh seeds each: the test's world, with round trips of 200 ms, and with 20 clients. None of some
+7,000 refusals spoke of a missing holder. The case that first showed it holds as processes too.
 
 **Cost.** None.

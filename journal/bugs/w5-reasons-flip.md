@@ -13,6 +13,7 @@ or a hole (`Notices::name`). No wait is called `capacity` that was not called so
 
 **Test.** `the_reason_for_one_wait_does_not_flip_to_and_fro` in `crates/lab/tests/simulation/notices.rs`.
 
-**Attacked.** Not yet.
+**Attacked.** Independently, on 10 fresh seeds each: the test's world, with round trips of 150 ms, with twice the sessions, and with verified ones. No wait had
+over 6 notices, which is the test's limit, but every run had one with 6.
 
 **Cost.** A repair that has queued for long is still called `capacity` while its own replay runs, and newcomers are kept out a little sooner.

@@ -73,6 +73,10 @@ fn the_reason_for_one_wait_does_not_flip_to_and_fro() {
 
 #[test]
 fn a_replay_takes_roughly_as_long_as_was_said() {
+    replays_take_as_long_as_was_said(include_str!("worlds/queued-replays.toml"));
+}
+
+pub fn replays_take_as_long_as_was_said(world: &str) {
     /// Reports the length of each session that is being replayed, and the time that is said to be left.
     struct Estimates(Sender<(usize, Duration)>);
     impl Tap for Estimates {
@@ -88,7 +92,7 @@ fn a_replay_takes_roughly_as_long_as_was_said() {
         }
     }
 
-    for run in runs(include_str!("worlds/queued-replays.toml")) {
+    for run in runs(world) {
         let (sender, estimates) = channel();
         let (mut run, mut said) = (run.tapped(Estimates(sender)), Vec::new());
         while run.simulation.run_for(0.1) {
@@ -140,6 +144,10 @@ fn a_verified_session_that_waits_to_start_anew_is_not_told_that_room_is_short() 
 
 #[test]
 fn a_cut_between_peers_is_not_called_a_shortage() {
+    cut_between_peers_is_no_shortage(include_str!("worlds/roomy.toml"));
+}
+
+pub fn cut_between_peers_is_no_shortage(world: &str) {
     /// Nothing passes between these two groups.
     struct Apart([Vec<Node>; 2]);
     impl Tap for Apart {
@@ -148,7 +156,7 @@ fn a_cut_between_peers_is_not_called_a_shortage() {
         }
     }
 
-    for mut run in runs(include_str!("worlds/roomy.toml")) {
+    for mut run in runs(world) {
         run.run_to(10.0);
         let groups = [0, 4].map(|block| run.simulation.director().holders_of(block).collect());
         let history = run.tapped(Apart(groups)).finish();

@@ -5,6 +5,7 @@ use std::time::Duration;
 use relay_protocol::*;
 
 use crate::bench::*;
+use crate::liar::*;
 use crate::swarm::*;
 
 /// One peer, and a client whose model has an end token that is never picked.
@@ -97,4 +98,24 @@ fn a_verified_request_is_served_though_only_one_holder_has_room_for_its_limit() 
 #[test]
 fn a_request_is_served_though_the_one_holder_with_room_for_its_limit_is_dead() {
     begins_beside_one_large_holder(false, false);
+}
+
+// Known issue: journal/bugs/p4c-a-stranger-with-the-largest-cache.md
+#[test]
+#[should_panic(expected = "an idle swarm refused")]
+fn a_request_is_served_though_the_one_holder_with_room_for_its_limit_refuses_everyone() {
+    let (mut swarm, mut large) = (swarm(), Bench::sized(LIAR, BLOCKS, 1.0, 2 * CACHE));
+    let mut liar = Liar::new(vec![(Lie::Refuses(Refusal::Full(BLOCKS)), 0, 1.0)], 0);
+    large.wait_until(swarm.now);
+    swarm.gossip([&large, &swarm.peers[0]].map(|it| it.peer.advert().clone()));
+    swarm.peers.push(large);
+    ask(&mut swarm, CACHE + 1000);
+    loop {
+        match swarm.next() {
+            Seen::Message(envelope) => liar.meddle(0, envelope).into_iter().for_each(|it| swarm.deliver(it)),
+            Seen::Event(SessionEvent::Token { .. }) => return,
+            Seen::Event(SessionEvent::Failed(error)) => panic!("an idle swarm refused: {error:?}"),
+            _ => {}
+        }
+    }
 }

@@ -3,8 +3,8 @@
 use relay_lab::check::Breach;
 use relay_lab::history::Reason;
 
-use super::{Run, runs};
-use crate::notices::was_told;
+use super::{Run, runs, runs_of_seeds};
+use crate::notices::{cut_between_peers_is_no_shortage, replays_take_as_long_as_was_said, was_told};
 
 // Known issue: journal/bugs/p9b-verified-capacity.md
 #[test]
@@ -33,5 +33,34 @@ fn a_hole_among_many_distant_holders_is_told_within_five_seconds() {
         .replace("[[20, 200], [200, 30]], jitter = 0.1", "[[20, 500], [500, 30]], jitter = 0.5");
     for run in runs(&world) {
         run.must_not(Breach::HiddenHole, "a hole was not called no_holder");
+    }
+}
+
+// Known issue: journal/bugs/p9h-a-cut-between-distant-peers.md
+#[test]
+#[should_panic(expected = "capacity was said of a cut between peers")]
+fn a_cut_between_distant_peers_is_not_called_a_shortage() {
+    let world = include_str!("../worlds/roomy.toml").replace("sessions = 30", "sessions = 8");
+    cut_between_peers_is_no_shortage(&world.replace("[[20]]", "[[150]]"));
+}
+
+// Known issue: journal/bugs/p9i-estimates-beside-other-clients.md
+#[test]
+#[should_panic(expected = "an estimate was wild")]
+fn a_replay_among_those_of_other_clients_takes_roughly_as_long_as_was_said() {
+    let world = include_str!("../worlds/queued-replays.toml");
+    replays_take_as_long_as_was_said(&world.replace("count = 1, share", "count = 6, share"));
+}
+
+// Known issue: journal/bugs/p9j-a-holder-that-is-back-is-called-capacity.md
+#[test]
+#[should_panic(expected = "capacity was said beside ample room")]
+fn a_verified_session_whose_holder_restarts_is_not_told_that_room_is_short() {
+    let world = include_str!("../worlds/starting-anew.toml")
+        .replace(r#"do = "crash""#, r#"do = "restart", for_s = 3"#);
+    // About one seed in twelve shows it.
+    for history in runs_of_seeds(&world, 1..201).map(Run::finish) {
+        let untrue = history.sessions.iter().find_map(|session| was_told(session, Reason::Capacity));
+        assert!(untrue.is_none(), "capacity was said beside ample room: {untrue:?}");
     }
 }
