@@ -1,6 +1,7 @@
 //! What a user is told is true, and is told in time.
 
 use relay_lab::check::Breach;
+use relay_lab::fuzz::{self, Symptom};
 use relay_lab::history::Reason;
 
 use super::{Run, runs, runs_of_seeds};
@@ -63,4 +64,27 @@ fn a_verified_session_whose_holder_restarts_is_not_told_that_room_is_short() {
         let untrue = history.sessions.iter().find_map(|session| was_told(session, Reason::Capacity));
         assert!(untrue.is_none(), "capacity was said beside ample room: {untrue:?}");
     }
+}
+
+/// Fails with `complaint` if any of these storms of the fuzzer has one of the `symptoms`.
+#[track_caller]
+fn storms_lack(seeds: &[u64], symptoms: &[Symptom], complaint: &str) {
+    let failures = fuzz::run(seeds.to_vec(), &fuzz::Options::default()).unwrap().failures;
+    let mut problems = failures.iter().flat_map(|failure| &failure.problems);
+    assert!(problems.all(|it| !symptoms.contains(&it.symptom)), "{complaint}");
+}
+
+// Known issue: journal/bugs/k14e-notices-in-rare-storms.md
+#[test]
+#[should_panic(expected = "a notice was false or late")]
+fn notices_are_true_and_in_time_in_every_storm() {
+    let seeds = [5741, 8835, 1_000_987, 1_007_701, 1_009_337, 1_012_582, 1_016_505, 1_017_595, 1_017_857];
+    storms_lack(&seeds, &[Symptom::NotExplicit, Symptom::HiddenHole], "a notice was false or late");
+}
+
+// Known issue: journal/bugs/notices-a-token-sooner-than-its-route.md
+#[test]
+#[should_panic(expected = "a route was false")]
+fn no_token_comes_sooner_than_its_route_could_give_it() {
+    storms_lack(&[1_007_829], &[Symptom::FalseRoute], "a route was false");
 }
