@@ -3,6 +3,16 @@
 [audit/README.md](../audit/README.md) says how to run it, how it judges, and what it does not check. Numbers are those of [the promises](../audit/PROMISES.md),
 and ids those of the files in [bugs/](bugs). The newest run is first. A finding was given its id by how it showed, and was not traced again.
 
+## 75f3700, seeds 601 to 603
+
+A release build with later fixes; commits after it are not covered. These are the worlds nearest to them: `verified`, `ragged`, `liar`, `far`, `unborn`, `crawl`, `pairs`, `heal`, `handover`, `routers`,
+`circuits`, `intruder`, `impostor`, `trio`, `drawn:602` and `drawn:603`. **16 runs, 4,691 sessions, 550,265 tokens and 177 faults. No token or digest was wrong,** no wait broke the 10 s,
+and none was short of CPU. `capacity` was excused 176 times, never for a wait of over 10 s. The worlds that show P6 and K1b were not run again. Two runs broke a promise:
+
+- **P9b**, promise 5: `verified:601` said `capacity` with ample room 5 times.
+- **Promise 6, and probably the judge's fault.** In `unborn:601` two requests were refused as `busy`, for blocks 4..8, up to 16 s into a hole. But that was two holes: blocks 8..12 came back in the
+  instant in which 0..4 were cut off, 3 to 4 s before the refusals, and the judge counts them as one. Whether 4..8 were really full was not checked. The judge is unchanged.
+
 ## cb227f5, seeds 501 to 504
 
 A release build with most of the last fixes; later commits are not covered. These are the twenty minutes of audit/README.md, `trio` and `friends`, six at a time on five cores.
