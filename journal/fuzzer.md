@@ -5,9 +5,20 @@ what a cold start costs in that world. [docs/LAB.md](../docs/LAB.md) says how to
 **37 seeds, or 0.12%**. At bd0ada5 the first 10,000 of them fail 14, against 11 then.
 Nine of the 14 were not among the 37. Four of them are [mended](#a-second-round-of-causes), and 400756, 401592, 403894, 404252 and 407324 are not. No token was wrong, and no session failed or stuck. The goal of a million seeds
 without a failure has not been reached. The old control plane, at c8b8743, failed 3.3% of seeds 0 to 20,000, and the new one, at 01bc920, 247 of seeds 50,000 to 100,000.
-At 1d520ab four of those 37 still fail, and ten of `0..10000`, where cd07f71 had 14: [failing-seeds.txt](failing-seeds.txt) lists them. Of 2,000 fresh seeds with
-`--patient`, at aabf578, three had a late token or notice, and none hung.
-The table is of those 50,000, which were used to find causes.
+At 1d520ab four of those 37 still failed, and ten of `0..10000`, where cd07f71 had 14. At 75f3700 it is three, and 21: [failing-seeds.txt](failing-seeds.txt) lists them.
+
+**On fresh seeds 75f3700 has fewer false notices than 8729bcd, but more failures in all,** because of [prompts that are refused in mid-prefill](bugs/admission-prefills-begun-in-vain.md).
+In none of these was a token wrong, and no session failed or stuck.
+
+| build | seeds | needless refusal | false or late notice | long wait | overtaken | false route |
+| --- | --- | --- | --- | --- | --- | --- |
+| 8729bcd | `1000000..1020000` | 7 | 17 | 3 | 1 | 0 |
+| 75f3700 | the same | 30 | 7 | 4 | 0 | 1 |
+| 75f3700 | `1020000..1040000 --patient` | 27 | 11 | 2 | 3 | 0 |
+| 75f3700 | `1040000..1045000 --real-transport` | 8 | 2 | 1 | 0 | 0 |
+| 75f3700 | `1045000..1050000`, without gossip | 10 | 4 | 2 | 0 | 0 |
+
+The next table is of seeds 50,000 to 100,000, which were used to find causes.
 
 | symptom | of those 247, at 4600bb0 | of all 50,000, at 022614d | what is left |
 | --- | --- | --- | --- |

@@ -2,12 +2,13 @@
 
 One file for each: how it showed, its cause, the fix or what was tried, its test and its cost. `scripts/list-bugs` writes this page.
 
-## Open: 33
+## Open: 42
 
 - [Answers that name no limit can outgrow the KV cache and starve](admission-answers-without-a-limit-outgrow.md)
 - [A prompt can be refused at 28 s with most of its prefill done](admission-prefills-begun-in-vain.md)
 - [Where an idle token takes 5 s, newcomers still make running sessions wait over 10 s](admission-prefills-on-the-slowest-peers.md)
 - [A stuck peer is borne for too long where many hops must replace it](client-a-long-way-round-is-overpriced.md)
+- [A prompt can swing to and from a liar until it is refused](client-a-prompt-swings-to-and-from-a-liar.md)
 - [A verified session stays on a peer that is stopping, if the other holders have been on one side](client-a-verified-session-stays-on-a-leaver.md)
 - [A command that was slow to join is refused later than 30 s](commands-joining-is-not-counted.md)
 - [K1b. A hop of an ordinary session's route that computes wrongly changes its tokens](k1b-a-hop-computes-wrongly.md)
@@ -22,13 +23,21 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [K13. A peer that has room lets newcomers pass a session that starves](k13-starving-on-its-word-alone.md)
 - [K14b. `no_holder` comes late to a client whose downlink is seconds behind](k14b-hole-behind-a-full-downlink.md)
 - [K14d. A hole among many distant holders can be told late](k14d-a-hole-among-distant-holders.md)
+- [K14e. In rare storms a notice is still false or late](k14e-notices-in-rare-storms.md)
 - [K17. Limits that earlier work admitted, and that are not mended](k17-admitted-limits.md)
 - [L1c. Peers of unequal sizes can miss two whole chains](l1c-unequal-peers-miss-two-chains.md)
+- [On Windows, a link that is changed at the right moment leads out of a model's folder](model-link-race-on-windows.md)
 - [A client whose router gets a new address waits for its dead connections](net-a-client-s-router-is-renumbered.md)
+- [A token can come sooner than the lab thinks that its route could give it](notices-a-token-sooner-than-its-route.md)
 - [P3b. Where peers' spans overlap, newcomers' prefills still make running sessions wait over 10 s](p3b-overlapping-spans.md)
+- [P4c. A stranger that advertises the largest KV cache can get requests with large limits refused](p4c-a-stranger-with-the-largest-cache.md)
 - [P6. Waits of 11 to 40 s after faults, with every block held](p6-long-waits-after-faults.md)
+- [P9a2. A verified prompt that loses its second holder is told only `progress`](p9a2-a-verified-prompt-loses-a-holder.md)
 - [P9b. Verified sessions are told `capacity` beside ample room](p9b-verified-capacity.md)
 - [P9f. A session can wait over 10 s where no peer reaches any other](p9f-many-bridges.md)
+- [P9h. A cut between distant peers is still called `capacity`](p9h-a-cut-between-distant-peers.md)
+- [P9i. A replay's estimate can be far too low beside the replays of other clients](p9i-estimates-beside-other-clients.md)
+- [P9j. A verified session can be told `capacity` for a moment as a holder comes back](p9j-a-holder-that-is-back-is-called-capacity.md)
 - [A slow replay that suddenly speeds up can be evicted for sessions that came after it](peer-a-replay-that-speeds-up-loses-its-room.md)
 - [A stranger can fill a peer with sessions that cost it next to nothing](peer-cheap-sessions-fill-a-peer.md)
 - [S10b. Strangers with no weights can keep a hole open](s10b-posers-keep-a-hole-open.md)
@@ -38,7 +47,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [W2, K9. The reserve for replays refuses sessions in small swarms that have room](w2-k9-reserve-refuses.md)
 - [W3b. At a heal, a newcomer can still pass starved sessions on a peer that none of them used](w3b-a-peer-that-no-absentee-used.md)
 
-## Fixed: 222
+## Fixed: 228
 
 - [Clients that are gone make every first token a second slower](admission-gone-clients-delay-newcomers.md)
 - [A long prefill was refused at 28 s if a replacement had a backlog just then](admission-long-prefill-thrown-away.md)
@@ -84,6 +93,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A chat was refused for good once it outgrew a small swarm's KV cache](commands-chat-outgrows-cache.md)
 - [A wrong digit in `swarm.key` silently gave another swarm](commands-damaged-key.md)
 - [A wrong bit in `swarm.key.model` gave a founder another key](commands-damaged-note-of-a-key.md)
+- [`--data .` replaced another program's `swarm.key.model`, and added to its `identity.key`](commands-foreign-files-in-data.md)
 - [Without gossip, a founder who came back chose her blocks blindly](commands-founder-chooses-blindly.md)
 - [A member was told that no node answers if the founder went just after she had greeted him](commands-founder-goes-after-her-greeting.md)
 - [A founder who had once come back by a friend's invitation was refused her own key](commands-founder-locked-out-after-joining.md)
@@ -92,6 +102,9 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A founder could still get a key that others know](commands-keys-still-shared.md)
 - [Friends who gave no `--data` could lose each other while the founder was off](commands-members-come-back-as-strangers.md)
 - [One wrong bit in `swarm.key.model` could still give a founder another key](commands-note-of-a-key-joined-or-cut.md)
+- [Any two equal lines in `swarm.key.model` gave a founder another key](commands-note-of-two-equal-lines.md)
+- [A former founder who had joined another's swarm was given her old swarm's invitation](commands-old-key-for-another-s-swarm.md)
+- [A client of a public swarm failed if the node that it joined by went just after its greeting](commands-public-founder-goes-after-her-greeting.md)
 - [An error said that a swarm runs `m`, but the node runs `m`](commands-two-models-of-one-name.md)
 - [The dashboard said "Done" before it had drawn the last tokens](dashboard-done-before-the-last-token.md)
 - [On a file system without links, two who created one file could both succeed](disk-creators-race-without-links.md)
@@ -121,6 +134,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A gateway's child processes had no budget together](gateway-children-outside-the-budget.md)
 - [Unknown keys inside messages and tools were dropped in silence](gateway-inner-keys-dropped.md)
 - [A key that one API reads was dropped in silence by the others](gateway-keys-of-another-api.md)
+- [Some keys that only a neighbouring object reads passed without being named](gateway-keys-that-a-neighbour-reads.md)
 - [One long conversation kept all large requests waiting for minutes](gateway-long-conversation-holds-the-lane.md)
 - [More fields that were neither obeyed nor refused](gateway-more-fields-ignored.md)
 - [The copies of a prompt were charged to no budget](gateway-prompt-copies-uncharged.md)
@@ -207,6 +221,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [N20e. A damaged `manifest` stopped a volunteer at every start](n20e-damaged-manifest.md)
 - [A false address for a node kept a peer from dialing its true one](net-a-false-address-blocks-a-dial.md)
 - [A true address that was named late in a dial waited for every later lie](net-a-late-true-address-waits-for-lies.md)
+- [A true address that was named late in a dial waited for every false relay](net-a-late-true-address-waits-for-relays.md)
 - [A peer's name could reverse the rest of its line](net-a-peer-s-name-reorders-text.md)
 - [A stranger who was refused a circuit took others' messages with it](net-a-refused-circuit-drops-others-messages.md)
 - [A caller that did not read could cost a relayed peer all its circuits](net-caller-evicts-guest.md)
