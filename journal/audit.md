@@ -13,6 +13,16 @@ and none was short of CPU. `capacity` was excused 176 times, never for a wait of
 - **Promise 6, and probably the judge's fault.** In `unborn:601` two requests were refused as `busy`, for blocks 4..8, up to 16 s into a hole. But that was two holes: blocks 8..12 came back in the
   instant in which 0..4 were cut off, 3 to 4 s before the refusals, and the judge counts them as one. Whether 4..8 were really full was not checked. The judge is unchanged.
 
+The gate at 75f3700 has the main job break nothing, with a `pace_p99` of 325 and 326 ms on the real transport. `overload` breaks 14 promises, `chats` 78, `two-sites` 5,
+`flapping` 4, and `hostile`, `long-prompts` and `shared-cores` one each. [The fuzzer](fuzzer.md) fails more seeds than before.
+
+What the fixes from 8729bcd to cb227f5 cost the main job as 700 processes, in turn on 32 cores, with seeds 401 to 403. Timers were 19 to 50 ms late, so these scores do not count.
+
+| | broken | `pace_p99`, ms | `pause_p99`, s | near misses | CPU a token, ms |
+| --- | --- | --- | --- | --- | --- |
+| 8729bcd | 0, 0, 0 | 377, 376, 413 | 3.7, 3.9, 3.2 | 4, 10, 0 | 6.1, 5.9, 6.3 |
+| cb227f5 | 0, 0, 0 | 409, 467, 355 | 4.2, 3.1, 3.3 | 16, 12, 10 | 6.1, 6.1, 5.7 |
+
 ## cb227f5, seeds 501 to 504
 
 A release build with most of the last fixes; later commits are not covered. These are the twenty minutes of audit/README.md, `trio` and `friends`, six at a time on five cores.
