@@ -2,9 +2,11 @@
 
 use std::fmt;
 use std::hash::{Hash, Hasher};
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 /// A node's Ed25519 public key.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -51,10 +53,15 @@ impl Address {
         self.0.len() <= Address::MOST_BYTES
     }
 
-    /// Without the port, and without the name of a peer that it goes through.
-    pub(crate) fn machine(&self) -> &str {
+    /// The same for all addresses of one machine, whatever the port. Behind a relay it is the relay's. One machine may have a
+    /// whole IPv6 network of 64 bits.
+    pub(crate) fn machine(&self) -> u64 {
         let place = self.0.rsplit('@').next().unwrap_or_default();
-        place.trim_end_matches(|letter: char| letter.is_ascii_digit())
+        match place.parse::<SocketAddr>().map(|socket| socket.ip().to_canonical()) {
+            Ok(IpAddr::V4(ip)) => xxh3_64(&ip.octets()),
+            Ok(IpAddr::V6(ip)) => xxh3_64(&ip.octets()[..8]),
+            Err(_) => xxh3_64(place.trim_end_matches(|letter: char| letter.is_ascii_digit()).as_bytes()),
+        }
     }
 }
 

@@ -13,7 +13,7 @@ const HONEST: NodeId = node(2);
 /// The longest round trip to a relay that an advert may name.
 const FARTHEST_MS: u16 = 2000;
 
-fn signed(advert: Advert) -> Arc<Advert> {
+pub fn signed(advert: Advert) -> Arc<Advert> {
     let text = postcard::to_extend(&advert, b"relay-chain gossip\0".to_vec()).unwrap();
     let signature = ToyKeys(advert.contact.id).sign(&text[..text.len() - size_of::<Signature>()]);
     Arc::new(Advert { signature, ..advert })

@@ -100,6 +100,7 @@ impl Pipeline {
             let has_served = replica.provenance.has_served_before(length - 1);
             is_proven &= has_served;
             self.holdups.forgive(replica.peer());
+            self.tries.forgive(replica.peer());
             if has_served && replica.is_granted() && !self.state.is_broken() {
                 replica.on_token(length);
             }

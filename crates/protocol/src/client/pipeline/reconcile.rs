@@ -5,6 +5,7 @@ use rand::RngExt;
 use super::choices::{Choices, Context};
 use super::poll::{self, Report};
 use super::replan::{Decision, Plan, Search, Situation, Stage};
+use super::replicas::Chosen;
 use super::tracer::Tracer;
 use super::wiring::{self, Instruction, Mode, Wirer};
 use super::{Pipeline, standbys};
@@ -249,6 +250,10 @@ impl Pipeline {
             }
         }
         self.forecast.token_ms = plan.token_ms;
+        // A standby that has never followed the session is as untried as a new replica.
+        let is_untried =
+            |hop: &&Chosen| hop.epoch.and_then(|it| self.replicas.get(it)).is_none_or(|it| !it.has_rows());
+        plan.hops.iter().filter(is_untried).for_each(|hop| self.tries.add(now, &hop.advert, hop.span));
         self.replicas.aim_at(shared, progress.id, plan.hops);
         if self.replicas.target.is_empty() {
             self.shortage = None;
@@ -453,6 +458,7 @@ impl Pipeline {
             saved: &self.saved,
             refusals: &self.refusals,
             holdups: &self.holdups,
+            tries: &self.tries,
             excluded: &self.excluded,
             salt: self.salt,
             is_ring: self.ring.is_closed(),

@@ -225,12 +225,12 @@ impl Membership {
         if origin != Origin::FirstHand && now < self.closed_until {
             return false;
         }
-        let mut identities = FxHashMap::<&str, usize>::default();
+        let mut identities = FxHashMap::<u64, usize>::default();
         for entry in self.entries() {
             *identities.entry(entry.advert.contact.address.machine()).or_default() += 1;
         }
         let identities =
-            |advert: &Advert| identities.get(advert.contact.address.machine()).copied().unwrap_or(0);
+            |advert: &Advert| identities.get(&advert.contact.address.machine()).copied().unwrap_or(0);
         let rank = |entry: &Entry| (entry.is_down(), identities(&entry.advert), entry.heard.is_none());
         let worst = self.entries.iter().map(|(&id, entry)| (rank(entry), id)).max();
         let newcomers_rank = (false, identities(newcomer) + 1, origin != Origin::FirstHand);

@@ -1,0 +1,125 @@
+//! One machine that poses as hundreds of holders, which answer pings and serve nobody.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use relay_protocol::*;
+
+use crate::bench::*;
+use crate::false_adverts::signed;
+use crate::swarm::{Envelope, Seen, Swarm};
+
+/// The fastest holder, which is honest, and crashes.
+const QUICK: NodeId = node(2);
+const CROWD: std::ops::Range<u16> = 100..400;
+
+#[derive(Clone, Copy, Debug)]
+enum Manner {
+    Ignores,
+    Refuses,
+    GrantsAndComputesNothing,
+}
+
+/// An honest holder that takes `step_ms` for each block, a crowd that says it is faster, and [`QUICK`].
+struct World {
+    swarm: Swarm,
+    crowd: Vec<Bench>,
+    address: fn(u16) -> String,
+}
+
+impl World {
+    fn new(step_ms: f32, manner: Manner, address: fn(u16) -> String) -> World {
+        let mut swarm =
+            Swarm::new(vec![Bench::costing(PEER, BLOCKS, step_ms), Bench::costing(QUICK, BLOCKS, 0.01)]);
+        swarm.latency = Duration::from_millis(40);
+        let crowd = CROWD.map(|nth| Bench::costing(node(nth), BLOCKS, 5.0)).collect();
+        let advert = Some(swarm.peers[1].peer.advert().clone());
+        swarm.deliver(Envelope { from: QUICK, to: PEER, message: Message::Ping { stamp: 0, advert } });
+        let mut world = World { swarm, crowd, address };
+        let entries = world.crowd.iter().map(|it| GossipEntry::new(world.moved(it.peer.advert()))).collect();
+        world.swarm.deliver(Envelope { from: node(100), to: PEER, message: Message::Gossip(entries) });
+        if let Manner::GrantsAndComputesNothing = manner {
+            world.crowd.iter_mut().for_each(Bench::hold_work);
+        }
+        world
+    }
+
+    /// An advert of the crowd's, at its machine.
+    fn moved(&self, advert: &Advert) -> Arc<Advert> {
+        let id = advert.contact.id;
+        let address = Address((self.address)(u16::from_le_bytes([id.0[0], id.0[1]])).into());
+        signed(Advert { contact: Contact { id, address }, ..advert.clone() })
+    }
+
+    /// The longest wait for one of a session's 20 tokens, if [`QUICK`] crashes after so many. None if it fails, or waits for 25 s.
+    fn longest_wait(&mut self, manner: Manner, crash_after: u32) -> Option<Duration> {
+        self.swarm.ask(8, 20);
+        let (mut last, mut longest, mut tokens) = (self.swarm.now, Duration::ZERO, 0);
+        while (self.swarm.now - last).as_secs() < 25 {
+            match self.swarm.next() {
+                Seen::Message(it) if tokens >= crash_after && [it.from, it.to].contains(&QUICK) => {}
+                Seen::Message(envelope) => self.pass(envelope, manner),
+                Seen::Event(SessionEvent::Token { .. }) => {
+                    longest = longest.max(self.swarm.now - last);
+                    (last, tokens) = (self.swarm.now, tokens + 1);
+                }
+                Seen::Event(SessionEvent::Done(_)) => return Some(longest),
+                Seen::Event(SessionEvent::Failed(_)) => return None,
+                _ => {}
+            }
+        }
+        None
+    }
+
+    fn pass(&mut self, Envelope { from, to, message }: Envelope, manner: Manner) {
+        let Some(poser) = self.crowd.iter_mut().find(|it| it.id() == to) else {
+            return self.swarm.deliver(Envelope { from, to, message });
+        };
+        poser.wait_until(self.swarm.now);
+        let sent = match (manner, message) {
+            (_, message @ Message::Ping { .. }) | (Manner::GrantsAndComputesNothing, message) => {
+                poser.say(from, message)
+            }
+            (Manner::Refuses, Message::Spec(mut spec)) => {
+                spec.open.iter_mut().for_each(|open| open.span = Span::new(4, 8));
+                poser.say(from, Message::Spec(spec))
+            }
+            _ => Vec::new(),
+        };
+        for (_, answer) in sent.into_iter().filter(|it| it.0 == from) {
+            let message = match answer {
+                Message::Pong { stamp, depth, advert } => {
+                    Message::Pong { stamp, depth, advert: self.moved(&advert) }
+                }
+                Message::Gossip(_) => continue,
+                other => other,
+            };
+            self.swarm.deliver(Envelope { from: to, to: from, message });
+        }
+    }
+}
+
+/// Holds each kind of crowd to a `limit`, beside honest holders of several speeds.
+fn check(crash_after: u32, limit: Duration) {
+    let addresses: [fn(u16) -> String; 3] = [
+        |port| format!("192.0.2.7:{port}"),
+        |host| format!("[2001:db8::{host:x}]:4001"),
+        |relay| format!("relay{relay}@192.0.2.7:4001"),
+    ];
+    for manner in [Manner::Ignores, Manner::Refuses, Manner::GrantsAndComputesNothing] {
+        for (step_ms, address) in [10.0, 100.0, 30.0].into_iter().zip(addresses) {
+            let wait = World::new(step_ms, manner, address).longest_wait(manner, crash_after);
+            assert!(wait.is_some_and(|it| it < limit), "{manner:?} at {}: {wait:?}", address(1));
+        }
+    }
+}
+
+#[test]
+fn a_crowd_on_one_machine_does_not_keep_a_request_from_its_first_token() {
+    check(0, Duration::from_secs(25));
+}
+
+#[test]
+fn a_crowd_on_one_machine_does_not_hold_a_repair_up_for_ten_seconds() {
+    check(5, Duration::from_secs(10));
+}
