@@ -7,8 +7,13 @@ spared elsewhere has not moved there after 2 minutes. Without them it moves in 7
 
 **Cause.** A peer can challenge only the holders of blocks that it has itself, so it takes all other adverts at their word.
 
-**Tried.** Nothing yet. Left to try: peers that have a claimant's blocks could report it down when it fails their challenge, but in a hole there are none. Clients know who
-has served them, but an accusation proves nothing.
+**Tried.** No code. Each source of evidence was gone through, and none tells such a hole from blocks that are well held:
+
+- *The claimant's answers.* A peer could count only those that answer a known-answer test. That would pass the test below, and stop nobody: a peer without the blocks cannot mark the answer, so any will do.
+  If it fetched a block to mark it, the stranger could fetch that too, answer every peer rightly, and still serve no client.
+- *Other holders' word.* In a hole there are none.
+- *Clients' word.* Only they know that they are not served. But a stranger can be a client, and say that of any blocks. Every peer that can be spared would then go where it points, at the price
+  of a replay for each of its sessions, until all other blocks have one holder. That is worse than this bug, which needs the true holders to have gone first.
 
 **Test.** `strangers_who_answer_pings_and_compute_nothing_do_not_keep_a_hole_open` in
 `crates/protocol/tests/strangers/false_adverts.rs`, expected to fail.

@@ -555,9 +555,7 @@ fn a_flood_of_challenges_from_many_addresses_crowds_nobody_out() {
     assert!(answered >= 10, "{answered} of 20 honest challenges were answered");
 }
 
-// Known issue: journal/bugs/s13c-a-crowd-that-answers-pings.md
 #[test]
-#[should_panic(expected = "after 30 s it names")]
 fn a_crowd_that_comes_in_person_once_and_never_answers_is_soon_found_out() {
     let (mut bench, template) = (Bench::new(), Advert::clone(Bench::new().peer.advert()));
     bench.source = Some(SourceIp(1));
@@ -570,4 +568,35 @@ fn a_crowd_that_comes_in_person_once_and_never_answers_is_soon_found_out() {
     bench.wait(30.0);
     let named = peers_named_by(&mut bench).len();
     assert!(named < 100, "after 30 s it names {named} peers");
+}
+
+#[test]
+fn so_is_one_that_calls_again_and_again_with_pongs_that_nobody_asked_for() {
+    let (mut bench, template) = (Bench::new(), Advert::clone(Bench::new().peer.advert()));
+    bench.source = Some(SourceIp(1));
+    for _ in 0..3 {
+        for id in (100..1100).map(node) {
+            let advert = signed(Advert { contact: contact(id), ..template.clone() });
+            bench.say(id, Message::Ping { stamp: 0, advert: Some(advert.clone()) });
+            bench.say(id, Message::Pong { stamp: bench.now.as_nanos(), depth: 0, advert });
+            bench.wait(0.005);
+        }
+        bench.wait(25.0);
+        let named = peers_named_by(&mut bench).len();
+        assert!(named < 100, "25 s after its last call the peer names {named} of it");
+    }
+}
+
+#[test]
+fn many_true_peers_behind_one_address_are_not_reported_down() {
+    let mut peers: Vec<Bench> = [PEER].into_iter().chain((100..140).map(node)).map(Bench::of).collect();
+    peers[0].source = Some(SourceIp(1));
+    for nth in 1..peers.len() {
+        let advert = peers[nth].peer.advert().clone();
+        peers[0].say(advert.contact.id, Message::Ping { stamp: 0, advert: Some(advert) });
+    }
+    for second in 0..30 {
+        run_together(&mut peers, |_, _, _| true);
+        assert_eq!(peers_named_by(&mut peers[0]).len(), peers.len(), "after {second} s");
+    }
 }

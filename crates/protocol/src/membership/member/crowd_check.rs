@@ -9,9 +9,9 @@ use super::local::Local;
 use crate::limits::{ANSWER_SLACK, CROWD_CHECK_REST, GOSSIP_PERIOD};
 use crate::*;
 
-const SAMPLED: usize = 6;
+pub(super) const SAMPLED: usize = 6;
 /// The crowd is dismissed unless so many of those answer. More would be missed in a swarm that is busy starting.
-const ENOUGH_ANSWERS: usize = 2;
+pub(super) const ENOUGH_ANSWERS: usize = 2;
 
 #[derive(Default)]
 pub(super) struct CrowdCheck {
@@ -41,10 +41,17 @@ impl CrowdCheck {
             return;
         }
         let sample = crowd.into_iter().sample(&mut local.rng, SAMPLED);
-        for advert in sample.iter().filter_map(|&id| local.table.advert(id)) {
-            local.actions.ping(now, &advert.contact);
-            self.due = self.due.max(now + local.table.answer_timeout(advert.contact.id) + ANSWER_SLACK);
-        }
+        self.due = self.due.max(ping_all(now, &sample, local));
         self.sample = Some((sample, now));
     }
+}
+
+/// Pings a sample, and says when its answers are overdue.
+pub(super) fn ping_all(now: Time, sample: &[NodeId], local: &mut Local) -> Time {
+    let mut due = now;
+    for advert in sample.iter().filter_map(|&id| local.table.advert(id)) {
+        local.actions.ping(now, &advert.contact);
+        due = due.max(now + local.table.answer_timeout(advert.contact.id) + ANSWER_SLACK);
+    }
+    due
 }

@@ -7,12 +7,14 @@
 //! | [`gossip`] | syncs with a few partners, and pushes urgent changes to them |
 //! | [`probes`] | pings a few peers, so that every failure is noticed by somebody |
 //! | [`crowd_check`] | pings a few of a crowd of new peers, in case it is invented |
+//! | [`callers`] | does the same for a crowd that has come in person from one address |
 //! | [`proofs`] | challenges other holders of the peer's blocks to compute them |
 //! | [`sampler`] | measures round trips for the peer's network coordinates |
 //! | [`resharding`] | splits and merges the peer's shard, and keeps in touch with other shards |
 //! | [`answers`] | answers syncs |
 
 mod answers;
+mod callers;
 mod crowd_check;
 mod dht;
 mod gossip;
@@ -31,6 +33,7 @@ use std::time::Duration;
 use rand::SeedableRng;
 use rand::seq::IteratorRandom;
 
+use self::callers::Callers;
 use self::crowd_check::CrowdCheck;
 use self::dht::Dht;
 use self::gossip::Gossip;
@@ -62,6 +65,7 @@ pub(crate) struct Member {
     probes: Probes,
     proofs: Proofs,
     crowd_check: CrowdCheck,
+    callers: Callers,
     sampler: Sampler,
     resharding: Resharding,
     /// The advert to send to the peer's clients, if its span, state or address has changed.
@@ -91,6 +95,7 @@ impl Member {
             probes: Probes::new(now, &mut local),
             proofs: Proofs::new(node.seed),
             crowd_check: CrowdCheck::default(),
+            callers: Callers::default(),
             sampler: Sampler::new(now),
             resharding: Resharding::new(now, node.strategy.shard_size),
             change: None,
@@ -183,6 +188,16 @@ impl Member {
         self.is_gossiping(now) || self.dht.shows(self.advert())
     }
 
+    /// [`Member::handle_message`], for a message that has come over the network from `source`.
+    pub fn handle_call(&mut self, now: Time, from: NodeId, source: SourceIp, message: Message) {
+        let is_live = |member: &Member| member.local.table.get(from).is_some_and(|entry| entry.is_live());
+        let was_live = is_live(self);
+        self.handle_message(now, from, message);
+        if !was_live && is_live(self) {
+            self.callers.add(now, source, from);
+        }
+    }
+
     /// Takes a message of [`Kind::Discovery`] or the answers to a challenge, and ignores any other.
     pub fn handle_message(&mut self, now: Time, from: NodeId, message: Message) {
         match message {
@@ -255,6 +270,7 @@ impl Member {
             self.dht.announce(now, local);
         }
         self.dht.tick(now, local, is_gossiping);
+        self.callers.tick(now, late, local);
         if let Some(gossip) = &mut self.gossip {
             for id in self.probes.tick(now, late, local) {
                 gossip.push(id);
