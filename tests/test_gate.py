@@ -46,6 +46,67 @@ def test_a_listed_scenario_fails_at_over_twice_its_count_plus_ten_and_false_rout
     assert judged(run("herd", long_wait=30, silent_wait=20, false_routes=1)).failures
 
 
+def judged_by_kind(result, **kinds):
+    verdict = rules.Verdict()
+    rules.judge([result], Records({"herd": Breaker(20, "replays queue", kinds)}, BEST), None, verdict)
+    return verdict
+
+
+def test_a_listed_scenario_may_not_break_other_promises_in_place_of_its_own():
+    own = judged_by_kind(run("herd", long_wait=40), long_wait=20)
+    assert not own.failures and not own.warnings
+    by_chance = judged_by_kind(run("herd", long_wait=42, uncovered=2, false_routes=1), long_wait=20)
+    assert not by_chance.failures and "2 long_wait, 2 uncovered, 1 false_route over" in by_chance.warnings[0]
+    assert judged_by_kind(run("herd", uncovered=6), long_wait=20).failures
+    assert judged_by_kind(run("herd", long_wait=43, uncovered=3), long_wait=20).failures
+
+
+def refusing(name, share, seed=1):
+    return Result(Job(name, "real", seed), {"violations_by_kind": {"refusals": 1}, "refused_share": share})
+
+
+def test_a_run_that_breaks_refused_max_is_held_to_its_share():
+    def fails(result, **breakers):
+        verdict = rules.Verdict()
+        rules.judge([result], Records(breakers, BEST), lambda jobs, is_enough: [], verdict)
+        return bool(verdict.failures)
+
+    herd = Breaker(1, "why", {"refusals": 1}, refused_share=0.08)
+    assert [fails(refusing("herd", share), herd=herd) for share in (0.119, 0.121)] == [False, True]
+    assert [fails(refusing("lan", share)) for share in (0.02, 0.021)] == [False, True]
+    assert not fails(Result(Job("lan", "real", 1), {"refused_share": 0.5})), "its own promise allows that"
+
+
+def test_the_list_holds_every_scenario_by_kind():
+    assert [name for name, breaker in records.read(ROOT).breakers.items() if breaker.kinds is None] == []
+
+
+@pytest.mark.parametrize(
+    "result",
+    [
+        run("flapping", overtaken=26),
+        run("flapping", long_wait=6),
+        run("region-cut-shared-cores", long_wait=26),
+        run("lanternfish", 3, long_wait=12),
+        run("lanternfish", 3, long_wait=6, uncovered=6),
+        refusing("lanternfish", 0.03, seed=3),
+        refusing("overload", 0.9),
+    ],
+    ids=str,
+)
+def test_the_recorded_list_lets_no_collapse_through(result):
+    verdict = rules.Verdict()
+    rules.judge([result], records.read(ROOT), None, verdict)
+    assert verdict.failures
+
+
+def test_each_kind_and_the_share_fall_on_five_seeds_and_never_rise():
+    herd = Breaker(20, "why", {"long_wait": 20, "overtaken": 1, "silent_wait": 3, "refusals": 1}, refused_share=0.05)
+    results = [run("herd", 1, long_wait=7), run("herd", 2, overtaken=4, uncovered=1), refusing("herd", 0.0104, 3), run("herd", 4), run("herd", 5)]
+    lowered = rules.tightened(Records({"herd": herd}, BEST), results).breakers["herd"]
+    assert lowered == Breaker(7, "why", {"long_wait": 7, "overtaken": 1, "refusals": 1}, refused_share=0.011)
+
+
 def test_one_bad_seed_is_not_hidden_by_good_ones():
     assert judged(*(run("herd", seed) for seed in range(1, 5)), run("herd", 5, long_wait=1009)).failures
 
@@ -202,6 +263,19 @@ def test_a_recorded_count_or_pace_may_only_fall(repository):
     assert not repository.record(herd=11, pace=290).passes()
     assert not repository.record(herd=10, pace=291).passes()
     assert repository.record(herd=10, pace=290).passes(), "what was taken back is forgiven"
+
+
+def test_no_kind_and_no_share_may_rise_or_be_dropped(repository):
+    def passes(kinds, share=0.01):
+        records.write(repository.root, Records({"herd": Breaker(20, "why", kinds, share)}, BEST))
+        return repository.passes()
+
+    assert passes({"long_wait": 20, "overtaken": 2})
+    assert passes({"long_wait": 10})
+    assert not passes({"long_wait": 11})
+    assert not passes({"long_wait": 5, "overtaken": 1})
+    assert not passes({"long_wait": 5}, share=0.011)
+    assert not passes(None)
 
 
 def test_a_name_may_not_be_added_or_put_back(repository):

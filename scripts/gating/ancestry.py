@@ -31,11 +31,11 @@ def judge(root, verdict):
             break
     lists = [(commit, listed or {}) for commit, listed in git.versions(records.BREAKERS, records.parse_breakers)]
     for name, breaker in recorded.breakers.items():
-        if name in names and (problem := _loosening(git, lists, name, breaker.worst)):
+        if name in names and (problem := _loosening(git, lists, name, breaker)):
             verdict.failures.append(problem)
 
 
-def _loosening(git, lists, name, worst):
+def _loosening(git, lists, name, breaker):
     """Follows one name of the list back through `lists`, which are newest first."""
     # The scenario's name and text in the version after the one at hand. None is the working tree.
     called, text, later = name, (git.root / f"scenarios/{name}.toml").read_text(), None
@@ -48,10 +48,21 @@ def _loosening(git, lists, name, worst):
             if called not in listed:
                 renamed = "" if called == name else f", as {called},"
                 return f"{name} may not be added to the known breakers: it is not new, and{renamed} was not listed at {commit[:7]}"
-        if worst > listed[called].worst:
-            return f"{name}'s count was {listed[called].worst} at {commit[:7]}, and may not rise to {worst}"
+        for what, then, now in _figures(listed[called], breaker):
+            if now > then:
+                return f"{name}'s {what} was {then} at {commit[:7]}, and may not rise to {now}"
         text, later = git.show(commit, f"scenarios/{called}.toml") or text, commit
     return None
+
+
+def _figures(then, now):
+    """Each figure that two versions of an entry can be compared by, with its name."""
+    yield "count", then.worst, now.worst
+    # A version with no kinds held neither those nor the share.
+    if then.kinds is not None:
+        yield "refused_share", then.refused_share, now.refused_share
+        for kind, count in ({"any kind": now.worst} if now.kinds is None else now.kinds).items():
+            yield f"count of {kind}", then.kinds.get(kind, 0), count
 
 
 def _former_name(git, name, text, before, after):

@@ -18,11 +18,22 @@ class Breaker:
 
     worst: int
     reason: str
+    # The same for each kind. Early versions of the list have none, and hold only the sum.
+    kinds: dict[str, int] | None = None
+    # The largest share that a run has refused, of those that broke `refused_max`.
+    refused_share: float = 0
 
     @property
     def limit(self):
         """Runs are chaotic, so a run may break this many."""
         return 2 * self.worst + 10
+
+    def excess(self, kinds):
+        """What a run has broken beyond twice the record of each kind."""
+        if self.kinds is None:
+            return {}
+        over = {kind: count - 2 * self.kinds.get(kind, 0) for kind, count in kinds.items()}
+        return {kind: count for kind, count in over.items() if count > 0}
 
 
 @dataclass(frozen=True)
@@ -40,7 +51,12 @@ def parse_breakers(text):
     for name, fields in tomllib.loads(text).items():
         if not (isinstance(fields, dict) and isinstance(fields.get("worst"), int) and fields.get("reason")):
             raise ValueError(f"{BREAKERS}: `{name}` needs a whole number as `worst`, and a `reason`")
-        breakers[name] = Breaker(fields["worst"], fields["reason"])
+        kinds, share = fields.get("kinds"), fields.get("refused_share", 0)
+        if not (kinds is None or isinstance(kinds, dict) and all(isinstance(count, int) for count in kinds.values())):
+            raise ValueError(f"{BREAKERS}: the `kinds` of `{name}` must be a table of whole numbers")
+        if not (isinstance(share, int | float) and 0 <= share <= 1):
+            raise ValueError(f"{BREAKERS}: the `refused_share` of `{name}` must be from 0 to 1")
+        breakers[name] = Breaker(fields["worst"], fields["reason"], kinds, share)
     return breakers
 
 
@@ -53,9 +69,18 @@ def parse_best(text):
 
 
 def write(root, records):
-    tables = [f"\n[{name}]\nworst = {it.worst}\nreason = {json.dumps(it.reason)}\n" for name, it in records.breakers.items()]
-    _replace_after_comments(root / BREAKERS, "".join(tables))
+    _replace_after_comments(root / BREAKERS, "".join(_table(*entry) for entry in records.breakers.items()))
     _replace_after_comments(root / BEST, "".join(f"{name} = {best}\n" for name, best in records.best.items()))
+
+
+def _table(name, breaker):
+    lines = [f"[{name}]", f"worst = {breaker.worst}"]
+    if breaker.kinds is not None:
+        counts = ", ".join(f"{kind} = {count}" for kind, count in sorted(breaker.kinds.items()))
+        lines.append(f"kinds = {{ {counts} }}" if counts else "kinds = {}")
+    if breaker.refused_share:
+        lines.append(f"refused_share = {breaker.refused_share}")
+    return "\n".join(["", *lines, f"reason = {json.dumps(breaker.reason)}", ""])
 
 
 def _replace_after_comments(path, text):

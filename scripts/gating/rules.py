@@ -1,16 +1,20 @@
 """What fails the gate, and how far a set of runs lets its records be tightened."""
 
 import dataclasses
+import math
 from dataclasses import dataclass, field
 
 from .means import MEANS
 from .plan import Job
-from .records import Records
+from .records import Breaker, Records
 
 # A wrong, repeated or missing token, which no list excuses. A session that fails is missing the rest of its tokens.
 FATAL_KINDS = ["wrong_token", "out_of_order", "failed"]
-# A run of an unlisted scenario that breaks more than this is no accident.
+# A run that breaks more than this, beyond what the list allows it of each kind, is no accident.
 MOST_BY_CHANCE = 5
+# A broken `refused_max` counts as one promise, however many were refused. So the share is held too: to this many times the
+# recorded one, and this much more, which is two or three sessions of a small run.
+REFUSED_TIMES, REFUSED_MORE = 1.25, 0.02
 FURTHER_SEEDS = range(101, 111)
 SEEDS_TO_LOWER = range(1, 6)
 SEEDS_TO_LEAVE = range(1, 11)
@@ -35,13 +39,22 @@ class Result:
         return sum(self.kinds.values())
 
     @property
+    def refused_share(self):
+        """The share that it refused, if that broke `refused_max`."""
+        return self.scores["refused_share"] if "refusals" in self.kinds else 0
+
+    @property
     def is_clean(self):
         return not self.error and not self.broken
 
     def __str__(self):
         if self.error:
             return f"{self.job} gave no scores ({self.error})"
-        return f"{self.job} broke {self.broken} ({', '.join(f'{count} {kind}' for kind, count in self.kinds.items())})"
+        return f"{self.job} broke {self.broken} ({in_words(self.kinds)})"
+
+
+def in_words(kinds):
+    return ", ".join(f"{count} {kind}" for kind, count in kinds.items())
 
 
 @dataclass
@@ -56,9 +69,12 @@ def judge(results, recorded, run_further, verdict):
     """Adds what the runs show to `verdict`. `run_further` is as `Runner.run`, or None if no more may be run."""
     in_doubt = {}
     for result in results:
-        if why := _why_it_fails(result, recorded.breakers.get(result.job.scenario)):
+        breaker = recorded.breakers.get(result.job.scenario)
+        if why := _why_it_fails(result, breaker):
             verdict.failures.append(f"{result}, {why}\n  {result.job.command()}")
-        elif result.broken and result.job.scenario not in recorded.breakers:
+        elif breaker and (excess := breaker.excess(result.kinds)):
+            verdict.warnings.append(f"{result}, which is {in_words(excess)} over twice its record\n  {result.job.command()}")
+        elif result.broken and not breaker:
             in_doubt.setdefault((result.job.scenario, result.job.variant), []).append(result)
     _judge_means(results, recorded.best, verdict)
     for doubtful in in_doubt.values():
@@ -74,6 +90,11 @@ def _why_it_fails(result, breaker):
         return "and a wrong, missing or repeated token is never excused"
     if breaker and result.broken > breaker.limit:
         return f"over twice its recorded {breaker.worst} plus 10"
+    if breaker and sum((excess := breaker.excess(result.kinds)).values()) > MOST_BY_CHANCE:
+        return f"which is {in_words(excess)} over twice its record, and only {MOST_BY_CHANCE} can be chance"
+    most_refused = REFUSED_TIMES * (breaker.refused_share if breaker else 0) + REFUSED_MORE
+    if result.refused_share > most_refused:
+        return f"and refused {result.refused_share:.1%}, which is over its `refused_max` and over {most_refused:.1%}"
     if not breaker and result.broken > MOST_BY_CHANCE:
         return f"over {MOST_BY_CHANCE}, and is not a known breaker"
     return None
@@ -113,11 +134,20 @@ def tightened(recorded, results):
         seeds = {result.job.seed for result in runs if result.job.variant == "real"}
         worst = max((result.broken for result in runs), default=0)
         if seeds >= set(SEEDS_TO_LOWER):
-            breaker = dataclasses.replace(breaker, worst=min(breaker.worst, worst))
+            breaker = _lowered(breaker, runs)
         if worst or not seeds >= set(SEEDS_TO_LEAVE):
             breakers[name] = breaker
     reached = {mean.name: now for mean in MEANS if (now := mean.of(results)) is not None}
     return Records(breakers, {name: min(best, reached.get(name, best)) for name, best in recorded.best.items()})
+
+
+def _lowered(breaker, runs):
+    """Each figure falls to the worst of these runs."""
+    kinds = {kind: max(result.kinds.get(kind, 0) for result in runs) for result in runs for kind in result.kinds}
+    if breaker.kinds is not None:
+        kinds = {kind: min(count, breaker.kinds[kind]) for kind, count in kinds.items() if breaker.kinds.get(kind)}
+    worst, share = max(result.broken for result in runs), max(result.refused_share for result in runs)
+    return Breaker(min(breaker.worst, worst), breaker.reason, kinds, min(breaker.refused_share, math.ceil(share * 1000) / 1000))
 
 
 def _gains(recorded, results):

@@ -1,6 +1,7 @@
 """What the gate prints."""
 
 from .means import MEANS
+from .rules import MOST_BY_CHANCE, in_words
 
 # A column's score, its title, what its values are divided by, and how many decimals it shows.
 COLUMNS = [
@@ -26,10 +27,15 @@ def of_results(results, breakers):
     for result in results:
         breaker, scores = breakers.get(result.job.scenario), result.scores
         cells = [f"{float(scores[name]) / unit:.{decimals}f}" if name in scores else "" for name, _, unit, decimals in COLUMNS]
-        kinds = ", ".join(f"{count} {kind}" for kind, count in result.kinds.items())
-        rows.append([result.job, "no scores" if result.error else result.broken, breaker.limit if breaker else 0, *cells, kinds])
+        broken = "no scores" if result.error else result.broken
+        rows.append([result.job, broken, _most(breaker) if breaker else 0, *cells, in_words(result.kinds)])
     means = [f"{mean.name}: {now} ms in the mean" for mean in MEANS if (now := mean.of(results)) is not None]
     return "\n".join([_aligned(rows, left=(0, len(rows[0]) - 1)), *means])
+
+
+def _most(breaker):
+    """What a run may break in all, if it keeps to the recorded kinds."""
+    return breaker.limit if breaker.kinds is None else min(breaker.limit, 2 * sum(breaker.kinds.values()) + MOST_BY_CHANCE)
 
 
 def of_verdict(verdict):
