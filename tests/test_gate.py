@@ -265,6 +265,55 @@ def test_a_recorded_count_or_pace_may_only_fall(repository):
     assert repository.record(herd=10, pace=290).passes(), "what was taken back is forgiven"
 
 
+PACE, ENTRY = "lanternfish_pace_p99", "journal/bugs/a-bug.md"
+
+
+def fix(repository, cost="The pace went from 300 to 320.5 ms.", code="crates/protocol/src/lib.rs"):
+    """Commits a fix with its journal entry, and returns the commit."""
+    for path, text in {ENTRY: f"# A bug\n\nIt took 999 ms.\n\n**Cost.** {cost}\n", code: cost}.items():
+        (repository.root / path).parent.mkdir(parents=True, exist_ok=True)
+        (repository.root / path).write_text(text)
+    repository.commit()
+    return subprocess.check_output(["git", "rev-parse", "--short", "HEAD"], cwd=repository.root, text=True).strip()
+
+
+def name_rise(repository, commit, score=PACE, to=320.5, journal=ENTRY):
+    (repository.root / records.RISES).write_text(f'[[rise]]\nscore = "{score}"\nto = {to}\nfix = "{commit}"\njournal = "{journal}"\n')
+    return repository
+
+
+def test_a_record_of_pace_may_rise_as_far_as_a_named_fix_has_cost_and_only_once(repository):
+    name_rise(repository, fix(repository))
+    assert repository.record(herd=20, pace=320.5).passes()
+    assert not repository.record(herd=20, pace=321).passes()
+    assert repository.record(herd=20, pace=300).passes()
+    assert not repository.record(herd=20, pace=320.5).passes(), "the fix is older than the gain"
+
+
+@pytest.mark.parametrize(
+    "flaw", [{"commit": "abcdef0"}, {"commit": "HEAD"}, {"journal": "journal/bugs/other.md"}, {"to": 999}, {"score": "other"}], ids=str
+)
+def test_a_rise_must_name_the_fix_and_the_entry_that_gives_its_cost(repository, flaw):
+    assert not name_rise(repository, **{"commit": fix(repository), **flaw}).record(herd=20, pace=320.5).passes()
+
+
+def test_a_commit_that_changes_no_code_is_no_fix(repository):
+    assert not name_rise(repository, fix(repository, code="README.md")).record(herd=20, pace=320.5).passes()
+
+
+def test_no_fix_lets_a_record_of_pauses_refusals_or_broken_promises_rise(repository):
+    commit = fix(repository, cost="1001, 21 and 0.5.")
+
+    def passes(score, to, breaker, **best):
+        records.write(repository.root, Records({"herd": breaker}, {**BEST, **best}))
+        return name_rise(repository, commit, score, to).passes()
+
+    assert passes("herd", 21, Breaker(20, "why", {}))
+    assert not passes("smoke_pause_p99", 1001, Breaker(20, "why", {}), smoke_pause_p99=1001)
+    assert not passes("herd", 21, Breaker(21, "why", {}))
+    assert not passes("herd", 0.5, Breaker(20, "why", {}, refused_share=0.5))
+
+
 def test_no_kind_and_no_share_may_rise_or_be_dropped(repository):
     def passes(kinds, share=0.01):
         records.write(repository.root, Records({"herd": Breaker(20, "why", kinds, share)}, BEST))

@@ -1,14 +1,19 @@
 """Holds the gate's records to every earlier version of themselves: they may only tighten.
 
+The one exception is a record of pace, which may rise for a fix that is named in `rises.toml`.
+
 Only the records as they now stand are judged, so a loosening that has been taken back does not fail the gate for ever.
 """
 
 import difflib
+import itertools
+import re
 import subprocess
 import tomllib
 from pathlib import Path
 
 from . import records
+from .means import MEANS
 
 # As for git, a file that shares this much with one that has gone is that one, renamed.
 RENAME_SIMILARITY = 0.5
@@ -25,14 +30,46 @@ def judge(root, verdict):
     if git.is_shallow():
         verdict.unchecked.append("the records' versions from before this shallow clone; `git fetch --unshallow` gets them")
 
-    for commit, best in git.versions(records.BEST, tomllib.loads):
-        if risen := [name for name, now in recorded.best.items() if now > (best or {}).get(name, now)]:
-            verdict.failures += [f"the best {name} was {best[name]} at {commit[:7]}, and may not rise" for name in risen]
-            break
+    bests, rises = list(git.versions(records.BEST, tomllib.loads)), records.read_rises(root)
+    for name, now in recorded.best.items():
+        if problem := _rise(git, bests, name, now, rises):
+            verdict.failures.append(problem)
     lists = [(commit, listed or {}) for commit, listed in git.versions(records.BREAKERS, records.parse_breakers)]
     for name, breaker in recorded.breakers.items():
         if name in names and (problem := _loosening(git, lists, name, breaker)):
             verdict.failures.append(problem)
+
+
+def _rise(git, bests, name, now, rises):
+    """Holds one score to each of `bests`, which are newest first."""
+    for then, versions in itertools.groupby(bests, key=lambda version: (version[1] or {}).get(name, now)):
+        if now <= then:
+            continue
+        # The oldest of them recorded it. The others changed something else in the file.
+        *_, (commit, _) = versions
+        story = f"the best {name} was {then} at {commit[:7]}, and may not rise"
+        if not any(mean.name == name and mean.is_pace for mean in MEANS):
+            return story
+        flaws = [_flaw(git, rise, commit) for rise in rises if rise.score == name and now <= rise.to]
+        if all(flaws):
+            return f"{story} to {now} unless {records.RISES} names the fix that cost it{''.join(f'; {flaw}' for flaw in flaws)}"
+    return None
+
+
+def _flaw(git, rise, recorded_at):
+    """Why an entry does not account for a rise over what was recorded at that commit, or None if it does."""
+    if not re.fullmatch(r"[0-9a-f]{7,40}", rise.fix) or not git.is_ancestor(rise.fix, "HEAD"):
+        return f"`{rise.fix}` is no commit of this history"
+    if git.is_ancestor(rise.fix, recorded_at):
+        return f"{rise.fix} is no newer than that record"
+    changed = git.changed_by(rise.fix)
+    if not (rise.journal.startswith("journal/bugs/") and rise.journal in changed and any(re.match(r"crates/\w+/src/", it) for it in changed)):
+        return f"{rise.fix} must change both the code and {rise.journal}, which must be in journal/bugs"
+    text = (git.root / rise.journal).read_text() if (git.root / rise.journal).is_file() else ""
+    cost = re.search(r"^\*\*Cost\.\*\*(.*?)(?:\n\n|\Z)", text, re.M | re.S)
+    if not (cost and rise.to in map(float, re.findall(r"\d+(?:\.\d+)?", cost[1]))):
+        return f"the **Cost.** in {rise.journal} does not give the figure {rise.to}"
+    return None
 
 
 def _loosening(git, lists, name, breaker):
@@ -96,6 +133,12 @@ class _Git:
 
     def is_shallow(self):
         return self._run("rev-parse", "--is-shallow-repository") == "true\n"
+
+    def is_ancestor(self, commit, of):
+        return self._run("merge-base", "--is-ancestor", commit, of) is not None
+
+    def changed_by(self, commit):
+        return self._run("show", "--name-only", "--format=", commit).splitlines()
 
     def show(self, commit, path):
         return self._run("show", f"{commit}:{path}")

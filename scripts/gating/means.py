@@ -14,6 +14,11 @@ class Mean:
     margin: float
 
     @property
+    def is_pace(self):
+        """A fix may cost speed, so only such a record may ever rise."""
+        return self.score.startswith("pace_")
+
+    @property
     def scenario(self):
         return self.jobs[0].scenario
 

@@ -1,4 +1,4 @@
-"""The two files that the gate holds a change to: the known breakers, and the best scores."""
+"""The files that the gate holds a change to: the known breakers, the best scores, and the fixes that have made one of those rise."""
 
 import itertools
 import json
@@ -10,6 +10,7 @@ from .means import MEANS
 FOLDER = "scenarios/recorded"
 BREAKERS = f"{FOLDER}/known-breakers.toml"
 BEST = f"{FOLDER}/best-scores.toml"
+RISES = f"{FOLDER}/rises.toml"
 
 
 @dataclass(frozen=True)
@@ -40,6 +41,26 @@ class Breaker:
 class Records:
     breakers: dict[str, Breaker]
     best: dict[str, float]
+
+
+@dataclass(frozen=True)
+class Rise:
+    """A fix's commit has cost so much that a best score was recorded anew, as its journal entry says."""
+
+    score: str
+    to: float
+    fix: str
+    journal: str
+
+
+def read_rises(root):
+    rises = []
+    for fields in tomllib.loads((root / RISES).read_text()).get("rise", []) if (root / RISES).exists() else []:
+        types = {"score": str, "to": int | float, "fix": str, "journal": str}
+        if fields.keys() != types.keys() or not all(isinstance(fields[key], kind) for key, kind in types.items()):
+            raise ValueError(f"{RISES}: each `[[rise]]` needs `score`, `fix` and `journal` as text, `to` as a number, and no more")
+        rises.append(Rise(**fields))
+    return rises
 
 
 def read(root):
