@@ -31,7 +31,7 @@ WORLDS = {
     },
 }
 NEED_SMOLLM2 = {"real", "tools", "checkpoint"}
-NEED_CRYPTOGRAPHY = {"intruder", "impostor"}
+NEED_CRYPTOGRAPHY = {"intruder", "impostor", "thief", "glutton", "reconnect"}
 
 
 def main():

@@ -50,6 +50,7 @@ class Node:
         with open(self.log, "w") as log:
             self.process = await asyncio.create_subprocess_exec(
                 *w.network.prefix(self.host),
+                *["prlimit", f"--nofile={w.open_files}"] * bool(w.open_files),
                 w.relay,
                 *self.args,
                 *w.flags,

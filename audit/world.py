@@ -42,7 +42,7 @@ class World:
         self.network, self.lock, self.lies = Network(), asyncio.Lock(), []
         self.ips, self.busy, self.boots, self.current = self.network.ips, collections.Counter(), [], {}
         self.loading, self.keeps_data = True, True
-        self.intruders = []
+        self.intruders, self.open_files = [], None
         self.spawn(self._watch_machine())
 
     def now(self):
@@ -500,6 +500,10 @@ class World:
     def expect(self, promise, what, got, expected):
         """`what` says what is wrong if the two differ."""
         self.probes.append(dict(kind="question", promise=promise, what=what, at=self.now(), got=got, expected=expected))
+
+    def expect_within(self, promise, what, start, end, limit):
+        """`what` names the spell from `start` to `end`. It is granted the same slack as any other."""
+        self.probes.append(dict(kind="deadline", promise=promise, what=what, at=start, end=end, limit=limit))
 
     async def request(self, gateway, path, body=None, method=None, key=None, headers=None, timeout=60):
         """Returns the status, or 0 if the connection broke, and the body, parsed if it is JSON."""

@@ -11,12 +11,15 @@ import json
 import os
 import random
 import sys
+import time
 from asyncio import sleep
 
 import messages as m
-from connection import DATA, GONE, Connection, Identity, header, listen, varint
+from connection import DATA, GONE, Connection, Identity, header, listen, sized, varint
 
 PORT = 4001
+# The audit itself listens there.
+BYSTANDER = "10.9.0.1", 4002
 
 
 class Intruder:
@@ -25,9 +28,11 @@ class Intruder:
         self.tally = collections.Counter()
         # The honest nodes' own adverts, by IP address.
         self.adverts, self.model, self.listener = {}, None, None
+        # The blocks that it poses as holding, if not all, and the sources that clients have named to it.
+        self.span, self.sources, self.robbed = None, asyncio.Queue(), set()
 
     @contextlib.asynccontextmanager
-    async def greet(self, ip, identity=None, listens=None):
+    async def greet(self, ip, identity=None, listens=None, hear=None):
         """Yields a stream after both hellos, and the node's span."""
         connection = await Connection.dial(ip, PORT, identity or self.identity)
         try:
@@ -40,7 +45,7 @@ class Intruder:
             while (body := await stream.read_frame())[:2] != bytes([1, m.PONG]):
                 pass
             self.adverts[ip] = body[4:]
-            connection.spawn(self.hear(stream))
+            connection.spawn((hear or self.hear)(stream))
             yield stream, m.parts_of(self.adverts[ip])[2]
         finally:
             connection.close()
@@ -63,9 +68,24 @@ class Intruder:
             elif self.listener and body[1] == m.SPEC:
                 id_and_serial = body[2 : m.take_numbers(body, 2, 4)[1]]
                 stream.write(m.message(m.STATUS, id_and_serial, bytes(6), m.idle_load(200_000)))
+                if self.span and (source := m.source_in(body)):
+                    self.sources.put_nowait(source)
 
     def own_advert(self):
-        return m.advert(self.identity, self.model, f"{self.ip}:{PORT}", (0, self.model.blocks))
+        return m.advert(self.identity, self.model, f"{self.ip}:{PORT}", self.span or (0, self.model.blocks))
+
+    async def exchange(self, ip, identity, make):
+        """Sends what `make` gives for the node's span, and returns the messages that come in the next half second."""
+        heard = []
+
+        async def note(stream):
+            while True:
+                heard.append(await stream.read_frame())
+
+        async with self.greet(ip, identity, hear=note) as (stream, span):
+            stream.write(make(span))
+            await sleep(0.5)
+        return [body for body in heard if body[0] == 1]
 
     # The attacks
 
@@ -133,6 +153,105 @@ class Intruder:
         async with self.greet(ip, listens=(self.ip, PORT)) as (stream, _):
             self.listener = self.listener or asyncio.create_task(listen(self.ip, PORT, self.identity, {m.WIRE: answer}))
             await self.repeat(stream, 2, lambda: m.ping(self.own_advert()))
+
+    async def hijack(self, ip):
+        """It poses as a holder of the last blocks, so that clients name replicas to it. Another key then tries to take those."""
+        async with self.greet(ip):
+            self.span = (self.model.blocks // 3, self.model.blocks)
+
+        async def rob_all():
+            while True:
+                source = await self.sources.get()
+                if source.id not in self.robbed:
+                    self.robbed.add(source.id)
+                    with contextlib.suppress(*GONE):
+                        await self.rob(source)
+
+        robbing = asyncio.create_task(rob_all())
+        try:
+            await self.boast(ip)
+        finally:
+            robbing.cancel()
+
+    async def rob(self, source):
+        """The thief knows the replica's whole id, and a token that was made for another key."""
+        child = self.random.getrandbits(32)
+
+        def theft(span):
+            return (
+                m.subscribe(source.id, source.capability, source.reader, span[1])
+                + m.redirection(source.id)
+                + m.spec(self.model, span, child, 64, m.PREFILL, parent=source.id)
+                + m.message(m.UNSUBSCRIBE, m.numbers(*source.id, *source.id[:2], source.capability))
+                + m.message(m.CLOSE, m.numbers(*source.id), b"\0")
+            )
+
+        for body in await self.exchange(source.ip, Identity(), theft):
+            if body[1] in (m.INPUTS, m.OUTPUTS):
+                self.tally["stolen rows"] += 1
+            elif body[1] == m.STATUS:
+                (*id, _serial, _received, computed), _ = m.take_numbers(body, 2, 6)
+                self.tally["stolen statuses"] += tuple(id) == source.id
+                self.tally["stolen caches" if computed else "empty children"] += id[0] == child
+        self.tally["thefts"] += 1
+        # The key for which the token was made shows that the id was right, and that replica and token have outlived the theft.
+        rightful = lambda span: m.subscribe(source.id, source.capability, source.reader, span[1])
+        answers = await self.exchange(source.ip, self.identity, rightful)
+        self.tally["read afterwards"] += any(body[1] == m.INPUTS for body in answers)
+
+    async def aim(self, ip):
+        """It asks for circuits to a bystander and to peers that have no relay, and to be called back at the bystander's address."""
+        async with self.greet(ip, identity := Identity()) as (stream, _):
+            bystander = m.peer_at(identity.id, *BYSTANDER)
+            peers = [m.peer_at(m.parts_of(advert)[0], at, PORT) for at, advert in self.adverts.items()]
+            for peer in [bystander, *peers]:
+                (asking := await stream.connection.open(m.HOP)).write(m.ask_for_circuit(peer))
+                self.tally["circuits"] += (await asking.read_sized()).endswith(m.GRANTED)
+                self.tally["sent"] += 1
+            (asking := await stream.connection.open(m.AUTONAT)).write(m.ask_for_call(bystander))
+            await asking.read_sized()
+            self.tally["calls answered"] += 1
+        await sleep(1)
+
+    async def crowd_out(self, ip):
+        """It keeps more connections than a node with 1,024 files can take, each under a key of its own."""
+
+        async def keep(delay):
+            await sleep(delay)
+            while True:
+                with contextlib.suppress(*GONE):
+                    async with self.greet(ip, Identity()) as (stream, _):
+                        await self.repeat(stream, 5, m.ping)
+                self.tally["turned away"] += 1
+                await sleep(2)
+
+        await asyncio.gather(*(keep(i / 150) for i in range(900)))
+
+    async def interrogate(self, ip):
+        """It asks for 500 tests of arithmetic a second, every other one a challenge, under a new key every 2 s."""
+        test = lambda: m.message(m.KNOWN_ANSWER_TEST, m.numbers(self.random.getrandbits(64)))
+        async with self.greet(ip, Identity()) as (stream, _):
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(2):
+                    await self.repeat(stream, 0.02, lambda: b"".join(test() for _ in range(10)))
+
+    async def fill(self, ip):
+        """It sends 5 MB of filler a second."""
+        async with self.greet(ip) as (stream, _):
+            await self.repeat(stream, 0.02, lambda: m.message(m.FILLER, sized(bytes(100_000))))
+
+    async def outwait(self, ip):
+        """No attack: it pings on one connection, and notes when each silence of over a second ends, by the machine's clock."""
+
+        async def note(stream):
+            last = time.monotonic()
+            while await stream.read_frame():
+                if time.monotonic() - last > 1:
+                    self.tally.setdefault("silences ended", []).append(time.monotonic())
+                last = time.monotonic()
+
+        async with self.greet(ip, hear=note) as (stream, _):
+            await self.repeat(stream, 0.1, m.ping)
 
     async def invent(self, ip):
         """It tells each node of ten new quick holders a second, at addresses where nobody answers."""

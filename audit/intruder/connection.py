@@ -157,7 +157,9 @@ class Connection(Pipe):
             except GONE:
                 pass
 
-        self.tasks.append(asyncio.create_task(quietly()))
+        self.tasks.append(task := asyncio.create_task(quietly()))
+        # It may be cancelled before it has begun.
+        task.add_done_callback(lambda _: coroutine.close())
 
     async def shake_hands(self, identity, dialed):
         """Noise's pattern XX. A stranger does not care who answers."""

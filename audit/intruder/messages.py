@@ -6,16 +6,22 @@ import os
 import struct
 import time
 
-from connection import sized, take_varint, varint
+from connection import field, sized, take_varint, varint
 
 WIRE, KAD = "/relay-chain/1.2", "/relay-chain/kad/1"
-PING, PONG, GOSSIP, SPEC, STATUS, STARVING = 0, 1, 5, 6, 7, 14
+HOP, AUTONAT = "/libp2p/circuit/relay/0.2.0/hop", "/libp2p/autonat/1.0.0"
+PING, PONG, GOSSIP, SPEC, STATUS, CLOSE, SUBSCRIBE, UNSUBSCRIBE, INPUTS, OUTPUTS = 0, 1, 5, 6, 7, 9, 10, 11, 12, 13
+STARVING, KNOWN_ANSWER_TEST, FILLER = 14, 16, 18
 SERVING, GONE_FOR_GOOD = 1, 3
 ACTIVE, REPAIR, PREFILL = 0, 1, 2
 NONE, SOME = b"\0", b"\1"
+# How a relay's answer ends if it has opened a circuit.
+GRANTED = field(5, 100)
 
 # `info` is the whole `ModelInfo`, as a hello needs it.
 Model = collections.namedtuple("Model", "info id blocks context")
+# What a spec tells a reader of its source. A replica's id is three numbers.
+Source = collections.namedtuple("Source", "ip id capability reader")
 
 
 def numbers(*values):
@@ -84,11 +90,58 @@ def demand(length, rank=0):
     return numbers(length, length, 100.0, rank, 1e6, 0)
 
 
-def spec(model, span, session, length, urgency):
+def spec(model, span, session, length, urgency, parent=None):
     """Opens a replica with no source, no copy and no sampler."""
-    opening = SOME + numbers(model.id, *span, 0, model.context, 8) + os.urandom(16) + NONE
+    opening = SOME + numbers(model.id, *span, 0, model.context, 8) + os.urandom(16)
+    opening += SOME + numbers(*parent, length, 1) if parent else NONE
     return message(SPEC, numbers(session, 0, session, 1), opening, numbers(ACTIVE, urgency), demand(length), bytes(4))
 
 
 def starving(span, length):
     return message(STARVING, numbers(*span), demand(length, rank=1 << 62))
+
+
+def source_in(spec):
+    """None if the spec names no source."""
+    (*reader, _serial), at = take_numbers(spec, 2, 4)
+    if spec[at]:
+        at = take_numbers(spec, at + 1, 6)[1] + 16
+        if spec[at]:
+            at = take_numbers(spec, at + 1, 4)[1]
+    # The role, the class and the demand, which has two floats.
+    at = take_numbers(spec, at + 1, 4)[1] + 4
+    at = take_varint(spec, take_varint(spec, at)[1] + 4)[1]
+    if not spec[at]:
+        return None
+    length, at = take_varint(spec, at + 33)
+    (*id, capability), _ = take_numbers(spec, at + length, 4)
+    return Source(spec[at : at + length].decode().split(":")[0], tuple(id), capability, tuple(reader))
+
+
+def subscription():
+    """To all rows, from the first."""
+    return numbers(1 << 20, 0, REPAIR, 100.0)
+
+
+def subscribe(source, capability, reader, boundary):
+    return message(SUBSCRIBE, numbers(*source, capability, *reader, boundary), subscription(), b"\1")
+
+
+def redirection(id):
+    """A spec that is newer than any of the replica's client, and asks for a copy of its outputs."""
+    head = numbers(*id, 1 << 30) + NONE + numbers(ACTIVE, REPAIR) + demand(64)
+    return message(SPEC, head, NONE, SOME + subscription(), NONE, b"\0")
+
+
+def peer_at(id, ip, port):
+    """libp2p's name of a key, and one address of it."""
+    address = b"\x04" + ipaddress.ip_address(ip).packed + b"\x06" + struct.pack(">H", port)
+    return field(1, b"\0" + sized(field(1, 1) + field(2, id))) + field(2, address)
+
+
+def ask_for_circuit(peer):
+    return sized(field(1, 1) + field(2, peer))
+
+
+def ask_for_call(peer):
+    return sized(field(1, 0) + field(2, field(1, peer)))

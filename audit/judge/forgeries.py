@@ -82,6 +82,11 @@ def forgeries(record):
         ("4", "a late notice", lambda r: delay(pick(r), 7, (6, stall("repairing")))),
         ("5", "a false `no_holder`", lambda r: delay(pick(r), 9, (8, stall("no_holder", [0, 4])))),
         ("5", "a false `capacity`", lambda r: delay(pick(r), 9, (8, stall("capacity", [0, 4])))),
+        (
+            "5",
+            "a false lack of a second holder",
+            lambda r: delay(pick(r, verify=True), 9, (8, {**stall("capacity", [0, 4]), "lacks": "holder"})),
+        ),
         ("5", "a hole called `repairing`", hole),
         ("6", "a false `busy`", lambda r: refuse(pick(r), "busy")),
         ("6", "a false refusal for `no_holder`", lambda r: refuse(pick(r), "no_holder")),
@@ -127,6 +132,11 @@ def forgeries(record):
             "34",
             "a wrong answer to a question",
             lambda r: r["probes"].append(dict(kind="question", promise="34", what="", at=0, got=404, expected=200)),
+        ),
+        (
+            "13",
+            "a missed deadline",
+            lambda r: r["probes"].append(dict(kind="deadline", promise="13", what="", at=0, end=4, limit=3)),
         ),
         ("61", "a node that dies", lambda r: peer(r).update(ended=r["end"] - 1, ended_by="itself")),
         ("61", "a newcomer that gives up with the swarm in reach", lambda r: give_up(r, fresh=True)),

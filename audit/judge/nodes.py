@@ -1,6 +1,6 @@
 """What nodes promise apart from any session, and what a world has asked of them one question at a time."""
 
-from .limits import FOREVER
+from .limits import FOREVER, SLACK_S
 from .spells import minus
 
 
@@ -126,6 +126,17 @@ def judge_nodes(v, truth):
                 "a gateway counts open sessions 3 s after the last has ended",
                 None,
                 lambda: str(p),
+            )
+        elif p["kind"] == "deadline":
+            took = p["end"] - p["at"]
+            v.notes[f"s of {p['what']}"].append(took)
+            v.hold(
+                p["promise"],
+                took <= p["limit"] + SLACK_S + truth.late(p["at"], p["end"]),
+                f"over {p['limit']} s for {p['what']}",
+                None,
+                lambda: f"{took:.1f} s from {p['at']:.1f}",
+                took,
             )
         elif p["kind"] == "question":
             v.hold(

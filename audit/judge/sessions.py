@@ -6,13 +6,16 @@ from .limits import FIRST_S, FOREVER, NOTICE_S, REFUSALS, RESUME_S, SLACK_S, STA
 from .spells import clip, closed, minus
 from .truth import need_of
 
+POSING = ("boast", "hijack")
+
 
 def story(s, lo, hi):
     """The notices of a time, briefly."""
     words = []
     for n in s["notes"]:
         if lo <= n["at"] <= hi and n["event"] not in ("waiting", "witness"):
-            word = n.get("reason", n["event"]) + ("[%d..%d]" % tuple(n["blocks"]) if n.get("blocks") else "")
+            word = n.get("reason", n["event"]) + (f"({n['lacks']})" if "lacks" in n else "")
+            word += "[%d..%d]" % tuple(n["blocks"]) if n.get("blocks") else ""
             if not words or words[-1][1] != word:
                 words.append((n["at"], word))
     words = [f"{word}@{at:.1f}" for at, word in words]
@@ -233,12 +236,12 @@ def judge_start(v, truth, s, stop, asleep, harmed_at):
         )
 
 
-def under(s, lo, hi, index, reason):
-    """The spells of a wait in which this stall was the notice in force."""
+def under(s, lo, hi, index, reason, counts=lambda notice: True):
+    """The spells of a wait in which this stall was the notice in force, and one that `counts`."""
     marks = [n for n in s["notes"] if n["after"] == index and n["event"] in ("stalled", "resumed")]
     found = []
     for n, until in zip(marks, [m["at"] for m in marks[1:]] + [hi]):
-        if n.get("reason") == reason:
+        if n.get("reason") == reason and counts(n):
             found[-1:] = (
                 [(found[-1][0], until)] if found and found[-1][1] == n["at"] else found[-1:] + [(n["at"], until)]
             )
@@ -274,6 +277,9 @@ def judge_wait(v, truth, s, lo, hi, index, asleep, firsts):
         v.hold("5", stood < RESUME_S + slack, "`no_holder` stood for over 10 s with every block held", s, told, stood)
 
     short = under(s, lo, hi, index, "capacity")
+    for a, b in truth.holes(host, minus(awake, minus(awake, truth.held(host))), need):
+        if b - a > RESUME_S + slack:
+            v.hold("23", bool(clip(short, a, b)), "over 10 s with a lone holder never called `capacity`", s, told, b - a)
     routes = [n for n in s["notes"] if n["event"] in ("route", "witness")]
     for a, b in minus(clip(truth.held(host, need), lo, hi), asleep):
         v.notes["s of the longest waits with every block held"].append(b - a)
@@ -284,7 +290,8 @@ def judge_wait(v, truth, s, lo, hi, index, asleep, firsts):
         if b - a <= RESUME_S + slack:
             v.checked["23" if need == 2 else "3"] += 1
             continue
-        excused = [] if truth.roomy(s, a, b) else clip(short, a, b)
+        for_room = under(s, lo, hi, index, "capacity", lambda notice: "lacks" not in notice)
+        excused = [] if truth.roomy(s, a, b) else clip(for_room, a, b)
         counted = lambda x, y: sum(q - p for p, q in minus([(x, y)], excused))
         held = lambda: f"{b - a:.1f} s with every block held; " + told()
         v.hold("B3", counted(a, b) <= RESUME_S + slack, "no token for over 10 s with every block held", s, held, b - a)
@@ -383,10 +390,27 @@ def judge_notices(v, truth, s, stop, asleep):
             )
             if held > 2:
                 v.notes["s that holders had been back when a session was told there were none"].append(held)
+        elif n["reason"] == "capacity" and "lacks" in n:
+            # A dispute takes a third holder to decide. Without one, only a verified session needs a second.
+            is_disputed = any(lie["at"] < at for lie in truth.r.get("lies", []))
+            held = truth.held_for(s["host"], at, 3 if is_disputed else 2, blocks)
+            v.hold(
+                "5",
+                n["lacks"] == "holder"
+                and (is_disputed or need_of(s) == 2)
+                and held < STALE_S + SLACK_S + truth.late(at - STALE_S, at),
+                "a holder is said to be lacking, and none is",
+                s,
+                lambda: f"enough for {held:.1f} s " + told(),
+                held,
+            )
+            v.notes["s that there had been holders enough when one was said to be lacking"].append(held)
         elif n["reason"] == "capacity":
             is_ample, is_punctual = truth.ample(s, at), truth.late(at - 10, at) < 0.1
             v.hold("5", not (is_ample and is_punctual), "`capacity` with ample room", s, told)
-            if not is_ample:
+            if not is_ample and need_of(s) == 2 and truth.held_for(s["host"], at, 2, blocks) < STALE_S:
+                v.excuses["a notice was believed, as a verified session lacked a holder, though it did not say so"] += 1
+            elif not is_ample:
                 v.excuses["a notice was believed, as room or compute was not surely ample"] += 1
             elif not is_punctual:
                 v.excuses["a notice was believed, as the machine was late"] += 1
@@ -400,7 +424,7 @@ def judge_routes(v, truth, s, asleep):
     if s["tokens"]:
         v.hold("12", bool(routes) and routes[0]["after"] == 0, "a token before any route", s)
     # A client cannot know that a stranger who has granted it a replica holds nothing.
-    posers = [intruder["peer"] for intruder in truth.r.get("intruders", []) if intruder["attack"] == "boast"]
+    posers = [intruder["peer"] for intruder in truth.r.get("intruders", []) if intruder["attack"] in POSING]
     for n in chains:
         edges = [0] + [x for hop in n["chain"] for x in hop[1:]] + [truth.n]
         held = all(

@@ -187,6 +187,9 @@ def reasons_are_true(truth):
                 true = any(overlaps(holes_at[block], since, t) for block in blocks)
                 # A stall has no word for being cut off, but a refusal has.
                 true |= event["event"] == "stalled" and overlaps(apart, since, t)
+            elif reason == "capacity" and "lacks" in event:
+                is_thin = any(overlaps(truth.thin_at[block], since, t) for block in range(*event["blocks"]))
+                true = session["verify"] and event["lacks"] == "holder" and (is_thin or overlaps(apart, since, t))
             elif reason in ("busy", "capacity"):
                 true = overlaps(truth.tight, t - RESUME_S, t)
                 if reason == "capacity":

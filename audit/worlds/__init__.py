@@ -14,7 +14,8 @@ from judge import judge, unnoticed
 from reference import reference
 from world import World
 
-from . import cuts, faults, hostile, intruders, requests, routers, scarcity, volunteers  # noqa: F401 (each adds to WORLDS)
+# Each adds to WORLDS.
+from . import commands, cuts, faults, hostile, intruders, promptness, requests, routers, scarcity, volunteers  # noqa: F401
 from .common import WORLDS
 
 LIMIT_S = 225

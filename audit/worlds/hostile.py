@@ -228,3 +228,27 @@ async def deceived(w):
     await sleep(5)
     cure()
     await w.finish(40)
+
+
+@world
+async def outvoted(w):
+    """Sessions are not verified. Three times their holder of some blocks is lost, and the quickest of the two that are left lies."""
+    weights = Weights(w.relay, w.model, f"{w.folder}/weights")
+    await w.bootstrap()
+    await w.tiles(4, 1)
+    (gateway,) = await w.gateways()
+    for turn, lo in enumerate(w.random.sample([0, 4, 8], 3)):
+        (first,) = w.holders(lo)
+        calls = [w.spawn(w.call(gateway, w.ask(250, plain=True), "a stand-in lies")) for _ in range(6)]
+        await sleep(3)
+        # Both come once the sessions are under way, so that no route begins on the liar.
+        await w.peer(f"honest{turn}", (lo, lo + 4), step=9)
+        liar = await w.peer(f"liar{turn}", (lo, lo + 4), step=8)
+        await lie(w, weights, liar)
+        await sleep(3)
+        await w.harm(w.random.choice(["kill", "term"]), [first], 0)
+        done, _ = await asyncio.wait(calls, timeout=45)
+        outcomes = [call.result()["outcome"] for call in done]
+        w.expect("77", "one liar ended or held up sessions beside a third holder", outcomes, ["done"] * len(calls))
+        await w.harm("kill", [liar], 3)
+    await w.finish(20)

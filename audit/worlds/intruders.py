@@ -7,6 +7,9 @@ import subprocess
 import sys
 from asyncio import sleep
 
+from judge.limits import REFUSALS
+from network import ROUTER
+
 from .common import world
 
 INTRUDER = pathlib.Path(__file__).parent.parent / "intruder"
@@ -38,12 +41,46 @@ async def impostor(w):
     await w.finish(60)
 
 
-async def start(w):
+@world
+async def thief(w):
+    """A stranger learns the ids of replicas by posing as a holder, and another key tries to take them. Then it aims the nodes at a bystander."""
+    # Among quicker peers the poser would not be worth its unknown distance.
+    await start(w, step=40, tokens=(20, 60))
+    tally = await withstand(w, "hijack", w.live() + w.live("boot"))
+    assert tally.get("thefts"), f"no client named a replica to the stranger: {tally}"
+    w.expect("70", "another key read a session's rows", tally.get("stolen rows", 0), 0)
+    w.expect("70", "a replica obeyed another key's spec", tally.get("stolen statuses", 0), 0)
+    w.expect("70", "no replica and token outlived another key's `Close` and revocation", tally["read afterwards"] > 0, True)
+    w.expect("71", "another key started from a session's KV cache", tally.get("stolen caches", 0), 0)
+    calls = []
+    async with await asyncio.start_server(lambda _, writer: calls.append(writer.close()), ROUTER, 4002):
+        tally = await withstand(w, "aim", w.live() + w.live("boot"), harm=None, seconds=6)
+    assert tally.get("calls answered"), "no node took a request to call back"
+    w.expect("69", "a relay opened a circuit to a node that is not its guest", tally["circuits"], 0)
+    w.expect("69", "a node was made to call a bystander", len(calls), 0)
+    await w.finish(40)
+
+
+@world
+async def glutton(w):
+    """A stranger takes all the connections that it can, floods the peers with tests of arithmetic, and sends filler, while peers fail."""
+    w.open_files = 1024
+    await start(w)
+    tally = await withstand(w, "crowd_out", w.holders(5))
+    assert tally.get("turned away"), "no peer was full"
+    for attack in ("interrogate", "fill"):
+        await withstand(w, attack, w.live())
+    # A flood that does harm shows as well under the promises of the honest callers, who have ample room.
+    w.expect("74", "an honest caller was refused", [s["id"] for s in w.sessions if s["outcome"] in REFUSALS], [])
+    await w.finish(40)
+
+
+async def start(w, step=8, tokens=(60, 180)):
     await w.bootstrap(2)
-    await w.tiles(4, 3, cache=200000, position=0.005)
+    await w.tiles(4, 3, cache=200000, step=step, position=0.005)
     gateways = await w.gateways(2)
-    w.callers(gateways, 24, tokens=(60, 180))
-    w.callers(["desk0"], 3, tokens=(60, 180))
+    w.callers(gateways, 24, tokens=tokens)
+    w.callers(["desk0"], 3, tokens=tokens)
     await sleep(10)
 
 
@@ -61,3 +98,4 @@ async def withstand(w, attack, nodes, harm="restart", seconds=30):
     assert tally.get("sent"), f"`{attack}` reached nobody"
     w.intruders.append({"attack": attack, **tally})
     await sleep(5)
+    return tally

@@ -2,7 +2,12 @@
 
 from asyncio import sleep
 
+from judge.limits import RELAY_LOSS_S
+
 from .common import overlapping, world
+
+# From outside only the `circuit` event of the next relay shows that a peer has noticed. Taking it is a few round trips, of no length here.
+NEW_RELAY_S = 1
 
 
 @world
@@ -50,6 +55,16 @@ async def harm_busiest_relay(w, how):
         return [peer for peer in w.live() if peer.said.get("circuit", {}).get("host") == relay.facts["peer"]]
 
     relay = max(w.live("boot"), key=lambda node: len(guests(node)))
+
+    async def time_change(peer):
+        start = w.now()
+        while peer in guests(relay) and w.now() < start + 12:
+            await sleep(0.05)
+        w.expect_within("59", f"taking another relay, at `{how}`", start, w.now(), RELAY_LOSS_S + NEW_RELAY_S)
+
     for peer in guests(relay):
         peer.facts.setdefault("lost_relay", []).append(w.now())
+        # A relay that is told to leave goes on answering for a while.
+        if how != "term-restart":
+            w.spawn(time_change(peer))
     await w.harm(how, [relay], 12)
