@@ -32,6 +32,34 @@ fn every_promise_holds_in_a_few_hundred_extreme_worlds() {
     are_outlived(0..200, &Options::default());
 }
 
+/// The first ordinary worlds keep every promise. In more and harder ones, about one seed in 400 still meets one of the README's known issues
+/// of time and notice, and which seeds do changes with every change of the protocol. So a few may fail, in those ways alone.
+fn are_outlived_in_a_mode(mode: Options) {
+    are_outlived(0..40, &Options { ordinary: true, ..mode.clone() });
+    let failures = fuzz::run(0..150u64, &mode).unwrap().failures;
+    let is_known = |symptom| {
+        use Symptom::*;
+        matches!(symptom, Overtaken | NotExplicit | HiddenHole | LongWait | NeedlessRefusal)
+    };
+    let mut problems = failures.iter().flat_map(|failure| &failure.problems);
+    assert!(failures.len() <= 3 && problems.all(|problem| is_known(problem.symptom)), "{failures:#?}");
+}
+
+#[test]
+fn sessions_outlive_random_storms_on_the_real_transport() {
+    are_outlived_in_a_mode(Options { real_transport: true, ..Options::default() });
+}
+
+#[test]
+fn sessions_outlive_random_storms_without_gossip() {
+    are_outlived_in_a_mode(Options { strategy: vec!["gossip=false".into()], ..Options::default() });
+}
+
+#[test]
+fn sessions_that_ask_as_the_gateway_does_outlive_random_storms() {
+    are_outlived_in_a_mode(Options { patient: true, ..Options::default() });
+}
+
 /// Specs and statuses chased each other on the first three's thin links. The others are verified sessions, of which one
 /// never looked at the blocks that it did not lack, and one had been refused too often to ask again.
 #[test]
