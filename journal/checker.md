@@ -27,7 +27,8 @@ A percentile of no sessions is `"inf"`, so that refusing everyone does not score
 
 ## False routes
 
-The page says that a route names the peers whose results are used, but a history does not say who computed a token. `check/routes.rs`
+The page says that a route names the peers whose results are used. In a simulation that is [checked exactly](bugs/notices-a-token-sooner-than-its-route.md),
+and none of what follows applies. A history of processes does not say who computed a token, so there `check/routes.rs`
 sends each token through the named peers as fast as the world allows, and flags one that came sooner. That one rule covers a peer that is
 dead, frozen, moved, slow, cut off or far away. In `smoke.toml`, simulated and as processes, it finds routes that name a peer in another
 region while tokens go on at the old pace.
@@ -36,7 +37,6 @@ It must not flag a token that was computed early and delivered late. So it allow
 after any longer wait, or always in a verified session. It also allows for the tokens of other sessions that were delivered over the same link
 meanwhile, and for a hop that ran ahead while the session did without it. Before that, 27 fuzzed seeds of 50,000 were flagged, many with no change of route at all.
 Tokens that a short cut or a switch held up may be older by that wait, and so may those that queue on a lossy path between regions: in `lossy.toml` one was 950 ms on its way. A false route therefore goes unseen if it lasts under about half a second, or 2 to 3 s while the last hop is beyond a lossy path, or if the
-peer that it names is alive and no slower. Exact provenance, from the simulator's own record of who computed which bits, would see those too.
-It was not built: it would not work on a history, or for processes.
+peer that it names is alive and no slower.
 
 False routes are scored apart from `violations`, because the page's six promises do not include them.

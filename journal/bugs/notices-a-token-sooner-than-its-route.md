@@ -1,16 +1,24 @@
-# A token can come sooner than the lab thinks that its route could give it
+# The check of routes guessed from times, so it called true routes false and missed false ones
 
-**Status:** open (notices)
+**Status:** fixed
 
-**How it showed.** In the fuzzer's seed 1007829, a session goes back to a peer that has woken, and a token comes 3 ms sooner than the checker allows for that route.
-With `--real-transport`, seeds 30568, 702546 and 703063 did the like on earlier commits. No token is wrong.
+**How it showed.** In the fuzzer's seed 1007829, a session goes back to a peer that has woken, and a token came 3 ms sooner than the checker allowed for that route.
+With `--real-transport`, seeds 30568, 702546 and 703063 did the like on earlier commits. fd751c1, 32055f4 and 34aed85 had each widened the check's allowances after such a failure,
+until a false route had to last for up to 3 s to be seen. One that named a live peer which was no slower was never seen.
 
-**Cause.** Not traced. It may be the checker's: in 30568 the session had only ever had one route, and its tokens came in bursts, a round trip apart.
+**Cause.** The checker's. A history did not say who had computed a token, so the check asked only whether the named peers could have. The routes of 1007829 are true.
 
-**Tried.** Nothing. Left to try: have the simulator record which peers each token came through, and check routes against that.
+**Fix.** The simulator follows the rows through the messages (`sim/trails.rs`). Before a user gets a token, the row at its position must have passed from each hop of the route in force to the next, straight or by way
+of the client, and from the last to the client. The same holds for the witness. Each session's first token that did not is written to the history, with the chain that it took. No allowance applies to a simulation any more.
+The check by times is left for runs of processes.
 
-**Test.** `no_token_comes_sooner_than_its_route_could_give_it` in `crates/lab/tests/simulation/known_issues/notices.rs`, expected to fail.
+It cannot see rows between two hops on one peer, and goes by the client's spec and that peer's word. Nor does it ask whether a row that arrived was then taken.
 
-**Cost.** None.
+The histories of 61 seeds are the same as before, but for the new field. It found no false route in 5,600 seeds of the fuzzer: `0..600` and `1100000..1105000`, of which 1,000 had the real transport, 700 liars, and 800 were ordinary.
+Nor did it in 41 runs of twelve small and middling scenarios, among them `lossy`, `shared-cores` and `partitions`.
 
-**Known issue.** Very rarely, the `route` that is shown may not be the one that a token came through. The tokens are right.
+**Test.** `crates/lab/tests/simulation/routes.rs`. The check by times misses both moves that are shown two tokens late, and the false witness. `no_token_comes_sooner_than_its_route_could_give_it` was an expected failure.
+
+**Attacked.** Not yet.
+
+**Cost.** A look-up for each message with rows, between the simulator's windows. A simulated run's line has one more field.

@@ -1,6 +1,8 @@
 //! A `route` line names the peers whose results are used.
 //!
-//! A history does not say who computed a token, but it does bound how soon the named peers could have: each token
+//! A simulation sees which peers each token came through (`sim/trails.rs`), and its word is final.
+//!
+//! Any other history does not say who computed a token, but it does bound how soon the named peers could have: each token
 //! is one pass through all blocks, which begins after the pass before, and which waits for any peer that is down,
 //! frozen, slow or cut off. A token that comes sooner than that came through other peers.
 
@@ -9,7 +11,7 @@ use std::ops::Range;
 
 use super::violation::Seconds;
 use super::{Breach, Facts, Violation};
-use crate::history::{Cut, FaultKind, Hop, Mode, Ms, Periods, Run, Session};
+use crate::history::{Cut, FaultKind, Hop, Mode, Ms, Periods, Run, Session, Stray};
 use crate::scenario::{ClientClass, Scenario};
 
 /// How many tokens a chain may have computed that its user has yet to get. This is twice what a ring may run ahead.
@@ -31,20 +33,38 @@ fn clock_error_ms(run: &Run) -> f64 {
     }
 }
 
-/// The first route that leaves out a block, or else the first token that the named peers could not have given.
+/// The first route that leaves out a block, or else the first token that the named peers did not give, or could not have.
 pub(super) fn check(facts: &Facts, session: &Session) -> Option<Violation> {
-    let (ms, problem) = gap(facts.scenario, session).or_else(|| {
-        let mut queue_ms = 0.0;
-        loop {
-            let (ms, problem) = outrun(facts, session, queue_ms)?;
-            let longer_ms = longest_queue_ms(facts, session, ms);
-            if longer_ms <= queue_ms {
-                return Some((ms, problem));
-            }
-            queue_ms = longer_ms;
-        }
+    let (ms, problem) = gap(facts.scenario, session).or_else(|| match &facts.history.run.strays {
+        Some(strays) => seen_astray(strays, session),
+        None => too_soon(facts, session),
     })?;
     Some(facts.broken(Breach::FalseRoute, session, ms, problem))
+}
+
+fn seen_astray(strays: &[Stray], session: &Session) -> Option<(Ms, String)> {
+    let Stray { index, chain, .. } = strays.iter().find(|stray| stray.session == session.id)?;
+    let ms = session.tokens.iter().find(|token| token.index == *index).map_or(session.ended_ms, |it| it.ms);
+    let hops: Vec<_> = chain.iter().map(|hop| format!("{} {}:{}", hop.peer, hop.start, hop.end)).collect();
+    Some((
+        ms,
+        format!(
+            "token {index} did not come through the peers that were shown, but through [{}]",
+            hops.join(", ")
+        ),
+    ))
+}
+
+fn too_soon(facts: &Facts, session: &Session) -> Option<(Ms, String)> {
+    let mut queue_ms = 0.0;
+    loop {
+        let (ms, problem) = outrun(facts, session, queue_ms)?;
+        let longer_ms = longest_queue_ms(facts, session, ms);
+        if longer_ms <= queue_ms {
+            return Some((ms, problem));
+        }
+        queue_ms = longer_ms;
+    }
 }
 
 /// How long a token that was delivered at `ms` may have queued behind those of other sessions, on its last peer's uplink or on its

@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 pub use file::HistoryError;
 pub(crate) use periods::Periods;
 pub use relay_protocol::Spent;
-pub use session::{End, Hop, Notice, NoticeKind, Reason, Route, Session, Token};
+pub use session::{End, Hop, Notice, NoticeKind, Reason, Route, Session, Stray, Token};
 pub use shortage::Shortage;
 pub use stock::{Kept, Stock};
 pub(crate) use timeline::{Holes, Timeline};
@@ -123,6 +123,9 @@ pub struct Run {
     /// Where simulated clients share cores, the longest queue that such a core had.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub core_queue_max_ms: Option<Ms>,
+    /// A simulation sees which peers each token came through. These are the first of each session that went another way than was shown.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub strays: Option<Vec<Stray>>,
 }
 
 /// How a scenario was run.

@@ -140,6 +140,17 @@ pub struct Route {
     pub chain: Vec<Hop>,
 }
 
+/// A token that did not come through the route in force, or through its witness.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stray {
+    /// Whose.
+    pub session: String,
+    /// Which.
+    pub index: u32,
+    /// A chain that it did come through.
+    pub chain: Vec<Hop>,
+}
+
 /// One peer's part in a chain. Written as `[peer, start, end]`.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(from = "(String, u16, u16)", into = "(String, u16, u16)")]

@@ -70,6 +70,11 @@ pub(super) enum Alarm {
 }
 
 impl Software {
+    /// The run's number for a session, if this is its client and it has not ended.
+    pub fn open_session(&self, id: SessionId) -> Option<Session> {
+        if let Software::Client(_, sessions) = self { sessions.get(&id).copied() } else { None }
+    }
+
     /// The run's number for a client's session, which is forgotten if it `ends`.
     pub fn session(&mut self, id: SessionId, ends: bool) -> Session {
         let Software::Client(_, sessions) = self else { panic!("only clients have sessions") };

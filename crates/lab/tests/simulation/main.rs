@@ -18,6 +18,7 @@ mod recovery;
 mod replays;
 mod reuse;
 mod room;
+mod routes;
 mod scale;
 mod shards;
 mod shortages;

@@ -81,10 +81,3 @@ fn notices_are_true_and_in_time_in_every_storm() {
     let seeds = [5741, 8835, 1_000_987, 1_007_701, 1_009_337, 1_012_582, 1_016_505, 1_017_595, 1_017_857];
     storms_lack(&seeds, &[Symptom::NotExplicit, Symptom::HiddenHole], "a notice was false or late");
 }
-
-// Known issue: journal/bugs/notices-a-token-sooner-than-its-route.md
-#[test]
-#[should_panic(expected = "a route was false")]
-fn no_token_comes_sooner_than_its_route_could_give_it() {
-    storms_lack(&[1_007_829], &[Symptom::FalseRoute], "a route was false");
-}
