@@ -6,6 +6,7 @@ import sys
 from pathlib import Path
 
 import pytest
+from gating.machine import cores
 from harness import ENVIRONMENT, RELAY
 
 AUDIT = Path(__file__).parent.parent / "audit"
@@ -33,3 +34,9 @@ def test_every_api_keeps_every_promise_while_peers_fail(tmp_path):
 def test_a_calm_world_is_exact_and_every_forgery_of_its_record_is_caught(tmp_path):
     # Its verified sessions may be told a false reason at the restart, by the luck of the run. So reasons are left out.
     assert "forgeries caught" in audit(tmp_path, "calm", "--only=B1,B2,B3,1,2,3,21,22,24,38,45,46,54,61")
+
+
+def test_stored_answers_commands_hang_ups_fields_folders_and_patience_keep_their_promises(tmp_path):
+    # These mostly wait, so even two cores can run two at once.
+    jobs = max(2, cores() // 4)
+    assert "HELD" in audit(tmp_path, f"--jobs={jobs}", "patience", "stored", "commands", "hangups", "fields", "folders")
