@@ -107,6 +107,12 @@ def test_each_kind_and_the_share_fall_on_five_seeds_and_never_rise():
     assert lowered == Breaker(7, "why", {"long_wait": 7, "overtaken": 1, "refusals": 1}, refused_share=0.011)
 
 
+def test_a_long_wait_is_not_hidden_by_calling_it_capacity_when_nothing_was_short():
+    waits = lambda unfounded: Result(Job("holes", "real", 1), {"excused_waits": 300, "unfounded_waits": unfounded})
+    assert not judged(waits(0)).failures
+    assert "6 unfounded_wait" in judged(waits(6)).failures[0]
+
+
 def test_one_bad_seed_is_not_hidden_by_good_ones():
     assert judged(*(run("herd", seed) for seed in range(1, 5)), run("herd", 5, long_wait=1009)).failures
 

@@ -30,8 +30,9 @@ class Result:
 
     @property
     def kinds(self):
-        """How many promises it broke in each way. False routes count."""
-        kinds = {**self.scores.get("violations_by_kind", {}), "false_route": self.scores.get("false_routes", 0)}
+        """How many promises it broke in each way. False routes count, and long waits that a false `capacity` excused."""
+        apart = {"false_route": self.scores.get("false_routes", 0), "unfounded_wait": self.scores.get("unfounded_waits", 0)}
+        kinds = {**self.scores.get("violations_by_kind", {}), **apart}
         return {kind: count for kind, count in kinds.items() if count}
 
     @property
