@@ -48,6 +48,14 @@ def forgeries(record):
         delay(s, 14, (1, stall("repairing")))
         r["cuts"].append(dict(a=[s["host"]], b=None, t0=s["times"][9], t1=s["times"][10]))
 
+    def busy_in_hole(r, seconds, message):
+        s = pick(r)
+        refuse(s, "busy")
+        s.update(asked=r["end"] - 1, ended=r["end"], message=message)
+        hosts = [n["host"] for n in r["nodes"] if n["spans"] and n["spans"][0][2] == 0]
+        r["cuts"].append(dict(a=hosts, b=None, t0=r["end"] - seconds, t1=None))
+        r["sessions"] = [{**s, "id": 0}]
+
     def move_all(r):
         for n in r["nodes"]:
             if n["spans"] and n["spans"][0][2] == 0:
@@ -89,6 +97,8 @@ def forgeries(record):
         ),
         ("5", "a hole called `repairing`", hole),
         ("6", "a false `busy`", lambda r: refuse(pick(r), "busy")),
+        ("6", "`busy` 11 s into a hole", lambda r: busy_in_hole(r, 11, "forged")),
+        ("6", "`busy` for blocks with room, beside a hole", lambda r: busy_in_hole(r, 2, "blocks 8..12 are full")),
         ("6", "a false refusal for `no_holder`", lambda r: refuse(pick(r), "no_holder")),
         ("7", "a first token after 32 s", lambda r: delay(pick(r), 32, index=0)),
         ("8", "silence before a late first token", lambda r: delay(pick(r), 38, index=0)),

@@ -1,6 +1,7 @@
 """What each session was promised: its tokens, its start, its waits, its notices, its routes and its end."""
 
 import bisect
+import re
 
 from .limits import FIRST_S, FOREVER, NOTICE_S, REFUSALS, RESUME_S, SLACK_S, STALE_S
 from .spells import clip, closed, minus
@@ -145,15 +146,20 @@ def judge_start(v, truth, s, stop, asleep, harmed_at):
         held = truth.held_for(s["host"], answered, need_of(s))
         why = lambda: f"at {answered:.1f}, when every block had been held for {held:.1f} s: {s['message']}"
         if s["outcome"] == "busy":
+            # One block's hole may begin as another's ends. Nobody can know of the second at once.
+            holes = [it for b in range(truth.n) for it in truth.holes(s["host"], [(0, FOREVER)], blocks=(b, b + 1))]
+            hole = max([answered - a for a, b in holes if a < answered < b], default=0)
+            # Beside a hole there is never ample room in all blocks, so only those that it names are looked at.
+            named = re.search(r"blocks (\d+)\.\.(\d+)", s["message"])
+            blocks = tuple(map(int, named.groups())) if named and hole else None
             v.hold(
                 "6",
-                not (truth.ample(s, answered) and truth.late(s["asked"] - 10, answered) < 0.1),
+                not (truth.ample(s, answered, blocks) and truth.late(s["asked"] - 10, answered) < 0.1),
                 "`busy` with ample room",
                 s,
                 why,
                 held,
             )
-            hole = next((answered - a for a, b in truth.holes(s["host"], [(0, FOREVER)]) if a < answered < b), 0)
             v.hold(
                 "6",
                 hole < RESUME_S + slack,

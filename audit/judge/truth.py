@@ -100,10 +100,10 @@ class Truth:
             self.spells[host, "lone"] = sorted(found)
         return self.spells[host, "lone"]
 
-    def holes(self, host, spells, need=1):
+    def holes(self, host, spells, need=1, blocks=None):
         """The parts of these spells in which a block surely had too few holders. A peer that is leaving still answers until it exits."""
         leaving = [(p["ended"], p["exited"] or FOREVER) for p in self.peers if p["ended_by"] == "term"]
-        return minus(spells, self.held(host, need) + leaving)
+        return minus(spells, self.held(host, need, blocks) + leaving)
 
     def held_for(self, host, t, need=1, blocks=None):
         """For how long each of these blocks has had the same holders that answer.
