@@ -11,7 +11,6 @@ left as it is. Its public key goes into `identity.key.check`, so that [damage is
 
 **Test.** `another_program_s_file_is_not_replaced_by_the_note_of_a_key_s_model` and `an_identity_of_the_secret_alone_is_used_and_left_as_it_is` in `crates/relay/tests/swarm/founders.rs`.
 
-**Attacked.** Not yet.
+**Attacked.** Any `identity.key` still made its folder count as a peer's, so [the files beside it were replaced](commands-foreign-files-beside-an-identity.md).
 
-**Cost.** One more file beside an old identity, which must be deleted if another of 32 bytes is put there. Nothing tells a foreign `identity.key` of 32 bytes from an old backup, so it is still used,
-and its folder counts as a peer's, in which `swarm.json` and `manifest` may be replaced.
+**Cost.** One more file beside an old identity, which must be deleted if another of 32 bytes is put there. Nothing tells a foreign `identity.key` of 32 bytes from an old backup, so it is still used.

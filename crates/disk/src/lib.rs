@@ -61,6 +61,20 @@ pub fn update(path: &Path, bytes: &[u8], readers: Readers) -> io::Result<()> {
     folder::sync_parent(path)
 }
 
+/// Saves a copy of a file that is about to be replaced, for its owner alone. If the name `copy` is taken, it gets a
+/// number, from 2 on.
+pub fn keep_copy(path: &Path, copy: &Path) -> io::Result<()> {
+    let (bytes, mut name, mut number) = (fs::read(path)?, copy.as_os_str().to_owned(), 1);
+    loop {
+        match create(name.as_ref(), &bytes, Readers::Owner) {
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => number += 1,
+            result => return result,
+        }
+        name = copy.into();
+        name.push(number.to_string());
+    }
+}
+
 /// Whether there is a file with just these bytes.
 pub fn holds(path: &Path, bytes: &[u8]) -> bool {
     fs::metadata(path).is_ok_and(|file| file.is_file() && file.len() == bytes.len() as u64)

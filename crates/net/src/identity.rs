@@ -38,7 +38,8 @@ impl Identity {
     pub fn renew(dir: &Path) -> Result<Identity, NetError> {
         let path = dir.join(FILE);
         let identity = Identity::random();
-        let renewed = keep_copy(&path).and_then(|()| identity.replace(&path)).map(|()| identity);
+        let kept = relay_disk::keep_copy(&path, &path.with_extension("old"));
+        let renewed = kept.and_then(|()| identity.replace(&path)).map(|()| identity);
         renewed.map_err(|source| NetError::Identity { path, source })
     }
 
@@ -88,18 +89,6 @@ impl Identity {
 
     fn replace(&self, path: &Path) -> io::Result<()> {
         relay_disk::replace(path, &self.0.to_bytes(), Readers::Owner)
-    }
-}
-
-/// As `identity.old`, or if earlier keys are kept so, as `identity.old2` and so on.
-fn keep_copy(path: &Path) -> io::Result<()> {
-    let (bytes, mut copy, mut number) = (fs::read(path)?, path.with_extension("old"), 1);
-    loop {
-        match relay_disk::create(&copy, &bytes, Readers::Owner) {
-            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => number += 1,
-            result => return result,
-        }
-        copy.set_extension(format!("old{number}"));
     }
 }
 

@@ -22,6 +22,11 @@ impl Acquaintances {
         Acquaintances { folder: Some(folder), saved: Vec::new() }
     }
 
+    /// Whether no peer was ever saved here. A torn file counts as one.
+    pub fn is_empty(&self) -> bool {
+        self.folder.iter().all(|folder| newest_first(folder).is_empty())
+    }
+
     /// The latest first.
     pub fn recall(&self) -> Vec<JoinAddress> {
         let files = self.folder.iter().flat_map(|folder| newest_first(folder));

@@ -8,9 +8,7 @@ use std::{fs, io};
 use anyhow::{Context, bail, ensure};
 use relay_disk::Readers;
 use relay_model::{Checkpoint, Model, ModelError, ModelInfo, ModelSpec, Outline};
-use relay_net::{
-    Client, Identity, JoinAddress, JoinTarget, NodeOptions, Peer, SwarmKey, fetch_model, peer_name,
-};
+use relay_net::{Client, JoinAddress, JoinTarget, NodeOptions, Peer, SwarmKey, fetch_model, peer_name};
 use relay_protocol::PeerState;
 
 use super::acquaintances::Acquaintances;
@@ -50,19 +48,17 @@ impl Memory {
     ///
     /// A pin that cannot be read may have been a private swarm's, so only a swarm that `is_named` may replace it.
     pub fn binding(folder: PathBuf, is_named: bool) -> Result<Memory, BadInput> {
-        let (is_ours, memory) = (Identity::is_kept_in(&folder), Memory::cached(folder.clone()));
-        let at_risk: &[_] = match (&memory.pin, is_ours) {
-            (None, false) => &[PIN_FILE, MANIFEST_FILE],
-            (None, true) if !is_named => &[PIN_FILE],
-            _ => &[],
-        };
-        match at_risk.iter().map(|name| folder.join(name)).find(|file| file.symlink_metadata().is_ok()) {
-            Some(file) => Err(BadInput(format!(
-                "{} is damaged, or another program's; restore it, move it away, or choose another --data",
-                file.display()
-            ))),
-            None => Ok(Memory { is_binding: true, ..memory }),
+        let memory = Memory { is_binding: true, ..Memory::cached(folder.clone()) };
+        if memory.pin.is_none() {
+            // An `identity.key` shows nothing, since other programs keep the same keys under that name.
+            let is_ours = !memory.acquaintances.is_empty();
+            for (name, may_be_mended) in [(PIN_FILE, is_ours && is_named), (MANIFEST_FILE, is_ours)] {
+                if !may_be_mended && is_strange(&folder, name) {
+                    return Err(in_the_way(&folder.join(name)));
+                }
+            }
         }
+        Ok(memory)
     }
 
     /// What this machine remembers of the swarm that is joined by `target`.
@@ -339,13 +335,37 @@ impl Memory {
             relay_disk::update(&path, bytes, Readers::Owner)
         };
         if self.is_binding {
-            return save()
+            let is_strange = is_strange(folder, name);
+            let had_none = self.pin.as_ref().is_some_and(|pin| pin.manifest.is_none());
+            ensure!(!(is_strange && name == MANIFEST_FILE && had_none), in_the_way(&path));
+            // Nothing tells a damaged file of ours from another that was put in its place.
+            let copy = folder.join(format!("{name}.old"));
+            let kept = if is_strange { relay_disk::keep_copy(&path, &copy) } else { Ok(()) };
+            return kept
+                .and_then(|()| save())
                 .with_context(|| format!("cannot write to {}; choose another --data", folder.display()));
         }
         // A cache that cannot be written is no reason to stop, nor one that is up to date to wait for the disk.
         let _ = (!relay_disk::holds(&path, bytes)).then(save);
         Ok(())
     }
+}
+
+/// Whether something is in the place of the pin or the manifest that does not read as one.
+fn is_strange(folder: &Path, name: &str) -> bool {
+    let is_read = |bytes: Vec<u8>| match name {
+        PIN_FILE => serde_json::from_slice::<Pin>(&bytes).is_ok(),
+        _ => Checkpoint::fetched(name, blake3::hash(&bytes).into(), bytes, folder).is_ok(),
+    };
+    let path = folder.join(name);
+    path.symlink_metadata().is_ok() && !(path.is_file() && fs::read(path).is_ok_and(is_read))
+}
+
+fn in_the_way(file: &Path) -> BadInput {
+    BadInput(format!(
+        "{} is damaged, or another program's; restore it, move it away, or choose another --data",
+        file.display()
+    ))
 }
 
 fn changed(model: impl Display, folder: &Path) -> String {

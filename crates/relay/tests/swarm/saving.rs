@@ -4,6 +4,7 @@ use std::fs;
 use std::path::Path;
 use std::process::Command;
 
+use relay_net::Identity;
 use tempfile::tempdir;
 
 use crate::harness::{Machine, Node, Process, relay};
@@ -69,4 +70,51 @@ fn data_replaces_none_of_the_files_that_were_in_its_folder() {
         assert_eq!(fs::read(ada.path(name)).unwrap(), b"mine");
         assert!(name == "lock" || outcome.text("message").contains(name));
     }
+}
+
+#[test]
+fn another_program_s_identity_does_not_make_its_other_files_ours() {
+    let ada = Machine::new();
+    Gguf::tiny(1).write(&ada.path(""), "tiny.gguf");
+    let founder = ada.serve("--model tiny.gguf --span 0");
+    // Other programs keep an Ed25519 key in both of our forms.
+    Identity::load_or_create(&ada.path("pair")).unwrap();
+    for key in [vec![7; 32], fs::read(ada.path("pair/identity.key")).unwrap()] {
+        for name in ["manifest", "swarm.json"] {
+            for flags in ["--model tiny.gguf".into(), format!("--join {}", founder.address)] {
+                let dir = tempdir().unwrap();
+                fs::write(dir.path().join("identity.key"), &key).unwrap();
+                fs::write(dir.path().join(name), "mine").unwrap();
+                let mut peer = ada.run(&format!("serve {flags} --span 0 --data {}", dir.path().display()));
+                let outcome = peer.until(|line| line.is("listening") || line.is("error"));
+                assert_eq!(fs::read(dir.path().join(name)).unwrap(), b"mine", "{name}, {flags}");
+                assert!(outcome.text("message").contains(name));
+            }
+        }
+    }
+}
+
+#[test]
+fn a_file_that_is_put_in_a_peer_s_folder_later_is_not_lost() {
+    let ada = Machine::new();
+    Gguf::tiny(1).write(&ada.path(""), "tiny.gguf");
+    drop(ada.serve("--model seeded:2 --span 0 --data own"));
+    fs::write(ada.path("own/manifest"), "mine").unwrap();
+    drop(ada.serve("--span 0 --data own"));
+    let outcome = ada.run("serve --model tiny.gguf --span 0 --data own").next_line().unwrap();
+    assert_eq!(fs::read(ada.path("own/manifest")).unwrap(), b"mine");
+    assert!(outcome.text("message").contains("another program's"));
+
+    // Where one of its own was, it cannot be told from damage. The peer comes back, and keeps a copy.
+    let founder = ada.serve("--model tiny.gguf --span 0");
+    let member = format!("--join {} --span 0 --data member", founder.address);
+    drop(ada.serve(&member));
+    for (names, copy) in [(&["manifest", "swarm.json"][..], "old"), (&["manifest"], "old2")] {
+        names.iter().for_each(|name| fs::write(ada.path("member").join(name), copy).unwrap());
+        (0..2).for_each(|_| drop(ada.serve(&member)));
+        for name in names {
+            assert_eq!(fs::read_to_string(ada.path(&format!("member/{name}.{copy}"))).unwrap(), copy);
+        }
+    }
+    assert_eq!(names(&ada.path("member")).iter().filter(|name| name.contains(".old")).count(), 3);
 }
