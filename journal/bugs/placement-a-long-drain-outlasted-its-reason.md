@@ -11,6 +11,7 @@ to drain. It was their only live holder, and refused repairs for 11.2 s. A peer 
 
 **Test.** `a_distant_peer_drains_no_longer_than_any_other_once_some_block_has_lost_its_holders` in `crates/protocol/src/placement/tests.rs`.
 
-**Attacked.** Not yet.
+**Attacked.** The other holders were killed at seven moments from 0 to 9.5 s into the drain, with the peer 70, 90 and 200 ms from them. Wherever it still had its blocks, it served again within 7.5 s of their death.
+No greater distance was tried.
 
 **Cost.** None.
