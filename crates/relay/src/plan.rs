@@ -106,11 +106,19 @@ impl Fit {
         Fit {
             fits: sum(&spans) >= all,
             unheld: all.saturating_sub(sum(&spans)) as u16,
-            standbys: chains(spans.clone(), blocks).saturating_sub(1),
+            standbys: chains(dependable(&spans), blocks).saturating_sub(1),
             survives_any_loss: sum(&spans[1..]) >= all,
             hops: (1..spans.len()).find(|&hops| sum(&spans[..hops]) >= all).unwrap_or(spans.len()),
         }
     }
+}
+
+/// What placement is sure to make use of, if `spans` are sorted. Beyond 24 peers it does not search for the one way in
+/// which unequal spans may fit, and so needs a block of each to spare.
+fn dependable(spans: &[u16]) -> Vec<u16> {
+    let spans = Vec::from_iter(spans.iter().copied().filter(|&span| span > 0));
+    let spare = u16::from(spans.len() > 24 && spans.first() != spans.last());
+    spans.iter().map(|span| span - spare).collect()
 }
 
 /// How many groups of machines can each hold all blocks. A span is consecutive, so what one chain has to spare is of
@@ -179,7 +187,9 @@ impl fmt::Display for Plan {
             }
             (0, false) => "If the largest machine is lost, answers wait until it is back.",
         };
-        writeln!(f, "It fits, with {} for each block. {loss}", count(fit.standbys, "standby"))?;
+        // Placement sees to two chains. Further ones come about only as the peers happen to fit.
+        let more = if fit.standbys > 1 { format!(", and room for {}", fit.standbys) } else { String::new() };
+        writeln!(f, "It fits, with {} for each block{more}. {loss}", count(fit.standbys.min(1), "standby"))?;
         let Some(Speed { token_ms, network_ms, prefill_ms }) = self.speed else {
             return writeln!(f, "This machine has too little free memory to time a block.");
         };
@@ -207,6 +217,19 @@ mod tests {
         assert_eq!(fit(&[10, 60, 20]), (0, 0, false, 2));
         assert_eq!(fit(&[40, 40, 40]), (0, 0, true, 2));
         assert_eq!(fit(&[80, 50, 30]), (0, 1, true, 1));
+    }
+
+    #[test]
+    fn no_standby_is_promised_that_placement_may_miss() {
+        let verdict = |spans: Vec<u16>| {
+            let (model, fit) = ("m".into(), Fit::of(spans, 96));
+            Plan { model, blocks: 96, machines: Vec::new(), fit, missing_bytes: 0, speed: None }.to_string()
+        };
+        assert!(verdict(vec![60, 36, 50, 46, 70, 26]).contains("1 standby for each block, and room for 2."));
+        assert!(verdict([5, 7].repeat(16)).contains("0 standbys for each block."));
+        for spans in [[6, 8].repeat(16), [6].repeat(32), [7, 9].repeat(12)] {
+            assert!(verdict(spans).contains("1 standby for each block."));
+        }
     }
 
     #[test]
