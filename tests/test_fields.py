@@ -166,6 +166,41 @@ def test_a_key_that_only_a_neighbouring_object_reads_is_named(striver, path, bod
     assert (response.status, response.headers["ignored-fields"]) == (200, name)
 
 
+def items(*more, **fields):
+    return {"input": [*HELLO, *more, *HELLO], "max_output_tokens": 1, **fields}
+
+
+SPACE = {"type": "namespace", "name": "n", "tools": [{"type": "function", "name": "f"}]}
+
+
+@pytest.mark.parametrize("path, body, name", [
+    ("chat/completions", anthropic(reasoning=[{"type": "text", "text": "b"}]), "messages.reasoning"),
+    ("chat/completions", anthropic(reasoning_content="b", thinking="c"), "messages.thinking"),
+    ("chat/completions", anthropic(reasoning_content="b", reasoning="b", name="f", tool_name="f"), None),
+    ("chat/completions", anthropic(name="f", tool_name="g"), "messages.name"),
+    ("chat/completions", anthropic(tool_name=1), "messages.tool_name"),
+    ("chat/completions", anthropic(tool_calls=[{**CALL, "name": "g"}]), "messages.name"),
+    ("chat/completions", anthropic(tool_calls=[{**CALL, "name": "f"}]), None),
+    ("chat/completions", {**anthropic(), "tools": [{"type": "function", "name": "g", "function": {"name": "f"}}]}, "tools.name"),
+    ("responses", items({"type": "reasoning", "content": "b"}), "input.content"),
+    ("responses", items({"type": "reasoning", "summary": ["b"]}), "input.summary"),
+    ("responses", items({"type": "function_call", "call_id": "1", **CALL["function"], "namespace": ["n"]}), "input.namespace"),
+    ("responses", items(tools=[{**SPACE, "parameters": {"type": "object"}}]), "tools.parameters"),
+    ("responses", items(tools=[{**SPACE, "description": ["b"]}]), "tools.description"),
+    ("responses", items(tools=[{"type": "function", "name": "f", "external_web_access": True}]), "tools.external_web_access"),
+])
+def test_a_known_key_that_goes_unread_for_its_form_or_for_another_is_named(striver, path, body, name):
+    response = striver.post(path, **body)
+    assert (response.status, response.headers["ignored-fields"]) == (200, name)
+
+
+def test_a_result_within_a_result_is_refused(striver):
+    result = lambda *content: {"type": "tool_result", "tool_use_id": "1", "content": content}
+    text = {"type": "text", "text": "a"}
+    response = striver.post("messages", messages=[{"role": "user", "content": [result(result(text), text)]}], max_tokens=1)
+    assert response.status == 400 and "tool_result" in json.load(response)["error"]["message"]
+
+
 def test_a_result_s_tool_name_is_read_in_a_chat_too(tmp_path):
     with Swarm(write_talker(tmp_path / "model", "{% for m in messages %}{{ m.name }}{{ m.content }}{% endfor %}")) as swarm:
         swarm.serve("0..8")

@@ -11,6 +11,6 @@
 
 **Test.** `test_a_key_that_only_a_neighbouring_object_reads_is_named` in `tests/test_fields.py`.
 
-**Attacked.** Not yet.
+**Attacked.** 25 known keys, each with eight forms of value, were put into every object of four APIs' requests, 7,800 in all. The seven are named. [Others still passed](gateway-known-keys-in-another-form.md).
 
 **Cost.** None.

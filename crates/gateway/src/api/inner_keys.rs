@@ -82,8 +82,9 @@ fn walk(value: &Value, kind: &Kind, field: &str, names: &mut BTreeSet<String>) -
     };
     let kind = kind.by_type(object.get("type").and_then(Value::as_str).unwrap_or_default(), field);
     for (key, value) in object.iter().filter(|(_, value)| !says_nothing(value)) {
-        let is_overruled = *kind == TOOL && is_overruled(key, object);
-        if is_overruled || !kind.known.split(' ').any(|known| known == key) {
+        let is_known = kind.known.split(' ').any(|known| known == key);
+        let is_overruled = is_known && kind.passes_over(key, object);
+        if is_overruled || !is_known {
             let name = format!("{field}.{key:.64}");
             // Which of two schemas beside each other counts would depend on the API.
             let is_refused =
@@ -95,6 +96,10 @@ fn walk(value: &Value, kind: &Kind, field: &str, names: &mut BTreeSet<String>) -
             continue;
         }
         match key.as_str() {
+            // A result becomes one message, which has no place for another result.
+            "content" if *kind == RESULT_PART && has_result(value) => {
+                return Err(ApiError::bad_field(field, "a `tool_result` cannot hold another"));
+            }
             "content" | "output" | "summary" => walk(value, &PART, field, names)?,
             "tool_calls" => walk(value, &CALL, field, names)?,
             "function" if *kind == CALL => walk(value, &FUNCTION, field, names)?,
@@ -110,11 +115,20 @@ fn walk(value: &Value, kind: &Kind, field: &str, names: &mut BTreeSet<String>) -
     Ok(())
 }
 
+fn has_result(content: &Value) -> bool {
+    content.as_array().is_some_and(|parts| parts.iter().any(|part| part["type"] == "tool_result"))
+}
+
 /// Whether this known `key` of a tool is passed over, since the tool says something else in the place that is read.
 fn is_overruled(key: &str, tool: &Map<String, Value>) -> bool {
     let inner = |key| tool.get("function").map(|function| &function[key]);
+    let is = |name| tool.get("type").is_some_and(|kind| kind == name);
     let read = match key {
-        "tools" => return tool.get("type").is_none_or(|kind| kind != "namespace"),
+        "tools" => return !is("namespace"),
+        "external_web_access" => return !is("web_search"),
+        "function" | "parameters" | "input_schema" | "strict" if is("namespace") => return true,
+        "description" if is("namespace") => return !tool[key].is_string(),
+        "name" if is("function") => inner(key),
         "description" | "parameters" | "strict" => inner(key),
         "input_schema" => inner("parameters").or(tool.get("parameters")),
         _ => None,
@@ -135,6 +149,25 @@ impl Kind {
             "tool_use" if *self == PART => &CALL_PART,
             "tool_result" if *self == PART => &RESULT_PART,
             _ => self,
+        }
+    }
+
+    /// Whether this known `key` of `object` goes unread: for its form, or since another says something else.
+    fn passes_over(&self, key: &str, object: &Map<String, Value>) -> bool {
+        let (value, text) = (&object[key], |key| object.get(key)?.as_str().filter(|text| !text.is_empty()));
+        match key {
+            _ if *self == TOOL => is_overruled(key, object),
+            "reasoning" | "thinking" if *self == MESSAGE => {
+                ["reasoning_content", "reasoning", "thinking"].into_iter().find_map(text) != value.as_str()
+                    || !value.is_string()
+            }
+            "name" if *self == MESSAGE => text("tool_name").is_some_and(|name| value != name),
+            "name" if *self == CALL => object.get("function").is_some_and(|it| it["name"] != *value),
+            "tool_name" | "namespace" => !value.is_string(),
+            "content" | "summary" if *self == THOUGHTS_ITEM => {
+                !value.as_array().is_some_and(|parts| parts.iter().all(|part| part["text"].is_string()))
+            }
+            _ => false,
         }
     }
 
