@@ -12,4 +12,4 @@
 
 **Attacked.** Only read. No way out of the folder was found on Unix.
 
-**Cost.** None. It has run only on Linux. Windows resolves the path and then opens it, so another user who may write to the folder and make links there still has [a short race](model-link-race-on-windows.md).
+**Cost.** None. It has run only on Linux. Windows needed [a fix of its own](model-link-race-on-windows.md).

@@ -128,13 +128,14 @@ fn open_at_target(dir: &Path, path: &Path) -> io::Result<(fs::File, PathBuf)> {
 }
 
 #[cfg(not(unix))]
-use resolve_and_open as open_at_target;
+use open_and_ask as open_at_target;
 
-/// A link that is changed between the two steps leads to another file than it says.
+/// Windows has no such walk, so a file is read only if the system tells where it is.
 #[cfg(any(not(unix), all(test, target_os = "linux")))]
-fn resolve_and_open(_: &Path, path: &Path) -> io::Result<(fs::File, PathBuf)> {
-    let target = path.canonicalize()?;
-    Ok((fs::File::open(&target)?, target))
+fn open_and_ask(_: &Path, path: &Path) -> io::Result<(fs::File, PathBuf)> {
+    let file = fs::File::open(path)?;
+    let target = place_of(&file).ok_or_else(|| io::Error::other("its drive does not tell where it is"))?;
+    Ok((file, target))
 }
 
 #[cfg(target_os = "linux")]
@@ -142,7 +143,24 @@ fn place_of(file: &fs::File) -> Option<PathBuf> {
     fs::read_link(format!("/proc/self/fd/{}", std::os::fd::AsRawFd::as_raw_fd(file))).ok()
 }
 
-#[cfg(not(target_os = "linux"))]
+/// In the form that `canonicalize` gives, which makes the same call.
+#[cfg(windows)]
+#[allow(unsafe_code, reason = "the standard library asks this only of a file that it opens itself")]
+fn place_of(file: &fs::File) -> Option<PathBuf> {
+    use std::os::windows::{ffi::OsStringExt, io::AsRawHandle};
+    use windows_sys::Win32::Storage::FileSystem::{GetFinalPathNameByHandleW, VOLUME_NAME_DOS};
+
+    // No path is longer.
+    const ROOM: u32 = 1 << 15;
+    let mut letters = vec![0; ROOM as usize];
+    // SAFETY: the file is open, and there is room for as many letters as the call is told.
+    let length = unsafe {
+        GetFinalPathNameByHandleW(file.as_raw_handle(), letters.as_mut_ptr(), ROOM, VOLUME_NAME_DOS)
+    };
+    (1..ROOM).contains(&length).then(|| std::ffi::OsString::from_wide(&letters[..length as usize]).into())
+}
+
+#[cfg(not(any(target_os = "linux", windows)))]
 fn place_of(_: &fs::File) -> Option<PathBuf> {
     None
 }
@@ -244,9 +262,7 @@ mod tests {
         }
     }
 
-    // Known issue: journal/bugs/model-link-race-on-windows.md
     #[test]
-    #[should_panic(expected = "a file outside the folder was read")]
     fn so_is_it_in_the_way_of_windows() {
         let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
         let [dir, private] = folders.each_ref().map(|folder| folder.path().canonicalize().unwrap());
@@ -257,9 +273,14 @@ mod tests {
         let is_leaked = |(file, target): (fs::File, PathBuf)| {
             target.starts_with(&dir) && io::read_to_string(file).is_ok_and(|text| text == "secret")
         };
-        // It ends at the first leak, which takes longer on a loaded machine.
-        let end = Instant::now() + Duration::from_secs(120);
-        let read = || (Instant::now() < end).then(|| resolve_and_open(&dir, &path).ok());
+        // It ends once so many swaps have fallen between two reads, which takes longer on a loaded machine.
+        let (end, mut swaps, mut last) = (Instant::now() + Duration::from_secs(120), 0, None);
+        let read = || {
+            let opened = open_and_ask(&dir, &path).ok();
+            let target = opened.as_ref().map(|(_, target)| target.starts_with(&dir));
+            swaps += usize::from(std::mem::replace(&mut last, target) != target);
+            (swaps < 1000 && Instant::now() < end).then_some(opened)
+        };
         std::thread::scope(|scope| {
             let reader = scope.spawn(|| std::iter::from_fn(read).flatten().any(is_leaked));
             while !reader.is_finished() {
