@@ -2,7 +2,7 @@
 
 **Status:** fixed
 
-**How it showed.** For three machines with two thirds of the model each, the plan said that each block has a standby. A third of the blocks had one holder.
+**How it showed.** One case of L1. For three machines with two thirds of the model each, the plan said that each block has a standby. A third of the blocks had one holder.
 
 **Cause.** It only added spans up. But a span is consecutive, so two holders of every block need two groups of machines that each hold the model.
 

@@ -2,7 +2,7 @@
 
 **Status:** fixed
 
-**How it showed.** Six peers with 27 of 80 blocks each ended with one on 52..79, so block 79 had one holder (1 of 4). In the simulator, with 96 blocks and a peer
+**How it showed.** One case of L1. Six peers with 27 of 80 blocks each ended with one on 52..79, so block 79 had one holder (1 of 4). In the simulator, with 96 blocks and a peer
 every 10 s, it missed in 2 of 20 seeds with six spans of 33, in 2 with four of 50, and in 1 with four of 60.
 
 **Cause.** `Coverage::best` in `crates/protocol/src/placement/coverage.rs` adds a random share to each span's score, and that outweighed one block in 33. So the peer

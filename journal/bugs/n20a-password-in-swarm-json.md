@@ -2,7 +2,7 @@
 
 **Status:** fixed
 
-**How it showed.** The file had the model's whole URL, and mode 644.
+**How it showed.** One case of N20. The file had the model's whole URL, and mode 644.
 
 **Cause.** It was written like any file.
 

@@ -2,7 +2,7 @@
 
 **Status:** fixed
 
-**How it showed.** OPERATING.md says that gateways only dial out. One could be dialed and joined by, and was a relay.
+**How it showed.** One case of N20. OPERATING.md says that gateways only dial out. One could be dialed and joined by, and was a relay.
 
 **Cause.** Its member of the swarm chose its socket as `serve` does.
 

@@ -2,7 +2,7 @@
 
 **Status:** fixed
 
-**How it showed.** It was printed in full when given to `--join` in backticks, to `--swarm-key`, twice, or to `relay up`.
+**How it showed.** One case of N20. It was printed in full when given to `--join` in backticks, to `--swarm-key`, twice, or to `relay up`.
 
 **Cause.** Only the invitation's own parser took care. Other errors, and clap's, quote what was typed.
 

@@ -2,7 +2,7 @@
 
 **Status:** fixed
 
-**How it showed.** A bootstrap node started without a word under a new id, and its published address was dead.
+**How it showed.** One case of N20. A bootstrap node started without a word under a new id, and its published address was dead.
 
 **Cause.** The file held only the secret, and any 32 bytes are one.
 

@@ -2,7 +2,7 @@
 
 **Status:** fixed
 
-**How it showed.** It exited with 2, although the node at `--join` was up.
+**How it showed.** One case of N20. It exited with 2, although the node at `--join` was up.
 
 **Cause.** The pinned model was opened before any node was asked.
 
