@@ -18,6 +18,7 @@ The histories of 61 seeds are the same as before, but for the new field. It foun
 Nor did it in 41 runs of twelve small and middling scenarios, among them `lossy`, `shared-cores` and `partitions`.
 
 **Test.** `crates/lab/tests/simulation/routes.rs`. The check by times misses both moves that are shown two tokens late, and the false witness. `no_token_comes_sooner_than_its_route_could_give_it` was an expected failure.
+With the fix of [K1](k1-a-departed-hop-changes-tokens.md) switched off (`Replicas::is_vouched_for` always true), the fuzzer now finds false routes in 50 of seeds `0..300`.
 
 **Attacked.** Not yet.
 
