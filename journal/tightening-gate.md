@@ -95,3 +95,9 @@ One shorter run with 200 clients a core and the cut at 65 s broke 96 and healed 
 
 At first the check of routes flagged four sessions on seed 2. It had not allowed for tokens that wait seconds for their client's core.
 It now allows twice the run's longest queue, so with shared cores a false route must last longer to be seen.
+
+## Later records
+
+`lossy` left the list at b4a7a10, where seeds 1 to 10 and 101 to 110 were clean. At 75f3700 `shared-cores` and `two-sites` each broke promises on one seed of ten, so they stay.
+The gate has since come to hold [each kind](bugs/ci-any-kind-in-place-of-another.md), [the share that is refused](bugs/ci-refusals-count-as-one.md) and
+[unfounded waits](bugs/ci-unfounded-waits-failed-nothing.md), and [a fix may cost pace](bugs/ci-no-fix-could-cost-pace.md).
