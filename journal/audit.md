@@ -3,6 +3,41 @@
 [audit/README.md](../audit/README.md) says how to run it, how it judges, and what it does not check. Numbers are those of [the promises](../audit/PROMISES.md),
 and ids those of the files in [bugs/](bugs). The newest run is first. A finding was given its id by how it showed, and was not traced again.
 
+## 2de5243, seeds 701 to 731
+
+A release build, before the last round of fixes. These are all worlds but `crowd` and `busy-gateway`, with 15 seeds of `drawn`. Six worlds are new: `thief`, `glutton`, `outvoted`, `standby`, `reconnect`
+and `commands`, for promises 13, 19, 47, 62, 65, 69 to 71, 74, 77 and 79. `routers` and `circuits` now time the 3 s of promise 59. **78 runs, 29,503 sessions, 2,128,683 tokens and 1,330 faults. Among honest nodes
+no token or digest was wrong,** no session that had a token failed but with its own gateway or by `--stall-timeout`, and no node died.
+
+| bug | broke | how | world:seed |
+| --- | --- | --- | --- |
+| K1b | B1, 1 | a peer of the route lies: 4 sessions that were not verified have a wrong digest, 3 with wrong tokens | `deceived:701` |
+| the cost of C8, K2 | B3, 3 | one wait of 16.2 s while a block's only other holder lies | `deceived:701` |
+| P6 | B3, 3 | 6 waits of up to 21 s, after all three holders came back empty | `heavy:701` |
+| P6, in a **new** form | B3, 3 | 4 waits of 19 to 22 s beside a queue of prefills. Two had only 160 positions to replay | `queue:701` |
+| K13, in a **new** form | 10 | as two holders came back, 12 newcomers had tokens up to 0.5 s before sessions that had starved for 28 s | `comeback:701` |
+| **new**: [no standby on a peer that is back](bugs/client-a-peer-that-is-back-gets-no-standby.md) | 13 | a pause of 9.4 s, with machines for two whole chains | `standby:708` |
+| P9i, in a **new** form | 9 | estimates that outlive their chain: 11 s where none was left, and 24 s where 2 were | `deceived:701`, `drawn:721` |
+| P9j | 5 | verified sessions say `capacity` with ample room, 4 times | `verified:701`, `far:701` |
+| P9a2 | B4 | a verified prompt is told only `progress` for 10.4 s with a lone holder | `drawn:723` |
+| [a router's new address](bugs/net-a-client-s-router-is-renumbered.md) | 5 | `no_holder` for up to 8.9 s with every holder up | `routers:705` |
+| [no handover of a verified session](bugs/client-a-verified-session-stays-on-a-leaver.md) | 18 | it was still on a peer that had been told to leave, when that exited | `trio:701` |
+
+- **`capacity` was excused 1,060 times,** 160 of them for a wait of over 10 s: 80 in `comeback:701` and 65 in `overload:701`, for up to 29 s.
+- **`friends:701` and `liars:701` broke promise 5, 20 times, while eleven worlds shared six cores that were 90% busy.** Most were `capacity` or `busy`, which may then have been true, and two were `no_holder`.
+  They were not traced. Seed 707 broke nothing in either, on cores with time to spare. No other of these runs was short of CPU.
+- `busy` sometimes names the wrong blocks: 8..12, five times in `comeback`, where 4..8 lacked room. The swarm was full, so no promise broke.
+- The trials of the new worlds, and 24 runs of eight short worlds on two cores, are not in the totals. They broke nothing, but for a fault in the first form of `reconnect`: its longest cut ended the connection, as it should
+  after 8 s, and its pinger did not count the next. `busy-gateway` could not start its threads within the memory that it was given.
+
+**The first check, from which `judge/` was made, was also run unchanged,** with seed 706, in all its worlds but `seventy`: 31 runs, 16,047 sessions, 1,515,729 tokens and 451 faults. Seven were short of CPU, and broke nothing.
+No token was wrong. It found P6 in `heavy` (6 waits, up to 22 s) and in `queue` (3, up to 25 s, one of them while a newcomer was served), P9j in `verified` (6), and one `busy` 14 s into a hole in `unborn`.
+
+- **Each judge was then given the other's records.** On those 31 both found the same. On 48 of the audit's they differ in five worlds, which the first check does not know. It cannot read two, takes every `liar` for a slander
+  and a route through the poser for false, and grants no time to notice a silent relay, so it calls 31 `no_holder` in `circuits` false.
+- **The `busy` in `unborn` is the fault of both judges,** as in `unborn:601`: one block's hole began as another's ended, 3.8 s before the refusal. The audit now times each block's hole by itself. It also holds a `busy` beside a hole
+  to the room in the blocks that it names, which it never did. Two new forgeries show both.
+
 ## 75f3700, seeds 601 to 603
 
 A release build with later fixes; commits after it are not covered. These are the worlds nearest to them: `verified`, `ragged`, `liar`, `far`, `unborn`, `crawl`, `pairs`, `heal`, `handover`, `routers`,

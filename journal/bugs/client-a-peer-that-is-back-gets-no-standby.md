@@ -1,0 +1,18 @@
+# A peer that is back from a crash or a cut gets no standby for about a minute
+
+**Status:** open (waits)
+
+**How it showed.** In the audit's `standby:708`, four idle peers held half of the model each. One had been back for 36 s when the other holder of its blocks was lost. It had no standby,
+and the answer paused for 9.4 s, where it otherwise takes 0.2 to 0.4 s. Tried apart, that happened 10 times in 10. It also did after a cut of 10 s, and in a session that began 20 s after the return,
+but not in one that began 60 s after. It did not after a crash of 1 s, a freeze, a SIGTERM, or with a new identity.
+
+**Cause.** By the gateway's log, the client still takes the peer for a suspect, and `Choices::add_holder` (`protocol/src/client/pipeline/choices.rs`) passes a suspect over. Once the sessions that lost it
+have ended, the client hears nothing from it until some session has no other holder left. "A suspect has answered" came 1 ms after the second loss, after 49 s of silence.
+
+**Tried.** Nothing yet. Left to try: ping a suspect when a newer advert of it comes, or at a review in which a hop wants a standby and has only suspects.
+
+**Test.** `test_a_peer_that_is_back_from_a_crash_gets_a_standby` in `tests/test_standbys.py`, expected to fail. It passes if the peer comes back under a new identity.
+
+**Cost.** None.
+
+**Known issue.** For about a minute after a peer is back from a crash, a gateway that had used it may keep no standby there. A second loss in that time then costs a whole replay.
