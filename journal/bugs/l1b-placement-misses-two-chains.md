@@ -9,7 +9,7 @@ every 10 s, it missed in 2 of 20 seeds with six spans of 33, in 2 with four of 5
 that should have ended a chain could stop a block short, and the next was spent on that block.
 
 **Fix.** While some block has fewer than two holders, a joining peer chooses only among the spans after which the fewest more of its length would cover the thinnest
-blocks. It missed in none of 780 worlds of 14 shapes, with 4 to 12 equal peers. [Unequal peers](l1c-unequal-peers-miss-two-chains.md) can still miss.
+blocks. It missed in none of 780 worlds of 14 shapes, with 4 to 12 equal peers. [Unequal peers](l1c-unequal-peers-miss-two-chains.md) needed more.
 
 **Test.** `friends_with_room_for_two_chains_hold_every_block_twice` in `crates/lab/tests/simulation/placement.rs`.
 

@@ -1,18 +1,20 @@
-# L1c. Peers of unequal sizes can miss two whole chains
+# L1c. Peers of unequal sizes could miss two whole chains
 
-**Status:** open (other)
+**Status:** fixed
 
-**How it showed.** Four peers with 36, 46, 50 and 60 of 96 blocks, joining in four orders, left some block with one holder in 13 of 40 simulated worlds.
+**How it showed.** One case of L1. Four peers with 36, 46, 50 and 60 of 96 blocks, joining in four orders, left some block with one holder in 13 of 40 simulated worlds.
 
-**Cause.** Only one way of pairing them makes two chains, and each chooses before the later ones are known. Afterwards peers slide only towards a block with no
-holder, and a move must double a span's worth.
+**Cause.** Only one way of pairing them makes two chains, and each chooses before the later ones are known. Afterwards peers slid only towards a block with no
+holder, and a move had to double a span's worth.
 
-**Tried.** [L1b](l1b-placement-misses-two-chains.md)'s fix, which plans for further peers of the chooser's own size. The figure above is with it. Left to try: let an idle
-peer slide towards a block with one holder, if each block that it gives up has two others. Where the pairing itself is wrong, two peers would have to change places.
+**Fix.** In an idle swarm of up to 24 peers, with the memory for two chains but not for three, all search for the two chains that the fewest moves lead to (`placement/two_chains.rs`).
+They move one at a time, and give up only blocks that another holds. No move for another gain may then undo it. Of 700 fresh worlds with 4 to 24 peers of random sizes, half of them with
+not a block to spare, 255 failed the second test below, and now none does. Of 1,500 fresh seeds of the fuzzer 2 failed, and now 1 of those.
 
-**Test.** `unequal_friends_with_room_for_two_chains_hold_every_block_twice` in `crates/lab/tests/simulation/placement.rs`, which is expected to fail.
+**Test.** `unequal_friends_with_room_for_two_chains_hold_every_block_twice` in `crates/lab/tests/simulation/placement.rs`. `idle_peers_of_any_sizes_find_two_chains_if_there_are_any_and_then_stay`
+and `peers_move_towards_two_chains_only_once_they_have_no_sessions_and_around_those_that_are_pinned` in `crates/protocol/src/placement/tests.rs`.
 
-**Cost.** None.
+**Attacked.** Not yet.
 
-**Known issue.** Where `relay plan` promises a standby to machines of unequal sizes, with little to spare, the peers sometimes leave a few blocks with one holder, and its
-loss then stalls answers until another peer has moved. `relay status` shows it, and `--blocks` avoids it.
+**Cost.** Some peers fetch other blocks, and lose their cached prefixes. It takes up to a minute besides the fetching, or 8 minutes without gossip, and waits for a time with no session.
+While a block has one holder, an idle peer may search for 15 ms every 3 s. More peers than 24 with nothing to spare still miss, so [the plan no longer counts on them](l1d-plan-counts-more-standbys.md).

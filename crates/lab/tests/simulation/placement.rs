@@ -67,9 +67,7 @@ fn friends_with_room_for_two_chains_hold_every_block_twice() {
 }
 
 /// `relay plan` promises the same here: 60 and 36 blocks make one chain, and 50 and 46 another.
-// Known issue: journal/bugs/l1c-unequal-peers-miss-two-chains.md
 #[test]
-#[should_panic(expected = "a block has no standby")]
 fn unequal_friends_with_room_for_two_chains_hold_every_block_twice() {
     let class = |span| {
         format!(

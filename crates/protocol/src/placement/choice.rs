@@ -3,6 +3,7 @@
 use rand::RngExt;
 
 use super::coverage::{Coverage, affinity, blocks_with_fewer};
+use super::two_chains::{self, Holder, Step};
 use super::{slide, supply};
 use crate::*;
 
@@ -68,15 +69,26 @@ impl<'a> Situation<'a> {
 
     /// A span that is worth moving to, for a peer that serves.
     pub fn better_span(&self, rng: &mut Rng) -> Option<Span> {
+        let step = self.step_to_two_chains();
+        if let Some(Step::Move(mover, target)) = step {
+            return self.is_next(mover).then_some(target);
+        }
         if !self.is_redundant() {
             return self.slide(Intents::MayComeTrue);
         }
         let coverage = self.coverage(Intents::MayComeTrue);
-        Some(coverage.best(self.me.span.len(), rng)).filter(|&best| self.is_worth_moving(&coverage, best))
+        Some(coverage.best(self.me.span.len(), rng))
+            .filter(|&best| self.is_worth_moving(&coverage, best))
+            .filter(|&best| step.is_none() || self.keeps_two_chains(best))
     }
 
     /// Whether an announced move is still worth making, now that the rivals' intents are known.
     pub fn is_still_better(&self, target: Span) -> bool {
+        match self.step_to_two_chains() {
+            Some(Step::Move(mover, place)) => return self.is_next(mover) && place == target,
+            Some(Step::Done) if !self.keeps_two_chains(target) => return false,
+            _ => {}
+        }
         if !self.is_redundant() {
             return self.slide(Intents::LowerIdsWin) == Some(target);
         }
@@ -89,6 +101,31 @@ impl<'a> Situation<'a> {
     pub fn is_redundant(&self) -> bool {
         let serving = self.others.iter().filter(|other| other.state == PeerState::Serving);
         blocks_with_fewer(1, self.me.span, serving.map(|other| other.span)).is_empty()
+    }
+
+    /// It takes several moves that gain nothing by themselves, so it waits until no session would pay for them.
+    fn step_to_two_chains(&self) -> Option<Step> {
+        let serving = self.others.iter().filter(|other| other.state == PeerState::Serving);
+        let held = serving.map(|other| other.span).chain([self.me.span]);
+        let is_idle = self.replicas == 0 && self.others.iter().all(|other| other.load.sessions == 0);
+        if !is_idle || !blocks_with_fewer(1, Span::new(0, self.blocks), held).is_empty() {
+            return None;
+        }
+        let holders = self.others.iter().map(|other| Holder::new(other, other.next.unwrap_or(other.span)));
+        two_chains::next_step(holders.chain([Holder::new(self.me, self.me.span)]).collect(), self.blocks)
+    }
+
+    /// Whether this peer is the `mover`, and all the others are at rest.
+    fn is_next(&self, mover: NodeId) -> bool {
+        let is_at_rest = |other: &&Advert| {
+            other.next.is_none() && (other.state == PeerState::Serving || other.span.is_empty())
+        };
+        mover == self.me.contact.id && self.others.iter().all(is_at_rest)
+    }
+
+    fn keeps_two_chains(&self, target: Span) -> bool {
+        let others = self.others.iter().map(|other| other.next.unwrap_or(other.span));
+        blocks_with_fewer(2, self.me.span, others.chain([target])).is_empty()
     }
 
     fn is_worth_moving(&self, coverage: &Coverage, target: Span) -> bool {
