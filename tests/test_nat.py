@@ -177,10 +177,7 @@ def a_client_whose_router_gets_another_address_dials_again(world):
 
 
 STORIES = [
-    pytest.param(
-        a_client_whose_router_gets_another_address_dials_again,
-        marks=pytest.mark.xfail(strict=True, raises=NotRedialed, reason="journal/bugs/net-a-client-s-router-is-renumbered.md"),
-    ),
+    a_client_whose_router_gets_another_address_dials_again,
     a_peer_that_moves_behind_a_router_takes_a_relay,
     a_given_address_follows_its_router,
     a_private_founder_follows_its_router,

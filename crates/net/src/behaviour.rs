@@ -31,9 +31,9 @@ pub struct Behaviour {
 
 /// The swarm for a node, not yet listening.
 pub fn swarm(options: &NodeOptions, mode: Mode) -> Swarm<Behaviour> {
-    let behaviour = |parts| Behaviour {
+    let behaviour = |parts: transport::CircuitParts| Behaviour {
         inbound_limit: InboundLimit::new(mode == Mode::Server),
-        opener: Opener::new(PROTOCOL),
+        opener: Opener::new(PROTOCOL).with_sockets(parts.new_sockets.clone()),
         about: Opener::answering(ABOUT_PROTOCOL),
         weights: options.model.checkpoint().map(|_| Opener::answering(WEIGHTS_PROTOCOL)).into(),
         kademlia: dht::kademlia(options),

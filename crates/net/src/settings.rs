@@ -14,6 +14,16 @@ pub const LATE_IN_A_DIAL: Duration = Duration::from_secs(3);
 /// address by then, or this side may, and only a new dial would reach it.
 pub const USER_TIMEOUT: Duration = Duration::from_secs(8);
 
+/// A node is dialed beside a connection on which nothing has been acknowledged for this long...
+pub const SILENCE: Duration = Duration::from_secs(1);
+
+/// ...if TCP has retransmitted so many times. Once is common on a path that loses packets.
+pub const SILENT_RETRANSMISSIONS: u8 = 2;
+
+/// A connection comes out of a cut with a congestion window of one segment, which soon grows by only one a round trip. From
+/// this round trip on that takes seconds, so a new connection replaces it even if it has come back.
+pub const FAR: Duration = Duration::from_millis(100);
+
 /// TCP doubles the wait before each retransmission, so a connection could stay silent after a cut for as long as the
 /// cut lasted. This is the lowest cap on that wait that Linux accepts.
 pub const LONGEST_RETRANSMISSION_WAIT: Duration = Duration::from_secs(1);

@@ -157,6 +157,18 @@ fn short_cuts_of_real_connections_heal_in_the_time_that_is_promised() {
 }
 
 #[test]
+fn a_short_cut_of_real_connections_costs_its_own_length_and_three_seconds() {
+    heals_in_three_seconds(&[(20, 5)]);
+}
+
+pub fn heals_in_three_seconds(cuts: &[(u32, u32)]) {
+    for seed in 1..=10 {
+        let heal_ms = heal_ms_of_seed(seed, pinned_peers, cuts, false, true);
+        assert!(heal_ms <= 3000.0, "a heal took {heal_ms} ms, on seed {seed}");
+    }
+}
+
+#[test]
 fn after_a_cut_tokens_come_through_the_peers_that_the_route_names() {
     // No row can get from the spare through the cut and back so soon after the heal.
     const TOO_SOON: std::ops::Range<i64> = 15_000..15_040;

@@ -7,6 +7,7 @@ mod heals;
 mod lossy;
 mod parting;
 mod recovery;
+mod silent;
 mod strangers;
 
 use std::future::poll_fn;

@@ -17,7 +17,7 @@ pub struct Circuits {
 }
 
 impl Circuits {
-    pub fn gated(CircuitParts { relay, own_port }: CircuitParts) -> Gate<Circuits> {
+    pub fn gated(CircuitParts { relay, own_port, .. }: CircuitParts) -> Gate<Circuits> {
         Gate::new(Circuits { relay, punching: Punching::default() }, Admits::Circuits(own_port))
     }
 }

@@ -1,5 +1,6 @@
 //! TCP or a circuit, then Noise and yamux, with the node's [`Edge`] around every dial and stream.
 
+mod acknowledgements;
 mod direct;
 #[cfg(target_os = "linux")]
 pub mod lossy;
@@ -30,6 +31,7 @@ use libp2p::swarm::{self, NetworkBehaviour};
 use libp2p::{Swarm, Transport, identity};
 use multistream_select::{dialer_select_proto, listener_select_proto};
 
+pub use self::acknowledgements::{Acknowledged, Descriptor, NewSockets};
 pub use self::direct::OwnPort;
 use self::direct::{Connections, Direct};
 use self::yamux::Muxer;
@@ -52,10 +54,11 @@ pub trait Socket: AsyncRead + AsyncWrite + Send + Unpin + 'static {}
 
 impl<T: AsyncRead + AsyncWrite + Send + Unpin + 'static> Socket for T {}
 
-/// What a behaviour needs to make circuits and punch holes.
+/// What a node needs of its transport: to make circuits, to punch holes, and to ask its sockets.
 pub struct CircuitParts {
     pub relay: circuit::Client,
     pub own_port: OwnPort,
+    pub new_sockets: NewSockets,
 }
 
 /// A swarm for one question, on the current runtime.
@@ -81,7 +84,17 @@ pub fn swarm_with_circuits<B: NetworkBehaviour>(
     let (circuits, relay) = circuit::client();
     // A circuit is a stream of a direct connection, so it has passed the key's scrambling and the edge already.
     let circuits = secure(circuits, noise.clone(), None, budget.clone());
-    let tcp = socket::sockets();
+    let (tcp, new_sockets) = (socket::sockets(), NewSockets::default());
+    #[cfg(target_os = "linux")]
+    let tcp = {
+        let new_sockets = new_sockets.clone();
+        tcp.map(move |socket, endpoint| {
+            if let Some(remote) = crate::address::socket_of(endpoint.get_remote_address()) {
+                new_sockets.add(remote, socket.descriptor());
+            }
+            socket
+        })
+    };
     let connections = match key {
         None => secure(tcp, noise, edge.clone(), budget.clone()),
         Some(key) => secure(
@@ -99,7 +112,7 @@ pub fn swarm_with_circuits<B: NetworkBehaviour>(
         .with_substream_upgrade_protocol_override(Version::V1Lazy)
         .with_idle_connection_timeout(LINGER);
     let connections = TransportTimeout::new(connections, DIAL_TIMEOUT).boxed();
-    Swarm::new(connections, behaviour(CircuitParts { relay, own_port }), own, config)
+    Swarm::new(connections, behaviour(CircuitParts { relay, own_port, new_sockets }), own, config)
 }
 
 fn secure<T>(sockets: T, noise: noise::Noise, edge: Option<Arc<dyn Edge>>, budget: Budget) -> Connections

@@ -6,8 +6,9 @@
 //! Reno, which has none. See journal/slow-start.md.
 
 use std::io;
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsRawFd, RawFd};
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
@@ -16,8 +17,8 @@ use libp2p::tcp::tokio::TcpStream;
 use nix::libc;
 use socket2::{SockRef, Socket};
 
-use super::lossy;
-use crate::settings::{SLOW_START_QUEUE, SLOW_START_WINDOW};
+use super::{Acknowledged, Descriptor, lossy};
+use crate::settings::{SILENCE, SILENT_RETRANSMISSIONS, SLOW_START_QUEUE, SLOW_START_WINDOW};
 
 /// The slow start threshold of a connection that has met no congestion.
 const NO_THRESHOLD: u32 = i32::MAX as u32;
@@ -27,6 +28,8 @@ const LOOK_EVERY_BYTES: usize = 8 << 10;
 
 /// A socket that looks, as it is written to, whether it is time to return to CUBIC. From then on [`lossy`] may lend it BBR.
 pub struct Stream {
+    /// It is dropped before the socket is closed.
+    descriptor: Arc<RawFd>,
     socket: TcpStream,
     has_left_cubic: bool,
     /// How many bytes it has been given since it last looked.
@@ -39,7 +42,12 @@ impl Stream {
     pub fn new(socket: TcpStream) -> Stream {
         let options = SockRef::from(&socket.0);
         let has_left_cubic = uses(&options, "cubic") && choose(&options, "reno");
-        Stream { socket, has_left_cubic, unseen_bytes: 0, control: lossy::Control::Usual }
+        let descriptor = Arc::new(socket.0.as_raw_fd());
+        Stream { descriptor, socket, has_left_cubic, unseen_bytes: 0, control: lossy::Control::Usual }
+    }
+
+    pub fn descriptor(&self) -> Descriptor {
+        Descriptor(Arc::downgrade(&self.descriptor))
     }
 
     fn watch_slow_start(&mut self, bytes: usize) {
@@ -100,17 +108,8 @@ struct Congestion {
 }
 
 impl Congestion {
-    #[allow(unsafe_code, reason = "no library wraps this option")]
     fn of(socket: &Socket) -> Option<Congestion> {
-        let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
-        // SAFETY: `tcp_info` is all integers, the descriptor is open while `socket` is borrowed, and `value` points to
-        // `length` bytes.
-        let (status, info) = unsafe {
-            let mut info: libc::tcp_info = std::mem::zeroed();
-            let (descriptor, value) = (socket.as_raw_fd(), (&raw mut info).cast());
-            (libc::getsockopt(descriptor, libc::IPPROTO_TCP, libc::TCP_INFO, value, &raw mut length), info)
-        };
-        (status == 0).then(|| Congestion {
+        tcp_info(socket.as_raw_fd()).map(|info| Congestion {
             window: info.tcpi_snd_cwnd,
             threshold: info.tcpi_snd_ssthresh,
             retransmissions: info.tcpi_total_retrans,
@@ -122,6 +121,31 @@ impl Congestion {
     /// buffer, Reno would fill it with seconds of bulk, which HyStart prevents.
     fn has_found_limit(&self) -> bool {
         self.threshold < NO_THRESHOLD || (self.window >= SLOW_START_WINDOW && self.queue > SLOW_START_QUEUE)
+    }
+}
+
+pub(super) fn acknowledged(descriptor: RawFd) -> Option<Acknowledged> {
+    let info = tcp_info(descriptor)?;
+    let is_silent = info.tcpi_retransmits >= SILENT_RETRANSMISSIONS
+        && Duration::from_millis(info.tcpi_last_ack_recv.into()) >= SILENCE;
+    Some(match info.tcpi_unacked {
+        0 => Acknowledged::All,
+        _ if is_silent => {
+            Acknowledged::Nothing { round_trip: Duration::from_micros(info.tcpi_min_rtt.into()) }
+        }
+        _ => Acknowledged::NotYet,
+    })
+}
+
+#[allow(unsafe_code, reason = "no library wraps this option")]
+fn tcp_info(descriptor: RawFd) -> Option<libc::tcp_info> {
+    let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
+    // SAFETY: `tcp_info` is all integers, and `value` points to `length` bytes. The call changes nothing else, whatever the descriptor.
+    unsafe {
+        let mut info: libc::tcp_info = std::mem::zeroed();
+        let value = (&raw mut info).cast();
+        let status = libc::getsockopt(descriptor, libc::IPPROTO_TCP, libc::TCP_INFO, value, &raw mut length);
+        (status == 0).then_some(info)
     }
 }
 

@@ -13,6 +13,7 @@ use relay_protocol::{Message, NodeId, SourceIp, most_filler_bytes};
 
 use super::frame::invalid;
 use super::opener::Lease;
+use super::silent::Silence;
 use super::{Frame, Hello, Inbox, Outbox};
 use crate::Edge;
 use crate::clock_offset::{clock_offset, unix_s};
@@ -31,6 +32,9 @@ pub struct Channel {
     pub connected_at: Instant,
     /// Whether older connections to the same node were open when this one was made, and no message has come since.
     pub may_supersede: bool,
+    /// Whether the other side has sent a message on it.
+    pub has_brought_message: bool,
+    pub(super) silence: Silence,
     /// Whether it is being closed early, to free its file.
     pub is_shed: bool,
     /// Where its hello said that it listens.
@@ -80,6 +84,8 @@ impl Channel {
             source_ip,
             connected_at: Instant::now(),
             may_supersede: false,
+            has_brought_message: false,
+            silence: Silence::default(),
             is_shed: false,
             listens: None,
             also_dialed: None,
@@ -136,6 +142,10 @@ impl Channel {
 
     pub fn is_circuit(&self) -> bool {
         self.remote.is_none()
+    }
+
+    pub fn is_dialed(&self) -> bool {
+        self.dialed
     }
 
     pub fn has_heard_bye(&self) -> bool {
@@ -227,9 +237,10 @@ impl Channel {
         }
         let frame = ready!(self.inbox.poll_frame(cx, stream, scratch))?;
         self.missed_heartbeats = self.missed_heartbeats.and(Some(0));
+        self.silence.on_heard();
         match (&frame, self.trusted) {
             (Frame::Message(message), true) => {
-                (self.used, self.quiet_since) = (true, None);
+                (self.used, self.has_brought_message, self.quiet_since) = (true, true, None);
                 self.has_parted = self.dialed && message.is_parting();
                 if let Message::Filler(bytes) = message {
                     self.filler_bytes += bytes.len() as u64;

@@ -125,7 +125,7 @@ impl Wire {
     }
 
     pub fn waits_for(&self, node: NodeId) -> bool {
-        self.dialing.contains_key(&node)
+        self.dialing.contains_key(&node) || self.is_sought_beside(node)
     }
 
     /// Gives up the messages that wait for `node`.

@@ -9,6 +9,7 @@ mod dial_limit;
 mod frame;
 mod moved;
 mod opener;
+mod silent;
 mod warnings;
 
 use std::collections::VecDeque;
@@ -70,6 +71,8 @@ pub struct Wire {
     dial_limit: DialLimit,
     warnings: Warnings,
     keep_warm: KeepWarm<ConnectionId>,
+    /// When it last looked for silent channels. `None` while none can be.
+    last_look: Option<Time>,
     /// The channels that have a heartbeat.
     watched: Vec<ConnectionId>,
     /// The circuits that were closed for a direct connection, and may still bring messages.
@@ -94,6 +97,7 @@ impl Wire {
             dial_limit: DialLimit::new(),
             warnings: Warnings::default(),
             keep_warm: KeepWarm::default(),
+            last_look: None,
             watched: Vec::new(),
             draining: Vec::new(),
             backpressured: Vec::new(),
@@ -122,6 +126,8 @@ impl Wire {
             return self.send_after_dial(swarm, to, address, (&frame, weight), cause);
         };
         let channel = self.channels.get_mut(&connection).expect("open channels exist");
+        channel.silence.on_sent(now, &frame, address, cause);
+        self.last_look.get_or_insert(now);
         let before = channel.buffered_bytes();
         match channel.send(&frame, weight, self.edge.as_deref()) {
             Ok(bytes) => {
@@ -319,10 +325,15 @@ impl Wire {
 
     /// A node sends on its oldest connection, so a message on the `newer` one shows that it has given up those that
     /// were made before. It does so without a word in a cut, and whatever is sent on them would be lost. Connections
-    /// that were made at about the same time are spared, since the two sides may have seen them in different orders.
+    /// that were made at about the same time are spared unless it has sent on them, since the two sides may have seen them in
+    /// different orders.
     fn drop_superseded(&mut self, node: NodeId, newer: ConnectionId) {
         let connected_at = self.channels[&newer].connected_at;
-        let is_older = |other: &ConnectionId| self.channels[other].connected_at + DIAL_TIMEOUT < connected_at;
+        let is_older = |other: &ConnectionId| {
+            let other = &self.channels[other];
+            other.connected_at + DIAL_TIMEOUT < connected_at
+                || other.has_brought_message && other.connected_at < connected_at
+        };
         let older: Vec<_> = self.open.get(&node).into_iter().flatten().copied().filter(is_older).collect();
         older
             .into_iter()

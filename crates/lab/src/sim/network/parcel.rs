@@ -11,6 +11,8 @@ pub(in crate::sim) struct Parcel<P> {
     pub dial: bool,
     /// Whether it is the protocol's, and not the DHT's.
     pub is_message: bool,
+    /// Whether it is a ping, the latest of which is repeated on a connection that replaces a silent one.
+    pub is_ping: bool,
     /// How long its connection stays open after it, if nothing else passes.
     pub linger: Nanos,
 }

@@ -17,6 +17,7 @@ pub(super) const HEADER_BYTES: u32 = 66;
 /// What the kernel takes in for a process that does not read: Linux's default receive buffer.
 const RECEIVE_BUFFER_BYTES: u32 = 128 << 10;
 const USER_TIMEOUT: Nanos = settings::USER_TIMEOUT.as_nanos() as Nanos;
+const SILENCE: Nanos = settings::SILENCE.as_nanos() as Nanos;
 
 pub(super) struct Sender<P> {
     /// When it has asked to be resumed. Any other wake is stale.
@@ -37,6 +38,7 @@ struct Stall {
     since: Nanos,
     /// How long until the next retransmission.
     backoff: Nanos,
+    retransmissions: u8,
     /// What the window let out before it closed, which no longer takes up the sender's buffers.
     lost_bytes: u64,
 }
@@ -101,6 +103,18 @@ impl<P> Sender<P> {
 
     pub fn has_waiting(&self) -> bool {
         !self.waiting.is_empty()
+    }
+
+    /// Whether nothing has been acknowledged for so long that its node is dialed beside it.
+    pub fn is_silent(&self, now: Nanos) -> bool {
+        self.stall.as_ref().is_some_and(|stall| {
+            stall.retransmissions >= settings::SILENT_RETRANSMISSIONS && now - stall.since >= SILENCE
+        })
+    }
+
+    /// Whether a connection that has been dialed beside it takes over.
+    pub fn gives_way(&self, now: Nanos) -> bool {
+        self.is_silent(now) || self.window.round_trip() >= settings::FAR.as_nanos() as Nanos
     }
 
     pub fn is_backpressured(&self) -> bool {
@@ -213,12 +227,14 @@ impl<P> Sender<P> {
         let stall = match &mut self.stall {
             Some(stall) => {
                 stall.backoff = next_backoff(stall.backoff);
+                stall.retransmissions += 1;
                 stall
             }
             None => {
                 let lost_bytes = self.window.room(now) as u64 * u64::from(SEGMENT_BYTES);
                 self.stall.insert(Stall {
                     since: now,
+                    retransmissions: 0,
                     backoff: self.window.retransmission_timeout(),
                     lost_bytes,
                 })

@@ -3,7 +3,7 @@
 use relay_lab::check::Breach;
 
 use super::{Run, runs, runs_of_seeds};
-use crate::cuts::{FLAPPING, heal_ms_of_seed, pinned_peers};
+use crate::cuts::{FLAPPING, heals_in_three_seconds};
 
 const LONG_WAIT: &str = "a session waited too long";
 
@@ -33,22 +33,8 @@ fn a_large_model_s_session_resumes_in_time_on_a_cold_holder() {
 // Known issue: journal/bugs/k10-real-cuts.md
 #[test]
 #[should_panic(expected = "a heal took")]
-fn a_short_cut_of_real_connections_costs_its_own_length_and_three_seconds() {
-    heals_in_three_seconds(&[(20, 5)]);
-}
-
-// Known issue: journal/bugs/k10-real-cuts.md
-#[test]
-#[should_panic(expected = "a heal took")]
 fn so_do_cuts_that_flap() {
     heals_in_three_seconds(FLAPPING);
-}
-
-fn heals_in_three_seconds(cuts: &[(u32, u32)]) {
-    for seed in 1..=10 {
-        let heal_ms = heal_ms_of_seed(seed, pinned_peers, cuts, false, true);
-        assert!(heal_ms <= 3000.0, "a heal took {heal_ms} ms, on seed {seed}");
-    }
 }
 
 // Known issue: journal/bugs/k11-late-clients.md

@@ -143,6 +143,19 @@ fn after_a_short_cut_a_connection_waits_for_its_next_retransmission() {
 }
 
 #[test]
+fn a_far_connection_that_falls_silent_is_replaced_as_soon_as_a_dial_gets_through() {
+    let rtt_ms = vec![vec![200.0; 2]; 2];
+    let mut bench = Bench::on(&scenario::Network { rtt_ms, real_transport: true, ..ideal() }).dialed();
+    bench.cut_off(C);
+    bench.send(A, C, 50_000, 'a');
+    bench.send(A, C, 0, '?');
+    assert_eq!(bench.wait(3300 * MS), []);
+    bench.set_cuts(Vec::new());
+    // The dial began at the second retransmission, after 1.2 s. Its third SYN is answered at 3.4 s.
+    assert_eq!(bench.run(), [(A, '!', 300), (C, '?', 401)]);
+}
+
+#[test]
 fn a_long_cut_ends_a_connection_and_the_other_end_learns_of_it_from_a_reset() {
     let mut bench = Bench::real(0.0).dialed();
     bench.cut_off(C);

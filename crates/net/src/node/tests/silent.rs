@@ -1,0 +1,117 @@
+//! Connections that fall silent while their node can still be dialed, as after a router has got a new address.
+
+use std::sync::Mutex;
+
+use socket2::{SockRef, Socket};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::JoinHandle;
+
+use super::*;
+use crate::settings::USER_TIMEOUT;
+
+/// The socket that node 1 talks to, and the task that passes bytes on.
+type Connection = (Socket, JoinHandle<()>);
+
+/// The way from node 1 to node 0.
+#[derive(Clone, Default)]
+struct Router(Arc<Mutex<Vec<Connection>>>);
+
+impl Router {
+    async fn between_a_client_and_a_peer() -> (Router, TestSwarm) {
+        let (router, mut test_swarm) = (Router::default(), TestSwarm::of(1, Duration::ZERO).await);
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let peer: SocketAddr = test_swarm.adverts[0].contact.address.0.parse().unwrap();
+        test_swarm.adverts[0].contact = JoinAddress::new(test_swarm.id(0), listener.local_addr().unwrap()).0;
+        let connections = router.0.clone();
+        tokio::spawn(async move {
+            while let Ok((mut inner, _)) = listener.accept().await {
+                let mut outer = TcpStream::connect(peer).await.unwrap();
+                let socket = SockRef::from(&inner).try_clone().unwrap();
+                // Neither end is told when the task is stopped.
+                let held = SockRef::from(&outer).try_clone().unwrap();
+                tokio::spawn(async move { (std::future::pending::<()>().await, held) });
+                let pass = async move { drop(tokio::io::copy_bidirectional(&mut inner, &mut outer).await) };
+                connections.lock().unwrap().push((socket, tokio::spawn(pass)));
+            }
+        });
+        // Otherwise the client would learn of a way round the router.
+        test_swarm.node(0).wire.on_own_move(None);
+        test_swarm.add_as(Reachability::Client { has_port: false }).await;
+        test_swarm.send(1, 0, 1);
+        assert_eq!(test_swarm.receive(0).await, 1);
+        test_swarm.run_for(Duration::from_millis(300)).await;
+        (router, test_swarm)
+    }
+
+    /// Its kernel still acknowledges.
+    fn pass_nothing_on(&self) {
+        self.0.lock().unwrap().iter().for_each(|(_, task)| task.abort());
+    }
+
+    #[cfg(target_os = "linux")]
+    fn drop_packets(&self) {
+        use nix::libc::{BPF_K, BPF_RET};
+        for (socket, _) in self.0.lock().unwrap().iter() {
+            socket.attach_filter(&[socket2::SockFilter::new((BPF_RET | BPF_K) as u16, 0, 0, 0)]).unwrap();
+        }
+    }
+
+    fn connections(&self) -> usize {
+        self.0.lock().unwrap().len()
+    }
+}
+
+/// The ping that was lost comes again, both sides hear of the loss, and the answer takes the new way.
+async fn expect_a_new_connection(mut test_swarm: TestSwarm) {
+    let began = Instant::now();
+    test_swarm.send(1, 0, 2);
+    assert!(matches!(test_swarm.input(1).await, Input::Lost(_)));
+    assert!(began.elapsed() < USER_TIMEOUT, "only its timeout ended the connection");
+    assert!(matches!(test_swarm.input(0).await, Input::Lost(_)));
+    assert_eq!(test_swarm.receive(0).await, 2);
+    test_swarm.send(0, 1, 3);
+    assert_eq!(test_swarm.receive(1).await, 3);
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_connection_on_which_nothing_is_acknowledged_is_replaced_before_it_times_out() {
+    let (router, test_swarm) = Router::between_a_client_and_a_peer().await;
+    router.drop_packets();
+    expect_a_new_connection(test_swarm).await;
+}
+
+#[tokio::test]
+async fn where_the_system_does_not_tell_that_so_is_one_on_which_a_ping_is_not_answered() {
+    let (router, mut test_swarm) = Router::between_a_client_and_a_peer().await;
+    test_swarm.node(1).wire.forget_sockets();
+    router.pass_nothing_on();
+    expect_a_new_connection(test_swarm).await;
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_node_that_acknowledges_and_does_not_answer_is_not_dialed_again() {
+    let (router, mut test_swarm) = Router::between_a_client_and_a_peer().await;
+    let before = router.connections();
+    router.pass_nothing_on();
+    test_swarm.send(1, 0, 2);
+    test_swarm.run_for(Duration::from_secs(3)).await;
+    assert!(router.connections() == before && test_swarm.node(1).machine.inputs.is_empty());
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_silent_connection_stays_if_its_node_cannot_be_dialed() {
+    let (router, mut test_swarm) = Router::between_a_client_and_a_peer().await;
+    let (elsewhere, calls) = super::strangers::third_party().await;
+    test_swarm.adverts[0].contact = JoinAddress::new(test_swarm.id(0), elsewhere).0;
+    router.drop_packets();
+    test_swarm.send(1, 0, 2);
+    while calls.load(std::sync::atomic::Ordering::Relaxed) == 0 {
+        test_swarm.run_for(Duration::from_millis(50)).await;
+    }
+    router.0.lock().unwrap().iter().for_each(|(socket, _)| socket.detach_filter().unwrap());
+    assert_eq!(test_swarm.receive(0).await, 2);
+    assert!(test_swarm.node(1).machine.inputs.is_empty());
+}
