@@ -12,6 +12,6 @@ that node were dropped, and it was reported lost.
 **Test.** `a_stranger_who_is_refused_a_circuit_takes_no_other_s_messages_with_it` in `crates/net/src/node/tests/strangers.rs`.
 
 **Attacked.** With its dials used up, a stranger named addresses and relays before and after the true one, in four orders. The honest message always came, within 2 s.
-By reading, all that waits for a node is still dropped once it comes to 64 MiB, whoever caused it. That was not run.
+But all that waited for a node was [still dropped at 64 MiB](net-a-stranger-fills-a-node-s-queue.md), whoever had caused it.
 
 **Cost.** None.

@@ -28,6 +28,18 @@ impl Wire {
         }
     }
 
+    /// Drops what others have caused to wait for it, if that is much. Says how much it still holds.
+    fn shed(&mut self, holder: &Holder) -> Option<usize> {
+        match holder {
+            Holder::Channel(id) => {
+                self.channels.get_mut(id).and_then(|it| it.shed().then(|| it.buffered_bytes()))
+            }
+            Holder::Dial(node) => {
+                self.dialing.get_mut(node).and_then(|it| it.shed().then(|| it.buffered_bytes()))
+            }
+        }
+    }
+
     pub(super) fn enforce_buffer_limit(&mut self) {
         self.buffered_since_count = 0;
         let channels = self
@@ -42,8 +54,13 @@ impl Wire {
             let mut by_source = FxHashMap::<Option<SourceIp>, usize>::default();
             holders.iter().for_each(|&(source, bytes, _)| *by_source.entry(source).or_default() += bytes);
             let largest = (0..holders.len()).max_by_key(|&at| (by_source[&holders[at].0], holders[at].1));
-            let (_, bytes, holder) = holders.swap_remove(largest.expect("some hold the bytes"));
+            let (source, bytes, holder) = holders.swap_remove(largest.expect("some hold the bytes"));
             total -= bytes;
+            if let Some(left) = self.shed(&holder) {
+                total += left;
+                holders.push((source, left, holder));
+                continue;
+            }
             match holder {
                 Holder::Channel(id) => self.fail(id, &io::Error::other("too much waits for it")),
                 Holder::Dial(node) => self.drop_dial(node),

@@ -11,6 +11,7 @@ use libp2p::Stream;
 use libp2p::swarm::ConnectionId;
 use relay_protocol::{Message, NodeId, SourceIp, most_filler_bytes};
 
+use super::dial_limit::Cause;
 use super::frame::invalid;
 use super::opener::Lease;
 use super::silent::Silence;
@@ -183,18 +184,31 @@ impl Channel {
         self.outbox.bytes + self.inbox.held()
     }
 
+    /// See [`Outbox::shed`].
+    pub fn shed(&mut self) -> bool {
+        self.outbox.bytes > self.inbox.held() && self.outbox.shed()
+    }
+
     pub fn wake(&self) {
         self.source.wake();
     }
 
     /// Sends a message, and says how many bytes its frame takes.
-    pub fn send(&mut self, frame: &Frame, weight: Option<u32>, edge: Option<&dyn Edge>) -> io::Result<usize> {
+    pub(super) fn send(
+        &mut self,
+        cause: Cause,
+        frame: &Frame,
+        weight: Option<u32>,
+        edge: Option<&dyn Edge>,
+    ) -> io::Result<usize> {
         (self.used, self.has_parted, self.quiet_since) = (true, false, None);
         #[cfg(target_os = "linux")]
         if let (Frame::Message(Message::Filler(_)), Some(remote)) = (frame, self.remote) {
             crate::transport::lossy::on_probe(remote);
         }
-        let bytes = self.outbox.push(frame, weight)?;
+        // One who asks for more than it reads loses its connection.
+        let cause = if cause == Cause::Asked(self.source_ip) { Cause::Own } else { cause };
+        let bytes = self.outbox.push_for(cause, frame, weight)?;
         self.write(edge);
         Ok(bytes)
     }

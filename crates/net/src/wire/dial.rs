@@ -61,11 +61,23 @@ impl Dial {
         self.straight.iter().any(|attempt| attempt.dial.is_some()) && self.began.elapsed() < 2 * DIAL_TIMEOUT
     }
 
-    fn push(&mut self, direct: Option<&Address>, frame: &Frame, weight: Option<u32>) -> io::Result<()> {
+    fn push(
+        &mut self,
+        direct: Option<&Address>,
+        cause: Cause,
+        frame: &Frame,
+        weight: Option<u32>,
+    ) -> io::Result<()> {
         if let Some(address) = direct.filter(|_| self.began.elapsed() >= LATE_IN_A_DIAL) {
             self.late.get_or_insert_with(|| (address.clone(), Outbox::default()));
         }
-        self.late.as_mut().map_or(&mut self.early, |(_, late)| late).push(frame, weight).map(drop)
+        self.late.as_mut().map_or(&mut self.early, |(_, late)| late).push_for(cause, frame, weight).map(drop)
+    }
+
+    /// See [`Outbox::shed`].
+    pub fn shed(&mut self) -> bool {
+        let late = self.late.as_mut().map(|(_, late)| late).filter(|late| late.bytes > self.early.bytes);
+        late.unwrap_or(&mut self.early).shed()
     }
 
     pub fn buffered_bytes(&self) -> usize {
@@ -117,7 +129,7 @@ impl Wire {
         dial.straight.extend(attempt);
         dial.through = through.or(dial.through.take());
         let before = dial.buffered_bytes();
-        match dial.push(direct, frame, weight).map(|()| dial.buffered_bytes() - before) {
+        match dial.push(direct, cause, frame, weight).map(|()| dial.buffered_bytes().saturating_sub(before)) {
             Ok(bytes) => self.on_buffered(bytes),
             Err(_) => self.drop_dial(to),
         }

@@ -18,7 +18,7 @@ const FEW: usize = 8;
 /// It takes 2,000 addresses to fill the list.
 const MOST_COUNTED: usize = 16_384;
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Cause {
     /// The state machine's own plans, which bound themselves.
     Own,

@@ -9,13 +9,16 @@ use std::task::{Context, Poll, ready};
 use futures::{AsyncRead, AsyncWrite};
 use relay_model::ModelInfo;
 use relay_protocol::{Kind, MAX_FRAME_BYTES, Message};
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
+use super::dial_limit::Cause;
 use crate::Edge;
 
 const PREFIX_BYTES: usize = 4;
 
-/// A connection that has this much waiting to be written is dropped, since the other side is evidently not reading.
+/// A connection that has this much waiting to be written is dropped, since the other side is evidently not reading. If others
+/// have caused most of it, only their frames are.
 const MOST_QUEUED_BYTES: usize = 64 * MAX_FRAME_BYTES;
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -44,10 +47,12 @@ pub struct Hello {
 /// A message's weight on the [`Edge`], and its kind.
 type Charge = (u32, Kind);
 
+type Waiting = (Vec<u8>, Option<Charge>, Cause);
+
 /// Frames on their way out.
 #[derive(Default)]
 pub struct Outbox {
-    frames: VecDeque<(Vec<u8>, Option<Charge>)>,
+    frames: VecDeque<Waiting>,
     /// How many bytes of the first frame have been written.
     written: usize,
     /// The memory that the frames take.
@@ -58,6 +63,10 @@ pub struct Outbox {
 impl Outbox {
     /// Says how many bytes the frame takes.
     pub fn push(&mut self, frame: &Frame, weight: Option<u32>) -> io::Result<usize> {
+        self.push_for(Cause::Own, frame, weight)
+    }
+
+    pub(super) fn push_for(&mut self, cause: Cause, frame: &Frame, weight: Option<u32>) -> io::Result<usize> {
         let mut bytes = Vec::with_capacity(512);
         bytes.extend([0; PREFIX_BYTES]);
         let mut bytes = postcard::to_extend(frame, bytes).map_err(io::Error::other)?;
@@ -67,14 +76,40 @@ impl Outbox {
             // It will have to wait, perhaps with many more.
             bytes.shrink_to_fit();
         }
-        if self.bytes + held_by(&bytes) > MOST_QUEUED_BYTES {
+        if self.bytes + held_by(&bytes) > MOST_QUEUED_BYTES && !self.shed() {
             return Err(io::Error::other("the other side does not read"));
         }
         self.bytes += held_by(&bytes);
         self.unflushed = true;
         let kind = if let Frame::Message(message) = frame { message.kind() } else { Kind::Control };
-        self.frames.push_back((bytes, weight.map(|weight| (weight, kind))));
+        self.frames.push_back((bytes, weight.map(|weight| (weight, kind)), cause));
         Ok(PREFIX_BYTES + length)
+    }
+
+    /// Frees a quarter or more, by dropping all the frames of those who have caused the most. It does nothing, and says so, if that
+    /// would take the node's own.
+    pub(super) fn shed(&mut self) -> bool {
+        let begun = usize::from(self.written > 0);
+        let mut by_cause = FxHashMap::<Cause, usize>::default();
+        for (frame, _, cause) in self.frames.iter().skip(begun) {
+            *by_cause.entry(*cause).or_default() += held_by(frame);
+        }
+        let mut largest_first = Vec::from_iter(by_cause.clone());
+        largest_first.sort_unstable_by_key(|&(_, bytes)| std::cmp::Reverse(bytes));
+        let mut freed = 0;
+        for (cause, bytes) in largest_first.into_iter().take_while(|&(cause, _)| cause != Cause::Own) {
+            by_cause.remove(&cause);
+            freed += bytes;
+            if 4 * freed >= self.bytes {
+                let frames = std::mem::take(&mut self.frames).into_iter().enumerate();
+                let kept = frames.filter(|(at, (.., cause))| *at < begun || by_cause.contains_key(cause));
+                self.frames = kept.map(|(_, frame)| frame).collect();
+                self.frames.shrink_to_fit();
+                self.bytes -= freed;
+                return true;
+            }
+        }
+        false
     }
 
     /// Puts the frames of `later`, of which nothing has been written, behind its own.
@@ -104,7 +139,7 @@ impl Outbox {
         if !self.unflushed {
             return Poll::Ready(Ok(()));
         }
-        while let Some((frame, charge)) = self.frames.front() {
+        while let Some((frame, charge, _)) = self.frames.front() {
             if let (Some(edge), Some((weight, kind))) = (edge, *charge) {
                 edge.charge(weight, kind);
             }
@@ -126,7 +161,7 @@ impl Outbox {
 
 /// With its place in a queue that may be half empty.
 fn held_by(frame: &Vec<u8>) -> usize {
-    frame.capacity() + 2 * size_of::<(Vec<u8>, Option<Charge>)>()
+    frame.capacity() + 2 * size_of::<Waiting>()
 }
 
 /// Bytes read that do not yet make a frame. It grows only as bytes arrive, whatever a length claims.

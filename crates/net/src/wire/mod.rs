@@ -129,7 +129,7 @@ impl Wire {
         channel.silence.on_sent(now, &frame, address, cause);
         self.last_look.get_or_insert(now);
         let before = channel.buffered_bytes();
-        match channel.send(&frame, weight, self.edge.as_deref()) {
+        match channel.send(cause, &frame, weight, self.edge.as_deref()) {
             Ok(bytes) => {
                 let padded = weight.filter(|_| self.edge.as_ref().is_some_and(|edge| edge.pads()));
                 self.keep_warm.on_sent(now, connection, kind, padded.map_or(bytes, |bytes| bytes as usize));

@@ -153,7 +153,7 @@ impl Wire {
         let Some((_, ping)) = ping else { return };
         let weight = self.edge.as_ref().map(|edge| edge.weigh(&ping));
         let channel = self.channels.get_mut(&connection).expect("it is not among the older");
-        if let Err(error) = channel.send(&Frame::Message(ping), weight, self.edge.as_deref()) {
+        if let Err(error) = channel.send(Cause::Own, &Frame::Message(ping), weight, self.edge.as_deref()) {
             self.fail(connection, &error);
         }
     }

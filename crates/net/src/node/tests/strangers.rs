@@ -329,3 +329,64 @@ async fn nor_does_it_wait_for_a_false_relay() {
     while test_swarm.receive(honest).await != 8 {}
     assert!(test_swarm.node(0).reach.is_dialing(id), "it was dialed only once the relay had failed too");
 }
+
+impl TestSwarm {
+    /// Has the first node send so many MiB to `to`, in answer to messages from `source`.
+    fn flood(&mut self, source: u64, to: &Contact, mib: usize) {
+        for _ in 0..2 * mib {
+            let (node, message) = (self.node(0), Message::Filler(vec![0; 512 << 10]));
+            node.wire.send(
+                &mut node.swarm,
+                Time::ZERO,
+                to.id,
+                Some(&to.address),
+                message,
+                Some(SourceIp(source)),
+            );
+        }
+    }
+
+    /// Waits for a ping among the flood, and for nobody to have been lost.
+    async fn expect_ping(&mut self, node: usize) {
+        loop {
+            let ping = |it: &mut TestSwarm, _: &mut Context<'_>| {
+                assert!(
+                    !it.node(0).machine.inputs.iter().any(|input| matches!(input, Input::Lost(_))),
+                    "lost"
+                );
+                it.node(node).machine.inputs.pop_front()
+            };
+            if let Input::Message { message: Message::Ping { .. }, .. } = self.until(ping).await {
+                return;
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_stranger_who_has_too_much_wait_for_a_node_loses_only_what_it_has_caused() {
+    for is_connected in [false, true] {
+        let (mut test_swarm, honest) = with_an_unknown_node().await;
+        let to = test_swarm.adverts[honest].contact.clone();
+        if is_connected {
+            test_swarm.send(0, honest, 1);
+            test_swarm.receive(honest).await;
+        }
+        test_swarm.flood(1, &to, 1);
+        test_swarm.answer(2, to.clone(), 8);
+        test_swarm.flood(1, &to, 70);
+        test_swarm.expect_ping(honest).await;
+    }
+}
+
+#[tokio::test]
+async fn so_does_one_who_has_too_much_wait_for_several() {
+    let ((mut test_swarm, honest), (silent, _listener)) = (with_an_unknown_node().await, black_hole());
+    let to = test_swarm.adverts[honest].contact.clone();
+    test_swarm.answer(2, to.clone(), 8);
+    test_swarm.flood(1, &to, 60);
+    for _ in 0..2 {
+        test_swarm.flood(1, &JoinAddress::new(Identity::random().id(), silent).0, 45);
+    }
+    test_swarm.expect_ping(honest).await;
+}
