@@ -19,7 +19,7 @@ impl<M: Machine> Node<M> {
         self.wire.on_connected(node, source_of(remote), connection, dialed, socket_of(remote));
         let new_sockets = &self.swarm.behaviour().opener.new_sockets;
         let socket = socket_of(remote).map(|remote| new_sockets.take(remote)).unwrap_or_default();
-        self.wire.replace_silent(self.now(), connection, socket);
+        self.wire.replace_silent(self.now(), connection, socket, self.reach.is_client());
         self.reach.on_connected(connection);
         if self.reach.is_relay(connection) {
             self.wire.watch(connection);

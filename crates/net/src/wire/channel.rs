@@ -36,6 +36,8 @@ pub struct Channel {
     /// Whether the other side has sent a message on it.
     pub has_brought_message: bool,
     pub(super) silence: Silence,
+    /// Whether a faster one has taken over, so that its end is no news.
+    pub is_replaced: bool,
     /// Whether it is being closed early, to free its file.
     pub is_shed: bool,
     /// Where its hello said that it listens.
@@ -87,6 +89,7 @@ impl Channel {
             may_supersede: false,
             has_brought_message: false,
             silence: Silence::default(),
+            is_replaced: false,
             is_shed: false,
             listens: None,
             also_dialed: None,
@@ -176,7 +179,7 @@ impl Channel {
 
     /// Whether the state machine is to be told if this channel breaks.
     pub fn is_loss_reported(&self) -> bool {
-        self.used && !self.heard_bye
+        self.used && !self.heard_bye && !self.is_replaced
     }
 
     /// The memory of the frames that wait to be written, and of an incoming one that is not yet complete.

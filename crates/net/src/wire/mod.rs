@@ -126,7 +126,9 @@ impl Wire {
             return self.send_after_dial(swarm, to, address, (&frame, weight), cause);
         };
         let channel = self.channels.get_mut(&connection).expect("open channels exist");
-        channel.silence.on_sent(now, &frame, address, cause);
+        if let Frame::Message(message) = &frame {
+            channel.silence.on_sent(now, message, address, cause);
+        }
         self.last_look.get_or_insert(now);
         let before = channel.buffered_bytes();
         match channel.send(cause, &frame, weight, self.edge.as_deref()) {

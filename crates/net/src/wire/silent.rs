@@ -4,7 +4,8 @@
 //! new connection takes over if the old one is still silent, or is so long that it would be slow for seconds.
 
 use std::io;
-use std::time::Duration;
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
 
 use libp2p::Swarm;
 use libp2p::swarm::{ConnectionId, NetworkBehaviour};
@@ -15,6 +16,7 @@ use super::{Frame, Wire, WireEvent};
 use crate::address::circuit_relay;
 use crate::settings::{DIAL_TIMEOUT, FAR, SILENCE};
 use crate::transport::{Acknowledged, Descriptor};
+use crate::{Repeats, is_repeated};
 
 /// A node that is awake anyway looks for silent connections this often. It wakes for that only after twice as long.
 const LOOK_EVERY: Duration = Duration::from_millis(150);
@@ -32,8 +34,9 @@ pub(super) struct Silence {
     /// Since when nothing has come in, if something that was sent may be unacknowledged.
     since: Option<Time>,
     has_heard: bool,
-    /// If nothing has come in after them: when the first ping was sent, and the latest.
-    pings: Option<(Time, Message)>,
+    /// When the first ping was sent after which nothing has come in.
+    pinged: Option<Time>,
+    repeats: Repeats<Message>,
     beside: Option<Beside>,
 }
 
@@ -43,13 +46,18 @@ struct Beside {
     began: Time,
     /// Whether it takes over even if the old connection has come back.
     is_faster: bool,
+    /// Whether it was begun because that had come back. The dial before it may not repeat its SYN for a second.
+    is_second: bool,
 }
 
 impl Silence {
-    pub fn on_sent(&mut self, now: Time, frame: &Frame, address: Option<&Address>, cause: Cause) {
+    pub fn on_sent(&mut self, now: Time, message: &Message, address: Option<&Address>, cause: Cause) {
         self.since.get_or_insert(now);
-        if let Frame::Message(ping @ Message::Ping { .. }) = frame {
-            self.pings = Some((self.pings.as_ref().map_or(now, |&(first, _)| first), ping.clone()));
+        if let Message::Ping { .. } = message {
+            self.pinged.get_or_insert(now);
+        }
+        if is_repeated(message) {
+            self.repeats.on_sent(now, message.clone());
         }
         if let Some(address) = address.filter(|&new| self.address.as_ref().is_none_or(|(old, _)| old != new))
         {
@@ -58,7 +66,7 @@ impl Silence {
     }
 
     pub fn on_heard(&mut self) {
-        (self.has_heard, self.pings) = (true, None);
+        (self.has_heard, self.pinged) = (true, None);
     }
 
     /// If the channel is silent, says whether it is known to be long.
@@ -67,18 +75,35 @@ impl Silence {
             self.since = self.since.and(Some(now));
         }
         self.since.filter(|&since| now - since >= SILENCE / 2)?;
-        match (self.socket.acknowledged(), &self.pings) {
+        match (self.socket.acknowledged(), self.pinged) {
             (Some(Acknowledged::Nothing { round_trip }), _) => return Some(round_trip >= FAR),
             (Some(Acknowledged::NotYet), _) => {}
-            (None, Some((first, _))) => return (now - *first >= PING_SILENCE).then_some(false),
+            (None, Some(pinged)) => return (now - pinged >= PING_SILENCE).then_some(false),
             (Some(Acknowledged::All), _) | (None, None) => self.since = None,
         }
         None
     }
 
-    fn gives_way(&mut self, now: Time) -> bool {
-        let beside = self.beside.take().filter(|beside| now - beside.began <= 2 * DIAL_TIMEOUT);
-        beside.is_some_and(|beside| beside.is_faster || self.look(now).is_some())
+    /// Where its node is to be dialed now, if that is due.
+    fn take_dial(&mut self, now: Time) -> Option<(Address, Cause)> {
+        self.beside.take_if(|beside| now - beside.began > 2 * DIAL_TIMEOUT);
+        let is_far = self.look(now);
+        if is_far.is_none() && self.beside.is_none() {
+            return None;
+        }
+        let is_relayed = self.address.as_ref()?.0.0.parse::<SocketAddr>().is_err();
+        let retry = if is_relayed { CIRCUIT_RETRY } else { DIAL_TIMEOUT };
+        self.beside = Some(match (is_far, self.beside) {
+            (Some(_), Some(beside)) if now - beside.began < retry => return None,
+            // A hole could not be punched anew while the old connection has its ports.
+            (Some(is_far), _) => Beside { began: now, is_faster: is_far && !is_relayed, is_second: false },
+            (None, Some(beside)) if beside.is_faster && !beside.is_second => {
+                Beside { began: now, is_second: true, ..beside }
+            }
+            (None, _) => return None,
+        });
+        self.repeats.on_dial(now);
+        self.address.clone()
     }
 }
 
@@ -101,24 +126,17 @@ impl Wire {
             if channel.is_circuit() || channel.has_heartbeat() {
                 continue;
             }
-            let silence = &mut channel.silence;
-            let Some((address, cause)) = &silence.address.clone() else { continue };
-            let is_far = silence.look(now);
-            self.last_look = self.last_look.or(silence.since.and(Some(now)));
-            let Some(is_far) = is_far else { continue };
-            let relay = circuit_relay(address).map(|relay| relay.0);
-            let retry = if relay.is_some() { CIRCUIT_RETRY } else { DIAL_TIMEOUT };
-            if silence.beside.is_none_or(|beside| now - beside.began >= retry) {
-                silence.beside = Some(Beside { began: now, is_faster: is_far && relay.is_none() });
-                due.push((channel.node, address.0.parse().ok(), relay, *cause));
-            }
+            due.extend(channel.silence.take_dial(now).map(|dial| (channel.node, dial)));
+            self.last_look = self.last_look.or(channel.silence.since.and(Some(now)));
         }
         let mut has_dialed = false;
-        for (node, socket, relay, cause) in due {
-            has_dialed |= socket.is_some_and(|socket| self.dial_beside(swarm, node, socket, cause));
-            let relay =
-                relay.filter(|_| self.dial_limit.admit(Way::Circuit(node), cause, std::time::Instant::now()));
-            self.events.extend(relay.map(|relay| WireEvent::Wanted(node, relay)));
+        for (node, (address, cause)) in due {
+            has_dialed |= address.0.parse().is_ok_and(|socket| self.dial_beside(swarm, node, socket, cause));
+            if let Some(relay) = circuit_relay(&address)
+                && self.dial_limit.admit(Way::Circuit(node), cause, Instant::now())
+            {
+                self.events.push_back(WireEvent::Wanted(node, relay.0));
+            }
         }
         has_dialed
     }
@@ -135,26 +153,43 @@ impl Wire {
         first.is_some_and(|first| self.channels[first].silence.beside.is_some())
     }
 
-    /// To be called after [`Wire::on_connected`]. If the new connection takes over from a silent one, the latest ping is repeated on
-    /// it. The other side gives up the old connection at that message, and the state machine need not wait for its next probe.
-    pub fn replace_silent(&mut self, now: Time, connection: ConnectionId, socket: Descriptor) {
+    /// To be called after [`Wire::on_connected`]. If the new connection takes over from a silent one, the latest questions are
+    /// repeated on it, and the other side gives up the old one at the first of them.
+    pub fn replace_silent(
+        &mut self,
+        now: Time,
+        connection: ConnectionId,
+        socket: Descriptor,
+        is_client: bool,
+    ) {
         let Some(channel) = self.channels.get_mut(&connection) else { return };
         channel.silence.socket = socket;
         let node = channel.node;
         let older: Vec<_> = self.open[&node].iter().copied().filter(|&other| other != connection).collect();
         let Some(first) = older.first().filter(|_| channel.is_dialed()) else { return };
         let silence = &mut self.channels.get_mut(first).expect("open channels exist").silence;
-        if !silence.gives_way(now) {
+        let Some(beside) = silence.beside.take().filter(|it| now - it.began <= 2 * DIAL_TIMEOUT) else {
+            return;
+        };
+        let is_back = silence.look(now).is_none();
+        if is_back && !beside.is_faster {
             return;
         }
-        let ping = silence.pings.take();
+        let repeats = silence.repeats.take(now);
         // Any others that are older have been through the same.
-        older.into_iter().for_each(|old| self.fail(old, &io::ErrorKind::TimedOut.into()));
-        let Some((_, ping)) = ping else { return };
-        let weight = self.edge.as_ref().map(|edge| edge.weigh(&ping));
-        let channel = self.channels.get_mut(&connection).expect("it is not among the older");
-        if let Err(error) = channel.send(Cause::Own, &Frame::Message(ping), weight, self.edge.as_deref()) {
-            self.fail(connection, &error);
+        for old in older {
+            // A client would take a peer that it has just gone back to for failed again. A peer has to renew its subscriptions.
+            self.channels.entry(old).and_modify(|old| old.is_replaced = is_back && is_client);
+            self.fail(old, &io::ErrorKind::TimedOut.into());
+        }
+        for message in repeats {
+            let weight = self.edge.as_ref().map(|edge| edge.weigh(&message));
+            let channel = self.channels.get_mut(&connection).expect("it is not among the older");
+            if let Err(error) =
+                channel.send(Cause::Own, &Frame::Message(message), weight, self.edge.as_deref())
+            {
+                return self.fail(connection, &error);
+            }
         }
     }
 }

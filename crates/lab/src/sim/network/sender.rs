@@ -5,7 +5,8 @@ use std::collections::VecDeque;
 
 use rand::RngExt;
 use rand_pcg::Pcg64Mcg;
-use relay_net::settings;
+use relay_net::{Repeats, settings};
+use relay_protocol::Time;
 
 use super::congestion::{Burst, Window};
 use super::parcel::{Cargo, Parcel};
@@ -22,6 +23,7 @@ const SILENCE: Nanos = settings::SILENCE.as_nanos() as Nanos;
 pub(super) struct Sender<P> {
     /// When it has asked to be resumed. Any other wake is stale.
     pub resumes: Option<Nanos>,
+    pub repeats: Repeats<Box<Parcel<P>>>,
     window: Window,
     waiting: VecDeque<Parcel<P>>,
     waiting_bytes: u64,
@@ -86,6 +88,7 @@ impl<P> Sender<P> {
     pub fn new(now: Nanos, round_trip: Nanos) -> Sender<P> {
         Sender {
             resumes: None,
+            repeats: Repeats::default(),
             window: Window::new(now, round_trip),
             waiting: VecDeque::new(),
             waiting_bytes: 0,
@@ -96,7 +99,10 @@ impl<P> Sender<P> {
         }
     }
 
-    pub fn push(&mut self, parcel: Parcel<P>) {
+    pub fn push(&mut self, now: Nanos, mut parcel: Parcel<P>) {
+        if let Some(copy) = parcel.repeat.take() {
+            self.repeats.on_sent(Time::from_nanos(now), copy);
+        }
         self.waiting_bytes += u64::from(parcel.bytes);
         self.waiting.push_back(parcel);
     }

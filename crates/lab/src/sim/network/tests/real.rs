@@ -152,7 +152,7 @@ fn a_far_connection_that_falls_silent_is_replaced_as_soon_as_a_dial_gets_through
     assert_eq!(bench.wait(3300 * MS), []);
     bench.set_cuts(Vec::new());
     // The dial began at the second retransmission, after 1.2 s. Its third SYN is answered at 3.4 s.
-    assert_eq!(bench.run(), [(A, '!', 300), (C, '?', 401)]);
+    assert_eq!(bench.run(), [(A, '!', 300), (C, '!', 400), (C, '?', 401)]);
 }
 
 #[test]

@@ -53,13 +53,19 @@ struct Peer {
     has_had_turn: bool,
 }
 
+/// As in the measurements, nobody dials beside the connection when it falls silent. Only messages make a node do that.
+fn send_on_a_plain_socket(bench: &mut Bench, to: Node, bytes: u32, payload: char) {
+    let parcel = Parcel { payload, bytes, dial: true, is_message: false, repeat: None, linger: IDLE };
+    bench.network.send(&bench.terrain, A, Identity { node: to, disk: 0 }, parcel);
+}
+
 impl Peer {
     fn new(case: Case, rtt_ms: f64, seed: u64) -> Peer {
         let rtt_ms = vec![vec![0.1, rtt_ms], vec![rtt_ms, 0.1]];
         let network = scenario::Network { rtt_ms, real_transport: true, loss: case.loss, ..ideal() };
         let mut bench = Bench::with_link_of_c(&network, Link { down_mbit: case.down_mbit, ..LINK });
         bench.send(A, B, 8 * PIECE, '.');
-        bench.send(A, C, 0, '.');
+        send_on_a_plain_socket(&mut bench, C, 0, '.');
         bench.run();
         Peer {
             case,
@@ -80,7 +86,7 @@ impl Peer {
     }
 
     fn send(&mut self, to: Node, bytes: u32, payload: char) {
-        self.bench.send(A, to, bytes, payload);
+        send_on_a_plain_socket(&mut self.bench, to, bytes, payload);
         self.free_at = self.free_at.max(self.now()) + Nanos::from(bytes) * 80 * 1514 / 1448;
     }
 

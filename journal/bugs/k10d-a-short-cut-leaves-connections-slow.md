@@ -1,0 +1,25 @@
+# K10. After a cut of a few seconds, far connections were slow for seconds more
+
+**Status:** fixed
+
+**How it showed.** In the simulator with the real transport, a cut of 5 s took 3.6 to 5.3 s to heal, where longer ones take under 3.
+
+**Cause.** Connections outlive a cut of under 8 s, and come out of it with full buffers, a congestion window of one segment, and a low threshold, beyond which the window grows
+by about one segment a round trip. The 512 KB that a ring has run ahead then take seconds across an ocean. A new connection doubles its window.
+
+**Fix.** A node is [dialed beside a silent connection](net-a-client-s-router-is-renumbered.md). From a round trip of 100 ms on, the new connection takes over even if the old one has come back.
+The simulator does the same, with the same settings. On seeds 201 to 220 the cut now heals in 1.9 to 2.3 s. Each row adds to the one before:
+
+| | a cut of 5 s healed in |
+| --- | --- |
+| keep whichever answers first | 3.5 to 4.4 s, on 4 seeds: the old one nearly always does |
+| always take the new one | 2.2 to 3.5 s, on 12 |
+| dial again as soon as the old one is back, and repeat the latest ping | 2.0 to 2.8 s on 30 of 32, but 6 s on two. The client took a peer that it had just gone back to for failed again, and closed its replicas |
+| do not tell a client of that loss | 2.0 to 3.1 s, on 40. Lost specs waited for the next poll |
+| **repeat all questions since the dial began** | **1.8 to 2.9 s**, on 40 |
+
+**Test.** `a_short_cut_of_real_connections_costs_its_own_length_and_three_seconds` in `crates/lab/tests/simulation/cuts.rs`. That a far connection gives way although it is back has a test only in the simulator.
+
+**Attacked.** Not yet.
+
+**Cost.** A break of over a second, as on Wi-Fi, now costs each far connection a handshake and the rows that were under way, which are sent again. [Shorter cuts](k10-real-cuts.md) are not mended.
