@@ -11,6 +11,6 @@ could put it off for as long as the stranger's dials lasted.
 
 **Test.** `nor_does_it_wait_for_a_false_relay` in `crates/net/src/node/tests/strangers.rs`.
 
-**Attacked.** Not yet.
+**Attacked.** One break: [a relay that never answers](net-a-stalling-relay-holds-a-dial.md) put the true address off for good.
 
 **Cost.** Such an address may be dialed once more.

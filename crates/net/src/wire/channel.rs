@@ -50,6 +50,8 @@ pub struct Channel {
     remote: Option<SocketAddr>,
     /// How many heartbeats have been sent since any frame came in. `None` if the channel has no heartbeat.
     missed_heartbeats: Option<u8>,
+    /// Until the other side has sent a heartbeat, no frame but its hello counts as an answer to one.
+    has_heard_heartbeat: bool,
     /// Whether reading is paused. Writing goes on.
     is_held: bool,
     stream: Option<(Stream, Lease)>,
@@ -96,6 +98,7 @@ impl Channel {
             dialed,
             remote,
             missed_heartbeats: None,
+            has_heard_heartbeat: false,
             is_held: false,
             stream: None,
             inbox: Inbox::default(),
@@ -253,7 +256,10 @@ impl Channel {
             return Poll::Pending;
         }
         let frame = ready!(self.inbox.poll_frame(cx, stream, scratch))?;
-        self.missed_heartbeats = self.missed_heartbeats.and(Some(0));
+        self.has_heard_heartbeat |= matches!(frame, Frame::Heartbeat(_));
+        if self.has_heard_heartbeat || matches!(frame, Frame::Hello(_)) {
+            self.missed_heartbeats = self.missed_heartbeats.and(Some(0));
+        }
         self.silence.on_heard();
         match (&frame, self.trusted) {
             (Frame::Message(message), true) => {

@@ -51,7 +51,7 @@ impl Dial {
 
     /// Whether `address` is being dialed, or is next when the only dial, which is about to end, has failed.
     fn tries(&self, address: &Address) -> bool {
-        let is_ending = self.straight.len() <= 1 && self.began.elapsed() >= LATE_IN_A_DIAL;
+        let is_ending = self.straight.len() == 1 && self.began.elapsed() >= LATE_IN_A_DIAL;
         is_ending && self.late.as_ref().is_none_or(|(next, _)| next == address)
             || self.straight.iter().any(|attempt| attempt.address == *address)
     }
@@ -177,11 +177,11 @@ impl Wire {
         true
     }
 
-    /// This very dial has failed, whatever becomes of others to the same node.
+    /// This very dial has failed, whatever becomes of others to the same node. It may have been Kademlia's.
     pub fn on_dial_ended(&mut self, node: Option<NodeId>, dial: ConnectionId) {
         self.dial_limit.on_failed(Way::Straight(dial));
         if let Some(waiting) = node.and_then(|node| self.dialing.get_mut(&node)) {
-            waiting.straight.retain(|attempt| attempt.dial != Some(dial));
+            waiting.straight.retain(|attempt| attempt.dial.is_some_and(|other| other != dial));
         }
     }
 

@@ -390,3 +390,35 @@ async fn so_does_one_who_has_too_much_wait_for_several() {
     }
     test_swarm.expect_ping(honest).await;
 }
+
+/// A relay that keeps its connections alive with messages, and never answers a heartbeat.
+async fn stalling_relay(to: NodeId) -> Contact {
+    let stall = |_, mut stream: Stream, _| async move {
+        say(&mut stream, Frame::Hello(Box::new(hello(None)))).await?;
+        loop {
+            say(&mut stream, Frame::Message(Message::Gossip(Vec::new()))).await?;
+            tokio::time::sleep(Duration::from_millis(200)).await;
+        }
+    };
+    let relay = Stranger::listen(Identity::random(), vec![PROTOCOL], stall).await;
+    Contact { id: to, address: crate::address::through(&relay) }
+}
+
+#[tokio::test]
+async fn a_relay_that_stalls_keeps_no_peer_from_dialing_the_true_address() {
+    let (mut test_swarm, honest) = with_an_unknown_node().await;
+    let lie = stalling_relay(test_swarm.id(honest)).await;
+    test_swarm.answer(1, lie, 7);
+    test_swarm.run_for(Duration::ZERO).await;
+    test_swarm.run_for(crate::settings::LATE_IN_A_DIAL).await;
+    test_swarm.answer(2, test_swarm.adverts[honest].contact.clone(), 8);
+    while test_swarm.receive(honest).await != 8 {}
+}
+
+#[tokio::test]
+async fn nor_does_it_keep_messages_waiting_for_ever() {
+    let ((mut test_swarm, _), to) = (TestSwarm::alone().await, Identity::random().id());
+    test_swarm.answer(1, stalling_relay(to).await, 7);
+    let is_given_up = |input: &Input| matches!(input, Input::Lost(lost) if *lost == to);
+    test_swarm.until(|it, _| it.node(0).machine.inputs.iter().any(is_given_up).then_some(())).await;
+}
