@@ -10,7 +10,8 @@
 
 **Test.** `so_does_a_client_of_a_public_swarm` in `crates/relay/tests/swarm/friends.rs`.
 
-**Attacked.** Not yet.
+**Attacked.** No break. With the named node gone after its greeting, `gateway` (with and without `--listen`) and `status` answered within 0.2 s. With one of two remembered
+peers frozen as well, `generate` had a token after 2.7 s. A remembered peer that lies was not tried.
 
 **Cost.** Each such client calls up to eight remembered peers, and starts one greeting later, or 1 s if all are silent. One that remembers nobody who answers in that time has only the named node,
 and must be run again if that goes in the same moment.

@@ -12,6 +12,10 @@ any founder off the network (N13), and so would taking a relay at a stranger's w
 [the router is now asked](k4-founder-s-mapped-port.md). Otherwise no fix is known. The founder could check a stranger's word by calling itself at the new address, but many routers
 do not allow that, and a stranger can pass such a call on from an address of its own.
 
+No rule can mend the test's case and keep N13. Let one stranger run the founder's only member and its only client. It drops their packets for a moment, connects again, says that it sees the founder
+at an address of its own, and passes calls to that address on to the true one. The founder then receives just what it receives in the test, where the change is real. So it must follow both or neither.
+Only a sign that no stranger controls can tell them apart: the router's word, or a router that lets the founder call its own outside address, which then stops working. The latter was not built.
+
 **Test.** `a_public_founder_follows_its_router` in `tests/test_nat.py`, which is expected to fail.
 
 **Cost.** None.
