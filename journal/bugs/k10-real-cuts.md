@@ -1,22 +1,19 @@
-# K10. Real connections heal slowly after a cut
+# K10. Real connections heal slowly after a very short cut, and on a path that is full
 
 **Status:** open (waits)
 
 **How it showed.** On real machines a region's cut healed in 16 to 26 s, with false `no_holder` notices ([storms.md](../storms.md)). In the simulator
-with the real transport, a cut of 5 s takes 3.0 to 4.3 s to heal, and cuts that flap 4.1 to 6.4 s, where others take under 3.
+with the real transport, cuts that flap took 4.1 to 6.4 s to heal, where others take under 3.
 
-**Cause.** Connections outlive a cut of under 8 s, and come out of it with full buffers, a backed-off timer and a congestion window of one segment.
-Only Linux has `TCP_USER_TIMEOUT` (`net/src/transport/socket.rs`), without which longer cuts took 13 and 25 s. The cause on real machines is unknown,
-and the simulator does not show it.
+**Cause.** A connection that outlives a cut comes out of it with full buffers and a small congestion window. It is [now replaced](k10d-a-short-cut-leaves-connections-slow.md) if its dialer has had nothing
+acknowledged for a second. In a cut of 2 s, many dialers have sent nothing until its last second, and the other side cannot dial a client.
 
-**Tried.** A time-out of 3 s cured the short cuts, but would break connections on flaky Wi-Fi. Backing off between plans failed. Left to try: dial a
-second connection as soon as a silent peer is heard of again; run the region's cut in network namespaces, and bisect the three commits that storms.md
-suspects.
+**Tried.** With that fix, cuts that flap heal in 2.2 to 4.7 s, and take over 3 s on 9 of seeds 201 to 220. If a source also dials its reader, a cut of 2 s takes over 3 s on 6 of 20 seeds, against 10 of 16 in
+an earlier trial without. But a cut of 5 s then took over 3 s now and then too, so it was not kept. Dialing at the first unacknowledged packet gave 2.4 to 3.3 s on five seeds, and would replace a connection for each
+packet that is lost. A time-out of 3 s would break connections on flaky Wi-Fi. Backing off between plans failed.
 
-**Test.** `a_short_cut_of_real_connections_costs_its_own_length_and_three_seconds` and `so_do_cuts_that_flap` in
-`crates/lab/tests/simulation/known_issues/waits.rs`, expected to fail. The heal on real machines has no test.
+**Test.** `so_do_cuts_that_flap` in `crates/lab/tests/simulation/known_issues/waits.rs`, expected to fail.
 
 **Cost.** None.
 
-**Known issue.** After a whole region was cut off, its sessions have needed up to 26 s to resume on real machines. Expect the same after any long cut
-on Windows and macOS.
+**Known issue.** After a cut of about 2 s, a far session can need 5 s to resume. After a whole region was cut off, its sessions have needed up to 26 s on real machines.
