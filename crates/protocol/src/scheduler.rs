@@ -6,7 +6,10 @@
 //! after another instead of all crawling.
 //!
 //! Repairs are different, since all have the same time from their start. Those of ordinary length go in the order of their
-//! coming, so that a quote holds however many shorter replays follow.
+//! coming, so that a quote holds however many shorter replays follow. So do prefills of ordinary length, whose first tokens
+//! are due in 30 s, except that each client has only one turn in a round.
+
+use rustc_hash::FxHashSet;
 
 use crate::{Class, NodeId};
 
@@ -20,6 +23,8 @@ const ORDINARY_REPAIR_MS: std::ops::RangeInclusive<f32> = 100.0..=5000.0;
 /// How long an ordinary repair lets the short ones pass, and the share of its length for which it lets shorter ones of its like.
 const REPAIR_YIELDS_MS: f32 = 1500.0;
 const REPAIR_YIELDS_SHARE: f32 = 1.0 / 16.0;
+/// A shorter prefill delays nobody much, and a longer one is not due within 30 s.
+const ORDINARY_PREFILL_MS: std::ops::RangeInclusive<f32> = 1000.0..=10_000.0;
 
 pub(crate) struct Scheduler<K> {
     /// For each class, in the order of their tags.
@@ -33,6 +38,7 @@ struct Job<K> {
     tag: f64,
     /// The virtual time at which its client's next job may begin.
     frees_client: f64,
+    cost_ms: f32,
     left_ms: f32,
 }
 
@@ -56,8 +62,10 @@ impl<K: Copy + PartialEq> Scheduler<K> {
         // Decode steps go in the order of their coming. The batcher shares them out if they are too many.
         let (tag, frees_client) =
             if class == Class::Decode { (0.0, 0.0) } else { self.tags(class, client, cost_ms) };
-        let (queue, job) =
-            (&mut self.queues[class as usize], Job { key, client, tag, frees_client, left_ms: cost_ms });
+        let (queue, job) = (
+            &mut self.queues[class as usize],
+            Job { key, client, tag, frees_client, cost_ms, left_ms: cost_ms },
+        );
         queue.insert(queue.partition_point(|job| job.tag <= tag), job);
     }
 
@@ -99,9 +107,21 @@ impl<K: Copy + PartialEq> Scheduler<K> {
 
     /// How much queued work would be done before a new job of `cost_ms` is: the basis of admission control.
     pub fn quote_ms(&self, class: Class, client: NodeId, cost_ms: f32) -> f32 {
-        let (tag, _) = self.tags(class, client, cost_ms);
-        let ahead = self.queues[class as usize].iter().filter(|job| job.tag <= tag);
+        let (tag, frees_client) = self.tags(class, client, cost_ms);
+        // A prefill is not refused for longer ones that only came first. Its client sees them in its status, and knows its deadline.
+        let is_ahead = |job: &&Job<K>| {
+            if class == Class::Prefill { job.frees_client <= frees_client } else { job.tag <= tag }
+        };
+        let ahead = self.queues[class as usize].iter().filter(is_ahead);
         self.queues[..class as usize].iter().flatten().chain(ahead).map(|job| job.left_ms).sum()
+    }
+
+    /// What [`Scheduler::quote_ms`] leaves out: the longer prefills that came first, and that a new job would not pass.
+    pub fn unquoted_ms(&self, class: Class, client: NodeId, cost_ms: f32) -> f32 {
+        let (tag, frees_client) = self.tags(class, client, cost_ms);
+        let ahead =
+            self.queues[class as usize].iter().filter(|job| class == Class::Prefill && job.tag <= tag);
+        ahead.filter(|job| job.frees_client > frees_client).map(|job| job.left_ms).sum()
     }
 
     /// How much queued work will be done before the first job of a class that `is_own`, if there is one.
@@ -131,9 +151,20 @@ impl<K: Copy + PartialEq> Scheduler<K> {
                 let excess_ms = (cost_ms - longest_ms).max(0.0);
                 (REPAIR_YIELDS_MS + REPAIR_YIELDS_SHARE * cost_ms + excess_ms, shortest_ms + excess_ms)
             }
+            Class::Prefill if ORDINARY_PREFILL_MS.contains(&cost_ms) => {
+                let tag = start + f64::from(ORDINARY_PREFILL_MS.start() + REPAIR_YIELDS_SHARE * cost_ms);
+                return (tag.max(self.last_prefill_whose_turn_has_come()), start + f64::from(cost_ms));
+            }
             _ => (cost_ms, cost_ms),
         };
         (start + f64::from(counted_ms), start + f64::from(charged_ms))
+    }
+
+    /// The highest tag among the prefills of ordinary length that are their client's first.
+    fn last_prefill_whose_turn_has_come(&self) -> f64 {
+        let mut clients = FxHashSet::default();
+        let firsts = self.queues[Class::Prefill as usize].iter().filter(|job| clients.insert(job.client));
+        firsts.filter(|job| ORDINARY_PREFILL_MS.contains(&job.cost_ms)).map(|job| job.tag).fold(0.0, f64::max)
     }
 }
 
@@ -206,6 +237,20 @@ mod tests {
         (0..3).for_each(|_| push(&mut scheduler, 1, 'g', 1000));
         push(&mut scheduler, 2, 'm', 1000);
         assert_eq!((0..4).map(|_| finish_one(&mut scheduler)).collect::<String>(), "gmgg");
+    }
+
+    #[test]
+    fn a_prompt_of_some_seconds_is_passed_by_a_tiny_one_but_not_by_a_shorter_one() {
+        let mut scheduler = Scheduler::new();
+        for (owner, name, cost_ms) in
+            [(1, 'h', 30_000.0), (2, 'a', 8000.0), (2, 'b', 8000.0), (3, 'c', 2000.0), (4, 't', 50.0)]
+        {
+            scheduler.push(Class::Prefill, client(owner), name, cost_ms);
+        }
+        assert_eq!(scheduler.jobs(Class::Prefill).collect::<String>(), "tacbh");
+        scheduler.remove(Class::Prefill, 'a');
+        scheduler.push(Class::Prefill, client(5), 'd', 2000.0);
+        assert_eq!(scheduler.jobs(Class::Prefill).collect::<String>(), "tcbdh");
     }
 
     #[test]

@@ -19,6 +19,15 @@ fn so_has_a_prompt_of_six_seconds_that_is_held_up_once_it_has_begun() {
 }
 
 #[test]
+fn prompts_that_a_queue_would_make_late_are_refused_before_they_have_a_chain() {
+    for history in runs(include_str!("worlds/queued-prompts.toml")).map(Run::finish) {
+        let let_in: Vec<_> = history.sessions.iter().filter(|session| !session.routes.is_empty()).collect();
+        assert!(let_in.iter().all(|session| !session.tokens.is_empty()), "a prefill was begun in vain");
+        assert!(let_in.len() >= 5, "the peer was left idle");
+    }
+}
+
+#[test]
 fn a_prompt_that_only_looks_short_is_seen_through_if_nothing_holds_it_up() {
     // It is forecast at 9 s, but each of its batches has a fixed cost of 3 s.
     let world = include_str!("worlds/slow-prefill.toml")

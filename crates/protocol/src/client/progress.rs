@@ -5,7 +5,7 @@ use std::time::Duration;
 use relay_model::History;
 
 use crate::activation_log::ActivationLog;
-use crate::limits::LONGEST_QUEUE;
+use crate::limits::{LONG_PREFILL, LONGEST_QUEUE, SHORT_PREFILL};
 use crate::spec::{GROWTH_POSITIONS, LARGEST_FIGURE};
 use crate::time::to_ms;
 use crate::{Class, Demand, Request, SessionId, Span, Time};
@@ -29,6 +29,8 @@ pub(super) struct Progress<'a> {
     pub class: Class,
     /// It has never had a chain.
     pub may_be_refused: bool,
+    /// And its prompt is long by itself, so that no token is due within 30 s.
+    pub is_long_prompt: bool,
     /// False while another pipeline of the session has yet to be admitted, as a session that is refused should cost no work.
     pub may_start: bool,
     /// The next token is being picked, so the output that it is picked from cannot be taken back.
@@ -131,6 +133,11 @@ impl Request {
     pub(crate) fn positions(&self) -> u32 {
         self.prompt.len() as u32 + self.max_tokens - 1
     }
+}
+
+/// Whether a prompt is long by itself, if it takes `prefill` on idle peers, and `compute` if its hops work one after another.
+pub(super) fn is_long_prefill(prefill: Duration, compute: Duration) -> bool {
+    prefill >= LONG_PREFILL || prefill >= SHORT_PREFILL && compute >= LONG_PREFILL
 }
 
 pub(super) fn token_ids(tokens: &ActivationLog, count: u32) -> Vec<u32> {

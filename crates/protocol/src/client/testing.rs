@@ -67,6 +67,7 @@ pub(super) fn progress() -> Progress<'static> {
         overdue_at: None,
         class: Class::Repair,
         may_be_refused: false,
+        is_long_prompt: false,
         may_start: true,
         is_sampling: false,
         window: WINDOW,

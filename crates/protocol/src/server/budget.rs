@@ -21,7 +21,7 @@ const MOST_SESSIONS_WITH_GAPS: u16 = 4;
 
 /// What a batch's size depends on, beside its queue.
 #[derive(Clone, Copy)]
-pub(super) struct Conditions {
+pub(crate) struct Conditions {
     /// The peer's blocks.
     pub span: Span,
     pub model_blocks: u16,
@@ -34,7 +34,7 @@ pub(super) struct Conditions {
 
 /// The sizes of batches at some cost, under some conditions.
 #[derive(Clone, Copy)]
-pub(super) struct Budget {
+pub(crate) struct Budget {
     pub cost: Cost,
     pub conditions: Conditions,
 }

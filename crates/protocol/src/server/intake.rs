@@ -86,7 +86,7 @@ impl Server {
             (self.load.sessions, self.load.steps_per_s) =
                 (self.steady.sessions, 1e3 * self.steady.steps_per_ms);
         }
-        self.uplink.on_spec(now, replica, row_ms);
+        self.uplink.on_spec(now, replica, replica.open.span.end == self.model.blocks, row_ms);
         self.table.on_claim(now, id);
         self.on_changed(now, id, false);
         self.send_status(now, id);

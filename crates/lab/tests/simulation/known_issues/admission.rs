@@ -69,6 +69,10 @@ fn a_prompt_that_cannot_be_in_time_is_refused_before_it_is_begun() {
     let failures = fuzz::run(seeds, &fuzz::Options::default()).unwrap().failures;
     let mut problems = failures.iter().flat_map(|failure| &failure.problems);
     assert!(problems.all(|it| it.symptom != Symptom::NeedlessRefusal), "a prefill was begun in vain");
+    for history in runs(include_str!("worlds/replays-pass-a-prefill.toml")).map(Run::finish) {
+        let mut refused = history.sessions.iter().filter(|session| session.end == End::Refused);
+        assert!(refused.all(|session| session.routes.is_empty()), "a prefill was begun in vain");
+    }
 }
 
 // Known issue: journal/bugs/p3b-overlapping-spans.md

@@ -3,6 +3,7 @@
 use rand::RngExt;
 
 use super::choices::{Choices, Context};
+use super::late_start::{self, HopTime};
 use super::poll::{self, Report};
 use super::replan::{Decision, Plan, Search, Situation, Stage};
 use super::replicas::Chosen;
@@ -61,7 +62,9 @@ impl Pipeline {
         if self.replicas.cut_back_orphans(now, shared) {
             self.replan_by(now + SOONEST_REPLAN);
         }
-        if self.is_target_ready(shared, progress.length()) {
+        if self.is_target_ready(shared, progress.length())
+            && !self.turn_down_late_start(now, shared, progress)
+        {
             self.switch(now, shared, progress);
             // The feeders of the hops that have left are idle now, so their readers are about to be rewired too.
             if self.replicas.cut_back_orphans(now, shared) {
@@ -286,6 +289,37 @@ impl Pipeline {
         }
         self.target_class = Class::Repair;
         joining().all(Replica::is_in_step)
+    }
+
+    /// Treats a newcomer's slowest hop as refused, if the target would yield the first token too late. True if it has.
+    fn turn_down_late_start(&mut self, now: Time, shared: &mut Shared, progress: &Progress<'_>) -> bool {
+        let (waited, length) = (now - progress.waiting_since, progress.length());
+        if !progress.may_be_refused
+            || !self.is_newcomer(progress)
+            || waited > END_OF_REFUSALS
+            || progress.is_long_prompt
+        {
+            return false;
+        }
+        let hops: Vec<_> =
+            self.replicas.target.iter().filter_map(|hop| self.replicas.get(hop.epoch)).collect();
+        let time = |hop: &&Replica| {
+            let (load, computed) = (shared.cost_model.load(&hop.advert), hop.progress(length).1);
+            let compute_ms = load.cost.rows_ms(hop.span, computed, length - computed);
+            HopTime::new(hop.delays.queue_ms(), compute_ms, load, hop.advert.span, shared.config.model.blocks)
+        };
+        let link_ms = |pair: &[&Replica]| {
+            let row_ms = shared.cost_model.row_send_ms(&pair[0].advert, length, pair[1].advert.coordinates);
+            (length - pair[1].progress(length).0) as f32 * row_ms
+        };
+        let times: Vec<_> = hops.iter().map(time).collect();
+        let send_ms = hops.windows(2).map(link_ms).fold(0.0, f32::max);
+        let blamed = late_start::hop_to_blame(&times, waited, send_ms, self.forecast.token_ms);
+        let Some(blamed) = blamed else { return false };
+        let epoch = hops[blamed].id.epoch;
+        hops[blamed].close(now, shared, false);
+        self.on_refused(now, shared, progress, epoch, Refusal::Backlogged);
+        true
     }
 
     /// Makes the target the route.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use crate::GenerateError;
-use crate::client::progress::WaitReason;
+use crate::client::progress::{WaitReason, is_long_prefill};
 use crate::limits::*;
 
 /// When a hole closes, a prefill takes this many times as long as it would alone.
@@ -43,8 +43,7 @@ pub(super) fn refusal(newcomer: Newcomer) -> Option<GenerateError> {
     let is_last_chance = waited >= LATEST_REFUSAL;
     let patience = patience(newcomer.max_queue, newcomer.prefill);
     let is_impatient = is_last_chance || !newcomer.is_admitted && waited >= patience;
-    let is_long = newcomer.prefill >= LONG_PREFILL
-        || newcomer.prefill >= SHORT_PREFILL && newcomer.compute >= LONG_PREFILL;
+    let is_long = is_long_prefill(newcomer.prefill, newcomer.compute);
     let busy = GenerateError::Busy { full: reason.blocks(), retry_after: BUSY_RETRY };
     let is_silent = !newcomer.is_in_touch
         && newcomer.tried_for >= NEWCOMER_PATIENCE.max(SILENT_TIMEOUTS * newcomer.timeout);

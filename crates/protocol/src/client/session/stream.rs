@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::pace::Pace;
 use crate::activation_log::ActivationLog;
 use crate::client::pipeline::Forecast;
-use crate::client::progress::{Progress, WINDOW};
+use crate::client::progress::{Progress, WINDOW, is_long_prefill};
 use crate::client::shared::Shared;
 use crate::config::transfer_ms;
 use crate::limits::{
@@ -15,6 +15,8 @@ use crate::limits::{
 use crate::time::{from_ms, to_ms};
 use crate::{Class, NodeConfig, Request, SessionId, Span, Time};
 
+/// About what it takes to find a chain, dial it and get a first token through it.
+const OPENING_ROUND_TRIPS: u32 = 6;
 /// In a verified session one chain must not get far ahead of the other.
 const VERIFIED_WINDOW: u32 = 4;
 
@@ -123,6 +125,8 @@ impl Stream {
             overdue_at: (!self.is_held).then(overdue_at),
             class: self.class(now, forecast.prefill_ms),
             may_be_refused: self.phase == Phase::Admitting,
+            is_long_prompt: self.phase == Phase::Admitting
+                && is_long_prefill(self.prefill_time(shared, forecast), from_ms(forecast.compute_ms)),
             may_start: true,
             is_sure_to_last: self.is_sure_to_last,
             reserves_limit: self.reserves_limit,
@@ -132,6 +136,16 @@ impl Stream {
             ticket: self.ticket,
             max_queue: self.max_queue(now, forecast.prefill_ms),
         }
+    }
+
+    /// How long its prompt should take on idle peers, on its client's uplink, and on the way to them.
+    pub fn prefill_time(&self, shared: &Shared, forecast: Forecast) -> Duration {
+        from_ms(self.prompt_work_ms(shared, forecast)).max(OPENING_ROUND_TRIPS * shared.far_round_trip)
+    }
+
+    /// The same without the way.
+    pub fn prompt_work_ms(&self, shared: &Shared, forecast: Forecast) -> f32 {
+        forecast.prefill_ms.max(shared.outbox.send_ms(self.length().saturating_mul(self.tokens.row_bytes(0))))
     }
 
     /// The longest queue that it joins. A newcomer that has lost time, as in a hole, must still get its token before it would be

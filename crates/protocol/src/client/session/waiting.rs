@@ -14,9 +14,6 @@ use crate::limits::*;
 use crate::time::from_ms;
 use crate::*;
 
-/// About what it takes to find a chain, dial it and get a first token through it.
-const OPENING_ROUND_TRIPS: u32 = 6;
-
 impl Session {
     /// Says when to look again.
     pub(super) fn explain_wait(&mut self, now: Time, shared: &mut Shared) -> Time {
@@ -247,9 +244,7 @@ impl Session {
     }
 
     fn newcomer(&self, now: Time, shared: &Shared, reason: WaitReason) -> Newcomer {
-        let stream = &self.stream;
-        let prompt_bytes = stream.length().saturating_mul(stream.tokens.row_bytes(0));
-        let work_ms = self.verifier.lead().forecast.prefill_ms.max(shared.outbox.send_ms(prompt_bytes));
+        let (stream, forecast) = (&self.stream, self.verifier.lead().forecast);
         Newcomer {
             reason,
             waited: now - stream.waiting_since,
@@ -263,12 +258,12 @@ impl Session {
                 || self.verifier.lead().is_held_up(),
             max_queue: stream.request.max_queue,
             prefill: match reason {
-                WaitReason::Hole(blocks) => {
-                    shared.prefill_time(blocks, stream.length()).max(from_ms(work_ms))
-                }
-                _ => from_ms(work_ms).max(OPENING_ROUND_TRIPS * shared.far_round_trip),
+                WaitReason::Hole(blocks) => shared
+                    .prefill_time(blocks, stream.length())
+                    .max(from_ms(stream.prompt_work_ms(shared, forecast))),
+                _ => stream.prefill_time(shared, forecast),
             },
-            compute: from_ms(self.verifier.lead().forecast.compute_ms),
+            compute: from_ms(forecast.compute_ms),
             timeout: shared.typical_timeout(),
         }
     }

@@ -1,0 +1,73 @@
+//! Whether a newcomer's first chain would yield its token in time. One that would not is turned down before the prefill has begun,
+//! since a refusal at 30 s would throw that work away, and others would have queued behind it.
+
+use std::time::Duration;
+
+use crate::limits::{LATEST_REFUSAL, NOTICE_AFTER};
+use crate::server::{Budget, Conditions};
+use crate::time::to_ms;
+use crate::{Class, Load, Span};
+
+/// A quote leaves out the work that will pass it, and the steps of those ahead once they have had their first tokens. On slow peers
+/// a prefill so takes up to this many times as long.
+const UNFORESEEN: f32 = 1.5;
+
+/// What a hop that has been granted will take over the prompt.
+#[derive(Clone, Copy)]
+pub(super) struct HopTime {
+    /// Its peer's quote.
+    pub queue_ms: f32,
+    /// Its own work on an idle peer, and beside the steps of the sessions that its peer has now.
+    pub idle_ms: f32,
+    pub shared_ms: f32,
+}
+
+impl HopTime {
+    /// For `compute_ms` of work on a peer that holds `span` of so many blocks. Its `load` counts the newcomer already.
+    pub fn new(queue_ms: f32, compute_ms: f32, load: &Load, span: Span, model_blocks: u16) -> HopTime {
+        let beside = |sessions: u16| {
+            let steps_per_ms = load.steps_per_s / 1e3 * f32::from(sessions) / f32::from(load.sessions.max(1));
+            let conditions = Conditions { span, model_blocks, sessions, steps_per_ms, standby_room: 0 };
+            let budget = Budget { cost: load.cost, conditions };
+            // Where steps leave gaps, each has a batch to itself.
+            let own_batches = if budget.has_gaps() { steps_per_ms * budget.fixed_ms() } else { 0.0 };
+            compute_ms * budget.overhead(Class::Prefill) / (1.0 - own_batches)
+        };
+        HopTime { queue_ms, idle_ms: beside(0), shared_ms: beside(load.sessions.saturating_sub(1)) }
+    }
+}
+
+/// Which of a chain's `hops` to turn down, if the session has `waited` so long, its rows need `send_ms` on the slowest link, and the
+/// last of them `token_ms` through the chain. Never one that others hardly delay: asking again would only end the same way.
+pub(super) fn hop_to_blame(hops: &[HopTime], waited: Duration, send_ms: f32, token_ms: f32) -> Option<usize> {
+    let longest = |ms: fn(&HopTime) -> f32| hops.iter().map(ms).fold(0.0, f32::max);
+    let delay_ms = |hop: &HopTime| hop.queue_ms + hop.shared_ms - hop.idle_ms;
+    // A hop can work on only those rows that have passed the queues before it.
+    let bulk_ms = longest(|hop| hop.queue_ms) + longest(|hop| hop.shared_ms).max(send_ms);
+    let is_late = to_ms(waited) + UNFORESEEN * bulk_ms + token_ms > to_ms(LATEST_REFUSAL);
+    let is_delayed = to_ms(waited) + longest(delay_ms) >= to_ms(NOTICE_AFTER);
+    (0..hops.len())
+        .max_by(|&a, &b| delay_ms(&hops[a]).total_cmp(&delay_ms(&hops[b])))
+        .filter(|_| is_late && is_delayed)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn hop(queue_ms: f32, idle_ms: f32) -> HopTime {
+        HopTime { queue_ms, idle_ms, shared_ms: idle_ms }
+    }
+
+    #[test]
+    fn the_time_that_a_newcomer_has_lost_counts_against_the_longest_queue() {
+        let hops = [hop(1000.0, 6000.0), hop(9000.0, 2000.0)];
+        let blamed = [0, 10].map(|waited| hop_to_blame(&hops, Duration::from_secs(waited), 0.0, 100.0));
+        assert_eq!(blamed, [None, Some(1)]);
+    }
+
+    #[test]
+    fn idle_peers_are_never_turned_down() {
+        assert_eq!(hop_to_blame(&[hop(0.0, 40_000.0)], Duration::from_millis(500), 0.0, 100.0), None);
+    }
+}
