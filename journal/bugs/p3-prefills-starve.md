@@ -18,7 +18,7 @@ Prefills always get a quarter of a batch's fixed cost, so [much slower peers](ad
 **Test.** `newcomers_prefills_leave_running_sessions_a_token_every_ten_seconds` in `crates/lab/tests/simulation/admission.rs`.
 
 **Attacked.** With spans that overlap, other speeds, and prompts of mixed lengths, on eight fresh seeds each. The longest waits were shorter than before in three worlds of four, and about the same in the fourth. But
-[overlapping spans](p3b-overlapping-spans.md) still pass 10 s.
+[overlapping spans](p3b-overlapping-spans.md) still passed 10 s, which is fixed.
 
 **Cost.** In the test's world the longest wait fell from 14.7 to 7.1 s, and refusals rose from 60 to 78%. Slow peers prefill at about half their
 rate while they have running sessions.

@@ -46,6 +46,17 @@ fn newcomers_prefills_leave_running_sessions_a_token_every_ten_seconds() {
 }
 
 #[test]
+fn newcomers_leave_running_sessions_a_token_every_ten_seconds_where_spans_overlap() {
+    let world = include_str!("worlds/prefills.toml")
+        .replace("pin = [0, 4]", "pin = [0, 5]")
+        .replace("pin = [4, 8]", "pin = [1, 11]")
+        .replace("pin = [8, 12]", "pin = [7, 12]");
+    for run in runs(&world) {
+        run.must_not(Breach::LongWait, "a running session waited behind prefills");
+    }
+}
+
+#[test]
 fn after_a_cut_those_who_starved_go_before_newcomers() {
     for run in runs(include_str!("worlds/heal.toml")) {
         run.must_not(Breach::Overtaken, "a newcomer went first");

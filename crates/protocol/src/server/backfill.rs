@@ -63,6 +63,8 @@ mod tests {
             model_blocks: 96,
             sessions: 9,
             steps_per_ms: 0.1,
+            shortest_hop: 8,
+            spare_ms: f32::INFINITY,
             standby_room: 0,
         };
         let budget = Budget { cost: Cost { step_ms: 1.0, position_ms: 0.05, context_ms: 0.0 }, conditions };

@@ -13,12 +13,15 @@ use super::running::{Purpose, Running};
 use super::step_shares::StepShares;
 use crate::feed::DECODE_ROWS;
 use crate::health::{EventLoopLag, Speed};
+use crate::limits::LONGEST_TOKEN;
 use crate::scheduler::{Scheduler, Turn};
 use crate::time::{from_ms, to_ms};
 use crate::*;
 
 /// Beside a repair or a prefill, background work takes at most this share of a batch's fixed cost.
 const BACKGROUND_BESIDE_BULK: f32 = 0.3;
+/// Late steps can be played, so after this many batches that spared them a prefill has its usual share of one.
+const MOST_HURRIED: u8 = 4;
 
 type Batch = Vec<(ReplicaId, Job)>;
 
@@ -42,6 +45,8 @@ pub(super) struct Batcher {
     /// Whether anything has been queued since it last found nothing to start.
     has_news: bool,
     background_served: Time,
+    /// How many batches in a row have taken less prefill than usual, for the sake of late steps.
+    hurried_in_a_row: u8,
     /// How many batches with decode steps have followed each other without a gap.
     steps_in_a_row: u16,
     /// How long it has spent on anything but decode steps.
@@ -64,6 +69,7 @@ impl Batcher {
             backfill: Backfill::default(),
             has_news: false,
             background_served: Time::ZERO,
+            hurried_in_a_row: 0,
             steps_in_a_row: 0,
             bulk_time: Duration::ZERO,
         }
@@ -283,6 +289,7 @@ impl Batcher {
         // A ring that lies on this peer alone leaves no gap, however few its steps.
         let is_gap_coming =
             budget.has_gaps() && (1..=budget.conditions.sessions.max(1)).contains(&self.steps_in_a_row);
+        let budget = self.spare_late_steps(now, replicas, budget, batch);
         let mut urgent_ms = 0.0;
         for class in [Class::Repair, Class::Prefill] {
             let budget_ms = match class {
@@ -293,6 +300,31 @@ impl Batcher {
             urgent_ms += self.add_bulk(now, replicas, budget, class, budget_ms, batch);
         }
         urgent_ms
+    }
+
+    /// Leaves no more room for prefills beside some `steps` than lets each end within [`LONGEST_TOKEN`] of its session's last.
+    fn spare_late_steps(
+        &mut self,
+        now: Time,
+        replicas: &Replicas,
+        mut budget: Budget,
+        steps: &Batch,
+    ) -> Budget {
+        // One that has waited much longer was stalled, or its reader was.
+        let waits = steps
+            .iter()
+            .map(|(id, _)| now - replicas[id].stepped)
+            .filter(|&waited| waited < 2 * LONGEST_TOKEN);
+        let spare_ms = waits.max().map(|waited| to_ms(LONGEST_TOKEN) - to_ms(waited) - budget.fixed_ms());
+        match spare_ms
+            .filter(|&ms| ms < budget.bulk_ms(Class::Prefill) && self.hurried_in_a_row < MOST_HURRIED)
+        {
+            Some(ms) => {
+                (budget.conditions.spare_ms, self.hurried_in_a_row) = (ms.max(0.0), self.hurried_in_a_row + 1)
+            }
+            None => self.hurried_in_a_row = 0,
+        }
+        budget
     }
 
     fn add_steps(

@@ -28,6 +28,10 @@ pub(crate) struct Conditions {
     /// The sessions that are decoding, and the steps that they bring.
     pub sessions: u16,
     pub steps_per_ms: f32,
+    /// The fewest of its blocks that one of them passes, of those that are [slow](crate::limits::SLOW_TOKEN).
+    pub shortest_hop: u16,
+    /// How much longer the next batch may be without making some session's token late.
+    pub spare_ms: f32,
     /// The positions that standbys may add to the KV cache: none while the peer sheds optional work.
     pub standby_room: u32,
 }
@@ -80,16 +84,19 @@ impl Budget {
     }
 
     /// How much of newcomers' prompts a batch may take. Each hop has a share of [`LONGEST_TOKEN`], by its share of the model's
-    /// blocks, so that running sessions have their tokens in time however their chains are laid.
+    /// blocks, so that running sessions have their tokens in time however their chains are laid. A step waits for whole batches
+    /// however few of the peer's blocks it needs, so it is the shortest hop that counts.
     pub fn most_prefill_ms(self) -> f32 {
-        let Conditions { span, model_blocks, sessions, .. } = self.conditions;
-        let share_ms = to_ms(LONGEST_TOKEN) * f32::from(span.len()) / f32::from(model_blocks);
+        let Conditions { span, model_blocks, sessions, shortest_hop, spare_ms, .. } = self.conditions;
+        let share_ms = |blocks| to_ms(LONGEST_TOKEN) * f32::from(blocks) / f32::from(model_blocks);
         let steps_ms = f32::from(span.len()) * self.cost.block_ms(sessions.into());
         // Where the steps alone take longer, nothing is gained by holding prefills up.
-        if sessions == 0 || steps_ms >= share_ms {
+        if sessions == 0 || steps_ms >= share_ms(span.len()) {
             return f32::INFINITY;
         }
-        (share_ms / MOST_BATCHES_A_STEP - steps_ms).max(LEAST_PREFILL_SHARE * self.next_batch_ms())
+        (share_ms(shortest_hop) / MOST_BATCHES_A_STEP - steps_ms)
+            .max(LEAST_PREFILL_SHARE * self.next_batch_ms())
+            .min(spare_ms)
     }
 
     /// How much background work a batch takes that a step waits for only half a `stride` of.
@@ -136,6 +143,8 @@ mod tests {
             model_blocks: 96,
             sessions: 9,
             steps_per_ms,
+            shortest_hop: 8,
+            spare_ms: f32::INFINITY,
             standby_room: 0,
         };
         Budget { cost: Cost { step_ms: 1.0, position_ms: 0.05, context_ms: 0.0 }, conditions }

@@ -74,6 +74,8 @@ impl Server {
             model_blocks: self.model.blocks,
             sessions: self.steady.decoding_sessions,
             steps_per_ms: self.steady.decoding_steps_per_ms,
+            shortest_hop: self.steady.shortest_hop.unwrap_or(self.span.len()),
+            spare_ms: f32::INFINITY,
             // The reserve is for the sessions of holders that may be lost, and so for their standbys too.
             standby_room: if self.lag.is_busy() {
                 0

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::limits::{FASTEST_OWED_PACE, LOAD_MEMORY, LONGEST_ROUND};
+use crate::limits::{FASTEST_OWED_PACE, LOAD_MEMORY, LONGEST_ROUND, SLOW_TOKEN};
 use crate::time::to_ms;
 use crate::{Cost, Time};
 
@@ -19,6 +19,8 @@ pub(super) struct SteadyLoad {
     /// The same without sessions that are still catching up.
     pub decoding_sessions: u16,
     pub decoding_steps_per_ms: f32,
+    /// The fewest blocks that one of those passes here, if its pace is slow.
+    pub shortest_hop: Option<u16>,
     uplink_share: f32,
     /// The part of that which is only claimed: the steps have long been coming much more slowly.
     unused_uplink_share: f32,
@@ -30,6 +32,7 @@ pub(super) struct Steps {
     pub pace_ms: f32,
     /// What each takes on the uplink, for all its readers.
     pub send_ms: f32,
+    pub blocks: u16,
     pub kind: StepKind,
 }
 
@@ -53,6 +56,9 @@ impl SteadyLoad {
         if steps.kind == StepKind::Decoding {
             self.decoding_sessions = self.decoding_sessions.saturating_add(1);
             self.decoding_steps_per_ms += 1.0 / pace_ms;
+            if pace_ms >= to_ms(SLOW_TOKEN) {
+                self.shortest_hop = Some(self.shortest_hop.map_or(steps.blocks, |it| it.min(steps.blocks)));
+            }
         }
     }
 
@@ -112,8 +118,9 @@ mod tests {
 
     fn is_saturated(sessions: u16, send_ms: f32, is_overloaded: bool) -> bool {
         let mut load = SteadyLoad::default();
-        (0..sessions)
-            .for_each(|_| load.add(Steps { pace_ms: 200.0, send_ms, kind: StepKind::Decoding }, COST, 8));
+        (0..sessions).for_each(|_| {
+            load.add(Steps { pace_ms: 200.0, send_ms, blocks: 8, kind: StepKind::Decoding }, COST, 8)
+        });
         load.is_saturated(COST, 8, is_overloaded)
     }
 

@@ -75,19 +75,6 @@ fn a_prompt_that_cannot_be_in_time_is_refused_before_it_is_begun() {
     }
 }
 
-// Known issue: journal/bugs/p3b-overlapping-spans.md
-#[test]
-#[should_panic(expected = "a running session waited behind prefills")]
-fn newcomers_leave_running_sessions_a_token_every_ten_seconds_where_spans_overlap() {
-    let world = include_str!("../worlds/prefills.toml")
-        .replace("pin = [0, 4]", "pin = [0, 5]")
-        .replace("pin = [4, 8]", "pin = [1, 11]")
-        .replace("pin = [8, 12]", "pin = [7, 12]");
-    for run in runs(&world) {
-        run.must_not(Breach::LongWait, "a running session waited behind prefills");
-    }
-}
-
 // Known issue: journal/bugs/w3b-a-peer-that-no-absentee-used.md
 #[test]
 #[should_panic(expected = "a newcomer went first")]

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use crate::limits::{LATEST_REFUSAL, NOTICE_AFTER};
+use crate::limits::{LATEST_REFUSAL, NOTICE_AFTER, SLOW_TOKEN};
 use crate::server::{Budget, Conditions};
 use crate::time::to_ms;
 use crate::{Class, Load, Span};
@@ -23,11 +23,28 @@ pub(super) struct HopTime {
 }
 
 impl HopTime {
-    /// For `compute_ms` of work on a peer that holds `span` of so many blocks. Its `load` counts the newcomer already.
-    pub fn new(queue_ms: f32, compute_ms: f32, load: &Load, span: Span, model_blocks: u16) -> HopTime {
+    /// For `compute_ms` of work in a `hop` on a peer that holds `span` of so many blocks. Its `load` counts the newcomer already.
+    pub fn new(
+        queue_ms: f32,
+        compute_ms: f32,
+        load: &Load,
+        [hop, span]: [Span; 2],
+        model_blocks: u16,
+    ) -> HopTime {
+        // Other sessions' hops are taken to be like its own.
+        let is_slow = load.steps_per_s * SLOW_TOKEN.as_secs_f32() <= f32::from(load.sessions);
+        let shortest_hop = if is_slow { hop.len() } else { span.len() };
         let beside = |sessions: u16| {
             let steps_per_ms = load.steps_per_s / 1e3 * f32::from(sessions) / f32::from(load.sessions.max(1));
-            let conditions = Conditions { span, model_blocks, sessions, steps_per_ms, standby_room: 0 };
+            let conditions = Conditions {
+                span,
+                model_blocks,
+                sessions,
+                steps_per_ms,
+                shortest_hop,
+                spare_ms: f32::INFINITY,
+                standby_room: 0,
+            };
             let budget = Budget { cost: load.cost, conditions };
             // Where steps leave gaps, each has a batch to itself.
             let own_batches = if budget.has_gaps() { steps_per_ms * budget.fixed_ms() } else { 0.0 };

@@ -306,7 +306,13 @@ impl Pipeline {
         let time = |hop: &&Replica| {
             let (load, computed) = (shared.cost_model.load(&hop.advert), hop.progress(length).1);
             let compute_ms = load.cost.rows_ms(hop.span, computed, length - computed);
-            HopTime::new(hop.delays.queue_ms(), compute_ms, load, hop.advert.span, shared.config.model.blocks)
+            HopTime::new(
+                hop.delays.queue_ms(),
+                compute_ms,
+                load,
+                [hop.span, hop.advert.span],
+                shared.config.model.blocks,
+            )
         };
         let link_ms = |pair: &[&Replica]| {
             let row_ms = shared.cost_model.row_send_ms(&pair[0].advert, length, pair[1].advert.coordinates);

@@ -51,6 +51,8 @@ pub(super) struct Replica {
     /// Positions in the KV cache, or in the batch under way.
     pub begun: u32,
     pub computed: u32,
+    /// When its last job ended.
+    pub stepped: Time,
     /// The class in which it waits for compute.
     pub queued: Option<Class>,
     inlet: Inlet,
@@ -94,6 +96,7 @@ impl Replica {
             outputs: ActivationLog::new(model, open.span.end, open.outputs_from..open.limit),
             begun: 0,
             computed: 0,
+            stepped: now,
             queued: None,
             inlet: Inlet::default(),
             readers: SmallVec::new(),
@@ -241,7 +244,12 @@ impl Replica {
             Role::Active if self.computed + BACKGROUND_ROWS < self.spec.demand.length => StepKind::CatchingUp,
             Role::Active => StepKind::Decoding,
         };
-        self.lease.is_live().then(|| Steps { pace_ms: self.believed_pace_ms(now), send_ms, kind })
+        self.lease.is_live().then(|| Steps {
+            pace_ms: self.believed_pace_ms(now),
+            send_ms,
+            blocks: self.open.span.len(),
+            kind,
+        })
     }
 
     /// The rows that it keeps in ordinary memory.
@@ -342,7 +350,7 @@ impl Replica {
                 self.outputs.push(self.inputs.prefix_at(position), row);
             }
         }
-        self.computed += job.positions;
+        (self.computed, self.stepped) = (self.computed + job.positions, now);
         if let Some(token) = job.token {
             self.forward(now, out, token);
         }
