@@ -15,7 +15,7 @@ A newcomer that has under 3 s left to queue is not held: the fuzzer showed some 
 
 **Test.** `after_a_cut_those_who_starved_go_before_newcomers` in `crates/lab/tests/simulation/admission.rs`.
 
-**Attacked.** With a cut of 100 s, none of eight fresh seeds failed, where all had. With more peers or a longer path, [some still do](w3b-a-peer-that-no-absentee-used.md).
+**Attacked.** With a cut of 100 s, none of eight fresh seeds failed, where all had. With more peers or a longer path, [some still did](w3b-a-peer-that-no-absentee-used.md), which is fixed.
 
 **Cost.** First tokens take 3 s longer during such a cut, and for up to four minutes after a whole chain of peers has died at once. In a small world
 like `flapping.toml` their median went from 1.7 to 3.7 s. A stranger can bring that about with invented peers that it lets fall silent.

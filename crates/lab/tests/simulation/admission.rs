@@ -64,6 +64,24 @@ fn after_a_cut_those_who_starved_go_before_newcomers() {
 }
 
 #[test]
+fn after_a_cut_those_who_starved_go_first_on_a_peer_that_none_of_them_used() {
+    let world = include_str!("worlds/heal.toml").replace(r#""abroad", count = 1"#, r#""abroad", count = 3"#);
+    for run in runs(&world) {
+        run.must_not(Breach::Overtaken, "a newcomer went first");
+    }
+}
+
+#[test]
+fn so_they_do_among_many_such_peers_and_at_the_end_of_a_long_path() {
+    let world = include_str!("worlds/heal.toml");
+    let many = world.replace(r#""abroad", count = 1"#, r#""abroad", count = 12"#);
+    let far = world.replace("[[20, 200], [200, 30]]", "[[20, 600], [600, 30]]");
+    for run in runs(&many).take(4).chain(runs(&far)) {
+        run.must_not(Breach::Overtaken, "a newcomer went first");
+    }
+}
+
+#[test]
 fn clients_that_are_long_gone_do_not_delay_first_tokens() {
     for history in runs(include_str!("worlds/gone-clients.toml")).map(Run::finish) {
         for session in history.sessions.iter().filter(|session| session.asked_ms >= 60_000) {

@@ -7,18 +7,23 @@
 //! Few of those sessions may have used this peer, so it also looks at its membership table. A session can be short of room beyond a
 //! cut only if every block has a holder there. While such a chain is missing, a newcomer's last hop waits for as long as they need.
 
+use std::time::Duration;
+
 use rustc_hash::FxHashSet;
 
 use super::allowance::Allowance;
 use crate::limits::{CUT_MEMORY, CUT_SPREAD, HEAL_TIME, LONGEST_ABSENCE, STARVING_LEASE, SYN_PERIOD};
-use crate::time::to_ms;
+use crate::membership::CutOffChain;
+use crate::time::{from_ms, to_ms};
 use crate::{NodeId, ReplicaId, Time};
 
 /// Clients vanish all the time. It is taken for a cut if this many are silent, and they have this share of the replicas.
 const CLIENTS_OF_A_CUT: usize = 3;
 const SHARE_OF_A_CUT: f32 = 0.1;
-/// So do peers. Fewer than this many count only if a client fell silent with them.
+/// So do peers. Fewer than this many count only if a client fell silent with them, or they were all of their region.
 const PEERS_OF_A_CUT: usize = 3;
+/// After a heal, a far client needs a SYN to get through, and this many round trips to dial, to repair and to have its token.
+const ROUND_TRIPS_OF_A_RETURN: u32 = 7;
 /// A cut can be played, so belief in returns is rationed. It comes back soon enough for a link that flaps.
 const BELIEF_RETURNS: u32 = 4;
 
@@ -29,6 +34,8 @@ pub(super) struct Absentees {
     are_awaited: bool,
     /// When a whole chain of peers was last seen to be cut off.
     chain_missed: Option<Time>,
+    /// How long the sessions beyond that cut would need for their next token.
+    heal_time: Duration,
     /// Until when those that are back keep newcomers out. By then each has either resumed or said that it starves.
     go_first_until: Time,
     belief: Allowance<BELIEF_RETURNS>,
@@ -50,17 +57,21 @@ impl Absentees {
         self.are_awaited = most_together.is_some_and(|silent| are_many(silent, replicas));
     }
 
-    /// Takes how many `peers` went down together that have every block between them, `since` when, and the last inputs of each
-    /// replica that has gone `silent`.
+    /// Takes a `chain` of peers that is down, and the last inputs of each replica that has gone `silent`.
     pub fn on_cut_off_chain(
         &mut self,
         now: Time,
-        peers: usize,
-        since: Time,
+        chain: CutOffChain,
         mut silent: impl Iterator<Item = Time>,
     ) {
-        if peers >= PEERS_OF_A_CUT || silent.any(|at| (at - since).max(since - at) < CUT_SPREAD) {
+        let CutOffChain { peers, since, round_trip, is_whole_region } = chain;
+        if peers >= PEERS_OF_A_CUT
+            || is_whole_region
+            || silent.any(|at| (at - since).max(since - at) < CUT_SPREAD)
+        {
             self.chain_missed = Some(now);
+            self.heal_time =
+                (SYN_PERIOD + ROUND_TRIPS_OF_A_RETURN * round_trip).clamp(HEAL_TIME, 2 * HEAL_TIME);
         }
     }
 
@@ -79,7 +90,7 @@ impl Absentees {
         // A newcomer that has no time left for it has already waited for longer.
         let may_wait = is_last_hop && max_queue_ms >= to_ms(HEAL_TIME);
         let wait = match self.chain_missed {
-            Some(at) if may_wait && now - at < CUT_MEMORY => Some(HEAL_TIME),
+            Some(at) if may_wait && now - at < CUT_MEMORY => Some(self.heal_time.min(from_ms(max_queue_ms))),
             _ => self.are_awaited.then_some(SYN_PERIOD),
         };
         self.on_probation.extend(wait.map(|wait| (id, now + wait)));

@@ -57,7 +57,9 @@ impl Server {
         // Only a holder of the last block has the output head.
         spec.sampler.take_if(|_| replica.open.span.end != self.model.blocks);
         replica.lease.renew(now);
-        if granted.is_some() && spec.class == Class::Prefill {
+        // A newcomer's standby waits too, or it would have the first token ready for a hedge.
+        let is_newcomer_s_standby = spec.class == Class::Background && !spec.demand.has_tokens();
+        if granted.is_some() && (spec.class == Class::Prefill || is_newcomer_s_standby) {
             let is_last_hop = replica.open.span.end == self.model.blocks;
             replica.is_on_probation =
                 self.absentees.on_newcomer(now, id, is_last_hop, spec.demand.max_queue_ms);

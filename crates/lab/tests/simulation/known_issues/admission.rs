@@ -74,14 +74,3 @@ fn a_prompt_that_cannot_be_in_time_is_refused_before_it_is_begun() {
         assert!(refused.all(|session| session.routes.is_empty()), "a prefill was begun in vain");
     }
 }
-
-// Known issue: journal/bugs/w3b-a-peer-that-no-absentee-used.md
-#[test]
-#[should_panic(expected = "a newcomer went first")]
-fn after_a_cut_those_who_starved_go_first_on_a_peer_that_none_of_them_used() {
-    let world =
-        include_str!("../worlds/heal.toml").replace(r#""abroad", count = 1"#, r#""abroad", count = 3"#);
-    for run in runs(&world) {
-        run.must_not(Breach::Overtaken, "a newcomer went first");
-    }
-}

@@ -126,6 +126,18 @@ impl Entry {
     }
 }
 
+/// Peers that went down together, and hold every block between them.
+#[derive(Clone, Copy)]
+pub(crate) struct CutOffChain {
+    pub peers: usize,
+    /// When the first of them did.
+    pub since: Time,
+    /// To the furthest of them.
+    pub round_trip: Duration,
+    /// No peer near them is left.
+    pub is_whole_region: bool,
+}
+
 /// Reading the table.
 impl Membership {
     pub fn advert(&self, id: NodeId) -> Option<&Arc<Advert>> {
@@ -152,24 +164,35 @@ impl Membership {
         self.entries().map(|entry| &entry.advert).filter(move |advert| advert.span.overlaps(span))
     }
 
-    /// The most peers that went down together and hold every block between them, so that sessions could go on among them, and when
-    /// the first of them did.
-    pub fn cut_off_chain(&self) -> Option<(usize, Time)> {
+    /// The most peers that went down together and hold every block between them, so that sessions could go on among them.
+    pub(crate) fn cut_off_chain(&self) -> Option<CutOffChain> {
         let is_missed = |entry: &&Entry| entry.advert.state == PeerState::Serving;
         let mut down: Vec<_> = self
             .entries()
             .filter(is_missed)
-            .filter_map(|it| Some((it.down_since?, it.advert.span)))
+            .filter_map(|it| Some((it.down_since?, it.advert.as_ref())))
             .collect();
         down.sort_unstable_by_key(|&(since, _)| since);
         let mut starts: Vec<_> = down.iter().map(|&(since, _)| since).collect();
         starts.dedup_by(|later, kept| *later - *kept < SUCCESSOR_PROBE_PERIOD);
         let before = |time| down.partition_point(|&(since, _)| since < time);
         let groups = starts.into_iter().map(|start| &down[before(start)..before(start + CUT_SPREAD)]);
-        let is_whole = |group: &&[(Time, Span)]| {
-            holes(Span::new(0, self.blocks), group.iter().map(|&(_, span)| span)).is_empty()
+        let is_whole = |group: &&[(Time, &Advert)]| {
+            holes(Span::new(0, self.blocks), group.iter().map(|(_, it)| it.span)).is_empty()
         };
-        groups.filter(is_whole).map(|group| (group.len(), group[0].0)).max()
+        let group = groups.filter(is_whole).max_by_key(|group| (group.len(), group[0].0))?;
+        Some(CutOffChain {
+            peers: group.len(),
+            since: group[0].0,
+            round_trip: group.iter().map(|(_, it)| self.round_trip(it.contact.id)).max()?,
+            is_whole_region: group.iter().all(|(_, it)| self.was_last_of_its_region(it)),
+        })
+    }
+
+    /// Whether a peer that is down is far from this node, and from every peer that is up.
+    fn was_last_of_its_region(&self, down: &Advert) -> bool {
+        let is_far = |place: Option<Coordinates>| Coordinates::is_beyond_region(place, down.coordinates);
+        is_far(self.coordinates()) && self.live().all(|it| it.coordinates.is_none() || is_far(it.coordinates))
     }
 
     pub fn is_reported_down(&self, id: NodeId) -> bool {
