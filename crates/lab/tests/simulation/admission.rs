@@ -90,3 +90,10 @@ fn clients_that_are_long_gone_do_not_delay_first_tokens() {
         }
     }
 }
+
+#[test]
+fn those_who_starved_go_first_on_a_holder_that_has_just_started() {
+    for run in runs(include_str!("worlds/relief.toml")).take(10) {
+        run.must_not(Breach::Overtaken, "a newcomer went first");
+    }
+}

@@ -12,7 +12,9 @@ use std::time::Duration;
 use rustc_hash::FxHashSet;
 
 use super::allowance::Allowance;
-use crate::limits::{CUT_MEMORY, CUT_SPREAD, HEAL_TIME, LONGEST_ABSENCE, STARVING_LEASE, SYN_PERIOD};
+use crate::limits::{
+    CUT_MEMORY, CUT_SPREAD, HEAD_START, HEAL_TIME, LONGEST_ABSENCE, STARVING_LEASE, SYN_PERIOD,
+};
 use crate::membership::CutOffChain;
 use crate::time::{from_ms, to_ms};
 use crate::{NodeId, ReplicaId, Time};
@@ -104,6 +106,12 @@ impl Absentees {
         }
         self.go_first_until = now + STARVING_LEASE;
         self.on_probation.drain(..).map(|(id, _)| id).collect()
+    }
+
+    /// Notes that the peer has just begun to serve blocks whose other holders are short of room. Sessions may be starving for
+    /// them, and have yet to find it.
+    pub fn on_relief(&mut self, now: Time) {
+        self.go_first_until = self.go_first_until.max(now + HEAD_START);
     }
 
     /// The newcomers that may start now.

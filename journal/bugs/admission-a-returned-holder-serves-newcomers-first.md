@@ -1,0 +1,18 @@
+# A holder that has just started serves newcomers before the sessions that starved for it
+
+**Status:** fixed
+
+**How it showed.** In the audit's `comeback:701`, sessions had been told `capacity` for 28 s when two large holders restarted. Twelve newcomers had their first tokens up to half a second before
+seventeen of them resumed. The test's world showed it on each of 40 seeds.
+
+**Cause.** A peer keeps newcomers out once a session has told it that it starves, and one that has just started has been told nothing. A newcomer that asks at that moment
+finds it as soon as the starved sessions do, and has no replay to wait for.
+
+**Fix.** When a peer begins to serve, it looks whether some block of its span has other holders, all of which are at least half full (`Server::set_span`). If so it sends newcomers away as
+`Backlogged` for `HEAD_START`, 1.5 s, in which those who starve find it. None of the 40 seeds now fails.
+
+**Test.** `those_who_starved_go_first_on_a_holder_that_has_just_started` in `crates/lab/tests/simulation/admission.rs`.
+
+**Attacked.** Not yet.
+
+**Cost.** In a swarm that is half full, a new request that picks a new peer goes elsewhere, or begins up to 3 s later.
