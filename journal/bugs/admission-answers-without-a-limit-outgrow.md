@@ -11,6 +11,10 @@
 cut short, they may need twice the cache, and one of them must wait. Letting in only one would make the gateway serve one chat at a time. Ending each at
 a fair share would make its answer depend on the load. Taking turns costs a replay of the whole context at each turn, which passes 10 s as that grows.
 
+In figures: `k` answers of `n` positions share a cache of `C`. If each is to have a token every 10 s, at least `k × n − C` positions must be computed again in every 10 s. Nothing known at admission tells such
+answers from chats that end after a line, and `n` may come to `C`. In the test's world that is 40,000 positions. A peer saves 16,000 rows, so at least 24,000 must cross a link at 1.3 ms each, which
+takes 31 s. With only two answers, the usual cache of 65,536 and all inputs saved, it is 13 s of compute at that world's 0.2 ms a position. The user who waits is told `capacity`.
+
 **Test.** `sessions_that_were_let_in_have_room_to_grow` in `crates/lab/tests/simulation/known_issues/admission.rs`, expected to fail.
 
 **Cost.** None.

@@ -100,6 +100,31 @@ fn a_request_is_served_though_the_one_holder_with_room_for_its_limit_is_dead() {
     begins_beside_one_large_holder(false, false);
 }
 
+#[test]
+fn a_request_is_served_though_the_one_holder_with_room_for_its_limit_denies_its_blocks_or_withholds_its_rows()
+{
+    for lie in [Lie::Refuses(Refusal::NotHeld), Lie::Withholds(Readers::All), Lie::DeniesComputing] {
+        let (mut swarm, mut large) = (swarm(), Bench::sized(LIAR, BLOCKS, 1.0, 2 * CACHE));
+        let mut liar = Liar::new(vec![(lie, 0, 1.0)], 0);
+        large.wait_until(swarm.now);
+        swarm.gossip([&large, &swarm.peers[0]].map(|it| it.peer.advert().clone()));
+        swarm.peers.push(large);
+        ask(&mut swarm, CACHE + 1000);
+        loop {
+            match swarm.next() {
+                Seen::Message(envelope) => {
+                    liar.meddle(0, envelope).into_iter().for_each(|it| swarm.deliver(it))
+                }
+                Seen::Event(SessionEvent::Token { .. }) => break,
+                Seen::Event(SessionEvent::Failed(error)) => {
+                    panic!("an idle swarm refused: {lie:?}, {error:?}")
+                }
+                _ => {}
+            }
+        }
+    }
+}
+
 // Known issue: journal/bugs/p4c-a-stranger-with-the-largest-cache.md
 #[test]
 #[should_panic(expected = "an idle swarm refused")]

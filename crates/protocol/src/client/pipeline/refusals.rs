@@ -93,6 +93,14 @@ impl Refusals {
         self.entries.iter().filter(is_full).map(|it| it.peer)
     }
 
+    /// The peers that have refused for another reason than capacity.
+    pub fn denying_peers(&self, now: Time) -> impl Iterator<Item = NodeId> {
+        self.entries
+            .iter()
+            .filter(move |it| it.until > now && it.reason == Refusal::NotHeld)
+            .map(|it| it.peer)
+    }
+
     /// Whether a holder of some of `blocks` has said that it is full, and none that its trouble will soon pass.
     pub fn are_full(&self, now: Time, blocks: Span) -> bool {
         let reasons = || {

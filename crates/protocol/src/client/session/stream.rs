@@ -13,7 +13,7 @@ use crate::limits::{
     SHORT_PREFILL,
 };
 use crate::time::{from_ms, to_ms};
-use crate::{Class, NodeConfig, Request, SessionId, Span, Time};
+use crate::{Class, NodeConfig, NodeId, Request, SessionId, Span, Time};
 
 /// About what it takes to find a chain, dial it and get a first token through it.
 const OPENING_ROUND_TRIPS: u32 = 6;
@@ -43,6 +43,8 @@ pub(super) struct Stream {
     pub most_room: Option<u32>,
     /// Its request was for the model's whole context, so it ends where the swarm's KV caches do.
     pub names_no_limit: bool,
+    /// The only holders with room for its limit would not serve it.
+    was_let_down: bool,
     is_sure_to_last: bool,
     ticket: u32,
 }
@@ -68,6 +70,7 @@ impl Stream {
                 && request.positions() + 1 < model.context,
             names_no_limit: request.positions() + 1 >= model.context,
             reserves_limit: false,
+            was_let_down: false,
             most_room: None,
             request,
             phase: Phase::Admitting,
@@ -94,11 +97,27 @@ impl Stream {
     /// that only an empty KV cache could meet is as good as none, and reserving it would keep all others out. Only holders that answer
     /// count, and each of its chains needs one.
     pub fn reserve_limit(&mut self, shared: &Shared) {
-        let blocks = Span::new(0, shared.config.model.blocks);
-        let chains = 1 + usize::from(self.request.verified);
         self.reserves_limit = !self.is_sure_to_last
             && !self.names_no_limit
-            && shared.most_room(blocks, chains).is_some_and(|most| most > self.request.positions());
+            && !self.was_let_down
+            && self.fits_limit(shared, |_| true) == Some(true);
+    }
+
+    /// Gives up the room for its limit if that rules out all holders but those that have `let_it_down`. True if it has.
+    pub fn reconsider_limit(&mut self, shared: &Shared, let_it_down: &[NodeId]) -> bool {
+        let is_in_vain = self.reserves_limit
+            && !let_it_down.is_empty()
+            && self.fits_limit(shared, |peer| !let_it_down.contains(&peer)) == Some(false);
+        self.was_let_down |= is_in_vain;
+        self.reserves_limit &= !is_in_vain;
+        is_in_vain
+    }
+
+    /// Whether the holders that `may_serve` are large enough for its limit. None if there are too few of any size.
+    fn fits_limit(&self, shared: &Shared, may_serve: impl Fn(NodeId) -> bool) -> Option<bool> {
+        let (blocks, chains) =
+            (Span::new(0, shared.config.model.blocks), 1 + usize::from(self.request.verified));
+        shared.most_room(blocks, chains, may_serve).map(|most| most > self.request.positions())
     }
 
     pub fn is_sampling(&self) -> bool {

@@ -25,6 +25,10 @@ impl Session {
         let (reason, waited) = (self.wait_reason(now, shared), now - self.stream.waiting_since);
         self.notices.observe(now, reason);
         let notice_after = self.notice_after(shared, reason);
+        let useless: Vec<_> = self.verifier.pipelines().flat_map(|it| it.useless_peers(now)).collect();
+        if self.stream.reconsider_limit(shared, &useless) {
+            self.verifier.pipelines().for_each(|pipeline| pipeline.replan_by(now));
+        }
         if self.stream.phase != Phase::Admitting
             && matches!(reason, WaitReason::Refused { .. } | WaitReason::Repair(..))
             && self.verifier.meets_a_shortage()
@@ -186,7 +190,7 @@ impl Session {
     pub(super) fn fit_room_to_holders(&mut self, now: Time, shared: &Shared) {
         let likely = self.stream.progress(now, shared, self.verifier.lead().forecast).likely_length();
         let count = 1 + usize::from(self.stream.request.verified);
-        let Some(most) = shared.most_room(self.verifier.lead().blocks(), count) else { return };
+        let Some(most) = shared.most_room(self.verifier.lead().blocks(), count, |_| true) else { return };
         let most = Some(most).filter(|&most| most < likely);
         if std::mem::replace(&mut self.stream.most_room, most) != most {
             self.verifier.pipelines().for_each(|pipeline| pipeline.replan_by(now));
