@@ -297,7 +297,6 @@ class RefusedLate(Exception):
     pass
 
 
-@pytest.mark.xfail(strict=True, raises=RefusedLate, reason="journal/bugs/commands-joining-is-not-counted.md")
 def test_a_command_that_was_slow_to_join_is_still_refused_within_thirty_seconds():
     with Swarm() as swarm:
         door, holder = swarm.serve("0..4"), swarm.serve("4..8")

@@ -4,6 +4,7 @@ use std::future::poll_fn;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use libp2p::kad::Mode;
 use relay_model::Model;
@@ -29,6 +30,8 @@ pub struct Client {
     /// Unbounded, since each live session has at most a few commands in it.
     commands: mpsc::UnboundedSender<Command>,
     tickets: Arc<AtomicU64>,
+    /// See [`Client::found_after`].
+    waited: Duration,
     /// Closed when the task ends.
     running: watch::Receiver<()>,
 }
@@ -69,7 +72,13 @@ impl Client {
             poll_fn(|cx| task.poll(cx)).await;
             drop(runs);
         });
-        Ok(Client { id, model, commands, tickets: Arc::default(), running })
+        Ok(Client { id, model, commands, tickets: Arc::default(), waited: Duration::ZERO, running })
+    }
+
+    /// Says that the user of its first session has `waited` so long for the swarm to be found. That counts towards the 30 s within
+    /// which the session is refused or not at all.
+    pub fn found_after(self, waited: Duration) -> Client {
+        Client { waited, ..self }
     }
 
     /// Who it is.
@@ -117,7 +126,8 @@ impl Client {
     fn ask(&self, request: Request) -> Steered {
         let ticket = self.tickets.fetch_add(1, Ordering::Relaxed);
         let (sender, events) = mpsc::unbounded_channel();
-        let _ = self.commands.send(Command::Ask(ticket, request, sender));
+        let waited = if ticket == 0 { self.waited } else { Duration::ZERO };
+        let _ = self.commands.send(Command::Ask(ticket, request, waited, sender));
         Steered::new(ticket, events, self.commands.clone())
     }
 }
@@ -162,9 +172,9 @@ impl Task {
     fn execute(&mut self, command: Command) {
         let now = self.node.now();
         match command {
-            Command::Ask(ticket, request, events) => {
+            Command::Ask(ticket, request, waited, events) => {
                 let steered = request.caller_chooses;
-                let session = self.node.machine.ask(now, request);
+                let session = self.node.machine.ask_after(now, waited, request);
                 self.node.steered.extend(steered.then_some(session));
                 self.sessions.insert(ticket, session);
                 self.readers.insert(session, Reader { ticket, events, unread: 0 });

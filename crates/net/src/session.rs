@@ -3,6 +3,7 @@
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use futures::{Stream, StreamExt};
 use relay_model::{InputError, Model};
@@ -113,7 +114,8 @@ impl Choice {
 pub(crate) type Ticket = u64;
 
 pub(crate) enum Command {
-    Ask(Ticket, Request, mpsc::UnboundedSender<SteeredEvent>),
+    /// With how long its user has waited already.
+    Ask(Ticket, Request, Duration, mpsc::UnboundedSender<SteeredEvent>),
     /// The reader has taken another [`RECEIPT_EVERY`] events.
     Receipt(Ticket),
     Pick {

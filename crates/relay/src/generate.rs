@@ -50,7 +50,8 @@ pub async fn run(
     let swarm = swarm.resolve(output).await?;
     let mut memory = swarm.cached_memory();
     let node = swarm.client_options(&memory, device, output).await?;
-    let (watch, client) = (Watch::start(&node)?, Client::start(node.clone())?);
+    let (watch, client) =
+        (Watch::start(&node)?, Client::start(node.clone())?.found_after(swarm.search_time()));
     let mut format = AnswerFormat::default();
     let (prompt, show) = match text {
         Some(content) if chat => {

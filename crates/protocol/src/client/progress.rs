@@ -21,6 +21,8 @@ pub(super) struct Progress<'a> {
     pub delivered: u32,
     pub pace_ms: f32,
     pub waiting_since: Time,
+    /// The time since then, and any in which its user waited for the swarm before the request.
+    pub waited: Duration,
     /// Until when the client's [brake](super::brake) holds the newest token back from the chain.
     pub rested: Time,
     /// When the next token is late. Never, while the reader lags.

@@ -68,6 +68,7 @@ pub(super) fn progress() -> Progress<'static> {
         class: Class::Repair,
         may_be_refused: false,
         is_long_prompt: false,
+        waited: Duration::ZERO,
         may_start: true,
         is_sampling: false,
         window: WINDOW,

@@ -79,8 +79,15 @@ impl SwarmFlags {
 
     async fn resolve_with(&self, first: Option<WayIn>, output: Output) -> anyhow::Result<Swarm> {
         let (model, weights, key) = (self.model.clone(), self.weights.clone(), self.private.key()?);
-        let mut swarm =
-            Swarm { join: Vec::new(), model, invited_to: None, key, weights, no_gossip: self.no_gossip };
+        let mut swarm = Swarm {
+            join: Vec::new(),
+            model,
+            invited_to: None,
+            key,
+            weights,
+            no_gossip: self.no_gossip,
+            search_time: Default::default(),
+        };
         for way in first.iter().chain(&self.join) {
             match way {
                 WayIn::Address(target) => swarm.join.push(target.clone()),

@@ -11,8 +11,8 @@ mod pin;
 
 use std::future::ready;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
-use std::time::Duration;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
@@ -55,6 +55,8 @@ pub struct Swarm {
     pub key: Option<SwarmKey>,
     pub weights: Option<PathBuf>,
     no_gossip: bool,
+    /// The time that has gone on waiting for its nodes to answer.
+    search_time: Mutex<Duration>,
 }
 
 /// What a node may do when none of the nodes that the user named answers.
@@ -139,13 +141,13 @@ impl Swarm {
         };
         let named = self.named_nodes(memory, ours.as_ref().map(Model::info));
 
-        let silence = match find_swarm(&named, key, ours.as_ref().map(Model::info)).await {
+        let silence = match self.timed(find_swarm(&named, key, ours.as_ref().map(Model::info))).await {
             Ok((found, theirs)) => {
                 self.check_invitation(&theirs)?;
                 let answered = [vec![found.clone()], memory.answered(&theirs)].concat();
-                let mut join = joined(vec![found], resolved(&named, &answered).await);
+                let mut join = joined(vec![found], self.timed(resolved(&named, &answered)).await);
                 let spare = if fallback == Fallback::AnyPeer {
-                    spare(memory, &join, key, &theirs).await
+                    self.timed(spare(memory, &join, key, &theirs)).await
                 } else {
                     None
                 };
@@ -174,12 +176,24 @@ impl Swarm {
             None => memory.open_model(&weights)?.filter(|model| self.check_invitation(model.info()).is_ok()),
         };
         match model {
-            Some(model) => self.rejoin(model, &named, memory, fallback, output).await,
+            Some(model) => self.timed(self.rejoin(model, &named, memory, fallback, output)).await,
             None if named.is_empty() => Some((self.options(default_model(memory)?, Vec::new()), false)),
             None => None,
         }
         .ok_or(silence)
         .context(self.cannot_join())
+    }
+
+    /// How long it has taken to find the swarm. Opening and fetching the model do not count.
+    pub fn search_time(&self) -> Duration {
+        *self.search_time.lock().expect("no holder of the lock panics")
+    }
+
+    async fn timed<T>(&self, search: impl Future<Output = T>) -> T {
+        let began = Instant::now();
+        let found = search.await;
+        *self.search_time.lock().expect("no holder of the lock panics") += began.elapsed();
+        found
     }
 
     /// Goes back to the swarm of `model`, while none of the `named` nodes answers.

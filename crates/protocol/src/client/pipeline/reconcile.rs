@@ -293,7 +293,7 @@ impl Pipeline {
 
     /// Treats a newcomer's slowest hop as refused, if the target would yield the first token too late. True if it has.
     fn turn_down_late_start(&mut self, now: Time, shared: &mut Shared, progress: &Progress<'_>) -> bool {
-        let (waited, length) = (now - progress.waiting_since, progress.length());
+        let (waited, length) = (progress.waited, progress.length());
         if !progress.may_be_refused
             || !self.is_newcomer(progress)
             || waited > END_OF_REFUSALS

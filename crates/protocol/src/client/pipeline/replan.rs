@@ -232,7 +232,7 @@ impl Search<'_> {
         let is_doubtful =
             || best.is_some_and(|path| choices.doubts_room(path)) && refusals.are_full(self.now, blocks);
         self.progress.may_be_refused
-            && self.now - self.progress.waiting_since <= END_OF_REFUSALS
+            && self.progress.waited <= END_OF_REFUSALS
             && self.situation.stage == Stage::Newcomer
             && refusals.full_count() >= if is_doubtful() { FEW_FULL_REFUSALS } else { MOST_FULL_REFUSALS }
     }

@@ -23,7 +23,9 @@ use super::progress::token_ids;
 use super::replica::Purpose;
 use super::shared::Shared;
 use super::verify::Verifier;
-use crate::limits::{ADMISSION_PATIENCE, END_OF_REFUSALS, HOLD_BACK_PERIOD};
+use crate::limits::{
+    ADMISSION_PATIENCE, END_OF_REFUSALS, HOLD_BACK_PERIOD, LATEST_REFUSAL, NEWCOMER_PATIENCE,
+};
 use crate::time::to_ms;
 use crate::*;
 
@@ -72,6 +74,12 @@ impl Session {
             is_late_to_start: false,
             next_chains: Vec::new(),
         }
+    }
+
+    /// Its user has `waited` already. However long that was, the swarm is given a fair try.
+    pub fn after(mut self, waited: Duration) -> Session {
+        self.stream.waited_before = waited.min(LATEST_REFUSAL - NEWCOMER_PATIENCE);
+        self
     }
 
     pub fn footprint(&self) -> Footprint {
@@ -141,7 +149,7 @@ impl Session {
         if reused > 0 {
             self.tell(now, shared, SessionEvent::Cached { positions: reused });
         }
-        self.stream.phase = Phase::Decoding;
+        (self.stream.phase, self.stream.waited_before) = (Phase::Decoding, Duration::ZERO);
         if self.notices.on_token(now) {
             self.tell(now, shared, SessionEvent::Resumed);
         }
@@ -176,7 +184,7 @@ impl Session {
     /// Does all that is due, and says when to be called again: never, once the session is over.
     pub fn advance(&mut self, now: Time, shared: &mut Shared) -> Option<Time> {
         if self.stream.phase == Phase::Admitting {
-            if now - self.stream.waiting_since <= END_OF_REFUSALS
+            if self.stream.waited(now) <= END_OF_REFUSALS
                 && let Some(reason) = shared.holds_back_newcomers(now, self.stream.request.verified)
             {
                 return self.hold_back(now, shared, reason);
@@ -212,7 +220,7 @@ impl Session {
     }
 
     fn hold_back(&mut self, now: Time, shared: &mut Shared, reason: GenerateError) -> Option<Time> {
-        if now - self.stream.waiting_since < self.stream.request.max_queue.min(ADMISSION_PATIENCE) {
+        if self.stream.waited(now) < self.stream.request.max_queue.min(ADMISSION_PATIENCE) {
             self.held_back = now;
             // These wake-ups are all that a client with no other session can measure its lag by.
             return Some(now + HOLD_BACK_PERIOD);

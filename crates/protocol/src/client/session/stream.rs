@@ -29,6 +29,8 @@ pub(super) struct Stream {
     pub pace: Pace,
     /// The last token, or the request.
     pub waiting_since: Time,
+    /// Until the first token: how long its user had waited for the swarm before the request.
+    pub waited_before: Duration,
     /// Until when the client's brake holds that token back from the chain.
     pub rested: Time,
     /// Since when the next token is being picked.
@@ -77,6 +79,7 @@ impl Stream {
             tokens,
             pace: Pace::new(),
             waiting_since: now,
+            waited_before: Duration::ZERO,
             rested: now,
             sampling_since: None,
             is_held: false,
@@ -120,6 +123,11 @@ impl Stream {
         shared.most_room(blocks, chains, may_serve).map(|most| most > self.request.positions())
     }
 
+    /// How long its user has waited for the next token.
+    pub fn waited(&self, now: Time) -> Duration {
+        now - self.waiting_since + self.waited_before
+    }
+
     pub fn is_sampling(&self) -> bool {
         self.sampling_since.is_some()
     }
@@ -140,6 +148,7 @@ impl Stream {
             delivered: self.delivered(),
             pace_ms: self.pace.mean_ms(),
             waiting_since: self.waiting_since,
+            waited: self.waited(now),
             rested: self.rested,
             overdue_at: (!self.is_held).then(overdue_at),
             class: self.class(now, forecast.prefill_ms),
@@ -172,7 +181,7 @@ impl Stream {
     /// it would only get a place by chance, and a whole chain's places at once hardly ever.
     fn max_queue(&self, now: Time, prefill_ms: f32) -> Duration {
         let own_work = 2 * from_ms(prefill_ms).min(SHORT_PREFILL);
-        let time_left = LATEST_REFUSAL.saturating_sub(now - self.waiting_since + own_work);
+        let time_left = LATEST_REFUSAL.saturating_sub(self.waited(now) + own_work);
         match self.allowed_queue(prefill_ms) {
             _ if self.delivered() > 0 => REPAIR_QUEUE + (now - self.waiting_since).min(LONGEST_QUEUE),
             most if self.phase == Phase::Admitting && most < LATEST_REFUSAL => most.min(time_left / 2),

@@ -106,7 +106,7 @@ impl Session {
         // Answers may queue behind a prefill's rows, so a mere lack of proof is borne for longer.
         // But the last chance to refuse the session must not be missed.
         let is_last_chance =
-            (LATEST_REFUSAL..LATEST_REFUSAL + LAST_CHANCE).contains(&(now - self.stream.waiting_since));
+            (LATEST_REFUSAL..LATEST_REFUSAL + LAST_CHANCE).contains(&self.stream.waited(now));
         let is_prefilling = self.stream.phase == Phase::Prefilling && self.notices.stall().is_none();
         let patience = if is_prefilling && !is_last_chance { NEWCOMER_PATIENCE } else { HOLE_NOTICE };
         let is_oriented = self.stream.phase != Phase::Admitting || !shared.is_bootstrapping();
@@ -199,7 +199,7 @@ impl Session {
 
     /// Refuses a session that has had no token, or reports its progress.
     fn explain_first_wait(&mut self, now: Time, shared: &mut Shared, reason: WaitReason) {
-        let waited = now - self.stream.waiting_since;
+        let waited = self.stream.waited(now);
         let is_in_touch = shared.is_in_touch(now, self.stream.waiting_since);
         if self.stream.phase == Phase::Admitting
             && let Some(error) = self.fit_to_swarm(shared)
@@ -251,7 +251,7 @@ impl Session {
         let (stream, forecast) = (&self.stream, self.verifier.lead().forecast);
         Newcomer {
             reason,
-            waited: now - stream.waiting_since,
+            waited: stream.waited(now),
             tried_for: now - self.held_back.max(shared.last_freeze),
             is_admitted: stream.phase != Phase::Admitting,
             is_in_touch: shared.is_in_touch(now, stream.waiting_since),
