@@ -9,7 +9,7 @@ use relay_lab::sim::Tap;
 use relay_lab::world::Node;
 use relay_protocol::{Request, SessionEvent};
 
-use crate::known_issues::{Patient, Run, runs, waits};
+use crate::known_issues::{Patient, Run, runs, runs_of_seeds, waits};
 
 pub fn was_told(session: &Session, reason: Reason) -> Option<&Notice> {
     session.notices.iter().find(|notice| notice.reason() == Some(reason))
@@ -164,5 +164,16 @@ pub fn cut_between_peers_is_no_shortage(world: &str) {
         assert!(untrue.is_none(), "capacity was said of a cut between peers: {untrue:?}");
         let longest_ms = history.sessions.iter().flat_map(waits).map(|wait| wait.end - wait.start).max();
         assert!(longest_ms <= Some(10_000), "a session waited for {longest_ms:?} ms");
+    }
+}
+
+#[test]
+fn a_verified_session_whose_holder_restarts_is_not_told_that_room_is_short() {
+    let world =
+        include_str!("worlds/starting-anew.toml").replace(r#"do = "crash""#, r#"do = "restart", for_s = 3"#);
+    // About one seed in twelve shows it.
+    for history in runs_of_seeds(&world, 1..201).map(Run::finish) {
+        let untrue = history.sessions.iter().find_map(|session| was_told(session, Reason::Capacity));
+        assert!(untrue.is_none(), "capacity was said beside ample room: {untrue:?}");
     }
 }

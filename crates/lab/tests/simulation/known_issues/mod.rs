@@ -29,7 +29,7 @@ pub fn runs(world: &str) -> impl Iterator<Item = Run> {
     runs_of_seeds(world, SEEDS)
 }
 
-fn runs_of_seeds(world: &str, seeds: Range<u64>) -> impl Iterator<Item = Run> {
+pub fn runs_of_seeds(world: &str, seeds: Range<u64>) -> impl Iterator<Item = Run> {
     seeds.map(move |seed| {
         let scenario = Scenario::parse(world, &[format!("seed={seed}")]).unwrap();
         Run { simulation: Simulation::new(&scenario, &Options::default()).unwrap(), scenario }

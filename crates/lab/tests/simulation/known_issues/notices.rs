@@ -4,7 +4,7 @@ use relay_lab::check::Breach;
 use relay_lab::fuzz::{self, Symptom};
 use relay_lab::history::Reason;
 
-use super::{Run, runs, runs_of_seeds};
+use super::{Run, runs};
 use crate::notices::{cut_between_peers_is_no_shortage, replays_take_as_long_as_was_said, was_told};
 
 // Known issue: journal/bugs/p9b-verified-capacity.md
@@ -51,19 +51,6 @@ fn a_cut_between_distant_peers_is_not_called_a_shortage() {
 fn a_replay_among_those_of_other_clients_takes_roughly_as_long_as_was_said() {
     let world = include_str!("../worlds/queued-replays.toml");
     replays_take_as_long_as_was_said(&world.replace("count = 1, share", "count = 6, share"));
-}
-
-// Known issue: journal/bugs/p9j-a-holder-that-is-back-is-called-capacity.md
-#[test]
-#[should_panic(expected = "capacity was said beside ample room")]
-fn a_verified_session_whose_holder_restarts_is_not_told_that_room_is_short() {
-    let world = include_str!("../worlds/starting-anew.toml")
-        .replace(r#"do = "crash""#, r#"do = "restart", for_s = 3"#);
-    // About one seed in twelve shows it.
-    for history in runs_of_seeds(&world, 1..201).map(Run::finish) {
-        let untrue = history.sessions.iter().find_map(|session| was_told(session, Reason::Capacity));
-        assert!(untrue.is_none(), "capacity was said beside ample room: {untrue:?}");
-    }
 }
 
 /// Fails with `complaint` if any of these storms of the fuzzer has one of the `symptoms`.

@@ -87,6 +87,8 @@ pub(super) struct Shortage {
     pub blocks: Span,
     /// That will not soon change.
     pub is_full: bool,
+    /// If not, the only holders to be had were some that the pipeline must not use.
+    pub lacks_room: bool,
 }
 
 pub(super) struct Plan {
@@ -241,13 +243,14 @@ impl Search<'_> {
         let Context { blocks: all, refusals, replicas, .. } = self.context;
         let blocks =
             choices.first_lack(all).or(replicas.gaps(self.shared, all).first().copied()).unwrap_or(all);
-        let is_short =
-            is_hopeless || refusals.lack_capacity(self.now, blocks) || choices.has_unusable_holder(blocks);
+        let lacks_room =
+            is_hopeless || refusals.lack_capacity(self.now, blocks) || choices.has_too_small_holder(blocks);
+        let is_short = lacks_room || choices.has_excluded_holder(blocks);
         // A user's patience is for a queue, which moves. A holder that is away may never return.
         let has_hope =
             self.now - self.progress.waiting_since < ADMISSION_PATIENCE && choices.may_regain_room(blocks);
         let is_full = is_hopeless || refusals.are_full(self.now, blocks) && !has_hope;
-        Decision::Lack(blocks, is_short.then_some(Shortage { blocks, is_full }))
+        Decision::Lack(blocks, is_short.then_some(Shortage { blocks, is_full, lacks_room }))
     }
 }
 

@@ -152,15 +152,16 @@ impl Verifier {
                 WaitReason::Hole(_) => 3,
             });
         let repair = |blocks| WaitReason::Repair(blocks, std::time::Duration::ZERO);
-        let is_under_way = self.sides.iter().all(|side| !side.pipeline.route().is_empty());
+        let is_under_way =
+            self.sides.iter().all(|side| side.is_on_trial || !side.pipeline.route().is_empty());
+        // A plan that has failed stands until the next, although a holder may have come back since.
+        let is_barred = self.lacks_witness() || self.sides.iter().all(|side| !side.pipeline.lacks_room());
         match gravest {
             Some(WaitReason::Slow(blocks)) if self.dispute_ends.is_some() => repair(blocks),
             // Holders that an ordinary session will not use are not full.
             Some(WaitReason::Refused { blocks, .. }) if self.is_undecided() => repair(blocks),
             // Nor are the other side's. A session under way is repaired if its own peer comes back soon.
-            Some(WaitReason::Refused { blocks, .. }) if self.lacks_witness() && is_under_way => {
-                repair(blocks)
-            }
+            Some(WaitReason::Refused { blocks, .. }) if is_barred && is_under_way => repair(blocks),
             Some(reason) => reason,
             None => repair(self.lead().blocks()),
         }
