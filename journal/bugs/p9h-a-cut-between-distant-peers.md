@@ -1,18 +1,19 @@
 # P9h. A cut between distant peers is still called `capacity`
 
-**Status:** open (notices)
+**Status:** fixed
 
 **How it showed.** In an attack on [P9c](p9c-cut-between-peers.md), with round trips of 150 ms in place of 20. On each of 10 seeds all 8 sessions were told
 `capacity`, and the longest wait was 7.4 to 8.9 s. In the two that were looked at, `capacity` came 4.5 s into the wait, and `repairing` about 2 s later. Without
 the cut there is no notice.
 
-**Cause.** Not traced. Probably the wait counts as a slow step until a bridge is called for, and at this distance the three time-outs before that outlast the
-time at which a slow step must be given a reason.
+**Cause.** A link between two hops counted as failed only once a bridge went up, after three time-outs of each. At this distance that is later than the 4.5 s
+after which a chain that has not failed is called `capacity`. The repair then also passed its 8 s, and was called `capacity` while the client was busy carrying rows.
 
-**Tried.** Nothing yet.
+**Fix.** The link counts as failed once the source has not answered its reader for a second beyond a dial, while the client still hears the source, unless that
+says that its uplink is full (`Pipeline::note_status`). The time until the bridge goes up is not counted towards a shortage.
 
-**Test.** `a_cut_between_distant_peers_is_not_called_a_shortage` in `crates/lab/tests/simulation/known_issues/notices.rs`, expected to fail.
+**Test.** `a_cut_between_distant_peers_is_not_called_a_shortage` in `crates/lab/tests/simulation/notices.rs`.
+
+**Attacked.** Not yet.
 
 **Cost.** None.
-
-**Known issue.** If distant peers of a chain cannot reach each other, the session is told `capacity` for some seconds before it is told `repairing`.

@@ -147,7 +147,7 @@ fn a_cut_between_peers_is_not_called_a_shortage() {
     cut_between_peers_is_no_shortage(include_str!("worlds/roomy.toml"));
 }
 
-pub fn cut_between_peers_is_no_shortage(world: &str) {
+fn cut_between_peers_is_no_shortage(world: &str) {
     /// Nothing passes between these two groups.
     struct Apart([Vec<Node>; 2]);
     impl Tap for Apart {
@@ -176,4 +176,10 @@ fn a_verified_session_whose_holder_restarts_is_not_told_that_room_is_short() {
         let untrue = history.sessions.iter().find_map(|session| was_told(session, Reason::Capacity));
         assert!(untrue.is_none(), "capacity was said beside ample room: {untrue:?}");
     }
+}
+
+#[test]
+fn a_cut_between_distant_peers_is_not_called_a_shortage() {
+    let world = include_str!("worlds/roomy.toml").replace("sessions = 30", "sessions = 8");
+    cut_between_peers_is_no_shortage(&world.replace("[[20]]", "[[150]]"));
 }

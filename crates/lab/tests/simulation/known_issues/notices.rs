@@ -5,7 +5,7 @@ use relay_lab::fuzz::{self, Symptom};
 use relay_lab::history::Reason;
 
 use super::{Run, runs};
-use crate::notices::{cut_between_peers_is_no_shortage, replays_take_as_long_as_was_said, was_told};
+use crate::notices::{replays_take_as_long_as_was_said, was_told};
 
 // Known issue: journal/bugs/p9b-verified-capacity.md
 #[test]
@@ -35,14 +35,6 @@ fn a_hole_among_many_distant_holders_is_told_within_five_seconds() {
     for run in runs(&world) {
         run.must_not(Breach::HiddenHole, "a hole was not called no_holder");
     }
-}
-
-// Known issue: journal/bugs/p9h-a-cut-between-distant-peers.md
-#[test]
-#[should_panic(expected = "capacity was said of a cut between peers")]
-fn a_cut_between_distant_peers_is_not_called_a_shortage() {
-    let world = include_str!("../worlds/roomy.toml").replace("sessions = 30", "sessions = 8");
-    cut_between_peers_is_no_shortage(&world.replace("[[20]]", "[[150]]"));
 }
 
 // Known issue: journal/bugs/p9i-estimates-beside-other-clients.md

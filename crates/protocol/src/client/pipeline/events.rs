@@ -12,9 +12,14 @@ use crate::client::progress::Progress;
 use crate::client::provenance;
 use crate::client::replica::{Awaited, Purpose, Replica};
 use crate::client::shared::Shared;
-use crate::limits::{BACKGROUND_RETRY, NOTABLE_DELAY, NOTABLE_PAUSE, RETRY_AFTER, STANDBY_RETRY};
-use crate::time::to_ms;
+use crate::limits::{
+    BACKGROUND_RETRY, LINK_SILENCE, NOTABLE_DELAY, NOTABLE_PAUSE, RETRY_AFTER, STANDBY_RETRY,
+};
+use crate::time::{from_ms, to_ms};
 use crate::*;
+
+/// A hop's first question to its source waits for the handshakes.
+const ROUND_TRIPS_OF_A_DIAL: u32 = 3;
 
 impl Pipeline {
     pub fn on_message(
@@ -227,6 +232,12 @@ impl Pipeline {
             .filter(|it| it.span.end < self.blocks.end)
             .map(|it| (it.progress(length).1, send_ms(it)));
         let patience = live_source.map(|it| 3 * shared.timeout(now, &it.advert));
+        let cut_after =
+            live_source.filter(|it| !shared.cost_model.load(&it.advert).is_uplink_full()).map(|it| {
+                let between_ms =
+                    Coordinates::round_trip_ms(it.advert.coordinates, replica.advert.coordinates);
+                LINK_SILENCE + ROUND_TRIPS_OF_A_DIAL * from_ms(between_ms)
+            });
         let carry_ms = live_source.map_or(0.0, |it| shared.row_receive_ms(&it.advert, length));
         let is_overdue = !self.state.is_repairing() && progress.overdue_at.is_some_and(|at| at <= now);
         if let Some(source) = source.filter(|it| {
@@ -259,7 +270,9 @@ impl Pipeline {
             let (silence, was_bridged) =
                 (Duration::from_millis(status.source_silent_ms.into()), replica.feeder.is_bridged());
             replica.feeder.on_source_silence(silence, patience.map(|it| self.hop_silence.bear(silence, it)));
-            if replica.feeder.is_bridged() && !was_bridged {
+            // Between distant peers a bridge is due only after the wait must have been given its reason.
+            let is_cut = progress.delivered > 0 && cut_after.is_some_and(|it| silence > it);
+            if !was_bridged && (is_cut || replica.feeder.is_bridged()) {
                 self.state.on_link_failed(now);
             }
         } else {

@@ -11,6 +11,8 @@ use crate::limits::SETTLED_FAILURE;
 pub(super) struct RouteState {
     state: State,
     failed_at: Option<Time>,
+    /// When a hop was last seen to wait for a bridge.
+    cut_at: Option<Time>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -67,9 +69,13 @@ impl RouteState {
         }
     }
 
-    /// One hop cannot hear the one before, so that the client must carry its rows.
+    /// One hop cannot hear the one before. If that lasts, the client carries its rows.
     pub fn on_link_failed(&mut self, now: Time) {
-        self.failed_at = Some(now);
+        (self.failed_at, self.cut_at) = (Some(now), Some(now));
+    }
+
+    pub fn cut_at(&self) -> Option<Time> {
+        self.cut_at
     }
 
     /// Its replicas have been cut back, and must catch up again.

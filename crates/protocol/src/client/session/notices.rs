@@ -76,6 +76,11 @@ impl Notices {
         self.begin_repair(now);
     }
 
+    /// Two hops were cut off from each other until then. The wait for a bridge between them was no wait for room.
+    pub fn on_cut(&mut self, until: Time) {
+        self.repairable_since = self.repairable_since.max(until.saturating_sub(UNNOTICED_RETURN));
+    }
+
     /// Ends the wait. True if the user must be told that the session has resumed.
     pub fn on_token(&mut self, now: Time) -> bool {
         (self.stall, self.starved) = (None, (Duration::ZERO, now));

@@ -22,6 +22,7 @@ impl Session {
         if now < look_from {
             return look_from;
         }
+        self.verifier.cut_at().into_iter().for_each(|until| self.notices.on_cut(until));
         let (reason, waited) = (self.wait_reason(now, shared), now - self.stream.waiting_since);
         self.notices.observe(now, reason);
         let notice_after = self.notice_after(shared, reason);

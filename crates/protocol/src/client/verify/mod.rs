@@ -136,6 +136,11 @@ impl Verifier {
         (is_starting || self.dispute_ends.is_some()).then_some(now).or(failures.max())
     }
 
+    /// The latest of its pipelines' [cuts](Pipeline::cut_at).
+    pub fn cut_at(&self) -> Option<Time> {
+        self.sides.iter().filter_map(|side| side.pipeline.cut_at()).max()
+    }
+
     /// Whether it waits for another holder rather than for room, which refusing newcomers would not give it.
     pub fn lacks_witness(&self) -> bool {
         self.starved_since.is_some()
