@@ -1,23 +1,21 @@
 # P9b. Verified sessions are told `capacity` beside ample room
 
-**Status:** open (notices)
+**Status:** fixed
 
 **How it showed.** While one of a block's two holders is away, verified sessions are told `repairing`, and after 8 s `capacity`, with the caches
 nearly empty.
 
-**Cause.** `Verifier::queue` (`protocol/src/client/verify/mod.rs`) counts the lack of a holder that a chain may use as a queue of no length.
-`stall::name` calls any repair that has met a queue `capacity` after `LONGEST_REPAIR`. That is also what makes peers keep newcomers out for such a
-session.
+**Cause.** The lack of a holder that a chain may use was counted as a queue of no length, and a repair that has met a queue is called `capacity`. None of the
+three reasons said what was lacking. But the promises name `capacity` for this wait, and clients and checks know only those three.
 
-**Tried.** A session that has holders enough and only starts anew is now told `repairing` ([P9g](p9g-starting-anew-called-capacity.md)). What is left
-is a block with too few holders: one, or two that disagree with nobody to decide. None of the three reasons is true of that. `no_holder` promises that
-no holder answers, `repairing` that the wait ends by itself within 10 s, and the checker holds the client to both. `docs/VERIFIED.md` promises
-`capacity` here, and two tests in `simulation/liars.rs` demand it. So no other word was tried: the fix is a fourth reason, which changes the
-interface.
+**Fix.** A lack of holders is a stall of its own, `Stall::NoWitness`, with the blocks that need one more. It is told once the lack has lasted 4 s, as a hole is, and gives
+way to `repairing` when each side can have a holder that has not lied. (A first version gave way as soon as a liar was let take the test again, and 4 of 9,000 seeds of the fuzzer had a long wait that they had not had.) It also covers an ordinary session whose dispute nobody can decide. In JSON its `reason` stays `capacity`, and it has
+`"lacks":"holder"`. The commands and the dashboard say that verifying needs one more holder of those blocks, and no longer speak of room.
 
-**Test.** `a_verified_session_that_lacks_a_witness_is_not_told_that_room_is_short` in `crates/lab/tests/simulation/known_issues/notices.rs`, expected
-to fail.
+**Test.** `a_verified_session_that_lacks_a_witness_is_not_told_that_room_is_short` in `crates/lab/tests/simulation/notices.rs`. Its earlier form forbade the word `capacity`,
+which promise 23 demands. It now demands that each session is told the blocks that lack a holder, and never that room is short.
 
-**Cost.** None.
+**Attacked.** Not yet.
 
-**Known issue.** A verified session that waits for a second holder is told `capacity`, although room is not what it lacks.
+**Cost.** A change of interface: a new field in `stalled` events, and a new variant of `Stall`. A client that reads only `reason`, the lab's history and the gateway's
+`stalls_total` still see `capacity`, now after about 5 s in place of 8.

@@ -49,7 +49,7 @@ pub fn stall_reason(stall: Stall) -> &'static str {
     match stall {
         Stall::Repairing => "repairing",
         Stall::NoHolder(_) => "no_holder",
-        Stall::Capacity(_) => "capacity",
+        Stall::Capacity(_) | Stall::NoWitness(_) => "capacity",
     }
 }
 

@@ -236,6 +236,8 @@ pub enum Stall {
     NoHolder(Span),
     /// The holders of these blocks have no room for it.
     Capacity(Span),
+    /// These blocks have a holder, but it needs one more to confirm that one's results. Users are told `capacity`, and that a holder is lacking.
+    NoWitness(Span),
 }
 
 impl Stall {
@@ -243,7 +245,7 @@ impl Stall {
     pub fn blocks(self) -> Option<Span> {
         match self {
             Stall::Repairing => None,
-            Stall::NoHolder(blocks) | Stall::Capacity(blocks) => Some(blocks),
+            Stall::NoHolder(blocks) | Stall::Capacity(blocks) | Stall::NoWitness(blocks) => Some(blocks),
         }
     }
 }

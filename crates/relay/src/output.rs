@@ -122,6 +122,9 @@ pub enum Event {
         reason: &'static str,
         #[serde(skip_serializing_if = "Option::is_none")]
         blocks: Option<[u16; 2]>,
+        /// `holder`, if that and not room is the capacity that is lacking.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        lacks: Option<&'static str>,
     },
     /// So many positions of a lost KV cache have been rebuilt.
     Replaying {

@@ -249,8 +249,16 @@ impl Transcript {
                 format!("waiting for someone to run `relay serve --blocks {span} --join …`"),
             ),
             Stall::Capacity(span) => ("capacity", Some(span), format!("waiting for room in blocks {span}")),
+            Stall::NoWitness(span) => (
+                "capacity",
+                Some(span),
+                format!(
+                    "verifying needs one more holder: waiting for someone to run `relay serve --blocks {span} --join …`"
+                ),
+            ),
         };
-        self.output.event(&Event::Stalled { reason, blocks: blocks.map(ends) })?;
+        let lacks = matches!(stall, Stall::NoWitness(_)).then_some("holder");
+        self.output.event(&Event::Stalled { reason, blocks: blocks.map(ends), lacks })?;
         match &mut self.live {
             Some(live) => live.stall(Some(advice)),
             None => self.note(format_args!("stalled: {advice}"))?,

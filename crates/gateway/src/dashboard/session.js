@@ -11,7 +11,8 @@ const KILL_AT_TOKEN = 24;
 const STALLS = {
   repairing: () => "Stalled: repairing the chain",
   no_holder: (blocks) => `Stalled: nobody holds ${span(blocks)}`,
-  capacity: (blocks) => `Stalled: no room in ${span(blocks)}`,
+  capacity: (blocks, lacks) =>
+    lacks === "holder" ? `Stalled: verifying needs one more holder of ${span(blocks)}` : `Stalled: no room in ${span(blocks)}`,
 };
 
 /**
@@ -46,7 +47,7 @@ export class Run {
     this.change({ state: "ended" });
   }
 
-  onNotice({ event, chain, reason, blocks, done, total, left_s }) {
+  onNotice({ event, chain, reason, blocks, lacks, done, total, left_s }) {
     if (event === "route") this.onRoute(chain);
     if (event === "progress") this.showWait(`prefill: ${done} of ${count(total, "token")}`, done, total);
     if (event === "replaying") {
@@ -54,7 +55,7 @@ export class Run {
     }
     if (event === "resumed" || event === "progress") this.change({ state: "running" });
     if (event === "stalled") {
-      this.tell(STALLS[reason](blocks), "bad");
+      this.tell(STALLS[reason](blocks, lacks), "bad");
       this.change({ state: "stalled" });
     }
   }

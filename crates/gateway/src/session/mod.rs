@@ -13,7 +13,7 @@ use futures::StreamExt;
 use futures::stream::BoxStream;
 use relay_model::{Digest, Model};
 use relay_net::{Choice, SteeredEvent, peer_name};
-use relay_protocol::{Floats, NodeId, Request, SessionEvent, Span};
+use relay_protocol::{Floats, NodeId, Request, SessionEvent, Span, Stall};
 use serde_json::{Value, json};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
@@ -169,6 +169,9 @@ fn translate(event: SessionEvent) -> Result<Event, ApiError> {
             let mut notice = json!({"event": "stalled", "reason": stall_reason(stall)});
             if let Some(span) = stall.blocks() {
                 notice["blocks"] = json!([span.start, span.end]);
+            }
+            if matches!(stall, Stall::NoWitness(_)) {
+                notice["lacks"] = json!("holder");
             }
             notice
         }

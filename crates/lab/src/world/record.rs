@@ -199,7 +199,7 @@ fn stalled(stall: Stall) -> NoticeKind {
     let (reason, blocks) = match stall {
         Stall::Repairing => (Reason::Repairing, None),
         Stall::NoHolder(blocks) => (Reason::NoHolder, Some(blocks)),
-        Stall::Capacity(blocks) => (Reason::Capacity, Some(blocks)),
+        Stall::Capacity(blocks) | Stall::NoWitness(blocks) => (Reason::Capacity, Some(blocks)),
     };
     NoticeKind::Stalled { reason, blocks: blocks.map(|span| [span.start, span.end]) }
 }

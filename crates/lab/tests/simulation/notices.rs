@@ -7,7 +7,7 @@ use relay_lab::check::Breach;
 use relay_lab::history::{Ms, Notice, Reason, Session};
 use relay_lab::sim::Tap;
 use relay_lab::world::Node;
-use relay_protocol::{Request, SessionEvent};
+use relay_protocol::{Request, SessionEvent, Span, Stall};
 
 use crate::known_issues::{Patient, Run, runs, runs_of_seeds, waits};
 
@@ -182,4 +182,31 @@ fn a_verified_session_whose_holder_restarts_is_not_told_that_room_is_short() {
 fn a_cut_between_distant_peers_is_not_called_a_shortage() {
     let world = include_str!("worlds/roomy.toml").replace("sessions = 30", "sessions = 8");
     cut_between_peers_is_no_shortage(&world.replace("[[20]]", "[[150]]"));
+}
+
+/// Passes on each stall that a user is told of.
+struct Stalls(Sender<Stall>);
+
+impl Tap for Stalls {
+    fn event(&mut self, event: SessionEvent) -> Vec<SessionEvent> {
+        if let SessionEvent::Stalled(stall) = event {
+            self.0.send(stall).unwrap();
+        }
+        vec![event]
+    }
+}
+
+#[test]
+fn a_verified_session_that_lacks_a_witness_is_not_told_that_room_is_short() {
+    const LACK: Stall = Stall::NoWitness(Span::new(4, 8));
+    for run in runs(include_str!("worlds/lost-witness.toml")) {
+        let (sender, stalls) = channel();
+        let sessions = run.tapped(Stalls(sender)).finish().sessions.len();
+        let stalls = Vec::from_iter(stalls.try_iter().filter(|&stall| stall != Stall::Repairing));
+        assert_eq!(
+            stalls,
+            vec![LACK; sessions],
+            "each is told once what it lacks, and never that it is room"
+        );
+    }
 }

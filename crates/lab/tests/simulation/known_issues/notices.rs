@@ -2,20 +2,9 @@
 
 use relay_lab::check::Breach;
 use relay_lab::fuzz::{self, Symptom};
-use relay_lab::history::Reason;
 
-use super::{Run, runs};
-use crate::notices::{replays_take_as_long_as_was_said, was_told};
-
-// Known issue: journal/bugs/p9b-verified-capacity.md
-#[test]
-#[should_panic(expected = "capacity was said beside ample room")]
-fn a_verified_session_that_lacks_a_witness_is_not_told_that_room_is_short() {
-    for history in runs(include_str!("worlds/lost-witness.toml")).map(Run::finish) {
-        let untrue = history.sessions.iter().find_map(|session| was_told(session, Reason::Capacity));
-        assert!(untrue.is_none(), "capacity was said beside ample room: {untrue:?}");
-    }
-}
+use super::runs;
+use crate::notices::replays_take_as_long_as_was_said;
 
 // Known issue: journal/bugs/k14b-hole-behind-a-full-downlink.md
 #[test]

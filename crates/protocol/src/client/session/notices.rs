@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::replay_progress::ReplayProgress;
 use super::stall::{self, Wait};
 use crate::client::progress::WaitReason;
-use crate::limits::{HOLE_NOTICE, LONGEST_REPAIR, NOTICE_AFTER, STARVING_AFTER, UNNOTICED_RETURN};
+use crate::limits::{HOLE_NOTICE, LONGEST_REPAIR, NOTICE_AFTER, STARVING_AFTER, UNNOTICED_RETURN, WHOLE_FOR};
 use crate::{SessionEvent, Span, Stall, Time};
 
 pub(super) struct Notices {
@@ -17,6 +17,8 @@ pub(super) struct Notices {
     was_told_of_hole: bool,
     /// The last hole that the session has waited in, and when it last did.
     hole: Option<(Span, Time)>,
+    /// The blocks that last had too few holders for a second opinion, and from when until when they were seen to.
+    lack: Option<(Span, Time, Time)>,
     /// The user has heard of a stall, and must hear of its end.
     owes_resumption: bool,
     pub replay: ReplayProgress,
@@ -35,6 +37,7 @@ impl Notices {
             told: now,
             was_told_of_hole: false,
             hole: None,
+            lack: None,
             owes_resumption: false,
             replay: ReplayProgress::default(),
             repairable_since: now,
@@ -83,7 +86,7 @@ impl Notices {
 
     /// Ends the wait. True if the user must be told that the session has resumed.
     pub fn on_token(&mut self, now: Time) -> bool {
-        (self.stall, self.starved) = (None, (Duration::ZERO, now));
+        (self.stall, self.starved, self.lack) = (None, (Duration::ZERO, now), None);
         self.begin_repair(now);
         if self.owes_resumption {
             self.replay = ReplayProgress::default();
@@ -103,23 +106,43 @@ impl Notices {
         }
     }
 
+    /// Takes the blocks of which one more holder is `wanted` now. A holder that is back only for a moment does not end the lack.
+    pub fn observe_lack(&mut self, now: Time, wanted: Option<Span>) {
+        let Some(blocks) = wanted else { return };
+        let since = self.lack.filter(|&(.., seen)| now - seen < WHOLE_FOR).map_or(now, |(_, since, _)| since);
+        self.lack = Some((blocks, since, now));
+        if self.lasting_lack(now).is_some() {
+            self.begin_repair(now.saturating_sub(UNNOTICED_RETURN));
+        }
+    }
+
+    /// The blocks that have had too few holders for as long as a hole may go untold.
+    pub fn lasting_lack(&self, now: Time) -> Option<Span> {
+        let (blocks, since, seen) = self.lack?;
+        (seen - since >= HOLE_NOTICE && now - seen < WHOLE_FOR).then_some(blocks)
+    }
+
     /// What a wait is called now. `queue` is the pipeline's, if it has met a shortage.
     pub fn name(&self, now: Time, reason: WaitReason, queue: Option<Duration>) -> Stall {
+        if let Some(blocks) = self.lasting_lack(now).filter(|_| !matches!(reason, WaitReason::Hole(_))) {
+            return Stall::NoWitness(blocks);
+        }
         // Each new quote could otherwise change the verdict.
         if let WaitReason::Repair(blocks, _) = reason
-            && self.is_starving()
+            && self.is_short_of_room()
             && now >= self.shortage_stands_from
         {
             return Stall::Capacity(blocks);
         }
         let repairable_for = now - self.repairable_since;
-        stall::name(Wait { reason, repairable_for, queue, was_short_of_capacity: self.is_starving() })
+        stall::name(Wait { reason, repairable_for, queue, was_short_of_capacity: self.is_short_of_room() })
     }
 
     /// Counts the time since the last call. True once the session has starved for so long that newcomers should be kept out.
     pub fn count_starvation(&mut self, now: Time) -> bool {
         let (starved, counted) = self.starved;
-        let more = if self.is_starving() { now - counted } else { Duration::ZERO };
+        let is_starving = matches!(self.stall, Some(Stall::Capacity(_) | Stall::NoWitness(_)));
+        let more = if is_starving { now - counted } else { Duration::ZERO };
         self.starved = (starved + more, now);
         // A repair that finds room at last has the rest of its time.
         self.repairable_since = (self.repairable_since + more).min(now);
@@ -130,8 +153,8 @@ impl Notices {
     /// passes next.
     pub fn announce(&mut self, stall: Stall) -> bool {
         let is_news =
-            self.stall != Some(stall) && !(self.is_starving() && matches!(stall, Stall::Capacity(_)));
-        if self.is_starving() && stall == Stall::Repairing {
+            self.stall != Some(stall) && !(self.is_short_of_room() && matches!(stall, Stall::Capacity(_)));
+        if self.is_short_of_room() && stall == Stall::Repairing {
             self.shortage_stands_from = Time::ZERO;
         }
         if is_news {
@@ -144,7 +167,7 @@ impl Notices {
         (self.repairable_since, self.shortage_stands_from) = (at, at + LONGEST_REPAIR);
     }
 
-    fn is_starving(&self) -> bool {
+    fn is_short_of_room(&self) -> bool {
         matches!(self.stall, Some(Stall::Capacity(_)))
     }
 }

@@ -25,6 +25,8 @@ impl Session {
         self.verifier.cut_at().into_iter().for_each(|until| self.notices.on_cut(until));
         let (reason, waited) = (self.wait_reason(now, shared), now - self.stream.waiting_since);
         self.notices.observe(now, reason);
+        let told = self.notices.lasting_lack(now).filter(|&it| self.verifier.still_lacks(shared, it));
+        self.notices.observe_lack(now, self.verifier.wanted_holder(shared).or(told));
         let notice_after = self.notice_after(shared, reason);
         let useless: Vec<_> = self.verifier.pipelines().flat_map(|it| it.useless_peers(now)).collect();
         if self.stream.reconsider_limit(shared, &useless) {
@@ -161,7 +163,7 @@ impl Session {
     fn count_starvation(&mut self, now: Time, shared: &mut Shared, stall: Stall) {
         let has_starved = self.notices.count_starvation(now);
         let blocks = match stall {
-            Stall::Capacity(blocks) => blocks,
+            Stall::Capacity(blocks) | Stall::NoWitness(blocks) => blocks,
             Stall::Repairing => self.verifier.wait_reason(shared, self.stream.length()).blocks(),
             Stall::NoHolder(_) => return,
         };

@@ -286,9 +286,10 @@ impl Verifier {
 
     /// Lets liars take the test again. That is safe, as the other side still has to agree with all that they do.
     fn pardon(&mut self, now: Time) {
-        if let Some(test) = self.known_answers.as_mut().filter(|_| self.quorum > 1)
-            && self.liars.extract_if(|_, &mut at| now - at >= LIAR_RETEST).count() > 0
-        {
+        let Some(test) = self.known_answers.as_mut().filter(|_| self.quorum > 1) else { return };
+        let due = Vec::from_iter(self.liars.extract_if(|_, &mut at| now - at >= LIAR_RETEST).map(|it| it.0));
+        if !due.is_empty() {
+            self.pardoned.extend(due);
             test.repeat(now);
         }
     }
@@ -309,6 +310,25 @@ impl Verifier {
         let all = self.lead().blocks();
         let short = holes(all, all.blocks().filter(has_enough).map(|block| Span::new(block, block + 1)));
         short.iter().find(|it| it.overlaps(starved)).or(short.first()).copied()
+    }
+
+    /// Whether a lack of holders for `blocks` is not over, although enough answer: a side has yet to get one, or some that it would
+    /// count on have lied or been in a dispute.
+    pub fn still_lacks(&self, shared: &Shared, blocks: Span) -> bool {
+        let is_trusted = |peer: &NodeId| {
+            !self.liars.contains_key(peer)
+                && !self.pardoned.contains(peer)
+                && !self.doubts.was_in_dispute(*peer)
+        };
+        let trusted = Vec::from_iter(holders(shared, 0).filter(|it| is_trusted(&it.0)).map(|it| it.1));
+        let has_enough = |block| trusted.iter().filter(|it| it.contains(block)).count() >= self.quorum;
+        self.lacks_witness() || !blocks.blocks().all(has_enough)
+    }
+
+    /// The first blocks of which every holder that answers has been in a dispute.
+    pub(super) fn undecided_blocks(&self, shared: &Shared) -> Option<Span> {
+        let others = holders(shared, 0).filter(|&(peer, _)| !self.doubts.was_in_dispute(peer));
+        holes(self.lead().blocks(), others.map(|(_, span)| span)).first().copied()
     }
 
     /// The peers of a side that answer and yield nothing, and that it may not replace by any of their blocks' other holders.

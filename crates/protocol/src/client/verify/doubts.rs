@@ -63,6 +63,10 @@ impl Doubts {
         peers.iter().for_each(|&peer| _ = self.peers.entry(peer).and_modify(|it| it.barred_since = None));
     }
 
+    pub fn was_in_dispute(&self, peer: NodeId) -> bool {
+        self.peers.get(&peer).is_some_and(|it| it.disputes > 0)
+    }
+
     pub fn is_barred(&self, peer: NodeId) -> bool {
         self.peers.get(&peer).is_some_and(|it| it.barred_since.is_some())
     }

@@ -49,6 +49,8 @@ pub(super) struct Verifier {
     second_opinion: SecondOpinion,
     /// Peers that failed the test, and when.
     liars: FxHashMap<NodeId, Time>,
+    /// Those that have since been let take it again.
+    pardoned: FxHashSet<NodeId>,
     /// Peers among which a liar must be. They are used only for want of others.
     doubts: Doubts,
     /// Whether `doubts` has been told of the two sides that now wait for a third.
@@ -82,6 +84,7 @@ impl Verifier {
             retries: 0,
             second_opinion: SecondOpinion::default(),
             liars: FxHashMap::default(),
+            pardoned: FxHashSet::default(),
             doubts: Doubts::default(),
             is_disagreement_noted: false,
             disputed: boundary,
@@ -172,12 +175,18 @@ impl Verifier {
         }
     }
 
-    /// The longest of its pipelines' [queues](Pipeline::queue). A lack of holders is a shortage too, but a wait to share them out anew is not.
+    /// The longest of its pipelines' [queues](Pipeline::queue).
     pub fn queue(&self, now: Time, shared: &Shared) -> Option<std::time::Duration> {
-        let lacks_holder =
-            self.lacks_witness() && self.missing_holder(shared).is_some() || self.is_undecided();
-        let lack = lacks_holder.then_some(std::time::Duration::ZERO);
-        self.sides.iter().filter_map(|side| side.pipeline.queue(now, shared)).max().or(lack)
+        self.sides.iter().filter_map(|side| side.pipeline.queue(now, shared)).max()
+    }
+
+    /// The blocks of which it needs one more holder, to confirm a result or to decide a dispute.
+    pub fn wanted_holder(&self, shared: &Shared) -> Option<Span> {
+        if self.is_undecided() {
+            self.undecided_blocks(shared)
+        } else {
+            self.missing_holder(shared).filter(|_| self.quorum > 1)
+        }
     }
 
     pub fn longest_quote(&self, shared: &Shared) -> std::time::Duration {
