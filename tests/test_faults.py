@@ -355,7 +355,6 @@ class NotTold(Exception):
     pass
 
 
-@pytest.mark.xfail(strict=True, raises=NotTold, reason="journal/bugs/p9a2-a-verified-prompt-loses-a-holder.md")
 def test_a_verified_prompt_is_told_when_only_one_holder_is_left():
     with Swarm() as swarm, contextlib.ExitStack() as cleanup:
         # The prefill takes 16 s.

@@ -1,17 +1,20 @@
 # P9a2. A verified prompt that loses its second holder is told only `progress`
 
-**Status:** open (notices)
+**Status:** fixed
 
 **How it showed.** In the audit's `drawn:411`, after [P9a](p9a-wrong-word-before-the-first-token.md) was fixed. A verified request had both chains, and then some block had only
 one holder for 19 s. It was told only `progress`, and was refused as `busy` after 28 s. With two holders, of which one is killed in the prefill, the first word of it
 comes after 28 s, at 8729bcd too.
 
-**Cause.** Not traced. P9a's fix tells of a block with no holder, and this one has one.
+**Cause.** Before its first token a session was told only of a hole, or, after 28 s, of a refusal by the holders. A block with one holder is neither. And if the
+second came back too late for the prompt, nothing remembered why it was late.
 
-**Tried.** Nothing.
+**Fix.** Once a block has lacked a second holder for 4 s, the prompt is told so, as [a session under way](p9b-verified-capacity.md) is, and `progress` again when that
+is over. One that is refused within 4 s of that is refused `no_holder`, unless a holder has said that it is full.
 
-**Test.** `test_a_verified_prompt_is_told_when_only_one_holder_is_left` in `tests/test_faults.py`, expected to fail.
+**Test.** `test_a_verified_prompt_is_told_when_only_one_holder_is_left` in `tests/test_faults.py`, and `a_verified_prompt_is_told_which_blocks_lack_a_second_holder` in
+`crates/lab/tests/simulation/notices.rs`.
+
+**Attacked.** Not yet.
 
 **Cost.** None.
-
-**Known issue.** If a verified request is left with one holder of some block before its first token, it can hear only `progress` for up to 28 s, and then be refused as `busy`.

@@ -5,11 +5,13 @@ use std::time::Duration;
 
 use relay_lab::check::Breach;
 use relay_lab::history::{Ms, Notice, Reason, Session};
+use relay_lab::scenario::Fault;
 use relay_lab::sim::Tap;
 use relay_lab::world::Node;
 use relay_protocol::{Request, SessionEvent, Span, Stall};
 
 use crate::known_issues::{Patient, Run, runs, runs_of_seeds, waits};
+use crate::story::Story;
 
 pub fn was_told(session: &Session, reason: Reason) -> Option<&Notice> {
     session.notices.iter().find(|notice| notice.reason() == Some(reason))
@@ -208,5 +210,18 @@ fn a_verified_session_that_lacks_a_witness_is_not_told_that_room_is_short() {
             vec![LACK; sessions],
             "each is told once what it lacks, and never that it is room"
         );
+    }
+}
+
+#[test]
+fn a_verified_prompt_is_told_which_blocks_lack_a_second_holder() {
+    let settings = ["expect.verified=true", "peers.0.position_ms=60", "peers.1.position_ms=60"];
+    for fault in [Fault::Crash, Fault::Vanish] {
+        let (sender, stalls) = channel();
+        let mut story = Story::with(&[[0, 8], [0, 8]], &settings).tapped(Stalls(sender));
+        story.simulation.run_for(2.0);
+        story.strike_server_of(0, fault);
+        story.simulation.run_for(8.0);
+        assert_eq!(stalls.try_iter().last(), Some(Stall::NoWitness(Span::new(0, 8))));
     }
 }

@@ -13,8 +13,8 @@ pub(super) struct Notices {
     stall: Option<Stall>,
     /// When the user was last told anything.
     told: Time,
-    /// Whether that was of a hole.
-    was_told_of_hole: bool,
+    /// The stall that this was of, if any.
+    told_stall: Option<Stall>,
     /// The last hole that the session has waited in, and when it last did.
     hole: Option<(Span, Time)>,
     /// The blocks that last had too few holders for a second opinion, and from when until when they were seen to.
@@ -35,7 +35,7 @@ impl Notices {
         Notices {
             stall: None,
             told: now,
-            was_told_of_hole: false,
+            told_stall: None,
             hole: None,
             lack: None,
             owes_resumption: false,
@@ -60,7 +60,11 @@ impl Notices {
     }
 
     pub fn was_told_of_hole(&self) -> bool {
-        self.was_told_of_hole
+        matches!(self.told_stall, Some(Stall::NoHolder(_)))
+    }
+
+    pub fn was_told_of_lack(&self) -> bool {
+        matches!(self.told_stall, Some(Stall::NoWitness(_)))
     }
 
     /// The blocks that have only just got a holder again, if any.
@@ -68,9 +72,15 @@ impl Notices {
         self.hole.filter(|&(_, at)| now - at < HOLE_NOTICE).map(|(blocks, _)| blocks)
     }
 
+    /// The same for a second holder that was long lacking.
+    pub fn recent_lack(&self, now: Time) -> Option<Span> {
+        let (blocks, since, seen) = self.lack?;
+        (seen - since >= HOLE_NOTICE && now - seen < HOLE_NOTICE).then_some(blocks)
+    }
+
     pub fn on_told(&mut self, now: Time, event: &SessionEvent) {
         self.told = now;
-        self.was_told_of_hole = matches!(event, SessionEvent::Stalled(Stall::NoHolder(_)));
+        self.told_stall = if let SessionEvent::Stalled(stall) = event { Some(*stall) } else { None };
         self.owes_resumption |= matches!(event, SessionEvent::Stalled(_));
     }
 

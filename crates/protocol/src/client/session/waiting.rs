@@ -218,26 +218,37 @@ impl Session {
                 {
                     GenerateError::NoHolder { missing }
                 }
+                (GenerateError::Busy { .. }, None)
+                    if !matches!(reason, WaitReason::Refused { .. })
+                        && self.stream.request.verified
+                        && let Some(blocks) = self.notices.recent_lack(now) =>
+                {
+                    GenerateError::NoWitness { blocks }
+                }
                 (error, _) => self.verifier.explain(shared, error),
             };
             return self.fail(now, shared, error);
         }
+        let lack =
+            self.notices.lasting_lack(now).filter(|_| is_in_touch && !matches!(reason, WaitReason::Hole(_)));
         // Once it can no longer be refused, it waits for room as any other session does.
         if waited > LATEST_REFUSAL && self.stream.phase != Phase::Admitting {
-            let stall =
-                matches!(reason, WaitReason::Refused { .. }).then(|| Stall::Capacity(reason.blocks()));
+            let stall = matches!(reason, WaitReason::Refused { .. })
+                .then(|| lack.map_or(Stall::Capacity(reason.blocks()), Stall::NoWitness));
             stall.into_iter().for_each(|stall| self.count_starvation(now, shared, stall));
             self.stream.has_starved |= stall.is_some();
             self.notices.set_stall(stall);
         }
         let is_news =
-            matches!(reason, WaitReason::Hole(_)) && is_in_touch && !self.notices.was_told_of_hole();
+            matches!(reason, WaitReason::Hole(_)) && is_in_touch && !self.notices.was_told_of_hole()
+                || lack.is_some() != self.notices.was_told_of_lack();
         // A session that has heard from nobody has no prefill to report on, and will soon be refused.
         if (is_news || self.notices.is_due(now))
             && (is_in_touch || self.stream.phase != Phase::Admitting || waited >= LATEST_REFUSAL)
         {
             let event = match reason {
                 WaitReason::Hole(span) if is_in_touch => SessionEvent::Stalled(Stall::NoHolder(span)),
+                _ if let Some(blocks) = lack => SessionEvent::Stalled(Stall::NoWitness(blocks)),
                 WaitReason::Refused { blocks, .. } if waited > LATEST_REFUSAL => {
                     SessionEvent::Stalled(Stall::Capacity(blocks))
                 }
