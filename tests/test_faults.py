@@ -316,7 +316,6 @@ class NotHandedOver(Exception):
     pass
 
 
-@pytest.mark.xfail(strict=True, raises=NotHandedOver, reason="journal/bugs/client-a-verified-session-stays-on-a-leaver.md")
 def test_a_verified_session_leaves_a_peer_that_is_stopping_although_the_others_have_been_on_one_side():
     with Swarm() as swarm, contextlib.ExitStack() as cleanup:
         peers = {peer.peer: peer for peer in (swarm.serve("0..8", "--step-ms 10") for _ in range(2))}

@@ -1,17 +1,19 @@
 # A verified session stays on a peer that is stopping, if the other holders have been on one side
 
-**Status:** open (other)
+**Status:** fixed
 
 **How it showed.** In the audit's `trio:501`, a verified session's route had been on two of the three peers, and its witness was told to leave. The witness was not handed
 over. Its peer waited its 8 s and exited, and the session then paused for 4.1 s. No token was wrong. The test shows the same at 8729bcd.
 
-**Cause.** Inferred from the routes, and not traced. A peer that has been in the route may not join the witness. Both chains start anew only once the session
-has starved for 4 s, and it does not starve while the leaving peer still serves it.
+**Cause.** A peer that has been in the route may not join the witness. Both chains started anew only once the session had starved for 4 s, and it did not
+starve while the leaving peer still served it.
 
-**Tried.** Nothing. Left to try: start both chains anew as soon as a hop drains and all its other holders are on the other side. That replaces the pause by a replay.
+**Fix.** Those 4 s now begin when a hop's peer says that it is leaving, if all other holders of its blocks are on the other side (`Verifier::is_left`). The session
+streams on meanwhile, and a new holder that comes is used as before. If the other holders do not suffice for two chains, it stays.
 
-**Test.** `test_a_verified_session_leaves_a_peer_that_is_stopping_although_the_others_have_been_on_one_side` in `tests/test_faults.py`, expected to fail.
+**Test.** `test_a_verified_session_leaves_a_peer_that_is_stopping_although_the_others_have_been_on_one_side` in `tests/test_faults.py`, and
+`nor_does_it_wait_until_a_peer_that_is_leaving_has_gone` in `crates/lab/tests/simulation/liars.rs`.
 
-**Cost.** None.
+**Attacked.** Not yet.
 
-**Known issue.** Where a block has few holders, a verified session may not be handed over when one of them is stopped. It then pauses for about 4 s, and is replayed.
+**Cost.** The session still pauses for one replay, since no peer may change sides unless both chains start anew.

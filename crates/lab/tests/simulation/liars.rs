@@ -10,7 +10,7 @@ use relay_lab::world::Node;
 use relay_protocol::Work;
 
 use crate::storms;
-use crate::story::Story;
+use crate::story::{Story, pause_ms};
 
 const VERIFIED: &[&str] = &["expect={ verified = true }"];
 const THREE_OF_EACH: &[[u16; 2]] = &[[0, 4], [0, 4], [0, 4], [4, 8], [4, 8], [4, 8]];
@@ -119,7 +119,12 @@ fn turncoats(session: &Session) -> Vec<String> {
 
 /// A verified session whose route has had two holders of block 0, and the third, which is its witness's.
 fn lopsided() -> (Story, Node) {
-    let mut story = Story::with(&[[0, 4], [0, 4], [4, 8], [4, 8]], VERIFIED);
+    lopsided_for(200)
+}
+
+fn lopsided_for(tokens: u32) -> (Story, Node) {
+    let length = format!("load.output_tokens=[{tokens}, {tokens}]");
+    let mut story = Story::with(&[[0, 4], [0, 4], [4, 8], [4, 8]], &[VERIFIED[0], &length]);
     story.run_until_delivered(20);
     let (first, witness) = (story.server_of(0), spares(&story, 0)[0]);
     story.add_peer([0, 4]);
@@ -145,6 +150,17 @@ fn a_peer_changes_sides_rather_than_leave_a_session_with_two_holders_stalled() {
     let (mut story, witness) = lopsided();
     story.simulation.strike(witness, Fault::Crash);
     assert!(!turncoats(&story.ends_well()).is_empty());
+}
+
+#[test]
+fn nor_does_it_wait_until_a_peer_that_is_leaving_has_gone() {
+    let (mut story, witness) = lopsided_for(2000);
+    let before = story.session().tokens.len();
+    story.simulation.strike(witness, Fault::Leave);
+    let session = story.ends_well();
+    assert!(!turncoats(&session).is_empty());
+    let pause_ms = pause_ms(&session.tokens[before..]);
+    assert!(pause_ms < 2000, "it paused for {pause_ms} ms");
 }
 
 #[test]

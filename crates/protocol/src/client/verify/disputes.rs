@@ -159,7 +159,8 @@ impl Verifier {
     ///
     /// Sides take what peers they like, so where holders are few one side may come to have all those of some block. Then all
     /// start again, each with a chain set aside for it. A peer that the user has seen on one side changes sides only as a
-    /// last resort. No token rests on that rule, as nothing that was computed outlasts a partition.
+    /// last resort. No token rests on that rule, as nothing that was computed outlasts a partition. A side whose peer is leaving does not
+    /// wait until that has gone.
     fn partition_if_starved(&mut self, now: Time, shared: &mut Shared, progress: &Progress<'_>) {
         if self.known_answers.is_none() || now < self.next_partition {
             return;
@@ -169,7 +170,8 @@ impl Verifier {
         self.unbar_if_others_are_full(now, shared, progress);
         let is_starved = (0..self.sides.len()).any(|index| self.starved(shared, index).is_some());
         let mut stuck = self.all_stuck_peers(now, shared, progress);
-        if !is_starved && stuck.is_empty() {
+        let is_left = !is_starved && (0..self.sides.len()).any(|index| self.is_left(shared, index));
+        if !is_starved && stuck.is_empty() && !is_left {
             return;
         }
         (self.starved_since, self.last_starved) = is_starved.then_some((since, (since, now))).unzip();
@@ -188,7 +190,7 @@ impl Verifier {
             // A hop and its source are blamed together, and the swarm may be able to spare only one.
             stuck.shuffle(&mut shared.rng);
             stuck.retain(|&peer| leave_out(&mut holders, peer, |others| suffice(others, self.quorum)));
-            if stuck.is_empty() {
+            if stuck.is_empty() && !is_left {
                 return self.pardon(now);
             }
         }
@@ -211,11 +213,14 @@ impl Verifier {
         let anew = || split(&holders, count, &FxHashMap::default());
         let sets = split(&holders, count, &self.shown).or_else(anew).expect("they suffice");
         let changes_side = |side, peer| self.shown.get(peer).is_some_and(|&old| old != side);
-        if sets.iter().enumerate().any(|(side, set)| set.iter().any(|peer| changes_side(side, peer))) {
-            if now - since < CHAIN_SWITCH_DELAY {
-                self.starved_since = Some(since);
-                return;
-            }
+        let is_switch =
+            sets.iter().enumerate().any(|(side, set)| set.iter().any(|peer| changes_side(side, peer)));
+        // A peer that is about to move serves on meanwhile, and may yet stay.
+        if (is_switch || !is_starved && stuck.is_empty()) && now - since < CHAIN_SWITCH_DELAY {
+            self.starved_since = Some(since);
+            return;
+        }
+        if is_switch {
             self.shown.clear();
         }
         self.doubts.bar(now, if is_starved { &[] } else { &stuck });
@@ -339,6 +344,18 @@ impl Verifier {
                 && self.out_of_reach(shared, index, vec![it.span], &[it.peer()]).is_some()
         });
         stuck.map(Replica::peer).collect()
+    }
+
+    /// Whether a hop of a verified session's side is on a peer that is leaving, and all its blocks' other holders are barred from that side.
+    fn is_left(&self, shared: &Shared, index: usize) -> bool {
+        let (membership, route) = (shared.discovery.membership(), self.sides[index].pipeline.route());
+        let is_leaving = |peer| {
+            membership
+                .advert(peer)
+                .is_some_and(|it| matches!(it.state, PeerState::Draining | PeerState::Gone))
+        };
+        let leavers = route.iter().filter(|hop| is_leaving(hop.peer)).map(|hop| hop.span);
+        self.quorum > 1 && self.out_of_reach(shared, index, leavers.collect(), &[]).is_some()
     }
 
     /// The peers that have refused a side some blocks, if it may use none of their other holders.
