@@ -5,13 +5,32 @@
 **How it showed.** In 7 of the fuzzer's seeds `1000000..1020000`, and 11 of the next 20,000 with `--patient`. About half say `no_holder` over 5 s into a hole. Most
 others say it while every block has a holder. Two say `repairing` of a chain that is sound.
 
-**Cause.** Not traced. Most have a freeze, a cut or a slow spell just before.
+**Cause.** Those seeds and ten more of `2100000..2120000` were traced. Seven causes are mended, and two are not.
 
-**Tried.** [K14](w4-k14-false-and-missing-no-holder.md)'s fix mended the seeds that were known. Some of these passed before it, but any change of the protocol
-changes a seed's history, so that does not show a cause.
+| cause | seeds | fix |
+| --- | --- | --- |
+| A dead peer counted as answering, since rows of it seemed to reach its reader: a ring had run ahead, or a standby told of old rows. | 1007701, 1009337, 2102506 | Only an active hop's rows count, up to the session's length. |
+| So did one that had come back for a moment, or whose last answers a cut had held up. | 5741, 2100810, 2101194 | A suspect counts as answering only if its answers were waiting in a queue already. |
+| A late client's allowance for a dial outlasted the notice. | 1016505, 2106069, 2116900 | Once some blocks have gone unseen for 4.5 s, neither that nor the last few answers are waited for. |
+| A silence that had just begun was dated from an older lack of proof. | 2105114, 2105684 | If its blocks were seen within 2.5 s and no other silence came before, it must last a second. |
+| The last holders were given up as they were first asked, for a doubt about other blocks. | 2111491 | Those blocks themselves must have gone unseen for 2.5 s. |
+| A sound chain's answers waited on the client's own downlink, which was called `repairing`. | 1012582 | That is a slow step, and `capacity` of all blocks. |
+| Peers' figures said that no token could be in time, so none had a notice, although 180 had come. | 1017595 | Eight quick tokens in a row overrule the figures. |
 
-**Test.** `notices_are_true_and_in_time_in_every_storm` in `crates/lab/tests/simulation/known_issues/notices.rs`, expected to fail.
+What is left:
 
-**Cost.** None.
+- A client whose timers are about 100 ms late gives each answer over a second more, and its budget allows eight dials and then one in 2 s. It may find a hole
+  among a dozen holders, or one that moves, up to a second late (2112168, 1000987).
+- Of 59 holders behind a cut, one outlives it, and gossip does not name it (2118552). The client asks four a second, so it goes on saying `no_holder` for up to 15 s.
 
-**Known issue.** When several faults overlap, `no_holder` is now and then said some seconds late, or said although every block has a holder.
+**Tried.** Paying for a late client's sample from the budget of last dials mended 2112168 and broke 2116900. Neither asking all suspects when a cut seems to end, nor
+twice the dials while a hole is told, mended 2118552. None of the three was kept. Going by a session's mean pace, for 1017595, gave a healthy slow world a stall.
+
+**Test.** `notices_are_true_and_in_time_in_every_storm` in `crates/lab/tests/simulation/known_issues/notices.rs`, expected to fail. What is mended has
+`notices_are_true_and_in_time_where_holders_come_and_go` in `crates/lab/tests/simulation/notices.rs`, and a unit test each in `coverage/mod.rs` and `coverage/presence.rs`.
+
+**Attacked.** Not yet.
+
+**Cost.** A client that is very late may say `no_holder` of blocks whose holders it has not heard for 4.5 s, although one is about to answer its dial.
+
+**Known issue.** A client that is short of CPU may say `no_holder` up to a second late. And if just one of dozens of silent holders comes back, it may go on saying so for some seconds.

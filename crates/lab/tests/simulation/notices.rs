@@ -4,6 +4,7 @@ use std::sync::mpsc::{Sender, channel};
 use std::time::Duration;
 
 use relay_lab::check::Breach;
+use relay_lab::fuzz::{self, Symptom};
 use relay_lab::history::{Ms, Notice, Reason, Session};
 use relay_lab::scenario::Fault;
 use relay_lab::sim::Tap;
@@ -224,4 +225,21 @@ fn a_verified_prompt_is_told_which_blocks_lack_a_second_holder() {
         story.simulation.run_for(8.0);
         assert_eq!(stalls.try_iter().last(), Some(Stall::NoWitness(Span::new(0, 8))));
     }
+}
+
+/// Fails with `complaint` if any of these storms of the fuzzer has one of the `symptoms`.
+#[track_caller]
+pub fn storms_lack(seeds: &[u64], symptoms: &[Symptom], complaint: &str) {
+    let failures = fuzz::run(seeds.to_vec(), &fuzz::Options::default()).unwrap().failures;
+    let mut problems = failures.iter().flat_map(|failure| &failure.problems);
+    assert!(problems.all(|it| !symptoms.contains(&it.symptom)), "{complaint}");
+}
+
+#[test]
+fn notices_are_true_and_in_time_where_holders_come_and_go() {
+    let seeds = [
+        5741, 1_007_701, 1_009_337, 1_012_582, 1_016_505, 1_017_595, 2_100_810, 2_101_194, 2_102_506,
+        2_105_114, 2_105_684, 2_106_069, 2_111_491, 2_116_900,
+    ];
+    storms_lack(&seeds, &[Symptom::NotExplicit, Symptom::HiddenHole], "a notice was false or late");
 }

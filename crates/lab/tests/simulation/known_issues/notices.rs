@@ -1,10 +1,10 @@
 //! What a user is told is true, and is told in time.
 
 use relay_lab::check::Breach;
-use relay_lab::fuzz::{self, Symptom};
+use relay_lab::fuzz::Symptom;
 
 use super::runs;
-use crate::notices::replays_take_as_long_as_was_said;
+use crate::notices::{replays_take_as_long_as_was_said, storms_lack};
 
 // Known issue: journal/bugs/k14b-hole-behind-a-full-downlink.md
 #[test]
@@ -34,18 +34,13 @@ fn a_replay_among_those_of_other_clients_takes_roughly_as_long_as_was_said() {
     replays_take_as_long_as_was_said(&world.replace("count = 1, share", "count = 6, share"));
 }
 
-/// Fails with `complaint` if any of these storms of the fuzzer has one of the `symptoms`.
-#[track_caller]
-fn storms_lack(seeds: &[u64], symptoms: &[Symptom], complaint: &str) {
-    let failures = fuzz::run(seeds.to_vec(), &fuzz::Options::default()).unwrap().failures;
-    let mut problems = failures.iter().flat_map(|failure| &failure.problems);
-    assert!(problems.all(|it| !symptoms.contains(&it.symptom)), "{complaint}");
-}
-
 // Known issue: journal/bugs/k14e-notices-in-rare-storms.md
 #[test]
 #[should_panic(expected = "a notice was false or late")]
 fn notices_are_true_and_in_time_in_every_storm() {
-    let seeds = [5741, 8835, 1_000_987, 1_007_701, 1_009_337, 1_012_582, 1_016_505, 1_017_595, 1_017_857];
+    let seeds = [
+        5741, 8835, 1_000_987, 1_007_701, 1_009_337, 1_012_582, 1_016_505, 1_017_595, 1_017_857, 2_112_168,
+        2_118_552,
+    ];
     storms_lack(&seeds, &[Symptom::NotExplicit, Symptom::HiddenHole], "a notice was false or late");
 }

@@ -21,8 +21,8 @@ use self::roll_call::{Answer, Holder, overlooked, roll_call, sample, take};
 use self::watch::Watch;
 use crate::health::{EventLoopLag, FailureDetector, Outage};
 use crate::limits::{
-    DOWNLINK_MEMORY, HOLE_NOTICE, LATEST_NOTICE, LONGEST_LAG_SLACK, ROLL_CALL_PERIOD, UNUSUAL_DELAY,
-    WHOLE_FOR,
+    DOWNLINK_MEMORY, HOLE_NOTICE, LATELY_SEEN, LATEST_NOTICE, LONGEST_LAG_SLACK, NOTABLE_PAUSE,
+    ROLL_CALL_PERIOD, UNUSUAL_DELAY, WHOLE_FOR,
 };
 use crate::membership::Membership;
 use crate::routing::holes;
@@ -86,6 +86,11 @@ impl Coverage {
         self.busy_until - now > DOWNLINK_MEMORY / 2
     }
 
+    /// Whether it has been in use without a break for about a second, which is enough to make answers miss their deadlines.
+    pub fn is_downlink_busy(&self, now: Time) -> bool {
+        self.busy_until - now > NOTABLE_PAUSE
+    }
+
     pub fn on_rationed(&mut self, now: Time) {
         self.hindered_at = Some(now);
     }
@@ -117,7 +122,19 @@ impl Coverage {
             gaps = vec![hole];
         }
         let in_a_hurry = unproven_for >= HOLE_NOTICE / 3 + view.lag.slack().min(LONGEST_LAG_SLACK) / 2;
-        let (adverts, holders): (Vec<_>, Vec<_>) = view.holders(now, &gaps).into_iter().unzip();
+        let latest = LATEST_NOTICE - view.lag.slack().min(LONGEST_LAG_SLACK) / 2;
+        let unseen_for = |blocks| unproven_for.min(now - self.presences.unseen_since(blocks));
+        let (adverts, mut holders): (Vec<_>, Vec<_>) = view.holders(now, &gaps).into_iter().unzip();
+        // The notice of these blocks is due, so the client's own lateness can no longer be allowed for.
+        let overdue =
+            Vec::from_iter(gaps.iter().filter(|&&gap| unproven_for >= latest && unseen_for(gap) >= latest));
+        for (advert, holder) in adverts.iter().zip(&mut holders) {
+            if overdue.iter().any(|gap| gap.overlaps(holder.span))
+                && view.detector.owes_for(now, advert.contact.id) >= view.usual_answer()
+            {
+                holder.answer = Answer::Missed;
+            }
+        }
         // Witnesses beyond a link that flaps are lost one after another, as if a hole were moving.
         if holders.iter().any(|it| it.answer == Answer::CutOff) {
             self.hindered_at = Some(now);
@@ -130,12 +147,12 @@ impl Coverage {
         let more = Vec::from_iter(sample.iter().chain(&overlooked).filter(|it| !call.ask.contains(it)));
         call.ask.extend(more);
         let is_lasting = watch.on_doubtful(now, &call.doubtful).is_some_and(|time| time >= WHOLE_FOR);
-        // Once they have had a moment, the last few answers are waited for only while the notice would still be in time.
-        if call.silent.is_empty()
-            && is_lasting
-            && unproven_for >= LATEST_NOTICE - view.lag.slack().min(LONGEST_LAG_SLACK) / 2
-        {
-            call.silent.clone_from(&call.deserted);
+        // The last few answers are waited for only while the notice would still be in time. Blocks that were seen not long ago
+        // can only continue a hole that was elsewhere, so their holders first have a moment.
+        if call.silent.is_empty() && unproven_for >= latest {
+            let least = if is_lasting { LATELY_SEEN } else { latest };
+            let is_overdue = |blocks: &&Span| unseen_for(**blocks) >= least;
+            call.silent = call.deserted.iter().filter(is_overdue).copied().collect();
         }
         watch.on_round(now, &gaps, &call.silent, query.is_told);
         // A miss does not speak for a hole if the other holders were not all asked, or have had no time to answer.
@@ -180,7 +197,11 @@ impl Coverage {
             let is_overtaken = |since| self.presences.have_answered_since(since + WHOLE_FOR);
             let is_congested = self.is_downlink_full(now) && !watch.silent_since().is_some_and(is_overtaken)
                 || self.presences.are_answering(now, query.blocks);
-            (could_prove && watch.has_doubt(query.since) || watch.was_silent(Duration::ZERO))
+            // A late client may long have lacked a proof. That does not date a silence which has only just begun.
+            let is_new = !is_silent
+                && !watch.was_silent_before(query.since)
+                && watch.lacking().is_some_and(|it| now - self.presences.unseen_since(it) < LATELY_SEEN);
+            (could_prove && watch.has_doubt(query.since) || watch.was_silent(Duration::ZERO) && !is_new)
                 && !is_congested
                 && !view.lag.is_deaf()
         };
@@ -273,12 +294,16 @@ impl View<'_> {
         self.detector.is_suspect(id) && !self.detector.is_expecting(id) && news > asked
     }
 
+    fn usual_answer(&self) -> Duration {
+        2 * self.far_round_trip + UNUSUAL_DELAY
+    }
+
     /// Whether a peer is a suspect, or owes an answer that would usually have come. Its deadline allows for the slowest answers,
     /// and may be much later. The client's own lateness does not count, so it never makes the client ask more.
     fn has_missed(&self, now: Time, id: NodeId) -> bool {
         let dial_lag =
             if self.detector.is_connected(now, id) { Duration::ZERO } else { self.lag.of_a_dial() };
-        let usual = 2 * self.far_round_trip + UNUSUAL_DELAY + dial_lag.max(self.lag.slack() / 4);
+        let usual = self.usual_answer() + dial_lag.max(self.lag.slack() / 4);
         self.detector.is_suspect(id) || self.detector.owes_for(now, id) >= usual
     }
 }
@@ -378,6 +403,22 @@ mod tests {
         shared.detector.on_lost(at(10_100), id(8));
         shared.coverage.presences.on_lost(id(8));
         assert_eq!(shared.find_hole(at(10_250), query), None);
+    }
+
+    #[test]
+    fn a_connection_that_has_just_broken_is_no_hole_however_long_a_proof_has_been_lacking() {
+        let mut shared = Shared::knowing([holder(1, ALL)]);
+        let query = Query { blocks: ALL, since: at(0), patience: HOLE_NOTICE, is_told: false };
+        for ms in (1000..=6000).step_by(250) {
+            shared.coverage.presences.on_suspect(id(1));
+            shared.on_answer(at(ms), id(1), None);
+            shared.on_serving(at(ms), id(1), ALL, at(ms - 20));
+            assert_eq!(shared.find_hole(at(ms), query), None);
+        }
+        shared.detector.on_lost(at(6100), id(1));
+        shared.coverage.presences.on_lost(id(1));
+        let holes = [6250, 6750, 7250].map(|ms| shared.find_hole(at(ms), query));
+        assert_eq!(holes, [None, None, Some(ALL)]);
     }
 
     #[test]

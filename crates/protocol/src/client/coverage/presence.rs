@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
-use crate::limits::{HOLE_NOTICE, LONGEST_SILENCE, NOTABLE_DELAY, UNUSUAL_DELAY};
+use crate::limits::{HOLE_NOTICE, LONGEST_SILENCE, NOTABLE_DELAY, NOTABLE_PAUSE, UNUSUAL_DELAY};
 use crate::routing::holes;
 use crate::{NodeId, Span, Time};
 
@@ -30,6 +30,10 @@ pub(super) struct Presence {
     /// When the latest question was sent that it has answered.
     pub until: Time,
     answered: Time,
+    /// When it last answered after a long silence. What a cut has held up comes all at once, and may be a dead peer's last.
+    returned: Time,
+    /// Its last answer waited in a queue, so one that it now owes may be doing the same.
+    is_behind: bool,
     /// When a hop of a prefill last reported new rows from it.
     passed_rows: Time,
     is_broken: bool,
@@ -67,16 +71,20 @@ impl Presences {
         }
         let (since, until) = unbroken.map_or((now, asked), |old| (old.since, old.until.max(asked)));
         let mut pause = unbroken.map_or_else(Default::default, |old| old.pause);
-        if now - asked > 2 * least_round_trip + UNUSUAL_DELAY {
+        let is_late = now - asked > 2 * least_round_trip + UNUSUAL_DELAY;
+        if is_late {
             // All that was asked during one pause is answered at once.
             pause = (if now - pause.1 < NOTABLE_DELAY { pause.0.min(asked) } else { asked }, now);
         }
+        let returned = old.filter(|old| now <= old.lapses()).map_or(now, |old| old.returned);
         self.answers += 1;
         let presence = Presence {
             span,
             since,
             until,
             answered: now,
+            returned,
+            is_behind: is_late && now - returned >= NOTABLE_PAUSE,
             passed_rows: Time::ZERO,
             is_broken: false,
             is_lost: false,
@@ -119,16 +127,24 @@ impl Presences {
 
     /// Whether holders of all `blocks` are still answering, however late. In a hole that does not last.
     pub(super) fn are_answering(&self, now: Time, blocks: Span) -> bool {
+        let is_answering =
+            |it: &Presence| now - it.answered < LONGEST_SILENCE && (it.is_behind || !it.is_broken);
         let answering = self
             .peers
             .values()
-            .filter(|it| !it.is_lost && now - it.answered.max(it.passed_rows) < LONGEST_SILENCE);
+            .filter(|it| !it.is_lost && (is_answering(it) || now - it.passed_rows < LONGEST_SILENCE));
         holes(blocks, answering.map(|it| it.span)).is_empty()
     }
 
     /// Whether any peer has answered a question from after that `time`, so that answers to earlier ones have had their turn on the downlink.
     pub(super) fn have_answered_since(&self, time: Time) -> bool {
         self.peers.values().any(|it| it.until > time)
+    }
+
+    /// Since when no holder of one of `blocks` has answered a new question.
+    pub(super) fn unseen_since(&self, blocks: Span) -> Time {
+        let seen = |block| self.peers.values().filter(|it| it.span.contains(block)).map(|it| it.until).max();
+        blocks.blocks().map(|block| seen(block).unwrap_or_default()).min().unwrap_or_default()
     }
 
     /// The latest instant at which each of `blocks` had a holder present.
@@ -186,6 +202,21 @@ mod tests {
         assert!(presences.are_answering(at(600), ALL));
         presences.on_lost(NodeId([1; 32]));
         assert!(!presences.are_answering(at(600), ALL));
+    }
+
+    #[test]
+    fn nor_is_one_that_has_missed_a_deadline_unless_its_answers_were_late_already() {
+        let is_answering = |answers: &[(u64, u64)]| {
+            let mut presences = Presences::default();
+            for &(asked, now) in answers {
+                presences.on_answer(at(now), NodeId([0; 32]), ALL, at(asked), Duration::ZERO);
+            }
+            presences.on_suspect(NodeId([0; 32]));
+            presences.are_answering(at(4500), ALL)
+        };
+        let (prompt, held_up) = ([(3000, 3020), (3980, 4000)], [(0, 20), (1000, 4000), (2000, 4001)]);
+        let queued = [(2000, 2020), (2100, 3000), (2200, 4000)];
+        assert_eq!([&prompt[..], &held_up, &queued].map(is_answering), [false, false, true]);
     }
 
     #[test]

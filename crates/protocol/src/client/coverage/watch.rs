@@ -21,6 +21,8 @@ pub(super) struct Watch {
     silent_at: Option<Time>,
     /// The first of the rounds in a row in which they had.
     silent_since: Option<Time>,
+    /// The last round of the row before that one.
+    silent_before: Option<Time>,
     /// The blocks that were doubtful in the latest round, and since when they have been so in every round.
     doubted: Vec<(Span, Time)>,
     /// The latest round, if a holder of such blocks had then missed a question. Another holder's answer disposes of that doubt.
@@ -67,6 +69,9 @@ impl Watch {
             .or(self.still_lacking(gaps))
             .or(self.lacking.filter(|_| is_told || gaps.is_empty()))
             .or(gaps.first().copied());
+        if self.silent_since.is_none() {
+            self.silent_before = self.silent_at;
+        }
         self.silent_at = if silent.is_empty() { self.silent_at } else { Some(now) };
         self.silent_since = self.silent_since.or(Some(now)).filter(|_| !silent.is_empty());
         (self.last_round, self.has_gaps, self.missed_at) = (now, !gaps.is_empty(), None);
@@ -88,6 +93,11 @@ impl Watch {
     /// holder after another has no proof either.
     pub fn has_doubt(&self, since: Time) -> bool {
         self.missed_at.max(self.silent_at).is_some_and(|at| at >= since.max(self.whole_at))
+    }
+
+    /// Whether another silence has come before the present one, since the swarm was last whole.
+    pub fn was_silent_before(&self, since: Time) -> bool {
+        self.silent_before.is_some_and(|at| at >= since.max(self.whole_at))
     }
 
     pub fn silent_since(&self) -> Option<Time> {

@@ -245,10 +245,12 @@ impl Pipeline {
         }) {
             shared.detector.on_warning(now, source.peer());
         }
-        let has_new_rows = status.received > replica.progress(length).0.max(replica.feeder.until());
-        if let Some(source) =
-            source.filter(|_| progress.delivered == 0 && has_new_rows && !replica.feeder.is_bridged())
-        {
+        // A ring may run ahead of the session, and those rows are not new at each status. Nor are those of a standby, which is seldom asked.
+        let has_new_rows =
+            status.received.min(length) > replica.progress(length).0.max(replica.feeder.until());
+        if let Some(source) = source.filter(|_| {
+            progress.delivered == 0 && has_new_rows && replica.is_active() && !replica.feeder.is_bridged()
+        }) {
             shared.coverage.presences.on_passed_rows(now, source.peer());
         }
         let asked = replica.exchange.asked_at(status.serial);

@@ -5,7 +5,7 @@
 //! ```
 
 use crate::Time;
-use crate::limits::SETTLED_FAILURE;
+use crate::limits::{FAILURE_IN_FLIGHT, SETTLED_FAILURE};
 
 #[derive(Default)]
 pub(super) struct RouteState {
@@ -13,6 +13,8 @@ pub(super) struct RouteState {
     failed_at: Option<Time>,
     /// When a hop was last seen to wait for a bridge.
     cut_at: Option<Time>,
+    /// When a route that had broken was last replaced.
+    replaced_at: Option<Time>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -65,13 +67,18 @@ impl RouteState {
     pub fn on_switch(&mut self, now: Time, is_repair: bool) {
         self.mend();
         if is_repair {
-            (self.state, self.failed_at) = (State::Recovering, Some(now));
+            (self.state, self.failed_at, self.replaced_at) = (State::Recovering, Some(now), Some(now));
         }
     }
 
     /// One hop cannot hear the one before. If that lasts, the client carries its rows.
     pub fn on_link_failed(&mut self, now: Time) {
         (self.failed_at, self.cut_at) = (Some(now), Some(now));
+    }
+
+    /// Whether a wait that began at that time may be for a new route to catch up.
+    pub fn was_replaced_for(&self, since: Time) -> bool {
+        self.replaced_at.is_some_and(|at| at + FAILURE_IN_FLIGHT > since)
     }
 
     pub fn cut_at(&self) -> Option<Time> {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use crate::client::replica::TOLERATED_SLOWNESS;
 use crate::health::Estimate;
-use crate::limits::{NOTABLE_DELAY, POLL_PERIOD, SLOWEST_BELIEVED_PACE, UNKNOWN_PACE};
+use crate::limits::{LATEST_NOTICE, NOTABLE_DELAY, POLL_PERIOD, SLOWEST_BELIEVED_PACE, UNKNOWN_PACE};
 use crate::time::{from_ms, to_ms};
 
 /// A token is overdue once it has taken so many times the usual wait: the more that waits scatter, the later.
@@ -14,16 +14,20 @@ const OVERDUE: std::ops::RangeInclusive<f32> = 1.15..=1.4;
 const PREDICTION_SPREAD: f32 = 0.1;
 /// A session that has been this many times slower than its new route's prediction is expected to stay so.
 const LASTING_EXCESS: f32 = 1.2;
+/// So many quick tokens in a row are no chance.
+const PUNCTUAL_TOKENS: u32 = 8;
 
 pub(super) struct Pace {
     wait: Estimate,
     /// The longest that a token has taken with nothing to repair. The first token counts, since it passes every block too.
     longest_ms: Option<f32>,
+    /// How many tokens in a row have come before a notice was due.
+    punctual: u32,
 }
 
 impl Pace {
     pub fn new() -> Pace {
-        Pace { wait: Estimate::around(to_ms(UNKNOWN_PACE), PREDICTION_SPREAD), longest_ms: None }
+        Pace { wait: Estimate::around(to_ms(UNKNOWN_PACE), PREDICTION_SPREAD), longest_ms: None, punctual: 0 }
     }
 
     /// The usual time between two tokens.
@@ -48,6 +52,12 @@ impl Pace {
     pub fn on_token(&mut self, wait_ms: f32) {
         self.longest_ms = self.longest_ms.map(|longest_ms| longest_ms.max(wait_ms));
         self.wait.observe(wait_ms);
+        self.punctual = if from_ms(wait_ms) < LATEST_NOTICE { self.punctual + 1 } else { 0 };
+    }
+
+    /// Whether its tokens have shown that they can come before a notice is due, whatever its peers' figures say.
+    pub fn is_punctual(&self) -> bool {
+        self.punctual >= PUNCTUAL_TOKENS
     }
 
     /// The wait after which the chain should be asked what has become of the token.

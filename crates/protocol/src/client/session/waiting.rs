@@ -94,6 +94,7 @@ impl Session {
             _ if self.notices.stall().is_some() => Duration::ZERO,
             WaitReason::Slow(_) => {
                 let (pace, idle_ms) = (&self.stream.pace, self.verifier.lead().forecast.idle_token_ms);
+                let idle_ms = idle_ms.filter(|_| !pace.is_punctual());
                 let deadline_ms = pace.deadline_ms(self.verifier.token_ms());
                 // A late timer must not make the notice late.
                 stall::slow_after(deadline_ms, idle_ms.map_or(0.0, |ms| pace.believed_ms(ms)))
@@ -128,6 +129,14 @@ impl Session {
                 WaitReason::Refused { blocks, is_full: false }
             }
             reason if self.stream.delivered() == 0 => reason,
+            // The answers of a chain that is sound may be waiting behind other rows.
+            WaitReason::Repair(..) | WaitReason::Slow(_)
+                if shared.coverage.is_downlink_busy(now)
+                    && self.notices.stall() != Some(Stall::Repairing)
+                    && self.verifier.is_only_silent(shared, self.stream.waiting_since) =>
+            {
+                WaitReason::Slow(all)
+            }
             reason => {
                 let (failed_at, since) = (self.verifier.failed_at(now), self.stream.waiting_since);
                 attribute(reason, all, since, failed_at, shared.last_freeze)

@@ -132,6 +132,12 @@ impl Verifier {
         self.sides.iter().any(|side| side.pipeline.is_recovering())
     }
 
+    /// Whether nothing is wrong with any route, except that some of its peers owe an answer.
+    pub fn is_only_silent(&self, shared: &Shared, since: Time) -> bool {
+        self.dispute_ends.is_none()
+            && self.sides.iter().all(|side| !side.is_on_trial && side.pipeline.is_only_silent(shared, since))
+    }
+
     /// When a pipeline was last known to have failed, to be in dispute, or to be starting anew.
     pub fn failed_at(&self, now: Time) -> Option<Time> {
         let failures = self.sides.iter().filter_map(|side| side.pipeline.failed_at(now));
