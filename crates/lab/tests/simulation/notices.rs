@@ -243,3 +243,12 @@ fn notices_are_true_and_in_time_where_holders_come_and_go() {
     ];
     storms_lack(&seeds, &[Symptom::NotExplicit, Symptom::HiddenHole], "a notice was false or late");
 }
+
+#[test]
+fn a_hole_among_many_distant_holders_is_told_within_five_seconds() {
+    let world = include_str!("worlds/second-hole.toml")
+        .replace("[[20, 200], [200, 30]], jitter = 0.1", "[[20, 500], [500, 30]], jitter = 0.5");
+    for run in runs(&world) {
+        run.must_not(Breach::HiddenHole, "a hole was not called no_holder");
+    }
+}

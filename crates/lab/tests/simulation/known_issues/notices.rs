@@ -15,17 +15,6 @@ fn a_hole_is_told_in_time_to_a_client_whose_downlink_is_seconds_behind() {
     }
 }
 
-// Known issue: journal/bugs/k14d-a-hole-among-distant-holders.md
-#[test]
-#[should_panic(expected = "a hole was not called no_holder")]
-fn a_hole_among_many_distant_holders_is_told_within_five_seconds() {
-    let world = include_str!("../worlds/second-hole.toml")
-        .replace("[[20, 200], [200, 30]], jitter = 0.1", "[[20, 500], [500, 30]], jitter = 0.5");
-    for run in runs(&world) {
-        run.must_not(Breach::HiddenHole, "a hole was not called no_holder");
-    }
-}
-
 // Known issue: journal/bugs/p9i-estimates-beside-other-clients.md
 #[test]
 #[should_panic(expected = "an estimate was wild")]

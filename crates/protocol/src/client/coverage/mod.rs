@@ -125,12 +125,12 @@ impl Coverage {
         let latest = LATEST_NOTICE - view.lag.slack().min(LONGEST_LAG_SLACK) / 2;
         let unseen_for = |blocks| unproven_for.min(now - self.presences.unseen_since(blocks));
         let (adverts, mut holders): (Vec<_>, Vec<_>) = view.holders(now, &gaps).into_iter().unzip();
-        // The notice of these blocks is due, so the client's own lateness can no longer be allowed for.
+        // The notice of these blocks is due, so neither the client's own lateness nor a queue on the way can still be allowed for.
         let overdue =
             Vec::from_iter(gaps.iter().filter(|&&gap| unproven_for >= latest && unseen_for(gap) >= latest));
         for (advert, holder) in adverts.iter().zip(&mut holders) {
             if overdue.iter().any(|gap| gap.overlaps(holder.span))
-                && view.detector.owes_for(now, advert.contact.id) >= view.usual_answer()
+                && view.detector.unanswered_for(now, advert.contact.id) >= view.usual_answer()
             {
                 holder.answer = Answer::Missed;
             }
@@ -142,8 +142,14 @@ impl Coverage {
         let mut call = roll_call(&gaps, &holders, in_a_hurry);
         // There is time for one more round of questions, but not for two.
         let is_last_round = unproven_for >= HOLE_NOTICE / 2;
-        let overlooked = if is_last_round { overlooked(&gaps, &holders) } else { Vec::new() };
-        let sample = if is_last_round { sample(&gaps, &holders) } else { Vec::new() };
+        // Among distant peers there is not even time to wait for a first miss.
+        let is_far = 2 * view.usual_answer() > LATEST_NOTICE - HOLE_NOTICE / 2;
+        let feared = Vec::from_iter(holders.iter().map(|&it| match it.answer {
+            Answer::Awaited if is_far => Holder { answer: Answer::Missed, ..it },
+            _ => it,
+        }));
+        let overlooked = if is_last_round { overlooked(&gaps, &feared) } else { Vec::new() };
+        let sample = if is_last_round { sample(&gaps, &feared) } else { Vec::new() };
         let more = Vec::from_iter(sample.iter().chain(&overlooked).filter(|it| !call.ask.contains(it)));
         call.ask.extend(more);
         let is_lasting = watch.on_doubtful(now, &call.doubtful).is_some_and(|time| time >= WHOLE_FOR);
