@@ -252,3 +252,10 @@ fn a_hole_among_many_distant_holders_is_told_within_five_seconds() {
         run.must_not(Breach::HiddenHole, "a hole was not called no_holder");
     }
 }
+
+#[test]
+fn a_hole_is_told_in_time_to_a_client_whose_downlink_is_seconds_behind() {
+    for run in runs(include_str!("worlds/thin-downlink.toml")) {
+        run.must_not(Breach::HiddenHole, "a hole was not called no_holder");
+    }
+}

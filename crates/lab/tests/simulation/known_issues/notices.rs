@@ -1,19 +1,8 @@
 //! What a user is told is true, and is told in time.
 
-use relay_lab::check::Breach;
 use relay_lab::fuzz::Symptom;
 
-use super::runs;
 use crate::notices::{replays_take_as_long_as_was_said, storms_lack};
-
-// Known issue: journal/bugs/k14b-hole-behind-a-full-downlink.md
-#[test]
-#[should_panic(expected = "a hole was not called no_holder")]
-fn a_hole_is_told_in_time_to_a_client_whose_downlink_is_seconds_behind() {
-    for run in runs(include_str!("worlds/thin-downlink.toml")) {
-        run.must_not(Breach::HiddenHole, "a hole was not called no_holder");
-    }
-}
 
 // Known issue: journal/bugs/p9i-estimates-beside-other-clients.md
 #[test]

@@ -11,10 +11,10 @@ mod standstill;
 mod stream;
 mod waiting;
 
-use std::time::Duration;
-
 use rand::RngExt;
 use relay_model::{Digest, NotFinite};
+
+use std::time::Duration;
 
 use self::notices::Notices;
 use self::standstill::Standstill;
@@ -170,7 +170,8 @@ impl Session {
         self.stream.tokens.push_token(token);
         // A token that has gone round a ring cannot be held back.
         let rest = shared.rest(now, self.stream.pace.mean_ms());
-        self.stream.rested = now + if self.verifier.lead().is_forwarded() { Duration::ZERO } else { rest };
+        let turn = shared.take_downlink_turn(now, 1 + u32::from(self.stream.request.verified));
+        self.stream.rested = if self.verifier.lead().is_forwarded() { now } else { turn.max(now + rest) };
         (self.stream.waiting_since, self.standstill) = (now, Standstill::new(now));
         let progress = self.stream.progress(now, shared, self.verifier.lead().forecast);
         self.verifier.on_token(now, shared, &progress);

@@ -17,8 +17,9 @@ use crate::*;
 impl Session {
     /// Says when to look again.
     pub(super) fn explain_wait(&mut self, now: Time, shared: &mut Shared) -> Time {
-        let look_from = self.stream.waiting_since.max(self.stream.rested)
-            + if self.stream.delivered() == 0 { Duration::ZERO } else { WHOLE_FOR };
+        let look_from =
+            self.stream.rested.clamp(self.stream.waiting_since, self.stream.waiting_since + LONGEST_REST)
+                + if self.stream.delivered() == 0 { Duration::ZERO } else { WHOLE_FOR };
         if now < look_from {
             return look_from;
         }
