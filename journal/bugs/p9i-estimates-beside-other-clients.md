@@ -1,16 +1,20 @@
 # P9i. A replay's estimate can be far too low beside the replays of other clients
 
-**Status:** open (notices)
+**Status:** fixed
 
 **How it showed.** In an attack on [P9d](p9d-wild-estimates.md), with its test's sessions spread over six clients. On 3 of 10 seeds one estimate said 5 s, and
 the wait took 27 to 29. In `heavy.toml`, 4 of 10 seeds had one that said under 6 s and took 17 to 19. That is about one estimate in a hundred.
 
-**Cause.** Not traced. The figure is about that of a replay on an idle peer, so the peer had probably quoted no queue yet, and other replays then went ahead.
+**Cause.** The first estimate was made as soon as the replica was granted. The replays that were granted with it had yet to come, so the peer had quoted no queue. Its next answer, a
+round trip later, quoted one.
 
-**Tried.** Nothing yet.
+The audit's `deceived:701` showed a second cause. Beside a liar five routes in a row replayed nothing, and all that time counted as one standstill: 11 s were said for 50 ms of work.
 
-**Test.** `a_replay_among_those_of_other_clients_takes_roughly_as_long_as_was_said` in `crates/lab/tests/simulation/known_issues/notices.rs`, expected to fail.
+**Fix.** A new route is given no estimate until it has replayed something or has stood for a second, and what earlier routes have shown is forgotten (`ReplayProgress::on_route`).
 
-**Cost.** None.
+**Test.** `a_replay_among_those_of_other_clients_takes_roughly_as_long_as_was_said` in `crates/lab/tests/simulation/notices.rs`, and
+`the_time_that_earlier_routes_have_lost_is_not_expected_of_the_next` in `crates/protocol/src/client/session/replay_progress.rs`.
 
-**Known issue.** When several clients replay into one peer at once, `replaying` may now and then name a fifth of the time that is really left.
+**Attacked.** Not yet.
+
+**Cost.** The first `replaying` may come a second later.

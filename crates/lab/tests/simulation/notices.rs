@@ -79,7 +79,7 @@ fn a_replay_takes_roughly_as_long_as_was_said() {
     replays_take_as_long_as_was_said(include_str!("worlds/queued-replays.toml"));
 }
 
-pub fn replays_take_as_long_as_was_said(world: &str) {
+fn replays_take_as_long_as_was_said(world: &str) {
     /// Reports the length of each session that is being replayed, and the time that is said to be left.
     struct Estimates(Sender<(usize, Duration)>);
     impl Tap for Estimates {
@@ -258,4 +258,10 @@ fn a_hole_is_told_in_time_to_a_client_whose_downlink_is_seconds_behind() {
     for run in runs(include_str!("worlds/thin-downlink.toml")) {
         run.must_not(Breach::HiddenHole, "a hole was not called no_holder");
     }
+}
+
+#[test]
+fn a_replay_among_those_of_other_clients_takes_roughly_as_long_as_was_said() {
+    let world = include_str!("worlds/queued-replays.toml");
+    replays_take_as_long_as_was_said(&world.replace("count = 1, share", "count = 6, share"));
 }

@@ -2,15 +2,7 @@
 
 use relay_lab::fuzz::Symptom;
 
-use crate::notices::{replays_take_as_long_as_was_said, storms_lack};
-
-// Known issue: journal/bugs/p9i-estimates-beside-other-clients.md
-#[test]
-#[should_panic(expected = "an estimate was wild")]
-fn a_replay_among_those_of_other_clients_takes_roughly_as_long_as_was_said() {
-    let world = include_str!("../worlds/queued-replays.toml");
-    replays_take_as_long_as_was_said(&world.replace("count = 1, share", "count = 6, share"));
-}
+use crate::notices::storms_lack;
 
 // Known issue: journal/bugs/k14e-notices-in-rare-storms.md
 #[test]

@@ -253,6 +253,7 @@ impl Session {
         let events = self.verifier.take_events();
         if events.iter().any(|event| matches!(event, SessionEvent::Route(_))) {
             self.next_chains.clear();
+            self.notices.replay.on_route(now);
             self.stream.pace.on_route(self.verifier.token_ms());
             self.was_repaired |= self.verifier.is_repairing();
             if self.stream.phase == Phase::Admitting {

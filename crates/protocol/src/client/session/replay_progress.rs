@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::limits::{LONGEST_BELIEVED_QUEUE, NOTABLE_PAUSE, NOTICE_AFTER};
+use crate::limits::{LONGEST_BELIEVED_QUEUE, NOTABLE_PAUSE, NOTICE_AFTER, POLL_PERIOD};
 use crate::{SessionEvent, Time};
 
 /// The prediction weighs as much in the estimate as this share of the replay does.
@@ -18,12 +18,19 @@ pub(super) struct ReplayProgress {
     /// The queue that its peers last quoted, and when that was noted.
     queue: (Duration, Time),
     told: Option<Time>,
+    /// When the session last got a new route.
+    rerouted: Option<Time>,
 }
 
 impl ReplayProgress {
     /// Forgets the speed that the replay has shown so far.
     pub fn restart(&mut self) {
         self.begun = None;
+    }
+
+    /// What the last route has shown says nothing of the new one.
+    pub fn on_route(&mut self, now: Time) {
+        (self.begun, self.rerouted) = (None, Some(now));
     }
 
     /// Takes the `queue` that is quoted now. The time in a queue says nothing of the replay's own speed, and will not recur.
@@ -44,7 +51,9 @@ impl ReplayProgress {
             self.reached = (now, done);
         }
         let ((since, first), (moved, _)) = (*self.begun.get_or_insert((now, done)), self.reached);
-        if self.told.is_some_and(|at| now - at < NOTICE_AFTER) {
+        // A grant's quote leaves out the replays that were granted with it, which have yet to come.
+        let is_unquoted = done == 0 && self.rerouted.is_some_and(|at| now - at < *POLL_PERIOD.end());
+        if is_unquoted || self.told.is_some_and(|at| now - at < NOTICE_AFTER) {
             return None;
         }
         self.told = Some(now);
@@ -72,6 +81,19 @@ mod tests {
         };
         let told = [(0, 100), (1, 100), (45, 550), (50, 0)].map(|(at, done)| left_s(at, done));
         assert_eq!(told, [Some(7), None, Some(35), Some(7)]);
+    }
+
+    #[test]
+    fn the_time_that_earlier_routes_have_lost_is_not_expected_of_the_next() {
+        let (mut progress, at) =
+            (ReplayProgress::default(), |second| Time::ZERO + Duration::from_secs(second));
+        let mut last = None;
+        for second in [0, 3, 6, 9] {
+            progress.on_route(at(second));
+            assert_eq!(progress.report(at(second), 0, 100, Duration::ZERO), None);
+            last = progress.report(at(second + 1), 0, 100, Duration::ZERO);
+        }
+        assert_eq!(last, Some(SessionEvent::Replaying { done: 0, total: 100, left: Duration::from_secs(1) }));
     }
 
     #[test]
