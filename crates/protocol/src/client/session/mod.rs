@@ -11,10 +11,10 @@ mod standstill;
 mod stream;
 mod waiting;
 
+use std::time::Duration;
+
 use rand::RngExt;
 use relay_model::{Digest, NotFinite};
-
-use std::time::Duration;
 
 use self::notices::Notices;
 use self::standstill::Standstill;
