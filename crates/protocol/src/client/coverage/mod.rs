@@ -412,7 +412,7 @@ mod tests {
     }
 
     #[test]
-    fn a_connection_that_has_just_broken_is_no_hole_however_long_a_proof_has_been_lacking() {
+    fn a_connection_that_has_just_broken_is_no_hole_however_long_a_proof_has_been_hindered() {
         let mut shared = Shared::knowing([holder(1, ALL)]);
         let query = Query { blocks: ALL, since: at(0), patience: HOLE_NOTICE, is_told: false };
         for ms in (1000..=6000).step_by(250) {
@@ -421,6 +421,7 @@ mod tests {
             shared.on_serving(at(ms), id(1), ALL, at(ms - 20));
             assert_eq!(shared.find_hole(at(ms), query), None);
         }
+        shared.coverage.on_rationed(at(6000));
         shared.detector.on_lost(at(6100), id(1));
         shared.coverage.presences.on_lost(id(1));
         let holes = [6250, 6750, 7250].map(|ms| shared.find_hole(at(ms), query));
