@@ -2,14 +2,13 @@
 
 One file for each: how it showed, its cause, the fix or what was tried, its test and its cost. `scripts/list-bugs` writes this page.
 
-## Open: 42
+## Open: 32
 
 - [Answers that name no limit can outgrow the KV cache and starve](admission-answers-without-a-limit-outgrow.md)
 - [A prompt can be refused at 28 s with most of its prefill done](admission-prefills-begun-in-vain.md)
 - [Where an idle token takes 5 s, newcomers still make running sessions wait over 10 s](admission-prefills-on-the-slowest-peers.md)
 - [A stuck peer is borne for too long where many hops must replace it](client-a-long-way-round-is-overpriced.md)
 - [A prompt can swing to and from a liar until it is refused](client-a-prompt-swings-to-and-from-a-liar.md)
-- [A verified session stays on a peer that is stopping, if the other holders have been on one side](client-a-verified-session-stays-on-a-leaver.md)
 - [A command that was slow to join is refused later than 30 s](commands-joining-is-not-counted.md)
 - [K1b. A hop of an ordinary session's route that computes wrongly changes its tokens](k1b-a-hop-computes-wrongly.md)
 - [K1c. Two peers that tell the same lie get it past `--verify`](k1c-two-peers-collude.md)
@@ -21,33 +20,24 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [K11. A client that is short of CPU replaces a dead peer late](k11-late-clients.md)
 - [K12. A batch that began in a slow spell, or a row of dead peers far away, holds a repair up](k12-stuck-batches-and-dead-neighbours.md)
 - [K13. A peer that has room lets newcomers pass a session that starves](k13-starving-on-its-word-alone.md)
-- [K14b. `no_holder` comes late to a client whose downlink is seconds behind](k14b-hole-behind-a-full-downlink.md)
-- [K14d. A hole among many distant holders can be told late](k14d-a-hole-among-distant-holders.md)
 - [K14e. In rare storms a notice is still false or late](k14e-notices-in-rare-storms.md)
 - [K17. Limits that earlier work admitted, and that are not mended](k17-admitted-limits.md)
 - [L1c. Peers of unequal sizes can miss two whole chains](l1c-unequal-peers-miss-two-chains.md)
-- [On Windows, a link that is changed at the right moment leads out of a model's folder](model-link-race-on-windows.md)
 - [A client whose router gets a new address waits for its dead connections](net-a-client-s-router-is-renumbered.md)
-- [A token can come sooner than the lab thinks that its route could give it](notices-a-token-sooner-than-its-route.md)
 - [P3b. Where peers' spans overlap, newcomers' prefills still make running sessions wait over 10 s](p3b-overlapping-spans.md)
 - [P4c. A stranger that advertises the largest KV cache can get requests with large limits refused](p4c-a-stranger-with-the-largest-cache.md)
 - [P6. Waits of 11 to 40 s after faults, with every block held](p6-long-waits-after-faults.md)
-- [P9a2. A verified prompt that loses its second holder is told only `progress`](p9a2-a-verified-prompt-loses-a-holder.md)
-- [P9b. Verified sessions are told `capacity` beside ample room](p9b-verified-capacity.md)
 - [P9f. A session can wait over 10 s where no peer reaches any other](p9f-many-bridges.md)
-- [P9h. A cut between distant peers is still called `capacity`](p9h-a-cut-between-distant-peers.md)
-- [P9i. A replay's estimate can be far too low beside the replays of other clients](p9i-estimates-beside-other-clients.md)
-- [P9j. A verified session can be told `capacity` for a moment as a holder comes back](p9j-a-holder-that-is-back-is-called-capacity.md)
 - [A slow replay that suddenly speeds up can be evicted for sessions that came after it](peer-a-replay-that-speeds-up-loses-its-room.md)
 - [A stranger can fill a peer with sessions that cost it next to nothing](peer-cheap-sessions-fill-a-peer.md)
 - [S10b. Strangers with no weights can keep a hole open](s10b-posers-keep-a-hole-open.md)
 - [S12b. A stranger who has a block can boast of its KV cache](s12b-holders-boast-of-their-cache.md)
-- [S13c. A crowd of strangers who answer pings delays sessions](s13c-a-crowd-that-answers-pings.md)
+- [S13c. A crowd of strangers at many addresses who answer pings delays sessions](s13c-a-crowd-that-answers-pings.md)
 - [W1, K8. A herd without warm standbys waits over 10 s](w1-k8-herds.md)
 - [W2, K9. The reserve for replays refuses sessions in small swarms that have room](w2-k9-reserve-refuses.md)
 - [W3b. At a heal, a newcomer can still pass starved sessions on a peer that none of them used](w3b-a-peer-that-no-absentee-used.md)
 
-## Fixed: 228
+## Fixed: 249
 
 - [Clients that are gone make every first token a second slower](admission-gone-clients-delay-newcomers.md)
 - [A long prefill was refused at 28 s if a replacement had a backlog just then](admission-long-prefill-thrown-away.md)
@@ -76,6 +66,12 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [On Windows a child was limited by the clock, and outlived its gateway](chat-sandbox-on-windows.md)
 - [A schema's long decimals were enforced after rounding](chat-schema-enforced-rounded.md)
 - [A long integer in a tool's schema was shown to the model rounded](chat-schema-numbers-rounded.md)
+- [The gate let a listed scenario break any kind of promise, and `flapping` 730 of them](ci-any-kind-in-place-of-another.md)
+- [CI ran only two of the audit's worlds](ci-audit-hardly-run.md)
+- [CI never ran the fuzzer with the real transport, without gossip, or as the gateway asks](ci-fuzzer-in-one-mode.md)
+- [The gate would have refused any fix that cost the main job over 5% of its pace](ci-no-fix-could-cost-pace.md)
+- [The gate passed a main job that refused nine sessions in ten](ci-refusals-count-as-one.md)
+- [A long wait passed the gate if it was called `capacity`, even where nothing was short](ci-unfounded-waits-failed-nothing.md)
 - [One peer that said it was full could get a request refused](client-a-false-full-refuses-a-verified-request.md)
 - [A first hop could make a replay last as long as it liked](client-a-first-hop-creeps.md)
 - [A forger stopped a verified session that had too few holders for a third chain](client-a-forger-without-a-third-chain.md)
@@ -86,6 +82,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A session went back and forth for ever between a hop that withheld its rows and an honest one](client-a-successor-inherits-blame.md)
 - [A token was delivered after a route that had not computed it](client-a-token-under-the-next-route.md)
 - [A verified session waited for good for a holder that one lost answer had made a suspect](client-a-verified-session-never-asks-after-a-suspect.md)
+- [A verified session stays on a peer that is stopping, if the other holders have been on one side](client-a-verified-session-stays-on-a-leaver.md)
 - [One peer could stop a verified session by refusing it, or by withholding rows from a reader that could not be spared](client-a-verified-side-is-refused.md)
 - [Rows planted in an honest hop made the client drop all that hop's outputs](client-planted-rows-hide-true-ones.md)
 - [Rows of a hop that had left the route could still pass for confirmed](client-rows-of-a-departed-hop-slip-in.md)
@@ -93,6 +90,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A chat was refused for good once it outgrew a small swarm's KV cache](commands-chat-outgrows-cache.md)
 - [A wrong digit in `swarm.key` silently gave another swarm](commands-damaged-key.md)
 - [A wrong bit in `swarm.key.model` gave a founder another key](commands-damaged-note-of-a-key.md)
+- [`--data` replaced another program's `swarm.json` or `manifest` if an `identity.key` lay beside it](commands-foreign-files-beside-an-identity.md)
 - [`--data .` replaced another program's `swarm.key.model`, and added to its `identity.key`](commands-foreign-files-in-data.md)
 - [Without gossip, a founder who came back chose her blocks blindly](commands-founder-chooses-blindly.md)
 - [A member was told that no node answers if the founder went just after she had greeted him](commands-founder-goes-after-her-greeting.md)
@@ -135,6 +133,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [Unknown keys inside messages and tools were dropped in silence](gateway-inner-keys-dropped.md)
 - [A key that one API reads was dropped in silence by the others](gateway-keys-of-another-api.md)
 - [Some keys that only a neighbouring object reads passed without being named](gateway-keys-that-a-neighbour-reads.md)
+- [A known key was dropped in silence if it had another form, or if its neighbour said something else](gateway-known-keys-in-another-form.md)
 - [One long conversation kept all large requests waiting for minutes](gateway-long-conversation-holds-the-lane.md)
 - [More fields that were neither obeyed nor refused](gateway-more-fields-ignored.md)
 - [The copies of a prompt were charged to no budget](gateway-prompt-copies-uncharged.md)
@@ -162,10 +161,13 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [K11b. A late client excused a dead peer for as long as it was late](k11b-a-late-client-excuses-the-dead.md)
 - [K12b. A repair tried dead holders one after another](k12b-dead-holders-one-after-another.md)
 - [K14. Ollama's streams were silent in a stall](k14-ollama-silent-in-stall.md)
+- [K14b. `no_holder` comes late to a client whose downlink is seconds behind](k14b-hole-behind-a-full-downlink.md)
 - [K14c. A new client was told `no_holder` where round trips take seconds](k14c-a-new-client-in-a-distant-swarm.md)
+- [K14d. A hole among many distant holders can be told late](k14d-a-hole-among-distant-holders.md)
 - [K16. A `route` named peers that did not compute the token](k16-false-routes.md)
 - [L1a. `relay plan` and the README promised three friends a standby that they cannot have](l1a-plan-promises-standby.md)
 - [L1b. Placement could miss two whole chains where there was room for them](l1b-placement-misses-two-chains.md)
+- [L1d. `relay plan` promised second standbys, and a first to many unequal machines, that placement often missed](l1d-plan-counts-more-standbys.md)
 - [L2. While the founder was off, members were shut out of a whole swarm](l2-members-shut-out-without-founder.md)
 - [L3. A peer that woke from a suspend could stay out of the DHT for good](l3-woken-peer-signs-old-dates.md)
 - [L5. The founder's key was in a folder that may be deleted at will](l5-keys-in-the-cache.md)
@@ -186,6 +188,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A checkpoint's other settings for picking tokens were ignored](model-generation-settings-ignored.md)
 - [DeepSeek's two latent norms took `rms_norm_eps`](model-latent-norms-epsilon.md)
 - [Off Linux, a link that was changed at the right moment still led out of a model's folder](model-link-race-off-linux.md)
+- [On Windows, a link that was changed at the right moment led out of a model's folder](model-link-race-on-windows.md)
 - [A stranger's files could still lead out of their folder, or hold a founder up](model-links-and-pipes.md)
 - [Over a million spaces in a row were cut into other tokens than the original's](model-million-spaces.md)
 - [A stranger's server could make a founder publish what its own network serves](model-redirects-inward.md)
@@ -232,6 +235,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [Messages could overtake each other when two direct connections replaced a circuit](net-reordering-after-a-circuit.md)
 - [A stranger could make a peer behind a router announce its address at home](net-stranger-names-home-address.md)
 - [A stranger could make a peer announce an IPv6 address at which it does not listen](net-stranger-names-the-other-ip-version.md)
+- [The check of routes guessed from times, so it called true routes false and missed false ones](notices-a-token-sooner-than-its-route.md)
 - [P1. Queued requests hung for good in a whole and idle swarm](p1-queued-requests-hang.md)
 - [P2. A stream that had no chain got no byte for as long as it waited](p2-stream-without-chain-silent.md)
 - [P3. With no fault, newcomers' prefills starve running sessions](p3-prefills-starve.md)
@@ -240,11 +244,16 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [P5. Under `--no-gossip`, volunteers waited for their weights for good](p5-weights-without-gossip.md)
 - [P7, K15, W6. Neither a first token nor a refusal comes within 30 s](p7-k15-w6-late-first-tokens.md)
 - [P8. A full swarm tells verified requests that a block lacks a holder](p8-full-called-no-holder.md)
+- [P9a2. A verified prompt that loses its second holder is told only `progress`](p9a2-a-verified-prompt-loses-a-holder.md)
 - [P9a. A request without a token gets the wrong word in a hole](p9a-wrong-word-before-the-first-token.md)
+- [P9b. Verified sessions are told `capacity` beside ample room](p9b-verified-capacity.md)
 - [P9c. A cut between peers makes a route swing, and is called `capacity`](p9c-cut-between-peers.md)
 - [P9d. A replay's estimate can be far off](p9d-wild-estimates.md)
 - [P9e. `/health` was up to 30 s out of date](p9e-stale-health.md)
 - [P9g. A verified session that starts anew was told `capacity` beside ample room](p9g-starting-anew-called-capacity.md)
+- [P9h. A cut between distant peers is still called `capacity`](p9h-a-cut-between-distant-peers.md)
+- [P9i. A replay's estimate can be far too low beside the replays of other clients](p9i-estimates-beside-other-clients.md)
+- [P9j. A verified session can be told `capacity` for a moment as a holder comes back](p9j-a-holder-that-is-back-is-called-capacity.md)
 - [A long replay was evicted for sessions that came after it, and one row a second closed a peer](peer-a-long-replay-loses-its-room.md)
 - [A stranger closed a peer by promising one long replay after another](peer-fresh-promises-closed-a-peer.md)
 - [A peer that was far from all others moved before its sessions could migrate](placement-a-drain-too-short-for-distant-peers.md)
@@ -268,6 +277,8 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [S13. Thousands of empty replicas made every spec costly, and filled a peer's table](s13-admitted-denials-of-service.md)
 - [S13. A client could take all of a peer's files with dials](s13-pending-dials.md)
 - [S13. A crowd of invented peers delayed new sessions](s13b-invented-peers-delay-sessions.md)
+- [S13d. One machine that posed as hundreds of holders kept sessions from the honest ones](s13d-a-crowd-on-one-machine.md)
+- [S13e. A crowd that came in person once was passed on for minutes](s13e-a-crowd-that-calls-once.md)
 - [A dashboard test failed now and then on a busy machine](tests-dashboard-measured-across-redraws.md)
 - [Four fault tests could kill their peer after the answer had ended](tests-fault-after-the-answer.md)
 - [Five tests freed a port and bound it again, so another test could take it](tests-ports-bound-twice.md)

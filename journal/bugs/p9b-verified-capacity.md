@@ -18,4 +18,5 @@ which promise 23 demands. It now demands that each session is told the blocks th
 **Attacked.** Not yet.
 
 **Cost.** A change of interface: a new field in `stalled` events, and a new variant of `Stall`. A client that reads only `reason`, the lab's history and the gateway's
-`stalls_total` still see `capacity`, now after about 5 s in place of 8.
+`stalls_total` still see `capacity`, now after about 5 s in place of 8. So the lab counts such a session as starving sooner: on the fuzzer's
+seeds `2106000..2114000` a newcomer passed a starving session on three, where it did on one. Both new ones are verified sessions that lacked a holder which a newcomer could use.

@@ -26,7 +26,10 @@ impl Session {
         self.verifier.cut_at().into_iter().for_each(|until| self.notices.on_cut(until));
         let (reason, waited) = (self.wait_reason(now, shared), now - self.stream.waiting_since);
         self.notices.observe(now, reason);
-        let told = self.notices.lasting_lack(now).filter(|&it| self.verifier.still_lacks(shared, it));
+        let told = self
+            .notices
+            .lasting_lack(now)
+            .filter(|&it| self.stream.delivered() > 0 && self.verifier.still_lacks(shared, it));
         self.notices.observe_lack(now, self.verifier.wanted_holder(shared).or(told));
         let notice_after = self.notice_after(shared, reason);
         let useless: Vec<_> = self.verifier.pipelines().flat_map(|it| it.useless_peers(now)).collect();
