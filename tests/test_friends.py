@@ -226,6 +226,76 @@ def a_false_router_s_xml_takes_none_of_a_peer_s_memory(world):
     assert peak_mb(founder) < 200
 
 
+INVENTED_NODES = r"""
+import itertools, socket, struct, sys, time
+udp, counted = socket.socket(socket.AF_INET, socket.SOCK_DGRAM), lambda text: bytes([len(text)]) + text
+name, model = b"\1x\x0c_relay-chain\4_tcp\5local\0", "\x1b[2J\x9b\u202e\u2067" + "m" * 200
+record = lambda kind, data: name + struct.pack(">HHIH", kind, 1, 120, len(data)) + data
+print(flush=True)
+for serial in itertools.islice(itertools.cycle(range(1, int(sys.argv[3]) + 1)), 60_000):
+    texts = b"".join(counted(text.encode()) for text in [f"id={sys.argv[2]}", f"swarm={serial}", f"model={model}"])
+    records = record(33, struct.pack(">3H", 0, 0, serial) + name) + record(16, texts) + record(1, bytes([192, 168, 7, 9]))
+    udp.sendto(struct.pack(">6H", 0, 0x8400, 0, 3, 0, 0) + records, (sys.argv[1], 5353))
+    time.sleep(0.002)
+"""
+COUNT_ANSWERS = r"""
+import select, socket, struct, sys, time
+asker, group = [socket.socket(socket.AF_INET, socket.SOCK_DGRAM) for _ in range(2)]
+asker.bind((sys.argv[2], 0))
+group.bind(("224.0.0.251", 5353))
+group.setsockopt(socket.IPPROTO_IP, socket.IP_ADD_MEMBERSHIP, socket.inet_aton("224.0.0.251") + socket.inet_aton(sys.argv[2]))
+question = struct.pack(">6H", 0, 0, 1, 0, 0, 0) + b"\x0c_relay-chain\4_tcp\5local\0" + struct.pack(">2H", 12, 1)
+start, answers = time.monotonic(), {asker: 0, group: 0}
+while time.monotonic() - start < 3:
+    asker.sendto(question, (sys.argv[1], 5353))
+    for udp in select.select(answers, [], [], 0.005)[0]:
+        answers[udp] += bool(udp.recv(9000))
+print(answers[asker], answers[group] / (time.monotonic() - start + 0.25))
+"""
+SILENT_ROUTER = FALSE_ROUTER.partition("body =")[0] + "caller = web.accept()\nprint(flush=True)\nsys.stdin.read()"
+
+
+def start_script(world, machine, *script):
+    """Returns once the script has printed a line."""
+    child = subprocess.Popen([*machine.prefix, sys.executable, "-c", *script], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    world.internet.processes.append(child)
+    assert child.stdout.readline()
+    return child
+
+
+def a_flooded_search_ends_and_shows_few_nodes_by_short_and_harmless_names(world):
+    ada, stranger = world.internet.neighbours(2)
+    peer = world.type(stranger, "serve --model seeded:4 --span 0").latest("listening")["peer"]
+    for invented, shown in [(1, 1), (1000, 64)]:
+        flood = start_script(world, stranger, INVENTED_NODES, ada.public_ip, peer, str(invented))
+        listing = world.type(ada, "nearby")
+        listing.end()
+        assert flood.poll() is None
+        assert [found["model"] for found in listing.events("nearby")] == ["[2J" + "m" * 57] * shown
+        flood.kill()
+
+
+def a_peer_answers_only_its_neighbours_only_by_multicast_and_only_four_times_a_second(world):
+    ada, stranger = world.internet.neighbours(2)
+    stranger.ip("address add 192.168.8.1/32 dev up0")
+    ada.ip(f"route add 192.168.8.1 via {stranger.public_ip}")
+    world.type(ada, "serve --model seeded:4 --listen 0.0.0.0:4001").latest("complete")
+    ask_from = lambda ip: [*map(float, stranger.run(sys.executable, "-c", COUNT_ANSWERS, ada.public_ip, ip).split())]
+    assert ask_from("192.168.8.1") == [0, 0]
+    to_the_asker, to_all_per_s = ask_from(stranger.public_ip)
+    assert to_the_asker == 0 < to_all_per_s <= 4
+
+
+def a_router_that_falls_silent_does_not_hold_up_a_peer_s_start(world):
+    ada, stranger = world.internet.neighbours(2)
+    ada.ip(f"route add default via {stranger.public_ip}")
+    router = start_script(world, stranger, SILENT_ROUTER, stranger.public_ip)
+    founder = world.type(ada, "serve --model seeded:4 --listen 0.0.0.0:4001")
+    assert router.stdout.readline()
+    # It has 2 s, and the rest is for a busy machine.
+    until(lambda: founder.events("listening"), within=10)
+
+
 def a_node_on_loopback_sends_nothing_to_its_network(world):
     machine = world.internet.home(is_punchable=True)
     machine.run("nft", "add table ip spy; add chain ip spy out { type filter hook output priority 0; }; add rule ip spy out oifname up0 counter")
@@ -339,6 +409,9 @@ STORIES = [
     neighbours_find_a_swarm_with_no_address_and_join_only_when_told,
     a_peer_keeps_nothing_that_it_hears_by_mdns_and_is_still_found,
     a_false_router_s_xml_takes_none_of_a_peer_s_memory,
+    a_flooded_search_ends_and_shows_few_nodes_by_short_and_harmless_names,
+    a_peer_answers_only_its_neighbours_only_by_multicast_and_only_four_times_a_second,
+    a_router_that_falls_silent_does_not_hold_up_a_peer_s_start,
     a_node_on_loopback_sends_nothing_to_its_network,
     by_upnp,
     by_nat_pmp,

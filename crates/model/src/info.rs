@@ -32,8 +32,12 @@ impl ModelInfo {
 
     /// A file's or another node's `name` for a model, less whatever would steer a terminal or reorder its text.
     pub fn printable_name(name: &str) -> String {
-        let is_bidi = |c| matches!(c, '\u{202a}'..='\u{202e}' | '\u{2066}'..='\u{2069}');
-        name.chars().filter(|&c| !c.is_control() && !is_bidi(c)).take(ModelInfo::MOST_NAME_CHARS).collect()
+        name.chars().filter(|&c| ModelInfo::is_printable(c)).take(ModelInfo::MOST_NAME_CHARS).collect()
+    }
+
+    /// Whether a character neither steers a terminal nor reorders its text.
+    pub fn is_printable(c: char) -> bool {
+        !c.is_control() && !matches!(c, '\u{202a}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
     }
 
     /// What one position's activation takes on the wire.

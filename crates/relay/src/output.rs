@@ -5,6 +5,7 @@ use std::io::{self, Write};
 
 use clap::builder::BoolishValueParser;
 use indicatif::HumanCount;
+use relay_model::ModelInfo;
 use relay_net::{Gap, Peer, peer_name};
 use relay_protocol::{Cost, NodeId, Span};
 use serde::Serialize;
@@ -192,7 +193,7 @@ impl Output {
 
 /// An error may quote the user, a file or another node. This gives away no invitation, and steers no terminal.
 pub fn harmless(text: impl Display) -> String {
-    Invitation::blank_out(&text.to_string()).replace(|c: char| c.is_control() && c != '\n', " ")
+    Invitation::blank_out(&text.to_string()).replace(|c: char| !ModelInfo::is_printable(c) && c != '\n', " ")
 }
 
 /// Writes `value` to stdout at once.

@@ -8,6 +8,7 @@ use std::sync::mpsc::{self, TryRecvError};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
+use relay_model::ModelInfo;
 use relay_net::{JoinAddress, JoinTarget, NodeOptions, peer_name};
 
 use super::dns::{self, Instance};
@@ -136,5 +137,5 @@ fn target_of(instance: &Instance) -> Option<JoinTarget> {
 
 /// A record is small, and a stranger's must not steer a terminal.
 fn printable(text: &str) -> String {
-    text.chars().filter(|c| !c.is_control()).take(MOST_CHARS).collect()
+    text.chars().filter(|&c| ModelInfo::is_printable(c)).take(MOST_CHARS).collect()
 }

@@ -156,6 +156,15 @@ mod tests {
     }
 
     #[test]
+    fn one_that_would_have_many_addresses_dialed_is_refused() {
+        let with = |count| Invitation { sockets: vec!["192.0.2.1:1".parse().unwrap(); count], ..example() };
+        assert_eq!(
+            [16, 24, 1000].map(|count| with(count).to_string().parse::<Invitation>().is_ok()),
+            [true, false, false]
+        );
+    }
+
+    #[test]
     fn every_cut_and_every_wrong_letter_is_noticed() {
         let word = example().to_string();
         let refusal = |text: &str| text.parse::<Invitation>().unwrap_err().0;

@@ -219,6 +219,15 @@ fn a_chat_goes_on_in_a_swarm_with_less_room_than_the_model_has() {
 }
 
 #[test]
+fn no_error_is_reordered_by_what_it_quotes() {
+    let mut refused = Process::start(relay("reference --model").arg("fish\u{202e}\u{2067}.gguf"));
+    let error = refused.until_event("error");
+    assert!(
+        error.text("message").contains("fish") && !error.text("message").contains(['\u{202e}', '\u{2067}'])
+    );
+}
+
+#[test]
 fn the_name_of_a_model_steers_no_terminal() {
     let dir = tempfile::tempdir().unwrap();
     let file = Gguf::tiny(1).write(dir.path(), "fish\u{1b}[2J\u{9b}.gguf");
