@@ -10,4 +10,6 @@
 
 **Test.** `arguments_that_are_no_object_are_shown_as_text` in `crates/model/src/chat/layout.rs`.
 
+**Attacked.** With 19 forms of arguments: scalars, trailing text, two objects, `NaN`, a byte order mark, a lone surrogate and 300 levels. Each was shown whole. Of a key that is given twice the last counts, as in Python.
+
 **Cost.** Such prompts change.

@@ -11,4 +11,6 @@ as those beyond 2^53 are: refused, or not enforced if it is a tool's that is not
 
 **Test.** `test_a_schema_is_refused_rather_than_enforced_with_a_rounded_number` in `tests/test_sandbox.py`.
 
+**Attacked.** With such numbers inside a constant's objects and lists, behind `$ref`, `anyOf` and `prefixItems`, under properties named `default` and `description`, with an exponent, and under an escaped keyword. All 16 were refused, and `0.1` was not.
+
 **Cost.** Such schemas are refused.

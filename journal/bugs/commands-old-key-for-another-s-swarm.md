@@ -11,6 +11,7 @@ and later gave `--invite` alone. Her peer then called that swarm with her old ke
 
 **Test.** `a_former_founder_who_has_joined_another_s_swarm_is_not_given_her_old_key_for_it` in `crates/relay/tests/swarm/founders.rs`.
 
-**Attacked.** Not yet.
+**Attacked.** With 40 random series of 12 steps on one folder: founding either of two models, joining three others' swarms, `--invite` alone, and deleting `swarm.json`.
+Each invitation had the right key, and she was refused just where the swarm was another's.
 
 **Cost.** `swarm.json` has one more field, which earlier builds pass over. A founder who last came back by a friend's invitation with an earlier build must give that, or `--swarm-key`, once more.

@@ -15,4 +15,6 @@ continued. The others are refused by name.
 **Test.** `test_the_model_is_shown_that_a_tool_failed_and_what_a_namespace_is_for`, `test_ollama_continues_a_last_message_from_the_assistant` and
 `test_what_is_not_obeyed_is_refused_by_name` in `tests/test_fields.py`.
 
+**Attacked.** Only as to the keys inside messages and tools, where [some still passed](gateway-known-keys-in-another-form.md).
+
 **Cost.** Those three kinds of request have another prompt than before, and so another digest.

@@ -10,4 +10,6 @@
 
 **Test.** `an_adapter_beside_the_weights_is_refused` in `crates/model/tests/checkpoints/folders.rs`.
 
+**Attacked.** Both of PEFT's names for the weights are refused. An index of shards or a `.pt` file beside the settings is let in; PEFT is not known to write either.
+
 **Cost.** A folder with merged weights and their adapter is refused too, as nothing tells it from the other. One more request on the web.

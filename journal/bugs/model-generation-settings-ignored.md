@@ -11,4 +11,6 @@ Each other setting that changes its picks is refused by name unless it is off, a
 
 **Test.** `a_way_of_picking_tokens_is_obeyed_or_refused_by_its_name` in `crates/model/tests/checkpoints/folders.rs`.
 
+**Attacked.** 31 settings were each put into either file. 25 are refused. `repetition_penalty` and `min_p` are recommendations, `num_beam_groups` needs beams, and the other three are Whisper's or OpenAI's.
+
 **Cost.** A folder whose recommendation changes has a new identity. One with a refused setting must be copied and edited.

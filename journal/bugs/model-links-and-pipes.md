@@ -14,4 +14,6 @@ files are read, and texts up to 128 MiB as on the web.
 **Test.** `the_other_files_of_a_split_gguf_lie_beside_the_one_that_is_named`, `a_link_that_is_changed_while_the_folder_is_read_leads_nowhere_else` and
 `a_pipe_or_a_huge_file_in_the_place_of_a_small_one_is_refused` in `crates/model/tests/checkpoints/folders.rs`.
 
+**Attacked.** Each of a folder's eight files was made a pipe, a folder, a loop, and a link to a pipe, to `/dev/zero` and into `/proc`. All were refused at once. A broken link counts as a missing file.
+
 **Cost.** A split GGUF that its user has linked together from several disks is refused.

@@ -11,4 +11,6 @@ did not mention the folder, and had no weights to serve.
 
 **Test.** `a_founder_whose_file_is_now_refused_says_why` in `crates/relay/tests/swarm/founders.rs`.
 
+**Attacked.** With the weights deleted, and with the whole folder gone, the founder named the file and the reason.
+
 **Cost.** None.

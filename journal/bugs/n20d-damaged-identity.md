@@ -10,4 +10,6 @@
 
 **Test.** `a_file_of_the_secret_alone_is_read_and_from_then_on_any_flipped_bit_is_noticed` and `any_flipped_bit_of_a_new_file_is_noticed` in `crates/net/src/identity.rs`.
 
+**Attacked.** With every cut, swapped halves, zeros and an added byte. All were refused and left as they were, but the cut to 32 bytes, which is the same identity. Any other 32 bytes are taken for an earlier release's key.
+
 **Cost.** The file has 64 bytes, which earlier builds refuse. They can use its first 32.

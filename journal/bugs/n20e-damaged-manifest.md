@@ -10,4 +10,6 @@
 
 **Test.** `a_damaged_manifest_is_fetched_again` in `crates/relay/tests/swarm/restarts.rs`.
 
+**Attacked.** A manifest that was missing, empty, longer, another model's or wrong in its last bit was fetched again each time, with no `--join`.
+
 **Cost.** None.
