@@ -11,6 +11,6 @@ message with the true address came 3 s later, and had not been delivered after 3
 
 **Test.** `a_relay_that_stalls_keeps_no_peer_from_dialing_the_true_address` and `nor_does_it_keep_messages_waiting_for_ever` in `crates/net/src/node/tests/strangers.rs`.
 
-**Attacked.** Not yet.
+**Attacked.** Independently, with a false relay that does send heartbeats, and opens no circuit. The true address was dialed, and the waiting messages were given up.
 
 **Cost.** None.

@@ -7,11 +7,11 @@ waited for that node, all of it was dropped, and the node was reported lost. The
 
 **Cause.** A queue did not know who had caused its frames.
 
-**Fix.** It does, and a full queue drops the frames of the addresses that have caused the most, until a quarter is free. Only if that would take the node's own frames, or the answers to the other side
+**Fix.** It does, and a full queue drops the frames of the addresses that have caused the most, until a quarter is free. Only if over three quarters are the node's own frames, or answers to the other side
 itself, does the connection or the dial end as before.
 
 **Test.** `a_stranger_who_has_too_much_wait_for_a_node_loses_only_what_it_has_caused` and `so_does_one_who_has_too_much_wait_for_several` in `crates/net/src/node/tests/strangers.rs`.
 
-**Attacked.** Not yet.
+**Attacked.** Independently. [Many addresses got round it](net-many-strangers-fill-a-queue.md), which is fixed.
 
 **Cost.** The state machine is not told of such a drop. Any message may be lost, and is repeated.

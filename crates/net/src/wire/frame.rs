@@ -86,8 +86,8 @@ impl Outbox {
         Ok(PREFIX_BYTES + length)
     }
 
-    /// Frees a quarter or more, by dropping all the frames of those who have caused the most. It does nothing, and says so, if that
-    /// would take the node's own.
+    /// Frees a quarter or more, by dropping all the frames of those who have caused the most. It does nothing, and says so, if
+    /// over three quarters are the node's own.
     pub(super) fn shed(&mut self) -> bool {
         let begun = usize::from(self.written > 0);
         let mut by_cause = FxHashMap::<Cause, usize>::default();
@@ -97,7 +97,7 @@ impl Outbox {
         let mut largest_first = Vec::from_iter(by_cause.clone());
         largest_first.sort_unstable_by_key(|&(_, bytes)| std::cmp::Reverse(bytes));
         let mut freed = 0;
-        for (cause, bytes) in largest_first.into_iter().take_while(|&(cause, _)| cause != Cause::Own) {
+        for (cause, bytes) in largest_first.into_iter().filter(|&(cause, _)| cause != Cause::Own) {
             by_cause.remove(&cause);
             freed += bytes;
             if 4 * freed >= self.bytes {

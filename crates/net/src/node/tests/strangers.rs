@@ -422,3 +422,17 @@ async fn nor_does_it_keep_messages_waiting_for_ever() {
     let is_given_up = |input: &Input| matches!(input, Input::Lost(lost) if *lost == to);
     test_swarm.until(|it, _| it.node(0).machine.inputs.iter().any(is_given_up).then_some(())).await;
 }
+
+/// Each of them has caused less than the node itself.
+#[tokio::test]
+async fn so_do_strangers_at_many_addresses() {
+    let (mut test_swarm, honest) = with_an_unknown_node().await;
+    let to = test_swarm.adverts[honest].contact.clone();
+    for _ in 0..3 {
+        let (node, message) = (test_swarm.node(0), Message::Filler(vec![0; 512 << 10]));
+        node.wire.send(&mut node.swarm, Time::ZERO, to.id, Some(&to.address), message, None);
+    }
+    test_swarm.send(0, honest, 8);
+    (1..=70).for_each(|source| test_swarm.flood(source, &to, 1));
+    test_swarm.expect_ping(honest).await;
+}
