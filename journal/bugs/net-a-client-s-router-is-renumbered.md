@@ -15,6 +15,6 @@ acknowledged. Elsewhere the sign is a ping that nothing follows for 2 s. The pau
 **Test.** `a_client_whose_router_gets_another_address_dials_again` in `tests/test_nat.py`, and `crates/net/src/node/tests/silent.rs`. That also plays a system which does not tell
 what is acknowledged, but nothing was run on Windows or macOS.
 
-**Attacked.** Not yet.
+**Attacked.** Independently. [A false address undid it](net-a-false-address-keeps-a-silent-connection.md), which is fixed.
 
 **Cost.** A node that has vanished is dialed from 1 s on, instead of 8 s. While it has something unacknowledged, a node wakes at least every 0.3 s. Off Linux, a peer that is frozen for 2 s gets a needless call.

@@ -126,7 +126,12 @@ impl Wire {
             if channel.is_circuit() || channel.has_heartbeat() {
                 continue;
             }
-            due.extend(channel.silence.take_dial(now).map(|dial| (channel.node, dial)));
+            if let Some((named, cause)) = channel.silence.take_dial(now) {
+                // Anybody can have named a false address last, so the node's own word is tried too.
+                let own = channel.listens.map(|socket| Address(socket.to_string().into()));
+                let own = own.filter(|own| *own != named).map(|own| (own, Cause::Asked(channel.source_ip)));
+                due.extend([(named, cause)].into_iter().chain(own).map(|dial| (channel.node, dial)));
+            }
             self.last_look = self.last_look.or(channel.silence.since.and(Some(now)));
         }
         let mut has_dialed = false;

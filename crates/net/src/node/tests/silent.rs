@@ -18,10 +18,16 @@ struct Router(Arc<Mutex<Vec<Connection>>>);
 
 impl Router {
     async fn between_a_client_and_a_peer() -> (Router, TestSwarm) {
+        Router::before_a_peer(false).await
+    }
+
+    /// If the peer `says_where` it listens, it names the router.
+    async fn before_a_peer(says_where: bool) -> (Router, TestSwarm) {
         let (router, mut test_swarm) = (Router::default(), TestSwarm::of(1, Duration::ZERO).await);
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let peer: SocketAddr = test_swarm.adverts[0].contact.address.0.parse().unwrap();
-        test_swarm.adverts[0].contact = JoinAddress::new(test_swarm.id(0), listener.local_addr().unwrap()).0;
+        let door = listener.local_addr().unwrap();
+        test_swarm.adverts[0].contact = JoinAddress::new(test_swarm.id(0), door).0;
         let connections = router.0.clone();
         tokio::spawn(async move {
             while let Ok((mut inner, _)) = listener.accept().await {
@@ -35,7 +41,7 @@ impl Router {
             }
         });
         // Otherwise the client would learn of a way round the router.
-        test_swarm.node(0).wire.on_own_move(None);
+        test_swarm.node(0).wire.on_own_move(says_where.then_some(door));
         test_swarm.add_as(Reachability::Client { has_port: false }).await;
         test_swarm.send(1, 0, 1);
         assert_eq!(test_swarm.receive(0).await, 1);
@@ -114,4 +120,18 @@ async fn a_silent_connection_stays_if_its_node_cannot_be_dialed() {
     router.0.lock().unwrap().iter().for_each(|(socket, _)| socket.detach_filter().unwrap());
     assert_eq!(test_swarm.receive(0).await, 2);
     assert!(test_swarm.node(1).machine.inputs.is_empty());
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_false_address_that_was_named_last_does_not_keep_a_silent_connection_in_use() {
+    let (router, mut test_swarm) = Router::before_a_peer(true).await;
+    let (elsewhere, _) = super::strangers::third_party().await;
+    let lie = JoinAddress::new(test_swarm.id(0), elsewhere).0;
+    router.drop_packets();
+    let (began, node) = (Instant::now(), test_swarm.node(1));
+    let (message, stranger) = (Message::Gossip(Vec::new()), Some(relay_protocol::SourceIp(7)));
+    node.wire.send(&mut node.swarm, Time::ZERO, lie.id, Some(&lie.address), message, stranger);
+    assert!(matches!(test_swarm.input(1).await, Input::Lost(_)));
+    assert!(began.elapsed() < USER_TIMEOUT, "only its timeout ended the connection");
 }
