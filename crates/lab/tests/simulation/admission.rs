@@ -1,6 +1,10 @@
 //! Newcomers are answered or refused in time, and cost the sessions that came before them no promise.
 
 use relay_lab::check::Breach;
+use relay_lab::history::End;
+use relay_lab::scenario::Scenario;
+use relay_lab::sim::{Options, Simulation};
+use relay_lab::world::Session;
 
 use crate::known_issues::{Run, runs};
 
@@ -95,5 +99,41 @@ fn clients_that_are_long_gone_do_not_delay_first_tokens() {
 fn those_who_starved_go_first_on_a_holder_that_has_just_started() {
     for run in runs(include_str!("worlds/relief.toml")).take(10) {
         run.must_not(Breach::Overtaken, "a newcomer went first");
+    }
+}
+
+#[test]
+fn one_thin_block_does_not_close_a_swarm_that_has_room() {
+    for run in runs(include_str!("worlds/thin-block.toml")).take(5) {
+        run.must_not(Breach::Refusals, "a swarm with room refused");
+    }
+}
+
+#[test]
+fn seventy_peers_take_a_tenth_of_the_main_job_s_load() {
+    let tenth = [
+        "peers.0.count=10",
+        "peers.1.count=42",
+        "peers.2.count=18",
+        "clients.0.count=3",
+        "clients.1.count=297",
+        "load.open_sessions=200",
+        "network.real_transport=true",
+        "warmup_s=60",
+        "measure_s=95",
+        "tail_s=5",
+        "events=[{ at_s = 130, do = 'vanish', who = { busiest = 3 } }]",
+    ];
+    // It is a large world, and failed on every seed that was tried.
+    for seed in 1..=8 {
+        let settings: Vec<_> = tenth.into_iter().map(String::from).chain([format!("seed={seed}")]).collect();
+        let scenario =
+            Scenario::parse(include_str!("../../../../scenarios/lanternfish.toml"), &settings).unwrap();
+        let mut simulation = Simulation::new(&scenario, &Options::default()).unwrap();
+        while simulation.run_for(2.0) {
+            let sessions = (0..).map_while(|nth| simulation.director().session(Session(nth)));
+            let refused = sessions.filter(|session| session.end == End::Refused).count();
+            assert!(refused < 10, "a swarm with room refused {refused} sessions, on seed {seed}");
+        }
     }
 }

@@ -3,6 +3,9 @@
 //!
 //! The holders that would be left need the KV cache for the lost one's sessions. They also need the links and the compute to replay
 //! those that have no standby, and there are more of those the fuller the swarm is. Holders in other regions count, since a repair may go there.
+//!
+//! Every chain passes every block, so the reserve of one thin block closes the whole swarm. Room for replays is therefore kept only
+//! once the swarm as a whole is full. Until then it is for placement to send that block more holders.
 
 use crate::limits::LONGEST_REPAIR;
 use crate::spec::STANDBYS_FILL;
@@ -30,12 +33,18 @@ pub(super) struct Reserve {
 
 impl Reserve {
     /// `proven` are those of the `holders` that have passed a challenge. Both include `own`.
-    pub fn of(own: &Advert, holders: &[&Advert], proven: &[&Advert], position_bytes: u32) -> Reserve {
-        let claimed = reserve_share(own, holders, position_bytes);
+    pub fn of(
+        own: &Advert,
+        holders: &[&Advert],
+        proven: &[&Advert],
+        position_bytes: u32,
+        swarm_fullness: f32,
+    ) -> Reserve {
+        let claimed = reserve_share(own, holders, position_bytes, swarm_fullness);
         if claimed <= MOST_ON_HEARSAY {
             return Reserve { share: claimed, wants_proofs: false };
         }
-        let believed = reserve_share(own, proven, position_bytes).max(MOST_ON_HEARSAY);
+        let believed = reserve_share(own, proven, position_bytes, swarm_fullness).max(MOST_ON_HEARSAY);
         Reserve {
             share: claimed.min(believed),
             wants_proofs: believed < claimed || proven.len() <= ENOUGH_PROVEN,
@@ -44,10 +53,10 @@ impl Reserve {
 }
 
 /// The share of its KV cache that `own` keeps free. The `holders` of its blocks include itself.
-fn reserve_share(own: &Advert, holders: &[&Advert], position_bytes: u32) -> f32 {
+fn reserve_share(own: &Advert, holders: &[&Advert], position_bytes: u32, swarm_fullness: f32) -> f32 {
     let for_block = |block| {
         let all: Vec<&Advert> = holders.iter().copied().filter(|it| it.span.contains(block)).collect();
-        for_cache(&all).max(for_replays(&all, position_bytes))
+        for_cache(&all).max(swarm_fullness * for_replays(&all, position_bytes))
     };
     own.span.blocks().map(for_block).fold(LEAST_RESERVE, f32::max)
 }
@@ -59,7 +68,7 @@ fn for_cache(holders: &[&Advert]) -> f32 {
 }
 
 fn for_replays(holders: &[&Advert], position_bytes: u32) -> f32 {
-    let used = |it: &Advert| it.cache_positions.saturating_sub(it.load.spare_positions) as f32;
+    let used = |it: &Advert| it.used_positions() as f32;
     let Some(&lost) = holders.iter().max_by(|a, b| used(a).total_cmp(&used(b))).filter(|_| holders.len() > 1)
     else {
         return 0.0;
@@ -97,7 +106,9 @@ mod tests {
     }
 
     fn percent(holders: &[Advert]) -> f32 {
-        (100.0 * reserve_share(&holders[0], &holders.iter().collect::<Vec<_>>(), 16384)).round()
+        let swarm_fullness = crate::membership::fullness(holders.iter());
+        (100.0 * reserve_share(&holders[0], &holders.iter().collect::<Vec<_>>(), 16384, swarm_fullness))
+            .round()
     }
 
     fn holders(caches: &[u32], fill: f32, up_mbit: f32) -> Vec<Advert> {
@@ -127,6 +138,16 @@ mod tests {
         let caches = [65_000; 10];
         assert_eq!([reserve(&caches, 0.35, 20.0), reserve(&caches, 0.6, 1000.0)], [10.0; 2]);
         assert!(reserve(&caches, 0.6, 100.0) > 40.0);
+    }
+
+    #[test]
+    fn a_thin_block_keeps_room_for_replays_only_once_the_whole_swarm_is_full() {
+        let reserves = [(40, 0.15), (12, 0.5)].map(|(count, fill)| {
+            let others = holders(&vec![65_000; count], fill, 100.0);
+            let others = others.into_iter().map(|it| Advert { span: Span::new(8, 16), ..it });
+            percent(&holders(&[65_000; 10], 0.6, 100.0).into_iter().chain(others).collect::<Vec<_>>())
+        });
+        assert!(reserves[0] == 10.0 && reserves[1] > 40.0, "{reserves:?}");
     }
 
     #[test]

@@ -3,9 +3,6 @@
 use relay_lab::check::Breach;
 use relay_lab::fuzz::{self, Symptom};
 use relay_lab::history::End;
-use relay_lab::scenario::Scenario;
-use relay_lab::sim::{Options, Simulation};
-use relay_lab::world::Session;
 
 use super::{Run, runs, waits};
 
@@ -17,37 +14,6 @@ fn sessions_that_were_let_in_have_room_to_grow() {
         let longest_ms =
             history.sessions.iter().flat_map(waits).map(|wait| wait.end - wait.start).max().unwrap();
         assert!(longest_ms <= 10_000, "an admitted session starved for {longest_ms} ms");
-    }
-}
-
-// Known issue: journal/bugs/w2-k9-reserve-refuses.md
-#[test]
-#[should_panic(expected = "a swarm with room refused")]
-fn seventy_peers_take_a_tenth_of_the_main_job_s_load() {
-    let tenth = [
-        "peers.0.count=10",
-        "peers.1.count=42",
-        "peers.2.count=18",
-        "clients.0.count=3",
-        "clients.1.count=297",
-        "load.open_sessions=200",
-        "network.real_transport=true",
-        "warmup_s=60",
-        "measure_s=95",
-        "tail_s=5",
-        "events=[{ at_s = 130, do = 'vanish', who = { busiest = 3 } }]",
-    ];
-    // It is a large world, and has failed on every seed that was tried.
-    for seed in 1..=8 {
-        let settings: Vec<_> = tenth.into_iter().map(String::from).chain([format!("seed={seed}")]).collect();
-        let scenario =
-            Scenario::parse(include_str!("../../../../../scenarios/lanternfish.toml"), &settings).unwrap();
-        let mut simulation = Simulation::new(&scenario, &Options::default()).unwrap();
-        while simulation.run_for(2.0) {
-            let sessions = (0..).map_while(|nth| simulation.director().session(Session(nth)));
-            let refused = sessions.filter(|session| session.end == End::Refused).count();
-            assert!(refused < 10, "a swarm with room refused {refused} sessions, on seed {seed}");
-        }
     }
 }
 

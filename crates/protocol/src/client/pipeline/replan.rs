@@ -247,9 +247,10 @@ impl Search<'_> {
             is_hopeless || refusals.lack_capacity(self.now, blocks) || choices.has_too_small_holder(blocks);
         let is_short = lacks_room || choices.has_excluded_holder(blocks);
         // A user's patience is for a queue, which moves. A holder that is away may never return.
-        let has_hope =
-            self.now - self.progress.waiting_since < ADMISSION_PATIENCE && choices.may_regain_room(blocks);
-        let is_full = is_hopeless || refusals.are_full(self.now, blocks) && !has_hope;
+        let is_early = self.now - self.progress.waiting_since < ADMISSION_PATIENCE;
+        let has_hope = is_early && choices.may_regain_room(blocks);
+        let is_full = (is_hopeless || refusals.are_full(self.now, blocks) && !has_hope)
+            && !(is_early && choices.may_gain_holders(blocks));
         Decision::Lack(blocks, is_short.then_some(Shortage { blocks, is_full, lacks_room }))
     }
 }
@@ -353,6 +354,19 @@ mod tests {
             let mut rig = Rig::new((1..=1 + away).map(|name| holder(name, ALL)), &[]);
             rig.shared.silence(2..=1 + away);
             rig.is_full_after([1])
+        });
+        assert_eq!(is_full, [true, false, true]);
+    }
+
+    #[test]
+    fn a_newcomer_waits_for_peers_to_move_to_a_thin_block_unless_the_whole_swarm_is_full() {
+        let is_full = [(1, 1.0), (4, 1.0), (4, 0.3)].map(|(others, spare_share)| {
+            let mut adverts: Vec<_> = (2..2 + others).map(|name| holder(name, BACK)).collect();
+            adverts.push(holder(1, FRONT));
+            for advert in &mut adverts {
+                advert.load.spare_positions = (spare_share * advert.cache_positions as f32) as u32;
+            }
+            Rig::new(adverts, &[]).is_full_after([1])
         });
         assert_eq!(is_full, [true, false, true]);
     }
