@@ -125,16 +125,8 @@ impl Coverage {
         let latest = LATEST_NOTICE - view.lag.slack().min(LONGEST_LAG_SLACK) / 2;
         let unseen_for = |blocks| unproven_for.min(now - self.presences.unseen_since(blocks));
         let (adverts, mut holders): (Vec<_>, Vec<_>) = view.holders(now, &gaps).into_iter().unzip();
-        // The notice of these blocks is due, so neither the client's own lateness nor a queue on the way can still be allowed for.
-        let overdue =
-            Vec::from_iter(gaps.iter().filter(|&&gap| unproven_for >= latest && unseen_for(gap) >= latest));
-        for (advert, holder) in adverts.iter().zip(&mut holders) {
-            if overdue.iter().any(|gap| gap.overlaps(holder.span))
-                && view.detector.unanswered_for(now, advert.contact.id) >= view.usual_answer()
-            {
-                holder.answer = Answer::Missed;
-            }
-        }
+        let overdue = Vec::from_iter(gaps.iter().copied().filter(|&gap| unseen_for(gap) >= latest));
+        view.stop_waiting(now, &overdue, adverts.iter().copied().zip(&mut holders));
         // Witnesses beyond a link that flaps are lost one after another, as if a hole were moving.
         if holders.iter().any(|it| it.answer == Answer::CutOff) {
             self.hindered_at = Some(now);
@@ -142,14 +134,8 @@ impl Coverage {
         let mut call = roll_call(&gaps, &holders, in_a_hurry);
         // There is time for one more round of questions, but not for two.
         let is_last_round = unproven_for >= HOLE_NOTICE / 2;
-        // Among distant peers there is not even time to wait for a first miss.
-        let is_far = 2 * view.usual_answer() > LATEST_NOTICE - HOLE_NOTICE / 2;
-        let feared = Vec::from_iter(holders.iter().map(|&it| match it.answer {
-            Answer::Awaited if is_far => Holder { answer: Answer::Missed, ..it },
-            _ => it,
-        }));
-        let overlooked = if is_last_round { overlooked(&gaps, &feared) } else { Vec::new() };
-        let sample = if is_last_round { sample(&gaps, &feared) } else { Vec::new() };
+        let (sample, overlooked) =
+            if is_last_round { view.last_round(&gaps, &holders) } else { Default::default() };
         let more = Vec::from_iter(sample.iter().chain(&overlooked).filter(|it| !call.ask.contains(it)));
         call.ask.extend(more);
         let is_lasting = watch.on_doubtful(now, &call.doubtful).is_some_and(|time| time >= WHOLE_FOR);
@@ -174,12 +160,9 @@ impl Coverage {
         };
         let (last_hopes, others): (Vec<_>, Vec<_>) = call.ask.into_iter().partition(is_last_hope);
         let candidate = |index: usize| (adverts[index].clone(), holders[index].answer == Answer::Likely);
-        Questions {
-            witnesses,
-            candidates: others.into_iter().map(candidate).collect(),
-            last_hopes: last_hopes.into_iter().map(|index| adverts[index].clone()).collect(),
-            searches: call.doubtful,
-        }
+        let candidates = others.into_iter().map(candidate).collect();
+        let last_hopes = last_hopes.into_iter().map(|index| adverts[index].clone()).collect();
+        Questions { witnesses, candidates, last_hopes, searches: call.doubtful }
     }
 
     /// The hole that the session waits in, if there is one.
@@ -275,6 +258,31 @@ impl View<'_> {
             (turn.is_some(), is_resting, turn, round_trips * self.membership.round_trip(id), id)
         });
         holders
+    }
+
+    /// Takes the holders of `overdue` blocks to have missed once a usual answer would have come. The notice of those blocks is due, so
+    /// neither the client's own lateness nor a queue on the way can still be allowed for.
+    fn stop_waiting<'a>(
+        &self,
+        now: Time,
+        overdue: &[Span],
+        holders: impl Iterator<Item = (&'a Arc<Advert>, &'a mut Holder)>,
+    ) {
+        for (advert, holder) in holders.filter(|(_, it)| overdue.iter().any(|gap| gap.overlaps(it.span))) {
+            if self.detector.unanswered_for(now, advert.contact.id) >= self.usual_answer() {
+                holder.answer = Answer::Missed;
+            }
+        }
+    }
+
+    /// The [`sample`] and the [`overlooked`] holders. Among distant peers there is not even time to wait for a first miss.
+    fn last_round(&self, gaps: &[Span], holders: &[Holder]) -> (Vec<usize>, Vec<usize>) {
+        let is_far = 2 * self.usual_answer() > LATEST_NOTICE - HOLE_NOTICE / 2;
+        let feared = Vec::from_iter(holders.iter().map(|&it| match it.answer {
+            Answer::Awaited if is_far => Holder { answer: Answer::Missed, ..it },
+            _ => it,
+        }));
+        (sample(gaps, &feared), overlooked(gaps, &feared))
     }
 
     fn answer(&self, now: Time, outage: &Outage, advert: &Advert) -> Answer {

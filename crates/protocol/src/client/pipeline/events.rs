@@ -232,12 +232,7 @@ impl Pipeline {
             .filter(|it| it.span.end < self.blocks.end)
             .map(|it| (it.progress(length).1, send_ms(it)));
         let patience = live_source.map(|it| 3 * shared.timeout(now, &it.advert));
-        let cut_after =
-            live_source.filter(|it| !shared.cost_model.load(&it.advert).is_uplink_full()).map(|it| {
-                let between_ms =
-                    Coordinates::round_trip_ms(it.advert.coordinates, replica.advert.coordinates);
-                LINK_SILENCE + ROUND_TRIPS_OF_A_DIAL * from_ms(between_ms)
-            });
+        let cut_after = live_source.and_then(|it| cut_after(shared, it, replica));
         let carry_ms = live_source.map_or(0.0, |it| shared.row_receive_ms(&it.advert, length));
         let is_overdue = !self.state.is_repairing() && progress.overdue_at.is_some_and(|at| at <= now);
         if let Some(source) = source.filter(|it| {
@@ -360,6 +355,13 @@ impl Pipeline {
             self.reconcile_at = now;
         }
     }
+}
+
+/// For how long a `reader` may not hear its `source` before their link counts as cut. Never, if the source says that its uplink is full.
+fn cut_after(shared: &Shared, source: &Replica, reader: &Replica) -> Option<Duration> {
+    let between_ms = Coordinates::round_trip_ms(source.advert.coordinates, reader.advert.coordinates);
+    let is_full = shared.cost_model.load(&source.advert).is_uplink_full();
+    (!is_full).then(|| LINK_SILENCE + ROUND_TRIPS_OF_A_DIAL * from_ms(between_ms))
 }
 
 #[cfg(test)]

@@ -225,6 +225,17 @@ impl Verifier {
         }
         self.doubts.bar(now, if is_starved { &[] } else { &stuck });
         self.doubts.bar(now, &spared);
+        self.start_anew(now, shared, progress, sets);
+    }
+
+    /// Starts a side on each of these `sets` of peers, in place of all that there are.
+    fn start_anew(
+        &mut self,
+        now: Time,
+        shared: &mut Shared,
+        progress: &Progress<'_>,
+        sets: Vec<Vec<NodeId>>,
+    ) {
         self.sides.drain(sets.len()..).for_each(|mut side| drop(side.pipeline.close(now, shared, |_| false)));
         for (index, set) in sets.into_iter().enumerate() {
             self.restart(now, shared, progress, index);
