@@ -12,4 +12,6 @@ from before the start and stays so cannot be told from a month with the gateway 
 
 **Test.** `a_date_that_is_wrong_at_the_start_or_leaps_removes_no_response_early` in `crates/gateway/src/response_store.rs`, and `tests/test_stored.py`.
 
-**Cost.** After a suspend of over a day, responses stay that much longer, until the gateway is restarted. One that never runs for ten minutes removes none.
+**Attacked.** A leap was remembered only until the gateway stopped, so [its next start removed them](gateway-a-leap-of-the-date-is-forgotten.md).
+
+**Cost.** After a suspend of over a day, responses stay that much longer. A gateway that never runs for ten minutes removes none.

@@ -31,7 +31,9 @@ const LEAST_BYTES: u64 = 8 << 10;
 const TIDY_EVERY: Duration = Duration::from_secs(3600);
 /// Nothing is removed this soon after the start. A machine that has just come up may not know the date yet.
 const FIRST_TIDY_AFTER: Duration = Duration::from_secs(600);
-/// If the date leaps further than this between two tidyings, that is not taken for time that has passed.
+/// A leap is soon noticed, since the gateway may be stopped.
+const READ_DATE_EVERY: Duration = Duration::from_secs(10);
+/// If the date leaps further than this between two readings, that is not taken for time that has passed.
 const LONGEST_LEAP: Duration = Duration::from_secs(24 * 3600);
 /// A store that seems full is counted again, since others may have deleted files, but no more often than this.
 const RECOUNT_AFTER: Duration = Duration::from_secs(10);
@@ -70,12 +72,34 @@ impl ResponseStore {
     pub async fn keep_tidy(self, date: impl Fn() -> SystemTime) {
         let (mut now, mut rest) = (date(), FIRST_TIDY_AFTER);
         loop {
-            tokio::time::sleep(rest).await;
-            let (store, told) = (self.clone(), date());
-            now = if told > now + rest + LONGEST_LEAP { now + rest } else { told };
-            let _ = tokio::task::spawn_blocking(move || store.tidy(&mut store.lock(), now)).await;
-            rest = TIDY_EVERY;
+            tokio::time::sleep(READ_DATE_EVERY).await;
+            let (store, expected, told) = (self.clone(), now + READ_DATE_EVERY, date());
+            now = told;
+            if let Some(leap) = told.duration_since(expected).ok().filter(|&leap| leap > LONGEST_LEAP) {
+                let redated = tokio::task::spawn_blocking(move || store.redate(expected, leap)).await;
+                now = if matches!(redated, Ok(Ok(()))) { told } else { expected };
+            }
+            rest = rest.saturating_sub(READ_DATE_EVERY);
+            if rest.is_zero() {
+                let store = self.clone();
+                let _ = tokio::task::spawn_blocking(move || store.tidy(&mut store.lock(), now)).await;
+                rest = TIDY_EVERY;
+            }
         }
+    }
+
+    /// Lets the responses from before the date leapt keep their age, also for the next gateway that starts.
+    fn redate(&self, leapt_from: SystemTime, leap: Duration) -> io::Result<()> {
+        let paths = self.folder.iter().flat_map(fs::read_dir).flatten().flatten().map(|entry| entry.path());
+        for path in paths.filter(|path| owner_of(path).is_some()) {
+            let file = File::options().write(true).open(path)?;
+            let saved = file.metadata()?.modified()?;
+            if saved <= leapt_from {
+                file.set_modified(saved + leap)?;
+                file.sync_all()?;
+            }
+        }
+        Ok(())
     }
 
     /// The response is on the disk when this returns. After an error, all is as it was.
@@ -355,6 +379,24 @@ mod tests {
             let is_right = (FIRST_TIDY_AFTER / 2..2 * TIDY_EVERY).contains(&started.elapsed());
             start + started.elapsed() + if is_right { Duration::ZERO } else { 10 * KEPT_FOR }
         };
+        tokio::spawn(store.clone().keep_tidy(date));
+        tokio::time::sleep(KEPT_FOR - 2 * TIDY_EVERY).await;
+        assert_eq!(read(&store, ADA, 1), Ok(body(1)));
+        tokio::time::sleep(5 * TIDY_EVERY).await;
+        assert_eq!(read(&store, ADA, 1), Err("not_found"));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_response_that_was_stored_before_the_date_was_put_right_outlasts_a_restart() {
+        let folder = tempfile::tempdir().unwrap();
+        let (store, right) = (store(folder.path(), true), SystemTime::now() + 10 * KEPT_FOR);
+        store.insert(ADA, 1, "[]", &body(1)).unwrap();
+        let (wrong, started) = (SystemTime::now(), tokio::time::Instant::now());
+        let date = move || (if started.elapsed().as_secs() < 30 { wrong } else { right }) + started.elapsed();
+        let tidying = tokio::spawn(store.clone().keep_tidy(date));
+        tokio::time::sleep(Duration::from_secs(60)).await;
+        tidying.abort();
+
         tokio::spawn(store.clone().keep_tidy(date));
         tokio::time::sleep(KEPT_FOR - 2 * TIDY_EVERY).await;
         assert_eq!(read(&store, ADA, 1), Ok(body(1)));

@@ -1,0 +1,15 @@
+# A response that was stored while the date was far behind was removed after the next restart
+
+**Status:** fixed
+
+**How it showed.** Found by attacking [the fix for a wrong date](gateway-wrong-date-removes-responses.md). A machine without a clock's battery starts in the past, stores a response, and then learns the date.
+
+**Cause.** The leap was left out only in the gateway's memory. The file kept its old date, so to the next gateway it was years old.
+
+**Fix.** The date is read every 10 s. At a leap of over a day, the files from before it are dated forward by as much, and synced.
+
+**Test.** `a_response_that_was_stored_before_the_date_was_put_right_outlasts_a_restart` in `crates/gateway/src/response_store.rs`.
+
+**Attacked.** Not yet.
+
+**Cost.** A long suspend, or a false leap that is taken back, keeps responses that much longer even across restarts. A leap while no gateway runs still cannot be told from time that has passed.
