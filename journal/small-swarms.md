@@ -1,7 +1,7 @@
 # Where a block has a handful of holders
 
 **Decision.** A small swarm evens out its blocks' KV cache before any session needs it, and standbys may compute in the reserve. At a
-tenth of the main job's counts, refusals have nearly gone. **Waits of over 10 s have not.**
+tenth of the main job's counts, that nearly ended refusals, but not waits of over 10 s. **Refusals [came back](bugs/w2-k9-reserve-refuses.md) with the reserve for replays,** and the figures here are from before it.
 
 | 10 + 42 + 18 peers, 3 + 297 clients, 200 sessions, `tail_s=60` | broken promises, by seed | refused, % |
 | --- | --- | --- |

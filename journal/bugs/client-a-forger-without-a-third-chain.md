@@ -12,6 +12,6 @@ forger is in every such pair, and so soon the most doubted.
 **Test.** `a_verified_session_that_has_no_holders_for_a_third_chain_still_gets_rid_of_a_forger` in `crates/protocol/tests/strangers/random_worlds.rs`.
 
 **Attacked.** Independently, on 4,600 random worlds, verified wherever the holders sufficed, with a forger and cuts between peers. No token was wrong.
-Another world showed [a peer that answers only pings](client-a-peer-that-answers-only-pings.md).
+Another world showed [a peer that answers only pings](client-a-peer-that-answers-only-pings-hangs-a-verified-session.md).
 
 **Cost.** None.
