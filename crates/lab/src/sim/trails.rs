@@ -2,7 +2,7 @@
 //!
 //! A token came through a chain if, before its user had it, the row at its position had passed from each hop to the next and from the
 //! last to the client. A row may pass by way of the client. The order is free: a hop that has computed a row of an earlier source
-//! stands behind its new one once that has sent the same row.
+//! stands behind its new one once that has sent the same row. A later row will do too, since it carries the running hash of all before it.
 //!
 //! Rows between two hops on one peer pass in no message. The one that the client named is taken to have given each row that nobody
 //! else gave. For any other row, the peer's word to the client that it has been confirmed must do.
@@ -185,7 +185,8 @@ impl Trails {
         let row = Row { all: &self.replicas, own: &trail.replicas, position };
         let [route, witness] = &trail.shown;
         let mut shown = std::iter::once(route).chain(Some(witness).filter(|it| !it.is_empty()));
-        let untrue = shown.find(|chain| !trail.has_strayed && !row.has_passed(chain))?;
+        let untrue =
+            shown.find(|chain| !trail.has_strayed && !row.onwards().any(|it| it.has_passed(chain)))?;
         trail.has_strayed = true;
         Some(row.way_like(untrue))
     }
@@ -229,6 +230,12 @@ struct Row<'a> {
 }
 
 impl<'a> Row<'a> {
+    /// Itself, and the later ones that have reached the client.
+    fn onwards(&self) -> impl Iterator<Item = Row<'a>> {
+        let rows = (self.position..).map(|position| Row { position, ..*self });
+        rows.take_while(|row| row.position == self.position || row.copiers().next().is_some())
+    }
+
     fn has_passed(&self, chain: &[(Node, Span)]) -> bool {
         self.copiers().any(|last| self.leads_to(chain, last))
     }

@@ -83,6 +83,14 @@ fn a_false_route_or_witness_is_caught_at_its_first_token_and_the_true_one_is_nam
     }
 }
 
+/// In this storm a hop is paired with a new source on its own peer, and the next row reaches the client before that peer's word does.
+#[test]
+fn a_later_row_through_the_route_stands_for_those_before_it() {
+    let options = fuzz::Options { real_transport: true, ..fuzz::Options::default() };
+    let problems = fuzz::trial(1_106_383, &options).unwrap().problems;
+    assert!(problems.iter().all(|it| it.symptom != Symptom::FalseRoute), "{problems:?}");
+}
+
 #[test]
 fn no_token_comes_sooner_than_its_route_could_give_it() {
     let failures = fuzz::run(vec![1_007_829], &fuzz::Options::default()).unwrap().failures;
