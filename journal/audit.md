@@ -3,6 +3,25 @@
 [audit/README.md](../audit/README.md) says how to run it, how it judges, and what it does not check. Numbers are those of [the promises](../audit/PROMISES.md),
 and ids those of the files in [bugs/](bugs). The newest run is first. A finding was given its id by how it showed, and was not traced again.
 
+## 5ed07db, seeds 741 to 747
+
+A release build after the fixes of admission and notices, and before those of waits. These are the twenty minutes of audit/README.md, `trio`, `friends`, `calm` and three more `drawn`.
+**49 runs, 17,577 sessions, 1,151,003 tokens and 669 faults. Among honest nodes no token or digest was wrong,** no session that had a token failed but with its own gateway or by `--stall-timeout`, and no node died.
+**26 were `SHORT OF CPU`,** as other work shared the cores. Of those below, only `standby` was.
+
+| bug | broke | how | world:seed |
+| --- | --- | --- | --- |
+| K1b | B1, 1 | a peer of the route lies: 6 sessions that were not verified have a wrong digest, 3 with wrong tokens | `deceived:741` |
+| the cost of C8, K2 | B3, 3 | one wait of 16.4 s while a block's only other holder lies. It is now told that a holder is lacking | `deceived:741` |
+| P6 | B3, 3 | 6 waits of up to 19 s, and 2 of up to 15.5 s beside a queue of prefills | `heavy:741`, `queue:741` |
+| P6 | B3 | 3 waits of 11 s among slow peers, where a second loss came 4 s into the repair | `drawn:746` |
+| [no standby on a peer that is back](bugs/client-a-peer-that-is-back-gets-no-standby.md) | 13 | a pause of 9.5 s | `standby:741` |
+
+- **No longer seen in the worlds that showed them, on other seeds:** P9j (`verified`, `far`), P9i (`deceived`), P9a2 (`drawn`), the newcomers who went first (`comeback`), the false `no_holder` (`routers`), and the leaver (`trio`).
+- **The new `"lacks":"holder"` was true all 868 times** that `judge/` met it. At the latest it came 2.2 s after there were holders enough. 34 times a verified session that lacked a holder was told plain `capacity`.
+- `comeback` refused 131 requests, where seeds 701 and 706 had refused 39 and 75 at 2de5243, and finished about as many.
+- **`capacity` was excused 447 times,** 99 of them for a wait of over 10 s: 66 in `overload:741` and 33 in `comeback:741`.
+
 ## 2de5243, seeds 701 to 731
 
 A release build, before the last round of fixes. These are all worlds but `crowd` and `busy-gateway`, with 15 seeds of `drawn`. Six worlds are new: `thief`, `glutton`, `outvoted`, `standby`, `reconnect`
