@@ -20,6 +20,8 @@ a client has one turn in each round (`scheduler.rs`). And a prefill counts in th
 | prefills begun in vain | before | after |
 | --- | --- | --- |
 | seeds that show it, of the 1,325 worlds in `1100000..1120000` with prompts of some seconds | 18 | 4 |
+| the same with `--patient`, of the 1,358 in `1120000..1140000` | 17 | 0 |
+| seeds that show it, of all in `1100000..1110000` | 13 | 6 |
 | sessions, in 20 seeds of the tests' `queued-prompts.toml` | 77 | 0 |
 | sessions, in 20 seeds of `prefills.toml` | 43 | 1 |
 
