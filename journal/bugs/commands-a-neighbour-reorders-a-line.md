@@ -10,6 +10,6 @@
 
 **Test.** `a_flooded_search_ends_and_shows_few_nodes_by_short_and_harmless_names` in `tests/test_friends.py`, and `no_error_is_reordered_by_what_it_quotes` in `crates/relay/tests/swarm/commands.rs`.
 
-**Attacked.** Not yet.
+**Attacked.** Independently, but only by reading. No hole was seen.
 
 **Cost.** None.

@@ -11,6 +11,7 @@ the pin names a manifest, or there is no pin and the folder remembers peers. It 
 
 **Test.** `another_program_s_identity_does_not_make_its_other_files_ours` and `a_file_that_is_put_in_a_peer_s_folder_later_is_not_lost` in `crates/relay/tests/swarm/saving.rs`.
 
-**Attacked.** Not yet.
+**Attacked.** Independently, with 11 folders: foreign JSON, links, a folder, a pipe and look-alikes in `peers`. Nothing was lost. A pipe named `swarm.json` made `serve` wait for ever. It is now refused:
+`a_pipe_in_the_place_of_the_pin_is_refused_and_not_waited_for`.
 
 **Cost.** A peer that has never met another, and whose pin is damaged, must have it moved away even if it is given `--join`. Copies stay until the user deletes them.

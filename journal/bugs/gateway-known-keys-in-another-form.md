@@ -11,6 +11,6 @@ Nor did the second of two different thoughts or names, a namespace's `parameters
 
 **Test.** `test_a_known_key_that_goes_unread_for_its_form_or_for_another_is_named` and `test_a_result_within_a_result_is_refused` in `tests/test_fields.py`.
 
-**Attacked.** Not yet.
+**Attacked.** Independently, but only by reading. No hole was seen.
 
 **Cost.** None.

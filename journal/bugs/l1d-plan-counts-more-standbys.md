@@ -11,6 +11,6 @@ Over 24 with just the room for two left one with a single holder in 23 of 30, an
 
 **Test.** `no_standby_is_promised_that_placement_may_miss` in `crates/relay/src/plan.rs`.
 
-**Attacked.** Not yet.
+**Attacked.** Independently, but only by reading. No hole was seen.
 
 **Cost.** For many small machines the plan may say less than they then deliver. `standbys` in its JSON is the room.

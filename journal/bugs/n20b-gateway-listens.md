@@ -10,4 +10,6 @@
 
 **Test.** `a_gateway_only_dials_out_unless_it_is_told_to_listen` in `tests/test_friends.py`.
 
+**Attacked.** The listening sockets of four gateways, `generate` and `up` were listed, with invitations, `--nearby` and `--no-gossip`. Two gateways had a port on their network, as any client opens for hole punching. Nobody could join by it.
+
 **Cost.** Such a gateway takes a place at a relay, as one behind a router always did. Nobody can join by it.

@@ -69,7 +69,7 @@ impl Memory {
 
     pub fn cached(folder: PathBuf) -> Memory {
         Memory {
-            pin: fs::read(folder.join(PIN_FILE)).ok().and_then(|json| serde_json::from_slice(&json).ok()),
+            pin: read(&folder.join(PIN_FILE)).and_then(|json| serde_json::from_slice(&json).ok()),
             acquaintances: Acquaintances::new(folder.join(PEERS_FOLDER)),
             local_peers: Acquaintances::new(folder.join("local-peers")),
             folder: Some(folder),
@@ -165,7 +165,7 @@ impl Memory {
             );
         }
         let fetched = || {
-            let manifest = fs::read(folder.join(MANIFEST_FILE)).ok()?;
+            let manifest = read(&folder.join(MANIFEST_FILE))?;
             Checkpoint::fetched(&pin.model, hash, manifest, weights).ok().map(Model::from)
         };
         let with_web = || {
@@ -337,7 +337,8 @@ impl Memory {
         if self.is_binding {
             let is_strange = is_strange(folder, name);
             let had_none = self.pin.as_ref().is_some_and(|pin| pin.manifest.is_none());
-            ensure!(!(is_strange && name == MANIFEST_FILE && had_none), in_the_way(&path));
+            let may_be_ours = path.is_file() && !(name == MANIFEST_FILE && had_none);
+            ensure!(!is_strange || may_be_ours, in_the_way(&path));
             // Nothing tells a damaged file of ours from another that was put in its place.
             let copy = folder.join(format!("{name}.old"));
             let kept = if is_strange { relay_disk::keep_copy(&path, &copy) } else { Ok(()) };
@@ -358,7 +359,12 @@ fn is_strange(folder: &Path, name: &str) -> bool {
         _ => Checkpoint::fetched(name, blake3::hash(&bytes).into(), bytes, folder).is_ok(),
     };
     let path = folder.join(name);
-    path.symlink_metadata().is_ok() && !(path.is_file() && fs::read(path).is_ok_and(is_read))
+    path.symlink_metadata().is_ok() && !read(&path).is_some_and(is_read)
+}
+
+/// Only an ordinary file, since a pipe would be waited for.
+fn read(path: &Path) -> Option<Vec<u8>> {
+    path.is_file().then(|| fs::read(path).ok())?
 }
 
 fn in_the_way(file: &Path) -> BadInput {

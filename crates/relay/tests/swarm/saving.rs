@@ -94,6 +94,14 @@ fn another_program_s_identity_does_not_make_its_other_files_ours() {
     }
 }
 
+#[cfg(unix)]
+#[test]
+fn a_pipe_in_the_place_of_the_pin_is_refused_and_not_waited_for() {
+    let ada = Machine::new();
+    assert!(Command::new("mkfifo").arg(ada.path("swarm.json")).status().unwrap().success());
+    ada.run("serve --model seeded:1 --data .").expect_error(2, &["swarm.json", "another program's"]);
+}
+
 #[test]
 fn a_file_that_is_put_in_a_peer_s_folder_later_is_not_lost() {
     let ada = Machine::new();
