@@ -2,7 +2,7 @@
 
 **Status:** fixed
 
-**How it showed.** A prompt is told only `progress` for the first 9 s of a hole, and as processes for 13 s. Others were refused as `busy` 15 s into
+**How it showed.** One case of P9. A prompt is told only `progress` for the first 9 s of a hole, and as processes for 13 s. Others were refused as `busy` 15 s into
 one.
 
 **Cause.** `Session::wait_reason` (`protocol/src/client/session/waiting.rs`) gave a prefilling session 8 s in place of `HOLE_NOTICE`, because answers

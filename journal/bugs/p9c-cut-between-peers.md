@@ -2,7 +2,7 @@
 
 **Status:** fixed
 
-**How it showed.** The holders of one hop could not reach those of the next, and the client reached them all. As processes a session changed chains 12
+**How it showed.** One case of P9. The holders of one hop could not reach those of the next, and the client reached them all. As processes a session changed chains 12
 times in 4 s, and got no token for 5 s. In the simulator, where such packets vanish and no connection breaks, one changed 27 times and waited 28 s.
 
 **Cause.** The client carries the rows between two peers once the reader has not heard its source for three time-outs. That is a *bridge*. But the

@@ -2,7 +2,7 @@
 
 **Status:** fixed
 
-**How it showed.** `replaying` said 43 s and took 1.2, or said 0 s and took 11.6. In the test it says 4.6 s and takes over 14, and later says 36 s
+**How it showed.** One case of P9. `replaying` said 43 s and took 1.2, or said 0 s and took 11.6. In the test it says 4.6 s and takes over 14, and later says 36 s
 where a few are left.
 
 **Cause.** `ReplayProgress::report` (`protocol/src/client/session/replay_progress.rs`) starts from the time on idle peers, and ignores the queue that

@@ -2,7 +2,7 @@
 
 **Status:** fixed
 
-**How it showed.** It said 503 20 s after a hole had closed, and 200 at the next look.
+**How it showed.** One case of P9. It said 503 20 s after a hole had closed, and 200 at the next look.
 
 **Cause.** While nobody looks, a gateway surveys the swarm only every 30 s. `/health` answered from that survey, and merely set off the next.
 

@@ -2,7 +2,7 @@
 
 **Status:** fixed
 
-**How it showed.** A session that had holders enough, and had to share them out anew, was told `repairing`, `capacity` and `repairing` within some ms.
+**How it showed.** One case of P9. A session that had holders enough, and had to share them out anew, was told `repairing`, `capacity` and `repairing` within some ms.
 
 **Cause.** A new pipeline has never failed, so until it had a route its wait counted as a slow step, which is called `capacity`. And the wait before a
 new start counted as a shortage.

@@ -2,7 +2,7 @@
 
 **Status:** fixed
 
-**How it showed.** In an attack on [P9c](p9c-cut-between-peers.md), with round trips of 150 ms in place of 20. On each of 10 seeds all 8 sessions were told
+**How it showed.** One case of P9. In an attack on [P9c](p9c-cut-between-peers.md), with round trips of 150 ms in place of 20. On each of 10 seeds all 8 sessions were told
 `capacity`, and the longest wait was 7.4 to 8.9 s. In the two that were looked at, `capacity` came 4.5 s into the wait, and `repairing` about 2 s later. Without
 the cut there is no notice.
 

@@ -2,7 +2,7 @@
 
 **Status:** fixed
 
-**How it showed.** In an attack on [P9d](p9d-wild-estimates.md), with its test's sessions spread over six clients. On 3 of 10 seeds one estimate said 5 s, and
+**How it showed.** One case of P9. In an attack on [P9d](p9d-wild-estimates.md), with its test's sessions spread over six clients. On 3 of 10 seeds one estimate said 5 s, and
 the wait took 27 to 29. In `heavy.toml`, 4 of 10 seeds had one that said under 6 s and took 17 to 19. That is about one estimate in a hundred.
 
 **Cause.** The first estimate was made as soon as the replica was granted. The replays that were granted with it had yet to come, so the peer had quoted no queue. Its next answer, a

@@ -2,7 +2,7 @@
 
 **Status:** fixed
 
-**How it showed.** In an attack on [P9g](p9g-starting-anew-called-capacity.md), whose peer restarted after 3 s instead of staying away. On 10 of 120 seeds one
+**How it showed.** One case of P9. In an attack on [P9g](p9g-starting-anew-called-capacity.md), whose peer restarted after 3 s instead of staying away. On 10 of 120 seeds one
 session was told `repairing`, then `capacity` just after the peer was back, and `repairing` again 0.2 to 0.8 s later. The caches were nearly empty, and the
 whole wait was about 4 s.
 
