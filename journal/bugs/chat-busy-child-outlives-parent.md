@@ -10,4 +10,6 @@
 
 **Test.** `test_a_busy_sandbox_ends_with_its_gateway` in `tests/test_sandbox.py`.
 
+**Attacked.** Only by reading. A child notes its parent as it starts. If that is killed in those few milliseconds, the child finishes its first call, within that call's limit.
+
 **Cost.** None.

@@ -10,4 +10,6 @@
 
 **Test.** `a_message_that_holds_the_marks_of_another_chat_hides_no_loss` in `crates/model/src/chat/layout.rs`.
 
+**Attacked.** Only by reading. A chat would have to hold 64 bits of its own hash, and could then only hide a loss from its own sender.
+
 **Cost.** One hash for each prompt.

@@ -11,4 +11,6 @@ another user who may write to the root of the drive could have had a program of 
 
 **Test.** The step `chat` of `scripts/check-platforms`, which needs Wine and is not part of CI.
 
+**Attacked.** Only by reading. That name is used in two places, and in both only on Linux.
+
 **Cost.** None.
