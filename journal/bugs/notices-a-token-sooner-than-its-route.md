@@ -21,6 +21,6 @@ Nor did it in 41 runs of twelve small and middling scenarios, among them `lossy`
 With the fix of [K1](k1-a-departed-hop-changes-tokens.md) switched off (`Replicas::is_vouched_for` always true), the fuzzer now finds false routes in 50 of seeds `0..300`.
 
 **Attacked.** Not independently. 2,000 further seeds with the real transport showed one false alarm, 1106383: the client had delivered a token because the next row had come through the whole new route,
-and its running hash confirms all before. The check now knows that rule.
+and its running hash confirms all before. The check now knows that rule. The planted bug was not tried again since.
 
 **Cost.** A look-up for each message with rows, between the simulator's windows. A simulated run's line has one more field.
