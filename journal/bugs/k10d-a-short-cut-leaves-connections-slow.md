@@ -1,4 +1,4 @@
-# K10. After a cut of a few seconds, far connections were slow for seconds more
+# K10. In the simulator, far connections were slow for seconds after a short cut
 
 **Status:** fixed
 
@@ -23,5 +23,8 @@ The simulator does the same, with the same settings. On seeds 201 to 220 the cut
 **Attacked.** Independently, in the simulator, with other cuts on seeds 301 to 306, before and after. None broke a promise. With a round trip of 90 ms nothing changed, and the rest were all better:
 cuts of 3 and 7 s, a one-way cut and free peers heal in 2.0 to 2.7 s, from 3.8 to 5.6. Over 3 s are still a round trip of 400 ms (3.0 to 3.9, from 7.0 to 9.0), 0.3% of loss (2.5 to 5.1, from 4.9 to 6.1),
 and a cut of 1.5 s (3.2 to 4.3, from 3.8 to 5.4). The later build had fixes of admission and notices too.
+**Real sockets have not shown the gain**, so [K10 stays open](k10-real-cuts.md) for them. Those runs also showed that two peers which dialed beside at once could end each
+other's new connection. A connection that is under a second old now stays: `two_peers_that_dial_beside_at_once_do_not_end_each_other_s_new_connection` in `crates/net/src/wire/silent.rs`.
 
-**Cost.** A break of over a second, as on Wi-Fi, now costs each far connection a handshake and the rows that were under way, which are sent again. [Shorter cuts](k10-real-cuts.md) are not mended.
+**Cost.** A break of over a second, as on Wi-Fi, now costs each far connection a handshake and the rows that were under way, which are sent again. On real sockets that carry little, sessions resume
+about 0.8 s later than before after a cut of 5 s. [Shorter cuts](k10-real-cuts.md) are not mended.

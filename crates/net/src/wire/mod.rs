@@ -264,6 +264,9 @@ impl Wire {
         for _ in 0..FRAMES_A_TURN {
             let Some(channel) = self.channels.get_mut(&connection) else { return Ok(()) };
             let (node, source) = (channel.node, channel.source_ip);
+            if channel.silence.awaits_return() {
+                self.last_look = Some(Time::ZERO);
+            }
             match channel.poll(&mut self.scratch, self.edge.as_deref())? {
                 Poll::Pending => return Ok(()),
                 Poll::Ready(None) => {

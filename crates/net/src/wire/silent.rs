@@ -69,6 +69,11 @@ impl Silence {
         (self.has_heard, self.pinged) = (true, None);
     }
 
+    /// Whether a second dial is to begin as soon as something comes in.
+    pub fn awaits_return(&self) -> bool {
+        self.beside.is_some_and(|beside| beside.is_faster && !beside.is_second)
+    }
+
     /// If the channel is silent, says whether it is known to be long.
     fn look(&mut self, now: Time) -> Option<bool> {
         if std::mem::take(&mut self.has_heard) {
@@ -181,20 +186,45 @@ impl Wire {
             return;
         }
         let repeats = silence.repeats.take(now);
-        // Any others that are older have been through the same.
-        for old in older {
+        // Those from before the silence have been through the same. One that the other side has just dialed must stay, or each
+        // side would end the other's.
+        let is_old =
+            |old: &ConnectionId| old == first || self.channels[old].connected_at.elapsed() >= SILENCE;
+        for old in Vec::from_iter(older.iter().copied().filter(is_old)) {
             // A client would take a peer that it has just gone back to for failed again. A peer has to renew its subscriptions.
             self.channels.entry(old).and_modify(|old| old.is_replaced = is_back && is_client);
             self.fail(old, &io::ErrorKind::TimedOut.into());
         }
+        let connection = self.open[&node][0];
         for message in repeats {
             let weight = self.edge.as_ref().map(|edge| edge.weigh(&message));
-            let channel = self.channels.get_mut(&connection).expect("it is not among the older");
+            let channel = self.channels.get_mut(&connection).expect("open channels exist");
             if let Err(error) =
                 channel.send(Cause::Own, &Frame::Message(message), weight, self.edge.as_deref())
             {
                 return self.fail(connection, &error);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use relay_protocol::SourceIp;
+
+    use super::*;
+    use crate::wire::Hello;
+
+    #[test]
+    fn two_peers_that_dial_beside_at_once_do_not_end_each_other_s_new_connection() {
+        let (mut wire, node) = (Wire::new(Hello { model: None, listens: None }, None), NodeId([1; 32]));
+        let [old, theirs, ours] = [1, 2, 3].map(ConnectionId::new_unchecked);
+        for (connection, is_dialed) in [(old, true), (theirs, false), (ours, true)] {
+            wire.on_connected(node, SourceIp(1), connection, is_dialed, "127.0.0.1:1".parse().ok());
+        }
+        let beside = Beside { began: Time::ZERO, is_faster: true, is_second: false };
+        wire.channels.get_mut(&old).unwrap().silence.beside = Some(beside);
+        wire.replace_silent(Time::ZERO, ours, Descriptor::default(), false);
+        assert_eq!(wire.open[&node], [theirs, ours]);
     }
 }
