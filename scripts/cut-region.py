@@ -8,6 +8,7 @@ connections end and dials time out as they do between machines. The scenario mus
 """
 
 import argparse
+import json
 import subprocess
 import sys
 import time
@@ -25,6 +26,8 @@ def arguments():
     parser.add_argument("--out", type=Path, required=True)
     parser.add_argument("--cut", required=True, metavar="REGION=FROM..UNTIL", help="in seconds from time 0")
     parser.add_argument("--settle-s", type=int, default=45)
+    parser.add_argument("--delay-ms", type=float, default=0, help="each way between regions, by the kernel's path instead of the lab's edge")
+    parser.add_argument("--real-links", action="store_true", help="activations have their full size, and no link is emulated")
     parser.add_argument("more", nargs="*", help="after --, further arguments of `relay lab run`")
     return parser.parse_intermixed_args()
 
@@ -35,7 +38,9 @@ def run_hosts(args, internet):
     machines = {region: internet.server() for region in regions}
     host = '[[hosts]]\naddress = "{}"\nregion = "{}"\nruns = ["peers", "clients"]\n'
     hosts = args.out / "hosts.toml"
-    hosts.write_text("port = 7000\n" + "".join(host.format(it.public_ip, region) for region, it in machines.items()))
+    delays = "between_regions" if args.delay_ms else "none"
+    head = f'port = 7000\nreal_delays = "{delays}"\nreal_links = {str(args.real_links).lower()}\n'
+    hosts.write_text(head + "".join(host.format(it.public_ip, region) for region, it in machines.items()))
 
     start_at = int(time.time()) + 3
     folders, labs = [args.out / region for region in regions], []
@@ -52,11 +57,24 @@ def run_hosts(args, internet):
         act(machines[region])
     if any([lab.wait() for lab in labs]):
         sys.exit(f"a host failed; see the logs in {args.out}")
+    for region, machine in machines.items():
+        print(f"{region} retransmitted {retransmitted_share(machine):.1%} of its segments", file=sys.stderr)
+    if args.delay_ms:
+        (line,) = json.loads(internet.core.run("ip", "-json", "-statistics", "link", "show", "delay"))
+        sent = line["stats64"]["tx"]
+        print(f"the delay line passed {sent['packets']} packets, and was too slow for {sent['dropped']}", file=sys.stderr)
     return folders
 
 
+def retransmitted_share(machine):
+    names, counts = (line.split() for line in machine.run("cat", "/proc/net/snmp").splitlines() if line.startswith("Tcp:"))
+    counts = dict(zip(names, counts))
+    return int(counts["RetransSegs"]) / int(counts["OutSegs"])
+
+
 def main():
-    args, internet = arguments(), Internet()
+    args = arguments()
+    internet = Internet(args.delay_ms)
     args.out.mkdir(parents=True, exist_ok=True)
     try:
         folders = run_hosts(args, internet)
