@@ -269,7 +269,10 @@ impl Replica {
 
     /// Whether its peer answers other questions, but none about this replica.
     pub fn is_ignored(&self, now: Time, shared: &Shared) -> bool {
+        // A silent peer's deadline may be later than the last repeat, and its KV cache is then still worth having.
+        let has_answered = |sent: Sent| shared.detector.last_answer(self.peer()) > Some(sent.at);
         self.exchange.is_out_of_repeats()
+            && self.exchange.last().is_some_and(has_answered)
             && !shared.detector.is_suspect(self.peer())
             && self.is_overdue(now, shared)
     }
