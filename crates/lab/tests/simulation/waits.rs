@@ -5,6 +5,7 @@ use relay_lab::check::Breach;
 use crate::known_issues::runs;
 
 const LONG_WAIT: &str = "a session waited too long";
+const HEAVY: &str = include_str!("known_issues/worlds/heavy.toml");
 
 #[test]
 fn a_repair_does_not_try_dead_holders_one_after_another() {
@@ -18,4 +19,12 @@ fn a_short_cut_costs_a_slow_session_no_kv_cache() {
     for run in runs(include_str!("worlds/blinking-slow-holder.toml")).take(10) {
         run.must_not(Breach::LongWait, LONG_WAIT);
     }
+}
+
+#[test]
+fn of_two_long_replays_on_one_holder_the_first_ends_in_time() {
+    let world = HEAVY
+        .replace("sessions = 6", "sessions = 2")
+        .replace(r#""tile1", count = 3"#, r#""tile1", count = 1"#);
+    runs(&world).take(10).for_each(|run| assert!(run.count(Breach::LongWait) <= 1, "both waited too long"));
 }

@@ -423,6 +423,8 @@ impl Batcher {
     ) -> f32 {
         let (Budget { cost, mut conditions }, mut used_ms) = (budget, 0.0);
         let most_prefill_ms = budget.most_prefill_ms();
+        let has_line = class == Class::Repair
+            && self.scheduler.jobs(class).filter(|id| ready_rows(&replicas[id]) > 0).count() > 1;
         self.scheduler.serve(class, |id| {
             if used_ms >= budget_ms {
                 return Turn::NoRoom;
@@ -434,6 +436,8 @@ impl Batcher {
             // A prefill that has waited long goes with the repairs, but may hold steps up no longer than before.
             let is_prefill = class == Class::Repair && !replica.spec.demand.has_tokens();
             let budget_ms = if is_prefill { budget_ms.min(most_prefill_ms) } else { budget_ms };
+            // With a chunk each, the replays in a line would share every batch, and the first would end as late as the last.
+            let chunk = if has_line && !is_prefill { backlog } else { chunk };
             let rows = backlog.min(chunk).min(((budget_ms - used_ms) / row_ms).ceil() as u32);
             if rows == 0 {
                 return Turn::Used(0.0);

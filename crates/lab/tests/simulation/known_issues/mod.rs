@@ -56,6 +56,12 @@ impl Run {
         self.simulation.finish()
     }
 
+    /// Runs to the end, and says how often the checker finds that `breach`.
+    pub fn count(self, breach: Breach) -> usize {
+        let violations = check(&self.scenario, &self.simulation.finish()).unwrap();
+        violations.iter().filter(|violation| violation.kind == breach).count()
+    }
+
     /// Runs to the end, and fails with these words if the checker finds that `breach`.
     pub fn must_not(self, breach: Breach, words: &str) {
         let history = self.simulation.finish();
