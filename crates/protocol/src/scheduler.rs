@@ -25,6 +25,8 @@ const REPAIR_YIELDS_MS: f32 = 1500.0;
 const REPAIR_YIELDS_SHARE: f32 = 1.0 / 16.0;
 /// A shorter prefill delays nobody much, and a longer one is not due within 30 s.
 const ORDINARY_PREFILL_MS: std::ops::RangeInclusive<f32> = 1000.0..=10_000.0;
+/// How much later in virtual time a job goes that is pushed behind its class. It is bounded, or a stream of others would starve it.
+const BEHIND_MS: f64 = 10_000.0;
 
 pub(crate) struct Scheduler<K> {
     /// For each class, in the order of their tags.
@@ -40,6 +42,7 @@ struct Job<K> {
     frees_client: f64,
     cost_ms: f32,
     left_ms: f32,
+    is_behind: bool,
 }
 
 /// What became of a job that was offered its turn.
@@ -59,12 +62,17 @@ impl<K: Copy + PartialEq> Scheduler<K> {
 
     /// Queues a job that is expected to take `cost_ms`.
     pub fn push(&mut self, class: Class, client: NodeId, key: K, cost_ms: f32) {
+        self.push_at(class, false, client, key, cost_ms);
+    }
+
+    /// The same for one that lets the others of its class go first, if it `is_behind`.
+    pub fn push_at(&mut self, class: Class, is_behind: bool, client: NodeId, key: K, cost_ms: f32) {
         // Decode steps go in the order of their coming. The batcher shares them out if they are too many.
         let (tag, frees_client) =
-            if class == Class::Decode { (0.0, 0.0) } else { self.tags(class, client, cost_ms) };
+            if class == Class::Decode { (0.0, 0.0) } else { self.tags(class, is_behind, client, cost_ms) };
         let (queue, job) = (
             &mut self.queues[class as usize],
-            Job { key, client, tag, frees_client, cost_ms, left_ms: cost_ms },
+            Job { key, client, tag, frees_client, cost_ms, left_ms: cost_ms, is_behind },
         );
         queue.insert(queue.partition_point(|job| job.tag <= tag), job);
     }
@@ -95,10 +103,12 @@ impl<K: Copy + PartialEq> Scheduler<K> {
             self.virtual_ms[class as usize] += f64::from(used_ms) / sharers;
             job.left_ms -= used_ms;
             let is_overdrawn = !is_done && used_ms > 0.0 && job.left_ms <= 0.0;
-            overdrawn.extend(is_overdrawn.then_some((job.client, job.key, used_ms)));
+            overdrawn.extend(is_overdrawn.then_some((job.is_behind, job.client, job.key, used_ms)));
             !is_done && !is_overdrawn
         });
-        overdrawn.into_iter().for_each(|(client, key, cost_ms)| self.push(class, client, key, cost_ms));
+        for (is_behind, client, key, cost_ms) in overdrawn {
+            self.push_at(class, is_behind, client, key, cost_ms);
+        }
     }
 
     pub fn jobs(&self, class: Class) -> impl Iterator<Item = K> {
@@ -107,7 +117,12 @@ impl<K: Copy + PartialEq> Scheduler<K> {
 
     /// How much queued work would be done before a new job of `cost_ms` is: the basis of admission control.
     pub fn quote_ms(&self, class: Class, client: NodeId, cost_ms: f32) -> f32 {
-        let (tag, frees_client) = self.tags(class, client, cost_ms);
+        self.quote_ms_at(class, false, client, cost_ms)
+    }
+
+    /// The same for a job of [`Scheduler::push_at`].
+    pub fn quote_ms_at(&self, class: Class, is_behind: bool, client: NodeId, cost_ms: f32) -> f32 {
+        let (tag, frees_client) = self.tags(class, is_behind, client, cost_ms);
         // A prefill is not refused for longer ones that only came first. Its client sees them in its status, and knows its deadline.
         let is_ahead = |job: &&Job<K>| {
             if class == Class::Prefill { job.frees_client <= frees_client } else { job.tag <= tag }
@@ -118,7 +133,7 @@ impl<K: Copy + PartialEq> Scheduler<K> {
 
     /// What [`Scheduler::quote_ms`] leaves out: the longer prefills that came first, and that a new job would not pass.
     pub fn unquoted_ms(&self, class: Class, client: NodeId, cost_ms: f32) -> f32 {
-        let (tag, frees_client) = self.tags(class, client, cost_ms);
+        let (tag, frees_client) = self.tags(class, false, client, cost_ms);
         let ahead =
             self.queues[class as usize].iter().filter(|job| class == Class::Prefill && job.tag <= tag);
         ahead.filter(|job| job.frees_client > frees_client).map(|job| job.left_ms).sum()
@@ -141,8 +156,10 @@ impl<K: Copy + PartialEq> Scheduler<K> {
     }
 
     /// A new job's [`Job::tag`] and [`Job::frees_client`].
-    fn tags(&self, class: Class, client: NodeId, cost_ms: f32) -> (f64, f64) {
-        let is_ahead = |job: &&Job<K>| job.client == client && job.left_ms <= PASSES_OWN_JOB * cost_ms;
+    fn tags(&self, class: Class, is_behind: bool, client: NodeId, cost_ms: f32) -> (f64, f64) {
+        let is_ahead = |job: &&Job<K>| {
+            job.client == client && (is_behind || !job.is_behind) && job.left_ms <= PASSES_OWN_JOB * cost_ms
+        };
         let own = self.queues[class as usize].iter().filter(is_ahead).map(|job| job.frees_client);
         let start = own.fold(self.virtual_ms[class as usize], f64::max);
         let (&shortest_ms, &longest_ms) = (ORDINARY_REPAIR_MS.start(), ORDINARY_REPAIR_MS.end());
@@ -157,7 +174,8 @@ impl<K: Copy + PartialEq> Scheduler<K> {
             }
             _ => (cost_ms, cost_ms),
         };
-        (start + f64::from(counted_ms), start + f64::from(charged_ms))
+        let behind_ms = if is_behind { BEHIND_MS } else { 0.0 };
+        (start + f64::from(counted_ms) + behind_ms, start + f64::from(charged_ms))
     }
 
     /// The highest tag among the prefills of ordinary length that are their client's first.

@@ -28,3 +28,10 @@ fn of_two_long_replays_on_one_holder_the_first_ends_in_time() {
         .replace(r#""tile1", count = 3"#, r#""tile1", count = 1"#);
     runs(&world).take(10).for_each(|run| assert!(run.count(Breach::LongWait) <= 1, "both waited too long"));
 }
+
+#[test]
+fn a_repair_does_not_wait_behind_newcomers_overdue_prefills() {
+    for run in runs(include_str!("worlds/crash-among-prefills.toml")).take(6) {
+        run.must_not(Breach::LongWait, LONG_WAIT);
+    }
+}

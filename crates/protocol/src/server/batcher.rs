@@ -88,7 +88,8 @@ impl Batcher {
             self.dequeue(replica);
             if let Some(class) = class {
                 let cost_ms = self.speed.cost().rows_ms(replica.open.span, replica.begun, owed);
-                self.scheduler.push(class, replica.client, replica.spec.id, cost_ms);
+                let is_behind = is_overdue_prefill(class, replica.spec.demand);
+                self.scheduler.push_at(class, is_behind, replica.client, replica.spec.id, cost_ms);
             }
             replica.queued = class;
         }
@@ -101,8 +102,16 @@ impl Batcher {
     }
 
     /// How long `work_ms` of a client's new bulk would wait for other work.
-    pub fn quote_ms(&self, conditions: Conditions, class: Class, client: NodeId, work_ms: f32) -> f32 {
-        self.scheduler.quote_ms(class, client, work_ms) * self.budget(conditions).overhead(class)
+    pub fn quote_ms(
+        &self,
+        conditions: Conditions,
+        class: Class,
+        demand: Demand,
+        client: NodeId,
+        work_ms: f32,
+    ) -> f32 {
+        self.scheduler.quote_ms_at(class, is_overdue_prefill(class, demand), client, work_ms)
+            * self.budget(conditions).overhead(class)
     }
 
     /// For how long the batch under way has overrun its prediction. It is expected to take as long again.
@@ -433,8 +442,8 @@ impl Batcher {
             let (span, backlog) = (replica.open.span, computable(replica, conditions));
             let row_ms = cost.rows_ms(span, replica.begun, 1);
             let chunk = budget.pipeline_chunk(span, replica.spec.demand.length, row_ms);
-            // A prefill that has waited long goes with the repairs, but may hold steps up no longer than before.
-            let is_prefill = class == Class::Repair && !replica.spec.demand.has_tokens();
+            // It may hold steps up no longer than before it was overdue.
+            let is_prefill = is_overdue_prefill(class, replica.spec.demand);
             let budget_ms = if is_prefill { budget_ms.min(most_prefill_ms) } else { budget_ms };
             // With a chunk each, the replays in a line would share every batch, and the first would end as late as the last.
             let chunk = if has_line && !is_prefill { backlog } else { chunk };
@@ -485,6 +494,11 @@ impl Batcher {
             (false, false) => 0.0,
         }
     }
+}
+
+/// A prefill that has waited long goes with the repairs, but behind those of sessions that have had tokens.
+fn is_overdue_prefill(class: Class, demand: Demand) -> bool {
+    class == Class::Repair && !demand.has_tokens()
 }
 
 /// The inputs that a replica could begin on: none while it has a job that is not done.

@@ -254,7 +254,7 @@ impl Server {
         let send_ms = sent_rows as f32 * self.out.row_ms();
         let quote_ms = |work_ms, send_ms| {
             let uplink_ms = self.uplink.quote_ms(ranked, (client, None), send_ms) / self.steady.uplink_left();
-            self.batcher.quote_ms(self.conditions(), ranked, client, work_ms).max(uplink_ms)
+            self.batcher.quote_ms(self.conditions(), ranked, demand, client, work_ms).max(uplink_ms)
         };
         let short_ms = to_ms(SHORT_PREFILL);
         Applicant {
