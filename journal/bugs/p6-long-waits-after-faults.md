@@ -6,17 +6,21 @@
 s where 14.5 would do. A session moved to cold peers 0.6 s after its old one had answered again. Nine of 70 peers vanished, and left some blocks one
 small holder.
 
-**Cause.** Partly arithmetic. In the test a replay takes about 7 s, so with two for each holder the second ends after 10 s however they are spread.
-Admission let in more than could be replayed in time after the loss of all three. The rest is choice: `urgency`
-(`protocol/src/client/pipeline/replan.rs`) looks again at a repair that has a route only on news from its own peers, so it does not notice another
-holder that has fallen idle. The move after a heal was not traced.
+**Cause.** Four causes were choices, and are mended: [a replica that was closed in a short cut](p6b-a-short-cut-costs-a-kv-cache.md), [replays that shared every batch](p6c-replays-end-together.md),
+[prefills ahead of repairs](p6d-repairs-behind-overdue-prefills.md) and [idle holders](p6e-a-holder-idles-beside-a-line.md).
 
-**Tried.** Only traced. In the test's world the wait is 20 s when the sessions spread evenly, and 23 s when they do not. Left to try: plan a queued
-replay again when its quote exceeds a replay on an idle holder; make no move for some seconds after a repair has ended; even out the cache of free
-peers before a loss.
+What is left is mostly arithmetic. In the test every copy of the KV cache of four blocks is lost. Six sessions of 700 positions, at 2 ms a position and block, need
+6 × 700 × 4 × 2 ms = 34 s of compute. Three holders have 30 s in the 10 s that are promised, so some session is late in any design. Its user is told `capacity`, with an estimate.
+
+**Tried.** On 40 seeds of that world, long waits fell from 235 to 125, of 240 sessions. With one whole replay after another, 120 is the least.
+With three sessions, 2 of 80 seeds still have one, where 28 of 40 did: two queued sessions find the same idle holder at once.
+
+Admission could refuse what one holder's loss would not leave time to replay. That was not built. It would not have helped here, where all three holders are lost, and a warm standby already
+covers the loss of one. To cover the loss of all, a swarm would have to refuse any context over 10 s of replay, here 1,250 positions, even when idle.
+Evening out free peers' caches before a loss was not tried.
 
 **Test.** `long_sessions_resume_in_time_when_their_holders_come_back_empty` in `crates/lab/tests/simulation/known_issues/waits.rs`, expected to fail.
-The move after a heal and the uneven cache have no test.
+The uneven cache has no test.
 
 **Cost.** None.
 

@@ -35,3 +35,9 @@ fn a_repair_does_not_wait_behind_newcomers_overdue_prefills() {
         run.must_not(Breach::LongWait, LONG_WAIT);
     }
 }
+
+#[test]
+fn a_queued_replay_moves_to_a_holder_that_is_idle() {
+    let world = HEAVY.replace("sessions = 6", "sessions = 3").replace("bytes = 16384", "bytes = 1024");
+    runs(&world).for_each(|run| run.must_not(Breach::LongWait, LONG_WAIT));
+}

@@ -74,7 +74,7 @@ impl Pipeline {
     }
 
     pub fn on_speed_changed(&mut self, now: Time, peer: NodeId) {
-        if self.replicas.iter().any(|replica| replica.peer() == peer) {
+        if self.lines_asked_at.is_some() || self.replicas.iter().any(|replica| replica.peer() == peer) {
             self.reconsider_by(now);
         }
     }
@@ -97,7 +97,7 @@ impl Pipeline {
         let length = progress.length();
         self.outputs.forget_before(length - 1);
         self.replicas.iter_mut().for_each(Replica::forgive);
-        self.was_turned_away = false;
+        (self.was_turned_away, self.lines_asked_at) = (false, None);
         self.refusals.on_token();
         self.hop_silence = Default::default();
         let mut is_proven = true;

@@ -51,6 +51,7 @@ impl Pipeline {
         if is_polling {
             self.poll(now, shared, progress);
         }
+        self.ask_about_lines(now, shared, progress);
         if now >= self.renew_at {
             self.renew_at = now + RENEWAL_PERIOD;
             self.replicas.iter_mut().for_each(|replica| replica.exchange.ask_again());
@@ -173,6 +174,24 @@ impl Pipeline {
         }
     }
 
+    /// If a replay stands in a long line for compute, asks whether other holders have one too. Their adverts are older than the failure.
+    fn ask_about_lines(&mut self, now: Time, shared: &mut Shared, progress: &Progress<'_>) {
+        if progress.delivered == 0
+            || !self.state.is_recovering()
+            || self.lines_asked_at.is_some_and(|at| now - at < LINE_SURVEY_PERIOD)
+        {
+            return;
+        }
+        let is_in_line = |it: &&Replica| {
+            let line_ms = it.delays.own_queue_ms().min(shared.cost_model.load(&it.advert).compute_queue_ms);
+            line_ms > to_ms(REPAIR_QUEUE) && !it.is_warm(progress.length())
+        };
+        let Some(blocks) = self.replicas.hops().flatten().find(is_in_line).map(|it| it.span) else { return };
+        self.lines_asked_at = Some(now);
+        shared.ask_for_loads(now, blocks, progress.demand(false));
+        self.reconsider_by(now);
+    }
+
     fn plan(&mut self, now: Time, shared: &mut Shared, progress: &Progress<'_>) {
         let (occasion, is_newcomer) = (self.replanner.take(now), self.is_newcomer(progress));
         shared.plans_made += 1;
@@ -208,6 +227,9 @@ impl Pipeline {
             Decision::Aim(plan) if let Some(until) = self.way_round_awaited_until(now, shared, &plan) => {
                 self.reconsider_by(until)
             }
+            Decision::Aim(plan) if let Some(until) = self.replay_awaited_until(now, shared, &plan) => {
+                self.reconsider_by(until)
+            }
             Decision::Aim(plan) => self.aim(now, shared, progress, plan),
             Decision::Lack(blocks, shortage) => {
                 self.shortage = shortage;
@@ -239,6 +261,17 @@ impl Pipeline {
         let silent_since =
             way_round.iter().filter_map(|hop| Some(shared.detector.suspicion(hop.peer)?.since));
         Some(silent_since.min()? + MISSED_ANSWER_PATIENCE).filter(|&until| now < until)
+    }
+
+    /// If a plan begins a long replay anew, because the peer of the one under way has just missed an answer: until when that peer is
+    /// waited for. Its answer is probably behind the rows of several replays, and a further one would only hold up another peer's.
+    fn replay_awaited_until(&self, now: Time, shared: &Shared, plan: &Plan) -> Option<Time> {
+        plan.change
+            .as_ref()
+            .filter(|it| self.state.is_recovering() && it.catch_up_ms > to_ms(RISKY_PAUSE))?;
+        let suspicions = self.route().iter().filter_map(|hop| shared.detector.suspicion(hop.peer));
+        let until = suspicions.map(|it| if it.is_silent { it.since + SETTLED_FAILURE } else { now }).min()?;
+        Some(until).filter(|&until| now < until)
     }
 
     /// Makes a plan the target.
@@ -501,6 +534,7 @@ impl Pipeline {
             tries: &self.tries,
             excluded: &self.excluded,
             salt: self.salt,
+            knows_lines: self.lines_asked_at.is_some(),
             is_ring: self.ring.is_closed(),
         }
     }
