@@ -15,7 +15,7 @@ urgent, and skip peers that seem to be beyond a cut. The longest wait of the sam
 **Test.** `a_repair_does_not_try_dead_holders_one_after_another` in `crates/lab/tests/simulation/waits.rs`.
 
 **Attacked.** Independently, on twelve fresh seeds each, before and after. With 40 dead holders and 4 live ones, 3 long waits became none, and so did 3 with
-60 dead ones behind one client. With `real_transport` the test's own world went from 19 to 4, of up to 11.4 s: that is left to [K12](k12-stuck-batches-and-dead-neighbours.md).
+60 dead ones behind one client. With `real_transport` the test's own world went from 19 to 4, of up to 11.4 s: that was mended in [K12d](k12d-a-repair-waits-out-a-dial.md).
 
 **Cost.** Up to 16 dials at once from a client that has lost two peers for the same blocks. In `row-of-dead-peers.toml`, where round trips vary by 100%, one seed
 of 240 now has a false `no_holder` of half a second, against none: eight holders had missed while the one live holder's answer was still on its way.

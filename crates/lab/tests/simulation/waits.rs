@@ -2,7 +2,7 @@
 
 use relay_lab::check::Breach;
 
-use crate::known_issues::runs;
+use crate::known_issues::{runs, runs_of_seeds};
 
 const LONG_WAIT: &str = "a session waited too long";
 const HEAVY: &str = include_str!("known_issues/worlds/heavy.toml");
@@ -40,4 +40,12 @@ fn a_repair_does_not_wait_behind_newcomers_overdue_prefills() {
 fn a_queued_replay_moves_to_a_holder_that_is_idle() {
     let world = HEAVY.replace("sessions = 6", "sessions = 3").replace("bytes = 16384", "bytes = 1024");
     runs(&world).for_each(|run| run.must_not(Breach::LongWait, LONG_WAIT));
+}
+
+#[test]
+fn a_repair_gets_past_twenty_dead_holders_in_time_on_real_connections() {
+    let world = include_str!("worlds/dead-among-live-holders.toml")
+        .replace("dht_lag_s = 30", "dht_lag_s = 30, real_transport = true");
+    // About one seed in eight showed it.
+    runs_of_seeds(&world, 1..201).for_each(|run| run.must_not(Breach::LongWait, LONG_WAIT));
 }

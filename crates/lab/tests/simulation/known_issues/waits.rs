@@ -71,13 +71,3 @@ fn a_young_swarm_keeps_a_long_prompt_off_a_lossy_path() {
         assert!(first_ms < 14_000, "a prompt was sent over a lossy path, and took {first_ms} ms");
     }
 }
-
-// Known issue: journal/bugs/k12-stuck-batches-and-dead-neighbours.md
-#[test]
-#[should_panic(expected = "a session waited too long")]
-fn a_repair_gets_past_twenty_dead_holders_in_time_on_real_connections() {
-    let world = include_str!("../worlds/dead-among-live-holders.toml")
-        .replace("dht_lag_s = 30", "dht_lag_s = 30, real_transport = true");
-    // About one seed in eight shows it.
-    runs_of_seeds(&world, 1..201).for_each(|run| run.must_not(Breach::LongWait, LONG_WAIT));
-}

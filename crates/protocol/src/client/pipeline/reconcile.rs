@@ -97,11 +97,12 @@ impl Pipeline {
         let is_dead = |it: &&Replica| {
             it.purpose == Purpose::Target
                 && it.phase == Phase::Opening
-                && shared.detector.is_suspect(it.peer())
+                && (shared.detector.is_suspect(it.peer()) || shared.overdue_dial(now, it.peer()).is_some())
         };
         let blocks = self.replicas.iter().filter(is_dead).map(|it| it.span).reduce(Span::hull);
         if let Some(blocks) = blocks.filter(|_| self.state.is_broken() && progress.delivered > 0) {
             shared.probe_unheard_holders(now, blocks, progress.waiting_since);
+            self.replan_by(now);
         }
         if self.state.observe(now, self.replicas.is_sound(shared, &self.replicas.route)) {
             self.log_break(now, shared, progress);
@@ -536,6 +537,7 @@ impl Pipeline {
             salt: self.salt,
             knows_lines: self.lines_asked_at.is_some(),
             is_ring: self.ring.is_closed(),
+            is_broken: self.state.is_broken() && !self.route().is_empty(),
         }
     }
 }
