@@ -1,6 +1,6 @@
-# A stuck peer is borne for too long where many hops must replace it
+# A stuck peer was borne for too long where many hops must replace it
 
-**Status:** open (strangers)
+**Status:** fixed
 
 **How it showed.** One peer holds every block and withholds its outputs, six others must replace it, and 3% of all messages hold their connection up for as
 much as 0.7 s. In 4 of 3,000 seeds a token then takes just over 10 s.
@@ -8,12 +8,11 @@ much as 0.7 s. In 4 of 3,000 seeds a token then takes just over 10 s.
 **Cause.** The planner adds up the openings and replays of new hops, although they run side by side, and late answers have swollen the round trips that it
 prices them by. In one seed a way round of 3 s was priced at over 50 s.
 
-**Tried.** [The price of a stuck peer now grows steeply](client-a-session-returns-to-a-peer-that-held-it-up.md), which mended the other 2,062 seeds. Probing
-silent holders more keenly changed nothing. Left to try: hold the time stuck against `Planner::catch_up_ms`, which counts only the slowest hop.
+**Fix.** Once a peer has been stuck for a pause that a user notices, the best chain without it is also judged by when it would be ready: its slowest opening and queue, and its slowest
+replay. If that is sooner than the stuck peer is expected to move, it is taken whatever its price (`Planner::way_round`).
 
-**Test.** `nor_on_any_of_thousands_of_seeds` in `crates/protocol/tests/strangers/random_worlds.rs`, expected to fail.
+**Test.** `nor_on_any_of_thousands_of_seeds` in `crates/protocol/tests/strangers/random_worlds.rs`.
 
-**Cost.** None.
+**Attacked.** Not yet.
 
-**Known issue.** On a very uneven network, a peer that withholds its outputs can now and then pause a session for a little over 10 s. Anybody in a public
-swarm can be that peer. The tokens stay right.
+**Cost.** A peer that is stuck for up to two seconds is hedged sooner, which costs replays if it then moves.

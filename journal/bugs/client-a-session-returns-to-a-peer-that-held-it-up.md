@@ -12,7 +12,7 @@ of that. And whenever one of the six missed an answer, the session fell back on 
 **Fix.** `client/pipeline/holdups.rs` keeps by peer the time for which it has held the session up. That halves in 20 s, and ends only with a token through
 that peer. A replica keeps what it has used of its allowance. Beyond a second, the price of a stuck peer grows with the cube of that time
 (`planner.rs`). And a silent hop is given 1.5 s before the session falls back on a peer that has held it up (`Pipeline::way_round_awaited_until`).
-[Four of those 3,000 seeds](client-a-long-way-round-is-overpriced.md) still fail.
+[Four of those 3,000 seeds](client-a-long-way-round-is-overpriced.md) were mended later.
 
 **Test.** `a_last_hop_that_withholds_its_outputs_on_jerky_links_holds_no_token_up_for_ten_seconds` and
 `one_liar_in_a_sound_swarm_holds_no_token_of_an_ordinary_session_up_for_ten_seconds` in `crates/protocol/tests/strangers/random_worlds.rs`.

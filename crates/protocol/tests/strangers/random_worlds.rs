@@ -413,9 +413,7 @@ fn a_last_hop_that_withholds_its_outputs_on_jerky_links_holds_no_token_up_for_te
     withhold_outputs_on_jerky_links(0..100);
 }
 
-// Known issue: journal/bugs/client-a-long-way-round-is-overpriced.md
 #[test]
-#[should_panic(expected = "it hangs")]
 fn nor_on_any_of_thousands_of_seeds() {
     withhold_outputs_on_jerky_links(100..10_000);
 }
