@@ -1,16 +1,17 @@
-# A prompt can swing to and from a liar until it is refused
+# A prompt could swing to and from a liar until it is refused
 
-**Status:** open (strangers)
+**Status:** fixed
 
 **How it showed.** In one of 40,000 random worlds (`WORLDS=519463..519464`). A fast peer names other tokens to the client, on links with delays. The request changes
 between that peer and three honest ones every 3 s or so, and is refused as `busy` after 28 s.
 
-**Cause.** Not traced. It goes back to the liar within a second or so of each move, perhaps whenever one of the three misses an answer.
+**Cause.** After a dispute the liar is barred, as far as the swarm can spare it. Whenever one of the honest hops missed an answer, if only for 5 ms, the liar seemed to be the last holder of
+its blocks, and was let in again. The next dispute then threw away all that had been computed.
 
-**Tried.** Nothing.
+**Fix.** No doubted peer is let in again until the hop that it would replace has been silent for 1.5 s (`client/verify/disputes.rs`).
 
-**Test.** `a_prompt_does_not_keep_going_back_to_a_peer_that_names_other_tokens` in `crates/protocol/tests/strangers/random_worlds.rs`, expected to fail.
+**Test.** `a_prompt_does_not_keep_going_back_to_a_peer_that_names_other_tokens` in `crates/protocol/tests/strangers/random_worlds.rs`.
 
-**Cost.** None.
+**Attacked.** Not yet.
 
-**Known issue.** On a very uneven network, a lying peer can now and then get a request refused as `busy`, although honest holders have room.
+**Cost.** Where a hop has really died and only a doubted peer can replace it, the repair begins up to 1.5 s later.

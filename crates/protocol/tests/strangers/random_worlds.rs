@@ -449,9 +449,7 @@ fn a_session_whose_peers_reach_only_its_client_goes_on_within_ten_seconds() {
     });
 }
 
-// Known issue: journal/bugs/client-a-prompt-swings-to-and-from-a-liar.md
 #[test]
-#[should_panic(expected = "it failed with Busy")]
 fn a_prompt_does_not_keep_going_back_to_a_peer_that_names_other_tokens() {
     run_seed(519_463).unwrap_or_else(|error| panic!("{error}"));
 }

@@ -12,7 +12,10 @@ use super::side::Side;
 use crate::client::progress::{Progress, WaitReason};
 use crate::client::replica::Replica;
 use crate::client::shared::Shared;
-use crate::limits::{CHAIN_SWITCH_DELAY, LIAR_RETEST, LONGEST_DISPUTE, LONGEST_STUCK_HOP, PARTITION_PERIOD};
+use crate::limits::{
+    CHAIN_SWITCH_DELAY, LIAR_RETEST, LONGEST_DISPUTE, LONGEST_STUCK_HOP, MISSED_ANSWER_PATIENCE,
+    PARTITION_PERIOD,
+};
 use crate::routing::holes;
 use crate::time::to_ms;
 use crate::*;
@@ -208,6 +211,13 @@ impl Verifier {
         let needed = Vec::from_iter(holders.iter().map(|it| it.0).filter(|&it| self.doubts.is_barred(it)));
         if !needed.is_empty() || self.quorum == 1 {
             self.starved_since = Some(since);
+            // Going back to a liar throws away all that the honest hops have computed, and one of them may only be late.
+            let has_just_missed = |peer| {
+                shared.detector.suspicion(peer).is_some_and(|it| now - it.since < MISSED_ANSWER_PATIENCE)
+            };
+            if self.sides.iter().flat_map(|side| side.pipeline.route()).any(|hop| has_just_missed(hop.peer)) {
+                return;
+            }
             return self.unbar_rested(now, needed);
         }
         let anew = || split(&holders, count, &FxHashMap::default());
