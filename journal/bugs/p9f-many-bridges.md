@@ -6,15 +6,18 @@
 then took over 10 s. With a liar, crashes and frozen peers as well, 17 of 4,000 worlds with random cuts took a minute for a token, ran out of time, or
 were refused as `busy`. No token was wrong.
 
-**Cause.** Not traced. Each boundary needs a [bridge](p9c-cut-between-peers.md) of its own, which goes up after its own time-outs, and a change of
-route drops those that stand.
+**Cause.** Each boundary needs a [bridge](p9c-cut-between-peers.md) of its own, which went up after six time-outs, or over 3 s on uneven links. Each change of route, and each cut back, dropped those that stood.
+A hop that had changed its source also waited 2 s for a confirmation that could not cross the cut.
 
-**Tried.** The fix of [P9c](p9c-cut-between-peers.md) mended a cut at one boundary. Left to try: have the client remember which peers cannot reach
-each other, and bridge those at once.
+**Tried.** A pipeline remembers for 15 s which peers could not hear which (`client/pipeline/cut_links.rs`), and bridges those at once. After two such links it does the same for other links from their sources or to their readers.
+A first bridge goes up after 1.5 s, unless two time-outs are longer. A bridged hop waits for no confirmation, and a bridge no longer keeps a session in a long replay from a chain that needs none. 
+Of 1,000 worlds with all links cut, 18 had a long wait, and now two have (628 and 933). Those were not traced. Worlds with a liar and crashes as well were not run again.
 
-**Test.** `a_session_whose_peers_reach_only_its_client_goes_on_within_ten_seconds` in `crates/protocol/tests/strangers/random_worlds.rs`, expected to
-fail.
+**Test.** `a_session_whose_peers_reach_only_its_client_goes_on_within_ten_seconds` in `crates/protocol/tests/strangers/random_worlds.rs`, and
+`so_does_it_in_thousands_of_further_worlds` after it, which is expected to fail.
 
-**Cost.** None.
+**Attacked.** Not yet.
 
-**Known issue.** If the peers of a long chain cannot reach each other at all, although the client reaches them, a session can pause for over 10 s.
+**Cost.** For up to 15 s after such a cut, the client may carry rows that also get through directly.
+
+**Known issue.** If the peers of a long chain cannot reach each other at all, although the client reaches them, a session can now and then pause for over 10 s.

@@ -434,11 +434,8 @@ fn one_peer_s_nan_is_not_put_down_to_the_model_while_the_other_holder_is_away() 
     run_seed(110_443).unwrap_or_else(|error| panic!("{error}"));
 }
 
-// Known issue: journal/bugs/p9f-many-bridges.md
-#[test]
-#[should_panic(expected = "it hangs")]
-fn a_session_whose_peers_reach_only_its_client_goes_on_within_ten_seconds() {
-    all_end_well(|world| World {
+fn with_peers_parted(world: World) -> World {
+    World {
         lies: Vec::new(),
         accidents: Vec::new(),
         loss: 0.0,
@@ -446,7 +443,20 @@ fn a_session_whose_peers_reach_only_its_client_goes_on_within_ten_seconds() {
         patience: Duration::from_secs(10),
         parts_peers: true,
         ..world
-    });
+    }
+}
+
+#[test]
+fn a_session_whose_peers_reach_only_its_client_goes_on_within_ten_seconds() {
+    all_end_well(with_peers_parted);
+}
+
+// Known issue: journal/bugs/p9f-many-bridges.md
+#[test]
+#[should_panic(expected = "it hangs")]
+fn so_does_it_in_thousands_of_further_worlds() {
+    (300..10_000)
+        .for_each(|seed| run_changed(seed, with_peers_parted).unwrap_or_else(|error| panic!("{error}")));
 }
 
 #[test]

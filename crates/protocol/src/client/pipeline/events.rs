@@ -6,6 +6,8 @@ use std::time::Duration;
 use rand::RngExt;
 use relay_model::NotFinite;
 
+use super::cut_links::Link;
+use super::hop_silence::LEAST_PATIENCE_PART;
 use super::{Dispute, Pipeline, ring};
 use crate::activation_log::Rejected;
 use crate::client::progress::Progress;
@@ -13,7 +15,7 @@ use crate::client::provenance;
 use crate::client::replica::{Awaited, Purpose, Replica};
 use crate::client::shared::Shared;
 use crate::limits::{
-    BACKGROUND_RETRY, LINK_SILENCE, NOTABLE_DELAY, NOTABLE_PAUSE, RETRY_AFTER, STANDBY_RETRY,
+    BACKGROUND_RETRY, BRIDGE_PATIENCE, LINK_SILENCE, NOTABLE_DELAY, NOTABLE_PAUSE, RETRY_AFTER, STANDBY_RETRY,
 };
 use crate::time::{from_ms, to_ms};
 use crate::*;
@@ -231,7 +233,13 @@ impl Pipeline {
         let upstream = live_source
             .filter(|it| it.span.end < self.blocks.end)
             .map(|it| (it.progress(length).1, send_ms(it)));
-        let patience = live_source.map(|it| 3 * shared.timeout(now, &it.advert));
+        let patience = live_source.map(|it| {
+            let timeouts = shared.timeout(now, &it.advert) + shared.timeout(now, &replica.advert);
+            (3 * timeouts).min(BRIDGE_PATIENCE.max(timeouts))
+        });
+        let link = live_source
+            .filter(|_| replica.span.start > 0)
+            .map(|it| Link { source: it.peer(), reader: replica.peer() });
         let cut_after = live_source.and_then(|it| cut_after(shared, it, replica));
         let carry_ms = live_source.map_or(0.0, |it| shared.row_receive_ms(&it.advert, length));
         let is_overdue = !self.state.is_repairing() && progress.overdue_at.is_some_and(|at| at <= now);
@@ -262,11 +270,19 @@ impl Pipeline {
         replica.on_status(now, shared, status, length, upstream, awaited);
         let saved = self.saved.end(replica.span.start).unwrap_or(0);
         replica.delays.on_carried(replica.feeder.on_saved(now, saved, carry_ms));
+        let silence = Duration::from_millis(status.source_silent_ms.into());
         if is_in_route {
-            let patience = patience.map(|it| it + 3 * shared.timeout(now, &replica.advert));
-            let (silence, was_bridged) =
-                (Duration::from_millis(status.source_silent_ms.into()), replica.feeder.is_bridged());
+            let was_bridged = replica.feeder.is_bridged();
             replica.feeder.on_source_silence(silence, patience.map(|it| self.hop_silence.bear(silence, it)));
+            if let Some(link) = link {
+                if patience.is_some_and(|it| silence > it / LEAST_PATIENCE_PART)
+                    && replica.feeder.is_bridged()
+                {
+                    self.cut_links.add(now, link);
+                } else if self.cut_links.is_likely_cut(now, link) {
+                    replica.feeder.bridge();
+                }
+            }
             // Between distant peers a bridge is due only after the wait must have been given its reason.
             let is_cut = progress.delivered > 0 && cut_after.is_some_and(|it| silence > it);
             if !was_bridged && (is_cut || replica.feeder.is_bridged()) {
@@ -274,6 +290,9 @@ impl Pipeline {
             }
         } else {
             replica.feeder.end_bridge();
+            if let Some(link) = link.filter(|_| patience.is_some_and(|it| silence > it)) {
+                self.cut_links.add(now, link);
+            }
         }
         let copied = if is_last { Some(self.outputs.end()) } else { self.saved.end(replica.span.end) };
         if asked.is_some() && copied.is_some_and(|end| end < status.copied) {

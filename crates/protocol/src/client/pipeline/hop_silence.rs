@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 /// However long earlier routes were silent, a hop gets one part in so many of the usual time to reach its source.
-const LEAST_PATIENCE_PART: u32 = 3;
+pub(super) const LEAST_PATIENCE_PART: u32 = 3;
 
 #[derive(Default)]
 pub(super) struct HopSilence {

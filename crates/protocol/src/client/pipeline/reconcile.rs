@@ -3,13 +3,14 @@
 use rand::RngExt;
 
 use super::choices::{Choices, Context};
+use super::cut_links::Link;
 use super::late_start::{self, HopTime};
 use super::poll::{self, Report};
 use super::replan::{Decision, Plan, Search, Situation, Stage};
 use super::replicas::Chosen;
 use super::tracer::Tracer;
 use super::wiring::{self, Instruction, Mode, Wirer};
-use super::{Pipeline, standbys};
+use super::{Hop, Pipeline, standbys};
 use crate::client::progress::{Progress, WINDOW, WaitReason};
 use crate::client::replica::{Phase, Purpose, Replica};
 use crate::client::shared::Shared;
@@ -63,7 +64,7 @@ impl Pipeline {
         if self.replicas.cut_back_orphans(now, shared) {
             self.replan_by(now + SOONEST_REPLAN);
         }
-        if self.is_target_ready(shared, progress.length())
+        if self.is_target_ready(now, shared, progress.length())
             && !self.turn_down_late_start(now, shared, progress)
         {
             self.switch(now, shared, progress);
@@ -135,8 +136,10 @@ impl Pipeline {
             earlier_input_ms: it.delays.earlier_input_ms(),
             queue_ms: it.delays.queue_ms(),
         };
-        let waits_in_vain =
-            |it: &Replica| it.vouching.awaits_confirmation(length - 1) && report(it).overruns_ms.1 > 0.0;
+        let waits_in_vain = |it: &Replica| {
+            it.vouching.awaits_confirmation(length - 1)
+                && (it.feeder.is_bridged() || report(it).overruns_ms.1 > 0.0)
+        };
         if self.may_hold_old_rows && self.replicas.hops().flatten().any(waits_in_vain) {
             // The confirmation was lost, or cannot get through. Without the old rows none is needed.
             return self.cut_back(now, shared, progress);
@@ -304,14 +307,21 @@ impl Pipeline {
 
     /// The target replaces a broken route as soon as it is granted, and any other once it has caught up, so that a migration or a
     /// hedge never costs a pause. Its last steps are taken as urgently as the route's.
-    fn is_target_ready(&mut self, shared: &Shared, length: u32) -> bool {
+    fn is_target_ready(&mut self, now: Time, shared: &Shared, length: u32) -> bool {
         let joining = || self.replicas.iter().filter(|replica| replica.purpose == Purpose::Target);
         if !self.replicas.is_sound(shared, &self.replicas.target) || !joining().all(Replica::is_granted) {
             return false;
         }
         // Where two routes have lain across a cut the next may too, and its bridge would have to start again.
         let is_carrying = self.replicas.hops().flatten().any(|it| it.feeder.is_carrying());
-        if is_carrying && self.hop_silence.has_recurred() && !self.state.is_broken() {
+        // That costs less than the rest of a replay, where the target needs none and is not known to lie across the cut.
+        let is_cut = |pair: &[Hop]| {
+            self.cut_links.is_likely_cut(now, Link { source: pair[0].peer, reader: pair[1].peer })
+        };
+        let saves_replay = !self.replicas.target.windows(2).any(is_cut)
+            && joining().all(|it| it.is_warm(length))
+            && self.replicas.hops().flatten().any(|it| 2 * it.progress(length).1 < length);
+        if is_carrying && self.hop_silence.has_recurred() && !self.state.is_broken() && !saves_replay {
             return false;
         }
         // A repair that has yet to yield a token is not worth keeping beside a chain that has little to catch up on.
@@ -610,7 +620,7 @@ mod tests {
             rig.pipeline.state.on_switch(Time::ZERO, is_recovering);
             rig.aim_at(&[2]);
             rig.replica(2).on_token(LENGTH);
-            rig.pipeline.is_target_ready(&rig.shared, LENGTH)
+            rig.pipeline.is_target_ready(Time::ZERO, &rig.shared, LENGTH)
         });
         assert_eq!(is_ready, [false, true]);
     }

@@ -67,6 +67,10 @@ impl Feeder {
         self.is_bridged && self.is_advancing
     }
 
+    pub fn bridge(&mut self) {
+        self.is_bridged = true;
+    }
+
     pub fn end_bridge(&mut self) {
         self.is_bridged = false;
     }
