@@ -2,7 +2,7 @@
 
 use relay_lab::check::Breach;
 
-use crate::known_issues::{runs, runs_of_seeds};
+use crate::known_issues::{Run, runs, runs_of_seeds};
 
 const LONG_WAIT: &str = "a session waited too long";
 const HEAVY: &str = include_str!("known_issues/worlds/heavy.toml");
@@ -48,4 +48,13 @@ fn a_repair_gets_past_twenty_dead_holders_in_time_on_real_connections() {
         .replace("dht_lag_s = 30", "dht_lag_s = 30, real_transport = true");
     // About one seed in eight showed it.
     runs_of_seeds(&world, 1..201).for_each(|run| run.must_not(Breach::LongWait, LONG_WAIT));
+}
+
+#[test]
+fn a_young_swarm_keeps_a_long_prompt_off_a_lossy_path() {
+    for history in runs(include_str!("worlds/young-lossy-swarm.toml")).map(Run::finish) {
+        // It takes 7 s in a swarm that is a minute older.
+        let first_ms = history.sessions[0].tokens.first().map_or(i64::MAX, |token| token.ms);
+        assert!(first_ms < 14_000, "a prompt was sent over a lossy path, and took {first_ms} ms");
+    }
 }

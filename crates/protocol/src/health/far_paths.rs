@@ -6,7 +6,7 @@
 
 use rustc_hash::FxHashMap;
 
-use crate::limits::{LEASE, PATH_CENSUS_PERIOD};
+use crate::limits::{LEASE, PATH_CENSUS_PERIOD, PATH_SURVEY_PERIOD};
 use crate::{Coordinates, NodeId, SessionId, Time};
 
 /// No peer is believed that a round trip carries less than this, which would mean a loss of some 5%.
@@ -18,6 +18,10 @@ pub(crate) struct FarPaths {
     row_trips: f32,
     most_row_trips: f32,
     surveyed: Time,
+    /// Whether enough peers had figures then.
+    is_measured: bool,
+    /// What a session's own bulk was last seen to take, and when. It stands in for those figures.
+    seen: Option<(f32, Time)>,
     /// The peer that sends each session's outputs, and when the session last asked it to. Empty while no path is slow.
     last_hops: FxHashMap<SessionId, (NodeId, Time)>,
 }
@@ -28,6 +32,8 @@ impl FarPaths {
             row_trips: 0.0,
             most_row_trips: position_bytes as f32 / LEAST_WINDOW_BYTES,
             surveyed: Time::ZERO,
+            is_measured: false,
+            seen: None,
             last_hops: FxHashMap::default(),
         }
     }
@@ -38,8 +44,21 @@ impl FarPaths {
         let mut figures: Vec<f32> = figures.collect();
         figures.sort_unstable_by(f32::total_cmp);
         let middle = figures.len().checked_sub(2).map(|second_highest| second_highest.min(figures.len() / 2));
-        self.row_trips = middle.map_or(0.0, |middle| figures[middle].min(self.most_row_trips));
-        self.surveyed = now;
+        let seen = self.seen.filter(|&(_, at)| now - at < PATH_SURVEY_PERIOD).map(|(row_trips, _)| row_trips);
+        self.row_trips =
+            middle.map(|middle| figures[middle]).or(seen).unwrap_or(0.0).min(self.most_row_trips);
+        (self.surveyed, self.is_measured) = (now, middle.is_some());
+    }
+
+    /// Notes that each row of a session's bulk took `excess_ms` more than its links do, on a path whose round trip is `far_ms`. That is
+    /// one reader's word, so it counts only in a swarm too young to have figures. True if it raises the estimate much.
+    pub fn observe(&mut self, now: Time, excess_ms: f32, far_ms: f32) -> bool {
+        let row_trips = (excess_ms / far_ms).min(self.most_row_trips);
+        let is_news = !self.is_measured && far_ms > 0.0 && row_trips > 2.0 * self.row_trips;
+        if is_news {
+            (self.row_trips, self.seen) = (row_trips, Some((row_trips, now)));
+        }
+        is_news
     }
 
     /// Whether figures may have come or gone since the last survey.

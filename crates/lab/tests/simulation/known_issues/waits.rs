@@ -2,7 +2,7 @@
 
 use relay_lab::check::Breach;
 
-use super::{Run, runs, runs_of_seeds};
+use super::{runs, runs_of_seeds};
 use crate::cuts::{FLAPPING, heals_in_three_seconds};
 
 const LONG_WAIT: &str = "a session waited too long";
@@ -59,15 +59,4 @@ fn a_slow_spell_that_is_over_holds_no_repair_up() {
 fn a_repair_gets_past_a_row_of_dead_peers_in_time() {
     runs(include_str!("worlds/row-of-dead-peers.toml"))
         .for_each(|run| run.must_not(Breach::LongWait, LONG_WAIT));
-}
-
-// Known issue: journal/bugs/k17-admitted-limits.md
-#[test]
-#[should_panic(expected = "a prompt was sent over a lossy path")]
-fn a_young_swarm_keeps_a_long_prompt_off_a_lossy_path() {
-    for history in runs(include_str!("worlds/young-lossy-swarm.toml")).map(Run::finish) {
-        // It takes 7 s in a swarm that is a minute older.
-        let first_ms = history.sessions[0].tokens.first().map_or(i64::MAX, |token| token.ms);
-        assert!(first_ms < 14_000, "a prompt was sent over a lossy path, and took {first_ms} ms");
-    }
 }

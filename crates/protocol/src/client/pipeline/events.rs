@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use rand::RngExt;
-use relay_model::NotFinite;
+use relay_model::{NotFinite, PAGE_POSITIONS};
 
 use super::cut_links::Link;
 use super::hop_silence::LEAST_PATIENCE_PART;
@@ -12,8 +12,9 @@ use super::{Dispute, Pipeline, ring};
 use crate::activation_log::Rejected;
 use crate::client::progress::Progress;
 use crate::client::provenance;
-use crate::client::replica::{Awaited, Purpose, Replica};
+use crate::client::replica::{Awaited, Purpose, Replica, TOLERATED_SLOWNESS};
 use crate::client::shared::Shared;
+use crate::config::transfer_ms;
 use crate::limits::{
     BACKGROUND_RETRY, BRIDGE_PATIENCE, LINK_SILENCE, NOTABLE_DELAY, NOTABLE_PAUSE, RETRY_AFTER, STANDBY_RETRY,
 };
@@ -201,6 +202,7 @@ impl Pipeline {
         let (asked, is_grant) = (replica.exchange.asked_at(status.serial), !replica.is_granted());
         let notable_quote_ms = 2.0 * replica.delays.queue_ms() + to_ms(NOTABLE_PAUSE);
         self.note_status(now, shared, progress, status);
+        self.time_far_path(now, shared, status, length);
         self.reconcile_at = now;
         let replica = self.replicas.get(epoch).expect("just seen");
         let is_news = is_grant && replica.has_lost_parent() || replica.delays.queue_ms() > notable_quote_ms;
@@ -297,6 +299,27 @@ impl Pipeline {
         let copied = if is_last { Some(self.outputs.end()) } else { self.saved.end(replica.span.end) };
         if asked.is_some() && copied.is_some_and(|end| end < status.copied) {
             replica.copy_serial += 1;
+        }
+    }
+
+    /// Plans again if a hop's bulk comes from another region far more slowly than their links allow, as it does where packets are lost.
+    fn time_far_path(&mut self, now: Time, shared: &mut Shared, status: &Status, length: u32) {
+        let reader = self.replicas.get(status.id.epoch).expect("just seen");
+        let source = reader.source().and_then(|epoch| self.replicas.get(epoch));
+        let Some(source) = source.filter(|_| reader.is_active() && reader.span.start > 0) else { return };
+        let far_ms = Coordinates::far_ms(source.advert.coordinates, reader.advert.coordinates);
+        let is_held_by_path = far_ms > 0.0
+            && source.progress(length).1 > status.received + PAGE_POSITIONS
+            && !reader.feeder.has_part()
+            && [source, reader].iter().all(|it| it.delays.queue_ms() < to_ms(NOTABLE_PAUSE));
+        let receive_ms = transfer_ms(shared.config.position_bytes, reader.advert.link.down_mbit);
+        let links_ms = shared.cost_model.predict(&source.advert, length, 0.0).row_send.max(receive_ms);
+        let delays = &mut self.replicas.get_mut(status.id.epoch).expect("just seen").delays;
+        if let Some(row_ms) = delays.time_inflow(now, is_held_by_path.then_some(status.received))
+            && row_ms > TOLERATED_SLOWNESS * links_ms
+            && shared.cost_model.far_paths.observe(now, row_ms - links_ms, far_ms)
+        {
+            self.reconsider_by(now);
         }
     }
 

@@ -1,7 +1,7 @@
 //! How long one replica has held its session up since the last token, and whether it had said so beforehand.
 
 use crate::Time;
-use crate::limits::LONGEST_QUEUE;
+use crate::limits::{INFLOW_SAMPLE, LONGEST_QUEUE};
 use crate::time::to_ms;
 
 /// Work that takes up to this many times its prediction is not stuck.
@@ -23,6 +23,8 @@ pub(in crate::client) struct Delays {
     input: Overrun,
     /// The part of that which is an earlier source's.
     earlier_input_ms: f32,
+    /// Since when its source has had bulk waiting for it, and how many rows it had then.
+    inflow: Option<(Time, u32)>,
     /// Its own, in sending a tap's outputs to the client, and how many of those had come.
     output: (Overrun, u32),
 }
@@ -108,6 +110,17 @@ impl Delays {
     pub fn on_carried(&mut self, expected_ms: f32) {
         self.input.ms = (self.input.ms - TOLERATED_SLOWNESS * expected_ms).max(0.0);
         self.earlier_input_ms = self.earlier_input_ms.min(self.input.ms);
+    }
+
+    /// Takes how many rows it has `received`, if its source has more waiting and nobody quotes a queue. Once that has long been so,
+    /// says how long each has taken.
+    pub fn time_inflow(&mut self, now: Time, received: Option<u32>) -> Option<f32> {
+        self.inflow = received.map(|received| self.inflow.unwrap_or((now, received)));
+        let (since, before) = self.inflow.filter(|&(since, _)| now - since >= INFLOW_SAMPLE)?;
+        self.inflow = None;
+        Some(received?.saturating_sub(before))
+            .filter(|&rows| rows > 0)
+            .map(|rows| to_ms(now - since) / rows as f32)
     }
 
     /// Takes how many of its `computed` outputs the client has `received`, each of which should take `row_ms`.

@@ -1,0 +1,16 @@
+# K17b. A young swarm sent long prompts over lossy paths
+
+**Status:** fixed
+
+**How it showed.** A prompt that takes 7 s in an older swarm took 17 s on average in one that had just started, and up to 31 s. Of 40 seeds, four had no answer in time and two were refused.
+
+**Cause.** Peers measure the paths between regions only in their first half minute ([loss.md](../loss.md)). Until then the planner priced a path by its links, and each hedge took another far peer.
+
+**Fix.** The client times a session's own bulk between two regions for 2 s. If that is three times slower than the links, and nobody quotes a queue, the figure stands in for the
+swarm's until there is one (`FarPaths::observe`). The prompt then takes 8.7 s on average, and at most 10.1 s.
+
+**Test.** `a_young_swarm_keeps_a_long_prompt_off_a_lossy_path` in `crates/lab/tests/simulation/waits.rs`.
+
+**Attacked.** Not yet.
+
+**Cost.** While the swarm has no figures, one peer that trickles its rows can make a client keep its bulk within regions for about a minute.
