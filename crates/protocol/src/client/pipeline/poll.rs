@@ -8,6 +8,8 @@ use crate::time::to_ms;
 
 pub(super) struct Poller {
     earliest: Time,
+    /// The session's length at the last poll.
+    length: u32,
 }
 
 /// What one active replica's answers have shown.
@@ -24,12 +26,17 @@ pub(super) struct Report {
 
 impl Poller {
     pub fn new(now: Time) -> Poller {
-        Poller { earliest: now }
+        Poller { earliest: now, length: 0 }
     }
 
     /// When the next poll is due, for a token that is overdue at that time.
     pub fn due(&self, overdue_at: Time) -> Time {
         overdue_at.max(self.earliest)
+    }
+
+    /// Notes a poll for the token after `length` positions. True if it is not the first.
+    pub fn is_repeat(&mut self, length: u32) -> bool {
+        std::mem::replace(&mut self.length, length) == length
     }
 
     pub fn put_off(&mut self, until: Time) {

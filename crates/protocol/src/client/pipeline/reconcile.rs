@@ -147,7 +147,14 @@ impl Pipeline {
         let blamed = poll::blame(active().map(report), self.replicas.longest_quote_ms());
         let interval = active().map(|it| shared.round_trip(&it.advert)).fold(waited / 4, Ord::max);
         let next_poll = self.poller.rest(now + shared.lag.slack(), interval);
-        self.replicas.iter_mut().filter(|it| it.is_active()).for_each(|it| it.exchange.ask_again());
+        // The first poll has shown where the step is. More polls of every hop would keep a late client's core full.
+        let is_narrow = self.poller.is_repeat(length) && shared.lag.is_overloaded();
+        let hop = self.replicas.hops().flatten().find(|it| it.progress(length).1 < length).map(|it| it.span);
+        let is_asked = |it: &Replica| match hop.filter(|_| is_narrow && it.purpose == Purpose::Route) {
+            Some(hop) => it.span.start <= hop.end && hop.start <= it.span.end,
+            None => it.is_active(),
+        };
+        self.replicas.iter_mut().filter(|it| is_asked(it)).for_each(|it| it.exchange.ask_again());
         for &(epoch, ms) in &blamed {
             if let Some(replica) = epoch.and_then(|epoch| self.replicas.get_mut(epoch)) {
                 self.holdups.add(now, replica.peer(), (ms - replica.delays.stuck_ms()).max(0.0));
