@@ -3,12 +3,14 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
+use relay_lab::check::Breach;
 use relay_lab::link::Nanos;
 use relay_lab::scenario::Fault;
 use relay_lab::sim::{Mischief, Tap};
 use relay_lab::world::Node;
 use relay_protocol::{Message, Strategy};
 
+use crate::known_issues::runs;
 use crate::story::{LONG, Story, TWO_OF_EACH, without_standbys};
 
 /// Counts the rows before the 3,000th that each node sends to each other: those of the prompt of a `LONG` session.
@@ -65,5 +67,12 @@ fn a_session_is_rebuilt_from_what_its_client_saved_once_its_chain_and_all_standb
         story.run_until_delivered(900);
         assert_eq!([0, 7].map(|block| rows.sent_to_server_of(&story, block)), [[3000, 0], last_hop]);
         story.ends_well();
+    }
+}
+
+#[test]
+fn newcomers_prompts_leave_a_downlink_to_the_replays_that_need_it() {
+    for run in runs(include_str!("worlds/prompts-beside-replays.toml")).take(12) {
+        run.must_not(Breach::LongWait, "a replay waited behind prompts");
     }
 }

@@ -4,8 +4,8 @@
 //! would then queue behind them, the peer would be suspected, and the repairs would bring more bulk. So the reader names a
 //! rate in each subscription, and the rates add up to less than the link.
 
-use crate::Class;
 use crate::config::transfer_ms;
+use crate::{Class, Demand};
 
 /// The share of the link that rows may take. The rest is for packet headers, control messages and bursts.
 const MOST_SHARE: f32 = 0.85;
@@ -13,20 +13,32 @@ const MOST_SHARE: f32 = 0.85;
 const LEAST_BULK_SHARE: f32 = 0.3;
 /// While a session waits for some bulk, background work gets this share of the room for bulk.
 const BACKGROUND_SHARE: f32 = 0.1;
+/// A repair gets this many times the rate of a newcomer's prompt. It does not get all, as its source may be too slow to use that.
+const REPAIR_WEIGHT: f32 = 8.0;
 /// A source is told a new rate only if it differs by this factor.
 const NOTABLE_CHANGE: f32 = 1.3;
+
+/// The class in which a replica's inputs share the downlink. However long a prompt has waited, it is no repair.
+pub(super) fn stream_class(class: Class, demand: Demand) -> Class {
+    if demand.has_tokens() { class } else { class.max(Class::Prefill) }
+}
+
+fn weight(class: Class) -> f32 {
+    if class <= Class::Repair { REPAIR_WEIGHT } else { 1.0 }
+}
 
 pub(super) struct Downlink {
     mbit: f32,
     /// What decode steps and the standbys' share of them take.
     steady_mbit: f32,
-    urgent_streams: u16,
-    background_streams: u16,
+    /// The weights of the streams that sessions wait for, and of the others.
+    urgent_streams: f32,
+    background_streams: f32,
 }
 
 impl Downlink {
     pub fn new(mbit: f32) -> Downlink {
-        Downlink { mbit, steady_mbit: 0.0, urgent_streams: 0, background_streams: 0 }
+        Downlink { mbit, steady_mbit: 0.0, urgent_streams: 0.0, background_streams: 0.0 }
     }
 
     /// Counts anew the streams of bulk that are arriving.
@@ -38,26 +50,26 @@ impl Downlink {
     pub fn add(&mut self, class: Class) {
         let streams =
             if class == Class::Background { &mut self.background_streams } else { &mut self.urgent_streams };
-        *streams = streams.saturating_add(1);
+        *streams += weight(class);
     }
 
     /// The rate at which one stream of `class` may catch up.
     pub fn rate_mbit(&self, class: Class) -> f32 {
         let (share, streams) = match class {
-            Class::Background if self.urgent_streams == 0 => (1.0, self.background_streams),
+            Class::Background if self.urgent_streams == 0.0 => (1.0, self.background_streams),
             Class::Background => (BACKGROUND_SHARE, self.background_streams),
             _ => (1.0 - BACKGROUND_SHARE, self.urgent_streams),
         };
-        share * self.bulk_mbit() / f32::from(streams.max(1))
+        share * self.bulk_mbit() / (streams / weight(class)).max(1.0)
     }
 
     fn bulk_mbit(&self) -> f32 {
         (MOST_SHARE * self.mbit - self.steady_mbit).max(LEAST_BULK_SHARE * self.mbit)
     }
 
-    /// How long `bytes` of bulk would wait for other streams, which lack `others` bytes each.
-    pub fn quote_ms(&self, bytes: f32, others: impl Iterator<Item = f32>) -> f32 {
-        others.map(|other| other.min(bytes)).sum::<f32>()
+    /// How long `bytes` of bulk in `class` would wait for `others`, each of which lacks so many bytes.
+    pub fn quote_ms(&self, class: Class, bytes: f32, others: impl Iterator<Item = (Class, f32)>) -> f32 {
+        others.map(|(other, lacking)| lacking.min(bytes * weight(other) / weight(class))).sum::<f32>()
             * transfer_ms(1, (1.0 - BACKGROUND_SHARE) * self.bulk_mbit())
     }
 

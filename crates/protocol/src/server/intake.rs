@@ -2,6 +2,7 @@
 
 use super::Server;
 use super::admission::{Admission, Applicant};
+use super::downlink::stream_class;
 use super::giving_way::Repair;
 use super::grant::Growth;
 use super::promise::Promise;
@@ -65,7 +66,7 @@ impl Server {
                 self.absentees.on_newcomer(now, id, is_last_hop, spec.demand.max_queue_ms);
         }
         if granted.is_some() && replica.lacks_bulk(spec.demand.length) {
-            self.out.downlink.add(spec.class);
+            self.out.downlink.add(stream_class(spec.class, spec.demand));
         }
         replica.obey(now, &mut self.out, spec);
         if let Some(growth) = granted {
@@ -108,7 +109,12 @@ impl Server {
         let row_ms = self.out.row_ms();
         let uplink_ms = self.uplink.ahead_ms(replica, row_ms) / self.steady.uplink_left();
         let lacking = replica.promised().saturating_sub(replica.inputs.end());
-        let downlink_ms = self.downlink_queue_ms(replica.open.span, replica.class(), lacking, Some(id));
+        let downlink_ms = self.downlink_queue_ms(
+            replica.open.span,
+            stream_class(replica.class(), replica.spec.demand),
+            lacking,
+            Some(id),
+        );
         let queue_ms = self.batcher.ahead_ms(self.conditions(), replica).max(uplink_ms).max(downlink_ms);
         self.out.outbox.reply(now, replica.client, replica.status(now, queue_ms, self.load()));
     }
@@ -263,7 +269,12 @@ impl Server {
             class,
             demand,
             is_continued,
-            queue_ms: quote_ms(work_ms, send_ms).max(self.downlink_queue_ms(span, class, rows, None)),
+            queue_ms: quote_ms(work_ms, send_ms).max(self.downlink_queue_ms(
+                span,
+                stream_class(class, demand),
+                rows,
+                None,
+            )),
             backlog_ms: if class == Class::Prefill {
                 quote_ms(short_ms, short_ms) + to_ms(self.batcher.overdue(now))
             } else {
@@ -289,9 +300,8 @@ impl Server {
                 && (it.spec.class != Class::Background || class == Class::Background)
                 && Some(it.spec.id) != own
         });
-        self.out
-            .downlink
-            .quote_ms(bytes(rows), others.map(|it| bytes(it.demand().length.saturating_sub(it.inputs.end()))))
+        let lacking = |it: &Replica| bytes(it.demand().length.saturating_sub(it.inputs.end()));
+        self.out.downlink.quote_ms(class, bytes(rows), others.map(|it| (it.stream_class(), lacking(it))))
     }
 
     pub(super) fn on_starving(&mut self, now: Time, owner: Owner, Starving { span, demand }: Starving) {

@@ -7,6 +7,7 @@ use super::streams::{Inlet, Watch};
 use crate::activation_log::Rejected;
 use crate::feed::{BACKGROUND_ROWS, OVERDUE_STEPS};
 use crate::limits::LEASE;
+use crate::server::downlink;
 use crate::server::out::Out;
 use crate::time::{from_ms, to_ms};
 use crate::*;
@@ -45,9 +46,14 @@ impl Replica {
         self.repeat_confirmed(now, out);
     }
 
+    /// See [`downlink::stream_class`].
+    pub fn stream_class(&self) -> Class {
+        downlink::stream_class(self.spec.class, self.spec.demand)
+    }
+
     /// Tells its source if its share of the downlink has changed.
     pub fn adjust_rate(&mut self, now: Time, out: &mut Out) {
-        if self.inlet.is_subscribed && out.downlink.is_outdated(self.spec.class, self.inlet.mbit) {
+        if self.inlet.is_subscribed && out.downlink.is_outdated(self.stream_class(), self.inlet.mbit) {
             self.subscribe(now, out, false);
         }
     }
@@ -192,7 +198,7 @@ impl Replica {
         if wants_marker {
             self.inlet.unanswered_since.get_or_insert(now);
         }
-        self.inlet.mbit = out.downlink.rate_mbit(self.spec.class);
+        self.inlet.mbit = out.downlink.rate_mbit(self.stream_class());
         let mbit = self.inlet.mbit + self.steady_mbit(now, out);
         let subscription = Subscription { serial: self.inlet.serial, from, class: self.class(), mbit };
         let subscribe = Subscribe {

@@ -1,0 +1,20 @@
+# W1c. Newcomers' prompts took the downlink from repairs
+
+**Status:** fixed
+
+**How it showed.** In a trace of a [herd](w1-k8-herds.md), each replay into a rig came at 200 rows a second, and was computed as it came. In the test's world, sessions
+that would resume in 5.5 s waited 12 to 14 s, because twenty newcomers asked just after their loss.
+
+**Cause.** Compute and the uplink serve repairs before prompts. But a reader divided its downlink equally among all streams that sessions wait for
+(`protocol/src/server/downlink.rs`), and a repair's quote counted the prompts likewise.
+
+**Fix.** The replay of a session that has had tokens gets eight times the rate of a prompt, and quotes count the same weights.
+
+A first draft gave all repairs together eight times the rate of all prompts. Run from the same moment before each loss, it took the long waits of a `chats` with
+contexts of 2,000 positions and many prompts from 47 to 34 on two seeds. In five losses of smaller worlds it took 30 to 26, which may be chance.
+
+**Test.** `newcomers_prompts_leave_a_downlink_to_the_replays_that_need_it` in `crates/lab/tests/simulation/replays.rs`.
+
+**Attacked.** Not yet.
+
+**Cost.** A prompt arrives more slowly at a peer that is being sent replays. A stranger who claims to have tokens gets the larger share, as in compute and on the uplink.
