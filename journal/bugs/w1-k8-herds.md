@@ -8,6 +8,7 @@ in `overload` and `two-sites`. In the test's world 15 of 20 sessions wait, some 
 **Cause.** `Choices::add_holder` (`protocol/src/client/pipeline/choices.rs`) offers a large peer's whole span as one hop. It takes two others to
 replace it, and nobody has the rows between those. So the first sends the whole herd's histories through its uplink: in the test over 4 Gbit through
 two of 40 Mbit/s. The same boundary keeps standbys cold. A client's own replay is also slower than its link, for a reason that is not proven.
+One reason for slow replays from peers was that [prompts shared their downlink](w1c-prompts-take-a-repair-s-downlink.md), which is mended.
 
 **Tried.** A prototype cut each hop to what half of the other holders hold whole, and had the client save every boundary. It removed nine tenths of
 the waits in small worlds, for 10 to 45% of pace. But at full size it left 13 waits of 12, and made `shared-cores` worse. Saving boundaries without
@@ -25,6 +26,28 @@ the same three seeds, which had 208 waits:
 | announced replays count for 30% in a quote | 201 |
 | a row on an uplink costs more once a long queue has been seen | 241 |
 | shorter replays pass longer ones (`REPAIR_YIELDS_SHARE` + 1) | 157, and 123 with the steadier plans. Not kept, as quotes would no longer hold, and no full scenario was run |
+
+A later search forked each simulation a second before a rig froze, so that every design met the same swarm. *Small* is nine such losses, in a `chats` and an `overload` of
+59 peers and 24 blocks. *Long* is four losses of three rigs, in a `chats` of 262 peers and 36 blocks, with contexts of 2,000 positions and many prompts under way.
+Each cell counts waits of over 10 s. A tenth small loss is left out: it had 1 to 4, or over 100 with four of the designs, which was not traced. None of these was kept.
+
+| tried | small | long |
+| --- | --- | --- |
+| nothing | 28 | 107 |
+| a repair's quote leaves out the standbys' rows, which it passes | 28 | |
+| a repair's quote counts the replays that it would pass | 47 | 121, with the row above |
+| client and source race a replay that is late, and the client feeds no standby meanwhile | 35 | 114 |
+| shorter replays pass longer ones | 30 | |
+| a row on a new hop's uplink costs four times as much | 34 | |
+| less noise in a herd's choices | 34 | |
+| a repair bears a first queue of 4 s, or its patience grows a third as fast | 35, 39 | |
+| bulk goes four rows at a time | 39 | |
+| the simulator's TCP stays in slow start after a long queue, to see what a cure for that could gain | 28 | 111 |
+
+So no choice that is made after the loss helped, and TCP is not the cause in these worlds. Believing a repair's promise while the peer is wary changed nothing either, nor
+did letting repairs ask for twice the downlink. Whole runs were also made with every boundary saved, with no standbys at all, with a first turn's standbys and saved
+inputs kept, and with shorter queues on the uplink. One seed's count swung from 5 to 45 among them, and the two to four seeds that each had could not tell them apart. The same `chats` of 262 peers had no long wait in six
+losses with contexts of 1,100 positions. What is left to try must act before the loss: the cut, or fewer sessions on one rig. Neither was tried again, and nothing was run at full size.
 
 **Test.** `a_herd_resumes_in_time_when_two_peers_must_replace_one` in `crates/lab/tests/simulation/known_issues/waits.rs`, expected to fail.
 
