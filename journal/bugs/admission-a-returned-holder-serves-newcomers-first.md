@@ -13,6 +13,7 @@ finds it as soon as the starved sessions do, and has no replay to wait for.
 
 **Test.** `those_who_starved_go_first_on_a_holder_that_has_just_started` in `crates/lab/tests/simulation/admission.rs`.
 
-**Attacked.** Not yet.
+**Attacked.** Independently, on 20 fresh seeds of each of six other worlds: real connections, a round trip of 200 ms, a holder too small for any session, long prompts, a wiped
+holder, and five holders. A newcomer went first on 86 of those 120 before, and on none after. With the wiped holder, refusals rose from 193 to 267 of about 1,230. A freeze in place of the restart showed nothing either way.
 
 **Cost.** In a swarm that is half full, a new request that picks a new peer goes elsewhere, or begins up to 3 s later.

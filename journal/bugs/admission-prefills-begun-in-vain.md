@@ -32,7 +32,8 @@ A client's own thin uplink, shared by several long prompts, is not counted eithe
 **Test.** `a_prompt_that_cannot_be_in_time_is_refused_before_it_is_begun` in `crates/lab/tests/simulation/known_issues/admission.rs`, expected to fail. For what is mended,
 `prompts_that_a_queue_would_make_late_are_refused_before_they_have_a_chain` in `crates/lab/tests/simulation/admission.rs`.
 
-**Attacked.** Not yet.
+**Attacked.** Independently, on 20 fresh seeds each. With prompts of mixed lengths, refusals went from 389 to 404 of 800, and at a lighter load from 38 to 26 of 160. `cpus` and `friends` refused
+nobody on three seeds. But in [P3b](p3b-overlapping-spans.md)'s slow world with only seven requests, four of them at once, they rose from 28 to 62 of 140. On one seed an idle swarm served one of those four.
 
 **Cost.** Some prompts are refused that would just have been in time. In those 1,325 worlds, with the other changes to admission, 7,774 sessions were served where 7,867 had been, and 4,930 refused where 4,834 had been.
 In `queued-prompts.toml` 101 were served where 79 had been. A prompt of a second or two can wait behind a longer one that it used to pass.

@@ -13,6 +13,6 @@ Of a longer search only 20 s do, so that a swarm which has answered at last gets
 
 **Test.** `test_a_command_that_was_slow_to_join_is_still_refused_within_thirty_seconds` in `tests/test_faults.py`.
 
-**Attacked.** Not yet.
+**Attacked.** Independently, by reading only. After a search of 14 s or more, a client that is holding newcomers back refuses at once, without the 8 s. That is explicit and in time.
 
 **Cost.** After a slow start, a hole or a queue is waited out for that much less time.

@@ -17,6 +17,7 @@ On 100 fresh seeds of the test's world, such waits fell from 309 to none. With t
 
 **Test.** `newcomers_leave_running_sessions_a_token_every_ten_seconds_where_spans_overlap` in `crates/lab/tests/simulation/admission.rs`.
 
-**Attacked.** Not yet.
+**Attacked.** Independently, on 20 fresh seeds each of other spans with prompts of mixed lengths, and of a light load. Seeds with a long wait fell from 5 and 1 to none. The light load's
+refusals doubled, which was not told apart from [the turning down of late chains](admission-prefills-begun-in-vain.md).
 
 **Cost.** In those two worlds refusals rose from 86 to 89% and from 88 to 90%. In the second, long prompts are slower: 661 had their first token after 30 s, where 621 had. One slow session with a short hop, a stranger's too, slows a slow peer's prefills to a fifth of their idle rate at worst.

@@ -16,7 +16,7 @@ that reaches its limit would starve, which is P4. Here it should be served. The 
 
 **Test.** `a_request_is_served_though_the_one_holder_with_room_for_its_limit_refuses_everyone` in `crates/protocol/tests/strangers/growth.rs`, expected to fail. The test before it holds the part that is fixed.
 
-**Attacked.** Not yet.
+**Attacked.** Independently, by reading only. Nothing was found beyond the cost below.
 
 **Cost.** A request whose one large holder is stuck for 2 s goes on without a reservation, and can [outgrow its holders](admission-answers-without-a-limit-outgrow.md).
 
