@@ -24,6 +24,28 @@ use crate::*;
 /// A hop's first question to its source waits for the handshakes.
 const ROUND_TRIPS_OF_A_DIAL: u32 = 3;
 
+/// For how long a hop may go without hearing its source.
+#[derive(Clone, Copy)]
+struct SourceWatch {
+    /// Until the client carries the rows.
+    patience: Duration,
+    /// Until the wait is put down to a cut.
+    cut_after: Option<Duration>,
+    /// None where the rows come from the ring's last hop.
+    link: Option<Link>,
+}
+
+impl SourceWatch {
+    fn new(now: Time, shared: &Shared, source: &Replica, reader: &Replica) -> SourceWatch {
+        let timeouts = shared.timeout(now, &source.advert) + shared.timeout(now, &reader.advert);
+        SourceWatch {
+            patience: (3 * timeouts).min(BRIDGE_PATIENCE.max(timeouts)),
+            cut_after: cut_after(shared, source, reader),
+            link: (reader.span.start > 0).then(|| Link { source: source.peer(), reader: reader.peer() }),
+        }
+    }
+}
+
 impl Pipeline {
     pub fn on_message(
         &mut self,
@@ -235,14 +257,7 @@ impl Pipeline {
         let upstream = live_source
             .filter(|it| it.span.end < self.blocks.end)
             .map(|it| (it.progress(length).1, send_ms(it)));
-        let patience = live_source.map(|it| {
-            let timeouts = shared.timeout(now, &it.advert) + shared.timeout(now, &replica.advert);
-            (3 * timeouts).min(BRIDGE_PATIENCE.max(timeouts))
-        });
-        let link = live_source
-            .filter(|_| replica.span.start > 0)
-            .map(|it| Link { source: it.peer(), reader: replica.peer() });
-        let cut_after = live_source.and_then(|it| cut_after(shared, it, replica));
+        let watch = live_source.map(|it| SourceWatch::new(now, shared, it, replica));
         let carry_ms = live_source.map_or(0.0, |it| shared.row_receive_ms(&it.advert, length));
         let is_overdue = !self.state.is_repairing() && progress.overdue_at.is_some_and(|at| at <= now);
         if let Some(source) = source.filter(|it| {
@@ -272,6 +287,25 @@ impl Pipeline {
         replica.on_status(now, shared, status, length, upstream, awaited);
         let saved = self.saved.end(replica.span.start).unwrap_or(0);
         replica.delays.on_carried(replica.feeder.on_saved(now, saved, carry_ms));
+        let copied = if is_last { Some(self.outputs.end()) } else { self.saved.end(replica.span.end) };
+        if asked.is_some() && copied.is_some_and(|end| end < status.copied) {
+            replica.copy_serial += 1;
+        }
+        self.watch_source(now, progress, status, watch);
+    }
+
+    /// Bridges the way from a hop's source if the hop has not heard that for too long. There is no `watch` unless the source is live.
+    fn watch_source(
+        &mut self,
+        now: Time,
+        progress: &Progress<'_>,
+        status: &Status,
+        watch: Option<SourceWatch>,
+    ) {
+        let is_in_route = self.route().iter().any(|hop| hop.epoch == status.id.epoch);
+        let replica = self.replicas.get_mut(status.id.epoch).expect("just seen");
+        let (patience, link) = (watch.map(|it| it.patience), watch.and_then(|it| it.link));
+        let cut_after = watch.and_then(|it| it.cut_after);
         let silence = Duration::from_millis(status.source_silent_ms.into());
         if is_in_route {
             let was_bridged = replica.feeder.is_bridged();
@@ -295,10 +329,6 @@ impl Pipeline {
             if let Some(link) = link.filter(|_| patience.is_some_and(|it| silence > it)) {
                 self.cut_links.add(now, link);
             }
-        }
-        let copied = if is_last { Some(self.outputs.end()) } else { self.saved.end(replica.span.end) };
-        if asked.is_some() && copied.is_some_and(|end| end < status.copied) {
-            replica.copy_serial += 1;
         }
     }
 

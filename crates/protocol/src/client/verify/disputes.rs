@@ -211,14 +211,10 @@ impl Verifier {
         let needed = Vec::from_iter(holders.iter().map(|it| it.0).filter(|&it| self.doubts.is_barred(it)));
         if !needed.is_empty() || self.quorum == 1 {
             self.starved_since = Some(since);
-            // Going back to a liar throws away all that the honest hops have computed, and one of them may only be late.
-            let has_just_missed = |peer| {
-                shared.detector.suspicion(peer).is_some_and(|it| now - it.since < MISSED_ANSWER_PATIENCE)
-            };
-            if self.sides.iter().flat_map(|side| side.pipeline.route()).any(|hop| has_just_missed(hop.peer)) {
-                return;
+            if !self.has_just_missed_a_hop(now, shared) {
+                self.unbar_rested(now, needed);
             }
-            return self.unbar_rested(now, needed);
+            return;
         }
         let anew = || split(&holders, count, &FxHashMap::default());
         let sets = split(&holders, count, &self.shown).or_else(anew).expect("they suffice");
@@ -233,9 +229,15 @@ impl Verifier {
         if is_switch {
             self.shown.clear();
         }
-        self.doubts.bar(now, if is_starved { &[] } else { &stuck });
-        self.doubts.bar(now, &spared);
+        self.doubts.bar(now, &if is_starved { spared } else { [stuck, spared].concat() });
         self.start_anew(now, shared, progress, sets);
+    }
+
+    /// Going back to a liar throws away all that the honest hops have computed, and one that has just become a suspect may only be late.
+    fn has_just_missed_a_hop(&self, now: Time, shared: &Shared) -> bool {
+        let hops = self.sides.iter().flat_map(|side| side.pipeline.route());
+        hops.filter_map(|hop| shared.detector.suspicion(hop.peer))
+            .any(|it| now - it.since < MISSED_ANSWER_PATIENCE)
     }
 
     /// Starts a side on each of these `sets` of peers, in place of all that there are.
