@@ -2,21 +2,18 @@
 
 **Status:** open (waits)
 
-**How it showed.** Packet loss is not seen in a swarm's first half minute, within a region, or on one path among good ones. Measured again: a prompt
-that takes 6 s in an older swarm takes 17 to 28 s in a young one, on five seeds of six. Not measured again: eleven liars that pass the known-answer
-test paused verified sessions for 58 s ([liars.md](../liars.md)); hostile clients slow a swarm badly; a small swarm's hole took 54 s to close
-([sliding.md](../sliding.md)); and after a short cut a third of the peers are hidden from their own side for a moment.
+**How it showed.** Eleven liars that pass the known-answer test paused verified sessions for 58 s ([liars.md](../liars.md)). Measured again, with 3,000 positions and
+two honest chains beside them, the pause is 23 s. Not measured again: packet loss is not seen within a region, or on one path among good ones; hostile clients slow a swarm badly;
+a small swarm's hole took 54 s to close ([sliding.md](../sliding.md)); and after a short cut a third of the peers are hidden from their own side for a moment.
 
-**Cause.** For the loss: `PathProber` (`protocol/src/health/path_prober/`) gives one figure for all far paths, and none until it has probed. Until
-then the planner prices a path by its links, and one lossy connection carries 4 Mbit/s ([loss.md](../loss.md)).
+**Cause.** A liar that passes the test shows only in a dispute, and a session holds at most three chains at a time. Each new one costs a whole replay, and may be a liar's again.
+For the loss, `PathProber` (`protocol/src/health/path_prober/`) gives one figure for all far paths ([loss.md](../loss.md)).
 
-**Tried.** Nothing new. Left to try: price a path by what a session's own replay is seen to get through it, and plan again when that is far below the
-forecast.
+**Tried.** [Loss in a swarm's first half minute](k17b-a-young-swarm-s-lossy-path.md) is mended. Nothing was tried for the rest.
 
-**Test.** `a_young_swarm_keeps_a_long_prompt_off_a_lossy_path` in `crates/lab/tests/simulation/known_issues/waits.rs`, expected to fail. The other
-four have no test.
+**Test.** `a_verified_session_gets_past_eleven_liars_that_pass_the_exam_in_time` in `crates/lab/tests/simulation/known_issues/waits.rs`, expected to fail. The others have no test.
 
 **Cost.** None.
 
-**Known issue.** Packet loss that the swarm has not measured can make a prompt or a repair several times slower. Many lying peers can pause verified
-sessions for a minute, and hostile clients can slow a swarm.
+**Known issue.** Many lying peers can pause verified sessions for a minute, and hostile clients can slow a swarm. Packet loss within a region, or on one path
+among good ones, can make a prompt or a repair several times slower.

@@ -1,9 +1,12 @@
 //! A session resumes within 10 s wherever every block has a live holder.
 
 use relay_lab::check::Breach;
+use relay_lab::sim::Tap;
+use relay_protocol::Work;
 
 use super::{runs, runs_of_seeds};
 use crate::cuts::{FLAPPING, heals_in_three_seconds};
+use crate::story::{LONG, Story, TWO_OF_EACH, pause_ms};
 
 const LONG_WAIT: &str = "a session waited too long";
 
@@ -59,4 +62,27 @@ fn a_slow_spell_that_is_over_holds_no_repair_up() {
 fn a_repair_gets_past_a_row_of_dead_peers_in_time() {
     runs(include_str!("worlds/row-of-dead-peers.toml"))
         .for_each(|run| run.must_not(Breach::LongWait, LONG_WAIT));
+}
+
+// Known issue: journal/bugs/k17-admitted-limits.md
+#[test]
+#[should_panic(expected = "a session waited too long")]
+fn a_verified_session_gets_past_eleven_liars_that_pass_the_exam_in_time() {
+    /// Hops of all eight blocks lie from the twentieth token on, each time in another way. Their exams are far shorter.
+    struct Sly(f32);
+    impl Tap for Sly {
+        fn work(&mut self, work: &mut Work) {
+            let Work::Batch(jobs) = work else { return };
+            for job in jobs.iter_mut().filter(|job| job.span.len() == 8 && job.start + job.positions > 3020) {
+                self.0 += 1.0;
+                job.values[0] = (job.values[0] + 1.0 + self.0 % 199.0) % 200.0;
+            }
+        }
+    }
+
+    let pins = [TWO_OF_EACH, &[[0, 8]; 11]].concat();
+    let mut story = Story::with(&pins, &[LONG, &["expect={ verified = true }"]].concat()).tapped(Sly(0.0));
+    story.run_until_delivered(100);
+    let pause_ms = pause_ms(&story.session().tokens);
+    assert!(pause_ms <= 10_000, "{LONG_WAIT}: {pause_ms} ms");
 }
