@@ -16,7 +16,7 @@ Answers that are late for other reasons are in [K14e](k14e-notices-in-rare-storm
 
 **Test.** `a_hole_is_told_in_time_to_a_client_whose_downlink_is_seconds_behind` in `crates/lab/tests/simulation/notices.rs`.
 
-**Attacked.** Not yet.
+**Attacked.** Independently, on 15 fresh seeds. Late notices fell from 288 to none, and with `real_transport` from 316 to 23, which is [K14f](k14f-holes-on-the-worst-links.md). With no fault the client lost 2% of its tokens on either transport.
 
 **Cost.** In that world without its fault, on one seed, the client gets 7.3 tokens a second in place of 7.4. Its longest pause falls from 9.2 s to 3.1. The turns go by the link's stated speed,
 so a client that understates it is slowed to that, if it has so many sessions.

@@ -13,6 +13,6 @@ missed if it has owed an answer for two far round trips and half a second, with 
 
 **Test.** `a_hole_among_many_distant_holders_is_told_within_five_seconds` in `crates/lab/tests/simulation/notices.rs`.
 
-**Attacked.** Not yet.
+**Attacked.** Independently, with holders 700 ms away, on 30 fresh seeds each. No `no_holder` was false when two of a hundred were spared, or when all froze for only 3 s. With round trips of up to 1,100 ms a true hole is [still told late](k14f-holes-on-the-worst-links.md) as often as before.
 
 **Cost.** Where peers are over 375 ms away, a client dials about eight more holders when one of a route's peers is silent for 2 s.

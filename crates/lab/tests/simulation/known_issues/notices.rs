@@ -1,5 +1,7 @@
 //! What a user is told is true, and is told in time.
 
+use relay_lab::check::Breach;
+
 use relay_lab::fuzz::Symptom;
 
 use crate::notices::storms_lack;
@@ -13,4 +15,27 @@ fn notices_are_true_and_in_time_in_every_storm() {
         2_118_552,
     ];
     storms_lack(&seeds, &[Symptom::NotExplicit, Symptom::HiddenHole], "a notice was false or late");
+}
+
+// Known issue: journal/bugs/k14f-holes-on-the-worst-links.md
+#[test]
+#[should_panic(expected = "a hole was not called no_holder")]
+fn a_hole_among_holders_that_are_a_second_away_is_told_within_five_seconds() {
+    let world = include_str!("../worlds/second-hole.toml")
+        .replace("[[20, 200], [200, 30]], jitter = 0.1", "[[20, 700], [700, 30]], jitter = 0.6")
+        .replace("pin = [0, 8], regions = [1, 1]", "pin = [0, 8], regions = [1, 0]")
+        .replace("  { at_s = 2, do = \"freeze\", who = { class = \"many\" }, for_s = 3.5 },\n", "")
+        .replace("at_s = 8", "at_s = 10");
+    super::runs_of_seeds(&world, 1..201)
+        .for_each(|run| run.must_not(Breach::HiddenHole, "a hole was not called no_holder"));
+}
+
+// Known issue: journal/bugs/k14f-holes-on-the-worst-links.md
+#[test]
+#[should_panic(expected = "a hole was not called no_holder")]
+fn so_is_one_behind_a_thin_downlink_on_real_connections() {
+    let world = include_str!("../worlds/thin-downlink.toml")
+        .replace("dht_lag_s = 30", "dht_lag_s = 30, real_transport = true");
+    super::runs_of_seeds(&world, 1..201)
+        .for_each(|run| run.must_not(Breach::HiddenHole, "a hole was not called no_holder"));
 }
