@@ -15,6 +15,7 @@ contexts of 2,000 positions and many prompts from 47 to 34 on two seeds. In five
 
 **Test.** `newcomers_prompts_leave_a_downlink_to_the_replays_that_need_it` in `crates/lab/tests/simulation/replays.rs`.
 
-**Attacked.** Not yet.
+**Attacked.** Independently, on 30 fresh seeds each. Long waits fell from 39 to none in the test's world, from 63 to none with three times the newcomers, and from 50 to none on real connections, with no more refusals.
+Replays from a thin uplink, which cannot use their share, cost newcomers nothing. In 1,325 of the fuzzer's worlds with long prompts, the same four seeds failed before and after.
 
 **Cost.** A prompt arrives more slowly at a peer that is being sent replays. A stranger who claims to have tokens gets the larger share, as in compute and on the uplink.
