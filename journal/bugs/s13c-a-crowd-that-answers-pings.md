@@ -7,7 +7,7 @@
 **Cause.** A client loses a time-out on each that it tries, and to the peers they look alive.
 
 **Tried.** The cheap forms are fixed: a crowd [on one machine](s13d-a-crowd-on-one-machine.md), and one that [calls once and goes](s13e-a-crowd-that-calls-once.md). The stranger now needs an address that
-answers for every three tries that it costs a session.
+answers for every three tries that it costs a session, unless it [names the honest holder's](s13f-a-crowd-names-the-honest-machine.md).
 
 For one who has those there is no fix with free identities. A new client knows of each holder only its advert and its address, and the stranger can make both like an honest one's. It can grant a
 session and then withhold its rows, so only a try tells. With one honest holder among a thousand, that takes 500 tries on average. Making them side by side would send each prompt to hundreds of peers, in honest

@@ -72,6 +72,12 @@ impl World {
     }
 
     fn pass(&mut self, Envelope { from, to, message }: Envelope, manner: Manner) {
+        let is_at_honest_machine =
+            |it: &Bench| self.moved(it.peer.advert()).contact.address.0.as_ref() == honest_address();
+        if from != PEER && self.crowd.iter().find(|it| it.id() == to).is_some_and(is_at_honest_machine) {
+            // It answers only the peer that it has called itself.
+            return;
+        }
         let Some(poser) = self.crowd.iter_mut().find(|it| it.id() == to) else {
             return self.swarm.deliver(Envelope { from, to, message });
         };
@@ -99,6 +105,10 @@ impl World {
     }
 }
 
+fn honest_address() -> String {
+    format!("{PEER:?}")
+}
+
 /// Holds each kind of crowd to a `limit`, beside honest holders of several speeds.
 fn check(crash_after: u32, limit: Duration) {
     let addresses: [fn(u16) -> String; 3] = [
@@ -122,4 +132,15 @@ fn a_crowd_on_one_machine_does_not_keep_a_request_from_its_first_token() {
 #[test]
 fn a_crowd_on_one_machine_does_not_hold_a_repair_up_for_ten_seconds() {
     check(5, Duration::from_secs(10));
+}
+
+// Known issue: journal/bugs/s13f-a-crowd-names-the-honest-machine.md
+#[test]
+#[should_panic(expected = "the crowd held the session up")]
+fn nor_does_one_that_says_half_of_it_is_on_the_honest_holder_s_machine() {
+    let address = |nth| if nth % 2 == 0 { honest_address() } else { format!("192.0.2.7:{nth}") };
+    for (crash_after, limit_s) in [(0, 25), (5, 10)] {
+        let wait = World::new(30.0, Manner::Refuses, address).longest_wait(Manner::Refuses, crash_after);
+        assert!(wait.is_some_and(|it| it.as_secs() < limit_s), "the crowd held the session up: {wait:?}");
+    }
 }
