@@ -13,6 +13,7 @@ replay. If that is sooner than the stuck peer is expected to move, it is taken w
 
 **Test.** `nor_on_any_of_thousands_of_seeds` in `crates/protocol/tests/strangers/random_worlds.rs`.
 
-**Attacked.** Not yet.
+**Attacked.** Independently, by reading and with the fuzzer only.
+In 12,500 fresh seeds of the fuzzer, also with `--patient`, `--real-transport` and without gossip, this and the nine fixes made with it brought no new failure but one needless refusal, and removed two.
 
 **Cost.** A peer that is stuck for up to two seconds is hedged sooner, which costs replays if it then moves.

@@ -12,6 +12,7 @@ all unheard holders are asked at once. A client that is short of CPU does neithe
 
 **Test.** `a_repair_gets_past_twenty_dead_holders_in_time_on_real_connections` in `crates/lab/tests/simulation/waits.rs`.
 
-**Attacked.** Not yet.
+**Attacked.** Independently. None of 100 fresh seeds of its world had a long wait, where ten had.
+In 12,500 fresh seeds of the fuzzer, also with `--patient`, `--real-transport` and without gossip, this and the nine fixes made with it brought no new failure but one needless refusal, and removed two.
 
 **Cost.** A live holder whose dial is slow may be passed over for a slower peer, until the next review.

@@ -17,6 +17,8 @@ others say it while every block has a holder. Two say `repairing` of a chain tha
 | A sound chain's answers waited on the client's own downlink, which was called `repairing`. | 1012582 | That is a slow step, and `capacity` of all blocks. |
 | Peers' figures said that no token could be in time, so none had a notice, although 180 had come. | 1017595 | Eight quick tokens in a row overrule the figures. |
 
+Of the fresh seeds `2200000..2205000` one then had a false `no_holder`, as it had before (2201036, not traced). Of 2,500 each with `--patient`, with `--real-transport` and without gossip, none had a false or late notice.
+
 What is left:
 
 - A client whose timers are about 100 ms late gives each answer over a second more, and its budget allows eight dials and then one in 2 s. It may find a hole

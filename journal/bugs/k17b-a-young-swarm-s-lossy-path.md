@@ -11,6 +11,7 @@ swarm's until there is one (`FarPaths::observe`). The prompt then takes 8.7 s on
 
 **Test.** `a_young_swarm_keeps_a_long_prompt_off_a_lossy_path` in `crates/lab/tests/simulation/waits.rs`.
 
-**Attacked.** Not yet.
+**Attacked.** Independently. It holds on 15 fresh seeds, and without loss the first token comes exactly when it did. By reading, one reader that understates its rows can raise the price of far paths for all of its client's sessions for 45 s, while the swarm has no figures. That was not run.
+In 12,500 fresh seeds of the fuzzer, also with `--patient`, `--real-transport` and without gossip, this and the nine fixes made with it brought no new failure but one needless refusal, and removed two.
 
 **Cost.** While the swarm has no figures, one peer that trickles its rows can make a client keep its bulk within regions for about a minute.

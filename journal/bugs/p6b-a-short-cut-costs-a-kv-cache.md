@@ -12,6 +12,7 @@ take seconds a deadline has up to a second of grace, and the repeats have none. 
 
 **Test.** `a_short_cut_costs_a_slow_session_no_kv_cache` in `crates/lab/tests/simulation/waits.rs`.
 
-**Attacked.** Not yet.
+**Attacked.** Independently. On 12 fresh seeds no wait is too long, where one was on each. Cuts of 2 s over round trips of 150 ms cost no KV cache, before or after. The waits of 6 s that are left [have no notice](k14g-a-slow-token-has-no-notice.md).
+In 12,500 fresh seeds of the fuzzer, also with `--patient`, `--real-transport` and without gossip, this and the nine fixes made with it brought no new failure but one needless refusal, and removed two.
 
 **Cost.** None.

@@ -12,7 +12,8 @@ On nine seeds of the test's world, 15 waits of up to 31 s became none, and the l
 
 **Test.** `a_repair_does_not_wait_behind_newcomers_overdue_prefills` in `crates/lab/tests/simulation/waits.rs`.
 
-**Attacked.** Not yet.
+**Attacked.** Independently, with a holder that vanishes, and round trips of 60 ms. Of 12 fresh seeds one had a long wait, where eight had.
+In 12,500 fresh seeds of the fuzzer, also with `--patient`, `--real-transport` and without gossip, this and the nine fixes made with it brought no new failure but one needless refusal, and removed two.
 
 **Cost.** After a failure some newcomers get `busy` in place of a first token: in the second of those worlds 71% were refused, for 68%. A client that falsely claims tokens
 passes overdue prefills too, for 10 s of the scheduler's virtual time. The uplink's queue is unchanged.

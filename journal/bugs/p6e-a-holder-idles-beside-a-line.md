@@ -13,6 +13,7 @@ which every peer already answers. A load that is that fresh takes the place of t
 
 **Test.** `a_queued_replay_moves_to_a_holder_that_is_idle` in `crates/lab/tests/simulation/waits.rs`. The half second has no test of its own.
 
-**Attacked.** Not yet.
+**Attacked.** Independently. None of 35 fresh seeds of its world had a long wait, where 28 had.
+In 12,500 fresh seeds of the fuzzer, also with `--patient`, `--real-transport` and without gossip, this and the nine fixes made with it brought no new failure but one needless refusal, and removed two.
 
 **Cost.** Up to two questions a second from a session in a long line. A peer that vanishes in the middle of a long replay is replaced up to 0.4 s later.

@@ -17,4 +17,4 @@ is over. One that is refused within 4 s of that is refused `no_holder`, unless a
 
 **Attacked.** Not yet.
 
-**Cost.** None.
+**Cost.** Such a prompt now counts as starving, and [a newcomer may pass it](p9a3-a-verified-prompt-is-passed.md).

@@ -16,6 +16,7 @@ way to `repairing` when each side can have a holder that has not lied. (A first 
 which promise 23 demands. It now demands that each session is told the blocks that lack a holder, and never that room is short.
 
 **Attacked.** Independently, with round trips of 250 ms on the real transport, on 30 fresh seeds. No notice broke a promise, and the waits were as long as before. The new test was reviewed, and is as strict as the old.
+In the audit, with real processes, all 134 notices of a lacking holder were true.
 
 **Cost.** A change of interface: a new field in `stalled` events, and a new variant of `Stall`. A client that reads only `reason`, the lab's history and the gateway's
 `stalls_total` still see `capacity`, now after about 5 s in place of 8. So the lab counts such a session as starving sooner: on the fuzzer's

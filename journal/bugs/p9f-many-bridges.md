@@ -16,7 +16,8 @@ Of 1,000 worlds with all links cut, 18 had a long wait, and now two have (628 an
 **Test.** `a_session_whose_peers_reach_only_its_client_goes_on_within_ten_seconds` in `crates/protocol/tests/strangers/random_worlds.rs`, and
 `so_does_it_in_thousands_of_further_worlds` after it, which is expected to fail.
 
-**Attacked.** Not yet.
+**Attacked.** Independently, by reading and with the fuzzer only. A reader that claims two silent sources can have those sources' rows to honest readers carried by the client for 15 s. That was not run.
+In 12,500 fresh seeds of the fuzzer, also with `--patient`, `--real-transport` and without gossip, this and the nine fixes made with it brought no new failure but one needless refusal, and removed two.
 
 **Cost.** For up to 15 s after such a cut, the client may carry rows that also get through directly.
 

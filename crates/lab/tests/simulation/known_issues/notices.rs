@@ -1,9 +1,9 @@
 //! What a user is told is true, and is told in time.
 
 use relay_lab::check::Breach;
-
 use relay_lab::fuzz::Symptom;
 
+use super::runs;
 use crate::notices::storms_lack;
 
 // Known issue: journal/bugs/k14e-notices-in-rare-storms.md
@@ -38,4 +38,21 @@ fn so_is_one_behind_a_thin_downlink_on_real_connections() {
         .replace("dht_lag_s = 30", "dht_lag_s = 30, real_transport = true");
     super::runs_of_seeds(&world, 1..201)
         .for_each(|run| run.must_not(Breach::HiddenHole, "a hole was not called no_holder"));
+}
+
+// Known issue: journal/bugs/p9a3-a-verified-prompt-is-passed.md
+#[test]
+#[should_panic(expected = "a newcomer passed a starving session")]
+fn no_newcomer_passes_a_verified_session_that_has_long_lacked_a_holder() {
+    let seeds = [2_110_869, 2_113_243, 2_202_956];
+    storms_lack(&seeds, &[Symptom::Overtaken], "a newcomer passed a starving session");
+}
+
+// Known issue: journal/bugs/k14g-a-slow-token-has-no-notice.md
+#[test]
+#[should_panic(expected = "a long wait had no notice")]
+fn a_wait_of_six_seconds_has_a_notice_where_every_token_takes_five() {
+    for run in runs(include_str!("../worlds/blinking-slow-holder.toml")) {
+        run.must_not(Breach::SilentWait, "a long wait had no notice");
+    }
 }

@@ -1,0 +1,19 @@
+# P9a3. A newcomer can pass a verified session that has long been told that it lacks a holder
+
+**Status:** open (notices)
+
+**How it showed.** After [P9a2](p9a2-a-verified-prompt-loses-a-holder.md) and [P9b](p9b-verified-capacity.md), in 5 of about 20,000 seeds of the fuzzer in which no session was passed before: 2110869,
+2113243, 2202956, 2211240 with `--patient`, and 2230988 without gossip.
+
+**Cause.** Those fixes tell `capacity` after about 5 s, where a prompt was told `progress` for 28 s and a session under way `repairing` for 8. So its 10 s of starving now end sooner.
+Meanwhile the session avoids peers that have lied to it, or waits to share the holders out anew, and another client's newcomer can use them at once. Only the session's own client holds
+verified newcomers back. In 2110869 its holders' answers were late by fits, behind the newcomer's prefill, and it started anew 200 s later than before.
+
+**Tried.** A prompt's notice now ends as soon as two holders answer. That changed neither of the two seeds that it was tried on. Left to try: refuse a prompt that has been told of the lack for
+10 s, or tell the remaining holders to keep verified newcomers out.
+
+**Test.** `no_newcomer_passes_a_verified_session_that_has_long_lacked_a_holder` in `crates/lab/tests/simulation/known_issues/notices.rs`, expected to fail.
+
+**Cost.** None.
+
+**Known issue.** A verified session that has waited over 10 s for a second holder can be passed by a verified newcomer.
