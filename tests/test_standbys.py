@@ -3,7 +3,6 @@
 import json
 import time
 
-import pytest
 from harness import scrape
 
 # The prompt's replay takes 4 s, and a token 80 ms.
@@ -16,7 +15,6 @@ class StaysCold(Exception):
     pass
 
 
-@pytest.mark.xfail(strict=True, raises=StaysCold, reason="journal/bugs/client-a-peer-that-is-back-gets-no-standby.md")
 def test_a_peer_that_is_back_from_a_crash_gets_a_standby(swarm, tmp_path):
     serve = lambda name: swarm.serve(f"0..{BLOCKS}", f"{COSTS} --data {tmp_path / name}")
     peers = {name: serve(name) for name in ("ada", "ben")}

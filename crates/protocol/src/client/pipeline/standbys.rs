@@ -32,10 +32,11 @@ impl Standbys {
 }
 
 /// The best chain without each hop of the route, by the hop's epoch. New replicas are considered only if losing the hop's peer
-/// would otherwise mean a pause that a user notices. It is the planner's `fallback` that ranks the candidates.
+/// would otherwise mean a pause that a user notices. It is the planner's `fallback` that ranks the candidates. Where it finds none,
+/// suspects are asked whether they are back, for the next review.
 pub(super) fn wanted(
     now: Time,
-    shared: &Shared,
+    shared: &mut Shared,
     progress: &Progress<'_>,
     context: Context<'_>,
 ) -> Vec<(u32, Option<Vec<Chosen>>)> {
@@ -45,10 +46,15 @@ pub(super) fn wanted(
         let mut choices = Choices::new(now, shared, progress, context);
         let cold_ms = choices.cold_replay_ms(index);
         choices.leave_out(hop);
-        if cold_ms > to_ms(shared.lag.pause_worth_a_standby()) {
+        let is_worthwhile = cold_ms > to_ms(shared.lag.pause_worth_a_standby());
+        if is_worthwhile {
             choices.add_holders(hop.span, Role::Standby, false);
         }
-        wanted.push((hop.epoch, choices.planner().fallback(anchor).map(|path| choices.hops(&path))));
+        let fallback = choices.planner().fallback(anchor).map(|path| choices.hops(&path));
+        if is_worthwhile && fallback.is_none() {
+            shared.probe_returned_holders(now, hop.span);
+        }
+        wanted.push((hop.epoch, fallback));
     }
     wanted
 }
