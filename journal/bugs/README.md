@@ -2,43 +2,41 @@
 
 One file for each: how it showed, its cause, the fix or what was tried, its test and its cost. `scripts/list-bugs` writes this page.
 
-## Open: 32
+## Open: 29
 
 - [Answers that name no limit can outgrow the KV cache and starve](admission-answers-without-a-limit-outgrow.md)
 - [A prompt can be refused at 28 s with most of its prefill done](admission-prefills-begun-in-vain.md)
 - [Where an idle token takes 5 s, newcomers still make running sessions wait over 10 s](admission-prefills-on-the-slowest-peers.md)
-- [A stuck peer is borne for too long where many hops must replace it](client-a-long-way-round-is-overpriced.md)
-- [A prompt can swing to and from a liar until it is refused](client-a-prompt-swings-to-and-from-a-liar.md)
-- [A command that was slow to join is refused later than 30 s](commands-joining-is-not-counted.md)
 - [K1b. A hop of an ordinary session's route that computes wrongly changes its tokens](k1b-a-hop-computes-wrongly.md)
 - [K1c. Two peers that tell the same lie get it past `--verify`](k1c-two-peers-collude.md)
 - [K2b. A block's only holder can end a session with a NaN](k2b-a-sole-holder-s-nan.md)
 - [K4. A stranger who says that it starves keeps newcomers off a peer that is in use](k4-crying-starvation.md)
 - [K4. The founder of a public swarm does not follow a change of its router's address, if its port was forwarded by hand](k4-public-founder-s-router.md)
 - [K7. A cold replay of a large model takes a minute](k7-cold-replay.md)
-- [K10. Real connections heal slowly after a cut](k10-real-cuts.md)
+- [K10. Real connections heal slowly after a very short cut, and on a path that is full](k10-real-cuts.md)
 - [K11. A client that is short of CPU replaces a dead peer late](k11-late-clients.md)
 - [K12. A batch that began in a slow spell, or a row of dead peers far away, holds a repair up](k12-stuck-batches-and-dead-neighbours.md)
 - [K13. A peer that has room lets newcomers pass a session that starves](k13-starving-on-its-word-alone.md)
 - [K14e. In rare storms a notice is still false or late](k14e-notices-in-rare-storms.md)
+- [K14f. A hole is still told late on the worst links](k14f-holes-on-the-worst-links.md)
+- [K14g. Where every token takes about five seconds, a longer wait has no notice](k14g-a-slow-token-has-no-notice.md)
 - [K17. Limits that earlier work admitted, and that are not mended](k17-admitted-limits.md)
-- [L1c. Peers of unequal sizes can miss two whole chains](l1c-unequal-peers-miss-two-chains.md)
-- [A client whose router gets a new address waits for its dead connections](net-a-client-s-router-is-renumbered.md)
-- [P3b. Where peers' spans overlap, newcomers' prefills still make running sessions wait over 10 s](p3b-overlapping-spans.md)
 - [P4c. A stranger that advertises the largest KV cache can get requests with large limits refused](p4c-a-stranger-with-the-largest-cache.md)
 - [P6. Waits of 11 to 40 s after faults, with every block held](p6-long-waits-after-faults.md)
+- [P9a3. A newcomer can pass a verified session that has long been told that it lacks a holder](p9a3-a-verified-prompt-is-passed.md)
 - [P9f. A session can wait over 10 s where no peer reaches any other](p9f-many-bridges.md)
 - [A slow replay that suddenly speeds up can be evicted for sessions that came after it](peer-a-replay-that-speeds-up-loses-its-room.md)
 - [A stranger can fill a peer with sessions that cost it next to nothing](peer-cheap-sessions-fill-a-peer.md)
 - [S10b. Strangers with no weights can keep a hole open](s10b-posers-keep-a-hole-open.md)
 - [S12b. A stranger who has a block can boast of its KV cache](s12b-holders-boast-of-their-cache.md)
 - [S13c. A crowd of strangers at many addresses who answer pings delays sessions](s13c-a-crowd-that-answers-pings.md)
+- [S13f. A crowd on one machine can have the honest holder's machine passed over too](s13f-a-crowd-names-the-honest-machine.md)
 - [W1, K8. A herd without warm standbys waits over 10 s](w1-k8-herds.md)
-- [W2, K9. The reserve for replays refuses sessions in small swarms that have room](w2-k9-reserve-refuses.md)
-- [W3b. At a heal, a newcomer can still pass starved sessions on a peer that none of them used](w3b-a-peer-that-no-absentee-used.md)
+- [W3c. At the heal of a cut between near regions, a newcomer can still pass starved sessions](w3c-a-cut-between-near-regions.md)
 
-## Fixed: 249
+## Fixed: 273
 
+- [A holder that has just started serves newcomers before the sessions that starved for it](admission-a-returned-holder-serves-newcomers-first.md)
 - [Clients that are gone make every first token a second slower](admission-gone-clients-delay-newcomers.md)
 - [A long prefill was refused at 28 s if a replacement had a backlog just then](admission-long-prefill-thrown-away.md)
 - [C1. A peer that answered every spec with `Unknown` was chosen again for ever](c1-unknown-refusals.md)
@@ -75,9 +73,12 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [One peer that said it was full could get a request refused](client-a-false-full-refuses-a-verified-request.md)
 - [A first hop could make a replay last as long as it liked](client-a-first-hop-creeps.md)
 - [A forger stopped a verified session that had too few holders for a third chain](client-a-forger-without-a-third-chain.md)
+- [A stuck peer was borne for too long where many hops must replace it](client-a-long-way-round-is-overpriced.md)
 - [One peer's NaN was put down to the model if the honest holder had missed an answer](client-a-nan-beside-a-silent-holder.md)
 - [One peer's NaN could end a session while its blocks' other holder was away](client-a-nan-while-a-holder-is-away.md)
 - [A peer that answered pings and no specs could hang a verified session](client-a-peer-that-answers-only-pings-hangs-a-verified-session.md)
+- [A peer that is back from a crash or a cut gets no standby for about a minute](client-a-peer-that-is-back-gets-no-standby.md)
+- [A prompt could swing to and from a liar until it is refused](client-a-prompt-swings-to-and-from-a-liar.md)
 - [A session returned to a peer that had held it up](client-a-session-returns-to-a-peer-that-held-it-up.md)
 - [A session went back and forth for ever between a hop that withheld its rows and an honest one](client-a-successor-inherits-blame.md)
 - [A token was delivered after a route that had not computed it](client-a-token-under-the-next-route.md)
@@ -87,6 +88,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [Rows planted in an honest hop made the client drop all that hop's outputs](client-planted-rows-hide-true-ones.md)
 - [Rows of a hop that had left the route could still pass for confirmed](client-rows-of-a-departed-hop-slip-in.md)
 - [A peer that came back alone served nothing, though it had room for the whole model](commands-a-lone-peer-loads-nothing.md)
+- [A neighbour's name for its model could reverse the line that `relay nearby` shows](commands-a-neighbour-reorders-a-line.md)
 - [A chat was refused for good once it outgrew a small swarm's KV cache](commands-chat-outgrows-cache.md)
 - [A wrong digit in `swarm.key` silently gave another swarm](commands-damaged-key.md)
 - [A wrong bit in `swarm.key.model` gave a founder another key](commands-damaged-note-of-a-key.md)
@@ -97,6 +99,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A founder who had once come back by a friend's invitation was refused her own key](commands-founder-locked-out-after-joining.md)
 - [A founder behind a router was never told that her swarm could answer](commands-founder-never-told-complete.md)
 - [Ctrl-C in `relay chat` left the answer's last line on the screen twice](commands-interrupt-repeats-line.md)
+- [A command that was slow to join is refused later than 30 s](commands-joining-is-not-counted.md)
 - [A founder could still get a key that others know](commands-keys-still-shared.md)
 - [Friends who gave no `--data` could lose each other while the founder was off](commands-members-come-back-as-strangers.md)
 - [One wrong bit in `swarm.key.model` could still give a founder another key](commands-note-of-a-key-joined-or-cut.md)
@@ -126,6 +129,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [G12. Prompts could reach the log](g12-prompt-logged.md)
 - [G13. With `--api-key`, a site of `--cors-origin` could kill peers](g13-buttons-open-to-site.md)
 - [G14. A response that was confirmed as stored was lost at a restart](g14-stored-response-lost.md)
+- [A response that was stored while the date was far behind was removed after the next restart](gateway-a-leap-of-the-date-is-forgotten.md)
 - [A running answer was still ended as `busy`, after waiting for others' memory](gateway-answer-ended-while-waiting-for-memory.md)
 - [A crash of the browser lost the dashboard's latest turns](gateway-browser-crash-loses-turns.md)
 - [A request could be refused for sessions of its own that had just ended](gateway-busy-from-its-own-sessions.md)
@@ -158,15 +162,19 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [K6. Without gossip, a session resumed up to 30 s after coverage returns](k6-resuming-without-gossip.md)
 - [K10b. Peers gave up the KV caches of sessions beyond a cut](k10b-peers-move-during-a-cut.md)
 - [K10c. A warm replica beyond a cut was thrown away](k10c-an-orphan-beyond-a-cut-is-dropped.md)
+- [K10. After a cut of a few seconds, far connections were slow for seconds more](k10d-a-short-cut-leaves-connections-slow.md)
 - [K11b. A late client excused a dead peer for as long as it was late](k11b-a-late-client-excuses-the-dead.md)
 - [K12b. A repair tried dead holders one after another](k12b-dead-holders-one-after-another.md)
+- [K12d. A repair waited out the dial of a dead replacement](k12d-a-repair-waits-out-a-dial.md)
 - [K14. Ollama's streams were silent in a stall](k14-ollama-silent-in-stall.md)
 - [K14b. `no_holder` comes late to a client whose downlink is seconds behind](k14b-hole-behind-a-full-downlink.md)
 - [K14c. A new client was told `no_holder` where round trips take seconds](k14c-a-new-client-in-a-distant-swarm.md)
 - [K14d. A hole among many distant holders can be told late](k14d-a-hole-among-distant-holders.md)
 - [K16. A `route` named peers that did not compute the token](k16-false-routes.md)
+- [K17b. A young swarm sent long prompts over lossy paths](k17b-a-young-swarm-s-lossy-path.md)
 - [L1a. `relay plan` and the README promised three friends a standby that they cannot have](l1a-plan-promises-standby.md)
 - [L1b. Placement could miss two whole chains where there was room for them](l1b-placement-misses-two-chains.md)
+- [L1c. Peers of unequal sizes could miss two whole chains](l1c-unequal-peers-miss-two-chains.md)
 - [L1d. `relay plan` promised second standbys, and a first to many unequal machines, that placement often missed](l1d-plan-counts-more-standbys.md)
 - [L2. While the founder was off, members were shut out of a whole swarm](l2-members-shut-out-without-founder.md)
 - [L3. A peer that woke from a suspend could stay out of the DHT for good](l3-woken-peer-signs-old-dates.md)
@@ -222,15 +230,20 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [N20c. Errors repeated an invitation](n20c-errors-repeat-invitation.md)
 - [N20d. A flipped bit in `identity.key` silently gave another identity](n20d-damaged-identity.md)
 - [N20e. A damaged `manifest` stopped a volunteer at every start](n20e-damaged-manifest.md)
+- [A client whose router got a new address waited for its dead connections](net-a-client-s-router-is-renumbered.md)
 - [A false address for a node kept a peer from dialing its true one](net-a-false-address-blocks-a-dial.md)
+- [A stranger's false address kept a peer from replacing a silent connection](net-a-false-address-keeps-a-silent-connection.md)
 - [A true address that was named late in a dial waited for every later lie](net-a-late-true-address-waits-for-lies.md)
 - [A true address that was named late in a dial waited for every false relay](net-a-late-true-address-waits-for-relays.md)
 - [A peer's name could reverse the rest of its line](net-a-peer-s-name-reorders-text.md)
 - [A stranger who was refused a circuit took others' messages with it](net-a-refused-circuit-drops-others-messages.md)
+- [A false relay that never answered could keep a peer from dialing a node for good](net-a-stalling-relay-holds-a-dial.md)
+- [A stranger who made 64 MiB wait for a node had everybody's messages to it dropped](net-a-stranger-fills-a-node-s-queue.md)
 - [A caller that did not read could cost a relayed peer all its circuits](net-caller-evicts-guest.md)
 - [Three ways round the limit on dials](net-dials-beyond-the-limit.md)
 - [A peer that was far from its relay kept changing relays](net-far-guest-changes-relays.md)
 - [Some 64 addresses could keep a peer from dialing for anybody](net-many-addresses-fill-the-dial-limit.md)
+- [Strangers at many addresses could still have everybody's messages to a node dropped](net-many-strangers-fill-a-queue.md)
 - [A relayed peer could make its callers dial a third party without limit](net-punching-without-limit.md)
 - [Messages could overtake each other when two direct connections replaced a circuit](net-reordering-after-a-circuit.md)
 - [A stranger could make a peer behind a router announce its address at home](net-stranger-names-home-address.md)
@@ -239,9 +252,14 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [P1. Queued requests hung for good in a whole and idle swarm](p1-queued-requests-hang.md)
 - [P2. A stream that had no chain got no byte for as long as it waited](p2-stream-without-chain-silent.md)
 - [P3. With no fault, newcomers' prefills starve running sessions](p3-prefills-starve.md)
+- [P3b. Where peers' spans overlap, newcomers' prefills still make running sessions wait over 10 s](p3b-overlapping-spans.md)
 - [P4. With no fault, admitted answers outgrow the KV cache and starve](p4-growth-starves.md)
 - [P4b. An idle swarm refused a request whose limit only one holder could meet](p4b-a-limit-that-one-holder-meets.md)
 - [P5. Under `--no-gossip`, volunteers waited for their weights for good](p5-weights-without-gossip.md)
+- [P6b. Half a second of silence cost a slow session its KV cache](p6b-a-short-cut-costs-a-kv-cache.md)
+- [P6c. The replays in a line all ended as late as the last](p6c-replays-end-together.md)
+- [P6d. Repairs waited behind newcomers' prefills](p6d-repairs-behind-overdue-prefills.md)
+- [P6e. A holder idled while replays queued on the others](p6e-a-holder-idles-beside-a-line.md)
 - [P7, K15, W6. Neither a first token nor a refusal comes within 30 s](p7-k15-w6-late-first-tokens.md)
 - [P8. A full swarm tells verified requests that a block lacks a holder](p8-full-called-no-holder.md)
 - [P9a2. A verified prompt that loses its second holder is told only `progress`](p9a2-a-verified-prompt-loses-a-holder.md)
@@ -284,7 +302,10 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [Five tests freed a port and bound it again, so another test could take it](tests-ports-bound-twice.md)
 - [The tests of the terminal failed if they ran after certain others](tests-select-beyond-1023.md)
 - [W1b. A repair in a herd changed its plan at every answer](w1b-a-herd-s-plans-flip.md)
+- [W1c. Newcomers' prompts took the downlink from repairs](w1c-prompts-take-a-repair-s-downlink.md)
+- [W2, K9. The reserve for replays refused sessions in small swarms that have room](w2-k9-reserve-refuses.md)
 - [W3, K13. Newcomers pass sessions that have starved](w3-k13-overtaken.md)
+- [W3b. At a heal, a newcomer can still pass starved sessions on a peer that none of them used](w3b-a-peer-that-no-absentee-used.md)
 - [W4, K14. `no_holder` is said with no hole, or comes late in one](w4-k14-false-and-missing-no-holder.md)
 - [W5. The reason for a wait flips between `repairing` and `capacity`](w5-reasons-flip.md)
 - [On Windows, a file named `\proc\self\exe` was run in the place of the sandbox](windows-sandbox-program.md)
