@@ -2,8 +2,9 @@
 
 One file for each: how it showed, its cause, the fix or what was tried, its test and its cost. `scripts/list-bugs` writes this page.
 
-## Open: 29
+## Open: 30
 
+- [In a very slow swarm, a newcomer that has lost 2 s can turn down every chain](admission-a-slow-swarm-turns-down-every-chain.md)
 - [Answers that name no limit can outgrow the KV cache and starve](admission-answers-without-a-limit-outgrow.md)
 - [A prompt can be refused at 28 s with most of its prefill done](admission-prefills-begun-in-vain.md)
 - [Where an idle token takes 5 s, newcomers still make running sessions wait over 10 s](admission-prefills-on-the-slowest-peers.md)
@@ -13,7 +14,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [K4. A stranger who says that it starves keeps newcomers off a peer that is in use](k4-crying-starvation.md)
 - [K4. The founder of a public swarm does not follow a change of its router's address, if its port was forwarded by hand](k4-public-founder-s-router.md)
 - [K7. A cold replay of a large model takes a minute](k7-cold-replay.md)
-- [K10. Real connections heal slowly after a very short cut, and on a path that is full](k10-real-cuts.md)
+- [K10. Real connections heal slowly after a short cut, and on a path that is full](k10-real-cuts.md)
 - [K11. A client that is short of CPU replaces a dead peer late](k11-late-clients.md)
 - [K12. A batch that began in a slow spell, or a row of dead peers far away, holds a repair up](k12-stuck-batches-and-dead-neighbours.md)
 - [K13. A peer that has room lets newcomers pass a session that starves](k13-starving-on-its-word-alone.md)
@@ -162,7 +163,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [K6. Without gossip, a session resumed up to 30 s after coverage returns](k6-resuming-without-gossip.md)
 - [K10b. Peers gave up the KV caches of sessions beyond a cut](k10b-peers-move-during-a-cut.md)
 - [K10c. A warm replica beyond a cut was thrown away](k10c-an-orphan-beyond-a-cut-is-dropped.md)
-- [K10. After a cut of a few seconds, far connections were slow for seconds more](k10d-a-short-cut-leaves-connections-slow.md)
+- [K10. In the simulator, far connections were slow for seconds after a short cut](k10d-a-short-cut-leaves-connections-slow.md)
 - [K11b. A late client excused a dead peer for as long as it was late](k11b-a-late-client-excuses-the-dead.md)
 - [K12b. A repair tried dead holders one after another](k12b-dead-holders-one-after-another.md)
 - [K12d. A repair waited out the dial of a dead replacement](k12d-a-repair-waits-out-a-dial.md)

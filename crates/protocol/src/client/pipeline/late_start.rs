@@ -87,4 +87,12 @@ mod tests {
     fn idle_peers_are_never_turned_down() {
         assert_eq!(hop_to_blame(&[hop(0.0, 40_000.0)], Duration::from_millis(500), 0.0, 100.0), None);
     }
+
+    // Known issue: journal/bugs/admission-a-slow-swarm-turns-down-every-chain.md
+    #[test]
+    #[should_panic(expected = "was turned down")]
+    fn nor_are_they_by_a_newcomer_that_has_lost_some_seconds_and_would_still_be_in_time() {
+        let blamed = hop_to_blame(&[hop(0.0, 10_000.0)], Duration::from_secs(3), 0.0, 12_000.0);
+        assert!(blamed.is_none(), "an idle chain that would yield its token after 25 s was turned down");
+    }
 }
