@@ -14,6 +14,6 @@ One that answers is a candidate at the session's next review, some 12 s later.
 
 **Test.** `test_a_peer_that_is_back_from_a_crash_gets_a_standby` in `tests/test_standbys.py`.
 
-**Attacked.** Not yet.
+**Attacked.** Independently, as processes: in `standby:761`, and in the four trials that had failed (crashes of 10 and 30 s, a cut, and a session that began 20 s after the return). Each of the four paused for 0.4 s.
 
 **Cost.** A few dials at each review of a session that lacks a standby, while the table lists a dead peer as live.
