@@ -3,6 +3,23 @@
 [audit/README.md](../audit/README.md) says how to run it, how it judges, and what it does not check. Numbers are those of [the promises](../audit/PROMISES.md),
 and ids those of the files in [bugs/](bugs). The newest run is first. A finding was given its id by how it showed, and was not traced again.
 
+## ee702f4, seeds 761 to 764
+
+A release build with the last fixes of the protocol. It lacks one commit before ee702f4, b57eef1, which changes the transport; that and later commits are not covered. These are the twenty minutes of audit/README.md,
+with `apis` in place of `probes`. **43 runs, 16,256 sessions, 1,104,845 tokens and 499 faults. Among honest nodes no token or digest was wrong,** no session that had a token failed but with its own gateway
+or by `--stall-timeout`, and no node died. **41 runs broke nothing.** The cores were shared with other work. 22 runs were `SHORT OF CPU`, and so say less about time; none that is named below was.
+
+| bug | broke | how | world:seed |
+| --- | --- | --- | --- |
+| K1b | B1, 1 | a peer of the route lies: 5 sessions that were not verified have a wrong digest, 4 with wrong tokens | `deceived:761` |
+| the cost of C8, K2 | B3, 3 | one wait of 15.4 s while a block's only other holder lies | `deceived:761` |
+| P6 | B3, 3 | 3 waits of up to 19 s, after all three holders came back empty. It was 6 | `heavy:761` |
+| **new**: [P9k](bugs/p9k-an-estimate-ignores-a-second-replay.md) | 9 | an estimate of 16 s, 0.6 s before another holder gave the token | `heavy:761` |
+
+- **No longer seen, on one other seed each:** the waits in `queue`, whose longest was 3.7 s where it had been 22 s, and the cold replay in `standby`, whose longest pause was 0.4 s.
+- `"lacks":"holder"` was true all 234 times. `comeback` refused 60 requests.
+- **`capacity` was excused 435 times,** 103 of them for a wait of over 10 s, all in `overload:761` and `comeback:761`.
+
 ## 5ed07db, seeds 741 to 747
 
 A release build after the fixes of admission and notices, and before those of waits. These are the twenty minutes of audit/README.md, `trio`, `friends`, `calm` and three more `drawn`.
