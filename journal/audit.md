@@ -19,6 +19,7 @@ or by `--stall-timeout`, and no node died. **41 runs broke nothing.** The cores 
 - **No longer seen, on one other seed each:** the waits in `queue`, whose longest was 3.7 s where it had been 22 s, and the cold replay in `standby`, whose longest pause was 0.4 s.
 - `"lacks":"holder"` was true all 234 times. `comeback` refused 60 requests.
 - **`capacity` was excused 435 times,** 103 of them for a wait of over 10 s, all in `overload:761` and `comeback:761`.
+- `trio`, `flap` and `twice` were then run with seed 765, outside these totals: 1,203 sessions, 184,075 tokens and 50 faults. They broke nothing. The last two were short of CPU.
 
 ## 5ed07db, seeds 741 to 747
 
