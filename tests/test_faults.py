@@ -367,3 +367,4 @@ def test_a_verified_prompt_is_told_when_only_one_holder_is_left():
         word = next(event for event in events if event["event"] == "error" or event.get("reason") in ("no_holder", "capacity"))
         if (took := time.monotonic() - killed) > LONGEST_PAUSE:
             raise NotTold(took, word)
+        assert (word["event"], word.get("lacks"), word.get("blocks")) == ("stalled", "holder", [0, 8]), word
