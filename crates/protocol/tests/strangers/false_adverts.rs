@@ -587,6 +587,24 @@ fn so_is_one_that_calls_again_and_again_with_pongs_that_nobody_asked_for() {
     }
 }
 
+// Known issue: journal/bugs/s13g-a-crowd-that-is-announced-and-then-calls.md
+#[test]
+#[should_panic(expected = "after 30 s it names")]
+fn so_is_one_that_is_gossiped_about_just_before_it_calls() {
+    let (mut bench, template) = (Bench::new(), Advert::clone(Bench::new().peer.advert()));
+    bench.source = Some(SourceIp(1));
+    for id in (100..1100).map(node) {
+        let advert = signed(Advert { contact: contact(id), ..template.clone() });
+        bench.say(STRANGER, Message::Gossip(vec![GossipEntry::new(advert.clone())]));
+        bench.say(id, Message::Ping { stamp: 0, advert: Some(advert) });
+        bench.wait(0.005);
+    }
+    bench.source = None;
+    bench.wait(30.0);
+    let named = peers_named_by(&mut bench).len();
+    assert!(named < 100, "after 30 s it names {named} peers");
+}
+
 #[test]
 fn many_true_peers_behind_one_address_are_not_reported_down() {
     let mut peers: Vec<Bench> = [PEER].into_iter().chain((100..140).map(node)).map(Bench::of).collect();
