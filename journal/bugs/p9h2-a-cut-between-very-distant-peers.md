@@ -1,0 +1,16 @@
+# P9h2. A cut between very distant peers pauses a session for over 10 s
+
+**Status:** open (waits)
+
+**How it showed.** In an attack on [P9h](p9h-a-cut-between-distant-peers.md), with round trips of 400 ms. The holders of the first two hops are cut off from each other, and the client reaches
+all. On each of 10 seeds the longest wait was 10.4 to 11.6 s. Nobody was told `capacity`. At 250 ms no wait was over 10 s. It was not run on the code before that fix.
+
+**Cause.** Not traced. A [bridge](p9f-many-bridges.md) goes up only after time-outs that grow with the round trip, and the client must then carry the rows.
+
+**Tried.** Nothing yet. Left to try: put the bridge up as soon as the link counts as failed, which at this distance is sooner.
+
+**Test.** `a_cut_between_very_distant_peers_is_bridged_within_ten_seconds` in `crates/lab/tests/simulation/known_issues/notices.rs`, expected to fail.
+
+**Cost.** None.
+
+**Known issue.** Where round trips take 400 ms, a cut between two peers of a chain pauses its sessions for about 11 s, although the client reaches both.
