@@ -10,6 +10,7 @@
 
 **Test.** `a_response_that_was_stored_before_the_date_was_put_right_outlasts_a_restart` in `crates/gateway/src/response_store.rs`.
 
-**Attacked.** Not yet.
+**Attacked.** Independently. A gateway that [stops within 10 s of the leap](gateway-a-leap-just-before-a-stop.md) still loses the response. By reading only: one file that cannot be opened for writing
+keeps those after it from being dated forward, and several leaps of under a day each are taken for time that has passed.
 
 **Cost.** A long suspend, or a false leap that is taken back, keeps responses that much longer even across restarts. A leap while no gateway runs still cannot be told from time that has passed.

@@ -404,6 +404,24 @@ mod tests {
         assert_eq!(read(&store, ADA, 1), Err("not_found"));
     }
 
+    // Known issue: journal/bugs/gateway-a-leap-just-before-a-stop.md
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "a response of an hour ago is gone")]
+    async fn so_it_does_one_that_comes_right_after_the_date_was_put_right() {
+        let folder = tempfile::tempdir().unwrap();
+        let (store, right) = (store(folder.path(), true), SystemTime::now() + 10 * KEPT_FOR);
+        store.insert(ADA, 1, "[]", &body(1)).unwrap();
+        let (wrong, started) = (SystemTime::now(), tokio::time::Instant::now());
+        let date = move || (if started.elapsed().as_secs() < 31 { wrong } else { right }) + started.elapsed();
+        let tidying = tokio::spawn(store.clone().keep_tidy(date));
+        tokio::time::sleep(Duration::from_secs(36)).await;
+        tidying.abort();
+
+        tokio::spawn(store.clone().keep_tidy(date));
+        tokio::time::sleep(TIDY_EVERY).await;
+        assert_eq!(read(&store, ADA, 1), Ok(body(1)), "a response of an hour ago is gone");
+    }
+
     #[test]
     fn a_damaged_response_is_an_error_and_not_an_empty_conversation() {
         let folder = tempfile::tempdir().unwrap();
