@@ -28,7 +28,7 @@ A percentile of no sessions is `"inf"`, so that refusing everyone does not score
 ## False routes
 
 The page says that a route names the peers whose results are used. In a simulation that is [checked exactly](bugs/notices-a-token-sooner-than-its-route.md),
-and none of what follows applies. A history of processes does not say who computed a token, so there `check/routes.rs`
+and none of what follows applies. So nothing there now checks that tokens come no sooner than their route could compute them. A history of processes does not say who computed a token, so there `check/routes.rs`
 sends each token through the named peers as fast as the world allows, and flags one that came sooner. That one rule covers a peer that is
 dead, frozen, moved, slow, cut off or far away. In `smoke.toml`, simulated and as processes, it finds routes that name a peer in another
 region while tokens go on at the old pace.

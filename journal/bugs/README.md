@@ -2,12 +2,13 @@
 
 One file for each: how it showed, its cause, the fix or what was tried, its test and its cost. `scripts/list-bugs` writes this page.
 
-## Open: 30
+## Open: 34
 
 - [In a very slow swarm, a newcomer that has lost 2 s can turn down every chain](admission-a-slow-swarm-turns-down-every-chain.md)
 - [Answers that name no limit can outgrow the KV cache and starve](admission-answers-without-a-limit-outgrow.md)
 - [A prompt can be refused at 28 s with most of its prefill done](admission-prefills-begun-in-vain.md)
 - [Where an idle token takes 5 s, newcomers still make running sessions wait over 10 s](admission-prefills-on-the-slowest-peers.md)
+- [A gateway that stops within 10 s of a leap of the date loses the responses from before it](gateway-a-leap-just-before-a-stop.md)
 - [K1b. A hop of an ordinary session's route that computes wrongly changes its tokens](k1b-a-hop-computes-wrongly.md)
 - [K1c. Two peers that tell the same lie get it past `--verify`](k1c-two-peers-collude.md)
 - [K2b. A block's only holder can end a session with a NaN](k2b-a-sole-holder-s-nan.md)
@@ -26,12 +27,15 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [P6. Waits of 11 to 40 s after faults, with every block held](p6-long-waits-after-faults.md)
 - [P9a3. A newcomer can pass a verified session that has long been told that it lacks a holder](p9a3-a-verified-prompt-is-passed.md)
 - [P9f. A session can wait over 10 s where no peer reaches any other](p9f-many-bridges.md)
+- [P9h2. A cut between very distant peers pauses a session for over 10 s](p9h2-a-cut-between-very-distant-peers.md)
+- [P9k. A replay's estimate is far too high when another holder is about to finish first](p9k-an-estimate-ignores-a-second-replay.md)
 - [A slow replay that suddenly speeds up can be evicted for sessions that came after it](peer-a-replay-that-speeds-up-loses-its-room.md)
 - [A stranger can fill a peer with sessions that cost it next to nothing](peer-cheap-sessions-fill-a-peer.md)
 - [S10b. Strangers with no weights can keep a hole open](s10b-posers-keep-a-hole-open.md)
 - [S12b. A stranger who has a block can boast of its KV cache](s12b-holders-boast-of-their-cache.md)
 - [S13c. A crowd of strangers at many addresses who answer pings delays sessions](s13c-a-crowd-that-answers-pings.md)
 - [S13f. A crowd on one machine can have the honest holder's machine passed over too](s13f-a-crowd-names-the-honest-machine.md)
+- [S13g. A crowd that is gossiped about and then calls once is passed on for minutes](s13g-a-crowd-that-is-announced-and-then-calls.md)
 - [W1, K8. A herd without warm standbys waits over 10 s](w1-k8-herds.md)
 - [W3c. At the heal of a cut between near regions, a newcomer can still pass starved sessions](w3c-a-cut-between-near-regions.md)
 

@@ -15,5 +15,7 @@ One that answers is a candidate at the session's next review, some 12 s later.
 **Test.** `test_a_peer_that_is_back_from_a_crash_gets_a_standby` in `tests/test_standbys.py`.
 
 **Attacked.** Independently, as processes: in `standby:761`, and in the four trials that had failed (crashes of 10 and 30 s, a cut, and a session that began 20 s after the return). Each of the four paused for 0.4 s.
+Again, once each: the peer came back after 4 s, after 25 s, and beside four more holders that were killed with it and stayed dead. It got its
+standby in time in all three.
 
 **Cost.** A few dials at each review of a session that lacks a standby, while the table lists a dead peer as live.

@@ -15,6 +15,6 @@ The audit's `deceived:701` showed a second cause. Beside a liar five routes in a
 **Test.** `a_replay_among_those_of_other_clients_takes_roughly_as_long_as_was_said` in `crates/lab/tests/simulation/notices.rs`, and
 `the_time_that_earlier_routes_have_lost_is_not_expected_of_the_next` in `crates/protocol/src/client/session/replay_progress.rs`.
 
-**Attacked.** Not yet.
+**Attacked.** Independently, on 10 fresh seeds each, with three clients, and with six at round trips of 150 and 400 ms. No estimate was outside the test's bounds. `heavy.toml` was not run again.
 
 **Cost.** The first `replaying` may come a second later.

@@ -14,6 +14,6 @@ any session under way, also while it starts anew.
 
 **Test.** `a_verified_session_whose_holder_restarts_is_not_told_that_room_is_short` in `crates/lab/tests/simulation/notices.rs`.
 
-**Attacked.** Not yet.
+**Attacked.** Independently, on 30 fresh seeds each, with the peer away for 1, 2 and 5 s, and for 3 s with round trips of 150 ms. Nobody was told `capacity`.
 
 **Cost.** None.
