@@ -39,7 +39,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [W1, K8. A herd without warm standbys waits over 10 s](w1-k8-herds.md)
 - [W3c. At the heal of a cut between near regions, a newcomer can still pass starved sessions](w3c-a-cut-between-near-regions.md)
 
-## Fixed: 273
+## Fixed: 274
 
 - [A holder that has just started serves newcomers before the sessions that starved for it](admission-a-returned-holder-serves-newcomers-first.md)
 - [Clients that are gone make every first token a second slower](admission-gone-clients-delay-newcomers.md)
@@ -247,6 +247,7 @@ One file for each: how it showed, its cause, the fix or what was tried, its test
 - [A caller that did not read could cost a relayed peer all its circuits](net-caller-evicts-guest.md)
 - [Three ways round the limit on dials](net-dials-beyond-the-limit.md)
 - [A peer that was far from its relay kept changing relays](net-far-guest-changes-relays.md)
+- [A call from its own client hid from a peer that it could no longer be dialed](net-its-own-client-hides-a-move.md)
 - [Some 64 addresses could keep a peer from dialing for anybody](net-many-addresses-fill-the-dial-limit.md)
 - [Strangers at many addresses could still have everybody's messages to a node dropped](net-many-strangers-fill-a-queue.md)
 - [A relayed peer could make its callers dial a third party without limit](net-punching-without-limit.md)

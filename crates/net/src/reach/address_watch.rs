@@ -109,7 +109,11 @@ impl AddressWatch {
         self.told = Some(at);
     }
 
-    pub fn on_called(&mut self) {
+    /// A call from this machine, as the peer's own client makes, says nothing of whether others can dial it.
+    pub fn on_called(&mut self, from: SocketAddr, to: SocketAddr) {
+        if from.ip().to_canonical().is_loopback() || from.ip() == to.ip() {
+            return;
+        }
         self.was_called = true;
         self.doubt.take_if(|doubt| matches!(doubt, Doubt::ConnectionBroke(_)));
     }
@@ -269,7 +273,7 @@ mod tests {
         assert_eq!([believed(&found, &named), believed(&found, &stranger)], [[true; 2], [false; 2]]);
         found.has_moved = true;
         assert_eq!(believed(&found, &stranger), [false, true]);
-        found.on_called();
+        found.on_called(elsewhere, outside);
         assert_eq!(believed(&found, &named), [true, false]);
 
         let mut given = AddressWatch::new(options, own, outside, true);
@@ -277,5 +281,20 @@ mod tests {
         given.on_reached(named.clone(), Some(outside));
         given.on_reached(stranger.clone(), Some(outside));
         assert_eq!([believed(&given, &named), believed(&given, &stranger)], [[true; 2], [false; 2]]);
+    }
+
+    #[test]
+    fn a_call_from_its_own_machine_does_not_outweigh_a_prober_that_cannot_reach_a_peer() {
+        let [own, client, outside, beside, elsewhere] =
+            ["127.0.0.1:1", "127.0.0.2:2", "198.51.100.1:1", "198.51.100.1:2", "198.51.100.2:1"]
+                .map(|at| at.parse().unwrap());
+        let named = JoinAddress::new(Identity::random().id(), elsewhere);
+        let options =
+            NodeOptions::new(Arc::new(Model::open(&ModelSpec::Hashed(8)).unwrap()), vec![named.clone()]);
+        let mut watch = AddressWatch::new(options, own, outside, false);
+        watch.on_connection_broke();
+        watch.on_called(client, own);
+        watch.on_called(beside, outside);
+        assert!(watch.doubt.is_some() && watch.believes(&named, Verdict::Unreached));
     }
 }
