@@ -7,6 +7,7 @@
 **Cause.** The leap was left out only in the gateway's memory. The file kept its old date, so to the next gateway it was years old.
 
 **Fix.** The date is read every 10 s. At a leap of over a day, the files from before it are dated forward by as much, and synced.
+That has since given way to [an age in which the date has no part](gateway-a-leap-just-before-a-stop.md), which also mends what is listed below.
 
 **Test.** `a_response_that_was_stored_before_the_date_was_put_right_outlasts_a_restart` in `crates/gateway/src/response_store.rs`.
 

@@ -9,6 +9,7 @@ item removed its whole response.
 
 **Fix.** Nothing is removed in the first ten minutes, in which a machine learns the date. A later leap of over a day is not counted. A date that is wrong
 from before the start and stays so cannot be told from a month with the gateway off. Only a response's own id deletes it.
+The rules for the date have since given way to [an age in which it has no part](gateway-a-leap-just-before-a-stop.md).
 
 **Test.** `a_date_that_is_wrong_at_the_start_or_leaps_removes_no_response_early` in `crates/gateway/src/response_store.rs`, and `tests/test_stored.py`.
 

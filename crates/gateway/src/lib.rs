@@ -32,6 +32,7 @@ mod lanes;
 mod metrics;
 mod options;
 mod peer_metrics;
+mod response_ages;
 mod response_store;
 mod schema;
 mod scrape;

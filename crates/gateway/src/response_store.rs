@@ -1,7 +1,7 @@
 //! Finished responses, kept on disk so that later requests can refer to them. Each API key has its own.
 //!
 //! A response is one file, named by its owner and its id, and rests on no other. It has three lines of JSON: its output, the whole
-//! conversation before that, and its body. Nothing but the sum of their sizes is in memory, so gateways can share a folder.
+//! conversation before that, and its body. Nothing but their ages and the sum of their sizes is in memory, so gateways can share a folder.
 //! Every method waits for the disk.
 
 use std::collections::HashMap;
@@ -20,6 +20,7 @@ use serde_json::{Value, json};
 use crate::budget::Charge;
 use crate::error::ApiError;
 use crate::lanes::MOST_BODY_BYTES;
+use crate::response_ages::{Ages, Uptime};
 
 /// As with OpenAI. Before that, only its owner removes a response.
 const KEPT_FOR: Duration = Duration::from_secs(30 * 24 * 3600);
@@ -29,12 +30,9 @@ const MOST_BYTES: u64 = 1 << 30;
 const LEAST_BYTES: u64 = 8 << 10;
 /// How often old responses are removed. A draft of this age was left by a crash.
 const TIDY_EVERY: Duration = Duration::from_secs(3600);
-/// Nothing is removed this soon after the start. A machine that has just come up may not know the date yet.
-const FIRST_TIDY_AFTER: Duration = Duration::from_secs(600);
-/// A leap is soon noticed, since the gateway may be stopped.
-const READ_DATE_EVERY: Duration = Duration::from_secs(10);
-/// If the date leaps further than this between two readings, that is not taken for time that has passed.
-const LONGEST_LEAP: Duration = Duration::from_secs(24 * 3600);
+/// The ages are saved at each tidying, and a gateway may be killed at any time. So until that is an hour, it rests only for a
+/// quarter of the time that it has run, but for this long at least.
+const SHORTEST_REST: Duration = Duration::from_secs(1);
 /// A store that seems full is counted again, since others may have deleted files, but no more often than this.
 const RECOUNT_AFTER: Duration = Duration::from_secs(10);
 
@@ -52,6 +50,7 @@ impl Owner {
 #[derive(Clone)]
 pub struct ResponseStore {
     folder: Option<PathBuf>,
+    ages_file: Option<PathBuf>,
     has_keys: bool,
     most_bytes: u64,
     usage: Arc<Mutex<Usage>>,
@@ -66,40 +65,34 @@ struct Usage {
 
 impl ResponseStore {
     pub fn new(folder: Option<PathBuf>, has_keys: bool) -> ResponseStore {
-        ResponseStore { folder, has_keys, most_bytes: MOST_BYTES, usage: Arc::default() }
+        let ages_file = folder.as_ref().map(|folder| folder.with_extension("ages"));
+        ResponseStore { folder, ages_file, has_keys, most_bytes: MOST_BYTES, usage: Arc::default() }
     }
 
+    /// Removes a response once it has had its time both by its [proven age](Ages) and by the date.
     pub async fn keep_tidy(self, date: impl Fn() -> SystemTime) {
-        let (mut now, mut rest) = (date(), FIRST_TIDY_AFTER);
+        let Some(mut ages) = self.ages_file.clone().map(Ages::new) else { return };
+        let started = tokio::time::Instant::now();
         loop {
-            tokio::time::sleep(READ_DATE_EVERY).await;
-            let (store, expected, told) = (self.clone(), now + READ_DATE_EVERY, date());
-            now = told;
-            if let Some(leap) = told.duration_since(expected).ok().filter(|&leap| leap > LONGEST_LEAP) {
-                let redated = tokio::task::spawn_blocking(move || store.redate(expected, leap)).await;
-                now = if matches!(redated, Ok(Ok(()))) { told } else { expected };
-            }
-            rest = rest.saturating_sub(READ_DATE_EVERY);
-            if rest.is_zero() {
-                let store = self.clone();
-                let _ = tokio::task::spawn_blocking(move || store.tidy(&mut store.lock(), now)).await;
-                rest = TIDY_EVERY;
-            }
+            let (store, now) = (self.clone(), date());
+            let tidying = tokio::task::spawn_blocking(move || {
+                if let Ok(names) = store.names() {
+                    ages.update(names, Uptime::now());
+                }
+                store.tidy(&mut store.lock(), now, |name| ages.at_least(name));
+                ages
+            });
+            let Ok(updated) = tidying.await else { return };
+            ages = updated;
+            tokio::time::sleep((started.elapsed() / 4).clamp(SHORTEST_REST, TIDY_EVERY)).await;
         }
     }
 
-    /// Lets the responses from before the date leapt keep their age, also for the next gateway that starts.
-    fn redate(&self, leapt_from: SystemTime, leap: Duration) -> io::Result<()> {
-        let paths = self.folder.iter().flat_map(fs::read_dir).flatten().flatten().map(|entry| entry.path());
-        for path in paths.filter(|path| owner_of(path).is_some()) {
-            let file = File::options().write(true).open(path)?;
-            let saved = file.metadata()?.modified()?;
-            if saved <= leapt_from {
-                file.set_modified(saved + leap)?;
-                file.sync_all()?;
-            }
-        }
-        Ok(())
+    /// Those of the responses' files.
+    fn names(&self) -> io::Result<Vec<String>> {
+        let entries = fs::read_dir(self.folder.as_ref().ok_or(ErrorKind::NotFound)?)?;
+        let names = entries.flatten().filter_map(|entry| entry.file_name().into_string().ok());
+        Ok(names.filter(|name| owner_of(name.as_ref()).is_some()).collect())
     }
 
     /// The response is on the disk when this returns. After an error, all is as it was.
@@ -198,7 +191,7 @@ impl ResponseStore {
         let fits = |usage: &Usage| usage.bytes.get(&account).unwrap_or(&0) + bytes <= self.most_bytes;
         if usage.counted.is_none_or(|counted| !fits(&usage) && counted.elapsed() >= RECOUNT_AFTER) {
             // This only counts, as nothing is old at that date.
-            self.tidy(&mut usage, SystemTime::UNIX_EPOCH);
+            self.tidy(&mut usage, SystemTime::UNIX_EPOCH, |_| Duration::ZERO);
         }
         if !fits(&usage) {
             return Err(not_stored(format_args!(
@@ -217,14 +210,14 @@ impl ResponseStore {
     }
 
     /// Removes what has had its time, and counts the rest.
-    fn tidy(&self, usage: &mut Usage, now: SystemTime) {
+    fn tidy(&self, usage: &mut Usage, now: SystemTime, proven_age: impl Fn(&str) -> Duration) {
         *usage = Usage { bytes: HashMap::new(), counted: Some(Instant::now()) };
         for entry in self.folder.iter().flat_map(fs::read_dir).flatten().flatten() {
             let (path, Ok(file)) = (entry.path(), entry.metadata()) else { continue };
             let age =
                 file.modified().ok().and_then(|saved| now.duration_since(saved).ok()).unwrap_or_default();
             match owner_of(&path) {
-                Some(owner) if age < KEPT_FOR => {
+                Some(owner) if age.min(proven_age(&entry.file_name().to_string_lossy())) < KEPT_FOR => {
                     *usage.bytes.entry(self.account(owner)).or_default() += file.len().max(LEAST_BYTES);
                 }
                 None if age < TIDY_EVERY || !relay_disk::is_draft(&path) => {}
@@ -322,7 +315,12 @@ mod tests {
 
     /// With room for three responses.
     fn store(folder: &Path, has_keys: bool) -> ResponseStore {
-        ResponseStore { most_bytes: 3 * LEAST_BYTES, ..ResponseStore::new(Some(folder.into()), has_keys) }
+        let ages_file = Some(folder.join("ages"));
+        ResponseStore {
+            ages_file,
+            most_bytes: 3 * LEAST_BYTES,
+            ..ResponseStore::new(Some(folder.into()), has_keys)
+        }
     }
 
     fn read(store: &ResponseStore, owner: Owner, id: u64) -> Result<Value, &'static str> {
@@ -360,7 +358,7 @@ mod tests {
         std::mem::forget(relay_disk::Draft::new(&folder.path().join("any"), Readers::Owner).unwrap());
         fs::write(folder.path().join("a-note.jsonl"), "").unwrap();
         let files_after = |time| {
-            store.tidy(&mut store.lock(), SystemTime::now() + time);
+            store.tidy(&mut store.lock(), SystemTime::now() + time, |_| time);
             fs::read_dir(folder.path()).unwrap().count()
         };
         assert_eq!(
@@ -376,7 +374,7 @@ mod tests {
         store.insert(ADA, 1, "[]", &body(1)).unwrap();
         let (start, started) = (SystemTime::now(), tokio::time::Instant::now());
         let date = move || {
-            let is_right = (FIRST_TIDY_AFTER / 2..2 * TIDY_EVERY).contains(&started.elapsed());
+            let is_right = (Duration::from_secs(300)..2 * TIDY_EVERY).contains(&started.elapsed());
             start + started.elapsed() + if is_right { Duration::ZERO } else { 10 * KEPT_FOR }
         };
         tokio::spawn(store.clone().keep_tidy(date));
@@ -404,9 +402,7 @@ mod tests {
         assert_eq!(read(&store, ADA, 1), Err("not_found"));
     }
 
-    // Known issue: journal/bugs/gateway-a-leap-just-before-a-stop.md
     #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "a response of an hour ago is gone")]
     async fn so_it_does_one_that_comes_right_after_the_date_was_put_right() {
         let folder = tempfile::tempdir().unwrap();
         let (store, right) = (store(folder.path(), true), SystemTime::now() + 10 * KEPT_FOR);
@@ -420,6 +416,43 @@ mod tests {
         tokio::spawn(store.clone().keep_tidy(date));
         tokio::time::sleep(TIDY_EVERY).await;
         assert_eq!(read(&store, ADA, 1), Ok(body(1)), "a response of an hour ago is gone");
+    }
+
+    /// Runs a gateway for `time`, and kills it.
+    async fn run_for(time: Duration, store: &ResponseStore, date: impl Fn() -> SystemTime) {
+        tokio::time::timeout(time, store.clone().keep_tidy(date)).await.unwrap_err();
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_date_that_leaps_between_two_gateways_or_in_many_small_steps_removes_no_response() {
+        let folder = tempfile::tempdir().unwrap();
+        let (store, start) = (store(folder.path(), true), SystemTime::now());
+        store.insert(ADA, 1, "[]", &body(1)).unwrap();
+        let started = tokio::time::Instant::now();
+        run_for(2 * TIDY_EVERY, &store, || start + 1000 * started.elapsed()).await;
+        assert_eq!(read(&store, ADA, 1), Ok(body(1)));
+
+        // No gateway has seen this one, as if an older build had stored it.
+        store.insert(ADA, 2, "[]", &body(1)).unwrap();
+        run_for(2 * TIDY_EVERY, &store, || start + 10 * KEPT_FOR).await;
+        assert_eq!([1, 2].map(|id| read(&store, ADA, id)), [Ok(body(1)), Ok(body(1))]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_response_expires_on_a_gateway_that_is_killed_every_few_seconds() {
+        let folder = tempfile::tempdir().unwrap();
+        let (store, start) = (store(folder.path(), true), SystemTime::now());
+        store.insert(ADA, 1, "[]", &body(1)).unwrap();
+        let (mut ages, started) = (Ages::new(folder.path().join("ages")), tokio::time::Instant::now());
+        ages.update(store.names().unwrap(), None);
+        tokio::time::sleep(KEPT_FOR - Duration::from_secs(60)).await;
+        ages.update(store.names().unwrap(), None);
+
+        assert_eq!(read(&store, ADA, 1), Ok(body(1)));
+        for _ in 0..16 {
+            run_for(Duration::from_secs(5), &store, || start + started.elapsed()).await;
+        }
+        assert_eq!(read(&store, ADA, 1), Err("not_found"));
     }
 
     #[test]
