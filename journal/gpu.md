@@ -47,6 +47,9 @@ scripts/check-gpu.py 70b speed
 - The whole 70B's answer of 8 tokens had the CPU's digest. Its longer answers were not compared, but the 8B's were, up to a prompt of 2,000.
 - `relay reference` gave the same 40 tokens with `auto` as with `cpu` for all 25 tiny checkpoints in `crates/model/tests/fixtures/families`. The GPU took 16, and named why it left the rest.
 
+At 7f485e4, after [the kernels were made to keep what is not finite](bugs/m5-k3-nan-swallowed.md), the crate's 13 tests and `8b failover` passed on an H200 again. The sanitizer and the
+timings were not repeated.
+
 The 70B, in one run. The gateway is a second process on the same GPU:
 
 | | target | measured | blocks | the peer's head | the gateway's head |
