@@ -41,6 +41,11 @@ def test_a_job_without_scores_fails():
     assert judged(Result(Job("herd", "real", 1), {}, error="it panicked")).failures
 
 
+@pytest.mark.parametrize("scores", [{"violations": 3}, {"violations": 3, "violations_by_kind": {"long_wait": 1}}], ids=str)
+def test_a_broken_promise_of_no_kind_fails_since_it_could_be_a_wrong_token(scores):
+    assert judged(Result(Job("herd", "real", 1), scores)).failures
+
+
 def test_a_listed_scenario_fails_at_over_twice_its_count_plus_ten_and_false_routes_count():
     assert not judged(run("herd", long_wait=30, silent_wait=20)).failures
     assert judged(run("herd", long_wait=30, silent_wait=20, false_routes=1)).failures
@@ -303,6 +308,20 @@ def test_a_rise_must_name_the_fix_and_the_entry_that_gives_its_cost(repository, 
     assert not name_rise(repository, **{"commit": fix(repository), **flaw}).record(herd=20, pace=320.5).passes()
 
 
+@pytest.mark.parametrize("cost", ["Seed 2540 now fails.", "A pause went up to 2540 ms. The pace is as before.", "The pace on seeds 0 to 2540 is as before."])
+def test_a_figure_that_is_no_pace_allows_no_rise(repository, cost):
+    assert not name_rise(repository, fix(repository, cost), to=2540).record(herd=20, pace=2540).passes()
+
+
+@pytest.mark.parametrize("gain", [{"herd": 20, "pace": 290}, {"herd": 10}, {}], ids=str)
+def test_a_merge_cannot_drop_what_the_other_branch_has_gained(repository, gain):
+    repository.git("switch", "--create", "gains")
+    repository.record(**gain).commit().git("switch", "-")
+    repository.commit().git("merge", "--strategy=ours", "--no-edit", "gains")
+    assert not repository.passes()
+    assert repository.record(**gain).passes()
+
+
 def test_a_commit_that_changes_no_code_is_no_fix(repository):
     assert not name_rise(repository, fix(repository, code="README.md")).record(herd=20, pace=320.5).passes()
 
@@ -399,6 +418,7 @@ def test_the_whole_gate_runs_a_binary_judges_it_and_records_its_gains(repository
     assert gate(breaking("seed=2"), "lan:real").stdout == once.stdout
     assert len((root / "ran").read_text().split()) == 15, "the second time, every result was reused"
     assert gate(breaking("seed=2|seed=107"), "lan:real").returncode == 1
+    assert gate("echo {}; exit 1", "smoke:real:1").returncode == 1, "it says that it broke a promise, but not which"
     assert "panicked" in gate("echo panicked >&2; exit 101", "smoke:real:1").stdout
 
     assert gate(breaking("none"), "herd:real:1-10", "--record").returncode == 0

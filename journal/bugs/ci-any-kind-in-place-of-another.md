@@ -13,6 +13,7 @@ Older records do not say which kinds they counted, so each was given the kinds t
 
 **Test.** `test_a_listed_scenario_may_not_break_other_promises_in_place_of_its_own`, `test_the_recorded_list_lets_no_collapse_through` and `test_no_kind_and_no_share_may_rise_or_be_dropped` in `tests/test_gate.py`.
 
-**Attacked.** Not yet.
+**Attacked.** Independently, with false results. The gate read only the kinds, so a run that counted `violations` of no kind, or exited with 1 and named none, passed as clean. A renamed field would have blinded it so.
+Both now fail it: `test_a_broken_promise_of_no_kind_fails_since_it_could_be_a_wrong_token`. A listed scenario can still break five promises of a new kind on every run, with only a warning.
 
 **Cost.** None.

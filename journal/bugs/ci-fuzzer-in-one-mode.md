@@ -13,6 +13,7 @@ To demand none of 450 would fail two harmless changes in three. `are_outlived` t
 **Test.** `sessions_outlive_random_storms_on_the_real_transport`, `sessions_outlive_random_storms_without_gossip` and `sessions_that_ask_as_the_gateway_does_outlive_random_storms`
 in `crates/lab/tests/simulation/storms.rs`.
 
-**Attacked.** Not yet.
+**Attacked.** Independently, on seeds `3900000..3900300`. None failed in any mode, so the allowance of three in 150 is seldom needed, and a new bug of time that strikes under 2% of the worlds can hide in it.
+Each mode excused another number of waits, so each setting does reach the runs.
 
 **Cost.** About a minute of one core in `scripts/test`.

@@ -10,8 +10,10 @@
 that it replaces, and change both the code and that file, whose cost must give the new figure. So an entry cannot be used again after a later gain. Records of pauses, refusals and broken promises still may not rise.
 The gate cannot tell whether the named commit is what really cost the time. That is for a reviewer.
 
-**Test.** `test_a_record_of_pace_may_rise_as_far_as_a_named_fix_has_cost_and_only_once` and the three after it, in `tests/test_gate.py`.
+**Test.** `test_a_record_of_pace_may_rise_as_far_as_a_named_fix_has_cost_and_only_once` and the five after it, in `tests/test_gate.py`.
 
-**Attacked.** Not yet.
+**Attacked.** Independently, with forged rises in made-up repositories. Two passed, and are closed. Any figure in the entry's cost would do, so a fix that named seed 2540 allowed a pace of 2,540 ms.
+The cost must now say that the pace went to that many ms. And a merge that kept one branch's records hid all that the other had gained, counts too, since only first parents were read.
+`test_a_figure_that_is_no_pace_allows_no_rise` and `test_a_merge_cannot_drop_what_the_other_branch_has_gained` failed before. Whoever rewrites the history, the rules or a scenario's own limits is still caught only by a reviewer.
 
 **Cost.** None.

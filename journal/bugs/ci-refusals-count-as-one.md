@@ -11,6 +11,7 @@
 
 **Test.** `test_a_run_that_breaks_refused_max_is_held_to_its_share` and `test_the_recorded_list_lets_no_collapse_through` in `tests/test_gate.py`.
 
-**Attacked.** Not yet.
+**Attacked.** Independently, by reading and with the made-up results of its tests. None passed with a share over its limit. A merge could bring an older, higher share back, which is [closed](ci-no-fix-could-cost-pace.md).
+Refusals that stay within a scenario's own `refused_max` are not held to any record.
 
 **Cost.** None.

@@ -11,6 +11,7 @@
 
 **Test.** `test_a_long_wait_is_not_hidden_by_calling_it_capacity_when_nothing_was_short` in `tests/test_gate.py`.
 
-**Attacked.** Not yet.
+**Attacked.** Independently, by reading and with the made-up results of its tests. Six such waits fail any scenario. Up to five pass with a warning: always in a listed one, and in any other if ten further seeds are clean.
+One second in which something was short excuses a whole wait, as [SCENARIOS.md](../../docs/SCENARIOS.md#scores) defines it.
 
 **Cost.** None.

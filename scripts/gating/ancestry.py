@@ -38,6 +38,19 @@ def judge(root, verdict):
     for name, breaker in recorded.breakers.items():
         if name in names and (problem := _loosening(git, lists, name, breaker)):
             verdict.failures.append(problem)
+    verdict.failures += _lost_in_merges(git, recorded, rises)
+
+
+def _lost_in_merges(git, recorded, rises):
+    """A merge can keep one branch's records and drop the other's, which no version on the main line then shows."""
+    for version in git.versions(records.BEST, tomllib.loads, is_merged=True):
+        yield from filter(None, (_rise(git, [version], name, now, rises) for name, now in recorded.best.items()))
+    for commit, listed in git.versions(records.BREAKERS, records.parse_breakers, is_merged=True):
+        for name in sorted(recorded.breakers.keys() & git.scenarios_at(commit)):
+            if name not in (listed or {}):
+                yield f"{name} may not be a known breaker: it was not listed at {commit[:7]}"
+            elif problem := _risen_figure(name, listed[name], recorded.breakers[name], commit):
+                yield problem
 
 
 def _rise(git, bests, name, now, rises):
@@ -67,8 +80,11 @@ def _flaw(git, rise, recorded_at):
         return f"{rise.fix} must change both the code and {rise.journal}, which must be in journal/bugs"
     text = (git.root / rise.journal).read_text() if (git.root / rise.journal).is_file() else ""
     cost = re.search(r"^\*\*Cost\.\*\*(.*?)(?:\n\n|\Z)", text, re.M | re.S)
-    if not (cost and rise.to in map(float, re.findall(r"\d+(?:\.\d+)?", cost[1]))):
-        return f"the **Cost.** in {rise.journal} does not give the figure {rise.to}"
+    # It may have other figures too, such as a seed or a pause.
+    sentences = re.split(r"\.\s", cost[1]) if cost else []
+    paces = [float(figure) for it in sentences if "pace" in it for figure in re.findall(r"to\s(\d+(?:\.\d+)?)\sms", it)]
+    if rise.to not in paces:
+        return f"the **Cost.** in {rise.journal} does not say that the pace went to {rise.to} ms"
     return None
 
 
@@ -85,10 +101,16 @@ def _loosening(git, lists, name, breaker):
             if called not in listed:
                 renamed = "" if called == name else f", as {called},"
                 return f"{name} may not be added to the known breakers: it is not new, and{renamed} was not listed at {commit[:7]}"
-        for what, then, now in _figures(listed[called], breaker):
-            if now > then:
-                return f"{name}'s {what} was {then} at {commit[:7]}, and may not rise to {now}"
+        if problem := _risen_figure(name, listed[called], breaker, commit):
+            return problem
         text, later = git.show(commit, f"scenarios/{called}.toml") or text, commit
+    return None
+
+
+def _risen_figure(name, earlier, breaker, commit):
+    for what, then, now in _figures(earlier, breaker):
+        if now > then:
+            return f"{name}'s {what} was {then} at {commit[:7]}, and may not rise to {now}"
     return None
 
 
@@ -143,9 +165,16 @@ class _Git:
     def show(self, commit, path):
         return self._run("show", f"{commit}:{path}")
 
-    def versions(self, path, parse):
-        """Each commit that changed a file, newest first, with its contents, or None where it was deleted."""
-        for commit in self._run("log", "--first-parent", "--format=%H", "--", path).split():
+    def versions(self, path, parse, is_merged=False):
+        """Each commit that changed a file, newest first, with its contents, or None where it was deleted.
+
+        They are those of the main line, or else those of the branches that were merged into it.
+        """
+        commits = self._run("log", "--first-parent", "--format=%H", "--", path).split()
+        if is_merged:
+            main_line = set(self._run("rev-list", "--first-parent", "HEAD").split())
+            commits = [it for it in self._run("log", "--full-history", "--no-merges", "--format=%H", "--", path).split() if it not in main_line]
+        for commit in commits:
             text = self.show(commit, path)
             try:
                 yield commit, None if text is None else parse(text)

@@ -87,6 +87,8 @@ def judge(results, recorded, run_further, verdict):
 def _why_it_fails(result, breaker):
     if result.error:
         return "and so has shown nothing"
+    if result.scores.get("violations", 0) > sum(result.scores.get("violations_by_kind", {}).values()):
+        return f"but counts {result.scores['violations']} `violations`, and one of no kind could be a wrong token"
     if any(kind in result.kinds for kind in FATAL_KINDS):
         return "and a wrong, missing or repeated token is never excused"
     if breaker and result.broken > breaker.limit:

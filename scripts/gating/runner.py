@@ -82,7 +82,9 @@ class _Run:
         stdout, stderr = map(_lines, [self._stdout, self._stderr])
         # A run that broke a promise exits 1, and still ends with its scores.
         if code in (0, 1) and stdout:
-            return Result(self.job, json.loads(stdout[-1]))
+            result = Result(self.job, json.loads(stdout[-1]))
+            if code == 0 or result.broken:
+                return result
         return Result(self.job, {}, error=f"exit status {code}: {' | '.join(stderr[-ERROR_LINES:])}")
 
 
