@@ -229,6 +229,24 @@ def test_a_gateway_shows_a_hole_and_a_stall_and_kills_nobody(swarm, page):
     expect(page.locator("#health")).to_have_text("No answer from the gateway")
 
 
+def test_a_verified_answer_that_has_lost_its_second_holder_names_the_blocks_to_host(swarm, page):
+    *_, victim = (swarm.serve(blocks, "--step-ms 5") for blocks in ["0..4", "0..4", "4..8", "4..8"])
+    # The page has no switch for that, but a proxy in front of the gateway may add it.
+    verified = lambda call: json.dumps({**call.request.post_data_json, "verify": True})
+    page.route("**/v1/completions", lambda call: call.continue_(post_data=verified(call)))
+    page.goto(swarm.gateway().url)
+    page.get_by_label("Tokens").fill("2000")
+    page.get_by_role("button", name="Run").click()
+    expect(page.locator("#progress")).to_contain_text(" each")
+
+    victim.kill()
+    expect(page.locator("#story")).to_contain_text("Stalled: verifying needs one more holder of 4..8")
+    expect(page.locator("#stalls b")).to_have_text("1")
+    swarm.serve("4..8")
+    expect(page.locator("#stalls b")).to_have_text("0")
+    expect(page.locator("#story")).not_to_contain_text("Failed")
+
+
 def test_it_asks_for_the_api_key(swarm, page):
     swarm.serve("0..8")
     page.goto(swarm.gateway("--api-key sesame").url)

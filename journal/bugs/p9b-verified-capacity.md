@@ -14,7 +14,8 @@ way to `repairing` when each side can have a holder that has not lied. (A first 
 
 **Test.** `a_verified_session_that_lacks_a_witness_is_not_told_that_room_is_short` in `crates/lab/tests/simulation/notices.rs`. Its earlier form forbade the word `capacity`,
 which promise 23 demands. It now demands that each session is told the blocks that lack a holder, and never that room is short.
-`test_a_verified_prompt_is_told_when_only_one_holder_is_left` in `tests/test_faults.py` checks the field in JSON.
+`test_a_verified_prompt_is_told_when_only_one_holder_is_left` in `tests/test_faults.py` checks the field in JSON, and
+`test_a_verified_answer_that_has_lost_its_second_holder_names_the_blocks_to_host` in `tests/test_dashboard.py` the dashboard's words. The page itself never asks to verify, so that test adds the field to its request.
 
 **Attacked.** Independently, with round trips of 250 ms on the real transport, on 30 fresh seeds. No notice broke a promise, and the waits were as long as before. The new test was reviewed, and is as strict as the old.
 In the audit, with real processes, all 134 notices of a lacking holder were true.
