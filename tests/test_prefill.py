@@ -43,7 +43,8 @@ def test_a_burst_of_slow_prompts_is_queued_as_far_as_30_s_allow_and_the_rest_are
         try:
             answer = complete(prompt)
         except openai.InternalServerError as error:
-            assert error.code == "busy"
+            # A busy machine can only make that later.
+            assert error.code == "busy" and time.monotonic() - asked > 14, "it must first try for as long as any request does"
             answer = None
         assert time.monotonic() - asked < 30
         return answer

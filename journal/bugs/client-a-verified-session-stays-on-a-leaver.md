@@ -17,5 +17,6 @@ streams on meanwhile, and a new holder that comes is used as before. If the othe
 **Attacked.** Independently, in 96 runs of 600 or 700 tokens in swarms of four to six peers. The fastest peer, or two in turn, said that it was leaving or gone and then that it served, every 0.3 to 14 s.
 All ran to their end, with no wait over 4.4 s. The honest peers were asked for at most twice the replicas of a quiet run, so no session started anew again and again: after a new start each side keeps
 the chain that was set aside for it. In 60 of the runs the digest was compared, and in 20 of those the peer also forged its rows while it was leaving. None differed.
+The split of `lopsided` in the lab's `liars.rs` was reviewed too. The older tests get the same 200 tokens as before, which their world gave them.
 
 **Cost.** The session still pauses for one replay, since no peer may change sides unless both chains start anew.

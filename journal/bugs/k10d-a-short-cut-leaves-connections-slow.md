@@ -19,6 +19,7 @@ The simulator does the same, with the same settings. On seeds 201 to 220 the cut
 | **repeat all questions since the dial began** | **1.8 to 2.9 s**, on 40 |
 
 **Test.** `a_short_cut_of_real_connections_costs_its_own_length_and_three_seconds` in `crates/lab/tests/simulation/cuts.rs`. That a far connection gives way although it is back has a test only in the simulator.
+The test was an expected failure. Its move was reviewed independently: it keeps its ten seeds, its cut and its 3 s.
 
 **Attacked.** Independently, in the simulator, with other cuts on seeds 301 to 306, before and after. None broke a promise. With a round trip of 90 ms nothing changed, and the rest were all better:
 cuts of 3 and 7 s, a one-way cut and free peers heal in 2.0 to 2.7 s, from 3.8 to 5.6. Over 3 s are still a round trip of 400 ms (3.0 to 3.9, from 7.0 to 9.0), 0.3% of loss (2.5 to 5.1, from 4.9 to 6.1),

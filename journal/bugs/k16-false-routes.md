@@ -16,4 +16,6 @@ error in 9888 is not mended.
 
 **Test.** `after_a_cut_tokens_come_through_the_peers_that_the_route_names` in `crates/lab/tests/simulation/cuts.rs`.
 
+**Attacked.** The changes to `cuts.rs` were reviewed independently. This test and [K10b's](k10b-peers-move-during-a-cut.md) are additions. The older ones keep their worlds, cuts and limits, and their seed is now set to the 1 that it was.
+
 **Cost.** Tokens that a ring had computed ahead wait for the new hop.

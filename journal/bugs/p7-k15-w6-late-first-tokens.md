@@ -23,7 +23,8 @@ seeds, where none may be. Each needed 16 to 27 s of compute.
 **Test.** `each_of_a_burst_of_prompts_has_a_token_or_a_refusal_in_thirty_seconds` and
 `so_has_a_prompt_of_six_seconds_that_is_held_up_once_it_has_begun` in `crates/lab/tests/simulation/admission.rs`, and the test after them for a
 prompt that only looks short. `tests/test_prefill.py` asked that a burst of 33 s be served whole, which is the bug. It now asks for an answer or `busy`
-within 30 s, and that each retry is served.
+within 30 s, and that each retry is served. An independent review agreed that the old test contradicted the promise, and found every digest still checked.
+But the new one would have passed a gateway that refused nine of the 16 at once, where five are refused after 22 s. So it now also forbids a refusal in the first 14 s.
 
 **Attacked.** With 150 prompts of mixed lengths in 40 s, also while one peer vanishes and another freezes, on eight fresh seeds each: no answer was late. Three seeds of a cut that meets prompts
 in their prefill had late first tokens before, and have none. Prompts that are long by themselves still take over 30 s in a queue, as intended. All these asked with the lab's own patience.

@@ -11,4 +11,6 @@ from run to run.
 
 **Test.** The same four, in `tests/test_terminal.py`.
 
+**Attacked.** The change was reviewed independently. It is as strict: each wait has the same 60 s, and a terminal that has closed still fails the read.
+
 **Cost.** None.
