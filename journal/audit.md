@@ -52,7 +52,7 @@ A release build after the fixes of admission and notices, and before those of wa
 
 ## 2de5243, seeds 701 to 731
 
-A release build, before the last round of fixes. These are all worlds but `crowd` and `busy-gateway`, with 15 seeds of `drawn`. Six worlds are new: `thief`, `glutton`, `outvoted`, `standby`, `reconnect`
+A release build, before the fixes of admission, notices and waits. These are all worlds but `crowd` and `busy-gateway`, with 15 seeds of `drawn`. Six worlds are new: `thief`, `glutton`, `outvoted`, `standby`, `reconnect`
 and `commands`, for promises 13, 19, 47, 62, 65, 69 to 71, 74, 77 and 79. `routers` and `circuits` now time the 3 s of promise 59. **78 runs, 29,503 sessions, 2,128,683 tokens and 1,330 faults. Among honest nodes
 no token or digest was wrong,** no session that had a token failed but with its own gateway or by `--stall-timeout`, and no node died.
 

@@ -8,7 +8,7 @@ with `HF_TOKEN`, and serve it. `../private/model.safetensors` did the same on di
 
 **Cause.** The names in `model.safetensors.index.json` were joined to the folder's path or URL unchecked, and links were followed anywhere.
 
-**Fix.** `Folder::check_inside` allows only relative paths of letters, digits and a few harmless signs, both for an index and for the Hub's
+**Fix.** `check_plain` (`model/src/checkpoint/files.rs`) allows only relative paths of letters, digits and a few harmless signs, both for an index and for the Hub's
 list of files. A folder's file may be a link only to a place within it, or to a blob of the Hugging Face cache that it lies in.
 
 **Test.** `an_index_names_only_files_within_its_folder` and `a_link_leaves_a_folder_only_for_the_blobs_of_hugging_face_s_cache` in
