@@ -131,6 +131,14 @@ def test_a_stream_of_many_choices_that_is_hung_up_frees_its_peers_for_the_next_r
     assert gateway.post(prompt=[1], n=64, max_tokens=2).status == 200
 
 
+def test_a_request_that_comes_at_once_after_a_hang_up_is_not_refused_as_busy(unused):
+    # Together they have the 16 sessions that a peer takes however short of CPU it is, so `busy` is never true.
+    with unused.post(prompt=[[1] * 1000] * 8, echo=True, max_tokens=2000, stream=True) as response:
+        assert response.status == 200
+    odds = {"messages": HELLO, "n": 8, "max_tokens": 20, "logprobs": True, "top_logprobs": 20}
+    assert unused.post("chat/completions", **odds).status == 200
+
+
 @pytest.mark.parametrize("path", ["v1/chat/completions", "v1/messages", "api/chat"])
 def test_a_refusal_is_short_whatever_it_quotes(gateway, path):
     long = "é" * 100_000
