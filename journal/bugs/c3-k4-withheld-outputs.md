@@ -14,7 +14,7 @@ with its time on the link (`client/replica/delay.rs`).
 `crates/protocol/tests/strangers/holdups.rs`.
 
 **Attacked.** Random worlds with one liar (`crates/protocol/tests/strangers/random_worlds.rs`) found that [a first hop could
-creep](client-a-first-hop-creeps.md), that [a successor inherited blame](client-a-successor-inherits-blame.md), and that [blame still ends with its
+creep](client-a-first-hop-creeps.md), that [a successor inherited blame](client-a-successor-inherits-blame.md), and that [blame still ended with its
 replica](client-a-session-returns-to-a-peer-that-held-it-up.md).
 
 **Cost.** None.

@@ -16,7 +16,7 @@ families. llama.cpp reads no GGUF key for them outside the namespaces that we ju
 
 **Attacked.** The fields that transformers 5.27 reads for our families were listed again from its source. Those for
 [picking tokens](model-generation-settings-ignored.md) still passed as notes. The twelve published settings that we have all pass. The error in
-the other direction, a note that is refused, [is still open](k3-notes-with-arithmetic-words.md).
+the other direction, a note that is refused, [was fixed later](k3-notes-with-arithmetic-words.md).
 
 **Cost.** A file with code of its own, or from a later transformers, is refused by the name of any unlisted field. So is, as before, a real
 note with a word such as `rope` in its name: nothing in a file tells it from a setting for another engine, and a refusal is never a wrong
