@@ -13,6 +13,8 @@ and the client had caught up. That is a true `busy`. But a request's own later c
 `test_a_stream_of_many_choices_that_is_hung_up_frees_its_peers_for_the_next_request` in `tests/test_limits.py`.
 
 **Attacked.** Only by reading. The retries end. But they are counted and not timed, so where each refusal itself comes after a wait, the request learns of it ten such waits later.
-The test of a hang-up passed three runs of three on a loaded machine. It waits until the peers are free, so it does not show what a request meets before that.
+The test of a hang-up passed three runs of three on a loaded machine. It waits until the peers are free, so an independent review found it weaker on timing than the old one.
+`test_a_request_that_comes_at_once_after_a_hang_up_is_not_refused_as_busy` waits for nothing again. Its two requests have eight sessions each, for which no lack of CPU makes a peer's `busy` true.
+On a core shared with eight busy loops they were served in nine rounds of nine, while after a hang-up of 16 three of nine were refused. So that size cannot be held to "at once" without failing by chance.
 
 **Cost.** Such a request learns 10 s later that a swarm has really filled up.

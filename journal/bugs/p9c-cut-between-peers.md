@@ -17,8 +17,7 @@ bridge is called `repairing`.
 10 s. On its first seed the longest fell from 23.3 s to 4.9.
 
 **Attacked.** Independently, with 8 sessions and 10 fresh seeds each: a cut at the other boundary, in either direction alone, with four holders a hop, and with
-clients of 100 Mbit/s. No wait was over 3.9 s or called `capacity`. With round trips of 150 ms, waits reach 8.9 s and [are still called
-that](p9h-a-cut-between-distant-peers.md).
+clients of 100 Mbit/s. No wait was over 3.9 s or called `capacity`. With round trips of 150 ms, waits reached 8.9 s and [were still called that](p9h-a-cut-between-distant-peers.md).
 
 **Cost.** After one hedge in vain, a session waits for its bridge although a further hedge might have been quicker. The client still does not remember
 which peers cannot reach each other, so a session may later migrate across the same cut, and pause for some seconds again.

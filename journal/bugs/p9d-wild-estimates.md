@@ -14,7 +14,7 @@ the peer quotes. When the first rows move at last, it takes the time in that que
 **Test.** `a_replay_takes_roughly_as_long_as_was_said` in `crates/lab/tests/simulation/notices.rs`. It dated an estimate to the end of a step of 100
 ms, and so overlooked a token that came in the same step. That is corrected, with the same limits.
 
-**Attacked.** Independently, on 10 fresh seeds each. It holds in the test's world, and with twice the sessions. Where the replays are those of several clients,
-[some estimates are still far too low](p9i-estimates-beside-other-clients.md).
+**Attacked.** Independently, on 10 fresh seeds each. It holds in the test's world, and with twice the sessions. Where the replays were those of several clients,
+[some estimates were still far too low](p9i-estimates-beside-other-clients.md).
 
 **Cost.** None.

@@ -12,7 +12,6 @@ has too few. That case is [P9b](p9b-verified-capacity.md).
 
 **Test.** `a_verified_session_that_waits_to_start_anew_is_not_told_that_room_is_short` in `crates/lab/tests/simulation/notices.rs`.
 
-**Attacked.** Independently, on 20 fresh seeds each. It holds in the test's world, with round trips of 150 ms, and if another peer crashes. If the peer restarts
-instead, [`capacity` is still said for a moment](p9j-a-holder-that-is-back-is-called-capacity.md) on some seeds.
+**Attacked.** Independently, on 20 fresh seeds each. It holds in the test's world, with round trips of 150 ms, and if another peer crashes. If the peer restarted instead, [`capacity` was still said for a moment](p9j-a-holder-that-is-back-is-called-capacity.md) on some seeds.
 
 **Cost.** None.

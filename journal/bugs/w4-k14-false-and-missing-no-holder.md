@@ -31,7 +31,7 @@ Of the fuzzer's seeds 700000..704000, five failed by a false or late notice and 
 on all 40. Seeds 847, 5537, 6943 and 420345 pass. Seed 5720 is [K14b](k14b-hole-behind-a-full-downlink.md).
 
 **Attacked.** On 16 fresh seeds each. One live holder among 15, 40 or 100 frozen ones was never called a hole. Cuts of other lengths gave no false notice, where 14 seeds had one. Over
-paths of 500 ms a hole is [still told late](k14d-a-hole-among-distant-holders.md) on some seeds.
+paths of 500 ms a hole was [still told late](k14d-a-hole-among-distant-holders.md) on some seeds.
 
 **Cost.** In a hole a client may dial twice as many holders as before. If one holder among dozens of silent ones is alive, and the budget does not
 reach it by then, `no_holder` is said although it would answer.
