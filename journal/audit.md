@@ -21,15 +21,15 @@ or by `--stall-timeout`, and no node died. **41 runs broke nothing.** The cores 
 - **`capacity` was excused 435 times,** 103 of them for a wait of over 10 s, all in `overload:761` and `comeback:761`.
 - `trio`, `flap` and `twice` were then run with seed 765, outside these totals: 1,203 sessions, 184,075 tokens and 50 faults. They broke nothing. The last two were short of CPU.
 
-What the fixes from 2de5243 to 44ef0bb cost the main job as 700 processes, in turn on 32 cores, with seeds 501 to 503. Timers were 31 to 121 ms late, so these scores do not count.
+What the fixes from 2de5243 to ee702f4 cost the main job as 700 processes, in turn on 32 cores, with seeds 501 to 503. Timers were 31 to 121 ms late, so these scores do not count.
 The first run of 2de5243 was the most disturbed.
 
 | | broken | `pace_p99`, ms | `pause_p99`, s | near misses | CPU a token, ms |
 | --- | --- | --- | --- | --- | --- |
 | 2de5243 | 2, 0, 0 | 548, 384, 402 | 4.1, 3.5, 3.7 | 28, 1, 4 | 7.9, 6.3, 6.1 |
-| 44ef0bb | 0, 0, 0 | 417, 389, 393 | 4.5, 3.9, 3.4 | 22, 15, 7 | 6.3, 6.4, 6.3 |
+| ee702f4 | 0, 0, 0 | 417, 389, 393 | 4.5, 3.9, 3.4 | 22, 15, 7 | 6.3, 6.4, 6.3 |
 
-The gate at 44ef0bb has the main job break nothing, with a `pace_p99` of 322 and 325 ms. `chats` breaks 77 promises, `overload` and `two-sites` 10 each, `flapping` 6 and `hostile` 1.
+The gate at ee702f4 has the main job break nothing, with a `pace_p99` of 322 and 325 ms. `chats` breaks 77 promises, `overload` and `two-sites` 10 each, `flapping` 6 and `hostile` 1.
 
 ## 5ed07db, seeds 741 to 747
 
