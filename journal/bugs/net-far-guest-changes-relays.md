@@ -12,6 +12,6 @@ the way twice. So a peer that has left a relay, and has never had one within a s
 
 **Test.** `an_idle_guest_stays_with_a_relay_that_works_and_is_far_away` in `crates/net/src/node/tests/circuits.rs`.
 
-**Attacked.** Only by reading: a peer that has once had a near relay checks for ever, so if only relays beyond a second are left it still keeps changing. That was not run.
+**Attacked.** A peer that had once had a near relay [still kept changing](net-far-guest-that-was-near.md). The fix for that replaces the rule for relays beyond a second.
 
-**Cost.** A peer that is over a second from all relays changes once, and then does not notice one that passes nothing on. A stranger can make it seem so, if it is both of the peer's first two relays.
+**Cost.** None is left. Until then, a peer that was over a second from all relays did not notice one that passed nothing on.

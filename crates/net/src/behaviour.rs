@@ -10,6 +10,7 @@ use crate::budget::Budget;
 use crate::dht::{self, Kademlia};
 use crate::inbound_limit::InboundLimit;
 use crate::reach::{Circuits, Gate, Relaying};
+use crate::settings::DIAL_TIMEOUT;
 use crate::weights::WEIGHTS_PROTOCOL;
 use crate::wire::{Opener, PROTOCOL};
 use crate::{NodeOptions, transport};
@@ -42,5 +43,12 @@ pub fn swarm(options: &NodeOptions, mode: Mode) -> Swarm<Behaviour> {
         relaying: None.into(),
     };
     let budget = Budget::new(transport::MOST_HELD_BYTES);
-    transport::swarm_with_circuits(&options.identity, options.key, options.edge.clone(), &budget, behaviour)
+    transport::swarm_with_circuits(
+        &options.identity,
+        options.key,
+        options.edge.clone(),
+        &budget,
+        DIAL_TIMEOUT,
+        behaviour,
+    )
 }

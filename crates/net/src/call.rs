@@ -2,14 +2,17 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::StreamExt;
 use libp2p::swarm::dial_opts::DialOpts;
 use libp2p::swarm::{DialError, NetworkBehaviour, SwarmEvent};
-use libp2p::{Stream, StreamProtocol, Swarm};
+use libp2p::{Multiaddr, Stream, StreamProtocol, Swarm};
 use relay_protocol::{Contact, NodeId};
 
+use crate::about::ABOUT_PROTOCOL;
 use crate::address::{circuit, circuit_relay, dialable, node_id, peer_id};
+use crate::settings::DIAL_TIMEOUT;
 use crate::transport::{self, CALLS_BUDGET, CircuitParts};
 use crate::wire::{Opened, Opener};
 use crate::{Edge, Identity, JoinAddress, SwarmKey};
@@ -37,6 +40,24 @@ fn kind_of(error: &DialError) -> io::ErrorKind {
     if is_absent { io::ErrorKind::ConnectionRefused } else { io::ErrorKind::Other }
 }
 
+fn dial_of(node: NodeId, address: Option<Multiaddr>) -> DialOpts {
+    DialOpts::peer_id(peer_id(node)).addresses(Vec::from_iter(address)).build()
+}
+
+async fn connect(swarm: &mut Swarm<Caller>, dial: DialOpts) -> io::Result<()> {
+    let connection = dial.connection_id();
+    swarm.dial(dial).map_err(io::Error::other)?;
+    loop {
+        match swarm.select_next_some().await {
+            SwarmEvent::ConnectionEstablished { connection_id, .. } if connection_id == connection => {
+                return Ok(());
+            }
+            SwarmEvent::OutgoingConnectionError { error, .. } => return Err(io::Error::other(error)),
+            _ => {}
+        }
+    }
+}
+
 impl Call {
     pub async fn make(
         to: &Contact,
@@ -44,22 +65,25 @@ impl Call {
         key: Option<SwarmKey>,
         edge: Option<Arc<dyn Edge>>,
     ) -> io::Result<Call> {
-        let dial =
-            |node, address| DialOpts::peer_id(peer_id(node)).addresses(Vec::from_iter(address)).build();
         let Some(JoinAddress(relay)) = circuit_relay(&to.address) else {
-            return Call::dial(dial(to.id, dialable(&to.address)), protocol, key, edge).await;
+            return Call::dial(dial_of(to.id, dialable(&to.address)), protocol, key, edge).await;
         };
+        let mut swarm = Call::swarm(protocol, key, edge, DIAL_TIMEOUT);
         // The relay is dialed first, as a node does, so that each of the two dials has its own time.
-        let mut swarm = Call::swarm(protocol, key, edge);
-        swarm.dial(dial(relay.id, dialable(&relay.address))).map_err(io::Error::other)?;
-        loop {
-            match swarm.select_next_some().await {
-                SwarmEvent::ConnectionEstablished { .. } => break,
-                SwarmEvent::OutgoingConnectionError { error, .. } => return Err(io::Error::other(error)),
-                _ => {}
-            }
-        }
-        Call::dial_from(swarm, dial(to.id, Some(circuit(&relay)))).await
+        connect(&mut swarm, dial_of(relay.id, dialable(&relay.address))).await?;
+        Call::dial_from(swarm, dial_of(to.id, Some(circuit(&relay)))).await
+    }
+
+    /// Only shakes hands with `node` through `relay`, which shows that bytes pass both ways.
+    pub async fn knock(
+        node: NodeId,
+        relay: &Contact,
+        key: Option<SwarmKey>,
+        dial_timeout: Duration,
+    ) -> io::Result<()> {
+        let mut swarm = Call::swarm(ABOUT_PROTOCOL, key, None, dial_timeout);
+        connect(&mut swarm, dial_of(relay.id, dialable(&relay.address))).await?;
+        connect(&mut swarm, dial_of(node, Some(circuit(relay)))).await
     }
 
     pub async fn dial(
@@ -68,12 +92,17 @@ impl Call {
         key: Option<SwarmKey>,
         edge: Option<Arc<dyn Edge>>,
     ) -> io::Result<Call> {
-        Call::dial_from(Call::swarm(protocol, key, edge), dial).await
+        Call::dial_from(Call::swarm(protocol, key, edge, DIAL_TIMEOUT), dial).await
     }
 
-    fn swarm(protocol: StreamProtocol, key: Option<SwarmKey>, edge: Option<Arc<dyn Edge>>) -> Swarm<Caller> {
+    fn swarm(
+        protocol: StreamProtocol,
+        key: Option<SwarmKey>,
+        edge: Option<Arc<dyn Edge>>,
+        dial_timeout: Duration,
+    ) -> Swarm<Caller> {
         let caller = |parts: CircuitParts| Caller { opener: Opener::new(protocol), relay: parts.relay };
-        transport::swarm_with_circuits(&Identity::random(), key, edge, &CALLS_BUDGET, caller)
+        transport::swarm_with_circuits(&Identity::random(), key, edge, &CALLS_BUDGET, dial_timeout, caller)
     }
 
     async fn dial_from(mut swarm: Swarm<Caller>, dial: DialOpts) -> io::Result<Call> {

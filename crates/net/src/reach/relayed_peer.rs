@@ -9,6 +9,7 @@ use relay_protocol::{Address, Circuit, Contact, NodeId};
 use tokio::sync::oneshot;
 
 use crate::address::{node_id, through};
+use crate::call::Call;
 use crate::circuit::RESERVATION_LASTS;
 use crate::settings::DIAL_TIMEOUT;
 use crate::{About, SwarmKey, peer_name};
@@ -20,9 +21,9 @@ const RENEW_EVERY: Duration = Duration::from_secs(RESERVATION_LASTS.as_secs() / 
 const CHECK_AFTER: Duration = Duration::from_secs(3);
 /// That call takes about a dozen round trips, so it has so many of them on top of a dial's time.
 const CHECK_ROUND_TRIPS: u32 = 16;
-/// Its circuit passes the way to the relay twice, and any other caller's once. From this distance on it therefore runs out of
-/// a dial's time while others get through. A peer that has left one relay, and has never found a nearer one, stops checking.
-const FARTHEST_CHECKED: Duration = Duration::from_secs(1);
+/// Its circuit passes the way to the relay twice, and any other caller's once. From this distance on, the peer's own end would
+/// give up the handshake while others get through. So the call then waits only for the peer's half of that.
+const FAR_RELAY: Duration = Duration::from_secs(1);
 /// How many of the relays that failed that check are remembered.
 const MOST_FAILED: usize = 64;
 /// Its owner is told if it has had no relay for this long.
@@ -40,8 +41,6 @@ pub struct RelayedPeer {
     told: Option<Circuit>,
     /// The relays that have passed nothing on, the latest first. They are asked last.
     failed: VecDeque<NodeId>,
-    /// Whether it has ever had a relay within [`FARTHEST_CHECKED`].
-    was_near: bool,
     /// When it last had a relay, or started. `None` once its owner has been told that it has none.
     had_relay: Option<Instant>,
 }
@@ -62,22 +61,13 @@ pub struct Reservation {
     round_trip: Option<Duration>,
     /// When the relay last showed that it passes circuits on.
     passed: Instant,
-    is_checked: bool,
     /// Tells whether the call to itself has come through.
     check: Option<oneshot::Receiver<bool>>,
 }
 
 impl Reservation {
     pub fn new(relay: Contact, connection: ConnectionId, asked: Instant) -> Reservation {
-        Reservation {
-            relay,
-            connection,
-            asked,
-            round_trip: None,
-            passed: asked,
-            is_checked: true,
-            check: None,
-        }
+        Reservation { relay, connection, asked, round_trip: None, passed: asked, check: None }
     }
 
     fn poll(&mut self, now: Instant, own: NodeId, key: Option<SwarmKey>) -> Option<Due> {
@@ -87,14 +77,11 @@ impl Reservation {
         match self.check.as_mut().map(oneshot::Receiver::try_recv) {
             Some(Ok(true)) => (self.passed, self.check) = (now, None),
             Some(Ok(false)) => return Some(Due::Leave),
-            None if now - self.passed > CHECK_AFTER && self.is_checked => {
+            None if now - self.passed > CHECK_AFTER => {
                 let (verdict, check) = oneshot::channel();
-                let itself = Contact { id: own, address: through(&self.relay) };
                 self.check = Some(check);
-                let time = DIAL_TIMEOUT + CHECK_ROUND_TRIPS * round_trip;
-                tokio::spawn(
-                    async move { verdict.send(About::ask_within(time, &itself, key).await.is_ok()) },
-                );
+                let call = passes_on(self.relay.clone(), round_trip, own, key);
+                tokio::spawn(async move { verdict.send(call.await) });
             }
             Some(Err(_)) | None => {}
         }
@@ -105,6 +92,17 @@ impl Reservation {
     }
 }
 
+/// Whether a peer can call itself through `relay`.
+async fn passes_on(relay: Contact, round_trip: Duration, own: NodeId, key: Option<SwarmKey>) -> bool {
+    let time = DIAL_TIMEOUT + CHECK_ROUND_TRIPS * round_trip;
+    if round_trip < FAR_RELAY {
+        return About::ask_within(time, &Contact { id: own, address: through(&relay) }, key).await.is_ok();
+    }
+    // The caller's half takes four round trips.
+    let knock = Call::knock(own, &relay, key, DIAL_TIMEOUT + 4 * round_trip);
+    matches!(tokio::time::timeout(time, knock).await, Ok(Ok(())))
+}
+
 impl RelayedPeer {
     pub fn new() -> RelayedPeer {
         RelayedPeer {
@@ -112,7 +110,6 @@ impl RelayedPeer {
             relayed_share: 1.0,
             told: None,
             failed: VecDeque::new(),
-            was_near: false,
             had_relay: Some(Instant::now()),
         }
     }
@@ -149,11 +146,8 @@ impl RelayedPeer {
     }
 
     pub fn on_accepted(&mut self) {
-        if let Some(Reservation { asked, round_trip: round_trip @ None, is_checked, .. }) =
-            &mut self.reservation
-        {
-            self.was_near |= *round_trip.insert(asked.elapsed()) < FARTHEST_CHECKED;
-            (*is_checked, self.told) = (self.was_near || self.failed.is_empty(), None);
+        if let Some(Reservation { asked, round_trip: round_trip @ None, .. }) = &mut self.reservation {
+            (*round_trip, self.told) = (Some(asked.elapsed()), None);
         }
     }
 

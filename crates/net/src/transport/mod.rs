@@ -68,7 +68,7 @@ pub fn swarm<B: NetworkBehaviour>(
     edge: Option<Arc<dyn Edge>>,
     behaviour: B,
 ) -> Swarm<B> {
-    swarm_with_circuits(identity, key, edge, &CALLS_BUDGET, |_| behaviour)
+    swarm_with_circuits(identity, key, edge, &CALLS_BUDGET, DIAL_TIMEOUT, |_| behaviour)
 }
 
 /// The same for a behaviour that can reach relayed peers.
@@ -77,6 +77,7 @@ pub fn swarm_with_circuits<B: NetworkBehaviour>(
     key: Option<SwarmKey>,
     edge: Option<Arc<dyn Edge>>,
     budget: &Budget,
+    dial_timeout: Duration,
     behaviour: impl FnOnce(CircuitParts) -> B,
 ) -> Swarm<B> {
     let (own, keys) = (peer_id(identity.id()), identity::Keypair::from(identity.0.clone()));
@@ -111,7 +112,7 @@ pub fn swarm_with_circuits<B: NetworkBehaviour>(
     let config = swarm::Config::with_tokio_executor()
         .with_substream_upgrade_protocol_override(Version::V1Lazy)
         .with_idle_connection_timeout(LINGER);
-    let connections = TransportTimeout::new(connections, DIAL_TIMEOUT).boxed();
+    let connections = TransportTimeout::new(connections, dial_timeout).boxed();
     Swarm::new(connections, behaviour(CircuitParts { relay, own_port, new_sockets }), own, config)
 }
 

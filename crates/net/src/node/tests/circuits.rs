@@ -198,6 +198,41 @@ async fn an_idle_guest_stays_with_a_relay_that_works_and_is_far_away() {
 }
 
 #[tokio::test]
+async fn so_does_one_that_once_had_a_near_relay() {
+    let new_places = async |round_trip_ms: u64| {
+        let mut test_swarm = TestSwarm::with_relay().await;
+        let (relay, socket) = (test_swarm.id(0), test_swarm.adverts[0].contact.address.0.parse().unwrap());
+        let far = JoinAddress::new(relay, far_from(socket, Duration::from_millis(round_trip_ms / 2)).await);
+        test_swarm.node(0).wire.on_own_move(None);
+        let guest = test_swarm.add_guest_of(&false_relay(u64::MAX).await).await;
+        test_swarm.node(guest).joined_by = vec![far.clone()];
+        while test_swarm.next_relay(guest).await != far.0 {}
+        let mut count = 0;
+        for _ in 0..40 {
+            test_swarm.run_for(Duration::from_secs(1)).await;
+            count += test_swarm.node(guest).reach.relayed_peer().unwrap().news().iter().count();
+        }
+        (count, test_swarm.node(guest).reach.relayed_peer().unwrap().has_failed(relay))
+    };
+    assert_eq!(futures::future::join_all([1300, 1800].map(new_places)).await, [(0, false); 2]);
+}
+
+#[tokio::test]
+async fn far_relays_that_pass_nothing_on_are_left_one_after_the_other() {
+    let mut test_swarm = TestSwarm::default();
+    let guest = test_swarm.add_as(Reachability::RelayedPeer(RelayedPeer::new())).await;
+    for _ in 0..2 {
+        let relay = false_relay(u64::MAX).await;
+        let far = far_from(relay.address.0.parse().unwrap(), Duration::from_millis(550)).await;
+        test_swarm.node(guest).joined_by = vec![JoinAddress::new(relay.id, far)];
+        while test_swarm.next_relay(guest).await.id != relay.id {}
+        test_swarm
+            .until(|it, _| it.node(guest).reach.relayed_peer()?.has_failed(relay.id).then_some(()))
+            .await;
+    }
+}
+
+#[tokio::test]
 async fn a_full_relay_renews_its_guests_and_takes_them_back_as_often_as_they_are_cut_off() {
     let mut test_swarm = TestSwarm::of(1, Duration::ZERO).await;
     let (relay, identity) = (test_swarm.adverts[0].contact.clone(), Identity::random());
