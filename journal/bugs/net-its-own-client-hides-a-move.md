@@ -11,6 +11,6 @@ cost a round of probes, which is 8 s.
 
 **Test.** `a_call_from_its_own_machine_does_not_outweigh_a_prober_that_cannot_reach_a_peer` in that file, and the test above, whose limit is unchanged.
 
-**Attacked.** Not yet.
+**Attacked.** Independently. Its unit test fails without the fix. [A call from another machine in the same home](net-a-neighbour-hides-a-move.md) hid a move in the same way, which is fixed.
 
 **Cost.** A peer that only its own machine calls may probe every 30 s while its connections break.

@@ -43,6 +43,8 @@ pub struct AddressWatch {
     has_moved: bool,
     /// Whether anybody has called since the probes began. A call that was too slow for a prober is no reason to move.
     was_called: bool,
+    /// Whether a call has ever come from an address of the internet. None does behind a proxy such as Docker's.
+    sees_outside_callers: bool,
     /// Where its owner has just said that it is.
     told: Option<SocketAddr>,
     doubt: Option<Doubt>,
@@ -85,6 +87,7 @@ impl AddressWatch {
             was_judged: false,
             has_moved: false,
             was_called: false,
+            sees_outside_callers: false,
             told: None,
             doubt: None,
             rested: Instant::now(),
@@ -109,9 +112,15 @@ impl AddressWatch {
         self.told = Some(at);
     }
 
-    /// A call from this machine, as the peer's own client makes, says nothing of whether others can dial it.
+    /// A call from this machine, as the peer's own client makes, says nothing of whether others can dial it. Nor does one from
+    /// its own home say whether the internet can.
     pub fn on_called(&mut self, from: SocketAddr, to: SocketAddr) {
         if from.ip().to_canonical().is_loopback() || from.ip() == to.ip() {
+            return;
+        }
+        if !is_private_ip(from.ip()) {
+            self.sees_outside_callers = true;
+        } else if self.was_public && self.sees_outside_callers {
             return;
         }
         self.was_called = true;
@@ -296,5 +305,26 @@ mod tests {
         watch.on_called(client, own);
         watch.on_called(beside, outside);
         assert!(watch.doubt.is_some() && watch.believes(&named, Verdict::Unreached));
+    }
+
+    #[test]
+    fn nor_does_one_from_its_own_home_unless_all_calls_seem_to_come_from_there() {
+        let [home, neighbour, outside, elsewhere] =
+            ["192.168.1.5:1", "192.168.1.6:2", "198.51.100.1:1", "198.51.100.2:1"]
+                .map(|at| at.parse().unwrap());
+        let named = JoinAddress::new(Identity::random().id(), elsewhere);
+        let options =
+            NodeOptions::new(Arc::new(Model::open(&ModelSpec::Hashed(8)).unwrap()), vec![named.clone()]);
+        let counts = |announced, earlier_caller| {
+            let mut watch = AddressWatch::new(options.clone(), home, announced, false);
+            watch.on_called(earlier_caller, home);
+            watch.start_probes(std::iter::empty());
+            watch.on_connection_broke();
+            watch.on_called(neighbour, home);
+            [watch.doubt.is_none(), !watch.believes(&named, Verdict::Unreached)]
+        };
+        assert_eq!(counts(outside, elsewhere), [false; 2]);
+        assert_eq!(counts(outside, neighbour), [true; 2], "a proxy in front of it hides who calls");
+        assert_eq!(counts(home, elsewhere), [true; 2], "a swarm within one home");
     }
 }
