@@ -11,6 +11,6 @@ its messages. As there, the test calls the wire directly.
 
 **Test.** `so_do_strangers_at_many_addresses` in `crates/net/src/node/tests/strangers.rs`.
 
-**Attacked.** Not yet.
+**Attacked.** Independently. Its test fails without the fix. [Many small dials](net-many-small-dials-drop-an-honest-one.md) got round it at the limit on all buffers together, which is fixed.
 
 **Cost.** None. Among many small causes, an honest one may be the largest, and then loses its frames too.

@@ -8,6 +8,7 @@ use libp2p::Swarm;
 use libp2p::swarm::dial_opts::{DialOpts, PeerCondition};
 use libp2p::swarm::{ConnectionId, DialError, NetworkBehaviour};
 use relay_protocol::{Address, NodeId, SourceIp};
+use rustc_hash::FxHashMap;
 
 use super::dial_limit::{Cause, Way};
 use super::{Frame, Outbox, Wire, WireEvent};
@@ -78,6 +79,16 @@ impl Dial {
     pub fn shed(&mut self) -> bool {
         let late = self.late.as_mut().map(|(_, late)| late).filter(|late| late.bytes > self.early.bytes);
         late.unwrap_or(&mut self.early).shed()
+    }
+
+    /// Who has caused the most of what waits.
+    pub fn main_cause(&self) -> Cause {
+        let mut by_cause = FxHashMap::<Cause, usize>::default();
+        for (cause, bytes) in self.early.causes().chain(self.late.iter().flat_map(|(_, late)| late.causes()))
+        {
+            *by_cause.entry(cause).or_default() += bytes;
+        }
+        by_cause.into_iter().max_by_key(|&(_, bytes)| bytes).map_or(self.cause, |(cause, _)| cause)
     }
 
     pub fn buffered_bytes(&self) -> usize {

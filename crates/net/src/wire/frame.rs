@@ -112,6 +112,11 @@ impl Outbox {
         false
     }
 
+    /// Who has caused each frame, and the memory that it takes.
+    pub(super) fn causes(&self) -> impl Iterator<Item = (Cause, usize)> {
+        self.frames.iter().map(|(frame, _, cause)| (*cause, held_by(frame)))
+    }
+
     /// Puts the frames of `later`, of which nothing has been written, behind its own.
     pub fn append(&mut self, mut later: Outbox) {
         self.frames.append(&mut later.frames);

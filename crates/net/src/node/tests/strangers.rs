@@ -436,3 +436,21 @@ async fn so_do_strangers_at_many_addresses() {
     (1..=70).for_each(|source| test_swarm.flood(source, &to, 1));
     test_swarm.expect_ping(honest).await;
 }
+
+/// More waits for the honest node, for the node's own sake or for a client's, than for any of those that the strangers name.
+#[tokio::test]
+async fn and_those_who_have_a_little_wait_for_each_of_many_nodes() {
+    for (asker, addresses) in [(None, 1), (Some(SourceIp(999)), 1), (None, 140)] {
+        let ((mut test_swarm, honest), (silent, _listener)) = (with_an_unknown_node().await, black_hole());
+        let (to, ping) =
+            (test_swarm.adverts[honest].contact.clone(), Message::Ping { stamp: 8, advert: None });
+        for message in vec![Message::Filler(vec![0; 512 << 10]); 3].into_iter().chain([ping]) {
+            let node = test_swarm.node(0);
+            node.wire.send(&mut node.swarm, Time::ZERO, to.id, Some(&to.address), message, asker);
+        }
+        for target in 0..140 {
+            test_swarm.flood(1 + target % addresses, &JoinAddress::new(Identity::random().id(), silent).0, 1);
+        }
+        test_swarm.expect_ping(honest).await;
+    }
+}
