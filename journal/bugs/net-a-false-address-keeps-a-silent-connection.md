@@ -11,6 +11,7 @@ A client is not exposed: nobody else names its addresses.
 
 **Test.** `a_false_address_that_was_named_last_does_not_keep_a_silent_connection_in_use` in `crates/net/src/node/tests/silent.rs`.
 
-**Attacked.** Not yet.
+**Attacked.** Independently, with a new lie every 20 ms: closed ports, false relays, and text that is no address. The connection was replaced before its time-out each time
+(`nor_do_ever_new_ones_of_any_kind`). Both tests fail without the fix. A peer behind a router was not tried.
 
 **Cost.** A second dial where the two addresses differ. It counts against the silent node's own address.

@@ -135,3 +135,37 @@ async fn a_false_address_that_was_named_last_does_not_keep_a_silent_connection_i
     assert!(matches!(test_swarm.input(1).await, Input::Lost(_)));
     assert!(began.elapsed() < USER_TIMEOUT, "only its timeout ended the connection");
 }
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn nor_do_ever_new_ones_of_any_kind() {
+    for kind in ["closed port", "relay", "nonsense"] {
+        let (router, mut test_swarm) = Router::before_a_peer(true).await;
+        let (began, to) = (Instant::now(), test_swarm.id(0));
+        router.drop_packets();
+        while test_swarm.node(1).machine.inputs.is_empty() {
+            let closed = JoinAddress::new(
+                Identity::random().id(),
+                ([127, 0, 0, rand::random_range(2..250)], 9).into(),
+            );
+            let lie = match kind {
+                "closed port" => closed.0.address,
+                "relay" => crate::address::through(&closed.0),
+                _ => relay_protocol::Address(kind.into()),
+            };
+            let (node, message) = (test_swarm.node(1), Message::Gossip(Vec::new()));
+            node.wire.send(
+                &mut node.swarm,
+                Time::ZERO,
+                to,
+                Some(&lie),
+                message,
+                Some(relay_protocol::SourceIp(7)),
+            );
+            test_swarm.run_for(Duration::from_millis(20)).await;
+            assert!(began.elapsed() < USER_TIMEOUT, "{kind}: only its timeout ends the connection");
+        }
+        test_swarm.send(1, 0, 2);
+        assert!(matches!(test_swarm.input(0).await, Input::Lost(_)), "{kind}");
+    }
+}
