@@ -14,7 +14,11 @@ do not allow that, and a stranger can pass such a call on from an address of its
 
 No rule can mend the test's case and keep N13. Let one stranger run the founder's only member and its only client. It drops their packets for a moment, connects again, says that it sees the founder
 at an address of its own, and passes calls to that address on to the true one. The founder then receives just what it receives in the test, where the change is real. So it must follow both or neither.
-Only a sign that no stranger controls can tell them apart: the router's word, or a router that lets the founder call its own outside address, which then stops working. The latter was not built.
+Only a sign that no stranger controls can tell them apart: the router's word, or a router that lets the founder call its own outside address, which then stops working. The test's router gives neither: it answers no UPnP, and forwards the port only for calls from outside.
+
+Following was then built and run in network namespaces: a public founder believed any member that had dialed it at its announced address before, as a private one does. The test passed.
+But a member that rewrote the founder's address in its own firewall, and fell silent for 10 s, then made the founder announce `203.0.113.7:4001`, where nobody else could reach it. Without the change the same attack moved nothing.
+A founder that any member can take off the network is worse than one that must be restarted after a change of address, so the change was taken out.
 
 **Test.** `a_public_founder_follows_its_router` in `tests/test_nat.py`, which is expected to fail.
 
