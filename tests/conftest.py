@@ -5,6 +5,8 @@ from actor import write_actor
 from harness import Swarm
 from talker import write_talker
 
+pytest_plugins = ["skips"]
+
 
 def pytest_addoption(parser):
     parser.addoption("--delay-ms", type=float, default=0, help="each way across test_nat.py's internet")
@@ -16,13 +18,6 @@ def pytest_configure():
     soft, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
     if 0 < soft < 4096:
         resource.setrlimit(resource.RLIMIT_NOFILE, (hard if 0 < hard < 4096 else 4096, hard))
-
-
-def pytest_terminal_summary(terminalreporter):
-    """A skipped test has shown nothing, and that must not pass for success."""
-    for report in terminalreporter.stats.get("skipped", []):
-        terminalreporter.write_sep("!", f"NOT TESTED: {report.nodeid}", red=True, bold=True)
-        terminalreporter.write_line(report.longrepr[2])
 
 
 @pytest.fixture
