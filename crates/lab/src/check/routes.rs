@@ -1,12 +1,13 @@
 //! A `route` line names the peers whose results are used.
 //!
-//! A simulation sees which peers each token came through (`sim/trails.rs`), and its word is final.
+//! A simulation sees which peers each token came through (`sim/trails.rs`), and its word is final. That says nothing of times, so its
+//! tokens must also come no faster than those peers could give them if nothing ever failed.
 //!
 //! Any other history does not say who computed a token, but it does bound how soon the named peers could have: each token
 //! is one pass through all blocks, which begins after the pass before, and which waits for any peer that is down,
 //! frozen, slow or cut off. A token that comes sooner than that came through other peers.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use super::violation::Seconds;
@@ -36,7 +37,7 @@ fn clock_error_ms(run: &Run) -> f64 {
 /// The first route that leaves out a block, or else the first token that the named peers did not give, or could not have.
 pub(super) fn check(facts: &Facts, session: &Session) -> Option<Violation> {
     let (ms, problem) = gap(facts.scenario, session).or_else(|| match &facts.history.run.strays {
-        Some(strays) => seen_astray(strays, session),
+        Some(strays) => seen_astray(strays, session).or_else(|| too_fast(facts, session)),
         None => too_soon(facts, session),
     })?;
     Some(facts.broken(Breach::FalseRoute, session, ms, problem))
@@ -53,6 +54,30 @@ fn seen_astray(strays: &[Stray], session: &Session) -> Option<(Ms, String)> {
             hops.join(", ")
         ),
     ))
+}
+
+/// Unlike [`too_soon`], this need not guess when a pass began or which route it took, so it needs no allowances. Each pass may
+/// use any hops that the session ever named, and waits only for the pass before, and for the user not to be far behind.
+fn too_fast(facts: &Facts, session: &Session) -> Option<(Ms, String)> {
+    let hops: BTreeSet<_> = session.routes.iter().flat_map(|route| &route.chain).collect();
+    let mut stages: Vec<_> = hops.into_iter().map(|hop| Stage::new(facts, hop).without_faults()).collect();
+    stages.sort_by_key(|stage| stage.hop.start);
+    let race = Race { facts, client: Site::new(facts, &session.region, |_| false) };
+    let (pass_ms, until_arrival_ms) = race.fastest_pass(&Vec::from_iter(&stages), 0.0);
+    let mut start = session.asked_ms as f64;
+    for (index, token) in session.tokens.iter().enumerate() {
+        if let Some(earlier) = index.checked_sub(MOST_AHEAD + 1) {
+            start = start.max(session.tokens[earlier].ms as f64);
+        }
+        if start + until_arrival_ms > token.ms as f64 + clock_error_ms(&facts.history.run) {
+            return Some((
+                token.ms,
+                format!("token {index} came sooner than its peers could give it at their best"),
+            ));
+        }
+        start += pass_ms;
+    }
+    None
 }
 
 fn too_soon(facts: &Facts, session: &Session) -> Option<(Ms, String)> {
@@ -274,6 +299,12 @@ impl<'a> Stage<'a> {
             compute_ms: f64::from(hop.end - hop.start) * block_ms * best,
             slow_spells,
         }
+    }
+
+    /// The same hop on a peer that is never down, slow or cut off.
+    fn without_faults(self) -> Stage<'a> {
+        let site = Site { inside: Vec::new(), ..self.site };
+        Stage { site, served: std::iter::once(0..Ms::MAX).collect(), slow_spells: Vec::new(), ..self }
     }
 
     /// The soonest that it could have computed a position whose input it had at `ready`.

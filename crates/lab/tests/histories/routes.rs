@@ -131,3 +131,16 @@ fn tokens_may_queue_on_a_lossy_path_only_if_the_last_hop_is_in_another_region() 
         [(0.0, "spare", 6_000), (0.003, "spare", 6_000), (0.003, "back", 6_000), (0.003, "spare", 8_000)];
     assert_eq!(cases.map(is_caught), [true, false, true, true]);
 }
+
+#[test]
+fn a_simulation_that_saw_no_token_go_astray_is_still_held_to_its_peers_speed() {
+    let is_caught = |(first, every): (Ms, usize)| {
+        let mut story = Story::new();
+        story.session(0, &(first..first + 30_000).step_by(every).collect::<Vec<_>>());
+        story.history.run.strays = Some(Vec::new());
+        caught(&story).is_some()
+    };
+    // A long wait for the first token does not pay for all the rest.
+    let cases = [(100, 31), (100, 28), (20, 50), (20_000, 31), (20_000, 28)];
+    assert_eq!(cases.map(is_caught), [false, true, true, false, true]);
+}

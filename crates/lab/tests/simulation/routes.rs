@@ -97,3 +97,14 @@ fn no_token_comes_sooner_than_its_route_could_give_it() {
     let mut problems = failures.iter().flat_map(|failure| &failure.problems);
     assert!(problems.all(|it| it.symptom != Symptom::FalseRoute), "a route was false");
 }
+
+/// As if the simulator had charged for only a part of the peers' work.
+#[test]
+fn tokens_that_come_through_the_right_peers_but_too_fast_are_caught() {
+    let story = Story::new(TWO_OF_EACH);
+    let (mut scenario, history) = (story.scenario.clone(), story.judge().0);
+    assert!(false_routes(&scenario, &history).is_empty());
+    scenario.peers.iter_mut().for_each(|class| class.step_ms *= 3.0);
+    let found = false_routes(&scenario, &history);
+    assert!(found.first().is_some_and(|it| it.problem.contains("sooner than its peers")), "{found:?}");
+}
