@@ -217,6 +217,11 @@ def test_the_longest_jobs_start_first_on_more_threads_and_within_the_cores():
     assert started(schedule(16, 100_000)) == [("large", 8)] * 3 + [("small", 1)] * 2
 
 
+def test_shorter_jobs_give_way_to_the_longest():
+    sixteen = schedule(16, 100_000)
+    assert [sixteen.niceness(job) for job, _ in iter(sixteen.start, None)] == [0, 0, 0, 7, 7]
+
+
 def test_jobs_stay_within_memory_but_one_that_is_too_large_runs_alone():
     assert started(schedule(32, 5_000)) == [("large", 8)] + [("small", 1)] * 3
     assert started(schedule(32, 1_000)) == [("large", 8)]

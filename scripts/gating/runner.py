@@ -33,7 +33,7 @@ class Runner:
         try:
             while len(results) < len(jobs) and not any(map(is_enough, results)):
                 for job, threads in iter(schedule.start, None):
-                    run = _Run(job, threads, self._binary, self._root)
+                    run = _Run(job, threads, schedule.niceness(job), self._binary, self._root)
                     running[run.process.pid] = run
                 pid, status, usage = os.wait4(-1, 0)
                 run = running.pop(pid)
@@ -68,13 +68,19 @@ class Runner:
 class _Run:
     """One job's process."""
 
-    def __init__(self, job, threads, binary, root):
+    def __init__(self, job, threads, niceness, binary, root):
         self.job, self.began = job, time.monotonic()
         self._stdout, self._stderr = (tempfile.TemporaryFile("w+", errors="replace") for _ in range(2))
         # No `RELAY_*` variable may change what is run.
         environment = {"RAYON_NUM_THREADS": str(threads)}
         self.process = subprocess.Popen(
-            [binary, *job.arguments()], cwd=root, env=environment, stdin=subprocess.DEVNULL, stdout=self._stdout, stderr=self._stderr
+            [binary, *job.arguments()],
+            cwd=root,
+            env=environment,
+            stdin=subprocess.DEVNULL,
+            stdout=self._stdout,
+            stderr=self._stderr,
+            preexec_fn=lambda: os.nice(niceness),
         )
 
     def result(self, wait_status):

@@ -46,5 +46,9 @@ class Schedule:
                 return job, threads
         return None
 
+    def niceness(self, job):
+        """A thread that is kept from its core holds up all others of its job. So those with fewer threads, which are shorter, give way."""
+        return min(MOST_THREADS, self._cores) - self._threads[job]
+
     def end(self, job):
         del self._threads[job]
