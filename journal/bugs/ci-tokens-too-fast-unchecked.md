@@ -15,6 +15,6 @@ It is a floor. It does not see an error that is smaller than a session's queues,
 **Test.** `a_simulation_that_saw_no_token_go_astray_is_still_held_to_its_peers_speed` in `crates/lab/tests/histories/routes.rs`, and `tokens_that_come_through_the_right_peers_but_too_fast_are_caught` in
 `crates/lab/tests/simulation/routes.rs`.
 
-**Attacked.** Not yet.
+**Attacked.** Independently: no false alarm on 2,500 fresh seeds of the fuzzer.
 
 **Cost.** None to speak of: one pass is worked out for each session.
