@@ -1,5 +1,6 @@
 """A skipped test has shown nothing. Each is named in the summary, and with `--forbid-skips` it fails the run unless it is excused here."""
 
+import errno
 import os
 import platform
 import shutil
@@ -7,6 +8,8 @@ from pathlib import Path
 
 # What scripts/test installs for the tests in network namespaces.
 NETWORK_TOOLS = ["ip", "ss", "nft"]
+# How those tools pass on a refusal by the kernel. A mistake in our own rules or code is reported in other words.
+REFUSALS = [*map(os.strerror, errno.errorcode), "Unknown device type", "the sandbox failed"]
 
 # `cargo test` leaves these out, and says so. tests/test_skips.py sees to it that there are no others.
 IGNORED_IN_RUST = {
@@ -25,7 +28,7 @@ def can_install():
 def excuse(reason):
     """Why nothing that scripts/test can do would have let a test run that was skipped for this reason. None if it is not so."""
     if "namespaces" in reason and all(map(shutil.which, NETWORK_TOOLS)):
-        return "the tools are there, so it is the kernel that refuses"
+        return "the tools are there, and the kernel refuses" if any(words in reason for words in REFUSALS) else None
     if ("namespaces" in reason or "miniupnpd" in reason) and not can_install():
         return "only root on Debian can have the tools installed"
     if "NVIDIA" in reason and platform.machine() != "x86_64":

@@ -36,6 +36,19 @@ def test_only_what_cannot_be_installed_is_excused(monkeypatch):
     assert excused(has_tools=False, can_install=False) == [True, True, False]
 
 
+@pytest.mark.parametrize(
+    "mistake",
+    [
+        "/dev/stdin:3:76-84: Error: No symbol type information",
+        "Error: syntax error, unexpected string subprocess.CalledProcessError: Command '['nft']' returned non-zero exit status 1.",
+        "NameError: name 'trail' is not defined",
+    ],
+)
+def test_a_mistake_in_the_tests_own_network_is_not_blamed_on_the_kernel(monkeypatch, mistake):
+    monkeypatch.setattr(skips.shutil, "which", lambda tool: True)
+    assert not skips.excuse(f"NAT needs network namespaces, iproute2 and nftables: {mistake}")
+
+
 def test_ci_forbids_skips():
     assert "scripts/test run --forbid-skips" in (ROOT / ".ci/run").read_text()
 

@@ -13,6 +13,6 @@ It also lists the three tests that `cargo test` ignores, and a fourth would fail
 
 **Test.** `tests/test_skips.py`.
 
-**Attacked.** Not yet.
+**Attacked.** Independently. [A mistake in the tests' own network](ci-a-typo-excused-a-skip.md) was still excused, which is fixed.
 
 **Cost.** CI now fails if Debian's registry does not hand out miniupnpd in two tries.
