@@ -3,6 +3,21 @@
 [audit/README.md](../audit/README.md) says how to run it, how it judges, and what it does not check. Numbers are those of [the promises](../audit/PROMISES.md),
 and ids those of the files in [bugs/](bugs). The newest run is first. A finding was given its id by how it showed, and was not traced again.
 
+## The eight promises that no world checks
+
+Each was checked by hand at 7f485e4, from outside. None was broken.
+
+| promise | what was done | not done |
+| --- | --- | --- |
+| 20 | The main job, simulated with the real transport on seed 801: no violation, `pace_p50` 291 ms, `pace_p99` 321 ms, `pause_p99` 2.8 s. The README has 287, 314 and 2.4 for seed 601 | as 700 processes, which needs 32 idle cores |
+| 33 | 120 random answers, whole and streamed, in all four chat APIs, while 40 peers were killed. All 960 had the thoughts and the text that the reference's tokens spell. 87 of the 120 never left their thoughts | `[THINK]`, gpt-oss's channel |
+| 43 | In Chromium, with the page's security policy and without: 24 hostile pieces of HTML and Markdown in answers and thoughts, and others in a question and in the names of peers and model. Nothing ran, and nothing was loaded from elsewhere, before or after a reload. All of 61 conversations were kept | other browsers |
+| 50 | The README's three friends, public swarm and `up --demo`, whose digest is the README's. `ollama_client.py`, and the ten examples of `scripts/check-clients.py` | `scripts/talk`, `scripts/test`, installing, and the agents' examples |
+| 51 | Six runs repeated byte for byte. 33 bad settings were refused, each naming its table or field. Of 15 forged histories, 14 made `relay lab check` exit with 1. A route with a gap is counted in `false_routes`, but exits with 0: only the gate fails on it | that each field works as stated, beyond `smoke.toml`'s lengths and times of faults |
+| 63 | `scripts/check-families.py` (50 files within 0.01 of transformers 5.27's logits), `check-tokenizers.py` (nine tokenizers, seven templates), `check-checkpoints.py`, and SmolLM2's logits and hidden states. A cut file and `hidden_act: relu` were refused | GLM's tokenizer, IQ2 and IQ3, models of real size, a GPU |
+| 64 | A copy, the same tensors in three shards and a renamed GGUF file joined. Eleven models that differed in one bit, one setting, the template or the end token were refused | a URL, a split GGUF file |
+| 66 | Four `generation_config.json` on five endpoints, with and without a temperature: all 120 answers were the reference's under the expected settings | a GGUF file's keys, `relay chat` |
+
 ## ee702f4, seeds 761 to 764
 
 A release build with the last fixes of the protocol. It lacks one commit before ee702f4, b57eef1, which changes the transport; that and later commits are not covered. These are the twenty minutes of audit/README.md,
